@@ -46,3 +46,19 @@ The table also has the changes to [shedding](hedging.md#overload-from-many-clien
 | that rule with neither fix above, in the same runs | 148, 187, 219 |
 
 Waits for a silent peer do not count (ec874f8): 2 or 3 paused coordinators had made the others refuse up to 38 of 50 requests.
+
+### One slow member that also coordinates
+
+The guess that "2 peers are awaited" keeps one member from causing refusals was wrong: at 30 ms, some session nearly always waits for a second peer.
+A model that reviewed c1c7441 showed it in virtual time. One member sends each peer a response every 90 ms and coordinates 300 requests/s, and
+the other 6 coordinate 300/s for 3 s. That is 4 times a group's peak. At half of that load, neither the first nor the last variant refused any.
+
+| variant | refused, of the others' 900 |
+| --- | --- |
+| c1c7441 | 650 |
+| shed by the second longest wait, which serves a third less in overload | 111 |
+| 12 VOLEs in flight, which raises Schnorr's p99 | 0 |
+| **omit the sessions of the peer that coordinates the most** | 4 |
+
+The last changes nothing for clients that coordinate for themselves. The remaining 4 are probably real overload: 6 in flight give a pair 200 VOLEs/s at 30 ms,
+and 600 signatures/s on 6 members need 240.

@@ -111,6 +111,9 @@ func (p ecdsaProtocol) startSession(s *session, _ []byte) {
 		shard: s.request.KeyID.Shard, minGeneration: s.share.MinGeneration, peers: s.signers.Without(config.Seat),
 		notify: func() { s.runTask(e.advanceRounds) },
 	}
+	if s.client == nil {
+		e.lease.coordinatedBy = seat.NewSet(s.id.coordinator).Without(config.Seat)
+	}
 	s.handler = e
 	p.openLease(e.lease)
 	e.advanceRounds()

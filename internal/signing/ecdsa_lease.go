@@ -15,6 +15,8 @@ type voleLease struct {
 	minGeneration uint64
 	peers         seat.Set
 	openTime      time.Time
+	// coordinatedBy is the peer that coordinates the session. It is empty for a client's session and for this member's.
+	coordinatedBy seat.Set
 	// notify is called, without the mutex, after status has changed.
 	notify func()
 
@@ -81,7 +83,7 @@ func (p *volePool) closeLease(lease *voleLease) {
 // window, sessions are open because of overload, and a stock would only delay their VOLEs.
 func (p *volePool) computeDepthLocked(peer seat.Index) int {
 	depth := poolDepth
-	if len(p.leases) > ecdsaWindowSize {
+	if p.listOverloadLeasesLocked() != nil {
 		return depth
 	}
 	now := p.service.scheduler.Now()

@@ -22,7 +22,8 @@ const (
 func (p *volePool) shouldShed(priority byte) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.leases) <= ecdsaWindowSize {
+	leases := p.listOverloadLeasesLocked()
+	if leases == nil {
 		return false
 	}
 	// A wait for a setup or for a silent peer ends by itself, and says nothing about the load.
@@ -30,17 +31,34 @@ func (p *volePool) shouldShed(priority byte) bool {
 	supplying := seat.Full.Filter(func(peer seat.Index) bool {
 		return slices.ContainsFunc(p.links[peer].setups, func(setup *pairSetup) bool { return setup.isReceivingVOLEs(now) })
 	})
-	// Overload exhausts the VOLEs of several peers. A single slow or corrupt peer must cause no refusal.
+	// Overload exhausts the VOLEs of several peers. A wait for only one means that it is slow or corrupt.
 	var awaited seat.Set
-	for _, lease := range p.leases {
+	for _, lease := range leases {
 		awaited |= supplying.Filter(lease.isWaitingFor)
 	}
 	if awaited.GetSize() < 2 {
 		return false
 	}
-	oldest := slices.IndexFunc(p.leases, func(lease *voleLease) bool { return awaited.Filter(lease.isWaitingFor) != 0 })
+	oldest := slices.IndexFunc(leases, func(lease *voleLease) bool { return awaited.Filter(lease.isWaitingFor) != 0 })
 	allowedWait := minShedWait + (maxShedWait-minShedWait)*time.Duration(priority)/256
-	return now.Sub(p.leases[oldest].openTime) > allowedWait
+	return now.Sub(leases[oldest].openTime) > allowedWait
+}
+
+// listOverloadLeasesLocked returns the leases that measure the load, or nil if they fit into one window. It omits those
+// of the peer that coordinates the most, because one slow or corrupt peer can keep all of its own sessions open.
+func (p *volePool) listOverloadLeasesLocked() []*voleLease {
+	var counts [seat.Count]int
+	for _, lease := range p.leases {
+		for peer := range lease.coordinatedBy.All() {
+			counts[peer]++
+		}
+	}
+	maxCount := slices.Max(counts[:])
+	if len(p.leases)-maxCount <= ecdsaWindowSize {
+		return nil
+	}
+	busiest := seat.Index(slices.Index(counts[:], maxCount))
+	return slices.DeleteFunc(slices.Clone(p.leases), func(lease *voleLease) bool { return lease.coordinatedBy.Has(busiest) })
 }
 
 // isReceivingVOLEs reports whether the setup has made progress within minShedWait. The extra

@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -62,4 +63,43 @@ func TestSessionsOfSilentMembersCauseNoShedding(t *testing.T) {
 	for _, outcome := range outcomes {
 		g.awaitSignature(outcome)
 	}
+}
+
+func TestSessionsThatOnePeerCoordinatesCauseNoShedding(t *testing.T) {
+	g := newECDSAGroup(t, 1, firstSigners)
+	const slowPeer, otherPeer seat.Index = 1, 2
+	outcome := g.startRequest(slowPeer, g.newRequest(keyid.ECDSA, 0))
+	for len(g.getPool(0).leases) == 0 {
+		g.runNextEvent()
+	}
+	delayed := &voleLease{peers: seat.NewSet(slowPeer), coordinatedBy: g.getPool(0).leases[0].coordinatedBy, openTime: g.Now().Add(-time.Second)}
+	require.Zero(t, g.getPool(slowPeer).leases[0].coordinatedBy, "a member's own sessions always count")
+	g.awaitSignature(outcome)
+
+	pool := &volePool{service: g.services[0], leases: slices.Repeat([]*voleLease{delayed}, 2*ecdsaWindowSize)}
+	for peer := range seat.NewSet(slowPeer, otherPeer).All() {
+		pool.links[peer].setups = []*pairSetup{{isReceiver: true, state: setupReady, progressTime: g.Now()}}
+	}
+	recent := &voleLease{peers: seat.NewSet(slowPeer, otherPeer), openTime: g.Now()}
+	for range 2 * ecdsaWindowSize {
+		pool.leases = append(pool.leases, recent)
+		require.False(t, pool.shouldShed(0), "%d leases", len(pool.leases))
+	}
+	recent.openTime = g.Now().Add(-maxShedWait)
+	require.True(t, pool.shouldShed(255), "the other coordinators' sessions wait too")
+}
+
+func TestPoolDepthCountsOnlyLongSessionsWithoutOverload(t *testing.T) {
+	g := newECDSAGroup(t, 1, firstSigners)
+	const peer seat.Index = 1
+	computeDepth := func(leaseCount int, age time.Duration, coordinatedBy seat.Set) int {
+		lease := &voleLease{peers: seat.NewSet(peer), openTime: g.Now().Add(-age), coordinatedBy: coordinatedBy}
+		pool := &volePool{service: g.services[0], leases: slices.Repeat([]*voleLease{lease}, leaseCount)}
+		return pool.computeDepthLocked(peer)
+	}
+	require.Equal(t, poolDepth, computeDepth(3, longSessionAge-1, 0))
+	require.Equal(t, poolDepth+3*depthPerSession, computeDepth(3, longSessionAge, 0))
+	require.Equal(t, maxPoolDepth, computeDepth(ecdsaWindowSize, longSessionAge, 0))
+	require.Equal(t, poolDepth, computeDepth(ecdsaWindowSize+1, longSessionAge, 0), "overload")
+	require.Equal(t, maxPoolDepth, computeDepth(ecdsaWindowSize+1, longSessionAge, seat.NewSet(2)), "one peer's sessions")
 }
