@@ -58,7 +58,14 @@ the other 6 coordinate 300/s for 3 s. That is 4 times a group's peak. At half of
 | c1c7441 | 650 |
 | shed by the second longest wait, which serves a third less in overload | 111 |
 | 12 VOLEs in flight, which raises Schnorr's p99 | 0 |
-| **omit the sessions of the peer that coordinates the most** | 4 |
+| omit the sessions of the peer that coordinates the most (1c08c04) | 4 |
+| **that, except when the new session is that peer's** | 0 |
 
-The last changes nothing for clients that coordinate for themselves. The remaining 4 are probably real overload: 6 in flight give a pair 200 VOLEs/s at 30 ms,
-and 600 signatures/s on 6 members need 240.
+Neither of the last two changes anything for clients that coordinate for themselves. A second review found the gap in 1c08c04: nothing shed the omitted peer's own
+sessions. With one member starting 1,000 a second and cancelling none, while the others coordinate 100 requests (fixed signers, and rotating ones):
+
+| variant | served | most sessions on a signer |
+| --- | --- | --- |
+| c1c7441 | 35, 54 | 199, 229 |
+| 1c08c04 | 98, 74 | 1,608, 760 |
+| **the last variant** | 100, 100 | 202, 230 |

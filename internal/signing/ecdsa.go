@@ -93,7 +93,11 @@ func (p ecdsaProtocol) startSession(s *session, _ []byte) {
 		return
 	}
 	bodyDigest := s.request.GetBodyDigest()
-	if p.shouldShed(bodyDigest[0]) {
+	var coordinatedBy seat.Set
+	if s.client == nil {
+		coordinatedBy = seat.NewSet(s.id.coordinator).Without(config.Seat)
+	}
+	if p.shouldShed(bodyDigest[0], coordinatedBy) {
 		s.declineAttempt(statusOverloaded)
 		return
 	}
@@ -109,10 +113,7 @@ func (p ecdsaProtocol) startSession(s *session, _ []byte) {
 	e := &ecdsaSession{session: s, pool: p.volePool, signer: signer}
 	e.lease = &voleLease{
 		shard: s.request.KeyID.Shard, minGeneration: s.share.MinGeneration, peers: s.signers.Without(config.Seat),
-		notify: func() { s.runTask(e.advanceRounds) },
-	}
-	if s.client == nil {
-		e.lease.coordinatedBy = seat.NewSet(s.id.coordinator).Without(config.Seat)
+		coordinatedBy: coordinatedBy, notify: func() { s.runTask(e.advanceRounds) },
 	}
 	s.handler = e
 	p.openLease(e.lease)

@@ -83,7 +83,7 @@ func (p *volePool) closeLease(lease *voleLease) {
 // window, sessions are open because of overload, and a stock would only delay their VOLEs.
 func (p *volePool) computeDepthLocked(peer seat.Index) int {
 	depth := poolDepth
-	if p.listOverloadLeasesLocked() != nil {
+	if p.listOverloadLeasesLocked(0) != nil {
 		return depth
 	}
 	now := p.service.scheduler.Now()

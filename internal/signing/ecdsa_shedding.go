@@ -19,10 +19,10 @@ const (
 // shouldShed reports whether a new session is refused. priority comes from the
 // request, so all signers refuse the same requests, and their retries too.
 // Independent refusals would waste the other three signers' VOLEs.
-func (p *volePool) shouldShed(priority byte) bool {
+func (p *volePool) shouldShed(priority byte, coordinatedBy seat.Set) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	leases := p.listOverloadLeasesLocked()
+	leases := p.listOverloadLeasesLocked(coordinatedBy)
 	if leases == nil {
 		return false
 	}
@@ -46,19 +46,23 @@ func (p *volePool) shouldShed(priority byte) bool {
 
 // listOverloadLeasesLocked returns the leases that measure the load, or nil if they fit into one window. It omits those
 // of the peer that coordinates the most, because one slow or corrupt peer can keep all of its own sessions open.
-func (p *volePool) listOverloadLeasesLocked() []*voleLease {
+// If that peer is in requester, they count, so that it cannot queue more sessions ahead of the others.
+func (p *volePool) listOverloadLeasesLocked(requester seat.Set) []*voleLease {
 	var counts [seat.Count]int
 	for _, lease := range p.leases {
 		for peer := range lease.coordinatedBy.All() {
 			counts[peer]++
 		}
 	}
-	maxCount := slices.Max(counts[:])
-	if len(p.leases)-maxCount <= ecdsaWindowSize {
+	omittedCount := slices.Max(counts[:])
+	omitted := seat.NewSet(seat.Index(slices.Index(counts[:], omittedCount)))
+	if omitted == requester {
+		omitted, omittedCount = 0, 0
+	}
+	if len(p.leases)-omittedCount <= ecdsaWindowSize {
 		return nil
 	}
-	busiest := seat.Index(slices.Index(counts[:], maxCount))
-	return slices.DeleteFunc(slices.Clone(p.leases), func(lease *voleLease) bool { return lease.coordinatedBy.Has(busiest) })
+	return slices.DeleteFunc(slices.Clone(p.leases), func(lease *voleLease) bool { return lease.coordinatedBy&omitted != 0 })
 }
 
 // isReceivingVOLEs reports whether the setup has made progress within minShedWait. The extra

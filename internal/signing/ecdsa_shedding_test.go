@@ -23,7 +23,7 @@ func TestSignerShedsMoreSessionsTheLongerOthersWait(t *testing.T) {
 			pool.leases = append(pool.leases, &voleLease{peers: slowPeers, openTime: pool.service.scheduler.Now().Add(-wait)})
 		}
 		for priority := range 256 {
-			if pool.shouldShed(byte(priority)) {
+			if pool.shouldShed(byte(priority), 0) {
 				require.Equal(t, count, priority, "the shed priorities must be a prefix, so that signers agree")
 				count++
 			}
@@ -65,9 +65,9 @@ func TestSessionsOfSilentMembersCauseNoShedding(t *testing.T) {
 	}
 }
 
-func TestSessionsThatOnePeerCoordinatesCauseNoShedding(t *testing.T) {
+func TestSessionsThatOnePeerCoordinatesShedOnlyItsOwn(t *testing.T) {
 	g := newECDSAGroup(t, 1, firstSigners)
-	const slowPeer, otherPeer seat.Index = 1, 2
+	const slowPeer, otherPeer seat.Index = 2, 1
 	outcome := g.startRequest(slowPeer, g.newRequest(keyid.ECDSA, 0))
 	for len(g.getPool(0).leases) == 0 {
 		g.runNextEvent()
@@ -80,13 +80,17 @@ func TestSessionsThatOnePeerCoordinatesCauseNoShedding(t *testing.T) {
 	for peer := range seat.NewSet(slowPeer, otherPeer).All() {
 		pool.links[peer].setups = []*pairSetup{{isReceiver: true, state: setupReady, progressTime: g.Now()}}
 	}
-	recent := &voleLease{peers: seat.NewSet(slowPeer, otherPeer), openTime: g.Now()}
-	for range 2 * ecdsaWindowSize {
-		pool.leases = append(pool.leases, recent)
-		require.False(t, pool.shouldShed(0), "%d leases", len(pool.leases))
+	other := &voleLease{peers: seat.NewSet(slowPeer, otherPeer), coordinatedBy: seat.NewSet(otherPeer), openTime: g.Now()}
+	for range 2*ecdsaWindowSize - 1 {
+		pool.leases = append(pool.leases, other)
+		require.False(t, pool.shouldShed(0, 0), "%d leases", len(pool.leases))
+		require.False(t, pool.shouldShed(0, other.coordinatedBy), "%d leases", len(pool.leases))
+		require.True(t, pool.shouldShed(255, delayed.coordinatedBy), "%d leases", len(pool.leases))
 	}
-	recent.openTime = g.Now().Add(-maxShedWait)
-	require.True(t, pool.shouldShed(255), "the other coordinators' sessions wait too")
+	other.openTime = g.Now().Add(-maxShedWait)
+	require.True(t, pool.shouldShed(255, 0), "another coordinator's sessions wait too")
+	other.peers = seat.NewSet(otherPeer)
+	require.False(t, pool.shouldShed(0, 0), "they wait for only one peer")
 }
 
 func TestPoolDepthCountsOnlyLongSessionsWithoutOverload(t *testing.T) {
