@@ -33,8 +33,10 @@ const (
 	// group to generate keys, which keeps the groups evenly filled.
 	bulkRedirectDelay = 10 * time.Second
 	// capacityTimeout is how long a batch waits for the last group that it can use.
-	capacityTimeout    = 20 * time.Second
-	capacityRetryDelay = 100 * time.Millisecond
+	capacityTimeout = 20 * time.Second
+	// quorumRetryTimeout keeps an election from ending a creation of which a batch has succeeded.
+	quorumRetryTimeout = 10 * time.Second
+	createRetryDelay   = 100 * time.Millisecond
 )
 
 // CreateOptions are the optional parameters of CreateKeys.
@@ -165,16 +167,37 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, count int) (keys
 	if batchIndex > 0 {
 		request.RequestID = fmt.Sprintf("%s#%d", request.RequestID, batchIndex)
 	}
-	groups := c.orderGroups(batchIndex)
-	for step, group := range groups {
-		request.Group = group
-		keys, err = c.createInGroup(ctx, request, step == len(groups)-1)
-		// Keys that a group without a quorum creates later stay unused.
-		if code := apierror.GetCode(err); code != apierror.Redirected && (code != apierror.NoQuorum || c.isRepeatable) {
-			break
+	var retryDeadline time.Time
+	for groups := c.orderGroups(batchIndex); ; {
+		keys, groups, err = c.createInAnyGroup(ctx, request, groups)
+		retryDeadline = cmp.Or(retryDeadline, time.Now().Add(quorumRetryTimeout))
+		if len(groups) == 0 || !c.hasProgress.Load() || time.Now().After(retryDeadline) {
+			return keys, err
+		}
+		if wait.Sleep(ctx, createRetryDelay) != nil {
+			return nil, ctx.Err()
 		}
 	}
-	return keys, err
+}
+
+// createInAnyGroup tries groups in order. If it fails for lack of a quorum, it returns
+// the groups that a retry may use, and the error of the first of them.
+func (c *creation) createInAnyGroup(ctx context.Context, request auth.Request, groups []uint16) (_ []Key, retryGroups []uint16, quorumErr error) {
+	for step, group := range groups {
+		request.Group = group
+		isLast := step == len(groups)-1
+		keys, err := c.createInGroup(ctx, request, isLast)
+		switch code := apierror.GetCode(err); {
+		case code == apierror.NoQuorum && c.isRepeatable:
+			return nil, groups[step:], err
+		case code == apierror.NoQuorum:
+			// Keys that this group creates later stay unused, unless a retry returns to it.
+			retryGroups, quorumErr = append(retryGroups, group), cmp.Or(quorumErr, err)
+		case code != apierror.Redirected || isLast && quorumErr == nil:
+			return keys, nil, err
+		}
+	}
+	return nil, retryGroups, quorumErr
 }
 
 // createInGroup waits for free slots, and then lets the group redirect the
@@ -196,12 +219,10 @@ func (c *creation) createInGroup(ctx context.Context, template auth.Request, isL
 			c.hasProgress.Store(true)
 			return keys, nil
 		case code == apierror.NoCapacity && time.Since(start) < capacityTimeout:
-		case code == apierror.NoQuorum && !hasAlternative && c.hasProgress.Load() && time.Since(start) < bulkRedirectDelay:
-			// An election must not end a bulk creation that is under way.
 		default:
 			return nil, err
 		}
-		if wait.Sleep(ctx, capacityRetryDelay) != nil {
+		if wait.Sleep(ctx, createRetryDelay) != nil {
 			return nil, ctx.Err()
 		}
 	}

@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/apiserver/apitest"
 	"github.com/dilmun-keyvault/dilmun/internal/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/seat"
 )
 
@@ -141,5 +144,31 @@ func TestCreationWithoutRequestIDSkipsAGroupWithoutQuorum(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, keys, count)
 		require.Equal(t, (i+1)*count, cluster.Groups[1].CountKeys())
+	}
+}
+
+func TestBulkCreationReturnsToAGroupThatRegainsItsQuorum(t *testing.T) {
+	for name, options := range map[string]client.CreateOptions{"any group": {}, "one group": {Group: new(1)}, "request ID": {Group: new(1), RequestID: "r"}} {
+		t.Run(name, func(t *testing.T) {
+			cluster, _ := startCluster(t, 2)
+			setNetwork := func(group int, network apitest.Network) {
+				for _, node := range cluster.Nodes[group*seat.Count:][:seat.Count] {
+					node.SetNetwork(network)
+				}
+			}
+			setNetwork(0, apitest.Refusing)
+			// The first batch is not retried, so a busy machine must finish it within the timeout.
+			const count, timeout = 400, 3 * routing.DefaultQuorumTimeout
+			cluster.Groups[1].SetCapacity(4 * count)
+			silenceGroup := sync.OnceFunc(func() {
+				setNetwork(1, apitest.Silent)
+				time.AfterFunc(timeout+time.Second, func() { setNetwork(1, apitest.Connected) })
+			})
+			options.OnProgress = func(int, []client.Key) { silenceGroup() }
+			keys, err := cluster.NewClient(client.Options{Timeout: timeout}).CreateKeys(t.Context(), client.Ed25519, count, options)
+			require.NoError(t, err)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(listIDs(keys)))), count)
+			require.Equal(t, count, cluster.Groups[1].CountKeys())
+		})
 	}
 }
