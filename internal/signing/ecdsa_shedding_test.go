@@ -89,8 +89,32 @@ func TestSessionsThatOnePeerCoordinatesShedOnlyItsOwn(t *testing.T) {
 	}
 	other.openTime = g.Now().Add(-maxShedWait)
 	require.True(t, pool.shouldShed(255, 0), "another coordinator's sessions wait too")
-	other.peers = seat.NewSet(otherPeer)
+	other.coordinatedBy = 0
+	require.True(t, pool.shouldShed(255, 0), "clients' sessions wait too")
+	other.openTime = g.Now()
+	require.False(t, pool.shouldShed(0, 0), "clients' sessions are recent")
+	other.openTime, other.peers = g.Now().Add(-maxShedWait), seat.NewSet(otherPeer)
 	require.False(t, pool.shouldShed(0, 0), "they wait for only one peer")
+}
+
+func TestSignerShedsAPeerThatIgnoresItsWindow(t *testing.T) {
+	g := newECDSAGroup(t, 1, firstSigners)
+	const corruptPeer, startCount, oneWayDelay = 6, 800, 15 * time.Millisecond
+	g.intercept = func(e *envelope) bool {
+		g.deliverPayload(e.from, e.to, e.encode(), oneWayDelay)
+		return false
+	}
+	maxLeaseCount := 0
+	for attemptID := range uint64(startCount) {
+		start := message{kind: kindStart, scheme: keyid.ECDSA, attemptID: attemptID + 1, signers: firstSigners, request: g.newRequest(keyid.ECDSA, 0)}
+		for signer := range firstSigners.All() {
+			g.deliverPayload(corruptPeer, signer, start.encode(), oneWayDelay)
+		}
+		g.advanceTime(time.Millisecond)
+		maxLeaseCount = max(maxLeaseCount, len(g.getPool(0).leases))
+	}
+	require.Greater(t, maxLeaseCount, ecdsaWindowSize)
+	require.Less(t, maxLeaseCount, int(maxShedWait/time.Millisecond))
 }
 
 func TestPoolDepthCountsOnlyLongSessionsWithoutOverload(t *testing.T) {
