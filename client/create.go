@@ -168,8 +168,9 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, count int) (keys
 		request.RequestID = fmt.Sprintf("%s#%d", request.RequestID, batchIndex)
 	}
 	var retryDeadline time.Time
+	startTimes := map[uint16]time.Time{}
 	for groups := c.orderGroups(batchIndex); ; {
-		keys, groups, err = c.createInAnyGroup(ctx, request, groups)
+		keys, groups, err = c.createInAnyGroup(ctx, request, groups, startTimes)
 		retryDeadline = cmp.Or(retryDeadline, time.Now().Add(quorumRetryTimeout))
 		if len(groups) == 0 || !c.hasProgress.Load() || time.Now().After(retryDeadline) {
 			return keys, err
@@ -181,12 +182,12 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, count int) (keys
 }
 
 // createInAnyGroup tries groups in order. If it fails for lack of a quorum, it returns
-// the groups that a retry may use, and the error of the first of them.
-func (c *creation) createInAnyGroup(ctx context.Context, request auth.Request, groups []uint16) (_ []Key, retryGroups []uint16, quorumErr error) {
+// the groups that a retry may use, and the error of the first of them. startTimes holds the time of each group's first attempt.
+func (c *creation) createInAnyGroup(ctx context.Context, request auth.Request, groups []uint16, startTimes map[uint16]time.Time) (_ []Key, retryGroups []uint16, quorumErr error) {
 	for step, group := range groups {
-		request.Group = group
+		request.Group, startTimes[group] = group, cmp.Or(startTimes[group], time.Now())
 		isLast := step == len(groups)-1
-		keys, err := c.createInGroup(ctx, request, isLast)
+		keys, err := c.createInGroup(ctx, request, startTimes[group], isLast)
 		switch code := apierror.GetCode(err); {
 		case code == apierror.NoQuorum && c.isRepeatable:
 			return nil, groups[step:], err
@@ -202,9 +203,9 @@ func (c *creation) createInAnyGroup(ctx context.Context, request auth.Request, g
 
 // createInGroup waits for free slots, and then lets the group redirect the
 // request unless the group is the last.
-func (c *creation) createInGroup(ctx context.Context, template auth.Request, isLast bool) ([]Key, error) {
+func (c *creation) createInGroup(ctx context.Context, template auth.Request, start time.Time, isLast bool) ([]Key, error) {
 	hasAlternative := !isLast && !c.isRepeatable
-	for start := time.Now(); ; {
+	for {
 		request := template
 		request.AllowRedirect = !isLast && (!c.isBulk || time.Since(start) >= bulkRedirectDelay)
 		if err := c.client.authorizeRequest(&request, nil); err != nil {

@@ -80,21 +80,21 @@ func TestSessionsThatOnePeerCoordinatesShedOnlyItsOwn(t *testing.T) {
 	for peer := range seat.NewSet(slowPeer, otherPeer).All() {
 		pool.links[peer].setups = []*pairSetup{{isReceiver: true, state: setupReady, progressTime: g.Now()}}
 	}
-	other := &voleLease{peers: seat.NewSet(slowPeer, otherPeer), coordinatedBy: seat.NewSet(otherPeer), openTime: g.Now()}
-	for range 2*ecdsaWindowSize - 1 {
-		pool.leases = append(pool.leases, other)
-		require.False(t, pool.shouldShed(0, 0), "%d leases", len(pool.leases))
-		require.False(t, pool.shouldShed(0, other.coordinatedBy), "%d leases", len(pool.leases))
-		require.True(t, pool.shouldShed(255, delayed.coordinatedBy), "%d leases", len(pool.leases))
+	// A second peer stays below the slow peer's count, so that it is not the omitted one.
+	for coordinatedBy, otherCount := range map[seat.Set]int{0: 2 * ecdsaWindowSize, seat.NewSet(otherPeer): 2*ecdsaWindowSize - 1} {
+		pool.leases = pool.leases[:2*ecdsaWindowSize]
+		other := &voleLease{peers: seat.NewSet(slowPeer, otherPeer), coordinatedBy: coordinatedBy, openTime: g.Now()}
+		for range otherCount {
+			pool.leases = append(pool.leases, other)
+			require.False(t, pool.shouldShed(0, 0), "%d leases", len(pool.leases))
+			require.False(t, pool.shouldShed(0, coordinatedBy), "%d leases", len(pool.leases))
+			require.True(t, pool.shouldShed(255, delayed.coordinatedBy), "%d leases", len(pool.leases))
+		}
+		other.openTime = g.Now().Add(-maxShedWait)
+		require.True(t, pool.shouldShed(255, 0), "the other sessions wait too")
+		other.peers = seat.NewSet(otherPeer)
+		require.False(t, pool.shouldShed(0, 0), "they wait for only one peer")
 	}
-	other.openTime = g.Now().Add(-maxShedWait)
-	require.True(t, pool.shouldShed(255, 0), "another coordinator's sessions wait too")
-	other.coordinatedBy = 0
-	require.True(t, pool.shouldShed(255, 0), "clients' sessions wait too")
-	other.openTime = g.Now()
-	require.False(t, pool.shouldShed(0, 0), "clients' sessions are recent")
-	other.openTime, other.peers = g.Now().Add(-maxShedWait), seat.NewSet(otherPeer)
-	require.False(t, pool.shouldShed(0, 0), "they wait for only one peer")
 }
 
 func TestSignerShedsAPeerThatIgnoresItsWindow(t *testing.T) {
