@@ -66,6 +66,10 @@ expected and an observed value, and the self-test covers only their comparison.
 - The even pace of P7, attestations other than through the SDK, `ListKeys`, gRPC and the TypeScript SDK.
 - A node's bound of 1.72 s for `Sign`, which starts when it has received the body. The rule is the client's 2 s.
 - The limits on requests in progress (8,192, and 4 for `PushTopology`), and the 10 s for a body.
+- The SDK's 10 s of further retries once a batch of `CreateKeys` has succeeded. The checker creates at most 3 keys
+  per call, in a fixed group, so no call has a second batch or a redirect.
+- The figures in the README and `docs/performance.md`: latency percentiles, throughput, CPU, memory, overload and
+  recovery times. It checks only the 2 s for `Sign` and the 60 s for recovery, on 14 nodes.
 - A deletion with a long delay becoming final. It checks only `delete_at_ms`.
 - Revocation by gossip: the nodes of a local cluster share one topology file.
 - A stall of a node's process that the checker's process does not share. It counts against the product.
@@ -94,8 +98,9 @@ the seconds that matter. The aimed step made the first finding reproducible and 
 
 On a shared 32-core host. The runs on af583c2 and 27976b0 went three at a time, at a load average of 30 to 120, and the
 two on c7fd5d4 side by side while the host stalled. Those on 7e4ca3b went one after another with `--duration 2m`, at a load
-average of 37 to 48, and are the first with the rules for the deletion time and the topology wait. Each run on af583c2,
-27976b0 and 7e4ca3b covered all 16 scenarios. A dash marks a figure that is not recorded.
+average of 37 to 48, and are the first with the rules for the deletion time and the topology wait. Those on 37a0455 ran
+the same way, at a load average of 2 to 12. Each run on af583c2, 27976b0, 7e4ca3b and 37a0455
+covered all 16 scenarios. A dash marks a figure that is not recorded.
 
 | commit | seed | signatures | with exactly 4 members | keys | violations | inconclusive |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -114,6 +119,9 @@ average of 37 to 48, and are the first with the rules for the deletion time and 
 | 7e4ca3b | 1 | 19,375 | 6,170 | 941 | 0 | 0 |
 | 7e4ca3b | 2 | 21,807 | 7,075 | 1,078 | 0 | 0 |
 | 7e4ca3b | 3 | 18,320 | 5,828 | 872 | 0 | 0 |
+| 37a0455 | 1 | 19,557 | 5,140 | 1,020 | 0 | 0 |
+| 37a0455 | 2 | 20,722 | 6,564 | 1,094 | 0 | 0 |
+| 37a0455 | 3 | 18,759 | 5,986 | 885 | 0 | 0 |
 
 All 16 violations on af583c2 are the second finding. The 3 inconclusive ones are refusals after 2.07 to 2.21 s, during
 which the checker itself stalled for 0.8 to 0.9 s. The violations on c7fd5d4 are the last two findings.
@@ -123,3 +131,6 @@ On 7e4ca3b the slowest answer to `Sign` took 1.708 s over JSON from a running no
 64 `unauthenticated` and 64 `overloaded`. The median `key_disabled` left 8 audit records over JSON to a member, 8 to 11 through
 the default SDK, and 32 to 36 through a node of another group or the SDK with a member as coordinator. Outside the bursts, 13, 4
 and 3 ECDSA requests got `overloaded`, all in conditions under which the P6 rule allows a refusal.
+
+On 37a0455 each seed ran once, with the checker unchanged since 7e4ca3b. The slowest answer to `Sign` through the SDK or the
+CLI took 1.794 s. Each burst got 64 `unauthenticated` and 64 `overloaded`, and no other request got `overloaded`.
