@@ -151,9 +151,16 @@ func (c *Client) newCreation(ctx context.Context, scheme Scheme, options CreateO
 
 // orderGroups returns the groups in the order in which a batch tries them. For
 // a repeatable call, it depends only on the request ID and the batch.
-func (c *creation) orderGroups(batchIndex int) []uint16 {
+func (c *creation) orderGroups(batchIndex int, batchRequestID string) []uint16 {
 	first := batchIndex % len(c.groups)
 	groups := slices.Concat(c.groups[first:], c.groups[:first])
+	// Keys never move, so the batches of a group without free slots must not all go to the same alternative.
+	ranks := map[uint16]uint32{}
+	for _, group := range groups {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", batchRequestID, group))
+		ranks[group] = binary.BigEndian.Uint32(digest[:])
+	}
+	slices.SortStableFunc(groups[1:], func(a, b uint16) int { return cmp.Compare(ranks[a], ranks[b]) })
 	if !c.isRepeatable {
 		if usable := slices.IndexFunc(groups, c.client.router.HasQuorum); usable > 0 {
 			groups = slices.Concat(groups[usable:], groups[:usable])
@@ -169,7 +176,7 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, count int) (keys
 	}
 	var retryDeadline time.Time
 	startTimes := map[uint16]time.Time{}
-	for groups := c.orderGroups(batchIndex); ; {
+	for groups := c.orderGroups(batchIndex, request.RequestID); ; {
 		keys, groups, err = c.createInAnyGroup(ctx, request, groups, startTimes)
 		retryDeadline = cmp.Or(retryDeadline, time.Now().Add(quorumRetryTimeout))
 		if len(groups) == 0 || !c.hasProgress.Load() || time.Now().After(retryDeadline) {

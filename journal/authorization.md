@@ -66,6 +66,19 @@ version skipped groups whose members the router was avoiding. With the race dete
 cores, slow answers made the healthy group look avoided, and the batch ended in the dead one. Now no group
 is skipped: avoided ones go last, and one is left as soon as 4 of its members have failed.
 
+That still failed once under the race detector. The first diagnosis, a starved TLS handshake, was only the trigger: after one timeout of the healthy
+group, a batch spent all its retries on the dead one. A model that reviewed the attempted fix (0c895f6, fewer tests at once, reverted) reproduced it
+with no load. Now each retry covers every group that lacked a quorum.
+
+The alternative to a group was at first the next one by number. A host's nodes are in consecutive groups, so one absent host with 4 nodes gave the
+fifth group all their keys, and [their load](fleet-measurement.md#the-15-minute-run). Now each batch orders its alternatives by a hash of its request ID.
+With 56 nodes, a member of groups 0 and 1 down, and 8,192 keys in shards of 32:
+
+| order | keys in groups 2 to 7 |
+| --- | --- |
+| by number | 3,008, and 1,024 in each other |
+| **by hash** | 1,120 to 1,536 |
+
 ## Cost
 
 One core of a shared AMD EPYC host, Go 1.26.8, the range of 3 runs of

@@ -30,7 +30,7 @@ const (
 	// change that the current state does not allow.
 	Conflict Code = "conflict"
 	// Redirected reports that a group permanently declined a create request
-	// for lack of free slots. The client continues with the next group.
+	// for lack of free slots. The client continues with another group.
 	Redirected Code = "redirected"
 	// Internal reports a defect, or an error that has no code.
 	Internal Code = "internal"

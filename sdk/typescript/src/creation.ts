@@ -18,7 +18,9 @@ const BATCHES_PER_GROUP = 2;
 const BULK_REDIRECT_DELAY_MS = 10_000;
 /** How long a batch waits for the last group that it can use. */
 const CAPACITY_TIMEOUT_MS = 20_000;
-const CAPACITY_RETRY_DELAY_MS = 100;
+/** Keeps an election from ending a creation of which a batch has succeeded. */
+const QUORUM_RETRY_TIMEOUT_MS = 10_000;
+const RETRY_DELAY_MS = 100;
 
 export interface CreateOptions {
   /** Makes the call idempotent: a repetition with the same credential, parameters and number of groups returns the same keys. */
@@ -96,33 +98,55 @@ export class Creation {
     return rotateList(groups, computeSha256(this.#requestId).readUInt32BE() >>> 1);
   }
 
+  /** Returns the groups in the order in which a batch tries them. */
+  #orderGroups(usableGroups: number[], batchIndex: number, requestId: string): number[] {
+    const [first, ...alternatives] = rotateList(usableGroups, batchIndex);
+    // Keys never move, so the batches of a group without free slots must not all go to the same alternative.
+    const ranks = new Map(alternatives.map((group) => [group, computeSha256(`${requestId}/${group}`).readUInt32BE()]));
+    const groups = [first!, ...alternatives.sort((a, b) => ranks.get(a)! - ranks.get(b)!)];
+    const usableIndex = this.#isRepeatable ? 0 : groups.findIndex((group) => this.router.hasQuorum(group));
+    return rotateList(groups, Math.max(usableIndex, 0));
+  }
+
   async #createBatch(usableGroups: number[], batchIndex: number, count: number): Promise<Key[]> {
     const requestId = batchIndex > 0 ? `${this.#requestId}#${batchIndex}` : this.#requestId;
-    let groups = rotateList(usableGroups, batchIndex);
-    if (!this.#isRepeatable)
-      groups = rotateList(
-        groups,
-        Math.max(
-          groups.findIndex((group) => this.router.hasQuorum(group)),
-          0,
-        ),
-      );
-    for (const group of groups.slice(0, -1)) {
-      try {
-        return await this.#createInGroup(group, requestId, count, false);
-      } catch (error) {
-        // Keys that a group without a quorum creates later stay unused.
-        const code = getErrorCode(error);
-        if (code !== "redirected" && (code !== "no_quorum" || this.#isRepeatable)) throw error;
+    const startTimesMs = new Map<number, number>();
+    let groups = this.#orderGroups(usableGroups, batchIndex, requestId);
+    let retryDeadlineMs: number | undefined;
+    for (;;) {
+      const retryGroups: number[] = [];
+      let quorumError: unknown;
+      for (const [step, group] of groups.entries()) {
+        const isLast = step === groups.length - 1;
+        if (!startTimesMs.has(group)) startTimesMs.set(group, performance.now());
+        try {
+          return await this.#createInGroup(group, requestId, count, startTimesMs.get(group)!, isLast);
+        } catch (error) {
+          const code = getErrorCode(error);
+          if (code === "redirected" && (!isLast || quorumError)) continue;
+          if (code !== "no_quorum") throw error;
+          quorumError ??= error;
+          // Keys that this group creates later stay unused, unless a retry returns to it.
+          retryGroups.push(...(this.#isRepeatable ? groups.slice(step) : [group]));
+          if (this.#isRepeatable) break;
+        }
       }
+      retryDeadlineMs ??= performance.now() + QUORUM_RETRY_TIMEOUT_MS;
+      if (!this.#hasProgress || performance.now() > retryDeadlineMs) throw quorumError;
+      groups = retryGroups;
+      await sleep(RETRY_DELAY_MS);
     }
-    return this.#createInGroup(groups.at(-1)!, requestId, count, true);
   }
 
   /** Waits for free slots, and then lets the group redirect the request unless the group is the last. */
-  async #createInGroup(group: number, requestId: string, count: number, isLast: boolean): Promise<Key[]> {
+  async #createInGroup(
+    group: number,
+    requestId: string,
+    count: number,
+    startMs: number,
+    isLast: boolean,
+  ): Promise<Key[]> {
     const hasAlternative = !isLast && !this.#isRepeatable;
-    const startMs = performance.now();
     const hasElapsed = (durationMs: number) => performance.now() - startMs >= durationMs;
     for (;;) {
       const allowRedirect = !isLast && (!this.#isBulk || hasElapsed(BULK_REDIRECT_DELAY_MS));
@@ -140,14 +164,9 @@ export class Creation {
         this.#hasProgress = true;
         return keys;
       } catch (error) {
-        const code = getErrorCode(error);
-        const awaitsCapacity = code === "no_capacity" && !hasElapsed(CAPACITY_TIMEOUT_MS);
-        // An election must not end a bulk creation that is under way.
-        const awaitsLeader =
-          code === "no_quorum" && !hasAlternative && this.#hasProgress && !hasElapsed(BULK_REDIRECT_DELAY_MS);
-        if (!awaitsCapacity && !awaitsLeader) throw error;
+        if (getErrorCode(error) !== "no_capacity" || hasElapsed(CAPACITY_TIMEOUT_MS)) throw error;
       }
-      await sleep(CAPACITY_RETRY_DELAY_MS);
+      await sleep(RETRY_DELAY_MS);
     }
   }
 }
