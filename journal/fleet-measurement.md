@@ -3,7 +3,7 @@
 ## Problem
 
 The headline needs 280 nodes, 3 million keys and 20,000 signatures/s with 30% ECDSA. The machines available were virtual, on shared hosts,
-with traffic through user-space tunnels on their own cores. The allowance was 1,000 core-hours, and a fleet takes about 1,000 cores.
+with traffic through user-space tunnels on their own cores. The allowance was 1,200 core-hours, of which 1,000 were available at first, and a fleet takes about 1,000 cores.
 
 ## What was tried
 
@@ -11,7 +11,8 @@ with traffic through user-space tunnels on their own cores. The allowance was 1,
 | --- | --- |
 | A few large generator machines | A machine's tunnel saturated above about 500 requests/s. 40 small generators replaced them. |
 | Nodes on 4-core machines (5b61d66) | The loss of a zone overloaded the busiest group's ECDSA, which never recovered: 9,353 refusals. That was a defect; see [hedging.md](hedging.md#overload-from-many-clients). |
-| 140 machines of 6 cores (735bcd6) | The runs in `docs/performance.md`. |
+| 140 machines of 6 cores (735bcd6) | The short runs in `docs/performance.md`. |
+| 69 machines of 7 cores (37a0455) | [The 15-minute run](#the-15-minute-run). |
 
 The round trip between the machines was measured during each run. A request waits for the slowest of 4, so its p99 cannot be below
 about the p99.75 of one round trip. That is the floor. It was 10 to 12 ms in the calm runs, and 46 ms while the hosts were contended, which was during
@@ -19,9 +20,35 @@ the run with faults.
 
 ## What failed
 
-**The 15-minute run with 14 nodes down has no result.** It ran, but one of the 40 generators had not started, so its load was 19,500/s. The
+**The first 15-minute run with 14 nodes down has no result.** It ran, but one of the 40 generators had not started, so its load was 19,500/s. The
 other 39 result files were lost with the machine that had collected them, before they were merged. The fleet then stayed allocated and
-used up the remaining quarter of the allowance, so the run could not be repeated. Merge and commit a result before starting the next run, and release the machines first.
+used up the remaining quarter of those 1,000, so the run could not be repeated at that size. Merge and commit a result before starting the next run, and release the machines first.
 
-For the same reason, refresh at 24 times the pace, the 30 ms round trip and 1,001 nodes were measured on one machine, and the later changes to
-signer selection and precomputation have not run on separate machines.
+For the same reason, refresh at 24 times the pace, the 30 ms round trip and 1,001 nodes were measured on one machine.
+
+## The 15-minute run
+
+The last 200 core-hours paid for one run on half the cores: 70 machines of 7 cores, each with 4 nodes and a generator. A rehearsal on 7 such machines (1c08c04), at
+2,400/s or 1.2 times their share, refused nothing: p99 was 32 ms for Schnorr and 79 ms for ECDSA, with a floor of 32 ms. So the absolute targets were out of reach there.
+
+One machine never came up. Its 4 groups could generate no keys, and the SDK sent all their batches to the next group, number 20. That group's nodes grew to 240 MB against a median
+of 125 MB, and by the SDK's order it had about 5 times its share of keys. The first refusal of all 69 generators names it, as do 260 of 268 in the
+later runs, whose seeds make other keys popular. Refusals are not counted by group, so others may have had some. That was a defect, [fixed in f924786](authorization.md#creation-across-groups).
+The fix has not run on the fleet.
+
+18 nodes were down in the first run, and 4 throughout the others. One machine lost half its CPU time to its host, and its generator missed the start of 3 runs. Cells are p50 / p99 / p99.9, in ms.
+
+| run | load per second | floor | Schnorr, none refused | ECDSA p50 | ECDSA refused | also |
+| --- | --- | --- | --- | --- | --- | --- |
+| 900 s | 19,714 | 121 | 13 / 90 / 189 | 39 | 8.5% | 17.3 million signatures |
+| tenfold rise, 15 s | to 20,000 | 138 | 19 / 151 / 281 | 69 | 10.6% | |
+| hot key, 15 s | 19,714 | 145 | 18 / 151 / 319 | 69 | 9.4% | hot key 27 / 224 / 371 |
+| creation, 15 s | 20,000 | 218 | 21 / 199 / 397 | 84 | 15.2% | creation 176 / 1,065 / 1,630 |
+| 14 killed, 14 paused, a zone cut off, a zone killed; 70 s | 19,666 | 119 | 16 / 124 / 274 | 59 | 10.9% | slowest Schnorr request 1,386 |
+
+No signature was invalid. Refusals stayed between 26,000 and 38,000 a minute, so shedding held an overloaded group steady for 15 minutes.
+
+The floor was 20 ms before the load began. The rest is queueing that the load itself caused, so being within this floor says little. Nodes and generators used 166 cores,
+and the tunnels about 100. The machines were 59% busy in the mean and 78% at most. The profile of 7 nodes is flat: field multiplication 10%, single AES blocks 10%, system calls 9%.
+
+Check the keys per group before starting the clock. A conclusive run needs the 960 cores for about 22 minutes, or 350 core-hours.

@@ -2,8 +2,8 @@
 
 A failing fault test is answered by fixing the system. A test that was itself wrong needs a replacement that is as
 strict, checked by someone who did not write it. A model that wrote none of these changes read every commit up to
-92ba3ec that modifies a fault test, a checker or a harness, another model those up to eab907d, and a third those up to
-84757f8. Renames and pure additions are left out.
+92ba3ec that modifies a fault test, a checker or a harness, another model those up to eab907d, and further ones those up to
+4bad17a. Renames and pure additions are left out.
 
 ## Weaker, and made strict again
 
@@ -14,8 +14,11 @@ strict, checked by someone who did not write it. A model that wrote none of thes
 | 31fe923 | A member that fails right after its reply counts as an acknowledger. | The checker was wrong, but then skipped the erasure check (P3) for that member. Added in 75aee27. |
 | a258306 | The test of abandoned attempts forges a heartbeat every 20 ms, and sent 2 requests instead of 3. | The flood was a defect of the test. The third request is back in 75aee27. The test fails if a new boot ID ends an exclusion. |
 | 43b823a | The independent check ignored the record in the answer to a repeated request. | One member's record may be old, as the docs now say. It must again hold a state and an owner that were once set. |
+| c1c7441 | The test of the pool's depth moved from a round trip of 1 ms to 30 ms. | It follows an intended change, but left the new thresholds untested. 1c08c04 tests them. |
+| 9946870 | The shedding test replaced clients' sessions with a peer's. | It has both since 37a0455. |
+| 0c895f6 | CI ran 8 packages at a time under the race detector, after a creation test failed. | It broke the rule and hid a defect of the SDK. Reverted, and fixed in e286877. |
 
-After these changes 3,000 simulator seeds and 2 runs of the independent check broke none of the tightened rules.
+After the first five, 3,000 simulator seeds and 2 runs of the independent check broke none of the tightened rules.
 
 ## Weaker, and open
 
@@ -48,6 +51,8 @@ After these changes 3,000 simulator seeds and 2 runs of the independent check br
 | ec874f8, 4f877a0 | The shedding test's setups have recent progress, and 2 peers are slow instead of 1. | It follows an intended change of the product. The same thresholds and counts, and 1 slow peer must now cause no refusal. |
 | 30079c5 | The transport tests wait for every channel, and check authorization on both signing channels. | Stricter. No test delayed or disconnected only one of the two; `ecdsa_channels_test.go` now does. |
 | 19f1b75, 5b24e68, f0dcec0 | The credential wait is tested through `admitRequest`. | Stricter: the same durations, and now the error codes too. ca4c93f, 7bffb80 and 91da146 only add tests. |
+| 96aa0db | The nodes of a small local cluster have sessions of their own again, after a trace test failed without them. | As strict as before d42fd10. No assertion, timeout or workload changed. |
+| 7e4ca3b | The independent check has 2 more rules and a burst of requests. | Stricter. |
 
 ## Expiry after an unreported return
 
