@@ -41,3 +41,8 @@ not measured on separate machines.
 
 **Profile-guided optimization** was the first guess, and gained nothing. The compiler inlines the field additions but not the multiplication. It
 would also make the first build slower. `SCHED_BATCH` for the nodes saved about 5% of their CPU, and did not lower p99 (2 runs on a busy host).
+
+## Repeated runs
+
+On b8edd0e, p99 was 6.0, 5.4 and 37 ms with 14 generator threads, and 7.7, 5.7 and 17 ms by default: within 10 ms in 4 of 6 runs. On f924786, with the same Schnorr
+code and the same CPU per signature, it was so in 2 of 8. With 25 of 32 cores busy, the target needs a host that takes almost no CPU time.

@@ -62,7 +62,7 @@ The first guess for seed 1094 was a stale answer: a peer claims a certified inde
 asked again. The times in the trace ruled that out, but the case was open in the code, so such a peer is now asked again.
 
 The run of 100,000 seeds at 62dc421 had only the 3 failures above. Those at c7fd5d4 and 055b9b0 were stopped after about 55,000 and 80,000 seeds, with one
-failure each. **All of seeds 1 to 100,000 pass at c1c7441**, in 55 minutes on 32 cores.
+failure each. **All of seeds 1 to 100,000 pass at c1c7441 and at 37a0455**, in 55 minutes or less on 32 cores.
 
 ## Limits that it showed
 
