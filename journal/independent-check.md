@@ -122,6 +122,8 @@ covered all 16 scenarios. A dash marks a figure that is not recorded.
 | 37a0455 | 1 | 19,557 | 5,140 | 1,020 | 0 | 0 |
 | 37a0455 | 2 | 20,722 | 6,564 | 1,094 | 0 | 0 |
 | 37a0455 | 3 | 18,759 | 5,986 | 885 | 0 | 0 |
+| 45dee7a | 1 | - | 4,919 | 985 | 0 | 0 |
+| 45dee7a | 2 | - | 6,559 | 1,107 | 0 | 0 |
 
 All 16 violations on af583c2 are the second finding. The 3 inconclusive ones are refusals after 2.07 to 2.21 s, during
 which the checker itself stalled for 0.8 to 0.9 s. The violations on c7fd5d4 are the last two findings.
