@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/dilmun-keyvault/dilmun/internal/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 )
 
 // MaxBatchSize is the largest number of inputs of SignBatch.

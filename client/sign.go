@@ -11,15 +11,15 @@ import (
 	"gitlab.com/yawning/secp256k1-voi/secec"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
-	"github.com/dilmun-keyvault/dilmun/internal/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/apiwire"
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/routing"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
+	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
-	"github.com/dilmun-keyvault/dilmun/internal/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/walletkey"
 )
 
 // SignOptions are the optional parameters of Sign.

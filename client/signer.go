@@ -8,7 +8,7 @@ import (
 
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 
-	"github.com/dilmun-keyvault/dilmun/internal/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 )
 
 // SchnorrPublicKey is the 32-byte public key of BIP-340.

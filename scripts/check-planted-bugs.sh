@@ -9,7 +9,7 @@ set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
-[ $# -gt 0 ] || set -- "$root"/internal/simulator/testdata/planted/*.patch
+[ $# -gt 0 ] || set -- "$root"/internal/testing/simulator/testdata/planted/*.patch
 
 exit_code=0
 for patch_file in "$@"; do
@@ -18,7 +18,7 @@ for patch_file in "$@"; do
 	expected=$(sed -n 's/^Expected: //p' "$patch_file")
 	patch --silent --force --output="$build_directory/$name.go" "$source_file" "$patch_file"
 	printf '{"Replace": {"%s": "%s"}}' "$source_file" "$build_directory/$name.go" >"$build_directory/overlay.json"
-	go -C "$root" test -c -vet=off -overlay "$build_directory/overlay.json" -o "$build_directory/simulator.test" ./internal/simulator
+	go -C "$root" test -c -vet=off -overlay "$build_directory/overlay.json" -o "$build_directory/simulator.test" ./internal/testing/simulator
 
 	output=$("$build_directory/simulator.test" -test.run '^TestSeedRange$' -seeds "${SEEDS:-1-3000}" \
 		-processes "${PROCESSES:-$(getconf _NPROCESSORS_ONLN)}" -max-failures 1 || true)

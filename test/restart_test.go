@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/history"
-	"github.com/dilmun-keyvault/dilmun/internal/loadgen"
-	"github.com/dilmun-keyvault/dilmun/internal/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
 )
 
 func TestStaleMemberReturnsIntoSigningSet(t *testing.T) {

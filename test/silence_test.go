@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/dilmun-keyvault/dilmun/internal/history"
-	"github.com/dilmun-keyvault/dilmun/internal/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
 func TestSilentMembersOfEachKind(t *testing.T) {

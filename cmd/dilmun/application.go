@@ -15,7 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 )
 
 // application holds the flags that every command accepts.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/dilmun-keyvault/dilmun/internal/history"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
 type checkHistoryCommand struct {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 )
 
 type clusterCommand struct {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
 func TestDemoVerifiesAndCleansUp(t *testing.T) {

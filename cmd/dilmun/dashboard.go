@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/dashboard"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/dashboard"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/pki"
-	"github.com/dilmun-keyvault/dilmun/internal/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 // testFleet follows docs/operations.md. A machine is a loopback address with a

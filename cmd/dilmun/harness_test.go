@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/fleetstatus"
-	"github.com/dilmun-keyvault/dilmun/internal/history"
-	"github.com/dilmun-keyvault/dilmun/internal/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
 const (

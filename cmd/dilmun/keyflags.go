@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 // publicKeyFlag is an Ed25519 or P-256 public key, in hex or as the name of a PEM file.

@@ -18,8 +18,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/dilmun-keyvault/dilmun/internal/pki"
-	"github.com/dilmun-keyvault/dilmun/internal/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 // usageExitCode reports a command line that cannot be parsed. Other failures exit with 1.

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/node"
-	"github.com/dilmun-keyvault/dilmun/internal/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 type nodeCommand struct {

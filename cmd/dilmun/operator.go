@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/provision"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 // operatorSession is an open operator directory, with a client once it has a topology.

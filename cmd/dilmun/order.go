@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/fleetstatus"
-	"github.com/dilmun-keyvault/dilmun/internal/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 // The times for which a replacement waits for the other members.

@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 )
 
 // pathFlag is a non-hardened BIP-32 path.

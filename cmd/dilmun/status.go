@@ -7,8 +7,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/fleetstatus"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 )
 
 // maxListedNodeCount is the size of the largest cluster whose healthy nodes the status lists by default.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/apiserver/apitest"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiserver/apitest"
 )
 
 func TestExampleSignsWithBothKeys(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/dilmun-keyvault/dilmun/internal/protocol/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 )
 
 const (

@@ -3,12 +3,12 @@ package node
 import (
 	"context"
 
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/keyring"
-	"github.com/dilmun-keyvault/dilmun/internal/protocol/member"
-	"github.com/dilmun-keyvault/dilmun/internal/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
-	"github.com/dilmun-keyvault/dilmun/internal/topology"
 )
 
 // backend implements apiserver.Backend.

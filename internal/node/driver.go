@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/protocol/member"
-	"github.com/dilmun-keyvault/dilmun/internal/roster"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 const (

@@ -21,12 +21,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/audit"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/node"
-	"github.com/dilmun-keyvault/dilmun/internal/pki"
-	"github.com/dilmun-keyvault/dilmun/internal/provision"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/node/audit"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 const testTimeout = 2 * time.Minute

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
 const (

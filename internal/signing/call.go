@@ -3,7 +3,7 @@ package signing
 import (
 	"context"
 
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 )
 
 // Call is a request in progress. Its caller must call Wait, once and without delay.

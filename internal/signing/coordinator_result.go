@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // findDenial returns a denial whose code 4 members have given. Fewer may all be

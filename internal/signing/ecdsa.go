@@ -6,11 +6,11 @@ import (
 
 	secp256k1 "gitlab.com/yawning/secp256k1-voi"
 
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // The payloads of an ECDSA session. A start has none.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // signAcrossRefresh requires a signature for each of a stream of requests, and no fault.

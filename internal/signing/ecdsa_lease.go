@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // voleLease registers a session with the pool, which supplies it with one VOLE

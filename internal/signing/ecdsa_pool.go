@@ -10,8 +10,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
-	"github.com/dilmun-keyvault/dilmun/internal/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // The pairwise payloads. R is the member that is the receiver of the VOLEs, and

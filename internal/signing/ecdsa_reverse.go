@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // A pair that needs both directions runs base OTs for only one, the parent.

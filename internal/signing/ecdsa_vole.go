@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/bufferpool"
+	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
-	"github.com/dilmun-keyvault/dilmun/internal/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
 const (

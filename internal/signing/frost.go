@@ -3,12 +3,12 @@ package signing
 import (
 	"slices"
 
-	"github.com/dilmun-keyvault/dilmun/internal/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
-	"github.com/dilmun-keyvault/dilmun/internal/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // The payloads of the FROST protocol:

@@ -15,17 +15,17 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing/sharingtest"
-	"github.com/dilmun-keyvault/dilmun/internal/history"
-	"github.com/dilmun-keyvault/dilmun/internal/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/keyring"
-	"github.com/dilmun-keyvault/dilmun/internal/roster"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/simulator/eventqueue"
-	"github.com/dilmun-keyvault/dilmun/internal/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/eventqueue"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
-	"github.com/dilmun-keyvault/dilmun/internal/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // protocol is the part of signing that is specific to one scheme. An attempt is:

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/dilmun-keyvault/dilmun/internal/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // Integers are big endian. A field marked * has a uvarint length before it, and

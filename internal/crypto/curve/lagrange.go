@@ -3,7 +3,7 @@ package curve
 import (
 	"fmt"
 
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // LagrangeDenominator is 6!, a multiple of the denominator of every Lagrange

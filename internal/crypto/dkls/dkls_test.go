@@ -16,7 +16,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 var firstSigners = seat.NewSet(0, 1, 2, 3)

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // ed25519Cofactor multiplies the secret nonce, as ClearCofactor does its commitment.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // weightSize makes a wrong vector pass with probability 2^-128, provided that

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // Public shares and key vectors carry P/8 on Ed25519, and ExpandKeyVector

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // PRF(seed, slot) is the little-endian integer in bytes 48*slot to 48*slot+47

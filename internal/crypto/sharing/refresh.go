@@ -2,7 +2,7 @@ package sharing
 
 import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // AddZeroSharing moves self's shares to the next epoch, in place. With x the

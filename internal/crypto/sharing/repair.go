@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // ComputeRepairPart returns self's summand of the recipient's shares: its own

@@ -20,7 +20,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/dilmun-keyvault/dilmun/internal/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // MaxSlotCount bounds the length of every vector. Slots are 16-bit numbers.

@@ -1,0 +1,159 @@
+package apitest
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// Group stands in for the log of one group.
+type Group struct {
+	number uint16
+	nodes  []*Node
+
+	mutex      sync.Mutex
+	memberKeys [seat.Count]ed25519.PrivateKey
+	roster     roster.Roster
+	links      []roster.Link
+	// shards has one shard per curve, whose number is the curve's ID.
+	shards   map[curve.ID]*keyring.ShardKeys
+	capacity int
+	outcomes map[string]outcome
+}
+
+// outcome is the recorded answer to a request ID. Without keys it is Redirected.
+type outcome struct {
+	bodyDigest [32]byte
+	keys       []keyid.ID
+}
+
+func newGroup(number uint16) *Group {
+	g := &Group{number: number, capacity: ShardSize, shards: map[curve.ID]*keyring.ShardKeys{}, outcomes: map[string]outcome{}}
+	for i := range g.memberKeys {
+		g.memberKeys[i] = DeriveKey(fmt.Sprint("member", number, i))
+		g.roster.Keys[i] = roster.GetPublicKey(g.memberKeys[i])
+	}
+	for _, id := range []curve.ID{curve.Ed25519, curve.Secp256k1} {
+		g.shards[id] = &keyring.ShardKeys{Group: number, Shard: uint32(id), Curve: id, ChainSeed: [32]byte{byte(number), 1}}
+	}
+	return g
+}
+
+// SetCapacity sets the number of slots per curve.
+func (g *Group) SetCapacity(slotCount int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.capacity = slotCount
+}
+
+// CountKeys returns the number of assigned slots.
+func (g *Group) CountKeys() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.shards[curve.Ed25519].Slots) + len(g.shards[curve.Secp256k1].Slots)
+}
+
+// RotateMemberKey gives a seat a new member key, and returns the replaced one.
+func (g *Group) RotateMemberKey(index seat.Index) ed25519.PrivateKey {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	replaced, next := g.memberKeys[index], DeriveKey(fmt.Sprint("rotated", g.number, g.roster.Version))
+	g.roster.Version++
+	g.roster.Keys[index] = roster.GetPublicKey(next)
+	certificate := roster.Certificate{Position: roster.Position{Index: g.roster.Version, RosterDigest: g.roster.ComputeDigest()}}
+	digest := certificate.Position.ComputeDigest(roster.Scope{ClusterID: ClusterID, Group: g.number})
+	for i := range seat.Threshold {
+		certificate.Signatures[i] = ed25519.Sign(g.memberKeys[i], digest[:])
+	}
+	g.memberKeys[index], g.links = next, append(g.links, roster.Link{Roster: g.roster, Certificate: certificate})
+	return replaced
+}
+
+func (g *Group) publishKeys() {
+	for _, shard := range g.shards {
+		snapshot := *shard
+		snapshot.Slots, snapshot.PublicKeys = slices.Clone(shard.Slots), slices.Clone(shard.PublicKeys)
+		for _, node := range g.nodes {
+			if !node.faults.IsLagging {
+				node.ring.SetKeys(&snapshot)
+			}
+		}
+	}
+}
+
+func (g *Group) applyRequest(request *auth.Request) (keys []keyring.Key, err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	recorded, isRepeated := g.outcomes[request.RequestID]
+	if !isRepeated {
+		recorded = outcome{bodyDigest: request.GetBodyDigest(), keys: []keyid.ID{request.KeyID}}
+		if request.Operation == auth.CreateKey {
+			recorded.keys, err = g.createKeys(request)
+		} else {
+			err = g.updateKey(request)
+		}
+		if err != nil {
+			return nil, err
+		}
+		g.outcomes[request.RequestID] = recorded
+		g.publishKeys()
+	}
+	if recorded.bodyDigest != request.GetBodyDigest() {
+		return nil, apierror.New(apierror.Conflict, "the request ID was used with another body")
+	}
+	if len(recorded.keys) == 0 {
+		return nil, apierror.New(apierror.Redirected, "the group has no free slot")
+	}
+	for _, id := range recorded.keys {
+		keys = append(keys, g.shards[id.Scheme.GetCurve()].GetKey(int(id.Slot)))
+	}
+	return keys, nil
+}
+
+func (g *Group) createKeys(request *auth.Request) (ids []keyid.ID, err error) {
+	shard := g.shards[request.Scheme.GetCurve()]
+	if len(shard.Slots)+int(request.Count) > g.capacity {
+		if request.AllowRedirect {
+			return nil, nil
+		}
+		return nil, apierror.New(apierror.NoCapacity, "the group has no free slot")
+	}
+	for range request.Count {
+		slot := len(shard.Slots)
+		shard.PublicKeys = append(shard.PublicKeys, derivePublicKey(keyid.ID{Group: g.number, Slot: uint16(slot), Scheme: request.Scheme})...)
+		shard.Slots = append(shard.Slots, keyring.Slot{Scheme: request.Scheme, Owner: request.Owner})
+		ids = append(ids, shard.GetKey(slot).ID)
+	}
+	return ids, nil
+}
+
+func (g *Group) updateKey(request *auth.Request) error {
+	shard := g.shards[request.KeyID.Scheme.GetCurve()]
+	slot := &shard.Slots[request.KeyID.Slot]
+	if err := request.VerifyOwner(ClusterID, slot.Owner); err != nil {
+		return err
+	}
+	switch request.Operation {
+	case auth.RefreshKey:
+		shard.Epoch++
+	case auth.DisableKey, auth.CancelDeletion:
+		slot.State, slot.DeleteAtMS = keyring.KeyDisabled, 0
+	case auth.EnableKey:
+		slot.State = keyring.KeyEnabled
+	case auth.ScheduleDeletion:
+		slot.State, slot.DeleteAtMS = keyring.KeyPendingDeletion, time.Now().UnixMilli()+request.DeletionDelayMS
+	case auth.SetOwner:
+		slot.Owner = request.Owner
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package apiserver
+
+import (
+	"context"
+	"crypto/x509"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
+	"github.com/dilmun-keyvault/dilmun/internal/signing"
+)
+
+// Backend is the node behind the API. Its methods are called concurrently, and
+// must return when ctx ends. An error without an apierror code reaches the
+// client as Unavailable. Every request has passed VerifyCredential and CheckExpiry.
+type Backend interface {
+	// GetTopology returns the newest topology without blocking.
+	GetTopology() *topology.Signed
+	// AdoptTopology adopts a newer document; GetTopology then returns it.
+	AdoptTopology(ctx context.Context, document []byte) error
+	// Sign coordinates a signature with a key of this group. It returns
+	// KeyDisabled or PermissionDenied only if 4 signers gave that code.
+	Sign(ctx context.Context, request *auth.Request) (*signing.Result, error)
+	// Submit runs a create, refresh or lifecycle request through the group's log.
+	Submit(ctx context.Context, request *auth.Request) ([]keyring.Key, error)
+	// GetStatus returns a snapshot of the member.
+	GetStatus(ctx context.Context) (member.Status, error)
+	// ListRosterLinks returns consecutive links after the given roster version.
+	ListRosterLinks(ctx context.Context, afterVersion uint64) ([]roster.Link, error)
+	// Attest signs digest with the member key of the returned roster version.
+	Attest(ctx context.Context, digest [32]byte) (rosterVersion uint64, signature []byte, err error)
+}
+
+// Config holds everything that a Server uses.
+type Config struct {
+	// Node is this node's number in the topology.
+	Node    int
+	Backend Backend
+	Ring    *keyring.Ring
+	// Direct serves the clients that coordinate for themselves. It may be nil.
+	Direct *direct.Server
+	// GetSignerTotals is signing.Service.GetSignerTotals. It may be nil.
+	GetSignerTotals func() (count uint64, duration time.Duration)
+	// Roots verifies the nodes to which requests are forwarded.
+	Roots *x509.CertPool
+	// Dialer opens the connections to those nodes. It may be nil.
+	Dialer *net.Dialer
+	Logger *slog.Logger
+	// Registerer receives the request metrics. It may be nil.
+	Registerer prometheus.Registerer
+}

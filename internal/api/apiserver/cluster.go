@@ -1,0 +1,110 @@
+package apiserver
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// clusterService implements dilmunv1connect.ClusterServiceHandler. Only
+// GetStatus needs a credential: the other methods carry public data that proves itself.
+type clusterService struct{ *Server }
+
+func (s clusterService) GetStatus(ctx context.Context, message *dilmunv1.GetStatusRequest) (*dilmunv1.GetStatusResponse, error) {
+	return handleRequest(ctx, s.Server, auth.GetStatus, message, handler[dilmunv1.GetStatusResponse]{serve: s.serveStatus})
+}
+
+func (s *Server) serveStatus(ctx context.Context, _ *auth.Request) (*dilmunv1.GetStatusResponse, error) {
+	status, err := s.config.Backend.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		return nil, err
+	}
+	response := &dilmunv1.GetStatusResponse{
+		Node: uint32(s.config.Node), WaitingFor: status.WaitingFor, Remedy: status.Remedy,
+		Leader: -1, Term: status.Term, CertifiedIndex: status.CertifiedIndex,
+		TopologyVersion: s.config.Backend.GetTopology().Version, RosterVersion: status.Roster.Version,
+		ShardCount: uint32(status.ShardCount), KeyCount: uint32(status.KeyCount),
+		SpareEd25519Keys: uint32(status.SpareEd25519Keys), SpareSecp256K1Keys: uint32(status.SpareSecp256k1Keys),
+		OldestShareAgeMs: status.OldestShareAge.Milliseconds(), RetainedBytes: status.RetainedBytes,
+		Counters: &dilmunv1.Counters{
+			AppliedEpochs: status.Counters.AppliedEpochs, RefreshedKeys: status.Counters.RefreshedKeys,
+			GeneratedKeys: status.Counters.GeneratedKeys, RepairedShards: status.Counters.RepairedShards,
+			CpuTimeUs: uint64(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Microseconds()),
+		},
+	}
+	if s.config.GetSignerTotals != nil {
+		count, duration := s.config.GetSignerTotals()
+		response.Counters.Signatures, response.Counters.SignTimeUs = count, uint64(duration.Microseconds())
+	}
+	if status.Leader >= 0 {
+		response.Leader = int32(topology.GetNodeNumber(s.group, seat.Index(status.Leader)))
+	}
+	for _, view := range status.Seats {
+		response.Seats = append(response.Seats, &dilmunv1.SeatStatus{
+			State: string(view.State), PendingUpdates: uint32(view.PendingUpdates), AbsenceMs: view.Absence.Milliseconds(),
+		})
+	}
+	for _, alert := range status.Alerts {
+		response.Alerts = append(response.Alerts, &dilmunv1.Alert{Name: string(alert.Name), Message: alert.Message})
+	}
+	return response, nil
+}
+
+func (s clusterService) GetTopology(_ context.Context, message *dilmunv1.GetTopologyRequest) (*dilmunv1.GetTopologyResponse, error) {
+	current := s.config.Backend.GetTopology()
+	response := &dilmunv1.GetTopologyResponse{Version: current.Version}
+	if message.GetKnownVersion() == 0 || current.Version > message.GetKnownVersion() {
+		response.Document = current.Document
+	}
+	return response, nil
+}
+
+func (s clusterService) PushTopology(ctx context.Context, message *dilmunv1.PushTopologyRequest) (*dilmunv1.PushTopologyResponse, error) {
+	if err := s.config.Backend.AdoptTopology(ctx, message.GetDocument()); err != nil {
+		failure := apiwire.DecodeError(err)
+		if apierror.GetCode(err) == apierror.Internal && ctx.Err() == nil {
+			failure = apierror.New(apierror.InvalidArgument, "%v", err)
+		}
+		return nil, apiwire.EncodeError(failure)
+	}
+	return &dilmunv1.PushTopologyResponse{Version: s.config.Backend.GetTopology().Version}, nil
+}
+
+func (s clusterService) ListRosterLinks(ctx context.Context, message *dilmunv1.ListRosterLinksRequest) (*dilmunv1.ListRosterLinksResponse, error) {
+	links, err := s.config.Backend.ListRosterLinks(ctx, message.GetAfterVersion())
+	if err != nil {
+		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
+	}
+	response := &dilmunv1.ListRosterLinksResponse{}
+	for i := range links {
+		response.Links = append(response.Links, codec.Marshal(&links[i]))
+	}
+	return response, nil
+}
+
+func (s clusterService) Probe(_ context.Context, message *dilmunv1.ProbeRequest) (*dilmunv1.ProbeResponse, error) {
+	// The order matters: a member that starts serving in between has loaded its keys.
+	response := &dilmunv1.ProbeResponse{IsServing: s.config.Ring.IsServing()}
+	if message.GetKeyId() != "" {
+		id, err := keyid.Parse(message.GetKeyId())
+		if err != nil {
+			return nil, apiwire.EncodeError(apiwire.DecodeError(err))
+		}
+		_, err = s.config.Ring.FindKey(id)
+		response.HasKey = err == nil
+	}
+	return response, nil
+}

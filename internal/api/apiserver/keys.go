@@ -1,0 +1,167 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"time"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
+)
+
+// attestTimeout bounds the wait for a busy control plane.
+const attestTimeout = time.Second
+
+// keyService implements dilmunv1connect.KeyServiceHandler.
+type keyService struct{ *Server }
+
+// attestKeys returns nil if this member cannot attest. The keys are still
+// useful to a client that trusts the node, and the SDK asks another member.
+func (s *Server) attestKeys(ctx context.Context, request *auth.Request, keys []*dilmunv1.Key) *dilmunv1.Attestation {
+	ctx, cancel := context.WithTimeout(ctx, attestTimeout)
+	defer cancel()
+	statement := request.BuildStatement(s.config.Backend.GetTopology().ClusterID)
+	rosterVersion, signature, err := s.config.Backend.Attest(ctx, apiwire.DigestKeys(statement, keys))
+	if err != nil {
+		return nil
+	}
+	return &dilmunv1.Attestation{Node: uint32(s.config.Node), RosterVersion: rosterVersion, Signature: signature}
+}
+
+func (s keyService) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequest) (*dilmunv1.CreateKeysResponse, error) {
+	return handleRequest(ctx, s.Server, auth.CreateKey, message, handler[dilmunv1.CreateKeysResponse]{s.serveCreateKeys, apiwire.SendCreateKeys})
+}
+
+func (s *Server) serveCreateKeys(ctx context.Context, request *auth.Request) (*dilmunv1.CreateKeysResponse, error) {
+	keys, err := s.config.Backend.Submit(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	messages := apiwire.EncodeKeys(keys...)
+	return &dilmunv1.CreateKeysResponse{Keys: messages, Attestation: s.attestKeys(ctx, request, messages)}, nil
+}
+
+func (s keyService) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.GetKeyResponse, error) {
+	return handleRequest(ctx, s.Server, auth.GetKey, message, handler[dilmunv1.GetKeyResponse]{s.serveGetKey, apiwire.SendGetKey})
+}
+
+func (s *Server) serveGetKey(ctx context.Context, request *auth.Request) (*dilmunv1.GetKeyResponse, error) {
+	// A member that does not serve may have forgotten a change that it acknowledged.
+	mayAttest := s.config.Ring.IsServing()
+	key, err := s.findKey(ctx, request.KeyID)
+	if err != nil {
+		return nil, err
+	}
+	messages := apiwire.EncodeKeys(key)
+	root := walletkey.Root{Scheme: key.ID.Scheme, PublicKey: key.PublicKey, ChainCode: messages[0].GetChainCode()}
+	addresses, err := root.DeriveAddresses(walletkey.AddressOptions{})
+	if err != nil {
+		return nil, err
+	}
+	response := &dilmunv1.GetKeyResponse{
+		Key:       messages[0],
+		Addresses: map[string]string{"solana": addresses.Solana, "ethereum": addresses.Ethereum, "bitcoin": addresses.Bitcoin},
+	}
+	maps.DeleteFunc(response.Addresses, func(_, address string) bool { return address == "" })
+	if root.Scheme != keyid.Ed25519 {
+		if response.Xpub, err = root.FormatXpub(nil); err != nil {
+			return nil, err
+		}
+	}
+	if mayAttest {
+		response.Attestation = s.attestKeys(ctx, request, messages)
+	}
+	return response, nil
+}
+
+func (s keyService) ListKeys(ctx context.Context, message *dilmunv1.ListKeysRequest) (*dilmunv1.ListKeysResponse, error) {
+	return handleRequest(ctx, s.Server, auth.ListKeys, message, handler[dilmunv1.ListKeysResponse]{s.serveListKeys, apiwire.SendListKeys})
+}
+
+func (s *Server) serveListKeys(_ context.Context, request *auth.Request) (*dilmunv1.ListKeysResponse, error) {
+	if !s.config.Ring.IsServing() {
+		return nil, apierror.New(apierror.Unavailable, "this member is not serving, so its list of keys may be incomplete")
+	}
+	firstSlot, pageSize := 0, int(cmp.Or(request.Count, auth.MaxPageSize))
+	if !request.KeyID.IsZero() {
+		firstSlot = int(request.KeyID.Slot) + 1
+	}
+	keys := s.config.Ring.ListKeys(request.KeyID.Shard, firstSlot, pageSize+1)
+	return &dilmunv1.ListKeysResponse{Keys: apiwire.EncodeKeys(keys[:min(len(keys), pageSize)]...), HasMore: len(keys) > pageSize}, nil
+}
+
+func (s keyService) Sign(ctx context.Context, message *dilmunv1.SignRequest) (*dilmunv1.SignResponse, error) {
+	return handleRequest(ctx, s.Server, auth.Sign, message, handler[dilmunv1.SignResponse]{s.serveSign, apiwire.SendSign})
+}
+
+func (s *Server) serveSign(ctx context.Context, request *auth.Request) (*dilmunv1.SignResponse, error) {
+	key, err := s.findKey(ctx, request.KeyID)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.config.Backend.Sign(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	response := &dilmunv1.SignResponse{
+		Signature: result.Signature, RecoveryId: uint32(result.RecoveryID), Epoch: result.Epoch,
+		PublicKey: result.PublicKey, RootPublicKey: key.PublicKey,
+	}
+	for index := range result.Signers.All() {
+		response.Signers = append(response.Signers, uint32(topology.GetNodeNumber(s.group, index)))
+	}
+	if len(request.Path) > 0 {
+		chainCode := key.GetChainCode()
+		response.ChainCode = chainCode[:]
+	}
+	return response, nil
+}
+
+func (s keyService) RefreshKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return s.handleUpdate(ctx, auth.RefreshKey, message)
+}
+
+func (s keyService) DisableKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return s.handleUpdate(ctx, auth.DisableKey, message)
+}
+
+func (s keyService) EnableKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return s.handleUpdate(ctx, auth.EnableKey, message)
+}
+
+func (s keyService) ScheduleDeletion(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return s.handleUpdate(ctx, auth.ScheduleDeletion, message)
+}
+
+func (s keyService) CancelDeletion(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return s.handleUpdate(ctx, auth.CancelDeletion, message)
+}
+
+func (s keyService) SetOwner(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return s.handleUpdate(ctx, auth.SetOwner, message)
+}
+
+func (s *Server) handleUpdate(ctx context.Context, operation auth.Operation, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return handleRequest(ctx, s, operation, message, handler[dilmunv1.UpdateKeyResponse]{s.serveUpdate, apiwire.SendUpdateKey})
+}
+
+func (s *Server) serveUpdate(ctx context.Context, request *auth.Request) (*dilmunv1.UpdateKeyResponse, error) {
+	if _, err := s.findKey(ctx, request.KeyID); err != nil {
+		return nil, err
+	}
+	keys, err := s.config.Backend.Submit(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(keys) != 1 {
+		return nil, apierror.New(apierror.Internal, "%v returned %d keys, expected 1", request.Operation, len(keys))
+	}
+	messages := apiwire.EncodeKeys(keys...)
+	return &dilmunv1.UpdateKeyResponse{Key: messages[0], Attestation: s.attestKeys(ctx, request, messages)}, nil
+}

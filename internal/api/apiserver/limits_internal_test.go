@@ -1,0 +1,48 @@
+package apiserver
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+)
+
+func TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, pool := &Server{running: make(chan struct{}, 1)}, &pendingPool{capacity: 1}
+		serveRequest := func(connection net.Conn, handle func(context.Context)) {
+			request := httptest.NewRequestWithContext(context.WithValue(t.Context(), connectionKey{}, connection), http.MethodPost, "/", nil)
+			handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { handle(request.Context()) })
+			server.limitRequests(handler, maxRequestSize, pool).ServeHTTP(httptest.NewRecorder(), request)
+		}
+		// The first request authenticates and the second does not. Both block in a write.
+		var connections [2]net.Conn
+		for i := range connections {
+			connections[i], _ = net.Pipe()
+			go serveRequest(connections[i], func(ctx context.Context) {
+				if i > 0 || server.acquireSlot(ctx) == nil {
+					_, _ = connections[i].Write([]byte("response"))
+				}
+			})
+			synctest.Wait()
+		}
+		start := time.Now()
+		serveRequest(nil, func(ctx context.Context) {
+			require.Equal(t, apierror.Overloaded, apierror.GetCode(server.acquireSlot(ctx)))
+		})
+		require.Equal(t, evictionTimeout, time.Since(start))
+		require.Len(t, server.running, 1)
+
+		connections[0].Close()
+		synctest.Wait()
+		require.Empty(t, server.running)
+		require.Zero(t, pool.tickets.Len())
+	})
+}

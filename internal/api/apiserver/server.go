@@ -1,0 +1,147 @@
+// Package apiserver serves the public API over Connect, gRPC and gRPC-Web. It
+// authenticates and rate-limits each request, passes it to the node's Backend,
+// and forwards one that another node must serve.
+package apiserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
+)
+
+const (
+	// The limits on a request body allow for base64 in JSON.
+	maxRequestSize = 2 * auth.MaxMessageSize
+	maxPushSize    = topology.MaxDocumentSize * 3 / 2
+	maxHeaderSize  = 16 << 10
+	// maxRunningRequests bounds the authenticated requests in progress, and with it their memory.
+	maxRunningRequests = 8192
+	// The capacities of the pendingPool of PushTopology, and of that of all other methods.
+	maxPendingPushes   = 4
+	maxPendingRequests = 8192
+	maxStreamCount     = 4096
+
+	readTimeout     = 10 * time.Second
+	writeTimeout    = 60 * time.Second
+	idleTimeout     = 10 * time.Minute
+	shutdownTimeout = 2 * time.Second
+)
+
+// Server is the API of one node.
+type Server struct {
+	config   Config
+	group    uint16
+	mux      *http.ServeMux
+	router   *routing.Router
+	follower *routing.TopologyFollower
+	limiter  rateLimiter
+	metrics  *metrics
+	// credentialWaitCount counts the calls of verifyCredential that wait.
+	credentialWaitCount atomic.Int64
+	// running holds one element per authenticated request of the key service that is in progress.
+	running chan struct{}
+}
+
+// New returns a server that is ready to handle requests.
+func New(config Config) *Server {
+	s := &Server{config: config, mux: http.NewServeMux(), metrics: newMetrics(config.Registerer)}
+	s.group, _ = topology.LocateNode(config.Node)
+	s.follower = routing.NewTopologyFollower(func() uint64 { return config.Backend.GetTopology().Version }, config.Backend.AdoptTopology)
+	s.router = routing.NewRouter(routing.Config{
+		Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, OnTopologyVersion: s.follower.ObserveVersion,
+	})
+
+	// Keys and signatures do not compress, and a decompressor is attack surface.
+	options := func(maxSize int) connect.HandlerOption {
+		return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxSize), connect.WithCompression("gzip", nil, nil))
+	}
+	s.running = make(chan struct{}, maxRunningRequests)
+	pending := &pendingPool{capacity: maxPendingRequests}
+	path, handler := dilmunv1connect.NewKeyServiceHandler(keyService{s}, options(maxRequestSize))
+	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
+	path, handler = dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options(maxRequestSize))
+	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
+	_, handler = dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options(maxPushSize))
+	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, s.limitRequests(handler, maxPushSize, &pendingPool{capacity: maxPendingPushes}))
+	return s
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header()[apiwire.TopologyVersionHeader] = []string{strconv.FormatUint(s.config.Backend.GetTopology().Version, 10)}
+	s.mux.ServeHTTP(writer, request)
+}
+
+// Serve accepts TLS connections on a plain listener until ctx ends, and then
+// gives the running requests time to finish. It closes listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+	server := &http.Server{
+		Handler: s, TLSConfig: tlsConfig, MaxHeaderBytes: maxHeaderSize,
+		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
+		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			// Closing the TLS connection would wait to write an alert.
+			return context.WithValue(ctx, connectionKey{}, connection.(*tls.Conn).NetConn())
+		},
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	if s.config.Direct != nil {
+		listener = s.config.Direct.RegisterProtocol(ctx, server, listener, s.chargeRateLimit)
+	}
+	tasks.Go(func() { s.pollTopology(ctx) })
+	tasks.Go(func() {
+		<-ctx.Done()
+		shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+		defer cancel()
+		if server.Shutdown(shutdownCtx) != nil {
+			server.Close()
+		}
+	})
+	err := server.ServeTLS(listener, "", "")
+	cancel()
+	tasks.Wait()
+	s.router.Close()
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+const topologyPollInterval = time.Second
+
+// pollTopology passes topologies between groups; members pass them on within a
+// group. It asks the same seat of the groups at distances 1, 2, 4 and so on, in
+// turn, so the number of connections and of rounds is logarithmic.
+func (s *Server) pollTopology(ctx context.Context) {
+	_, index := topology.LocateNode(s.config.Node)
+	for distance := 1; wait.Sleep(ctx, topologyPollInterval) == nil; distance *= 2 {
+		groupCount := len(s.config.Backend.GetTopology().Groups)
+		if distance >= groupCount {
+			distance = 1
+		}
+		if group := uint16((int(s.group) + distance) % groupCount); group != s.group {
+			node := s.router.GetNode(topology.GetNodeNumber(group, index))
+			if err := s.follower.PollTopology(ctx, []*routing.Node{node}, readTimeout); err != nil {
+				s.config.Logger.Debug("topology poll failed", "error", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package apiwire
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+)
+
+func encodeSampleKey(scheme keyid.Scheme) *dilmunv1.Key {
+	publicKey := append([]byte{oddYPrefix}, make([]byte, scheme.GetCurve().GetPointSize()-1)...)
+	return EncodeKeys(keyring.Key{ID: keyid.New(1, 2, 3, scheme, publicKey), PublicKey: publicKey})[0]
+}
+
+func TestErrorCodesSurviveEncoding(t *testing.T) {
+	for code := range connectCodes {
+		expected := apierror.New(code, "cause")
+		require.Equal(t, expected, DecodeError(EncodeError(expected)))
+	}
+	require.Equal(t, apierror.Unavailable, DecodeError(errors.New("connection refused")).Code)
+}
+
+func TestEachKeyFieldIsAttestedOrBound(t *testing.T) {
+	statement := []byte("statement")
+	expected := DigestKeys(statement, []*dilmunv1.Key{encodeSampleKey(keyid.BIP340)})
+	require.NotEqual(t, expected, DigestKeys([]byte("other"), []*dilmunv1.Key{encodeSampleKey(keyid.BIP340)}))
+	for field, change := range map[string]func(*dilmunv1.Key){
+		"key_id":       func(key *dilmunv1.Key) { key.KeyId = encodeSampleKey(keyid.ECDSA).KeyId },
+		"public_key":   func(key *dilmunv1.Key) { key.PublicKey[5] ^= 1 },
+		"has_odd_y":    func(key *dilmunv1.Key) { key.HasOddY = false },
+		"chain_code":   func(key *dilmunv1.Key) { key.ChainCode[0] ^= 1 },
+		"owner":        func(key *dilmunv1.Key) { key.Owner = []byte{1} },
+		"state":        func(key *dilmunv1.Key) { key.State = "disabled" },
+		"delete_at_ms": func(key *dilmunv1.Key) { key.DeleteAtMs = 1 },
+	} {
+		key := encodeSampleKey(keyid.BIP340)
+		change(key)
+		_, _, err := DecodePublicKey(key)
+		require.True(t, err != nil || DigestKeys(statement, []*dilmunv1.Key{key}) != expected, field)
+	}
+}
+
+func FuzzDecodePublicKey(f *testing.F) {
+	for _, scheme := range keyid.Schemes {
+		data, err := proto.Marshal(encodeSampleKey(scheme))
+		require.NoError(f, err)
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var key dilmunv1.Key
+		if proto.Unmarshal(data, &key) != nil {
+			return
+		}
+		if id, _, err := DecodePublicKey(&key); err == nil {
+			require.Equal(t, encodeSampleKey(id.Scheme).PublicKey, key.PublicKey)
+		}
+	})
+}
+
+func FuzzDecodeRequest(f *testing.F) {
+	data, err := proto.Marshal(&dilmunv1.SignRequest{
+		Authorization: &dilmunv1.Authorization{CredentialId: "c", RequestId: "r"}, KeyId: encodeSampleKey(keyid.Ed25519).KeyId, Message: []byte{1},
+	})
+	require.NoError(f, err)
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for operation, message := range map[auth.Operation]interface {
+			proto.Message
+			AuthorizedMessage
+		}{
+			auth.CreateKey: &dilmunv1.CreateKeysRequest{}, auth.ListKeys: &dilmunv1.ListKeysRequest{},
+			auth.Sign: &dilmunv1.SignRequest{}, auth.SetOwner: &dilmunv1.UpdateKeyRequest{},
+		} {
+			if proto.Unmarshal(data, message) != nil {
+				continue
+			}
+			request, err := DecodeRequest(operation, message)
+			if err == nil {
+				err = request.Validate()
+			}
+			require.Contains(t, []apierror.Code{"", apierror.InvalidArgument, apierror.Unauthenticated}, apierror.GetCode(err))
+		}
+	})
+}

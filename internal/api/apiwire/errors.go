@@ -1,0 +1,63 @@
+// Package apiwire converts between the protobuf messages of the public API and
+// the internal types. The server and the SDK share it.
+package apiwire
+
+import (
+	"errors"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+)
+
+var connectCodes = map[apierror.Code]connect.Code{
+	apierror.InvalidArgument:  connect.CodeInvalidArgument,
+	apierror.Unauthenticated:  connect.CodeUnauthenticated,
+	apierror.PermissionDenied: connect.CodePermissionDenied,
+	apierror.RequestExpired:   connect.CodeUnauthenticated,
+	apierror.KeyNotFound:      connect.CodeNotFound,
+	apierror.KeyDisabled:      connect.CodeFailedPrecondition,
+	apierror.KeyDeleted:       connect.CodeFailedPrecondition,
+	apierror.Conflict:         connect.CodeAlreadyExists,
+	apierror.Redirected:       connect.CodeFailedPrecondition,
+	apierror.Internal:         connect.CodeInternal,
+	apierror.NoCapacity:       connect.CodeResourceExhausted,
+	apierror.NoQuorum:         connect.CodeUnavailable,
+	apierror.Unavailable:      connect.CodeUnavailable,
+	apierror.Overloaded:       connect.CodeResourceExhausted,
+	apierror.RateLimited:      connect.CodeResourceExhausted,
+}
+
+// EncodeError returns the Connect error for err, with an ErrorDetail.
+func EncodeError(err *apierror.Error) *connect.Error {
+	code, isKnown := connectCodes[err.Code]
+	if !isKnown {
+		code = connect.CodeInternal
+	}
+	encoded := connect.NewError(code, errors.New(strings.ToValidUTF8(err.Message, "?")))
+	if detail, detailErr := connect.NewErrorDetail(&dilmunv1.ErrorDetail{Code: string(err.Code), Retryable: err.Code.IsRetryable()}); detailErr == nil {
+		encoded.AddDetail(detail)
+	}
+	return encoded
+}
+
+// DecodeError returns the apierror.Error that a non-nil err contains or
+// encodes. Any other error is a failure of one node or of the connection to it,
+// and gets the code Unavailable.
+func DecodeError(err error) *apierror.Error {
+	if coded, ok := errors.AsType[*apierror.Error](err); ok {
+		return coded
+	}
+	if encoded, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range encoded.Details() {
+			value, _ := detail.Value()
+			if known, ok := value.(*dilmunv1.ErrorDetail); ok && known.GetCode() != "" {
+				return &apierror.Error{Code: apierror.Code(known.GetCode()), Message: encoded.Message()}
+			}
+		}
+		return &apierror.Error{Code: apierror.Unavailable, Message: encoded.Message()}
+	}
+	return &apierror.Error{Code: apierror.Unavailable, Message: err.Error()}
+}

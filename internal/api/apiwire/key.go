@@ -1,0 +1,67 @@
+package apiwire
+
+import (
+	"fmt"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+)
+
+// The first byte of a compressed secp256k1 point (SEC 1, section 2.3.3).
+const evenYPrefix, oddYPrefix = 2, 3
+
+var stateNames = map[keyring.KeyState]string{
+	keyring.KeyEnabled: "enabled", keyring.KeyDisabled: "disabled",
+	keyring.KeyPendingDeletion: "pending_deletion", keyring.KeyDeleted: "deleted",
+}
+
+// EncodeKeys converts key records.
+func EncodeKeys(keys ...keyring.Key) []*dilmunv1.Key {
+	messages := make([]*dilmunv1.Key, len(keys))
+	for i := range keys {
+		key, scheme := &keys[i], keys[i].ID.Scheme
+		messages[i] = &dilmunv1.Key{
+			KeyId: key.ID.String(), Scheme: scheme.String(), PublicKey: scheme.FormatPublicKey(key.PublicKey),
+			Epoch: key.Epoch, State: stateNames[key.State], DeleteAtMs: key.DeleteAtMS, Owner: key.Owner,
+			HasOddY: scheme == keyid.BIP340 && key.PublicKey[0] == oddYPrefix,
+		}
+		if scheme != keyid.Ed25519 {
+			chainCode := key.GetChainCode()
+			messages[i].ChainCode = chainCode[:]
+		}
+	}
+	return messages
+}
+
+// DecodePublicKey returns the ID and the compressed public key of an untrusted
+// record, after checking that the ID is bound to that public key.
+func DecodePublicKey(key *dilmunv1.Key) (keyid.ID, []byte, error) {
+	id, err := keyid.Parse(key.GetKeyId())
+	if err != nil {
+		return keyid.ID{}, nil, fmt.Errorf("the key record has the invalid ID %.64q", key.GetKeyId())
+	}
+	compressed := key.GetPublicKey()
+	if id.Scheme == keyid.BIP340 {
+		compressed = append([]byte{evenYPrefix}, compressed...)
+		if key.GetHasOddY() {
+			compressed[0] = oddYPrefix
+		}
+	}
+	if len(compressed) != id.Scheme.GetCurve().GetPointSize() || !id.MatchesPublicKey(compressed) {
+		return keyid.ID{}, nil, fmt.Errorf("the public key in the record does not match key ID %v", id)
+	}
+	return id, compressed, nil
+}
+
+// DigestKeys returns what a member signs to attest that keys answer the request
+// with the given statement. The key IDs bind the public keys. The epoch is
+// left out, because members apply a refresh at different times.
+func DigestKeys(statement []byte, keys []*dilmunv1.Key) [32]byte {
+	rows := make([][5]any, len(keys))
+	for i, key := range keys {
+		rows[i] = [5]any{key.GetKeyId(), key.GetChainCode(), key.GetOwner(), key.GetState(), key.GetDeleteAtMs()}
+	}
+	return codec.ComputeDigest("key-attestation", statement, rows)
+}

@@ -1,0 +1,132 @@
+package apiwire
+
+import (
+	"context"
+	"math"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+)
+
+// HTTP headers of the API.
+const (
+	// DirectHeader on a request asks the node not to forward it, because the
+	// sender fails over by itself.
+	DirectHeader = "Dilmun-Direct"
+	// TopologyVersionHeader on a response names the node's topology version.
+	TopologyVersionHeader = "Dilmun-Topology-Version"
+)
+
+// AuthorizedMessage is a request message that carries an Authorization.
+type AuthorizedMessage interface {
+	GetAuthorization() *dilmunv1.Authorization
+}
+
+// DecodeRequest converts message and does not validate the result.
+func DecodeRequest(operation auth.Operation, message AuthorizedMessage) (*auth.Request, error) {
+	authorization := message.GetAuthorization()
+	request := &auth.Request{
+		Operation:    operation,
+		CredentialID: authorization.GetCredentialId(), RequestID: authorization.GetRequestId(), ExpiresAtMS: authorization.GetExpiresAtMs(),
+		Signature: authorization.GetSignature(), OwnerSignature: authorization.GetOwnerSignature(),
+	}
+	var keyID, scheme string
+	var group uint32
+	switch m := message.(type) {
+	case *dilmunv1.CreateKeysRequest:
+		group, scheme, request.Count, request.AllowRedirect, request.Owner = m.Group, m.Scheme, m.Count, m.AllowRedirect, m.Owner
+	case *dilmunv1.GetKeyRequest:
+		keyID = m.KeyId
+	case *dilmunv1.ListKeysRequest:
+		keyID, group, request.Count = m.KeyId, m.Group, m.Count
+	case *dilmunv1.SignRequest:
+		keyID, request.Message, request.Taproot, request.MerkleRoot, request.Path = m.KeyId, m.Message, m.Taproot, m.MerkleRoot, m.Path
+	case *dilmunv1.UpdateKeyRequest:
+		keyID, request.Owner, request.DeletionDelayMS = m.KeyId, m.Owner, m.DeletionDelayMs
+	}
+	if group > math.MaxUint16 {
+		return nil, apierror.New(apierror.InvalidArgument, "group is %d, expected at most %d", group, math.MaxUint16)
+	}
+	request.Group = uint16(group)
+	if err := request.KeyID.UnmarshalText([]byte(keyID)); err != nil {
+		return nil, err
+	}
+	if scheme != "" {
+		if err := request.Scheme.UnmarshalText([]byte(scheme)); err != nil {
+			return nil, err
+		}
+	}
+	if authorization == nil {
+		return nil, apierror.New(apierror.Unauthenticated, "the request has no authorization field")
+	}
+	return request, nil
+}
+
+// EncodeAuthorization returns the Authorization of a signed request.
+func EncodeAuthorization(r *auth.Request) *dilmunv1.Authorization {
+	return &dilmunv1.Authorization{
+		CredentialId: r.CredentialID, RequestId: r.RequestID, ExpiresAtMs: r.ExpiresAtMS,
+		Signature: r.Signature, OwnerSignature: r.OwnerSignature,
+	}
+}
+
+func formatKeyID(id keyid.ID) string {
+	if id.IsZero() {
+		return ""
+	}
+	return id.String()
+}
+
+// SendCreateKeys sends a CreateKey request to one node.
+func SendCreateKeys(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.Request) (*dilmunv1.CreateKeysResponse, error) {
+	return to.CreateKeys(ctx, &dilmunv1.CreateKeysRequest{
+		Authorization: EncodeAuthorization(r), Group: uint32(r.Group), Scheme: r.Scheme.String(),
+		Count: r.Count, AllowRedirect: r.AllowRedirect, Owner: r.Owner,
+	})
+}
+
+// SendGetKey sends a GetKey request to one node.
+func SendGetKey(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.Request) (*dilmunv1.GetKeyResponse, error) {
+	return to.GetKey(ctx, &dilmunv1.GetKeyRequest{Authorization: EncodeAuthorization(r), KeyId: formatKeyID(r.KeyID)})
+}
+
+// SendListKeys sends a ListKeys request to one node.
+func SendListKeys(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.Request) (*dilmunv1.ListKeysResponse, error) {
+	return to.ListKeys(ctx, &dilmunv1.ListKeysRequest{
+		Authorization: EncodeAuthorization(r), KeyId: formatKeyID(r.KeyID), Group: uint32(r.Group), Count: r.Count,
+	})
+}
+
+// SendSign sends a Sign request to one node.
+func SendSign(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.Request) (*dilmunv1.SignResponse, error) {
+	return to.Sign(ctx, &dilmunv1.SignRequest{
+		Authorization: EncodeAuthorization(r), KeyId: formatKeyID(r.KeyID),
+		Message: r.Message, Taproot: r.Taproot, MerkleRoot: r.MerkleRoot, Path: r.Path,
+	})
+}
+
+// SendUpdateKey sends a refresh or lifecycle request to one node.
+func SendUpdateKey(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.Request) (*dilmunv1.UpdateKeyResponse, error) {
+	message := &dilmunv1.UpdateKeyRequest{
+		Authorization: EncodeAuthorization(r), KeyId: formatKeyID(r.KeyID), Owner: r.Owner, DeletionDelayMs: r.DeletionDelayMS,
+	}
+	switch r.Operation {
+	case auth.RefreshKey:
+		return to.RefreshKey(ctx, message)
+	case auth.DisableKey:
+		return to.DisableKey(ctx, message)
+	case auth.EnableKey:
+		return to.EnableKey(ctx, message)
+	case auth.ScheduleDeletion:
+		return to.ScheduleDeletion(ctx, message)
+	case auth.CancelDeletion:
+		return to.CancelDeletion(ctx, message)
+	case auth.SetOwner:
+		return to.SetOwner(ctx, message)
+	default:
+		return nil, apierror.New(apierror.Internal, "%v is not an update of a key", r.Operation)
+	}
+}

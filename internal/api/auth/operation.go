@@ -1,0 +1,80 @@
+package auth
+
+import (
+	"fmt"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// Operation is what a request asks for. The numbers are stored in the log.
+type Operation uint8
+
+// The operations.
+const (
+	CreateKey Operation = iota + 1
+	GetKey
+	ListKeys
+	Sign
+	RefreshKey
+	DisableKey
+	EnableKey
+	ScheduleDeletion
+	CancelDeletion
+	SetOwner
+	GetStatus
+)
+
+// fieldSet is a bit mask of the fields of Request that depend on the operation.
+type fieldSet uint16
+
+const (
+	fieldKeyID fieldSet = 1 << iota
+	fieldGroup
+	fieldScheme
+	fieldCount
+	fieldAllowRedirect
+	fieldOwner
+	fieldDeletionDelay
+	fieldMessage
+	fieldTaproot
+	fieldMerkleRoot
+	fieldPath
+)
+
+type operationRule struct {
+	name               string
+	role               topology.Role
+	required, optional fieldSet
+}
+
+// SetOwner needs the sign role: on a key without an owner it gives nothing that
+// this role lacks, and on any other key the current owner must sign as well.
+var operationRules = [...]operationRule{
+	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner},
+	GetKey:           {"get_key", topology.RoleRead, fieldKeyID, 0},
+	ListKeys:         {"list_keys", topology.RoleRead, 0, fieldKeyID | fieldGroup | fieldCount},
+	Sign:             {"sign", topology.RoleSign, fieldKeyID, fieldMessage | fieldTaproot | fieldMerkleRoot | fieldPath},
+	RefreshKey:       {"refresh_key", topology.RoleOperate, fieldKeyID, 0},
+	DisableKey:       {"disable_key", topology.RoleOperate, fieldKeyID, 0},
+	EnableKey:        {"enable_key", topology.RoleOperate, fieldKeyID, 0},
+	ScheduleDeletion: {"schedule_deletion", topology.RoleOperate, fieldKeyID | fieldDeletionDelay, 0},
+	CancelDeletion:   {"cancel_deletion", topology.RoleOperate, fieldKeyID, 0},
+	SetOwner:         {"set_owner", topology.RoleSign, fieldKeyID | fieldOwner, 0},
+	GetStatus:        {"get_status", topology.RoleRead, 0, 0},
+}
+
+// IsValid reports whether o is a defined operation.
+func (o Operation) IsValid() bool { return o >= CreateKey && int(o) < len(operationRules) }
+
+// String returns the name of the operation in the signed statement.
+func (o Operation) String() string {
+	if !o.IsValid() {
+		return fmt.Sprintf("operation(%d)", uint8(o))
+	}
+	return operationRules[o].name
+}
+
+// RequiresOwner reports whether the operation needs the signature of the key's
+// owner, if the key has one. An operator can disable a key alone, but cannot
+// use it, transfer it or destroy it.
+func (o Operation) RequiresOwner() bool { return o == Sign || o == SetOwner || o == ScheduleDeletion }

@@ -1,0 +1,207 @@
+package exchange
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+)
+
+// ErrNotReady is returned by ParticipantHost.OfferUpdateKey if the member is about to
+// reach the subject's epoch, and then by Participant.HandleRequest.
+var ErrNotReady = errors.New("the member has not yet applied the epoch")
+
+// ParticipantHost is what a Participant needs from its member.
+type ParticipantHost interface {
+	GetState() *groupstate.State
+	// OfferUpdateKey durably stores a fresh update key for the subject, unless it has
+	// one: an earlier attempt may still commit. It returns the public half.
+	OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error)
+	// LoadShard returns a copy of the shard's secrets at the subject's epoch.
+	LoadShard(subject groupstate.Subject) (*shardstore.Shard, error)
+	// SignAsMember signs with the member key in the state's roster.
+	SignAsMember(digest [32]byte) []byte
+	GetClockMS() int64
+}
+
+// Participant answers the requests of one attempt at a time.
+type Participant struct {
+	Seat seat.Index
+	Host ParticipantHost
+
+	subject    groupstate.Subject
+	plan       *groupstate.Plan
+	planDigest [32]byte
+	// seeds holds this member's contributions after RoundDeal, and the seeds afterwards.
+	seeds []sharing.Seed
+	// last answers a repeated request.
+	last Response
+}
+
+// Erase zeroes the secrets of the running attempt.
+func (p *Participant) Erase() {
+	clear(p.seeds)
+	p.seeds = nil
+}
+
+// HandleRequest answers a request of the leader. It returns a nil response for a
+// request that is out of order, and a refusal together with any other error.
+func (p *Participant) HandleRequest(request *Request) (*Response, error) {
+	isSameAttempt := request.Attempt == p.last.Attempt
+	if isSameAttempt && request.Round == p.last.Round {
+		return new(p.last), nil
+	}
+	response := Response{Round: request.Round, Attempt: request.Attempt}
+	var err error
+	switch {
+	case !isSameAttempt && request.Round == RoundInvite && request.Subject != nil:
+		if response.Offer, err = p.Host.OfferUpdateKey(*request.Subject); errors.Is(err, ErrNotReady) {
+			return nil, err
+		}
+		p.Erase()
+		p.subject = *request.Subject
+	case !isSameAttempt:
+		// The member has restarted since its offer. The driver need not wait for its timeout.
+		response.IsRefusal = true
+		return &response, nil
+	case p.last.IsRefusal || request.Round != getNextRound(p.subject, p.last.Round):
+		return nil, nil
+	default:
+		err = p.runRound(request, &response)
+	}
+	if err != nil {
+		response = Response{Round: request.Round, Attempt: request.Attempt, IsRefusal: true}
+	}
+	if err != nil || request.Round == RoundSeal {
+		p.Erase()
+	}
+	p.last = response
+	return &response, err
+}
+
+func getNextRound(subject groupstate.Subject, round Round) Round {
+	if round == RoundDeal && !subject.IsKeygen() {
+		return RoundSeal
+	}
+	return round + 1
+}
+
+func (p *Participant) runRound(request *Request, response *Response) error {
+	if request.Round == RoundDeal {
+		return p.dealSeeds(request.Plan, response)
+	}
+	if request.Round > RoundSeal || p.seeds == nil {
+		return errors.New("the attempt has ended")
+	}
+	if err := p.Host.GetState().CheckPlan(p.plan); err != nil {
+		return err
+	}
+	secrets, err := p.Host.LoadShard(p.subject)
+	if err != nil {
+		return err
+	}
+	defer secrets.Erase()
+	if p.last.Round == RoundDeal {
+		if err := p.combineDeals(request.Deals, secrets.OfferedKey); err != nil {
+			return err
+		}
+	}
+	if request.Round == RoundCombine && p.Seat >= seat.Threshold {
+		return nil
+	}
+	shares, err := computeShares(p.subject, p.Seat, p.seeds, secrets.Shares)
+	if err != nil {
+		return err
+	}
+	defer clear(shares)
+	if request.Round == RoundCombine {
+		response.PublicShares, err = sharing.ComputePublicShares(p.subject.Curve, shares)
+		return err
+	}
+	return p.buildSeal(shares, request.KeyVector, response)
+}
+
+func (p *Participant) dealSeeds(plan *groupstate.Plan, response *Response) (err error) {
+	if plan == nil || plan.Subject != p.subject || plan.Attempt != p.last.Attempt {
+		return errors.New("the plan differs from the invitation")
+	}
+	state := p.Host.GetState()
+	if err := state.CheckPlan(plan); err != nil {
+		return err
+	}
+	if !plan.Participants.Has(p.Seat) || state.GetRecipientKey(plan, p.Seat) != p.last.Offer {
+		return errors.New("the plan lacks this member's offer")
+	}
+	p.plan, p.planDigest = plan, plan.ComputeDigest(state.Scope)
+	p.seeds = make([]sharing.Seed, len(p.subject.ListSeedSets()))
+	for _, number := range p.subject.ListSharedSeeds(p.Seat, p.Seat) {
+		_, _ = rand.Read(p.seeds[number][:]) // It never fails.
+	}
+	for recipient := range plan.Participants.Without(p.Seat).All() {
+		if response.Deals[recipient], err = p.sealSeedsTo(purposeDeal, recipient); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Participant) sealSeedsTo(purpose string, recipient seat.Index) ([]byte, error) {
+	return sealSeeds(p.Host.GetState().GetRecipientKey(p.plan, recipient),
+		buildContext(purpose, p.planDigest, p.Seat, recipient), p.seeds, p.subject.ListSharedSeeds(p.Seat, recipient))
+}
+
+// combineDeals replaces each contribution with the seed: the hash of the plan,
+// the seed's number and the contributions of its holders, by seat.
+func (p *Participant) combineDeals(deals *[seat.Count][]byte, key upke.PrivateKey) error {
+	if deals == nil {
+		return errors.New("the request has no deals")
+	}
+	const headerSize = len(p.planDigest) + 1
+	inputs := make([][headerSize + seat.Count*seedSize]byte, len(p.seeds))
+	defer clear(inputs)
+	for dealer := range p.plan.Participants.Without(p.Seat).All() {
+		context, numbers := buildContext(purposeDeal, p.planDigest, dealer, p.Seat), p.subject.ListSharedSeeds(dealer, p.Seat)
+		err := openSeeds(key, context, deals[dealer], numbers, func(number int, contribution *sharing.Seed) {
+			copy(inputs[number][headerSize+int(dealer)*seedSize:], contribution[:])
+		})
+		if err != nil {
+			return fmt.Errorf("deal of seat %d: %w", dealer, err)
+		}
+	}
+	for _, number := range p.subject.ListSharedSeeds(p.Seat, p.Seat) {
+		input := inputs[number][:]
+		input[copy(input, p.planDigest[:])] = byte(number)
+		copy(input[headerSize+int(p.Seat)*seedSize:], p.seeds[number][:])
+		p.seeds[number] = sha256.Sum256(input)
+	}
+	return nil
+}
+
+func (p *Participant) buildSeal(shares, keyVector []byte, response *Response) (err error) {
+	state, seal := p.Host.GetState(), &response.Seal
+	weightSeed := groupstate.DeriveWeightSeed(keyVector)
+	if !p.subject.IsKeygen() {
+		weightSeed = state.Shards[p.subject.Shard].WeightSeed
+	}
+	weights := sharing.DeriveWeights(p.subject.Curve, weightSeed, p.subject.SlotCount)
+	if seal.Checksum, err = sharing.ComputeChecksum(p.subject.Curve, weights, shares); err != nil {
+		return err
+	}
+	for recipient := range state.GetRecipients(p.plan, p.Seat).All() {
+		if seal.Ciphertexts[recipient], err = p.sealSeedsTo(purposeSeeds, recipient); err != nil {
+			return err
+		}
+	}
+	for _, number := range p.subject.ListSharedSeeds(p.Seat, p.Seat) {
+		response.Commitments = append(response.Commitments, upke.Commit(p.seeds[number]))
+	}
+	seal.ClockMS = p.Host.GetClockMS()
+	seal.Signature = p.Host.SignAsMember(seal.ComputeDigest(p.planDigest, p.Seat, response.Commitments, keyVector))
+	return nil
+}

@@ -1,0 +1,137 @@
+package grouplog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+)
+
+// pageSize is the size in bytes at which a page ends, once it has a certificate.
+const pageSize = 256 << 10
+
+// Page is a run of certified entries. It proves itself, so any one peer can serve it.
+type Page struct {
+	_ struct{} `cbor:",toarray"`
+	// Start is the anchor before the first entry.
+	Start   Anchor
+	Entries []Entry
+	// Certificates ascend by index. They include one for each change of roster.
+	Certificates []roster.Certificate
+}
+
+// IsFull reports whether the page has reached the size at which a sender ends it.
+func (p *Page) IsFull() bool {
+	size := 0
+	for _, entry := range p.Entries {
+		size += getPageCost(len(entry.Data))
+	}
+	return size >= pageSize
+}
+
+// getPageCost charges for an entry's certificate too.
+func getPageCost(dataSize int) int { return dataSize + 4*entryOverhead }
+
+// readEntries returns the entries after start through last, with their certificates.
+func (s *Store) readEntries(start, last uint64) *Page {
+	page := &Page{Start: s.GetAnchor(start)}
+	for index := start + 1; index <= last; index++ {
+		page.Entries = append(page.Entries, s.GetEntry(index))
+		if certificate := s.GetCertificate(index); certificate != nil {
+			page.Certificates = append(page.Certificates, *certificate)
+		}
+	}
+	return page
+}
+
+func (s *Store) getPageCost(index uint64) int {
+	return getPageCost(int(s.links[index-s.header.Base.Index-1].Size))
+}
+
+// ReadPageAfter returns entries that follow index and end at a certificate, or
+// nil if there are none or they are compacted.
+func (s *Store) ReadPageAfter(index uint64) *Page {
+	if index < s.header.Base.Index || index >= s.header.Certified {
+		return nil
+	}
+	last := index + 1
+	for size := s.getPageCost(last); last < s.header.Certified; size += s.getPageCost(last) {
+		if size >= pageSize && s.GetRow(tableCertificates, last) != nil {
+			break
+		}
+		last++
+	}
+	return s.readEntries(index, last)
+}
+
+// ReadPageThrough returns entries that end at index, or nil if it is compacted or not certified.
+func (s *Store) ReadPageThrough(index uint64) *Page {
+	if index <= s.header.Base.Index || index > s.header.Certified {
+		return nil
+	}
+	start := index
+	for size := 0; start > s.header.Base.Index && size < pageSize; start-- {
+		size += s.getPageCost(start)
+	}
+	return s.readEntries(start, index)
+}
+
+// PrependPage puts a page before the first entry, if its running hash leads there.
+// The certificates are kept for other members, which verify them.
+func (s *Store) PrependPage(page *Page) error {
+	anchors := listAnchors(page.Start, page.Entries)
+	if len(page.Entries) == 0 || page.Start.Index >= s.header.Base.Index || anchors[len(anchors)-1] != s.header.Base {
+		return errors.New("the page does not lead to the start of the log")
+	}
+	links := make([]link, len(page.Entries))
+	for i, entry := range page.Entries {
+		links[i] = s.writeEntry(anchors[i], entry)
+	}
+	for _, certificate := range page.Certificates {
+		if index := certificate.Position.Index; index > page.Start.Index && index <= s.header.Base.Index {
+			s.PutRow(tableCertificates, index, codec.Marshal(certificate))
+		}
+	}
+	s.links, s.header.Base = append(links, s.links...), page.Start
+	return nil
+}
+
+// ReceivePage verifies a page from any source. The next Advance accepts it,
+// unless peers must first be asked for a conflict. A page that ends within the
+// certified log is ignored.
+func (l *Log) ReceivePage(page *Page) error {
+	certified := l.Store.GetAnchor(l.Store.header.Certified)
+	anchors := listAnchors(page.Start, page.Entries)
+	if anchors[len(anchors)-1].Index <= certified.Index {
+		return nil
+	}
+	skipped := slices.Index(anchors, certified)
+	if skipped < 0 {
+		return fmt.Errorf("the page does not continue the log at index %d", certified.Index)
+	}
+	next := &candidate{anchors: anchors[skipped:], entries: page.Entries[skipped:]}
+	before := l.Roster
+	for i, entry := range next.entries {
+		after := l.Host.AdvanceRoster(before, entry.Data)
+		if after == before && i < len(next.entries)-1 {
+			continue
+		}
+		position := roster.Position{Index: next.anchors[i+1].Index, LogHash: next.anchors[i+1].Hash, RosterDigest: after.ComputeDigest()}
+		found := slices.IndexFunc(page.Certificates, func(c roster.Certificate) bool { return c.Position == position })
+		if found < 0 {
+			return fmt.Errorf("the page lacks a certificate for index %d", position.Index)
+		}
+		if err := before.VerifyQuorum(position.ComputeDigest(l.Scope), &page.Certificates[found].Signatures); err != nil {
+			return fmt.Errorf("certificate for index %d: %w", position.Index, err)
+		}
+		next.links = append(next.links, roster.Link{Roster: after, Certificate: page.Certificates[found]})
+		before = after
+	}
+	l.setCandidate(next)
+	if !next.isConclusive() {
+		l.sendChecks()
+	}
+	return nil
+}

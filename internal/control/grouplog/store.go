@@ -1,0 +1,230 @@
+package grouplog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+)
+
+const storeFormat = 1
+
+// Table is the first byte of a row's key; a big-endian 64-bit number follows.
+type Table byte
+
+// The tables of the store. The upper-case ones belong to the caller.
+const (
+	tableHeader       Table = 'h'
+	tableLinks        Table = 'l' // by index: link
+	tableData         Table = 'd' // by index: entry data
+	tableCertificates Table = 'c' // by index: roster.Certificate
+	tableRosters      Table = 'r' // by roster version: roster.Link
+	// TablePublicKeys holds the public keys of each shard.
+	TablePublicKeys Table = 'K'
+	// TableLocal holds single values, such as the state snapshot.
+	TableLocal Table = 'L'
+)
+
+// ErrIdentityMismatch is returned by OpenStore for the store of another node.
+var ErrIdentityMismatch = errors.New("the data directory belongs to another node or cluster")
+
+// Entry is one log entry. Raft's own entries have no data.
+type Entry struct {
+	_    struct{} `cbor:",toarray"`
+	Term uint64
+	Data []byte
+}
+
+// link is what memory holds of an entry.
+type link struct {
+	_    struct{} `cbor:",toarray"`
+	Term uint64
+	// Hash is the running hash of the log through this entry.
+	Hash [32]byte
+	Size uint32
+}
+
+// Anchor identifies a log by its entry at Index.
+type Anchor struct {
+	_           struct{} `cbor:",toarray"`
+	Index, Term uint64
+	Hash        [32]byte
+}
+
+// appendEntry returns the anchor after entry has been appended.
+func (a Anchor) appendEntry(entry Entry) Anchor {
+	hash := sha256.New()
+	hash.Write(a.Hash[:])
+	hash.Write(binary.BigEndian.AppendUint64(nil, a.Index+1))
+	hash.Write(binary.BigEndian.AppendUint64(nil, entry.Term))
+	hash.Write(entry.Data)
+	return Anchor{Index: a.Index + 1, Term: entry.Term, Hash: [32]byte(hash.Sum(nil))}
+}
+
+// header invariant: Base.Index <= Certified <= Commit <= the last index.
+type header struct {
+	Format   int      `cbor:"1,keyasint"`
+	Identity [32]byte `cbor:"2,keyasint"`
+	// Counter equals the keystore's counter, or exceeds it by one after a crash.
+	Counter   uint64 `cbor:"3,keyasint"`
+	Term      uint64 `cbor:"4,keyasint"`
+	Vote      uint64 `cbor:"5,keyasint"`
+	Commit    uint64 `cbor:"6,keyasint"`
+	Certified uint64 `cbor:"7,keyasint"`
+	// Base is the last compacted entry.
+	Base Anchor `cbor:"8,keyasint"`
+	// IsIntact is false while the store may lack something that its node has promised.
+	IsIntact bool `cbor:"9,keyasint"`
+}
+
+// Counter is the write counter in the keystore.
+type Counter interface {
+	GetCounter() uint64
+	SetCounter(uint64) error
+}
+
+// Store holds the log and the public state. Changes are visible at once and
+// durable after Sync. The first I/O error is kept and returned by every later
+// Sync, so callers check only there, before anything leaves the process.
+type Store struct {
+	rows    kv.Store
+	counter Counter
+	header  header
+	// links[i] describes the entry at index header.Base.Index+1+i.
+	links         []link
+	retainedBytes int64
+
+	syncedHeader header
+	writes       []kv.Write
+	unsynced     map[string][]byte
+	err          error
+}
+
+// OpenStore loads the store, and compares it with the keystore's counter to
+// detect a rollback of either.
+func OpenStore(rows kv.Store, counter Counter, identity [32]byte) (*Store, error) {
+	s := &Store{rows: rows, counter: counter, unsynced: map[string][]byte{}}
+	s.header = header{Format: storeFormat, Identity: identity}
+	s.LoadRow(tableHeader, 0, &s.header)
+	switch {
+	case s.err != nil:
+		return nil, s.err
+	case s.header.Format != storeFormat:
+		return nil, fmt.Errorf("the log store has format %d, expected %d", s.header.Format, storeFormat)
+	case s.header.Identity != identity:
+		return nil, ErrIdentityMismatch
+	}
+	expected := counter.GetCounter()
+	if s.header.Counter != expected && s.header.Counter != expected+1 {
+		s.header.IsIntact = false
+	}
+	s.header.Counter = max(s.header.Counter, expected)
+	s.RecordError(rows.Scan(buildKey(tableLinks, 0), buildKey(tableLinks+1, 0), func(key, value []byte) bool {
+		var loaded link
+		if err := codec.Unmarshal(value, &loaded); err != nil || string(key) != string(buildKey(tableLinks, s.GetLastIndex()+1)) {
+			s.RecordError(fmt.Errorf("%w: log entry %d", kv.ErrCorrupt, s.GetLastIndex()+1))
+			return false
+		}
+		s.links = append(s.links, loaded)
+		s.retainedBytes += int64(loaded.Size)
+		return true
+	}))
+	if h := s.header; h.Base.Index > h.Certified || h.Certified > h.Commit || h.Commit > s.GetLastIndex() {
+		s.RecordError(fmt.Errorf("%w: certified index %d and commit index %d are outside the log", kv.ErrCorrupt, h.Certified, h.Commit))
+	}
+	return s, s.err
+}
+
+func buildKey(table Table, number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{byte(table)}, number)
+}
+
+// RecordError records err, if it is the first error.
+func (s *Store) RecordError(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+// HasFailed reports whether an error has been recorded.
+func (s *Store) HasFailed() bool { return s.err != nil }
+
+// GetRow returns a row, or nil.
+func (s *Store) GetRow(table Table, number uint64) []byte {
+	key := buildKey(table, number)
+	if value, ok := s.unsynced[string(key)]; ok {
+		return value
+	}
+	value, err := s.rows.Get(key)
+	s.RecordError(err)
+	return value
+}
+
+// LoadRow decodes a row into target and reports whether it exists.
+func (s *Store) LoadRow(table Table, number uint64, target any) bool {
+	value := s.GetRow(table, number)
+	if value == nil {
+		return false
+	}
+	if err := codec.UnmarshalTrusted(value, target); err != nil {
+		s.RecordError(fmt.Errorf("%w: row %d of table %c: %w", kv.ErrCorrupt, number, table, err))
+		return false
+	}
+	return true
+}
+
+// PutRow writes a row. An empty value deletes it.
+func (s *Store) PutRow(table Table, number uint64, value []byte) {
+	if len(value) == 0 {
+		value = nil
+	}
+	key := buildKey(table, number)
+	s.writes = append(s.writes, kv.Write{Key: key, Value: value})
+	s.unsynced[string(key)] = value
+}
+
+// deleteRows deletes the rows from first up to, and not including, end.
+func (s *Store) deleteRows(table Table, first, end uint64) {
+	s.writes = append(s.writes, kv.Write{Key: buildKey(table, first), DeleteEnd: buildKey(table, end)})
+}
+
+// Sync makes all changes durable and then advances the keystore's counter.
+func (s *Store) Sync() error {
+	if s.err != nil || len(s.writes) == 0 && s.header == s.syncedHeader {
+		return s.err
+	}
+	// After a crash between the two writes below, the keystore is one behind.
+	// It must not fall two behind, which would read as a rollback.
+	if s.counter.GetCounter()+1 == s.header.Counter {
+		s.RecordError(s.counter.SetCounter(s.header.Counter))
+	}
+	s.header.Counter++
+	s.PutRow(tableHeader, 0, codec.Marshal(s.header))
+	if s.err == nil {
+		s.RecordError(s.rows.Commit(s.writes))
+	}
+	if s.err == nil {
+		s.RecordError(s.counter.SetCounter(s.header.Counter))
+	}
+	s.syncedHeader, s.writes = s.header, nil
+	clear(s.unsynced)
+	return s.err
+}
+
+// IsUnused reports whether neither the store nor the keystore has ever been written.
+func (s *Store) IsUnused() bool { return s.header.Counter == 0 }
+
+// IsIntact reports whether the store holds everything that its node has promised.
+func (s *Store) IsIntact() bool { return s.header.IsIntact }
+
+// SetIntact marks the store as rolled back, or as complete again.
+func (s *Store) SetIntact(isIntact bool) { s.header.IsIntact = isIntact }
+
+// GetCounter returns the number of the last Sync.
+func (s *Store) GetCounter() uint64 { return s.header.Counter }
+
+// GetTerm returns the current Raft term.
+func (s *Store) GetTerm() uint64 { return s.header.Term }

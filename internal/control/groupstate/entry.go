@@ -1,0 +1,119 @@
+package groupstate
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+)
+
+// MaxCommandCount bounds the commands of one entry.
+const MaxCommandCount = 512
+
+// Entry is the content of one log entry. The record is applied first.
+type Entry struct {
+	Format   int       `cbor:"1,keyasint"`
+	Record   *Record   `cbor:"2,keyasint,omitempty"`
+	Commands []Command `cbor:"3,keyasint,omitempty"`
+}
+
+// Command has exactly one field set. Each carries its own authorization.
+type Command struct {
+	// Topology is a signed topology document.
+	Topology []byte        `cbor:"1,keyasint,omitempty"`
+	Tick     []Report      `cbor:"2,keyasint,omitempty"`
+	Request  *auth.Request `cbor:"3,keyasint,omitempty"`
+	Rotation *Rotation     `cbor:"4,keyasint,omitempty"`
+	Rejoin   *Rejoin       `cbor:"5,keyasint,omitempty"`
+	Freeze   *Freeze       `cbor:"6,keyasint,omitempty"`
+	Repaired *Repaired     `cbor:"7,keyasint,omitempty"`
+}
+
+// EncodeEntry returns the data of an entry. The record may be nil.
+func EncodeEntry(record *Record, commands []Command) []byte {
+	return codec.Marshal(Entry{Format: formatVersion, Record: record, Commands: commands})
+}
+
+// DecodeEntry decodes untrusted data. Raft's empty entries decode as empty.
+func DecodeEntry(data []byte) (Entry, error) {
+	var entry Entry
+	if len(data) == 0 {
+		return entry, nil
+	}
+	if err := codec.Unmarshal(data, &entry); err != nil {
+		return Entry{}, fmt.Errorf("decode log entry: %w", err)
+	}
+	if entry.Format != formatVersion || len(entry.Commands) > MaxCommandCount {
+		return Entry{}, fmt.Errorf("log entry has format %d and %d commands, expected format %d and at most %d",
+			entry.Format, len(entry.Commands), formatVersion, MaxCommandCount)
+	}
+	return entry, nil
+}
+
+// ApplyEntry applies the entry at s.Index+1.
+func (s *State) ApplyEntry(data []byte) Effects {
+	s.Index++
+	s.effects = Effects{}
+	run := func(change func(), err error) {
+		if err != nil {
+			s.effects.Errors = append(s.effects.Errors, err)
+			return
+		}
+		change()
+	}
+	entry, err := DecodeEntry(data)
+	run(func() {}, err)
+	if entry.Record != nil {
+		run(s.prepareRecord(entry.Record))
+	}
+	for i := range entry.Commands {
+		run(s.prepareCommand(&entry.Commands[i]))
+	}
+	s.applyRoster(s.advanceRoster(s.Roster, entry))
+	return s.effects
+}
+
+// CheckCommand returns the error that ApplyEntry would report for a command, and changes nothing.
+func (s *State) CheckCommand(command *Command) error {
+	_, err := s.prepareCommand(command)
+	return err
+}
+
+// CheckRecord returns the error that ApplyEntry would report for a record, and changes nothing.
+func (s *State) CheckRecord(record *Record) error {
+	_, err := s.prepareRecord(record)
+	return err
+}
+
+// prepareCommand validates a command and returns the function that applies it.
+func (s *State) prepareCommand(command *Command) (func(), error) {
+	switch {
+	case len(command.Topology) > 0:
+		return s.prepareTopology(command.Topology)
+	case command.Rotation != nil:
+		// applyRoster makes the change.
+		return func() {}, command.Rotation.verifySignature(s.Scope, &s.Roster)
+	case s.topology == nil:
+		return nil, errors.New("the log has no topology yet")
+	case len(command.Tick) > 0:
+		return s.prepareTick(command.Tick)
+	case command.Request != nil:
+		return s.prepareRequest(command.Request)
+	case command.Rejoin != nil:
+		return s.prepareRejoin(command.Rejoin)
+	case command.Freeze != nil:
+		return s.prepareFreeze(command.Freeze)
+	case command.Repaired != nil:
+		return s.prepareRepaired(command.Repaired)
+	}
+	return nil, errors.New("empty command")
+}
+
+// AdvanceRoster returns the roster after an entry. It reads only the constant
+// parts of s, so members can sign the result before they apply the entry.
+func (s *State) AdvanceRoster(before roster.Roster, data []byte) roster.Roster {
+	entry, _ := DecodeEntry(data) // A malformed entry is empty.
+	return s.advanceRoster(before, entry)
+}

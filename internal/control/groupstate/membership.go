@@ -1,0 +1,220 @@
+package groupstate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// maxRetiredKeyCount bounds Seat.RetiredKeys. The oldest keys are kept, so that
+// a thief cannot rotate the real member's key out of the list.
+const maxRetiredKeyCount = 128
+
+// Rotation replaces a member key. It is signed with the key that it replaces.
+type Rotation struct {
+	_         struct{} `cbor:",toarray"`
+	Seat      seat.Index
+	NewKey    roster.Key
+	Signature []byte
+}
+
+// ComputeDigest returns the value to sign.
+func (r *Rotation) ComputeDigest(scope roster.Scope) [32]byte {
+	return codec.ComputeDigest("rotation", scope, r.Seat, r.NewKey)
+}
+
+func (r *Rotation) verifySignature(scope roster.Scope, members *roster.Roster) error {
+	// Another seat may hold NewKey: it could otherwise block the rotation by taking the key first.
+	if r.NewKey == (roster.Key{}) || r.Seat.IsValid() && r.NewKey == members.Keys[r.Seat] {
+		return errors.New("rotation: the new member key is zero or unchanged")
+	}
+	return verifySeatSignature(members, r.Seat, r.ComputeDigest(scope), r.Signature)
+}
+
+// Rejoin starts a new incarnation of a member whose disk is empty or old.
+// Whatever the earlier one voted for or acknowledged is decided before this
+// entry commits, so the seat can keep its Raft ID.
+type Rejoin struct {
+	_    struct{} `cbor:",toarray"`
+	Seat seat.Index
+	// Incarnation is the one that ends.
+	Incarnation uint64
+	Nonce       [16]byte
+	Signature   []byte
+}
+
+// ComputeDigest returns the value to sign.
+func (r *Rejoin) ComputeDigest(scope roster.Scope) [32]byte {
+	return codec.ComputeDigest("rejoin", scope, r.Seat, r.Incarnation, r.Nonce)
+}
+
+// Freeze reports that two machines use one seat. Key signs it. It is either the
+// current key, and equal to SupersedingKey, or one that SupersedingKey replaced.
+type Freeze struct {
+	_                   struct{} `cbor:",toarray"`
+	Seat                seat.Index
+	Key, SupersedingKey roster.Key
+	Signature           []byte
+}
+
+// ComputeDigest returns the value to sign.
+func (f *Freeze) ComputeDigest(scope roster.Scope) [32]byte {
+	return codec.ComputeDigest("freeze", scope, f.Seat, f.Key, f.SupersedingKey)
+}
+
+// Repaired registers the update key of a rebuilt share.
+type Repaired struct {
+	_               struct{} `cbor:",toarray"`
+	Seat            seat.Index
+	Shard           uint32
+	Epoch, Revision uint64
+	UpdateKey       upke.PublicKey
+	Signature       []byte
+}
+
+// ComputeDigest returns the value to sign.
+func (r *Repaired) ComputeDigest(scope roster.Scope) [32]byte {
+	return codec.ComputeDigest("repaired", scope, r.Seat, r.Shard, r.Epoch, r.Revision, r.UpdateKey)
+}
+
+func verifySeatSignature(members *roster.Roster, signer seat.Index, digest [32]byte, signature []byte) error {
+	if !signer.IsValid() || !members.Keys[signer].Verify(digest, signature) {
+		return fmt.Errorf("invalid signature of seat %d under roster version %d", signer, members.Version)
+	}
+	return nil
+}
+
+func (s *State) parseTopology(document []byte) (*topology.Topology, error) {
+	signed, err := topology.Parse(document, s.operatorKey)
+	if err != nil {
+		return nil, err
+	}
+	if signed.ClusterID != s.Scope.ClusterID || int(s.Scope.Group) >= len(signed.Groups) {
+		return nil, fmt.Errorf("the topology of cluster %q does not contain this group", signed.ClusterID)
+	}
+	return signed.Topology, nil
+}
+
+func (s *State) prepareTopology(document []byte) (func(), error) {
+	next, err := s.parseTopology(document)
+	if err != nil {
+		return nil, err
+	}
+	if s.topology != nil && next.Version <= s.topology.Version {
+		return nil, fmt.Errorf("topology version %d is not newer than %d", next.Version, s.topology.Version)
+	}
+	return func() {
+		s.topology, s.TopologyDocument = next, document
+		for i, order := range next.Groups[s.Scope.Group].Members {
+			if member := &s.Seats[i]; order.ReadmitSerial > member.ReadmitSerial {
+				member.ReadmitSerial, member.IsExpired, member.BehindIndex = order.ReadmitSerial, false, 0
+			}
+		}
+	}, nil
+}
+
+func (s *State) advanceRoster(before roster.Roster, entry Entry) roster.Roster {
+	after := before
+	for _, command := range entry.Commands {
+		if len(command.Topology) > 0 {
+			s.addReplacements(&after, command.Topology)
+		} else if command.Rotation != nil && command.Rotation.verifySignature(s.Scope, &after) == nil {
+			after.Keys[command.Rotation.Seat] = command.Rotation.NewKey
+		}
+	}
+	if after != before {
+		after.Version++
+	}
+	return after
+}
+
+func (s *State) addReplacements(members *roster.Roster, document []byte) {
+	orders, err := s.parseTopology(document)
+	if err != nil {
+		return
+	}
+	for i, member := range orders.Groups[s.Scope.Group].Members {
+		if order := member.Replacement; order.Serial > members.Serials[i] {
+			members.Keys[i], members.Serials[i] = order.MemberKey, order.Serial
+		}
+	}
+}
+
+// applyRoster makes the changes that follow from rotations and replace orders.
+func (s *State) applyRoster(after roster.Roster) {
+	for i := range seat.Full.All() {
+		member := &s.Seats[i]
+		switch {
+		case after.Serials[i] != s.Roster.Serials[i]:
+			*member = Seat{Incarnation: member.Incarnation, ReadmitSerial: member.ReadmitSerial, IsVacant: true, KeySetAtMS: s.TimeMS}
+			// The old machine's update keys may be compromised: seal nothing more to them.
+			for _, shard := range s.Shards {
+				shard.setUpdateKey(i, upke.PublicKey{})
+			}
+		case after.Keys[i] != s.Roster.Keys[i]:
+			if len(member.RetiredKeys) < maxRetiredKeyCount {
+				member.RetiredKeys = append(member.RetiredKeys, RetiredKey{Key: s.Roster.Keys[i], RetiredAtMS: s.TimeMS})
+			}
+			member.KeySetAtMS = s.TimeMS
+		}
+	}
+	s.Roster = after
+}
+
+func (shard *Shard) setUpdateKey(member seat.Index, key upke.PublicKey) {
+	shard.UpdateKeys[member] = key
+	shard.Revision++
+	shard.Urgency = max(shard.Urgency, UrgencyRepaired)
+}
+
+func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
+	if err := verifySeatSignature(&s.Roster, rejoin.Seat, rejoin.ComputeDigest(s.Scope), rejoin.Signature); err != nil {
+		return nil, err
+	}
+	member := &s.Seats[rejoin.Seat]
+	if member.IsExpired || member.IsFrozen {
+		return nil, fmt.Errorf("rejoin: seat %d is expired or frozen", rejoin.Seat)
+	}
+	if rejoin.Incarnation != member.Incarnation || rejoin.Nonce == member.RejoinNonce {
+		return nil, fmt.Errorf("rejoin: incarnation %d of seat %d has already ended", rejoin.Incarnation, rejoin.Seat)
+	}
+	return func() {
+		member.Incarnation++
+		member.RejoinNonce, member.IsVacant = rejoin.Nonce, false
+		member.SettledIndex, member.BehindIndex, member.MissedEpochs = s.Index, 0, 0
+		s.effects.Rejoined = s.effects.Rejoined.With(rejoin.Seat)
+	}, nil
+}
+
+func (s *State) prepareFreeze(freeze *Freeze) (func(), error) {
+	if !freeze.Seat.IsValid() || !freeze.Key.Verify(freeze.ComputeDigest(s.Scope), freeze.Signature) {
+		return nil, errors.New("freeze: invalid seat or signature")
+	}
+	member, current := &s.Seats[freeze.Seat], s.Roster.Keys[freeze.Seat]
+	findRetired := func(key roster.Key) int {
+		return slices.IndexFunc(member.RetiredKeys, func(retired RetiredKey) bool { return retired.Key == key })
+	}
+	signerIndex := findRetired(freeze.Key)
+	isProven := freeze.SupersedingKey == current && (freeze.Key == current || signerIndex >= 0) ||
+		signerIndex >= 0 && findRetired(freeze.SupersedingKey) > signerIndex
+	if !isProven || member.IsFrozen || !s.canExclude() {
+		return nil, fmt.Errorf("freeze: no new conflict is proven for seat %d, or only a quorum remains", freeze.Seat)
+	}
+	return func() { member.IsFrozen = true }, nil
+}
+
+func (s *State) prepareRepaired(repaired *Repaired) (func(), error) {
+	shard := s.GetShard(repaired.Shard)
+	if shard == nil || shard.Epoch != repaired.Epoch || shard.Revision != repaired.Revision {
+		return nil, fmt.Errorf("repaired: shard %d is not at epoch %d, revision %d", repaired.Shard, repaired.Epoch, repaired.Revision)
+	}
+	err := errors.Join(repaired.UpdateKey.Validate(),
+		verifySeatSignature(&s.Roster, repaired.Seat, repaired.ComputeDigest(s.Scope), repaired.Signature))
+	return func() { shard.setUpdateKey(repaired.Seat, repaired.UpdateKey) }, err
+}

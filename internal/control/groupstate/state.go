@@ -1,0 +1,234 @@
+// Package groupstate is the public state that a group replicates: its members,
+// shards, key assignments and remembered requests.
+//
+// Start with State.ApplyEntry. It is deterministic and trusts nothing in an entry,
+// not even that the leader checked it: an invalid part has no effect.
+package groupstate
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+const (
+	// formatVersion covers entries, snapshots and the rules of ApplyEntry.
+	formatVersion = 1
+	// MaxShardCount bounds the shards of one group.
+	MaxShardCount = 4096
+)
+
+// Seat is the log's knowledge of one member.
+type Seat struct {
+	// Incarnation counts the seat's rejoins; RejoinNonce identifies the last one.
+	Incarnation uint64   `cbor:"1,keyasint"`
+	RejoinNonce [16]byte `cbor:"2,keyasint"`
+	// IsVacant is true from a replace order until the new machine has rejoined.
+	IsVacant  bool `cbor:"3,keyasint"`
+	IsExpired bool `cbor:"4,keyasint"`
+	IsFrozen  bool `cbor:"5,keyasint"`
+	// ReadmitSerial is the last readmit order in effect.
+	ReadmitSerial uint64 `cbor:"6,keyasint"`
+	// SettledIndex is the index through which the member needs no entry from its peers.
+	SettledIndex uint64 `cbor:"7,keyasint"`
+	// BehindIndex is the oldest entry that the member is known to have missed, or
+	// 0. BehindSinceMS is the time of that entry.
+	BehindIndex   uint64 `cbor:"8,keyasint"`
+	BehindSinceMS int64  `cbor:"9,keyasint"`
+	KeySetAtMS    int64  `cbor:"10,keyasint"`
+	// RetiredKeys holds, oldest first, the member keys that can still prove a conflict.
+	RetiredKeys []RetiredKey `cbor:"11,keyasint"`
+	// MissedEpochs counts the refreshes without the member since BehindIndex was set.
+	MissedEpochs int `cbor:"12,keyasint"`
+}
+
+// RetiredKey is a member key that a rotation has replaced.
+type RetiredKey struct {
+	_           struct{} `cbor:",toarray"`
+	Key         roster.Key
+	RetiredAtMS int64
+}
+
+// Shard is the public state of one shard.
+type Shard struct {
+	Curve     curve.ID `cbor:"1,keyasint"`
+	SlotCount int      `cbor:"2,keyasint"`
+	// Epoch is 1 after key generation.
+	Epoch uint64 `cbor:"3,keyasint"`
+	// RecordIndex is the index of the entry whose record made this epoch.
+	RecordIndex uint64 `cbor:"4,keyasint"`
+	// Revision counts the changes of UpdateKeys outside a refresh. A record is
+	// bound to it, so that no member is sealed to under a key that it has lost.
+	Revision uint64 `cbor:"5,keyasint"`
+	// UpdateKeys holds each seat's standing update key, or zero if it needs repair.
+	UpdateKeys    [seat.Count]upke.PublicKey `cbor:"6,keyasint"`
+	RefreshedAtMS int64                      `cbor:"7,keyasint"`
+	Urgency       Urgency                    `cbor:"8,keyasint"`
+	// WeightSeed selects the checksum weights, and KeyChecksum is the checksum of the public keys.
+	WeightSeed  [32]byte `cbor:"9,keyasint"`
+	KeyChecksum []byte   `cbor:"10,keyasint"`
+	ChainSeed   [32]byte `cbor:"11,keyasint"`
+	// Slots is shared with the key ring: append to it or replace it, never modify it.
+	Slots []keyring.Slot `cbor:"12,keyasint"`
+	// PublicKeys never changes. A snapshot holds only its hash.
+	PublicKeys     []byte   `cbor:"-"`
+	PublicKeysHash [32]byte `cbor:"13,keyasint"`
+}
+
+// Urgency says why a shard is refreshed ahead of the schedule.
+type Urgency uint8
+
+// The urgencies, in ascending order.
+const (
+	UrgencyNone Urgency = iota
+	// UrgencyRepaired follows the loss of a disk, which may be compromised.
+	UrgencyRepaired
+	// UrgencyRequested follows a client's request.
+	UrgencyRequested
+)
+
+// State is the result of applying the log through Index. All times are group
+// time: the median of the members' signed clocks, in Unix milliseconds.
+type State struct {
+	Format int              `cbor:"1,keyasint"`
+	Scope  roster.Scope     `cbor:"2,keyasint"`
+	Index  uint64           `cbor:"3,keyasint"`
+	Roster roster.Roster    `cbor:"4,keyasint"`
+	Seats  [seat.Count]Seat `cbor:"5,keyasint"`
+	Shards []*Shard         `cbor:"6,keyasint"`
+	// Outcomes remembers create requests permanently, and others until they expire.
+	Outcomes map[RequestKey]*Outcome `cbor:"7,keyasint"`
+	// TimeMS and TickIndex belong to the last tick.
+	TimeMS    int64  `cbor:"8,keyasint"`
+	TickIndex uint64 `cbor:"9,keyasint"`
+	// ResumedAtMS is the time of the first tick after a long gap.
+	ResumedAtMS      int64  `cbor:"10,keyasint"`
+	TopologyDocument []byte `cbor:"11,keyasint"`
+
+	operatorKey roster.Key
+	// topology is the parsed TopologyDocument, or nil before the first one.
+	topology *topology.Topology
+	effects  Effects
+}
+
+// Effects tells the caller of ApplyEntry what changed.
+type Effects struct {
+	// Record is the record that took effect, if any.
+	Record *Record
+	// ChangedShards lists the shards whose keys or epoch changed.
+	ChangedShards []uint32
+	HasTick       bool
+	// Rejoined holds the seats that began a new incarnation.
+	Rejoined seat.Set
+	// Errors holds the reason for each part of the entry that had no effect.
+	Errors []error
+}
+
+// New returns the state of a new group.
+func New(scope roster.Scope, genesis roster.Roster, operatorKey roster.Key) *State {
+	return &State{Format: formatVersion, Scope: scope, Roster: genesis, Outcomes: map[RequestKey]*Outcome{}, operatorKey: operatorKey}
+}
+
+// EncodeSnapshot returns the same bytes on every member.
+func (s *State) EncodeSnapshot() []byte { return codec.Marshal(s) }
+
+// DecodeSnapshot loads an authenticated snapshot. The caller then supplies each
+// shard's public keys through SetPublicKeys.
+func DecodeSnapshot(snapshot []byte, operatorKey roster.Key) (*State, error) {
+	s := &State{operatorKey: operatorKey}
+	if err := codec.UnmarshalTrusted(snapshot, s); err != nil {
+		return nil, fmt.Errorf("decode the state snapshot: %w", err)
+	}
+	if s.Format != formatVersion {
+		return nil, fmt.Errorf("the state snapshot has format %d, expected %d", s.Format, formatVersion)
+	}
+	if s.Outcomes == nil || slices.Contains(s.Shards, nil) || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
+		return nil, errors.New("the state snapshot has a null shard or outcome")
+	}
+	if len(s.TopologyDocument) > 0 {
+		signed, err := topology.Parse(s.TopologyDocument, operatorKey)
+		if err != nil {
+			return nil, err
+		}
+		s.topology = signed.Topology
+	}
+	return s, nil
+}
+
+// SetPublicKeys attaches the public keys to a shard of a decoded snapshot.
+func (shard *Shard) SetPublicKeys(publicKeys []byte) error {
+	if sha256.Sum256(publicKeys) != shard.PublicKeysHash {
+		return fmt.Errorf("%d bytes of public keys do not match the shard's hash", len(publicKeys))
+	}
+	shard.PublicKeys = publicKeys
+	return nil
+}
+
+// GetShard returns a shard, or nil.
+func (s *State) GetShard(shard uint32) *Shard {
+	if uint64(shard) >= uint64(len(s.Shards)) {
+		return nil
+	}
+	return s.Shards[shard]
+}
+
+// GetShardKeys returns the immutable view of a shard for the key ring, or nil.
+func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
+	shard := s.GetShard(number)
+	if shard == nil {
+		return nil
+	}
+	return &keyring.ShardKeys{
+		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch,
+		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: slices.Clip(shard.Slots),
+	}
+}
+
+// GetTopologyVersion returns the version of the topology in the log, or 0.
+func (s *State) GetTopologyVersion() uint64 {
+	if s.topology == nil {
+		return 0
+	}
+	return s.topology.Version
+}
+
+// CountFreeSlots returns the number of unassigned slots on a curve.
+func (s *State) CountFreeSlots(c curve.ID) int {
+	count := 0
+	for _, shard := range s.Shards {
+		if shard.Curve == c {
+			count += shard.SlotCount - len(shard.Slots)
+		}
+	}
+	return count
+}
+
+// GetCompactionIndex returns the index through which no member needs the log.
+// An expired or frozen seat still counts: dropping its updates would make it a lost disk.
+func (s *State) GetCompactionIndex() uint64 {
+	index := s.Index
+	for _, member := range s.Seats {
+		if !member.IsVacant {
+			index = min(index, member.SettledIndex)
+		}
+	}
+	return index
+}
+
+// canExclude reports whether a quorum remains if one more seat is expired or frozen.
+func (s *State) canExclude() bool {
+	admitted := seat.Full.Filter(func(i seat.Index) bool {
+		return !s.Seats[i].IsExpired && !s.Seats[i].IsFrozen && !s.Seats[i].IsVacant
+	})
+	return admitted.GetSize() > seat.Threshold
+}

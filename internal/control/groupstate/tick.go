@@ -1,0 +1,133 @@
+package groupstate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// Report is one member's part of a tick: the periodic command that sets the
+// group time, measures absence and allows compaction.
+type Report struct {
+	_    struct{} `cbor:",toarray"`
+	Seat seat.Index
+	// TickIndex is the index of the previous tick, so that a report counts once.
+	TickIndex uint64
+	// SettledIndex is the index through which the member has applied every record that it can.
+	SettledIndex uint64
+	ClockMS      int64
+	Signature    []byte
+}
+
+// ComputeDigest returns the value to sign.
+func (r *Report) ComputeDigest(scope roster.Scope) [32]byte {
+	return codec.ComputeDigest("report", scope, r.Seat, r.TickIndex, r.SettledIndex, r.ClockMS)
+}
+
+// CheckReport returns an error unless the report can be part of the next tick.
+func (s *State) CheckReport(report *Report) error {
+	if report.TickIndex != s.TickIndex || report.SettledIndex > s.Index {
+		return fmt.Errorf("report: tick index %d or settled index %d does not fit the log", report.TickIndex, report.SettledIndex)
+	}
+	return verifySeatSignature(&s.Roster, report.Seat, report.ComputeDigest(s.Scope), report.Signature)
+}
+
+// getMedian returns the lower median. Among 4 or more clocks, one cannot move
+// it outside the range of the others.
+func getMedian(clocks []int64) int64 {
+	slices.Sort(clocks)
+	return clocks[(len(clocks)-1)/2]
+}
+
+func (s *State) prepareTick(reports []Report) (func(), error) {
+	var reporters seat.Set
+	var clocks []int64
+	for i := range reports {
+		if err := s.CheckReport(&reports[i]); err != nil {
+			return nil, err
+		}
+		reporters, clocks = reporters.With(reports[i].Seat), append(clocks, reports[i].ClockMS)
+		if reporters.GetSize() != len(clocks) {
+			return nil, fmt.Errorf("tick: seat %d reports twice", reports[i].Seat)
+		}
+	}
+	if reporters.GetSize() < seat.Threshold {
+		return nil, fmt.Errorf("tick: %d reports, expected at least %d", reporters.GetSize(), seat.Threshold)
+	}
+	return func() {
+		s.setTime(getMedian(clocks))
+		behind := seat.Full
+		for _, report := range reports {
+			member := &s.Seats[report.Seat]
+			member.SettledIndex = max(member.SettledIndex, report.SettledIndex)
+			if report.SettledIndex >= s.TickIndex {
+				member.BehindIndex, member.MissedEpochs, behind = 0, 0, behind.Without(report.Seat)
+			}
+		}
+		for i := range behind.All() {
+			s.markBehind(i, s.TimeMS)
+			s.expireIfOverdue(&s.Seats[i])
+		}
+		s.TickIndex, s.effects.HasTick = s.Index, true
+		s.completeDeletions()
+		maps.DeleteFunc(s.Outcomes, func(_ RequestKey, outcome *Outcome) bool {
+			return outcome.ForgetAtMS != 0 && outcome.ForgetAtMS < s.TimeMS
+		})
+	}, nil
+}
+
+func (s *State) setTime(timeMS int64) {
+	maxAbsenceMS := s.topology.Settings.MaxAbsenceMS
+	if timeMS-s.TimeMS > maxAbsenceMS/4 {
+		s.ResumedAtMS = timeMS
+	}
+	// Group time follows the clocks backwards too; otherwise one jump into
+	// the future would suspend refresh and rotation until that date.
+	s.TimeMS, s.ResumedAtMS = timeMS, min(s.ResumedAtMS, timeMS)
+	for _, shard := range s.Shards {
+		shard.RefreshedAtMS = min(shard.RefreshedAtMS, timeMS)
+	}
+	for i := range s.Seats {
+		member := &s.Seats[i]
+		if s.TickIndex == 0 || member.KeySetAtMS > timeMS {
+			member.KeySetAtMS = timeMS
+		}
+		member.BehindSinceMS = min(member.BehindSinceMS, timeMS)
+		// The holder of an older key has expired, and needs an operator order anyway.
+		member.RetiredKeys = slices.DeleteFunc(member.RetiredKeys, func(retired RetiredKey) bool {
+			return timeMS-retired.RetiredAtMS > maxAbsenceMS
+		})
+	}
+}
+
+func (s *State) markBehind(index seat.Index, timeMS int64) {
+	if member := &s.Seats[index]; member.BehindIndex == 0 && !member.IsVacant {
+		member.BehindIndex, member.BehindSinceMS = s.Index, timeMS
+	}
+}
+
+// expireIfOverdue expires nobody just after an outage of the whole group: a
+// member that restarts a little later may hold the entry in its own log.
+func (s *State) expireIfOverdue(member *Seat) {
+	maxAbsenceMS := s.topology.Settings.MaxAbsenceMS
+	if member.BehindIndex != 0 && s.TimeMS-member.BehindSinceMS > maxAbsenceMS &&
+		s.TimeMS-s.ResumedAtMS > maxAbsenceMS/10 && (member.IsFrozen || s.canExclude()) {
+		member.IsExpired = true
+	}
+}
+
+func (s *State) completeDeletions() {
+	for number, shard := range s.Shards {
+		for i := range shard.Slots {
+			if slot := shard.Slots[i]; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS <= s.TimeMS {
+				slot.State = keyring.KeyDeleted
+				s.replaceSlot(uint32(number), i, slot)
+			}
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package member
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+)
+
+const (
+	// TickInterval and IdleTickInterval are the periods at which the caller invokes Tick.
+	TickInterval     = 50 * time.Millisecond
+	IdleTickInterval = heartbeatInterval
+	// MaxMessageSize bounds one control message in bytes.
+	MaxMessageSize = 8 << 20
+)
+
+// Clock supplies the time.
+type Clock interface {
+	// GetWallTime may be wrong and may jump.
+	GetWallTime() time.Time
+	// GetUptime is monotonic, from any origin.
+	GetUptime() time.Duration
+}
+
+// Network carries control messages. It may lose, repeat and reorder them.
+type Network interface {
+	// Send must not block. The payload is not modified afterwards.
+	Send(to seat.Index, payload []byte)
+}
+
+// Config holds everything that a member uses.
+type Config struct {
+	Group       uint16
+	Seat        seat.Index
+	OperatorKey roster.Key
+	// Topology is the initial topology. A newer stored or received one replaces it.
+	Topology *topology.Signed
+
+	Keystore keystore.Keystore
+	Shards   *shardstore.Store
+	Store    kv.Store
+	Ring     *keyring.Ring
+	Clock    Clock
+	Network  Network
+	Logger   *slog.Logger
+	// JitterSeed seeds election timeouts and backoff. No secret derives from it.
+	JitterSeed uint64
+
+	// OnTopology is called during Open and with each newer topology.
+	OnTopology func(*topology.Signed)
+	// OnMemberKeys is called during Open and whenever the keystore's member
+	// keys change. The transport must then prove the new keys on new connections.
+	OnMemberKeys func()
+}
+
+// Envelope is a received control message.
+type Envelope struct {
+	// From is the seat in the sender's TLS certificate.
+	From seat.Index
+	// ProvenKeys are the member keys that the sender proved on the connection.
+	ProvenKeys []roster.Key
+	Payload    []byte
+}
+
+// Reply is the outcome of a submitted request.
+type Reply struct {
+	// Keys holds the created keys, or the one key that the request names.
+	Keys []keyring.Key
+	// Err is an *apierror.Error.
+	Err error
+}
+
+// State summarizes whether a member can do its work.
+type State string
+
+// The states of a member.
+const (
+	// StateCurrent holds the current epoch of every shard.
+	StateCurrent State = "current"
+	// StateCatchingUp is fetching or applying entries that it missed.
+	StateCatchingUp State = "catching_up"
+	// StateRejoining has an empty or old disk, and neither votes nor signs.
+	StateRejoining State = "rejoining"
+	// StateRepairing lacks shares, which 4 other members rebuild.
+	StateRepairing State = "repairing"
+	// StateExpired was absent for longer than the limit and needs an operator order.
+	StateExpired State = "expired"
+	// StateFrozen had its member key used by two machines and needs to be replaced.
+	StateFrozen State = "frozen"
+	// StateUnreachable has sent no recent heartbeat.
+	StateUnreachable State = "unreachable"
+)
+
+// AlertName identifies a condition that needs an operator.
+type AlertName string
+
+// The alerts that a member raises.
+const (
+	AlertMemberExpired    AlertName = "member_expired"
+	AlertMemberSuperseded AlertName = "member_superseded"
+	AlertMemberOmitted    AlertName = "member_omitted"
+	AlertLogConflict      AlertName = "log_conflict"
+	AlertRestartCheck     AlertName = "restart_check_waiting"
+	AlertRefreshOverdue   AlertName = "refresh_overdue"
+)
+
+// AllAlertNames lists every alert.
+var AllAlertNames = []AlertName{
+	AlertMemberExpired, AlertMemberSuperseded, AlertMemberOmitted,
+	AlertLogConflict, AlertRestartCheck, AlertRefreshOverdue,
+}
+
+// Alert is a condition that holds at present.
+type Alert struct {
+	Name    AlertName
+	Message string
+}
+
+// SeatStatus is what a member knows of one seat, its own included.
+type SeatStatus struct {
+	State State
+	// PendingUpdates counts the shard epochs that the seat has yet to apply or repair.
+	PendingUpdates int
+	// Absence is the age of the oldest certified entry that the seat has not applied.
+	Absence time.Duration
+}
+
+// Counters count events since Open.
+type Counters struct {
+	AppliedEpochs, RefreshedKeys, GeneratedKeys, RepairedShards, FailedExchanges, RejectedMessages uint64
+}
+
+// Status is a snapshot of a member. It needs no quorum.
+type Status struct {
+	// Seats[Config.Seat] describes this member.
+	Seats [seat.Count]SeatStatus
+	// WaitingFor and Remedy say what blocks this member and what the operator can do.
+	WaitingFor, Remedy string
+	Alerts             []Alert
+
+	// Leader is the seat of the Raft leader, or -1.
+	Leader               int
+	Term, CertifiedIndex uint64
+	TopologyVersion      uint64
+	Roster               roster.Roster
+
+	ShardCount, KeyCount int
+	// SpareEd25519Keys and SpareSecp256k1Keys count the unassigned slots.
+	SpareEd25519Keys, SpareSecp256k1Keys int
+	// OldestShareAge is the time since the refresh of the shard that was refreshed longest ago.
+	OldestShareAge time.Duration
+	// RetainedBytes is the size of the log entries that are not yet compacted.
+	RetainedBytes int64
+	Counters      Counters
+}

@@ -1,0 +1,122 @@
+package member
+
+import (
+	"fmt"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+)
+
+const (
+	// maxReplayCost bounds the work that a restart repeats. A unit is about 100 µs.
+	maxReplayCost = 3000
+	// minCompactedCount is the least number of entries for which a snapshot is saved.
+	minCompactedCount = 8
+)
+
+// snapshotPolicy tracks the stored snapshot, from which a restart replays the log.
+type snapshotPolicy struct {
+	index      uint64
+	replayCost int
+}
+
+func (m *Member) loadSnapshot() (*groupstate.State, error) {
+	state, err := groupstate.DecodeSnapshot(m.store.GetRow(grouplog.TableLocal, rowSnapshot), m.config.OperatorKey)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
+	}
+	if state.Index < m.store.GetBaseIndex() || state.Index > m.store.GetCertifiedIndex() {
+		return nil, fmt.Errorf("%w: the snapshot at index %d is outside the certified log", kv.ErrCorrupt, state.Index)
+	}
+	for number, shard := range state.Shards {
+		if err := shard.SetPublicKeys(m.store.GetRow(grouplog.TablePublicKeys, uint64(number))); err != nil {
+			return nil, fmt.Errorf("%w: shard %d: %w", kv.ErrCorrupt, number, err)
+		}
+	}
+	return state, nil
+}
+
+func (m *Member) saveSnapshot() {
+	m.store.PutRow(grouplog.TableLocal, rowSnapshot, m.state.EncodeSnapshot())
+	m.snapshots = snapshotPolicy{index: m.state.Index}
+}
+
+// applyToState applies the next certified entry to the public state.
+func (m *Member) applyToState() groupstate.Effects {
+	data := m.store.GetEntry(m.state.Index + 1).Data
+	effects := m.state.ApplyEntry(data)
+	m.snapshots.replayCost += 1 + len(data)/200
+	if record := effects.Record; record != nil && record.Plan.Subject.IsKeygen() {
+		number := record.Plan.Subject.Shard
+		m.store.PutRow(grouplog.TablePublicKeys, uint64(number), m.state.Shards[number].PublicKeys)
+	}
+	return effects
+}
+
+// applyEntries applies the certified entries, whose certificates are durable.
+func (m *Member) applyEntries() {
+	for m.state.Index < m.store.GetCertifiedIndex() {
+		effects := m.applyToState()
+		if m.store.HasFailed() {
+			return
+		}
+		if m.handleEffects(effects); m.replica == nil {
+			return
+		}
+	}
+	if m.state.GetTopologyVersion() > m.topology.Version {
+		m.rejectMessage(m.config.Seat, m.AdoptTopology(m.state.TopologyDocument))
+	}
+	if m.isFetchingBacklog() && m.snapshots.replayCost < 4*maxReplayCost {
+		return
+	}
+	target := min(m.state.GetCompactionIndex(), m.settledIndex)
+	canCompact := target >= m.store.GetBaseIndex()+minCompactedCount
+	if m.snapshots.replayCost > maxReplayCost || canCompact && target > m.snapshots.index {
+		m.saveSnapshot()
+	}
+	if canCompact {
+		m.store.CompactEntries(target)
+	}
+}
+
+func (m *Member) handleEffects(effects groupstate.Effects) {
+	for _, err := range effects.Errors {
+		m.config.Logger.Debug("a part of a log entry had no effect", "index", m.state.Index, "error", err)
+	}
+	for _, number := range effects.ChangedShards {
+		m.config.Ring.SetKeys(m.state.GetShardKeys(number))
+	}
+	if record := effects.Record; record != nil {
+		subject := record.Plan.Subject
+		m.vault.ObserveRecord(subject.Shard, m.catchUp.hasCaughtUp && !m.isFetchingBacklog())
+		m.recordParticipants(record)
+		if subject.IsKeygen() {
+			m.counters.GeneratedKeys += uint64(subject.SlotCount)
+		} else {
+			m.counters.RefreshedKeys += uint64(subject.SlotCount)
+		}
+	}
+	if effects.HasTick {
+		m.groupClock.tickAt = m.getUptime()
+		m.recordReporters()
+	}
+	// A new shard would lack the share of a member that already counts as repaired.
+	if l := m.leadership; l != nil && l.driver != nil {
+		l.driver.AbortIfParticipating(effects.Rejoined)
+	}
+	for index := range effects.Rejoined.Without(m.config.Seat).All() {
+		m.offerSnapshot(index)
+	}
+	if !effects.Rejoined.Has(m.config.Seat) {
+		return
+	}
+	// This member's own rejoin precedes its snapshot, so another process made this one.
+	if m.log.IsVoting() {
+		m.supervision.isSuperseded = true
+	} else {
+		m.store.SetIntact(false)
+		m.startRejoin("the log has a later incarnation of this seat")
+	}
+}

@@ -1,0 +1,118 @@
+package member
+
+import (
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+func (m *Member) getOrders(index seat.Index) *topology.Member {
+	return &m.topology.Groups[m.config.Group].Members[index]
+}
+
+// getAuthorizedKey returns the key that is authorized for a seat, or zero if none is.
+func (m *Member) getAuthorizedKey(index seat.Index) roster.Key {
+	if m.replica == nil || m.getOrders(index).Lost || m.isBeingReplaced(index) || m.getExclusion(index) != "" {
+		return roster.Key{}
+	}
+	return m.state.Roster.Keys[index]
+}
+
+func (m *Member) isAuthorized(index seat.Index, provenKeys []roster.Key) bool {
+	return m.getAuthorizedKey(index).IsProvenBy(provenKeys)
+}
+
+// isBeingReplaced reports whether the topology has a replace order that the log lacks.
+func (m *Member) isBeingReplaced(index seat.Index) bool {
+	return m.getOrders(index).Replacement.Serial > m.state.Roster.Serials[index]
+}
+
+// getExclusion returns StateFrozen or StateExpired for a seat that is refused, and otherwise "".
+func (m *Member) getExclusion(index seat.Index) State {
+	member := &m.state.Seats[index]
+	switch {
+	case m.isBeingReplaced(index):
+		return ""
+	case member.IsFrozen:
+		return StateFrozen
+	case m.getOrders(index).ReadmitSerial > member.ReadmitSerial:
+		return ""
+	case member.IsExpired || m.isOverdue(index):
+		return StateExpired
+	}
+	return ""
+}
+
+// getAbsence returns the age of the oldest entry that a seat has missed. No
+// single wall clock can raise it: it takes the group's time plus this member's
+// uptime, or the lower of the clocks of both members.
+func (m *Member) getAbsence(index seat.Index) time.Duration {
+	member := &m.state.Seats[index]
+	if member.BehindIndex == 0 || index == m.config.Seat {
+		return 0
+	}
+	nowMS := m.estimateGroupTimeMS()
+	if m.isReachable(index) {
+		nowMS = max(nowMS, min(m.getClockMS(), m.peers[index].ClockMS))
+	}
+	return time.Duration(max(0, nowMS-member.BehindSinceMS)) * time.Millisecond
+}
+
+// isOverdue is expiry without a quorum. It exempts a member that has the missed
+// entry in its own log, and the signers of the last certificate, so that 4 remain.
+func (m *Member) isOverdue(index seat.Index) bool {
+	if m.getAbsence(index) <= m.topology.Settings.GetMaxAbsence() {
+		return false
+	}
+	if m.isReachable(index) && m.peers[index].LastIndex >= m.state.Seats[index].BehindIndex {
+		return false
+	}
+	certificate := m.store.GetCertificate(m.store.GetCertifiedIndex())
+	return certificate == nil || !certificate.Signatures.GetSigners().Has(index)
+}
+
+// getRefusal returns the reason for which the group refuses this member, or "".
+// A peer's report counts only while no quorum accepts this member, so that one
+// corrupt peer cannot silence it.
+func (m *Member) getRefusal() State {
+	self := m.config.Seat
+	var certifiedIndex uint64
+	if m.replica != nil {
+		certifiedIndex = m.store.GetCertifiedIndex()
+		if exclusion := m.getExclusion(self); exclusion != "" {
+			return exclusion
+		}
+		if m.supervision.isSuperseded || !m.keys.hasKey(m.getAuthorizedKey(self)) {
+			return StateFrozen
+		}
+	}
+	var refusal State
+	acceptingCount := 0
+	for i := range m.getReachablePeers().All() {
+		switch p := &m.peers[i]; {
+		case !p.IsIntact:
+		case p.Certified.Index > certifiedIndex && (p.ReceiverState == StateExpired || p.ReceiverState == StateFrozen):
+			refusal = p.ReceiverState
+		case p.Certified.Index > certifiedIndex && m.replica != nil && !m.keys.hasKey(p.ReceiverKey):
+			refusal = StateFrozen
+		default:
+			acceptingCount++
+		}
+	}
+	if acceptingCount >= seat.Threshold-1 {
+		return ""
+	}
+	return refusal
+}
+
+// publishAuthority tells the signing path whether it may sign, and with whom.
+func (m *Member) publishAuthority() {
+	var keys [seat.Count]roster.Key
+	for i := range seat.Full.All() {
+		keys[i] = m.getAuthorizedKey(i)
+	}
+	m.config.Ring.SetPeerKeys(keys)
+	m.config.Ring.SetServing(m.catchUp.hasCaughtUp && !m.isRestoredAndUnchecked() && m.getRefusal() == "")
+}

@@ -1,0 +1,61 @@
+package member
+
+import (
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+)
+
+// host implements the Host interfaces of grouplog, exchange and repair.
+type host struct{ m *Member }
+
+func (h host) GetUptime() time.Duration    { return h.m.getUptime() }
+func (h host) GetClockMS() int64           { return h.m.getClockMS() }
+func (h host) GetState() *groupstate.State { return h.m.state }
+func (h host) GetReachable() seat.Set      { return h.m.getIntactPeers() }
+func (h host) GetLiveSeats() seat.Set      { return h.m.getLiveSeats() }
+func (h host) IsPreparing() bool           { return h.m.config.Ring.IsPreparing() }
+
+func (h host) GetBootIDs() (bootIDs [seat.Count]uint64) {
+	for i := range bootIDs {
+		bootIDs[i] = h.m.peers[i].bootID
+	}
+	bootIDs[h.m.config.Seat] = h.m.bootID
+	return bootIDs
+}
+
+func (h host) SignWith(key roster.Key, digest [32]byte) []byte {
+	return h.m.keys.signDigest(key, digest)
+}
+func (h host) SignAsMember(digest [32]byte) []byte { return h.m.signAsMember(digest) }
+
+func (h host) AdvanceRoster(before roster.Roster, data []byte) roster.Roster {
+	return h.m.state.AdvanceRoster(before, data)
+}
+
+func (h host) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {
+	return h.m.vault.OfferUpdateKey(subject)
+}
+
+func (h host) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error) {
+	return h.m.vault.LoadShard(subject)
+}
+
+func (h host) SendLogMessage(to seat.Index, message *grouplog.Message) {
+	h.m.sendMessage(to, &Message{Log: message})
+}
+
+func (h host) SendExchangeRequest(to seat.Index, request *exchange.Request) {
+	h.m.sendMessage(to, &Message{ExchangeRequest: request})
+}
+
+func (h host) SendRepairRequest(to seat.Index, request *repair.Request) {
+	h.m.sendMessage(to, &Message{RepairRequest: request})
+}

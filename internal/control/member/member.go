@@ -1,0 +1,262 @@
+// Package member is the control plane of one node: it connects the group's log, the
+// public state and the secret shares, and runs refresh, key
+// generation, catch-up, repair, rejoin and expiry.
+//
+// A Member is passive. One goroutine feeds it ticks, messages and requests, and
+// then calls Flush. Nothing leaves a member before the writes that it depends on
+// are durable. Clock, network and disk are injected, so the simulator runs this
+// code unchanged. Start with Flush.
+package member
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
+	"github.com/dilmun-keyvault/dilmun/internal/control/vault"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// resendInterval separates repetitions of a message that has had no effect.
+const resendInterval = 250 * time.Millisecond
+
+// The rows of grouplog.TableLocal.
+const (
+	rowSnapshot uint64 = iota
+	rowTopology
+	rowUptime
+)
+
+// Member is the control plane of one seat.
+type Member struct {
+	config   Config
+	scope    roster.Scope
+	store    *grouplog.Store
+	topology *topology.Signed
+	keys     memberKeys
+	jitter   *mathrand.Rand
+	bootID   uint64
+	openedAt time.Duration
+
+	peers         [seat.Count]peer
+	heartbeatAt   time.Duration
+	lastHeartbeat uint64
+	outbox        []outgoing
+	counters      Counters
+
+	// Exactly one of rejoin and replica is set.
+	rejoin *rejoin
+	*replica
+}
+
+// replica is the part of a member that exists only while its disk is intact.
+type replica struct {
+	state *groupstate.State
+	log   *grouplog.Log
+	vault *vault.Vault
+	// settledIndex is the index through which every applicable record is durably applied.
+	settledIndex uint64
+
+	snapshots    snapshotPolicy
+	groupClock   groupClock
+	catchUp      catchUp
+	restartCheck restartCheck
+	supervision  supervision
+	participant  exchange.Participant
+	// deferredInvite waits until this member has applied the epoch that it starts from.
+	deferredInvite *exchange.Request
+	repairs        repairs
+	offers         [seat.Count]*servedSnapshot
+	requests       []*pendingRequest
+	// leadership is nil unless this member is the Raft leader.
+	leadership *leadership
+}
+
+// Open loads a member's state. It does not take ownership of the stores.
+func Open(config Config) (*Member, error) {
+	if int(config.Group) >= len(config.Topology.Groups) {
+		return nil, fmt.Errorf("the topology has %d groups and lacks group %d", len(config.Topology.Groups), config.Group)
+	}
+	var bootID [8]byte
+	_, _ = rand.Read(bootID[:]) // It never fails.
+	m := &Member{
+		config: config, topology: config.Topology, scope: roster.Scope{ClusterID: config.Topology.ClusterID, Group: config.Group},
+		jitter: mathrand.New(mathrand.NewPCG(config.JitterSeed, uint64(config.Seat))),
+		bootID: binary.BigEndian.Uint64(bootID[:]) | 1<<63, openedAt: config.Clock.GetUptime(),
+	}
+	var err error
+	if m.store, err = grouplog.OpenStore(config.Store, config.Keystore, codec.ComputeDigest("identity", m.scope, config.Seat)); err != nil {
+		return nil, err
+	}
+	m.loadMemberKeys()
+	if err := m.loadTopology(); err != nil {
+		return nil, err
+	}
+	if err := m.openReplica(); err != nil {
+		return nil, err
+	}
+	if err := m.store.Sync(); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+func (m *Member) openReplica() error {
+	group := &m.topology.Groups[m.config.Group]
+	isNewGroup := m.store.IsUnused() && group.Checkpoint.Version == 0 &&
+		m.keys.hasKey(group.Checkpoint.Keys[m.config.Seat]) && group.Members[m.config.Seat].Replacement.Serial == 0
+	if isNewGroup {
+		m.store.SetIntact(true)
+		m.store.PutRow(grouplog.TableLocal, rowSnapshot, groupstate.New(m.scope, group.Checkpoint, m.config.OperatorKey).EncodeSnapshot())
+		// A keystore that has never been used cannot be out of date.
+		m.store.RecordError(m.config.Keystore.ClearRestored())
+	}
+	if !m.store.IsIntact() {
+		m.startRejoin("the data directory is empty, or does not match the keystore's write counter")
+		return nil
+	}
+	state, err := m.loadSnapshot()
+	if err != nil {
+		return errors.Join(m.store.Sync(), err)
+	}
+	m.startReplica(state)
+	return nil
+}
+
+// startReplica replays the log from a snapshot and opens the shares.
+func (m *Member) startReplica(state *groupstate.State) {
+	m.rejoin, m.replica = nil, &replica{state: state, snapshots: snapshotPolicy{index: state.Index}}
+	for state.Index < m.store.GetCertifiedIndex() {
+		m.applyToState()
+	}
+	for number := range state.Shards {
+		m.config.Ring.SetKeys(state.GetShardKeys(uint32(number)))
+	}
+	m.log = grouplog.New(grouplog.Config{
+		Scope: m.scope, Seat: m.config.Seat, Roster: state.Roster, Store: m.store,
+		Host: host{m}, Jitter: m.jitter, Logger: m.config.Logger,
+	})
+	m.vault = vault.Open(vault.Config{
+		Seat: m.config.Seat, State: state, Log: m.store, Shards: m.config.Shards, Ring: m.config.Ring, Logger: m.config.Logger,
+	})
+	m.supervision.lastOmitted = map[uint32]seat.Set{}
+	m.participant = exchange.Participant{Seat: m.config.Seat, Host: host{m}}
+	m.repairs.helper = repair.Helper{Seat: m.config.Seat, Host: host{m}}
+	m.loadGroupClock()
+}
+
+// stopReplica fails the pending requests and zeroes all shares and seeds.
+func (m *Member) stopReplica() {
+	m.config.Ring.SetServing(false)
+	m.config.Ring.SetPeerKeys([seat.Count]roster.Key{})
+	if m.replica == nil {
+		return
+	}
+	for _, pending := range m.requests {
+		pending.done(Reply{Err: apierror.New(apierror.Unavailable, "the node is restarting; the request may still take effect")})
+	}
+	m.participant.Erase()
+	m.repairs.erase()
+	m.vault.Close()
+	m.counters.AppliedEpochs += m.vault.AppliedEpochs
+	m.replica = nil
+}
+
+// Close fails the pending requests and zeroes the member's secrets in memory.
+func (m *Member) Close() {
+	m.stopReplica()
+	m.keys.erase()
+}
+
+func (m *Member) getUptime() time.Duration { return m.config.Clock.GetUptime() }
+
+// isDue reports whether the deadline has passed, and if so moves it by interval.
+func (m *Member) isDue(deadline *time.Duration, interval time.Duration) bool {
+	now := m.getUptime()
+	if now < *deadline {
+		return false
+	}
+	*deadline = now + interval
+	return true
+}
+
+// IsIdle reports whether the next Tick may wait for IdleTickInterval. Waking up
+// is most of an idle node's CPU time.
+func (m *Member) IsIdle() bool {
+	return m.replica != nil && m.log.IsIdle() && m.getPeersAhead() == 0 && !m.vault.HasMissing() &&
+		len(m.requests) == 0 && (m.leadership == nil || m.leadership.driver == nil && m.leadership.collection == nil)
+}
+
+// Tick advances the timers. Call it TickInterval after the last call, or
+// IdleTickInterval after it if IsIdle has held after every Flush since.
+func (m *Member) Tick() {
+	// Both kinds of heartbeat leave together, so that they wake a peer once.
+	isHeartbeatDue := m.isDue(&m.heartbeatAt, heartbeatInterval)
+	if isHeartbeatDue {
+		m.sendHeartbeats()
+	}
+	if m.replica == nil {
+		return
+	}
+	m.log.Tick(isHeartbeatDue)
+	m.saveGroupClock()
+	m.rotateMemberKey()
+	m.superviseLeader()
+	m.dropServedSnapshots()
+	m.rejoinIfCompacted()
+}
+
+// Flush processes, stores and sends what the earlier calls have produced. If
+// hasMore is true, call it again without waiting for input. After an error, call
+// Close, reopen the stores and call Open.
+func (m *Member) Flush() (hasMore bool, err error) {
+	if m.rejoin != nil {
+		m.advanceRejoin()
+	}
+	if m.replica != nil {
+		m.log.Advance()
+		if err := m.releaseOutbox(); err != nil {
+			return false, err
+		}
+		m.applyEntries()
+	}
+	if m.replica == nil {
+		return false, m.releaseOutbox()
+	}
+	m.advanceCatchUp()
+	m.publishAuthority()
+	if !m.isFetchingBacklog() {
+		m.vault.ApplyNextShard()
+	}
+	m.advanceRepair()
+	// Everything below may acknowledge the shares that were just stored.
+	if err := m.store.Sync(); err != nil {
+		return false, err
+	}
+	if m.vault.IsSettled() && m.settledIndex < m.state.Index {
+		m.settledIndex = m.state.Index
+		m.sendHeartbeats()
+	}
+	m.advanceRestartCheck()
+	m.retryInvite()
+	m.advanceRequests()
+	m.advanceLeadership()
+	m.log.Advance()
+	if err := m.releaseOutbox(); err != nil {
+		return false, err
+	}
+	return len(m.outbox) > 0 || m.hasLeaderWork() || m.state.Index < m.store.GetCertifiedIndex() ||
+		!m.vault.IsSettled() && !m.isFetchingBacklog(), nil
+}

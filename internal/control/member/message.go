@@ -1,0 +1,160 @@
+package member
+
+import (
+	"fmt"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const wireFormat = 1
+
+// Message is the payload of an Envelope. One field after the first two is set.
+type Message struct {
+	Format int `cbor:"1,keyasint"`
+	// TopologyVersion is the sender's. A member acts on no message from a newer
+	// topology, so whoever holds a replace order in its log also refuses the old machine.
+	TopologyVersion uint64 `cbor:"2,keyasint"`
+
+	// The fields below prove themselves or are only hints. A member that lags
+	// cannot check its peers' current keys, so it accepts them from any seat.
+	Heartbeat        *Heartbeat         `cbor:"3,keyasint,omitempty"`
+	Topology         []byte             `cbor:"4,keyasint,omitempty"`
+	Page             *grouplog.Page     `cbor:"5,keyasint,omitempty"`
+	Freeze           *groupstate.Freeze `cbor:"6,keyasint,omitempty"`
+	SnapshotOffer    *SnapshotOffer     `cbor:"7,keyasint,omitempty"`
+	TransferResponse *TransferResponse  `cbor:"8,keyasint,omitempty"`
+
+	// The fields below need the sender's current member key.
+	Log              *grouplog.Message   `cbor:"9,keyasint,omitempty"`
+	FetchAfter       *uint64             `cbor:"10,keyasint,omitempty"`
+	RestartQuery     *uint64             `cbor:"11,keyasint,omitempty"`
+	RestartAnswer    *RestartAnswer      `cbor:"12,keyasint,omitempty"`
+	Command          *groupstate.Command `cbor:"13,keyasint,omitempty"`
+	Rejection        *Rejection          `cbor:"14,keyasint,omitempty"`
+	ReportRequest    *uint64             `cbor:"15,keyasint,omitempty"`
+	Report           *groupstate.Report  `cbor:"16,keyasint,omitempty"`
+	ExchangeRequest  *exchange.Request   `cbor:"17,keyasint,omitempty"`
+	ExchangeResponse *exchange.Response  `cbor:"18,keyasint,omitempty"`
+	RepairRequest    *repair.Request     `cbor:"19,keyasint,omitempty"`
+	RepairResponse   *repair.Response    `cbor:"20,keyasint,omitempty"`
+	TransferRequest  *TransferRequest    `cbor:"21,keyasint,omitempty"`
+}
+
+type outgoing struct {
+	to      seat.Set
+	message *Message
+}
+
+// sendMessage queues a message until the store has been synced. It may address this member.
+func (m *Member) sendMessage(to seat.Index, message *Message) {
+	m.multicastMessage(seat.NewSet(to), message)
+}
+
+func (m *Member) multicastMessage(to seat.Set, message *Message) {
+	m.outbox = append(m.outbox, outgoing{to: to, message: message})
+}
+
+func (m *Member) getPeerSet() seat.Set { return seat.Full.Without(m.config.Seat) }
+
+// releaseOutbox syncs the store and sends the queued messages. Those to this
+// member are handled last, so that the peers work in parallel.
+func (m *Member) releaseOutbox() error {
+	if err := m.store.Sync(); err != nil {
+		return err
+	}
+	outbox := m.outbox
+	m.outbox = nil
+	for _, item := range outbox {
+		item.message.Format, item.message.TopologyVersion = wireFormat, m.topology.Version
+		if peers := item.to & m.getPeerSet(); peers != 0 {
+			payload := codec.Marshal(item.message)
+			for to := range peers.All() {
+				m.config.Network.Send(to, payload)
+			}
+		}
+	}
+	for _, item := range outbox {
+		if item.to.Has(m.config.Seat) && m.replica != nil {
+			m.dispatchAuthorized(m.config.Seat, item.message)
+		}
+	}
+	return nil
+}
+
+// Receive handles a control message. A bad one is counted and dropped.
+func (m *Member) Receive(envelope Envelope) {
+	var message Message
+	err := codec.Unmarshal(envelope.Payload, &message)
+	if err == nil && (message.Format != wireFormat || !m.getPeerSet().Has(envelope.From)) {
+		err = fmt.Errorf("wire format %d from seat %d, expected format %d from a peer", message.Format, envelope.From, wireFormat)
+	}
+	if err != nil {
+		m.rejectMessage(envelope.From, err)
+		return
+	}
+	switch from := envelope.From; {
+	case message.Heartbeat != nil:
+		m.receiveHeartbeat(envelope, &message)
+	case len(message.Topology) > 0:
+		m.rejectMessage(from, m.AdoptTopology(message.Topology))
+	case m.rejoin != nil:
+		m.dispatchWhileRejoining(from, &message)
+	case message.Page != nil:
+		m.receivePage(from, message.Page)
+	case message.Freeze != nil:
+		m.queueCommand(from, &groupstate.Command{Freeze: message.Freeze})
+	case message.TopologyVersion <= m.topology.Version && m.isAuthorized(from, envelope.ProvenKeys):
+		m.dispatchAuthorized(from, &message)
+	}
+}
+
+// rejectMessage counts a message that caused err, if any.
+func (m *Member) rejectMessage(from seat.Index, err error) {
+	if err != nil {
+		m.counters.RejectedMessages++
+		m.config.Logger.Debug("rejected a control message", "peer_seat", from, "error", err)
+	}
+}
+
+func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
+	switch {
+	case message.Log != nil:
+		m.log.Receive(from, message.Log)
+	case message.FetchAfter != nil:
+		m.servePage(from, *message.FetchAfter)
+	case message.RestartQuery != nil:
+		m.answerRestartQuery(from, *message.RestartQuery)
+	case message.RestartAnswer != nil:
+		m.receiveRestartAnswer(from, message.RestartAnswer)
+	case message.Command != nil:
+		m.receiveCommand(from, message.Command)
+	case message.Rejection != nil:
+		m.receiveRejection(from, message.Rejection)
+	case message.ReportRequest != nil:
+		m.sendReport(from, *message.ReportRequest)
+	case message.Report != nil:
+		m.receiveReport(from, message.Report)
+	case message.ExchangeRequest != nil:
+		m.answerExchangeRequest(from, message.ExchangeRequest)
+	case message.ExchangeResponse != nil:
+		if m.leadership != nil && m.leadership.driver != nil {
+			m.leadership.driver.Receive(from, message.ExchangeResponse)
+			m.leadership.hasInput = true
+		}
+	case message.RepairRequest != nil:
+		response, err := m.repairs.helper.HandleRequest(from, message.RepairRequest)
+		m.rejectMessage(from, err)
+		m.sendMessage(from, &Message{RepairResponse: response})
+	case message.RepairResponse != nil:
+		if m.repairs.recipient != nil {
+			m.repairs.recipient.Receive(from, message.RepairResponse)
+		}
+	case message.TransferRequest != nil:
+		m.serveTransfer(from, message.TransferRequest)
+	}
+}

@@ -1,0 +1,170 @@
+package member
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const (
+	maxQueuedPerMember = maxPendingRequests
+	// maxCommandSize bounds a queued command, so that a full entry fits grouplog.MaxEntrySize.
+	maxCommandSize = 4 << 10
+	// queueTimeout drops a command that its sender no longer repeats.
+	queueTimeout = 8 * resendInterval
+	// takeoverDelay is the silence of a seat's intact process before another may rejoin in it.
+	takeoverDelay = reachableTimeout
+)
+
+// leadership is the state of the Raft leader. None of it outlives the role.
+type leadership struct {
+	// firstIndex is the last index when the role began.
+	firstIndex uint64
+	queue      []*queuedCommand
+	queued     map[[32]byte]*queuedCommand
+	counts     [seat.Count]int
+	collection *reportCollection
+	// tickIndex is the entry of this leader's last tick. Its reports were requested at tickStartedAt.
+	tickIndex     uint64
+	tickStartedAt time.Duration
+	// hasInput is set by input that arrived after the last advanceLeadership.
+	hasInput bool
+	schedule
+}
+
+type queuedCommand struct {
+	command *groupstate.Command
+	digest  [32]byte
+	from    seat.Index
+	senders seat.Set
+	// receivedAt follows the repetitions of the command, and queuedAt does not.
+	queuedAt, receivedAt time.Duration
+}
+
+func (m *Member) hasLeaderWork() bool { return m.leadership != nil && m.leadership.hasInput }
+
+func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
+	switch rejoin := command.Rejoin; {
+	case len(command.Topology) > 0 || len(command.Tick) > 0:
+		m.rejectMessage(from, errors.New("only the leader makes topology and tick commands"))
+	case rejoin == nil:
+		m.queueCommand(from, command)
+	case m.offers[from] != nil && m.offers[from].offer.Summary.Nonce == rejoin.Nonce:
+		m.sendMessage(from, &Message{SnapshotOffer: &m.offers[from].offer})
+	// While the old incarnation answers, the request comes from a copy of the member key.
+	case rejoin.Seat == from && m.isPeerAuthorized(from) && m.getUptime()-max(m.peers[from].intactAt, m.openedAt) > takeoverDelay:
+		m.queueCommand(from, &groupstate.Command{Rejoin: rejoin})
+	}
+}
+
+func (m *Member) queueCommand(from seat.Index, command *groupstate.Command) {
+	l := m.leadership
+	if l == nil || len(codec.Marshal(command)) > maxCommandSize {
+		return
+	}
+	digest := codec.ComputeDigest("command", command)
+	item := l.queued[digest]
+	if item == nil {
+		if l.counts[from] >= maxQueuedPerMember {
+			return
+		}
+		item = &queuedCommand{command: command, digest: digest, from: from, queuedAt: m.getUptime()}
+		l.queue, l.queued[digest], l.hasInput = append(l.queue, item), item, true
+		l.counts[from]++
+	}
+	item.senders, item.receivedAt = item.senders.With(from), m.getUptime()
+}
+
+func (m *Member) advanceLeadership() {
+	if !m.log.IsLeader() {
+		m.leadership = nil
+		return
+	}
+	if m.leadership == nil {
+		m.leadership = &leadership{firstIndex: m.store.GetLastIndex(), queued: map[[32]byte]*queuedCommand{}, schedule: schedule{backoffs: map[uint32]backoff{}}}
+	}
+	l := m.leadership
+	l.hasInput = false
+	m.advanceExchange()
+	if !m.log.CanPropose() || m.state.Index != m.store.GetLastIndex() {
+		return
+	}
+	if m.state.GetTopologyVersion() < m.topology.Version {
+		m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: m.topology.Document}}))
+		return
+	}
+	record := m.takeRecord()
+	var commands []groupstate.Command
+	if reports := m.collectTick(); reports != nil {
+		l.tickIndex, l.tickStartedAt = m.state.Index+1, l.collection.startedAt
+		commands, l.collection = append(commands, groupstate.Command{Tick: reports}), nil
+	}
+	if commands = m.takeCommands(commands); record != nil || len(commands) > 0 {
+		m.log.ProposeEntry(groupstate.EncodeEntry(record, commands))
+	}
+	// An exchange that overlaps a rotation may be sealed with the replaced key.
+	isRotating := slices.ContainsFunc(commands, func(command groupstate.Command) bool { return command.Rotation != nil })
+	if record == nil && l.driver == nil && !isRotating {
+		m.startExchange()
+	}
+}
+
+// takeCommands moves the valid commands from the queue to the end of commands.
+func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Command {
+	l := m.leadership
+	l.exhaustedCurve = 0
+	if len(l.queue) == 0 {
+		return commands
+	}
+	freeSlots := map[curve.ID]int{}
+	for _, c := range curve.IDs {
+		freeSlots[c] = m.state.CountFreeSlots(c)
+	}
+	canGenerate := m.canGenerate()
+	l.queue = slices.DeleteFunc(l.queue, func(item *queuedCommand) bool {
+		command := item.command
+		isFresh := m.getUptime()-item.receivedAt < queueTimeout
+		// A rotation would invalidate the seals of the running exchange.
+		if isFresh && (len(commands) == groupstate.MaxCommandCount || command.Rotation != nil && l.driver != nil || m.isWaitingForTick(item)) {
+			return false
+		}
+		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey &&
+			request.ValidateBody() == nil && m.state.Outcomes[groupstate.GetRequestKey(request)] == nil {
+			keyCurve := request.Scheme.GetCurve()
+			if canGenerate && freeSlots[keyCurve] < int(request.Count) {
+				l.exhaustedCurve = cmp.Or(l.exhaustedCurve, keyCurve)
+				return false
+			}
+			freeSlots[keyCurve] -= int(request.Count)
+		}
+		if isFresh && m.admitCommand(item) {
+			commands = append(commands, *command)
+		}
+		delete(l.queued, item.digest)
+		l.counts[item.from]--
+		return true
+	})
+	return commands
+}
+
+// admitCommand checks a command against the state, and tells the senders of a client's request why it fails.
+func (m *Member) admitCommand(item *queuedCommand) bool {
+	err := m.state.CheckCommand(item.command)
+	if rotation := item.command.Rotation; err == nil && rotation != nil && rotation.Seat.IsValid() {
+		return m.getKeyAge(&m.state.Seats[rotation.Seat]) > m.getKeyLifetime()/4
+	}
+	if apiError, ok := errors.AsType[*apierror.Error](err); ok {
+		m.multicastMessage(item.senders, &Message{Rejection: &Rejection{
+			Signature: item.command.Request.Signature, Code: apiError.Code, Message: apiError.Message,
+		}})
+	}
+	return err == nil
+}

@@ -1,0 +1,160 @@
+package member
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// restartAlertDelay is the time after which a waiting restart check raises an alert.
+const restartAlertDelay = 5 * time.Second
+
+// GetStatus returns a snapshot. It needs no quorum.
+func (m *Member) GetStatus() Status {
+	status := Status{Leader: -1, TopologyVersion: m.topology.Version, Counters: m.counters}
+	for i := range m.getPeerSet().All() {
+		status.Seats[i] = m.getPeerStatus(i)
+	}
+	status.Seats[m.config.Seat] = m.getOwnStatus()
+	status.WaitingFor, status.Remedy = m.explainState(status.Seats[m.config.Seat].State)
+	status.Alerts = m.listAlerts(&status.Seats)
+	if m.replica == nil {
+		return status
+	}
+	if leader, ok := m.log.GetLeader(); ok {
+		status.Leader = int(leader)
+	}
+	status.Term, status.CertifiedIndex, status.Roster = m.store.GetTerm(), m.store.GetCertifiedIndex(), m.state.Roster
+	status.ShardCount, status.OldestShareAge, status.RetainedBytes = len(m.state.Shards), m.getOldestShareAge(), m.store.GetRetainedBytes()
+	for _, shard := range m.state.Shards {
+		status.KeyCount += len(shard.Slots)
+	}
+	status.SpareEd25519Keys, status.SpareSecp256k1Keys = m.state.CountFreeSlots(curve.Ed25519), m.state.CountFreeSlots(curve.Secp256k1)
+	status.Counters.AppliedEpochs += m.vault.AppliedEpochs
+	return status
+}
+
+func (m *Member) getOwnStatus() SeatStatus {
+	status := SeatStatus{State: StateRejoining}
+	if m.replica != nil {
+		epochCount, repairCount := m.vault.CountPendingEpochs(), len(m.vault.ListMissing())+len(m.vault.ListUnregistered())
+		status.PendingUpdates = epochCount + repairCount
+		lag := m.getLag()
+		isBehind := lag > usualLag || lag > 0 && m.getUptime()-m.catchUp.lagSince > fetchTimeout
+		switch {
+		case isBehind:
+			status.State, status.PendingUpdates = StateCatchingUp, status.PendingUpdates+int(min(lag, 1<<30))
+		case !m.catchUp.hasCaughtUp || m.isRestoredAndUnchecked() || epochCount > 0:
+			status.State = StateCatchingUp
+		case repairCount > 0:
+			status.State = StateRepairing
+		default:
+			status.State = StateCurrent
+		}
+	}
+	if refusal := m.getRefusal(); refusal != "" {
+		status.State = refusal
+	}
+	return status
+}
+
+func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
+	status := SeatStatus{State: StateUnreachable}
+	if m.replica != nil {
+		status.PendingUpdates, status.Absence = m.state.Seats[index].MissedEpochs, m.getAbsence(index)
+		if exclusion := m.getExclusion(index); exclusion != "" {
+			status.State = exclusion
+			return status
+		}
+	}
+	switch p := &m.peers[index]; p.State {
+	case StateCurrent, StateCatchingUp, StateRejoining, StateRepairing, StateExpired, StateFrozen:
+		if m.isReachable(index) {
+			status.State, status.PendingUpdates = p.State, p.PendingUpdates
+		}
+	}
+	return status
+}
+
+func (m *Member) getOldestShareAge() time.Duration {
+	var age time.Duration
+	for _, shard := range m.state.Shards {
+		age = max(age, time.Duration(m.getClockMS()-shard.RefreshedAtMS)*time.Millisecond)
+	}
+	return age
+}
+
+func (m *Member) isRefreshOverdue() bool {
+	return m.getOldestShareAge() > m.topology.Settings.GetRefreshInterval()
+}
+
+func (m *Member) listNodes(seats seat.Set) []int {
+	nodes := []int{}
+	for i := range seats.All() {
+		nodes = append(nodes, topology.GetNodeNumber(m.config.Group, i))
+	}
+	return nodes
+}
+
+// explainState says what this member waits for, and what the operator can do.
+func (m *Member) explainState(state State) (waitingFor, remedy string) {
+	node, unreachable := topology.GetNodeNumber(m.config.Group, m.config.Seat), m.listNodes(m.getPeerSet()&^m.getReachablePeers())
+	replace, startPeers := fmt.Sprintf("run `dilmun node replace %d`", node), fmt.Sprintf("start or reconnect nodes %v", unreachable)
+	reachableIntact := m.getReachablePeers().Filter(func(i seat.Index) bool { return m.peers[i].IsIntact })
+	switch {
+	case state == StateExpired:
+		return "an operator order: the node was absent for longer than the limit",
+			fmt.Sprintf("run `dilmun node readmit %d` if the machine stayed in safe custody, otherwise %s", node, replace)
+	case state == StateFrozen:
+		return "an operator order: the group no longer accepts this node's member key", replace
+	case state == StateRejoining && reachableIntact != 0 && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.hasKey(m.peers[i].ReceiverKey) }) == 0:
+		return "the group to enroll this node's member key", replace + ", unless that order has been given"
+	case (state == StateRejoining || state == StateRepairing) && reachableIntact.GetSize() < seat.Threshold:
+		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), startPeers
+	case state == StateRejoining:
+		return "the other members to certify its rejoin", "stop any other process that runs in this seat"
+	case m.log.GetConflicts() != 0:
+		return fmt.Sprintf("a fifth signature: nodes %v report a conflicting log", m.listNodes(m.log.GetConflicts())),
+			"start every member of the group, and replace the one that signed both logs"
+	case !m.log.IsVoting():
+		awaited, _ := m.getRestartProgress()
+		return fmt.Sprintf("answers to the restart check from nodes %v", m.listNodes(awaited)),
+			"start one more member, or run `dilmun node declare-lost` for each that will not return"
+	case !m.hasQuorum():
+		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers
+	}
+	return "", ""
+}
+
+func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
+	var alerts []Alert
+	raise := func(name AlertName, affected seat.Set, format string) {
+		if affected != 0 {
+			alerts = append(alerts, Alert{Name: name, Message: fmt.Sprintf(format, m.listNodes(affected))})
+		}
+	}
+	findSeats := func(state State) seat.Set {
+		return seat.Full.Filter(func(i seat.Index) bool { return seats[i].State == state })
+	}
+	raise(AlertMemberExpired, findSeats(StateExpired), "nodes %v were absent for longer than the limit and are refused")
+	raise(AlertMemberSuperseded, findSeats(StateFrozen), "the member keys of nodes %v were superseded or used by a second machine")
+	if m.replica == nil {
+		return alerts
+	}
+	raise(AlertMemberOmitted, m.getOmittedSeats(), "nodes %v are live, and the leader repeatedly leaves them out")
+	forked := m.getIntactPeers().Filter(func(i seat.Index) bool {
+		return m.log.ContradictsHash(m.peers[i].Certified.Index, m.peers[i].Certified.Hash)
+	})
+	raise(AlertLogConflict, forked|m.log.GetConflicts(), "nodes %v report a certified log that conflicts with this node's")
+	if !m.log.IsVoting() && m.getUptime()-m.openedAt > restartAlertDelay {
+		awaited, _ := m.getRestartProgress()
+		raise(AlertRestartCheck, awaited, "this node does not vote until more of nodes %v answer its restart check")
+	}
+	if m.isRefreshOverdue() {
+		alerts = append(alerts, Alert{Name: AlertRefreshOverdue, Message: fmt.Sprintf("the oldest share was refreshed %s ago", m.getOldestShareAge().Round(time.Second))})
+	}
+	return alerts
+}

@@ -1,0 +1,99 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// Helper serves one attempt per recipient at a time.
+type Helper struct {
+	Seat seat.Index
+	Host Host
+
+	attempts [seat.Count]helperAttempt
+}
+
+type helperAttempt struct {
+	// key is erased when the part is computed, so that it masks only one.
+	key upke.PrivateKey
+	// last answers a repeated request.
+	last Response
+}
+
+// Erase zeroes the ephemeral keys.
+func (h *Helper) Erase() { clear(h.attempts[:]) }
+
+// HandleRequest answers a request of an authorized peer. It returns a refusal together with any error.
+func (h *Helper) HandleRequest(from seat.Index, request *Request) (*Response, error) {
+	attempt := &h.attempts[from]
+	if attempt.last.Session == request.Session && attempt.last.Round >= request.Round {
+		return new(attempt.last), nil
+	}
+	response := Response{Round: request.Round, Session: request.Session}
+	if err := h.runRound(from, request, &response); err != nil {
+		return &Response{Round: request.Round, Session: request.Session, IsRefusal: true}, err
+	}
+	attempt.last = response
+	return &response, nil
+}
+
+func (h *Helper) runRound(from seat.Index, request *Request, response *Response) error {
+	state, session, attempt := h.Host.GetState(), request.Session, &h.attempts[from]
+	shard := state.GetShard(session.Shard)
+	if shard == nil || shard.Epoch != session.Epoch || session.Recipient != from {
+		return fmt.Errorf("shard %d is not at epoch %d, or the sender is not the recipient", session.Shard, session.Epoch)
+	}
+	secrets, err := h.Host.LoadShard(state.GetSubject(session.Shard))
+	if err != nil {
+		return err
+	}
+	defer secrets.Erase()
+	switch request.Round {
+	case RoundKeys:
+		attempt.key = upke.GenerateKey()
+		key := attempt.key.GetPublicKey()
+		response.HelperKey = HelperKey{Key: key, Signature: h.Host.SignAsMember(session.computeDigest(state.Scope, "key", h.Seat, key))}
+	case RoundParts:
+		if attempt.last.Session != session || request.HelperKeys == nil {
+			return errors.New("the attempt has no helper keys")
+		}
+		defer clear(attempt.key[:])
+		response.Data, err = h.sealPart(session, attempt.key, request.HelperKeys, secrets.Shares)
+	case RoundChecksum:
+		clear(attempt.key[:])
+		weights := sharing.DeriveWeights(shard.Curve, request.WeightSeed, shard.SlotCount)
+		response.Data, err = sharing.ComputeChecksum(shard.Curve, weights, secrets.Shares)
+	default:
+		err = fmt.Errorf("unknown round %d", request.Round)
+	}
+	return err
+}
+
+func (h *Helper) sealPart(session Session, key upke.PrivateKey, helperKeys *[seat.Count]HelperKey, shares []byte) ([]byte, error) {
+	state := h.Host.GetState()
+	var pairSeeds [seat.Count]sharing.Seed
+	defer clear(pairSeeds[:])
+	for peer := range session.Helpers.Without(h.Seat).All() {
+		peerKey := helperKeys[peer]
+		if !state.Roster.Keys[peer].Verify(session.computeDigest(state.Scope, "key", peer, peerKey.Key), peerKey.Signature) {
+			return nil, fmt.Errorf("the ephemeral key of seat %d is not signed for this attempt", peer)
+		}
+		// Both keys are new and signed for this session alone, so the secret is too.
+		secret, err := upke.DeriveSharedSecret(key, peerKey.Key)
+		if err != nil {
+			return nil, err
+		}
+		pairSeeds[peer] = secret
+	}
+	part, err := sharing.ComputeRepairPart(state.Shards[session.Shard].Curve, h.Seat, session.Helpers, session.Recipient, pairSeeds, shares)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(part)
+	context := session.computeDigest(state.Scope, "part", h.Seat, nil)
+	return upke.Seal(session.RecipientKey, context[:], part)
+}

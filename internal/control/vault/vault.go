@@ -1,0 +1,293 @@
+// Package vault brings a member's secret shares to the epochs of the public state.
+//
+// It is the only writer of shard files and of the key ring's shares. Each step
+// is one atomic file replacement and is derived from the files and the log
+// alone, so a crash resumes where it stopped.
+package vault
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+)
+
+// maxEpochsPerStep bounds the work of one ApplyNextShard.
+const maxEpochsPerStep = 128
+
+// Config holds the parameters of Open.
+type Config struct {
+	Seat  seat.Index
+	State *groupstate.State
+	// Log supplies the records. It also keeps the first I/O error of the shard files.
+	Log    *grouplog.Store
+	Shards *shardstore.Store
+	Ring   *keyring.Ring
+	Logger *slog.Logger
+}
+
+// localShard is the public summary of a shard file.
+type localShard struct {
+	epoch     uint64
+	updateKey upke.PublicKey
+}
+
+// Vault tracks each shard of the state as current, pending or missing.
+type Vault struct {
+	Config
+	local map[uint32]localShard
+	// pending holds the shards that have records to apply, and missing those
+	// that only a repair can bring to the current epoch.
+	pending, missing map[uint32]bool
+	// AppliedEpochs counts the epochs applied since Open.
+	AppliedEpochs uint64
+}
+
+// Open reads the shard files and gives the current ones to the key ring.
+func Open(config Config) *Vault {
+	v := &Vault{Config: config, local: map[uint32]localShard{}, pending: map[uint32]bool{}, missing: map[uint32]bool{}}
+	for i, shard := range v.State.Shards {
+		number := uint32(i)
+		secrets, err := v.readShard(number)
+		if err != nil {
+			continue
+		}
+		v.publishShard(number, secrets)
+		if secrets.Epoch != shard.Epoch {
+			v.pending[number] = true
+			v.Ring.DropShares(number)
+		}
+		secrets.Erase()
+	}
+	return v
+}
+
+// Close zeroes the shares in the key ring.
+func (v *Vault) Close() {
+	for number := range v.local {
+		v.Ring.DropShares(number)
+	}
+}
+
+// readShard reads a shard file. A lost or damaged file marks an existing shard as missing.
+func (v *Vault) readShard(number uint32) (*shardstore.Shard, error) {
+	secrets, err := v.Shards.Load(number)
+	if err != nil && !isLost(err) {
+		v.Log.RecordError(err)
+	} else if err != nil && v.State.GetShard(number) != nil {
+		v.markMissing(number, err)
+	}
+	return secrets, err
+}
+
+func isLost(err error) bool {
+	return errors.Is(err, shardstore.ErrNotFound) || errors.Is(err, shardstore.ErrCorrupt)
+}
+
+// markMissing keeps the file: a share that opens is replaced only by a verified one.
+func (v *Vault) markMissing(number uint32, cause error) {
+	if !v.missing[number] {
+		v.Logger.Warn("the shard needs repair", "shard", number, "cause", cause)
+	}
+	v.missing[number] = true
+	delete(v.pending, number)
+	v.Ring.DropShares(number)
+}
+
+// publishShard records the summary of a shard, and signs with it if it is current.
+func (v *Vault) publishShard(number uint32, secrets *shardstore.Shard) {
+	v.local[number] = localShard{epoch: secrets.Epoch, updateKey: upke.PrivateKey(secrets.UpdateKey).GetPublicKey()}
+	if secrets.Epoch == v.State.Shards[number].Epoch {
+		v.Ring.InstallShares(number, secrets.Epoch, secrets.Shares)
+		delete(v.pending, number)
+		delete(v.missing, number)
+	}
+}
+
+// ReplaceShard switches signing to verified secrets, stores them and erases the
+// previous ones. The member acknowledges nothing if the store fails.
+func (v *Vault) ReplaceShard(number uint32, secrets *shardstore.Shard) {
+	v.publishShard(number, secrets)
+	v.Log.RecordError(v.Shards.Save(number, secrets))
+}
+
+// ObserveRecord reports that the state has moved a shard to its next epoch. If
+// ApplyNextShard follows at once, the old shares serve until then; otherwise they stop now.
+func (v *Vault) ObserveRecord(number uint32, isApplyImminent bool) {
+	if v.missing[number] {
+		return
+	}
+	if v.pending[number] || !isApplyImminent {
+		v.Ring.DropShares(number)
+	}
+	v.pending[number] = true
+}
+
+// IsSettled reports whether every record that can be applied has been.
+func (v *Vault) IsSettled() bool { return len(v.pending) == 0 }
+
+// IsCurrent reports whether the member holds the shard's current epoch.
+func (v *Vault) IsCurrent(number uint32) bool {
+	return v.State.GetShard(number) != nil && !v.pending[number] && !v.missing[number]
+}
+
+// IsMissing reports whether the shard needs repair.
+func (v *Vault) IsMissing(number uint32) bool { return v.missing[number] }
+
+// HasMissing reports whether any shard needs repair.
+func (v *Vault) HasMissing() bool { return len(v.missing) > 0 }
+
+// ListMissing returns the shards that need repair, in ascending order.
+func (v *Vault) ListMissing() []uint32 { return slices.Sorted(maps.Keys(v.missing)) }
+
+// ListUnregistered returns the current shards whose update key the log does not
+// have. They were repaired, and could not yet follow a refresh in the member's absence.
+func (v *Vault) ListUnregistered() []uint32 {
+	var numbers []uint32
+	for i, shard := range v.State.Shards {
+		if number := uint32(i); v.IsCurrent(number) && v.local[number].updateKey != shard.UpdateKeys[v.Seat] {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// GetUpdateKey returns the standing update key of a current shard.
+func (v *Vault) GetUpdateKey(number uint32) upke.PublicKey { return v.local[number].updateKey }
+
+func (v *Vault) getLag(number uint32) uint64 {
+	epoch := v.State.Shards[number].Epoch
+	return epoch - min(epoch, v.local[number].epoch)
+}
+
+// CountPendingEpochs returns the number of records to apply.
+func (v *Vault) CountPendingEpochs() int {
+	count := 0
+	for number := range v.pending {
+		count += int(v.getLag(number))
+	}
+	return count
+}
+
+// LoadShard returns a copy of a shard's secrets at the subject's epoch.
+func (v *Vault) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error) {
+	secrets, err := v.readShard(subject.Shard)
+	if err == nil && secrets.Epoch != subject.Epoch {
+		secrets.Erase()
+		return nil, fmt.Errorf("shard %d is not at epoch %d", subject.Shard, subject.Epoch)
+	}
+	return secrets, err
+}
+
+// OfferUpdateKey implements exchange.ParticipantHost.
+func (v *Vault) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {
+	if v.missing[subject.Shard] || v.pending[subject.Shard] && v.getLag(subject.Shard) > 1 {
+		return upke.PublicKey{}, fmt.Errorf("shard %d awaits repair or catch-up", subject.Shard)
+	}
+	if v.State.CheckSubject(subject) != nil || v.pending[subject.Shard] {
+		return upke.PublicKey{}, exchange.ErrNotReady
+	}
+	secrets, err := v.LoadShard(subject)
+	if subject.IsKeygen() && isLost(err) {
+		secrets, err = &shardstore.Shard{}, nil
+	}
+	if err != nil {
+		return upke.PublicKey{}, err
+	}
+	defer secrets.Erase()
+	if secrets.OfferedKey == [32]byte{} {
+		secrets.OfferedKey = upke.GenerateKey()
+		if err := v.Shards.Save(subject.Shard, secrets); err != nil {
+			v.Log.RecordError(err)
+			return upke.PublicKey{}, err
+		}
+		v.Ring.PrepareShard(subject.Shard)
+	}
+	return upke.PrivateKey(secrets.OfferedKey).GetPublicKey(), nil
+}
+
+// ApplyNextShard applies the records of the pending shard that has the fewest, so
+// that a running refresh does not wait for a catch-up.
+func (v *Vault) ApplyNextShard() {
+	if v.IsSettled() {
+		return
+	}
+	number := slices.MinFunc(slices.Sorted(maps.Keys(v.pending)), func(a, b uint32) int { return int(v.getLag(a)) - int(v.getLag(b)) })
+	secrets, err := v.readShard(number)
+	if err != nil {
+		return
+	}
+	defer secrets.Erase()
+	firstEpoch := secrets.Epoch
+	if err := v.applyRecords(v.State.Shards[number], secrets); err != nil {
+		v.markMissing(number, err)
+		return
+	}
+	v.ReplaceShard(number, secrets)
+	v.AppliedEpochs += secrets.Epoch - firstEpoch
+}
+
+// applyRecords applies records to secrets in memory, and verifies the result.
+func (v *Vault) applyRecords(shard *groupstate.Shard, secrets *shardstore.Shard) error {
+	records, err := v.listRecords(shard, secrets.Epoch)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		key := secrets.UpdateKey
+		if record.Plan.Participants.Has(v.Seat) {
+			key = secrets.OfferedKey
+		}
+		shares, nextKey, err := exchange.ApplyRecord(v.State.Scope, v.Seat, record, key, secrets.Shares)
+		clear(key[:])
+		if err != nil {
+			return fmt.Errorf("record for epoch %d: %w", secrets.Epoch+1, err)
+		}
+		*secrets = shardstore.Shard{Epoch: secrets.Epoch + 1, Shares: shares, UpdateKey: nextKey}
+		clear(nextKey[:])
+	}
+	checksum, err := sharing.ComputeChecksum(shard.Curve, shard.DeriveWeights(), secrets.Shares)
+	if err != nil {
+		return err
+	}
+	expected, err := sharing.InterpolateChecksum(shard.Curve, records[len(records)-1].GetChecksums(), v.Seat)
+	if err == nil && !bytes.Equal(checksum, expected) {
+		err = fmt.Errorf("the shares of epoch %d do not match their checksum", secrets.Epoch)
+	}
+	return err
+}
+
+// listRecords returns the first records that follow an epoch, at least one. It
+// follows the parent indexes backwards, so it visits only records that took effect.
+func (v *Vault) listRecords(shard *groupstate.Shard, epoch uint64) ([]*groupstate.Record, error) {
+	if epoch >= shard.Epoch {
+		return nil, fmt.Errorf("the file has epoch %d and the log has epoch %d", epoch, shard.Epoch)
+	}
+	records := make([]*groupstate.Record, min(shard.Epoch-epoch, maxEpochsPerStep))
+	index := shard.RecordIndex
+	for remaining := shard.Epoch - epoch; remaining > 0; remaining-- {
+		if index <= v.Log.GetBaseIndex() {
+			return nil, fmt.Errorf("the record for epoch %d is no longer retained", epoch+remaining)
+		}
+		entry, err := groupstate.DecodeEntry(v.Log.GetEntry(index).Data)
+		if err != nil || entry.Record == nil {
+			return nil, errors.Join(fmt.Errorf("log entry %d has no record", index), err)
+		}
+		if remaining <= maxEpochsPerStep {
+			records[remaining-1] = entry.Record
+		}
+		index = entry.Record.Plan.Subject.ParentIndex
+	}
+	return records, nil
+}

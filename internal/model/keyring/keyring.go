@@ -1,0 +1,212 @@
+// Package keyring passes keys and shares from the control plane, its only
+// writer, to the signing path and the API. No reader waits for the log or the disk.
+//
+// The ring also numbers the generations of the secrets that signing keeps in
+// memory (nonces, pairwise OT setups), so that none serves two epochs of a shard.
+package keyring
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// ShareSize is the length of an encoded share.
+const ShareSize = 32
+
+// The errors of FindKey and ReadShare.
+var (
+	// ErrUnassigned means that this member knows no key in the slot. It may be lagging.
+	ErrUnassigned = errors.New("no key is assigned to the slot")
+	// ErrMismatch means that the slot holds another key, so the ID does not exist.
+	ErrMismatch = errors.New("the slot holds another key")
+	// ErrNoShare means that the shard is not yet applied or repaired on this member.
+	ErrNoShare = errors.New("this member holds no share of the key")
+	// ErrNotServing means that this member is starting, rolled back, expired or frozen.
+	ErrNotServing = errors.New("this member does not sign at present")
+)
+
+// GenerationObserver owns the secrets that signing keeps in memory. Its methods
+// run on the control plane's goroutine and must not block. Calls come in bursts
+// during start-up and catch-up.
+type GenerationObserver interface {
+	// PrepareGeneration announces a generation that a running refresh will need.
+	// Its secrets may be created and advertised now, and must not serve the shard
+	// being refreshed before it is activated. An earlier generation that was never activated is void.
+	PrepareGeneration(generation uint64)
+	// ActivateGeneration reports that the last prepared generation is in use.
+	// Setups that have served the shard's earlier epochs must be destroyed.
+	ActivateGeneration(generation uint64)
+}
+
+// Share is a copy of one share. The reader zeroes Value after use.
+type Share struct {
+	Value [ShareSize]byte
+	Epoch uint64
+	// A secret may be used with this share only if its generation is in the
+	// range [MinGeneration, ActiveGeneration].
+	MinGeneration, ActiveGeneration uint64
+}
+
+type shardShares struct {
+	epoch, minGeneration uint64
+	values               []byte
+}
+
+// Ring is safe for one writer and any number of readers.
+type Ring struct {
+	peerKeys    atomic.Pointer[[seat.Count]roster.Key]
+	isPreparing atomic.Bool
+
+	mutex            sync.RWMutex
+	keys             map[uint32]*ShardKeys
+	shares           map[uint32]shardShares
+	isServing        bool
+	activeGeneration uint64
+
+	// The fields below belong to the writer.
+	observer       GenerationObserver
+	lastGeneration uint64
+	preparedShard  uint32
+}
+
+// New returns an empty ring that is not serving.
+func New() *Ring {
+	r := &Ring{keys: map[uint32]*ShardKeys{}, shares: map[uint32]shardShares{}}
+	r.peerKeys.Store(&[seat.Count]roster.Key{})
+	return r
+}
+
+// SetObserver must be called before the writer starts.
+func (r *Ring) SetObserver(observer GenerationObserver) { r.observer = observer }
+
+// FindKey returns the public record of a key, or ErrUnassigned or ErrMismatch.
+func (r *Ring) FindKey(id keyid.ID) (Key, error) {
+	r.mutex.RLock()
+	keys := r.keys[id.Shard]
+	r.mutex.RUnlock()
+	return keys.FindKey(id)
+}
+
+// ListKeys returns up to limit keys in order of shard and slot, starting at the given position.
+func (r *Ring) ListKeys(firstShard uint32, firstSlot, limit int) []Key {
+	r.mutex.RLock()
+	shards := maps.Clone(r.keys)
+	r.mutex.RUnlock()
+	var keys []Key
+	for _, shard := range slices.Sorted(maps.Keys(shards)) {
+		for slot := range shards[shard].Slots {
+			if shard < firstShard || shard == firstShard && slot < firstSlot {
+				continue
+			}
+			if len(keys) >= limit {
+				return keys
+			}
+			keys = append(keys, shards[shard].GetKey(slot))
+		}
+	}
+	return keys
+}
+
+// ReadShare returns this member's share of a key that FindKey has found, or
+// ErrNoShare or ErrNotServing.
+func (r *Ring) ReadShare(id keyid.ID) (Share, error) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if !r.isServing {
+		return Share{}, ErrNotServing
+	}
+	shard, offset := r.shares[id.Shard], int(id.Slot)*ShareSize
+	if offset >= len(shard.values) {
+		return Share{}, ErrNoShare
+	}
+	return Share{
+		Value: [ShareSize]byte(shard.values[offset:]), Epoch: shard.epoch,
+		MinGeneration: shard.minGeneration, ActiveGeneration: r.activeGeneration,
+	}, nil
+}
+
+// IsServing reports whether this member may sign.
+func (r *Ring) IsServing() bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.isServing
+}
+
+// IsPeerAuthorized reports whether one of provenKeys is the current member key
+// of a seat that is neither expired, frozen, lost nor being replaced.
+func (r *Ring) IsPeerAuthorized(peer seat.Index, provenKeys []roster.Key) bool {
+	return r.peerKeys.Load()[peer].IsProvenBy(provenKeys)
+}
+
+// GetAuthorizedPeers returns the seats that have an authorized member key.
+func (r *Ring) GetAuthorizedPeers() seat.Set {
+	keys := r.peerKeys.Load()
+	return seat.Full.Filter(func(peer seat.Index) bool { return keys[peer] != roster.Key{} })
+}
+
+// SetPeerKeys publishes the authorized member keys. A zero key refuses the seat.
+func (r *Ring) SetPeerKeys(keys [seat.Count]roster.Key) { r.peerKeys.Store(&keys) }
+
+// SetServing starts or stops signing.
+func (r *Ring) SetServing(isServing bool) {
+	if r.IsServing() != isServing {
+		r.applyChange(func() { r.isServing = isServing })
+	}
+}
+
+// SetKeys publishes the public data of a shard.
+func (r *Ring) SetKeys(keys *ShardKeys) {
+	r.applyChange(func() { r.keys[keys.Shard] = keys })
+	if observer, isKeyObserver := r.observer.(KeyObserver); isKeyObserver {
+		observer.ObserveKeys(keys.Shard)
+	}
+}
+
+// PrepareShard starts the generation that the shard's next epoch will use. The
+// caller has created its offered update key by then, so a copy of memory that
+// contains this generation also contains that key.
+func (r *Ring) PrepareShard(shard uint32) {
+	r.lastGeneration++
+	r.preparedShard = shard
+	if r.observer != nil {
+		r.observer.PrepareGeneration(r.lastGeneration)
+	}
+}
+
+// InstallShares switches the shard to a copy of shares and to a new generation,
+// and zeroes the previous shares.
+func (r *Ring) InstallShares(shard uint32, epoch uint64, shares []byte) {
+	if r.lastGeneration == r.activeGeneration || r.preparedShard != shard {
+		r.PrepareShard(shard)
+	}
+	installed := shardShares{epoch: epoch, minGeneration: r.lastGeneration, values: slices.Clone(shares)}
+	r.applyChange(func() {
+		clear(r.shares[shard].values)
+		r.shares[shard] = installed
+		r.activeGeneration = r.lastGeneration
+	})
+	if r.observer != nil {
+		r.observer.ActivateGeneration(r.lastGeneration)
+	}
+}
+
+// DropShares zeroes the shard's shares.
+func (r *Ring) DropShares(shard uint32) {
+	r.applyChange(func() {
+		clear(r.shares[shard].values)
+		delete(r.shares, shard)
+	})
+}
+
+func (r *Ring) applyChange(change func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change()
+}

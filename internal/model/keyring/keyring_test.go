@@ -1,0 +1,114 @@
+package keyring
+
+import (
+	"bytes"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+)
+
+const slotCount = 2
+
+func buildShares(epoch uint64) []byte { return bytes.Repeat([]byte{byte(epoch)}, slotCount*ShareSize) }
+
+// newServingRing has two shards at epoch 1, and returns their keys.
+func newServingRing() (*Ring, []Key) {
+	ring := New()
+	for shard := range uint32(2) {
+		ring.SetKeys(&ShardKeys{
+			Shard: shard, Curve: curve.Ed25519, PublicKeys: make([]byte, slotCount*curve.Ed25519.GetPointSize()),
+			Slots: []Slot{{Scheme: keyid.Ed25519}, {Scheme: keyid.Ed25519}},
+		})
+		ring.InstallShares(shard, 1, buildShares(1))
+	}
+	ring.SetServing(true)
+	return ring, ring.ListKeys(0, 0, 10)
+}
+
+func readShare(t *testing.T, ring *Ring, key Key) Share {
+	share, err := ring.ReadShare(key.ID)
+	require.NoError(t, err)
+	return share
+}
+
+func TestLookupsNameTheReasonForARefusal(t *testing.T) {
+	ring, keys := newServingRing()
+	require.Len(t, keys, 2*slotCount)
+	require.Equal(t, keys[1:3], ring.ListKeys(0, 1, 2))
+	for expected, change := range map[error]func(*keyid.ID){
+		nil: func(*keyid.ID) {}, ErrUnassigned: func(id *keyid.ID) { id.Slot = slotCount }, ErrMismatch: func(id *keyid.ID) { id.Binding[0] ^= 1 },
+	} {
+		id := keys[0].ID
+		change(&id)
+		_, err := ring.FindKey(id)
+		require.ErrorIs(t, err, expected)
+	}
+	ring.DropShares(0)
+	_, err := ring.ReadShare(keys[0].ID)
+	require.ErrorIs(t, err, ErrNoShare)
+	ring.SetServing(false)
+	_, err = ring.ReadShare(keys[2].ID)
+	require.ErrorIs(t, err, ErrNotServing)
+}
+
+func TestReplacedAndDroppedSharesAreZeroed(t *testing.T) {
+	ring, _ := newServingRing()
+	replaced, dropped := ring.shares[0].values, ring.shares[1].values
+	ring.InstallShares(0, 2, buildShares(2))
+	ring.DropShares(1)
+	require.Equal(t, buildShares(0), replaced)
+	require.Equal(t, buildShares(0), dropped)
+}
+
+// A generation is in a share's range if its secrets may be used with that share.
+func TestNoGenerationServesTwoEpochsOfAShard(t *testing.T) {
+	ring, keys := newServingRing()
+	for name, prepare := range map[string]func(){
+		"not prepared":               func() {},
+		"prepared":                   func() { ring.PrepareShard(0) },
+		"prepared for another shard": func() { ring.PrepareShard(1) },
+		"prepared, then overtaken":   func() { ring.PrepareShard(0); ring.InstallShares(1, 2, buildShares(2)) },
+	} {
+		prepare()
+		before, other := readShare(t, ring, keys[0]), readShare(t, ring, keys[2])
+		ring.InstallShares(0, before.Epoch+1, buildShares(before.Epoch+1))
+		after := readShare(t, ring, keys[0])
+		require.Greater(t, after.MinGeneration, before.ActiveGeneration, name)
+		require.Equal(t, after.MinGeneration, after.ActiveGeneration, name)
+		require.Equal(t, other.MinGeneration, readShare(t, ring, keys[2]).MinGeneration, name)
+	}
+}
+
+func TestReadersSeeOneEpochAtATime(t *testing.T) {
+	ring, keys := newServingRing()
+	const lastEpoch = 200
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for epoch := uint64(2); epoch <= lastEpoch; epoch++ {
+			ring.InstallShares(0, epoch, buildShares(epoch))
+		}
+	})
+	defer writer.Wait()
+	for {
+		share := readShare(t, ring, keys[1])
+		require.Equal(t, buildShares(share.Epoch)[:ShareSize], share.Value[:])
+		if share.Epoch == lastEpoch {
+			return
+		}
+		runtime.Gosched()
+	}
+}
+
+func TestOnlyTheCurrentKeyAuthorizesAPeer(t *testing.T) {
+	ring := New()
+	ring.SetPeerKeys([7]roster.Key{{1}, {2}})
+	require.True(t, ring.IsPeerAuthorized(0, []roster.Key{{9}, {1}}))
+	require.False(t, ring.IsPeerAuthorized(0, []roster.Key{{2}}))
+	require.False(t, ring.IsPeerAuthorized(2, []roster.Key{{}}))
+}

@@ -1,0 +1,86 @@
+package keyring
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+)
+
+// KeyState is a key's position in its lifecycle. Only an enabled key signs.
+type KeyState uint8
+
+// The states of a key. A cancelled deletion leads to KeyDisabled; KeyDeleted is final.
+const (
+	KeyEnabled KeyState = iota
+	KeyDisabled
+	KeyPendingDeletion
+	KeyDeleted
+)
+
+// Slot is the assignment of one generated key pair to a client.
+type Slot struct {
+	_      struct{} `cbor:",toarray"`
+	Scheme keyid.Scheme
+	State  KeyState
+	// DeleteAtMS is the Unix time at which a pending deletion becomes final.
+	DeleteAtMS int64
+	// Owner is the encoding of auth.Owner; empty if the key has none.
+	Owner []byte
+}
+
+// ShardKeys is the certified public data of a shard. It is immutable once published.
+type ShardKeys struct {
+	Group uint16
+	Shard uint32
+	Curve curve.ID
+	// Epoch is the shard's epoch in the certified log. The local shares may lag.
+	Epoch uint64
+	// PublicKeys holds one compressed point per slot, assigned or not.
+	PublicKeys []byte
+	// ChainSeed is the value from which the keys' BIP-32 chain codes are derived.
+	ChainSeed [32]byte
+	// Slots holds the assigned slots, which are a prefix of all slots.
+	Slots []Slot
+}
+
+// Key is the public record of one key. Its slices must not be modified.
+type Key struct {
+	ID keyid.ID
+	// PublicKey is the compressed point: 32 bytes on Ed25519, 33 on secp256k1.
+	PublicKey  []byte
+	Owner      []byte
+	State      KeyState
+	DeleteAtMS int64
+	// Epoch is the epoch of the key's shard in this member's certified log.
+	Epoch     uint64
+	chainSeed [32]byte
+}
+
+// GetChainCode returns the key's BIP-32 chain code.
+func (k *Key) GetChainCode() [32]byte {
+	return codec.ComputeDigest("chain-code", k.chainSeed, k.ID.Slot)
+}
+
+// GetKey returns the key in an assigned slot.
+func (s *ShardKeys) GetKey(slotIndex int) Key {
+	slot, size := &s.Slots[slotIndex], s.Curve.GetPointSize()
+	publicKey := s.PublicKeys[slotIndex*size : (slotIndex+1)*size : (slotIndex+1)*size]
+	return Key{
+		ID:        keyid.New(s.Group, s.Shard, uint16(slotIndex), slot.Scheme, publicKey),
+		PublicKey: publicKey, Owner: slot.Owner, State: slot.State, DeleteAtMS: slot.DeleteAtMS,
+		Epoch: s.Epoch, chainSeed: s.ChainSeed,
+	}
+}
+
+// FindKey returns the key with the given ID, or ErrUnassigned or ErrMismatch.
+// The receiver may be nil.
+func (s *ShardKeys) FindKey(id keyid.ID) (Key, error) {
+	if s == nil || int(id.Slot) >= len(s.Slots) {
+		return Key{}, ErrUnassigned
+	}
+	key := s.GetKey(int(id.Slot))
+	if key.ID != id {
+		return Key{}, ErrMismatch
+	}
+	return key, nil
+}

@@ -1,0 +1,33 @@
+package keyring
+
+import (
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+)
+
+// KeyObserver is an optional extension of GenerationObserver, under the same rules.
+type KeyObserver interface {
+	// ObserveKeys reports that the public data of a shard has been published.
+	ObserveKeys(shard uint32)
+}
+
+// GetPreparedShard returns the shard of the last prepared generation. Only the
+// writer and the methods of the GenerationObserver may call it.
+func (r *Ring) GetPreparedShard() uint32 { return r.preparedShard }
+
+// HasKeys reports whether a slot of the shard is assigned to the scheme.
+func (r *Ring) HasKeys(shard uint32, scheme keyid.Scheme) bool {
+	r.mutex.RLock()
+	keys := r.keys[shard]
+	r.mutex.RUnlock()
+	return keys != nil && slices.ContainsFunc(keys.Slots, func(slot Slot) bool { return slot.Scheme == scheme })
+}
+
+// SetPreparing records whether the observer is still creating the secrets of
+// the prepared generation.
+func (r *Ring) SetPreparing(isPreparing bool) { r.isPreparing.Store(isPreparing) }
+
+// IsPreparing reports whether activating the prepared generation now would make
+// signing wait. A refresh may be postponed for a bounded time while it is true.
+func (r *Ring) IsPreparing() bool { return r.isPreparing.Load() }

@@ -1,0 +1,206 @@
+// Package topology is the operator-signed, versioned description of a cluster:
+// its groups, addresses, client credentials and operator orders.
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// Defaults and limits of Settings.
+const (
+	DefaultRefreshInterval = 4 * time.Hour
+	DefaultMaxAbsence      = 168 * time.Hour
+	DefaultSpareShards     = 8
+	MaxShardSize           = 1024
+	MaxSpareShards         = 1024
+	MaxGroupCount          = 1024
+	maxPeriodMS            = 3653 * 24 * 3600 * 1000
+)
+
+// Topology is immutable once it has been signed or parsed.
+type Topology struct {
+	ClusterID string `json:"cluster_id"`
+	// Version increases with each change. Nodes keep the highest that they have seen.
+	Version     uint64       `json:"version"`
+	Settings    Settings     `json:"settings"`
+	Groups      []Group      `json:"groups"`
+	Credentials []Credential `json:"credentials"`
+}
+
+// Settings apply to every group.
+type Settings struct {
+	// RefreshIntervalMS is the limit on the age of a share and of a member key.
+	RefreshIntervalMS int64 `json:"refresh_interval_ms"`
+	// MaxAbsenceMS is the absence after which a member is refused.
+	MaxAbsenceMS int64 `json:"max_absence_ms"`
+	// SpareShards is the number of unused shards that a group keeps per curve.
+	SpareShards int `json:"spare_shards"`
+	// ShardSize is the number of keys in a new shard.
+	ShardSize int `json:"shard_size"`
+}
+
+// NewSettings returns the default settings.
+func NewSettings() Settings {
+	return Settings{
+		RefreshIntervalMS: DefaultRefreshInterval.Milliseconds(),
+		MaxAbsenceMS:      DefaultMaxAbsence.Milliseconds(),
+		SpareShards:       DefaultSpareShards,
+		ShardSize:         MaxShardSize,
+	}
+}
+
+// GetRefreshInterval returns RefreshIntervalMS as a duration.
+func (s Settings) GetRefreshInterval() time.Duration {
+	return time.Duration(s.RefreshIntervalMS) * time.Millisecond
+}
+
+// GetMaxAbsence returns MaxAbsenceMS as a duration.
+func (s Settings) GetMaxAbsence() time.Duration {
+	return time.Duration(s.MaxAbsenceMS) * time.Millisecond
+}
+
+// GetTickPeriod returns the period of the log entry that sets the group's time.
+// It is the resolution of absence, compaction and delayed deletion.
+func (s Settings) GetTickPeriod() time.Duration {
+	return max(250*time.Millisecond, min(s.GetMaxAbsence()/40, s.GetRefreshInterval()/8, 30*time.Second))
+}
+
+// Group is one set of members that share keys.
+type Group struct {
+	// Checkpoint is the roster from which the chain of member keys is verified.
+	// A new group starts with version 0 and the keys that its nodes made.
+	Checkpoint roster.Roster      `json:"checkpoint"`
+	Members    [seat.Count]Member `json:"members"`
+}
+
+// Member is the machine in one seat, and the operator's orders for that seat.
+type Member struct {
+	Zone string `json:"zone,omitempty"`
+	// PeerAddress and APIAddress are host:port.
+	PeerAddress string `json:"peer_address"`
+	APIAddress  string `json:"api_address"`
+	// Replacement is the last replace order.
+	Replacement Replacement `json:"replacement,omitzero"`
+	// ReadmitSerial is incremented to admit an expired member once.
+	ReadmitSerial uint64 `json:"readmit_serial,omitempty"`
+	// Lost declares that the machine will not return, so that the restart
+	// check of its peers does not wait for it. Peers refuse a lost member.
+	Lost bool `json:"lost,omitempty"`
+}
+
+// Replacement enrolls a new machine in a seat.
+type Replacement struct {
+	// Serial is incremented with each order.
+	Serial    uint64     `json:"serial"`
+	MemberKey roster.Key `json:"member_key"`
+}
+
+// Role is a class of operations that a credential may request.
+type Role string
+
+// The roles of a credential.
+const (
+	RoleCreate  Role = "create"
+	RoleSign    Role = "sign"
+	RoleRead    Role = "read"
+	RoleOperate Role = "operate"
+)
+
+// AllRoles lists every role.
+var AllRoles = []Role{RoleCreate, RoleSign, RoleRead, RoleOperate}
+
+// Credential is a client's public key. Removing it from the topology revokes it.
+type Credential struct {
+	ID        string     `json:"id"`
+	PublicKey roster.Key `json:"public_key"`
+	Roles     []Role     `json:"roles"`
+	// RateLimit is the number of requests per second that each node accepts; 0 is unlimited.
+	RateLimit int `json:"rate_limit,omitempty"`
+}
+
+// GetNodeNumber returns the number of the node in a seat of a group.
+func GetNodeNumber(group uint16, index seat.Index) int { return int(group)*seat.Count + int(index) }
+
+// LocateNode returns the group and seat of a node number.
+func LocateNode(node int) (uint16, seat.Index) {
+	return uint16(node / seat.Count), seat.Index(node % seat.Count)
+}
+
+// GetNodeCount returns the number of nodes in the cluster.
+func (t *Topology) GetNodeCount() int { return len(t.Groups) * seat.Count }
+
+// GetMember returns the member with the given node number, which must be below GetNodeCount.
+func (t *Topology) GetMember(node int) *Member {
+	group, index := LocateNode(node)
+	return &t.Groups[group].Members[index]
+}
+
+// FindCredential returns the credential with the given ID, or nil.
+func (t *Topology) FindCredential(id string) *Credential {
+	for i := range t.Credentials {
+		if t.Credentials[i].ID == id {
+			return &t.Credentials[i]
+		}
+	}
+	return nil
+}
+
+// Clone returns a deep copy, from which the operator builds the next version.
+func (t *Topology) Clone() *Topology {
+	clone := *t
+	clone.Groups = slices.Clone(t.Groups)
+	clone.Credentials = slices.Clone(t.Credentials)
+	for i := range clone.Credentials {
+		clone.Credentials[i].Roles = slices.Clone(clone.Credentials[i].Roles)
+	}
+	return &clone
+}
+
+// Validate checks the ranges and the uniqueness of all fields.
+func (t *Topology) Validate() error {
+	switch settings := t.Settings; {
+	case t.ClusterID == "":
+		return errors.New("cluster_id is empty")
+	case settings.RefreshIntervalMS < 1000 || settings.RefreshIntervalMS > maxPeriodMS:
+		return fmt.Errorf("the refresh interval is %d ms, expected 1 s to 10 years", settings.RefreshIntervalMS)
+	case settings.MaxAbsenceMS < 1000 || settings.MaxAbsenceMS > maxPeriodMS:
+		return fmt.Errorf("the maximum absence is %d ms, expected 1 s to 10 years", settings.MaxAbsenceMS)
+	case settings.SpareShards < 1 || settings.SpareShards > MaxSpareShards:
+		return fmt.Errorf("spare_shards is %d, expected 1 to %d", settings.SpareShards, MaxSpareShards)
+	case settings.ShardSize < 1 || settings.ShardSize > MaxShardSize:
+		return fmt.Errorf("shard_size is %d, expected 1 to %d", settings.ShardSize, MaxShardSize)
+	case len(t.Groups) == 0 || len(t.Groups) > MaxGroupCount:
+		return fmt.Errorf("the topology has %d groups, expected 1 to %d", len(t.Groups), MaxGroupCount)
+	}
+	for node := range t.GetNodeCount() {
+		member := t.GetMember(node)
+		for _, address := range []string{member.PeerAddress, member.APIAddress} {
+			if _, _, err := net.SplitHostPort(address); err != nil {
+				return fmt.Errorf("node %d: address %q is not host:port", node, address)
+			}
+		}
+	}
+	ids := map[string]bool{}
+	for _, credential := range t.Credentials {
+		if credential.ID == "" || ids[credential.ID] {
+			return fmt.Errorf("credential ID %q is empty or repeated", credential.ID)
+		}
+		ids[credential.ID] = true
+		if credential.RateLimit < 0 {
+			return fmt.Errorf("credential %q has the negative rate_limit %d", credential.ID, credential.RateLimit)
+		}
+		for _, role := range credential.Roles {
+			if !slices.Contains(AllRoles, role) {
+				return fmt.Errorf("credential %q has the unknown role %q, expected one of %v", credential.ID, role, AllRoles)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,234 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// Call is one idempotent request to a group.
+type Call[Response any] struct {
+	Group uint16
+	Class Class
+	// OnlyNode, if set, receives every attempt. It may be in another group.
+	OnlyNode *Node
+	// QuorumTimeout bounds the call, or for a Write the time without a quorum.
+	// Zero selects DefaultQuorumTimeout.
+	QuorumTimeout time.Duration
+	// HasAlternative ends a Write as soon as 4 members have failed, because the
+	// caller can use another group instead of waiting for this one.
+	HasAlternative bool
+	// Send makes one attempt. It is called concurrently.
+	Send func(ctx context.Context, node *Node) (Response, error)
+	// Collect, if set, receives each response in turn, and returns how many
+	// further members must respond. Without it, the first response ends the call.
+	Collect func(node *Node, response Response) (missingCount int)
+}
+
+// GetClass returns the class of a request.
+func GetClass(request *auth.Request) Class {
+	switch request.Operation {
+	case auth.GetKey, auth.ListKeys, auth.GetStatus:
+		return Read
+	case auth.Sign:
+		if request.KeyID.Scheme == keyid.ECDSA {
+			return ECDSASign
+		}
+		return SchnorrSign
+	default:
+		return Write
+	}
+}
+
+type attemptResult[Response any] struct {
+	node     *Node
+	response Response
+	err      error
+}
+
+// execution is the state of one Run. Only Run's goroutine uses it.
+type execution[Response any] struct {
+	Call[Response]
+	router *Router
+	ctx    context.Context
+	// queue holds the members that this round has yet to ask.
+	queue []*Node
+	// results has capacity for one attempt per seat, so that no attempt blocks.
+	results chan attemptResult[Response]
+	// running has an attempt in flight, and late is its part that missed the hedge delay.
+	running, late seat.Set
+	nodes         [seat.Count]*Node
+	startTimes    [seat.Count]time.Time
+	// failures holds the error of each seat's last attempt.
+	failures [seat.Count]*apierror.Error
+	// width is the number of timely attempts to keep in flight.
+	width         int
+	responseCount int
+	hedgeTimer    *time.Timer
+}
+
+// Run asks members until the call succeeds, and returns the last response.
+//
+// It asks the next member at once after a failure, and after the hedge delay
+// while a member is silent. When all have been asked, it backs off and starts a
+// new round. It accepts an error that is not retryable once 4 members report
+// it, because one member may be stale or corrupt. The error is an
+// *apierror.Error, or that of ctx.
+func Run[Response any](ctx context.Context, router *Router, call Call[Response]) (Response, error) {
+	var none Response
+	call.QuorumTimeout = cmp.Or(call.QuorumTimeout, DefaultQuorumTimeout)
+	// The attempts carry no deadline of their own: the timer below ends them all.
+	attemptCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	e := &execution[Response]{
+		Call: call, router: router, ctx: attemptCtx, width: 1,
+		results: make(chan attemptResult[Response], seat.Count), hedgeTimer: time.NewTimer(failoverDelay),
+	}
+	defer e.hedgeTimer.Stop()
+	router.budget.RecordRequest()
+	if e.startRound(); e.running == 0 {
+		return none, apierror.New(apierror.InvalidArgument, "group %d is not in the topology", call.Group)
+	}
+
+	start, timeout := time.Now(), call.QuorumTimeout
+	var quorumLost <-chan error
+	if call.Class == Write {
+		timeout, quorumLost = max(writeTimeout, timeout), e.watchQuorum()
+	}
+	deadline := time.NewTimer(timeout)
+	defer deadline.Stop()
+	var nextRound <-chan time.Time
+	for backoff := minBackoff; ; {
+		select {
+		case result := <-e.results:
+			if isDone, err := e.handleResult(result); err != nil {
+				return none, cmp.Or(ctx.Err(), err)
+			} else if isDone {
+				return result.response, nil
+			}
+			if call.Class == Write && (call.HasAlternative || time.Since(start) >= call.QuorumTimeout) && e.isQuorumDenied() {
+				return none, e.selectError()
+			}
+		case <-e.hedgeTimer.C:
+			e.markLateAttempts()
+		case <-nextRound:
+			nextRound = nil
+			e.startRound()
+		case err := <-quorumLost:
+			return none, err
+		case <-deadline.C:
+			return none, e.selectError()
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+		e.startAttempts()
+		if len(e.queue) == 0 && nextRound == nil && e.needsAttempt() {
+			nextRound, backoff = time.After(backoff), min(2*backoff, maxBackoff)
+		}
+	}
+}
+
+func (e *execution[Response]) startRound() {
+	if e.OnlyNode != nil {
+		e.queue = []*Node{e.OnlyNode}
+	} else {
+		e.queue = e.router.ListMembers(e.Group)
+	}
+	e.queue = slices.DeleteFunc(e.queue, func(node *Node) bool {
+		failure := e.failures[node.GetSeat()]
+		return e.running.Has(node.GetSeat()) || failure != nil && !failure.Code.IsRetryable()
+	})
+	e.startAttempts()
+}
+
+func (e *execution[Response]) needsAttempt() bool { return (e.running &^ e.late).GetSize() < e.width }
+
+func (e *execution[Response]) startAttempts() {
+	for len(e.queue) > 0 && e.needsAttempt() {
+		node := e.queue[0]
+		index := node.GetSeat()
+		e.queue, e.running, e.nodes[index], e.startTimes[index] = e.queue[1:], e.running.With(index), node, time.Now()
+		e.hedgeTimer.Reset(e.router.getHedgeDelay(e.Class))
+		go func() {
+			response, err := e.Send(e.ctx, node)
+			e.results <- attemptResult[Response]{node, response, err}
+		}()
+	}
+}
+
+// markLateAttempts stops counting on the attempts in flight, which makes
+// startAttempts hedge them, if the budget or their age allows it.
+func (e *execution[Response]) markLateAttempts() {
+	for index := range (e.running &^ e.late).All() {
+		if remaining := failoverDelay - time.Since(e.startTimes[index]); remaining > 0 && !e.router.takeRetry() {
+			e.hedgeTimer.Reset(remaining)
+			continue
+		}
+		e.late = e.late.With(index)
+		if e.Class == Write {
+			// The whole group is as slow as its log, so let a probe test this member.
+			e.nodes[index].recordMiss(0)
+		} else {
+			e.nodes[index].recordMiss(probeInterval)
+		}
+	}
+}
+
+// handleResult reports whether the call has succeeded, or returns its final error.
+func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDone bool, err error) {
+	node, index := result.node, result.node.GetSeat()
+	e.running, e.late = e.running.Without(index), e.late.Without(index)
+	if result.err == nil {
+		e.failures[index] = nil
+		e.responseCount++
+		node.recordSuccess()
+		e.router.latencies[e.Class].addSample(time.Since(e.startTimes[index]))
+		if e.Collect == nil {
+			return true, nil
+		}
+		e.width = e.Collect(node, result.response)
+		return e.width <= 0, nil
+	}
+
+	failure := apiwire.DecodeError(result.err)
+	if failure.Code == apierror.Unavailable {
+		failure = apierror.New(failure.Code, "node %d at %s: %s", node.Number, node.Address, failure.Message)
+	}
+	e.failures[index] = failure
+	switch failure.Code {
+	case apierror.Unavailable, apierror.NoQuorum:
+		if e.ctx.Err() == nil {
+			node.recordMiss(probeInterval)
+		}
+	case apierror.NoCapacity:
+		return false, failure
+	case apierror.RateLimited, apierror.Overloaded:
+		if e.Class == Write {
+			e.queue = nil // Back off before the next attempt.
+		} else if failure.Code == apierror.RateLimited || e.countFailures(failure.Code) >= maxOverloadedCount || !e.router.takeRetry() {
+			// An attempt in flight, which was already admitted, may still succeed.
+			if e.queue = nil; e.running == 0 {
+				return false, failure
+			}
+		}
+	default:
+		missingCount := seat.Threshold - e.countFailures(failure.Code)
+		if missingCount <= 0 || e.OnlyNode != nil {
+			return false, failure
+		}
+		if e.Collect == nil {
+			// Each surplus attempt of Sign would be a whole coordination.
+			e.width = missingCount
+		} else {
+			e.width = max(e.width, missingCount)
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,87 @@
+package routing
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+)
+
+const (
+	// minFetchInterval bounds the fetches that a node can cause by claiming a
+	// version that it does not have.
+	minFetchInterval = 200 * time.Millisecond
+	// pollGracePeriod is how long a poll waits for other nodes after the first answer.
+	pollGracePeriod = 250 * time.Millisecond
+)
+
+// TopologyFollower fetches newer topologies from nodes.
+type TopologyFollower struct {
+	getVersion func() uint64
+	adopt      func(ctx context.Context, document []byte) error
+	// nextFetchAt is the uptime before which no background fetch starts.
+	nextFetchAt atomic.Int64
+}
+
+// NewTopologyFollower returns a follower that passes each document with a
+// claimed version above getVersion to adopt, which must verify it.
+func NewTopologyFollower(getVersion func() uint64, adopt func(ctx context.Context, document []byte) error) *TopologyFollower {
+	return &TopologyFollower{getVersion: getVersion, adopt: adopt}
+}
+
+// ObserveVersion fetches the node's topology in the background if version is newer.
+func (f *TopologyFollower) ObserveVersion(node *Node, version uint64) {
+	if version > f.getVersion() {
+		f.StartPoll(func() []*Node { return []*Node{node} })
+	}
+}
+
+// StartPoll runs Poll in the background, unless another has just started.
+func (f *TopologyFollower) StartPoll(listNodes func() []*Node) {
+	now, next := getUptime(), f.nextFetchAt.Load()
+	if now < next || !f.nextFetchAt.CompareAndSwap(next, now+int64(minFetchInterval)) {
+		return
+	}
+	go func() {
+		// A failure is ignored: the next response or failed call starts another poll.
+		_ = f.PollTopology(context.Background(), listNodes(), connectTimeout)
+	}()
+}
+
+// PollTopology asks nodes in parallel, and adopts the newest topology that they have.
+// It fails only if none answers within timeout.
+func (f *TopologyFollower) PollTopology(ctx context.Context, nodes []*Node, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	results := make(chan error, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			response, err := node.Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{KnownVersion: f.getVersion()})
+			if err == nil && len(response.GetDocument()) > 0 {
+				err = f.adopt(ctx, response.GetDocument())
+			}
+			if err != nil {
+				err = apierror.New(apierror.Unavailable, "none of %d nodes supplied a topology; node %d at %s: %s",
+					len(nodes), node.Number, node.Address, apiwire.DecodeError(err).Message)
+			}
+			results <- err
+		}()
+	}
+	var lastErr error
+	hasAnswer := false
+	for range nodes {
+		if err := <-results; err != nil {
+			lastErr = err
+		} else if !hasAnswer {
+			hasAnswer = true
+			time.AfterFunc(pollGracePeriod, cancel)
+		}
+	}
+	if hasAnswer {
+		return nil
+	}
+	return lastErr
+}

@@ -1,0 +1,138 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	// A connection that is silent for pingInterval, and then for pingTimeout, is closed.
+	pingInterval = 10 * time.Second
+	pingTimeout  = 5 * time.Second
+	idleTimeout  = 10 * time.Minute
+	// maxConnectionCount bounds the parallel handshakes of a burst of requests.
+	// One HTTP/2 connection carries them all afterwards.
+	maxConnectionCount = 2
+	maxResponseSize    = topology.MaxDocumentSize + 1<<20
+	// probeInterval is the time between health checks of an avoided node.
+	probeInterval = 500 * time.Millisecond
+)
+
+// Node is the API of one node.
+type Node struct {
+	Number  int
+	Address string
+	Keys    dilmunv1connect.KeyServiceClient
+	Cluster dilmunv1connect.ClusterServiceClient
+
+	config    *Config
+	transport *http.Transport
+	// probeAt is 0 for a healthy node. For an avoided one it is the uptime of
+	// the next probe, or probeRunning.
+	probeAt atomic.Int64
+}
+
+const probeRunning = math.MaxInt64
+
+var processStart = time.Now()
+
+func getUptime() int64 { return int64(time.Since(processStart)) }
+
+func newNode(config *Config, number int, address string) *Node {
+	dialer := *cmp.Or(config.Dialer, &net.Dialer{})
+	dialer.Timeout = connectTimeout
+	node := &Node{Number: number, Address: address, config: config, transport: &http.Transport{
+		DialContext:         dialer.DialContext,
+		TLSClientConfig:     pki.NewClientConfig(config.Roots, number),
+		TLSHandshakeTimeout: connectTimeout,
+		ForceAttemptHTTP2:   true,
+		DisableCompression:  true,
+		MaxConnsPerHost:     maxConnectionCount,
+		IdleConnTimeout:     idleTimeout,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout, WriteByteTimeout: pingTimeout},
+	}}
+	options := []connect.ClientOption{connect.WithReadMaxBytes(maxResponseSize), connect.WithAcceptCompression("gzip", nil, nil)}
+	switch config.Protocol {
+	case GRPC:
+		options = append(options, connect.WithGRPC())
+	case ConnectJSON:
+		options = append(options, connect.WithProtoJSON())
+	}
+	node.Keys = dilmunv1connect.NewKeyServiceClient(httpClient{node}, "https://"+address, options...)
+	node.Cluster = dilmunv1connect.NewClusterServiceClient(httpClient{node}, "https://"+address, options...)
+	return node
+}
+
+// GetSeat returns the node's seat in its group.
+func (n *Node) GetSeat() seat.Index {
+	_, index := topology.LocateNode(n.Number)
+	return index
+}
+
+type forwardingKey struct{}
+
+// AllowForwarding returns a context whose requests the receiving node may forward.
+func AllowForwarding(ctx context.Context) context.Context {
+	return context.WithValue(ctx, forwardingKey{}, true)
+}
+
+// httpClient uses the transport directly, so it follows no redirect.
+type httpClient struct{ node *Node }
+
+func (c httpClient) Do(request *http.Request) (*http.Response, error) {
+	if request.Context().Value(forwardingKey{}) == nil {
+		request.Header.Set(apiwire.DirectHeader, "1")
+	}
+	response, err := c.node.transport.RoundTrip(request)
+	if notify := c.node.config.OnTopologyVersion; err == nil && notify != nil {
+		if version, err := strconv.ParseUint(response.Header.Get(apiwire.TopologyVersionHeader), 10, 64); err == nil {
+			notify(c.node, version)
+		}
+	}
+	return response, err
+}
+
+// recordMiss avoids the node until it answers a request, or a probe that starts after probeDelay.
+func (n *Node) recordMiss(probeDelay time.Duration) {
+	n.probeAt.CompareAndSwap(0, getUptime()+int64(probeDelay))
+}
+
+func (n *Node) recordSuccess() {
+	if n.probeAt.Load() != 0 {
+		n.probeAt.Store(0)
+	}
+}
+
+// checkAvoided reports whether the node missed a request and has not answered
+// since. It starts a probe when one is due, so that no request waits for the test.
+func (n *Node) checkAvoided() bool {
+	probeAt := n.probeAt.Load()
+	if probeAt != 0 && probeAt <= getUptime() && n.probeAt.CompareAndSwap(probeAt, probeRunning) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+			defer cancel()
+			if response, err := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{}); err == nil && response.GetIsServing() {
+				n.recordSuccess()
+			} else {
+				n.probeAt.CompareAndSwap(probeRunning, getUptime()+int64(probeInterval))
+			}
+		}()
+	}
+	return probeAt != 0
+}

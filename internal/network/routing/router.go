@@ -1,0 +1,119 @@
+// Package routing sends API requests to the members of a group. It keeps the
+// connections, hedges and fails over among members, and avoids those that
+// missed. The SDK uses it for every request, and a node to forward one.
+package routing
+
+import (
+	"crypto/x509"
+	"math/rand/v2"
+	"net"
+	"sync"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retrybudget"
+)
+
+// Protocol is the protocol and the encoding of API requests.
+type Protocol uint8
+
+// The protocols. All run over HTTP/2.
+const (
+	ConnectProtobuf Protocol = iota
+	GRPC
+	ConnectJSON
+)
+
+// Config holds everything that a Router uses.
+type Config struct {
+	Roots *x509.CertPool
+	// Dialer may be nil.
+	Dialer   *net.Dialer
+	Protocol Protocol
+	// GetTopology returns the newest topology without blocking.
+	GetTopology func() *topology.Signed
+	// OnTopologyVersion receives the unverified version in each response. It
+	// may be nil, and must not block.
+	OnTopologyVersion func(node *Node, version uint64)
+}
+
+// Router is safe for concurrent use.
+type Router struct {
+	config    Config
+	budget    retrybudget.Budget
+	latencies [classCount]latencyEstimate
+
+	mutex sync.RWMutex
+	// nodes grows only with the addresses that the operator has signed. The
+	// connection to a former address closes when it is idle.
+	nodes map[endpoint]*Node
+}
+
+type endpoint struct {
+	number  int
+	address string
+}
+
+// NewRouter returns a router that connects to each node on first use.
+func NewRouter(config Config) *Router { return &Router{config: config, nodes: map[endpoint]*Node{}} }
+
+// GetNode returns the node with the given number, which must be in the topology.
+func (r *Router) GetNode(number int) *Node { return r.getNode(r.config.GetTopology(), number) }
+
+func (r *Router) getNode(t *topology.Signed, number int) *Node {
+	return r.GetNodeAt(number, t.GetMember(number).APIAddress)
+}
+
+// GetNodeAt returns the node with the given number at the given address.
+func (r *Router) GetNodeAt(number int, address string) *Node {
+	key := endpoint{number, address}
+	r.mutex.RLock()
+	node := r.nodes[key]
+	r.mutex.RUnlock()
+	if node != nil {
+		return node
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.nodes[key] == nil {
+		r.nodes[key] = newNode(&r.config, number, address)
+	}
+	return r.nodes[key]
+}
+
+// Close closes the idle connections.
+func (r *Router) Close() {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, node := range r.nodes {
+		node.transport.CloseIdleConnections()
+	}
+}
+
+// ListMembers returns the members of a group in random order, with the avoided
+// ones last. It returns none for a group that is not in the topology.
+func (r *Router) ListMembers(group uint16) []*Node {
+	t := r.config.GetTopology()
+	if int(group) >= len(t.Groups) {
+		return nil
+	}
+	members := make([]*Node, seat.Count)
+	preferredCount, avoidedCount := 0, 0
+	for _, index := range rand.Perm(seat.Count) {
+		node := r.getNode(t, topology.GetNodeNumber(group, seat.Index(index)))
+		if node.checkAvoided() {
+			avoidedCount++
+			members[seat.Count-avoidedCount] = node
+		} else {
+			members[preferredCount] = node
+			preferredCount++
+		}
+	}
+	return members
+}
+
+// HasQuorum reports whether at least 4 of the group's members are not avoided.
+func (r *Router) HasQuorum(group uint16) bool {
+	members := r.ListMembers(group)
+	return len(members) > 0 && !members[seat.Threshold-1].checkAvoided()
+}

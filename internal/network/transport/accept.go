@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+)
+
+const (
+	// maxPendingHandshakes bounds the accepted connections that are not yet authenticated.
+	maxPendingHandshakes = 64
+	acceptRetryDelay     = 100 * time.Millisecond
+	refusalLogInterval   = 10 * time.Second
+)
+
+func (t *Transport) runListener() {
+	tlsConfig := t.config.Identity.NewPeerServerConfig()
+	handshakeSlots := make(chan struct{}, maxPendingHandshakes)
+	refusalLog := rate.Sometimes{Interval: refusalLogInterval}
+	logRefusal := func(err error) {
+		if t.ctx.Err() == nil {
+			refusalLog.Do(func() { t.config.Logger.Warn("cannot accept a peer connection", "error", err) })
+		}
+	}
+	for {
+		conn, err := t.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			logRefusal(err)
+			_ = wait.Sleep(t.ctx, acceptRetryDelay) // The loop ends after Close.
+			continue
+		}
+		select {
+		case handshakeSlots <- struct{}{}:
+			t.goroutines.Go(func() {
+				defer func() { <-handshakeSlots }()
+				if err := t.acceptConnection(conn, tlsConfig); err != nil {
+					logRefusal(fmt.Errorf("from %s: %w", conn.RemoteAddr(), err))
+				}
+			})
+		default:
+			conn.Close()
+			logRefusal(fmt.Errorf("%d handshakes are in progress", maxPendingHandshakes))
+		}
+	}
+}
+
+func (t *Transport) acceptConnection(conn net.Conn, tlsConfig *tls.Config) error {
+	var l *link
+	c, err := t.establishConnection(conn, func(conn net.Conn) *tls.Conn { return tls.Server(conn, tlsConfig) }, func(c *connection) error {
+		node, err := pki.GetNodeNumber(c.tls.ConnectionState().PeerCertificates[0])
+		if err != nil {
+			return err
+		}
+		_, peer := topology.LocateNode(node)
+		if node != topology.GetNodeNumber(t.config.Scope.Group, peer) || peer == t.config.Seat {
+			return fmt.Errorf("node %d is not another member of group %d", node, t.config.Scope.Group)
+		}
+		if err := t.receiveHello(c, peer); err != nil {
+			return err
+		}
+		l = t.links[peer][c.remote.Channel]
+		return t.sendHello(c, l)
+	})
+	if err != nil {
+		return err
+	}
+	return l.startConnection(c)
+}

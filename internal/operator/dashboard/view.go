@@ -1,0 +1,165 @@
+package dashboard
+
+import (
+	"cmp"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
+)
+
+//go:embed page.html
+var pageSource string
+
+// pageTemplate escapes every string, because nodes and the host list supply most of them.
+var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
+	"formatSeconds": fleetstatus.FormatSeconds, "formatCount": formatCount, "classifyState": classifyState,
+}).Parse(pageSource))
+
+// severity is also the name of a CSS class.
+type severity string
+
+const (
+	severityOK       severity = "ok"
+	severityWarning  severity = "warning"
+	severityCritical severity = "critical"
+)
+
+// page is immutable once published. Before the first poll, Fleet and Error are nil.
+type page struct {
+	PollInterval time.Duration
+	Time         time.Time
+	Fleet        *fleetView
+	Error        error
+}
+
+type fleetView struct {
+	Groups []groupView
+	// FlaggedNodes are not current, or wait for something. The groups with the lowest margin come first.
+	FlaggedNodes []fleetstatus.Node
+	Alerts       []alertView
+
+	NodeCount, CurrentCount, NoQuorumGroupCount    int
+	KeyCount, SpareEd25519Keys, SpareSecp256k1Keys int
+	OldestShareAgeSeconds                          float64
+	HasReachableNode                               bool
+	// LowestMarginGroup has the lowest quorum margin.
+	LowestMarginGroup groupView
+
+	// Signing is the last sample, or nil.
+	Signing                 *signingSample
+	RateChart, LatencyChart chart
+}
+
+type groupView struct {
+	fleetstatus.Group
+	Members []fleetstatus.Node
+}
+
+// alertView is one alert of a group, with all members that report it.
+type alertView struct {
+	client.Alert
+	Group int
+	Nodes []int
+}
+
+// chart is an SVG polyline in a box of maxSampleCount by 100, whose top is Peak.
+type chart struct {
+	Points string
+	Peak   float64
+}
+
+func newFleetView(report *fleetstatus.Report, samples []signingSample) *fleetView {
+	view := &fleetView{
+		NodeCount: len(report.Nodes), OldestShareAgeSeconds: report.OldestShareAgeSeconds,
+		RateChart:    newChart(samples, func(sample signingSample) float64 { return sample.RatePerSecond }),
+		LatencyChart: newChart(samples, func(sample signingSample) float64 { return sample.LatencyMS }),
+	}
+	if len(samples) > 0 {
+		view.Signing = &samples[len(samples)-1]
+	}
+	for _, group := range report.Groups {
+		view.Groups = append(view.Groups, groupView{Group: group, Members: report.Nodes[group.Group*seat.Count:][:seat.Count]})
+	}
+	groupsByMargin := slices.SortedStableFunc(slices.Values(view.Groups), func(a, b groupView) int { return cmp.Compare(a.CurrentCount, b.CurrentCount) })
+	view.LowestMarginGroup = groupsByMargin[0]
+	for _, group := range groupsByMargin {
+		view.addGroup(group)
+	}
+	return view
+}
+
+func (v *fleetView) addGroup(group groupView) {
+	v.CurrentCount += group.CurrentCount
+	v.KeyCount += group.KeyCount
+	v.SpareEd25519Keys += group.SpareEd25519Keys
+	v.SpareSecp256k1Keys += group.SpareSecp256k1Keys
+	v.HasReachableNode = v.HasReachableNode || group.ReachableCount > 0
+	if group.GetQuorumMargin() < 0 {
+		v.NoQuorumGroupCount++
+	}
+	var alerts []alertView
+	for _, node := range group.Members {
+		if node.State != client.NodeCurrent || node.WaitingFor != "" {
+			v.FlaggedNodes = append(v.FlaggedNodes, node)
+		}
+		for _, alert := range node.Alerts {
+			index := slices.IndexFunc(alerts, func(known alertView) bool { return known.Alert == alert })
+			if index < 0 {
+				index, alerts = len(alerts), append(alerts, alertView{Alert: alert, Group: node.Group})
+			}
+			alerts[index].Nodes = append(alerts[index].Nodes, node.Node)
+		}
+	}
+	v.Alerts = append(v.Alerts, alerts...)
+}
+
+// ClassifyMargin is critical if the group cannot sign, or could not after one more failure.
+func (g groupView) ClassifyMargin() severity {
+	switch {
+	case g.CurrentCount == seat.Count:
+		return severityOK
+	case g.GetQuorumMargin() > 0:
+		return severityWarning
+	}
+	return severityCritical
+}
+
+// classifyState is a warning for the states that end without an operator.
+func classifyState(state client.NodeState) severity {
+	switch state {
+	case client.NodeCurrent:
+		return severityOK
+	case client.NodeCatchingUp, client.NodeRejoining, client.NodeRepairing:
+		return severityWarning
+	}
+	return severityCritical
+}
+
+func newChart(samples []signingSample, getValue func(signingSample) float64) chart {
+	var result chart
+	for _, sample := range samples {
+		result.Peak = max(result.Peak, getValue(sample))
+	}
+	var points strings.Builder
+	for index, sample := range samples {
+		fmt.Fprintf(&points, "%d,%.1f ", maxSampleCount-len(samples)+index+1, 100-100*getValue(sample)/cmp.Or(result.Peak, 1))
+	}
+	result.Points = points.String()
+	return result
+}
+
+// formatCount separates the thousands of a non-negative count.
+func formatCount(count int) string {
+	if count < 1000 {
+		return strconv.Itoa(count)
+	}
+	return fmt.Sprintf("%s,%03d", formatCount(count/1000), count%1000)
+}

@@ -1,0 +1,99 @@
+package fleetstatus
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// DrainThreshold is the number of other current members at which a node may
+// stop. The group then still signs after one more failure.
+const DrainThreshold = seat.Threshold + 1
+
+// noNode excludes no member from checkCount.
+const noNode = -1
+
+func (n Node) describeState() string {
+	text := fmt.Sprintf("node %d is %s", n.Node, n.State)
+	if n.WaitingFor != "" {
+		text += ", waiting for: " + n.WaitingFor
+	}
+	return text
+}
+
+// checkCount returns an error unless minCount members of a group, other than
+// excludedNode, satisfy isCounted.
+func (r *Report) checkCount(group, excludedNode, minCount int, description string, isCounted func(Node) bool) error {
+	var count int
+	var others []string
+	for _, node := range r.Nodes[group*seat.Count:][:seat.Count] {
+		switch {
+		case node.Node == excludedNode:
+		case isCounted(node):
+			count++
+		default:
+			others = append(others, node.describeState())
+		}
+	}
+	if count < minCount {
+		return fmt.Errorf("group %d has %d %s, expected at least %d (%s)", group, count, description, minCount, strings.Join(others, "; "))
+	}
+	return nil
+}
+
+func isCurrent(node Node) bool { return node.State == client.NodeCurrent }
+
+// CheckCurrent returns an error unless every group has minCount current members.
+func (r *Report) CheckCurrent(minCount int) error {
+	for group := range r.Groups {
+		if err := r.checkCount(group, noNode, minCount, "current members", isCurrent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckReady returns an error unless every group can sign and create keys.
+func (r *Report) CheckReady() error {
+	if err := r.CheckCurrent(seat.Threshold); err != nil {
+		return err
+	}
+	for _, group := range r.Groups {
+		if group.Leader < 0 {
+			return fmt.Errorf("group %d has no leader", group.Group)
+		}
+	}
+	return r.CheckSpareKeys(1)
+}
+
+// CheckSpareKeys returns an error unless every group has minCount spare keys on each curve.
+func (r *Report) CheckSpareKeys(minCount int) error {
+	for _, group := range r.Groups {
+		if min(group.SpareEd25519Keys, group.SpareSecp256k1Keys) < minCount {
+			return fmt.Errorf("group %d lacks spare keys; generating them needs all %d members, and %d are current", group.Group, seat.Count, group.CurrentCount)
+		}
+	}
+	return nil
+}
+
+// CheckDrain returns an error unless DrainThreshold other members of the node's
+// group are current and wait for nothing, such as their own restart check.
+// node must be in the report.
+func (r *Report) CheckDrain(node int) error {
+	return r.checkCount(r.Nodes[node].Group, node, DrainThreshold, "other current members", func(other Node) bool {
+		return isCurrent(other) && other.WaitingFor == ""
+	})
+}
+
+// CheckReplace returns an error unless enough other members hold every share to
+// repair the node's successor. node must be in the report.
+//
+// A member that is catching up may also lack shares, which its state does not
+// show. With countsCatchingUp, the result only tells whether waiting can help.
+func (r *Report) CheckReplace(node int, countsCatchingUp bool) error {
+	return r.checkCount(r.Nodes[node].Group, node, seat.Threshold, "other members that hold shares", func(other Node) bool {
+		return isCurrent(other) || countsCatchingUp && other.State == client.NodeCatchingUp
+	})
+}

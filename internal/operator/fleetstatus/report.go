@@ -1,0 +1,164 @@
+// Package fleetstatus interprets the status of a cluster for its operator: it
+// summarizes groups, suggests remedies, and decides whether the cluster is
+// ready and whether a node may be stopped or replaced. It needs no quorum.
+package fleetstatus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const minPollInterval = 100 * time.Millisecond
+
+// Node is one node's own status, completed with what its peers know.
+type Node struct {
+	Node           int              `json:"node"`
+	Group          int              `json:"group"`
+	State          client.NodeState `json:"state"`
+	PendingUpdates int              `json:"pending_updates"`
+	Zone           string           `json:"zone"`
+	Address        string           `json:"address"`
+	// IsReachable is false if the node gave no answer. Its state is then
+	// unreachable, unless its peers report it as expired or frozen.
+	IsReachable bool `json:"reachable"`
+	// AbsenceSeconds is the age of the oldest entry that the node has not applied.
+	AbsenceSeconds  float64        `json:"absence_s"`
+	TopologyVersion uint64         `json:"topology_version,omitempty"`
+	WaitingFor      string         `json:"waiting_for,omitempty"`
+	Remedy          string         `json:"remedy,omitempty"`
+	Alerts          []client.Alert `json:"alerts,omitempty"`
+	Error           string         `json:"error,omitempty"`
+}
+
+// Group is the state of a group. Its key counts and share age are those of the
+// member with the longest certified log.
+type Group struct {
+	Group          int `json:"group"`
+	ReachableCount int `json:"reachable_count"`
+	CurrentCount   int `json:"current_count"`
+	// Leader is the node that reports itself as the leader, or -1.
+	Leader             int `json:"leader"`
+	ShardCount         int `json:"shard_count"`
+	KeyCount           int `json:"key_count"`
+	SpareEd25519Keys   int `json:"spare_ed25519_keys"`
+	SpareSecp256k1Keys int `json:"spare_secp256k1_keys"`
+	// OldestShareAgeSeconds is the time since the refresh of the shard that was refreshed longest ago.
+	OldestShareAgeSeconds float64 `json:"oldest_share_age_s"`
+}
+
+// GetQuorumMargin returns the number of current members that may fail before
+// the group stops signing. It is negative without a quorum.
+func (g Group) GetQuorumMargin() int { return g.CurrentCount - seat.Threshold }
+
+// Report is the state of a cluster. Nodes and Groups are indexed by number.
+type Report struct {
+	Nodes  []Node  `json:"nodes"`
+	Groups []Group `json:"groups"`
+	// OldestShareAgeSeconds covers the groups of which a member answered.
+	OldestShareAgeSeconds float64 `json:"oldest_share_age_s"`
+}
+
+// FormatSeconds formats an age of a report, in whole seconds.
+func FormatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
+
+// NewReport summarizes the result of client.Client.GetStatus.
+func NewReport(fleet *client.FleetStatus) *Report {
+	report := &Report{OldestShareAgeSeconds: fleet.OldestShareAge.Seconds()}
+	for _, status := range fleet.Nodes {
+		report.Nodes = append(report.Nodes, summarizeNode(status))
+	}
+	for members := range slices.Chunk(fleet.Nodes, seat.Count) {
+		report.Groups = append(report.Groups, summarizeGroup(members))
+	}
+	return report
+}
+
+// FetchReport asks every node for its status.
+func FetchReport(ctx context.Context, cluster *client.Client) (*Report, error) {
+	fleet, err := cluster.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return NewReport(fleet), nil
+}
+
+// ErrTimeout is returned by WaitUntil, together with the last error of its check.
+var ErrTimeout = errors.New("timed out")
+
+// WaitUntil fetches reports until check returns nil. It checks at least once.
+func WaitUntil(ctx context.Context, cluster *client.Client, timeout time.Duration, check func(*Report) error) error {
+	deadline := time.Now().Add(timeout)
+	// The interval grows with the cluster, so that polling costs it little.
+	interval := max(minPollInterval, time.Duration(cluster.GetNodeCount())*time.Millisecond)
+	for {
+		report, err := FetchReport(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		if err = check(report); err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w after %v: %w", ErrTimeout, timeout, err)
+		}
+		if cause := wait.Sleep(ctx, interval); cause != nil {
+			return errors.Join(cause, err)
+		}
+	}
+}
+
+func summarizeNode(status client.NodeStatus) Node {
+	node := Node{
+		Node: status.Node, Group: status.Group, State: status.State, PendingUpdates: status.PendingUpdates,
+		Zone: status.Zone, Address: status.Address, IsReachable: status.Err == nil, AbsenceSeconds: status.Absence.Seconds(),
+		TopologyVersion: status.TopologyVersion, WaitingFor: status.WaitingFor, Remedy: status.Remedy, Alerts: status.Alerts,
+	}
+	if status.Err != nil {
+		node.Error = status.Err.Error()
+	}
+	// The node's own remedy applies only if it agrees with its peers on its state.
+	if status.Err == nil && status.Seats[status.Node%seat.Count].State == status.State && status.Remedy != "" {
+		return node
+	}
+	switch node.State {
+	case client.NodeExpired:
+		node.Remedy = fmt.Sprintf("run `dilmun node readmit %d` if the machine stayed in safe custody, otherwise `dilmun node replace %[1]d`", node.Node)
+	case client.NodeFrozen:
+		node.Remedy = fmt.Sprintf("two machines used this member key; run `dilmun node replace %d`", node.Node)
+	case client.NodeUnreachable:
+		node.Remedy = fmt.Sprintf("start the node; if its machine or keystore is lost, run `dilmun node replace %d`", node.Node)
+	}
+	return node
+}
+
+func summarizeGroup(members []client.NodeStatus) Group {
+	group := Group{Group: members[0].Group, Leader: -1}
+	var newest client.NodeStatus
+	var leaderTerm uint64
+	for _, member := range members {
+		if member.Err != nil {
+			continue
+		}
+		group.ReachableCount++
+		if member.State == client.NodeCurrent {
+			group.CurrentCount++
+		}
+		if member.CertifiedIndex >= newest.CertifiedIndex {
+			newest = member
+		}
+		if member.Leader == member.Node && member.Term >= leaderTerm {
+			group.Leader, leaderTerm = member.Node, member.Term
+		}
+	}
+	group.ShardCount, group.KeyCount = newest.ShardCount, newest.KeyCount
+	group.SpareEd25519Keys, group.SpareSecp256k1Keys = newest.SpareEd25519Keys, newest.SpareSecp256k1Keys
+	group.OldestShareAgeSeconds = newest.OldestShareAge.Seconds()
+	return group
+}

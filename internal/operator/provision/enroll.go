@@ -1,0 +1,165 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+)
+
+// appendNodes adds whole groups, and checks that they can become a valid topology.
+func (m *Manifest) appendNodes(placements []Placement) error {
+	if len(placements) == 0 || len(placements)%seat.Count != 0 {
+		return fmt.Errorf("the node count is %d, expected a positive multiple of %d", len(placements), seat.Count)
+	}
+	for _, placement := range placements {
+		m.Nodes = append(m.Nodes, ManifestNode{Placement: placement})
+	}
+	draft := &topology.Topology{ClusterID: m.ClusterID, Settings: m.InitialSettings}
+	m.extendTopology(draft)
+	return errors.Join(m.validatePorts(), draft.Validate())
+}
+
+// extendTopology appends the groups that t lacks, with roster version 0.
+func (m *Manifest) extendTopology(t *topology.Topology) {
+	for nodes := range slices.Chunk(m.Nodes[t.GetNodeCount():], seat.Count) {
+		var group topology.Group
+		for index, entry := range nodes {
+			entry.applyTo(&group.Members[index])
+			group.Checkpoint.Keys[index] = entry.Request.MemberKey
+		}
+		t.Groups = append(t.Groups, group)
+	}
+}
+
+func (p Placement) applyTo(member *topology.Member) {
+	addresses := p.GetAddresses()
+	member.Zone, member.PeerAddress, member.APIAddress = p.Zone, addresses.Peer, addresses.API
+}
+
+// GetEnrolledCount returns the number of nodes in the topology. Nodes from
+// that number on await enrollment.
+func (o *Operator) GetEnrolledCount() int {
+	if o.Topology == nil {
+		return 0
+	}
+	return o.Topology.GetNodeCount()
+}
+
+// AddNodes plans new groups after the enrolled ones. It replaces an earlier
+// plan that was not enrolled. computePlacements receives the manifest of the enrolled nodes.
+func (o *Operator) AddNodes(computePlacements func(*Manifest) ([]Placement, error)) error {
+	o.Manifest.Nodes = o.Manifest.Nodes[:o.GetEnrolledCount()]
+	placements, err := computePlacements(o.Manifest)
+	if err != nil {
+		return err
+	}
+	if err := o.Manifest.appendNodes(placements); err != nil {
+		return err
+	}
+	return o.saveFiles()
+}
+
+// EnrollNodes certifies the planned nodes and adds their groups to the topology. It
+// needs the request of each. Repeated requests of enrolled nodes are ignored.
+func (o *Operator) EnrollNodes(requests []Request) error {
+	enrolledCount := o.GetEnrolledCount()
+	accepted := map[int]Request{}
+	for _, request := range requests {
+		if err := o.validateRequest(request); err != nil {
+			return err
+		}
+		if request.Node < enrolledCount && request != o.Manifest.Nodes[request.Node].Request {
+			return fmt.Errorf("node %d is enrolled with other keys; remove its request, or run `dilmun node replace %[1]d --request FILE`", request.Node)
+		}
+		if previous, isRepeated := accepted[request.Node]; isRepeated && previous != request {
+			return fmt.Errorf("there are two different requests for node %d; keep only that of its machine", request.Node)
+		}
+		accepted[request.Node] = request
+	}
+	for node := enrolledCount; node < len(o.Manifest.Nodes); node++ {
+		request, isPresent := accepted[node]
+		if !isPresent {
+			return fmt.Errorf("the request of node %d is missing; run `dilmun node init` on %s and pass the files that it writes", node, o.Manifest.Nodes[node].Host)
+		}
+		o.Manifest.Nodes[node].Request = request
+		if err := o.issueCertificate(node, pki.DefaultValidity); err != nil {
+			return err
+		}
+	}
+	if enrolledCount == len(o.Manifest.Nodes) {
+		return o.saveFiles()
+	}
+	next, err := o.draftTopology()
+	if err != nil {
+		return err
+	}
+	o.Manifest.extendTopology(next)
+	return o.signTopology(next)
+}
+
+// draftTopology returns a copy of the topology, or version 0 if there is none.
+func (o *Operator) draftTopology() (*topology.Topology, error) {
+	if o.Topology != nil {
+		return o.Topology.Clone(), nil
+	}
+	adminKey, err := loadKeyFile(filepath.Join(o.directory, adminKeyName))
+	if err != nil {
+		return nil, err
+	}
+	defer clear(adminKey)
+	return &topology.Topology{
+		ClusterID:   o.Manifest.ClusterID,
+		Settings:    o.Manifest.InitialSettings,
+		Credentials: []topology.Credential{{ID: AdminCredentialID, PublicKey: roster.GetPublicKey(adminKey), Roles: topology.AllRoles}},
+	}, nil
+}
+
+func (o *Operator) signTopology(next *topology.Topology) error {
+	next.Version++
+	signed, err := topology.Sign(next, o.key)
+	if err != nil {
+		return err
+	}
+	o.Topology = signed
+	return o.saveFiles()
+}
+
+func (o *Operator) validateRequest(request Request) error {
+	if request.ClusterID != o.Manifest.ClusterID {
+		return fmt.Errorf("the request of node %d is for cluster %s, expected %s", request.Node, request.ClusterID, o.Manifest.ClusterID)
+	}
+	return o.Manifest.ValidateNode(request.Node)
+}
+
+func (o *Operator) issueCertificate(node int, validity time.Duration) error {
+	entry := &o.Manifest.Nodes[node]
+	if entry.Request.CertificateRequest == "" {
+		return fmt.Errorf("%s lacks the request of node %d; restore the newest copy of the operator directory", manifestName, node)
+	}
+	certificate, err := o.authority.IssueCertificate([]byte(entry.Request.CertificateRequest), node, []string{entry.Host}, validity)
+	if err != nil {
+		return fmt.Errorf("node %d: %w", node, err)
+	}
+	entry.Certificate = string(certificate)
+	return nil
+}
+
+// RenewCertificates issues a new certificate for the TLS key of every enrolled node.
+func (o *Operator) RenewCertificates(validity time.Duration) error {
+	if o.Topology == nil {
+		return ErrNotEnrolled
+	}
+	for node := range o.GetEnrolledCount() {
+		if err := o.issueCertificate(node, validity); err != nil {
+			return err
+		}
+	}
+	return o.saveFiles()
+}

@@ -1,0 +1,179 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/node"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+)
+
+// The files of one node.
+const (
+	configName      = "node.toml"
+	tlsKeyName      = "tls.key"
+	certificateName = "tls.crt"
+	requestName     = "request.json"
+	dataName        = "data"
+)
+
+// Host is the state of all nodes on one machine:
+//
+//	Directory/{ca.crt,topology.json}
+//	Directory/nodes/I/{node.toml,tls.key,tls.crt,request.json,data/}
+//	Directory/keystores/I/
+type Host struct {
+	// Directory is absolute.
+	Directory string
+}
+
+// InitOptions are the parts of a node's configuration that the manifest does not determine.
+type InitOptions struct {
+	// KeystoreRoot is an absolute directory that replaces Directory/keystores.
+	KeystoreRoot string
+	// ListenHost is the IP address of the peer and API listeners. Empty selects all interfaces.
+	ListenHost string
+	// MetricsHost is the IP address of the metrics listener. Empty selects all interfaces.
+	MetricsHost      string
+	AllowCopyOnWrite bool
+	EnablePprof      bool
+}
+
+// GetNodeDirectory returns the directory of a node's configuration.
+func (h Host) GetNodeDirectory(number int) string {
+	return filepath.Join(h.Directory, "nodes", strconv.Itoa(number))
+}
+
+func (h Host) getNodePath(number int, name string) string {
+	return filepath.Join(h.GetNodeDirectory(number), name)
+}
+
+// GetConfigPath returns a node's configuration file.
+func (h Host) GetConfigPath(number int) string { return h.getNodePath(number, configName) }
+
+// GetDataDirectory returns a node's default data directory.
+func (h Host) GetDataDirectory(number int) string { return h.getNodePath(number, dataName) }
+
+// GetKeystoreDirectory returns a node's default keystore directory.
+func (h Host) GetKeystoreDirectory(number int) string {
+	return filepath.Join(h.Directory, "keystores", strconv.Itoa(number))
+}
+
+// listNodes returns the numbers of the nodes that InitNode has set up, in ascending order.
+func (h Host) listNodes() ([]int, error) {
+	entries, err := os.ReadDir(filepath.Join(h.Directory, "nodes"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var numbers []int
+	for _, entry := range entries {
+		if number, err := strconv.Atoi(entry.Name()); err == nil && hasFile(h.getNodePath(number, requestName)) {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, nil
+}
+
+func (h Host) loadRequest(manifest *Manifest, number int) (request Request, err error) {
+	if err := readJSON(h.getNodePath(number, requestName), &request); err != nil {
+		return Request{}, err
+	}
+	if request.ClusterID != manifest.ClusterID || request.Node != number {
+		return Request{}, fmt.Errorf("%s belongs to node %d of cluster %s, but the manifest is of cluster %s; use another directory or manifest",
+			h.GetNodeDirectory(number), request.Node, request.ClusterID, manifest.ClusterID)
+	}
+	return request, nil
+}
+
+// InitNode makes a node's keystore, TLS key and configuration, and returns its
+// request. For a node that it has set up before, it changes nothing and returns
+// the same request.
+func (h Host) InitNode(manifest *Manifest, number int, options InitOptions) (Request, error) {
+	if err := manifest.ValidateNode(number); err != nil {
+		return Request{}, err
+	}
+	if request, err := h.loadRequest(manifest, number); !errors.Is(err, fs.ErrNotExist) {
+		return request, err
+	}
+	config := h.buildConfig(manifest, number, options)
+	if err := config.Validate(); err != nil {
+		return Request{}, err
+	}
+	memberKey, err := keystore.Create(vfs.OS{}, h.getKeystoreDirectory(number, options))
+	if errors.Is(err, fs.ErrExist) {
+		return Request{}, fmt.Errorf("%w; to erase that keystore and enroll the node anew, add --replace %d", err, number)
+	} else if err != nil {
+		return Request{}, err
+	}
+	if err := (vfs.OS{}).MakeDirectory(h.GetDataDirectory(number)); err != nil {
+		return Request{}, err
+	}
+	keyPEM, requestPEM, err := pki.GenerateKey()
+	if err != nil {
+		return Request{}, err
+	}
+	defer clear(keyPEM)
+	if err := errors.Join(writeFile(h.getNodePath(number, tlsKeyName), keyPEM, secretMode), h.saveConfig(config)); err != nil {
+		return Request{}, err
+	}
+	// The request comes last, because it marks the node as complete.
+	request := Request{Format: formatVersion, ClusterID: manifest.ClusterID, Node: number, MemberKey: roster.Key(memberKey), CertificateRequest: string(requestPEM)}
+	return request, writeJSON(h.getNodePath(number, requestName), request, publicMode)
+}
+
+func (h Host) getKeystoreDirectory(number int, options InitOptions) string {
+	if options.KeystoreRoot == "" {
+		return h.GetKeystoreDirectory(number)
+	}
+	return filepath.Join(options.KeystoreRoot, strconv.Itoa(number))
+}
+
+func (h Host) buildConfig(manifest *Manifest, number int, options InitOptions) node.Config {
+	port := manifest.Nodes[number].Port
+	listeners := Placement{Host: options.ListenHost, Port: port}.GetAddresses()
+	return node.Config{
+		Node:              number,
+		PeerListen:        listeners.Peer,
+		APIListen:         listeners.API,
+		AdminListen:       Placement{Host: options.MetricsHost, Port: port}.GetAddresses().Metrics,
+		EnablePprof:       options.EnablePprof,
+		DataDirectory:     h.GetDataDirectory(number),
+		KeystoreDirectory: h.getKeystoreDirectory(number, options),
+		AllowCopyOnWrite:  options.AllowCopyOnWrite,
+		OperatorPublicKey: manifest.OperatorKey,
+		TopologyFile:      filepath.Join(h.Directory, topologyName),
+		TLS: pki.Files{
+			CAFile:          filepath.Join(h.Directory, caName),
+			CertificateFile: h.getNodePath(number, certificateName),
+			KeyFile:         h.getNodePath(number, tlsKeyName),
+		},
+	}
+}
+
+// saveConfig writes the paths inside h.Directory as relative ones, so that the directory can move.
+func (h Host) saveConfig(config node.Config) error {
+	for _, path := range []*string{
+		&config.DataDirectory, &config.KeystoreDirectory, &config.TopologyFile,
+		&config.TLS.CAFile, &config.TLS.CertificateFile, &config.TLS.KeyFile,
+	} {
+		if inner, err := filepath.Rel(h.Directory, *path); err == nil && filepath.IsLocal(inner) {
+			if *path, err = filepath.Rel(h.GetNodeDirectory(config.Node), *path); err != nil {
+				return err
+			}
+		}
+	}
+	text, err := config.Marshal()
+	if err != nil {
+		return err
+	}
+	return writeFile(h.GetConfigPath(config.Node), text, publicMode)
+}

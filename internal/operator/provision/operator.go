@@ -1,0 +1,166 @@
+package provision
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+)
+
+// The files of an operator directory. The manifest is the only mutable state;
+// the topology and the profile are derived from it.
+const (
+	manifestName    = "manifest.json"
+	operatorKeyName = "operator.key"
+	caKeyName       = "ca.key"
+	adminKeyName    = "admin.key"
+	profileName     = "profile.json"
+	caName          = "ca.crt"
+	topologyName    = "topology.json"
+)
+
+// AdminCredentialID is the credential of the operator's own profile. It has every role.
+const AdminCredentialID = "admin"
+
+// ErrNoOperator reports a directory without a manifest.
+var ErrNoOperator = errors.New("not an operator directory")
+
+// Operator holds the operator key and the certificate authority, and an
+// exclusive lock on their directory. Each method saves its change before it
+// returns. After an error other than one of validation, open the directory again.
+type Operator struct {
+	Manifest *Manifest
+	// Topology is nil until the first enrollment.
+	Topology *topology.Signed
+
+	directory string
+	lock      *os.File
+	key       ed25519.PrivateKey
+	authority *pki.Authority
+}
+
+// GetManifestPath returns the manifest file of an operator directory.
+func GetManifestPath(directory string) string { return filepath.Join(directory, manifestName) }
+
+// GetProfilePath returns the profile of an operator directory, which exists
+// from the first enrollment.
+func GetProfilePath(directory string) string { return filepath.Join(directory, profileName) }
+
+// CreateOperator makes the keys of a new cluster with the given first nodes.
+// It never overwrites a cluster.
+func CreateOperator(directory string, settings topology.Settings, placements []Placement) (*Operator, error) {
+	manifest := &Manifest{Format: formatVersion, ClusterID: strings.ToLower(rand.Text()[:16]), InitialSettings: settings}
+	if err := manifest.appendNodes(placements); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return nil, err
+	}
+	if err := createKeys(directory, manifest); err != nil {
+		return nil, err
+	}
+	return OpenOperator(directory)
+}
+
+func createKeys(directory string, manifest *Manifest) error {
+	lock, err := LockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for _, name := range []string{manifestName, operatorKeyName, caKeyName, profileName} {
+		if hasFile(filepath.Join(directory, name)) {
+			return fmt.Errorf("%s already holds the %s of a cluster; choose an empty directory", directory, name)
+		}
+	}
+	caPEM, caKeyPEM, err := pki.CreateAuthority(manifest.ClusterID)
+	if err != nil {
+		return err
+	}
+	manifest.CACertificate = string(caPEM)
+	if err := writeFile(filepath.Join(directory, caKeyName), caKeyPEM, secretMode); err != nil {
+		return err
+	}
+	if manifest.OperatorKey, err = createKeyFile(filepath.Join(directory, operatorKeyName)); err != nil {
+		return err
+	}
+	if _, err := createKeyFile(filepath.Join(directory, adminKeyName)); err != nil {
+		return err
+	}
+	return writeJSON(GetManifestPath(directory), manifest, publicMode)
+}
+
+// OpenOperator loads an operator directory, or returns ErrNoOperator. It blocks
+// while another Operator has the directory open.
+func OpenOperator(directory string) (*Operator, error) {
+	if _, err := os.Stat(GetManifestPath(directory)); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is %w: it has no %s", directory, ErrNoOperator, manifestName)
+	}
+	lock, err := LockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	operator := &Operator{directory: directory, lock: lock}
+	if err := operator.loadFiles(); err != nil {
+		operator.Close()
+		return nil, err
+	}
+	return operator, nil
+}
+
+func (o *Operator) loadFiles() (err error) {
+	if o.Manifest, err = LoadManifest(GetManifestPath(o.directory)); err != nil {
+		return err
+	}
+	if o.key, err = loadKeyFile(filepath.Join(o.directory, operatorKeyName)); err != nil {
+		return err
+	}
+	if roster.GetPublicKey(o.key) != o.Manifest.OperatorKey {
+		return fmt.Errorf("%s and %s in %s belong to different clusters", operatorKeyName, manifestName, o.directory)
+	}
+	caKeyPEM, err := readText(filepath.Join(o.directory, caKeyName))
+	if err != nil {
+		return err
+	}
+	defer clear(caKeyPEM)
+	if o.authority, err = pki.ParseAuthority([]byte(o.Manifest.CACertificate), caKeyPEM); err != nil {
+		return err
+	}
+	if o.Topology, err = o.Manifest.GetTopology(); errors.Is(err, ErrNotEnrolled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if nodeCount := o.Topology.GetNodeCount(); nodeCount > len(o.Manifest.Nodes) {
+		return fmt.Errorf("%s lists %d nodes, but its topology has %d", manifestName, len(o.Manifest.Nodes), nodeCount)
+	}
+	return nil
+}
+
+// Close zeroes the operator key and releases the directory.
+func (o *Operator) Close() error {
+	clear(o.key)
+	return o.lock.Close()
+}
+
+// saveFiles writes the manifest and then the files derived from it.
+func (o *Operator) saveFiles() error {
+	if o.Topology != nil {
+		o.Manifest.Topology = o.Topology.Document
+	}
+	if err := writeJSON(GetManifestPath(o.directory), o.Manifest, publicMode); err != nil || o.Topology == nil {
+		return err
+	}
+	return o.SaveProfile()
+}
+
+// GetManifestPath returns the file that the hosts need a copy of.
+func (o *Operator) GetManifestPath() string { return GetManifestPath(o.directory) }

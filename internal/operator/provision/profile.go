@@ -1,0 +1,85 @@
+package provision
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+const credentialKeyName = "credential.key"
+
+var credentialIDPattern = regexp.MustCompile(fmt.Sprintf(`^[!-~]{1,%d}$`, auth.MaxIdentifierLength))
+
+// saveTrustFiles writes the CA certificate and the topology, which nodes and clients start from.
+func saveTrustFiles(directory string, manifest *Manifest, signed *topology.Signed) error {
+	if err := writeFile(filepath.Join(directory, caName), []byte(manifest.CACertificate), publicMode); err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(directory, topologyName), signed.Document, publicMode)
+}
+
+// saveProfile writes a profile, and the public files that it names, into a directory.
+func (o *Operator) saveProfile(directory, credentialID, keyName string) error {
+	if err := saveTrustFiles(directory, o.Manifest, o.Topology); err != nil {
+		return err
+	}
+	// The operator may have pointed the profile at another credential.
+	if hasFile(GetProfilePath(directory)) {
+		return nil
+	}
+	return writeJSON(GetProfilePath(directory), client.Profile{
+		Format:            client.ProfileFormat,
+		CACertificateFile: caName,
+		OperatorPublicKey: hex.EncodeToString(o.Manifest.OperatorKey[:]),
+		TopologyFile:      topologyName,
+		CredentialID:      credentialID,
+		CredentialKeyFile: keyName,
+	}, publicMode)
+}
+
+// SaveProfile brings the operator's own profile up to date with the manifest, which must have a topology.
+func (o *Operator) SaveProfile() error {
+	return o.saveProfile(o.directory, AdminCredentialID, adminKeyName)
+}
+
+// AddCredential authorizes a client and writes its profile into a new directory,
+// which is all that the client needs. If credential has no public key, the
+// directory gets a new private key; otherwise the client adds its own.
+func (o *Operator) AddCredential(credential topology.Credential, directory string) (err error) {
+	if o.Topology == nil {
+		return ErrNotEnrolled
+	}
+	if !credentialIDPattern.MatchString(credential.ID) {
+		return fmt.Errorf("the credential ID is %q, expected 1 to %d printable ASCII characters without spaces", credential.ID, auth.MaxIdentifierLength)
+	}
+	if o.Topology.FindCredential(credential.ID) != nil {
+		return fmt.Errorf("credential %q exists; choose another ID", credential.ID)
+	}
+	if err := os.Mkdir(directory, directoryMode); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists; name a new directory for the credential", directory)
+	} else if err != nil {
+		return err
+	}
+	if credential.PublicKey == (roster.Key{}) {
+		credential.PublicKey, err = createKeyFile(filepath.Join(directory, credentialKeyName))
+	}
+	if err == nil {
+		err = o.updateTopology(func(t *topology.Topology) error {
+			t.Credentials = append(t.Credentials, credential)
+			return nil
+		})
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(directory))
+	}
+	return o.saveProfile(directory, credential.ID, credentialKeyName)
+}

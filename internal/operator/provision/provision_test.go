@@ -1,0 +1,285 @@
+package provision
+
+import (
+	"bytes"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/node"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+)
+
+func createTestOperator(t *testing.T, groupCount int) *Operator {
+	t.Helper()
+	placements, err := (&Manifest{}).ComputePlacements(listHosts("host", groupCount), DefaultPort)
+	require.NoError(t, err)
+	operator, err := CreateOperator(filepath.Join(t.TempDir(), "operator"), topology.NewSettings(), placements)
+	require.NoError(t, err)
+	t.Cleanup(func() { operator.Close() })
+	return operator
+}
+
+// initNodes sets up every node of the manifest on one host.
+func initNodes(t *testing.T, manifest *Manifest) (Host, []Request) {
+	t.Helper()
+	host := Host{Directory: t.TempDir()}
+	requests := make([]Request, len(manifest.Nodes))
+	require.NoError(t, RunInParallel(len(requests), func(number int) (err error) {
+		requests[number], err = host.InitNode(manifest, number, InitOptions{})
+		return err
+	}))
+	return host, requests
+}
+
+func createEnrolledCluster(t *testing.T) (*Operator, Host) {
+	t.Helper()
+	operator := createTestOperator(t, 1)
+	host, requests := initNodes(t, operator.Manifest)
+	require.NoError(t, operator.EnrollNodes(requests))
+	_, err := host.InstallManifest(loadSavedManifest(t, operator))
+	require.NoError(t, err)
+	return operator, host
+}
+
+func loadSavedManifest(t *testing.T, operator *Operator) *Manifest {
+	t.Helper()
+	manifest, err := LoadManifest(operator.GetManifestPath())
+	require.NoError(t, err)
+	return manifest
+}
+
+func loadIdentity(t *testing.T, host Host, number int) (node.Config, *pki.Identity) {
+	t.Helper()
+	config, err := node.LoadConfig(host.GetConfigPath(number))
+	require.NoError(t, err)
+	identity, err := pki.LoadIdentity(config.TLS, number)
+	require.NoError(t, err)
+	return config, identity
+}
+
+func openKeystore(t *testing.T, host Host, number int) keystore.Keystore {
+	t.Helper()
+	store, err := keystore.Open(vfs.OS{}, host.GetKeystoreDirectory(number), keystore.Options{AllowCopyOnWrite: true})
+	require.NoError(t, err)
+	return store
+}
+
+func TestCheckpointHoldsTheKeysThatTheNodesMade(t *testing.T) {
+	operator, host := createEnrolledCluster(t)
+	manifestText, err := os.ReadFile(operator.GetManifestPath())
+	require.NoError(t, err)
+	require.NotContains(t, string(manifestText), "PRIVATE")
+	checkpoint := operator.Topology.Groups[0].Checkpoint
+	require.Zero(t, checkpoint.Version)
+	for number, expected := range checkpoint.Keys {
+		store := openKeystore(t, host, number)
+		memberKey, _ := store.GetMemberKeys()
+		require.Equal(t, expected, roster.GetPublicKey(memberKey))
+		require.NoError(t, store.Close())
+
+		config, _ := loadIdentity(t, host, number)
+		require.Equal(t, host.GetDataDirectory(number), config.DataDirectory)
+		info, err := os.Stat(config.TLS.KeyFile)
+		require.NoError(t, err)
+		require.EqualValues(t, secretMode, info.Mode().Perm())
+	}
+}
+
+func TestRepeatedStepsChangeNothing(t *testing.T) {
+	operator, host := createEnrolledCluster(t)
+	request, err := host.InitNode(operator.Manifest, 3, InitOptions{})
+	require.NoError(t, err)
+	require.Equal(t, operator.Manifest.Nodes[3].Request, request)
+	require.NoError(t, operator.EnrollNodes([]Request{request}))
+	require.NoError(t, operator.UpdateSettings(topology.NewSettings()))
+	require.EqualValues(t, 1, operator.Topology.Version)
+
+	require.NoError(t, operator.Close())
+	placements, err := (&Manifest{}).ComputePlacements(listHosts("host", 1), DefaultPort)
+	require.NoError(t, err)
+	_, err = CreateOperator(operator.directory, topology.NewSettings(), placements)
+	require.ErrorContains(t, err, "already holds")
+}
+
+func TestEnrollRefusesInvalidRequests(t *testing.T) {
+	operator := createTestOperator(t, 1)
+	_, requests := initNodes(t, operator.Manifest)
+	_, otherRequests := initNodes(t, operator.Manifest)
+	otherCluster, outOfRange := requests[0], requests[0]
+	otherCluster.ClusterID, outOfRange.Node = "other", 7
+
+	require.ErrorContains(t, operator.EnrollNodes(requests[:6]), "request of node 6 is missing; run `dilmun node init` on host6")
+	require.ErrorContains(t, operator.EnrollNodes([]Request{otherCluster}), "is for cluster other")
+	require.ErrorContains(t, operator.EnrollNodes([]Request{outOfRange}), "node 7 does not exist")
+	require.ErrorContains(t, operator.EnrollNodes([]Request{requests[2], otherRequests[2]}), "two different requests for node 2")
+	require.Empty(t, loadSavedManifest(t, operator).Topology)
+
+	require.NoError(t, operator.EnrollNodes(requests))
+	require.ErrorContains(t, operator.EnrollNodes(otherRequests), "node 0 is enrolled with other keys")
+}
+
+func TestLoadRequestsSearchesDirectories(t *testing.T) {
+	operator := createTestOperator(t, 1)
+	_, requests := initNodes(t, operator.Manifest)
+	root := t.TempDir()
+	for number, request := range requests {
+		directory := filepath.Join(root, fmt.Sprint("host", number))
+		require.NoError(t, os.Mkdir(directory, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "other.json"), nil, 0o600))
+		_, err := request.Save(directory)
+		require.NoError(t, err)
+	}
+	loaded, err := LoadRequests(root)
+	require.NoError(t, err)
+	require.Equal(t, requests, loaded)
+	_, err = LoadRequests(operator.GetManifestPath())
+	require.ErrorContains(t, err, "expected a file that `dilmun node init` wrote")
+}
+
+func TestReplaceErasesTheOldKeysAndOrdersTheNewOnes(t *testing.T) {
+	operator, host := createEnrolledCluster(t)
+	previous := operator.Manifest.Nodes[2]
+	sharePath := filepath.Join(host.GetDataDirectory(2), "shard")
+	require.NoError(t, os.WriteFile(sharePath, []byte("share"), 0o600))
+	// The link shows what the keystore's blocks hold after the removal.
+	linkPath := filepath.Join(host.Directory, "link")
+	require.NoError(t, os.Link(filepath.Join(host.GetKeystoreDirectory(2), keystore.FileName), linkPath))
+
+	running := openKeystore(t, host, 2)
+	require.ErrorContains(t, host.EraseNode(operator.Manifest, 2, InitOptions{}), "node 2 is running")
+	require.FileExists(t, sharePath)
+	require.NoError(t, running.Close())
+
+	require.NoError(t, host.EraseNode(operator.Manifest, 2, InitOptions{}))
+	require.NoFileExists(t, sharePath)
+	blocks, err := os.ReadFile(linkPath)
+	require.NoError(t, err)
+	require.NotEmpty(t, blocks)
+	require.Empty(t, bytes.Trim(blocks, "\x00"))
+
+	request, err := host.InitNode(operator.Manifest, 2, InitOptions{})
+	require.NoError(t, err)
+	_, err = host.InstallManifest(operator.Manifest)
+	require.ErrorContains(t, err, "dilmun node replace 2")
+
+	require.NoError(t, operator.DeclareLost(2))
+	require.ErrorContains(t, operator.ReadmitNode(2), "declared lost")
+	require.NoError(t, operator.ReplaceNode(request, previous.Placement))
+	member := operator.Topology.GetMember(2)
+	require.Equal(t, topology.Replacement{Serial: 1, MemberKey: request.MemberKey}, member.Replacement)
+	require.False(t, member.Lost)
+	require.Equal(t, previous.Request.MemberKey, operator.Topology.Groups[0].Checkpoint.Keys[2])
+	require.ErrorContains(t, operator.ReplaceNode(request, previous.Placement), "already enrolled with this request")
+
+	_, err = host.InstallManifest(loadSavedManifest(t, operator))
+	require.NoError(t, err)
+	loadIdentity(t, host, 2)
+}
+
+func TestInitNodeNeverOverwritesAKeystore(t *testing.T) {
+	operator, host := createEnrolledCluster(t)
+	require.NoError(t, os.RemoveAll(host.GetNodeDirectory(1)))
+	_, err := host.InitNode(operator.Manifest, 1, InitOptions{})
+	require.ErrorContains(t, err, "--replace 1")
+
+	other := createTestOperator(t, 1)
+	require.ErrorContains(t, host.EraseNode(other.Manifest, 0, InitOptions{}), "belongs to node 0 of cluster "+operator.Manifest.ClusterID)
+}
+
+func TestInstallFollowsAddressesAndCertificates(t *testing.T) {
+	operator, host := createEnrolledCluster(t)
+	outdated := loadSavedManifest(t, operator)
+	require.NoError(t, operator.SetAddress(4, Placement{Host: "host3", Zone: "zone4", Port: 7403}))
+	require.NoError(t, operator.RenewCertificates(48*time.Hour))
+	installations, err := host.InstallManifest(loadSavedManifest(t, operator))
+	require.NoError(t, err)
+	for _, installation := range installations {
+		require.Equal(t, installation.Node == 4, installation.NeedsRestart)
+	}
+	config, identity := loadIdentity(t, host, 4)
+	require.Equal(t, []string{":7403", ":7404", ":7405"}, []string{config.PeerListen, config.APIListen, config.AdminListen})
+	require.WithinDuration(t, time.Now().Add(48*time.Hour), identity.GetExpiry(), time.Hour)
+
+	_, err = host.InstallManifest(outdated)
+	require.ErrorContains(t, err, "version 2 is installed")
+	require.ErrorContains(t, operator.SetAddress(4, Placement{Host: "host3", Port: 7402}), "nodes 3 and 4 both use port 7402")
+}
+
+func TestInstallRefusesAnEditedManifest(t *testing.T) {
+	operator, host := createEnrolledCluster(t)
+	manifest := loadSavedManifest(t, operator)
+	manifest.Topology = bytes.Replace(manifest.Topology, []byte("host1:"), []byte("other:"), 1)
+	_, err := host.InstallManifest(manifest)
+	require.ErrorContains(t, err, "edited after signing")
+
+	manifest = loadSavedManifest(t, operator)
+	manifest.CACertificate = createTestOperator(t, 1).Manifest.CACertificate
+	_, err = host.InstallManifest(manifest)
+	require.ErrorContains(t, err, "ca_certificate differs")
+}
+
+func TestAdoptContinuesFromTheNewerTopology(t *testing.T) {
+	operator, _ := createEnrolledCluster(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(operator.directory)))
+	moved := Placement{Host: "other", Zone: "zone1", Port: 9000}
+	require.NoError(t, operator.SetAddress(1, moved))
+
+	restored, err := OpenOperator(backup)
+	require.NoError(t, err)
+	defer restored.Close()
+	require.NoError(t, restored.AdoptTopology(operator.Topology))
+	require.NoError(t, restored.ReadmitNode(5))
+	require.EqualValues(t, 3, restored.Topology.Version)
+	require.EqualValues(t, 1, restored.Topology.GetMember(5).ReadmitSerial)
+	require.Equal(t, moved, restored.Manifest.Nodes[1].Placement)
+}
+
+func TestCheckpointsOnlyMoveForward(t *testing.T) {
+	operator, _ := createEnrolledCluster(t)
+	for _, step := range []struct {
+		version    uint64
+		movedCount int
+	}{{5, 1}, {5, 0}, {4, 0}} {
+		movedCount, err := operator.AdvanceCheckpoints([]roster.Roster{{Version: step.version}})
+		require.NoError(t, err)
+		require.Equal(t, step.movedCount, movedCount)
+		require.EqualValues(t, 5, operator.Topology.Groups[0].Checkpoint.Version)
+		require.EqualValues(t, 2, operator.Topology.Version)
+	}
+}
+
+func TestAddCredentialLeavesNoKeyAfterAnError(t *testing.T) {
+	operator, _ := createEnrolledCluster(t)
+	directory := filepath.Join(t.TempDir(), "backend")
+	require.ErrorContains(t, operator.AddCredential(topology.Credential{ID: "a b"}, directory), "without spaces")
+	require.ErrorContains(t, operator.AddCredential(topology.Credential{ID: AdminCredentialID}, directory), "exists")
+	require.ErrorContains(t, operator.AddCredential(topology.Credential{ID: "backend", Roles: []topology.Role{"root"}}, directory), "unknown role")
+	require.NoDirExists(t, directory)
+
+	require.NoError(t, operator.AddCredential(topology.Credential{ID: "backend", Roles: topology.AllRoles}, directory))
+	key, err := loadKeyFile(filepath.Join(directory, credentialKeyName))
+	require.NoError(t, err)
+	require.Equal(t, roster.GetPublicKey(key), operator.Topology.FindCredential("backend").PublicKey)
+	require.ErrorContains(t, operator.AddCredential(topology.Credential{ID: "second"}, directory), "name a new directory")
+	require.FileExists(t, filepath.Join(directory, credentialKeyName))
+}
+
+func TestLoadPrivateKeyRefusesOtherFiles(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key.pem")
+	for blockType, expected := range map[string]string{"PUBLIC KEY": "no PEM block", pkcs8Block: "does not hold", sec1Block: "does not hold"} {
+		require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: []byte{1}}), 0o600))
+		_, err := LoadPrivateKey(path)
+		require.ErrorContains(t, err, expected)
+	}
+}

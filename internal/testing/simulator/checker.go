@@ -1,0 +1,216 @@
+package simulator
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// entryID identifies a Raft entry.
+type entryID struct{ index, term uint64 }
+
+type proposal struct {
+	previousTerm uint64
+	data         []byte
+}
+
+// certifiedEntry is one step of the only history that members may certify.
+type certifiedEntry struct {
+	term uint64
+	// shards holds the public data of every shard after the entry.
+	shards []*keyring.ShardKeys
+}
+
+// checker is outside the members, and no fault resets it. It rebuilds the log from
+// the leaders' messages, and takes each heartbeat as its sender's acknowledgement.
+// This file checks the log, audit.go the disks, offers.go the update keys, and replies.go the clients' view.
+type checker struct {
+	group     *Group
+	isEnabled bool
+	// mayLackData reports whether a fault explains a rejoin or a repair of the seat.
+	mayLackData func(seat.Index) bool
+	// lastPayload lets observeMessage decode a multicast once.
+	lastPayload  []byte
+	hasCompacted bool
+
+	leaders   map[uint64]seat.Index
+	proposals map[entryID]proposal
+	// history is indexed by log index, and state is the result of applying it.
+	history []certifiedEntry
+	state   *groupstate.State
+	// snapshotHashes covers state at every index, and storedSnapshots what the members wrote.
+	snapshotHashes  map[[32]byte]bool
+	storedSnapshots []storedSnapshot
+
+	// settledIndexes holds the highest index that each seat has ever acknowledged.
+	settledIndexes [seat.Count]uint64
+	epochs         map[epochID]*epochRecord
+	offers         offerAudit
+
+	createdKeys map[string][]keyring.Key
+	enables     map[keyid.ID][]*auth.Request
+	nonces      map[[32]byte]bool
+}
+
+func newChecker(g *Group, isEnabled bool) *checker {
+	c := &checker{
+		group: g, isEnabled: isEnabled, leaders: map[uint64]seat.Index{}, proposals: map[entryID]proposal{}, history: make([]certifiedEntry, 1),
+		state:  groupstate.New(g.GetScope(), g.Topology.Groups[0].Checkpoint, roster.GetPublicKey(g.OperatorKey)),
+		epochs: map[epochID]*epochRecord{}, createdKeys: map[string][]keyring.Key{}, enables: map[keyid.ID][]*auth.Request{}, nonces: map[[32]byte]bool{},
+	}
+	c.mayLackData = func(seat.Index) bool { return true }
+	c.offers.subjects = map[[16]byte]epochID{}
+	c.snapshotHashes = map[[32]byte]bool{sha256.Sum256(c.state.EncodeSnapshot()): true}
+	return c
+}
+
+// GetCertifiedState returns the checker's replica of the public state, at the
+// highest index that a member has announced. The caller must not modify it.
+func (g *Group) GetCertifiedState() *groupstate.State { return g.checker.state }
+
+// DisableChecker ignores all later violations.
+func (g *Group) DisableChecker() { g.checker.isEnabled = false }
+
+func (c *checker) reportViolation(format string, args ...any) {
+	if c.isEnabled {
+		c.group.Failf(format, args...)
+	}
+}
+
+// observeMessage sees a control message before the network can alter it.
+func (c *checker) observeMessage(sender *Node, payload []byte) {
+	if len(c.lastPayload) > 0 && &payload[0] == &c.lastPayload[0] {
+		return
+	}
+	c.lastPayload = payload
+	var message member.Message
+	if err := codec.Unmarshal(payload, &message); err != nil || len(payload) > member.MaxMessageSize {
+		c.reportViolation("message: seat %d sent %d bytes that no peer accepts: %v", sender.Seat, len(payload), err)
+	}
+	if heartbeat := message.Heartbeat; heartbeat != nil && (!heartbeat.IsIntact || len(heartbeat.Missing) > 0) && !c.mayLackData(sender.Seat) {
+		c.reportViolation("P4: seat %d has lost no data, but is %s and lacks shards %v", sender.Seat, heartbeat.State, heartbeat.Missing)
+	}
+	c.observeOffer(sender.Seat, &message)
+	switch {
+	case message.Log != nil && message.Log.Raft != nil:
+		c.observeRaft(sender.Seat, message.Log.Raft)
+	case message.Heartbeat != nil && message.Heartbeat.IsIntact:
+		c.observeCertified(sender.Seat, message.Heartbeat.Certified)
+		c.observeAcknowledgement(sender, message.Heartbeat)
+	case message.RestartAnswer != nil:
+		tail := &message.RestartAnswer.Tail
+		c.observeEntries(sender.Seat, entryID{index: tail.Certified.Index, term: tail.Certified.Term}, tail.Entries)
+	case message.Page != nil:
+		c.group.CountMark("catch-up page served")
+		if message.Page.IsFull() {
+			c.group.CountMark("full catch-up page served")
+		}
+	case message.Log != nil && message.Log.Check != nil:
+		c.group.CountMark("certificate of 4 checked with a peer")
+	}
+}
+
+func (c *checker) observeRaft(sender seat.Index, message *grouplog.RaftMessage) {
+	if message.Type != raftpb.MsgApp && message.Type != raftpb.MsgHeartbeat {
+		return
+	}
+	c.observeLeader(sender, message.Term)
+	c.observeEntries(sender, entryID{index: message.Index, term: message.LogTerm}, message.Entries)
+}
+
+func (c *checker) observeLeader(sender seat.Index, term uint64) {
+	if leader, ok := c.leaders[term]; ok && leader != sender {
+		c.reportViolation("one leader: seats %d and %d both lead term %d", leader, sender, term)
+	}
+	c.leaders[term] = sender
+}
+
+// observeEntries requires the first sender of an entry to be the leader of its term, in a restart answer too.
+func (c *checker) observeEntries(sender seat.Index, previous entryID, entries []grouplog.Entry) {
+	previousTerm := previous.term
+	for i, entry := range entries {
+		id := entryID{index: previous.index + 1 + uint64(i), term: entry.Term}
+		if known, ok := c.proposals[id]; !ok {
+			c.observeLeader(sender, id.term)
+		} else if known.previousTerm != previousTerm || !bytes.Equal(known.data, entry.Data) {
+			c.reportViolation("one history: seat %d sent a second entry for index %d in term %d", sender, id.index, id.term)
+		}
+		c.proposals[id], previousTerm = proposal{previousTerm: previousTerm, data: entry.Data}, entry.Term
+	}
+}
+
+// observeCertified extends the history to anchor. Index and term identify a whole
+// log, because observeEntries allows one entry and one predecessor for each pair.
+func (c *checker) observeCertified(sender seat.Index, anchor grouplog.Anchor) {
+	var added []entryID
+	id := entryID{index: anchor.Index, term: anchor.Term}
+	for ; id.index > c.state.Index; id = (entryID{index: id.index - 1, term: c.proposals[id].previousTerm}) {
+		if _, ok := c.proposals[id]; !ok {
+			c.reportViolation("one history: seat %d certified index %d in term %d, which no leader sent", sender, id.index, id.term)
+			return
+		}
+		added = append(added, id)
+	}
+	if expected := c.history[id.index].term; id.term != expected {
+		c.reportViolation("one history: seat %d certified term %d at index %d, and another member term %d", sender, id.term, id.index, expected)
+		return
+	}
+	for _, id := range slices.Backward(added) {
+		c.applyEntry(id)
+	}
+}
+
+func (c *checker) applyEntry(id entryID) {
+	before := c.state.Seats
+	effects := c.state.ApplyEntry(c.proposals[id].data)
+	shards := slices.Clone(c.history[id.index-1].shards)
+	for _, number := range effects.ChangedShards {
+		if int(number) == len(shards) {
+			shards = append(shards, nil)
+		}
+		shards[number] = c.state.GetShardKeys(number)
+	}
+	c.history = append(c.history, certifiedEntry{term: id.term, shards: shards})
+	c.snapshotHashes[sha256.Sum256(c.state.EncodeSnapshot())] = true
+
+	countMark := func(name string, hasOccurred bool) {
+		if hasOccurred {
+			c.group.CountMark(name)
+			c.group.Logf("index %d: %s", id.index, name)
+		}
+	}
+	if record := effects.Record; record != nil {
+		countMark("key generation", record.Plan.Subject.IsKeygen())
+		countMark("refresh", !record.Plan.Subject.IsKeygen())
+		countMark("refresh with exactly 4 participants", record.Plan.Participants.GetSize() == seat.Threshold)
+	}
+	_, hasOtherProposal := c.proposals[entryID{index: id.index, term: c.history[id.index-1].term}]
+	countMark("entry of an earlier leader overwritten", hasOtherProposal && id.term != c.history[id.index-1].term)
+	countMark("rejoin certified", effects.Rejoined != 0)
+	for i, after := range c.state.Seats {
+		countMark("member key rotated", after.KeySetAtMS > before[i].KeySetAtMS && len(after.RetiredKeys) > len(before[i].RetiredKeys))
+		countMark("seat expired", after.IsExpired && !before[i].IsExpired)
+		countMark("seat frozen", after.IsFrozen && !before[i].IsFrozen)
+		countMark("seat replaced", after.IsVacant && !before[i].IsVacant)
+		countMark("seat readmitted", after.ReadmitSerial > before[i].ReadmitSerial)
+	}
+}
+
+// getSavedIndex returns the last entry that 4 members have acknowledged.
+func (c *checker) getSavedIndex() uint64 {
+	indexes := c.settledIndexes
+	slices.Sort(indexes[:])
+	return indexes[seat.Count-seat.Threshold]
+}

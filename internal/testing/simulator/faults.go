@@ -1,0 +1,277 @@
+package simulator
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+)
+
+const (
+	// maxDegradedCount is the number of lost disks that P5 tolerates.
+	maxDegradedCount       = seat.Count - seat.Threshold
+	maxSlowFlushDelay      = 400 * time.Millisecond
+	backlogRefreshCount    = 80
+	backlogRefreshInterval = 60 * time.Millisecond
+)
+
+type fault struct {
+	name   string
+	inject func(r *run, target seat.Index)
+}
+
+var allFaults = []fault{
+	{"unreliable network", (*run).degradeNetwork},
+	{"partition", func(r *run, target seat.Index) { r.partitionSeats(target, true, true) }},
+	{"one-way partition", func(r *run, target seat.Index) {
+		isOutgoing := r.drawChance(0.5)
+		r.partitionSeats(target, isOutgoing, !isOutgoing)
+	}},
+	{"cut links", (*run).cutLinks},
+	{"message filter", (*run).filterMessages},
+	{"quorum swap", (*run).swapQuorum},
+	{"pause", (*run).pauseNode},
+	{"slow node", (*run).delayNode},
+	{"clock error", (*run).skewClock},
+	{"kill", func(r *run, target seat.Index) { r.stopNode(target).Kill() }},
+	{"power loss", func(r *run, target seat.Index) { r.stopNode(target).CutPower() }},
+	{"power loss of several nodes", (*run).cutGroupPower},
+	{"power loss at a write", func(r *run, target seat.Index) { r.Nodes[target].Disk.SchedulePowerLoss(r.Random.IntN(24)) }},
+	{"kill at a write", func(r *run, target seat.Index) { r.Nodes[target].Disk.ScheduleKill(r.Random.IntN(24)) }},
+	{"I/O error", func(r *run, target seat.Index) { r.Nodes[target].Disk.ScheduleError(r.Random.IntN(40), syscall.EIO) }},
+	{"full disk", (*run).fillDisk},
+	{"wiped data directory", (*run).wipeDataDirectory},
+	{"3 lost disks", (*run).loseAllowedDisks},
+	{"restored data directory", func(r *run, target seat.Index) { r.restoreDisk(target, restoreData) }},
+	{"restored keystore", func(r *run, target seat.Index) { r.restoreDisk(target, restoreKeystore) }},
+	{"restored files", func(r *run, target seat.Index) { r.restoreDisk(target, restoreFiles) }},
+	{"restored blocks", func(r *run, target seat.Index) { r.restoreDisk(target, restoreBlocks) }},
+	{"lost machine", (*run).loseMachine},
+	{"damaged shard file", (*run).damageShard},
+	{"roster checkpoint", (*run).advanceCheckpoint},
+}
+
+func (r *run) degradeNetwork(seat.Index) {
+	drawRate := func() float64 { return drawElement(r, []float64{0, 0.02, 0.1, 0.3}) }
+	r.LossRate, r.DuplicationRate, r.DelayRate = drawRate(), drawRate(), drawRate()
+	r.MaxDelay = max(r.MaxDelay, drawElement(r, []time.Duration{50 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second}))
+	r.scheduleUndo(func() { r.LossRate, r.DuplicationRate, r.DelayRate = 0, 0, 0 })
+}
+
+func (r *run) partitionSeats(target seat.Index, blocksOutgoing, blocksIncoming bool) {
+	side := r.drawSeats(r.Random.IntN(seat.Threshold)).With(target)
+	var network Network
+	if blocksOutgoing {
+		network.BlockTraffic(side, seat.Full&^side)
+	}
+	if blocksIncoming {
+		network.BlockTraffic(seat.Full&^side, side)
+	}
+	r.scheduleUndo(r.addBlock(network.Blocked))
+}
+
+// cutLinks makes a partition that is not transitive.
+func (r *run) cutLinks(target seat.Index) {
+	var blocked [seat.Count]seat.Set
+	for from := range r.drawSeats(1 + r.Random.IntN(seat.Count)).With(target).All() {
+		blocked[from] = r.drawSeats(1 + r.Random.IntN(seat.Threshold))
+	}
+	r.scheduleUndo(r.addBlock(blocked))
+}
+
+func (r *run) filterMessages(target seat.Index) {
+	drawEnds := func() seat.Set {
+		return drawElement(r, []seat.Set{seat.Full, r.drawSeats(r.Random.IntN(seat.Threshold)).With(target)})
+	}
+	added := &filter{
+		step: trigger(r.Random.IntN(int(triggerAcknowledgement))), senders: drawEnds(), receivers: drawEnds(),
+		probability: drawElement(r, []float64{0.3, 0.7, 1}), maxDelay: drawElement(r, []time.Duration{0, 300 * time.Millisecond, 3 * time.Second}),
+	}
+	added.keepsOriginal = added.maxDelay > 0 && r.drawChance(0.3)
+	r.Logf("filter %+v", *added)
+	r.filters, r.MaxDelay = append(r.filters, added), max(r.MaxDelay, added.maxDelay)
+	r.scheduleUndo(func() { r.filters = slices.DeleteFunc(r.filters, func(other *filter) bool { return other == added }) })
+}
+
+// swapQuorum lets target and 3 others make progress, and then moves target to the
+// remaining 3, mostly with a fault. Target is then all that the two quorums share.
+func (r *run) swapQuorum(target seat.Index) {
+	first := seat.NewSet(target)
+	for first.GetSize() < seat.Threshold {
+		first = first.With(r.drawSeat())
+	}
+	isolateSide := func(side seat.Set) (undo func()) {
+		var network Network
+		network.IsolateSeats(side)
+		return r.addBlock(network.Blocked)
+	}
+	node, snapshot, undo := r.Nodes[target], r.Nodes[target].Disk.Clone(), isolateSide(first)
+	r.sendRefresh(first)
+	r.scheduleStep(r.DrawDuration(0, drawElement(r, []time.Duration{20 * time.Millisecond, 2 * time.Second, 4 * time.Second})), func() {
+		undo()
+		second := (seat.Full &^ first).With(target)
+		r.scheduleStep(r.DrawDuration(time.Second, 5*time.Second), isolateSide(second))
+		switch kind := drawElement(r, []restoreKind{restoreData, restoreFiles, restoreBlocks}); {
+		case r.Nodes[target] == node && r.drawChance(0.7):
+			r.restoreSnapshot(target, kind, snapshot)
+		case r.drawChance(0.5):
+			node.CutPower()
+		}
+	})
+}
+
+func (r *run) pauseNode(target seat.Index) {
+	node, record, duration := r.Nodes[target], &r.seats[target], r.drawFaultDuration()
+	record.pausedUntil = max(record.pausedUntil, r.now+duration)
+	node.Pause()
+	r.ScheduleTask(duration, node.Resume)
+}
+
+func (r *run) delayNode(target seat.Index) {
+	node := r.Nodes[target]
+	node.MaxFlushDelay = r.DrawDuration(10*time.Millisecond, maxSlowFlushDelay)
+	r.ScheduleTask(r.DrawDuration(0, 5*time.Second), func() { node.MaxFlushDelay = time.Millisecond })
+}
+
+func (r *run) skewClock(target seat.Index) {
+	node, limit := r.Nodes[target], drawElement(r, []time.Duration{time.Second, time.Minute, 30 * 24 * time.Hour})
+	node.ClockOffset = r.DrawDuration(-limit, limit)
+	r.Logf("seat %d: clock error %s", target, node.ClockOffset)
+	r.scheduleUndo(func() { node.ClockOffset = 0 })
+}
+
+// stopNode sets the time of the restart, and returns the node for the caller to stop.
+func (r *run) stopNode(target seat.Index) *Node {
+	r.seats[target].downUntil = r.now + r.drawFaultDuration()
+	return r.Nodes[target]
+}
+
+// buildBacklog keeps a node down for more refreshes than one catch-up page holds.
+func (r *run) buildBacklog(target seat.Index) {
+	r.Logf("FAULT backlog, seat %d", target)
+	r.CountMark("fault: backlog")
+	r.Nodes[target].CutPower()
+	for i := range backlogRefreshCount {
+		r.scheduleStep(time.Duration(i)*backlogRefreshInterval, func() { r.sendRefresh(seat.Full.Without(target)) })
+	}
+	r.seats[target].downUntil = r.now + backlogRefreshCount*backlogRefreshInterval
+	r.scheduleStep(backlogRefreshCount*backlogRefreshInterval, func() { r.armed[triggerRecovery] = 1 + r.Random.IntN(8) })
+}
+
+// exceedAbsence keeps a node down for about the maximum absence, or longer.
+func (r *run) exceedAbsence(target seat.Index) {
+	r.Logf("FAULT long absence, seat %d", target)
+	r.CountMark("fault: long absence")
+	r.Nodes[target].CutPower()
+	r.seats[target].downUntil = r.now + r.Topology.Settings.GetMaxAbsence() + r.DrawDuration(0, 4*time.Second)
+}
+
+func (r *run) cutGroupPower(target seat.Index) {
+	for index := range r.drawSeats(3 + r.Random.IntN(5)).With(target).All() {
+		r.stopNode(index).CutPower()
+		r.seats[index].downUntil = min(r.seats[index].downUntil, r.now+3*time.Second)
+	}
+}
+
+func (r *run) fillDisk(target seat.Index) {
+	node := r.Nodes[target]
+	node.Disk.SetFull(true)
+	r.scheduleUndo(func() { node.Disk.SetFull(false) })
+}
+
+// degradeSeat reports whether the seat may lose data without exceeding P5, and if so records that it does.
+func (r *run) degradeSeat(target seat.Index) bool {
+	record := &r.seats[target]
+	if record.isLost || r.getDegradedSeats().With(target).GetSize() > maxDegradedCount {
+		return false
+	}
+	record.isDegraded, record.degradedAtIndex = true, r.checker.state.Index
+	r.Logf("degraded seats: %07b", r.getDegradedSeats())
+	if r.getDegradedSeats().GetSize() == maxDegradedCount {
+		r.CountMark("3 seats degraded at once")
+	}
+	return true
+}
+
+func (r *run) wipeDataDirectory(target seat.Index) {
+	if r.degradeSeat(target) {
+		r.stopNode(target).WipeDataDirectory()
+	}
+}
+
+func (r *run) loseMachine(target seat.Index) {
+	if r.degradeSeat(target) {
+		r.stopNode(target).Kill()
+		r.seats[target].isLost = true
+	}
+}
+
+func (r *run) loseAllowedDisks(target seat.Index) {
+	for index := range r.drawSeats(maxDegradedCount).With(target).All() {
+		drawElement(r, []func(seat.Index){r.wipeDataDirectory, r.loseMachine})(index)
+	}
+}
+
+func (r *run) damageShard(target seat.Index) {
+	if count := len(r.checker.state.Shards); count > 0 && r.degradeSeat(target) {
+		r.Nodes[target].DamageShard(uint32(r.Random.IntN(count)))
+	}
+}
+
+type restoreKind int
+
+const (
+	restoreData restoreKind = iota
+	restoreKeystore
+	restoreFiles
+	restoreBlocks
+)
+
+// restoreDisk restores an earlier backup now, or the present state a little later.
+func (r *run) restoreDisk(target seat.Index, kind restoreKind) {
+	node := r.Nodes[target]
+	if r.drawChance(0.5) {
+		r.restoreSnapshot(target, kind, drawElement(r, r.seats[target].backups))
+		return
+	}
+	snapshot := node.Disk.Clone()
+	r.scheduleStep(r.DrawDuration(0, drawElement(r, []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, time.Second})), func() {
+		if r.Nodes[target] == node {
+			r.restoreSnapshot(target, kind, snapshot)
+		}
+	})
+}
+
+func (r *run) restoreSnapshot(target seat.Index, kind restoreKind, snapshot *memfs.FS) {
+	// After a block-level restore a member answers the restart check of others as
+	// intact, so the design tolerates no second restored keystore beside it.
+	for index := range seat.Full.Without(target).All() {
+		if other := r.seats[index].restored; kind >= restoreFiles && other >= restoreFiles && max(kind, other) == restoreBlocks {
+			return
+		}
+	}
+	if !r.degradeSeat(target) {
+		return
+	}
+	r.Logf("seat %d: restore of kind %d", target, kind)
+	if record := &r.seats[target]; kind >= restoreFiles {
+		record.restored = max(record.restored, kind)
+	}
+	node := r.stopNode(target)
+	if r.drawChance(0.5) {
+		r.seats[target].downUntil = r.now
+	}
+	if kind == restoreBlocks {
+		node.RestoreBlocks(snapshot)
+		return
+	}
+	node.RestoreFiles(snapshot, [][]string{{DataDirectory}, {KeystoreDirectory}, {DataDirectory, KeystoreDirectory}}[kind]...)
+}
+
+func (r *run) advanceCheckpoint(target seat.Index) {
+	r.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = r.checker.state.Roster })
+	r.PushTopology(seat.NewSet(target))
+}

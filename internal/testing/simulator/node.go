@@ -1,0 +1,244 @@
+package simulator
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv/memkv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+)
+
+const (
+	// reopenInterval is the delay after a storage error, as in package node.
+	reopenInterval = 3 * time.Second
+	// maxBusyFlushCount bounds the flushes that report more work in a row.
+	maxBusyFlushCount = 10_000
+)
+
+// Node is one machine. It wires the member and the signing service as package node does.
+type Node struct {
+	Seat seat.Index
+	// Disk holds the keystore and the data directory. Inject faults through it: the
+	// node crashes after a power loss, and reopens its stores after an I/O error.
+	Disk *memfs.FS
+	// ClockOffset is the error of the wall clock. Signing reads it only at Start.
+	ClockOffset time.Duration
+	// MaxFlushDelay bounds the time from an input to the next Flush. Inputs in between share it.
+	MaxFlushDelay time.Duration
+
+	// Ring and Signing are nil unless the node runs.
+	Ring    *keyring.Ring
+	Signing *signing.Service
+	// Member and Keystore are also nil while the stores are closed after an error.
+	// Call ScheduleFlush after a direct call that changes Member.
+	Member   *member.Member
+	Keystore keystore.Keystore
+	// StorageError is the last error of member.Open or Flush.
+	StorageError error
+
+	group      *Group
+	process    *process
+	store      kv.Store
+	topology   *topology.Signed
+	provenKeys []roster.Key
+	audit      diskAudit
+}
+
+func (g *Group) addMachine(index seat.Index) *Node {
+	node := &Node{Seat: index, group: g, MaxFlushDelay: time.Millisecond}
+	g.machines[index] = append(g.machines[index], node)
+	return node
+}
+
+// IsRunning reports whether the node has a process, paused or not.
+func (n *Node) IsRunning() bool { return n.process != nil }
+
+// Start boots the node with the operator's latest topology, unless it is running.
+func (n *Node) Start() { n.StartWithTopology(n.group.Topology) }
+
+// StartWithTopology is Start with another topology file.
+func (n *Node) StartWithTopology(signed *topology.Signed) {
+	if n.IsRunning() {
+		return
+	}
+	n.group.Logf("seat %d: start", n.Seat)
+	p := &process{node: n, startedAt: n.group.now, initialClockOffset: n.ClockOffset}
+	n.process, n.topology, n.provenKeys, n.Ring = p, signed, nil, keyring.New()
+	n.Signing = signing.New(signing.Config{
+		Seat: n.Seat, Ring: n.Ring, Scheduler: p, Send: p.sendSigning, Logger: slog.New(markHandler{n}),
+		GetTopology: func() *topology.Topology { return n.topology.Topology },
+	})
+	p.runTask(n.runTick)
+}
+
+// Kill ends the process. Its unsynced writes stay in the cache. Faults that are
+// scheduled on Disk afterwards apply to the next process.
+func (n *Node) Kill() {
+	p := n.process
+	if p == nil {
+		return
+	}
+	n.group.Logf("seat %d: stop", n.Seat)
+	n.process, n.Ring, n.Signing, n.Member, n.Keystore, n.store = nil, nil, nil, nil, nil, nil
+	n.Disk.Restart()
+	for _, call := range p.calls {
+		call.finishCall(errConnectionLost)
+	}
+}
+
+// CutPower ends the process, and keeps, loses or tears each unsynced block.
+func (n *Node) CutPower() {
+	n.Disk.CutPower()
+	n.Disk.Restart()
+	n.Kill()
+}
+
+// Pause suspends the process. Its messages and timers wait until Resume.
+func (n *Node) Pause() {
+	if n.IsRunning() {
+		n.process.isPaused = true
+	}
+}
+
+// Resume continues a paused process.
+func (n *Node) Resume() {
+	if p := n.process; p != nil {
+		for _, task := range p.backlog {
+			p.AfterFunc(0, task)
+		}
+		p.isPaused, p.backlog = false, nil
+	}
+}
+
+// GetStatus returns the member's status, or one with StateUnreachable if no member is open.
+func (n *Node) GetStatus() member.Status {
+	if n.Member != nil {
+		return n.Member.GetStatus()
+	}
+	status := member.Status{Leader: -1}
+	status.Seats[n.Seat].State = member.StateUnreachable
+	return status
+}
+
+// GetState returns the state that the node reports for itself.
+func (n *Node) GetState() member.State { return n.GetStatus().Seats[n.Seat].State }
+
+func (n *Node) runTick() {
+	p := n.process
+	p.AfterFunc(member.TickInterval, n.runTick)
+	if p.skippedTime += member.TickInterval; n.Member != nil && n.Member.IsIdle() && p.skippedTime < member.IdleTickInterval {
+		return
+	}
+	if p.skippedTime = 0; n.Member != nil {
+		n.Member.Tick()
+	} else if n.group.now >= p.reopenAt {
+		n.handleStorageError(n.openMember())
+	}
+	n.ScheduleFlush()
+}
+
+// ScheduleFlush makes a running node call Member.Flush soon.
+func (n *Node) ScheduleFlush() {
+	if p := n.process; p != nil && !p.isFlushScheduled {
+		p.isFlushScheduled = true
+		p.AfterFunc(n.group.DrawDuration(time.Microsecond, max(n.MaxFlushDelay, time.Microsecond)), n.flushMember)
+	}
+}
+
+func (n *Node) flushMember() {
+	p := n.process
+	if p.isFlushScheduled = false; n.Member == nil {
+		return
+	}
+	hasMore, err := n.Member.Flush()
+	if n.process != p {
+		return
+	}
+	if p.busyFlushCount++; !hasMore {
+		p.busyFlushCount = 0
+	} else if p.busyFlushCount > maxBusyFlushCount {
+		n.group.Failf("busy loop: Flush of seat %d reported more work %d times in a row", n.Seat, p.busyFlushCount)
+	}
+	if n.handleStorageError(err); hasMore {
+		n.ScheduleFlush()
+	}
+}
+
+func (n *Node) openMember() (err error) {
+	if n.Keystore, err = keystore.Open(n.Disk, KeystoreDirectory, keystore.Options{}); err != nil {
+		return err
+	}
+	n.publishMemberKeys()
+	shards, err := shardstore.Open(auditedFS{FS: n.Disk, node: n}, ShardDirectory, n.Keystore, []byte{byte(n.Seat)})
+	if err != nil {
+		return err
+	}
+	if n.store, err = memkv.Open(n.Disk, LogStorePath); err != nil {
+		return err
+	}
+	n.audit.resetAcknowledgements()
+	n.Member, err = member.Open(member.Config{
+		Seat: n.Seat, OperatorKey: roster.GetPublicKey(n.group.OperatorKey), Topology: n.topology,
+		Keystore: n.Keystore, Shards: shards, Store: auditedStore{Store: n.store, node: n}, Ring: n.Ring,
+		Clock: n.process, Network: n.process, Logger: slog.New(markHandler{n}), JitterSeed: n.group.Random.Uint64(),
+		OnTopology: func(signed *topology.Signed) { n.topology = signed }, OnMemberKeys: n.publishMemberKeys,
+	})
+	return err
+}
+
+// publishMemberKeys follows the transport, which reconnects only for a key that it has not proven.
+func (n *Node) publishMemberKeys() {
+	current, pending := n.Keystore.GetMemberKeys()
+	var keys []roster.Key
+	for _, key := range []ed25519.PrivateKey{current, pending} {
+		if key != nil {
+			keys = append(keys, roster.GetPublicKey(key))
+		}
+	}
+	if slices.ContainsFunc(keys, func(key roster.Key) bool { return !slices.Contains(n.provenKeys, key) }) {
+		n.provenKeys = keys
+	}
+}
+
+func (n *Node) handleStorageError(err error) {
+	if err == nil {
+		return
+	}
+	n.StorageError = err
+	switch {
+	case errors.Is(err, memfs.ErrKilled):
+		n.group.CountMark("kill during a write")
+		n.Kill()
+		return
+	case !n.process.isAlive():
+		return
+	case !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, shardstore.ErrIdentityMismatch):
+		n.group.checker.reportViolation("storage: seat %d failed with an error that was not injected: %v", n.Seat, err)
+	}
+	n.group.Logf("seat %d: storage failed: %v", n.Seat, err)
+	n.group.CountMark("stores closed after an error")
+	n.Ring.SetServing(false)
+	if n.Member != nil {
+		n.Member.Close()
+	}
+	if n.store != nil {
+		n.group.requireNoError(n.store.Close())
+	}
+	if n.Keystore != nil {
+		n.group.requireNoError(n.Keystore.Close())
+	}
+	n.Member, n.Keystore, n.store, n.process.reopenAt = nil, nil, nil, n.group.now+reopenInterval
+}

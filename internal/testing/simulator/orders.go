@@ -1,0 +1,57 @@
+package simulator
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+func (g *Group) signTopology(next *topology.Topology) {
+	signed, err := topology.Sign(next, g.OperatorKey)
+	g.requireNoError(err)
+	g.Topology = signed
+}
+
+// UpdateTopology signs the next version. No running node knows it before PushTopology.
+func (g *Group) UpdateTopology(change func(*topology.Topology)) {
+	next := g.Topology.Clone()
+	next.Version++
+	change(next)
+	g.signTopology(next)
+}
+
+// PushTopology gives the latest topology to the running nodes among seats.
+func (g *Group) PushTopology(seats seat.Set) {
+	document := g.Topology.Document
+	for index := range seats.All() {
+		if node := g.Nodes[index]; node.IsRunning() {
+			node.process.Submit(func() {
+				if node.Member != nil {
+					g.requireNoError(node.Member.AdoptTopology(document))
+					node.ScheduleFlush()
+				}
+			})
+		}
+	}
+}
+
+// ReplaceMachine puts a new, stopped machine in the seat, signs the replace order
+// and returns the previous machine, whose process it leaves running.
+func (g *Group) ReplaceMachine(index seat.Index) (previous *Node) {
+	previous, g.Nodes[index] = g.Nodes[index], g.addMachine(index)
+	key := g.Nodes[index].FormatDisks()
+	g.UpdateTopology(func(next *topology.Topology) {
+		orders := next.GetMember(int(index))
+		orders.Replacement, orders.Lost = topology.Replacement{Serial: orders.Replacement.Serial + 1, MemberKey: key}, false
+	})
+	return previous
+}
+
+// ReadmitSeat signs a readmit order.
+func (g *Group) ReadmitSeat(index seat.Index) {
+	g.UpdateTopology(func(next *topology.Topology) { next.GetMember(int(index)).ReadmitSerial++ })
+}
+
+// DeclareLost signs the statement that the seat's machine will not return.
+func (g *Group) DeclareLost(index seat.Index) {
+	g.UpdateTopology(func(next *topology.Topology) { next.GetMember(int(index)).Lost = true })
+}

@@ -1,0 +1,158 @@
+package simulator
+
+import (
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
+)
+
+func (c *checker) observeRequest(call *Call) {
+	call.savedIndex = c.getSavedIndex()
+	request := call.Request
+	switch request.Operation {
+	case auth.EnableKey:
+		c.enables[request.KeyID] = append(c.enables[request.KeyID], request)
+	case auth.Sign:
+		call.savedEpoch = c.getSavedEpoch(request.KeyID.Shard)
+		call.rolledBack = c.getRolledBackSeats()
+	}
+}
+
+// getSavedEpoch returns the last epoch that 4 members have acknowledged with their shares.
+func (c *checker) getSavedEpoch(shard uint32) uint64 {
+	var epoch uint64
+	for c.getEpochRecord(epochID{shard: shard, epoch: epoch + 1}).acknowledgers.GetSize() >= seat.Threshold {
+		epoch++
+	}
+	return epoch
+}
+
+func (c *checker) getRolledBackSeats() seat.Set {
+	return seat.Full.Filter(func(i seat.Index) bool {
+		return slices.ContainsFunc(c.group.machines[i], func(node *Node) bool { return node.audit.isRolledBack })
+	})
+}
+
+func (c *checker) observeReply(call *Call) {
+	switch operation := call.Request.Operation; {
+	case call.Err != nil:
+		c.group.CountMark("refusal: " + string(apierror.GetCode(call.Err)))
+	case operation == auth.Sign:
+		c.group.CountMark("signature: " + call.Request.KeyID.Scheme.String())
+		if !call.seat.IsValid() {
+			c.group.CountMark("signature coordinated by the client")
+		}
+		c.checkSignature(call)
+	default:
+		c.group.CountMark("acknowledged: " + operation.String())
+		c.checkAcknowledgedRequest(call)
+	}
+}
+
+// findKey returns the record of a key after the entry at index.
+func (c *checker) findKey(request *auth.Request, index uint64) (keyring.Key, error) {
+	if shards := c.history[index].shards; int(request.KeyID.Shard) < len(shards) {
+		return shards[request.KeyID.Shard].FindKey(request.KeyID)
+	}
+	return keyring.Key{}, keyring.ErrUnassigned
+}
+
+func (c *checker) checkSignature(call *Call) {
+	request, result := call.Request, call.Result
+	key, err := c.findKey(request, c.state.Index)
+	if err == nil {
+		publicKey := request.KeyID.Scheme.FormatPublicKey(key.PublicKey)
+		if request.Taproot || len(request.Path) > 0 {
+			publicKey = result.PublicKey
+		}
+		err = history.VerifySignature(request.KeyID.Scheme, publicKey, request.Message, result.Signature, result.RecoveryID)
+	}
+	if err != nil {
+		c.reportViolation("P1: seat %d returned an invalid signature for %s: %v", call.seat, request.RequestID, err)
+		return
+	}
+	nonce := [32]byte(result.Signature)
+	if c.nonces[nonce] {
+		c.reportViolation("nonce: the signature for %s repeats the nonce %x", request.RequestID, nonce)
+	}
+	c.nonces[nonce] = true
+
+	isStale, isDisabled := result.Epoch < call.savedEpoch, !c.wasEnabledDuring(call)
+	switch {
+	// The design's one exception: a signer whose keystore was restored at block level.
+	case (isStale || isDisabled) && result.Signers&(call.rolledBack|c.getRolledBackSeats()) != 0:
+		c.group.CountMark("stale signature after a block-level restore")
+	case isStale:
+		c.reportViolation("P2: seats %07b signed %s with epoch %d after epoch %d was saved", result.Signers, request.RequestID, result.Epoch, call.savedEpoch)
+	case isDisabled:
+		c.reportViolation("lifecycle: seats %07b signed %s with a key that is not enabled since index %d", result.Signers, request.RequestID, call.savedIndex)
+	}
+}
+
+func (c *checker) wasEnabledDuring(call *Call) bool {
+	for index := call.savedIndex; index <= c.state.Index; index++ {
+		if key, err := c.findKey(call.Request, index); err == nil && key.State == keyring.KeyEnabled {
+			return true
+		}
+	}
+	// The signers may have applied an entry that no heartbeat has announced yet.
+	return slices.ContainsFunc(c.enables[call.Request.KeyID], func(request *auth.Request) bool {
+		return c.state.Outcomes[groupstate.GetRequestKey(request)] == nil
+	})
+}
+
+func haveSameIDs(a, b []keyring.Key) bool {
+	return slices.EqualFunc(a, b, func(x, y keyring.Key) bool { return x.ID == y.ID })
+}
+
+func (c *checker) checkAcknowledgedRequest(call *Call) {
+	request := call.Request
+	outcome := c.state.Outcomes[groupstate.GetRequestKey(request)]
+	if outcome == nil && request.Operation != auth.CreateKey && c.state.TimeMS > request.ExpiresAtMS {
+		return
+	}
+	if outcome != nil && call.node.Member == nil {
+		c.observeFailedResponder(call, outcome.Index)
+	}
+	if outcome == nil || !outcome.MatchesRequest(request) || outcome.Index > c.getSavedIndex() || !haveSameIDs(call.Keys, c.state.ListKeys(outcome)) {
+		c.reportViolation("P5: seat %d acknowledged %v %s, which 4 members have not applied", call.seat, request.Operation, request.RequestID)
+		return
+	}
+	switch request.Operation {
+	case auth.CreateKey:
+		c.checkCreation(call)
+	case auth.RefreshKey:
+		if epoch, saved := call.Keys[0].Epoch, c.getSavedEpoch(request.KeyID.Shard); epoch < outcome.Epoch || epoch > saved {
+			c.reportViolation("P2: %s returned epoch %d, expected at least %d and at most the saved epoch %d", request.RequestID, epoch, outcome.Epoch, saved)
+		}
+	}
+}
+
+func (c *checker) checkCreation(call *Call) {
+	requestID := call.Request.RequestID
+	if earlier, ok := c.createdKeys[requestID]; ok {
+		c.group.CountMark("repeated creation answered")
+		if !haveSameIDs(earlier, call.Keys) {
+			c.reportViolation("idempotency: two replies to %s name different keys", requestID)
+		}
+		return
+	}
+	if len(call.Keys) != int(call.Request.Count) {
+		c.reportViolation("idempotency: %s returned %d keys, expected %d", requestID, len(call.Keys), call.Request.Count)
+	}
+	for _, key := range call.Keys {
+		if c.getSavedEpoch(key.ID.Shard) == 0 {
+			c.reportViolation("P5: %s was acknowledged before 4 members had stored shard %d", requestID, key.ID.Shard)
+		}
+		if slices.ContainsFunc(c.group.AcknowledgedKeys, func(other keyring.Key) bool { return other.ID.Shard == key.ID.Shard && other.ID.Slot == key.ID.Slot }) {
+			c.reportViolation("idempotency: %s returned key %s, whose slot another request has", requestID, key.ID)
+		}
+		c.group.AcknowledgedKeys = append(c.group.AcknowledgedKeys, key)
+	}
+	c.createdKeys[requestID] = call.Keys
+}

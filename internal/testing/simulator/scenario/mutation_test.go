@@ -1,0 +1,144 @@
+package scenario
+
+import (
+	"maps"
+	"math"
+	"math/bits"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec/codectest"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+)
+
+// deliverPayload runs the receiver on a payload at once, in place of the packet's.
+func (c *cluster) deliverPayload(p simulator.Packet, payload []byte) {
+	p.To.Member.Receive(member.Envelope{From: p.From.Seat, ProvenKeys: p.ProvenKeys, Payload: payload})
+	for hasMore := true; hasMore; {
+		var err error
+		hasMore, err = p.To.Member.Flush()
+		require.NoError(c.t, err)
+	}
+	require.NotEmpty(c.t, p.To.GetState())
+	p.To.ScheduleFlush()
+}
+
+// runWithFirstPackets runs every protocol, and calls visit before the first packet
+// of each kind arrives, while the receiver is in the state that expects it. It returns the kinds.
+func (c *cluster) runWithFirstPackets(visit func(kind string, p simulator.Packet)) []string {
+	kinds := map[string]bool{}
+	c.Intercept = func(p *simulator.Packet) bool {
+		message := p.DecodeMessage()
+		kind := getKind(message)
+		if entries := listEntries(message); len(entries) > 0 {
+			kind += "/with entries"
+		}
+		if packet := *p; !p.IsSigning && !kinds[kind] {
+			kinds[kind] = true
+			c.ScheduleTask(0, func() {
+				if packet.To.Member != nil {
+					visit(kind, packet)
+				}
+			})
+		}
+		return true
+	}
+	c.runEveryProtocol()
+
+	// Only a conflict makes a member send a Freeze. This one names no superseding key.
+	sender := c.listFollowers()[0]
+	key := c.GetCertifiedState().Roster.Keys[sender.Seat]
+	freeze := simulator.Packet{From: sender, To: c.GetLeader()}
+	freeze.SetMessage(&member.Message{Format: 1, Freeze: &groupstate.Freeze{Seat: sender.Seat, Key: key, Signature: make([]byte, 64)}})
+	c.Intercept(&freeze)
+	c.AdvanceTime(time.Second)
+	return slices.Sorted(maps.Keys(kinds))
+}
+
+func requireEveryKind(t *testing.T, kinds []string) {
+	for field := range reflect.TypeFor[member.Message]().Fields() {
+		isCovered := slices.ContainsFunc(kinds, func(kind string) bool { return kind == field.Name || strings.HasPrefix(kind, field.Name+"/") })
+		require.True(t, isCovered || field.Name == "Format" || field.Name == "TopologyVersion", "no message has the field %s", field.Name)
+	}
+}
+
+// An authorized sender may make a receiver waste an attempt. The checker requires
+// that nothing invalid is certified or stored, and the group must then converge.
+func TestEveryMutatedFieldFromAMemberIsSurvived(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	count := 0
+	kinds := c.runWithFirstPackets(func(kind string, p simulator.Packet) {
+		for _, mutation := range codectest.ListMutations(p.Payload) {
+			if count++; count%faultStride == 0 {
+				c.Logf("seat %d: receives %s with another %s", p.To.Seat, kind, mutation.Path)
+				c.deliverPayload(p, mutation.Data)
+			}
+		}
+	})
+	t.Logf("delivered %d mutations of %d kinds of message", count, len(kinds))
+	requireEveryKind(t, kinds)
+	c.requireRecovery()
+}
+
+func countWrites(disk *memfs.FS) (count int) {
+	for operation := memfs.Create; operation <= memfs.Commit; operation++ {
+		count += disk.GetOperationCount(operation)
+	}
+	return count
+}
+
+func TestEveryMutatedFieldWithoutAMemberKeyWritesNothing(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	count := 0
+	kinds := c.runWithFirstPackets(func(kind string, p simulator.Packet) {
+		// These prove themselves, so they take effect if the mutation leaves their content intact.
+		isSelfProving := slices.ContainsFunc([]string{"Topology", "Page", "SnapshotOffer", "TransferResponse"}, func(name string) bool {
+			return strings.HasPrefix(kind, name)
+		})
+		p.ProvenKeys = nil
+		c.deliverPayload(p, nil)
+		for _, mutation := range codectest.ListMutations(p.Payload) {
+			if count++; count%faultStride != 0 {
+				continue
+			}
+			before := countWrites(p.To.Disk)
+			c.deliverPayload(p, mutation.Data)
+			require.True(t, isSelfProving || countWrites(p.To.Disk) == before, "%s with another %s caused a write", kind, mutation.Path)
+		}
+	})
+	requireEveryKind(t, kinds)
+	c.requireRecovery()
+}
+
+// FuzzReceive precedes the first message of each kind in kindMask with a copy in
+// which one field is mutated, or with rawPayload if it is not empty.
+func FuzzReceive(f *testing.F) {
+	f.Add(uint64(math.MaxUint64), uint16(40), []byte{})
+	f.Add(uint64(0x5555555555555555), uint16(77), []byte{})
+	f.Add(uint64(math.MaxUint64), uint16(0), codec.Marshal(member.Message{Format: 1, Log: &grouplog.Message{Vote: &grouplog.Vote{}}}))
+	f.Fuzz(func(t *testing.T, kindMask uint64, mutationIndex uint16, rawPayload []byte) {
+		c := startCluster(t, onDemandSettings)
+		c.runWithFirstPackets(func(_ string, p simulator.Packet) {
+			payload := rawPayload
+			if mutations := codectest.ListMutations(p.Payload); len(payload) == 0 {
+				payload = mutations[int(mutationIndex)%len(mutations)].Data
+			}
+			if kindMask = bits.RotateLeft64(kindMask, 1); kindMask&1 != 0 {
+				c.deliverPayload(p, payload)
+			}
+		})
+		c.requireRecovery()
+		require.Len(t, c.Nodes[0].CreateKeys(keyid.BIP340, 1), 1)
+	})
+}
