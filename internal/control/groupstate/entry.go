@@ -45,9 +45,9 @@ func DecodeEntry(data []byte) (Entry, error) {
 	if err := codec.Unmarshal(data, &entry); err != nil {
 		return Entry{}, fmt.Errorf("decode log entry: %w", err)
 	}
-	if entry.Format != formatVersion || len(entry.Commands) > MaxCommandCount {
-		return Entry{}, fmt.Errorf("log entry has format %d and %d commands, expected format %d and at most %d",
-			entry.Format, len(entry.Commands), formatVersion, MaxCommandCount)
+	if entry.Format < firstFormatVersion || entry.Format > formatVersion || len(entry.Commands) > MaxCommandCount {
+		return Entry{}, fmt.Errorf("log entry has format %d and %d commands, expected format %d to %d and at most %d",
+			entry.Format, len(entry.Commands), firstFormatVersion, formatVersion, MaxCommandCount)
 	}
 	return entry, nil
 }
@@ -65,6 +65,8 @@ func (s *State) ApplyEntry(data []byte) Effects {
 	}
 	entry, err := DecodeEntry(data)
 	run(func() {}, err)
+	s.Format = max(s.Format, entry.Format)
+	s.isFormat1Entry = s.Format == firstFormatVersion
 	if entry.Record != nil {
 		run(s.prepareRecord(entry.Record))
 	}
@@ -72,6 +74,7 @@ func (s *State) ApplyEntry(data []byte) Effects {
 		run(s.prepareCommand(&entry.Commands[i]))
 	}
 	s.applyRoster(s.advanceRoster(s.Roster, entry))
+	s.isFormat1Entry = false
 	return s.effects
 }
 

@@ -23,7 +23,9 @@ import (
 
 const (
 	// formatVersion covers entries, snapshots and the rules of ApplyEntry.
-	formatVersion = 1
+	formatVersion = 2
+	// firstFormatVersion is the oldest format that a stored log may hold.
+	firstFormatVersion = 1
 	// MaxShardCount bounds the shards of one group.
 	MaxShardCount = 4096
 )
@@ -100,6 +102,8 @@ const (
 // State is the result of applying the log through Index. All times are group
 // time: the median of the members' signed clocks, in Unix milliseconds.
 type State struct {
+	// Format is the highest format of an applied entry. It selects the rules
+	// for every later entry, so a leader cannot return to earlier ones.
 	Format int              `cbor:"1,keyasint"`
 	Scope  roster.Scope     `cbor:"2,keyasint"`
 	Index  uint64           `cbor:"3,keyasint"`
@@ -119,6 +123,9 @@ type State struct {
 	// topology is the parsed TopologyDocument, or nil before the first one.
 	topology *topology.Topology
 	effects  Effects
+	// isFormat1Entry is true while ApplyEntry applies an entry of format 1. Some
+	// members applied it with that format's rules, so the others must as well.
+	isFormat1Entry bool
 }
 
 // Effects tells the caller of ApplyEntry what changed.
@@ -136,7 +143,7 @@ type Effects struct {
 
 // New returns the state of a new group.
 func New(scope roster.Scope, genesis roster.Roster, operatorKey roster.Key) *State {
-	return &State{Format: formatVersion, Scope: scope, Roster: genesis, Outcomes: map[RequestKey]*Outcome{}, operatorKey: operatorKey}
+	return &State{Format: firstFormatVersion, Scope: scope, Roster: genesis, Outcomes: map[RequestKey]*Outcome{}, operatorKey: operatorKey}
 }
 
 // EncodeSnapshot returns the same bytes on every member.
@@ -149,8 +156,8 @@ func DecodeSnapshot(snapshot []byte, operatorKey roster.Key) (*State, error) {
 	if err := codec.UnmarshalTrusted(snapshot, s); err != nil {
 		return nil, fmt.Errorf("decode the state snapshot: %w", err)
 	}
-	if s.Format != formatVersion {
-		return nil, fmt.Errorf("the state snapshot has format %d, expected %d", s.Format, formatVersion)
+	if s.Format < firstFormatVersion || s.Format > formatVersion {
+		return nil, fmt.Errorf("the state snapshot has format %d, expected %d to %d", s.Format, firstFormatVersion, formatVersion)
 	}
 	if s.Outcomes == nil || slices.Contains(s.Shards, nil) || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
 		return nil, errors.New("the state snapshot has a null shard or outcome")

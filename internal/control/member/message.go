@@ -11,7 +11,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-const wireFormat = 1
+// WireFormat is the version of Message.
+const WireFormat = 2
 
 // Message is the payload of an Envelope. One field after the first two is set.
 type Message struct {
@@ -70,7 +71,7 @@ func (m *Member) releaseOutbox() error {
 	outbox := m.outbox
 	m.outbox = nil
 	for _, item := range outbox {
-		item.message.Format, item.message.TopologyVersion = wireFormat, m.topology.Version
+		item.message.Format, item.message.TopologyVersion = WireFormat, m.topology.Version
 		if peers := item.to & m.getPeerSet(); peers != 0 {
 			payload := codec.Marshal(item.message)
 			for to := range peers.All() {
@@ -90,8 +91,8 @@ func (m *Member) releaseOutbox() error {
 func (m *Member) Receive(envelope Envelope) {
 	var message Message
 	err := codec.Unmarshal(envelope.Payload, &message)
-	if err == nil && (message.Format != wireFormat || !m.getPeerSet().Has(envelope.From)) {
-		err = fmt.Errorf("wire format %d from seat %d, expected format %d from a peer", message.Format, envelope.From, wireFormat)
+	if err == nil && (message.Format != WireFormat || !m.getPeerSet().Has(envelope.From)) {
+		err = fmt.Errorf("wire format %d from seat %d, expected format %d from a peer", message.Format, envelope.From, WireFormat)
 	}
 	if err != nil {
 		m.rejectMessage(envelope.From, err)

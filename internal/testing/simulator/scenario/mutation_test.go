@@ -60,7 +60,7 @@ func (c *cluster) runWithFirstPackets(visit func(kind string, p simulator.Packet
 	sender := c.listFollowers()[0]
 	key := c.GetCertifiedState().Roster.Keys[sender.Seat]
 	freeze := simulator.Packet{From: sender, To: c.GetLeader()}
-	freeze.SetMessage(&member.Message{Format: 1, Freeze: &groupstate.Freeze{Seat: sender.Seat, Key: key, Signature: make([]byte, 64)}})
+	freeze.SetMessage(&member.Message{Format: member.WireFormat, Freeze: &groupstate.Freeze{Seat: sender.Seat, Key: key, Signature: make([]byte, 64)}})
 	c.Intercept(&freeze)
 	c.AdvanceTime(time.Second)
 	return slices.Sorted(maps.Keys(kinds))
@@ -126,7 +126,7 @@ func TestEveryMutatedFieldWithoutAMemberKeyWritesNothing(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	f.Add(uint64(math.MaxUint64), uint16(40), []byte{})
 	f.Add(uint64(0x5555555555555555), uint16(77), []byte{})
-	f.Add(uint64(math.MaxUint64), uint16(0), codec.Marshal(member.Message{Format: 1, Log: &grouplog.Message{Vote: &grouplog.Vote{}}}))
+	f.Add(uint64(math.MaxUint64), uint16(0), codec.Marshal(member.Message{Format: member.WireFormat, Log: &grouplog.Message{Vote: &grouplog.Vote{}}}))
 	f.Fuzz(func(t *testing.T, kindMask uint64, mutationIndex uint16, rawPayload []byte) {
 		c := startCluster(t, onDemandSettings)
 		c.runWithFirstPackets(func(_ string, p simulator.Packet) {
