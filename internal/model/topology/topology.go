@@ -78,6 +78,9 @@ type Group struct {
 	// A new group starts with version 0 and the keys that its nodes made.
 	Checkpoint roster.Roster      `json:"checkpoint"`
 	Members    [seat.Count]Member `json:"members"`
+	// Generation numbers the enrollment that added the group, from 1. It is 0 for a group
+	// that may hold creations of format 1. It never changes, because request IDs depend on it.
+	Generation int `json:"generation,omitempty"`
 }
 
 // Member is the machine in one seat, and the operator's orders for that seat.

@@ -1,0 +1,22 @@
+package topology
+
+// GetNextGeneration returns the Generation of the groups that the next enrollment adds.
+func (t *Topology) GetNextGeneration() int {
+	if len(t.Groups) == 0 {
+		return 1
+	}
+	return t.Groups[len(t.Groups)-1].Generation + 1
+}
+
+// CountHomeGroups returns the number of groups in the oldest generation. They
+// are the first groups, and record where the keys of each request ID are.
+func (t *Topology) CountHomeGroups() int {
+	count := 1
+	for count < len(t.Groups) && t.Groups[count].Generation == t.Groups[0].Generation {
+		count++
+	}
+	return count
+}
+
+// HasFormat1Groups reports whether the home groups may hold creations of format 1. No other group does.
+func (t *Topology) HasFormat1Groups() bool { return t.Groups[0].Generation == 0 }
