@@ -2,6 +2,7 @@ import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { ripemd160 } from "@noble/hashes/legacy.js";
 import { keccak_256 } from "@noble/hashes/sha3.js";
 import { base58, bech32, bech32m, hex } from "@scure/base";
+import { describeName } from "./arguments.js";
 import { computeSha256 } from "./crypto.js";
 import { checkArgument } from "./errors.js";
 import type { Scheme } from "./key-id.js";
@@ -21,12 +22,22 @@ export interface Addresses {
   bitcoin?: string;
 }
 
-/** For "bip340", publicKey is the Taproot output key. */
-export function formatAddresses(scheme: Scheme, publicKey: Uint8Array, prefix: BitcoinPrefix = "bc"): Addresses {
+/** The version bytes of BIP-32: "xpub" and "xprv" on mainnet, and "tpub" and "tprv" on every other network. */
+export function getBip32Versions(prefix: BitcoinPrefix = "bc"): { public: number; private: number } {
+  checkPrefix(prefix);
+  return prefix === "bc" ? { public: 0x0488b21e, private: 0x0488ade4 } : { public: 0x043587cf, private: 0x04358394 };
+}
+
+function checkPrefix(prefix: BitcoinPrefix): void {
   checkArgument(
     BITCOIN_PREFIXES.includes(prefix),
-    `bitcoinPrefix is "${prefix}", expected one of ${BITCOIN_PREFIXES.join(", ")}`,
+    `bitcoinPrefix is ${describeName(prefix)}, expected one of ${BITCOIN_PREFIXES.join(", ")}`,
   );
+}
+
+/** For "bip340", publicKey is the Taproot output key. */
+export function formatAddresses(scheme: Scheme, publicKey: Uint8Array, prefix: BitcoinPrefix = "bc"): Addresses {
+  checkPrefix(prefix);
   switch (scheme) {
     case "ed25519":
       return { solana: base58.encode(publicKey) };

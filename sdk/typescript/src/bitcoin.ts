@@ -1,6 +1,7 @@
 /** A bitcoinjs signer whose private key is in the cluster. @module */
 import type { SignerAsync } from "bitcoinjs-lib";
-import type { DilmunClient, SignOptions } from "./client.js";
+import { readOptions } from "./arguments.js";
+import { type DilmunClient, type SignOptions, checkClient } from "./client.js";
 import { type Key, checkScheme } from "./key.js";
 
 /** taproot is true by default for a "bip340" key. Set it to false to sign for a key inside a script leaf. */
@@ -15,10 +16,11 @@ export interface BitcoinSigner extends SignerAsync {
  * Returns a signer for Psbt.signInputAsync. An "ecdsa-secp256k1" key signs P2WPKH
  * and the other pre-Taproot inputs, and a "bip340" key signs Taproot inputs.
  */
-export function createBitcoinSigner(client: DilmunClient, key: Key, options: BitcoinSignerOptions = {}): BitcoinSigner {
+export function createBitcoinSigner(client: DilmunClient, key: Key, options?: BitcoinSignerOptions): BitcoinSigner {
+  checkClient(client);
   checkScheme(key, "a Bitcoin signer", "ecdsa-secp256k1", "bip340");
-  const { path = [], taproot = key.scheme === "bip340", merkleRoot, ownerSigner } = options;
-  const signOptions = { path: [...path], taproot, merkleRoot, ownerSigner };
+  const { path, taproot = key.scheme === "bip340", merkleRoot, ownerSigner } = readOptions(options);
+  const signOptions = { path, taproot, merkleRoot, ownerSigner };
   const signHash = async (hash: Uint8Array) => (await client.sign(key.id, hash, signOptions)).bytes;
   return {
     publicKey: key.derivePublicKey(signOptions),

@@ -200,7 +200,8 @@ class Execution<Response> {
         break;
       default:
         if (failureCount >= THRESHOLD) throw failure;
-        this.#width = Math.max(this.#width, THRESHOLD - failureCount);
+        // Without collect, each surplus attempt would be a whole coordination of a signature.
+        this.#width = Math.max(this.call.collect ? this.#width : 0, THRESHOLD - failureCount);
     }
     this.#continueCall();
   }

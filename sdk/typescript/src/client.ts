@@ -1,14 +1,15 @@
 import type { Interceptor } from "@connectrpc/connect";
+import { checkType, readBytes, readOptions } from "./arguments.js";
 import { Authorizer, type Operation, type RequestFields } from "./authorization.js";
 import { runCall } from "./call.js";
 import { KeyConfirmer } from "./confirmation.js";
 import { type CreateOptions, Creation } from "./creation.js";
 import { DIGEST_SIZE, type Derivation, validateDerivation } from "./derivation.js";
 import { DilmunError, checkArgument, checkRange } from "./errors.js";
-import { type KeyId, type Scheme, parseKeyId } from "./key-id.js";
+import { type KeyId, type Scheme, checkSchemeName, parseKeyId } from "./key-id.js";
 import { type Key, decodeKeys } from "./key.js";
 import type { OwnerSigner } from "./owner.js";
-import { type Profile, loadProfile, validateProfile } from "./profile.js";
+import { type Profile, loadProfile, readProfile } from "./profile.js";
 import { Router } from "./router.js";
 import { type Signature, verifySignResponse } from "./signature.js";
 
@@ -79,12 +80,11 @@ export class DilmunClient {
   }
 
   /** Takes a profile or the path of one. It uses the network only if the profile has no topology. */
-  static async open(source: Profile | string, options: ClientOptions = {}): Promise<DilmunClient> {
-    const { timeoutMs = DEFAULT_TIMEOUT_MS, interceptors = [] } = options;
+  static async open(source: Profile | string, options?: ClientOptions): Promise<DilmunClient> {
+    const { timeoutMs = DEFAULT_TIMEOUT_MS, interceptors = [] } = readOptions(options);
     checkRange("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS);
     checkArgument(Boolean(source), "the profile is missing; pass the path of profile.json");
-    const profile = typeof source === "string" ? await loadProfile(source) : source;
-    validateProfile(profile);
+    const profile = readProfile(typeof source === "string" ? await loadProfile(source) : source);
     const router = new Router(profile, timeoutMs, interceptors);
     try {
       if (profile.topologyDocument) router.adoptTopology(profile.topologyDocument);
@@ -102,7 +102,7 @@ export class DilmunClient {
   }
 
   /** Creates one key. See createKeys. */
-  async createKey(scheme: Scheme, options: CreateOptions = {}): Promise<Key> {
+  async createKey(scheme: Scheme, options?: CreateOptions): Promise<Key> {
     const [key] = await this.createKeys(scheme, 1, options);
     return key!;
   }
@@ -111,16 +111,21 @@ export class DilmunClient {
    * Creates keys in parallel batches. 4 members have stored each returned key, and have attested that they
    * created it for this request. After an error some batches may exist; repeat the call with the same requestId.
    */
-  async createKeys(scheme: Scheme, count: number, options: CreateOptions = {}): Promise<Key[]> {
-    return new Creation(this.#router, this.#authorizer, this.#confirmer, scheme, options).createKeys(count);
+  async createKeys(scheme: Scheme, count: number, options?: CreateOptions): Promise<Key[]> {
+    checkSchemeName(scheme);
+    return new Creation(this.#router, this.#authorizer, this.#confirmer, scheme, readOptions(options)).createKeys(
+      count,
+    );
   }
 
   /**
    * Signs a whole message with an "ed25519" key, or a digest of 32 bytes with another.
    * The signature has been verified under the public key to which keyId is bound.
    */
-  async sign(keyId: string, message: Uint8Array, options: SignOptions = {}): Promise<Signature> {
-    checkArgument(message instanceof Uint8Array, "message must be a Uint8Array");
+  async sign(keyId: string, message: Uint8Array, options?: SignOptions): Promise<Signature> {
+    // The copies let the caller reuse its buffers as soon as this method returns its promise.
+    message = readBytes("message", message);
+    options = readOptions(options);
     const { scheme } = parseKeyId(keyId);
     checkArgument(
       message.length <= MAX_MESSAGE_SIZE,
@@ -131,15 +136,8 @@ export class DilmunClient {
       `message has ${message.length} bytes, but scheme ${scheme} signs a digest of exactly ${DIGEST_SIZE} bytes`,
     );
     validateDerivation(scheme, options);
-    // The copies let the caller reuse its buffers as soon as this method returns its promise.
     const { path = [], taproot, merkleRoot } = options;
-    const fields = {
-      keyId,
-      message: Uint8Array.from(message),
-      path: [...path],
-      taproot,
-      merkleRoot: merkleRoot && Uint8Array.from(merkleRoot),
-    };
+    const fields = { keyId, message, path: [...path], taproot, merkleRoot };
     const { body } = await this.#authorizer.authorizeRequest("sign", fields, options);
     const id = await this.#locateKey(keyId);
     return runCall(this.#router, {
@@ -163,7 +161,8 @@ export class DilmunClient {
    * Yields the cluster's keys in order of group, shard and slot. One member supplies
    * each page, so the keys are not confirmed, and the latest changes may be missing.
    */
-  async *listKeys({ afterKeyId, pageSize = MAX_PAGE_SIZE, signal }: ListOptions = {}): AsyncGenerator<Key> {
+  async *listKeys(options?: ListOptions): AsyncGenerator<Key> {
+    let { afterKeyId, pageSize = MAX_PAGE_SIZE, signal } = readOptions(options);
     checkRange("pageSize", pageSize, 1, MAX_PAGE_SIZE);
     let group = afterKeyId === undefined ? 0 : (await this.#locateKey(afterKeyId)).group;
     while (group < this.#router.topology.groups.length) {
@@ -201,8 +200,8 @@ export class DilmunClient {
   }
 
   /** Transfers a key to owner, a result of encodeOwner. */
-  setOwner(keyId: string, owner: Uint8Array, options?: OwnerCallOptions): Promise<Key> {
-    return this.#fetchKey("setOwner", keyId, { owner }, options);
+  async setOwner(keyId: string, owner: Uint8Array, options?: OwnerCallOptions): Promise<Key> {
+    return this.#fetchKey("setOwner", keyId, { owner: readBytes("owner", owner) }, options);
   }
 
   /** Also makes sure that the client's topology has the key's group. */
@@ -220,8 +219,9 @@ export class DilmunClient {
     method: keyof typeof KEY_OPERATIONS,
     keyId: string,
     fields: RequestFields,
-    options: OwnerCallOptions = {},
+    options?: OwnerCallOptions,
   ): Promise<Key> {
+    options = readOptions(options);
     const { group } = await this.#locateKey(keyId);
     const request = await this.#authorizer.authorizeRequest(
       KEY_OPERATIONS[method],
@@ -254,4 +254,8 @@ export class DilmunClient {
       },
     });
   }
+}
+
+export function checkClient(client: DilmunClient): void {
+  checkType(typeof client?.sign === "function", "client", client, "the awaited result of DilmunClient.open");
 }

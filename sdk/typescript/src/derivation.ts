@@ -1,6 +1,7 @@
 import { schnorr, secp256k1 } from "@noble/curves/secp256k1.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { HDKey } from "@scure/bip32";
+import { type BitcoinPrefix, getBip32Versions } from "./address.js";
 import { checkArgument, checkRange } from "./errors.js";
 import type { Scheme } from "./key-id.js";
 
@@ -34,25 +35,30 @@ export function validateDerivation(scheme: Scheme, { path = [], taproot = false,
       `merkleRoot has ${merkleRoot.length} bytes, expected ${DIGEST_SIZE}`,
     );
   }
-  checkArgument(Array.isArray(path), "path must be an array of indexes, such as [0, 5]");
   checkArgument(
     path.length === 0 || scheme !== "ed25519",
     "path requires a secp256k1 key, but the key's scheme is ed25519",
   );
   checkRange("the length of path", path.length, 0, MAX_PATH_LENGTH);
   for (const index of path) {
-    checkArgument(
-      !(index > MAX_NON_HARDENED_INDEX),
-      `path index ${index} is hardened, which needs the whole private key; use an index below 2^31`,
-    );
+    if (Number.isInteger(index)) {
+      checkArgument(
+        index <= MAX_NON_HARDENED_INDEX,
+        `path index ${index} is hardened, which needs the whole private key; use an index below 2^31`,
+      );
+    }
     checkRange("a path index", index, 0, MAX_NON_HARDENED_INDEX);
   }
 }
 
-export function deriveChild(root: RootKey, path: readonly number[]): HDKey {
+export function deriveChild(root: RootKey, path: readonly number[], prefix?: BitcoinPrefix): HDKey {
   checkArgument(root.scheme !== "ed25519", "BIP-32 requires a secp256k1 key, but the key's scheme is ed25519");
   validateDerivation(root.scheme, { path });
-  const master = new HDKey({ publicKey: root.compressedPublicKey, chainCode: root.chainCode });
+  const master = new HDKey({
+    publicKey: root.compressedPublicKey,
+    chainCode: root.chainCode,
+    versions: getBip32Versions(prefix),
+  });
   return path.reduce((parent, index) => parent.deriveChild(index), master);
 }
 

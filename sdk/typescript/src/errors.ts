@@ -48,9 +48,16 @@ export function checkArgument(isValid: boolean, message: string): asserts isVali
   if (!isValid) throw new DilmunError("invalid_argument", message);
 }
 
+/** Names a value for an error message. Text and objects can hold secrets, so only their type appears. */
+export function describeValue(value: unknown): string {
+  if (typeof value === "bigint") return `${value}n`;
+  if (value == null || typeof value === "number" || typeof value === "boolean") return String(value);
+  return typeof value === "object" ? `of type ${value.constructor?.name ?? "Object"}` : `a ${typeof value}`;
+}
+
 export function checkRange(name: string, value: number, minimum: number, maximum: number): void {
   const isValid = Number.isInteger(value) && value >= minimum && value <= maximum;
-  checkArgument(isValid, `${name} is ${value}, expected an integer from ${minimum} to ${maximum}`);
+  checkArgument(isValid, `${name} is ${describeValue(value)}, expected an integer from ${minimum} to ${maximum}`);
 }
 
 /**

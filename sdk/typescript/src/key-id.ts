@@ -1,5 +1,6 @@
 import { crc32 } from "node:zlib";
 import { base32nopad } from "@scure/base";
+import { describeName, readString } from "./arguments.js";
 import { areBytesEqual, computeSha256 } from "./crypto.js";
 import { checkArgument } from "./errors.js";
 
@@ -24,8 +25,12 @@ export interface KeyId {
   matchesPublicKey(compressedPublicKey: Uint8Array): boolean;
 }
 
+export function checkSchemeName(scheme: Scheme): void {
+  checkArgument(SCHEMES.includes(scheme), `scheme is ${describeName(scheme)}, expected one of ${SCHEMES.join(", ")}`);
+}
+
 export function parseKeyId(text: string): KeyId {
-  const label = `key ID "${String(text).slice(0, 64)}"`;
+  const label = `key ID ${describeName(readString("keyId", text))}`;
   checkArgument(KEY_ID_PATTERN.test(text), `${label} is malformed, expected 52 characters that start with "key_"`);
   const data = Buffer.from(base32nopad.decode(text.slice("key_".length).toUpperCase()));
   checkArgument(

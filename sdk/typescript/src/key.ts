@@ -1,4 +1,5 @@
 import { type Addresses, type BitcoinPrefix, formatAddresses } from "./address.js";
+import { checkType, readArray, readOptions } from "./arguments.js";
 import { type Derivation, type RootKey, deriveChild, derivePublicKey } from "./derivation.js";
 import { DilmunError, checkArgument } from "./errors.js";
 import type { Key as KeyMessage } from "./generated/dilmun/v1/keys_pb.js";
@@ -47,21 +48,24 @@ export class Key {
   }
 
   /** Returns the public key under which sign signs with the same derivation. */
-  derivePublicKey(derivation: Derivation = {}): Uint8Array {
+  derivePublicKey(options?: Derivation): Uint8Array {
+    const derivation = readOptions(options);
     if (derivation.path?.length) this.#checkChainCode();
     return derivePublicKey(this.#root, derivation);
   }
 
   /** Returns the key's addresses. That of a "bip340" key is spent by signing with taproot. */
-  deriveAddresses({ path, merkleRoot, bitcoinPrefix }: AddressOptions = {}): Addresses {
+  deriveAddresses(options?: AddressOptions): Addresses {
+    const { path, merkleRoot, bitcoinPrefix } = readOptions(options);
     const publicKey = this.derivePublicKey({ path, merkleRoot, taproot: this.scheme === "bip340" });
     return formatAddresses(this.scheme, publicKey, bitcoinPrefix);
   }
 
-  /** Returns the extended public key at path of a secp256k1 key. */
-  formatXpub(path: readonly number[] = []): string {
+  /** Returns the extended public key at path of a secp256k1 key: an xpub on mainnet, otherwise a tpub. */
+  formatXpub(path?: readonly number[], options?: Pick<AddressOptions, "bitcoinPrefix">): string {
+    const { bitcoinPrefix } = readOptions(options);
     this.#checkChainCode();
-    return deriveChild(this.#root, path).publicExtendedKey;
+    return deriveChild(this.#root, readArray("path", path ?? []), bitcoinPrefix).publicExtendedKey;
   }
 
   /** Nobody could sign for an address that derives from a chain code that one server chose. */
@@ -95,6 +99,7 @@ export function decodeKeys(group: number, messages: KeyMessage[]): Key[] {
 }
 
 export function checkScheme(key: Key, purpose: string, ...schemes: Scheme[]): void {
+  checkType(key instanceof Key, "key", key, "a result of createKey or getKey");
   checkArgument(
     schemes.includes(key.scheme),
     `${purpose} requires the scheme ${schemes.join(" or ")}, but key ${key.id} has ${key.scheme}`,

@@ -1,12 +1,12 @@
 import { type Client, type Interceptor, createClient } from "@connectrpc/connect";
-import { Http2SessionManager, createConnectTransport } from "@connectrpc/connect-node";
+import { createConnectTransport } from "@connectrpc/connect-node";
 import { ClusterService } from "./generated/dilmun/v1/cluster_pb.js";
 import { KeyService } from "./generated/dilmun/v1/keys_pb.js";
+import { SessionManager } from "./session.js";
 import { SEAT_COUNT } from "./topology.js";
 
 const PROBE_TIMEOUT_MS = 3000;
 const MAX_RESPONSE_SIZE = 4 << 20;
-const PING_OPTIONS = { pingIntervalMs: 10_000, pingTimeoutMs: 5000, idleConnectionTimeoutMs: 600_000 };
 
 /** The time between probes of an avoided node. */
 export const PROBE_INTERVAL_MS = 500;
@@ -23,7 +23,7 @@ export class NodeConnection {
   readonly seat: number;
   readonly keys: Client<typeof KeyService>;
   readonly cluster: Client<typeof ClusterService>;
-  readonly #sessionManager: Http2SessionManager;
+  readonly #sessionManager: SessionManager;
   /** Undefined for a healthy node. For an avoided one it is the time of the next probe, or Infinity during a probe. */
   #probeAtMs: number | undefined;
 
@@ -34,7 +34,7 @@ export class NodeConnection {
   ) {
     this.seat = number % SEAT_COUNT;
     const baseUrl = `https://${address}`;
-    this.#sessionManager = new Http2SessionManager(baseUrl, PING_OPTIONS, {
+    this.#sessionManager = new SessionManager(new URL(baseUrl).origin, {
       ca: options.caCertificate,
       servername: `node-${number}.dilmun`,
       minVersion: "TLSv1.3",
@@ -76,14 +76,15 @@ export class NodeConnection {
 
   async #sendProbe(): Promise<void> {
     this.#probeAtMs = Infinity;
+    const startMs = performance.now();
     const response = await this.cluster.probe({}, { timeoutMs: PROBE_TIMEOUT_MS }).catch(() => undefined);
-    // The session manager has no timeout for a handshake.
-    if (this.#sessionManager.state() === "connecting") this.close();
+    // A connection can be dead without an error, for example after a reboot of the node's machine.
+    if (!response) this.#sessionManager.resetIfSilent(startMs);
     if (this.#probeAtMs === Infinity)
       this.#probeAtMs = response?.isServing ? undefined : performance.now() + PROBE_INTERVAL_MS;
   }
 
   close(): void {
-    this.#sessionManager.abort();
+    this.#sessionManager.close();
   }
 }

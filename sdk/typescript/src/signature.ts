@@ -1,4 +1,5 @@
 import { schnorr, secp256k1 } from "@noble/curves/secp256k1.js";
+import { describeName, readBytes, readObject } from "./arguments.js";
 import { areBytesEqual, verifyEd25519 } from "./crypto.js";
 import { type Derivation, derivePublicKey } from "./derivation.js";
 import { checkArgument } from "./errors.js";
@@ -21,9 +22,15 @@ export interface Signature {
 }
 
 /** Returns an ECDSA signature in ASN.1 DER. */
-export function encodeDer({ scheme, bytes }: Signature): Uint8Array {
-  checkArgument(scheme === "ecdsa-secp256k1", `DER requires an ecdsa-secp256k1 signature, but the scheme is ${scheme}`);
-  return secp256k1.Signature.fromBytes(bytes, "compact").toBytes("der");
+export function encodeDer(signature: Signature): Uint8Array {
+  const { scheme, bytes } = readObject("signature", signature);
+  checkArgument(
+    scheme === "ecdsa-secp256k1",
+    `DER requires an ecdsa-secp256k1 signature, but the scheme is ${describeName(scheme)}`,
+  );
+  const compact = readBytes("signature.bytes", bytes);
+  checkArgument(compact.length === 64, `signature.bytes has ${compact.length} bytes, expected 64`);
+  return secp256k1.Signature.fromBytes(compact, "compact").toBytes("der");
 }
 
 /**

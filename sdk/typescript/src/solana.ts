@@ -1,13 +1,13 @@
 /** A @solana/kit signer whose private key is in the cluster. @module */
 import {
   type MessagePartialSigner,
-  type ReadonlyUint8Array,
   type SignatureDictionary,
   type TransactionPartialSigner,
   getAddressDecoder,
   signatureBytes,
 } from "@solana/kit";
-import type { DilmunClient, SignOptions } from "./client.js";
+import { readArray, readBytes, readObject, readOptions } from "./arguments.js";
+import { type DilmunClient, type SignOptions, checkClient } from "./client.js";
 import { type Key, checkScheme } from "./key.js";
 
 export type SolanaSignerOptions = Pick<SignOptions, "ownerSigner">;
@@ -16,21 +16,31 @@ export type SolanaSignerOptions = Pick<SignOptions, "ownerSigner">;
 export function createSolanaSigner(
   client: DilmunClient,
   key: Key,
-  { ownerSigner }: SolanaSignerOptions = {},
+  options?: SolanaSignerOptions,
 ): TransactionPartialSigner & MessagePartialSigner {
+  checkClient(client);
   checkScheme(key, "a Solana signer", "ed25519");
+  const { ownerSigner } = readOptions(options);
   const address = getAddressDecoder().decode(key.publicKey);
 
-  async function signBytes(message: ReadonlyUint8Array, signal?: AbortSignal): Promise<SignatureDictionary> {
-    const { bytes } = await client.sign(key.id, Uint8Array.from(message), { ownerSigner, signal });
-    return { [address]: signatureBytes(bytes) };
+  /** Signs the bytes in one field of each item. It validates all items before it signs any. */
+  async function signItems<Item extends object>(
+    name: string,
+    items: readonly Item[],
+    field: keyof Item & string,
+    config: { abortSignal?: AbortSignal } | undefined,
+  ): Promise<SignatureDictionary[]> {
+    const messages = readArray(name, items).map((item, index) =>
+      readBytes(`${name}[${index}].${field}`, item?.[field]),
+    );
+    const signOptions = { ownerSigner, signal: readObject("config", config ?? {}).abortSignal };
+    const signatures = await Promise.all(messages.map((message) => client.sign(key.id, message, signOptions)));
+    return signatures.map(({ bytes }) => ({ [address]: signatureBytes(bytes) }));
   }
 
   return {
     address,
-    signTransactions: (transactions, config) =>
-      Promise.all(transactions.map(({ messageBytes }) => signBytes(messageBytes, config?.abortSignal))),
-    signMessages: (messages, config) =>
-      Promise.all(messages.map(({ content }) => signBytes(content, config?.abortSignal))),
+    signTransactions: (transactions, config) => signItems("transactions", transactions, "messageBytes", config),
+    signMessages: (messages, config) => signItems("messages", messages, "content", config),
   };
 }

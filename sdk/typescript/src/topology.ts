@@ -1,9 +1,11 @@
 import { base64, hex } from "@scure/base";
 import { computeDigest, verifyEd25519 } from "./crypto.js";
 import { DilmunError, getErrorMessage } from "./errors.js";
+import { decodeText } from "./files.js";
 
 export const SEAT_COUNT = 7;
 export const THRESHOLD = 4;
+export const MAX_TOPOLOGY_SIZE = 8 << 20;
 const TOPOLOGY_FORMAT = 1;
 
 /** The member key of each seat of a group. */
@@ -30,7 +32,9 @@ interface TopologyBody {
 /** Verifies an untrusted document against the operator's public key. */
 export function parseTopology(document: Uint8Array, operatorPublicKey: Uint8Array): Topology {
   try {
-    const text = new TextDecoder().decode(document);
+    if (document.length > MAX_TOPOLOGY_SIZE)
+      throw new Error(`it is larger than the limit of ${MAX_TOPOLOGY_SIZE} bytes`);
+    const text = decodeText(document);
     const { format, signature } = JSON.parse(text) as { format: number; signature: string };
     if (format !== TOPOLOGY_FORMAT) throw new Error(`its format is ${format}, expected ${TOPOLOGY_FORMAT}`);
     const signedText = extractSignedText(text);

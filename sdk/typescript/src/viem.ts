@@ -13,8 +13,10 @@ import {
 } from "viem";
 import { hashAuthorization } from "viem/utils";
 import { formatEthereumAddress } from "./address.js";
-import type { DilmunClient, SignOptions } from "./client.js";
+import { readFunction, readObject, readOptions } from "./arguments.js";
+import { type DilmunClient, type SignOptions, checkClient } from "./client.js";
 import { type Key, checkScheme } from "./key.js";
+import { readAuthorization, readHex, readMessage, readTransaction, readTypedData } from "./viem-input.js";
 
 export type ViemAccountOptions = Pick<SignOptions, "path" | "ownerSigner">;
 
@@ -22,9 +24,11 @@ export type ViemAccountOptions = Pick<SignOptions, "path" | "ownerSigner">;
 export type DilmunAccount = LocalAccount<"dilmun"> & Required<Pick<LocalAccount, "sign" | "signAuthorization">>;
 
 /** Returns the account of an "ecdsa-secp256k1" key, or of its child at options.path. */
-export function createViemAccount(client: DilmunClient, key: Key, options: ViemAccountOptions = {}): DilmunAccount {
+export function createViemAccount(client: DilmunClient, key: Key, options?: ViemAccountOptions): DilmunAccount {
+  checkClient(client);
   checkScheme(key, "an Ethereum account", "ecdsa-secp256k1");
-  const signOptions = { path: options.path && [...options.path], ownerSigner: options.ownerSigner };
+  const { path, ownerSigner } = readOptions(options);
+  const signOptions = { path, ownerSigner };
   const publicKey = key.derivePublicKey(signOptions);
 
   async function signHash(hash: Hex) {
@@ -42,10 +46,14 @@ export function createViemAccount(client: DilmunClient, key: Key, options: ViemA
     source: "dilmun",
     address: formatEthereumAddress(publicKey),
     publicKey: bytesToHex(secp256k1.Point.fromBytes(publicKey).toBytes(false)),
-    sign: async ({ hash }) => serializeSignature(await signHash(hash)),
-    signMessage: async ({ message }) => serializeSignature(await signHash(hashMessage(message))),
-    signTypedData: async (typedData) => serializeSignature(await signHash(hashTypedData(typedData))),
-    async signTransaction(transaction, { serializer = serializeTransaction } = {}) {
+    sign: async (parameters) => serializeSignature(await signHash(readHex("hash", parameters?.hash))),
+    signMessage: async (parameters) =>
+      serializeSignature(await signHash(hashMessage(readMessage(parameters?.message)))),
+    signTypedData: async (typedData) => serializeSignature(await signHash(hashTypedData(readTypedData(typedData)))),
+    async signTransaction(input, options) {
+      const transaction = readTransaction(input);
+      const { serializer = serializeTransaction } = readObject("options", options ?? {});
+      readFunction("serializer", serializer);
       // The signature covers neither an earlier signature nor the sidecars of EIP-4844.
       const signable: typeof transaction = {
         ...transaction,
@@ -58,8 +66,8 @@ export function createViemAccount(client: DilmunClient, key: Key, options: ViemA
         Object.assign(signable, { sidecars: false });
       return serializer(transaction, await signHash(keccak256(await serializer(signable))));
     },
-    async signAuthorization({ address, contractAddress, chainId, nonce }) {
-      const authorization = { address: (contractAddress ?? address)!, chainId, nonce };
+    async signAuthorization(parameters) {
+      const authorization = readAuthorization("authorization", parameters);
       return { ...authorization, ...(await signHash(hashAuthorization(authorization))) };
     },
   };
