@@ -15,13 +15,13 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -97,15 +97,11 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 	if err := c.operatorKey.UnmarshalText([]byte(profile.OperatorPublicKey)); err != nil {
 		return nil, fmt.Errorf("operator_public_key in the profile: %w", err)
 	}
-	caPEM, err := os.ReadFile(profile.CACertificateFile)
+	roots, err := pki.LoadRoots(profile.CACertificateFile)
 	if err != nil {
 		return nil, fmt.Errorf("ca_certificate_file in the profile: %w", err)
 	}
-	roots, err := pki.ParseRoots(caPEM)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", profile.CACertificateFile, err)
-	}
-	if c.credentialKey, err = readCredentialKey(profile.CredentialKeyFile); err != nil {
+	if c.credentialKey, err = inputfile.LoadEd25519Key(profile.CredentialKeyFile); err != nil {
 		return nil, fmt.Errorf("credential_key_file in the profile: %w", err)
 	}
 	c.follower = routing.NewTopologyFollower(c.getTopologyVersion, c.adoptTopology)

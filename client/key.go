@@ -124,12 +124,18 @@ func (k *Key) DerivePublicKey(derivation Derivation) ([]byte, error) {
 	return k.root.DerivePublicKey(walletkey.Derivation(derivation))
 }
 
-// FormatXpub returns the extended public key at path, which may be empty, of a BIP340 or ECDSA key.
+// FormatXpub is DeriveXpub for mainnet.
 func (k *Key) FormatXpub(path []uint32) (string, error) {
+	return k.DeriveXpub(AddressOptions{Path: path})
+}
+
+// DeriveXpub returns the extended public key of a BIP340 or ECDSA key at
+// options.Path, which may be empty. For a test network it starts with "tpub".
+func (k *Key) DeriveXpub(options AddressOptions) (string, error) {
 	if err := k.checkChainCode(true); err != nil {
 		return "", err
 	}
-	return k.root.FormatXpub(path)
+	return k.root.DeriveXpub(walletkey.AddressOptions(options))
 }
 
 // Addresses holds a key's address on each chain that its scheme serves. The others are empty.

@@ -1,15 +1,11 @@
 package client
 
 import (
-	"bytes"
-	"crypto/ed25519"
-	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 )
 
 // ProfileFormat is the value of Profile.Format that this version reads.
@@ -30,8 +26,8 @@ type Profile struct {
 	Seeds []Seed `json:"seeds,omitempty"`
 	// CredentialID names the client's credential in the topology.
 	CredentialID string `json:"credential_id"`
-	// CredentialKeyFile holds the credential's Ed25519 private key in PKCS #8
-	// PEM, as "openssl genpkey -algorithm ed25519" writes it.
+	// CredentialKeyFile holds the credential's Ed25519 private key in PKCS #8,
+	// as "openssl genpkey -algorithm ed25519" writes it.
 	CredentialKeyFile string `json:"credential_key_file"`
 }
 
@@ -44,12 +40,12 @@ type Seed struct {
 // LoadProfile reads a JSON profile. It resolves relative file names against
 // the profile's directory.
 func LoadProfile(path string) (*Profile, error) {
-	data, err := os.ReadFile(path)
+	data, err := inputfile.ReadText(path, inputfile.MaxSize)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the profile: %w", err)
 	}
 	profile := &Profile{}
-	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), profile); err != nil {
+	if err := json.Unmarshal(data, profile); err != nil {
 		return nil, fmt.Errorf("profile %s is not valid JSON: %w", path, err)
 	}
 	if profile.Format != ProfileFormat {
@@ -64,20 +60,4 @@ func LoadProfile(path string) (*Profile, error) {
 		}
 	}
 	return profile, nil
-}
-
-func readCredentialKey(path string) (ed25519.PrivateKey, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	defer clear(data)
-	if block, _ := pem.Decode(data); block != nil {
-		defer clear(block.Bytes)
-		key, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if privateKey, ok := key.(ed25519.PrivateKey); ok {
-			return privateKey, nil
-		}
-	}
-	return nil, errors.New(path + " is not an Ed25519 private key in PKCS #8 PEM")
 }

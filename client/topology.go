@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
@@ -40,7 +40,7 @@ func (c *Client) loadTopology(ctx context.Context, profile *Profile) error {
 		_, err := c.FetchTopology(ctx)
 		return err
 	}
-	document, err := os.ReadFile(profile.TopologyFile)
+	document, err := inputfile.ReadText(profile.TopologyFile, topology.MaxDocumentSize)
 	if err == nil {
 		err = c.adoptTopology(ctx, document)
 	}

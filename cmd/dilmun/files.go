@@ -5,16 +5,20 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"golang.org/x/text/transform"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 )
 
-// readFileWith decodes a file, and adds its path to an error.
+// readFileWith decodes a text file of any size as a stream, and adds its path to an error.
 func readFileWith[T any](path string, decode func(io.Reader) (T, error)) (value T, err error) {
-	file, err := os.Open(path)
+	file, err := inputfile.Open(path)
 	if err != nil {
 		return value, err
 	}
 	defer file.Close()
-	if value, err = decode(file); err != nil {
+	if value, err = decode(transform.NewReader(file, inputfile.NewDecoder())); err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
 	return value, err

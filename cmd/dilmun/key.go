@@ -194,14 +194,15 @@ func (c *keyDeriveCommand) Run(ctx context.Context, app *application) error {
 	if err != nil {
 		return err
 	}
-	addresses, err := key.DeriveAddresses(client.AddressOptions{Path: derivation.Path, MerkleRoot: derivation.MerkleRoot, BitcoinPrefix: c.BitcoinPrefix})
+	options := client.AddressOptions{Path: derivation.Path, MerkleRoot: derivation.MerkleRoot, BitcoinPrefix: c.BitcoinPrefix}
+	addresses, err := key.DeriveAddresses(options)
 	if err != nil {
 		return err
 	}
 	result := object{"key_id": key.ID, "public_key": hexBytes(publicKey), "addresses": addresses}
 	var xpub string
 	if key.Scheme != client.Ed25519 {
-		if xpub, err = key.FormatXpub(derivation.Path); err != nil {
+		if xpub, err = key.DeriveXpub(options); err != nil {
 			return err
 		}
 		result["xpub"] = xpub

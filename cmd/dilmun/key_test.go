@@ -72,6 +72,9 @@ func checkDerivation(s shell) {
 		s.signAndVerify(key, derived.PublicKey, flags)
 	}
 	require.Contains(s.t, s.runCommand("key derive %s --bitcoin-prefix tb", bip340Key.KeyID), " tb1p")
+	for prefix, expected := range map[string]string{"bc": " xpub661My", "tb": " tpubD6NzV", "bcrt": " tpubD6NzV"} {
+		require.Contains(s.t, s.runCommand("key derive %s --bitcoin-prefix %s", bip340Key.KeyID, prefix), expected)
+	}
 }
 
 func checkPaging(s shell) {

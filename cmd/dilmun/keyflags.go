@@ -2,12 +2,11 @@ package main
 
 import (
 	"crypto"
-	"crypto/x509"
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 )
 
 // publicKeyFlag is an Ed25519 or P-256 public key, in hex or as the name of a PEM file.
@@ -20,14 +19,11 @@ func (f *publicKeyFlag) UnmarshalText(text []byte) error {
 		f.encoded = decoded
 		return auth.Owner(decoded).Validate()
 	}
-	block, err := provision.ReadPEM(string(text), "PUBLIC KEY")
+	publicKey, err := inputfile.LoadPublicKey(string(text))
 	if err != nil {
 		return fmt.Errorf("expected hex, or a file that `openssl pkey -pubout` wrote: %w", err)
 	}
-	publicKey, err := x509.ParsePKIXPublicKey(block.Bytes)
-	if err == nil {
-		f.encoded, err = client.EncodeOwner(publicKey)
-	}
+	f.encoded, err = client.EncodeOwner(publicKey)
 	return err
 }
 
@@ -36,7 +32,7 @@ type privateKeyFlag struct{ signer crypto.Signer }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (f *privateKeyFlag) UnmarshalText(path []byte) (err error) {
-	if f.signer, err = provision.LoadPrivateKey(string(path)); err == nil {
+	if f.signer, err = inputfile.LoadPrivateKey(string(path)); err == nil {
 		_, err = client.EncodeOwner(f.signer.Public())
 	}
 	return err

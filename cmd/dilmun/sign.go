@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strconv"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 )
 
 // pathFlag is a non-hardened BIP-32 path.
@@ -52,19 +52,18 @@ func (c *signCommand) readMessage() (message []byte, err error) {
 	if c.MessageHex != nil {
 		return c.MessageHex, nil
 	}
-	input := os.Stdin
-	if c.MessageFile == "" {
+	switch c.MessageFile {
+	case "":
 		return nil, errors.New("the message is missing; pass --message-hex H or --message-file FILE")
-	} else if c.MessageFile != "-" {
-		if input, err = os.Open(c.MessageFile); err != nil {
-			return nil, fmt.Errorf("--message-file: %w", err)
-		}
-		defer input.Close()
+	case "-":
+		message, err = inputfile.ReadAll(os.Stdin, auth.MaxMessageSize)
+	default:
+		message, err = inputfile.ReadBytes(c.MessageFile, auth.MaxMessageSize)
 	}
-	if message, err = io.ReadAll(io.LimitReader(input, auth.MaxMessageSize+1)); len(message) > auth.MaxMessageSize {
-		return nil, fmt.Errorf("the message in %s has more than %d bytes, which is the limit", input.Name(), auth.MaxMessageSize)
+	if err != nil {
+		return nil, fmt.Errorf("--message-file: %w", err)
 	}
-	return message, err
+	return message, nil
 }
 
 func (c *signCommand) Run(ctx context.Context, app *application) error {

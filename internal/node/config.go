@@ -7,12 +7,12 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -74,7 +74,7 @@ type AuditConfig struct {
 
 // LoadConfig reads and validates a configuration file, and makes its paths absolute.
 func LoadConfig(path string) (Config, error) {
-	data, err := os.ReadFile(path)
+	data, err := inputfile.ReadText(path, inputfile.MaxSize)
 	if err != nil {
 		return Config{}, fmt.Errorf("cannot read the node configuration: %w", err)
 	}
@@ -82,7 +82,6 @@ func LoadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	// An absent node key must not select node 0.
 	config := Config{Format: configFormat, Node: -1}
 	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&config)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -83,7 +84,7 @@ func (n *node) reloadTopology(ctx context.Context) error {
 }
 
 func (c Config) readTopology() (*topology.Signed, error) {
-	document, err := os.ReadFile(c.TopologyFile)
+	document, err := inputfile.ReadText(c.TopologyFile, topology.MaxDocumentSize)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read topology_file, which `dilmun node install` writes: %w", err)
 	}

@@ -32,7 +32,7 @@ func TestDeriveMatchesVectors(t *testing.T) {
 		require.NoError(t, err)
 		child, tweak, err := parent.Derive(path)
 		require.NoError(t, err)
-		require.Equal(t, vector.child, child.FormatXpub())
+		require.Equal(t, vector.child, child.FormatXpub(bip32.Mainnet))
 
 		tweakScalar, err := secp256k1.NewScalarFromCanonicalBytes(&tweak)
 		require.NoError(t, err)

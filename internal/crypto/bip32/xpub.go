@@ -10,14 +10,20 @@ import (
 // An xpub is the Base58 encoding of
 //
 //	version (4) | depth (1) | parent fingerprint (4) | child index (4) | chain code (32) | key (33) | checksum (4)
+const xpubChecksumSize = 4
+
+// Version is the first field of an xpub, which names its network.
+type Version uint32
+
+// The versions of BIP-32. Signet and regtest use that of testnet.
 const (
-	xpubVersion      = 0x0488b21e
-	xpubChecksumSize = 4
+	Mainnet Version = 0x0488b21e
+	Testnet Version = 0x043587cf
 )
 
-// FormatXpub returns the mainnet serialization of k.
-func (k ExtendedKey) FormatXpub() string {
-	data := binary.BigEndian.AppendUint32(nil, xpubVersion)
+// FormatXpub returns the serialization of k.
+func (k ExtendedKey) FormatXpub(version Version) string {
+	data := binary.BigEndian.AppendUint32(nil, uint32(version))
 	data = append(data, k.Depth)
 	data = append(data, k.ParentFingerprint[:]...)
 	data = binary.BigEndian.AppendUint32(data, k.ChildIndex)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/crypto/sha3"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
@@ -32,12 +33,36 @@ type AddressOptions struct {
 	BitcoinPrefix string
 }
 
+func (o AddressOptions) getBitcoinPrefix() (string, error) {
+	prefix := cmp.Or(o.BitcoinPrefix, bitcoinPrefixes[0])
+	if !slices.Contains(bitcoinPrefixes, prefix) {
+		return "", apierror.New(apierror.InvalidArgument, "the Bitcoin prefix is %q, expected one of %v", prefix, bitcoinPrefixes)
+	}
+	return prefix, nil
+}
+
+// DeriveXpub returns the extended public key at options.Path: an xpub for mainnet, and otherwise a tpub.
+func (r Root) DeriveXpub(options AddressOptions) (string, error) {
+	prefix, err := options.getBitcoinPrefix()
+	if err != nil {
+		return "", err
+	}
+	child, err := r.deriveChild(options.Path)
+	if err != nil {
+		return "", err
+	}
+	if prefix == bitcoinPrefixes[0] {
+		return child.FormatXpub(bip32.Mainnet), nil
+	}
+	return child.FormatXpub(bip32.Testnet), nil
+}
+
 // DeriveAddresses returns the Solana address of an Ed25519 key, the P2TR address
 // of a BIP-340 key, or the Ethereum and P2WPKH addresses of an ECDSA key.
 func (r Root) DeriveAddresses(options AddressOptions) (addresses Addresses, err error) {
-	prefix := cmp.Or(options.BitcoinPrefix, bitcoinPrefixes[0])
-	if !slices.Contains(bitcoinPrefixes, prefix) {
-		return Addresses{}, apierror.New(apierror.InvalidArgument, "the Bitcoin prefix is %q, expected one of %v", prefix, bitcoinPrefixes)
+	prefix, err := options.getBitcoinPrefix()
+	if err != nil {
+		return Addresses{}, err
 	}
 	publicKey, err := r.DerivePublicKey(Derivation{Path: options.Path, Taproot: r.Scheme == keyid.BIP340, MerkleRoot: options.MerkleRoot})
 	if err != nil {

@@ -47,13 +47,9 @@ func (r Root) deriveChild(path []uint32) (bip32.ExtendedKey, error) {
 	return key, nil
 }
 
-// FormatXpub returns the extended public key at path.
+// FormatXpub returns the mainnet extended public key at path.
 func (r Root) FormatXpub(path []uint32) (string, error) {
-	child, err := r.deriveChild(path)
-	if err != nil {
-		return "", err
-	}
-	return child.FormatXpub(), nil
+	return r.DeriveXpub(AddressOptions{Path: path})
 }
 
 // DerivePublicKey returns the selected key in the scheme's own format.

@@ -5,9 +5,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 )
 
 // Files names the TLS files of one node.
@@ -34,6 +35,47 @@ func ParseRoots(caPEM []byte) (*x509.CertPool, error) {
 	return roots, nil
 }
 
+// LoadRoots returns the pool of the CA certificates in a file.
+func LoadRoots(path string) (*x509.CertPool, error) {
+	certificates, err := inputfile.LoadCertificates(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	for _, certificate := range certificates {
+		roots.AddCert(certificate)
+	}
+	return roots, nil
+}
+
+// LoadKeyPair returns certificatePEM with the private key in a file, which it must certify.
+func LoadKeyPair(certificatePEM []byte, keyPath string) (tls.Certificate, error) {
+	key, err := inputfile.LoadPrivateKey(keyPath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	defer clear(der)
+	keyPEM := encodePEM(privateKeyBlock, der)
+	defer clear(keyPEM)
+	return tls.X509KeyPair(certificatePEM, keyPEM)
+}
+
+func (f Files) loadKeyPair() (tls.Certificate, error) {
+	certificates, err := inputfile.LoadCertificates(f.CertificateFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	var chainPEM []byte
+	for _, certificate := range certificates {
+		chainPEM = append(chainPEM, encodePEM(certificateBlock, certificate.Raw)...)
+	}
+	return LoadKeyPair(chainPEM, f.KeyFile)
+}
+
 // NewClientConfig returns the configuration of an API client that accepts only the given node.
 func NewClientConfig(roots *x509.CertPool, node int) *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: GetNodeName(node)}
@@ -41,13 +83,9 @@ func NewClientConfig(roots *x509.CertPool, node int) *tls.Config {
 
 // LoadIdentity reads files and checks that they are valid for node.
 func LoadIdentity(files Files, node int) (*Identity, error) {
-	caPEM, err := os.ReadFile(files.CAFile)
+	roots, err := LoadRoots(files.CAFile)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read tls.ca_file: %w", err)
-	}
-	roots, err := ParseRoots(caPEM)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", files.CAFile, err)
 	}
 	identity := &Identity{files: files, node: node, roots: roots}
 	if _, err := identity.ReloadCertificate(); err != nil {
@@ -60,7 +98,7 @@ func LoadIdentity(files Files, node int) (*Identity, error) {
 // certificate changed. New connections use it. After an error, the previous
 // certificate stays in use.
 func (i *Identity) ReloadCertificate() (bool, error) {
-	keyPair, err := tls.LoadX509KeyPair(i.files.CertificateFile, i.files.KeyFile)
+	keyPair, err := i.files.loadKeyPair()
 	if err != nil {
 		return false, fmt.Errorf("cannot load %s with %s: %w", i.files.CertificateFile, i.files.KeyFile, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -109,7 +110,7 @@ func (o *Operator) draftTopology() (*topology.Topology, error) {
 	if o.Topology != nil {
 		return o.Topology.Clone(), nil
 	}
-	adminKey, err := loadKeyFile(filepath.Join(o.directory, adminKeyName))
+	adminKey, err := inputfile.LoadEd25519Key(filepath.Join(o.directory, adminKeyName))
 	if err != nil {
 		return nil, err
 	}

@@ -8,8 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 )
 
 // Permissions of the files that this package writes.
@@ -18,6 +17,9 @@ const (
 	secretMode    = 0o600
 	directoryMode = 0o700
 )
+
+// maxManifestSize bounds a manifest in bytes. One of topology.MaxGroupCount groups has about 15 MiB.
+const maxManifestSize = 64 << 20
 
 // LockDirectory blocks until it holds an exclusive lock on a directory.
 // Closing the result releases the lock.
@@ -67,19 +69,9 @@ func writeJSON(path string, value any, mode os.FileMode) error {
 	return writeFile(path, append(data, '\n'), mode)
 }
 
-// readText returns a file as UTF-8. A byte order mark selects its encoding.
-func readText(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	return text, err
-}
-
 // readJSON decodes a file whose "format" field must be formatVersion.
 func readJSON(path string, target any) error {
-	text, err := readText(path)
+	text, err := inputfile.ReadText(path, maxManifestSize)
 	if err != nil {
 		return err
 	}

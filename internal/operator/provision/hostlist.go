@@ -9,6 +9,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -26,7 +27,7 @@ type HostEntry struct {
 // separated by commas, semicolons, tabs or spaces. A header may reorder the
 // columns, and # starts a comment. Letter case is ignored.
 func LoadHosts(path string) ([]HostEntry, error) {
-	text, err := readText(path)
+	text, err := inputfile.ReadText(path, inputfile.MaxSize)
 	if err != nil {
 		return nil, err
 	}
@@ -43,8 +44,8 @@ func LoadHosts(path string) ([]HostEntry, error) {
 		if strings.Join(fields, "") == "" {
 			continue
 		}
-		if slices.Contains(fields, "host") && slices.Contains(fields, "zone") {
-			columns = fields
+		if header := parseHeader(fields); header != nil {
+			columns = header
 			continue
 		}
 		entry, err := parseHostEntry(columns, fields)
@@ -62,6 +63,28 @@ func LoadHosts(path string) ([]HostEntry, error) {
 		return nil, fmt.Errorf("%s lists no hosts, expected lines of the form host,zone[,nodes]", path)
 	}
 	return entries, nil
+}
+
+// columnAliases maps other customary headings to hostColumns.
+var columnAliases = map[string]string{
+	"hostname": "host", "hosts": "host", "address": "host", "ip": "host", "ipaddress": "host", "server": "host",
+	"zones": "zone", "az": "zone", "availabilityzone": "zone", "nodecount": "nodes",
+}
+
+// parseHeader returns the columns that a line names, or nil unless they include host and zone.
+// Of several headings for one column, the exact name wins, and otherwise the first.
+func parseHeader(fields []string) []string {
+	columns := slices.Clone(fields)
+	for index, field := range fields {
+		name := strings.NewReplacer(" ", "", "_", "", "-", "").Replace(field)
+		if column := columnAliases[name]; column != "" && !slices.Contains(columns, column) {
+			columns[index] = column
+		}
+	}
+	if !slices.Contains(columns, "host") || !slices.Contains(columns, "zone") {
+		return nil
+	}
+	return columns
 }
 
 // splitFields returns the trimmed fields of a line, without its comment.

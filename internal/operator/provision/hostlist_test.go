@@ -31,6 +31,8 @@ func TestLoadHostsAcceptsCommonSpellings(t *testing.T) {
 		"spaces, comments": "# fleet, first half\n\n  a.example.com   east # old\n[2001:DB8:0::1] west 2\n",
 		"quotes, case":     `"A.Example.COM", "East ", "1"` + "\n 2001:db8::1 , WEST , 2 \n",
 		"extra column":     "host,rack,zone,nodes\na.example.com,r1,east,1\n2001:db8::1,r2,west,2\n",
+		"other headings":   "Hostname,Zone,Nodes\na.example.com,east,1\n2001:db8::1,west,2\n",
+		"spaced headings":  "Host name;IP;Availability Zone;Nodes\na.example.com;10.0.0.1;east;1\n2001:db8::1;;west;2\n",
 		"column order":     "zone,nodes,host\neast,1,a.example.com\nwest,2,2001:db8::1\n",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,14 +1,14 @@
 package provision
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/node"
 )
 
@@ -76,12 +76,7 @@ func (h Host) verifyEnrollment(manifest *Manifest, signed *topology.Signed, numb
 	if number >= min(signed.GetNodeCount(), len(manifest.Nodes)) {
 		return node.Config{}, fmt.Errorf("node %d is not enrolled in this manifest; run `dilmun fleet enroll` and use the manifest that it writes", number)
 	}
-	keyPEM, err := os.ReadFile(config.TLS.KeyFile)
-	if err != nil {
-		return node.Config{}, err
-	}
-	defer clear(keyPEM)
-	if _, err := tls.X509KeyPair([]byte(manifest.Nodes[number].Certificate), keyPEM); err != nil {
+	if _, err := pki.LoadKeyPair([]byte(manifest.Nodes[number].Certificate), config.TLS.KeyFile); err != nil {
 		return node.Config{}, fmt.Errorf("the manifest does not certify %s (%w); run `dilmun node replace %d --request FILE` and use the manifest that it writes, "+
 			"or remove %s if the seat has moved to another machine", config.TLS.KeyFile, err, number, h.GetNodeDirectory(number))
 	}
@@ -91,11 +86,15 @@ func (h Host) verifyEnrollment(manifest *Manifest, signed *topology.Signed, numb
 // verifyTrustFiles refuses a manifest that would change the host's CA or roll its topology back.
 func (h Host) verifyTrustFiles(manifest *Manifest, signed *topology.Signed) error {
 	caPath := filepath.Join(h.Directory, caName)
-	if installed, err := os.ReadFile(caPath); err == nil && string(installed) != manifest.CACertificate {
+	expected, err := pki.ParseRoots([]byte(manifest.CACertificate))
+	if err != nil {
+		return err
+	}
+	if installed, err := pki.LoadRoots(caPath); err == nil && !installed.Equal(expected) {
 		return fmt.Errorf("the manifest's ca_certificate differs from %s; use the manifest of this cluster", caPath)
 	}
 	// A missing or damaged topology file is replaced.
-	document, _ := os.ReadFile(filepath.Join(h.Directory, topologyName))
+	document, _ := inputfile.ReadText(filepath.Join(h.Directory, topologyName), topology.MaxDocumentSize)
 	if installed, err := topology.Parse(document, manifest.OperatorKey); err == nil && installed.Version > signed.Version {
 		return fmt.Errorf("the manifest has topology version %d, but version %d is installed; copy the newest manifest", signed.Version, installed.Version)
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
@@ -120,13 +121,13 @@ func (o *Operator) loadFiles() (err error) {
 	if o.Manifest, err = LoadManifest(GetManifestPath(o.directory)); err != nil {
 		return err
 	}
-	if o.key, err = loadKeyFile(filepath.Join(o.directory, operatorKeyName)); err != nil {
+	if o.key, err = inputfile.LoadEd25519Key(filepath.Join(o.directory, operatorKeyName)); err != nil {
 		return err
 	}
 	if roster.GetPublicKey(o.key) != o.Manifest.OperatorKey {
 		return fmt.Errorf("%s and %s in %s belong to different clusters", operatorKeyName, manifestName, o.directory)
 	}
-	caKeyPEM, err := readText(filepath.Join(o.directory, caKeyName))
+	caKeyPEM, err := inputfile.ReadText(filepath.Join(o.directory, caKeyName), inputfile.MaxSize)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package provision
 
 import (
 	"bytes"
-	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
@@ -268,18 +268,9 @@ func TestAddCredentialLeavesNoKeyAfterAnError(t *testing.T) {
 	require.NoDirExists(t, directory)
 
 	require.NoError(t, operator.AddCredential(topology.Credential{ID: "backend", Roles: topology.AllRoles}, directory))
-	key, err := loadKeyFile(filepath.Join(directory, credentialKeyName))
+	key, err := inputfile.LoadEd25519Key(filepath.Join(directory, credentialKeyName))
 	require.NoError(t, err)
 	require.Equal(t, roster.GetPublicKey(key), operator.Topology.FindCredential("backend").PublicKey)
 	require.ErrorContains(t, operator.AddCredential(topology.Credential{ID: "second"}, directory), "name a new directory")
 	require.FileExists(t, filepath.Join(directory, credentialKeyName))
-}
-
-func TestLoadPrivateKeyRefusesOtherFiles(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "key.pem")
-	for blockType, expected := range map[string]string{"PUBLIC KEY": "no PEM block", pkcs8Block: "does not hold", sec1Block: "does not hold"} {
-		require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: []byte{1}}), 0o600))
-		_, err := LoadPrivateKey(path)
-		require.ErrorContains(t, err, expected)
-	}
 }

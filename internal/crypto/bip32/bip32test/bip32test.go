@@ -21,6 +21,6 @@ func ParseXpub(t testing.TB, text string) bip32.ExtendedKey {
 	require.NoError(t, err)
 	key.Depth, key.ParentFingerprint, key.ChildIndex = data[4], [4]byte(data[5:9]), binary.BigEndian.Uint32(data[9:])
 	// This also checks the version and the checksum.
-	require.Equal(t, text, key.FormatXpub())
+	require.Equal(t, text, key.FormatXpub(bip32.Mainnet))
 	return key
 }
