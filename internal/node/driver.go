@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -22,17 +23,14 @@ const (
 	// maxBatchSize bounds the inputs that share one Flush.
 	maxBatchSize = 256
 
-	statusInterval        = 100 * time.Millisecond
-	defaultReopenInterval = 3 * time.Second
+	statusInterval = 100 * time.Millisecond
 )
 
 // controlPlane is an open member.Member with its stores.
 type controlPlane interface {
-	Tick()
-	IsIdle() bool
+	eventloop.Member
 	Receive(member.Envelope)
 	Submit(*auth.Request, func(member.Reply))
-	Flush() (hasMore bool, err error)
 	GetStatus() member.Status
 	AdoptTopology(document []byte) error
 	ListRosterLinks(afterVersion uint64) ([]roster.Link, error)
@@ -41,8 +39,7 @@ type controlPlane interface {
 	Shutdown(cause error)
 }
 
-// driver owns the one goroutine that uses the control plane, and reopens the
-// control plane after a storage error.
+// driver owns the one goroutine that uses the control plane. It queues the inputs, and runs the event loop in real time.
 type driver struct {
 	seat           seat.Index
 	openPlane      func() (controlPlane, error)
@@ -59,14 +56,14 @@ type driver struct {
 	droppedMessageCount, storageErrorCount atomic.Uint64
 
 	// The fields below belong to the goroutine. plane is nil after a storage error.
-	plane       controlPlane
-	lastError   error
-	failureTime time.Time
+	loop      *eventloop.Loop
+	plane     controlPlane
+	lastError error
 }
 
 func newDriver(self seat.Index, openPlane func() (controlPlane, error), logger *slog.Logger) *driver {
 	d := &driver{
-		seat: self, openPlane: openPlane, logger: logger, reopenInterval: defaultReopenInterval,
+		seat: self, openPlane: openPlane, logger: logger, reopenInterval: eventloop.ReopenInterval,
 		messages: make(chan member.Envelope, seat.Count*maxQueuedBytesPerPeer/minMessageCost),
 		calls:    make(chan func(controlPlane), maxQueuedCalls),
 		stopping: make(chan struct{}), stopped: make(chan struct{}),
@@ -77,25 +74,34 @@ func newDriver(self seat.Index, openPlane func() (controlPlane, error), logger *
 
 // tryOpenPlane opens the control plane. After an error, the running driver tries again.
 func (d *driver) tryOpenPlane() error {
+	d.loop = eventloop.New(eventloop.Config{
+		GetUptime: systemClock{}.GetUptime, OpenMember: d.openMember, OnFailure: d.handleFailure, ReopenInterval: d.reopenInterval,
+	})
+	return d.loop.OpenMember()
+}
+
+func (d *driver) openMember() (eventloop.Member, error) {
 	plane, err := d.openPlane()
 	if err != nil {
-		d.recordFailure(err)
-		return err
+		return nil, err
 	}
 	if d.lastError != nil {
 		d.logger.Info("reopened the stores")
 	}
 	d.plane = plane
 	d.publishStatus()
-	return nil
+	return plane, nil
 }
 
-func (d *driver) recordFailure(err error) {
+func (d *driver) handleFailure(err error) {
+	if d.plane != nil {
+		d.plane.Shutdown(err)
+	}
 	if d.lastError == nil || d.lastError.Error() != err.Error() {
 		d.logger.Error("storage failed; this node does not sign until its stores reopen", "error", err)
 	}
 	d.storageErrorCount.Add(1)
-	d.plane, d.lastError, d.failureTime = nil, err, time.Now()
+	d.plane, d.lastError = nil, err
 	d.publishStatus()
 }
 
@@ -109,19 +115,12 @@ func (d *driver) stop() {
 
 func (d *driver) run() {
 	defer close(d.stopped)
-	tickedAt, interval := time.Now(), member.TickInterval
-	timer := time.NewTimer(interval)
+	timer := time.NewTimer(0)
 	defer timer.Stop()
-	alwaysReady := make(chan struct{})
-	close(alwaysReady)
 	for {
-		var pendingWork chan struct{}
-		if d.flushPlane() {
-			pendingWork = alwaysReady
-		}
-		if interval != member.TickInterval && (d.plane == nil || !d.plane.IsIdle()) {
-			interval = member.TickInterval
-			timer.Reset(time.Until(tickedAt.Add(interval)))
+		timer.Reset(d.loop.RunIteration() - systemClock{}.GetUptime())
+		if d.plane != nil && time.Since(d.snapshot.Load().time) >= statusInterval {
+			d.publishStatus()
 		}
 		select {
 		case <-d.stopping:
@@ -129,11 +128,7 @@ func (d *driver) run() {
 				d.plane.Shutdown(nil)
 			}
 			return
-		case <-pendingWork:
 		case <-timer.C:
-			d.tickPlane()
-			tickedAt, interval = time.Now(), member.IdleTickInterval
-			timer.Reset(interval)
 		case envelope := <-d.messages:
 			d.deliverMessage(envelope)
 		case call := <-d.calls:
@@ -153,33 +148,6 @@ func (d *driver) drainInputs() {
 		default:
 			return
 		}
-	}
-}
-
-// flushPlane reports whether the control plane has more work without further input.
-func (d *driver) flushPlane() bool {
-	if d.plane == nil {
-		return false
-	}
-	hasMore, err := d.plane.Flush()
-	if err != nil {
-		d.plane.Shutdown(err)
-		d.recordFailure(err)
-		return false
-	}
-	if time.Since(d.snapshot.Load().time) >= statusInterval {
-		d.publishStatus()
-	}
-	return hasMore
-}
-
-func (d *driver) tickPlane() {
-	switch {
-	case d.plane != nil:
-		d.plane.Tick()
-	case time.Since(d.failureTime) >= d.reopenInterval:
-		// tryOpenPlane has recorded any error.
-		_ = d.tryOpenPlane()
 	}
 }
 

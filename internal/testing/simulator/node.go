@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -21,12 +22,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
 )
 
-const (
-	// reopenInterval is the delay after a storage error, as in package node.
-	reopenInterval = 3 * time.Second
-	// maxBusyFlushCount bounds the flushes that report more work in a row.
-	maxBusyFlushCount = 10_000
-)
+// maxBusyFlushCount bounds the flushes that report more work in a row.
+const maxBusyFlushCount = 10_000
 
 // Node is one machine. It wires the member and the signing service as package node does.
 type Node struct {
@@ -81,7 +78,14 @@ func (n *Node) StartWithTopology(signed *topology.Signed) {
 		Seat: n.Seat, Ring: n.Ring, Scheduler: p, Send: p.sendSigning, Logger: slog.New(markHandler{n}),
 		GetTopology: func() *topology.Topology { return n.topology.Topology },
 	})
-	p.runTask(n.runTick)
+	p.loop = eventloop.New(eventloop.Config{
+		GetUptime: p.GetUptime, OnFailure: p.handleStorageError, ReopenInterval: eventloop.ReopenInterval,
+		OpenMember: func() (eventloop.Member, error) {
+			err := n.openMember()
+			return n.Member, err
+		},
+	})
+	p.runTask(p.runIteration)
 }
 
 // Kill ends the process. Its unsynced writes stay in the cache. Faults that are
@@ -136,44 +140,36 @@ func (n *Node) GetStatus() member.Status {
 // GetState returns the state that the node reports for itself.
 func (n *Node) GetState() member.State { return n.GetStatus().Seats[n.Seat].State }
 
-func (n *Node) runTick() {
-	p := n.process
-	p.AfterFunc(member.TickInterval, n.runTick)
-	if p.skippedTime += member.TickInterval; n.Member != nil && n.Member.IsIdle() && p.skippedTime < member.IdleTickInterval {
-		return
-	}
-	if p.skippedTime = 0; n.Member != nil {
-		n.Member.Tick()
-	} else if n.group.now >= p.reopenAt {
-		n.handleStorageError(n.openMember())
-	}
-	n.ScheduleFlush()
-}
-
 // ScheduleFlush makes a running node call Member.Flush soon.
 func (n *Node) ScheduleFlush() {
 	if p := n.process; p != nil && !p.isFlushScheduled {
 		p.isFlushScheduled = true
-		p.AfterFunc(n.group.DrawDuration(time.Microsecond, max(n.MaxFlushDelay, time.Microsecond)), n.flushMember)
+		p.AfterFunc(n.group.DrawDuration(time.Microsecond, max(n.MaxFlushDelay, time.Microsecond)), p.runIteration)
 	}
 }
 
-func (n *Node) flushMember() {
-	p := n.process
-	if p.isFlushScheduled = false; n.Member == nil {
-		return
-	}
-	hasMore, err := n.Member.Flush()
+// runIteration runs the event loop once, and sets the timer of the next iteration.
+func (p *process) runIteration() {
+	n := p.node
+	p.isFlushScheduled = false
+	deadline := p.loop.RunIteration()
 	if n.process != p {
 		return
 	}
-	if p.busyFlushCount++; !hasMore {
-		p.busyFlushCount = 0
-	} else if p.busyFlushCount > maxBusyFlushCount {
-		n.group.Failf("busy loop: Flush of seat %d reported more work %d times in a row", n.Seat, p.busyFlushCount)
-	}
-	if n.handleStorageError(err); hasMore {
+	if deadline <= p.GetUptime() {
+		if p.busyFlushCount++; p.busyFlushCount > maxBusyFlushCount {
+			n.group.Failf("busy loop: Flush of seat %d reported more work %d times in a row", n.Seat, p.busyFlushCount)
+		}
 		n.ScheduleFlush()
+		return
+	}
+	if p.busyFlushCount = 0; deadline != p.deadline {
+		p.deadline = deadline
+		p.AfterFunc(deadline-p.GetUptime(), func() {
+			if p.deadline == deadline {
+				n.ScheduleFlush()
+			}
+		})
 	}
 }
 
@@ -213,8 +209,9 @@ func (n *Node) publishMemberKeys() {
 	}
 }
 
-func (n *Node) handleStorageError(err error) {
-	if err == nil {
+func (p *process) handleStorageError(err error) {
+	n := p.node
+	if n.process != p {
 		return
 	}
 	n.StorageError = err
@@ -223,7 +220,7 @@ func (n *Node) handleStorageError(err error) {
 		n.group.CountMark("kill during a write")
 		n.Kill()
 		return
-	case !n.process.isAlive():
+	case !p.isAlive():
 		return
 	case !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, shardstore.ErrIdentityMismatch):
 		n.group.checker.reportViolation("storage: seat %d failed with an error that was not injected: %v", n.Seat, err)
@@ -240,5 +237,5 @@ func (n *Node) handleStorageError(err error) {
 	if n.Keystore != nil {
 		n.group.requireNoError(n.Keystore.Close())
 	}
-	n.Member, n.Keystore, n.store, n.process.reopenAt = nil, nil, nil, n.group.now+reopenInterval
+	n.Member, n.Keystore, n.store = nil, nil, nil
 }

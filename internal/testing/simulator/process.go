@@ -3,6 +3,7 @@ package simulator
 import (
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/eventqueue"
@@ -17,12 +18,12 @@ type process struct {
 	isPaused           bool
 	backlog            []func()
 
-	// skippedTime is the time since the last Tick, which an idle member may postpone.
-	skippedTime      time.Duration
+	loop *eventloop.Loop
+	// deadline is the uptime at which the timer of the event loop fires.
+	deadline         time.Duration
 	isFlushScheduled bool
 	// busyFlushCount counts the consecutive flushes that reported more work.
 	busyFlushCount int
-	reopenAt       time.Duration
 	// client is the connection of the coordinating client, or nil.
 	client *signing.Client
 	calls  []*Call

@@ -253,10 +253,12 @@ type messageFault struct {
 
 // injectAtEachMessage runs an operation repeatedly, with the fault at its first,
 // second, ... message, until a run has fewer messages. run calls start when the operation begins.
+// The order of the messages varies between runs, so each expected kind that was missed gets a run of its own.
 func (c *cluster) injectAtEachMessage(fault messageFault, run func(start func(), isInjected func() bool)) {
 	c.t.Helper()
 	var kinds []string
-	for position := 0; len(kinds)*faultStride == position; position += faultStride {
+	// runOnce counts only the messages of selectedKind, unless that is empty.
+	runOnce := func(position int, selectedKind string) {
 		count := 0
 		run(func() {
 			c.Intercept = func(p *simulator.Packet) bool {
@@ -264,7 +266,7 @@ func (c *cluster) injectAtEachMessage(fault messageFault, run func(start func(),
 					return true
 				}
 				message := p.DecodeMessage()
-				if fault.isCounted != nil && !fault.isCounted(message) {
+				if fault.isCounted != nil && !fault.isCounted(message) || selectedKind != "" && getKind(message) != selectedKind {
 					return true
 				}
 				if count++; count <= position {
@@ -277,9 +279,17 @@ func (c *cluster) injectAtEachMessage(fault messageFault, run func(start func(),
 		}, func() bool { return count > position })
 		c.Intercept = nil
 	}
+	for position := 0; len(kinds)*faultStride == position; position += faultStride {
+		runOnce(position, "")
+	}
 	c.t.Logf("injected the fault at %d messages", len(kinds))
 	require.NotEmpty(c.t, kinds)
 	if faultStride == 1 {
+		for _, kind := range fault.expectedKinds {
+			if !slices.Contains(kinds, kind) {
+				runOnce(0, kind)
+			}
+		}
 		require.Subset(c.t, kinds, fault.expectedKinds)
 	}
 }
