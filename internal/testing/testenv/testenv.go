@@ -19,12 +19,15 @@ func HasRaceDetector() bool {
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
+// requireVectorsVariable names the environment variable that CI sets, so that no test of the vectors is skipped.
+const requireVectorsVariable = "DILMUN_REQUIRE_VECTORS"
+
 // ReadVectors returns a file of ../shared/vectors, relative to the root of the
-// module. It skips the test if the file is absent.
+// module. If the file is absent, it skips the test, or fails it under requireVectorsVariable.
 func ReadVectors(t testing.TB, name string) []byte {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join(findModuleRoot(t), "../shared/vectors", name))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && os.Getenv(requireVectorsVariable) == "" {
 		t.Skipf("../shared/vectors/%s is absent", name)
 	}
 	require.NoError(t, err)
