@@ -25,7 +25,7 @@ func TestUsageErrorsNameTheCauseAndTheRemedy(t *testing.T) {
 		"sign K --message-hex abc":                 "even number of hex digits",
 		"sign K --message-file long":               "more than 65536 bytes",
 		"sign K --message-hex 00 --path 44'/0":     "hardened",
-		"sign K --message-hex 00 --owner-key long": "no PEM block",
+		"sign K --message-hex 00 --owner-key long": "does not hold an Ed25519 or P-256 private key",
 		"cluster up --dir c --nodes 8":             "multiple of 7",
 		"cluster up --dir c --nodes 0":             "multiple of 7",
 		"cluster up --dir c --refresh-interval 0s": "at least 1s",

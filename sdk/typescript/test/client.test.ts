@@ -38,7 +38,7 @@ for (const scheme of SCHEMES) {
         assert.equal(signature.signers.length, 4);
         assert.deepEqual(key.derivePublicKey({ path, taproot, merkleRoot }), signature.publicKey);
         assert.deepEqual(key.deriveAddresses({ path, merkleRoot, bitcoinPrefix: "tb" }), expected.addresses);
-        if (scheme !== "ed25519") assert.equal(key.formatXpub(path), expected.xpub);
+        if (scheme !== "ed25519") assert.equal(key.formatXpub(path, { bitcoinPrefix: "tb" }), expected.xpub);
       }
     }
   });
