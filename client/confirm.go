@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -15,8 +16,10 @@ import (
 
 // keyReport is one member's answer to a request that returns keys.
 type keyReport struct {
-	keys   []Key
-	digest [32]byte
+	keys []Key
+	// rejection replaces keys if the member reports that the log has rejected a change.
+	rejection *Error
+	digest    [32]byte
 	// attestedBy is the member key that signed digest, or zero.
 	attestedBy roster.Key
 }
@@ -25,23 +28,29 @@ type keyReport struct {
 type keySender func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error)
 
 // fetchConfirmedKeys sends an authorized, idempotent request to members until 4
-// attest the same keys. At most 3 members are corrupt, so one of the 4 is
+// attest the same keys or the same rejection. At most 3 members are corrupt, so one of the 4 is
 // honest; and one of them has applied every acknowledged change.
 //
 // With the error it returns the unconfirmed keys of the highest epoch, if any.
+// The outcome of a change is unknown after any error but an attested rejection.
 func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, hasAlternative bool, send keySender) ([]Key, error) {
 	statement := request.BuildStatement(c.topology.Load().ClusterID)
 	var reports [seat.Count]*keyReport
-	var confirmed, newest []Key
-	_, err := runCall(ctx, c, request, routing.Call[*keyReport]{
+	var confirmed *keyReport
+	var newest []Key
+	last, err := runCall(ctx, c, request, routing.Call[*keyReport]{
 		HasAlternative: hasAlternative,
 		Send: func(ctx context.Context, node *routing.Node) (*keyReport, error) {
 			messages, attestation, err := send(ctx, node)
-			if err != nil {
-				return nil, err
+			report := &keyReport{}
+			if err == nil {
+				report.digest = apiwire.DigestKeys(statement, messages)
+				report.keys, err = decodeRequestedKeys(request, messages)
+			} else if failure := apiwire.DecodeError(err); failure.Attestation != nil && request.Operation.IsChange() {
+				report.digest, report.rejection = apiwire.DigestRejection(statement, failure.Code), failure.WithOutcome(apierror.OutcomeRejected)
+				attestation, err = apiwire.EncodeAttestation(failure.Attestation), nil
 			}
-			report := &keyReport{digest: apiwire.DigestKeys(statement, messages)}
-			if report.keys, err = decodeRequestedKeys(request, messages); err != nil {
+			if err != nil {
 				return nil, err
 			}
 			if attestation != nil && c.onlyNode == nil {
@@ -50,7 +59,7 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 			return report, err
 		},
 		Collect: func(node *routing.Node, report *keyReport) (missingCount int) {
-			if newest == nil || report.keys[0].Epoch > newest[0].Epoch {
+			if report.rejection == nil && (newest == nil || report.keys[0].Epoch > newest[0].Epoch) {
 				newest = report.keys
 			}
 			if c.onlyNode != nil {
@@ -61,10 +70,19 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 			return missingCount
 		},
 	})
-	if err != nil || c.onlyNode != nil {
+	if err != nil {
+		if request.Operation.IsChange() {
+			err = apierror.SetOutcome(err, apierror.OutcomeUnknown)
+		}
 		return newest, err
 	}
-	return confirmed, nil
+	if c.onlyNode != nil {
+		confirmed = last
+	}
+	if confirmed.rejection != nil {
+		return nil, confirmed.rejection
+	}
+	return confirmed.keys, nil
 }
 
 // verifyAttestation returns the member key that signed digest, or the zero key
@@ -83,10 +101,10 @@ func (c *Client) verifyAttestation(ctx context.Context, group uint16, node *rout
 	return roster.Key{}, errors.New("the attestation is not signed by the node's member key")
 }
 
-// countAttestations returns the keys that 4 members attest, or how many attestations
+// countAttestations returns the report that 4 members attest, or how many attestations
 // the best candidate lacks. Only the keys of one roster count: member keys that
 // were stolen at different times must not add up to a quorum.
-func countAttestations(reports *[seat.Count]*keyReport, current Roster) (confirmed []Key, missingCount int) {
+func countAttestations(reports *[seat.Count]*keyReport, current Roster) (confirmed *keyReport, missingCount int) {
 	attested := seat.Full.Filter(func(i seat.Index) bool { return reports[i] != nil && reports[i].attestedBy == current.Keys[i] })
 	missingCount = seat.Threshold
 	for candidate := range attested.All() {
@@ -94,11 +112,12 @@ func countAttestations(reports *[seat.Count]*keyReport, current Roster) (confirm
 		if missingCount = min(missingCount, seat.Threshold-matching.GetSize()); missingCount > 0 {
 			continue
 		}
-		confirmed = reports[candidate].keys
-		for k := range confirmed {
-			confirmed[k].IsConfirmed = true
+		confirmed = reports[candidate]
+		for k := range confirmed.keys {
+			key := &confirmed.keys[k]
+			key.IsConfirmed = true
 			for i := range matching.All() {
-				confirmed[k].Epoch = max(confirmed[k].Epoch, reports[i].keys[k].Epoch)
+				key.Epoch = max(key.Epoch, reports[i].keys[k].Epoch)
 			}
 		}
 		return confirmed, 0

@@ -32,3 +32,7 @@ const (
 // GetErrorCode returns the code of the Error in err's chain. It returns the
 // empty code for nil, and CodeInternal for an error without a code.
 func GetErrorCode(err error) Code { return apierror.GetCode(err) }
+
+// IsRejected reports whether err is the final error of a change: the change has not
+// taken effect and never will. After any other error, whatever its code, the outcome is unknown.
+func IsRejected(err error) bool { return apierror.IsRejected(err) }

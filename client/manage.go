@@ -44,7 +44,8 @@ func (c *Client) authorizeForKey(ctx context.Context, keyID string, request *aut
 // updateKey returns once 4 members attest the changed record.
 func (c *Client) updateKey(ctx context.Context, keyID string, request *auth.Request, owner crypto.Signer) (*Key, error) {
 	if err := c.authorizeForKey(ctx, keyID, request, owner); err != nil {
-		return nil, err
+		// Nothing has been sent.
+		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
 	}
 	keys, err := c.fetchConfirmedKeys(ctx, request, false, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
 		response, err := apiwire.SendUpdateKey(ctx, node.Keys, request)

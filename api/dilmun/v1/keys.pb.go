@@ -112,7 +112,12 @@ type ErrorDetail struct {
 	// A stable name, such as "key_not_found".
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// Whether the same request may succeed later or on another node.
-	Retryable     bool `protobuf:"varint,2,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Retryable bool `protobuf:"varint,2,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	// For a change, "rejected" if the signed request has not taken effect and never
+	// will, and otherwise "unknown", which is always retryable.
+	Outcome string `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// The member's signature of a rejection by its group's log.
+	Attestation   *Attestation `protobuf:"bytes,4,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +164,20 @@ func (x *ErrorDetail) GetRetryable() bool {
 		return x.Retryable
 	}
 	return false
+}
+
+func (x *ErrorDetail) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *ErrorDetail) GetAttestation() *Attestation {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
 }
 
 // Key is the public record of a key.
@@ -277,7 +296,7 @@ func (x *Key) GetHasOddY() bool {
 	return false
 }
 
-// Attestation is a member's signature of the keys in a response, bound to the request.
+// Attestation is a member's signature of the keys in a response or of a rejection, bound to the request.
 type Attestation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node that signed.
@@ -1193,10 +1212,12 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\"\n" +
 	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12'\n" +
-	"\x0fowner_signature\x18\x05 \x01(\fR\x0eownerSignature\"?\n" +
+	"\x0fowner_signature\x18\x05 \x01(\fR\x0eownerSignature\"\x93\x01\n" +
 	"\vErrorDetail\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1c\n" +
-	"\tretryable\x18\x02 \x01(\bR\tretryable\"\xf2\x01\n" +
+	"\tretryable\x18\x02 \x01(\bR\tretryable\x12\x18\n" +
+	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x128\n" +
+	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"\xf2\x01\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\tR\x06scheme\x12\x1d\n" +
@@ -1330,50 +1351,51 @@ var file_dilmun_v1_keys_proto_goTypes = []any{
 	nil,                        // 17: dilmun.v1.GetKeyResponse.AddressesEntry
 }
 var file_dilmun_v1_keys_proto_depIdxs = []int32{
-	0,  // 0: dilmun.v1.CreateKeysRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 1: dilmun.v1.CreateKeysResponse.keys:type_name -> dilmun.v1.Key
-	3,  // 2: dilmun.v1.CreateKeysResponse.attestation:type_name -> dilmun.v1.Attestation
-	0,  // 3: dilmun.v1.GetKeyRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 4: dilmun.v1.GetKeyResponse.key:type_name -> dilmun.v1.Key
-	3,  // 5: dilmun.v1.GetKeyResponse.attestation:type_name -> dilmun.v1.Attestation
-	17, // 6: dilmun.v1.GetKeyResponse.addresses:type_name -> dilmun.v1.GetKeyResponse.AddressesEntry
-	0,  // 7: dilmun.v1.ListKeysRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 8: dilmun.v1.ListKeysResponse.keys:type_name -> dilmun.v1.Key
-	0,  // 9: dilmun.v1.SignRequest.authorization:type_name -> dilmun.v1.Authorization
-	10, // 10: dilmun.v1.SignBatchRequest.requests:type_name -> dilmun.v1.SignRequest
-	14, // 11: dilmun.v1.SignBatchResponse.results:type_name -> dilmun.v1.SignResult
-	11, // 12: dilmun.v1.SignResult.response:type_name -> dilmun.v1.SignResponse
-	1,  // 13: dilmun.v1.SignResult.error:type_name -> dilmun.v1.ErrorDetail
-	0,  // 14: dilmun.v1.UpdateKeyRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 15: dilmun.v1.UpdateKeyResponse.key:type_name -> dilmun.v1.Key
-	3,  // 16: dilmun.v1.UpdateKeyResponse.attestation:type_name -> dilmun.v1.Attestation
-	4,  // 17: dilmun.v1.KeyService.CreateKeys:input_type -> dilmun.v1.CreateKeysRequest
-	6,  // 18: dilmun.v1.KeyService.GetKey:input_type -> dilmun.v1.GetKeyRequest
-	8,  // 19: dilmun.v1.KeyService.ListKeys:input_type -> dilmun.v1.ListKeysRequest
-	10, // 20: dilmun.v1.KeyService.Sign:input_type -> dilmun.v1.SignRequest
-	12, // 21: dilmun.v1.KeyService.SignBatch:input_type -> dilmun.v1.SignBatchRequest
-	15, // 22: dilmun.v1.KeyService.RefreshKey:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 23: dilmun.v1.KeyService.DisableKey:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 24: dilmun.v1.KeyService.EnableKey:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 25: dilmun.v1.KeyService.ScheduleDeletion:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 26: dilmun.v1.KeyService.CancelDeletion:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 27: dilmun.v1.KeyService.SetOwner:input_type -> dilmun.v1.UpdateKeyRequest
-	5,  // 28: dilmun.v1.KeyService.CreateKeys:output_type -> dilmun.v1.CreateKeysResponse
-	7,  // 29: dilmun.v1.KeyService.GetKey:output_type -> dilmun.v1.GetKeyResponse
-	9,  // 30: dilmun.v1.KeyService.ListKeys:output_type -> dilmun.v1.ListKeysResponse
-	11, // 31: dilmun.v1.KeyService.Sign:output_type -> dilmun.v1.SignResponse
-	13, // 32: dilmun.v1.KeyService.SignBatch:output_type -> dilmun.v1.SignBatchResponse
-	16, // 33: dilmun.v1.KeyService.RefreshKey:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 34: dilmun.v1.KeyService.DisableKey:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 35: dilmun.v1.KeyService.EnableKey:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 36: dilmun.v1.KeyService.ScheduleDeletion:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 37: dilmun.v1.KeyService.CancelDeletion:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 38: dilmun.v1.KeyService.SetOwner:output_type -> dilmun.v1.UpdateKeyResponse
-	28, // [28:39] is the sub-list for method output_type
-	17, // [17:28] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 0: dilmun.v1.ErrorDetail.attestation:type_name -> dilmun.v1.Attestation
+	0,  // 1: dilmun.v1.CreateKeysRequest.authorization:type_name -> dilmun.v1.Authorization
+	2,  // 2: dilmun.v1.CreateKeysResponse.keys:type_name -> dilmun.v1.Key
+	3,  // 3: dilmun.v1.CreateKeysResponse.attestation:type_name -> dilmun.v1.Attestation
+	0,  // 4: dilmun.v1.GetKeyRequest.authorization:type_name -> dilmun.v1.Authorization
+	2,  // 5: dilmun.v1.GetKeyResponse.key:type_name -> dilmun.v1.Key
+	3,  // 6: dilmun.v1.GetKeyResponse.attestation:type_name -> dilmun.v1.Attestation
+	17, // 7: dilmun.v1.GetKeyResponse.addresses:type_name -> dilmun.v1.GetKeyResponse.AddressesEntry
+	0,  // 8: dilmun.v1.ListKeysRequest.authorization:type_name -> dilmun.v1.Authorization
+	2,  // 9: dilmun.v1.ListKeysResponse.keys:type_name -> dilmun.v1.Key
+	0,  // 10: dilmun.v1.SignRequest.authorization:type_name -> dilmun.v1.Authorization
+	10, // 11: dilmun.v1.SignBatchRequest.requests:type_name -> dilmun.v1.SignRequest
+	14, // 12: dilmun.v1.SignBatchResponse.results:type_name -> dilmun.v1.SignResult
+	11, // 13: dilmun.v1.SignResult.response:type_name -> dilmun.v1.SignResponse
+	1,  // 14: dilmun.v1.SignResult.error:type_name -> dilmun.v1.ErrorDetail
+	0,  // 15: dilmun.v1.UpdateKeyRequest.authorization:type_name -> dilmun.v1.Authorization
+	2,  // 16: dilmun.v1.UpdateKeyResponse.key:type_name -> dilmun.v1.Key
+	3,  // 17: dilmun.v1.UpdateKeyResponse.attestation:type_name -> dilmun.v1.Attestation
+	4,  // 18: dilmun.v1.KeyService.CreateKeys:input_type -> dilmun.v1.CreateKeysRequest
+	6,  // 19: dilmun.v1.KeyService.GetKey:input_type -> dilmun.v1.GetKeyRequest
+	8,  // 20: dilmun.v1.KeyService.ListKeys:input_type -> dilmun.v1.ListKeysRequest
+	10, // 21: dilmun.v1.KeyService.Sign:input_type -> dilmun.v1.SignRequest
+	12, // 22: dilmun.v1.KeyService.SignBatch:input_type -> dilmun.v1.SignBatchRequest
+	15, // 23: dilmun.v1.KeyService.RefreshKey:input_type -> dilmun.v1.UpdateKeyRequest
+	15, // 24: dilmun.v1.KeyService.DisableKey:input_type -> dilmun.v1.UpdateKeyRequest
+	15, // 25: dilmun.v1.KeyService.EnableKey:input_type -> dilmun.v1.UpdateKeyRequest
+	15, // 26: dilmun.v1.KeyService.ScheduleDeletion:input_type -> dilmun.v1.UpdateKeyRequest
+	15, // 27: dilmun.v1.KeyService.CancelDeletion:input_type -> dilmun.v1.UpdateKeyRequest
+	15, // 28: dilmun.v1.KeyService.SetOwner:input_type -> dilmun.v1.UpdateKeyRequest
+	5,  // 29: dilmun.v1.KeyService.CreateKeys:output_type -> dilmun.v1.CreateKeysResponse
+	7,  // 30: dilmun.v1.KeyService.GetKey:output_type -> dilmun.v1.GetKeyResponse
+	9,  // 31: dilmun.v1.KeyService.ListKeys:output_type -> dilmun.v1.ListKeysResponse
+	11, // 32: dilmun.v1.KeyService.Sign:output_type -> dilmun.v1.SignResponse
+	13, // 33: dilmun.v1.KeyService.SignBatch:output_type -> dilmun.v1.SignBatchResponse
+	16, // 34: dilmun.v1.KeyService.RefreshKey:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 35: dilmun.v1.KeyService.DisableKey:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 36: dilmun.v1.KeyService.EnableKey:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 37: dilmun.v1.KeyService.ScheduleDeletion:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 38: dilmun.v1.KeyService.CancelDeletion:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 39: dilmun.v1.KeyService.SetOwner:output_type -> dilmun.v1.UpdateKeyResponse
+	29, // [29:40] is the sub-list for method output_type
+	18, // [18:29] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_keys_proto_init() }

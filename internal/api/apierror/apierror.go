@@ -5,6 +5,7 @@ package apierror
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // Code classifies an error. Its value is its name on the wire.
@@ -63,11 +64,61 @@ func (c Code) IsRetryable() bool {
 // String returns the name of the code.
 func (c Code) String() string { return string(c) }
 
+// Outcome says what became of a change that failed. It is empty for any other request.
+type Outcome string
+
+// The outcomes of a failed change.
+const (
+	// OutcomeRejected is final: the signed request has not taken effect and never will.
+	OutcomeRejected Outcome = "rejected"
+	// OutcomeUnknown is not final: the request may have taken effect, or may still do so.
+	OutcomeUnknown Outcome = "unknown"
+)
+
+// Attestation is a member's signature of a rejection.
+type Attestation struct {
+	Node          uint32
+	RosterVersion uint64
+	Signature     []byte
+}
+
 // Error is a failure with a code. Its message reaches the client, so it must
 // contain no secret.
 type Error struct {
 	Code    Code
 	Message string
+	Outcome Outcome
+	// Attestation is set by a member that reports a rejection by its group's log.
+	Attestation *Attestation
+}
+
+// unknownOutcomeNote ends the message of an error with OutcomeUnknown.
+const unknownOutcomeNote = " (the outcome is unknown: the change may have taken effect, or may still do so)"
+
+// WithOutcome returns a copy of e with the given outcome.
+func (e *Error) WithOutcome(outcome Outcome) *Error {
+	marked := &Error{Code: e.Code, Message: strings.ReplaceAll(e.Message, unknownOutcomeNote, ""), Outcome: outcome}
+	if outcome == OutcomeUnknown {
+		marked.Message += unknownOutcomeNote
+	}
+	return marked
+}
+
+// IsRetryable reports whether the request may succeed later or on another node.
+func (e *Error) IsRetryable() bool { return e.Code.IsRetryable() || e.Outcome == OutcomeUnknown }
+
+// SetOutcome returns the Error in err's chain with the given outcome, or err if there is none.
+func SetOutcome(err error, outcome Outcome) error {
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded.WithOutcome(outcome)
+	}
+	return err
+}
+
+// IsRejected reports whether err is the final error of a change.
+func IsRejected(err error) bool {
+	coded, ok := errors.AsType[*Error](err)
+	return ok && coded.Outcome == OutcomeRejected
 }
 
 // New returns an Error whose message is formatted as by fmt.Sprintf.

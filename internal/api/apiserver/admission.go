@@ -24,7 +24,14 @@ const (
 // last, so that nobody can use up the limit of a credential without its key.
 func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage, start time.Time) (*auth.Request, error) {
 	request, err := apiwire.DecodeRequest(operation, message)
+	if err == nil {
+		err = request.Validate()
+	}
 	if err != nil {
+		if operation.IsChange() {
+			// No member accepts a malformed request, in any state.
+			err = apierror.SetOutcome(err, apierror.OutcomeRejected)
+		}
 		return nil, err
 	}
 	current, err := s.verifyCredential(ctx, request, start)
@@ -41,15 +48,20 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 }
 
 // verifyCredential returns a topology under which the request's credential is
-// valid. A refusal is final, so it first waits until credentialWaitTime after start for a newer
+// valid. Clients give up on a refusal, so it first waits until credentialWaitTime after start for a newer
 // topology: a node that was paused or cut off learns of a new credential, key or
 // role from its peers within that time. It verifies once per topology version.
 // A call beyond maxCredentialWaitCount does not wait, so its error is retryable.
 func (s *Server) verifyCredential(ctx context.Context, request *auth.Request, start time.Time) (*topology.Signed, error) {
+	verify := request.VerifyCredential
+	if request.Operation.IsChange() {
+		// The log checks the role, so that its refusal still holds after the role is granted.
+		verify = request.Authenticate
+	}
 	current := s.config.Backend.GetTopology()
-	err := request.VerifyCredential(current.Topology)
-	if err == nil || apierror.GetCode(err) == apierror.InvalidArgument {
-		return current, err
+	err := verify(current.Topology)
+	if err == nil {
+		return current, nil
 	}
 	defer s.credentialWaitCount.Add(-1)
 	if s.credentialWaitCount.Add(1) > maxCredentialWaitCount {
@@ -61,7 +73,7 @@ func (s *Server) verifyCredential(ctx context.Context, request *auth.Request, st
 	// After a timeout, err is the refusal under the newest topology.
 	_ = wait.Until(ctx, credentialWaitTime/10, func() (bool, error) {
 		if newest := s.config.Backend.GetTopology(); newest.Version != current.Version {
-			current, err = newest, request.VerifyCredential(newest.Topology)
+			current, err = newest, verify(newest.Topology)
 		}
 		return err == nil, nil
 	})

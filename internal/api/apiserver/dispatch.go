@@ -70,6 +70,9 @@ func (s *Server) recordOutcome(ctx context.Context, operation auth.Operation, st
 		return ctx.Err()
 	}
 	failure := apiwire.DecodeError(err)
+	if operation.IsChange() && failure.Outcome != apierror.OutcomeRejected {
+		failure = failure.WithOutcome(apierror.OutcomeUnknown)
+	}
 	s.metrics.recordRequest(operation, string(failure.Code), 0)
 	if failure.Code == apierror.Internal {
 		s.config.Logger.Error("API request failed", "operation", operation.String(), "error", err)
@@ -106,7 +109,7 @@ func (h handler[Response]) routeRequest(ctx context.Context, s *Server, request 
 	}
 	if group == s.group {
 		response, err := h.serve(ctx, request)
-		if err == nil || isDirect(ctx) || !mayBeStale(request.Operation, err) {
+		if err == nil || isDirect(ctx) || !mayBeStale(err) {
 			return response, err
 		}
 	} else if isDirect(ctx) {
@@ -127,11 +130,8 @@ func isDirect(ctx context.Context) bool {
 }
 
 // mayBeStale reports whether a member with a longer log could answer differently.
-// A denial of Sign is not stale: 4 signers gave it, and every change is on one of them.
-func mayBeStale(operation auth.Operation, err error) bool {
-	code := apiwire.DecodeError(err).Code
-	return code == apierror.Unavailable || operation != auth.Sign && (code == apierror.KeyDisabled || code == apierror.PermissionDenied)
-}
+// A denial is not stale: the log or 4 signers gave it, and every change is on one of them.
+func mayBeStale(err error) bool { return apiwire.DecodeError(err).Code == apierror.Unavailable }
 
 // findKey returns this member's record of a key. If the slot is unassigned
 // here, the member may be lagging, so it asks its peers. It returns Unavailable

@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
 )
@@ -24,10 +25,25 @@ type keyService struct{ *Server }
 // attestKeys returns nil if this member cannot attest. The keys are still
 // useful to a client that trusts the node, and the SDK asks another member.
 func (s *Server) attestKeys(ctx context.Context, request *auth.Request, keys []*dilmunv1.Key) *dilmunv1.Attestation {
+	return s.attestDigest(ctx, apiwire.DigestKeys(request.BuildStatement(s.config.Backend.GetTopology().ClusterID), keys))
+}
+
+// submitChange runs a request through the group's log, and attests a rejection.
+func (s *Server) submitChange(ctx context.Context, request *auth.Request) ([]keyring.Key, error) {
+	keys, err := s.config.Backend.Submit(ctx, request)
+	if !apierror.IsRejected(err) {
+		return keys, err
+	}
+	rejection := *apiwire.DecodeError(err)
+	digest := apiwire.DigestRejection(request.BuildStatement(s.config.Backend.GetTopology().ClusterID), rejection.Code)
+	rejection.Attestation = apiwire.DecodeAttestation(s.attestDigest(ctx, digest))
+	return nil, &rejection
+}
+
+func (s *Server) attestDigest(ctx context.Context, digest [32]byte) *dilmunv1.Attestation {
 	ctx, cancel := context.WithTimeout(ctx, attestTimeout)
 	defer cancel()
-	statement := request.BuildStatement(s.config.Backend.GetTopology().ClusterID)
-	rosterVersion, signature, err := s.config.Backend.Attest(ctx, apiwire.DigestKeys(statement, keys))
+	rosterVersion, signature, err := s.config.Backend.Attest(ctx, digest)
 	if err != nil {
 		return nil
 	}
@@ -39,7 +55,7 @@ func (s keyService) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeys
 }
 
 func (s *Server) serveCreateKeys(ctx context.Context, request *auth.Request) (*dilmunv1.CreateKeysResponse, error) {
-	keys, err := s.config.Backend.Submit(ctx, request)
+	keys, err := s.submitChange(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -152,10 +168,7 @@ func (s *Server) handleUpdate(ctx context.Context, operation auth.Operation, mes
 }
 
 func (s *Server) serveUpdate(ctx context.Context, request *auth.Request) (*dilmunv1.UpdateKeyResponse, error) {
-	if _, err := s.findKey(ctx, request.KeyID); err != nil {
-		return nil, err
-	}
-	keys, err := s.config.Backend.Submit(ctx, request)
+	keys, err := s.submitChange(ctx, request)
 	if err != nil {
 		return nil, err
 	}

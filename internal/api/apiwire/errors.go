@@ -10,6 +10,7 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 )
 
 var connectCodes = map[apierror.Code]connect.Code{
@@ -37,7 +38,8 @@ func EncodeError(err *apierror.Error) *connect.Error {
 		code = connect.CodeInternal
 	}
 	encoded := connect.NewError(code, errors.New(strings.ToValidUTF8(err.Message, "?")))
-	if detail, detailErr := connect.NewErrorDetail(&dilmunv1.ErrorDetail{Code: string(err.Code), Retryable: err.Code.IsRetryable()}); detailErr == nil {
+	message := &dilmunv1.ErrorDetail{Code: string(err.Code), Retryable: err.IsRetryable(), Outcome: string(err.Outcome), Attestation: EncodeAttestation(err.Attestation)}
+	if detail, detailErr := connect.NewErrorDetail(message); detailErr == nil {
 		encoded.AddDetail(detail)
 	}
 	return encoded
@@ -54,10 +56,35 @@ func DecodeError(err error) *apierror.Error {
 		for _, detail := range encoded.Details() {
 			value, _ := detail.Value()
 			if known, ok := value.(*dilmunv1.ErrorDetail); ok && known.GetCode() != "" {
-				return &apierror.Error{Code: apierror.Code(known.GetCode()), Message: encoded.Message()}
+				return &apierror.Error{
+					Code: apierror.Code(known.GetCode()), Message: encoded.Message(),
+					Outcome: apierror.Outcome(known.GetOutcome()), Attestation: DecodeAttestation(known.GetAttestation()),
+				}
 			}
 		}
 		return &apierror.Error{Code: apierror.Unavailable, Message: encoded.Message()}
 	}
 	return &apierror.Error{Code: apierror.Unavailable, Message: err.Error()}
+}
+
+// EncodeAttestation converts an attestation, which may be nil.
+func EncodeAttestation(a *apierror.Attestation) *dilmunv1.Attestation {
+	if a == nil {
+		return nil
+	}
+	return &dilmunv1.Attestation{Node: a.Node, RosterVersion: a.RosterVersion, Signature: a.Signature}
+}
+
+// DecodeAttestation converts an attestation, which may be nil.
+func DecodeAttestation(a *dilmunv1.Attestation) *apierror.Attestation {
+	if a == nil {
+		return nil
+	}
+	return &apierror.Attestation{Node: a.GetNode(), RosterVersion: a.GetRosterVersion(), Signature: a.GetSignature()}
+}
+
+// DigestRejection returns what a member signs to attest that its group's log has
+// rejected the request with the given statement.
+func DigestRejection(statement []byte, code apierror.Code) [32]byte {
+	return codec.ComputeDigest("rejection-attestation", statement, code)
 }

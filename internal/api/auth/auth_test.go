@@ -51,7 +51,7 @@ func listSignedRequests(t testing.TB) map[auth.Operation]auth.Request {
 		auth.RefreshKey:       {KeyID: sampleID},
 		auth.DisableKey:       {KeyID: sampleID},
 		auth.EnableKey:        {KeyID: sampleID},
-		auth.ScheduleDeletion: {KeyID: sampleID, DeletionDelayMS: 5000},
+		auth.ScheduleDeletion: {KeyID: sampleID, DeletionDelayMS: 300_000},
 		auth.CancelDeletion:   {KeyID: sampleID},
 		auth.SetOwner:         {KeyID: sampleID, Owner: owner},
 		auth.GetStatus:        {},

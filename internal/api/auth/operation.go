@@ -74,6 +74,11 @@ func (o Operation) String() string {
 	return operationRules[o].name
 }
 
+// IsChange reports whether the operation goes through the group's log.
+func (o Operation) IsChange() bool {
+	return o.IsValid() && o != Sign && operationRules[o].role != topology.RoleRead
+}
+
 // RequiresOwner reports whether the operation needs the signature of the key's
 // owner, if the key has one. An operator can disable a key alone, but cannot
 // use it, transfer it or destroy it.

@@ -7,6 +7,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"math/bits"
 	"time"
@@ -25,7 +26,7 @@ const (
 	MaxIdentifierLength = 128
 	// MaxLifetime bounds how far in the future a request may expire.
 	MaxLifetime      = 5 * time.Minute
-	MinDeletionDelay = time.Second
+	MinDeletionDelay = 5 * time.Minute
 	MaxDeletionDelay = 365 * 24 * time.Hour
 )
 
@@ -95,9 +96,10 @@ func newInvalidArgument(format string, args ...any) error {
 
 // Validate checks the presence, size and range of every field. It verifies no signature.
 func (r *Request) Validate() error {
-	if err := r.ValidateBody(); err != nil {
-		return err
-	}
+	return cmp.Or(r.ValidateBody(), r.validateAuthorization())
+}
+
+func (r *Request) validateAuthorization() error {
 	if !isIdentifier(r.CredentialID) {
 		return apierror.New(apierror.Unauthenticated,
 			"credential_id must be 1 to %d printable ASCII characters without spaces", MaxIdentifierLength)
@@ -136,7 +138,7 @@ func (r *Request) ValidateBody() error {
 		return r.validateSign()
 	case ScheduleDeletion:
 		if minimum, maximum := MinDeletionDelay.Milliseconds(), MaxDeletionDelay.Milliseconds(); r.DeletionDelayMS < minimum || r.DeletionDelayMS > maximum {
-			return newInvalidArgument("deletion_delay_ms is %d, expected %d to %d", r.DeletionDelayMS, minimum, maximum)
+			return newInvalidArgument("deletion_delay_ms is %d, expected %d (5 minutes) to %d (365 days)", r.DeletionDelayMS, minimum, maximum)
 		}
 	case SetOwner:
 		return r.Owner.Validate()

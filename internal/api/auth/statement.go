@@ -102,13 +102,24 @@ func (r *Request) Sign(clusterID, credentialID string, key ed25519.PrivateKey) {
 // credentialTables speeds up the signature checks of the topology's credentials.
 var credentialTables edverify.Cache
 
-// VerifyCredential checks the request's shape, the credential's signature and
-// its role. The result depends on no clock.
+// VerifyCredential is Authenticate and CheckRole. The result depends on no clock.
 func (r *Request) VerifyCredential(t *topology.Topology) error {
+	if err := r.Authenticate(t); err != nil {
+		return err
+	}
+	return r.CheckRole(t)
+}
+
+// Authenticate checks the request's shape and the credential's signature.
+func (r *Request) Authenticate(t *topology.Topology) error {
 	// The statement is unambiguous only for a valid request.
 	if err := r.Validate(); err != nil {
 		return err
 	}
+	return r.verifySignature(t)
+}
+
+func (r *Request) verifySignature(t *topology.Topology) error {
 	credential, err := findCredential(t, r.CredentialID)
 	if err != nil {
 		return err
@@ -116,6 +127,15 @@ func (r *Request) VerifyCredential(t *topology.Topology) error {
 	if !credentialTables.Verify(credential.PublicKey, r.BuildStatement(t.ClusterID), r.Signature) {
 		return apierror.New(apierror.Unauthenticated,
 			"the signature of credential %q does not match the request; check the private key, the cluster ID and the signed statement", r.CredentialID)
+	}
+	return nil
+}
+
+// CheckRole checks that the credential of a valid request has the role for its operation.
+func (r *Request) CheckRole(t *topology.Topology) error {
+	credential, err := findCredential(t, r.CredentialID)
+	if err != nil {
+		return err
 	}
 	return checkRole(credential, r.Operation)
 }

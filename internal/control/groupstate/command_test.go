@@ -100,13 +100,13 @@ func TestAnotherSeatCannotBlockARotation(t *testing.T) {
 func TestCreationIsRememberedPermanently(t *testing.T) {
 	f := newFixture(t, testScope)
 	request := auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: exchangetest.SlotCount, RequestID: "creation"}
-	require.Equal(t, apierror.NoCapacity, apierror.GetCode(f.requireNoEffect(nil, f.buildRequest(request))))
+	f.requireRejection(apierror.NoCapacity, f.buildRequest(request))
 	request.Count = 1
 	// Of two copies in one entry, one takes effect.
 	first := f.buildRequest(request)
 	require.Len(t, f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{first, first})).Errors, 1)
 	f.runTicks(30*day, seat.Full)
-	require.ErrorIs(t, f.requireNoEffect(nil, f.buildRequest(request)), groupstate.ErrAlreadyApplied)
+	require.ErrorIs(t, f.requireNoEffect(nil, f.buildRequest(request)), groupstate.ErrAlreadyDecided)
 	require.Len(t, f.State.Shards[0].Slots, 2)
 
 	outcome := f.State.Outcomes[groupstate.GetRequestKey(first.Request)]
@@ -119,10 +119,15 @@ func TestReplayedDisableNeverUndoesALaterEnable(t *testing.T) {
 	f := newFixture(t, testScope)
 	disable := f.buildRequest(auth.Request{Operation: auth.DisableKey, KeyID: f.keyID})
 	f.requireCommands(disable, f.buildRequest(auth.Request{Operation: auth.EnableKey, KeyID: f.keyID}))
-	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyApplied)
+	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyDecided)
 	f.runTicks(time.Hour, seat.Full)
 	require.Len(t, f.State.Outcomes, 1)
-	require.Equal(t, apierror.RequestExpired, apierror.GetCode(f.requireNoEffect(nil, disable)))
+	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyDecided)
+	// Group time follows the clocks back to before the request's expiry.
+	f.runTicks(-time.Hour, seat.Full)
+	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyDecided)
+	require.Equal(t, apierror.RequestExpired, f.State.FindDecision(disable.Request).Err.Code)
+	require.False(t, apierror.IsRejected(f.State.FindDecision(disable.Request).Err), "the request did take effect")
 }
 
 func TestDeletionWaitsForItsDelayAndIsFinal(t *testing.T) {
@@ -140,5 +145,5 @@ func TestDeletionWaitsForItsDelayAndIsFinal(t *testing.T) {
 	require.Equal(t, keyring.KeyPendingDeletion, f.getKey().State)
 	f.runTicks(auth.MaxLifetime, seat.Full)
 	require.Equal(t, keyring.KeyDeleted, f.getKey().State)
-	require.Equal(t, apierror.KeyDeleted, apierror.GetCode(f.requireNoEffect(nil, f.buildRequest(cancel))))
+	f.requireRejection(apierror.KeyDeleted, f.buildRequest(cancel))
 }

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
@@ -66,6 +68,18 @@ func (f *fixture) requireNoEffect(record *groupstate.Record, commands ...groupst
 	require.NotEmpty(f.t, errs)
 	require.Equal(f.t, expected.EncodeSnapshot(), f.State.EncodeSnapshot())
 	return errs[0]
+}
+
+// requireRejection applies a request, which must be recorded as rejected and change no key.
+func (f *fixture) requireRejection(code apierror.Code, command groupstate.Command) {
+	f.t.Helper()
+	expected := codec.Marshal([]any{f.State.Shards, f.State.Outcomes})
+	f.requireCommands(command)
+	require.Equal(f.t, expected, codec.Marshal([]any{f.State.Shards, f.State.Outcomes}))
+	decision := f.cloneState(f.t).FindDecision(command.Request)
+	require.Equal(f.t, f.State.Index, decision.Index)
+	require.Equal(f.t, code, decision.Err.Code)
+	require.True(f.t, apierror.IsRejected(decision.Err))
 }
 
 func (f *fixture) cloneState(t testing.TB) *groupstate.State {
@@ -160,7 +174,7 @@ func (f *fixture) listEntries() map[string][]byte {
 		}),
 		"tick":     f.buildTick(quorum),
 		"create":   f.buildRequest(auth.Request{Operation: auth.CreateKey, Group: f.State.Scope.Group, Scheme: keyid.Ed25519, Count: 2}),
-		"deletion": f.buildRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: f.keyID, DeletionDelayMS: 1000}),
+		"deletion": f.buildRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: f.keyID, DeletionDelayMS: auth.MinDeletionDelay.Milliseconds()}),
 		"rotation": f.buildRotation(1, roster.Key{2}),
 		"rejoin":   f.buildRejoin(2),
 		"freeze":   f.buildFreeze(3, f.State.Roster.Keys[3]),

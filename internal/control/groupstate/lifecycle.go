@@ -60,11 +60,10 @@ func (s *State) changeSlot(slot keyring.Slot, request *auth.Request) (keyring.Sl
 
 // getDelayStartMS returns the time from which a deletion's delay counts. Group time
 // lags by one tick, by an outage, or by a corrupt leader's choice, but no request is
-// sent after its signed expiry. A delay below MaxLifetime would grow manifold from
-// there, so it relies on the leader's recent tick.
+// sent after its signed expiry.
 func (s *State) getDelayStartMS(request *auth.Request) int64 {
 	startMS := request.ExpiresAtMS
-	if request.DeletionDelayMS < auth.MaxLifetime.Milliseconds() {
+	if s.isFormat1Entry && request.DeletionDelayMS < auth.MinDeletionDelay.Milliseconds() {
 		startMS -= auth.MaxLifetime.Milliseconds()
 	}
 	return max(startMS, s.TimeMS+s.topology.Settings.GetTickPeriod().Milliseconds())

@@ -9,8 +9,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
-// ErrAlreadyApplied is returned by CheckCommand for a request that has an outcome.
-var ErrAlreadyApplied = errors.New("the request has been applied before")
+// ErrAlreadyDecided is returned by CheckCommand for a request that has a decision.
+var ErrAlreadyDecided = errors.New("the request has been decided before")
 
 // RequestKey identifies a request by its credential and request ID.
 type RequestKey [16]byte
@@ -32,7 +32,7 @@ type SlotRange struct {
 type Outcome struct {
 	_          struct{} `cbor:",toarray"`
 	BodyDigest [16]byte
-	// Index is the index of the entry that applied the request.
+	// Index is the index of the entry that applied the request, or last extended ForgetAtMS.
 	Index uint64
 	// Slots holds the created keys or the named key. It is empty after a redirect.
 	Slots []SlotRange
@@ -44,8 +44,7 @@ type Outcome struct {
 
 // MatchesRequest reports whether request has the body that produced the outcome.
 func (o *Outcome) MatchesRequest(request *auth.Request) bool {
-	digest := request.GetBodyDigest()
-	return o.BodyDigest == [16]byte(digest[:])
+	return o.BodyDigest == getBodyDigest(request)
 }
 
 // ListKeys returns the current records of the outcome's keys.
@@ -60,22 +59,61 @@ func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 	return keys
 }
 
+// prepareRequest returns an error only for a request that the log cannot decide.
+// It records the refusal of any other, so that no copy of it takes effect later.
 func (s *State) prepareRequest(request *auth.Request) (func(), error) {
-	key := GetRequestKey(request)
-	if s.Outcomes[key] != nil {
-		return nil, ErrAlreadyApplied
-	}
-	if err := request.VerifyCredential(s.topology); err != nil {
-		return nil, err
-	}
 	if request.GetGroup() != s.Scope.Group {
 		return nil, apierror.New(apierror.InvalidArgument, "the request is for group %d, not group %d", request.GetGroup(), s.Scope.Group)
+	}
+	if s.isFormat1Entry {
+		return s.prepareFormat1Request(request)
+	}
+	if s.FindDecision(request) != nil {
+		return nil, ErrAlreadyDecided
+	}
+	if err := request.Authenticate(s.topology); err != nil {
+		return nil, err
+	}
+	change, err := s.prepareAttempt(request)
+	reason, isRejected := errors.AsType[*apierror.Error](err)
+	if err != nil && !isRejected {
+		return nil, err
+	}
+	return func() {
+		if !isRejected {
+			change()
+		}
+		s.recordDecision(request, reason)
+	}, nil
+}
+
+// prepareFormat1Request leaves no record of a refusal.
+func (s *State) prepareFormat1Request(request *auth.Request) (func(), error) {
+	if s.Outcomes[GetRequestKey(request)] != nil {
+		return nil, ErrAlreadyDecided
+	}
+	if err := request.AuthenticateFormat1(s.topology); err != nil {
+		return nil, err
+	}
+	return s.prepareAttempt(request)
+}
+
+// prepareAttempt returns the effect of an authenticated request without a decision, or the reason to reject it.
+func (s *State) prepareAttempt(request *auth.Request) (func(), error) {
+	key := GetRequestKey(request)
+	if outcome := s.Outcomes[key]; outcome != nil {
+		if !outcome.MatchesRequest(request) {
+			return nil, apierror.New(apierror.Conflict, "request ID %q was used for another request", request.RequestID)
+		}
+		return func() { outcome.Index, outcome.ForgetAtMS = s.Index, request.ExpiresAtMS+retentionMS }, nil
+	}
+	if err := request.CheckRole(s.topology); err != nil {
+		return nil, err
 	}
 	if request.ExpiresAtMS < s.TimeMS {
 		return nil, apierror.New(apierror.RequestExpired, "the request expired at %d ms, and the group's time is %d ms", request.ExpiresAtMS, s.TimeMS)
 	}
-	digest := request.GetBodyDigest()
-	outcome := &Outcome{BodyDigest: [16]byte(digest[:]), Index: s.Index}
+	outcome := &Outcome{BodyDigest: getBodyDigest(request), Index: s.Index}
 	prepare := s.prepareKeyOperation
 	if request.Operation == auth.CreateKey {
 		prepare = s.prepareCreation

@@ -118,6 +118,8 @@ type State struct {
 	// ResumedAtMS is the time of the first tick after a long gap.
 	ResumedAtMS      int64  `cbor:"10,keyasint"`
 	TopologyDocument []byte `cbor:"11,keyasint"`
+	// RequestHistories is indexed by credential ID. Entries of format 1 leave it empty.
+	RequestHistories map[string]RequestHistory `cbor:"12,keyasint,omitempty"`
 
 	operatorKey roster.Key
 	// topology is the parsed TopologyDocument, or nil before the first one.

@@ -2,7 +2,6 @@ package groupstate
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -75,9 +74,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 		}
 		s.TickIndex, s.effects.HasTick = s.Index, true
 		s.completeDeletions()
-		maps.DeleteFunc(s.Outcomes, func(_ RequestKey, outcome *Outcome) bool {
-			return outcome.ForgetAtMS != 0 && outcome.ForgetAtMS < s.TimeMS
-		})
+		s.forgetExpiredRequests()
 	}, nil
 }
 

@@ -1,10 +1,8 @@
 package member
 
 import (
-	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -86,8 +84,7 @@ func (m *Member) collectTick() []groupstate.Report {
 		l.collection = nil
 	}
 	if l.collection == nil {
-		if m.state.TickIndex >= l.firstIndex && m.getTimeSinceTick() < m.topology.Settings.GetTickPeriod() &&
-			!slices.ContainsFunc(l.queue, m.isWaitingForTick) {
+		if m.state.TickIndex >= l.firstIndex && m.getTimeSinceTick() < m.topology.Settings.GetTickPeriod() {
 			return nil
 		}
 		l.collection = &reportCollection{tickIndex: m.state.TickIndex, startedAt: m.getUptime()}
@@ -107,18 +104,4 @@ func (m *Member) collectTick() []groupstate.Report {
 		m.multicastMessage(awaited, &Message{ReportRequest: &c.tickIndex})
 	}
 	return nil
-}
-
-// maxTickWait bounds the wait of a deletion for a tick. After it, a delay below
-// auth.MaxLifetime may end early; a longer one counts from the request's expiry.
-const maxTickWait = 5 * time.Second
-
-// isWaitingForTick reports whether item schedules a deletion whose delay would
-// start before the request, because group time may lag by more than one tick period.
-func (m *Member) isWaitingForTick(item *queuedCommand) bool {
-	l, request := m.leadership, item.command.Request
-	if request == nil || request.Operation != auth.ScheduleDeletion || m.getUptime()-item.queuedAt >= maxTickWait {
-		return false
-	}
-	return m.state.TickIndex != l.tickIndex || item.queuedAt-l.tickStartedAt > m.topology.Settings.GetTickPeriod()
 }

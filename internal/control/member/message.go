@@ -36,7 +36,6 @@ type Message struct {
 	RestartQuery     *uint64             `cbor:"11,keyasint,omitempty"`
 	RestartAnswer    *RestartAnswer      `cbor:"12,keyasint,omitempty"`
 	Command          *groupstate.Command `cbor:"13,keyasint,omitempty"`
-	Rejection        *Rejection          `cbor:"14,keyasint,omitempty"`
 	ReportRequest    *uint64             `cbor:"15,keyasint,omitempty"`
 	Report           *groupstate.Report  `cbor:"16,keyasint,omitempty"`
 	ExchangeRequest  *exchange.Request   `cbor:"17,keyasint,omitempty"`
@@ -134,8 +133,6 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 		m.receiveRestartAnswer(from, message.RestartAnswer)
 	case message.Command != nil:
 		m.receiveCommand(from, message.Command)
-	case message.Rejection != nil:
-		m.receiveRejection(from, message.Rejection)
 	case message.ReportRequest != nil:
 		m.sendReport(from, *message.ReportRequest)
 	case message.Report != nil:

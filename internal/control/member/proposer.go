@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -32,9 +31,6 @@ type leadership struct {
 	queued     map[[32]byte]*queuedCommand
 	counts     [seat.Count]int
 	collection *reportCollection
-	// tickIndex is the entry of this leader's last tick. Its reports were requested at tickStartedAt.
-	tickIndex     uint64
-	tickStartedAt time.Duration
 	// hasInput is set by input that arrived after the last advanceLeadership.
 	hasInput bool
 	schedule
@@ -44,9 +40,8 @@ type queuedCommand struct {
 	command *groupstate.Command
 	digest  [32]byte
 	from    seat.Index
-	senders seat.Set
-	// receivedAt follows the repetitions of the command, and queuedAt does not.
-	queuedAt, receivedAt time.Duration
+	// receivedAt follows the repetitions of the command.
+	receivedAt time.Duration
 }
 
 func (m *Member) hasLeaderWork() bool { return m.leadership != nil && m.leadership.hasInput }
@@ -76,11 +71,11 @@ func (m *Member) queueCommand(from seat.Index, command *groupstate.Command) {
 		if l.counts[from] >= maxQueuedPerMember {
 			return
 		}
-		item = &queuedCommand{command: command, digest: digest, from: from, queuedAt: m.getUptime()}
+		item = &queuedCommand{command: command, digest: digest, from: from}
 		l.queue, l.queued[digest], l.hasInput = append(l.queue, item), item, true
 		l.counts[from]++
 	}
-	item.senders, item.receivedAt = item.senders.With(from), m.getUptime()
+	item.receivedAt = m.getUptime()
 }
 
 func (m *Member) advanceLeadership() {
@@ -104,7 +99,6 @@ func (m *Member) advanceLeadership() {
 	record := m.takeRecord()
 	var commands []groupstate.Command
 	if reports := m.collectTick(); reports != nil {
-		l.tickIndex, l.tickStartedAt = m.state.Index+1, l.collection.startedAt
 		commands, l.collection = append(commands, groupstate.Command{Tick: reports}), nil
 	}
 	if commands = m.takeCommands(commands); record != nil || len(commands) > 0 {
@@ -133,11 +127,12 @@ func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Comman
 		command := item.command
 		isFresh := m.getUptime()-item.receivedAt < queueTimeout
 		// A rotation would invalidate the seals of the running exchange.
-		if isFresh && (len(commands) == groupstate.MaxCommandCount || command.Rotation != nil && l.driver != nil || m.isWaitingForTick(item)) {
+		if isFresh && (len(commands) == groupstate.MaxCommandCount || command.Rotation != nil && l.driver != nil) {
 			return false
 		}
 		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey &&
-			request.ValidateBody() == nil && m.state.Outcomes[groupstate.GetRequestKey(request)] == nil {
+			request.ValidateBody() == nil && request.CheckRole(m.topology.Topology) == nil &&
+			m.state.FindDecision(request) == nil && m.state.Outcomes[groupstate.GetRequestKey(request)] == nil {
 			keyCurve := request.Scheme.GetCurve()
 			if canGenerate && freeSlots[keyCurve] < int(request.Count) {
 				l.exhaustedCurve = cmp.Or(l.exhaustedCurve, keyCurve)
@@ -155,16 +150,11 @@ func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Comman
 	return commands
 }
 
-// admitCommand checks a command against the state, and tells the senders of a client's request why it fails.
+// admitCommand checks a command against the state.
 func (m *Member) admitCommand(item *queuedCommand) bool {
 	err := m.state.CheckCommand(item.command)
 	if rotation := item.command.Rotation; err == nil && rotation != nil && rotation.Seat.IsValid() {
 		return m.getKeyAge(&m.state.Seats[rotation.Seat]) > m.getKeyLifetime()/4
-	}
-	if apiError, ok := errors.AsType[*apierror.Error](err); ok {
-		m.multicastMessage(item.senders, &Message{Rejection: &Rejection{
-			Signature: item.command.Request.Signature, Code: apiError.Code, Message: apiError.Message,
-		}})
 	}
 	return err == nil
 }

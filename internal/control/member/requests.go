@@ -17,34 +17,24 @@ const (
 	noQuorumTimeout = 1300 * time.Millisecond
 	quorumGrace     = 500 * time.Millisecond
 	requestTimeout  = 30 * time.Second
-	// maxRejectionSize bounds the text that a leader can have passed to a client.
-	maxRejectionSize = 512
 )
-
-// Rejection tells a member why the leader does not propose its client's request.
-type Rejection struct {
-	_ struct{} `cbor:",toarray"`
-	// Signature identifies the request.
-	Signature []byte
-	Code      apierror.Code
-	Message   string
-}
 
 type pendingRequest struct {
 	request                       *auth.Request
-	key                           groupstate.RequestKey
 	done                          func(Reply)
 	submittedAt, sendAt, quorumAt time.Duration
 	// awaitedIndex is the entry that 4 members must acknowledge, or 0 while it is unknown.
 	awaitedIndex uint64
 	// reply is fixed together with awaitedIndex, so it shows nothing unacknowledged.
 	reply Reply
+	// slots holds the keys whose shares an acknowledger must hold.
+	slots []groupstate.SlotRange
 }
 
 // Submit runs a create, refresh or lifecycle request through the log. The caller
-// has verified it. Submit calls done exactly once, in this or a later call: when
-// 4 members have applied the request, within 2 s if there is no quorum, and
-// after at most 30 s otherwise.
+// has authenticated it. Submit calls done exactly once, in this or a later call: when
+// 4 members have applied or rejected the request, within 2 s if there is no quorum, and
+// after at most 30 s otherwise. Only an error with apierror.OutcomeRejected is final.
 func (m *Member) Submit(request *auth.Request, done func(Reply)) {
 	switch {
 	case m.replica == nil || m.getRefusal() != "":
@@ -52,9 +42,7 @@ func (m *Member) Submit(request *auth.Request, done func(Reply)) {
 	case len(m.requests) >= maxPendingRequests:
 		done(Reply{Err: apierror.New(apierror.Overloaded, "%d requests are waiting for the group's log", len(m.requests))})
 	default:
-		m.requests = append(m.requests, &pendingRequest{
-			request: request, key: groupstate.GetRequestKey(request), done: done, submittedAt: m.getUptime(),
-		})
+		m.requests = append(m.requests, &pendingRequest{request: request, done: done, submittedAt: m.getUptime()})
 	}
 }
 
@@ -84,10 +72,10 @@ func (m *Member) advanceRequests() {
 			pending.done(pending.reply)
 		case age > noQuorumTimeout && now-pending.quorumAt > quorumGrace:
 			pending.done(Reply{Err: apierror.New(apierror.NoQuorum,
-				"%d members of group %d are voting, and %d are needed; the request may still take effect",
+				"%d members of group %d are voting, and %d are needed",
 				m.getLiveSeats().GetSize(), m.config.Group, seat.Threshold)})
 		case age > requestTimeout:
-			pending.done(Reply{Err: apierror.New(apierror.Unavailable, "the request was not acknowledged within %s, and may still take effect", requestTimeout)})
+			pending.done(Reply{Err: apierror.New(apierror.Unavailable, "the request was not acknowledged within %s", requestTimeout)})
 		default:
 			return false
 		}
@@ -95,25 +83,26 @@ func (m *Member) advanceRequests() {
 	})
 }
 
-// advanceRequest reports whether pending.reply is final.
+// advanceRequest reports whether pending.reply can be sent.
 func (m *Member) advanceRequest(pending *pendingRequest) bool {
-	outcome := m.state.Outcomes[pending.key]
-	if outcome == nil {
-		if m.isDue(&pending.sendAt, resendInterval) {
-			m.sendCommand(&groupstate.Command{Request: pending.request})
-		}
-		return pending.reply.Err != nil
-	}
 	if pending.awaitedIndex == 0 {
-		if !outcome.MatchesRequest(pending.request) {
-			pending.reply = Reply{Err: apierror.New(apierror.Conflict, "request ID %q was used for another request", pending.request.RequestID)}
-			return true
-		}
-		if !m.buildReply(pending, outcome) {
+		switch decision := m.state.FindDecision(pending.request); {
+		case decision == nil:
+			// The log cannot decide a request whose credential has been revoked since.
+			if m.isDue(&pending.sendAt, resendInterval) {
+				pending.reply.Err = pending.request.Authenticate(m.topology.Topology)
+				if pending.reply.Err == nil {
+					m.sendCommand(&groupstate.Command{Request: pending.request})
+				}
+			}
+			return pending.reply.Err != nil
+		case decision.Err != nil:
+			pending.awaitedIndex, pending.reply = decision.Index, Reply{Err: decision.Err}
+		case !m.buildReply(pending, decision.Outcome):
 			return false
 		}
 	}
-	return m.getAcknowledgers(pending, outcome).GetSize() >= seat.Threshold
+	return m.getAcknowledgers(pending).GetSize() >= seat.Threshold
 }
 
 // buildReply sets the reply and the awaited index, unless a requested refresh is still to come.
@@ -124,37 +113,28 @@ func (m *Member) buildReply(pending *pendingRequest, outcome *groupstate.Outcome
 		if shard.Epoch < outcome.Epoch {
 			return false
 		}
-		awaitedIndex = shard.RecordIndex
+		awaitedIndex = max(awaitedIndex, shard.RecordIndex)
 	}
 	pending.awaitedIndex, pending.reply = awaitedIndex, Reply{Keys: m.state.ListKeys(outcome)}
+	if operation := pending.request.Operation; operation == auth.CreateKey || operation == auth.RefreshKey {
+		pending.slots = outcome.Slots
+	}
 	if len(outcome.Slots) == 0 {
-		pending.reply.Err = apierror.New(apierror.Redirected, "group %d had too few spare keys for this request; use the next group", m.config.Group)
+		pending.reply.Err = apierror.New(apierror.Redirected,
+			"group %d had too few spare keys for this request; use the next group", m.config.Group).WithOutcome(apierror.OutcomeRejected)
 	}
 	return true
 }
 
 // getAcknowledgers returns the members that have applied the awaited entry, and
 // that hold the shares if the request creates or refreshes any.
-func (m *Member) getAcknowledgers(pending *pendingRequest, outcome *groupstate.Outcome) seat.Set {
+func (m *Member) getAcknowledgers(pending *pendingRequest) seat.Set {
 	acknowledgers := m.getIntactPeers().Filter(func(i seat.Index) bool { return m.peers[i].SettledIndex >= pending.awaitedIndex })
 	if m.settledIndex >= pending.awaitedIndex {
 		acknowledgers = acknowledgers.With(m.config.Seat)
 	}
-	if operation := pending.request.Operation; operation == auth.CreateKey || operation == auth.RefreshKey {
-		for _, slots := range outcome.Slots {
-			acknowledgers = m.filterHolders(acknowledgers, slots.Shard)
-		}
+	for _, slots := range pending.slots {
+		acknowledgers = m.filterHolders(acknowledgers, slots.Shard)
 	}
 	return acknowledgers
-}
-
-func (m *Member) receiveRejection(from seat.Index, rejection *Rejection) {
-	if leader, ok := m.log.GetLeader(); ok && leader != from || len(rejection.Message) > maxRejectionSize {
-		return
-	}
-	for _, pending := range m.requests {
-		if pending.awaitedIndex == 0 && slices.Equal(pending.request.Signature, rejection.Signature) {
-			pending.reply.Err = &apierror.Error{Code: rejection.Code, Message: rejection.Message}
-		}
-	}
 }

@@ -101,7 +101,7 @@ func (r *run) sendLifecycleRequest() {
 	}
 	request := auth.Request{Operation: drawElement(r, lifecycleOperations), KeyID: drawElement(r, r.AcknowledgedKeys[1:]).ID}
 	if request.Operation == auth.ScheduleDeletion {
-		request.DeletionDelayMS = r.DrawDuration(auth.MinDeletionDelay, 10*time.Second).Milliseconds()
+		request.DeletionDelayMS = auth.MinDeletionDelay.Milliseconds()
 	}
 	authorized := r.AuthorizeRequest(request)
 	for range 1 + r.Random.IntN(2) {

@@ -97,22 +97,24 @@ func (g *Group) applyRequest(request *auth.Request) (keys []keyring.Key, err err
 	recorded, isRepeated := g.outcomes[request.RequestID]
 	if !isRepeated {
 		recorded = outcome{bodyDigest: request.GetBodyDigest(), keys: []keyid.ID{request.KeyID}}
-		if request.Operation == auth.CreateKey {
+		switch err = request.CheckRole(g.nodes[0].GetTopology().Topology); {
+		case err != nil:
+		case request.Operation == auth.CreateKey:
 			recorded.keys, err = g.createKeys(request)
-		} else {
+		default:
 			err = g.updateKey(request)
 		}
 		if err != nil {
-			return nil, err
+			return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
 		}
 		g.outcomes[request.RequestID] = recorded
 		g.publishKeys()
 	}
 	if recorded.bodyDigest != request.GetBodyDigest() {
-		return nil, apierror.New(apierror.Conflict, "the request ID was used with another body")
+		return nil, apierror.New(apierror.Conflict, "the request ID was used with another body").WithOutcome(apierror.OutcomeRejected)
 	}
 	if len(recorded.keys) == 0 {
-		return nil, apierror.New(apierror.Redirected, "the group has no free slot")
+		return nil, apierror.New(apierror.Redirected, "the group has no free slot").WithOutcome(apierror.OutcomeRejected)
 	}
 	for _, id := range recorded.keys {
 		keys = append(keys, g.shards[id.Scheme.GetCurve()].GetKey(int(id.Slot)))
@@ -139,6 +141,9 @@ func (g *Group) createKeys(request *auth.Request) (ids []keyid.ID, err error) {
 
 func (g *Group) updateKey(request *auth.Request) error {
 	shard := g.shards[request.KeyID.Scheme.GetCurve()]
+	if _, err := shard.FindKey(request.KeyID); err != nil {
+		return apierror.New(apierror.KeyNotFound, "no key has the ID %v", request.KeyID)
+	}
 	slot := &shard.Slots[request.KeyID.Slot]
 	if err := request.VerifyOwner(ClusterID, slot.Owner); err != nil {
 		return err

@@ -167,7 +167,7 @@ func TestOutageDoesNotShortenADeletionDelay(t *testing.T) {
 }
 
 func TestDeletionDelayStartsNoEarlierThanItsRequest(t *testing.T) {
-	const delay, shortOutageTime = 2 * time.Second, 2 * time.Minute
+	const delay, shortOutageTime = auth.MinDeletionDelay, 2 * time.Minute
 	for name, cause := range map[string]func(*cluster){
 		"restart": func(c *cluster) {
 			killNodes(c.Nodes[:]...)

@@ -1,0 +1,20 @@
+package auth
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// minFormat1DeletionDelay is the least delay that a log entry of format 1 may hold.
+const minFormat1DeletionDelay = time.Second
+
+// AuthenticateFormat1 is Authenticate under the rules of log entries of format 1.
+func (r *Request) AuthenticateFormat1(t *topology.Topology) error {
+	current := *r
+	if r.DeletionDelayMS >= minFormat1DeletionDelay.Milliseconds() {
+		current.DeletionDelayMS = max(r.DeletionDelayMS, MinDeletionDelay.Milliseconds())
+	}
+	return cmp.Or(current.Validate(), r.verifySignature(t))
+}
