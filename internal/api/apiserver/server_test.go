@@ -135,7 +135,7 @@ func TestRefusalOfOneMemberIsForwarded(t *testing.T) {
 	t.Parallel()
 	cluster := apitest.StartCluster(t, 2)
 	id := createKey(t, cluster, 0)
-	cluster.Nodes[0].SetFaults(apitest.Faults{Err: apierror.New(apierror.PermissionDenied, "the owner in this member's record is stale")})
+	cluster.Nodes[0].SetFaults(apitest.Faults{Err: apierror.New(apierror.Unavailable, "the node is rejoining")})
 	_, err := apiwire.SendUpdateKey(t.Context(), connectNode(t, cluster, 0), signRequest(auth.Request{Operation: auth.RefreshKey, KeyID: id}))
 	require.NoError(t, err)
 
