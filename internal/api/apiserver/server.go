@@ -69,7 +69,7 @@ func New(config Config) *Server {
 
 	// Keys and signatures do not compress, and a decompressor is attack surface.
 	options := func(maxSize int) connect.HandlerOption {
-		return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxSize), connect.WithCompression("gzip", nil, nil))
+		return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxSize), connect.WithCompression("gzip", nil, nil), withStrictDecoding())
 	}
 	s.running = make(chan struct{}, maxRunningRequests)
 	pending := &pendingPool{capacity: maxPendingRequests}

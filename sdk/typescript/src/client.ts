@@ -18,7 +18,7 @@ const DEFAULT_TIMEOUT_MS = 1900;
 const MAX_TIMEOUT_MS = 120_000;
 const MAX_MESSAGE_SIZE = 64 << 10;
 const MAX_PAGE_SIZE = 1024;
-const MIN_DELETION_DELAY_MS = 1000;
+const MIN_DELETION_DELAY_MS = 5 * 60_000;
 const MAX_DELETION_DELAY_MS = 365 * 24 * 3_600_000;
 
 /** The operation of each method that returns the record of one key. */
@@ -188,7 +188,7 @@ export class DilmunClient {
     return this.#fetchKey("enableKey", keyId, {}, options);
   }
 
-  /** Disables a key now, and deletes it after delayMs, which is between 1 s and 365 days. */
+  /** Disables a key now, and deletes it after delayMs, which is between 5 minutes and 365 days. */
   async scheduleDeletion(keyId: string, delayMs: number, options?: OwnerCallOptions): Promise<Key> {
     checkRange("delayMs", delayMs, MIN_DELETION_DELAY_MS, MAX_DELETION_DELAY_MS);
     return this.#fetchKey("scheduleDeletion", keyId, { deletionDelayMs: BigInt(delayMs) }, options);

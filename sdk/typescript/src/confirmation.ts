@@ -1,7 +1,7 @@
 import type { AuthorizedRequest } from "./authorization.js";
 import { type Call, runCall } from "./call.js";
 import { areBytesEqual, computeDigest, verifyEd25519 } from "./crypto.js";
-import { getErrorCode } from "./errors.js";
+import { type DilmunError, decodeError, findErrorDetail, getErrorCode, setOutcome } from "./errors.js";
 import type { Attestation, Key as KeyMessage } from "./generated/dilmun/v1/keys_pb.js";
 import { Key, decodeKeys } from "./key.js";
 import type { NodeConnection } from "./node.js";
@@ -23,13 +23,15 @@ export interface KeyCall extends Omit<
 export interface Report {
   seat: number;
   messages: KeyMessage[];
+  /** Replaces messages if the member reports that the log has rejected a change. */
+  rejection?: DilmunError;
   digest: Uint8Array;
   /** The member key that signed digest, if any. */
   attestedBy?: Uint8Array;
 }
 
 /**
- * Returns the largest set of reports that attest the same keys. Only the keys of one
+ * Returns the largest set of reports that attest the same answer. Only the keys of one
  * roster count: member keys that were stolen at different times must not add up to a quorum.
  */
 export function selectAgreeingReports(reports: Report[], roster: Roster): Report[] {
@@ -40,7 +42,7 @@ export function selectAgreeingReports(reports: Report[], roster: Roster): Report
   return candidates.sort((left, right) => right.length - left.length)[0] ?? [];
 }
 
-/** Has 4 members confirm key records. At most 3 are corrupt, so one of the 4 is honest. */
+/** Has 4 members confirm key records or a rejection. At most 3 are corrupt, so one of the 4 is honest. */
 export class KeyConfirmer {
   readonly #rosters: RosterFollower;
 
@@ -62,27 +64,17 @@ export class KeyConfirmer {
         },
       });
     } catch (error) {
+      if (call.callClass === "write") throw setOutcome(error, "unknown");
       if (!call.allowsUnconfirmed || getErrorCode(error) !== "no_quorum" || reportsBySeat.size === 0) throw error;
       return decodeNewestKeys([...reportsBySeat.values()], false);
     }
+    if (agreeing[0]?.rejection) throw setOutcome(agreeing[0].rejection, "rejected");
     return decodeNewestKeys(agreeing, true);
   }
 
-  async #fetchReport({ group, request, send }: KeyCall, node: NodeConnection, signal: AbortSignal): Promise<Report> {
-    const { key, keys: messages = key ? [key] : [], attestation } = await send(node, signal);
-    const { count = 1, keyId } = request.body;
-    if (messages.length !== count) throw new Error(`the response has ${messages.length} keys, expected ${count}`);
-    if (decodeKeys(group, messages).some(({ id }) => keyId && id !== keyId)) {
-      throw new Error(`the response does not describe key ${keyId}`);
-    }
-    const rows = messages.map((record) => [
-      record.keyId,
-      record.chainCode,
-      record.owner,
-      record.state,
-      record.deleteAtMs,
-    ]);
-    const report = { seat: node.seat, messages, digest: computeDigest("key-attestation", request.statement, rows) };
+  async #fetchReport(call: KeyCall, node: NodeConnection, signal: AbortSignal): Promise<Report> {
+    const { group } = call;
+    const { attestation, ...report } = await fetchAnswer(call, node, signal);
     if (!attestation) return report;
     const roster = await this.#rosters.followRoster(group, node, attestation.rosterVersion, signal);
     const memberKey = roster.keys[node.seat]!;
@@ -91,6 +83,37 @@ export class KeyConfirmer {
     if (attestation.rosterVersion < roster.version) return report;
     throw new Error("the attestation is not signed by the node's member key");
   }
+}
+
+/** Returns a member's keys or rejection, with an attestation that is not yet verified. */
+async function fetchAnswer(
+  { group, request, callClass, send }: KeyCall,
+  node: NodeConnection,
+  signal: AbortSignal,
+): Promise<Report & { attestation?: Attestation }> {
+  let response;
+  try {
+    response = await send(node, signal);
+  } catch (error) {
+    const { code, attestation } = findErrorDetail(error) ?? {};
+    if (!code || !attestation || callClass !== "write") throw error;
+    const digest = computeDigest("rejection-attestation", request.statement, code);
+    return { seat: node.seat, messages: [], rejection: decodeError(error), digest, attestation };
+  }
+  const { key, keys: messages = key ? [key] : [], attestation } = response;
+  const { count = 1, keyId } = request.body;
+  if (messages.length !== count) throw new Error(`the response has ${messages.length} keys, expected ${count}`);
+  if (decodeKeys(group, messages).some(({ id }) => keyId && id !== keyId)) {
+    throw new Error(`the response does not describe key ${keyId}`);
+  }
+  const rows = messages.map((record) => [
+    record.keyId,
+    record.chainCode,
+    record.owner,
+    record.state,
+    record.deleteAtMs,
+  ]);
+  return { seat: node.seat, messages, digest: computeDigest("key-attestation", request.statement, rows), attestation };
 }
 
 /** Takes each key from the report with its highest epoch. reports must not be empty. */

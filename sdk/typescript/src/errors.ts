@@ -1,5 +1,5 @@
 import { ConnectError } from "@connectrpc/connect";
-import { ErrorDetailSchema } from "./generated/dilmun/v1/keys_pb.js";
+import { type ErrorDetail, ErrorDetailSchema } from "./generated/dilmun/v1/keys_pb.js";
 
 const RETRYABLE_CODES = ["no_capacity", "no_quorum", "overloaded", "rate_limited", "unavailable"] as const;
 
@@ -17,9 +17,19 @@ export type ErrorCode =
   | "request_expired"
   | "unauthenticated";
 
+/**
+ * What became of a change that failed. Only "rejected" is final: the change has not taken
+ * effect and never will. After "unknown" it may have taken effect, or may still do so.
+ */
+export type Outcome = "rejected" | "unknown";
+
+const UNKNOWN_OUTCOME_NOTE = " (the outcome is unknown: the change may have taken effect, or may still do so)";
+
 /** A failure with a stable code. An aborted call rejects with the reason of its signal instead. */
 export class DilmunError extends Error {
   override readonly name = "DilmunError";
+  /** Set if a change was sent, whatever the code. */
+  outcome?: Outcome;
 
   constructor(
     readonly code: ErrorCode,
@@ -33,6 +43,16 @@ export class DilmunError extends Error {
   get isRetryable(): boolean {
     return RETRYABLE_CODES.some((code) => code === this.code);
   }
+}
+
+/** Sets the outcome of a DilmunError, and returns error. */
+export function setOutcome<Failure>(error: Failure, outcome: Outcome): Failure {
+  if (error instanceof DilmunError) {
+    error.outcome = outcome;
+    error.message = error.message.replaceAll(UNKNOWN_OUTCOME_NOTE, "");
+    if (outcome === "unknown") error.message += UNKNOWN_OUTCOME_NOTE;
+  }
+  return error;
 }
 
 export function getErrorCode(error: unknown): ErrorCode | undefined {
@@ -65,6 +85,10 @@ export function checkRange(name: string, value: number, minimum: number, maximum
  * as a lost connection or an invalid response, makes that node unavailable.
  */
 export function decodeError(error: unknown): DilmunError {
-  const code = ConnectError.from(error).findDetails(ErrorDetailSchema)[0]?.code || "unavailable";
+  const code = findErrorDetail(error)?.code || "unavailable";
   return new DilmunError(code as ErrorCode, getErrorMessage(error));
+}
+
+export function findErrorDetail(error: unknown): ErrorDetail | undefined {
+  return ConnectError.from(error).findDetails(ErrorDetailSchema)[0];
 }

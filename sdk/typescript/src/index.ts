@@ -9,7 +9,7 @@ export { DilmunClient } from "./client.js";
 export type { CallOptions, ClientOptions, ListOptions, OwnerCallOptions, SignOptions } from "./client.js";
 export type { CreateOptions } from "./creation.js";
 export type { Derivation } from "./derivation.js";
-export { DilmunError, type ErrorCode } from "./errors.js";
+export { DilmunError, type ErrorCode, type Outcome } from "./errors.js";
 export type { Scheme } from "./key-id.js";
 export type { AddressOptions, Key, KeyState } from "./key.js";
 export { type OwnerSigner, createOwnerSigner, encodeOwner } from "./owner.js";

@@ -93,7 +93,7 @@ test("each lifecycle change is in effect when it returns", async () => {
   assert.equal(pending.state, "pending_deletion");
   assert.deepEqual((await client.getKey(id)).deleteAt, pending.deleteAt);
   assert.ok(pending.deleteAt! > new Date());
-  await assertRefusal(client.enableKey(id), "conflict");
+  await assert.rejects(client.enableKey(id), { code: "conflict", outcome: "rejected" });
   assert.equal((await client.cancelDeletion(id)).state, "disabled");
 });
 
@@ -117,7 +117,7 @@ test("a key with an owner needs the signature of the current owner", async () =>
     false,
     ["sign"],
   );
-  await client.scheduleDeletion(key.id, 60_000, {
+  await client.scheduleDeletion(key.id, 300_000, {
     ownerSigner: (statement) => webcrypto.subtle.sign(algorithm, deviceKey, statement),
   });
   assert.throws(() => encodeOwner(generateKeyPairSync("ec", { namedCurve: "P-384" }).publicKey), /secp384r1/);
@@ -140,7 +140,7 @@ test("invalid input gets a specific error", async () => {
     [() => client.createKeys("ed25519", 0), /count is 0/],
     [() => client.createKey("ed25519", { group: 2 }), /group is 2/],
     [() => client.createKey("ed25519", { owner: randomBytes(5) }), /owner has 5 bytes/],
-    [() => client.scheduleDeletion(id, 1), /delayMs/],
+    [() => client.scheduleDeletion(id, 299_999), /delayMs/],
   ];
   for (const [call, message] of cases) await assertRefusal(call(), "invalid_argument", message);
   await assert.rejects(client.sign(id, digest, { signal: AbortSignal.abort() }), { name: "AbortError" });

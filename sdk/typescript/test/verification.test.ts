@@ -112,6 +112,19 @@ test("3 members cannot make a refusal final", async () => {
   for (let index = 0; index < 20; index++) assert.equal((await altering.sign(keys[0]!.id, digest)).signers.length, 4);
 });
 
+test("only 4 attestations make the refusal of a change final", async () => {
+  const { id } = await client.createKey("ed25519");
+  const openForgingClient = (corruptCount: number) =>
+    openAlteringClient(corruptCount, "DisableKey", () => {
+      const attestation = { signature: randomBytes(64) };
+      const detail = { desc: ErrorDetailSchema, value: { code: "conflict", outcome: "rejected", attestation } };
+      throw new ConnectError("the log rejected the request", Code.AlreadyExists, undefined, [detail]);
+    });
+  await assert.rejects((await openForgingClient(7)).disableKey(id), { outcome: "unknown" });
+  assert.equal((await (await openForgingClient(3)).disableKey(id)).state, "disabled");
+  await assert.rejects(client.cancelDeletion(id), { code: "conflict", outcome: "rejected" });
+});
+
 test("the client follows rotated member keys, and accepts only certified links", async () => {
   let links: Uint8Array[] = [];
   await waitUntil(async () => {
