@@ -22,6 +22,7 @@ type NodeState string
 const (
 	NodeCurrent     NodeState = "current"
 	NodeCatchingUp  NodeState = "catching_up"
+	NodeUnproven    NodeState = "unproven"
 	NodeRejoining   NodeState = "rejoining"
 	NodeRepairing   NodeState = "repairing"
 	NodeExpired     NodeState = "expired"

@@ -45,6 +45,8 @@ type Config struct {
 
 	DataDirectory     string `toml:"data_directory"`
 	KeystoreDirectory string `toml:"keystore_directory"`
+	// WitnessDirectory is on tmpfs. It defaults to startup.GetDefaultWitnessDirectory.
+	WitnessDirectory string `toml:"witness_directory,omitempty"`
 	// AllowCopyOnWrite accepts a keystore on a file system that keeps overwritten
 	// blocks, where old shares are not erased. Turn it on only for test clusters.
 	AllowCopyOnWrite bool `toml:"allow_copy_on_write,omitempty"`
@@ -92,7 +94,7 @@ func LoadConfig(path string) (Config, error) {
 		return Config{}, fmt.Errorf("%s: %w", path, describeDecodeError(err))
 	}
 	for _, field := range []*string{
-		&config.DataDirectory, &config.KeystoreDirectory, &config.TopologyFile, &config.Audit.Directory,
+		&config.DataDirectory, &config.KeystoreDirectory, &config.WitnessDirectory, &config.TopologyFile, &config.Audit.Directory,
 		&config.TLS.CAFile, &config.TLS.CertificateFile, &config.TLS.KeyFile,
 	} {
 		if *field != "" && !filepath.IsAbs(*field) {

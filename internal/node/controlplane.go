@@ -73,7 +73,7 @@ func (m *storedMember) open() error {
 	}
 	m.Member, err = member.Open(member.Config{
 		Group: n.group, Seat: n.seat, OperatorKey: n.config.OperatorPublicKey, Topology: current,
-		Keystore: m.keystore, Shards: shards, Store: m.store, Ring: n.ring,
+		Keystore: m.keystore, Shards: shards, Store: m.store, Witness: n.witness, Ring: n.ring,
 		Clock: systemClock{}, Network: controlNetwork{n.transport}, Logger: n.logger, JitterSeed: rand.Uint64(),
 		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys,
 	})

@@ -17,7 +17,7 @@ import (
 
 var (
 	allStates = []member.State{
-		member.StateCurrent, member.StateCatchingUp, member.StateRejoining, member.StateRepairing,
+		member.StateCurrent, member.StateCatchingUp, member.StateUnproven, member.StateRejoining, member.StateRepairing,
 		member.StateExpired, member.StateFrozen, member.StateUnreachable, StateStorageFailed,
 	}
 	allAlertNames = append(slices.Clone(member.AllAlertNames), AlertStorageFailed, AlertControlPlaneStalled)

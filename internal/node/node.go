@@ -18,6 +18,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiserver"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -40,6 +41,7 @@ type node struct {
 	registry *prometheus.Registry
 	topology atomic.Pointer[topology.Signed]
 
+	witness   startup.Witness
 	ring      *keyring.Ring
 	transport *transport.Transport
 	signing   *signing.Service
@@ -93,6 +95,9 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 		return nil, err
 	}
 	if n.dialer, err = config.newDialer(); err != nil {
+		return nil, err
+	}
+	if n.witness, err = config.openWitness(initialTopology.ClusterID, logger); err != nil {
 		return nil, err
 	}
 	peerListener, err := openListener("peer_listen", config.PeerListen)
@@ -174,6 +179,9 @@ func (n *node) serve(ctx context.Context) error {
 func (n *node) close() {
 	n.transport.Close()
 	n.signing.Close()
+	if witness, ok := n.witness.(*startup.FileWitness); ok {
+		_ = witness.Close() // It only releases a directory.
+	}
 	if n.audit != nil {
 		if err := n.audit.Close(); err != nil {
 			n.logger.Error("cannot close the audit log", "error", err)

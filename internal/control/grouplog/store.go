@@ -1,6 +1,7 @@
 package grouplog
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -78,6 +79,10 @@ type header struct {
 	Base Anchor `cbor:"8,keyasint"`
 	// IsIntact is false while the store may lack something that its node has promised.
 	IsIntact bool `cbor:"9,keyasint"`
+	// Tag is random and new with each Sync. Unlike Counter, it differs between two
+	// copies of a store that have diverged.
+	Tag         uint64 `cbor:"10,keyasint,omitempty"`
+	PreviousTag uint64 `cbor:"11,keyasint,omitempty"`
 }
 
 // Counter is the write counter in the keystore.
@@ -93,6 +98,10 @@ type Store struct {
 	rows    kv.Store
 	counter Counter
 	header  header
+	// isDetached is true while the store does not match the keystore's counter. Sync
+	// then changes neither counter, so either can be swapped for the matching one.
+	isDetached  bool
+	tagObserver func(tag uint64) error
 	// links[i] describes the entry at index header.Base.Index+1+i.
 	links         []link
 	retainedBytes int64
@@ -118,10 +127,7 @@ func OpenStore(rows kv.Store, counter Counter, identity [32]byte) (*Store, error
 		return nil, ErrIdentityMismatch
 	}
 	expected := counter.GetCounter()
-	if s.header.Counter != expected && s.header.Counter != expected+1 {
-		s.header.IsIntact = false
-	}
-	s.header.Counter = max(s.header.Counter, expected)
+	s.isDetached = s.header.Counter != expected && s.header.Counter != expected+1
 	s.RecordError(rows.Scan(buildKey(tableLinks, 0), buildKey(tableLinks+1, 0), func(key, value []byte) bool {
 		var loaded link
 		if err := codec.Unmarshal(value, &loaded); err != nil || string(key) != string(buildKey(tableLinks, s.GetLastIndex()+1)) {
@@ -191,9 +197,13 @@ func (s *Store) deleteRows(table Table, first, end uint64) {
 	s.writes = append(s.writes, kv.Write{Key: buildKey(table, first), DeleteEnd: buildKey(table, end)})
 }
 
-// Sync makes all changes durable and then advances the keystore's counter.
+// Sync makes all changes durable, and then advances the keystore's counter and reports the new tag.
 func (s *Store) Sync() error {
 	if s.err != nil || len(s.writes) == 0 && s.header == s.syncedHeader {
+		return s.err
+	}
+	if s.isDetached {
+		s.commitWrites()
 		return s.err
 	}
 	// After a crash between the two writes below, the keystore is one behind.
@@ -201,27 +211,47 @@ func (s *Store) Sync() error {
 	if s.counter.GetCounter()+1 == s.header.Counter {
 		s.RecordError(s.counter.SetCounter(s.header.Counter))
 	}
-	s.header.Counter++
+	var tag [8]byte
+	_, _ = rand.Read(tag[:]) // It never fails.
+	s.header.Counter, s.header.PreviousTag, s.header.Tag = s.header.Counter+1, s.header.Tag, binary.BigEndian.Uint64(tag[:])|1
+	if s.commitWrites(); s.err == nil {
+		s.RecordError(s.counter.SetCounter(s.header.Counter))
+	}
+	if s.err == nil && s.tagObserver != nil {
+		s.RecordError(s.tagObserver(s.header.Tag))
+	}
+	return s.err
+}
+
+func (s *Store) commitWrites() {
 	s.PutRow(tableHeader, 0, codec.Marshal(s.header))
 	if s.err == nil {
 		s.RecordError(s.rows.Commit(s.writes))
 	}
-	if s.err == nil {
-		s.RecordError(s.counter.SetCounter(s.header.Counter))
-	}
 	s.syncedHeader, s.writes = s.header, nil
 	clear(s.unsynced)
-	return s.err
 }
 
+// GetTags returns the tags of the last two calls of Sync that wrote, or 0.
+func (s *Store) GetTags() (last, previous uint64) { return s.header.Tag, s.header.PreviousTag }
+
+// ObserveTags sets the function, or nil, to which Sync reports each tag that has become durable.
+func (s *Store) ObserveTags(observer func(tag uint64) error) { s.tagObserver = observer }
+
 // IsUnused reports whether neither the store nor the keystore has ever been written.
-func (s *Store) IsUnused() bool { return s.header.Counter == 0 }
+func (s *Store) IsUnused() bool { return s.header.Counter == 0 && !s.isDetached }
 
-// IsIntact reports whether the store holds everything that its node has promised.
-func (s *Store) IsIntact() bool { return s.header.IsIntact }
+// IsIntact reports whether the store is whole and matches the keystore. A restore of both leaves it true.
+func (s *Store) IsIntact() bool { return s.header.IsIntact && !s.isDetached }
 
-// SetIntact marks the store as rolled back, or as complete again.
-func (s *Store) SetIntact(isIntact bool) { s.header.IsIntact = isIntact }
+// SetIntact marks the store as being rebuilt, or as whole again. Either makes it
+// the store that the keystore belongs to, so that no other copy matches.
+func (s *Store) SetIntact(isIntact bool) {
+	if s.isDetached {
+		s.header.Counter, s.isDetached = max(s.header.Counter, s.counter.GetCounter()+1), false
+	}
+	s.header.IsIntact = isIntact
+}
 
 // GetCounter returns the number of the last Sync.
 func (s *Store) GetCounter() uint64 { return s.header.Counter }

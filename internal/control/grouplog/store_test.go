@@ -40,9 +40,36 @@ func TestStoreDetectsRollbackOfEitherSide(t *testing.T) {
 	require.False(t, openStore(t, disk.Clone(), &oldCounter).IsIntact())
 	require.True(t, openStore(t, disk, counter).IsIntact())
 
-	// The rollback stays recorded, although the counters agree again.
 	require.NoError(t, openStore(t, oldDisk, counter).Sync())
 	require.False(t, openStore(t, oldDisk, counter).IsIntact())
+}
+
+func TestMismatchedStartLeavesTheMatchingPairIntact(t *testing.T) {
+	disk, counter := memfs.New(1), &memoryCounter{}
+	store := openStore(t, disk, counter)
+	appendCertified(t, store, 1, 1)
+	oldDisk, oldCounter := disk.Clone(), *counter
+	appendCertified(t, store, 1, 1)
+	appendCertified(t, store, 1, 1)
+	tag, _ := store.GetTags()
+	for _, mismatched := range []*Store{openStore(t, memfs.New(1), counter), openStore(t, oldDisk, counter), openStore(t, disk, &oldCounter)} {
+		for range 3 {
+			mismatched.PutRow(TableLocal, 0, []byte{1})
+			require.NoError(t, mismatched.Sync())
+			require.False(t, mismatched.IsIntact())
+			require.False(t, mismatched.IsUnused())
+		}
+	}
+	store = openStore(t, disk, counter)
+	require.True(t, store.IsIntact())
+	reopenedTag, _ := store.GetTags()
+	require.Equal(t, tag, reopenedTag)
+
+	// A store that is being rebuilt takes the keystore over.
+	rebuilt := openStore(t, memfs.New(1), counter)
+	rebuilt.SetIntact(false)
+	require.NoError(t, rebuilt.Sync())
+	require.False(t, openStore(t, disk, counter).IsIntact())
 }
 
 func TestRepeatedCrashBeforeTheCounterWriteIsNoRollback(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -46,6 +47,7 @@ type Config struct {
 	Keystore keystore.Keystore
 	Shards   *shardstore.Store
 	Store    kv.Store
+	Witness  startup.Witness
 	Ring     *keyring.Ring
 	Clock    Clock
 	Network  Network
@@ -86,6 +88,8 @@ const (
 	StateCurrent State = "current"
 	// StateCatchingUp is fetching or applying entries that it missed.
 	StateCatchingUp State = "catching_up"
+	// StateUnproven cannot yet show that its disk was not restored, and neither votes nor signs.
+	StateUnproven State = "unproven"
 	// StateRejoining has an empty or old disk, and neither votes nor signs.
 	StateRejoining State = "rejoining"
 	// StateRepairing lacks shares, which 4 other members rebuild.
@@ -150,6 +154,8 @@ type Status struct {
 	Term, CertifiedIndex uint64
 	TopologyVersion      uint64
 	Roster               roster.Roster
+	// BootID is what an order for this start of the member names.
+	BootID topology.BootID
 
 	ShardCount, KeyCount int
 	// SpareEd25519Keys and SpareSecp256k1Keys count the unassigned slots.

@@ -90,7 +90,7 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 	}
 	if record := effects.Record; record != nil {
 		subject := record.Plan.Subject
-		m.vault.ObserveRecord(subject.Shard, m.catchUp.hasCaughtUp && !m.isFetchingBacklog())
+		m.vault.ObserveRecord(subject.Shard, m.config.Ring.IsServing() && !m.isFetchingBacklog())
 		m.recordParticipants(record)
 		if subject.IsKeygen() {
 			m.counters.GeneratedKeys += uint64(subject.SlotCount)

@@ -114,5 +114,5 @@ func (m *Member) publishAuthority() {
 		keys[i] = m.getAuthorizedKey(i)
 	}
 	m.config.Ring.SetPeerKeys(keys)
-	m.config.Ring.SetServing(m.catchUp.hasCaughtUp && !m.isRestoredAndUnchecked() && m.getRefusal() == "")
+	m.config.Ring.SetServing(m.catchUp.hasCaughtUp && m.IsProven() && m.getRefusal() == "")
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/vault"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -65,13 +66,14 @@ type replica struct {
 	state *groupstate.State
 	log   *grouplog.Log
 	vault *vault.Vault
-	// settledIndex is the index through which every applicable record is durably applied.
+	// settledIndex is the index through which every applicable record is durably
+	// applied. It is an acknowledgement, so it stays 0 until the member is proven.
 	settledIndex uint64
 
 	snapshots    snapshotPolicy
 	groupClock   groupClock
 	catchUp      catchUp
-	restartCheck restartCheck
+	restartCheck *startup.Check
 	supervision  supervision
 	participant  exchange.Participant
 	// deferredInvite waits until this member has applied the epoch that it starts from.
@@ -120,8 +122,6 @@ func (m *Member) openReplica() error {
 	if isNewGroup {
 		m.store.SetIntact(true)
 		m.store.PutRow(grouplog.TableLocal, rowSnapshot, groupstate.New(m.scope, group.Checkpoint, m.config.OperatorKey).EncodeSnapshot())
-		// A keystore that has never been used cannot be out of date.
-		m.store.RecordError(m.config.Keystore.ClearRestored())
 	}
 	if !m.store.IsIntact() {
 		m.startRejoin("the data directory is empty, or does not match the keystore's write counter")
@@ -137,7 +137,7 @@ func (m *Member) openReplica() error {
 
 // startReplica replays the log from a snapshot and opens the shares.
 func (m *Member) startReplica(state *groupstate.State) {
-	m.rejoin, m.replica = nil, &replica{state: state, snapshots: snapshotPolicy{index: state.Index}}
+	m.rejoin, m.replica = nil, &replica{state: state, snapshots: snapshotPolicy{index: state.Index}, restartCheck: m.newRestartCheck()}
 	for state.Index < m.store.GetCertifiedIndex() {
 		m.applyToState()
 	}
@@ -167,6 +167,7 @@ func (m *Member) stopReplica() {
 	for _, pending := range m.requests {
 		pending.done(Reply{Err: apierror.New(apierror.Unavailable, "the node is restarting; the request may still take effect")})
 	}
+	m.restartCheck.Close()
 	m.participant.Erase()
 	m.repairs.erase()
 	m.vault.Close()
@@ -245,11 +246,11 @@ func (m *Member) Flush() (hasMore bool, err error) {
 	if err := m.store.Sync(); err != nil {
 		return false, err
 	}
-	if m.vault.IsSettled() && m.settledIndex < m.state.Index {
+	m.advanceRestartCheck()
+	if m.IsProven() && m.vault.IsSettled() && m.settledIndex < m.state.Index {
 		m.settledIndex = m.state.Index
 		m.sendHeartbeats()
 	}
-	m.advanceRestartCheck()
 	m.retryInvite()
 	m.advanceRequests()
 	m.advanceLeadership()

@@ -110,12 +110,12 @@ func (m *Member) rotateMemberKey() {
 
 // Attest signs a digest of key records with the member key of the returned roster version.
 func (m *Member) Attest(digest [32]byte) (rosterVersion uint64, signature []byte, err error) {
-	if m.replica != nil {
+	if m.IsProven() {
 		if signature := m.signAsMember(digest); signature != nil {
 			return m.state.Roster.Version, signature, nil
 		}
 	}
-	return 0, nil, apierror.New(apierror.Unavailable, "the node does not hold its seat's current member key, or is rejoining")
+	return 0, nil, apierror.New(apierror.Unavailable, "the node does not hold its seat's current member key, or is unproven or rejoining")
 }
 
 // ListRosterLinks returns up to 1,024 consecutive links after the given roster version.

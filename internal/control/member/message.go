@@ -8,6 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -34,7 +35,7 @@ type Message struct {
 	Log              *grouplog.Message   `cbor:"9,keyasint,omitempty"`
 	FetchAfter       *uint64             `cbor:"10,keyasint,omitempty"`
 	RestartQuery     *uint64             `cbor:"11,keyasint,omitempty"`
-	RestartAnswer    *RestartAnswer      `cbor:"12,keyasint,omitempty"`
+	RestartAnswer    *startup.Answer     `cbor:"12,keyasint,omitempty"`
 	Command          *groupstate.Command `cbor:"13,keyasint,omitempty"`
 	ReportRequest    *uint64             `cbor:"15,keyasint,omitempty"`
 	Report           *groupstate.Report  `cbor:"16,keyasint,omitempty"`
@@ -108,7 +109,10 @@ func (m *Member) Receive(envelope Envelope) {
 		m.receivePage(from, message.Page)
 	case message.Freeze != nil:
 		m.queueCommand(from, &groupstate.Command{Freeze: message.Freeze})
-	case message.TopologyVersion <= m.topology.Version && m.isAuthorized(from, envelope.ProvenKeys):
+	case message.TopologyVersion > m.topology.Version:
+	case message.RestartAnswer != nil:
+		m.receiveRestartAnswer(from, envelope.ProvenKeys, message.RestartAnswer)
+	case m.isAuthorized(from, envelope.ProvenKeys):
 		m.dispatchAuthorized(from, &message)
 	}
 }
@@ -129,8 +133,6 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 		m.servePage(from, *message.FetchAfter)
 	case message.RestartQuery != nil:
 		m.answerRestartQuery(from, *message.RestartQuery)
-	case message.RestartAnswer != nil:
-		m.receiveRestartAnswer(from, message.RestartAnswer)
 	case message.Command != nil:
 		m.receiveCommand(from, message.Command)
 	case message.ReportRequest != nil:

@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
@@ -79,7 +81,11 @@ func (m *Member) advanceRejoin() {
 		m.findAgreedSummary()
 	}
 	if r.summary == nil && m.isDue(&r.commandAt, resendInterval) {
-		m.sendRejoinCommands()
+		if m.getPeersWithLog().GetSize() >= seat.Threshold {
+			m.sendRejoinCommands()
+		} else if m.isDeclaredIntact() && m.resumeStoredLog() {
+			return
+		}
 	}
 	request, isNeeded := m.getNextTransfer()
 	sources := seat.Full.Filter(func(i seat.Index) bool { return r.offers[i] != nil }) &^ r.failed
@@ -104,8 +110,47 @@ func (m *Member) advanceRejoin() {
 	}
 }
 
+// getPeersWithLog returns the reachable peers that claim an intact log.
+func (m *Member) getPeersWithLog() seat.Set {
+	return m.getReachablePeers().Filter(func(i seat.Index) bool { return m.peers[i].IsIntact })
+}
+
+// resumeStoredLog continues with a log that does not match the keystore, if it
+// is whole. It is the operator's remedy when too few members remain to certify a rejoin.
+func (m *Member) resumeStoredLog() bool {
+	state, err := m.loadSnapshot()
+	if err != nil {
+		return false
+	}
+	m.config.Logger.Warn("continuing with the stored log by the operator's order", "certified_index", m.store.GetCertifiedIndex())
+	m.store.SetIntact(true)
+	m.startReplica(state)
+	return true
+}
+
+// explainMissingLogs is the remedy for a member that finds too few peers with a log.
+func (m *Member) explainMissingLogs() string {
+	var remedies []string
+	if unreachable := m.getPeerSet() &^ m.getReachablePeers(); unreachable != 0 {
+		remedies = append(remedies, fmt.Sprintf("start or reconnect nodes %v", m.listNodes(unreachable)))
+	}
+	withoutLog := m.getReachablePeers() &^ m.getPeersWithLog()
+	if m.replica == nil {
+		withoutLog = withoutLog.With(m.config.Seat)
+	}
+	if withoutLog != 0 {
+		remedies = append(remedies, fmt.Sprintf("stop nodes %v and mount or put back their latest data directories and keystores", m.listNodes(withoutLog)))
+	}
+	if m.replica == nil && m.store.GetCertifiedIndex() > 0 {
+		remedies = append(remedies, "accept the loss of this node's later changes with "+m.formatIntactOrder())
+	}
+	return strings.Join(remedies, ", or ")
+}
+
 // sendRejoinCommands reaches the leader, whoever it is, and makes the others repeat their offers.
 func (m *Member) sendRejoinCommands() {
+	// A proven member would take this rejoin for that of a second machine, and freeze the seat.
+	m.store.RecordError(m.config.Witness.StoreTag(0))
 	for i := range m.getReachablePeers().All() {
 		p := &m.peers[i]
 		command := &groupstate.Rejoin{Seat: m.config.Seat, Incarnation: p.ReceiverIncarnation, Nonce: m.rejoin.nonce}

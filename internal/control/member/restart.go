@@ -1,39 +1,43 @@
 package member
 
 import (
-	"time"
+	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// RestartAnswer answers Message.RestartQuery, which holds the requester's boot ID.
-type RestartAnswer struct {
-	_      struct{} `cbor:",toarray"`
-	BootID uint64
-	// IsIntact is false if the sender may itself have forgotten something.
-	IsIntact bool
-	Tail     grouplog.Tail
+// IsProven reports whether this member is known to hold everything that it has
+// acknowledged. Otherwise it neither signs nor attests, and confirms no record or order.
+func (m *Member) IsProven() bool { return m.replica != nil && m.restartCheck.IsProven() }
+
+func (m *Member) newRestartCheck() *startup.Check {
+	check := startup.NewCheck(startup.Config{
+		Seat: m.config.Seat, BootID: m.bootID, Store: m.store, Witness: m.config.Witness,
+		StartVoting: func(proof startup.Proof, tails []grouplog.Tail) {
+			m.log.StartVoting(tails)
+			m.config.Logger.Info("passed the restart check", "proof", proof, "certified_index", m.store.GetCertifiedIndex())
+			m.sendHeartbeats()
+		},
+	})
+	if check.IsRolledBack() {
+		m.config.Logger.Warn("the data directory is not the one that this node last used on this machine")
+	}
+	return check
 }
 
-// restartCheck precedes every vote. The keystore may have been restored together
-// with the data directory, so a member cannot tell alone what it has promised.
-// Any quorum that it was part of shares a member with any 4 intact peers.
-type restartCheck struct {
-	answers [seat.Count]*RestartAnswer
-	queryAt time.Duration
-}
-
-func (m *Member) isRestoredAndUnchecked() bool {
-	return !m.log.IsVoting() && m.config.Keystore.IsRestored()
+func (m *Member) isDeclaredIntact() bool {
+	return m.getOrders(m.config.Seat).IntactBootID == topology.BootID(m.bootID)
 }
 
 func (m *Member) answerRestartQuery(from seat.Index, bootID uint64) {
-	answer := &RestartAnswer{BootID: bootID}
+	answer := &startup.Answer{BootID: bootID}
 	m.peers[from].bootID = bootID
 	if m.replica != nil {
-		answer.IsIntact, answer.Tail = !m.isRestoredAndUnchecked(), m.log.GetTail()
+		answer.IsComplete, answer.Tail = m.restartCheck.IsComplete(), m.log.GetTail()
 	} else if m.store.IsIntact() {
 		// The rejoin may be abandoned, and this log then votes again.
 		answer.Tail = m.store.ReadTail()
@@ -41,54 +45,40 @@ func (m *Member) answerRestartQuery(from seat.Index, bootID uint64) {
 	m.sendMessage(from, &Message{RestartAnswer: answer})
 }
 
-func (m *Member) receiveRestartAnswer(from seat.Index, answer *RestartAnswer) {
-	if answer.BootID == m.bootID && !m.log.IsVoting() {
-		m.restartCheck.answers[from] = answer
+// receiveRestartAnswer also accepts a new machine whose replace order the log
+// lacks, because no member may be voting that could append the order.
+func (m *Member) receiveRestartAnswer(from seat.Index, provenKeys []roster.Key, answer *startup.Answer) {
+	if m.isBeingReplaced(from) && m.getOrders(from).Replacement.MemberKey.IsProvenBy(provenKeys) || m.isAuthorized(from, provenKeys) {
+		m.restartCheck.ReceiveAnswer(from, answer, m.getUptime())
 	}
-}
-
-// getRestartProgress returns the peers that have not answered, and the intact
-// ones that have. An answer counts once this member holds the certified log that it claims.
-func (m *Member) getRestartProgress() (awaited, intact seat.Set) {
-	for i := range m.getPeerSet().All() {
-		answer := m.restartCheck.answers[i]
-		switch {
-		case answer != nil && answer.Tail.Certified.Index <= m.store.GetCertifiedIndex():
-			if answer.IsIntact {
-				intact = intact.With(i)
-			}
-		case m.getAuthorizedKey(i) != roster.Key{} && !m.state.Seats[i].IsVacant:
-			awaited = awaited.With(i)
-		}
-	}
-	return awaited, intact
 }
 
 func (m *Member) advanceRestartCheck() {
-	if m.log.IsVoting() || m.getRefusal() != "" {
+	if m.restartCheck.IsProven() && m.log.IsVoting() || m.getRefusal() != "" {
 		return
 	}
-	awaited, intact := m.getRestartProgress()
-	if awaited != 0 && intact.GetSize() < seat.Threshold {
-		// This includes a peer that has since lost the certified log that it claimed.
-		unanswered := m.getReachablePeers() &^ intact
-		if unanswered != 0 && m.isDue(&m.restartCheck.queryAt, 2*TickInterval) {
-			m.multicastMessage(unanswered, &Message{RestartQuery: &m.bootID})
-		}
-		return
+	queried := m.restartCheck.Advance(m.getUptime(), m.isDeclaredIntact() && m.catchUp.hasCaughtUp)
+	m.multicastMessage(queried&m.getReachablePeers(), &Message{RestartQuery: &m.bootID})
+	if m.restartCheck.IsProven() {
+		m.publishAuthority()
+		m.sendHeartbeats()
 	}
-	var tails []grouplog.Tail
-	for i := range m.getPeerSet().All() {
-		if answer := m.restartCheck.answers[i]; answer != nil && answer.Tail.Certified.Index <= m.store.GetCertifiedIndex() {
-			tails = append(tails, answer.Tail)
-		}
+}
+
+func (m *Member) formatIntactOrder() string {
+	return fmt.Sprintf("`dilmun node declare-intact %d:%s`", topology.GetNodeNumber(m.config.Group, m.config.Seat), topology.BootID(m.bootID))
+}
+
+// explainRestartCheck says what a member without a proof waits for.
+func (m *Member) explainRestartCheck() (waitingFor, remedy string) {
+	silent := m.listNodes(m.restartCheck.GetSilentPeers(m.getUptime()))
+	if len(silent) == 0 {
+		return "the end of its restart check", ""
 	}
-	m.log.StartVoting(tails)
-	m.restartCheck = restartCheck{}
-	// What the check has learned must be durable before the restore marker is cleared.
-	if m.config.Keystore.IsRestored() && m.store.Sync() == nil {
-		m.store.RecordError(m.config.Keystore.ClearRestored())
+	waitingFor, remedy = fmt.Sprintf("answers to the restart check from nodes %v", silent), fmt.Sprintf("start, reconnect or readmit nodes %v", silent)
+	if m.restartCheck.IsRolledBack() {
+		return waitingFor + ", because its data directory was restored", remedy + ", or put this node's latest data directory and keystore back; " +
+			"to accept the loss of later changes, run " + m.formatIntactOrder()
 	}
-	m.config.Logger.Info("passed the restart check", "certified_index", m.store.GetCertifiedIndex())
-	m.sendHeartbeats()
+	return waitingFor, remedy + "; if they cannot return and this node's disk was not restored, run " + m.formatIntactOrder()
 }

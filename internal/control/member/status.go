@@ -14,7 +14,7 @@ const restartAlertDelay = 5 * time.Second
 
 // GetStatus returns a snapshot. It needs no quorum.
 func (m *Member) GetStatus() Status {
-	status := Status{Leader: -1, TopologyVersion: m.topology.Version, Counters: m.counters}
+	status := Status{Leader: -1, TopologyVersion: m.topology.Version, BootID: topology.BootID(m.bootID), Counters: m.counters}
 	for i := range m.getPeerSet().All() {
 		status.Seats[i] = m.getPeerStatus(i)
 	}
@@ -47,8 +47,10 @@ func (m *Member) getOwnStatus() SeatStatus {
 		switch {
 		case isBehind:
 			status.State, status.PendingUpdates = StateCatchingUp, status.PendingUpdates+int(min(lag, 1<<30))
-		case !m.catchUp.hasCaughtUp || m.isRestoredAndUnchecked() || epochCount > 0:
+		case !m.catchUp.hasCaughtUp || epochCount > 0:
 			status.State = StateCatchingUp
+		case !m.IsProven():
+			status.State = StateUnproven
 		case repairCount > 0:
 			status.State = StateRepairing
 		default:
@@ -71,7 +73,7 @@ func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 		}
 	}
 	switch p := &m.peers[index]; p.State {
-	case StateCurrent, StateCatchingUp, StateRejoining, StateRepairing, StateExpired, StateFrozen:
+	case StateCurrent, StateCatchingUp, StateUnproven, StateRejoining, StateRepairing, StateExpired, StateFrozen:
 		if m.isReachable(index) {
 			status.State, status.PendingUpdates = p.State, p.PendingUpdates
 		}
@@ -103,8 +105,13 @@ func (m *Member) listNodes(seats seat.Set) []int {
 func (m *Member) explainState(state State) (waitingFor, remedy string) {
 	node, unreachable := topology.GetNodeNumber(m.config.Group, m.config.Seat), m.listNodes(m.getPeerSet()&^m.getReachablePeers())
 	replace, startPeers := fmt.Sprintf("run `dilmun node replace %d`", node), fmt.Sprintf("start or reconnect nodes %v", unreachable)
-	reachableIntact := m.getReachablePeers().Filter(func(i seat.Index) bool { return m.peers[i].IsIntact })
+	if len(unreachable) == 0 {
+		startPeers = "follow the remedies of the members that do not vote"
+	}
+	reachableIntact := m.getPeersWithLog()
 	switch {
+	case m.getOrders(m.config.Seat).Lost:
+		return "an operator order: the node was declared lost", replace + fmt.Sprintf(", or `dilmun node readmit %d` if the machine stayed in safe custody", node)
 	case state == StateExpired:
 		return "an operator order: the node was absent for longer than the limit",
 			fmt.Sprintf("run `dilmun node readmit %d` if the machine stayed in safe custody, otherwise %s", node, replace)
@@ -113,18 +120,18 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 	case state == StateRejoining && reachableIntact != 0 && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.hasKey(m.peers[i].ReceiverKey) }) == 0:
 		return "the group to enroll this node's member key", replace + ", unless that order has been given"
 	case (state == StateRejoining || state == StateRepairing) && reachableIntact.GetSize() < seat.Threshold:
-		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), startPeers
+		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), m.explainMissingLogs()
 	case state == StateRejoining:
 		return "the other members to certify its rejoin", "stop any other process that runs in this seat"
 	case m.log.GetConflicts() != 0:
 		return fmt.Sprintf("a fifth signature: nodes %v report a conflicting log", m.listNodes(m.log.GetConflicts())),
 			"start every member of the group, and replace the one that signed both logs"
 	case !m.log.IsVoting():
-		awaited, _ := m.getRestartProgress()
-		return fmt.Sprintf("answers to the restart check from nodes %v", m.listNodes(awaited)),
-			"start one more member, or run `dilmun node declare-lost` for each that will not return"
+		return m.explainRestartCheck()
 	case !m.hasQuorum():
 		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers
+	case !m.IsProven():
+		return "the certification of the log's last entries", ""
 	}
 	return "", ""
 }
@@ -149,9 +156,9 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 		return m.log.ContradictsHash(m.peers[i].Certified.Index, m.peers[i].Certified.Hash)
 	})
 	raise(AlertLogConflict, forked|m.log.GetConflicts(), "nodes %v report a certified log that conflicts with this node's")
-	if !m.log.IsVoting() && m.getUptime()-m.openedAt > restartAlertDelay {
-		awaited, _ := m.getRestartProgress()
-		raise(AlertRestartCheck, awaited, "this node does not vote until more of nodes %v answer its restart check")
+	if !m.restartCheck.IsComplete() && m.getUptime()-m.openedAt > restartAlertDelay {
+		raise(AlertRestartCheck, m.restartCheck.GetSilentPeers(m.getUptime()),
+			"this node neither votes nor signs until nodes %v answer its restart check, or until "+m.formatIntactOrder())
 	}
 	if m.isRefreshOverdue() {
 		alerts = append(alerts, Alert{Name: AlertRefreshOverdue, Message: fmt.Sprintf("the oldest share was refreshed %s ago", m.getOldestShareAge().Round(time.Second))})

@@ -93,9 +93,10 @@ type Member struct {
 	Replacement Replacement `json:"replacement,omitzero"`
 	// ReadmitSerial is incremented to admit an expired member once.
 	ReadmitSerial uint64 `json:"readmit_serial,omitempty"`
-	// Lost declares that the machine will not return, so that the restart
-	// check of its peers does not wait for it. Peers refuse a lost member.
+	// Lost makes the peers refuse the member, until a readmit or replace order.
 	Lost bool `json:"lost,omitempty"`
+	// IntactBootID declares that the member's disk was not restored before the start with this ID.
+	IntactBootID BootID `json:"intact_boot_id,omitempty"`
 }
 
 // Replacement enrolls a new machine in a seat.

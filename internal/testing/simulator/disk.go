@@ -25,7 +25,7 @@ const maxFileSize = 64 << 20
 // FormatDisks stops the node, gives it empty disks with a new keystore, and
 // returns the new member key.
 func (n *Node) FormatDisks() roster.Key {
-	n.Kill()
+	n.Reboot()
 	n.Disk, n.audit = memfs.New(n.group.Random.Uint64()), diskAudit{}
 	key, err := keystore.Create(n.Disk, KeystoreDirectory)
 	n.group.requireNoError(err)

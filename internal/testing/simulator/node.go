@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -49,6 +50,7 @@ type Node struct {
 	group      *Group
 	process    *process
 	store      kv.Store
+	witness    startup.MemoryWitness
 	topology   *topology.Signed
 	provenKeys []roster.Key
 	audit      diskAudit
@@ -103,11 +105,17 @@ func (n *Node) Kill() {
 	}
 }
 
-// CutPower ends the process, and keeps, loses or tears each unsynced block.
+// Reboot ends the process and the witness. No write is lost.
+func (n *Node) Reboot() {
+	n.Kill()
+	n.witness = startup.MemoryWitness{}
+}
+
+// CutPower is a Reboot that keeps, loses or tears each unsynced block.
 func (n *Node) CutPower() {
 	n.Disk.CutPower()
 	n.Disk.Restart()
-	n.Kill()
+	n.Reboot()
 }
 
 // Pause suspends the process. Its messages and timers wait until Resume.
@@ -188,7 +196,7 @@ func (n *Node) openMember() (err error) {
 	n.audit.resetAcknowledgements()
 	n.Member, err = member.Open(member.Config{
 		Seat: n.Seat, OperatorKey: roster.GetPublicKey(n.group.OperatorKey), Topology: n.topology,
-		Keystore: n.Keystore, Shards: shards, Store: auditedStore{Store: n.store, node: n}, Ring: n.Ring,
+		Keystore: n.Keystore, Shards: shards, Store: auditedStore{Store: n.store, node: n}, Witness: &n.witness, Ring: n.Ring,
 		Clock: n.process, Network: n.process, Logger: slog.New(markHandler{n}), JitterSeed: n.group.Random.Uint64(),
 		OnTopology: func(signed *topology.Signed) { n.topology = signed }, OnMemberKeys: n.publishMemberKeys,
 	})

@@ -89,6 +89,8 @@ func (r *run) superviseSeat(index seat.Index) {
 		r.issueOrder("declare-lost", index, r.DeclareLost)
 	case asksFor("readmit") && status.TopologyVersion == r.Topology.Version:
 		r.issueOrder("readmit", index, r.ReadmitSeat)
+	case r.now-record.remedySince > orderDelay && strings.Contains(record.remedy, "declare-intact") && !record.isDegraded && orders.IntactBootID != status.BootID:
+		r.issueOrder("declare-intact", index, r.DeclareIntact)
 	case record.isDegraded && r.isHealed(index, &status):
 		r.Logf("seat %d: healed", index)
 		record.isDegraded, record.restored = false, 0

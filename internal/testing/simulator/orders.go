@@ -48,7 +48,16 @@ func (g *Group) ReplaceMachine(index seat.Index) (previous *Node) {
 
 // ReadmitSeat signs a readmit order.
 func (g *Group) ReadmitSeat(index seat.Index) {
-	g.UpdateTopology(func(next *topology.Topology) { next.GetMember(int(index)).ReadmitSerial++ })
+	g.UpdateTopology(func(next *topology.Topology) {
+		orders := next.GetMember(int(index))
+		orders.ReadmitSerial, orders.Lost = orders.ReadmitSerial+1, false
+	})
+}
+
+// DeclareIntact signs the statement that the disk of the seat's running member was not restored.
+func (g *Group) DeclareIntact(index seat.Index) {
+	bootID := g.Nodes[index].GetStatus().BootID
+	g.UpdateTopology(func(next *topology.Topology) { next.GetMember(int(index)).IntactBootID = bootID })
 }
 
 // DeclareLost signs the statement that the seat's machine will not return.

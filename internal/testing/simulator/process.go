@@ -41,7 +41,7 @@ func (p *process) runTask(task func()) {
 	}
 	if p.node.process == p && !p.isAlive() {
 		p.node.group.CountMark("power loss during a write")
-		p.node.Kill()
+		p.node.Reboot()
 	}
 }
 

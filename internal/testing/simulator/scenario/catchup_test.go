@@ -28,9 +28,11 @@ func exploreCatchUp(t *testing.T, seedCount uint64, scheduleFault func(disk *mem
 	c.AdvanceTime(time.Second)
 	require.GreaterOrEqual(t, peer.GetStatus().Roster.Version, uint64(2), "expected rotations during the absence")
 
+	// One peer cannot prove a restored member, which catches up all the same.
+	node.Reboot()
 	isCurrent := func() bool {
 		status := node.GetStatus()
-		return status.CertifiedIndex == peer.GetStatus().CertifiedIndex && status.Seats[node.Seat].State == member.StateCurrent
+		return status.CertifiedIndex == peer.GetStatus().CertifiedIndex && status.Seats[node.Seat] == member.SeatStatus{State: member.StateUnproven}
 	}
 	node.Start()
 	c.WaitUntil(recoveryTimeout, "the catch-up without faults", isCurrent)
@@ -66,6 +68,9 @@ func exploreCatchUp(t *testing.T, seedCount uint64, scheduleFault func(disk *mem
 	node.Kill() // This cancels the fault that the last run did not reach.
 	node.Disk.SetErrorInjector(nil)
 	startNodes(followers[:3]...)
+	c.waitForState(node, member.StateUnproven)
+	c.DeclareIntact(node.Seat)
+	c.PushTopology(getSeats(node))
 	for _, returned := range followers[:3] {
 		c.waitForState(returned, member.StateCurrent)
 	}

@@ -66,6 +66,7 @@ func TestCatchUpAndElectionResumeAfterEachLostMessage(t *testing.T) {
 		leader.RefreshKey(c.keyID)
 		leader.Kill()
 		start()
+		followers[4].Reboot()
 		followers[4].Start()
 		c.waitForLeader(followers[:5]...)
 		c.waitForState(followers[4], member.StateCurrent)

@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,28 +28,54 @@ func (c *cluster) forbidVoting(node *simulator.Node) {
 	})
 }
 
-func TestRestartedFourthMemberSignsAndWaitsForTheOperator(t *testing.T) {
+func TestRestartedFourthMemberVotesAndSignsAtOnce(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	up := append([]*simulator.Node{c.GetLeader()}, c.listFollowers()[:3]...)
+	killNodes(c.listFollowers()[3:]...)
+	for _, restarted := range up {
+		restarted.Kill()
+		restarted.Start()
+		epoch := c.waitForLeader(up...).RefreshKey(c.keyID)
+		require.Equal(t, epoch, c.requireSignatureBy(getSeats(up...), c.keyID))
+	}
+}
+
+func TestRebootedFourthMemberWaitsForAnOrderForItsPresentStart(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	leader, followers := c.GetLeader(), c.listFollowers()
-	restarted, lost := followers[0], followers[3:]
-	killNodes(lost...)
-	restarted.CutPower()
-	c.forbidVoting(restarted)
-	restarted.Start()
-	c.AdvanceTime(10 * time.Second)
-	require.True(t, hasAlert(restarted, member.AlertRestartCheck))
-	require.Contains(t, restarted.GetStatus().Remedy, "declare-lost")
-	require.True(t, restarted.RequireSignature(c.keyID).Signers.Has(restarted.Seat))
-
-	for _, node := range lost[:2] {
+	rebooted := followers[0]
+	killNodes(followers[3:]...)
+	requireUnprovenStart := func() {
+		rebooted.CutPower()
+		c.forbidVoting(rebooted)
+		rebooted.Start()
+		c.AdvanceTime(10 * time.Second)
+		require.Equal(t, member.StateUnproven, rebooted.GetState())
+		require.True(t, hasAlert(rebooted, member.AlertRestartCheck))
+		status := rebooted.GetStatus()
+		require.Contains(t, status.Remedy, fmt.Sprintf("nodes %v", slices.Collect(getSeats(followers[3:]...).All())))
+		require.Contains(t, status.Remedy, fmt.Sprintf("dilmun node declare-intact %d:%s", rebooted.Seat, status.BootID))
+		require.Error(t, leader.RunCall(c.NewSignRequest(c.keyID)).Err)
+		_, _, err := rebooted.Member.Attest([32]byte{})
+		require.Error(t, err)
+	}
+	// Declaring the others lost proves nothing: their disks may hold what this one has forgotten.
+	for _, node := range followers[3:] {
 		c.DeclareLost(node.Seat)
 	}
-	c.PushTopology(getSeats(leader))
-	c.AdvanceTime(5 * time.Second)
+	requireUnprovenStart()
+
 	c.Intercept = nil
-	c.DeclareLost(lost[2].Seat)
+	c.DeclareIntact(rebooted.Seat)
 	c.PushTopology(getSeats(leader))
 	c.waitForLeader(leader, followers[0], followers[1], followers[2]).RefreshKey(c.keyID)
+	require.True(t, rebooted.RequireSignature(c.keyID).Signers.Has(rebooted.Seat))
+	requireUnprovenStart()
+
+	for _, node := range followers[3:] {
+		c.ReadmitSeat(node.Seat)
+	}
+	c.requireRecovery()
 }
 
 // The restored member and the 3 that missed an entry are a majority. They must not fill its index again.
@@ -138,7 +165,7 @@ func TestDeadPeersUncommittedTailBlocksNoElection(t *testing.T) {
 	c.AdvanceTime(50 * time.Millisecond)
 	// One follower at a time restarts, with just enough peers that it needs the leader's answer.
 	for i, node := range followers {
-		node.Kill()
+		node.Reboot()
 		c.BlockTraffic(getSeats(followers[(i+1)%6], followers[(i+2)%6]), getSeats(node))
 		node.Start()
 		c.AdvanceTime(400 * time.Millisecond)
