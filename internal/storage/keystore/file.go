@@ -18,6 +18,7 @@ import (
 type fileKeystore struct {
 	fileSystem vfs.FS
 	directory  string
+	options    Options
 
 	mutex sync.Mutex
 	lock  io.Closer
@@ -39,8 +40,21 @@ func (k *fileKeystore) getPayload(recordIndex int) *payload {
 	return &current[current.findNewestSlot()].payload
 }
 
+func (k *fileKeystore) checkOverwrite() error {
+	if k.options.AllowCopyOnWrite {
+		return nil
+	}
+	return k.file.CheckOverwrite()
+}
+
 // writeSlot durably replaces one slot with source, which is valid or empty.
 func (k *fileKeystore) writeSlot(recordIndex, slotIndex int, source *slot) error {
+	// An attribute or a reflink can be added while the file is open. The counter is no secret.
+	if recordIndex != counterRecord {
+		if err := k.checkOverwrite(); err != nil {
+			return fmt.Errorf("update keystore record %d: %w", recordIndex, err)
+		}
+	}
 	if source.state == slotValid {
 		encodeSlot(k.block[:], recordIndex, source)
 		defer clear(k.block[:])

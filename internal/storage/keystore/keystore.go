@@ -18,9 +18,6 @@ var (
 	// ErrCorrupt is returned by Open if the member keys, the counter or the
 	// metadata are unreadable. A damaged sealing key affects only its shard.
 	ErrCorrupt = errors.New("keystore is corrupt; create a new keystore and replace the node")
-	// ErrCopyOnWrite is returned by Open unless Options.AllowCopyOnWrite is set.
-	ErrCopyOnWrite = errors.New("the file system keeps overwritten data, so keys cannot be erased; " +
-		"move the keystore to ext4 (without data=journal) or XFS")
 )
 
 // SealingKey is the AES-256 key of exactly one version of one shard file.
@@ -66,8 +63,8 @@ type Keystore interface {
 
 // Options configures Open.
 type Options struct {
-	// AllowCopyOnWrite accepts a file system on which erased keys stay
-	// recoverable. It is off by default because it voids the erasure guarantee;
-	// set it only for development clusters (journal/storage.md).
+	// AllowCopyOnWrite accepts a file on which erased keys stay recoverable, in place of
+	// vfs.ErrCopyOnWrite from Open and from each write of a key. It is off by default because
+	// it voids the erasure guarantee; set it only for development clusters (journal/storage.md).
 	AllowCopyOnWrite bool
 }

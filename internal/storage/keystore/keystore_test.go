@@ -117,7 +117,7 @@ func TestOpenRefusesCopyOnWrite(t *testing.T) {
 	require.NoError(t, store.Close())
 	fileSystem.SetCopyOnWrite(true)
 	_, err := Open(fileSystem, testDirectory, Options{})
-	require.ErrorIs(t, err, ErrCopyOnWrite)
+	require.ErrorIs(t, err, vfs.ErrCopyOnWrite)
 	_, err = Open(fileSystem, testDirectory, Options{AllowCopyOnWrite: true})
 	require.NoError(t, err)
 }

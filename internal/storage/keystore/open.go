@@ -93,26 +93,22 @@ func createMarker(fileSystem vfs.FS, directory string) (vfs.FileID, error) {
 // an interrupted erasure. The error matches fs.ErrNotExist if there is no
 // keystore, and vfs.ErrLocked if it is open.
 func Open(fileSystem vfs.FS, directory string, options Options) (Keystore, error) {
-	store := &fileKeystore{fileSystem: fileSystem, directory: directory}
-	if err := store.openFile(options); err != nil {
+	store := &fileKeystore{fileSystem: fileSystem, directory: directory, options: options}
+	if err := store.openFile(); err != nil {
 		_ = store.Close()
 		return nil, fmt.Errorf("open keystore in %s: %w", directory, err)
 	}
 	return store, nil
 }
 
-func (k *fileKeystore) openFile(options Options) (err error) {
+func (k *fileKeystore) openFile() (err error) {
 	if k.lock, err = k.fileSystem.Lock(k.directory); err != nil {
 		return err
 	}
-	if !options.AllowCopyOnWrite {
-		if isCopyOnWrite, err := k.fileSystem.IsCopyOnWrite(k.directory); err != nil {
-			return err
-		} else if isCopyOnWrite {
-			return ErrCopyOnWrite
-		}
-	}
 	if k.file, err = k.fileSystem.OpenFile(filepath.Join(k.directory, FileName)); err != nil {
+		return err
+	}
+	if err := k.checkOverwrite(); err != nil {
 		return err
 	}
 	if err := vfs.Reload(k.file); err != nil {

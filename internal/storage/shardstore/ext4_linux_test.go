@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -18,43 +19,60 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
-const imageSize = 8 << 20
+const (
+	imageSize         = 8 << 20
+	ext4FormatCommand = "mkfs.ext4 -q -b 4096 -O has_journal -E lazy_itable_init=0,lazy_journal_init=0"
+	// nodiscard keeps freed blocks. commit=600 avoids a journal commit during a copy.
+	ext4MountOptions = "nodiscard,commit=600"
+)
 
-// ext4Volume is a loop mount of an image file in the test's temporary directory.
-// The image holds only what ext4 has submitted to the device, so a copy of it is
+// loopVolume is a loop mount of an image file in the test's temporary directory.
+// The image holds only what the file system has submitted to the device, so a copy of it is
 // the state after a power loss.
-type ext4Volume struct{ imagePath, root string }
+type loopVolume struct{ imagePath, root string }
 
-func skipUnlessMountable(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("mounting an ext4 image requires root")
+// runTool runs a command line whose arguments contain no space.
+func runTool(t *testing.T, format string, arguments ...any) {
+	t.Helper()
+	words := strings.Fields(fmt.Sprintf(format, arguments...))
+	if _, err := exec.LookPath(words[0]); err != nil {
+		t.Skipf("%s is not on PATH; .ci/run lists the packages to install", words[0])
 	}
-	if _, err := exec.LookPath("mkfs.ext4"); err != nil {
-		t.Skip("mkfs.ext4 is not on PATH; install e2fsprogs")
+	output, err := exec.Command(words[0], words[1:]...).CombinedOutput()
+	if words[0] == "chattr" && bytes.Contains(output, []byte("Operation not permitted")) {
+		t.Skipf("the attribute j requires CAP_SYS_RESOURCE: %s", output)
 	}
+	require.NoError(t, err, "%v: %s", words, output)
 }
 
-// createVolume formats and mounts a new image, or skips the test if it cannot mount.
-func createVolume(t *testing.T, dataMode string) ext4Volume {
-	skipUnlessMountable(t)
-	volume := writeVolume(t, make([]byte, imageSize))
-	output, err := exec.Command("mkfs.ext4", "-q", "-b", "4096", "-O", "has_journal", "-E", "lazy_itable_init=0,lazy_journal_init=0", volume.imagePath).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	if err := volume.mountImage(t, dataMode); err != nil {
+// createVolume runs each command on a new image and mounts it, or skips the test if it cannot mount.
+func createVolume(t *testing.T, size int64, mountOptions string, commands ...string) loopVolume {
+	if os.Geteuid() != 0 {
+		t.Skip("mounting an image requires root")
+	}
+	volume := writeVolume(t, nil)
+	require.NoError(t, os.Truncate(volume.imagePath, size))
+	for _, command := range commands {
+		runTool(t, "%s %s", command, volume.imagePath)
+	}
+	if err := volume.mountImage(t, mountOptions); err != nil {
 		t.Skipf("this environment refuses a loop mount: %v", err)
 	}
 	return volume
 }
 
-func writeVolume(t *testing.T, image []byte) ext4Volume {
-	volume := ext4Volume{imagePath: filepath.Join(t.TempDir(), "ext4.img"), root: t.TempDir()}
+func createExt4Volume(t *testing.T) loopVolume {
+	return createVolume(t, imageSize, ext4MountOptions+",data=ordered", ext4FormatCommand)
+}
+
+func writeVolume(t *testing.T, image []byte) loopVolume {
+	volume := loopVolume{imagePath: filepath.Join(t.TempDir(), "volume.img"), root: t.TempDir()}
 	require.NoError(t, os.WriteFile(volume.imagePath, image, 0o600))
 	return volume
 }
 
-func (v ext4Volume) mountImage(t *testing.T, dataMode string) error {
-	// nodiscard keeps freed blocks. commit=600 avoids a journal commit during a copy.
-	output, err := exec.Command("mount", "-t", "ext4", "-o", "loop,nodiscard,commit=600,data="+dataMode, v.imagePath, v.root).CombinedOutput()
+func (v loopVolume) mountImage(t *testing.T, options string) error {
+	output, err := exec.Command("mount", "-o", "loop,"+options, v.imagePath, v.root).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
@@ -64,7 +82,7 @@ func (v ext4Volume) mountImage(t *testing.T, dataMode string) error {
 
 // readImage returns the device's content. It repeats until two reads are equal,
 // because a concurrent writeback would give a state that never existed.
-func (v ext4Volume) readImage(t *testing.T) []byte {
+func (v loopVolume) readImage(t *testing.T) []byte {
 	for previous := []byte(nil); ; {
 		image, err := os.ReadFile(v.imagePath)
 		require.NoError(t, err)
@@ -75,7 +93,7 @@ func (v ext4Volume) readImage(t *testing.T) []byte {
 	}
 }
 
-func (v ext4Volume) syncFileSystem(t *testing.T) {
+func (v loopVolume) syncFileSystem(t *testing.T) {
 	directory, err := os.Open(v.root)
 	require.NoError(t, err)
 	defer directory.Close()
@@ -83,7 +101,7 @@ func (v ext4Volume) syncFileSystem(t *testing.T) {
 }
 
 // createStore stores epochs 1 to 3 of shard 0, and epoch 1 of shard 1.
-func (v ext4Volume) createStore(t *testing.T) *Store {
+func (v loopVolume) createStore(t *testing.T) *Store {
 	store := createStore(t, vfs.OS{}, v.root, 2)
 	t.Cleanup(func() { require.NoError(t, store.keys.Close()) })
 	require.NoError(t, store.Save(0, makeShard(0, 2)))
@@ -160,7 +178,7 @@ func (o observedFile) SyncData() error {
 func TestExt4ImageHasNoEarlierShareAfterCrashAtEachStep(t *testing.T) {
 	for _, isCacheWrittenBack := range []bool{false, true} {
 		t.Run(fmt.Sprintf("writeback=%t", isCacheWrittenBack), func(t *testing.T) {
-			volume := createVolume(t, "ordered")
+			volume := createExt4Volume(t)
 			store := volume.createStore(t)
 			earlierKeys := store.keys.GetSealingKeys(0)
 			require.NoError(t, store.keys.Close())
@@ -203,7 +221,7 @@ func TestExt4ImageHasNoEarlierShareAfterCrashAtEachStep(t *testing.T) {
 // and searches the device before and after one more Save.
 func verifyCrashedImage(t *testing.T, image []byte, isNewFileSynced bool, thirdEpochKey keystore.SealingKey) {
 	volume := writeVolume(t, image)
-	require.NoError(t, volume.mountImage(t, "ordered"))
+	require.NoError(t, volume.mountImage(t, ext4MountOptions))
 	store, err := openStore(vfs.OS{}, volume.root)
 	require.NoError(t, err)
 	defer store.keys.Close()
@@ -227,7 +245,7 @@ func TestExt4ImageSearchFindsPlantedShares(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			volume := createVolume(t, "ordered")
+			volume := createExt4Volume(t)
 			store := volume.createStore(t)
 			plantedPath := filepath.Join(volume.root, "planted")
 			require.NoError(t, vfs.ReplaceFile(vfs.OS{}, plantedPath, getPlantedData(t, volume.root)))
@@ -239,30 +257,8 @@ func TestExt4ImageSearchFindsPlantedShares(t *testing.T) {
 	}
 }
 
-func TestExt4DataJournalKeepsErasedKeysAndIsRefused(t *testing.T) {
-	for dataMode, expected := range map[string]struct {
-		epochs []uint64
-		err    error
-	}{
-		"ordered":   {epochs: []uint64{3}},
-		"writeback": {epochs: []uint64{3}},
-		"journal":   {epochs: []uint64{1, 2, 3}, err: keystore.ErrCopyOnWrite},
-	} {
-		t.Run(dataMode, func(t *testing.T) {
-			volume := createVolume(t, dataMode)
-			require.NoError(t, volume.createStore(t).keys.Close())
-			require.Equal(t, expected.epochs, findEpochsInImage(t, volume.readImage(t)))
-			keys, err := keystore.Open(vfs.OS{}, volume.root+keystoreDirectory, keystore.Options{})
-			require.ErrorIs(t, err, expected.err)
-			if err == nil {
-				require.NoError(t, keys.Close())
-			}
-		})
-	}
-}
-
 func TestFullExt4VolumeLosesNothing(t *testing.T) {
-	volume := createVolume(t, "ordered")
+	volume := createExt4Volume(t)
 	store := volume.createStore(t)
 	logPath, fillerPath := filepath.Join(store.directory, "log.db"), filepath.Join(volume.root, "filler")
 	logStore, err := kv.OpenBolt(logPath)
@@ -303,7 +299,7 @@ func TestFullExt4VolumeLosesNothing(t *testing.T) {
 // The device fails one write because that block of its image is a hole in a full
 // tmpfs. This checks the kernel behavior that memfs models and vfs.Reload handles.
 func TestOpenIgnoresCachedDataOfFailedSyncOnExt4(t *testing.T) {
-	source := createVolume(t, "ordered")
+	source := createExt4Volume(t)
 	_, err := keystore.Create(vfs.OS{}, source.root+keystoreDirectory)
 	require.NoError(t, err)
 	source.syncFileSystem(t)
@@ -317,14 +313,14 @@ func TestOpenIgnoresCachedDataOfFailedSyncOnExt4(t *testing.T) {
 		t.Skipf("this environment refuses a tmpfs mount: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(backingDirectory, unix.MNT_DETACH)) })
-	volume := ext4Volume{imagePath: filepath.Join(backingDirectory, "ext4.img"), root: t.TempDir()}
+	volume := loopVolume{imagePath: filepath.Join(backingDirectory, "ext4.img"), root: t.TempDir()}
 	require.NoError(t, os.WriteFile(volume.imagePath, image, 0o600))
 	imageFile, err := os.OpenFile(volume.imagePath, os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer imageFile.Close()
 	require.NoError(t, unix.Fallocate(int(imageFile.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, emptyCounterSlotOffset, vfs.BlockSize))
 	require.NoError(t, os.WriteFile(filepath.Join(backingDirectory, "filler"), make([]byte, vfs.BlockSize), 0o600))
-	require.NoError(t, volume.mountImage(t, "ordered"))
+	require.NoError(t, volume.mountImage(t, ext4MountOptions))
 
 	directory := volume.root + keystoreDirectory
 	keys, err := keystore.Open(vfs.OS{}, directory, keystore.Options{})

@@ -1,15 +1,10 @@
 package vfs
 
-import "golang.org/x/sys/unix"
+import "fmt"
 
-// IsCopyOnWrite implements FS.
-func (OS) IsCopyOnWrite(directory string) (bool, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(directory, &status); err != nil {
-		return false, wrapPathError("statfs", directory, err)
-	}
-	name := unix.ByteSliceToString(status.Fstypename[:])
-	return name == "apfs" || name == "zfs", nil
+// CheckOverwrite accepts no file system: APFS writes every update to a new block.
+func (f osFile) CheckOverwrite() error {
+	return fmt.Errorf("%w: %s is on macOS; use Linux with ext4 or XFS", ErrCopyOnWrite, f.Name())
 }
 
 func (f osFile) SyncData() error { return f.Sync() }

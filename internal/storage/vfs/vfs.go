@@ -18,6 +18,8 @@ const TemporarySuffix = ".tmp"
 var (
 	// ErrLocked is returned by FS.Lock while another holder has the lock.
 	ErrLocked = errors.New("locked by another process; stop that process or configure a different path")
+	// ErrCopyOnWrite is returned by File.CheckOverwrite.
+	ErrCopyOnWrite = errors.New("the file system may keep overwritten data, so keys cannot be erased")
 	// ErrTooLarge is returned by ReadFile for a file longer than maxSize.
 	ErrTooLarge = errors.New("file exceeds the size limit")
 )
@@ -44,9 +46,6 @@ type FS interface {
 	Lock(path string) (io.Closer, error)
 	// GetFileID returns the values that change when path is restored from a copy.
 	GetFileID(path string) (FileID, error)
-	// IsCopyOnWrite reports whether an overwrite in directory is known to leave
-	// the previous data on the device, in a free block or in a journal.
-	IsCopyOnWrite(directory string) (bool, error)
 }
 
 // File is an open file.
@@ -62,6 +61,9 @@ type File interface {
 	SyncData() error
 	// DropCache evicts the clean cached blocks, so that reads reach the device.
 	DropCache() error
+	// CheckOverwrite returns ErrCopyOnWrite, with the cause and the remedy, if a write
+	// may leave a copy of the previous or the new data in a free block or a journal.
+	CheckOverwrite() error
 }
 
 // FileID identifies one instance of a file. No system call sets either field.

@@ -3,6 +3,8 @@ package memfs
 import (
 	"io"
 	"io/fs"
+
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // handle is a file, object or lock that one process has open.
@@ -95,4 +97,14 @@ func (f *file) GetSize() (size int64, err error) {
 		return nil
 	}, nil)
 	return size, err
+}
+
+// CheckOverwrite is not an operation, so no fault applies to it.
+func (f *file) CheckOverwrite() error {
+	f.fileSystem.mutex.Lock()
+	defer f.fileSystem.mutex.Unlock()
+	if f.fileSystem.isCopyOnWrite {
+		return vfs.ErrCopyOnWrite
+	}
+	return nil
 }

@@ -230,16 +230,7 @@ func (f *FS) GetFileID(path string) (id vfs.FileID, err error) {
 	return id, err
 }
 
-// IsCopyOnWrite implements vfs.FS. It returns the value of SetCopyOnWrite.
-func (f *FS) IsCopyOnWrite(directory string) (isCopyOnWrite bool, err error) {
-	err = f.runOperation(Read, directory, func() error {
-		isCopyOnWrite = f.isCopyOnWrite
-		return f.checkDirectory(directory)
-	})
-	return isCopyOnWrite, err
-}
-
-// SetCopyOnWrite sets the result of IsCopyOnWrite.
+// SetCopyOnWrite sets whether CheckOverwrite fails.
 func (f *FS) SetCopyOnWrite(isCopyOnWrite bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
