@@ -57,5 +57,5 @@ func TestDashboardFollowsARealCluster(t *testing.T) {
 		waitForPage(`id="rate">0.0/s`)
 	}
 	killNodes(t, cluster, 0, 1, 2, 3)
-	waitForPage(`(?s)Groups without a quorum: 1 of 1.*dilmun node replace 3.*a quorum: 3 members are voting`)
+	waitForPage(`(?s)No quorum in group 0.*dilmun node replace 3.*a quorum: 3 members are voting`)
 }

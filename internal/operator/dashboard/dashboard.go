@@ -39,13 +39,15 @@ type Dashboard struct {
 	config Config
 	mux    *http.ServeMux
 	page   atomic.Pointer[page]
-	// meter belongs to the goroutine of PollStatus.
+	// meter and keyCounts belong to the goroutine of PollStatus.
 	meter signingMeter
+	// keyCounts holds the highest key count that each group has reported. A group never loses a key.
+	keyCounts map[int]int
 }
 
 // New returns a Dashboard that has no data until PollStatus has fetched a status.
 func New(config Config) *Dashboard {
-	d := &Dashboard{config: config, mux: http.NewServeMux()}
+	d := &Dashboard{config: config, mux: http.NewServeMux(), keyCounts: map[int]int{}}
 	d.page.Store(&page{PollInterval: config.PollInterval})
 	d.mux.Handle("GET /static/", http.FileServerFS(staticFiles))
 	d.mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
@@ -73,10 +75,18 @@ func (d *Dashboard) updatePage(ctx context.Context, now time.Time) {
 	next := &page{PollInterval: d.config.PollInterval, Time: now}
 	if fleet, err := d.config.FetchStatus(ctx); err != nil {
 		next.Error = err
+		d.meter.addStatus(&client.FleetStatus{}, now)
 	} else {
 		d.meter.addStatus(fleet, now)
-		next.Fleet = newFleetView(fleetstatus.NewReport(fleet), slices.Clone(d.meter.samples))
+		report := fleetstatus.NewReport(fleet)
+		for _, group := range report.Groups {
+			if group.IsKnown() {
+				d.keyCounts[group.Group] = max(d.keyCounts[group.Group], group.KeyCount)
+			}
+		}
+		next.Fleet = newFleetView(report, d.keyCounts)
 	}
+	next.Signing = newSigningView(d.meter.samples)
 	d.page.Store(next)
 }
 

@@ -7,10 +7,7 @@ import (
 	"html"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
-	"strings"
-	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,9 +20,10 @@ import (
 var errConnectionRefused = errors.New("connection refused")
 
 func newFleet(nodeCount int) *client.FleetStatus {
-	fleet := &client.FleetStatus{}
+	fleet := &client.FleetStatus{OldestShareAge: time.Hour}
 	for node := range nodeCount {
 		status := client.NodeStatus{Node: node, Group: node / seat.Count, Seats: make([]client.SeatStatus, seat.Count), KeyCount: 75_000}
+		status.ShardCount, status.SpareEd25519Keys, status.SpareSecp256k1Keys, status.OldestShareAge = 90, 8192, 8192, time.Hour
 		status.State = client.NodeCurrent
 		fleet.Nodes = append(fleet.Nodes, status)
 	}
@@ -34,14 +32,22 @@ func newFleet(nodeCount int) *client.FleetStatus {
 
 func markUnreachable(fleet *client.FleetStatus, nodes ...int) {
 	for _, node := range nodes {
-		fleet.Nodes[node].State, fleet.Nodes[node].Err = client.NodeUnreachable, errConnectionRefused
+		fleet.Nodes[node] = client.NodeStatus{
+			Node: node, Group: node / seat.Count, SeatStatus: client.SeatStatus{State: client.NodeUnreachable}, Err: errConnectionRefused,
+		}
 	}
+}
+
+// pollFleet makes d poll once and receive fleet.
+func pollFleet(t *testing.T, d *Dashboard, fleet *client.FleetStatus) {
+	d.config.FetchStatus = func(context.Context) (*client.FleetStatus, error) { return fleet, nil }
+	d.updatePage(t.Context(), d.page.Load().Time.Add(time.Second))
 }
 
 func newDashboard(t *testing.T, fleet *client.FleetStatus, err error) *Dashboard {
 	d := New(Config{
 		FetchStatus:  func(context.Context) (*client.FleetStatus, error) { return fleet, err },
-		PollInterval: time.Second, HostNames: []string{"vault.example.com"},
+		PollInterval: 50 * time.Millisecond, HostNames: []string{"vault.example.com"},
 	})
 	d.updatePage(t.Context(), time.Now())
 	return d
@@ -60,67 +66,6 @@ func renderPage(t *testing.T, d *Dashboard) string {
 	return html.UnescapeString(body)
 }
 
-// renderInChromium returns the DOM after the page's script has run for several poll intervals.
-func renderInChromium(t *testing.T, handler http.Handler) string {
-	t.Helper()
-	executable, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
-	server := httptest.NewServer(handler)
-	defer server.Close()
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--user-data-dir=" + t.TempDir(), "--virtual-time-budget=5000", "--dump-dom",
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	command := exec.CommandContext(ctx, executable, append(arguments, server.URL)...)
-	var stderr strings.Builder
-	command.Stderr = &stderr
-	document, err := command.Output()
-	require.NoError(t, err, &stderr)
-	return string(document)
-}
-
-// switchHandler serves the first page load and the static files from initial, and the updates from updated.
-func switchHandler(initial, updated http.Handler) http.Handler {
-	var pageLoadCount atomic.Int32
-	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/" && pageLoadCount.Add(1) > 1 {
-			updated.ServeHTTP(w, request)
-		} else {
-			initial.ServeHTTP(w, request)
-		}
-	})
-}
-
-func TestChromiumUpdatesThePageAndKeepsMarkupAsText(t *testing.T) {
-	const markup = `"><img src=x><script>document.title='changed'</script>`
-	fleet := newFleet(280)
-	node := &fleet.Nodes[100]
-	node.State, node.Zone, node.Address, node.WaitingFor, node.Remedy = markup, markup, markup, markup, markup
-	node.Alerts, node.Err = []client.Alert{{Name: markup, Message: markup}}, errors.New(markup)
-
-	document := renderInChromium(t, switchHandler(newDashboard(t, newFleet(7), nil), newDashboard(t, fleet, nil)))
-	require.Equal(t, 280, strings.Count(document, "<li "))
-	require.Contains(t, document, `role="alert" hidden`)
-	require.Contains(t, document, "<title>Dilmun Keyvault</title>")
-	require.NotContains(t, document, `<img src="x">`, "an element would be serialized with quotes")
-	// State and zone in the grid, 2 fields of the alert, and 6 of the flagged node.
-	require.Equal(t, 10, strings.Count(document, `>"&gt;&lt;img src=x&gt;&lt;script&gt;`))
-}
-
-func TestChromiumMarksThePageWhenUpdatesFail(t *testing.T) {
-	document := renderInChromium(t, switchHandler(newDashboard(t, newFleet(7), nil), http.NotFoundHandler()))
-	require.Contains(t, document, `role="alert">The dashboard process does not answer`)
-	require.Contains(t, document, "All 7 nodes are current")
-}
-
 func TestPageListsTheLowestMarginFirstAndMergesAlerts(t *testing.T) {
 	fleet := newFleet(21)
 	markUnreachable(fleet, 1, 14, 15, 16, 17)
@@ -136,8 +81,8 @@ func TestPageListsTheLowestMarginFirstAndMergesAlerts(t *testing.T) {
 	require.Equal(t, []int{14, 15, 16, 17, 1, 8}, flaggedNodes)
 	body := renderPage(t, d)
 	for _, expected := range []string{
-		"Groups without a quorum: 1 of 3", `critical">-1<`, `warning">margin +2<`, "16 of 21 nodes current", "225,000 keys",
-		"<td>nodes [4] are live</td><td>2, 3</td>", "the restart check", "dilmun node replace 14",
+		"No quorum in group 2.", `critical">-1<`, `warning">margin +2<`, "16 of 21 nodes current", "225,000 keys",
+		`>nodes [4] are live</td><td data-label="Reported by nodes">2, 3</td>`, "the restart check", "dilmun node replace 14",
 	} {
 		require.Contains(t, body, expected)
 	}
@@ -153,7 +98,8 @@ func TestPageShowsNoFiguresWithoutAStatus(t *testing.T) {
 	} {
 		body := renderPage(t, d)
 		require.Contains(t, body, expected)
-		require.NotContains(t, body, "Oldest share")
+		require.NotContains(t, body, ">0s<")
+		require.NotContains(t, body, "keys assigned")
 	}
 }
 
@@ -183,16 +129,52 @@ func TestMeterHandlesRestartedUnreachableAndAddedNodes(t *testing.T) {
 		meter.addStatus(fleet, now)
 	}
 	addStatus(7, []uint64{1000, 1000, 1000, 0}, 3)
-	require.Empty(t, meter.samples)
+	require.Equal(t, []signingSample{{}}, meter.samples)
 	// Node 0 signs 60 times, node 1 restarts and signs 20 times, node 2 fails and node 3 returns.
 	addStatus(14, []uint64{1060, 20, 0, 5000, 0, 0, 0, 5000}, 2)
-	require.Equal(t, []signingSample{{RatePerSecond: 10, LatencyMS: 3}}, meter.samples)
+	require.Equal(t, []signingSample{{}, {IsKnown: true, RatePerSecond: 10, LatencyMS: 3}}, meter.samples)
 
 	for range 2 * maxSampleCount {
 		addStatus(7, nil)
 	}
-	require.Equal(t, make([]signingSample, maxSampleCount), meter.samples)
+	require.Equal(t, slices.Repeat([]signingSample{{IsKnown: true}}, maxSampleCount), meter.samples)
 	require.Contains(t, pageSource, fmt.Sprintf(`viewBox="0 0 %d 100"`, maxSampleCount))
-	addStatus(7, nil, 0, 1, 2, 3, 4, 5, 6)
-	require.Empty(t, meter.samples)
+}
+
+func TestBannersDistinguishTheConditions(t *testing.T) {
+	fleet := newFleet(28)
+	listBanners := func() []banner { return newDashboard(t, fleet, nil).page.Load().Fleet.ListBanners() }
+	markUnreachable(fleet, 7)
+	require.Equal(t, []banner{{"flagged", severityWarning, "Every group has a quorum, with a margin of at least +2."}}, listBanners())
+
+	markUnreachable(fleet, 8, 9, 14, 15, 16, 17, 21, 22, 23, 24, 25, 26, 27)
+	for node := range seat.Count {
+		fleet.Nodes[node].SpareSecp256k1Keys = 0
+	}
+	require.Equal(t, []banner{
+		{"no-quorum", severityCritical, "No quorum in groups 2, 3. The keys there cannot sign."},
+		{"no-margin", severitySerious, "Margin 0 in group 1. One more failure stops signing there."},
+		{"no-spares", severitySerious, "No spare keys on a curve in group 0. Creating keys there needs all 7 members."},
+	}, listBanners())
+}
+
+func TestOutageKeepsTheKeyCountAndTheCharts(t *testing.T) {
+	partial, silent := newFleet(14), newFleet(14)
+	markUnreachable(partial, 7, 8, 9, 10, 11, 12, 13)
+	markUnreachable(silent, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)
+	d := newDashboard(t, partial, nil)
+	require.Contains(t, renderPage(t, d), "at least 75,000 keys assigned")
+
+	pollFleet(t, d, newFleet(14))
+	pollFleet(t, d, partial)
+	body := renderPage(t, d)
+	require.Contains(t, body, ">150,000 keys assigned")
+	require.Contains(t, body, "unknown for group 1")
+	require.NotContains(t, body, ">0s<")
+
+	for _, fleet := range []*client.FleetStatus{silent, partial, partial} {
+		pollFleet(t, d, fleet)
+		require.Contains(t, renderPage(t, d), ">150,000 keys assigned")
+	}
+	require.Contains(t, renderPage(t, d), `d="M116,100.0L117,100.0M120,100.0"`)
 }

@@ -12,6 +12,8 @@ const maxSampleCount = 120
 
 // signingSample describes the interval between two polls.
 type signingSample struct {
+	// IsKnown is false unless a node answered both polls.
+	IsKnown bool
 	// RatePerSecond is the rate of partial signatures, divided by seat.Threshold.
 	RatePerSecond float64
 	// LatencyMS is the mean time from a signer's request to its reply, or 0 if nothing was signed.
@@ -42,13 +44,14 @@ func (m *signingMeter) addStatus(fleet *client.FleetStatus, now time.Time) {
 		partialCount += after.Counters.Signatures - before.Counters.Signatures
 		signTime += after.Counters.SignTime - before.Counters.SignTime
 	}
+	var sample signingSample
 	if hasBaseline {
-		m.samples = append(m.samples[max(0, len(m.samples)+1-maxSampleCount):], signingSample{
+		sample = signingSample{
+			IsKnown:       true,
 			RatePerSecond: float64(partialCount) / seat.Threshold / now.Sub(m.lastTime).Seconds(),
 			LatencyMS:     signTime.Seconds() * 1000 / float64(max(partialCount, 1)),
-		})
-	} else {
-		m.samples = nil
+		}
 	}
+	m.samples = append(m.samples[max(0, len(m.samples)+1-maxSampleCount):], sample)
 	m.lastNodes, m.lastTime = fleet.Nodes, now
 }

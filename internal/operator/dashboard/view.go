@@ -7,7 +7,6 @@ import (
 	"html/template"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -29,14 +28,16 @@ type severity string
 const (
 	severityOK       severity = "ok"
 	severityWarning  severity = "warning"
+	severitySerious  severity = "serious"
 	severityCritical severity = "critical"
 )
 
-// page is immutable once published. Before the first poll, Fleet and Error are nil.
+// page is immutable once published. Before the first poll, Fleet, Signing and Error are nil.
 type page struct {
 	PollInterval time.Duration
 	Time         time.Time
 	Fleet        *fleetView
+	Signing      *signingView
 	Error        error
 }
 
@@ -46,16 +47,16 @@ type fleetView struct {
 	FlaggedNodes []fleetstatus.Node
 	Alerts       []alertView
 
-	NodeCount, CurrentCount, NoQuorumGroupCount    int
-	KeyCount, SpareEd25519Keys, SpareSecp256k1Keys int
-	OldestShareAgeSeconds                          float64
-	HasReachableNode                               bool
+	NodeCount, CurrentCount int
+	// KeyCount takes the last known count of a group that does not answer. It
+	// is a lower bound if HasUncountedGroup is set.
+	KeyCount                             int
+	SpareEd25519Keys, SpareSecp256k1Keys int
+	OldestShareAgeSeconds                float64
+
+	HasReachableNode, HasKnownGroup, HasUncountedGroup bool
 	// LowestMarginGroup has the lowest quorum margin.
 	LowestMarginGroup groupView
-
-	// Signing is the last sample, or nil.
-	Signing                 *signingSample
-	RateChart, LatencyChart chart
 }
 
 type groupView struct {
@@ -70,23 +71,12 @@ type alertView struct {
 	Nodes []int
 }
 
-// chart is an SVG polyline in a box of maxSampleCount by 100, whose top is Peak.
-type chart struct {
-	Points string
-	Peak   float64
-}
-
-func newFleetView(report *fleetstatus.Report, samples []signingSample) *fleetView {
-	view := &fleetView{
-		NodeCount: len(report.Nodes), OldestShareAgeSeconds: report.OldestShareAgeSeconds,
-		RateChart:    newChart(samples, func(sample signingSample) float64 { return sample.RatePerSecond }),
-		LatencyChart: newChart(samples, func(sample signingSample) float64 { return sample.LatencyMS }),
-	}
-	if len(samples) > 0 {
-		view.Signing = &samples[len(samples)-1]
-	}
+func newFleetView(report *fleetstatus.Report, keyCounts map[int]int) *fleetView {
+	view := &fleetView{NodeCount: len(report.Nodes), OldestShareAgeSeconds: report.OldestShareAgeSeconds}
 	for _, group := range report.Groups {
 		view.Groups = append(view.Groups, groupView{Group: group, Members: report.Nodes[group.Group*seat.Count:][:seat.Count]})
+		keyCount, isCounted := keyCounts[group.Group]
+		view.KeyCount, view.HasUncountedGroup = view.KeyCount+keyCount, view.HasUncountedGroup || !isCounted
 	}
 	groupsByMargin := slices.SortedStableFunc(slices.Values(view.Groups), func(a, b groupView) int { return cmp.Compare(a.CurrentCount, b.CurrentCount) })
 	view.LowestMarginGroup = groupsByMargin[0]
@@ -98,13 +88,10 @@ func newFleetView(report *fleetstatus.Report, samples []signingSample) *fleetVie
 
 func (v *fleetView) addGroup(group groupView) {
 	v.CurrentCount += group.CurrentCount
-	v.KeyCount += group.KeyCount
 	v.SpareEd25519Keys += group.SpareEd25519Keys
 	v.SpareSecp256k1Keys += group.SpareSecp256k1Keys
 	v.HasReachableNode = v.HasReachableNode || group.ReachableCount > 0
-	if group.GetQuorumMargin() < 0 {
-		v.NoQuorumGroupCount++
-	}
+	v.HasKnownGroup = v.HasKnownGroup || group.IsKnown()
 	var alerts []alertView
 	for _, node := range group.Members {
 		if node.State != client.NodeCurrent || node.WaitingFor != "" {
@@ -121,16 +108,21 @@ func (v *fleetView) addGroup(group groupView) {
 	v.Alerts = append(v.Alerts, alerts...)
 }
 
-// ClassifyMargin is critical if the group cannot sign, or could not after one more failure.
+// ClassifyMargin is critical if the group cannot sign, and serious if it could not after one more failure.
 func (g groupView) ClassifyMargin() severity {
 	switch {
 	case g.CurrentCount == seat.Count:
 		return severityOK
 	case g.GetQuorumMargin() > 0:
 		return severityWarning
+	case g.GetQuorumMargin() == 0:
+		return severitySerious
 	}
 	return severityCritical
 }
+
+// HasSpareKeys reports whether the group can create a key on each curve.
+func (g groupView) HasSpareKeys() bool { return min(g.SpareEd25519Keys, g.SpareSecp256k1Keys) > 0 }
 
 // classifyState is a warning for the states that end without an operator.
 func classifyState(state client.NodeState) severity {
@@ -141,19 +133,6 @@ func classifyState(state client.NodeState) severity {
 		return severityWarning
 	}
 	return severityCritical
-}
-
-func newChart(samples []signingSample, getValue func(signingSample) float64) chart {
-	var result chart
-	for _, sample := range samples {
-		result.Peak = max(result.Peak, getValue(sample))
-	}
-	var points strings.Builder
-	for index, sample := range samples {
-		fmt.Fprintf(&points, "%d,%.1f ", maxSampleCount-len(samples)+index+1, 100-100*getValue(sample)/cmp.Or(result.Peak, 1))
-	}
-	result.Points = points.String()
-	return result
 }
 
 // formatCount separates the thousands of a non-negative count.

@@ -53,6 +53,10 @@ type Group struct {
 	OldestShareAgeSeconds float64 `json:"oldest_share_age_s"`
 }
 
+// IsKnown reports whether a member with shards answered. Otherwise the key counts,
+// the share age and the absence of its members are unknown.
+func (g Group) IsKnown() bool { return g.ShardCount > 0 }
+
 // GetQuorumMargin returns the number of current members that may fail before
 // the group stops signing. It is negative without a quorum.
 func (g Group) GetQuorumMargin() int { return g.CurrentCount - seat.Threshold }
