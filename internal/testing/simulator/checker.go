@@ -7,12 +7,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -35,7 +33,8 @@ type certifiedEntry struct {
 
 // checker is outside the members, and no fault resets it. It rebuilds the log from
 // the leaders' messages, and takes each heartbeat as its sender's acknowledgement.
-// This file checks the log, audit.go the disks, offers.go the update keys, and replies.go the clients' view.
+// This file checks the log, audit.go the disks, offers.go the update keys, replies.go
+// the clients' view, and changes.go the effect of their changes.
 type checker struct {
 	group     *Group
 	isEnabled bool
@@ -60,7 +59,7 @@ type checker struct {
 	offers         offerAudit
 
 	createdKeys map[string][]keyring.Key
-	enables     map[keyid.ID][]*auth.Request
+	changes     changeAudit
 	nonces      map[[32]byte]bool
 }
 
@@ -68,9 +67,10 @@ func newChecker(g *Group, isEnabled bool) *checker {
 	c := &checker{
 		group: g, isEnabled: isEnabled, leaders: map[uint64]seat.Index{}, proposals: map[entryID]proposal{}, history: make([]certifiedEntry, 1),
 		state:  groupstate.New(g.GetScope(), g.Topology.Groups[0].Checkpoint, roster.GetPublicKey(g.OperatorKey)),
-		epochs: map[epochID]*epochRecord{}, createdKeys: map[string][]keyring.Key{}, enables: map[keyid.ID][]*auth.Request{}, nonces: map[[32]byte]bool{},
+		epochs: map[epochID]*epochRecord{}, createdKeys: map[string][]keyring.Key{}, nonces: map[[32]byte]bool{},
 	}
 	c.mayLackData = func(seat.Index) bool { return true }
+	c.changes.revocations = map[string]uint64{}
 	c.offers.subjects = map[[16]byte]epochID{}
 	c.snapshotHashes = map[[32]byte]bool{sha256.Sum256(c.state.EncodeSnapshot()): true}
 	return c
@@ -109,6 +109,9 @@ func (c *checker) observeMessage(sender *Node, payload []byte) {
 	case message.Heartbeat != nil && message.Heartbeat.IsIntact:
 		c.observeCertified(sender.Seat, message.Heartbeat.Certified)
 		c.observeAcknowledgement(sender, message.Heartbeat)
+		if message.Heartbeat.IsVoting {
+			c.changes.topologyVersions[sender.Seat] = max(c.changes.topologyVersions[sender.Seat], message.TopologyVersion)
+		}
 	case message.RestartAnswer != nil:
 		tail := &message.RestartAnswer.Tail
 		c.observeEntries(sender.Seat, entryID{index: tail.Certified.Index, term: tail.Certified.Term}, tail.Entries)
@@ -184,6 +187,7 @@ func (c *checker) applyEntry(id entryID) {
 	}
 	c.history = append(c.history, certifiedEntry{term: id.term, shards: shards})
 	c.snapshotHashes[sha256.Sum256(c.state.EncodeSnapshot())] = true
+	c.checkChanges(c.proposals[id].data)
 
 	countMark := func(name string, hasOccurred bool) {
 		if hasOccurred {

@@ -43,6 +43,8 @@ type Call struct {
 	// savedIndex and savedEpoch are what 4 members had acknowledged at startedAt.
 	savedIndex, savedEpoch uint64
 	rolledBack             seat.Set
+	// wasRevoked is true if 4 members had confirmed the revocation of the credential at startedAt.
+	wasRevoked bool
 	// node is the machine that has answered, or nil.
 	node       *Node
 	isAnswered bool
@@ -62,7 +64,7 @@ func (g *Group) AuthorizeRequest(request auth.Request) *auth.Request {
 // NewSignRequest returns an authorized request to sign a unique digest.
 func (g *Group) NewSignRequest(id keyid.ID) *auth.Request {
 	digest := sha256.Sum256(fmt.Append(nil, "message-", g.requestCount))
-	return g.AuthorizeRequest(auth.Request{Operation: auth.Sign, KeyID: id, Message: digest[:]})
+	return g.addOwnerSignature(g.AuthorizeRequest(auth.Request{Operation: auth.Sign, KeyID: id, Message: digest[:]}), g.getOwnerKey(id))
 }
 
 func (g *Group) newCall(index seat.Index, request *auth.Request) *Call {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,7 +43,9 @@ func (n *Node) connectClient() {
 		return
 	}
 	p.client = n.Signing.AttachClient(signing.ClientConfig{
-		Authorize: (*auth.Request).Validate,
+		Authorize: func(request *auth.Request) error {
+			return cmp.Or(request.Validate(), request.CheckRole(n.topology.Topology))
+		},
 		Send: func(payload []byte) bool {
 			return p.isAlive() && g.routeClientPayload(n.Seat, signing.ClientSeat, payload, func(payload []byte) { g.coordinator.Receive(n.Seat, payload) })
 		},

@@ -66,9 +66,11 @@ type Group struct {
 	AcknowledgedKeys []keyring.Key
 	Network
 
-	t      *testing.T
-	now    time.Duration
-	events eventqueue.Queue
+	// ownerKeys holds the owners that keys may have.
+	ownerKeys [2]ed25519.PrivateKey
+	t         *testing.T
+	now       time.Duration
+	events    eventqueue.Queue
 	// machines holds, per seat, every node that claims it.
 	machines     [seat.Count][]*Node
 	checker      *checker
@@ -86,6 +88,7 @@ func NewGroup(t *testing.T, options Options) *Group {
 		g.logOutput = os.Stdout
 	}
 	g.OperatorKey, g.CredentialKey = g.generateKey(), g.generateKey()
+	g.ownerKeys = [2]ed25519.PrivateKey{g.generateKey(), g.generateKey()}
 	initial := &topology.Topology{
 		ClusterID: ClusterID, Version: 1, Groups: make([]topology.Group, 1),
 		Settings: topology.Settings{

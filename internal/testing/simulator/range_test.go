@@ -42,6 +42,7 @@ var rareMarks = []string{
 	"kill during a write", "power loss during a write", "stores closed after an error", "log compacted",
 	"member key rotated", "rejoin certified", "repeated creation answered", "seat expired", "seat readmitted",
 	"seat replaced", "seat frozen", "full catch-up page served", "order: declare-lost", "refusal: key_disabled", "refusal: no_capacity",
+	"refusal: key_deleted", "refusal: permission_denied", "final error: conflict", "acknowledged: set_owner", "request of a revoked credential",
 	"signature coordinated by the client", "signature: ed25519", "signature: bip340", "signature: ecdsa-secp256k1",
 	"log: a repair attempt failed", "log: an exchange failed",
 }

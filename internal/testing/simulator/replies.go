@@ -13,11 +13,10 @@ import (
 
 func (c *checker) observeRequest(call *Call) {
 	call.savedIndex = c.getSavedIndex()
-	request := call.Request
-	switch request.Operation {
-	case auth.EnableKey:
-		c.enables[request.KeyID] = append(c.enables[request.KeyID], request)
-	case auth.Sign:
+	call.wasRevoked = c.isRevoked(call.Request.CredentialID)
+	if request := call.Request; request.Operation.IsChange() {
+		c.observeChange(call)
+	} else {
 		call.savedEpoch = c.getSavedEpoch(request.KeyID.Shard)
 		call.rolledBack = c.getRolledBackSeats()
 	}
@@ -39,7 +38,14 @@ func (c *checker) getRolledBackSeats() seat.Set {
 }
 
 func (c *checker) observeReply(call *Call) {
+	if call.wasRevoked {
+		c.group.CountMark("request of a revoked credential")
+	}
 	switch operation := call.Request.Operation; {
+	case call.Err == nil && call.wasRevoked:
+		c.reportViolation("P8: seat %d served %v %s after 4 members had confirmed the revocation of its credential", call.seat, operation, call.Request.RequestID)
+	case operation.IsChange() && apierror.IsRejected(call.Err):
+		c.observeRejection(call)
 	case call.Err != nil:
 		c.group.CountMark("refusal: " + string(apierror.GetCode(call.Err)))
 	case operation == auth.Sign:
@@ -82,28 +88,16 @@ func (c *checker) checkSignature(call *Call) {
 	}
 	c.nonces[nonce] = true
 
-	isStale, isDisabled := result.Epoch < call.savedEpoch, !c.wasEnabledDuring(call)
+	isStale, isForbidden := result.Epoch < call.savedEpoch, !c.wasPermittedDuring(call)
 	switch {
 	// The design's one exception: a signer whose keystore was restored at block level.
-	case (isStale || isDisabled) && result.Signers&(call.rolledBack|c.getRolledBackSeats()) != 0:
+	case (isStale || isForbidden) && result.Signers&(call.rolledBack|c.getRolledBackSeats()) != 0:
 		c.group.CountMark("stale signature after a block-level restore")
 	case isStale:
 		c.reportViolation("P2: seats %07b signed %s with epoch %d after epoch %d was saved", result.Signers, request.RequestID, result.Epoch, call.savedEpoch)
-	case isDisabled:
-		c.reportViolation("lifecycle: seats %07b signed %s with a key that is not enabled since index %d", result.Signers, request.RequestID, call.savedIndex)
+	case isForbidden:
+		c.reportViolation("P8: seats %07b signed %s with a key that is disabled or has another owner since index %d", result.Signers, request.RequestID, call.savedIndex)
 	}
-}
-
-func (c *checker) wasEnabledDuring(call *Call) bool {
-	for index := call.savedIndex; index <= c.state.Index; index++ {
-		if key, err := c.findKey(call.Request, index); err == nil && key.State == keyring.KeyEnabled {
-			return true
-		}
-	}
-	// The signers may have applied an entry that no heartbeat has announced yet.
-	return slices.ContainsFunc(c.enables[call.Request.KeyID], func(request *auth.Request) bool {
-		return c.state.Outcomes[groupstate.GetRequestKey(request)] == nil
-	})
 }
 
 func haveSameIDs(a, b []keyring.Key) bool {
@@ -138,19 +132,19 @@ func (c *checker) checkCreation(call *Call) {
 	if earlier, ok := c.createdKeys[requestID]; ok {
 		c.group.CountMark("repeated creation answered")
 		if !haveSameIDs(earlier, call.Keys) {
-			c.reportViolation("idempotency: two replies to %s name different keys", requestID)
+			c.reportViolation("P8: two replies to %s name different keys", requestID)
 		}
 		return
 	}
 	if len(call.Keys) != int(call.Request.Count) {
-		c.reportViolation("idempotency: %s returned %d keys, expected %d", requestID, len(call.Keys), call.Request.Count)
+		c.reportViolation("P8: %s returned %d keys, expected %d", requestID, len(call.Keys), call.Request.Count)
 	}
 	for _, key := range call.Keys {
 		if c.getSavedEpoch(key.ID.Shard) == 0 {
 			c.reportViolation("P5: %s was acknowledged before 4 members had stored shard %d", requestID, key.ID.Shard)
 		}
 		if slices.ContainsFunc(c.group.AcknowledgedKeys, func(other keyring.Key) bool { return other.ID.Shard == key.ID.Shard && other.ID.Slot == key.ID.Slot }) {
-			c.reportViolation("idempotency: %s returned key %s, whose slot another request has", requestID, key.ID)
+			c.reportViolation("P8: %s returned key %s, whose slot another request has", requestID, key.ID)
 		}
 		c.group.AcknowledgedKeys = append(c.group.AcknowledgedKeys, key)
 	}

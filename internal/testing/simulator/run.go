@@ -19,8 +19,12 @@ const (
 	ecdsaSeedPeriod = 100
 	// faultFreeSeedPeriod selects the seeds without faults, in which every request must succeed.
 	faultFreeSeedPeriod = 50
+	// faultFreeECDSASeed has ECDSA keys and no fault, so it signs with them after any change of the protocol.
+	faultFreeECDSASeed = faultFreeSeedPeriod
 	// backlogSeedPeriod selects the seeds with a catch-up of several pages.
 	backlogSeedPeriod = 50
+	// deletionSeedPeriod selects the seeds in which a deletion becomes final.
+	deletionSeedPeriod = 10
 	// convergenceTimeout starts when the last fault has ended.
 	convergenceTimeout = 60 * time.Second
 	// quorumTimeout bounds the time in which a quorum signs or refreshes without the other members.
@@ -61,10 +65,14 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 			r.Failf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	if seed%ecdsaSeedPeriod == ecdsaSeedPeriod-1 {
-		r.schemes = []keyid.Scheme{keyid.Ed25519, keyid.ECDSA, keyid.ECDSA}
+	if seed%ecdsaSeedPeriod == ecdsaSeedPeriod-1 || seed == faultFreeECDSASeed {
+		r.schemes = []keyid.Scheme{keyid.ECDSA, keyid.Ed25519, keyid.ECDSA}
 	}
 	r.Logf("settings %+v", settings)
+	r.addRevocableCredential()
+	if seed%deletionSeedPeriod == 3 {
+		r.scheduleDueDeletion()
+	}
 	r.startMachines()
 	duration := r.DrawDuration(8*time.Second, 22*time.Second)
 	if r.isFaultFree {

@@ -6,6 +6,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 const (
@@ -13,18 +14,25 @@ const (
 	maxCreationCount = 4
 	// maxSignLatency is the limit in P1.
 	maxSignLatency = 2 * time.Second
+	// maxCopyDelay bounds the time for which a copy of a change is in transit to another member.
+	maxCopyDelay = 4 * time.Second
+	// revocableCredentialID names the credential that the operator revokes during a run.
+	revocableCredentialID = "revocable"
 )
 
 var lifecycleOperations = []auth.Operation{
-	auth.DisableKey, auth.DisableKey, auth.EnableKey, auth.EnableKey, auth.ScheduleDeletion, auth.CancelDeletion,
+	auth.DisableKey, auth.DisableKey, auth.EnableKey, auth.EnableKey, auth.ScheduleDeletion, auth.CancelDeletion, auth.CancelDeletion, auth.SetOwner, auth.SetOwner,
 }
 
 type workload struct {
-	creations     []*auth.Request
+	creations []*auth.Request
+	// firstScheme is the index in run.schemes of the first creation. The others follow in turn.
+	firstScheme   int
 	openCallCount int
 }
 
 func (r *run) startWorkload() {
+	r.firstScheme = r.Random.IntN(len(r.schemes))
 	for _, source := range []struct {
 		meanInterval time.Duration
 		send         func()
@@ -32,7 +40,8 @@ func (r *run) startWorkload() {
 		{time.Second, r.sendCreation},
 		{150 * time.Millisecond, r.sendSignRequest},
 		{5 * time.Second, func() { r.sendRefresh(seat.Full) }},
-		{3 * time.Second, r.sendLifecycleRequest},
+		{time.Second, r.sendLifecycleRequest},
+		{10 * time.Second, r.revokeCredential},
 	} {
 		r.repeatTask(source.meanInterval, func() {
 			if r.isInjecting {
@@ -60,7 +69,8 @@ func (r *run) trackCall(call *Call) {
 		switch code := apierror.GetCode(call.Err); {
 		case call.Err == nil && request.Operation != auth.Sign:
 			r.fireTrigger(triggerAcknowledgement, index)
-		case call.Err != nil && r.isFaultFree && code != apierror.KeyDisabled && code != apierror.KeyDeleted && code != apierror.Conflict:
+		case call.Err != nil && r.isFaultFree && code != apierror.KeyDisabled && code != apierror.KeyDeleted && code != apierror.Conflict &&
+			code != apierror.PermissionDenied && request.CredentialID != revocableCredentialID:
 			r.Failf("refusal: seat %d refused %v without a fault: %v", index, request.Operation, call.Err)
 		}
 	}
@@ -72,7 +82,8 @@ func (r *run) sendCreation() {
 		r.sendRequest(seat.Full, r.AuthorizeRequest(*drawElement(r, r.creations)))
 		return
 	}
-	request := r.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: drawElement(r, r.schemes), Count: 1 + r.Random.Uint32N(2)})
+	scheme := r.schemes[(r.firstScheme+len(r.creations))%len(r.schemes)]
+	request := r.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1 + r.Random.Uint32N(2)})
 	r.creations = append(r.creations, request)
 	r.sendRequest(seat.Full, request)
 }
@@ -81,7 +92,7 @@ func (r *run) sendSignRequest() {
 	if len(r.AcknowledgedKeys) == 0 {
 		return
 	}
-	if request := r.NewSignRequest(drawElement(r, r.AcknowledgedKeys).ID); r.drawChance(0.5) {
+	if request := r.varyAuthorization(r.NewSignRequest(drawElement(r, r.AcknowledgedKeys).ID)); r.drawChance(0.5) {
 		r.trackCall(r.StartDirectCall(request))
 	} else {
 		r.sendRequest(seat.Full, request)
@@ -94,19 +105,72 @@ func (r *run) sendRefresh(seats seat.Set) {
 	}
 }
 
-// sendLifecycleRequest spares the first key, so that one key always signs. It hedges as the SDK does.
+// varyAuthorization sometimes signs a request with the revocable credential, or as a former or future owner.
+func (r *run) varyAuthorization(request *auth.Request) *auth.Request {
+	owner := r.getOwnerKey(request.KeyID)
+	if r.drawChance(0.2) {
+		request.Sign(ClusterID, revocableCredentialID, r.CredentialKey)
+	}
+	if r.drawChance(0.3) {
+		owner = drawElement(r, r.ownerKeys[:])
+	}
+	return r.addOwnerSignature(request, owner)
+}
+
+// sendLifecycleRequest spares the first key, so that one key always signs, and prefers the second, so
+// that changes conflict. Copies of the request reach other members at once, or after later changes.
 func (r *run) sendLifecycleRequest() {
 	if len(r.AcknowledgedKeys) < 2 {
 		return
 	}
-	request := auth.Request{Operation: drawElement(r, lifecycleOperations), KeyID: drawElement(r, r.AcknowledgedKeys[1:]).ID}
-	if request.Operation == auth.ScheduleDeletion {
+	request := auth.Request{Operation: drawElement(r, lifecycleOperations), KeyID: r.AcknowledgedKeys[1].ID}
+	if r.drawChance(0.4) {
+		request.KeyID = drawElement(r, r.AcknowledgedKeys[1:]).ID
+	}
+	switch request.Operation {
+	case auth.ScheduleDeletion:
 		request.DeletionDelayMS = auth.MinDeletionDelay.Milliseconds()
+	case auth.SetOwner:
+		request.Owner = encodeOwner(drawElement(r, r.ownerKeys[:]))
 	}
-	authorized := r.AuthorizeRequest(request)
-	for range 1 + r.Random.IntN(2) {
-		r.sendRequest(seat.Full, authorized)
+	authorized := r.varyAuthorization(r.AuthorizeRequest(request))
+	r.sendRequest(seat.Full, authorized)
+	for range r.Random.IntN(3) {
+		r.scheduleStep(r.DrawDuration(0, drawElement(r, []time.Duration{0, maxCopyDelay})), func() { r.sendRequest(seat.Full, authorized) })
 	}
+}
+
+// addRevocableCredential changes the topology, and so precedes the start of the nodes.
+func (r *run) addRevocableCredential() {
+	r.UpdateTopology(func(next *topology.Topology) {
+		credential := next.Credentials[0]
+		credential.ID = revocableCredentialID
+		next.Credentials = append(next.Credentials, credential)
+	})
+}
+
+func (r *run) revokeCredential() {
+	if r.Topology.FindCredential(revocableCredentialID) != nil {
+		r.RevokeCredential(revocableCredentialID)
+		r.PushTopology(r.drawSeats(1 + r.Random.IntN(seat.Count)))
+	}
+}
+
+// scheduleDueDeletion runs the group without faults, schedules a deletion, and stops
+// all nodes until shortly before it is due. The deletion then completes among the faults.
+func (r *run) scheduleDueDeletion() {
+	for _, node := range r.Nodes {
+		node.Start()
+	}
+	r.WaitForConvergence(convergenceTimeout)
+	id := r.Nodes[0].CreateKeys(r.schemes[0], 2)[1].ID
+	request := r.AuthorizeRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: id, DeletionDelayMS: auth.MinDeletionDelay.Milliseconds()})
+	deleteAt := time.UnixMilli(r.Nodes[0].RequireCall(request).Keys[0].DeleteAtMS)
+	r.WaitForConvergence(convergenceTimeout)
+	for _, node := range r.Nodes {
+		node.Kill()
+	}
+	r.AdvanceTime(deleteAt.Sub(r.GetWallTime()) - r.DrawDuration(0, 5*time.Second))
 }
 
 // repeatCreation requires an answer to one earlier request. The checker compares it with any earlier answer.
