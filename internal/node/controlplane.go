@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -75,7 +76,7 @@ func (m *storedMember) open() error {
 		Group: n.group, Seat: n.seat, OperatorKey: n.config.OperatorPublicKey, Topology: current,
 		Keystore: m.keystore, Shards: shards, Store: m.store, Witness: n.witness, Ring: n.ring,
 		Clock: systemClock{}, Network: controlNetwork{n.transport}, Logger: n.logger, JitterSeed: rand.Uint64(),
-		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys,
+		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges,
 	})
 	return err
 }
@@ -121,7 +122,16 @@ func (m *storedMember) publishMemberKeys() {
 	clear(pending)
 }
 
+func (n *node) recordKeyChanges(logIndex uint64, changes []groupstate.KeyChange, isReplay bool) {
+	if n.audit != nil {
+		n.audit.AppendKeyChanges(logIndex, changes, isReplay)
+	}
+}
+
 func (n *node) publishTopology(signed *topology.Signed) {
+	if n.audit != nil {
+		n.audit.AppendTopology(signed.Topology)
+	}
 	n.topology.Store(signed)
 	var addresses [seat.Count]string
 	for i, peer := range signed.Groups[n.group].Members {

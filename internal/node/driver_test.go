@@ -127,6 +127,7 @@ func TestStalledDriverDoesNotBlockReaders(t *testing.T) {
 	d.snapshot.Load().time = time.Now().Add(-stallTimeout)
 	status := d.getStatus()
 	require.Equal(t, AlertControlPlaneStalled, status.Alerts[0].Name)
+	require.Equal(t, StateStalled, status.Seats[0].State)
 	require.GreaterOrEqual(t, status.OldestShareAge, stallTimeout)
 
 	ctx, cancel := context.WithCancel(t.Context())

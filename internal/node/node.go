@@ -68,11 +68,15 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
+	hangups := catchHangups()
 	n, err := newNode(config, logger)
 	if err != nil {
 		return err
 	}
 	defer n.close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go n.handleHangups(ctx, hangups)
 	if err, ok := errors.AsType[setupError](n.driver.tryOpenPlane()); ok {
 		return err
 	}
@@ -127,7 +131,7 @@ func (n *node) newSigningService() *signing.Service {
 	if settings := n.config.Audit; !settings.Disabled {
 		n.audit = audit.Open(audit.Config{
 			Directory:  cmp.Or(settings.Directory, filepath.Join(n.config.DataDirectory, auditDirectoryName)),
-			MaxFileMiB: settings.MaxFileMiB, MaxFileCount: settings.MaxFileCount, Logger: n.logger,
+			MaxFileMiB: settings.MaxFileMiB, MaxFileCount: settings.MaxFileCount, Logger: n.logger, Topology: n.topology.Load().Topology,
 		})
 		config.Audit = n.audit.AppendRecord
 	}
@@ -183,9 +187,7 @@ func (n *node) close() {
 		_ = witness.Close() // It only releases a directory.
 	}
 	if n.audit != nil {
-		if err := n.audit.Close(); err != nil {
-			n.logger.Error("cannot close the audit log", "error", err)
-		}
+		n.audit.Close()
 	}
 	n.logger.Info("node stopped")
 }

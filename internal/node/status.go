@@ -15,12 +15,14 @@ const (
 	StateStorageFailed member.State = "storage_failed"
 	// AlertStorageFailed accompanies StateStorageFailed.
 	AlertStorageFailed member.AlertName = "storage_failed"
-	// AlertControlPlaneStalled means that the status is old, usually because a disk write does not return.
+	// StateStalled is the state of a node whose control plane does not run, usually because a disk write does not return.
+	StateStalled member.State = "stalled"
+	// AlertControlPlaneStalled accompanies StateStalled.
 	AlertControlPlaneStalled member.AlertName = "control_plane_stalled"
 )
 
-// stallTimeout is the age of the status at which AlertControlPlaneStalled is raised.
-const stallTimeout = 10 * time.Second
+// stallTimeout is the age of the status from which it says nothing about the present.
+const stallTimeout = 3 * time.Second
 
 // statusSnapshot is immutable once published.
 type statusSnapshot struct {
@@ -36,7 +38,8 @@ func (d *driver) publishStatus() {
 	} else {
 		snapshot.status = d.describeFailure()
 	}
-	d.logAlertChanges(d.snapshot.Load().status.Alerts, snapshot.status.Alerts)
+	// The previous alerts include a stall, whose end is thereby logged.
+	d.logAlertChanges(d.getStatus().Alerts, snapshot.status.Alerts)
 	d.snapshot.Store(snapshot)
 }
 
@@ -58,31 +61,37 @@ func (d *driver) logAlertChanges(previous, current []member.Alert) {
 	}
 }
 
-// describeFailure keeps the last known totals, and forgets the peers, which this node no longer receives heartbeats from.
-func (d *driver) describeFailure() member.Status {
-	status := d.getStatus()
+// overrideState keeps the last known totals of status, and discards what
+// depends on heartbeats, which this node no longer processes.
+func (d *driver) overrideState(status *member.Status, state member.State, alert member.Alert) {
 	for i := range seat.Full.All() {
 		status.Seats[i].State = member.StateUnreachable
 	}
-	status.Seats[d.seat].State = StateStorageFailed
-	status.Leader = -1
+	status.Seats[d.seat].State, status.Leader, status.Alerts = state, -1, []member.Alert{alert}
+}
+
+func (d *driver) describeFailure() member.Status {
+	status := d.getStatus()
+	d.overrideState(&status, StateStorageFailed, member.Alert{Name: AlertStorageFailed, Message: d.lastError.Error()})
 	status.WaitingFor = "working storage: " + d.lastError.Error()
 	status.Remedy = fmt.Sprintf("free disk space or repair the disk; the node reopens its stores every %s", d.reopenInterval)
-	status.Alerts = []member.Alert{{Name: AlertStorageFailed, Message: d.lastError.Error()}}
 	return status
 }
 
-// getStatus returns the last published status without waiting for the driver's goroutine.
+// getStatus returns the last published status without waiting for the driver's
+// goroutine. A status that this goroutine has not renewed is never StateCurrent.
 func (d *driver) getStatus() member.Status {
 	snapshot := d.snapshot.Load()
 	status, age := snapshot.status, time.Since(snapshot.time)
 	if status.ShardCount > 0 {
 		status.OldestShareAge += age
 	}
-	if age >= stallTimeout {
+	// After a storage error, the status is renewed only by an attempt to reopen the stores.
+	if age >= stallTimeout && status.Seats[d.seat].State != StateStorageFailed {
 		message := fmt.Sprintf("the control plane has not run for %s", age.Round(time.Second))
-		status.Alerts = append(slices.Clip(status.Alerts), member.Alert{Name: AlertControlPlaneStalled, Message: message})
-		status.WaitingFor, status.Remedy = "the disk: "+message, "check the latency of the disks; restart the node if it persists"
+		d.overrideState(&status, StateStalled, member.Alert{Name: AlertControlPlaneStalled, Message: message})
+		status.WaitingFor = "the disk: " + message
+		status.Remedy = "check the volumes of the data directory and the keystore; the node continues when their writes return"
 	}
 	return status
 }

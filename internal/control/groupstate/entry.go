@@ -71,7 +71,9 @@ func (s *State) ApplyEntry(data []byte) Effects {
 		run(s.prepareRecord(entry.Record))
 	}
 	for i := range entry.Commands {
+		recordChange := s.observeRequest(entry.Commands[i].Request)
 		run(s.prepareCommand(&entry.Commands[i]))
+		recordChange()
 	}
 	s.applyRoster(s.advanceRoster(s.Roster, entry))
 	s.isFormat1Entry = false

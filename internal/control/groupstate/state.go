@@ -136,6 +136,7 @@ type Effects struct {
 	Record *Record
 	// ChangedShards lists the shards whose keys or epoch changed.
 	ChangedShards []uint32
+	KeyChanges    []KeyChange
 	HasTick       bool
 	// Rejoined holds the seats that began a new incarnation.
 	Rejoined seat.Set

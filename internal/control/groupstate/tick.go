@@ -124,6 +124,7 @@ func (s *State) completeDeletions() {
 			if slot := shard.Slots[i]; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS <= s.TimeMS {
 				slot.State = keyring.KeyDeleted
 				s.replaceSlot(uint32(number), i, slot)
+				s.recordDeletion(uint32(number), i)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -60,6 +61,9 @@ type Config struct {
 	// OnMemberKeys is called during Open and whenever the keystore's member
 	// keys change. The transport must then prove the new keys on new connections.
 	OnMemberKeys func()
+	// OnKeyChanges may be nil. It is called with each entry that changes keys.
+	// With isReplay, an earlier process may have reported that entry already.
+	OnKeyChanges func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)
 }
 
 // Envelope is a received control message.

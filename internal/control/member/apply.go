@@ -43,7 +43,7 @@ func (m *Member) saveSnapshot() {
 }
 
 // applyToState applies the next certified entry to the public state.
-func (m *Member) applyToState() groupstate.Effects {
+func (m *Member) applyToState(isReplay bool) groupstate.Effects {
 	data := m.store.GetEntry(m.state.Index + 1).Data
 	effects := m.state.ApplyEntry(data)
 	m.snapshots.replayCost += 1 + len(data)/200
@@ -51,13 +51,16 @@ func (m *Member) applyToState() groupstate.Effects {
 		number := record.Plan.Subject.Shard
 		m.store.PutRow(grouplog.TablePublicKeys, uint64(number), m.state.Shards[number].PublicKeys)
 	}
+	if report := m.config.OnKeyChanges; report != nil && len(effects.KeyChanges) > 0 {
+		report(m.state.Index, effects.KeyChanges, isReplay)
+	}
 	return effects
 }
 
 // applyEntries applies the certified entries, whose certificates are durable.
 func (m *Member) applyEntries() {
 	for m.state.Index < m.store.GetCertifiedIndex() {
-		effects := m.applyToState()
+		effects := m.applyToState(false)
 		if m.store.HasFailed() {
 			return
 		}

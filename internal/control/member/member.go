@@ -139,7 +139,7 @@ func (m *Member) openReplica() error {
 func (m *Member) startReplica(state *groupstate.State) {
 	m.rejoin, m.replica = nil, &replica{state: state, snapshots: snapshotPolicy{index: state.Index}, restartCheck: m.newRestartCheck()}
 	for state.Index < m.store.GetCertifiedIndex() {
-		m.applyToState()
+		m.applyToState(true)
 	}
 	for number := range state.Shards {
 		m.config.Ring.SetKeys(state.GetShardKeys(uint32(number)))

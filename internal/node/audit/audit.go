@@ -1,16 +1,19 @@
-// Package audit records the signing requests that a node answered as a signer.
+// Package audit records the signing requests that a node answered as a signer,
+// and the changes of keys and of the topology that it applied.
 //
-// The log is JSON Lines in rotated files of bounded total size. Signing never
+// The log is JSON Lines in rotated files of bounded total size. No caller
 // waits for it: records that the disk cannot take are dropped and counted, and
-// a crash loses the last ones.
+// a crash loses the last sign records. The file is open only during a flush, so
+// it can be renamed, truncated or removed at any time.
 package audit
 
 import (
 	"bytes"
-	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -28,10 +31,11 @@ const (
 	// FileName is the current file. Rotated files carry a timestamp before the extension.
 	FileName = "audit.jsonl"
 
-	formatVersion       = 1
 	defaultMaxFileMiB   = 16
 	defaultMaxFileCount = 8
 	maxQueuedRecords    = 16384
+	// maxQueuedChanges is separate, so that a flood of sign records displaces no change.
+	maxQueuedChanges = 1 << 18
 	// maxTextSize bounds the fields that an unauthenticated request chooses.
 	maxTextSize = 256
 	// maxWriteSize keeps each write below the smallest file size.
@@ -47,47 +51,36 @@ type Config struct {
 	MaxFileMiB   int
 	MaxFileCount int
 	Logger       *slog.Logger
+	// Topology is the base of the first differences in a new directory.
+	Topology *topology.Topology
 }
 
-type record struct {
+type signRecord struct {
 	signing.AuditRecord
 	time time.Time
 }
 
-// getCoordinatorNumber returns a node number, or -1 if the client coordinated.
-func (r *record) getCoordinatorNumber() int {
-	if r.Coordinator == signing.ClientSeat {
-		return -1
-	}
-	return topology.GetNodeNumber(r.KeyID.Group, r.Coordinator)
-}
-
-// line is the stored form of a record.
-type line struct {
-	Version       int       `json:"v"`
-	Time          time.Time `json:"time"`
-	Credential    string    `json:"credential"`
-	RequestID     string    `json:"request_id"`
-	KeyID         string    `json:"key_id"`
-	MessageSHA256 string    `json:"message_sha256"`
-	Epoch         uint64    `json:"epoch"`
-	Coordinator   int       `json:"coordinator"`
-	Outcome       string    `json:"outcome"`
-}
-
 // Log is safe for concurrent use.
 type Log struct {
+	directory                  string
 	logger                     *slog.Logger
 	writtenCount, droppedCount atomic.Uint64
 
-	queueMutex sync.Mutex
-	queue      []record
-	isClosed   bool
+	queueMutex  sync.Mutex
+	queue       []signRecord
+	changeLines []any
+	// cursor includes changeLines.
+	cursor                     cursor
+	isFlushScheduled, isClosed bool
 
 	// fileMutex is taken before queueMutex.
 	fileMutex sync.Mutex
-	file      io.WriteCloser
-	errorLog  rate.Sometimes
+	// file opens itself at a Write after Close.
+	file         io.WriteCloser
+	storedCursor cursor
+	errorLog     rate.Sometimes
+	// hasFile is true if the last flush left a file.
+	hasFile bool
 	// hasPartialLine is true after a failed write that ended inside a line.
 	hasPartialLine bool
 }
@@ -105,16 +98,21 @@ func Open(config Config) *Log {
 		MaxSize:  config.MaxFileMiB,
 		// The library reads 0 as no limit.
 		MaxBackups: max(config.MaxFileCount-1, 1),
-	}, config.Logger)
+	}, config)
 }
 
-func newLog(file io.WriteCloser, logger *slog.Logger) *Log {
-	return &Log{file: file, logger: logger, errorLog: rate.Sometimes{Interval: errorLogInterval}}
+func newLog(file io.WriteCloser, config Config) *Log {
+	l := &Log{directory: config.Directory, file: file, logger: config.Logger, errorLog: rate.Sometimes{Interval: errorLogInterval}}
+	var isStored bool
+	if l.cursor, isStored = loadCursor(config.Directory, config.Topology); isStored {
+		l.storedCursor = l.cursor
+	}
+	return l
 }
 
 // AppendRecord queues one record without blocking.
 func (l *Log) AppendRecord(answer signing.AuditRecord) {
-	r := record{AuditRecord: answer, time: time.Now()}
+	r := signRecord{AuditRecord: answer, time: time.Now()}
 	r.CredentialID, r.RequestID = truncateText(r.CredentialID), truncateText(r.RequestID)
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
@@ -122,8 +120,15 @@ func (l *Log) AppendRecord(answer signing.AuditRecord) {
 		l.droppedCount.Add(1)
 		return
 	}
-	if l.queue = append(l.queue, r); len(l.queue) == 1 {
-		time.AfterFunc(flushDelay, l.writeRecords)
+	l.queue = append(l.queue, r)
+	l.scheduleFlush()
+}
+
+// scheduleFlush requires queueMutex.
+func (l *Log) scheduleFlush() {
+	if !l.isFlushScheduled {
+		l.isFlushScheduled = true
+		time.AfterFunc(flushDelay, l.Flush)
 	}
 }
 
@@ -140,35 +145,47 @@ func (l *Log) GetWrittenCount() uint64 { return l.writtenCount.Load() }
 // GetDroppedCount returns the number of records lost to a full queue or a write error.
 func (l *Log) GetDroppedCount() uint64 { return l.droppedCount.Load() }
 
-// Close writes the queued records and closes the file.
-func (l *Log) Close() error {
+// Close writes the queued records, and drops all later ones.
+func (l *Log) Close() {
 	l.queueMutex.Lock()
 	l.isClosed = true
 	l.queueMutex.Unlock()
-	l.writeRecords()
-	return l.file.Close()
+	l.Flush()
 }
 
-func (l *Log) writeRecords() {
+// Flush writes the queued records. Later ones go to the file that then has the name FileName.
+func (l *Log) Flush() {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
 	l.queueMutex.Lock()
-	records := l.queue
-	l.queue = nil
+	records, lines, next := l.queue, l.changeLines, l.cursor
+	l.queue, l.changeLines, l.isFlushScheduled = nil, nil, false
 	l.queueMutex.Unlock()
 
+	for i := range records {
+		lines = append(lines, newSignLine(&records[i]))
+	}
+	if len(lines) > 0 {
+		l.appendToFile(lines)
+	}
+	if next != l.storedCursor {
+		l.storeCursor(next)
+	}
+}
+
+func (l *Log) appendToFile(lines []any) {
+	path := filepath.Join(l.directory, FileName)
+	if _, err := os.Stat(path); os.IsNotExist(err) && l.hasFile {
+		l.logger.Warn("the audit file was removed or renamed; starting a new one", "path", path)
+		l.hasFile, l.hasPartialLine = false, false
+	}
 	var buffer bytes.Buffer
 	encoder := json.NewEncoder(&buffer)
 	bufferedCount := uint64(0)
-	for i := range records {
-		r := &records[i]
+	for i, line := range lines {
 		// Encoding strings and numbers into memory cannot fail.
-		_ = encoder.Encode(line{
-			Version: formatVersion, Time: r.time.UTC(), Credential: r.CredentialID, RequestID: r.RequestID, KeyID: r.KeyID.String(),
-			MessageSHA256: hex.EncodeToString(r.MessageHash[:]), Epoch: r.Epoch,
-			Coordinator: r.getCoordinatorNumber(), Outcome: r.Outcome,
-		})
-		if bufferedCount++; buffer.Len() >= maxWriteSize || i == len(records)-1 {
+		_ = encoder.Encode(line)
+		if bufferedCount++; buffer.Len() >= maxWriteSize || i == len(lines)-1 {
 			l.writeLines(buffer.Bytes(), bufferedCount)
 			buffer.Reset()
 			bufferedCount = 0
@@ -181,6 +198,8 @@ func (l *Log) writeLines(data []byte, lineCount uint64) {
 		data = append([]byte{'\n'}, data...)
 	}
 	size, err := l.file.Write(data)
+	// A network file system can report a failed write only at the close.
+	err = errors.Join(err, l.file.Close())
 	if size > 0 {
 		l.hasPartialLine = data[size-1] != '\n'
 	}
@@ -189,5 +208,6 @@ func (l *Log) writeLines(data []byte, lineCount uint64) {
 		l.errorLog.Do(func() { l.logger.Error("cannot write the audit log; records are dropped", "error", err) })
 		return
 	}
+	l.hasFile = true
 	l.writtenCount.Add(lineCount)
 }

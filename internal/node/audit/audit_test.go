@@ -15,7 +15,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 )
 
@@ -27,6 +30,10 @@ var (
 	}
 )
 
+func newConfig(directory string) Config {
+	return Config{Directory: directory, Logger: discardLogger, Topology: &topology.Topology{ClusterID: "test", Version: 1}}
+}
+
 type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
@@ -34,34 +41,36 @@ func (writerFunc) Close() error                     { return nil }
 
 func TestRecordIsWrittenWithoutClose(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "audit")
-	log := Open(Config{Directory: directory, Logger: discardLogger})
+	log := Open(newConfig(directory))
 	defer log.Close()
 	log.AppendRecord(testRecord)
 	require.Eventually(t, func() bool { return log.GetWrittenCount() == 1 }, time.Minute, 10*time.Millisecond)
 
 	data, err := os.ReadFile(filepath.Join(directory, FileName))
 	require.NoError(t, err)
-	var stored line
+	var stored signLine
 	require.NoError(t, json.Unmarshal(data, &stored))
-	require.Equal(t, line{
-		Version: 1, Time: stored.Time, Credential: "wallet", RequestID: "r\n1", KeyID: testRecord.KeyID.String(),
+	require.Equal(t, signLine{
+		header: header{Version: 2, Time: stored.Time, Event: "sign"}, Credential: "wallet", RequestID: "r\n1", KeyID: testRecord.KeyID.String(),
 		MessageSHA256: "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad", Epoch: 9, Coordinator: 9, Outcome: "signed",
 	}, stored)
 }
 
 func TestRotationBoundsFiles(t *testing.T) {
 	directory := t.TempDir()
-	log := Open(Config{Directory: directory, MaxFileMiB: 1, MaxFileCount: 2, Logger: discardLogger})
+	config := newConfig(directory)
+	config.MaxFileMiB, config.MaxFileCount = 1, 2
+	log := Open(config)
 	longRecord := testRecord
 	longRecord.RequestID = strings.Repeat("r", 10*maxTextSize)
 	const recordCount = 9000
 	for range recordCount {
 		log.AppendRecord(longRecord)
 	}
-	require.NoError(t, log.Close())
+	log.Close()
 	require.EqualValues(t, recordCount, log.GetWrittenCount())
 	require.Eventually(t, func() bool {
-		entries, _ := os.ReadDir(directory)
+		entries, _ := filepath.Glob(filepath.Join(directory, "audit*"))
 		return len(entries) == 2
 	}, time.Minute, 10*time.Millisecond)
 	info, err := os.Stat(filepath.Join(directory, FileName))
@@ -71,14 +80,14 @@ func TestRotationBoundsFiles(t *testing.T) {
 
 func TestStalledDiskDropsRecordsWithoutBlocking(t *testing.T) {
 	reader, writer := io.Pipe()
-	log := newLog(writer, discardLogger)
+	log := newLog(writerFunc(writer.Write), newConfig(t.TempDir()))
 	const recordCount = 2*maxQueuedRecords + 1
 	for range recordCount {
 		log.AppendRecord(testRecord)
 	}
 	require.Positive(t, log.GetDroppedCount())
 	go func() { _, _ = io.Copy(io.Discard, reader) }()
-	require.NoError(t, log.Close())
+	log.Close()
 	require.EqualValues(t, recordCount, log.GetWrittenCount()+log.GetDroppedCount())
 }
 
@@ -90,12 +99,49 @@ func TestFailedWriteIsCountedAndDoesNotDamageNextLine(t *testing.T) {
 			return 10, syscall.ENOSPC
 		}
 		return file.Write(data)
-	}), discardLogger)
+	}), newConfig(t.TempDir()))
 	log.AppendRecord(testRecord)
-	log.writeRecords()
+	log.Flush()
 	log.AppendRecord(testRecord)
-	require.NoError(t, log.Close())
+	log.Close()
 
 	require.EqualValues(t, 1, log.GetDroppedCount())
 	require.True(t, json.Valid([]byte(strings.Split(file.String(), "\n")[1])))
+}
+
+func TestRestartRecordsOnlyTheChangesThatTheLogLacks(t *testing.T) {
+	config := newConfig(t.TempDir())
+	changes := []groupstate.KeyChange{{Keys: []keyring.Key{{ID: testRecord.KeyID, State: keyring.KeyDeleted}}}}
+	log := Open(config)
+	log.AppendTopology(config.Topology)
+	log.AppendKeyChanges(5, changes, false)
+	log.Close()
+
+	// The topology file has changed while the node was stopped.
+	config.Topology = &topology.Topology{ClusterID: "test", Version: 2, Settings: topology.Settings{ShardSize: 8}}
+	for _, expectedCount := range []uint64{2, 0} {
+		log = Open(config)
+		log.AppendTopology(config.Topology)
+		log.AppendKeyChanges(5, changes, true)
+		log.AppendKeyChanges(6, changes, true)
+		log.Close()
+		require.Equal(t, expectedCount, log.GetWrittenCount())
+	}
+	data, err := os.ReadFile(filepath.Join(config.Directory, FileName))
+	require.NoError(t, err)
+	require.Regexp(t, `^.*"log_index":5,.*\n.*"topology_version":2,"field":"settings.shard_size","old":0,"new":8}\n.*"log_index":6,.*\n$`, string(data))
+}
+
+func TestSignRecordsDisplaceNoChange(t *testing.T) {
+	var file bytes.Buffer
+	log := newLog(writerFunc(file.Write), newConfig(t.TempDir()))
+	log.fileMutex.Lock()
+	for range maxQueuedRecords + 1 {
+		log.AppendRecord(testRecord)
+	}
+	log.AppendKeyChanges(1, []groupstate.KeyChange{{Keys: []keyring.Key{{ID: testRecord.KeyID}}}}, false)
+	log.fileMutex.Unlock()
+	log.Close()
+	require.EqualValues(t, 1, log.GetDroppedCount())
+	require.Contains(t, file.String(), eventCompleteDeletion)
 }

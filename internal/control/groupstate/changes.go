@@ -1,0 +1,31 @@
+package groupstate
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+)
+
+// KeyChange is a request that took effect, or a deletion that became final.
+type KeyChange struct {
+	// Request is nil for a deletion that became final.
+	Request *auth.Request
+	// Keys holds the records after the change.
+	Keys []keyring.Key
+}
+
+// observeRequest returns the function that adds request, which may be nil, to
+// Effects.KeyChanges if it has taken effect between the two calls.
+func (s *State) observeRequest(request *auth.Request) func() {
+	if request == nil || s.Outcomes[GetRequestKey(request)] != nil {
+		return func() {}
+	}
+	return func() {
+		if outcome := s.Outcomes[GetRequestKey(request)]; outcome != nil && len(outcome.Slots) > 0 {
+			s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{Request: request, Keys: s.ListKeys(outcome)})
+		}
+	}
+}
+
+func (s *State) recordDeletion(shard uint32, slotIndex int) {
+	s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{Keys: []keyring.Key{s.GetShardKeys(shard).GetKey(slotIndex)}})
+}

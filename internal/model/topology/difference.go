@@ -1,0 +1,67 @@
+package topology
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"reflect"
+	"slices"
+	"strconv"
+)
+
+// Difference is one field that differs between two topologies.
+type Difference struct {
+	// Field is a path such as "nodes.3.lost", "credentials.wallet" or "settings.shard_size".
+	Field string `json:"field"`
+	// Old and New are JSON values. They are nil for an absent field.
+	Old any `json:"old"`
+	New any `json:"new"`
+}
+
+// ListDifferences compares the JSON forms, so it covers every order and setting. It ignores Version.
+func ListDifferences(previous, next *Topology) []Difference {
+	return appendDifferences(nil, "", indexFields(previous), indexFields(next))
+}
+
+// indexFields returns the JSON form of t, with nodes and groups indexed by number and credentials by ID.
+func indexFields(t *Topology) map[string]any {
+	fields, groups, nodes, credentials := convertToObject(t), map[string]any{}, map[string]any{}, map[string]any{}
+	for number := range t.Groups {
+		group := convertToObject(&t.Groups[number])
+		delete(group, "members")
+		groups[strconv.Itoa(number)] = group
+	}
+	for node := range t.GetNodeCount() {
+		nodes[strconv.Itoa(node)] = convertToObject(t.GetMember(node))
+	}
+	for i := range t.Credentials {
+		credentials[t.Credentials[i].ID] = convertToObject(&t.Credentials[i])
+	}
+	fields["groups"], fields["nodes"], fields["credentials"] = groups, nodes, credentials
+	delete(fields, "version")
+	return fields
+}
+
+func convertToObject(value any) (object map[string]any) {
+	// The parts of a topology are JSON objects, so neither step fails.
+	data, _ := json.Marshal(value)
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	_ = decoder.Decode(&object)
+	return object
+}
+
+func appendDifferences(differences []Difference, prefix string, previous, next map[string]any) []Difference {
+	union := maps.Clone(previous)
+	maps.Copy(union, next)
+	for _, name := range slices.Sorted(maps.Keys(union)) {
+		previousObject, wasObject := previous[name].(map[string]any)
+		nextObject, isObject := next[name].(map[string]any)
+		if wasObject && isObject {
+			differences = appendDifferences(differences, prefix+name+".", previousObject, nextObject)
+		} else if !reflect.DeepEqual(previous[name], next[name]) {
+			differences = append(differences, Difference{Field: prefix + name, Old: previous[name], New: next[name]})
+		}
+	}
+	return differences
+}

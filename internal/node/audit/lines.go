@@ -1,0 +1,87 @@
+package audit
+
+import (
+	"encoding/hex"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/signing"
+)
+
+const formatVersion = 2
+
+// The events that are not the operation of a request that went through the log.
+const (
+	eventSign             = "sign"
+	eventCompleteDeletion = "complete_deletion"
+	eventChangeTopology   = "change_topology"
+)
+
+// header starts every line. docs/configuration.md describes the fields.
+type header struct {
+	Version int       `json:"v"`
+	Time    time.Time `json:"time"`
+	Event   string    `json:"event"`
+}
+
+func newHeader(event string, eventTime time.Time) header {
+	return header{Version: formatVersion, Time: eventTime.UTC(), Event: event}
+}
+
+type signLine struct {
+	header
+	Credential    string `json:"credential"`
+	RequestID     string `json:"request_id"`
+	KeyID         string `json:"key_id"`
+	MessageSHA256 string `json:"message_sha256"`
+	Path          string `json:"path,omitempty"`
+	Taproot       bool   `json:"taproot,omitempty"`
+	MerkleRoot    string `json:"merkle_root,omitempty"`
+	Epoch         uint64 `json:"epoch"`
+	// Coordinator is a node number, or -1 if the client coordinated.
+	Coordinator int    `json:"coordinator"`
+	Outcome     string `json:"outcome"`
+}
+
+func newSignLine(r *signRecord) signLine {
+	line := signLine{
+		header: newHeader(eventSign, r.time), Credential: r.CredentialID, RequestID: r.RequestID, KeyID: r.KeyID.String(),
+		MessageSHA256: hex.EncodeToString(r.MessageHash[:]), Epoch: r.Epoch, Coordinator: -1, Outcome: r.Outcome,
+	}
+	if r.Coordinator != signing.ClientSeat {
+		line.Coordinator = topology.GetNodeNumber(r.KeyID.Group, r.Coordinator)
+	}
+	return line
+}
+
+type keyLine struct {
+	header
+	LogIndex   uint64 `json:"log_index"`
+	Credential string `json:"credential,omitempty"`
+	RequestID  string `json:"request_id,omitempty"`
+	KeyID      string `json:"key_id"`
+	State      string `json:"state"`
+	Owner      string `json:"owner,omitempty"`
+	DeleteAtMS int64  `json:"delete_at_ms,omitempty"`
+}
+
+// appendKeyLines appends one line for each key of change.
+func appendKeyLines(lines []any, logIndex uint64, change groupstate.KeyChange) []any {
+	line := keyLine{header: newHeader(eventCompleteDeletion, time.Now()), LogIndex: logIndex}
+	if request := change.Request; request != nil {
+		line.Event, line.Credential, line.RequestID = request.Operation.String(), request.CredentialID, request.RequestID
+	}
+	for _, key := range apiwire.EncodeKeys(change.Keys...) {
+		line.KeyID, line.State, line.Owner, line.DeleteAtMS = key.GetKeyId(), key.GetState(), hex.EncodeToString(key.GetOwner()), key.GetDeleteAtMs()
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+type topologyLine struct {
+	header
+	TopologyVersion uint64 `json:"topology_version"`
+	topology.Difference
+}
