@@ -7,7 +7,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
 )
 
 const (
@@ -37,6 +36,7 @@ var allFaults = []fault{
 	{"slow node", (*run).delayNode},
 	{"clock error", (*run).skewClock},
 	{"kill", func(r *run, target seat.Index) { r.stopNode(target).Kill() }},
+	{"reboot", func(r *run, target seat.Index) { r.stopNode(target).Reboot() }},
 	{"power loss", func(r *run, target seat.Index) { r.stopNode(target).CutPower() }},
 	{"power loss of several nodes", (*run).cutGroupPower},
 	{"power loss at a write", func(r *run, target seat.Index) { r.Nodes[target].Disk.SchedulePowerLoss(r.Random.IntN(24)) }},
@@ -49,6 +49,7 @@ var allFaults = []fault{
 	{"restored keystore", func(r *run, target seat.Index) { r.restoreDisk(target, restoreKeystore) }},
 	{"restored files", func(r *run, target seat.Index) { r.restoreDisk(target, restoreFiles) }},
 	{"restored blocks", func(r *run, target seat.Index) { r.restoreDisk(target, restoreBlocks) }},
+	{"3 restored nodes", (*run).restoreAllowedNodes},
 	{"lost machine", (*run).loseMachine},
 	{"damaged shard file", (*run).damageShard},
 	{"roster checkpoint", (*run).advanceCheckpoint},
@@ -96,35 +97,10 @@ func (r *run) filterMessages(target seat.Index) {
 	r.scheduleUndo(func() { r.filters = slices.DeleteFunc(r.filters, func(other *filter) bool { return other == added }) })
 }
 
-// swapQuorum lets target and 3 others make progress, and then moves target to the
-// remaining 3, mostly with a fault. Target is then all that the two quorums share.
-func (r *run) swapQuorum(target seat.Index) {
-	first := seat.NewSet(target)
-	for first.GetSize() < seat.Threshold {
-		first = first.With(r.drawSeat())
-	}
-	isolateSide := func(side seat.Set) (undo func()) {
-		var network Network
-		network.IsolateSeats(side)
-		return r.addBlock(network.Blocked)
-	}
-	node, snapshot, undo := r.Nodes[target], r.Nodes[target].Disk.Clone(), isolateSide(first)
-	r.sendRefresh(first)
-	r.scheduleStep(r.DrawDuration(0, drawElement(r, []time.Duration{20 * time.Millisecond, 2 * time.Second, 4 * time.Second})), func() {
-		undo()
-		second := (seat.Full &^ first).With(target)
-		r.scheduleStep(r.DrawDuration(time.Second, 5*time.Second), isolateSide(second))
-		switch kind := drawElement(r, []restoreKind{restoreData, restoreFiles, restoreBlocks}); {
-		case r.Nodes[target] == node && r.drawChance(0.7):
-			r.restoreSnapshot(target, kind, snapshot)
-		case r.drawChance(0.5):
-			node.CutPower()
-		}
-	})
-}
+func (r *run) pauseNode(target seat.Index) { r.pauseNodeFor(target, r.drawFaultDuration()) }
 
-func (r *run) pauseNode(target seat.Index) {
-	node, record, duration := r.Nodes[target], &r.seats[target], r.drawFaultDuration()
+func (r *run) pauseNodeFor(target seat.Index, duration time.Duration) {
+	node, record := r.Nodes[target], &r.seats[target]
 	record.pausedUntil = max(record.pausedUntil, r.now+duration)
 	node.Pause()
 	r.ScheduleTask(duration, node.Resume)
@@ -165,8 +141,46 @@ func (r *run) buildBacklog(target seat.Index) {
 func (r *run) exceedAbsence(target seat.Index) {
 	r.Logf("FAULT long absence, seat %d", target)
 	r.CountMark("fault: long absence")
-	r.Nodes[target].CutPower()
-	r.seats[target].downUntil = r.now + r.Topology.Settings.GetMaxAbsence() + r.DrawDuration(0, 4*time.Second)
+	duration := r.Topology.Settings.GetMaxAbsence() + r.DrawDuration(0, 7*time.Second)
+	if r.drawChance(0.3) {
+		r.pauseNodeFor(target, duration)
+	} else {
+		r.Nodes[target].CutPower()
+		r.seats[target].downUntil = r.now + duration
+	}
+	if r.drawChance(0.5) {
+		// The quorum may end before the log has expired the seat.
+		r.scheduleStep(r.DrawDuration(2*time.Second, duration), func() {
+			first := r.drawSeats(2).With(target)
+			r.scheduleStep(duration, r.isolateSide(first))
+			r.scheduleStep(duration, r.isolateSide(r.drawSeats(3)&^first))
+		})
+	}
+}
+
+// interruptAbsence keeps a node down twice, for longer than the maximum absence in all. In between it reaches only one peer.
+func (r *run) interruptAbsence(target seat.Index) {
+	r.Logf("FAULT interrupted absence, seat %d", target)
+	r.CountMark("fault: interrupted absence")
+	stopNode := func() time.Duration {
+		duration := r.Topology.Settings.GetMaxAbsence() * 2 / 3
+		r.Nodes[target].Kill()
+		r.seats[target].downUntil = r.now + duration
+		return duration
+	}
+	r.scheduleStep(stopNode(), func() {
+		undo := r.isolateSide(r.drawSeats(1).With(target))
+		r.scheduleStep(r.DrawDuration(time.Second, 2*time.Second), func() {
+			stopNode()
+			undo()
+		})
+	})
+}
+
+func (r *run) isolateSide(side seat.Set) (undo func()) {
+	var network Network
+	network.IsolateSeats(side)
+	return r.addBlock(network.Blocked)
 }
 
 func (r *run) cutGroupPower(target seat.Index) {
@@ -219,56 +233,6 @@ func (r *run) damageShard(target seat.Index) {
 	if count := len(r.checker.state.Shards); count > 0 && r.degradeSeat(target) {
 		r.Nodes[target].DamageShard(uint32(r.Random.IntN(count)))
 	}
-}
-
-type restoreKind int
-
-const (
-	restoreData restoreKind = iota
-	restoreKeystore
-	restoreFiles
-	restoreBlocks
-)
-
-// restoreDisk restores an earlier backup now, or the present state a little later.
-func (r *run) restoreDisk(target seat.Index, kind restoreKind) {
-	node := r.Nodes[target]
-	if r.drawChance(0.5) {
-		r.restoreSnapshot(target, kind, drawElement(r, r.seats[target].backups))
-		return
-	}
-	snapshot := node.Disk.Clone()
-	r.scheduleStep(r.DrawDuration(0, drawElement(r, []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, time.Second})), func() {
-		if r.Nodes[target] == node {
-			r.restoreSnapshot(target, kind, snapshot)
-		}
-	})
-}
-
-func (r *run) restoreSnapshot(target seat.Index, kind restoreKind, snapshot *memfs.FS) {
-	// After a block-level restore a member answers the restart check of others as
-	// intact, so the design tolerates no second restored keystore beside it.
-	for index := range seat.Full.Without(target).All() {
-		if other := r.seats[index].restored; kind >= restoreFiles && other >= restoreFiles && max(kind, other) == restoreBlocks {
-			return
-		}
-	}
-	if !r.degradeSeat(target) {
-		return
-	}
-	r.Logf("seat %d: restore of kind %d", target, kind)
-	if record := &r.seats[target]; kind >= restoreFiles {
-		record.restored = max(record.restored, kind)
-	}
-	node := r.stopNode(target)
-	if r.drawChance(0.5) {
-		r.seats[target].downUntil = r.now
-	}
-	if kind == restoreBlocks {
-		node.RestoreBlocks(snapshot)
-		return
-	}
-	node.RestoreFiles(snapshot, [][]string{{DataDirectory}, {KeystoreDirectory}, {DataDirectory, KeystoreDirectory}}[kind]...)
 }
 
 func (r *run) advanceCheckpoint(target seat.Index) {

@@ -28,8 +28,6 @@ type seatRecord struct {
 	// isDegraded is true from a loss of data until the member holds every share again.
 	isDegraded      bool
 	degradedAtIndex uint64
-	// restored is the most severe restore of both directories since then, or 0.
-	restored restoreKind
 	// isLost is true from the destruction of the machine until the replace order.
 	isLost bool
 
@@ -93,7 +91,7 @@ func (r *run) superviseSeat(index seat.Index) {
 		r.issueOrder("declare-intact", index, r.DeclareIntact)
 	case record.isDegraded && r.isHealed(index, &status):
 		r.Logf("seat %d: healed", index)
-		record.isDegraded, record.restored = false, 0
+		record.isDegraded = false
 	}
 }
 

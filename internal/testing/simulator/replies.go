@@ -18,7 +18,6 @@ func (c *checker) observeRequest(call *Call) {
 		c.observeChange(call)
 	} else {
 		call.savedEpoch = c.getSavedEpoch(request.KeyID.Shard)
-		call.rolledBack = c.getRolledBackSeats()
 	}
 }
 
@@ -29,12 +28,6 @@ func (c *checker) getSavedEpoch(shard uint32) uint64 {
 		epoch++
 	}
 	return epoch
-}
-
-func (c *checker) getRolledBackSeats() seat.Set {
-	return seat.Full.Filter(func(i seat.Index) bool {
-		return slices.ContainsFunc(c.group.machines[i], func(node *Node) bool { return node.audit.isRolledBack })
-	})
 }
 
 func (c *checker) observeReply(call *Call) {
@@ -90,9 +83,6 @@ func (c *checker) checkSignature(call *Call) {
 
 	isStale, isForbidden := result.Epoch < call.savedEpoch, !c.wasPermittedDuring(call)
 	switch {
-	// The design's one exception: a signer whose keystore was restored at block level.
-	case (isStale || isForbidden) && result.Signers&(call.rolledBack|c.getRolledBackSeats()) != 0:
-		c.group.CountMark("stale signature after a block-level restore")
 	case isStale:
 		c.reportViolation("P2: seats %07b signed %s with epoch %d after epoch %d was saved", result.Signers, request.RequestID, result.Epoch, call.savedEpoch)
 	case isForbidden:

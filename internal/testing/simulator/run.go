@@ -84,7 +84,9 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 	}
 	if hasShortAbsence && !r.isFaultFree {
 		duration += 5 * time.Second
-		r.ScheduleTask(r.DrawDuration(time.Second, 5*time.Second), func() { r.exceedAbsence(r.drawSeat()) })
+		r.ScheduleTask(r.DrawDuration(time.Second, 5*time.Second), func() {
+			drawElement(r, []func(seat.Index){r.exceedAbsence, r.exceedAbsence, r.interruptAbsence})(r.drawSeat())
+		})
 	}
 	if seed%backlogSeedPeriod == backlogSeedPeriod/2 {
 		r.scheduleStep(2*time.Second, func() { r.buildBacklog(r.drawSeat()) })

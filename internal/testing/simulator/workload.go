@@ -35,17 +35,17 @@ func (r *run) startWorkload() {
 	r.firstScheme = r.Random.IntN(len(r.schemes))
 	for _, source := range []struct {
 		meanInterval time.Duration
-		send         func()
+		send         func(seat.Set)
 	}{
 		{time.Second, r.sendCreation},
 		{150 * time.Millisecond, r.sendSignRequest},
-		{5 * time.Second, func() { r.sendRefresh(seat.Full) }},
+		{5 * time.Second, r.sendRefresh},
 		{time.Second, r.sendLifecycleRequest},
 		{10 * time.Second, r.revokeCredential},
 	} {
 		r.repeatTask(source.meanInterval, func() {
 			if r.isInjecting {
-				source.send()
+				source.send(seat.Full)
 			}
 		})
 	}
@@ -77,25 +77,25 @@ func (r *run) trackCall(call *Call) {
 }
 
 // sendCreation sends a new request, or repeats an earlier one with a new expiry.
-func (r *run) sendCreation() {
+func (r *run) sendCreation(seats seat.Set) {
 	if count := len(r.creations); count == maxCreationCount || count > 0 && r.drawChance(0.4) {
-		r.sendRequest(seat.Full, r.AuthorizeRequest(*drawElement(r, r.creations)))
+		r.sendRequest(seats, r.AuthorizeRequest(*drawElement(r, r.creations)))
 		return
 	}
 	scheme := r.schemes[(r.firstScheme+len(r.creations))%len(r.schemes)]
 	request := r.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1 + r.Random.Uint32N(2)})
 	r.creations = append(r.creations, request)
-	r.sendRequest(seat.Full, request)
+	r.sendRequest(seats, request)
 }
 
-func (r *run) sendSignRequest() {
+func (r *run) sendSignRequest(seats seat.Set) {
 	if len(r.AcknowledgedKeys) == 0 {
 		return
 	}
 	if request := r.varyAuthorization(r.NewSignRequest(drawElement(r, r.AcknowledgedKeys).ID)); r.drawChance(0.5) {
 		r.trackCall(r.StartDirectCall(request))
 	} else {
-		r.sendRequest(seat.Full, request)
+		r.sendRequest(seats, request)
 	}
 }
 
@@ -119,7 +119,7 @@ func (r *run) varyAuthorization(request *auth.Request) *auth.Request {
 
 // sendLifecycleRequest spares the first key, so that one key always signs, and prefers the second, so
 // that changes conflict. Copies of the request reach other members at once, or after later changes.
-func (r *run) sendLifecycleRequest() {
+func (r *run) sendLifecycleRequest(seats seat.Set) {
 	if len(r.AcknowledgedKeys) < 2 {
 		return
 	}
@@ -134,7 +134,7 @@ func (r *run) sendLifecycleRequest() {
 		request.Owner = encodeOwner(drawElement(r, r.ownerKeys[:]))
 	}
 	authorized := r.varyAuthorization(r.AuthorizeRequest(request))
-	r.sendRequest(seat.Full, authorized)
+	r.sendRequest(seats, authorized)
 	for range r.Random.IntN(3) {
 		r.scheduleStep(r.DrawDuration(0, drawElement(r, []time.Duration{0, maxCopyDelay})), func() { r.sendRequest(seat.Full, authorized) })
 	}
@@ -149,10 +149,10 @@ func (r *run) addRevocableCredential() {
 	})
 }
 
-func (r *run) revokeCredential() {
+func (r *run) revokeCredential(seats seat.Set) {
 	if r.Topology.FindCredential(revocableCredentialID) != nil {
 		r.RevokeCredential(revocableCredentialID)
-		r.PushTopology(r.drawSeats(1 + r.Random.IntN(seat.Count)))
+		r.PushTopology(seats & r.drawSeats(1+r.Random.IntN(seat.Count)))
 	}
 }
 
