@@ -19,6 +19,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiserver/apitest"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32/bip32test"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -148,7 +149,7 @@ func TestOwnerMustSignAndCanTransfer(t *testing.T) {
 	require.NoError(t, err)
 	nextOwner, err := client.EncodeOwner(nextPhone.Public())
 	require.NoError(t, err)
-	key, err := sdk.CreateKey(t.Context(), client.Ed25519, client.CreateOptions{Owner: owner})
+	key, err := sdk.CreateKey(t.Context(), client.Ed25519, client.CreateOptions{Owner: owner, OwnerType: auth.Owner(owner).GetType()})
 	require.NoError(t, err)
 	require.Equal(t, owner, key.Owner)
 	signAs := func(signer crypto.Signer) error {
@@ -159,12 +160,12 @@ func TestOwnerMustSignAndCanTransfer(t *testing.T) {
 	requireCode(t, client.CodePermissionDenied, signAs(nil))
 	requireCode(t, client.CodePermissionDenied, signAs(nextPhone))
 	require.NoError(t, signAs(phone))
-	_, err = sdk.SetOwner(t.Context(), key.ID, nextOwner, nextPhone)
+	_, err = sdk.SetOwner(t.Context(), key.ID, nextPhone, nextPhone)
 	requireCode(t, client.CodePermissionDenied, err)
 	_, err = sdk.ScheduleDeletion(t.Context(), key.ID, time.Hour, nil)
 	requireCode(t, client.CodePermissionDenied, err)
 
-	key, err = sdk.SetOwner(t.Context(), key.ID, nextOwner, phone)
+	key, err = sdk.SetOwner(t.Context(), key.ID, nextPhone, phone)
 	require.NoError(t, err)
 	require.Equal(t, nextOwner, key.Owner)
 	requireCode(t, client.CodePermissionDenied, signAs(phone))

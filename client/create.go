@@ -46,6 +46,8 @@ type CreateOptions struct {
 	RequestID string
 	// Owner is the result of EncodeOwner. Signing then needs the owner's signature too.
 	Owner []byte
+	// OwnerType is the type of Owner. Without it, an Owner that could be a secp256k1 key is refused.
+	OwnerType OwnerType
 	// Group puts all keys into one group. By default they are spread over all groups.
 	Group *int
 	// OnProgress receives each confirmed batch with the index of its first key.
@@ -170,7 +172,7 @@ func (c *creation) orderGroups(batchIndex int, batchRequestID string) []uint16 {
 }
 
 func (c *creation) createBatch(ctx context.Context, batchIndex, count int) (keys []Key, err error) {
-	request := auth.Request{Operation: auth.CreateKey, Scheme: c.scheme, Count: uint32(count), Owner: c.options.Owner, RequestID: c.options.RequestID}
+	request := auth.Request{Operation: auth.CreateKey, Scheme: c.scheme, Count: uint32(count), Owner: c.options.Owner, OwnerType: c.options.OwnerType, RequestID: c.options.RequestID}
 	if batchIndex > 0 {
 		request.RequestID = fmt.Sprintf("%s#%d", request.RequestID, batchIndex)
 	}

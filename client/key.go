@@ -43,6 +43,15 @@ func ParsePath(text string) ([]uint32, error) {
 // *ecdsa.PublicKey on P-256.
 func EncodeOwner(publicKey crypto.PublicKey) ([]byte, error) { return auth.NewOwner(publicKey) }
 
+// OwnerType names the algorithm of an owner.
+type OwnerType = auth.OwnerType
+
+// The owner types.
+const (
+	OwnerEd25519 = auth.OwnerEd25519
+	OwnerP256    = auth.OwnerP256
+)
+
 // KeyState is a key's position in its lifecycle. Only an enabled key signs.
 type KeyState string
 
@@ -69,7 +78,8 @@ type Key struct {
 	// DeleteAt is the time at which a pending deletion becomes final, or zero.
 	DeleteAt time.Time
 	// Owner is empty, or the result of EncodeOwner.
-	Owner []byte
+	Owner     []byte
+	OwnerType OwnerType
 
 	root walletkey.Root
 }
@@ -86,7 +96,7 @@ func decodeKeys(group uint16, messages []*dilmunv1.Key) ([]Key, error) {
 		}
 		keys[i] = Key{
 			ID: message.GetKeyId(), Scheme: id.Scheme, PublicKey: id.Scheme.FormatPublicKey(compressed),
-			Epoch: message.GetEpoch(), State: KeyState(message.GetState()), Owner: message.GetOwner(),
+			Epoch: message.GetEpoch(), State: KeyState(message.GetState()), Owner: message.GetOwner(), OwnerType: auth.Owner(message.GetOwner()).GetType(),
 			root: walletkey.Root{Scheme: id.Scheme, PublicKey: compressed, ChainCode: message.GetChainCode()},
 		}
 		if message.GetDeleteAtMs() != 0 {

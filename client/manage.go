@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"slices"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -47,6 +47,10 @@ func (c *Client) updateKey(ctx context.Context, keyID string, request *auth.Requ
 		// Nothing has been sent.
 		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
 	}
+	return c.sendUpdate(ctx, request)
+}
+
+func (c *Client) sendUpdate(ctx context.Context, request *auth.Request) (*Key, error) {
 	keys, err := c.fetchConfirmedKeys(ctx, request, false, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
 		response, err := apiwire.SendUpdateKey(ctx, node.Keys, request)
 		return []*dilmunv1.Key{response.GetKey()}, response.GetAttestation(), err
@@ -74,7 +78,7 @@ func (c *Client) EnableKey(ctx context.Context, keyID string) (*Key, error) {
 }
 
 // ScheduleDeletion disables a key now and deletes it after delay, which is
-// between 1 s and 365 days. owner is nil for a key without an owner.
+// between 5 minutes and 365 days. owner is nil for a key without an owner.
 func (c *Client) ScheduleDeletion(ctx context.Context, keyID string, delay time.Duration, owner crypto.Signer) (*Key, error) {
 	return c.updateKey(ctx, keyID, &auth.Request{Operation: auth.ScheduleDeletion, DeletionDelayMS: delay.Milliseconds()}, owner)
 }
@@ -84,10 +88,25 @@ func (c *Client) CancelDeletion(ctx context.Context, keyID string) (*Key, error)
 	return c.updateKey(ctx, keyID, &auth.Request{Operation: auth.CancelDeletion}, nil)
 }
 
-// SetOwner transfers a key to newOwner, a result of EncodeOwner. currentOwner
-// is nil for a key without an owner.
-func (c *Client) SetOwner(ctx context.Context, keyID string, newOwner []byte, currentOwner crypto.Signer) (*Key, error) {
-	return c.updateKey(ctx, keyID, &auth.Request{Operation: auth.SetOwner, Owner: slices.Clone(newOwner)}, currentOwner)
+// SetOwner transfers a key to newOwner, which signs the request to prove that it
+// has its private key. currentOwner is nil for a key without an owner; the
+// credential then needs the operate role as well as the sign role.
+func (c *Client) SetOwner(ctx context.Context, keyID string, newOwner, currentOwner crypto.Signer) (*Key, error) {
+	if newOwner == nil {
+		return nil, apierror.New(apierror.InvalidArgument, "newOwner is nil; an owner can be replaced, but not removed").WithOutcome(apierror.OutcomeRejected)
+	}
+	owner, err := auth.NewOwner(newOwner.Public())
+	request := &auth.Request{Operation: auth.SetOwner, Owner: owner, OwnerType: owner.GetType()}
+	if err == nil {
+		err = c.authorizeForKey(ctx, keyID, request, currentOwner)
+	}
+	if err != nil {
+		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
+	}
+	if err := request.SignAsNewOwner(c.topology.Load().ClusterID, newOwner); err != nil {
+		return nil, fmt.Errorf("the new owner key did not sign the request: %w", err)
+	}
+	return c.sendUpdate(ctx, request)
 }
 
 // ListOptions select a page of keys.

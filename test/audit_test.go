@@ -87,7 +87,7 @@ func TestEveryMemberAuditsChangesAndOrders(t *testing.T) {
 	requireKey(c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{RequestID: "first"}))
 	requireKey(c.sdk.DisableKey(c.ctx, id))
 	requireKey(c.sdk.EnableKey(c.ctx, id))
-	requireKey(c.sdk.SetOwner(c.ctx, id, owner, nil))
+	requireKey(c.sdk.SetOwner(c.ctx, id, ownerKey, nil))
 	requireKey(c.sdk.ScheduleDeletion(c.ctx, id, time.Hour, ownerKey))
 	_, err = c.sdk.EnableKey(c.ctx, id)
 	require.Equal(t, client.CodeConflict, client.GetErrorCode(err))

@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -145,7 +146,7 @@ func (c *cluster) createFixtureKey(scheme keyid.Scheme, owner crypto.Signer) fix
 		key.OwnerKey, err = x509.MarshalPKCS8PrivateKey(owner)
 		require.NoError(c.t, err)
 	}
-	created, err := c.sdk.CreateKey(c.ctx, scheme, client.CreateOptions{RequestID: key.RequestID, Owner: key.Owner})
+	created, err := c.sdk.CreateKey(c.ctx, scheme, client.CreateOptions{RequestID: key.RequestID, Owner: key.Owner, OwnerType: auth.Owner(key.Owner).GetType()})
 	require.NoError(c.t, err)
 	key.Key, key.Xpub = *created, formatRootXpub(c.t, created)
 	return key

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -35,6 +38,7 @@ type keyCreateCommand struct {
 	Scheme    schemeFlag    `required:"" placeholder:"S" help:"ed25519, bip340 or ecdsa-secp256k1."`
 	Count     int           `default:"1" help:"Number of keys."`
 	Owner     publicKeyFlag `placeholder:"HEX|FILE" help:"Public key of the owner, whose signature each signing request then needs."`
+	OwnerType string        `placeholder:"T" help:"ed25519 or p256: the type of an --owner in hex."`
 	RequestID string        `placeholder:"ID" help:"Makes the command idempotent: a repetition prints the same keys."`
 	Group     *int          `placeholder:"G" help:"Put all keys into this group."`
 }
@@ -50,7 +54,8 @@ func (c *keyCreateCommand) Run(ctx context.Context, app *application) error {
 	bar := app.newProgressBar(max(c.Count, 1), "creating keys")
 	createdCount := 0
 	_, err = sdk.CreateKeys(ctx, c.Scheme.scheme, c.Count, client.CreateOptions{
-		RequestID: c.RequestID, Owner: c.Owner.encoded, Group: c.Group, DiscardKeys: true,
+		RequestID: c.RequestID, Group: c.Group, DiscardKeys: true,
+		Owner: c.Owner.encoded, OwnerType: cmp.Or(client.OwnerType(strings.ToLower(c.OwnerType)), c.Owner.ownerType),
 		OnProgress: func(_ int, keys []client.Key) {
 			// A failure to draw the bar does not affect the keys.
 			_ = bar.Clear()
@@ -64,6 +69,9 @@ func (c *keyCreateCommand) Run(ctx context.Context, app *application) error {
 	_ = bar.Clear()
 	if cause := context.Cause(ctx); cause != nil {
 		err = cause
+	}
+	if err != nil && strings.Contains(err.Error(), "owner_type") {
+		return fmt.Errorf("%w\nGive the owner's type with --owner-type, or its public key as a PEM file.", err) //nolint:staticcheck // The second line is a sentence.
 	}
 	if err != nil && createdCount > 0 {
 		remedy := "`dilmun key list` shows them. With --request-id, a repeated command resumes."
@@ -125,7 +133,7 @@ func (c *keyCancelDeletionCommand) Run(ctx context.Context, app *application) er
 
 type keyDeleteCommand struct {
 	keyArgument
-	Delay time.Duration `default:"168h" help:"Time during which the deletion can be cancelled."`
+	Delay time.Duration `default:"168h" help:"Time during which the deletion can be cancelled; at least 5m."`
 	ownerKeyFlags
 }
 
@@ -137,13 +145,20 @@ func (c *keyDeleteCommand) Run(ctx context.Context, app *application) error {
 
 type keySetOwnerCommand struct {
 	keyArgument
-	Owner publicKeyFlag `required:"" placeholder:"HEX|FILE" help:"Public key of the new owner."`
+	NewOwnerKey privateKeyFlag `placeholder:"FILE" help:"Private key of the new owner, in PEM. It signs the request."`
+	Owner       publicKeyFlag  `placeholder:"HEX|FILE" help:"Public key that --new-owner-key must have."`
 	ownerKeyFlags
 }
 
 func (c *keySetOwnerCommand) Run(ctx context.Context, app *application) error {
+	if c.NewOwnerKey.signer == nil {
+		return errors.New("--new-owner-key is missing: the new owner must sign the request, which proves that it has its private key")
+	}
+	if owner, _ := client.EncodeOwner(c.NewOwnerKey.signer.Public()); c.Owner.encoded != nil && !bytes.Equal(owner, c.Owner.encoded) {
+		return fmt.Errorf("--new-owner-key has the public key %x, but --owner is %x", owner, c.Owner.encoded)
+	}
 	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
-		return sdk.SetOwner(ctx, keyID, c.Owner.encoded, c.OwnerKey.signer)
+		return sdk.SetOwner(ctx, keyID, c.NewOwnerKey.signer, c.OwnerKey.signer)
 	})
 }
 

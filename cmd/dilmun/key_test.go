@@ -109,11 +109,14 @@ func checkLifecycle(s shell) {
 func checkOwners(s shell) {
 	key := runJSON[keyResult](s, "key create --scheme bip340 --owner p256.pub")[0]
 	require.Len(s.t, key.Owner, 33)
+	require.EqualValues(s.t, "p256", key.OwnerType)
 	s.requireFailure("--owner-key", "sign %s --message-hex %s", key.KeyID, testDigest)
 	s.signAndVerify(key, key.PublicKey, "--owner-key p256.key")
 
-	s.requireFailure("permission_denied", "key set-owner %s --owner ed25519.pub --owner-key ed25519.key", key.KeyID)
-	s.runCommand("key set-owner %s --owner ed25519.pub --owner-key p256.key", key.KeyID)
+	s.requireFailure("permission_denied", "key set-owner %s --new-owner-key ed25519.key --owner-key ed25519.key", key.KeyID)
+	s.requireFailure("--new-owner-key is missing", "key set-owner %s --owner ed25519.pub --owner-key p256.key", key.KeyID)
+	s.requireFailure("but --owner is", "key set-owner %s --owner p256.pub --new-owner-key ed25519.key --owner-key p256.key", key.KeyID)
+	s.runCommand("key set-owner %s --owner ed25519.pub --new-owner-key ed25519.key --owner-key p256.key", key.KeyID)
 	s.requireFailure("permission_denied", "sign %s --message-hex %s --owner-key p256.key", key.KeyID, testDigest)
 	s.signAndVerify(key, key.PublicKey, "--owner-key ed25519.key")
 }

@@ -10,7 +10,11 @@ import (
 )
 
 // publicKeyFlag is an Ed25519 or P-256 public key, in hex or as the name of a PEM file.
-type publicKeyFlag struct{ encoded []byte }
+type publicKeyFlag struct {
+	encoded []byte
+	// ownerType is empty for hex, which names no algorithm.
+	ownerType client.OwnerType
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (f *publicKeyFlag) UnmarshalText(text []byte) error {
@@ -24,6 +28,7 @@ func (f *publicKeyFlag) UnmarshalText(text []byte) error {
 		return fmt.Errorf("expected hex, or a file that `openssl pkey -pubout` wrote: %w", err)
 	}
 	f.encoded, err = client.EncodeOwner(publicKey)
+	f.ownerType = auth.Owner(f.encoded).GetType()
 	return err
 }
 

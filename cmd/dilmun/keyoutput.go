@@ -29,11 +29,12 @@ type keyResult struct {
 	State     client.KeyState  `json:"state"`
 	DeleteAt  string           `json:"delete_at,omitempty"`
 	Owner     hexBytes         `json:"owner,omitempty"`
+	OwnerType client.OwnerType `json:"owner_type,omitempty"`
 	Addresses client.Addresses `json:"addresses"`
 }
 
 func newKeyResult(key *client.Key) (result keyResult, err error) {
-	result = keyResult{KeyID: key.ID, Scheme: key.Scheme.String(), PublicKey: key.PublicKey, Epoch: key.Epoch, State: key.State, Owner: key.Owner}
+	result = keyResult{KeyID: key.ID, Scheme: key.Scheme.String(), PublicKey: key.PublicKey, Epoch: key.Epoch, State: key.State, Owner: key.Owner, OwnerType: key.OwnerType}
 	if !key.DeleteAt.IsZero() {
 		result.DeleteAt = key.DeleteAt.UTC().Format(time.RFC3339)
 	}
@@ -70,7 +71,7 @@ func (a *application) printKey(key *client.Key) error {
 	}
 	fields := []field{
 		{"key ID", result.KeyID}, {"scheme", result.Scheme}, {"public key", result.PublicKey.String()}, {"epoch", strconv.FormatUint(result.Epoch, 10)},
-		{"state", string(result.State)}, {"delete at", result.DeleteAt}, {"owner", result.Owner.String()},
+		{"state", string(result.State)}, {"delete at", result.DeleteAt}, {"owner", result.Owner.String()}, {"owner type", string(result.OwnerType)},
 	}
 	return a.printResult(result, "%s", formatFields(append(fields, listAddressFields(result.Addresses)...)))
 }

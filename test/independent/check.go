@@ -297,7 +297,7 @@ func (c *checker) checkErrors() {
 			continue
 		}
 		documented, isDocumented := documentedErrors[e.Code]
-		c.require(ruleErrorCode, isDocumented && e.IsRetryable == documented.isRetryable && (e.Status == "" || e.Status == documented.status),
+		c.require(ruleErrorCode, isDocumented && e.IsRetryable == (documented.isRetryable || e.hasUnknownOutcome()) && (e.Status == "" || e.Status == documented.status),
 			e, "code %s with status %q and retryable %t is not documented", e.Code, e.Status, e.IsRetryable)
 		// checkLifecycles and checkCredentials check the other codes.
 		isCheckedElsewhere := e.Code == "unauthenticated" || (e.KeyID != "" && slices.Contains(lifecycleCodes, e.Code))

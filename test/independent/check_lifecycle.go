@@ -7,8 +7,7 @@ import (
 )
 
 const (
-	// longDeletionDelay is the shortest deletion delay that counts from expires_at_ms.
-	longDeletionDelay = 5 * time.Minute
+	minDeletionDelay = 5 * time.Minute
 	// maxDeletionLag is the time after the delay within which docs/cli.md promises the deletion.
 	maxDeletionLag = 3 * time.Minute
 )
@@ -116,9 +115,9 @@ func (c *checker) checkDeletionTimes() {
 		if e.Route == routeCLI {
 			c.require(ruleDeletionTime, delayStart <= e.End+maxDeletionLag, e, "the delay starts %v after the answer, limit %v", delayStart-e.End, maxDeletionLag)
 		}
-		if e.Delay >= longDeletionDelay && e.Route == routeJSON {
+		if e.Delay >= minDeletionDelay && e.Route == routeJSON {
 			c.require(ruleDeletionTime, delayStart.Milliseconds() == e.ExpiresAtMs, e, "the delay starts at %d ms, expected expires_at_ms %d", delayStart.Milliseconds(), e.ExpiresAtMs)
-		} else if e.Delay >= longDeletionDelay {
+		} else if e.Delay >= minDeletionDelay {
 			c.require(ruleDeletionTime, delayStart >= e.Start, e, "the delay starts %v before the request", e.Start-delayStart)
 		}
 	}

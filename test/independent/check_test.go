@@ -87,7 +87,7 @@ func (f *fixture) addLateSignature() *event {
 // addLongDeletion schedules a deletion whose delay starts at the given offset from the request's expiry.
 func (f *fixture) addLongDeletion(route string, offset time.Duration) {
 	e := f.addRequest("schedule_deletion", "")
-	e.Route, e.Delay, e.ExpiresAtMs = route, longDeletionDelay, (e.Start + time.Minute).Milliseconds()
+	e.Route, e.Delay, e.ExpiresAtMs = route, minDeletionDelay, (e.Start + time.Minute).Milliseconds()
 	e.Keys[0].DeleteAtMs = e.ExpiresAtMs + (offset + e.Delay).Milliseconds()
 }
 

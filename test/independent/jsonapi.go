@@ -97,6 +97,7 @@ func (j *jsonClient) buildBody(e *event, identity *credential, owner *ownerKey) 
 	addField(e.Op == "create_keys", "scheme", e.Scheme, "scheme", e.Scheme)
 	addField(e.Count != 0, "count", e.Count, "count", e.Count)
 	addField(e.NewOwner != nil, "owner", hex.EncodeToString(e.NewOwner), "owner", e.NewOwner)
+	addField(e.NewOwner != nil, "owner_type", e.newOwner.getType(), "ownerType", e.newOwner.getType())
 	addField(e.Delay != 0, "deletion_delay_ms", e.Delay.Milliseconds(), "deletionDelayMs", e.Delay.Milliseconds())
 	addField(e.Op == "sign", "message_sha256", hashMessage(e.Message), "message", e.Message)
 	addField(e.Taproot, "taproot", true, "taproot", true)
@@ -109,6 +110,9 @@ func (j *jsonClient) buildBody(e *event, identity *credential, owner *ownerKey) 
 		"expiresAtMs": expiresAt.UnixMilli(), "signature": ed25519.Sign(identity.privateKey, statement)}
 	if owner != nil {
 		authorization["ownerSignature"] = owner.signStatement(statement)
+	}
+	if e.Op == "set_owner" {
+		authorization["newOwnerSignatures"] = [][]byte{e.newOwner.signStatement(statement)}
 	}
 	body["authorization"] = authorization
 	return body

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -57,17 +58,18 @@ type event struct {
 	Group int           `json:"group,omitempty"`
 	Label string        `json:"label,omitempty"` // the scenario, fault action, probe or final phase
 
-	Credential   string        `json:"credential,omitempty"`
-	RequestID    string        `json:"request_id,omitempty"`
-	KeyID        string        `json:"key_id,omitempty"`
-	Scheme       string        `json:"scheme,omitempty"`
-	Count        int           `json:"count,omitempty"`
-	Message      []byte        `json:"message,omitempty"`
-	Path         []uint32      `json:"path,omitempty"`
-	Taproot      bool          `json:"taproot,omitempty"`
-	MerkleRoot   []byte        `json:"merkle_root,omitempty"`
-	SigningOwner []byte        `json:"signing_owner,omitempty"` // the owner key that signed the request
-	NewOwner     []byte        `json:"new_owner,omitempty"`
+	Credential   string   `json:"credential,omitempty"`
+	RequestID    string   `json:"request_id,omitempty"`
+	KeyID        string   `json:"key_id,omitempty"`
+	Scheme       string   `json:"scheme,omitempty"`
+	Count        int      `json:"count,omitempty"`
+	Message      []byte   `json:"message,omitempty"`
+	Path         []uint32 `json:"path,omitempty"`
+	Taproot      bool     `json:"taproot,omitempty"`
+	MerkleRoot   []byte   `json:"merkle_root,omitempty"`
+	SigningOwner []byte   `json:"signing_owner,omitempty"` // the owner key that signed the request
+	NewOwner     []byte   `json:"new_owner,omitempty"`
+	newOwner     *ownerKey
 	Delay        time.Duration `json:"delay_ns,omitempty"`
 	ExpiresAtMs  int64         `json:"expires_at_ms,omitempty"` // known only for a JSON request
 	IsBatched    bool          `json:"is_batched,omitempty"`
@@ -155,3 +157,6 @@ func readHistory(path string) ([]event, error) {
 	}
 	return events, nil
 }
+
+// hasUnknownOutcome reports whether the error of a change says that it is not final.
+func (e *event) hasUnknownOutcome() bool { return strings.Contains(e.Detail, "the outcome is unknown") }

@@ -69,19 +69,20 @@ func (c *credential) closeClients() {
 type ownerKey struct {
 	signer    crypto.Signer
 	publicKey []byte
+	ownerType string
 	path      string
 }
 
 func newOwnerKey(directory string, index int) (*ownerKey, error) {
 	publicKey, privateKey, _ := ed25519.GenerateKey(rand.Reader) // rand.Reader never fails
-	owner := &ownerKey{privateKey, publicKey, filepath.Join(directory, fmt.Sprintf("owner-%d.key", index))}
+	owner := &ownerKey{privateKey, publicKey, "ed25519", filepath.Join(directory, fmt.Sprintf("owner-%d.key", index))}
 	if index%2 == 1 {
 		p256Key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 		point, err := p256Key.PublicKey.Bytes()
 		if err != nil {
 			return nil, err
 		}
-		owner.signer, owner.publicKey = p256Key, append([]byte{2 + point[64]&1}, point[1:33]...)
+		owner.signer, owner.publicKey, owner.ownerType = p256Key, append([]byte{2 + point[64]&1}, point[1:33]...), "p256"
 	}
 	encoded, err := x509.MarshalPKCS8PrivateKey(owner.signer)
 	if err != nil {
@@ -104,6 +105,13 @@ func (o *ownerKey) getSigner() crypto.Signer {
 		return nil
 	}
 	return o.signer
+}
+
+func (o *ownerKey) getType() string {
+	if o == nil {
+		return ""
+	}
+	return o.ownerType
 }
 
 // sender sends requests over every route, and records each with its result.
@@ -132,6 +140,7 @@ func (s *sender) sendRequestAs(identity *credential, e event) event {
 		e.RequestID = rand.Text()
 	}
 	owner := s.findOwner(e.SigningOwner)
+	e.newOwner = s.findOwner(e.NewOwner)
 	e.Start = getTime()
 	switch e.Route {
 	case routeJSON:
@@ -198,6 +207,7 @@ func copySDKError(e *event, err error) {
 	if err != nil {
 		code := client.GetErrorCode(err)
 		e.Code, e.IsRetryable, e.Detail = string(code), code.IsRetryable(), err.Error()
+		e.IsRetryable = e.IsRetryable || e.hasUnknownOutcome()
 	}
 }
 
@@ -228,7 +238,7 @@ func callSDK(e *event, sdk *client.Client, owner *ownerKey) {
 	case "create_keys":
 		scheme, _ := client.ParseScheme(e.Scheme) // CreateKeys refuses an unknown scheme
 		var keys []client.Key
-		keys, err = sdk.CreateKeys(ctx, scheme, e.Count, client.CreateOptions{RequestID: e.RequestID, Owner: e.NewOwner, Group: &e.Group})
+		keys, err = sdk.CreateKeys(ctx, scheme, e.Count, client.CreateOptions{RequestID: e.RequestID, Owner: e.NewOwner, OwnerType: client.OwnerType(e.newOwner.getType()), Group: &e.Group})
 		for _, created := range keys {
 			e.Keys = append(e.Keys, convertSDKKey(created))
 		}
@@ -245,7 +255,7 @@ func callSDK(e *event, sdk *client.Client, owner *ownerKey) {
 	case "cancel_deletion":
 		key, err = sdk.CancelDeletion(ctx, e.KeyID)
 	case "set_owner":
-		key, err = sdk.SetOwner(ctx, e.KeyID, e.NewOwner, owner.getSigner())
+		key, err = sdk.SetOwner(ctx, e.KeyID, e.newOwner.getSigner(), owner.getSigner())
 	}
 	copySDKError(e, err)
 	if key != nil {
@@ -280,6 +290,10 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 		}
 	}
 	addFlag(e.NewOwner != nil, "--owner="+hex.EncodeToString(e.NewOwner))
+	addFlag(e.NewOwner != nil && e.Op == "create_keys", "--owner-type="+e.newOwner.getType())
+	if e.Op == "set_owner" {
+		arguments = append(arguments, "--new-owner-key", e.newOwner.path)
+	}
 	addFlag(e.Path != nil, "--path="+formatPath(e.Path))
 	addFlag(e.Taproot, "--taproot")
 	addFlag(e.MerkleRoot != nil, "--merkle-root="+hex.EncodeToString(e.MerkleRoot))
@@ -290,7 +304,7 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 	if err != nil {
 		e.Code, e.Detail = "unparsed", err.Error()
 		if match := cliCodePattern.FindStringSubmatch(e.Detail); match != nil {
-			e.Code, e.IsRetryable = match[1], documentedErrors[match[1]].isRetryable
+			e.Code, e.IsRetryable = match[1], documentedErrors[match[1]].isRetryable || e.hasUnknownOutcome()
 		}
 		return
 	}

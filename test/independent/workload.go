@@ -21,8 +21,7 @@ const (
 )
 
 const (
-	rateLimit          = 5
-	shortDeletionDelay = 2 * time.Second
+	rateLimit = 5
 )
 
 // workload sends the clients' requests. It only chooses requests; the checker verifies the results.
@@ -239,7 +238,7 @@ func (w *workload) runLifecycle(ctx context.Context, random *rand.Rand, group in
 	}
 }
 
-// changeKey returns after 25 changes, after the key's deletion, or after a change with an unknown outcome.
+// changeKey returns after 25 changes, after scheduling a deletion that it lets complete, or after a change with an unknown outcome.
 func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyRecord) {
 	var repeatable []event
 	for range 25 {
@@ -257,7 +256,7 @@ func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyReco
 			request.NewOwner = pickItem(random, w.owners...).publicKey
 			request.SigningOwner = pickItem(random, key.Owner, key.Owner, key.Owner, request.NewOwner)
 		case "schedule_deletion":
-			request.Delay = pickItem(random, shortDeletionDelay, time.Hour)
+			request.Delay = pickItem(random, minDeletionDelay, time.Hour)
 			request.SigningOwner = pickItem(random, key.Owner, key.Owner, key.Owner, nil)
 		}
 		var result event
@@ -285,11 +284,9 @@ func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyReco
 			w.sendRequest(newSignRequest(random, record, 0))
 		}
 		w.sendRequest(event{Op: "get_key", Route: routeSDK, KeyID: key.KeyID})
-		pause := 500 * time.Millisecond
-		if request.Delay == shortDeletionDelay { // the next change comes before, around or after the deletion
-			pause += pickItem(random, 0, shortDeletionDelay, 2*shortDeletionDelay+deletionGrace)
-		}
-		if !sleepFor(ctx, pause) {
+		// The signing workload goes on using a key that is left here, before, around and after its deletion.
+		isLeftForDeletion := request.Delay == minDeletionDelay && key.State == "pending_deletion" && random.IntN(3) > 0
+		if isLeftForDeletion || !sleepFor(ctx, 500*time.Millisecond) {
 			return
 		}
 	}

@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Authorization proves who sent a request. Both signatures cover the same statement.
+// Authorization proves who sent a request. All signatures cover the same statement.
 type Authorization struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CredentialId string                 `protobuf:"bytes,1,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
@@ -37,8 +37,10 @@ type Authorization struct {
 	// The signature of the key's current owner, for Sign, SetOwner and
 	// ScheduleDeletion: Ed25519, or ECDSA P-256 with SHA-256 in DER or as r || s.
 	OwnerSignature []byte `protobuf:"bytes,5,opt,name=owner_signature,json=ownerSignature,proto3" json:"owner_signature,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// SetOwner only: one signature by the new owner, in the same forms.
+	NewOwnerSignatures [][]byte `protobuf:"bytes,6,rep,name=new_owner_signatures,json=newOwnerSignatures,proto3" json:"new_owner_signatures,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Authorization) Reset() {
@@ -102,6 +104,13 @@ func (x *Authorization) GetSignature() []byte {
 func (x *Authorization) GetOwnerSignature() []byte {
 	if x != nil {
 		return x.OwnerSignature
+	}
+	return nil
+}
+
+func (x *Authorization) GetNewOwnerSignatures() [][]byte {
+	if x != nil {
+		return x.NewOwnerSignatures
 	}
 	return nil
 }
@@ -198,7 +207,9 @@ type Key struct {
 	// The BIP-32 chain code of a secp256k1 key.
 	ChainCode []byte `protobuf:"bytes,8,opt,name=chain_code,json=chainCode,proto3" json:"chain_code,omitempty"`
 	// For BIP-340, the parity that public_key omits. BIP-32 and the key ID depend on it.
-	HasOddY       bool `protobuf:"varint,9,opt,name=has_odd_y,json=hasOddY,proto3" json:"has_odd_y,omitempty"`
+	HasOddY bool `protobuf:"varint,9,opt,name=has_odd_y,json=hasOddY,proto3" json:"has_odd_y,omitempty"`
+	// "ed25519" or "p256"; empty if the key has no owner. It follows from owner.
+	OwnerType     string `protobuf:"bytes,10,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +307,13 @@ func (x *Key) GetHasOddY() bool {
 	return false
 }
 
+func (x *Key) GetOwnerType() string {
+	if x != nil {
+		return x.OwnerType
+	}
+	return ""
+}
+
 // Attestation is a member's signature of the keys in a response or of a rejection, bound to the request.
 type Attestation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -366,8 +384,11 @@ type CreateKeysRequest struct {
 	// 1 to 1,024.
 	Count uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// Lets a group without free slots answer "redirected", which is final for this request ID.
-	AllowRedirect bool   `protobuf:"varint,5,opt,name=allow_redirect,json=allowRedirect,proto3" json:"allow_redirect,omitempty"`
-	Owner         []byte `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
+	AllowRedirect bool `protobuf:"varint,5,opt,name=allow_redirect,json=allowRedirect,proto3" json:"allow_redirect,omitempty"`
+	// The public key of the new keys' owner, as in Key.
+	Owner []byte `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
+	// "ed25519" or "p256". It is required if owner could also be a secp256k1 key, as half of all keys could.
+	OwnerType     string `protobuf:"bytes,7,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +463,13 @@ func (x *CreateKeysRequest) GetOwner() []byte {
 		return x.Owner
 	}
 	return nil
+}
+
+func (x *CreateKeysRequest) GetOwnerType() string {
+	if x != nil {
+		return x.OwnerType
+	}
+	return ""
 }
 
 type CreateKeysResponse struct {
@@ -1085,10 +1113,12 @@ type UpdateKeyRequest struct {
 	KeyId         string                 `protobuf:"bytes,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// SetOwner only: the new owner.
 	Owner []byte `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	// ScheduleDeletion only: 1 s to 365 days.
+	// ScheduleDeletion only: 5 minutes to 365 days.
 	DeletionDelayMs int64 `protobuf:"varint,4,opt,name=deletion_delay_ms,json=deletionDelayMs,proto3" json:"deletion_delay_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// SetOwner only: "ed25519" or "p256". It is optional, because the new owner's signature proves the type.
+	OwnerType     string `protobuf:"bytes,5,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateKeyRequest) Reset() {
@@ -1149,6 +1179,13 @@ func (x *UpdateKeyRequest) GetDeletionDelayMs() int64 {
 	return 0
 }
 
+func (x *UpdateKeyRequest) GetOwnerType() string {
+	if x != nil {
+		return x.OwnerType
+	}
+	return ""
+}
+
 type UpdateKeyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1205,19 +1242,20 @@ var File_dilmun_v1_keys_proto protoreflect.FileDescriptor
 
 const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x14dilmun/v1/keys.proto\x12\tdilmun.v1\"\xbe\x01\n" +
+	"\x14dilmun/v1/keys.proto\x12\tdilmun.v1\"\xf0\x01\n" +
 	"\rAuthorization\x12#\n" +
 	"\rcredential_id\x18\x01 \x01(\tR\fcredentialId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\"\n" +
 	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12'\n" +
-	"\x0fowner_signature\x18\x05 \x01(\fR\x0eownerSignature\"\x93\x01\n" +
+	"\x0fowner_signature\x18\x05 \x01(\fR\x0eownerSignature\x120\n" +
+	"\x14new_owner_signatures\x18\x06 \x03(\fR\x12newOwnerSignatures\"\x93\x01\n" +
 	"\vErrorDetail\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1c\n" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x128\n" +
-	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"\xf2\x01\n" +
+	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"\x91\x02\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\tR\x06scheme\x12\x1d\n" +
@@ -1230,18 +1268,23 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\x05owner\x18\a \x01(\fR\x05owner\x12\x1d\n" +
 	"\n" +
 	"chain_code\x18\b \x01(\fR\tchainCode\x12\x1a\n" +
-	"\thas_odd_y\x18\t \x01(\bR\ahasOddY\"f\n" +
+	"\thas_odd_y\x18\t \x01(\bR\ahasOddY\x12\x1d\n" +
+	"\n" +
+	"owner_type\x18\n" +
+	" \x01(\tR\townerType\"f\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd4\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf3\x01\n" +
 	"\x11CreateKeysRequest\x12>\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x16\n" +
 	"\x06scheme\x18\x03 \x01(\tR\x06scheme\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12%\n" +
 	"\x0eallow_redirect\x18\x05 \x01(\bR\rallowRedirect\x12\x14\n" +
-	"\x05owner\x18\x06 \x01(\fR\x05owner\"r\n" +
+	"\x05owner\x18\x06 \x01(\fR\x05owner\x12\x1d\n" +
+	"\n" +
+	"owner_type\x18\a \x01(\tR\townerType\"r\n" +
 	"\x12CreateKeysResponse\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.dilmun.v1.KeyR\x04keys\x128\n" +
 	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"f\n" +
@@ -1291,12 +1334,14 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"SignResult\x123\n" +
 	"\bresponse\x18\x01 \x01(\v2\x17.dilmun.v1.SignResponseR\bresponse\x12,\n" +
 	"\x05error\x18\x02 \x01(\v2\x16.dilmun.v1.ErrorDetailR\x05error\x12#\n" +
-	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xab\x01\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xca\x01\n" +
 	"\x10UpdateKeyRequest\x12>\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\fR\x05owner\x12*\n" +
-	"\x11deletion_delay_ms\x18\x04 \x01(\x03R\x0fdeletionDelayMs\"o\n" +
+	"\x11deletion_delay_ms\x18\x04 \x01(\x03R\x0fdeletionDelayMs\x12\x1d\n" +
+	"\n" +
+	"owner_type\x18\x05 \x01(\tR\townerType\"o\n" +
 	"\x11UpdateKeyResponse\x12 \n" +
 	"\x03key\x18\x01 \x01(\v2\x0e.dilmun.v1.KeyR\x03key\x128\n" +
 	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\x99\x06\n" +

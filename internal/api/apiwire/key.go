@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -25,7 +26,7 @@ func EncodeKeys(keys ...keyring.Key) []*dilmunv1.Key {
 		messages[i] = &dilmunv1.Key{
 			KeyId: key.ID.String(), Scheme: scheme.String(), PublicKey: scheme.FormatPublicKey(key.PublicKey),
 			Epoch: key.Epoch, State: stateNames[key.State], DeleteAtMs: key.DeleteAtMS, Owner: key.Owner,
-			HasOddY: scheme == keyid.BIP340 && key.PublicKey[0] == oddYPrefix,
+			OwnerType: string(auth.Owner(key.Owner).GetType()), HasOddY: scheme == keyid.BIP340 && key.PublicKey[0] == oddYPrefix,
 		}
 		if scheme != keyid.Ed25519 {
 			chainCode := key.GetChainCode()

@@ -31,13 +31,14 @@ func DecodeRequest(operation auth.Operation, message AuthorizedMessage) (*auth.R
 	request := &auth.Request{
 		Operation:    operation,
 		CredentialID: authorization.GetCredentialId(), RequestID: authorization.GetRequestId(), ExpiresAtMS: authorization.GetExpiresAtMs(),
-		Signature: authorization.GetSignature(), OwnerSignature: authorization.GetOwnerSignature(),
+		Signature: authorization.GetSignature(), OwnerSignature: authorization.GetOwnerSignature(), NewOwnerSignatures: authorization.GetNewOwnerSignatures(),
 	}
 	var keyID, scheme string
 	var group uint32
 	switch m := message.(type) {
 	case *dilmunv1.CreateKeysRequest:
 		group, scheme, request.Count, request.AllowRedirect, request.Owner = m.Group, m.Scheme, m.Count, m.AllowRedirect, m.Owner
+		request.OwnerType = auth.OwnerType(m.OwnerType)
 	case *dilmunv1.GetKeyRequest:
 		keyID = m.KeyId
 	case *dilmunv1.ListKeysRequest:
@@ -45,7 +46,7 @@ func DecodeRequest(operation auth.Operation, message AuthorizedMessage) (*auth.R
 	case *dilmunv1.SignRequest:
 		keyID, request.Message, request.Taproot, request.MerkleRoot, request.Path = m.KeyId, m.Message, m.Taproot, m.MerkleRoot, m.Path
 	case *dilmunv1.UpdateKeyRequest:
-		keyID, request.Owner, request.DeletionDelayMS = m.KeyId, m.Owner, m.DeletionDelayMs
+		keyID, request.Owner, request.OwnerType, request.DeletionDelayMS = m.KeyId, m.Owner, auth.OwnerType(m.OwnerType), m.DeletionDelayMs
 	}
 	if group > math.MaxUint16 {
 		return nil, apierror.New(apierror.InvalidArgument, "group is %d, expected at most %d", group, math.MaxUint16)
@@ -69,7 +70,7 @@ func DecodeRequest(operation auth.Operation, message AuthorizedMessage) (*auth.R
 func EncodeAuthorization(r *auth.Request) *dilmunv1.Authorization {
 	return &dilmunv1.Authorization{
 		CredentialId: r.CredentialID, RequestId: r.RequestID, ExpiresAtMs: r.ExpiresAtMS,
-		Signature: r.Signature, OwnerSignature: r.OwnerSignature,
+		Signature: r.Signature, OwnerSignature: r.OwnerSignature, NewOwnerSignatures: r.NewOwnerSignatures,
 	}
 }
 
@@ -84,7 +85,7 @@ func formatKeyID(id keyid.ID) string {
 func SendCreateKeys(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.Request) (*dilmunv1.CreateKeysResponse, error) {
 	return to.CreateKeys(ctx, &dilmunv1.CreateKeysRequest{
 		Authorization: EncodeAuthorization(r), Group: uint32(r.Group), Scheme: r.Scheme.String(),
-		Count: r.Count, AllowRedirect: r.AllowRedirect, Owner: r.Owner,
+		Count: r.Count, AllowRedirect: r.AllowRedirect, Owner: r.Owner, OwnerType: string(r.OwnerType),
 	})
 }
 
@@ -111,7 +112,7 @@ func SendSign(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.
 // SendUpdateKey sends a refresh or lifecycle request to one node.
 func SendUpdateKey(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.Request) (*dilmunv1.UpdateKeyResponse, error) {
 	message := &dilmunv1.UpdateKeyRequest{
-		Authorization: EncodeAuthorization(r), KeyId: formatKeyID(r.KeyID), Owner: r.Owner, DeletionDelayMs: r.DeletionDelayMS,
+		Authorization: EncodeAuthorization(r), KeyId: formatKeyID(r.KeyID), Owner: r.Owner, OwnerType: string(r.OwnerType), DeletionDelayMs: r.DeletionDelayMS,
 	}
 	switch r.Operation {
 	case auth.RefreshKey:

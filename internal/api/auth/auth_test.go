@@ -85,6 +85,7 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 		"Count":           {uint32(6), uint32(0)},
 		"AllowRedirect":   {true, false},
 		"Owner":           {auth.Owner(otherBytes), auth.Owner(nil)},
+		"OwnerType":       {auth.OwnerEd25519, auth.OwnerP256},
 		"DeletionDelayMS": {int64(1000)},
 		"Message":         {otherBytes},
 		"Taproot":         {true, false},
@@ -94,7 +95,7 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 		"ExpiresAtMS":     {int64(1800000000001)},
 		"CredentialID":    {"other"},
 	}
-	const signatureFieldCount = 2
+	const signatureFieldCount = 3
 	require.Equal(t, reflect.TypeFor[auth.Request]().NumField(), len(changes)+signatureFieldCount, "a field of Request has no test")
 
 	current := buildTopology(topology.AllRoles...)
@@ -112,7 +113,7 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 				if changed.Operation.RequiresOwner() {
 					require.Error(t, changed.VerifyOwner(clusterID, owner), "%v with %s = %v", operation, field, value)
 				}
-				mayChangeOnRetry := field == "ExpiresAtMS" || field == "AllowRedirect"
+				mayChangeOnRetry := field == "ExpiresAtMS" || field == "AllowRedirect" || field == "OwnerType"
 				require.Equal(t, mayChangeOnRetry, changed.GetBodyDigest() == request.GetBodyDigest(), "%v with %s = %v", operation, field, value)
 			}
 		}

@@ -11,7 +11,9 @@ import (
 const minFormat1DeletionDelay = time.Second
 
 // AuthenticateFormat1 is Authenticate under the rules of log entries of format 1.
+// It clears the fields that the decoder of that format ignored.
 func (r *Request) AuthenticateFormat1(t *topology.Topology) error {
+	r.OwnerType, r.NewOwnerSignatures = "", nil
 	current := *r
 	if r.DeletionDelayMS >= minFormat1DeletionDelay.Milliseconds() {
 		current.DeletionDelayMS = max(r.DeletionDelayMS, MinDeletionDelay.Milliseconds())

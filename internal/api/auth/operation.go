@@ -39,6 +39,7 @@ const (
 	fieldTaproot
 	fieldMerkleRoot
 	fieldPath
+	fieldOwnerType
 )
 
 type operationRule struct {
@@ -47,10 +48,9 @@ type operationRule struct {
 	required, optional fieldSet
 }
 
-// SetOwner needs the sign role: on a key without an owner it gives nothing that
-// this role lacks, and on any other key the current owner must sign as well.
+// SetOwner also needs the current owner, or the operate role if there is none; see VerifyNewOwner.
 var operationRules = [...]operationRule{
-	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner},
+	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner | fieldOwnerType},
 	GetKey:           {"get_key", topology.RoleRead, fieldKeyID, 0},
 	ListKeys:         {"list_keys", topology.RoleRead, 0, fieldKeyID | fieldGroup | fieldCount},
 	Sign:             {"sign", topology.RoleSign, fieldKeyID, fieldMessage | fieldTaproot | fieldMerkleRoot | fieldPath},
@@ -59,7 +59,7 @@ var operationRules = [...]operationRule{
 	EnableKey:        {"enable_key", topology.RoleOperate, fieldKeyID, 0},
 	ScheduleDeletion: {"schedule_deletion", topology.RoleOperate, fieldKeyID | fieldDeletionDelay, 0},
 	CancelDeletion:   {"cancel_deletion", topology.RoleOperate, fieldKeyID, 0},
-	SetOwner:         {"set_owner", topology.RoleSign, fieldKeyID | fieldOwner, 0},
+	SetOwner:         {"set_owner", topology.RoleSign, fieldKeyID | fieldOwner, fieldOwnerType},
 	GetStatus:        {"get_status", topology.RoleRead, 0, 0},
 }
 

@@ -24,6 +24,9 @@ const (
 
 // Owner is the public key of a key's owner: 32 bytes of Ed25519, or a
 // compressed P-256 point of 33 bytes. An empty Owner means that there is none.
+//
+// The log, the key ring and attestations treat it as opaque. Every other length is
+// reserved for encodings whose first byte names their type, such as a set of owners.
 type Owner []byte
 
 // NewOwner encodes an ed25519.PublicKey, or an *ecdsa.PublicKey on P-256.
@@ -93,17 +96,17 @@ func (o Owner) verifySignature(statement, signature []byte) bool {
 
 // SignAsOwner sets OwnerSignature. Call it after Sign, because the statement
 // names the credential.
-func (r *Request) SignAsOwner(clusterID string, owner crypto.Signer) error {
+func (r *Request) SignAsOwner(clusterID string, owner crypto.Signer) (err error) {
+	r.OwnerSignature, err = signStatement(owner, r.BuildStatement(clusterID))
+	return err
+}
+
+func signStatement(owner crypto.Signer, statement []byte) ([]byte, error) {
 	hash := crypto.SHA256
 	if _, isEd25519 := owner.Public().(ed25519.PublicKey); isEd25519 {
 		hash = 0
 	}
-	signature, err := crypto.SignMessage(owner, rand.Reader, r.BuildStatement(clusterID), hash)
-	if err != nil {
-		return err
-	}
-	r.OwnerSignature = signature
-	return nil
+	return crypto.SignMessage(owner, rand.Reader, statement, hash)
 }
 
 // VerifyOwner checks the signature of owner, the key's current owner. It

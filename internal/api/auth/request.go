@@ -60,6 +60,10 @@ type Request struct {
 	// Signature and OwnerSignature both sign the result of BuildStatement.
 	Signature      []byte `cbor:"16,keyasint"`
 	OwnerSignature []byte `cbor:"17,keyasint,omitempty"`
+	// OwnerType is the type that the client states for Owner.
+	OwnerType OwnerType `cbor:"18,keyasint,omitempty"`
+	// NewOwnerSignatures holds the statement's signature by each public key in the Owner of SetOwner.
+	NewOwnerSignatures [][]byte `cbor:"19,keyasint,omitempty"`
 }
 
 // GetGroup returns the group that serves the request.
@@ -72,7 +76,7 @@ func (r *Request) GetGroup() uint16 {
 
 // fieldNames is indexed by bit position in a fieldSet.
 var fieldNames = [...]string{
-	"key_id", "group", "scheme", "count", "allow_redirect", "owner", "deletion_delay_ms", "message", "taproot", "merkle_root", "path",
+	"key_id", "group", "scheme", "count", "allow_redirect", "owner", "deletion_delay_ms", "message", "taproot", "merkle_root", "path", "owner_type",
 }
 
 func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros16(uint16(s))] }
@@ -81,7 +85,7 @@ func (r *Request) getPresentFields() fieldSet {
 	var present fieldSet
 	for position, isPresent := range [len(fieldNames)]bool{
 		!r.KeyID.IsZero(), r.Group != 0, r.Scheme != 0, r.Count != 0, r.AllowRedirect, len(r.Owner) > 0,
-		r.DeletionDelayMS != 0, len(r.Message) > 0, r.Taproot, len(r.MerkleRoot) > 0, len(r.Path) > 0,
+		r.DeletionDelayMS != 0, len(r.Message) > 0, r.Taproot, len(r.MerkleRoot) > 0, len(r.Path) > 0, r.OwnerType != "",
 	} {
 		if isPresent {
 			present |= 1 << position
@@ -96,7 +100,7 @@ func newInvalidArgument(format string, args ...any) error {
 
 // Validate checks the presence, size and range of every field. It verifies no signature.
 func (r *Request) Validate() error {
-	return cmp.Or(r.ValidateBody(), r.validateAuthorization())
+	return cmp.Or(r.ValidateBody(), r.validateAuthorization(), r.validateNewOwnerSignatures())
 }
 
 func (r *Request) validateAuthorization() error {
@@ -141,7 +145,7 @@ func (r *Request) ValidateBody() error {
 			return newInvalidArgument("deletion_delay_ms is %d, expected %d (5 minutes) to %d (365 days)", r.DeletionDelayMS, minimum, maximum)
 		}
 	case SetOwner:
-		return r.Owner.Validate()
+		return r.validateOwner()
 	}
 	return nil
 }
@@ -153,7 +157,7 @@ func (r *Request) validateCreate() error {
 	if r.Count > MaxCreateCount {
 		return newInvalidArgument("count is %d, expected 1 to %d", r.Count, MaxCreateCount)
 	}
-	return r.Owner.Validate()
+	return r.validateOwner()
 }
 
 func (r *Request) validateList() error {

@@ -66,6 +66,9 @@ func (r *Request) appendBody(body []byte) []byte {
 	if len(r.Owner) > 0 {
 		body = appendHex(body, "owner", r.Owner)
 	}
+	if r.OwnerType != "" {
+		body = appendText(body, "owner_type", string(r.OwnerType))
+	}
 	if r.DeletionDelayMS != 0 {
 		body = appendNumber(body, "deletion_delay_ms", r.DeletionDelayMS)
 	}
@@ -86,10 +89,10 @@ func (r *Request) appendBody(body []byte) []byte {
 }
 
 // GetBodyDigest hashes every field that a retry must keep: all but the expiry,
-// the signatures and AllowRedirect.
+// the signatures, AllowRedirect and OwnerType, which follows from Owner.
 func (r *Request) GetBodyDigest() [32]byte {
 	body := *r
-	body.AllowRedirect = false
+	body.AllowRedirect, body.OwnerType = false, ""
 	return sha256.Sum256(body.appendBody(make([]byte, 0, statementCapacity)))
 }
 

@@ -20,9 +20,14 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if err := request.VerifyOwner(s.Scope.ClusterID, key.Owner); err != nil {
 		return nil, err
 	}
+	if !s.isFormat1Entry {
+		if err := request.VerifyNewOwner(s.topology, key.Owner); err != nil {
+			return nil, err
+		}
+	}
 	outcome.Slots = []SlotRange{{Shard: id.Shard, FirstSlot: id.Slot, Count: 1}}
 	// A retry may carry a later expiry than the copy that was applied.
-	outcome.ForgetAtMS = request.ExpiresAtMS + 2*auth.MaxLifetime.Milliseconds()
+	outcome.ForgetAtMS = request.ExpiresAtMS + retentionMS
 	shard := s.Shards[id.Shard]
 	if request.Operation == auth.RefreshKey {
 		outcome.Epoch = shard.Epoch + 1

@@ -110,6 +110,9 @@ func (s *State) prepareAttempt(request *auth.Request) (func(), error) {
 	if err := request.CheckRole(s.topology); err != nil {
 		return nil, err
 	}
+	if err := request.CheckOwnerType(); err != nil && !s.isFormat1Entry {
+		return nil, err
+	}
 	if request.ExpiresAtMS < s.TimeMS {
 		return nil, apierror.New(apierror.RequestExpired, "the request expired at %d ms, and the group's time is %d ms", request.ExpiresAtMS, s.TimeMS)
 	}

@@ -80,8 +80,10 @@ const OPTION_READERS = {
   interceptors: (name: string, value: unknown) =>
     readArray(name, value as unknown[]).map((item, index) => readFunction(`${name}[${index}]`, item)),
   merkleRoot: readOptionalBytes,
+  newOwnerSigner: readFunction,
   owner: readOptionalBytes,
   ownerSigner: readFunction,
+  ownerType: readOptionalString,
   pageSize: readPrimitive("number"),
   path: (name: string, value: unknown) => readArray(name, value as unknown[]),
   requestId: readOptionalString,

@@ -1,10 +1,11 @@
 import { type KeyObject, randomUUID, sign } from "node:crypto";
 import { create } from "@bufbuild/protobuf";
 import { hex } from "@scure/base";
+import { readBytes } from "./arguments.js";
 import { computeSha256 } from "./crypto.js";
 import { checkArgument } from "./errors.js";
 import { type Authorization, AuthorizationSchema } from "./generated/dilmun/v1/keys_pb.js";
-import type { OwnerSigner } from "./owner.js";
+import type { OwnerSigner, OwnerType } from "./owner.js";
 
 /** Half of the nodes' limit, which allows for a clock error of about 2 minutes either way. */
 const REQUEST_LIFETIME_MS = 150_000;
@@ -30,6 +31,7 @@ export interface RequestFields {
   count?: number;
   allowRedirect?: boolean;
   owner?: Uint8Array;
+  ownerType?: OwnerType;
   deletionDelayMs?: bigint;
   message?: Uint8Array;
   taproot?: boolean;
@@ -40,6 +42,7 @@ export interface RequestFields {
 export interface AuthorizationOptions {
   requestId?: string;
   ownerSigner?: OwnerSigner;
+  newOwnerSigner?: OwnerSigner;
 }
 
 export interface AuthorizedRequest {
@@ -74,13 +77,16 @@ export class Authorizer {
     fields: RequestFields,
     options: AuthorizationOptions = {},
   ): Promise<AuthorizedRequest> {
-    const { requestId = randomUUID(), ownerSigner } = options;
+    const { requestId = randomUUID(), ownerSigner, newOwnerSigner } = options;
     checkRequestId(requestId, MAX_REQUEST_ID_LENGTH);
     const expiresAtMs = BigInt(Date.now() + REQUEST_LIFETIME_MS);
     const authorization = create(AuthorizationSchema, { credentialId: this.credentialId, requestId, expiresAtMs });
     const statement = buildStatement(this.clusterId, authorization, operation, fields);
     authorization.signature = sign(null, statement, this.#credentialKey);
-    if (ownerSigner) authorization.ownerSignature = new Uint8Array(await ownerSigner(statement.slice()));
+    const signAs = async (name: string, signer: OwnerSigner) =>
+      readBytes(`the result of ${name}`, await signer(statement.slice()));
+    if (ownerSigner) authorization.ownerSignature = await signAs("ownerSigner", ownerSigner);
+    if (newOwnerSigner) authorization.newOwnerSignatures = [await signAs("newOwnerSigner", newOwnerSigner)];
     return { body: { ...fields, authorization }, statement };
   }
 }
@@ -99,6 +105,7 @@ function buildStatement(clusterId: string, authorization: Authorization, operati
     count: fields.count,
     allow_redirect: fields.allowRedirect,
     owner: fields.owner && hex.encode(fields.owner),
+    owner_type: fields.ownerType,
     deletion_delay_ms: fields.deletionDelayMs,
     message_sha256: fields.message && hex.encode(computeSha256(fields.message)),
     taproot: fields.taproot,

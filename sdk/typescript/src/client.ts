@@ -51,6 +51,11 @@ export interface OwnerCallOptions extends CallOptions {
   ownerSigner?: OwnerSigner;
 }
 
+export interface SetOwnerOptions extends OwnerCallOptions {
+  /** Signs as the new owner, which proves that it has its private key. */
+  newOwnerSigner: OwnerSigner;
+}
+
 export interface SignOptions extends Derivation, OwnerCallOptions {
   /** Appears in the signers' audit logs. The default is random. */
   requestId?: string;
@@ -199,9 +204,18 @@ export class DilmunClient {
     return this.#fetchKey("cancelDeletion", keyId, {}, options);
   }
 
-  /** Transfers a key to owner, a result of encodeOwner. */
-  async setOwner(keyId: string, owner: Uint8Array, options?: OwnerCallOptions): Promise<Key> {
-    return this.#fetchKey("setOwner", keyId, { owner: readBytes("owner", owner) }, options);
+  /**
+   * Transfers a key to owner, a result of encodeOwner. For a key without an
+   * owner, the credential needs the operate role as well as the sign role.
+   */
+  async setOwner(keyId: string, owner: Uint8Array, options: SetOwnerOptions): Promise<Key> {
+    const fields = { owner: readBytes("owner", owner) };
+    const { newOwnerSigner } = readOptions(options);
+    checkArgument(
+      newOwnerSigner !== undefined,
+      "options.newOwnerSigner is missing; the new owner must sign the request",
+    );
+    return this.#fetchKey("setOwner", keyId, fields, options, newOwnerSigner);
   }
 
   /** Also makes sure that the client's topology has the key's group. */
@@ -220,13 +234,14 @@ export class DilmunClient {
     keyId: string,
     fields: RequestFields,
     options?: OwnerCallOptions,
+    newOwnerSigner?: OwnerSigner,
   ): Promise<Key> {
     options = readOptions(options);
     const { group } = await this.#locateKey(keyId);
     const request = await this.#authorizer.authorizeRequest(
       KEY_OPERATIONS[method],
       { ...fields, keyId },
-      { ownerSigner: options.ownerSigner },
+      { ownerSigner: options.ownerSigner, newOwnerSigner },
     );
     const isRead = method === "getKey";
     const [key] = await this.#confirmer.fetchKeys({

@@ -7,6 +7,7 @@ import { computeSha256 } from "./crypto.js";
 import { checkArgument, checkRange, getErrorCode } from "./errors.js";
 import { SCHEMES, type Scheme } from "./key-id.js";
 import type { Key } from "./key.js";
+import type { OwnerType } from "./owner.js";
 import type { Router } from "./router.js";
 
 const MAX_CREATE_COUNT = 1_000_000;
@@ -27,6 +28,8 @@ export interface CreateOptions {
   requestId?: string;
   /** A result of encodeOwner. Signing then needs the owner's signature too. */
   owner?: Uint8Array;
+  /** The type of owner. Without it, an owner that could be a secp256k1 key is refused. */
+  ownerType?: OwnerType;
   /** Puts all keys into one group. By default they are spread over all groups. */
   group?: number;
   signal?: AbortSignal;
@@ -150,7 +153,8 @@ export class Creation {
     const hasElapsed = (durationMs: number) => performance.now() - startMs >= durationMs;
     for (;;) {
       const allowRedirect = !isLast && (!this.#isBulk || hasElapsed(BULK_REDIRECT_DELAY_MS));
-      const fields = { group, scheme: this.scheme, count, allowRedirect, owner: this.options.owner };
+      const { owner, ownerType } = this.options;
+      const fields = { group, scheme: this.scheme, count, allowRedirect, owner, ownerType };
       const request = await this.authorizer.authorizeRequest("create_keys", fields, { requestId });
       try {
         const keys = await this.confirmer.fetchKeys({

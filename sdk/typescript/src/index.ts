@@ -6,12 +6,19 @@
  */
 export type { Addresses, BitcoinPrefix } from "./address.js";
 export { DilmunClient } from "./client.js";
-export type { CallOptions, ClientOptions, ListOptions, OwnerCallOptions, SignOptions } from "./client.js";
+export type {
+  CallOptions,
+  ClientOptions,
+  ListOptions,
+  OwnerCallOptions,
+  SetOwnerOptions,
+  SignOptions,
+} from "./client.js";
 export type { CreateOptions } from "./creation.js";
 export type { Derivation } from "./derivation.js";
 export { DilmunError, type ErrorCode, type Outcome } from "./errors.js";
 export type { Scheme } from "./key-id.js";
 export type { AddressOptions, Key, KeyState } from "./key.js";
-export { type OwnerSigner, createOwnerSigner, encodeOwner } from "./owner.js";
+export { type OwnerSigner, type OwnerType, createOwnerSigner, encodeOwner } from "./owner.js";
 export { type Profile, type Seed, loadProfile } from "./profile.js";
 export { type Signature, encodeDer } from "./signature.js";

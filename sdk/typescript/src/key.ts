@@ -4,6 +4,7 @@ import { type Derivation, type RootKey, deriveChild, derivePublicKey } from "./d
 import { DilmunError, checkArgument } from "./errors.js";
 import type { Key as KeyMessage } from "./generated/dilmun/v1/keys_pb.js";
 import { type Scheme, parseKeyId } from "./key-id.js";
+import { type OwnerType, getOwnerType } from "./owner.js";
 
 /** A key's position in its lifecycle. Only an enabled key signs. */
 export type KeyState = "enabled" | "disabled" | "pending_deletion" | "deleted";
@@ -27,6 +28,7 @@ export class Key {
   readonly deleteAt: Date | undefined;
   /** The owner's public key, as encodeOwner returns it. */
   readonly owner: Uint8Array | undefined;
+  readonly ownerType: OwnerType | undefined;
   readonly #root: RootKey;
 
   /**
@@ -45,6 +47,7 @@ export class Key {
     this.state = message.state as KeyState;
     this.deleteAt = message.deleteAtMs ? new Date(Number(message.deleteAtMs)) : undefined;
     this.owner = message.owner.length > 0 ? Uint8Array.from(message.owner) : undefined;
+    this.ownerType = getOwnerType(message.owner);
   }
 
   /** Returns the public key under which sign signs with the same derivation. */

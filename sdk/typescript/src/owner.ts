@@ -1,6 +1,8 @@
 import { type KeyObject, sign } from "node:crypto";
+import { types } from "node:util";
 import { p256 } from "@noble/curves/nist.js";
 import { base64urlnopad } from "@scure/base";
+import { checkType } from "./arguments.js";
 import { checkArgument } from "./errors.js";
 
 /**
@@ -10,7 +12,16 @@ import { checkArgument } from "./errors.js";
  */
 export type OwnerSigner = (statement: Uint8Array<ArrayBuffer>) => Promise<Uint8Array | ArrayBuffer> | Uint8Array;
 
+/** The algorithm of an owner. */
+export type OwnerType = "ed25519" | "p256";
+
+/** Returns the type of a valid owner. */
+export function getOwnerType(owner: Uint8Array): OwnerType | undefined {
+  return ({ 32: "ed25519", 33: "p256" } as const)[owner.length];
+}
+
 function checkOwnerKey(key: KeyObject): void {
+  checkType(types.isKeyObject(key), "the owner key", key, "a KeyObject of node:crypto");
   const type = key.asymmetricKeyDetails?.namedCurve ?? key.asymmetricKeyType;
   checkArgument(
     type === "ed25519" || type === "prime256v1",

@@ -82,7 +82,7 @@ const CASES: [call: (value: Untyped) => unknown, values: unknown[]][] = [
   [(value) => client.getKey(value), [...NOT_STRINGS, ...ABSENT]],
   [(value) => client.disableKey(ed25519Key.id, value), NOT_OPTIONS],
   [(value) => client.scheduleDeletion(ed25519Key.id, value), [...NOT_INTEGERS, ...ABSENT]],
-  [(value) => client.setOwner(ed25519Key.id, value), [...NOT_BYTES, ...ABSENT]],
+  [(value) => client.setOwner(ed25519Key.id, value, { newOwnerSigner: () => digest }), [...NOT_BYTES, ...ABSENT]],
   [(pageSize) => client.listKeys({ pageSize }).next(), NOT_INTEGERS],
   [(afterKeyId) => client.listKeys({ afterKeyId }).next(), NOT_STRINGS],
   [(value) => bip340Key.deriveAddresses(value), [...NOT_OPTIONS, { network: "testnet" }]],

@@ -3,7 +3,15 @@ import { createPublicKey, generateKeyPairSync, randomBytes, verify, webcrypto } 
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { DilmunClient, type Key, createOwnerSigner, encodeDer, encodeOwner, loadProfile } from "../src/index.js";
+import {
+  DilmunClient,
+  type Key,
+  type OwnerSigner,
+  createOwnerSigner,
+  encodeDer,
+  encodeOwner,
+  loadProfile,
+} from "../src/index.js";
 import { SCHEMES, SHARD_SIZE, assertRefusal, encodeHex, startCluster, waitUntil } from "./cluster.js";
 
 const cluster = await startCluster("--nodes=14");
@@ -100,13 +108,19 @@ test("each lifecycle change is in effect when it returns", async () => {
 test("a key with an owner needs the signature of the current owner", async () => {
   const first = generateKeyPairSync("ed25519");
   const second = generateKeyPairSync("ec", { namedCurve: "P-256" });
-  const key = await client.createKey("bip340", { owner: encodeOwner(first.publicKey) });
+  const key = await client.createKey("bip340", { owner: encodeOwner(first.publicKey), ownerType: "ed25519" });
+  assert.equal(key.ownerType, "ed25519");
   assert.deepEqual(key.owner, encodeOwner(first.publicKey));
   await assertRefusal(client.sign(key.id, digest), "permission_denied");
   const firstOptions = { ownerSigner: createOwnerSigner(first.privateKey) };
   await client.sign(key.id, digest, firstOptions);
 
-  await client.setOwner(key.id, encodeOwner(second.publicKey), firstOptions);
+  const transferKey = (newOwnerSigner: OwnerSigner) =>
+    client.setOwner(key.id, encodeOwner(second.publicKey), { ...firstOptions, newOwnerSigner });
+  await assertRefusal(transferKey(undefined as never), "invalid_argument", /newOwnerSigner is missing/);
+  await assertRefusal(transferKey((() => "signature") as never), "invalid_argument", /result of newOwnerSigner/);
+  await assertRefusal(transferKey(firstOptions.ownerSigner), "permission_denied", /new owner/);
+  assert.equal((await transferKey(createOwnerSigner(second.privateKey))).ownerType, "p256");
   await assertRefusal(client.sign(key.id, digest, firstOptions), "permission_denied");
   await client.sign(key.id, digest, { ownerSigner: createOwnerSigner(second.privateKey) });
   const algorithm = { name: "ECDSA", namedCurve: "P-256", hash: "SHA-256" };
@@ -140,6 +154,8 @@ test("invalid input gets a specific error", async () => {
     [() => client.createKeys("ed25519", 0), /count is 0/],
     [() => client.createKey("ed25519", { group: 2 }), /group is 2/],
     [() => client.createKey("ed25519", { owner: randomBytes(5) }), /owner has 5 bytes/],
+    [() => client.createKey("ed25519", { owner: Buffer.from(`02${"00".repeat(31)}06`, "hex") }), /owner is ambiguous/],
+    [() => client.createKey("ed25519", { owner: randomBytes(32), ownerType: "p256" }), /owner_type is "p256"/],
     [() => client.scheduleDeletion(id, 299_999), /delayMs/],
   ];
   for (const [call, message] of cases) await assertRefusal(call(), "invalid_argument", message);

@@ -22,9 +22,9 @@ const client = await (await startCluster()).openClient();
 const ownerKeys = generateKeyPairSync("ed25519");
 const owner = encodeOwner(ownerKeys.publicKey);
 const ownerSigner = createOwnerSigner(ownerKeys.privateKey);
-const ecdsaKey = await client.createKey("ecdsa-secp256k1", { owner });
-const bip340Key = await client.createKey("bip340", { owner });
-const ed25519Key = await client.createKey("ed25519", { owner });
+const ecdsaKey = await client.createKey("ecdsa-secp256k1", { owner, ownerType: "ed25519" });
+const bip340Key = await client.createKey("bip340", { owner, ownerType: "ed25519" });
+const ed25519Key = await client.createKey("ed25519", { owner, ownerType: "ed25519" });
 const path = [0, 5];
 
 const account = createViemAccount(client, ecdsaKey, { path, ownerSigner });

@@ -84,7 +84,7 @@ type KeyServiceClient interface {
 	ScheduleDeletion(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 	// CancelDeletion cancels a pending deletion. The key stays disabled.
 	CancelDeletion(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
-	// SetOwner gives the key a new owner.
+	// SetOwner gives the key a new owner, which must sign the request.
 	SetOwner(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 }
 
@@ -304,7 +304,7 @@ type KeyServiceHandler interface {
 	ScheduleDeletion(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 	// CancelDeletion cancels a pending deletion. The key stays disabled.
 	CancelDeletion(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
-	// SetOwner gives the key a new owner.
+	// SetOwner gives the key a new owner, which must sign the request.
 	SetOwner(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 }
 

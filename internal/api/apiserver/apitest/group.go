@@ -1,6 +1,7 @@
 package apitest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -145,7 +146,7 @@ func (g *Group) updateKey(request *auth.Request) error {
 		return apierror.New(apierror.KeyNotFound, "no key has the ID %v", request.KeyID)
 	}
 	slot := &shard.Slots[request.KeyID.Slot]
-	if err := request.VerifyOwner(ClusterID, slot.Owner); err != nil {
+	if err := cmp.Or(request.VerifyOwner(ClusterID, slot.Owner), request.VerifyNewOwner(g.nodes[0].GetTopology().Topology, slot.Owner)); err != nil {
 		return err
 	}
 	switch request.Operation {
