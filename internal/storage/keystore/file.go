@@ -25,8 +25,7 @@ type fileKeystore struct {
 	// file and records are nil after Close.
 	file vfs.File
 	// records holds pointers so that growing the slice copies no key.
-	records    []*record
-	isRestored bool
+	records []*record
 	// block is the write buffer. It is zero between writes.
 	block [vfs.BlockSize]byte
 }
@@ -152,34 +151,6 @@ func (k *fileKeystore) GetCounterKey() [32]byte {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	return [counterKeySize]byte(k.getPayload(metadataRecord)[:])
-}
-
-func (k *fileKeystore) IsRestored() bool {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.isRestored
-}
-
-func (k *fileKeystore) ClearRestored() error {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if !k.isRestored {
-		return nil
-	}
-	if k.file == nil {
-		return fmt.Errorf("update keystore in %s: %w", k.directory, fs.ErrClosed)
-	}
-	markerID, err := createMarker(k.fileSystem, k.directory)
-	if err != nil {
-		return fmt.Errorf("create keystore marker: %w", err)
-	}
-	content := *k.getPayload(metadataRecord)
-	content.setMarkerID(markerID)
-	if _, err := k.updateRecord(metadataRecord, &content); err != nil {
-		return err
-	}
-	k.isRestored = false
-	return nil
 }
 
 // getShardRecord returns the record of shard, or an empty one.

@@ -42,12 +42,6 @@ type Keystore interface {
 	// GetCounterKey returns a random MAC key that never changes.
 	GetCounterKey() [32]byte
 
-	// IsRestored reports whether the keystore was copied since its creation or
-	// the last ClearRestored.
-	IsRestored() bool
-	// ClearRestored accepts the present files as the original.
-	ClearRestored() error
-
 	// GetSealingKeys returns the keys of shard: none, one, or two between
 	// AddSealingKey and RetainSealingKey.
 	GetSealingKeys(shard uint32) []SealingKey

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -101,14 +100,6 @@ func TestValuesSurviveReopenOnOS(t *testing.T) {
 	require.Equal(t, counterKey, store.GetCounterKey())
 	require.Equal(t, []SealingKey{lastKey}, store.GetSealingKeys(MaxShardCount-1))
 	require.Empty(t, store.GetSealingKeys(0))
-	require.False(t, store.IsRestored())
-	require.NoError(t, store.Close())
-
-	copyDirectory := filepath.Join(t.TempDir(), "copy")
-	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
-	store, err = Open(vfs.OS{}, copyDirectory, options)
-	require.NoError(t, err)
-	require.True(t, store.IsRestored())
 	require.NoError(t, store.Close())
 }
 
@@ -120,27 +111,6 @@ func TestOpenRefusesCopyOnWrite(t *testing.T) {
 	require.ErrorIs(t, err, vfs.ErrCopyOnWrite)
 	_, err = Open(fileSystem, testDirectory, Options{AllowCopyOnWrite: true})
 	require.NoError(t, err)
-}
-
-func TestRestoredStateLastsUntilCleared(t *testing.T) {
-	fileSystem, store := createKeystore(t)
-	counterKey := store.GetCounterKey()
-	fileSystem.RestoreDirectory(fileSystem.Clone(), testDirectory)
-	require.True(t, reopenKeystore(t, fileSystem).IsRestored())
-	require.NoError(t, fileSystem.Remove(filepath.Join(testDirectory, markerName)))
-	require.True(t, reopenKeystore(t, fileSystem).IsRestored())
-
-	fileSystem.ExploreFaults(5, func(cloned *memfs.FS) {
-		if store, err := Open(cloned, testDirectory, Options{}); err == nil {
-			_ = store.ClearRestored()
-		}
-	}, func(cloned *memfs.FS, fault memfs.FaultCase) {
-		require.NoError(t, reopenKeystore(t, cloned).ClearRestored(), fault)
-		cloned.CutPower()
-		store := reopenKeystore(t, cloned)
-		require.False(t, store.IsRestored(), fault)
-		require.Equal(t, counterKey, store.GetCounterKey(), fault)
-	})
 }
 
 func TestCreateIsAtomic(t *testing.T) {
@@ -155,7 +125,6 @@ func TestCreateIsAtomic(t *testing.T) {
 		store := reopenKeystore(t, cloned)
 		actual, _ := store.GetMemberKeys()
 		require.Equal(t, expected, actual, fault)
-		require.False(t, store.IsRestored(), fault)
 	})
 }
 

@@ -3,9 +3,7 @@ package keystore
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
@@ -14,10 +12,6 @@ import (
 const (
 	// FileName is the name of the file with the keys, in the keystore directory.
 	FileName = "keystore"
-	// markerName is the sibling file whose inode and change time the keystore
-	// records. It is never rewritten, so only a copy changes them.
-	markerName    = "keystore.marker"
-	markerContent = "dilmun keystore marker, version 1. Do not copy or modify this directory.\n"
 	// readRecordCount is the number of records that Open reads per system call.
 	readRecordCount = 32
 )
@@ -39,20 +33,13 @@ func Create(fileSystem vfs.FS, directory string) (publicKey ed25519.PublicKey, e
 	}
 	defer lock.Close()
 	path := filepath.Join(directory, FileName)
-	if _, err := fileSystem.GetFileID(path); err == nil {
-		return nil, fs.ErrExist
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	markerID, err := createMarker(fileSystem, directory)
-	if err != nil {
+	if err := vfs.CheckAbsent(fileSystem, path); err != nil {
 		return nil, err
 	}
 
 	var slots [firstShardRecord]slot
 	defer clear(slots[:])
 	rand.Read(slots[metadataRecord].payload[:counterKeySize])
-	slots[metadataRecord].payload.setMarkerID(markerID)
 	seed := slots[memberKeyRecord].payload[:ed25519.SeedSize]
 	rand.Read(seed)
 	content := make([]byte, len(slots)*recordSize)
@@ -66,27 +53,6 @@ func Create(fileSystem vfs.FS, directory string) (publicKey ed25519.PublicKey, e
 	privateKey := ed25519.NewKeyFromSeed(seed)
 	defer clear(privateKey)
 	return privateKey.Public().(ed25519.PublicKey), nil
-}
-
-// createMarker durably creates a new marker file and returns its ID. It uses no
-// rename, which would alter the change time after the sync.
-func createMarker(fileSystem vfs.FS, directory string) (vfs.FileID, error) {
-	path := filepath.Join(directory, markerName)
-	file, err := fileSystem.CreateFile(path)
-	if err != nil {
-		return vfs.FileID{}, err
-	}
-	defer file.Close()
-	if _, err := file.WriteAt([]byte(markerContent), 0); err != nil {
-		return vfs.FileID{}, err
-	}
-	if err := file.Sync(); err != nil {
-		return vfs.FileID{}, err
-	}
-	if err := fileSystem.SyncDirectory(directory); err != nil {
-		return vfs.FileID{}, err
-	}
-	return fileSystem.GetFileID(path)
 }
 
 // Open locks the keystore in directory, loads its durable content and completes
@@ -125,11 +91,6 @@ func (k *fileKeystore) openFile() (err error) {
 			return fmt.Errorf("no valid %s slot: %w", name, ErrCorrupt)
 		}
 	}
-	markerID, err := k.fileSystem.GetFileID(filepath.Join(k.directory, markerName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	k.isRestored = err != nil || markerID != k.getPayload(metadataRecord).getMarkerID()
 	return k.completeErasure()
 }
 

@@ -20,7 +20,7 @@ import (
 //
 // The valid slot with the higher sequence is the newer one. The payloads are
 //
-//	record 0          counter key (32) | marker inode (8) | marker change time in ns (8)
+//	record 0          counter key (32) | ignored (16)
 //	record 1          current seed (32) | pending seed (32) | 1 if there is a pending key
 //	record 2          counter (8)
 //	record 3 + shard  sealing key (32)
@@ -119,16 +119,4 @@ func decodeSlot(block []byte, recordIndex int) (slot, error) {
 
 func (s *slot) hasSealingKey(key *SealingKey) bool {
 	return s.state == slotValid && subtle.ConstantTimeCompare(s.payload[:len(key)], key[:]) == 1
-}
-
-func (p *payload) setMarkerID(id vfs.FileID) {
-	binary.BigEndian.PutUint64(p[counterKeySize:], id.Inode)
-	binary.BigEndian.PutUint64(p[counterKeySize+8:], uint64(id.ChangeTimeNS))
-}
-
-func (p *payload) getMarkerID() vfs.FileID {
-	return vfs.FileID{
-		Inode:        binary.BigEndian.Uint64(p[counterKeySize:]),
-		ChangeTimeNS: int64(binary.BigEndian.Uint64(p[counterKeySize+8:])),
-	}
 }

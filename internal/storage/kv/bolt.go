@@ -104,7 +104,7 @@ func createBoltFile(path string) error {
 		return err
 	}
 	defer lock.Close()
-	if _, err := fileSystem.GetFileID(path); !errors.Is(err, fs.ErrNotExist) {
+	if err := vfs.CheckAbsent(fileSystem, path); err != nil {
 		return errors.Join(vfs.ErrLocked, err) // Another process created path first.
 	}
 	if err := fileSystem.Remove(temporaryPath); err != nil {

@@ -225,7 +225,6 @@ func verifyCrashedImage(t *testing.T, image []byte, isNewFileSynced bool, thirdE
 	store, err := openStore(vfs.OS{}, volume.root)
 	require.NoError(t, err)
 	defer store.keys.Close()
-	require.False(t, store.keys.IsRestored())
 	require.EqualValues(t, 1, loadEpoch(t, store, 1))
 	epoch := loadEpoch(t, store, 0)
 	require.True(t, epoch == 4 || (epoch == 3 && !isNewFileSynced), "recovered epoch %d", epoch)

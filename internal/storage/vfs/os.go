@@ -118,15 +118,6 @@ func (l osLock) Close() error {
 	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
 }
 
-// GetFileID implements FS.
-func (OS) GetFileID(path string) (FileID, error) {
-	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return FileID{}, wrapPathError("stat", path, err)
-	}
-	return FileID{Inode: status.Ino, ChangeTimeNS: status.Ctim.Nano()}, nil
-}
-
 func (f osFile) GetSize() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

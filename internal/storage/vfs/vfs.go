@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 )
 
@@ -44,8 +45,6 @@ type FS interface {
 	// Lock takes an exclusive lock on an existing path, or returns ErrLocked.
 	// Closing the result or ending the process releases it.
 	Lock(path string) (io.Closer, error)
-	// GetFileID returns the values that change when path is restored from a copy.
-	GetFileID(path string) (FileID, error)
 }
 
 // File is an open file.
@@ -66,10 +65,15 @@ type File interface {
 	CheckOverwrite() error
 }
 
-// FileID identifies one instance of a file. No system call sets either field.
-type FileID struct {
-	Inode        uint64
-	ChangeTimeNS int64
+// CheckAbsent returns nil if there is no file at path, and fs.ErrExist if there is one.
+func CheckAbsent(fileSystem FS, path string) error {
+	file, err := fileSystem.OpenFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(fs.ErrExist, file.Close())
 }
 
 // Reload makes every later read of file return durable data. A sync alone is not

@@ -59,7 +59,6 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	fileSystem := f.fileSystem
 	writeData := func() error {
 		count = f.node.writeAt(data, offset, !fileSystem.faults.isFull)
-		f.node.id.ChangeTimeNS = fileSystem.allocateFileID().ChangeTimeNS
 		fileSystem.recordWrite(f.path, offset, data[:count])
 		if count < len(data) {
 			return errNoSpace

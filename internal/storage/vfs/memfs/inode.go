@@ -22,7 +22,6 @@ type block struct {
 
 // inode is a regular file, or an Object if object is not nil.
 type inode struct {
-	id                vfs.FileID
 	size, durableSize int64
 	blocks            []block
 	// dirtyIndexes lists each block with isDirty once.

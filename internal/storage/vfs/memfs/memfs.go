@@ -22,8 +22,6 @@ import (
 type FS struct {
 	mutex  sync.Mutex
 	random rand.PCG
-	// clock is a logical time that supplies inode numbers and change times.
-	clock int64
 
 	directories map[string]bool
 	// entries is durableEntries with pendingChanges applied in order.
@@ -80,11 +78,6 @@ func (f *FS) changeEntry(change entryChange) {
 	f.pendingChanges = append(f.pendingChanges, change)
 }
 
-func (f *FS) allocateFileID() vfs.FileID {
-	f.clock++
-	return vfs.FileID{Inode: uint64(f.clock), ChangeTimeNS: f.clock}
-}
-
 func (f *FS) findInode(path string) (*inode, error) {
 	if node := f.entries[filepath.Clean(path)]; node != nil {
 		return node, nil
@@ -127,7 +120,7 @@ func (f *FS) CreateFile(path string) (vfs.File, error) {
 		if f.faults.isFull {
 			return errNoSpace
 		}
-		node := &inode{id: f.allocateFileID()}
+		node := &inode{}
 		f.changeEntry(entryChange{addedPath: filepath.Clean(path), node: node})
 		created = &file{handle: f.newHandle(path), node: node}
 		return nil
@@ -216,18 +209,6 @@ func (f *FS) Lock(path string) (closer io.Closer, err error) {
 		return nil
 	})
 	return closer, err
-}
-
-// GetFileID implements vfs.FS.
-func (f *FS) GetFileID(path string) (id vfs.FileID, err error) {
-	err = f.runOperation(Read, path, func() error {
-		node, err := f.findInode(path)
-		if err == nil {
-			id = node.id
-		}
-		return err
-	})
-	return id, err
 }
 
 // SetCopyOnWrite sets whether CheckOverwrite fails.

@@ -124,22 +124,16 @@ func TestFullDiskAllowsOnlyOverwrites(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 }
 
-func TestRestoreChangesFileIDAndCloneDoesNot(t *testing.T) {
+func TestRestoredDirectoryIsDurable(t *testing.T) {
 	fileSystem, _ := createOverwrittenFile(t, 1)
-	originalID, err := fileSystem.GetFileID(filePath)
-	require.NoError(t, err)
 	snapshot := fileSystem.Clone()
 	fileSystem.RemoveDirectory("/data")
-	_, err = fileSystem.GetFileID(filePath)
+	_, err := fileSystem.OpenFile(filePath)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 
 	fileSystem.RestoreDirectory(snapshot, "/data")
 	cyclePower(fileSystem)
 	require.Equal(t, newData, readSecondBlock(t, fileSystem))
-	restoredID, _ := fileSystem.GetFileID(filePath)
-	clonedID, _ := snapshot.GetFileID(filePath)
-	require.NotEqual(t, originalID, restoredID)
-	require.Equal(t, originalID, clonedID)
 }
 
 func TestWriteHistoryKeepsReplacedData(t *testing.T) {

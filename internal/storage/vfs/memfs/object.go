@@ -31,7 +31,7 @@ func (f *FS) OpenObject(path string, initial Object) (opened *ObjectFile, err er
 		}
 		node := f.entries[path]
 		if node == nil {
-			node = &inode{id: f.allocateFileID(), object: initial}
+			node = &inode{object: initial}
 			f.addDirectory(filepath.Dir(path))
 			f.setDurableEntry(path, node)
 		}

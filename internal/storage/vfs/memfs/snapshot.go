@@ -37,14 +37,14 @@ func (f *FS) recordWrite(path string, offset int64, data []byte) {
 	}
 }
 
-// Clone returns an independent copy with the same file IDs, unsynced data, objects
+// Clone returns an independent copy with the same unsynced data, objects
 // and write history, and with no open handle, lock or fault. It is a block-level
 // snapshot, so a keystore in it does not report a restore.
 func (f *FS) Clone() *FS {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	cloned := New(0)
-	cloned.random, cloned.clock, cloned.isCopyOnWrite = f.random, f.clock, f.isCopyOnWrite
+	cloned.random, cloned.isCopyOnWrite = f.random, f.isCopyOnWrite
 	cloned.isRecording, cloned.writeHistory = f.isRecording, slices.Clip(f.writeHistory)
 	cloned.directories = maps.Clone(f.directories)
 	clonedInodes := map[*inode]*inode{nil: nil}
@@ -82,15 +82,13 @@ func (f *FS) RemoveDirectory(directory string) {
 	f.removeTree(directory)
 }
 
-// RestoreDirectory durably replaces directory with its content in source. It is a
-// file-level restore: every file gets a new file ID. Call it between processes;
-// it ignores faults.
+// RestoreDirectory durably replaces directory with its content in source. Call it
+// between processes; it ignores faults.
 func (f *FS) RestoreDirectory(source *FS, directory string) {
 	source = source.Clone()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.removeTree(directory)
-	f.clock = max(f.clock, source.clock)
 	for path := range source.directories {
 		if isInDirectory(path, directory) {
 			f.addDirectory(path)
@@ -101,7 +99,6 @@ func (f *FS) RestoreDirectory(source *FS, directory string) {
 			continue
 		}
 		node := source.entries[path]
-		node.id = f.allocateFileID()
 		node.flushBlocks(getCachedData)
 		for index := range node.blocks {
 			node.blocks[index].durable = node.blocks[index].cached
