@@ -118,6 +118,7 @@ func (c *cluster) stopAndCheckLogs() {
 	c.sdk.Close()
 	for _, node := range c.listNodes() {
 		assert.NoError(c.t, c.KillNode(context.Background(), node))
+		assert.NoError(c.t, os.RemoveAll(c.GetWitnessPath(node)))
 	}
 	assert.NoError(c.t, c.injector.Close())
 	for _, node := range c.listNodes() {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
@@ -185,6 +186,11 @@ func (c *Cluster) GetDataDirectory(node int) string { return c.host.GetDataDirec
 
 // GetKeystoreDirectory returns a node's keystore directory.
 func (c *Cluster) GetKeystoreDirectory(node int) string { return c.host.GetKeystoreDirectory(node) }
+
+// GetWitnessPath returns a node's witness. Removing it while the node is stopped has the effect of a reboot.
+func (c *Cluster) GetWitnessPath(node int) string {
+	return filepath.Join(startup.GetDefaultWitnessDirectory(), startup.GetWitnessName(c.manifest.ClusterID, node))
+}
 
 // GetLogPath returns the file to which a node's output is appended.
 func (c *Cluster) GetLogPath(node int) string {

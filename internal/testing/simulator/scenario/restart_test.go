@@ -18,11 +18,14 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
-// forbidVoting fails the test if node sends a Raft message or signs a position.
+// forbidVoting fails the test if node sends a Raft message, signs a position or acknowledges an entry.
 func (c *cluster) forbidVoting(node *simulator.Node) {
 	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
 		if log := message.Log; p.From == node && log != nil {
 			require.True(c.t, log.Raft == nil && log.Vote == nil, "seat %d sent %s before its restart check", node.Seat, getKind(message))
+		}
+		if message.Heartbeat != nil && p.From == node {
+			require.Zero(c.t, message.Heartbeat.SettledIndex, "seat %d acknowledged entries before its restart check", node.Seat)
 		}
 		return true
 	})

@@ -1,0 +1,131 @@
+package startup
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const (
+	testBootID      = 77
+	testTag         = 12
+	testPreviousTag = 11
+)
+
+type fakeStore struct {
+	certifiedIndex, lastIndex uint64
+	observer                  func(uint64) error
+	err                       error
+}
+
+func (s *fakeStore) GetCertifiedIndex() uint64               { return s.certifiedIndex }
+func (s *fakeStore) GetLastIndex() uint64                    { return s.lastIndex }
+func (s *fakeStore) GetTags() (last, previous uint64)        { return testTag, testPreviousTag }
+func (s *fakeStore) ObserveTags(observer func(uint64) error) { s.observer = observer }
+func (s *fakeStore) Sync() error                             { return s.err }
+func (s *fakeStore) RecordError(error)                       {}
+
+// checkFixture is the check of seat 0, whose log is certified through index 5.
+type checkFixture struct {
+	*Check
+	store   *fakeStore
+	witness *MemoryWitness
+	proofs  []Proof
+}
+
+func newCheckFixture(witnessedTag uint64) *checkFixture {
+	f := &checkFixture{store: &fakeStore{certifiedIndex: 5, lastIndex: 5}, witness: &MemoryWitness{tag: witnessedTag}}
+	f.Check = NewCheck(Config{BootID: testBootID, Store: f.store, Witness: f.witness, StartVoting: func(proof Proof, tails []grouplog.Tail) {
+		f.proofs = append(f.proofs, proof)
+		for _, tail := range tails {
+			f.store.lastIndex = max(f.store.lastIndex, tail.Certified.Index+uint64(len(tail.Entries)))
+		}
+	}})
+	return f
+}
+
+func (f *checkFixture) receiveAnswers(peers seat.Set, answer Answer) {
+	for peer := range peers.All() {
+		f.ReceiveAnswer(peer, &answer, 0)
+	}
+}
+
+func TestWitnessProvesOnlyTheStateThatItNames(t *testing.T) {
+	for name, test := range map[string]struct {
+		witnessedTag, expectedTag uint64
+		isProven, isRolledBack    bool
+	}{
+		"no witness":                       {},
+		"last sync":                        {witnessedTag: testTag, expectedTag: testTag, isProven: true},
+		"crash before the witness's write": {witnessedTag: testPreviousTag, expectedTag: testTag, isProven: true},
+		"another copy ran last":            {witnessedTag: 99, expectedTag: 99, isRolledBack: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newCheckFixture(test.witnessedTag)
+			require.Equal(t, test.isProven, f.Advance(0, false) == 0)
+			require.Equal(t, test.isProven, f.IsProven())
+			require.Equal(t, test.isProven, f.store.observer != nil)
+			require.Equal(t, test.isRolledBack, f.IsRolledBack())
+			require.Equal(t, test.expectedTag, f.witness.tag)
+			f.Close()
+			require.Nil(t, f.store.observer)
+		})
+	}
+}
+
+func TestAnswersProveAMember(t *testing.T) {
+	fourPeers, complete, unproven := seat.NewSet(1, 2, 3, 4), Answer{BootID: testBootID, IsComplete: true}, Answer{BootID: testBootID}
+	longerLog := Answer{BootID: testBootID, IsComplete: true, Tail: grouplog.Tail{Certified: grouplog.Anchor{Index: 6}}}
+	for name, test := range map[string]struct {
+		answers  map[seat.Set]Answer
+		now      time.Duration
+		hasOrder bool
+		expected []Proof
+	}{
+		"4 complete":                     {answers: map[seat.Set]Answer{fourPeers: complete}, now: time.Hour, expected: []Proof{ProofPeers}},
+		"3 complete":                     {answers: map[seat.Set]Answer{seat.NewSet(1, 2, 3): complete}},
+		"3 complete and 2 unproven":      {answers: map[seat.Set]Answer{seat.NewSet(1, 2, 3): complete, seat.NewSet(4, 5): unproven}},
+		"all unproven":                   {answers: map[seat.Set]Answer{seat.Full.Without(0): unproven}, expected: []Proof{ProofPeers}},
+		"all unproven, long ago":         {answers: map[seat.Set]Answer{seat.Full.Without(0): unproven}, now: unprovenAnswerLifetime},
+		"answers to an earlier start":    {answers: map[seat.Set]Answer{fourPeers: {BootID: testBootID - 1, IsComplete: true}}},
+		"a certified log not yet copied": {answers: map[seat.Set]Answer{seat.NewSet(1, 2, 3): complete, seat.NewSet(4): longerLog}},
+		"order":                          {hasOrder: true, expected: []Proof{ProofOrder}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newCheckFixture(0)
+			for peers, answer := range test.answers {
+				f.receiveAnswers(peers, answer)
+			}
+			queried := f.Advance(test.now, test.hasOrder)
+			require.Zero(t, f.Advance(test.now, test.hasOrder), "a second query within queryInterval")
+			require.Equal(t, test.expected, f.proofs)
+			require.Equal(t, test.expected != nil, f.IsProven())
+			require.Equal(t, f.IsProven(), queried == 0)
+			require.Equal(t, f.IsProven(), f.witness.tag == testTag)
+		})
+	}
+}
+
+func TestAdoptedEntriesDelayTheProofUntilTheyAreCertifiedOrReplaced(t *testing.T) {
+	for _, decidedIndex := range []uint64{6, 7} {
+		f := newCheckFixture(99)
+		tail := grouplog.Tail{Certified: grouplog.Anchor{Index: 5}, Entries: make([]grouplog.Entry, 2)}
+		f.receiveAnswers(seat.NewSet(1, 2, 3, 4), Answer{BootID: testBootID, IsComplete: true, Tail: tail})
+		f.Advance(0, false)
+		require.True(t, f.IsComplete())
+		require.False(t, f.IsProven())
+		require.Zero(t, f.witness.tag)
+
+		f.store.certifiedIndex, f.store.lastIndex, f.store.err = decidedIndex, decidedIndex, syscall.EIO
+		f.Advance(0, false)
+		require.False(t, f.IsProven())
+		f.store.err = nil
+		f.Advance(0, false)
+		require.True(t, f.IsProven())
+	}
+}
