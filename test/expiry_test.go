@@ -121,3 +121,58 @@ func TestOutageOfWholeGroupExpiresNobody(t *testing.T) {
 	c.refreshKeys(keys, 1)
 	c.requireSignatures(keys)
 }
+
+// returnWithoutQuorum stops node 6 for absence, stops nodes 1 to 5, and lets node 6 catch up from node 0.
+func (c *cluster) returnWithoutQuorum(keys []client.Key, absence time.Duration) {
+	c.t.Helper()
+	c.applyFault(history.ActionKill, 6)
+	returnTime := time.Now().Add(absence)
+	c.refreshKeys(keys[:1], 1)
+	c.waitForEpochs(keys, 0)
+	time.Sleep(time.Until(returnTime))
+	c.applyFault(history.ActionKill, 1, 2, 3, 4, 5)
+	c.applyFault(history.ActionStart, 6)
+	c.waitForEpochs(keys, 6)
+}
+
+// The two absences exceed the limit together. Each leaves a third of it for the restarts.
+func TestTwoAbsencesDoNotAddUp(t *testing.T) {
+	const limit, absence = 2 * maxAbsence, 4 * maxAbsence / 3
+	c := startCluster(t, localcluster.Options{Settings: topology.Settings{MaxAbsenceMS: limit.Milliseconds()}})
+	keys := c.createKeys(1)
+	c.returnWithoutQuorum(keys, absence)
+	c.applyFault(history.ActionKill, 6)
+	returnTime := time.Now().Add(absence)
+	c.applyFault(history.ActionStart, 1, 2, 3, 4, 5)
+	time.Sleep(time.Until(returnTime))
+	c.applyFault(history.ActionStart, 6)
+	c.waitForRecovery()
+	c.forceSigners(keys, 0, 1, 2, 6)
+}
+
+func TestPresenceWithoutQuorumIsNoAbsence(t *testing.T) {
+	c, keys := startClusterWithExpiry(t)
+	c.returnWithoutQuorum(keys, maxAbsence/5)
+	time.Sleep(maxAbsence)
+	c.applyFault(history.ActionKill, 6)
+	c.applyFault(history.ActionStart, 1, 2, 3, 4, 5)
+	time.Sleep(maxAbsence / 2)
+	c.applyFault(history.ActionStart, 6)
+	c.waitForRecovery()
+	c.forceSigners(keys, 0, 1, 2, 6)
+}
+
+func TestPausedMemberExpiresWithoutQuorum(t *testing.T) {
+	const peer, paused = 0, 6
+	c, keys := startClusterWithExpiry(t)
+	c.applyFault(history.ActionPause, paused)
+	time.Sleep(maxAbsence / 5)
+	c.refreshKeys(keys[:1], 2)
+	c.waitForEpochs(keys, peer)
+	c.applyFault(history.ActionKill, 1, 2, 3, 4, 5)
+	time.Sleep(maxAbsence + time.Second)
+	c.applyFault(history.ActionResume, paused)
+	c.waitForState(client.NodeExpired, paused)
+	c.waitForExpiry(peer, paused)
+	require.Less(t, c.readShard(paused, keys[0]).Epoch, keys[0].Epoch)
+}

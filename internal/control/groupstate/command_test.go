@@ -44,8 +44,12 @@ func TestExpiredSeatKeepsItsUpdatesUntilAnOrder(t *testing.T) {
 	require.NotEmpty(t, f.RequireRecord(f.State.GetSubject(0), quorum).Seals[0].Ciphertexts[6])
 	require.Error(t, f.requireNoEffect(nil, f.buildRejoin(6)))
 
-	f.requireCommands(f.buildTick(seat.Full))
-	require.True(t, f.State.Seats[6].IsExpired, "a report must not readmit its sender")
+	tick := f.buildTick(quorum.With(6))
+	report := &tick.Tick[seat.Threshold]
+	report.SettledIndex = f.State.Seats[6].SettledIndex
+	report.Signature = f.Members[6].SignAsMember(report.ComputeDigest(testScope))
+	f.requireCommands(tick)
+	require.True(t, f.State.Seats[6].IsExpired, "a report from before the last tick must not readmit its sender")
 	f.requireCommands(f.buildTopology(func(group *topology.Group) { group.Members[6].ReadmitSerial++ }))
 	require.False(t, f.State.Seats[6].IsExpired)
 	require.True(t, f.State.Seats[5].IsExpired)

@@ -267,6 +267,7 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 		}
 		shard.Epoch++
 		shard.RecordIndex, shard.UpdateKeys, shard.RefreshedAtMS, shard.Urgency = s.Index, updateKeys, getMedian(clocks), UrgencyNone
+		s.recordEntryTime(shard.RefreshedAtMS)
 		for absent := range (seat.Full &^ record.Plan.Participants).All() {
 			s.markBehind(absent, shard.RefreshedAtMS)
 			s.Seats[absent].MissedEpochs++

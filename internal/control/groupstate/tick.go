@@ -60,12 +60,15 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 	}
 	return func() {
 		s.setTime(getMedian(clocks))
+		s.recordEntryTime(s.TimeMS)
 		behind := seat.Full
 		for _, report := range reports {
 			member := &s.Seats[report.Seat]
 			member.SettledIndex = max(member.SettledIndex, report.SettledIndex)
 			if report.SettledIndex >= s.TickIndex {
 				member.BehindIndex, member.MissedEpochs, behind = 0, 0, behind.Without(report.Seat)
+				// The leader accepts the report of an expired seat only after a proof that it caught up in time.
+				member.IsExpired = member.IsExpired && s.isFormat1Entry
 			}
 		}
 		for i := range behind.All() {
@@ -88,6 +91,9 @@ func (s *State) setTime(timeMS int64) {
 	s.TimeMS, s.ResumedAtMS = timeMS, min(s.ResumedAtMS, timeMS)
 	for _, shard := range s.Shards {
 		shard.RefreshedAtMS = min(shard.RefreshedAtMS, timeMS)
+	}
+	for i := range s.EntryTimes {
+		s.EntryTimes[i].TimeMS = min(s.EntryTimes[i].TimeMS, timeMS)
 	}
 	for i := range s.Seats {
 		member := &s.Seats[i]

@@ -1,8 +1,6 @@
 package member
 
 import (
-	"time"
-
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -31,6 +29,10 @@ func (m *Member) isBeingReplaced(index seat.Index) bool {
 
 // getExclusion returns StateFrozen or StateExpired for a seat that is refused, and otherwise "".
 func (m *Member) getExclusion(index seat.Index) State {
+	return m.computeExclusion(index, m.peers[index].heldIndex)
+}
+
+func (m *Member) computeExclusion(index seat.Index, heldIndex uint64) State {
 	member := &m.state.Seats[index]
 	switch {
 	case m.isBeingReplaced(index):
@@ -39,38 +41,10 @@ func (m *Member) getExclusion(index seat.Index) State {
 		return StateFrozen
 	case m.getOrders(index).ReadmitSerial > member.ReadmitSerial:
 		return ""
-	case member.IsExpired || m.isOverdue(index):
+	case m.isExpired(index, heldIndex):
 		return StateExpired
 	}
 	return ""
-}
-
-// getAbsence returns the age of the oldest entry that a seat has missed. No
-// single wall clock can raise it: it takes the group's time plus this member's
-// uptime, or the lower of the clocks of both members.
-func (m *Member) getAbsence(index seat.Index) time.Duration {
-	member := &m.state.Seats[index]
-	if member.BehindIndex == 0 || index == m.config.Seat {
-		return 0
-	}
-	nowMS := m.estimateGroupTimeMS()
-	if m.isReachable(index) {
-		nowMS = max(nowMS, min(m.getClockMS(), m.peers[index].ClockMS))
-	}
-	return time.Duration(max(0, nowMS-member.BehindSinceMS)) * time.Millisecond
-}
-
-// isOverdue is expiry without a quorum. It exempts a member that has the missed
-// entry in its own log, and the signers of the last certificate, so that 4 remain.
-func (m *Member) isOverdue(index seat.Index) bool {
-	if m.getAbsence(index) <= m.topology.Settings.GetMaxAbsence() {
-		return false
-	}
-	if m.isReachable(index) && m.peers[index].LastIndex >= m.state.Seats[index].BehindIndex {
-		return false
-	}
-	certificate := m.store.GetCertificate(m.store.GetCertifiedIndex())
-	return certificate == nil || !certificate.Signatures.GetSigners().Has(index)
 }
 
 // getRefusal returns the reason for which the group refuses this member, or "".
@@ -111,6 +85,7 @@ func (m *Member) getRefusal() State {
 func (m *Member) publishAuthority() {
 	var keys [seat.Count]roster.Key
 	for i := range seat.Full.All() {
+		m.verifyHeldIndex(i)
 		keys[i] = m.getAuthorizedKey(i)
 	}
 	m.config.Ring.SetPeerKeys(keys)

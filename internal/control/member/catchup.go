@@ -86,8 +86,7 @@ func (m *Member) advanceCatchUp() {
 }
 
 func (m *Member) servePage(to seat.Index, afterIndex uint64) {
-	// Expiry without a quorum is decided on the requester's heartbeat.
-	if !m.isReachable(to) {
+	if !m.mayReceiveLog(to) {
 		return
 	}
 	if page := m.store.ReadPageAfter(afterIndex); page != nil {

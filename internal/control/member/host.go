@@ -49,7 +49,9 @@ func (h host) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error) {
 }
 
 func (h host) SendLogMessage(to seat.Index, message *grouplog.Message) {
-	h.m.sendMessage(to, &Message{Log: message})
+	if h.m.mayReceiveLog(to) {
+		h.m.sendMessage(to, &Message{Log: message})
+	}
 }
 
 func (h host) SendExchangeRequest(to seat.Index, request *exchange.Request) {

@@ -25,15 +25,19 @@ type Heartbeat struct {
 	IsIntact         bool
 	IsVoting         bool
 
-	Certified            grouplog.Anchor
-	BaseIndex, LastIndex uint64
+	// Certified.Hash is zero unless the receiver may receive the log. LogProof is computeLogProof of the whole anchor.
+	Certified grouplog.Anchor
+	LogProof  [32]byte
+	BaseIndex uint64
+	// HeldIndexes holds the sender's peer.heldIndex of each seat.
+	HeldIndexes [seat.Count]uint64
 	// SettledIndex acknowledges every entry up to it, except for the shards in Missing.
 	SettledIndex uint64
 	Missing      []uint32
 
 	ReceiverKey         roster.Key
 	ReceiverIncarnation uint64
-	// ReceiverState is StateExpired or StateFrozen if the sender refuses the receiver's seat.
+	// ReceiverState is StateExpired or StateFrozen if the sender refuses the receiver's seat after a recent heartbeat from it.
 	ReceiverState State
 }
 
@@ -48,6 +52,8 @@ type peer struct {
 	intactAt       time.Duration
 	bootID         uint64
 	topologyPushAt time.Duration
+	// heldIndex is the certified index that the peer has proven to hold, or 0.
+	heldIndex uint64
 	// fetchFailures counts the fetches that did not confirm the peer's certified index.
 	fetchFailures int
 }
@@ -61,14 +67,22 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 	if m.replica != nil {
 		common.IsIntact, common.IsVoting = true, m.log.IsVoting()
 		common.Certified = m.store.GetAnchor(m.store.GetCertifiedIndex())
-		common.BaseIndex, common.LastIndex = m.store.GetBaseIndex(), m.store.GetLastIndex()
+		common.LogProof, common.BaseIndex = computeLogProof(m.config.Seat, common.Certified), m.store.GetBaseIndex()
+		for i := range m.peers {
+			common.HeldIndexes[i] = m.peers[i].heldIndex
+		}
 		common.SettledIndex, common.Missing = m.settledIndex, m.vault.ListMissing()
 	}
 	for to := range peers.All() {
 		heartbeat := common
 		if m.replica != nil {
 			heartbeat.ReceiverKey, heartbeat.ReceiverIncarnation = m.state.Roster.Keys[to], m.state.Seats[to].Incarnation
-			heartbeat.ReceiverState = m.getExclusion(to)
+			if m.isReachable(to) {
+				heartbeat.ReceiverState = m.getExclusion(to)
+			}
+			if !m.mayReceiveLog(to) {
+				heartbeat.Certified.Hash = [32]byte{}
+			}
 		}
 		m.sendMessage(to, &Message{Heartbeat: &heartbeat})
 	}
@@ -93,6 +107,7 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 		p.fetchFailures = 0
 	}
 	p.Heartbeat, p.provenKeys, p.receivedAt = *heartbeat, envelope.ProvenKeys, now
+	m.verifyHeldIndex(from)
 	if m.isPeerAuthorized(from) {
 		p.bootID = heartbeat.BootID
 		if heartbeat.IsIntact {

@@ -66,8 +66,9 @@ func (m *Member) getOwnStatus() SeatStatus {
 func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 	status := SeatStatus{State: StateUnreachable}
 	if m.replica != nil {
-		status.PendingUpdates, status.Absence = m.state.Seats[index].MissedEpochs, m.getAbsence(index)
-		if exclusion := m.getExclusion(index); exclusion != "" {
+		heldIndex := m.getReportedHeldIndex(index)
+		status.PendingUpdates, status.Absence = m.state.Seats[index].MissedEpochs, m.getAbsence(index, heldIndex, m.getPeerClockMS(index))
+		if exclusion := m.computeExclusion(index, heldIndex); exclusion != "" {
 			status.State = exclusion
 			return status
 		}
@@ -153,7 +154,7 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 	}
 	raise(AlertMemberOmitted, m.getOmittedSeats(), "nodes %v are live, and the leader repeatedly leaves them out")
 	forked := m.getIntactPeers().Filter(func(i seat.Index) bool {
-		return m.log.ContradictsHash(m.peers[i].Certified.Index, m.peers[i].Certified.Hash)
+		return m.peers[i].Certified.Hash != [32]byte{} && m.log.ContradictsHash(m.peers[i].Certified.Index, m.peers[i].Certified.Hash)
 	})
 	raise(AlertLogConflict, forked|m.log.GetConflicts(), "nodes %v report a certified log that conflicts with this node's")
 	if !m.restartCheck.IsComplete() && m.getUptime()-m.openedAt > restartAlertDelay {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -29,6 +30,9 @@ type certifiedEntry struct {
 	term uint64
 	// shards holds the public data of every shard after the entry.
 	shards []*keyring.ShardKeys
+	// certifiedAt is when the first member announced the entry. hasTime is true for a tick or a record.
+	certifiedAt time.Duration
+	hasTime     bool
 }
 
 // checker is outside the members, and no fault resets it. It rebuilds the log from
@@ -57,6 +61,7 @@ type checker struct {
 	settledIndexes [seat.Count]uint64
 	epochs         map[epochID]*epochRecord
 	offers         offerAudit
+	absences       absenceAudit
 
 	createdKeys map[string][]keyring.Key
 	changes     changeAudit
@@ -103,6 +108,9 @@ func (c *checker) observeMessage(sender *Node, payload []byte) {
 		c.reportViolation("P4: seat %d has lost no data, but is %s and lacks shards %v", sender.Seat, heartbeat.State, heartbeat.Missing)
 	}
 	c.observeOffer(sender.Seat, &message)
+	if message.Heartbeat != nil {
+		c.absences.decoded = sentHeartbeat{Heartbeat: message.Heartbeat, payload: payload}
+	}
 	switch {
 	case message.Log != nil && message.Log.Raft != nil:
 		c.observeRaft(sender.Seat, message.Log.Raft)
@@ -185,7 +193,7 @@ func (c *checker) applyEntry(id entryID) {
 		}
 		shards[number] = c.state.GetShardKeys(number)
 	}
-	c.history = append(c.history, certifiedEntry{term: id.term, shards: shards})
+	c.history = append(c.history, certifiedEntry{term: id.term, shards: shards, certifiedAt: c.group.now, hasTime: effects.HasTick || effects.Record != nil})
 	c.snapshotHashes[sha256.Sum256(c.state.EncodeSnapshot())] = true
 	c.checkChanges(c.proposals[id].data)
 

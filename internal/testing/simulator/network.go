@@ -86,6 +86,7 @@ func (g *Group) drawChance(probability float64) bool {
 // sendPayload follows the transport: a control message goes to every process
 // of the seat, and a signing message to the newest authorized one.
 func (g *Group) sendPayload(from *Node, to seat.Index, isSigning bool, payload []byte) (isSent bool) {
+	g.checker.observeSend(from.Seat, to, payload)
 	for _, target := range slices.Backward(g.machines[to]) {
 		if !from.IsRunning() || !target.IsRunning() || isSigning && !from.Ring.IsPeerAuthorized(to, target.provenKeys) {
 			continue
@@ -133,6 +134,7 @@ func (n *Node) receivePacket(packet Packet) {
 		n.Signing.Receive(from, slices.Clone(packet.Payload))
 	case !packet.IsSigning && n.Member != nil:
 		n.Member.Receive(member.Envelope{From: from, ProvenKeys: packet.ProvenKeys, Payload: packet.Payload})
+		n.group.checker.observeDelivery(&packet)
 		n.ScheduleFlush()
 	}
 }

@@ -100,7 +100,7 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 	}
 	r.WaitUntil(convergenceTimeout, "answers to all requests", func() bool { return r.openCallCount == 0 })
 	r.WaitUntil(convergenceTimeout, "convergence", func() bool {
-		return r.now >= r.faultsEndAt && r.getDegradedSeats() == 0 && r.IsConverged() && r.haveAllSeatsReported()
+		return r.now >= r.faultsEndAt && r.getDegradedSeats() == 0 && r.IsConverged()
 	})
 	r.WaitForConvergence(0)
 	r.SignWithAllKeys()
@@ -111,12 +111,6 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 		r.requireOnePeerSuffices(silent, id)
 	}
 	return r.Group
-}
-
-// haveAllSeatsReported is false while the log counts a seat as absent. A tick from
-// before that seat's return may then still commit, and expire it.
-func (r *run) haveAllSeatsReported() bool {
-	return seat.Full.Filter(func(i seat.Index) bool { return r.checker.state.Seats[i].BehindIndex != 0 }) == 0
 }
 
 // repeatTask runs task at random intervals with the given mean, for the rest of the run.

@@ -1,0 +1,78 @@
+package groupstate
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// entryTimeCount is about the greatest length of State.EntryTimes. Its
+// resolution is that fraction of the maximum absence.
+const entryTimeCount = 1000
+
+// EntryTime states that the entries through Index were certified by TimeMS.
+//
+// The clocks in a tick or a record are read before its entry is certified, and a
+// loss of the quorum can separate the two by any time. So an entry has its own time
+// only until the next tick or record, and from then on the time of that one.
+type EntryTime struct {
+	_      struct{} `cbor:",toarray"`
+	Index  uint64
+	TimeMS int64
+}
+
+// getEntryTimes gives the time 0 to the entries that have no recorded time, which are those of format 1.
+func (s *State) getEntryTimes() []EntryTime {
+	if len(s.EntryTimes) == 0 {
+		return []EntryTime{{Index: s.TickIndex}}
+	}
+	return s.EntryTimes
+}
+
+// recordEntryTime runs for each tick and record, before it marks any seat as behind.
+func (s *State) recordEntryTime(timeMS int64) {
+	if s.isFormat1Entry || s.topology == nil {
+		return
+	}
+	maxAbsenceMS, times := s.topology.Settings.MaxAbsenceMS, s.getEntryTimes()
+	if last := len(times) - 1; times[last].Index == s.Index {
+		times = times[:last]
+	} else if last > 0 {
+		times[last].TimeMS = max(times[last].TimeMS, timeMS)
+		for i := range s.Seats {
+			if member := &s.Seats[i]; member.BehindIndex == times[last].Index {
+				member.BehindSinceMS = times[last].TimeMS
+			}
+		}
+		if resolutionMS := max(1, maxAbsenceMS/entryTimeCount); times[last-1].TimeMS/resolutionMS == times[last].TimeMS/resolutionMS {
+			times = slices.Delete(times, last-1, last)
+		}
+	}
+	oldestIndex := s.Index
+	for _, member := range s.Seats {
+		if member.BehindIndex != 0 {
+			oldestIndex = min(oldestIndex, member.BehindIndex)
+		}
+	}
+	// One time beyond the maximum absence stands for all earlier entries.
+	for len(times) > 1 && (times[0].Index < oldestIndex || timeMS-times[1].TimeMS > maxAbsenceMS) {
+		times = times[1:]
+	}
+	s.EntryTimes = append(times, EntryTime{Index: s.Index, TimeMS: timeMS})
+}
+
+// GetAbsenceStart returns the time of the oldest tick or record that a seat has
+// missed, given that it holds the certified log through heldIndex. That index may
+// be later than its last report, because catch-up needs no quorum.
+func (s *State) GetAbsenceStart(index seat.Index, heldIndex uint64) (timeMS int64, isAbsent bool) {
+	member, times := &s.Seats[index], s.getEntryTimes()
+	if member.BehindIndex == 0 || heldIndex < member.BehindIndex {
+		return member.BehindSinceMS, member.BehindIndex != 0
+	}
+	next := sort.Search(len(times), func(i int) bool { return times[i].Index > heldIndex })
+	if next == len(times) {
+		return 0, false
+	}
+	return max(member.BehindSinceMS, times[next].TimeMS), true
+}

@@ -1,0 +1,100 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+)
+
+// returnWithoutQuorum stops a member for absence, and lets it catch up from one peer. It returns the other 5, which it has stopped.
+func (c *cluster) returnWithoutQuorum(absence time.Duration) (absent, peer *simulator.Node, others []*simulator.Node) {
+	leader, followers := c.GetLeader(), c.listFollowers()
+	absent, peer, others = followers[0], followers[1], append(followers[2:], leader)
+	absent.Kill()
+	leader.RefreshKey(c.keyID)
+	c.AdvanceTime(absence)
+	killNodes(others...)
+	absent.Start()
+	c.waitForState(absent, member.StateCurrent)
+	c.AdvanceTime(time.Second)
+	return absent, peer, others
+}
+
+func TestCatchUpBetweenTwoAbsencesResetsTheAbsence(t *testing.T) {
+	const absence = maxAbsence * 2 / 3
+	c := startCluster(t, expirySettings)
+	absent, peer, others := c.returnWithoutQuorum(absence)
+	// No member of the next quorum has seen the return.
+	killNodes(absent, peer)
+	startNodes(others...)
+	c.AdvanceTime(absence)
+	require.True(t, c.GetCertifiedState().Seats[absent.Seat].IsExpired)
+	c.requireRecovery()
+	c.WaitUntil(recoveryTimeout, "a report of the member", func() bool { return !c.GetCertifiedState().Seats[absent.Seat].IsExpired })
+}
+
+func TestPresenceWithoutAQuorumIsNoAbsence(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	absent, _, others := c.returnWithoutQuorum(maxAbsence / 8)
+	c.AdvanceTime(maxAbsence + time.Second)
+	absent.Kill()
+	startNodes(others...)
+	c.AdvanceTime(maxAbsence / 2)
+	require.False(t, slices.ContainsFunc(others, func(node *simulator.Node) bool { return hasAlert(node, member.AlertMemberExpired) }))
+	c.requireRecovery()
+}
+
+func TestSecondAbsenceExpiresByItself(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	absent, peer, others := c.returnWithoutQuorum(maxAbsence / 8)
+	absent.Kill()
+	startNodes(others...)
+	c.AdvanceTime(maxAbsence + 5*time.Second)
+	c.requireRefusal(absent, peer)
+}
+
+func TestPausedMemberExpires(t *testing.T) {
+	for name, quorumTime := range map[string]time.Duration{"with a quorum": 2 * maxAbsence, "without a quorum": maxAbsence / 4} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, expirySettings)
+			leader, followers := c.GetLeader(), c.listFollowers()
+			paused := followers[0]
+			paused.Pause()
+			c.AdvanceTime(2 * time.Second)
+			leader.RefreshKey(c.keyID)
+			c.AdvanceTime(quorumTime)
+			killNodes(followers[1:]...)
+			c.AdvanceTime(maxAbsence)
+			paused.Resume()
+			c.requireRefusal(paused, leader)
+		})
+	}
+}
+
+func TestExpiredMemberCannotClaimALaterIndex(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	leader, followers := c.GetLeader(), c.listFollowers()
+	expired := followers[0]
+	expired.Kill()
+	c.AdvanceTime(maxAbsence + 5*time.Second)
+	// The member repeats the position and the proof that its peers announce.
+	var announced member.Heartbeat
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		switch heartbeat := message.Heartbeat; {
+		case p.To == expired && (message.Log != nil || message.Page != nil):
+			require.Fail(t, "an expired member received a part of the log", getKind(message))
+		case p.To == expired && heartbeat != nil:
+			require.Zero(t, heartbeat.Certified.Hash)
+			announced = *heartbeat
+		case p.From == expired && heartbeat != nil:
+			heartbeat.Certified, heartbeat.LogProof = announced.Certified, announced.LogProof
+		}
+		return true
+	})
+	c.requireRefusal(expired, leader)
+}
