@@ -52,7 +52,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Node {{ $labels.node }} does not vote until more members answer its restart check."
+          summary: "Node {{ $labels.node }} neither signs nor votes until more members answer its restart check; `dilmun status` names them."
 
       # Share age. At the normal pace it stays below 75% of the refresh interval.
       - alert: DilmunShareAgeHigh

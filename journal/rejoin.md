@@ -42,6 +42,8 @@ backwards along the running hash. Otherwise a series of wipes would remove the u
 
 ## The restart check
 
+[start-up-rule.md](start-up-rule.md) has the present conditions for passing it.
+
 A data directory that is restored together with its keystore shows no trace. The design had peers report
 the highest write counter that they had seen, and had the member refuse to vote for a log behind that
 of a peer that answers at that moment.
