@@ -83,6 +83,9 @@ type execution[Response any] struct {
 // *apierror.Error, or that of ctx.
 func Run[Response any](ctx context.Context, router *Router, call Call[Response]) (Response, error) {
 	var none Response
+	if err := router.CheckOpen(); err != nil {
+		return none, err
+	}
 	call.QuorumTimeout = cmp.Or(call.QuorumTimeout, DefaultQuorumTimeout)
 	// The attempts carry no deadline of their own: the timer below ends them all.
 	attemptCtx, cancel := context.WithCancel(ctx)
@@ -125,6 +128,8 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 			return none, err
 		case <-deadline.C:
 			return none, e.selectError()
+		case <-router.lifetime.Done():
+			return none, router.CheckOpen()
 		case <-ctx.Done():
 			return none, ctx.Err()
 		}

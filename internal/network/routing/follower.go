@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -67,7 +68,7 @@ func (f *TopologyFollower) PollTopology(ctx context.Context, nodes []*Node, time
 				err = apierror.New(apierror.Unavailable, "none of %d nodes supplied a topology; node %d at %s: %s",
 					len(nodes), node.Number, node.Address, apiwire.DecodeError(err).Message)
 			}
-			results <- err
+			results <- cmp.Or(node.router.CheckOpen(), err)
 		}()
 	}
 	var lastErr error

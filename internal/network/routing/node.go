@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"net"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -41,7 +40,7 @@ type Node struct {
 	Keys    dilmunv1connect.KeyServiceClient
 	Cluster dilmunv1connect.ClusterServiceClient
 
-	config    *Config
+	router    *Router
 	transport *http.Transport
 	// probeAt is 0 for a healthy node. For an avoided one it is the uptime of
 	// the next probe, or probeRunning.
@@ -54,11 +53,10 @@ var processStart = time.Now()
 
 func getUptime() int64 { return int64(time.Since(processStart)) }
 
-func newNode(config *Config, number int, address string) *Node {
-	dialer := *cmp.Or(config.Dialer, &net.Dialer{})
-	dialer.Timeout = connectTimeout
-	node := &Node{Number: number, Address: address, config: config, transport: &http.Transport{
-		DialContext:         dialer.DialContext,
+func newNode(router *Router, number int, address string) *Node {
+	config := &router.config
+	node := &Node{Number: number, Address: address, router: router, transport: &http.Transport{
+		DialContext:         router.dialNode,
 		TLSClientConfig:     pki.NewClientConfig(config.Roots, number),
 		TLSHandshakeTimeout: connectTimeout,
 		ForceAttemptHTTP2:   true,
@@ -96,16 +94,23 @@ func AllowForwarding(ctx context.Context) context.Context {
 type httpClient struct{ node *Node }
 
 func (c httpClient) Do(request *http.Request) (*http.Response, error) {
+	router := c.node.router
+	if err := router.CheckOpen(); err != nil {
+		return nil, err
+	}
 	if request.Context().Value(forwardingKey{}) == nil {
 		request.Header.Set(apiwire.DirectHeader, "1")
 	}
 	response, err := c.node.transport.RoundTrip(request)
-	if notify := c.node.config.OnTopologyVersion; err == nil && notify != nil {
+	if err != nil {
+		return nil, cmp.Or(router.CheckOpen(), err)
+	}
+	if notify := router.config.OnTopologyVersion; notify != nil {
 		if version, err := strconv.ParseUint(response.Header.Get(apiwire.TopologyVersionHeader), 10, 64); err == nil {
 			notify(c.node, version)
 		}
 	}
-	return response, err
+	return response, nil
 }
 
 // recordMiss avoids the node until it answers a request, or a probe that starts after probeDelay.

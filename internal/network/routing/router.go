@@ -4,11 +4,14 @@
 package routing
 
 import (
+	"cmp"
+	"context"
 	"crypto/x509"
 	"math/rand/v2"
 	"net"
 	"sync"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/retrybudget"
@@ -39,9 +42,12 @@ type Config struct {
 
 // Router is safe for concurrent use.
 type Router struct {
-	config    Config
-	budget    retrybudget.Budget
-	latencies [classCount]latencyEstimate
+	config Config
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	budget      retrybudget.Budget
+	latencies   [classCount]latencyEstimate
 
 	mutex sync.RWMutex
 	// nodes grows only with the addresses that the operator has signed. The
@@ -55,7 +61,11 @@ type endpoint struct {
 }
 
 // NewRouter returns a router that connects to each node on first use.
-func NewRouter(config Config) *Router { return &Router{config: config, nodes: map[endpoint]*Node{}} }
+func NewRouter(config Config) *Router {
+	r := &Router{config: config, nodes: map[endpoint]*Node{}}
+	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
+	return r
+}
 
 // GetNode returns the node with the given number, which must be in the topology.
 func (r *Router) GetNode(number int) *Node { return r.getNode(r.config.GetTopology(), number) }
@@ -76,18 +86,41 @@ func (r *Router) GetNodeAt(number int, address string) *Node {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.nodes[key] == nil {
-		r.nodes[key] = newNode(&r.config, number, address)
+		r.nodes[key] = newNode(r, number, address)
 	}
 	return r.nodes[key]
 }
 
-// Close closes the idle connections.
-func (r *Router) Close() {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	for _, node := range r.nodes {
-		node.transport.CloseIdleConnections()
+// Close closes every connection, and fails the calls in flight and all later ones.
+func (r *Router) Close() { r.endLifetime() }
+
+// CheckOpen returns an error after Close.
+func (r *Router) CheckOpen() error {
+	if r.lifetime.Err() != nil {
+		return apierror.New(apierror.InvalidArgument, "the client is closed")
 	}
+	return nil
+}
+
+// dialNode returns a connection that ends with the router.
+func (r *Router) dialNode(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := *cmp.Or(r.config.Dialer, &net.Dialer{})
+	dialer.Timeout = connectTimeout
+	connection, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return boundConnection{connection, context.AfterFunc(r.lifetime, func() { connection.Close() })}, nil
+}
+
+type boundConnection struct {
+	net.Conn
+	unbind func() bool
+}
+
+func (c boundConnection) Close() error {
+	c.unbind()
+	return c.Conn.Close()
 }
 
 // ListMembers returns the members of a group in random order, with the avoided
