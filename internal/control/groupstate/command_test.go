@@ -145,6 +145,7 @@ func TestDeletionWaitsForItsDelayAndIsFinal(t *testing.T) {
 	// Group time is 8 days old when the request is applied.
 	f.ClockMS += (8 * day).Milliseconds()
 	f.requireCommands(f.buildRequest(schedule))
+	f.runTicks(0, seat.Full)
 	f.runTicks(day, seat.Full)
 	require.Equal(t, keyring.KeyPendingDeletion, f.getKey().State)
 	f.runTicks(auth.MaxLifetime, seat.Full)

@@ -34,7 +34,10 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 		return func() { shard.Urgency = UrgencyRequested }, nil
 	}
 	slot, err := s.changeSlot(shard.Slots[id.Slot], request)
-	return func() { s.replaceSlot(id.Shard, int(id.Slot), slot) }, err
+	return func() {
+		s.replaceSlot(id.Shard, int(id.Slot), slot)
+		s.trackDeletion(request)
+	}, err
 }
 
 // changeSlot holds the legal moves of a key's lifecycle.
@@ -61,17 +64,6 @@ func (s *State) changeSlot(slot keyring.Slot, request *auth.Request) (keyring.Sl
 		return slot, apierror.New(apierror.InvalidArgument, "operation %s does not go through the log", request.Operation)
 	}
 	return slot, nil
-}
-
-// getDelayStartMS returns the time from which a deletion's delay counts. Group time
-// lags by one tick, by an outage, or by a corrupt leader's choice, but no request is
-// sent after its signed expiry.
-func (s *State) getDelayStartMS(request *auth.Request) int64 {
-	startMS := request.ExpiresAtMS
-	if s.isFormat1Entry && request.DeletionDelayMS < auth.MinDeletionDelay.Milliseconds() {
-		startMS -= auth.MaxLifetime.Milliseconds()
-	}
-	return max(startMS, s.TimeMS+s.topology.Settings.GetTickPeriod().Milliseconds())
 }
 
 func (s *State) replaceSlot(number uint32, slotIndex int, slot keyring.Slot) {

@@ -120,6 +120,8 @@ type State struct {
 	TopologyDocument []byte `cbor:"11,keyasint"`
 	// RequestHistories is indexed by credential ID. Entries of format 1 leave it empty.
 	RequestHistories map[string]RequestHistory `cbor:"12,keyasint,omitempty"`
+	// RecentDeletions is indexed by shard<<16 | slot.
+	RecentDeletions map[uint64]RecentDeletion `cbor:"17,keyasint,omitempty"`
 	// EntryTimes ascends by index, and covers the entries that some seat has not reported.
 	EntryTimes []EntryTime `cbor:"20,keyasint,omitempty"`
 

@@ -75,6 +75,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 			s.markBehind(i, s.TimeMS)
 			s.expireIfOverdue(&s.Seats[i])
 		}
+		s.postponeLateDeletions()
 		s.TickIndex, s.effects.HasTick = s.Index, true
 		s.completeDeletions()
 		s.forgetExpiredRequests()

@@ -166,6 +166,8 @@ func (r *run) scheduleDueDeletion() {
 	id := r.Nodes[0].CreateKeys(r.schemes[0], 2)[1].ID
 	request := r.AuthorizeRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: id, DeletionDelayMS: auth.MinDeletionDelay.Milliseconds()})
 	deleteAt := time.UnixMilli(r.Nodes[0].RequireCall(request).Keys[0].DeleteAtMS)
+	// An earlier stop would postpone the deletion.
+	r.WaitUntil(convergenceTimeout, "two ticks", func() bool { return len(r.GetCertifiedState().RecentDeletions) == 0 })
 	r.WaitForConvergence(convergenceTimeout)
 	for _, node := range r.Nodes {
 		node.Kill()

@@ -1,0 +1,59 @@
+package groupstate
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+)
+
+// RecentDeletion is a scheduled deletion of which no tick has yet shown how late it was applied.
+type RecentDeletion struct {
+	_       struct{} `cbor:",toarray"`
+	Shard   uint32
+	Slot    uint16
+	DelayMS int64
+	// Index is the index of the entry that scheduled the deletion.
+	Index uint64
+}
+
+// getDelayStartMS returns the time from which a deletion's delay counts. Group time
+// lags by one tick, by an outage, or by a corrupt leader's choice, but no request is
+// sent after its signed expiry.
+func (s *State) getDelayStartMS(request *auth.Request) int64 {
+	startMS := request.ExpiresAtMS
+	if s.isFormat1Entry && request.DeletionDelayMS < auth.MinDeletionDelay.Milliseconds() {
+		startMS -= auth.MaxLifetime.Milliseconds()
+	}
+	return max(startMS, s.TimeMS+s.topology.Settings.GetTickPeriod().Milliseconds())
+}
+
+// trackDeletion records an applied request if it schedules a deletion.
+func (s *State) trackDeletion(request *auth.Request) {
+	if request.Operation != auth.ScheduleDeletion || s.isFormat1Entry {
+		return
+	}
+	if s.RecentDeletions == nil {
+		s.RecentDeletions = map[uint64]RecentDeletion{}
+	}
+	id := request.KeyID
+	s.RecentDeletions[uint64(id.Shard)<<16|uint64(id.Slot)] = RecentDeletion{Shard: id.Shard, Slot: id.Slot, DelayMS: request.DeletionDelayMS, Index: s.Index}
+}
+
+// postponeLateDeletions leaves the whole delay for a cancellation if a request was applied
+// after its expiry, which old group time permits. It runs in a tick, before TickIndex advances.
+func (s *State) postponeLateDeletions() {
+	for _, key := range slices.Sorted(maps.Keys(s.RecentDeletions)) {
+		deletion := s.RecentDeletions[key]
+		slot := s.Shards[deletion.Shard].Slots[deletion.Slot]
+		if earliestMS := s.TimeMS + deletion.DelayMS; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS < earliestMS {
+			slot.DeleteAtMS = earliestMS
+			s.replaceSlot(deletion.Shard, int(deletion.Slot), slot)
+		}
+		// The reports name the previous tick, so their clocks were read after it.
+		if deletion.Index <= s.TickIndex {
+			delete(s.RecentDeletions, key)
+		}
+	}
+}
