@@ -5,14 +5,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 )
-
-// MaxPayloadSize bounds every payload that a Service sends or accepts.
-const MaxPayloadSize = 1 << 20
 
 // Config connects a Service to its node. The first four fields are required.
 type Config struct {
@@ -40,40 +39,16 @@ type Config struct {
 	// path, so it must not wait for the disk.
 	Audit func(AuditRecord)
 	// Scheduler defaults to the system clock and one worker per CPU.
-	Scheduler Scheduler
+	Scheduler scheduler.Scheduler
 	// MaxRequestCount bounds the requests that this member coordinates at
 	// once. The default is 1024.
 	MaxRequestCount int
 }
 
-// Result is a signature that the coordinator has verified.
-type Result struct {
-	Signature []byte
-	// RecoveryID is set for ECDSA only.
-	RecoveryID byte
-	Epoch      uint64
-	Signers    seat.Set
-	// PublicKey verifies Signature. It includes derivation and tweak, and has
-	// 32 bytes, or 33 for ECDSA.
-	PublicKey []byte
-}
-
-// OutcomeSigned is the audit outcome of a request that the signer served.
-const OutcomeSigned = "signed"
-
-// AuditRecord describes one signer's answer in one attempt. A hedged or retried
-// request gives several records with one RequestID.
-type AuditRecord struct {
-	// CredentialID and the other fields of the request are unverified claims
-	// if the outcome is not OutcomeSigned.
-	CredentialID string
-	RequestID    string
-	KeyID        keyid.ID
-	// MessageHash is the SHA-256 hash of the message.
-	MessageHash [32]byte
-	Epoch       uint64
-	// Coordinator is ClientSeat if the client coordinated.
-	Coordinator seat.Index
-	// Outcome is OutcomeSigned or the API error code of a denial.
-	Outcome string
-}
+// These types of the roles appear in the interface of a Service.
+type (
+	// Result is a verified signature.
+	Result = coordinator.Result
+	// AuditRecord describes one signer's answer in one attempt.
+	AuditRecord = signer.AuditRecord
+)

@@ -2,103 +2,65 @@ package signing
 
 import (
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	dto "github.com/prometheus/client_model/go"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 )
 
-// attemptReason says why an attempt was started.
-type attemptReason uint8
+const metricPrefix = "dilmun_signing_"
 
-const (
-	reasonFirst attemptReason = iota
-	reasonHedge
-	reasonFailover
-	reasonCount
-)
-
-// metrics holds the series of the signing path with their labels resolved.
-type metrics struct {
-	requests          *prometheus.CounterVec
-	successes         [keyid.ECDSA + 1]prometheus.Counter
-	durations         [keyid.ECDSA + 1]prometheus.Observer
-	signerDurations   [keyid.ECDSA + 1]prometheus.Histogram
-	activeRequests    prometheus.Gauge
-	attempts          [reasonCount]prometheus.Counter
-	replies           [statusCount]prometheus.Counter
-	faults            [seat.Count]prometheus.Counter
-	invalidSignatures prometheus.Counter
-	invalidMessages   prometheus.Counter
-	droppedMessages   prometheus.Counter
-	nonceWaits        prometheus.Counter
-}
-
-func newMetrics(registerer prometheus.Registerer) *metrics {
-	const prefix = "dilmun_signing_"
-	factory := promauto.With(registerer)
-	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
-		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help}, labels)
-	}
-	m := &metrics{
-		requests: newCounters("requests", "Coordinated requests, by scheme and by outcome: signed or an error code.", "scheme", "outcome"),
-		activeRequests: factory.NewGauge(prometheus.GaugeOpts{
-			Name: prefix + "active_requests", Help: "Requests that this member is coordinating.",
-		}),
-		invalidSignatures: newCounters("invalid_signatures", "Attempts whose signature failed verification and was discarded.").WithLabelValues(),
-		invalidMessages:   newCounters("invalid_messages", "Malformed peer messages.").WithLabelValues(),
-		droppedMessages:   newCounters("dropped_messages", "Peer messages that exceeded their sender's memory budget.").WithLabelValues(),
-		nonceWaits:        newCounters("nonce_waits", "Attempts that needed a second round trip because a nonce pool was empty.").WithLabelValues(),
-	}
-	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name: prefix + "duration_seconds", Help: "Time from admission to a verified signature.",
+// newResultObserver returns the coordinator's OnResult.
+func newResultObserver(registerer prometheus.Registerer) func(keyid.Scheme, time.Duration, error) {
+	requests := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: metricPrefix + "requests_total", Help: "Coordinated requests, by scheme and by outcome: signed or an error code.",
+	}, []string{"scheme", "outcome"})
+	histograms := promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
+		Name: metricPrefix + "duration_seconds", Help: "Time from admission to a verified signature.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	}, []string{"scheme"})
+	var successes [keyid.ECDSA + 1]prometheus.Counter
+	var durations [keyid.ECDSA + 1]prometheus.Observer
 	for _, scheme := range keyid.Schemes {
-		m.successes[scheme] = m.requests.WithLabelValues(scheme.String(), OutcomeSigned)
-		m.durations[scheme] = durations.WithLabelValues(scheme.String())
-		m.signerDurations[scheme] = factory.NewHistogram(prometheus.HistogramOpts{
-			Name: prefix + "signer_duration_seconds", Help: "Time from receiving a request as a signer to its partial signature.",
-			ConstLabels: prometheus.Labels{"scheme": scheme.String()}, Buckets: prometheus.ExponentialBuckets(0.0000625, 2, 16),
+		successes[scheme], durations[scheme] = requests.WithLabelValues(scheme.String(), signer.OutcomeSigned), histograms.WithLabelValues(scheme.String())
+	}
+	return func(scheme keyid.Scheme, duration time.Duration, err error) {
+		if err == nil {
+			successes[scheme].Inc()
+			durations[scheme].Observe(duration.Seconds())
+		} else if scheme.IsValid() {
+			requests.WithLabelValues(scheme.String(), string(apierror.GetCode(err))).Inc()
+		}
+	}
+}
+
+// registerCounters exports the totals that the roles keep.
+func (s *Service) registerCounters(registerer prometheus.Registerer) {
+	factory, counters := promauto.With(registerer), &s.Coordinator.Counters
+	addCounter := func(name, help string, labels prometheus.Labels, terms ...*atomic.Uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help, ConstLabels: labels}, func() (sum float64) {
+			for _, term := range terms {
+				sum += float64(term.Load())
+			}
+			return sum
 		})
 	}
-	attempts := newCounters("attempts", "Attempts that this member started, by reason.", "reason")
-	for reason, name := range [reasonCount]string{"first", "hedge", "failover"} {
-		m.attempts[reason] = attempts.WithLabelValues(name)
+	addCounter("invalid_signatures", "Attempts whose signature failed verification and was discarded.", nil, &counters.InvalidSignatures)
+	addCounter("invalid_messages", "Malformed peer messages.", nil, &counters.InvalidMessages, &s.Signer.InvalidMessages)
+	addCounter("dropped_messages", "Peer messages that exceeded their sender's memory budget.", nil, &s.Signer.DroppedMessages)
+	addCounter("nonce_waits", "Attempts that needed a second round trip because a nonce pool was empty.", nil, &counters.NonceWaits)
+	for reason, name := range [coordinator.ReasonCount]string{"first", "hedge", "failover"} {
+		addCounter("attempts", "Attempts that this member started, by reason.", prometheus.Labels{"reason": name}, &counters.Attempts[reason])
 	}
-	replies := newCounters("replies", "Replies of this member as a signer, by status.", "status")
-	for status, name := range statusNames {
-		m.replies[status] = replies.WithLabelValues(name)
+	for index := range counters.Faults {
+		addCounter("signer_faults", "Provably invalid signing data, by the seat that sent it.", prometheus.Labels{"signer_seat": strconv.Itoa(index)}, &counters.Faults[index])
 	}
-	faults := newCounters("signer_faults", "Provably invalid signing data, by the seat that sent it.", "signer_seat")
-	for index := range m.faults {
-		m.faults[index] = faults.WithLabelValues(strconv.Itoa(index))
-	}
-	return m
-}
-
-func (m *metrics) countRequest(scheme keyid.Scheme, err error) {
-	switch {
-	case err == nil:
-		m.successes[scheme].Inc()
-	case scheme.IsValid():
-		m.requests.WithLabelValues(scheme.String(), string(apierror.GetCode(err))).Inc()
-	}
-}
-
-// GetSignerTotals returns the number of partial signatures that this member has
-// made, for any coordinator, and the sum of their durations.
-func (s *Service) GetSignerTotals() (count uint64, duration time.Duration) {
-	for _, scheme := range keyid.Schemes {
-		var metric dto.Metric
-		_ = s.metrics.signerDurations[scheme].Write(&metric) // A histogram's Write returns nil.
-		count += metric.GetHistogram().GetSampleCount()
-		duration += time.Duration(metric.GetHistogram().GetSampleSum() * float64(time.Second))
-	}
-	return count, duration
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + "active_requests", Help: "Requests that this member is coordinating."},
+		func() float64 { return float64(s.Coordinator.GetUsage().RequestCount) })
 }

@@ -15,6 +15,7 @@ import (
 	secp256k1 "gitlab.com/yawning/secp256k1-voi"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -22,7 +23,7 @@ import (
 var firstSigners = seat.NewSet(0, 1, 2, 3)
 
 // requireValid checks a signature with btcec, which shares no code with the signer.
-func requireValid(t testing.TB, statement *Statement, signature *Signature) {
+func requireValid(t testing.TB, statement *transcript.Statement, signature *transcript.Signature) {
 	var r, s btcec.ModNScalar
 	require.False(t, r.SetByteSlice(signature.Bytes[:32]) || s.SetByteSlice(signature.Bytes[32:]))
 	require.False(t, s.IsOverHalfOrder())
@@ -67,18 +68,18 @@ func TestDigestsAtTheEndsOfTheRange(t *testing.T) {
 
 // buildPartials returns partials that combine to the given nonce and s, and the
 // statement for which that is a signature under the private key 5.
-func buildPartials(nonce, s *secp256k1.Scalar) (*Statement, *[seat.Count]Partial) {
+func buildPartials(nonce, s *secp256k1.Scalar) (*transcript.Statement, *[seat.Count]transcript.Partial) {
 	key := secp256k1.NewScalarFromUint64(5)
-	point := encodedPoint(secp256k1.NewIdentityPoint().ScalarBaseMult(nonce).UncompressedBytes())
-	r, _ := reduceX(&point)
+	point := transcript.Point(secp256k1.NewIdentityPoint().ScalarBaseMult(nonce).UncompressedBytes())
+	r, _ := transcript.ReduceX(&point)
 	digest := secp256k1.NewScalar().Multiply(s, nonce)
-	statement := &Statement{
+	statement := &transcript.Statement{
 		Signers: firstSigners, PublicKey: secp256k1.NewIdentityPoint().ScalarBaseMult(key).CompressedBytes(),
 		Digest: [32]byte(digest.Subtract(digest, r.Multiply(r, key)).Bytes()),
 	}
-	partials := new([seat.Count]Partial)
+	partials := new([seat.Count]transcript.Partial)
 	for signer := range firstSigners.All() {
-		partials[signer] = Partial{Nonce: point, U: encodedScalar{31: 1}, W: encodedScalar(s.Bytes())}
+		partials[signer] = transcript.Partial{Nonce: point, U: transcript.Scalar{31: 1}, W: transcript.Scalar(s.Bytes())}
 	}
 	return statement, partials
 }
@@ -94,7 +95,7 @@ func TestCombineEncodesShortAndHighValues(t *testing.T) {
 			one: one, negate(one): one, half: negate(half), negate(half): negate(half),
 		} {
 			statement, partials := buildPartials(nonce, s)
-			signature, err := Combine(statement, partials)
+			signature, err := transcript.Combine(statement, partials)
 			require.NoError(t, err)
 			requireValid(t, statement, signature)
 			require.Equal(t, expected.Bytes(), signature.Bytes[32:])
@@ -108,17 +109,17 @@ func TestCombineEncodesShortAndHighValues(t *testing.T) {
 // Ordinary verification accepts -s, which would give the wrong recovery ID.
 func TestCombineRejectsNegatedAndZeroValues(t *testing.T) {
 	s := secp256k1.NewScalarFromUint64(9)
-	for name, alter := range map[string]func(*Partial){
-		"negated s": func(p *Partial) { p.W = encodedScalar(secp256k1.NewScalar().Negate(s).Bytes()) },
-		"zero s":    func(p *Partial) { p.W = encodedScalar{} },
-		"zero u":    func(p *Partial) { p.U = encodedScalar{} },
+	for name, alter := range map[string]func(*transcript.Partial){
+		"negated s": func(p *transcript.Partial) { p.W = transcript.Scalar(secp256k1.NewScalar().Negate(s).Bytes()) },
+		"zero s":    func(p *transcript.Partial) { p.W = transcript.Scalar{} },
+		"zero u":    func(p *transcript.Partial) { p.U = transcript.Scalar{} },
 	} {
 		statement, partials := buildPartials(secp256k1.NewScalarFromUint64(3), s)
 		for signer := range firstSigners.All() {
 			alter(&partials[signer])
 		}
-		_, err := Combine(statement, partials)
-		require.ErrorIs(t, err, ErrInconsistent, name)
+		_, err := transcript.Combine(statement, partials)
+		require.ErrorIs(t, err, transcript.ErrInconsistent, name)
 	}
 }
 
@@ -170,10 +171,10 @@ func TestEachAlteredFieldAbortsTheSession(t *testing.T) {
 					}
 				})
 				require.Nil(t, signature, "%s: %s", label, kind)
-				if peerError, ok := errors.AsType[*PeerError](err); ok {
+				if peerError, ok := errors.AsType[*transcript.PeerError](err); ok {
 					require.EqualValues(t, 1, peerError.Peer, "%s: %s", label, kind)
 				} else {
-					require.ErrorIs(t, err, ErrInconsistent, "%s: %s", label, kind)
+					require.ErrorIs(t, err, transcript.ErrInconsistent, "%s: %s", label, kind)
 					require.NotContains(t, pairwiseFields, label, kind)
 				}
 				// Only the final verification can detect another psi.
@@ -207,7 +208,7 @@ func TestSplitViewOfTheNonceReleasesNoPartial(t *testing.T) {
 	s.openings[0][3] = cloneOpenings[0]
 	for honest := range 3 {
 		_, err := s.signers[honest].Finish(&s.openings[honest], &s.received[honest])
-		require.ErrorIs(t, err, ErrInconsistent)
+		require.ErrorIs(t, err, transcript.ErrInconsistent)
 	}
 }
 
@@ -238,12 +239,12 @@ func TestSignerRunsOnceAndErasesItsSecrets(t *testing.T) {
 
 func TestNewSignerRejectsInvalidStatements(t *testing.T) {
 	g := newTestGroup(t)
-	for name, alter := range map[string]func(*Statement){
-		"3 signers":    func(s *Statement) { s.Signers = seat.NewSet(0, 1, 2) },
-		"not a signer": func(s *Statement) { s.Signers = seat.NewSet(1, 2, 3, 4) },
-		"seat 7":       func(s *Statement) { s.Signers = seat.NewSet(0, 1, 2, 7) },
-		"public key":   func(s *Statement) { s.PublicKey = s.PublicKey[1:] },
-		"tweak":        func(s *Statement) { s.Tweak = [32]byte(bytes.Repeat([]byte{0xff}, 32)) },
+	for name, alter := range map[string]func(*transcript.Statement){
+		"3 signers":    func(s *transcript.Statement) { s.Signers = seat.NewSet(0, 1, 2) },
+		"not a signer": func(s *transcript.Statement) { s.Signers = seat.NewSet(1, 2, 3, 4) },
+		"seat 7":       func(s *transcript.Statement) { s.Signers = seat.NewSet(0, 1, 2, 7) },
+		"public key":   func(s *transcript.Statement) { s.PublicKey = s.PublicKey[1:] },
+		"tweak":        func(s *transcript.Statement) { s.Tweak = [32]byte(bytes.Repeat([]byte{0xff}, 32)) },
 	} {
 		statement := g.newStatement(firstSigners)
 		alter(statement)
@@ -285,6 +286,6 @@ func TestFailedOpenErasesTheVOLEs(t *testing.T) {
 	s.precomputeVOLEs()
 	s.runCommitRound()
 	s.commitments[0][1].Session[0] ^= 1
-	require.ErrorIs(t, s.runOpenRound(), ErrInconsistent)
+	require.ErrorIs(t, s.runOpenRound(), transcript.ErrInconsistent)
 	require.Zero(t, *s.sent[0][1])
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 )
 
@@ -40,7 +41,7 @@ func (c schedule) listRounds(s *testSession) [][]func() {
 }
 
 // runSession returns the processor time of all signers after the request has arrived.
-func (c schedule) runSession(s *testSession) (*Signature, time.Duration) {
+func (c schedule) runSession(s *testSession) (*transcript.Signature, time.Duration) {
 	if c.isPrecomputed {
 		s.precomputeVOLEs()
 	}
@@ -50,7 +51,7 @@ func (c schedule) runSession(s *testSession) (*Signature, time.Duration) {
 			step()
 		}
 	}
-	signature, err := Combine(s.statement, &s.partials)
+	signature, err := transcript.Combine(s.statement, &s.partials)
 	require.NoError(s.t, err)
 	return signature, time.Since(start)
 }
@@ -71,7 +72,7 @@ func BenchmarkSignature(b *testing.B) {
 	const verifyCount = 20
 	key, message := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), make([]byte, 32)
 	publicKey, signature := key.Public().(ed25519.PublicKey), ed25519.Sign(key, message)
-	roundBytes := 12*(binary.Size(Commitment{})+binary.Size(Opening{})) + 3*binary.Size(Partial{})
+	roundBytes := 12*(binary.Size(transcript.Commitment{})+binary.Size(transcript.Opening{})) + 3*binary.Size(transcript.Partial{})
 	for _, c := range schedules {
 		b.Run(c.name, func(b *testing.B) {
 			g := newTestGroup(b)

@@ -8,6 +8,7 @@ import (
 	secp256k1 "gitlab.com/yawning/secp256k1-voi"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -38,8 +39,8 @@ func newTestGroup(t testing.TB) *testGroup {
 	return g
 }
 
-func (g *testGroup) newStatement(signers seat.Set) *Statement {
-	statement := &Statement{Signers: signers, PublicKey: g.publicKey}
+func (g *testGroup) newStatement(signers seat.Set) *transcript.Statement {
+	statement := &transcript.Statement{Signers: signers, PublicKey: g.publicKey}
 	rand.Read(statement.Context[:])
 	rand.Read(statement.Digest[:])
 	return statement
@@ -72,7 +73,7 @@ func (g *testGroup) createSetups(signers seat.Set) {
 // seat that holds or receives the value.
 type testSession struct {
 	*testGroup
-	statement   *Statement
+	statement   *transcript.Statement
 	variant     vole.Variant
 	voleBytes   int
 	pending     [seat.Count][seat.Count]*vole.Pending
@@ -81,12 +82,12 @@ type testSession struct {
 	received    [seat.Count][seat.Count]*vole.ReceiverOutput
 	factors     [seat.Count][seat.Count]*secp256k1.Scalar
 	signers     [seat.Count]*Signer
-	commitments [seat.Count][seat.Count]Commitment
-	openings    [seat.Count][seat.Count]Opening
-	partials    [seat.Count]Partial
+	commitments [seat.Count][seat.Count]transcript.Commitment
+	openings    [seat.Count][seat.Count]transcript.Opening
+	partials    [seat.Count]transcript.Partial
 }
 
-func (g *testGroup) newSession(statement *Statement, variant vole.Variant) *testSession {
+func (g *testGroup) newSession(statement *transcript.Statement, variant vole.Variant) *testSession {
 	g.createSetups(statement.Signers)
 	return &testSession{testGroup: g, statement: statement, variant: variant}
 }
@@ -156,7 +157,7 @@ func (s *testSession) runFinishRound() error {
 }
 
 // signStatement runs a session, and calls alter after each round with its number.
-func (g *testGroup) signStatement(statement *Statement, alter func(s *testSession, round int)) (*Signature, error) {
+func (g *testGroup) signStatement(statement *transcript.Statement, alter func(s *testSession, round int)) (*transcript.Signature, error) {
 	s := g.newSession(statement, vole.FewerOTs)
 	s.precomputeVOLEs()
 	s.runCommitRound()
@@ -169,7 +170,7 @@ func (g *testGroup) signStatement(statement *Statement, alter func(s *testSessio
 		return nil, err
 	}
 	alter(s, 3)
-	return Combine(statement, &s.partials)
+	return transcript.Combine(statement, &s.partials)
 }
 
 func keepMessages(*testSession, int) {}

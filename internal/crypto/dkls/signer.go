@@ -3,7 +3,7 @@
 // output checks of Segev (ePrint 2026/929). It does no I/O.
 //
 // Each signer calls NewSigner, Commit, Open and Finish in that order, and anyone
-// calls Combine. Each ordered pair of signers consumes one output of package
+// calls transcript.Combine. Each ordered pair of signers consumes one output of package
 // vole. docs/ecdsa.md specifies the protocol and lists every departure from the papers.
 package dkls
 
@@ -16,6 +16,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -23,18 +24,11 @@ import (
 // ErrWrongRound is returned when a round is repeated, skipped, or run after a failure.
 var ErrWrongRound = errors.New("the ECDSA signer is not in this round")
 
-// Statement is what a session signs. It is fixed before any nonce is revealed.
-type Statement struct {
-	// Context is unique to the session, and binds the key's epoch and the request.
-	Context [32]byte
-	Signers seat.Set
-	// PublicKey is the compressed signing key, with Tweak*G already added.
-	PublicKey []byte
-	// Tweak is the big-endian BIP-32 tweak, or zero.
-	Tweak [32]byte
-	// Digest is the hash of the message.
-	Digest [32]byte
-}
+// The indexes of the two products of a VOLE.
+const (
+	nonceIndex = 0
+	keyIndex   = 1
+)
 
 type round uint8
 
@@ -60,18 +54,18 @@ type Signer struct {
 	// products accumulates the VOLE shares that enter u_i and v_i.
 	products [vole.Length]secp256k1.Scalar
 
-	encodedNonce encodedPoint
+	encodedNonce transcript.Point
 	salt, view   [32]byte
 	commitments  [seat.Count][32]byte
-	zeroShares   [seat.Count]encodedScalar
+	zeroShares   [seat.Count]transcript.Scalar
 }
 
 // NewSigner draws the nonce and the mask, and converts the Shamir share into an
 // additive share of the tweaked key.
-func NewSigner(statement *Statement, self seat.Index, share *[32]byte) (*Signer, error) {
+func NewSigner(statement *transcript.Statement, self seat.Index, share *[32]byte) (*Signer, error) {
 	signers := statement.Signers
 	if !signers.IsValid() || signers.GetSize() != seat.Threshold || !signers.Has(self) {
-		return nil, fmt.Errorf("signer set %07b is not %d seats that include seat %d", signers, seat.Threshold, self)
+		return nil, fmt.Errorf("signer set %v is not %d seats that include seat %d", signers, seat.Threshold, self)
 	}
 	s := &Signer{round: roundOpen, self: self, signers: signers}
 	if err := s.publicKey.DecodePublicKey(curve.Secp256k1, statement.PublicKey); err != nil {
@@ -81,12 +75,12 @@ func NewSigner(statement *Statement, self seat.Index, share *[32]byte) (*Signer,
 	s.session = oracle.Hash("session", statement.Context[:], []byte{byte(signers)},
 		statement.PublicKey, statement.Tweak[:], statement.Digest[:])
 
-	var fields decoder
+	var fields transcript.Decoder
 	var lagrange curve.Scalar
-	shamirShare, key := fields.decodeScalar(share), &s.secrets[keyIndex]
-	key.Add(shamirShare, fields.decodeScalar(&statement.Tweak))
+	shamirShare, key := fields.DecodeScalar(share), &s.secrets[keyIndex]
+	key.Add(shamirShare, fields.DecodeScalar(&statement.Tweak))
 	shamirShare.Zero()
-	if fields.hasFailed {
+	if fields.HasFailed {
 		s.Erase()
 		return nil, errors.New("the share or the tweak is not below the group order")
 	}
@@ -95,7 +89,7 @@ func NewSigner(statement *Statement, self seat.Index, share *[32]byte) (*Signer,
 		var zeroShare secp256k1.Scalar
 		drawScalar(&zeroShare)
 		key.Subtract(key, &zeroShare)
-		s.zeroShares[peer] = encodedScalar(zeroShare.Bytes())
+		s.zeroShares[peer] = transcript.Scalar(zeroShare.Bytes())
 	}
 
 	drawScalar(&s.phi)
@@ -107,16 +101,16 @@ func NewSigner(statement *Statement, self seat.Index, share *[32]byte) (*Signer,
 }
 
 // Commit returns the message of round 1 for a peer.
-func (s *Signer) Commit(peer seat.Index) Commitment {
-	return Commitment{Session: s.session, Nonce: s.commitments[s.self], ZeroShare: s.zeroShares[peer]}
+func (s *Signer) Commit(peer seat.Index) transcript.Commitment {
+	return transcript.Commitment{Session: s.session, Nonce: s.commitments[s.self], ZeroShare: s.zeroShares[peer]}
 }
 
 // Open is round 2. All arguments and the result are indexed by peer: sent holds
 // the VOLEs in which this member is the sender, and factors its factors in those
 // in which it is the receiver. Open erases the elements of sent.
-func (s *Signer) Open(commitments *[seat.Count]Commitment, sent *[seat.Count]*vole.SenderOutput,
+func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, sent *[seat.Count]*vole.SenderOutput,
 	factors *[seat.Count]*secp256k1.Scalar,
-) (*[seat.Count]Opening, error) {
+) (*[seat.Count]transcript.Opening, error) {
 	if s.round != roundOpen {
 		return nil, ErrWrongRound
 	}
@@ -130,16 +124,16 @@ func (s *Signer) Open(commitments *[seat.Count]Commitment, sent *[seat.Count]*vo
 		return nil, err
 	}
 	encodedKey := s.commitToSecret(keyIndex)
-	openings := new([seat.Count]Opening)
+	openings := new([seat.Count]transcript.Opening)
 	for peer := range s.getPeers().All() {
 		opening := &openings[peer]
-		*opening = Opening{
-			View: s.view, Salt: s.salt, Points: [...]encodedPoint{s.encodedNonce, encodedKey},
+		*opening = transcript.Opening{
+			View: s.view, Salt: s.salt, Points: [...]transcript.Point{s.encodedNonce, encodedKey},
 			Gammas: sent[peer].SharePoints,
-			Psi:    encodedScalar(secp256k1.NewScalar().Subtract(&s.phi, factors[peer]).Bytes()),
+			Psi:    transcript.Scalar(secp256k1.NewScalar().Subtract(&s.phi, factors[peer]).Bytes()),
 		}
 		for i := range vole.Length {
-			opening.Offsets[i] = encodedScalar(secp256k1.NewScalar().Subtract(&s.secrets[i], &sent[peer].Factors[i]).Bytes())
+			opening.Offsets[i] = transcript.Scalar(secp256k1.NewScalar().Subtract(&s.secrets[i], &sent[peer].Factors[i]).Bytes())
 			s.products[i].Add(&s.products[i], &sent[peer].Shares[i])
 		}
 	}
@@ -147,17 +141,17 @@ func (s *Signer) Open(commitments *[seat.Count]Commitment, sent *[seat.Count]*vo
 	return openings, nil
 }
 
-func (s *Signer) acceptCommitments(commitments *[seat.Count]Commitment) error {
+func (s *Signer) acceptCommitments(commitments *[seat.Count]transcript.Commitment) error {
 	for peer := range s.getPeers().All() {
 		commitment := &commitments[peer]
 		if commitment.Session != s.session {
 			// The coordinator may have sent the peer another statement.
-			return fmt.Errorf("%w: seat %d signs another statement", ErrInconsistent, peer)
+			return fmt.Errorf("%w: seat %d signs another statement", transcript.ErrInconsistent, peer)
 		}
-		var fields decoder
-		s.secrets[keyIndex].Add(&s.secrets[keyIndex], fields.decodeScalar(&commitment.ZeroShare))
-		if fields.hasFailed {
-			return &PeerError{peer, "the zero share is not below the group order"}
+		var fields transcript.Decoder
+		s.secrets[keyIndex].Add(&s.secrets[keyIndex], fields.DecodeScalar(&commitment.ZeroShare))
+		if fields.HasFailed {
+			return &transcript.PeerError{Peer: peer, Reason: "the zero share is not below the group order"}
 		}
 		s.commitments[peer] = commitment.Nonce
 	}
@@ -171,7 +165,7 @@ func (s *Signer) acceptCommitments(commitments *[seat.Count]Commitment) error {
 
 // Finish is round 3. Its arguments are indexed by peer, and received holds the
 // VOLEs whose factors went into Open. It erases them and s.
-func (s *Signer) Finish(openings *[seat.Count]Opening, received *[seat.Count]*vole.ReceiverOutput) (*Partial, error) {
+func (s *Signer) Finish(openings *[seat.Count]transcript.Opening, received *[seat.Count]*vole.ReceiverOutput) (*transcript.Partial, error) {
 	if s.round != roundFinish {
 		return nil, ErrWrongRound
 	}
@@ -184,7 +178,7 @@ func (s *Signer) Finish(openings *[seat.Count]Opening, received *[seat.Count]*vo
 	// The views come first, so that a third party cannot make an honest peer fail a pairwise check.
 	for peer := range s.getPeers().All() {
 		if openings[peer].View != s.view {
-			return nil, fmt.Errorf("%w: seat %d received other nonce commitments", ErrInconsistent, peer)
+			return nil, fmt.Errorf("%w: seat %d received other nonce commitments", transcript.ErrInconsistent, peer)
 		}
 	}
 	// mask becomes phi_i plus every psi, and s.points becomes R and the public key.
@@ -196,37 +190,37 @@ func (s *Signer) Finish(openings *[seat.Count]Opening, received *[seat.Count]*vo
 		}
 	}
 	if !s.points[keyIndex].IsEqual(&s.publicKey) {
-		return nil, fmt.Errorf("%w: the key shares do not add up to the public key", ErrInconsistent)
+		return nil, fmt.Errorf("%w: the key shares do not add up to the public key", transcript.ErrInconsistent)
 	}
-	partial := &Partial{Nonce: s.points[nonceIndex].EncodeSEC1()}
-	r, _ := reduceX(&partial.Nonce)
+	partial := &transcript.Partial{Nonce: s.points[nonceIndex].EncodeSEC1()}
+	r, _ := transcript.ReduceX(&partial.Nonce)
 	if r.IsZero() == 1 {
-		return nil, fmt.Errorf("%w: r is zero", ErrInconsistent)
+		return nil, fmt.Errorf("%w: r is zero", transcript.ErrInconsistent)
 	}
 	for i := range vole.Length {
 		s.products[i].Add(&s.products[i], s.secrets[i].Multiply(&s.secrets[i], mask))
 	}
 	u, v := &s.products[nonceIndex], &s.products[keyIndex]
 	w := v.Add(v.Multiply(v, r), s.phi.Multiply(&s.phi, &s.digest))
-	partial.U, partial.W = encodedScalar(u.Bytes()), encodedScalar(w.Bytes())
+	partial.U, partial.W = transcript.Scalar(u.Bytes()), transcript.Scalar(w.Bytes())
 	return partial, nil
 }
 
 // acceptOpening runs the pairwise checks of round 3, and adds the peer's terms
 // to s.points, s.products and mask.
-func (s *Signer) acceptOpening(peer seat.Index, opening *Opening, received *vole.ReceiverOutput, mask *secp256k1.Scalar) error {
+func (s *Signer) acceptOpening(peer seat.Index, opening *transcript.Opening, received *vole.ReceiverOutput, mask *secp256k1.Scalar) error {
 	if s.commitToNonce(peer, &opening.Points[nonceIndex], &opening.Salt) != s.commitments[peer] {
-		return &PeerError{peer, "the nonce does not match its commitment"}
+		return &transcript.PeerError{Peer: peer, Reason: "the nonce does not match its commitment"}
 	}
-	var fields decoder
+	var fields transcript.Decoder
 	var scalar curve.Scalar
 	defer scalar.Erase()
-	mask.Add(mask, fields.decodeScalar(&opening.Psi))
+	mask.Add(mask, fields.DecodeScalar(&opening.Psi))
 	for i := range vole.Length {
-		point, gamma := fields.decodePoint(&opening.Points[i]), fields.decodePoint(&opening.Gammas[i])
-		offset := fields.decodeScalar(&opening.Offsets[i])
-		if fields.hasFailed {
-			return &PeerError{peer, "a point or scalar is not canonical"}
+		point, gamma := fields.DecodePoint(&opening.Points[i]), fields.DecodePoint(&opening.Gammas[i])
+		offset := fields.DecodeScalar(&opening.Offsets[i])
+		if fields.HasFailed {
+			return &transcript.PeerError{Peer: peer, Reason: "a point or scalar is not canonical"}
 		}
 		share := received.Shares[i].Add(&received.Shares[i], offset.Multiply(offset, &received.Factor))
 		offset.Zero()
@@ -234,7 +228,7 @@ func (s *Signer) acceptOpening(peer seat.Index, opening *Opening, received *vole
 		var left, right curve.Point
 		left.Multiply(scalar.SetSecp256k1(&received.Factor), &point)
 		if !left.IsEqual(right.Add(right.MultiplyBase(scalar.SetSecp256k1(share)), &gamma)) {
-			return &PeerError{peer, "a VOLE input does not match its point"}
+			return &transcript.PeerError{Peer: peer, Reason: "a VOLE input does not match its point"}
 		}
 		s.points[i].Add(&s.points[i], &point)
 		s.products[i].Add(&s.products[i], share)
@@ -248,13 +242,13 @@ func (s *Signer) Erase() { *s = Signer{} }
 func (s *Signer) getPeers() seat.Set { return s.signers.Without(s.self) }
 
 // commitToSecret sets s.points[index] = s.secrets[index] * G and returns its encoding.
-func (s *Signer) commitToSecret(index int) encodedPoint {
+func (s *Signer) commitToSecret(index int) transcript.Point {
 	var secret curve.Scalar
 	defer secret.Erase()
 	return s.points[index].MultiplyBase(secret.SetSecp256k1(&s.secrets[index])).EncodeSEC1()
 }
 
-func (s *Signer) commitToNonce(signer seat.Index, nonce *encodedPoint, salt *[32]byte) [32]byte {
+func (s *Signer) commitToNonce(signer seat.Index, nonce *transcript.Point, salt *[32]byte) [32]byte {
 	return oracle.Hash("nonce", s.session[:], []byte{byte(signer)}, nonce[:], salt[:])
 }
 
@@ -262,10 +256,4 @@ func drawScalar(target *secp256k1.Scalar) {
 	var scalar curve.Scalar
 	target.Set(scalar.SetRandom(curve.Secp256k1).AsSecp256k1())
 	scalar.Erase()
-}
-
-// reduceX returns the x coordinate of a point modulo the group order, and 1 if
-// the reduction changed it.
-func reduceX(point *encodedPoint) (*secp256k1.Scalar, uint64) {
-	return secp256k1.NewScalarFromBytes((*encodedScalar)(point[1:]))
 }

@@ -2,7 +2,9 @@
 package seat
 
 import (
+	"fmt"
 	"iter"
+	"log/slog"
 	"math/bits"
 )
 
@@ -46,6 +48,20 @@ func (s Set) With(i Index) Set { return s | 1<<i }
 
 // Without returns s with i removed.
 func (s Set) Without(i Index) Set { return s &^ (1 << i) }
+
+// String lists the seats as numbers, such as [0 2 5].
+func (s Set) String() string { return fmt.Sprint(s.listNumbers()) }
+
+// LogValue implements slog.LogValuer.
+func (s Set) LogValue() slog.Value { return slog.AnyValue(s.listNumbers()) }
+
+func (s Set) listNumbers() []int {
+	numbers := []int{}
+	for rest := uint8(s); rest != 0; rest &= rest - 1 {
+		numbers = append(numbers, bits.TrailingZeros8(rest))
+	}
+	return numbers
+}
 
 // GetSize returns the number of seats in s.
 func (s Set) GetSize() int { return bits.OnesCount8(uint8(s)) }

@@ -1,0 +1,20 @@
+package client
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClientImportsNoSignerOTOrPrometheusCode(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
+	require.NoError(t, err)
+	const internal = "github.com/dilmun-keyvault/dilmun/internal/"
+	packages := strings.Fields(string(output))
+	require.Contains(t, packages, internal+"signing/coordinator")
+	for _, path := range packages {
+		require.NotRegexp(t, `prometheus|/internal/(signing(/signer.*)?|network/direct/server|control/.*|storage/.*|crypto/dkls(/(baseot|softspoken|vole))?)$`, path)
+	}
+}

@@ -1,0 +1,72 @@
+package transcript
+
+import (
+	"fmt"
+
+	secp256k1 "gitlab.com/yawning/secp256k1-voi"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// Signature is an ECDSA signature in the form that Bitcoin and Ethereum accept.
+type Signature struct {
+	// Bytes is r and s, each 32 bytes big endian, with s in the lower half of the range.
+	Bytes [2 * secp256k1.ScalarSize]byte
+	// RecoveryID has bit 0 set if the y coordinate of R is odd, and bit 1 set
+	// if its x coordinate is not below the group order (SEC 1, section 4.1.6).
+	RecoveryID byte
+}
+
+// Combine returns the verified signature from the partials, which are indexed by seat.
+func Combine(statement *Statement, partials *[seat.Count]Partial) (*Signature, error) {
+	var publicKey, nonce curve.Point
+	if err := publicKey.DecodePublicKey(curve.Secp256k1, statement.PublicKey); err != nil {
+		return nil, fmt.Errorf("decode the public key: %w", err)
+	}
+	var u, w secp256k1.Scalar
+	var encodedNonce *Point
+	for signer := range statement.Signers.All() {
+		partial := &partials[signer]
+		var fields Decoder
+		u.Add(&u, fields.DecodeScalar(&partial.U))
+		w.Add(&w, fields.DecodeScalar(&partial.W))
+		nonce = fields.DecodePoint(&partial.Nonce)
+		if fields.HasFailed {
+			return nil, &PeerError{signer, "a point or scalar is not canonical"}
+		}
+		// Segev's nonce consistency: all signers used the same point, not only the same r.
+		if encodedNonce != nil && *encodedNonce != partial.Nonce {
+			return nil, fmt.Errorf("%w: the signers used different nonces", ErrInconsistent)
+		}
+		encodedNonce = &partial.Nonce
+	}
+	if u.IsZero()|w.IsZero() == 1 {
+		return nil, fmt.Errorf("%w: s is zero or undefined", ErrInconsistent)
+	}
+	r, wasReduced := ReduceX(encodedNonce)
+	s := secp256k1.NewScalar().Invert(&u)
+	s.Multiply(s, &w)
+
+	// Segev's sign consistency: verification must give R itself, not -R.
+	inverse := secp256k1.NewScalar().Invert(s)
+	digest, _ := secp256k1.NewScalarFromBytes(&statement.Digest)
+	var keyFactor, baseFactor curve.Scalar
+	keyFactor.AsSecp256k1().Multiply(r, inverse)
+	baseFactor.AsSecp256k1().Multiply(digest, inverse)
+	if r.IsZero() == 1 || !new(curve.Point).MultiplyAddBaseVarTime(&keyFactor, &publicKey, &baseFactor).IsEqual(&nonce) {
+		return nil, fmt.Errorf("%w: the signature does not verify", ErrInconsistent)
+	}
+
+	isHigh, isOdd := s.IsGreaterThanHalfN(), uint64(encodedNonce[len(encodedNonce)-1]&1)
+	signature := &Signature{RecoveryID: byte(wasReduced<<1 | (isOdd ^ isHigh))}
+	copy(signature.Bytes[:], r.Bytes())
+	copy(signature.Bytes[secp256k1.ScalarSize:], s.ConditionalNegate(s, isHigh).Bytes())
+	return signature, nil
+}
+
+// ReduceX returns the x coordinate of a point modulo the group order, and 1 if
+// the reduction changed it.
+func ReduceX(point *Point) (*secp256k1.Scalar, uint64) {
+	return secp256k1.NewScalarFromBytes((*Scalar)(point[1:]))
+}

@@ -1,0 +1,192 @@
+package dialer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+)
+
+const (
+	maxClientUnsentSize = 4 << 20
+	// maxFirstFrameCount bounds the signing messages that precede the first status.
+	maxFirstFrameCount = 16
+	// pingInterval is the silence after which the client sends a ping, which gets a status.
+	pingInterval = time.Second
+	// maxSilentPingCount is the number of unanswered pings after which a connection is dead.
+	maxSilentPingCount = 4
+	// maxSkippedPingCount bounds the time for which a busy connection gets no status.
+	maxSkippedPingCount = 4
+	// drainTimeout is how long a replaced connection still delivers replies.
+	drainTimeout = 2 * time.Second
+
+	// Dials are at least minDialInterval apart, and back off while they fail.
+	minDialInterval = 50 * time.Millisecond
+	maxDialInterval = 500 * time.Millisecond
+	// maxRefusedDialInterval applies to a node that answers, because each refusal costs it a handshake.
+	maxRefusedDialInterval = 10 * time.Second
+)
+
+var errRefused = errors.New("the node refused the connection")
+
+// link keeps one connection to one member open.
+type link struct {
+	pool        *Pool
+	coordinator *coordinator.Coordinator
+	node        int
+	seat        seat.Index
+	// hasDialed is closed when the first dial has succeeded or failed.
+	hasDialed chan struct{}
+	// stream is nil while the member is not connected.
+	stream atomic.Pointer[transport.Stream]
+}
+
+func (l *link) getAddress() string { return l.pool.config.GetTopology().GetMember(l.node).APIAddress }
+
+// maintainConnection runs until the pool is closed. A connection stays in use until its successor is ready.
+func (l *link) maintainConnection() {
+	ctx, reportDial := l.pool.ctx, sync.OnceFunc(func() { close(l.hasDialed) })
+	for interval := minDialInterval; ctx.Err() == nil; {
+		startTime := time.Now()
+		needsSuccessor, err := l.openConnection()
+		reportDial()
+		switch {
+		case err == nil:
+			<-needsSuccessor
+			interval = minDialInterval
+		case errors.Is(err, errRefused):
+			interval = min(2*interval, maxRefusedDialInterval)
+		default:
+			interval = min(2*interval, maxDialInterval)
+		}
+		if delay := interval - time.Since(startTime); delay > 0 {
+			_ = wait.Sleep(ctx, delay) // The loop condition checks ctx.
+		}
+	}
+	reportDial()
+}
+
+// openConnection puts a new connection into use. The returned channel is closed
+// when that has failed or must be renewed.
+func (l *link) openConnection() (needsSuccessor <-chan struct{}, err error) {
+	config, address := &l.pool.config, l.getAddress()
+	ctx, cancel := context.WithTimeout(l.pool.ctx, direct.HandshakeTimeout)
+	defer cancel()
+	tlsConfig := pki.NewClientConfig(config.Roots, l.node)
+	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{direct.ProtocolName}, true
+	stream, err := transport.DialStream(ctx, cmp.Or(config.Dialer, &net.Dialer{}), address, tlsConfig, maxClientUnsentSize)
+	if err != nil {
+		return nil, err
+	}
+	stopTimeout := context.AfterFunc(ctx, stream.Close)
+	firstFrames, err := l.proveCredential(stream)
+	if !stopTimeout() || err != nil {
+		stream.Close()
+		return nil, cmp.Or(err, ctx.Err())
+	}
+	if previous := l.stream.Swap(stream); previous != nil {
+		time.AfterFunc(drainTimeout, previous.Close)
+	}
+	renewal, requestRenewal := context.WithCancel(context.Background())
+	for _, frame := range firstFrames {
+		l.handleFrame(frame, requestRenewal)
+	}
+	go l.receiveFrames(stream, address, requestRenewal)
+	return renewal.Done(), nil
+}
+
+// proveCredential returns the frames up to the first status.
+func (l *link) proveCredential(stream *transport.Stream) (frames [][]byte, err error) {
+	config := &l.pool.config
+	if protocol := stream.GetConnectionState().NegotiatedProtocol; protocol != direct.ProtocolName {
+		return nil, fmt.Errorf("%w: its protocol is %q, expected %q", errRefused, protocol, direct.ProtocolName)
+	}
+	claim, err := direct.NewClaim(stream, config.GetTopology().ClusterID, l.node, config.CredentialID)
+	if err != nil {
+		return nil, err
+	}
+	stream.Send(direct.EncodeControlFrame(&direct.Hello{CredentialID: config.CredentialID, Signature: claim.Sign(config.CredentialKey)}))
+	for len(frames) <= maxFirstFrameCount {
+		frame, err := stream.Receive(direct.MaxFrameSize)
+		if err != nil {
+			return nil, err
+		}
+		if frames = append(frames, frame); !direct.IsControlFrame(frame) {
+			continue
+		}
+		var reply direct.Status
+		if err := direct.DecodeControlFrame(frame, &reply); err != nil || reply.Refusal == "" {
+			return frames, err
+		}
+		return nil, fmt.Errorf("%w: %q", errRefused, reply.Refusal)
+	}
+	return nil, fmt.Errorf("%w: it sent no status in %d frames", errRefused, len(frames))
+}
+
+func (l *link) handleFrame(frame []byte, requestRenewal func()) {
+	if !direct.IsControlFrame(frame) {
+		l.coordinator.Receive(l.seat, frame)
+		return
+	}
+	var reply direct.Status
+	if direct.DecodeControlFrame(frame, &reply) != nil {
+		return
+	}
+	l.pool.config.OnTopologyVersion(l.node, reply.TopologyVersion)
+	if reply.MustRenew {
+		requestRenewal()
+	}
+}
+
+func (l *link) receiveFrames(stream *transport.Stream, address string, requestRenewal func()) {
+	ctx, cancel := context.WithCancel(l.pool.ctx)
+	defer cancel()
+	go l.sendPings(ctx, stream, address, requestRenewal)
+	for {
+		frame, err := stream.Receive(direct.MaxFrameSize)
+		if err != nil {
+			break
+		}
+		l.handleFrame(frame, requestRenewal)
+	}
+	l.stream.CompareAndSwap(stream, nil)
+	requestRenewal()
+}
+
+// sendPings closes the stream when ctx ends or the member is silent. It counts
+// pings instead of time, so a client that was paused reads its backlog first.
+func (l *link) sendPings(ctx context.Context, stream *transport.Stream, address string, requestRenewal func()) {
+	defer stream.Close()
+	// The random phase spreads the pings of connections that were opened together.
+	timer := time.NewTimer(rand.N(pingInterval))
+	defer timer.Stop()
+	for silentCount, skippedCount := 0, 0; silentCount < maxSilentPingCount; timer.Reset(pingInterval) {
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		if silentCount++; stream.CheckReceived() {
+			silentCount = 0
+		}
+		if l.getAddress() != address {
+			requestRenewal()
+		}
+		if skippedCount++; silentCount > 0 || skippedCount > maxSkippedPingCount {
+			skippedCount = 0
+			stream.Send(direct.PingFrame)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package coordinator
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const (
+	// A peer is avoided for minPenalty after a miss or a decline. The period
+	// doubles with each repetition and halves with each timely output.
+	minPenalty = 100 * time.Millisecond
+	maxPenalty = 10 * time.Second
+	// flagPeriod is how long a peer is avoided after a provably invalid message.
+	flagPeriod    = 10 * time.Minute
+	probeInterval = 100 * time.Millisecond
+	// brokenLinkPeriod is how long two signers are kept apart after a report. If
+	// they are still partitioned afterwards, that costs one request a hedge.
+	brokenLinkPeriod = 2 * time.Second
+	// maxSilence is the silence at which a peer counts as disconnected.
+	maxSilence = 10 * time.Second
+)
+
+type peerHealth struct {
+	// silentSince is zero unless the peer has sent nothing since a miss or a failed send.
+	silentSince time.Time
+	// lastProbeTime is zero after a miss or a failed send, so that a probe is due.
+	lastProbeTime  time.Time
+	penalty        time.Duration
+	penalizedUntil time.Time
+	flaggedUntil   time.Time
+	// load counts this coordinator's attempts that the peer has not answered.
+	load int
+	// brokenUntil is indexed by the members from which this one has reported no rounds.
+	brokenUntil [seat.Count]time.Time
+}
+
+// healthTracker holds what a coordinator has observed of each member. It only
+// orders the candidates: every member is used if no better set exists.
+type healthTracker struct {
+	mutex sync.Mutex
+	peers [seat.Count]peerHealth
+}
+
+func (h *healthTracker) updatePeers(peers seat.Set, update func(*peerHealth)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for peer := range peers.All() {
+		update(&h.peers[peer])
+	}
+}
+
+func (h *healthTracker) recordMessage(from seat.Index) {
+	h.updatePeers(seat.NewSet(from), func(p *peerHealth) { p.silentSince = time.Time{} })
+}
+
+func (h *healthTracker) recordSendFailure(to seat.Index, now time.Time) {
+	h.updatePeers(seat.NewSet(to), func(p *peerHealth) { p.silentSince, p.lastProbeTime = now.Add(-maxSilence), time.Time{} })
+}
+
+func (h *healthTracker) recordSilence(peers seat.Set, now time.Time) {
+	h.updatePeers(peers, func(p *peerHealth) {
+		if p.silentSince.IsZero() {
+			p.silentSince, p.lastProbeTime = now, time.Time{}
+		}
+	})
+}
+
+func (h *healthTracker) penalizePeers(peers seat.Set, now time.Time) {
+	h.updatePeers(peers, func(p *peerHealth) {
+		if !now.Before(p.penalizedUntil) {
+			p.penalty = min(max(2*p.penalty, minPenalty), maxPenalty)
+			p.penalizedUntil = now.Add(p.penalty)
+		}
+	})
+}
+
+func (h *healthTracker) recordTimelyOutputs(peers seat.Set) {
+	h.updatePeers(peers, func(p *peerHealth) { p.penalty /= 2 })
+}
+
+// recordBrokenLinks needs no proof, because a reporter can only exclude sets that contain itself.
+func (h *healthTracker) recordBrokenLinks(reporter seat.Index, missing seat.Set, now time.Time) {
+	h.updatePeers(seat.NewSet(reporter), func(p *peerHealth) {
+		for peer := range (missing & seat.Full).All() {
+			p.brokenUntil[peer] = now.Add(brokenLinkPeriod)
+		}
+	})
+}
+
+// getBrokenLinks returns, for each member, the peers that it has recently reported as missing.
+func (h *healthTracker) getBrokenLinks(now time.Time) (broken [seat.Count]seat.Set) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for index := range broken {
+		broken[index] = seat.Full.Filter(func(peer seat.Index) bool { return now.Before(h.peers[index].brokenUntil[peer]) })
+	}
+	return broken
+}
+
+// flagPeer reports whether the peer was not flagged before.
+func (h *healthTracker) flagPeer(peer seat.Index, now time.Time) (isNew bool) {
+	h.updatePeers(seat.NewSet(peer), func(p *peerHealth) {
+		isNew = !now.Before(p.flaggedUntil)
+		p.flaggedUntil = now.Add(flagPeriod)
+	})
+	return isNew
+}
+
+// addLoad returns the lowest load that one of the peers had before.
+func (h *healthTracker) addLoad(peers seat.Set, delta int) (minLoad int) {
+	minLoad = math.MaxInt
+	h.updatePeers(peers, func(p *peerHealth) {
+		minLoad = min(minLoad, p.load)
+		p.load += delta
+	})
+	return minLoad
+}
+
+// computeCosts returns each member's cost as a signer, the silent members that
+// the caller must probe, and those that have been silent for a probeInterval.
+// A load of up to freeLoad costs nothing.
+func (h *healthTracker) computeCosts(now time.Time, freeLoad int) (costs [seat.Count]int, probed, unresponsive seat.Set) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for index := range seat.Full.All() {
+		p := &h.peers[index]
+		costs[index] = min(max(p.load-freeLoad, 0), maxLoad) * costPerLoad
+		if now.Before(p.penalizedUntil) {
+			costs[index] += costPenalized
+		}
+		if now.Before(p.flaggedUntil) {
+			costs[index] += costFlagged
+		}
+		if p.silentSince.IsZero() {
+			continue
+		}
+		costs[index] += costSilent + int(min(now.Sub(p.silentSince), maxSilence).Milliseconds())*costPerSilentMS
+		if now.Sub(p.silentSince) >= probeInterval {
+			unresponsive = unresponsive.With(index)
+		}
+		if now.Sub(p.lastProbeTime) >= probeInterval {
+			p.lastProbeTime, probed = now, probed.With(index)
+		}
+	}
+	return costs, probed, unresponsive
+}
+
+// FlagSigners avoids and reports members that sent provably invalid data.
+func (s *Coordinator) FlagSigners(faultySigners seat.Set, cause string) {
+	for faultySigner := range faultySigners.All() {
+		s.Counters.Faults[faultySigner].Add(1)
+		if s.health.flagPeer(faultySigner, s.config.Scheduler.Now()) {
+			s.config.Logger.Error("a signer sent invalid data and is avoided; inspect that node, and replace it if this repeats",
+				"signer_seat", int(faultySigner), "cause", cause)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package coordinator
+
+import (
+	"sync"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+const (
+	// maxPoolSize is well below wire.NonceWindow, so that a pooled nonce is not evicted while in use.
+	maxPoolSize = 256
+	// refillBatchSize is requested when the last commitment of a pool is taken.
+	refillBatchSize = 2
+)
+
+// nonceOffer is a signer's commitment, not yet decoded, with the name of its secret nonce.
+type nonceOffer struct {
+	bootID, id uint64
+	commitment [frost.CommitmentSize]byte
+}
+
+type servedWaiter struct {
+	waiter *attempt
+	offer  nonceOffer
+}
+
+// noncePool holds one signer's commitments on a coordinator. No safety property
+// depends on it: a wrong choice makes the signer decline with wire.StatusRetry.
+//
+// Each output brings one commitment back and each shortage adds some, so the
+// pool grows to the number of concurrent attempts.
+type noncePool struct {
+	limits *limits
+
+	mutex sync.Mutex
+	// On a client, BootID names the connection, and formerBootID the one that it replaced.
+	bootID, formerBootID uint64
+	lastID               uint64
+	// active and prepared hold the offers of the signer's generations, oldest first.
+	activeGeneration, preparedGeneration uint64
+	active, prepared                     []nonceOffer
+	// preparedAt is the coordinator's own active generation when prepared arrived.
+	preparedAt uint64
+	waiters    []*attempt
+}
+
+// takeOffer removes an offer from the pool or else queues the attempt, and
+// returns the number of commitments that the caller must request.
+//
+// If the signer prepared a generation before this member started
+// switchGeneration, it is probably about to apply the same refresh, and will
+// then accept only the prepared generation.
+func (p *noncePool) takeOffer(a *attempt, switchGeneration uint64) (offer nonceOffer, isFound bool, requestCount byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	queue := &p.active
+	if len(p.prepared) > 0 && p.preparedAt < switchGeneration {
+		queue = &p.prepared
+	}
+	for len(*queue) > 0 && !isFound {
+		offer, *queue = (*queue)[0], (*queue)[1:]
+		isFound = p.lastID-offer.id < wire.NonceWindow-maxPoolSize
+	}
+	if !isFound {
+		for len(p.waiters) > 0 && p.waiters[0].isOver.Load() {
+			p.waiters[0], p.waiters = nil, p.waiters[1:]
+		}
+		if p.waiters = append(p.waiters, a); len(p.waiters) == 1 {
+			requestCount = refillBatchSize
+		}
+		return nonceOffer{}, false, requestCount + 1
+	}
+	if len(p.active) < p.limits.minPoolSize {
+		requestCount = refillBatchSize
+	}
+	return offer, true, requestCount
+}
+
+func (p *noncePool) takeWaiters() []*attempt {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	waiters := p.waiters
+	p.waiters = nil
+	return waiters
+}
+
+// addBatch returns the waiting attempts that it could serve.
+func (p *noncePool) addBatch(batch *wire.NonceBatch, localGeneration uint64) (served []servedWaiter) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if batch.BootID != p.bootID {
+		if p.limits.hasRenewedConnections && batch.BootID == p.formerBootID {
+			return nil
+		}
+		p.formerBootID = p.bootID
+		p.bootID, p.lastID, p.activeGeneration, p.preparedGeneration = batch.BootID, 0, 0, 0
+		p.active, p.prepared = nil, nil
+	}
+	if batch.ActiveGeneration > p.activeGeneration {
+		p.activeGeneration, p.active = batch.ActiveGeneration, nil
+		if p.preparedGeneration == p.activeGeneration {
+			p.active = p.prepared
+		}
+		if p.preparedGeneration <= p.activeGeneration {
+			p.prepared = nil
+		}
+	}
+	if batch.Generation > max(p.activeGeneration, p.preparedGeneration) {
+		p.preparedGeneration, p.prepared, p.preparedAt = batch.Generation, nil, localGeneration
+	}
+	switch {
+	case batch.Generation == p.activeGeneration:
+		p.appendOffers(&p.active, batch)
+	case batch.Generation > p.activeGeneration && batch.Generation == p.preparedGeneration:
+		p.appendOffers(&p.prepared, batch)
+	}
+	for len(p.waiters) > 0 && len(p.active) > 0 {
+		if waiter := p.waiters[0]; !waiter.isOver.Load() {
+			served = append(served, servedWaiter{waiter, p.active[0]})
+			p.active = p.active[1:]
+		}
+		p.waiters[0], p.waiters = nil, p.waiters[1:]
+	}
+	return served
+}
+
+func (p *noncePool) appendOffers(queue *[]nonceOffer, batch *wire.NonceBatch) {
+	for index := range len(batch.Commitments) / frost.CommitmentSize {
+		offer := nonceOffer{bootID: batch.BootID, id: batch.FirstID + uint64(index)}
+		copy(offer.commitment[:], batch.Commitments[index*frost.CommitmentSize:])
+		p.lastID = max(p.lastID, offer.id)
+		*queue = append(*queue, offer)
+	}
+	*queue = (*queue)[max(0, len(*queue)-maxPoolSize):]
+}

@@ -1,0 +1,188 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// frostProtocol signs for Ed25519 or BIP-340 in one round trip.
+type frostProtocol struct {
+	owner  *Coordinator
+	scheme keyid.Scheme
+	curve  curve.ID
+	// pools holds the commitments that each signer has sent to this coordinator.
+	pools [seat.Count]noncePool
+}
+
+// frostAttempt is the coordinator's state. Its arrays are in order of seat.
+type frostAttempt struct {
+	offers      [seat.Threshold]nonceOffer
+	commitments [seat.Threshold]frost.Commitment
+	aggregate   frost.Commitment
+	partials    [seat.Threshold]frost.Partial
+	key         frost.Key
+}
+
+func newFrostProtocol(owner *Coordinator, scheme keyid.Scheme) *frostProtocol {
+	p := &frostProtocol{owner: owner, scheme: scheme, curve: scheme.GetCurve()}
+	for signer := range p.pools {
+		p.pools[signer].limits = &owner.limits
+	}
+	return p
+}
+
+// getPosition returns the number of signers before signer.
+func getPosition(signers seat.Set, signer seat.Index) int {
+	return (signers & (1<<signer - 1)).GetSize()
+}
+
+func (p *frostProtocol) prepareAttempt(a *attempt) {
+	state := &frostAttempt{}
+	a.state = state
+	// A guess that the signers are about to switch epochs is made only once.
+	var switchGeneration uint64
+	if len(a.parent.attempts) == 1 {
+		switchGeneration = a.parent.local.SwitchGeneration
+	}
+	var unreachable seat.Set
+	for signer := range a.signers.All() {
+		offer, isFound, requestCount := p.pools[signer].takeOffer(a, switchGeneration)
+		state.offers[getPosition(a.signers, signer)] = offer
+		if !isFound {
+			a.awaited = a.awaited.With(signer)
+		}
+		if requestCount > 0 && !p.owner.sendMessage(signer, &wire.Message{Kind: wire.KindOfferRequest, Scheme: p.scheme, Payload: []byte{requestCount}}) {
+			unreachable = unreachable.With(signer)
+			break
+		}
+	}
+	switch {
+	case unreachable != 0:
+		a.excludeSigners(unreachable)
+	case a.awaited != 0:
+		p.owner.Counters.NonceWaits.Add(1)
+	default:
+		p.startSigners(a, state)
+	}
+}
+
+// resumeAttempt gives a waiting attempt the commitment of one signer.
+func (p *frostProtocol) resumeAttempt(a *attempt, signer seat.Index, offer nonceOffer) {
+	a.runTask(func() {
+		state := a.state.(*frostAttempt)
+		state.offers[getPosition(a.signers, signer)] = offer
+		if a.awaited = a.awaited.Without(signer); a.awaited == 0 {
+			p.startSigners(a, state)
+		}
+	})
+}
+
+func (p *frostProtocol) startSigners(a *attempt, state *frostAttempt) {
+	faultySigners := a.signers.Filter(func(signer seat.Index) bool {
+		position := getPosition(a.signers, signer)
+		return state.commitments[position].Decode(p.curve, state.offers[position].commitment[:]) != nil
+	})
+	if faultySigners != 0 {
+		p.owner.FlagSigners(faultySigners, "invalid nonce commitment")
+		a.excludeSigners(faultySigners)
+		return
+	}
+	state.aggregate = frost.AggregateCommitments(state.commitments[:])
+	a.sendStarts(func(signer seat.Index) []byte {
+		offer := &state.offers[getPosition(a.signers, signer)]
+		payload := wire.AppendUint64s(make([]byte, 0, 16+frost.CommitmentSize), offer.bootID, offer.id)
+		return state.aggregate.AppendEncoding(payload)
+	})
+}
+
+func (p *frostProtocol) combineOutputs(a *attempt, derived *wire.DerivedKey) (*Result, seat.Set) {
+	state := a.state.(*frostAttempt)
+	faultySigners := a.signers.Filter(func(signer seat.Index) bool {
+		output, partial := a.outputs[signer], &state.partials[getPosition(a.signers, signer)]
+		copy(partial[:], output)
+		return len(output) != frost.SignatureSize || new(curve.Scalar).Decode(p.curve, partial[:]) != nil
+	})
+	var err error
+	if state.key, err = wire.BuildFrostKey(a.request, derived); err != nil || faultySigners != 0 {
+		return nil, faultySigners
+	}
+	// One signer is honest, so a nonce point on which all agree needs no recomputation.
+	var noncePoint frost.NoncePoint
+	hasOtherNoncePoint := func(signer seat.Index) bool {
+		return frost.NoncePoint(a.outputs[signer][curve.ScalarSize:]) != noncePoint
+	}
+	for signer := range a.signers.All() {
+		noncePoint = frost.NoncePoint(a.outputs[signer][curve.ScalarSize:])
+	}
+	if a.signers.Filter(hasOtherNoncePoint) != 0 {
+		session, err := buildFrostSession(a)
+		if err != nil {
+			return nil, 0
+		}
+		noncePoint = session.GetNoncePoint()
+		return nil, a.signers.Filter(hasOtherNoncePoint)
+	}
+	signature, err := state.key.AggregatePartials(noncePoint, a.request.Message, state.partials[:])
+	if err != nil || !state.key.Verify(a.request.Message, signature) {
+		return nil, 0
+	}
+	return &Result{Signature: signature, PublicKey: state.key.GetPublicKey()}, 0
+}
+
+// buildFrostSession repeats the signers' computation for a combined attempt.
+func buildFrostSession(a *attempt) (frost.Session, error) {
+	state := a.state.(*frostAttempt)
+	return frost.NewSession(&state.key, a.signers, &state.aggregate, a.request.Message)
+}
+
+// identifyFaultySigners needs no stored public shares: the partials of the valid
+// attempt imply 4 of them, which determine the others. It is exact if at most
+// one signer of the valid attempt is corrupt.
+func (p *frostProtocol) identifyFaultySigners(invalid, valid *attempt) seat.Set {
+	var trusted [seat.Threshold]curve.Point
+	for position, signer := range slices.Collect(valid.signers.All()) {
+		var err error
+		if trusted[position], err = recoverPublicShare(valid, signer); err != nil {
+			return 0
+		}
+	}
+	return invalid.signers.Filter(func(suspect seat.Index) bool {
+		var coefficients [seat.Threshold]curve.Scalar
+		for signer := range valid.signers.All() {
+			coefficients[getPosition(valid.signers, signer)].SetLagrangeAt(p.curve, valid.signers, signer, curve.GetX(suspect))
+		}
+		implied, err := recoverPublicShare(invalid, suspect)
+		return err == nil && !implied.IsEqual(new(curve.Point).SumProductsVarTime(p.curve, coefficients[:], trusted[:]))
+	})
+}
+
+func recoverPublicShare(a *attempt, signer seat.Index) (curve.Point, error) {
+	state, position := a.state.(*frostAttempt), getPosition(a.signers, signer)
+	session, err := buildFrostSession(a)
+	if err != nil {
+		return curve.Point{}, err
+	}
+	return session.RecoverPublicShare(signer, &state.commitments[position], &state.partials[position])
+}
+
+func (p *frostProtocol) receiveOffer(from seat.Index, payload []byte) (isValid bool) {
+	var batch wire.NonceBatch
+	if !batch.Decode(payload) {
+		return false
+	}
+	for _, served := range p.pools[from].addBatch(&batch, p.owner.role.getActiveGeneration()) {
+		p.resumeAttempt(served.waiter, from, served.offer)
+	}
+	return true
+}
+
+func (p *frostProtocol) receiveOfferRefusal(from seat.Index) {
+	for _, waiter := range p.pools[from].takeWaiters() {
+		waiter.runTask(func() { waiter.excludeOverloadedSigner(from) })
+	}
+}

@@ -1,0 +1,85 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// limitSigners makes each signer take serviceTime per start, in order of arrival.
+func limitSigners(c *signingtest.Client, serviceTime time.Duration) {
+	g := c.Group
+	var busyUntil [seat.Count]time.Time
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if e.Kind != wire.KindStart {
+			return true
+		}
+		delay := max(busyUntil[e.To].Sub(g.Now()), 0) + serviceTime
+		busyUntil[e.To] = g.Now().Add(delay)
+		g.AfterFunc(delay, func() { c.Connections[e.To].Receive(e.Encode()) })
+		return false
+	}
+}
+
+func sendLoad(c *signingtest.Client, count int, interval time.Duration) (outcomes []*signingtest.Outcome) {
+	for range count {
+		outcomes = append(outcomes, c.StartRequest(keyid.Ed25519))
+		c.Group.AdvanceTime(interval)
+	}
+	return outcomes
+}
+
+func TestOverloadKeepsTheSignersBusyAndRefusesAtOnce(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	c := g.ConnectClient()
+	// The group's capacity is 7/4 signatures per service time: 1,750 per second.
+	const capacity, durationS = 1750, 2
+	limitSigners(c, time.Millisecond)
+	signatureCount, refusalCount := 0, 0
+	for _, outcome := range sendLoad(c, 2*capacity*durationS, time.Second/(2*capacity)) {
+		if g.AwaitOutcome(outcome).Err == nil {
+			signatureCount++
+			continue
+		}
+		refusalCount++
+		require.Equal(t, apierror.Overloaded, apierror.GetCode(outcome.Err))
+		require.Zero(t, outcome.Latency)
+	}
+	require.GreaterOrEqual(t, signatureCount, capacity*durationS*9/10)
+	require.Positive(t, refusalCount)
+	for _, outcome := range sendLoad(c, 100, time.Millisecond) {
+		require.Less(t, g.AwaitSignature(outcome).Latency, 20*time.Millisecond)
+	}
+	c.RequireIdle()
+	require.Zero(t, c.CountQueuedRequests(keyid.Ed25519))
+}
+
+func TestBurstWaitsWithoutRefusalOrHedge(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	c := g.ConnectClient()
+	c.RequireSignature(keyid.Ed25519)
+	limitSigners(c, coordinator.QueueTimePerLoad/2)
+	for _, outcome := range sendLoad(c, 3*admission.SchnorrWindowSize, 0) {
+		g.AwaitSignature(outcome)
+	}
+	require.Zero(t, int(c.Counters.Attempts[coordinator.ReasonHedge].Load()))
+}
+
+func TestQueueWithoutQuorumReportsNoQuorum(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	c := g.ConnectClient()
+	g.Killed = seat.NewSet(0, 1, 2, 3)
+	for _, outcome := range sendLoad(c, 1200, 2*time.Millisecond) {
+		require.Equal(t, apierror.NoQuorum, apierror.GetCode(g.AwaitOutcome(outcome).Err))
+	}
+	require.Zero(t, c.CountQueuedRequests(keyid.Ed25519))
+}

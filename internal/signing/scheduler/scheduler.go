@@ -1,0 +1,84 @@
+// Package scheduler supplies the signing plane with time and concurrency.
+package scheduler
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+// Scheduler is the signing plane's only source of time and concurrency. A simulator
+// that implements it with one event queue, seeds crypto/rand and calls
+// StartSign runs it deterministically on a single goroutine.
+type Scheduler interface {
+	Now() time.Time
+	// AfterFunc runs task after delay, unless the timer is stopped first.
+	AfterFunc(delay time.Duration, task func()) Timer
+	// Submit runs a CPU-bound task soon. It neither blocks nor runs task itself.
+	Submit(task func())
+}
+
+// Timer is a pending call of Scheduler.AfterFunc.
+type Timer interface {
+	Stop() bool
+}
+
+// System uses the system clock, and a new goroutine per task.
+type System struct{}
+
+func (System) Now() time.Time { return time.Now() }
+
+func (System) AfterFunc(delay time.Duration, task func()) Timer {
+	return time.AfterFunc(delay, task)
+}
+
+func (System) Submit(task func()) { go task() }
+
+// workerQueueLength exceeds the number of tasks that the peers' memory budgets admit.
+const workerQueueLength = 1 << 15
+
+// WorkerPool is the default Scheduler. A fixed number of workers keeps signing
+// in FIFO order and leaves the runtime's queues short for the network readers.
+type WorkerPool struct {
+	System
+	tasks   chan func()
+	stopped chan struct{}
+	workers sync.WaitGroup
+}
+
+// StartWorkerPool starts one worker per CPU. The caller must call StopWorkers.
+func StartWorkerPool() *WorkerPool {
+	pool := &WorkerPool{tasks: make(chan func(), workerQueueLength), stopped: make(chan struct{})}
+	for range runtime.GOMAXPROCS(0) {
+		pool.workers.Go(pool.runWorker)
+	}
+	return pool
+}
+
+func (p *WorkerPool) runWorker() {
+	for {
+		select {
+		case task := <-p.tasks:
+			task()
+		case <-p.stopped:
+			return
+		}
+	}
+}
+
+// StopWorkers runs the queued tasks, which erase the secrets of their sessions.
+func (p *WorkerPool) StopWorkers() {
+	close(p.stopped)
+	p.workers.Wait()
+	for len(p.tasks) > 0 {
+		(<-p.tasks)()
+	}
+}
+
+func (p *WorkerPool) Submit(task func()) {
+	select {
+	case p.tasks <- task:
+	default:
+		go task()
+	}
+}

@@ -1,0 +1,26 @@
+package noncestore
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
+)
+
+// These constants are exported for the tests that need a whole group.
+const (
+	MinBatchSize      = minBatchSize
+	AnnouncementBurst = announcementBurst
+	MinNonceWindow    = minNonceWindow
+)
+
+func (n *Store) GetStore() *Store { return n }
+
+func (n *Store) GetActiveGeneration() uint64 { return n.activeGeneration.Load() }
+
+func (n *Store) CountIssued(coordinator signer.CoordinatorID) int { return len(n.issued[coordinator]) }
+
+func (n *Store) GetLastID(coordinator signer.CoordinatorID) uint64 { return n.lastIDs[coordinator] }
+
+func (n *Store) ExhaustCapacity() { n.issuedCount += maxNonceCount }
+
+func (n *Store) IssueNonce(coordinator signer.CoordinatorID, generation uint64) []byte {
+	return n.issueNonces(coordinator, generation, n.generateNonces(generation, 1)...)
+}

@@ -1,0 +1,317 @@
+// Package noncestore issues a signer's FROST nonces, and returns each at most once.
+package noncestore
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+const (
+	maxStockSize = 64
+	// RestoreStock adds stockBatchSize nonces to a stock below
+	// minStockSize. A batch shares one inversion, and loads the tables into the cache once.
+	minStockSize   = 4
+	stockBatchSize = 8
+	// maxNonceCount bounds the issued nonces. Beyond it, a client's window is minNonceWindow.
+	maxNonceCount  = 1 << 16
+	minNonceWindow = 32
+	// Beyond the oldest maxIdleClientCount clients, one that used no nonce of the last
+	// generation gets none of the next until it asks.
+	maxIdleClientCount = 64
+	// A new generation's first batch has one nonce per usesPerNonce that the
+	// coordinator used in the last one, and at least minBatchSize.
+	usesPerNonce = 8
+	minBatchSize = 2
+	// Announcements are limited because catch-up starts hundreds of generations per second.
+	announcementInterval = 100 * time.Millisecond
+	announcementBurst    = 4
+)
+
+type issuedNonce struct {
+	secret *frost.SecretNonce
+	// generation was prepared before secret was generated.
+	generation uint64
+}
+
+type stockedNonce struct {
+	issuedNonce
+	commitment []byte
+}
+
+// Store holds a signer's secret nonces for one scheme. A nonce belongs to
+// one boot, one coordinator and one generation, and exists only in memory.
+type Store struct {
+	host   *signer.Signer
+	scheme keyid.Scheme
+	bootID uint64
+
+	activeGeneration, preparedGeneration atomic.Uint64
+	isAnnouncementDue                    atomic.Bool
+	announcements                        *rate.Limiter
+
+	mutex sync.Mutex
+	// issued has an entry for each member and each attached client.
+	issued      map[signer.CoordinatorID]map[uint64]issuedNonce
+	issuedCount int
+	lastIDs     map[signer.CoordinatorID]uint64
+	useCounts   map[signer.CoordinatorID]int
+	// stock holds nonces whose commitments have not been sent.
+	stock                              []stockedNonce
+	announcedActive, announcedPrepared uint64
+}
+
+// New returns an empty Store for one Schnorr scheme.
+func New(host *signer.Signer, scheme keyid.Scheme) *Store {
+	issuer := &Store{
+		host: host, scheme: scheme, bootID: wire.GenerateID(),
+		announcements: rate.NewLimiter(rate.Every(announcementInterval), announcementBurst),
+		issued:        map[signer.CoordinatorID]map[uint64]issuedNonce{}, lastIDs: map[signer.CoordinatorID]uint64{}, useCounts: map[signer.CoordinatorID]int{},
+	}
+	for coordinator := range signer.CoordinatorID(seat.Count) {
+		issuer.issued[coordinator] = map[uint64]issuedNonce{}
+	}
+	return issuer
+}
+
+// getBootID differs between clients, so a client notices that its connection was replaced.
+func (n *Store) getBootID(coordinator signer.CoordinatorID) uint64 {
+	if coordinator.IsClient() {
+		return n.bootID + uint64(coordinator)
+	}
+	return n.bootID
+}
+
+// AddClient sends a new client its first nonces.
+func (n *Store) AddClient(client signer.CoordinatorID) {
+	n.mutex.Lock()
+	n.issued[client] = map[uint64]issuedNonce{}
+	n.mutex.Unlock()
+	n.SendOffers(client, stockBatchSize)
+	if prepared := n.preparedGeneration.Load(); prepared > n.activeGeneration.Load() {
+		n.sendBatch(client, prepared, minBatchSize)
+	}
+}
+
+// RemoveClient erases a client's nonces.
+func (n *Store) RemoveClient(client signer.CoordinatorID) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.eraseNonces(client, func(uint64, issuedNonce) bool { return true })
+	delete(n.issued, client)
+	delete(n.lastIDs, client)
+	delete(n.useCounts, client)
+}
+
+// TakeNonce removes a nonce, so that it is returned at most once. It returns nil
+// if the nonce is unknown or must not be used with share.
+func (n *Store) TakeNonce(coordinator signer.CoordinatorID, bootID, id uint64, share *keyring.Share) *frost.SecretNonce {
+	// The ring switches shares before it calls its observer.
+	n.raiseActiveGeneration(share.ActiveGeneration)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	nonce, isIssued := n.issued[coordinator][id]
+	if bootID != n.getBootID(coordinator) || !isIssued {
+		return nil
+	}
+	delete(n.issued[coordinator], id)
+	n.issuedCount--
+	n.useCounts[coordinator]++
+	// A nonce from before the share's epoch may have been copied with the
+	// previous share. Its partial signature would reveal this one.
+	if nonce.generation < share.MinGeneration || nonce.generation > share.ActiveGeneration {
+		nonce.secret.Erase()
+		return nil
+	}
+	return nonce.secret
+}
+
+func (n *Store) raiseActiveGeneration(generation uint64) {
+	for known := n.activeGeneration.Load(); known < generation; known = n.activeGeneration.Load() {
+		n.activeGeneration.CompareAndSwap(known, generation)
+	}
+}
+
+func (n *Store) generateNonces(generation uint64, count int) []stockedNonce {
+	nonces, secrets := make([]stockedNonce, count), make([]*frost.SecretNonce, count)
+	for i := range secrets {
+		secrets[i] = frost.GenerateNonce(n.scheme.GetCurve())
+	}
+	commitments := frost.AppendCommitments(make([]byte, 0, count*frost.CommitmentSize), secrets...)
+	for i, secret := range secrets {
+		nonces[i] = stockedNonce{issuedNonce{secret, generation}, commitments[i*frost.CommitmentSize:][:frost.CommitmentSize]}
+	}
+	return nonces
+}
+
+// issueNonces registers nonces of one generation and returns their encoded
+// batch. It erases them and returns nil if the coordinator is a closed client.
+func (n *Store) issueNonces(coordinator signer.CoordinatorID, generation uint64, nonces ...stockedNonce) []byte {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	issued := n.issued[coordinator]
+	if issued == nil {
+		for _, nonce := range nonces {
+			nonce.secret.Erase()
+		}
+		return nil
+	}
+	batch := wire.NonceBatch{
+		BootID: n.getBootID(coordinator), ActiveGeneration: n.activeGeneration.Load(), Generation: generation, FirstID: n.lastIDs[coordinator] + 1,
+	}
+	if coordinator.IsClient() && n.issuedCount > maxNonceCount {
+		n.eraseNonces(coordinator, func(id uint64, _ issuedNonce) bool { return id+minNonceWindow < batch.FirstID })
+	}
+	n.issuedCount += len(nonces)
+	for _, nonce := range nonces {
+		n.lastIDs[coordinator]++
+		id := n.lastIDs[coordinator]
+		issued[id] = nonce.issuedNonce
+		if evicted, isIssued := issued[id-wire.NonceWindow]; isIssued {
+			evicted.secret.Erase()
+			delete(issued, id-wire.NonceWindow)
+			n.issuedCount--
+		}
+		batch.Commitments = append(batch.Commitments, nonce.commitment...)
+	}
+	return batch.Encode()
+}
+
+// IssueFromStock returns a batch with one nonce of the active generation.
+func (n *Store) IssueFromStock(coordinator signer.CoordinatorID) []byte {
+	generation := n.activeGeneration.Load()
+	var nonce stockedNonce
+	n.mutex.Lock()
+	for len(n.stock) > 0 && nonce.secret == nil {
+		last := n.stock[len(n.stock)-1]
+		n.stock = n.stock[:len(n.stock)-1]
+		if last.generation == generation {
+			nonce = last
+		} else {
+			last.secret.Erase()
+		}
+	}
+	n.mutex.Unlock()
+	if nonce.secret == nil {
+		nonce = n.generateNonces(generation, 1)[0]
+	}
+	return n.issueNonces(coordinator, generation, nonce)
+}
+
+func (n *Store) refillStock(count int) {
+	nonces := n.generateNonces(n.activeGeneration.Load(), count)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, nonce := range nonces {
+		if len(n.stock) < maxStockSize {
+			n.stock = append(n.stock, nonce)
+		} else {
+			nonce.secret.Erase()
+		}
+	}
+}
+
+// RestoreStock refills the stock if it is below minStockSize.
+func (n *Store) RestoreStock() {
+	n.mutex.Lock()
+	isLow := len(n.stock) < minStockSize
+	n.mutex.Unlock()
+	if isLow {
+		n.refillStock(stockBatchSize)
+	}
+}
+
+// SendOffers sends count commitments of the active generation.
+func (n *Store) SendOffers(coordinator signer.CoordinatorID, count int) {
+	n.sendBatch(coordinator, n.activeGeneration.Load(), count)
+}
+
+func (n *Store) sendBatch(coordinator signer.CoordinatorID, generation uint64, count int) {
+	if payload := n.issueNonces(coordinator, generation, n.generateNonces(generation, count)...); payload != nil {
+		n.host.SendOffer(coordinator, n.scheme, payload)
+	}
+}
+
+// ChangeGeneration implements signer.Protocol.
+func (n *Store) ChangeGeneration(prepared, active uint64) {
+	n.preparedGeneration.Store(prepared)
+	n.raiseActiveGeneration(active)
+	if n.isAnnouncementDue.Swap(true) {
+		return
+	}
+	clock := n.host.Scheduler
+	now := clock.Now()
+	clock.AfterFunc(n.announcements.ReserveN(now, 1).DelayFrom(now), func() { clock.Submit(n.announceGeneration) })
+}
+
+// announceGeneration sends every coordinator the active generation and the
+// first batch of a new one. It erases superseded and void generations, but keeps
+// the previously active one for attempts on other shards that are in flight.
+func (n *Store) announceGeneration() {
+	n.isAnnouncementDue.Store(false)
+	if n.host.IsClosed() {
+		return
+	}
+	n.mutex.Lock()
+	coordinators := slices.Sorted(maps.Keys(n.issued))
+	counts := make([]int, len(coordinators))
+	active := n.activeGeneration.Load()
+	prepared := max(n.preparedGeneration.Load(), active)
+	n.eraseGenerations(func(generation uint64) bool {
+		return generation < prepared && generation != active && generation != n.announcedActive
+	})
+	if prepared > n.announcedPrepared {
+		for i, coordinator := range coordinators {
+			if useCount := n.useCounts[coordinator]; useCount > 0 || i < seat.Count+maxIdleClientCount {
+				counts[i] = min(max(useCount/usesPerNonce, minBatchSize), wire.MaxOfferCount)
+			}
+		}
+		clear(n.useCounts)
+	}
+	n.announcedActive, n.announcedPrepared = active, prepared
+	n.mutex.Unlock()
+	for i, coordinator := range coordinators {
+		n.sendBatch(coordinator, prepared, counts[i])
+	}
+}
+
+// eraseGenerations requires the mutex.
+func (n *Store) eraseGenerations(isObsolete func(generation uint64) bool) {
+	for coordinator := range n.issued {
+		n.eraseNonces(coordinator, func(_ uint64, nonce issuedNonce) bool { return isObsolete(nonce.generation) })
+	}
+}
+
+// eraseNonces requires the mutex.
+func (n *Store) eraseNonces(coordinator signer.CoordinatorID, isObsolete func(id uint64, nonce issuedNonce) bool) {
+	maps.DeleteFunc(n.issued[coordinator], func(id uint64, nonce issuedNonce) bool {
+		if !isObsolete(id, nonce) {
+			return false
+		}
+		nonce.secret.Erase()
+		n.issuedCount--
+		return true
+	})
+}
+
+// EraseSecrets erases every nonce.
+func (n *Store) EraseSecrets() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.eraseGenerations(func(uint64) bool { return true })
+	for _, nonce := range n.stock {
+		nonce.secret.Erase()
+	}
+	n.stock = nil
+}

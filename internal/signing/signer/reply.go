@@ -1,0 +1,96 @@
+package signer
+
+import (
+	"crypto/sha256"
+	"errors"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// SendRound sends a payload to another signer. If it cannot be queued, the
+// session aborts with that signer as the suspect and SendRound returns false.
+func (s *Session) SendRound(to seat.Index, payload []byte) bool {
+	if !s.isEnded && !s.owner.Send(to, &wire.Message{
+		Kind: wire.KindRound, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Origin: s.id.origin, Binding: s.id.binding, Payload: payload,
+	}) {
+		s.AbortAttempt(seat.NewSet(to))
+	}
+	return !s.isEnded
+}
+
+// SendOutput ends the session with this signer's contribution to the signature.
+func (s *Session) SendOutput(output []byte) {
+	if !s.isEnded {
+		s.owner.metrics.signerDurations[s.id.scheme].Observe(s.owner.Scheduler.Now().Sub(s.receiveTime).Seconds())
+	}
+	s.auditOutcome(OutcomeSigned)
+	s.finishSession(wire.StatusSigned, output)
+}
+
+// DeclineAttempt ends the session with a status that has no payload.
+func (s *Session) DeclineAttempt(status wire.Status) { s.finishSession(status, nil) }
+
+// AbortAttempt ends the session after a failed check. The coordinator tries
+// another set of signers, preferably without the suspects, which may be empty.
+func (s *Session) AbortAttempt(suspects seat.Set) {
+	s.finishSession(wire.StatusAborted, []byte{byte(suspects)})
+}
+
+// DenyRequest ends the session with an API error.
+func (s *Session) DenyRequest(err error) {
+	s.auditOutcome(string(apierror.GetCode(err)))
+	s.finishSession(wire.StatusDenied, encodeDenial(err))
+}
+
+func encodeDenial(err error) []byte {
+	denial, isCoded := errors.AsType[*apierror.Error](err)
+	if !isCoded {
+		denial = apierror.New(apierror.Internal, "%v", err)
+	}
+	return []byte(string(denial.Code) + " " + denial.Message)
+}
+
+func (s *Session) auditOutcome(outcome string) {
+	if audit := s.owner.Audit; audit != nil && !s.isEnded {
+		audit(AuditRecord{
+			CredentialID: s.Request.CredentialID, RequestID: s.Request.RequestID, KeyID: s.Request.KeyID,
+			MessageHash: sha256.Sum256(s.Request.Message), Epoch: s.Epoch, Coordinator: s.id.origin, Outcome: outcome,
+			Path: s.Request.Path, Taproot: s.Request.Taproot, MerkleRoot: s.Request.MerkleRoot,
+		})
+	}
+}
+
+func (s *Session) finishSession(status wire.Status, payload []byte) {
+	if !s.isEnded {
+		clear(s.Share.Value[:])
+		s.sendReply(status, payload)
+		s.endSession()
+	}
+}
+
+func (s *Session) sendReply(status wire.Status, payload []byte) {
+	s.owner.metrics.replies[status].Inc()
+	s.requester.sendMessage(&wire.Message{
+		Kind: wire.KindReply, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Epoch: s.Share.Epoch,
+		Status: status, KeyRecord: s.keyRecord, Payload: payload, Trailer: s.Trailer,
+	})
+}
+
+// endSession erases the session's secrets and releases its memory, without a reply.
+func (s *Session) endSession() {
+	if s.isEnded {
+		return
+	}
+	s.isEnded = true
+	clear(s.Share.Value[:])
+	if s.Handler != nil {
+		s.Handler.EraseSecrets()
+	}
+	if s.Request != nil {
+		s.requester.releaseStart(s, s.startSize)
+	}
+	s.Handler, s.Request, s.start = nil, nil, wire.Message{}
+	s.deliverEarlyRounds()
+}

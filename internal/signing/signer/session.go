@@ -1,0 +1,243 @@
+package signer
+
+import (
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+const (
+	// maxQueueDelay is the age at which a queued start is declined as overloaded.
+	maxQueueDelay = 500 * time.Millisecond
+	// epochWaitTimeout bounds the wait of a signer that is one epoch behind.
+	epochWaitTimeout  = 100 * time.Millisecond
+	epochPollInterval = time.Millisecond
+	// sessionTimeout ends a session that has rounds.
+	sessionTimeout = 2 * time.Second
+	// maxRememberedSessionCount bounds the sessions with rounds that one member or
+	// credential has created within sessionTimeout.
+	maxRememberedSessionCount = 1 << 14
+	// earlyRoundBudget bounds the bytes of one peer's rounds that wait for their start.
+	earlyRoundBudget   = 8 << 20
+	earlyRoundOverhead = 256
+)
+
+// sessionID is unique only if the coordinator is honest.
+type sessionID struct {
+	origin    wire.Origin
+	scheme    keyid.Scheme
+	attemptID uint64
+	// binding is zero unless a client coordinates a protocol that has rounds.
+	binding wire.SessionBinding
+}
+
+type bufferedRound struct {
+	from    seat.Index
+	payload []byte
+}
+
+// Session is one signer's part of one attempt. Its fields and methods belong to
+// the tasks of its serializer.
+type Session struct {
+	owner      *Signer
+	serializer scheduler.Serializer
+	id         sessionID
+	// requester is nil until the start has arrived.
+	requester requester
+
+	// Request, Epoch and Signers are the coordinator's choice. Before
+	// Protocol.StartSession the signer has checked them and set Key and Share.
+	Request *auth.Request
+	Epoch   uint64
+	Signers seat.Set
+	Key     wire.DerivedKey
+	// Share is zeroed when the session ends.
+	Share keyring.Share
+
+	// Handler is set by a protocol that has rounds, in StartSession.
+	Handler RoundHandler
+	// Trailer, if a protocol sets it, is an offer that travels with the reply.
+	Trailer []byte
+
+	start       wire.Message
+	startSize   int
+	receiveTime time.Time
+	keyRecord   []byte
+	// earlyRounds arrived before Handler was set.
+	earlyRounds  []bufferedRound
+	roundSenders seat.Set
+	isEnded      bool
+}
+
+// GetCoordinatorID returns the owner of the offers that the session may use.
+func (s *Session) GetCoordinatorID() CoordinatorID { return s.requester.getID() }
+
+// GetAttempt returns the coordinator and its ID of the attempt.
+func (s *Session) GetAttempt() (origin wire.Origin, attemptID uint64) {
+	return s.id.origin, s.id.attemptID
+}
+
+// newStartTask returns the task that begins the session. The caller has charged
+// size bytes to the coordinator.
+func (s *Session) newStartTask(from requester, m *wire.Message, size int) func() {
+	start, receiveTime := *m, s.owner.Scheduler.Now()
+	return func() {
+		if s.isEnded || s.Request != nil || s.owner.isClosed.Load() {
+			from.releaseStart(s, size)
+			return
+		}
+		s.requester, s.start, s.startSize, s.receiveTime = from, start, size, receiveTime
+		s.Request, s.Epoch, s.Signers = start.Request, start.Epoch, start.Signers
+		s.verifyStart()
+	}
+}
+
+// handleControl handles the coordinator's wire.KindCancel or wire.KindStallQuery.
+func (s *Session) handleControl(kind wire.Kind) {
+	if kind == wire.KindCancel {
+		s.endSession()
+	} else if s.Handler != nil {
+		missing := s.Signers.Without(s.owner.Seat) &^ s.roundSenders
+		s.requester.sendMessage(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, Payload: []byte{byte(missing)}})
+	}
+}
+
+// RunTask runs task on a worker, in turn with the session's other tasks, unless
+// the session has ended by then. It may be called from any goroutine.
+func (s *Session) RunTask(task func()) {
+	s.serializer.SubmitTask(s.owner.Scheduler, func() {
+		if s.owner.isClosed.Load() {
+			s.endSession()
+		}
+		if !s.isEnded {
+			task()
+		}
+	})
+}
+
+func (s *Session) verifyStart() {
+	if s.owner.Scheduler.Now().Sub(s.receiveTime) > maxQueueDelay {
+		s.DeclineAttempt(wire.StatusOverloaded)
+		return
+	}
+	if err := s.requester.verifyCredential(s.Request); err != nil {
+		s.DenyRequest(err)
+		return
+	}
+	s.startAtEpoch()
+}
+
+// startAtEpoch repeats every check that can change while the signer waits.
+func (s *Session) startAtEpoch() {
+	owner, now := s.owner, s.owner.Scheduler.Now()
+	ring := owner.Ring
+	// A member that is not serving may have an empty ring, so it denies nothing.
+	if !ring.IsServing() {
+		s.DeclineAttempt(wire.StatusUnavailable)
+		return
+	}
+	key, err := s.authorizeKey(now)
+	if err != nil {
+		s.DenyRequest(err)
+		return
+	}
+	if refused := s.requester.findRefusedSigners(s.Signers); refused != 0 {
+		s.AbortAttempt(refused)
+		return
+	}
+	s.Share, err = ring.ReadShare(key.ID)
+	if s.start.AllowsLaterEpoch && !wire.HasRounds(s.id.scheme) {
+		s.Epoch = max(s.Epoch, s.Share.Epoch)
+	}
+	switch {
+	case err != nil:
+		s.DeclineAttempt(wire.StatusUnavailable)
+	case s.Share.Epoch > s.Epoch:
+		s.DeclineAttempt(wire.StatusAhead)
+	case s.Share.Epoch+1 == s.Epoch && now.Sub(s.receiveTime) < epochWaitTimeout:
+		clear(s.Share.Value[:])
+		owner.Scheduler.AfterFunc(epochPollInterval, func() { s.RunTask(s.pollEpoch) })
+	case s.Share.Epoch < s.Epoch:
+		s.DeclineAttempt(wire.StatusBehind)
+	default:
+		s.startProtocol(&key)
+	}
+}
+
+// pollEpoch repeats startAtEpoch, which may verify a signature, only once its result can differ.
+func (s *Session) pollEpoch() {
+	clock := s.owner.Scheduler
+	share, err := s.owner.Ring.ReadShare(s.Request.KeyID)
+	clear(share.Value[:])
+	if err == nil && share.Epoch < s.Epoch && clock.Now().Sub(s.receiveTime) < epochWaitTimeout {
+		clock.AfterFunc(epochPollInterval, func() { s.RunTask(s.pollEpoch) })
+	} else {
+		s.startAtEpoch()
+	}
+}
+
+// authorizeKey checks the expiry, the key's state and its owner's signature.
+func (s *Session) authorizeKey(now time.Time) (keyring.Key, error) {
+	owner, id := s.owner, s.Request.KeyID
+	if err := s.Request.CheckExpiry(now); err != nil {
+		return keyring.Key{}, err
+	}
+	key, err := owner.Ring.FindKey(id)
+	switch {
+	case err != nil:
+		return key, apierror.New(apierror.KeyNotFound, "key %v does not exist; check the ID and the cluster", id)
+	case key.State == keyring.KeyDeleted:
+		return key, apierror.New(apierror.KeyDeleted, "key %v is deleted", id)
+	case key.State != keyring.KeyEnabled:
+		return key, apierror.New(apierror.KeyDisabled, "key %v is disabled or scheduled for deletion; enable it to sign", id)
+	}
+	return key, s.Request.VerifyOwner(owner.GetTopology().ClusterID, key.Owner)
+}
+
+func (s *Session) startProtocol(key *keyring.Key) {
+	var chainCode [32]byte
+	if len(s.Request.Path) > 0 {
+		chainCode = key.GetChainCode()
+	}
+	if s.start.NeedsKey {
+		s.keyRecord = append(append([]byte{}, chainCode[:]...), key.PublicKey...)
+	}
+	var err error
+	if s.Key, err = wire.DeriveKey(key.PublicKey, chainCode, s.Request.Path); err != nil {
+		s.DenyRequest(apierror.New(apierror.InvalidArgument, "%v", err))
+		return
+	}
+	if wire.HasRounds(s.id.scheme) {
+		s.sendReply(wire.StatusAccepted, nil)
+	}
+	s.owner.protocols[s.id.scheme].StartSession(s, s.start.Payload)
+	s.deliverEarlyRounds()
+}
+
+func (s *Session) deliverEarlyRounds() {
+	rounds := s.earlyRounds
+	s.earlyRounds = nil
+	for _, round := range rounds {
+		s.owner.peers[round.from].earlyRoundBytes.Release(len(round.payload) + earlyRoundOverhead)
+		s.deliverRound(round)
+	}
+}
+
+func (s *Session) deliverRound(round bufferedRound) {
+	if s.Handler == nil && !s.isEnded {
+		if s.owner.chargeAccount(&s.owner.peers[round.from].earlyRoundBytes, len(round.payload)+earlyRoundOverhead, earlyRoundBudget) {
+			s.earlyRounds = append(s.earlyRounds, round)
+		}
+		return
+	}
+	if !s.isEnded && s.Signers.Has(round.from) {
+		s.roundSenders = s.roundSenders.With(round.from)
+		s.Handler.ReceiveRound(round.from, round.payload)
+	}
+}

@@ -1,0 +1,184 @@
+// Package signer is the part of a member that uses its shares. It checks each
+// request for itself and runs one Session per attempt, for a member (peer.go) or
+// a client (client.go) as coordinator. Packages schnorr and ecdsa implement its Protocol.
+//
+// The package does no I/O and never blocks. Messages may be lost, repeated and reordered.
+package signer
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// Config connects a Signer to its member. Audit and Registerer may be nil.
+type Config struct {
+	Seat seat.Index
+	Ring *keyring.Ring
+	// GetTopology returns the current topology. It is called for every request.
+	GetTopology func() *topology.Topology
+	Scheduler   scheduler.Scheduler
+	// Send reports whether it has queued a message for a member. One for this
+	// member is handled before the call returns, so the caller must hold no mutex.
+	Send func(to seat.Index, m *wire.Message) bool
+	// SendEncoded is Send for an encoded message to another member, and takes ownership of it.
+	SendEncoded func(to seat.Index, payload []byte) bool
+	// FlagSigners reports members that sent provably invalid data.
+	FlagSigners func(faultySigners seat.Set, cause string)
+	// Audit is called before the Signer sends its output or denies a request.
+	Audit      func(AuditRecord)
+	Registerer prometheus.Registerer
+}
+
+// Signer answers the attempts of all coordinators. It is safe for concurrent use.
+type Signer struct {
+	// Config is constant. Protocols read it.
+	Config
+	// InvalidMessages counts malformed messages, and DroppedMessages those beyond their sender's budget.
+	InvalidMessages, DroppedMessages atomic.Uint64
+
+	metrics *metrics
+	// protocols is indexed by scheme.
+	protocols        [keyid.ECDSA + 1]Protocol
+	peers            [seat.Count]peer
+	activeGeneration atomic.Uint64
+	isClosed         atomic.Bool
+
+	// mutex is never held while a message is sent or a task runs.
+	mutex    sync.Mutex
+	sessions map[sessionID]*Session
+	clients  map[CoordinatorID]*Client
+	// credentials grows only with the IDs that the operator has signed.
+	credentials map[string]*credentialAccount
+	// lastClientID is never reused, so no client can name the offers of another.
+	lastClientID CoordinatorID
+}
+
+// CoordinatorID names a coordinator on one signer: the seat of a member, or a higher number for a client connection.
+type CoordinatorID uint64
+
+// IsClient reports whether id names a client connection.
+func (id CoordinatorID) IsClient() bool { return id >= seat.Count }
+
+// requester is the signer's state for the coordinator of a session: a peer or a Client.
+type requester interface {
+	getID() CoordinatorID
+	sendMessage(m *wire.Message)
+	verifyCredential(request *auth.Request) error
+	// findRefusedSigners returns the signers with which this member must not sign.
+	findRefusedSigners(signers seat.Set) seat.Set
+	// releaseStart returns the memory that a start of size bytes was charged.
+	releaseStart(ended *Session, size int)
+}
+
+// New returns a Signer without protocols. The caller must make it the observer of config.Ring.
+func New(config Config) *Signer {
+	s := &Signer{
+		Config: config, metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{},
+		clients: map[CoordinatorID]*Client{}, credentials: map[string]*credentialAccount{}, lastClientID: seat.Count,
+	}
+	for index := range seat.Full.All() {
+		s.peers[index].owner, s.peers[index].seat = s, index
+	}
+	return s
+}
+
+// SendOffer sends the payload of a wire.KindOffer, unless the coordinator is a closed client.
+func (s *Signer) SendOffer(to CoordinatorID, scheme keyid.Scheme, payload []byte) {
+	offer := &wire.Message{Kind: wire.KindOffer, Scheme: scheme, Payload: payload}
+	if !to.IsClient() {
+		s.peers[to].sendMessage(offer)
+		return
+	}
+	s.mutex.Lock()
+	client := s.clients[to]
+	s.mutex.Unlock()
+	if client != nil {
+		client.sendMessage(offer)
+	}
+}
+
+// openSession returns a new session, or the known one of a protocol that has rounds. Such a session
+// ends after sessionTimeout and is remembered until then, so that late rounds and a repeated start
+// are dropped. It counts in creatorCount, and the result is nil if that is at its limit.
+func (s *Signer) openSession(id sessionID, creatorCount *admission.Account) *Session {
+	if !wire.HasRounds(id.scheme) {
+		return &Session{owner: s, id: id}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	found := s.sessions[id]
+	if found == nil && s.chargeAccount(creatorCount, 1, maxRememberedSessionCount) {
+		found = &Session{owner: s, id: id}
+		s.sessions[id] = found
+		s.Scheduler.AfterFunc(sessionTimeout, func() {
+			s.mutex.Lock()
+			delete(s.sessions, id)
+			s.mutex.Unlock()
+			creatorCount.Release(1)
+			found.serializer.RunTask(found.endSession)
+		})
+	}
+	return found
+}
+
+// refuseStart answers a start for which no session begins.
+func (s *Signer) refuseStart(from requester, id sessionID, status wire.Status, payload []byte) {
+	(&Session{owner: s, id: id, requester: from}).sendReply(status, payload)
+}
+
+func (s *Signer) chargeAccount(account *admission.Account, amount, budget int) bool {
+	isCharged := account.Charge(amount, budget)
+	if !isCharged {
+		s.DroppedMessages.Add(1)
+	}
+	return isCharged
+}
+
+// Usage is what a Signer holds for its sessions. It is zero some time after the last one.
+type Usage struct{ SessionCount, ChargedBytes, EarlyRoundBytes int }
+
+// GetUsage returns the current Usage.
+func (s *Signer) GetUsage() (usage Usage) {
+	for index := range s.peers {
+		usage.ChargedBytes += s.peers[index].chargedBytes.GetUsage()
+		usage.EarlyRoundBytes += s.peers[index].earlyRoundBytes.GetUsage()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, account := range s.credentials {
+		usage.ChargedBytes += account.chargedBytes.GetUsage()
+	}
+	usage.SessionCount = len(s.sessions)
+	return usage
+}
+
+// IsClosed reports whether Close has been called.
+func (s *Signer) IsClosed() bool { return s.isClosed.Load() }
+
+// Close ends the sessions, calls drainTasks, which must run the Scheduler's remaining tasks, and erases all secrets.
+func (s *Signer) Close(drainTasks func()) {
+	s.mutex.Lock()
+	wasClosed, sessions := s.isClosed.Swap(true), slices.Collect(maps.Values(s.sessions))
+	s.mutex.Unlock()
+	if wasClosed {
+		return
+	}
+	for _, open := range sessions {
+		open.serializer.RunTask(open.endSession)
+	}
+	drainTasks()
+	forEachProtocol(s, Protocol.EraseSecrets)
+}

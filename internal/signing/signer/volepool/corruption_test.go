@@ -1,0 +1,264 @@
+package volepool
+
+import (
+	"encoding/binary"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// In these tests the corrupt seat alters its messages to the target, which coordinates.
+const (
+	targetSeat, corruptSeat seat.Index = 0, 1
+	pairHeaderSize                     = 1 + len(wire.SetupID{}) + 1
+)
+
+// alteration flips one bit of each selected message.
+type alteration struct {
+	name       string
+	kind       wire.Kind
+	firstByte  byte
+	offset     int
+	isPairwise bool
+}
+
+func (a alteration) alterMessage(e *signingtest.Envelope) bool {
+	isSelected := e.From == corruptSeat && e.To == targetSeat && e.Kind == a.kind && e.Scheme == keyid.ECDSA &&
+		len(e.Payload) > a.offset && (a.kind == wire.KindReply || e.Payload[0] == a.firstByte)
+	if isSelected {
+		e.Payload[a.offset] ^= 1
+	}
+	return isSelected
+}
+
+// listFieldEnds returns the offset of the last byte of each byte array and
+// integer in a message of wire.AppendFixed that begins at the given offset.
+func listFieldEnds(ends map[int]string, name string, fieldType reflect.Type, offset int) int {
+	switch {
+	case fieldType.Kind() == reflect.Struct:
+		for field := range fieldType.Fields() {
+			offset = listFieldEnds(ends, field.Name, field.Type, offset)
+		}
+	case fieldType.Kind() == reflect.Array && fieldType.Elem().Kind() == reflect.Array:
+		for i := range fieldType.Len() {
+			offset = listFieldEnds(ends, fmt.Sprint(name, i), fieldType.Elem(), offset)
+		}
+	default:
+		offset += binary.Size(reflect.Zero(fieldType).Interface())
+		ends[offset-1] = name
+	}
+	return offset
+}
+
+func listSessionAlterations() (alterations []alteration) {
+	pairwiseFields := []string{"Round", "Salt", "Points0", "Points1", "Offsets0", "Offsets1", "Gammas0", "Gammas1"}
+	for round, message := range []any{wire.RoundCommitment: wire.ECDSACommitment{}, wire.RoundOpening: transcript.Opening{}, 0: transcript.Partial{}} {
+		kind, ends := wire.KindRound, map[int]string{0: "Round"}
+		if round == 0 {
+			kind, ends = wire.KindReply, map[int]string{}
+		}
+		size := listFieldEnds(ends, "", reflect.TypeOf(message), len(ends))
+		for offset := range size {
+			if name, isEnd := ends[offset]; isEnd {
+				label := fmt.Sprintf("%s/%s", reflect.TypeOf(message).Name(), name)
+				alterations = append(alterations, alteration{label, kind, byte(round), offset, slices.Contains(pairwiseFields, name)})
+			}
+		}
+	}
+	return alterations
+}
+
+// listPairAlterations marks the fields that a check of the OT or the VOLE covers.
+// A change to any other makes the message look stale or misrouted.
+func listPairAlterations() (alterations []alteration) {
+	responseSize, requestSize := voleVariant.GetResponseSize(), voleVariant.GetRequestSize()
+	for _, field := range []struct {
+		kind       byte
+		name       string
+		offset     int
+		isPairwise bool
+	}{
+		{pairInvitation, "BootID", 0, false},
+		{pairInvitation, "IsPrepared", 8, false},
+		{pairInvitation, "Shard", 12, false},
+		{pairSetupRequest, "R0", 1, true},
+		{pairSetupRequest, "R1", 33, true},
+		{pairSetupResponse, "Echo", 0, false},
+		{pairSetupResponse, "B", requestEchoSize + 1, true},
+		{pairSetupResponse, "Sum0", requestEchoSize + 32, true},
+		{pairSetupResponse, "Sum1", requestEchoSize + 64, true},
+		{pairSetupResponse, "TagSum", requestEchoSize + softspoken.SetupResponseSize - 64, true},
+		{pairSetupResponse, "Proof", requestEchoSize + softspoken.SetupResponseSize - 32, true},
+		{pairVOLERequest, "Sequence", 6, true},
+		{pairVOLERequest, "Correction", 8, true},
+		{pairVOLERequest, "ChoiceHash", requestSize - 48, true},
+		{pairVOLERequest, "ColumnDigest", requestSize - 32, true},
+		{pairVOLEResponse, "Sequence", 6, false},
+		{pairVOLEResponse, "Correction0", 8, true},
+		{pairVOLEResponse, "Correction1", 8 + 32, true},
+		{pairVOLEResponse, "Correction2", 8 + 64, true},
+		{pairVOLEResponse, "Eta", 8 + responseSize - 64, true},
+		{pairVOLEResponse, "MuDigest", 8 + responseSize - 32, true},
+	} {
+		name := fmt.Sprintf("%d/%s", field.kind, field.name)
+		alterations = append(alterations, alteration{name, wire.KindPairwise, field.kind, pairHeaderSize + field.offset, field.isPairwise})
+	}
+	for kind := byte(pairInvitation); kind <= pairDiscard; kind++ {
+		for offset, name := range []string{"Kind", "SetupID"} {
+			alterations = append(alterations, alteration{fmt.Sprintf("%d/%s", kind, name), wire.KindPairwise, kind, offset, false})
+		}
+	}
+	return alterations
+}
+
+// preferSigners makes the target choose the first 4 seats next.
+func preferSigners(g *signingtest.Group) {
+	for peer := range (seat.Full &^ signingtest.FirstSigners).All() {
+		g.Services[targetSeat].Coordinator.RecordSendFailure(peer)
+	}
+}
+
+func TestECDSAEachAlteredSessionField(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners.With(4))
+	alterations := listSessionAlterations()
+	require.Len(t, alterations, 19)
+	for _, a := range alterations {
+		g.Intercept = nil
+		preferSigners(g)
+		require.Equal(t, signingtest.FirstSigners, g.RequireECDSA(targetSeat).Signers)
+		g.AdvanceTime(time.Second)
+		affected := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
+		honest := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(2, 3))
+		require.Len(t, affected, 2)
+
+		alteredCount := 0
+		watchSecretReuse(g)
+		watchReuse := g.Intercept
+		g.Intercept = func(e *signingtest.Envelope) bool {
+			watchReuse(e)
+			if a.alterMessage(e) {
+				alteredCount++
+			}
+			return true
+		}
+		preferSigners(g)
+		outcome := g.RequireECDSA(targetSeat)
+		require.Positive(t, alteredCount, a.name)
+		require.False(t, outcome.Signers.Has(targetSeat) && outcome.Signers.Has(corruptSeat), a.name)
+		if a.isPairwise {
+			requireErased(t, affected)
+		}
+		require.True(t, slices.Equal(honest, listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(2, 3))), a.name)
+		requireECDSAIdle(g)
+	}
+}
+
+func TestECDSAEachAlteredPairwiseField(t *testing.T) {
+	members := signingtest.FirstSigners.With(4)
+	g := newECDSAGroup(t, 1, members)
+	pool := getPool(g, targetSeat)
+	for _, a := range listPairAlterations() {
+		var affected []*pairSetup
+		alteredCount, faultCount := 0, int(g.Services[targetSeat].Coordinator.Counters.Faults[corruptSeat].Load())
+		g.Intercept = func(e *signingtest.Envelope) bool {
+			if a.alterMessage(e) {
+				alteredCount++
+				if setup := pool.findSetupLocked(corruptSeat, wire.SetupID(e.Payload[1:])); setup != nil && len(affected) == 0 {
+					affected = append(affected, setup)
+				}
+			}
+			return true
+		}
+		// The request must then create the pair's setups.
+		for _, pair := range [][2]seat.Index{{corruptSeat, targetSeat}, {targetSeat, corruptSeat}} {
+			getPool(g, pair[0]).updateState(func() {
+				getPool(g, pair[0]).destroySetupsLocked(pair[1], func(*pairSetup) bool { return true })
+			})
+		}
+		preferSigners(g)
+		outcome := g.RequireECDSA(targetSeat)
+		require.Positive(t, alteredCount, a.name)
+		if a.isPairwise {
+			require.False(t, outcome.Signers.Has(targetSeat) && outcome.Signers.Has(corruptSeat), a.name)
+			require.NotEmpty(t, affected, a.name)
+			requireErased(t, affected)
+			// A change to R0 or R1 may fail the check of the corrupt seat's own sender instead.
+			if a.firstByte != pairSetupRequest {
+				require.Greater(t, int(g.Services[targetSeat].Coordinator.Counters.Faults[corruptSeat].Load()), faultCount, a.name)
+			}
+		}
+		g.Intercept = nil
+		requireECDSAIdle(g)
+	}
+	preferSigners(g)
+	g.Killed = seat.Full &^ signingtest.FirstSigners
+	g.RequireECDSA(targetSeat)
+}
+
+func TestECDSAFailedOTCheckAbortsRunningSessions(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	affected := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		return e.Kind != wire.KindRound || e.Payload[0] != wire.RoundOpening
+	}
+	g.StartRequest(2, g.NewRequest(keyid.ECDSA, 0))
+	g.AdvanceTime(3 * signingtest.LinkDelay)
+	running := slices.Clone(getPool(g, targetSeat).leases)
+	require.Len(t, running, 1)
+
+	sender := affected[slices.IndexFunc(affected, func(setup *pairSetup) bool { return !setup.isReceiver })]
+	request := wire.AppendUint64s(make([]byte, 0, voleVariant.GetRequestSize()), sender.sender.GetSequence())
+	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(appendPairHeader(nil, pairVOLERequest, sender.id, false), request[:cap(request)]...))
+	g.AdvanceTime(0)
+	requireErased(t, affected)
+	g.AdvanceTime(0)
+	require.Empty(t, getPool(g, targetSeat).leases)
+	require.Zero(t, *running[0].Received[corruptSeat])
+}
+
+func TestECDSAInvitationsAreBounded(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.NewSet(targetSeat))
+	pool := getPool(g, targetSeat)
+	for i := range 100 {
+		pool.ReceivePairwise(corruptSeat, wire.AppendFixed(appendPairHeader(nil, pairInvitation, wire.SetupID{byte(i)}, false), invitation{BootID: 1}))
+		g.AdvanceTime(slicePause)
+		require.LessOrEqual(t, len(pool.links[corruptSeat].setups), 2*maxSetupCount)
+		require.LessOrEqual(t, len(pool.links[corruptSeat].runner.jobs), maxSetupCount)
+	}
+}
+
+// FuzzECDSAPayloads replaces or patches one message between two members that
+// have just started, which covers every decoder in the state that reads it.
+func FuzzECDSAPayloads(f *testing.F) {
+	f.Add(uint8(0), uint32(3), []byte{0xff}, false)
+	f.Add(uint8(7), uint32(20), []byte{pairVOLEResponse}, true)
+	f.Fuzz(func(t *testing.T, messageIndex uint8, offset uint32, patch []byte, isTruncated bool) {
+		g := newECDSAGroup(t, 1, 0)
+		g.Killed = seat.Full &^ signingtest.FirstSigners
+		seenCount := 0
+		g.Intercept = func(e *signingtest.Envelope) bool {
+			if e.From == corruptSeat && e.To == targetSeat && e.Scheme == keyid.ECDSA && len(e.Payload) > 0 {
+				if seenCount++; seenCount-1 == int(messageIndex%24) {
+					start := int(offset) % len(e.Payload)
+					if copy(e.Payload[start:], patch); isTruncated {
+						e.Payload = append(e.Payload[:start], patch...)
+					}
+				}
+			}
+			return true
+		}
+		g.RequireECDSA(targetSeat)
+		requireECDSAIdle(g)
+	})
+}

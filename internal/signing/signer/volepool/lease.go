@@ -1,0 +1,196 @@
+package volepool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// Lease registers a session with the pool, which supplies it with one VOLE
+// per peer and revokes it when it must not continue.
+type Lease struct {
+	Shard         uint32
+	MinGeneration uint64
+	Peers         seat.Set
+	openTime      time.Time
+	// CoordinatedBy is the peer that coordinates the session. It is empty for a client's session and for this member's.
+	CoordinatedBy seat.Set
+	// Notify is called, without the mutex, after status has changed.
+	Notify func()
+
+	// status is guarded by Pool.mutex.
+	status LeaseStatus
+	// A peer's elements are constant, and the session's to use, once it is in status.supplied.
+	IDs      [seat.Count]wire.VOLEID
+	Received [seat.Count]*vole.ReceiverOutput
+}
+
+// LeaseStatus is the progress of a Lease.
+type LeaseStatus struct {
+	Supplied  seat.Set
+	IsRevoked bool
+	// Suspects is empty if the lease was revoked by a refresh.
+	Suspects seat.Set
+}
+
+func (l *Lease) isWaitingFor(peer seat.Index) bool {
+	return !l.status.IsRevoked && (l.Peers &^ l.status.Supplied).Has(peer)
+}
+
+// mayServe reports whether a setup of this scope may be used with the lease's share.
+func (s setupScope) mayServe(lease *Lease) bool {
+	return s.generation >= lease.MinGeneration && (!s.isPrepared || s.shard != lease.Shard)
+}
+
+// OpenLease starts to supply a lease, or revokes it if its shard has been refreshed.
+func (p *Pool) OpenLease(lease *Lease) {
+	p.updateState(func() {
+		// The shard may have been refreshed since the session read its share.
+		if p.isClosed || lease.MinGeneration < p.shardGenerations[lease.Shard] {
+			lease.status.IsRevoked = true
+			return
+		}
+		// The ring installs a share before it reports the activation.
+		p.activateGenerationLocked(lease.Shard, lease.MinGeneration)
+		p.requiredGeneration = max(p.requiredGeneration, lease.MinGeneration)
+		p.leases, lease.openTime = append(p.leases, lease), p.host.Scheduler.Now()
+		p.lastSessionTime, p.hasUnusedRenewal = p.host.Scheduler.Now(), false
+		for peer := range lease.Peers.All() {
+			p.supplyLeasesLocked(peer)
+		}
+		if lease.status.Supplied != lease.Peers {
+			p.voleWaits.Inc()
+			p.ensureSetupsLocked()
+		}
+	})
+}
+
+// CloseLease erases the lease's VOLEs and replaces them. The refill waits until
+// now, so that it does not delay the session's own rounds.
+func (p *Pool) CloseLease(lease *Lease) {
+	p.updateState(func() {
+		p.leases = slices.DeleteFunc(p.leases, func(other *Lease) bool { return other == lease })
+		for peer := range lease.status.Supplied.All() {
+			lease.Received[peer].Erase()
+			if setup := p.findSetupLocked(peer, lease.IDs[peer].Setup); setup != nil && setup.isReceiver {
+				p.refillSetupLocked(setup, 0)
+			}
+		}
+	})
+}
+
+// computeDepthLocked returns the number of unused VOLEs to keep for a peer. Beyond one
+// window, sessions are open because of overload, and a stock would only delay their VOLEs.
+func (p *Pool) computeDepthLocked(peer seat.Index) int {
+	depth := poolDepth
+	if p.listOverloadLeasesLocked(0) != nil {
+		return depth
+	}
+	now := p.host.Scheduler.Now()
+	for _, lease := range p.leases {
+		if lease.Peers.Has(peer) && now.Sub(lease.openTime) >= longSessionAge {
+			depth += depthPerSession
+		}
+	}
+	return min(depth, maxPoolDepth)
+}
+
+// GetLeaseStatus returns the current status of an open lease.
+func (p *Pool) GetLeaseStatus(lease *Lease) LeaseStatus {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return lease.status
+}
+
+// supplyLeasesLocked gives the leases that wait for a peer a VOLE each, oldest
+// lease first, and starts the work that the others need.
+func (p *Pool) supplyLeasesLocked(peer seat.Index) {
+	var awaited []*pairSetup
+	for _, lease := range p.leases {
+		if !lease.isWaitingFor(peer) {
+			continue
+		}
+		if p.isBlockedLocked(peer) {
+			p.revokeWaitingLeasesLocked(peer)
+			return
+		}
+		setup := p.selectSetupLocked(peer, lease)
+		if len(setup.received) == 0 {
+			awaited = append(awaited, setup)
+			continue
+		}
+		setup.servedShards[lease.Shard] = true
+		lease.Received[peer], lease.IDs[peer] = setup.received[0], wire.VOLEID{Setup: setup.id, Sequence: setup.received[0].Sequence}
+		setup.received = slices.Delete(setup.received, 0, 1)
+		lease.status.Supplied = lease.status.Supplied.With(peer)
+		p.addEffectLocked(lease.Notify)
+	}
+	for len(awaited) > 0 {
+		setup, totalCount := awaited[0], len(awaited)
+		awaited = slices.DeleteFunc(awaited, func(other *pairSetup) bool { return other == setup })
+		if setup.state == setupReady {
+			p.refillSetupLocked(setup, totalCount-len(awaited))
+		} else {
+			p.awaitSetupLocked(setup)
+		}
+	}
+}
+
+// selectSetupLocked returns the receiver's setup that will serve a lease soonest,
+// and among equals the newest. It starts one if none may serve the lease.
+func (p *Pool) selectSetupLocked(peer seat.Index, lease *Lease) *pairSetup {
+	var best *pairSetup
+	var bestRank int
+	for _, setup := range p.links[peer].setups {
+		rank := min(len(setup.received), 1)
+		if setup.state == setupReady {
+			rank++
+		}
+		if setup.isReceiver && setup.scope.mayServe(lease) && rank >= bestRank {
+			best, bestRank = setup, rank
+		}
+	}
+	if best == nil {
+		best = p.invitePeerLocked(peer, p.getActiveScopeLocked(), true)
+	}
+	return best
+}
+
+// TakeSenderOutput removes and returns this member's half of the VOLE that a
+// peer has named, or nil if it is unknown, spent or not allowed for the lease.
+func (p *Pool) TakeSenderOutput(lease *Lease, peer seat.Index, id wire.VOLEID) (output *vole.SenderOutput) {
+	p.updateState(func() {
+		switch setup := p.findSetupLocked(peer, id.Setup); {
+		case lease.status.IsRevoked:
+		case setup == nil:
+			p.sendDiscardLocked(peer, id.Setup)
+		case !setup.scope.mayServe(lease):
+			p.destroySetupLocked(setup)
+		default:
+			index := slices.IndexFunc(setup.sent, func(sent *vole.SenderOutput) bool { return sent.Sequence == id.Sequence })
+			if index >= 0 {
+				setup.servedShards[lease.Shard] = true
+				output = setup.sent[index]
+				setup.sent = slices.Delete(setup.sent, index, index+1)
+			}
+		}
+	})
+	return output
+}
+
+func (p *Pool) revokeLeasesLocked(suspects seat.Set, isSelected func(*Lease) bool) {
+	for _, lease := range p.leases {
+		if !lease.status.IsRevoked && isSelected(lease) {
+			lease.status.IsRevoked, lease.status.Suspects = true, suspects
+			p.addEffectLocked(lease.Notify)
+		}
+	}
+}
+
+// revokeWaitingLeasesLocked aborts the sessions that wait for an unreachable peer.
+func (p *Pool) revokeWaitingLeasesLocked(peer seat.Index) {
+	p.revokeLeasesLocked(seat.NewSet(peer), func(lease *Lease) bool { return lease.isWaitingFor(peer) })
+}

@@ -1,0 +1,353 @@
+// Package volepool precomputes the VOLEs of ECDSA with each other member, and leases them to sessions.
+package volepool
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// The pairwise payloads. R is the member that is the receiver of the VOLEs, and
+// S their sender. R creates the setup, chooses its ID, and repeats lost messages.
+//
+//	header          | kind 1 | setup ID 16 | is urgent 1 |
+//	invitation      | boot ID 8 | is prepared 1 | shard 4 |               R to S
+//	setup request   | request of softspoken.StartSetup |                  S to R
+//	setup response  | first 32 bytes of that request | response |         R to S
+//	                | and optionally: reverse setup's ID 16 | its request |
+//	setup ready     |                                                     S to R
+//	VOLE request    | 1 to 3 times: request of vole.Start |               R to S
+//	VOLE response   | for each: sequence 8 | response of vole.Respond |   S to R
+//	discard         |                                                     either way
+const (
+	pairInvitation = iota + 1
+	pairSetupRequest
+	pairSetupResponse
+	pairSetupReady
+	pairVOLERequest
+	pairVOLEResponse
+	pairDiscard
+)
+
+// maxSetupCount bounds the setups per peer and role: an old one, a new one, and slack.
+const maxSetupCount = 4
+
+// Each failed check may be a wrong guess at bits of a new delta, so a peer gets
+// no setup beyond maxFailureBurst failures and one more per failureInterval.
+const (
+	maxFailureBurst = 64
+	failureInterval = 10 * time.Minute
+)
+
+type setupState uint8
+
+const (
+	// setupInvited means that R waits for the setup request.
+	setupInvited setupState = iota
+	// setupComputing means that a setupJob is queued or running.
+	setupComputing
+	// setupDeferred means that S will take its base OTs from a parent that is incomplete.
+	setupDeferred
+	// setupAwaiting means that S waits for the setup response, or R for setup ready.
+	setupAwaiting
+	setupReady
+	setupDestroyed
+)
+
+// setupScope says which shares a setup may serve. Each member keeps its own.
+type setupScope struct {
+	// generation was announced by the ring before the setup's secrets were drawn.
+	generation uint64
+	// isPrepared holds until that generation is activated. Until then the setup
+	// must not serve shard, whose next epoch will use it.
+	isPrepared bool
+	shard      uint32
+}
+
+// pairSetup is this member's half of one directed OT setup, with its unused VOLEs.
+type pairSetup struct {
+	id         wire.SetupID
+	peer       seat.Index
+	isReceiver bool
+
+	// These fields are guarded by Pool.mutex.
+	scope setupScope
+	state setupState
+	// isUrgent means that a session has waited for the setup.
+	isUrgent bool
+	// lastMessage is the body of the last message of the setup exchange.
+	lastMessage []byte
+	// progressTime is when R last sent or repeated a message for which it waits.
+	progressTime time.Time
+	// servedShards is shared by a parent and its reverse setup.
+	servedShards map[uint32]bool
+	// parent and reverse link two incomplete setups, on the parent's R only.
+	parent, reverse *pairSetup
+	// received and sent are in order of sequence. Each role uses one.
+	received []*vole.ReceiverOutput
+	sent     []*vole.SenderOutput
+	// requestedCount - answeredCount VOLEs of R are in flight or lost.
+	requestedCount, answeredCount uint64
+
+	// pendingSender is guarded by Pool.mutex, except while a job of this setup runs.
+	pendingSender *softspoken.PendingSender
+
+	// Once the setup is ready, these fields belong to the tasks of serializer. No
+	// two checks overlap, so nothing is answered after the first has failed.
+	serializer scheduler.Serializer
+	receiver   *softspoken.Receiver
+	pending    []*vole.Pending
+	sender     *softspoken.Sender
+}
+
+// pairLink is the state that is kept per peer.
+type pairLink struct {
+	bootID uint64
+	// setups holds both roles, in order of creation.
+	setups []*pairSetup
+	runner setupRunner
+	// failuresExpireAt is when the failed checks are forgotten, at one per failureInterval.
+	failuresExpireAt time.Time
+}
+
+// Pool owns the pairwise OT setups and the VOLEs that are precomputed on
+// them. Its other parts are the setup exchange (setup.go), the refill
+// (vole.go), the sessions' leases (lease.go) and the renewal at a
+// refresh (generation.go). Methods named ...Locked need the mutex.
+type Pool struct {
+	host              *signer.Signer
+	bootID            uint64
+	setups, voleWaits prometheus.Counter
+
+	mutex sync.Mutex
+	// effects run after the mutex is released, in order.
+	effects  []func()
+	links    [seat.Count]pairLink
+	leases   []*Lease
+	isClosed bool
+	generationState
+}
+
+// New returns a Pool without setups.
+func New(host *signer.Signer) *Pool {
+	factory := promauto.With(host.Registerer)
+	return &Pool{
+		host: host, bootID: wire.GenerateID(),
+		generationState: generationState{shardGenerations: map[uint32]uint64{}},
+		setups: factory.NewCounter(prometheus.CounterOpts{
+			Name: "dilmun_signing_setups_total", Help: "Directed OT setups that this member has completed.",
+		}),
+		voleWaits: factory.NewCounter(prometheus.CounterOpts{
+			Name: "dilmun_signing_waits_total", Help: "ECDSA sessions that waited for a VOLE or an OT setup.",
+		}),
+	}
+}
+
+// updateState runs change under the mutex, and then the effects that it has added.
+func (p *Pool) updateState(change func()) {
+	p.mutex.Lock()
+	change()
+	p.resumePriorityRunnersLocked()
+	effects := p.effects
+	p.effects = nil
+	p.mutex.Unlock()
+	for _, effect := range effects {
+		effect()
+	}
+}
+
+func (p *Pool) addEffectLocked(effect func()) { p.effects = append(p.effects, effect) }
+
+func (p *Pool) getPeers() seat.Set { return seat.Full.Without(p.host.Seat) }
+
+func appendPairHeader(data []byte, kind byte, id wire.SetupID, isUrgent bool) []byte {
+	return wire.AppendFlag(append(append(data, kind), id[:]...), isUrgent)
+}
+
+func (p *Pool) sendPairPayload(to seat.Index, payload []byte) bool {
+	return p.host.Send(to, &wire.Message{Kind: wire.KindPairwise, Scheme: keyid.ECDSA, Payload: payload})
+}
+
+func (p *Pool) sendDiscardLocked(to seat.Index, id wire.SetupID) {
+	p.addEffectLocked(func() { p.sendPairPayload(to, appendPairHeader(nil, pairDiscard, id, false)) })
+}
+
+// ReceivePairwise implements signer.PairwiseProtocol.
+func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
+	fields := wire.Reader{Data: payload}
+	var id wire.SetupID
+	kind := fields.ReadUint8()
+	copy(id[:], fields.ReadBytes(len(id)))
+	isUrgent, body := fields.ReadFlag(), fields.ReadRest()
+	if !fields.IsComplete() || kind < pairInvitation || kind > pairDiscard {
+		p.host.InvalidMessages.Add(1)
+		return
+	}
+	p.updateState(func() {
+		setup := p.findSetupLocked(from, id)
+		switch {
+		case p.isClosed:
+		case setup != nil:
+			setup.isUrgent = setup.isUrgent || isUrgent
+			p.dispatchPayloadLocked(setup, kind, body)
+		case kind == pairInvitation && p.isBlockedLocked(from):
+			// A discard would make the peer invite again at once.
+		case kind == pairInvitation:
+			p.acceptInvitationLocked(from, id, isUrgent, body)
+		case kind != pairDiscard:
+			p.sendDiscardLocked(from, id)
+		}
+	})
+}
+
+// dispatchPayloadLocked holds the legal moves. Any other message is a duplicate or invalid.
+func (p *Pool) dispatchPayloadLocked(setup *pairSetup, kind byte, body []byte) {
+	type move struct {
+		isReceiver bool
+		state      setupState
+		kind       byte
+	}
+	switch (move{setup.isReceiver, setup.state, kind}) {
+	case move{false, setupDeferred, pairInvitation}:
+		p.awaitParentLocked(setup)
+	case move{false, setupAwaiting, pairInvitation}:
+		if setup.parent != nil {
+			p.awaitParentLocked(setup)
+		} else {
+			p.sendSetupMessageLocked(setup)
+		}
+	case move{false, setupReady, pairSetupResponse}:
+		p.sendSetupMessageLocked(setup)
+	case move{true, setupInvited, pairSetupRequest}:
+		p.answerSetupRequestLocked(setup, body)
+	case move{false, setupAwaiting, pairSetupResponse}:
+		p.finishSetupLocked(setup, body)
+	case move{true, setupAwaiting, pairSetupReady}:
+		p.completeSetupLocked(setup)
+	case move{false, setupReady, pairVOLERequest}:
+		p.submitVOLETaskLocked(setup, body, p.answerVOLERequests)
+	case move{true, setupReady, pairVOLEResponse}:
+		p.submitVOLETaskLocked(setup, body, p.finishVOLEs)
+	case move{setup.isReceiver, setup.state, pairDiscard}:
+		p.removeSetupLocked(setup)
+		p.supplyLeasesLocked(setup.peer)
+	}
+}
+
+func (p *Pool) findSetupLocked(peer seat.Index, id wire.SetupID) *pairSetup {
+	for _, setup := range p.links[peer].setups {
+		if setup.id == id {
+			return setup
+		}
+	}
+	return nil
+}
+
+func (p *Pool) addSetupLocked(setup *pairSetup) {
+	link := &p.links[setup.peer]
+	sameRole := slices.DeleteFunc(slices.Clone(link.setups), func(other *pairSetup) bool { return other.isReceiver != setup.isReceiver })
+	if len(sameRole) == maxSetupCount {
+		p.destroySetupsLocked(setup.peer, func(other *pairSetup) bool { return other == sameRole[0] })
+	}
+	setup.servedShards = map[uint32]bool{}
+	link.setups = append(link.setups, setup)
+}
+
+// destroySetupsLocked removes the selected setups and tells the peer.
+func (p *Pool) destroySetupsLocked(peer seat.Index, isSelected func(*pairSetup) bool) {
+	for _, setup := range slices.Clone(p.links[peer].setups) {
+		if isSelected(setup) {
+			p.removeSetupLocked(setup)
+			p.sendDiscardLocked(peer, setup.id)
+		}
+	}
+}
+
+func (p *Pool) destroySetupLocked(setup *pairSetup) {
+	p.destroySetupsLocked(setup.peer, func(other *pairSetup) bool { return other == setup })
+}
+
+// removeSetupLocked erases a setup and its unused VOLEs. A task that is using
+// the setup finishes first, and its result is dropped.
+func (p *Pool) removeSetupLocked(setup *pairSetup) {
+	link := &p.links[setup.peer]
+	link.setups = slices.DeleteFunc(link.setups, func(other *pairSetup) bool { return other == setup })
+	link.runner.jobs = slices.DeleteFunc(link.runner.jobs, func(job *setupJob) bool { return job.setup == setup })
+	if setup.pendingSender != nil && (link.runner.current == nil || link.runner.current.setup != setup) {
+		setup.pendingSender.Erase()
+	}
+	for _, output := range setup.received {
+		output.Erase()
+	}
+	for _, output := range setup.sent {
+		output.Erase()
+	}
+	setup.state, setup.received, setup.sent = setupDestroyed, nil, nil
+	p.addEffectLocked(func() { setup.serializer.RunTask(setup.eraseExtension) })
+	if reverse := setup.reverse; reverse != nil && reverse.state == setupDeferred {
+		p.destroySetupLocked(reverse)
+	}
+}
+
+func (s *pairSetup) eraseExtension() {
+	if s.receiver != nil {
+		s.receiver.Erase()
+	}
+	if s.sender != nil {
+		s.sender.Erase()
+	}
+	for _, pending := range s.pending {
+		pending.Erase()
+	}
+	s.pending = nil
+}
+
+// FailPeer follows a failed pairwise check. It destroys every setup with the
+// peer, in both directions, and aborts every session in which the peer signs.
+func (p *Pool) FailPeer(peer seat.Index, cause error) {
+	p.updateState(func() { p.failPeerLocked(peer, cause) })
+}
+
+func (p *Pool) failPeerLocked(peer seat.Index, cause error) {
+	p.addEffectLocked(func() { p.host.FlagSigners(seat.NewSet(peer), cause.Error()) })
+	link := &p.links[peer]
+	if now := p.host.Scheduler.Now(); link.failuresExpireAt.Before(now) {
+		link.failuresExpireAt = now
+	}
+	link.failuresExpireAt = link.failuresExpireAt.Add(failureInterval)
+	p.destroySetupsLocked(peer, func(*pairSetup) bool { return true })
+	p.revokeLeasesLocked(seat.NewSet(peer), func(lease *Lease) bool { return lease.Peers.Has(peer) })
+}
+
+// isBlockedLocked reports whether a peer has failed too many checks to get a new setup.
+func (p *Pool) isBlockedLocked(peer seat.Index) bool {
+	expiryTime := p.links[peer].failuresExpireAt
+	return !expiryTime.IsZero() && expiryTime.Sub(p.host.Scheduler.Now()) > (maxFailureBurst-1)*failureInterval
+}
+
+// EraseSecrets erases all setups and VOLEs, and ends the pool.
+func (p *Pool) EraseSecrets() {
+	p.updateState(func() {
+		p.isClosed = true
+		p.stopPreparingLocked()
+		for peer := range p.getPeers().All() {
+			for link := &p.links[peer]; len(link.setups) > 0; {
+				p.removeSetupLocked(link.setups[0])
+			}
+		}
+	})
+	for peer := range p.getPeers().All() {
+		p.drainSetupJob(peer)
+	}
+}

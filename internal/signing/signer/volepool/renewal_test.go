@@ -1,0 +1,172 @@
+package volepool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// In the pair of these two seats, the target is the parent's receiver.
+var testPair = seat.NewSet(targetSeat, corruptSeat)
+
+const plainResponseSize = pairHeaderSize + requestEchoSize + softspoken.SetupResponseSize
+
+func isPairMessage(e *signingtest.Envelope, kind byte) bool {
+	return e.Kind == wire.KindPairwise && e.Scheme == keyid.ECDSA && e.Payload[0] == kind
+}
+
+// renewSetups runs a prepared refresh, and returns the number of base OT batches.
+func renewSetups(g *signingtest.Group, members seat.Set) (batchCount int) {
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if isPairMessage(e, pairSetupRequest) {
+			batchCount++
+		}
+		return true
+	}
+	g.PrepareShard(signingtest.ECDSAShard, members)
+	g.AdvanceTime(time.Second)
+	g.RefreshShard(keyid.ECDSA, members)
+	g.AdvanceTime(time.Second)
+	g.Intercept = nil
+	return batchCount
+}
+
+func TestECDSARenewalRunsBaseOTsOncePerPair(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	require.Equal(t, 21, renewSetups(g, seat.Full))
+	require.Len(t, listReadySetups(g, seat.Full, seat.Full), 2*42)
+	require.Equal(t, signingtest.ECDSALatency, g.RequireECDSA(0).Latency)
+	require.Zero(t, g.CountFaults())
+}
+
+func TestECDSAIdleGroupStopsRenewing(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	for range 2 {
+		require.Equal(t, 6, renewSetups(g, signingtest.FirstSigners))
+		g.AdvanceTime(idleTimeout)
+		oldSetups := listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)
+		require.Zero(t, renewSetups(g, signingtest.FirstSigners))
+
+		g.Intercept = func(e *signingtest.Envelope) bool {
+			id, isFound := readNamedVOLE(e)
+			require.False(t, isFound && slices.ContainsFunc(oldSetups, func(setup *pairSetup) bool { return setup.id == id.Setup }))
+			return true
+		}
+		require.Less(t, g.RequireECDSA(0).Latency, 10*signingtest.RoundTripTime)
+		requireECDSAIdle(g)
+		requireErased(t, oldSetups)
+	}
+}
+
+// A parent's secrets reveal those of its reverse setup, so it must not outlive an epoch that either has served.
+func TestECDSAParentIsErasedWithItsReverseSetup(t *testing.T) {
+	for _, sender := range []seat.Index{targetSeat, corruptSeat} {
+		g := newECDSAGroup(t, 1, testPair)
+		require.Equal(t, 1, renewSetups(g, testPair))
+		peer := signingtest.GetFirstSeat(testPair.Without(sender))
+		setups := listReadySetups(g, seat.NewSet(sender), seat.NewSet(peer))
+		require.Len(t, setups, 2)
+		used := setups[slices.IndexFunc(setups, func(setup *pairSetup) bool { return !setup.isReceiver })]
+		require.NotNil(t, getPool(g, sender).TakeSenderOutput(&Lease{Shard: signingtest.ECDSAShard}, peer, wire.VOLEID{Setup: used.id, Sequence: used.sent[0].Sequence}))
+		g.RefreshShard(keyid.ECDSA, seat.NewSet(sender))
+		requireErased(t, setups)
+	}
+}
+
+func TestECDSASessionRecoversEachLostRenewalMessage(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	for _, from := range []seat.Index{targetSeat, corruptSeat} {
+		for kind := byte(pairInvitation); kind <= pairSetupReady; kind++ {
+			g.Intercept = func(e *signingtest.Envelope) bool {
+				return e.From != from || !testPair.Has(e.To) || !isPairMessage(e, kind)
+			}
+			g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
+			g.AdvanceTime(time.Second)
+			g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
+			g.Intercept = nil
+			require.Less(t, g.RequireECDSA(2).Latency, 10*signingtest.RoundTripTime, "kind %d from seat %d", kind, from)
+		}
+	}
+	require.Zero(t, g.CountFaults())
+	requireECDSAIdle(g)
+}
+
+func TestECDSAAlteredReverseRequestErasesBothDirections(t *testing.T) {
+	// The offsets are in the ID, the sequence number, the corrections and the proof.
+	idSize := len(wire.SetupID{})
+	for _, offset := range []int{0, idSize + 6, idSize + 8, idSize + voleVariant.GetRequestSize() - 1} {
+		g := newECDSAGroup(t, 1, testPair)
+		var affected []*pairSetup
+		g.Intercept = func(e *signingtest.Envelope) bool {
+			if isPairMessage(e, pairSetupResponse) && len(e.Payload) > plainResponseSize && affected == nil {
+				e.Payload[plainResponseSize+offset] ^= 1
+				affected = slices.Clone(getPool(g, e.To).links[e.From].setups)
+			}
+			return true
+		}
+		g.PrepareShard(signingtest.ECDSAShard, testPair)
+		g.AdvanceTime(time.Second)
+		require.Len(t, affected, 4)
+		if offset == 0 {
+			require.Len(t, listReadySetups(g, testPair, testPair), 6, "only the parent completes")
+		} else {
+			requireErased(t, affected)
+			require.Equal(t, 1, g.CountFaults())
+		}
+	}
+}
+
+func TestECDSAOversizedVOLERequestIsAFault(t *testing.T) {
+	g := newECDSAGroup(t, 1, testPair)
+	setups := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
+	sender := setups[slices.IndexFunc(setups, func(setup *pairSetup) bool { return !setup.isReceiver })]
+	body := make([]byte, (voleBatchSize+1)*voleVariant.GetRequestSize())
+	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(appendPairHeader(nil, pairVOLERequest, sender.id, false), body...))
+	g.AdvanceTime(0)
+	requireErased(t, setups)
+}
+
+// The corrupt seat alters every setup response, so that check 1 fails, and invites again.
+func TestECDSASetupsAfterFailedChecksAreRateLimited(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	change := alteration{"Proof", wire.KindPairwise, pairSetupResponse, plainResponseSize - 32, true}
+	pool := getPool(g, corruptSeat)
+	failChecks := func(count int) int {
+		g.Intercept = func(e *signingtest.Envelope) bool { change.alterMessage(e); return true }
+		for range count {
+			pool.updateState(func() { pool.invitePeerLocked(targetSeat, pool.getActiveScopeLocked(), true) })
+			g.AdvanceTime(50 * time.Millisecond)
+		}
+		g.Intercept = nil
+		return int(g.Services[targetSeat].Coordinator.Counters.Faults[corruptSeat].Load())
+	}
+	require.Equal(t, maxFailureBurst, failChecks(maxFailureBurst+10))
+	require.Error(t, g.AwaitOutcome(g.StartRequest(targetSeat, g.NewRequest(keyid.ECDSA, 0))).Err)
+	g.AdvanceTime(failureInterval)
+	require.Equal(t, maxFailureBurst+1, failChecks(10))
+	g.AdvanceTime(failureInterval)
+	g.RequireECDSA(targetSeat)
+}
+
+func TestECDSASignsWithRecycledPayloads(t *testing.T) {
+	g := signingtest.NewECDSAGroup(t, 1, signingtest.FirstSigners, RegisterECDSA, func(g *signingtest.Group) {
+		g.Configure = func(config *signing.Config) {
+			send := config.Send
+			config.RecyclesPayloads = true
+			config.Send = func(to seat.Index, payload []byte) bool { return send(to, slices.Clone(payload)) }
+		}
+	})
+	for range 2 * poolDepth {
+		require.Equal(t, signingtest.ECDSALatency, g.RequireECDSA(0).Latency)
+	}
+	require.Zero(t, g.CountFaults())
+}

@@ -1,0 +1,153 @@
+package volepool
+
+import (
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
+)
+
+const (
+	// sliceStepCount steps between two calls of a job's yield take about half a millisecond.
+	sliceStepCount = 12
+	// slicePause separates the slices of a peer's setups while no session waits.
+	// Renewing all setups then takes a third of one core for 0.4 s.
+	slicePause = 6 * time.Millisecond
+	// deferredSlicePause applies while other peers' jobs have priority. It is
+	// finite, so that a corrupt peer's invitations cannot starve the others.
+	deferredSlicePause = 16 * time.Millisecond
+)
+
+// setupJob is the base OT computation for one setup message. It takes 2 to 15
+// ms, so it runs as a coroutine, in slices between which other signing tasks run.
+type setupJob struct {
+	setup *pairSetup
+	// compute runs without the mutex, and returns the function that stores its result under it.
+	compute     func(yield func()) (storeLocked func())
+	storeLocked func()
+	runSlice    func() (struct{}, bool)
+}
+
+// setupRunner runs one peer's jobs, one at a time.
+type setupRunner struct {
+	// sliceMutex is held during a slice, and taken before Pool.mutex.
+	sliceMutex sync.Mutex
+
+	// These fields are guarded by Pool.mutex.
+	jobs        []*setupJob
+	current     *setupJob
+	isScheduled bool
+	// pauseTimer is set during a pause between slices.
+	pauseTimer scheduler.Timer
+}
+
+func (p *Pool) queueSetupJobLocked(setup *pairSetup, compute func(yield func()) (storeLocked func())) {
+	setup.state = setupComputing
+	runner := &p.links[setup.peer].runner
+	runner.jobs = append(runner.jobs, &setupJob{setup: setup, compute: compute})
+	if !runner.isScheduled {
+		p.scheduleSliceLocked(setup.peer)
+	}
+}
+
+func (p *Pool) scheduleSliceLocked(peer seat.Index) {
+	runner := &p.links[peer].runner
+	runner.isScheduled = runner.current != nil || len(runner.jobs) > 0
+	if !runner.isScheduled || p.isClosed {
+		return
+	}
+	pause := deferredSlicePause
+	switch priorityPeers := p.selectPriorityPeersLocked(); {
+	case priorityPeers.Has(peer):
+		p.addEffectLocked(func() { p.submitSlice(peer) })
+		return
+	case priorityPeers == 0:
+		pause = slicePause
+	}
+	runner.pauseTimer = p.host.Scheduler.AfterFunc(pause, func() { p.submitSlice(peer) })
+}
+
+func (p *Pool) submitSlice(peer seat.Index) {
+	p.host.Scheduler.Submit(func() { p.runSetupSlice(peer) })
+}
+
+// resumePriorityRunnersLocked ends the pause of each runner that has gained priority.
+func (p *Pool) resumePriorityRunnersLocked() {
+	paused := p.getPeers().Filter(func(peer seat.Index) bool { return p.links[peer].runner.pauseTimer != nil })
+	if paused == 0 {
+		return
+	}
+	for peer := range (paused & p.selectPriorityPeersLocked()).All() {
+		runner := &p.links[peer].runner
+		if runner.pauseTimer.Stop() {
+			p.addEffectLocked(func() { p.submitSlice(peer) })
+		}
+		runner.pauseTimer = nil
+	}
+}
+
+// selectPriorityPeersLocked returns the peers whose jobs run without pauses. It
+// favours the oldest session: hedged attempts would otherwise share the
+// processor among all setups, and none would finish in time.
+func (p *Pool) selectPriorityPeersLocked() seat.Set {
+	urgent := p.getPeers().Filter(func(peer seat.Index) bool {
+		return slices.ContainsFunc(p.links[peer].setups, func(setup *pairSetup) bool {
+			return setup.isUrgent && setup.state == setupComputing
+		})
+	})
+	for _, lease := range p.leases {
+		if urgent&lease.Peers != 0 {
+			return urgent & lease.Peers
+		}
+	}
+	return urgent
+}
+
+func (p *Pool) runSetupSlice(peer seat.Index) {
+	runner := &p.links[peer].runner
+	runner.sliceMutex.Lock()
+	p.mutex.Lock()
+	if runner.current == nil && len(runner.jobs) > 0 {
+		runner.current, runner.jobs = runner.jobs[0], runner.jobs[1:]
+	}
+	job := runner.current
+	runner.pauseTimer = nil
+	p.mutex.Unlock()
+	isFinished := job != nil && !job.resumeJob()
+	p.updateState(func() {
+		if isFinished {
+			runner.current = nil
+			job.storeLocked()
+		}
+		p.scheduleSliceLocked(peer)
+		runner.sliceMutex.Unlock()
+	})
+}
+
+// drainSetupJob ends the coroutine of a closed pool, which erases its result.
+func (p *Pool) drainSetupJob(peer seat.Index) {
+	for isRunning := true; isRunning; {
+		p.runSetupSlice(peer)
+		p.updateState(func() { isRunning = p.links[peer].runner.current != nil })
+	}
+}
+
+// resumeJob runs one slice, and reports whether the job needs another.
+func (j *setupJob) resumeJob() bool {
+	if j.runSlice == nil {
+		// Every job runs to its end, so the coroutine needs no stop function.
+		j.runSlice, _ = iter.Pull(func(yield func(struct{}) bool) {
+			stepCount := 0
+			j.storeLocked = j.compute(func() {
+				if stepCount++; stepCount%sliceStepCount == 0 {
+					yield(struct{}{})
+				}
+			})
+		})
+	}
+	_, isRunning := j.runSlice()
+	return isRunning
+}

@@ -1,0 +1,208 @@
+// Package wire defines the messages between a coordinator and its signers, and
+// the values that both derive from them.
+//
+// Integers are big endian. A field marked * has a uvarint length before it, and
+// one marked ... takes the rest of the message. The request is the CBOR encoding
+// of auth.Request, as in the log.
+//
+//	header                  | version 1 | kind 1 | scheme 1 |
+//	start                   | attempt 8 | epoch 8 | signers 1 | flags 1 | request * | payload ... |
+//	reply                   | attempt 8 | epoch 8 | status 1 | key record * | payload * | trailer ... |
+//	round                   | attempt 8 | origin 1 | binding 32, if the origin is a client | payload ... |
+//	cancel, stall query     | attempt 8 |
+//	stall report            | missing peers 1 |
+//	offer request           | count 1 |
+//	offer, pairwise         | payload ... |
+//
+// The other kinds have only the header. No message names its sender: that comes
+// from the authenticated connection.
+package wire
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const version = 3
+
+// MaxPayloadSize bounds every encoded message.
+const MaxPayloadSize = 1 << 20
+
+// The bits of a start's flags.
+const (
+	flagNeedsKey = 1 << iota
+	flagAllowsLaterEpoch
+)
+
+// Kind is the type of a Message.
+type Kind uint8
+
+const (
+	// KindStart asks a signer to run a session.
+	KindStart Kind = iota + 1
+	// KindReply is a signer's answer to the coordinator.
+	KindReply
+	// KindRound goes from signer to signer.
+	KindRound
+	// KindCancel ends a session that has rounds.
+	KindCancel
+	// KindPairwise goes from signer to signer, outside any session.
+	KindPairwise
+	// KindOfferRequest asks a signer for a KindOffer, or else a KindOfferRefusal.
+	KindOfferRequest
+	// KindOffer gives a coordinator values that it needs before it can start an attempt.
+	KindOffer
+	KindOfferRefusal
+	// KindProbe asks a silent member for a KindProbeReply.
+	KindProbe
+	KindProbeReply
+	// KindStallQuery asks a signer of a late attempt for a KindStallReport, which
+	// names the signers from which its session has had no round.
+	KindStallQuery
+	KindStallReport
+)
+
+// IsForCoordinator reports whether a coordinator handles the kind. A signer handles the others.
+func (k Kind) IsForCoordinator() bool {
+	return k == KindReply || k == KindOffer || k == KindOfferRefusal || k == KindProbeReply || k == KindStallReport
+}
+
+// Status is a signer's answer. All but StatusAccepted end its session.
+type Status uint8
+
+const (
+	// StatusAccepted reports that a session with rounds has begun.
+	StatusAccepted Status = iota
+	// StatusSigned carries the signer's output.
+	StatusSigned
+	// StatusDenied carries "code message" of an API error.
+	StatusDenied
+	// StatusAhead and StatusBehind name the signer's epoch, which is not the pinned one.
+	StatusAhead
+	StatusBehind
+	// StatusRetry reports a nonce or setup that is spent, unknown or of the wrong
+	// generation. Another attempt with the same signer should succeed.
+	StatusRetry
+	// StatusUnavailable reports a member that is not serving or has no share.
+	StatusUnavailable
+	StatusOverloaded
+	// StatusAborted reports a failed check, and carries the set of suspected seats.
+	StatusAborted
+	StatusCount
+)
+
+// StatusNames holds the metric label of each Status.
+var StatusNames = [StatusCount]string{
+	"accepted", "signed", "denied", "ahead", "behind", "retry", "unavailable", "overloaded", "aborted",
+}
+
+// Message is the union of all kinds. Decoded slices alias the input.
+type Message struct {
+	Kind      Kind
+	Scheme    keyid.Scheme
+	AttemptID uint64
+	Epoch     uint64
+	Payload   []byte
+
+	Signers seat.Set
+	// NeedsKey asks for KeyRecord, because the coordinator does not know the key.
+	NeedsKey bool
+	// AllowsLaterEpoch lets a signer that is ahead of epoch use its own. It
+	// applies only to a protocol without rounds.
+	AllowsLaterEpoch bool
+	Request          *auth.Request
+
+	Status Status
+	// KeyRecord is the chain code followed by the compressed public key.
+	KeyRecord []byte
+	// Trailer is a KindOffer payload that saves a message of its own.
+	Trailer []byte
+
+	// Origin and Binding name the session of a round, together with AttemptID.
+	Origin  Origin
+	Binding SessionBinding
+}
+
+func (m *Message) encodeFlags() (flags byte) {
+	if m.NeedsKey {
+		flags |= flagNeedsKey
+	}
+	if m.AllowsLaterEpoch {
+		flags |= flagAllowsLaterEpoch
+	}
+	return flags
+}
+
+// Encode returns the message in a new buffer.
+func (m *Message) Encode() []byte {
+	var request []byte
+	if m.Kind == KindStart {
+		request = codec.Marshal(m.Request)
+	}
+	size := 48 + len(request) + len(m.Payload) + len(m.KeyRecord) + len(m.Trailer)
+	data := append(make([]byte, 0, size), version, byte(m.Kind), byte(m.Scheme))
+	switch m.Kind {
+	case KindStart:
+		data = AppendUint64s(data, m.AttemptID, m.Epoch)
+		data = appendField(append(data, byte(m.Signers), m.encodeFlags()), request)
+	case KindReply:
+		data = append(AppendUint64s(data, m.AttemptID, m.Epoch), byte(m.Status))
+		return append(appendField(appendField(data, m.KeyRecord), m.Payload), m.Trailer...)
+	case KindRound:
+		data = append(AppendUint64s(data, m.AttemptID), byte(m.Origin))
+		if m.Origin == OriginClient {
+			data = append(data, m.Binding[:]...)
+		}
+	case KindCancel, KindStallQuery:
+		data = AppendUint64s(data, m.AttemptID)
+	}
+	return append(data, m.Payload...)
+}
+
+// Decode reports whether data is a well-formed message.
+func (m *Message) Decode(data []byte) bool {
+	r := Reader{Data: data}
+	if len(data) > MaxPayloadSize || r.ReadUint8() != version {
+		return false
+	}
+	m.Kind, m.Scheme = Kind(r.ReadUint8()), keyid.Scheme(r.ReadUint8())
+	switch m.Kind {
+	case KindStart:
+		m.AttemptID, m.Epoch = r.ReadUint64(), r.ReadUint64()
+		m.Signers = seat.Set(r.ReadUint8())
+		flags := r.ReadUint8()
+		m.NeedsKey, m.AllowsLaterEpoch = flags&flagNeedsKey != 0, flags&flagAllowsLaterEpoch != 0
+		m.Request = new(auth.Request)
+		r.requireTrue(codec.Unmarshal(r.readField(), m.Request) == nil && m.Request.Operation == auth.Sign && m.Request.KeyID.Scheme == m.Scheme)
+		m.Payload = r.ReadRest()
+		r.requireTrue(flags == m.encodeFlags() && m.Signers.IsValid() && m.Signers.GetSize() == seat.Threshold)
+	case KindReply:
+		m.AttemptID, m.Epoch, m.Status = r.ReadUint64(), r.ReadUint64(), Status(r.ReadUint8())
+		m.KeyRecord, m.Payload, m.Trailer = r.readField(), r.readField(), r.ReadRest()
+		r.requireTrue(m.Status < StatusCount)
+	case KindRound:
+		m.AttemptID, m.Origin = r.ReadUint64(), Origin(r.ReadUint8())
+		if m.Origin == OriginClient {
+			copy(m.Binding[:], r.ReadBytes(len(m.Binding)))
+		}
+		m.Payload = r.ReadRest()
+		r.requireTrue(m.Origin <= OriginClient)
+	case KindCancel, KindStallQuery:
+		m.AttemptID = r.ReadUint64()
+	case KindOfferRequest:
+		m.Payload = r.ReadBytes(1)
+		r.requireTrue(len(m.Payload) == 1 && m.Payload[0] >= 1 && m.Payload[0] <= MaxOfferCount)
+	case KindStallReport:
+		m.Payload = r.ReadBytes(1)
+	case KindPairwise, KindOffer:
+		m.Payload = r.ReadRest()
+	case KindProbe, KindProbeReply:
+		return r.IsComplete()
+	case KindOfferRefusal:
+	default:
+		return false
+	}
+	return r.IsComplete() && m.Scheme.IsValid()
+}

@@ -1,0 +1,61 @@
+package wire_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+func TestMessagesRoundTrip(t *testing.T) {
+	for _, expected := range signingtest.ListSampleMessages() {
+		var decoded wire.Message
+		data := expected.Encode()
+		require.True(t, decoded.Decode(data))
+		require.Equal(t, expected, decoded)
+		restSize := len(expected.Payload)
+		if expected.Kind == wire.KindReply {
+			restSize = len(expected.Trailer)
+		}
+		for size := range len(data) - restSize {
+			require.False(t, new(wire.Message).Decode(data[:size]), "kind %d truncated to %d bytes", expected.Kind, size)
+		}
+		data[0]++
+		require.False(t, new(wire.Message).Decode(data), "another version")
+	}
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	for _, sample := range signingtest.ListSampleMessages() {
+		f.Add(sample.Encode())
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var decoded wire.Message
+		if decoded.Decode(data) {
+			var again wire.Message
+			require.True(t, again.Decode(decoded.Encode()))
+			require.Equal(t, decoded.Encode(), again.Encode())
+		}
+	})
+}
+
+func TestOnlyPairwisePayloadsArePrecomputation(t *testing.T) {
+	require.True(t, wire.IsPrecomputation((&wire.Message{Kind: wire.KindPairwise, Scheme: keyid.ECDSA}).Encode()))
+	require.False(t, wire.IsPrecomputation((&wire.Message{Kind: wire.KindRound, Scheme: keyid.ECDSA}).Encode()))
+	require.False(t, wire.IsPrecomputation((&wire.Message{Kind: wire.KindOffer, Scheme: keyid.Ed25519}).Encode()))
+}
+
+func TestStartCarriesOnlyASignRequestOfItsScheme(t *testing.T) {
+	for _, alter := range []func(*wire.Message){
+		func(m *wire.Message) { m.Request.Operation = auth.DisableKey },
+		func(m *wire.Message) { m.Scheme = keyid.ECDSA },
+	} {
+		start := signingtest.ListSampleMessages()[0]
+		alter(&start)
+		require.False(t, new(wire.Message).Decode(start.Encode()))
+	}
+}
