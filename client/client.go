@@ -25,7 +25,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
+	"github.com/dilmun-keyvault/dilmun/internal/network/direct/dialer"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
@@ -82,7 +82,7 @@ type session struct {
 	credentialKey ed25519.PrivateKey
 	seeds         []Seed
 	router        *routing.Router
-	direct        *direct.Pool
+	direct        *dialer.Pool
 	topology      atomic.Pointer[topology.Signed]
 	follower      *routing.TopologyFollower
 	// rosters maps a group number to its *rosterCache.
@@ -109,7 +109,7 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 		Roots: roots, Dialer: options.Dialer, Protocol: options.Protocol,
 		GetTopology: c.topology.Load, OnTopologyVersion: c.follower.ObserveVersion,
 	})
-	c.direct = direct.NewPool(direct.PoolConfig{
+	c.direct = dialer.NewPool(dialer.Config{
 		Roots: roots, Dialer: options.Dialer, CredentialID: c.credentialID, CredentialKey: c.credentialKey, GetTopology: c.topology.Load,
 		OnTopologyVersion: func(node int, version uint64) { c.follower.ObserveVersion(c.router.GetNode(node), version) },
 	})

@@ -19,7 +19,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
-	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 )
 
 // SignOptions are the optional parameters of Sign.
@@ -89,7 +89,7 @@ type pendingSignature struct {
 	request   *auth.Request
 	startTime time.Time
 	// call is nil unless the client coordinates.
-	call *signing.Call
+	call *coordinator.Call
 }
 
 // startSignature asks the signers if 4 are connected. Otherwise wait uses a
@@ -108,7 +108,7 @@ func (p pendingSignature) waitForSignature(ctx context.Context) (*Signature, err
 		return c.signThroughMember(ctx, *p.request, c.options.Timeout)
 	}
 	callCtx := ctx
-	if c.options.Timeout < signing.ClientRequestTimeout {
+	if c.options.Timeout < coordinator.ClientRequestTimeout {
 		var cancel context.CancelFunc
 		callCtx, cancel = context.WithDeadline(ctx, p.startTime.Add(c.options.Timeout))
 		defer cancel()
@@ -128,7 +128,7 @@ func (p pendingSignature) waitForSignature(ctx context.Context) (*Signature, err
 		p.request.KeyID.Group, c.options.Timeout)
 }
 
-func newSignature(id keyid.ID, result *signing.Result) *Signature {
+func newSignature(id keyid.ID, result *coordinator.Result) *Signature {
 	signature := &Signature{
 		Scheme: id.Scheme, Bytes: result.Signature, RecoveryID: result.RecoveryID,
 		PublicKey: result.PublicKey, Epoch: result.Epoch, Signers: make([]int, 0, seat.Threshold),

@@ -24,10 +24,14 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
+	directserver "github.com/dilmun-keyvault/dilmun/internal/network/direct/server"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/node/audit"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/ecdsa"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 // node holds the parts of a running server. All fields are set before any goroutine starts.
@@ -45,7 +49,7 @@ type node struct {
 	ring      *keyring.Ring
 	transport *transport.Transport
 	signing   *signing.Service
-	direct    *direct.Server
+	direct    *directserver.Server
 	driver    *driver
 	// audit is nil if the audit log is disabled.
 	audit *audit.Log
@@ -115,7 +119,7 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 		IsAuthorized: n.ring.IsPeerAuthorized, Receive: n.dispatchMessage, Logger: logger,
 	})
 	n.signing = n.newSigningService()
-	n.direct = direct.NewServer(direct.ServerConfig{Node: config.Node, GetTopology: n.topology.Load, Signing: n.signing, Registerer: n.registry})
+	n.direct = directserver.New(directserver.Config{Node: config.Node, GetTopology: n.topology.Load, Signer: n.signing.Signer, Registerer: n.registry})
 	n.registerMetrics()
 	return n, nil
 }
@@ -135,12 +139,12 @@ func (n *node) newSigningService() *signing.Service {
 		})
 		config.Audit = n.audit.AppendRecord
 	}
-	return signing.New(config)
+	return signing.New(config, schnorr.Register, ecdsa.Register)
 }
 
 func (n *node) sendSigningPayload(to seat.Index, payload []byte) bool {
 	channel := transport.Signing
-	if signing.IsPrecomputation(payload) {
+	if wire.IsPrecomputation(payload) {
 		channel = transport.Precomputation
 	}
 	return n.transport.Send(channel, to, payload)
@@ -163,8 +167,8 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	defer apiListener.Close()
 	server := apiserver.New(apiserver.Config{
-		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: n.direct, Roots: n.identity.GetRoots(),
-		GetSignerTotals: n.signing.GetSignerTotals, Dialer: n.dialer, Logger: n.logger, Registerer: n.registry,
+		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: &direct.Server{Protocol: n.direct}, Roots: n.identity.GetRoots(),
+		GetSignerTotals: n.signing.Signer.GetSignerTotals, Dialer: n.dialer, Logger: n.logger, Registerer: n.registry,
 	})
 	tasks, ctx := errgroup.WithContext(ctx)
 	if n.config.AdminListen != "" {

@@ -20,12 +20,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 )
 
 var (
 	discardLogger = slog.New(slog.DiscardHandler)
 	testRecord    = signing.AuditRecord{
-		CredentialID: "wallet", RequestID: "r\n1", MessageHash: sha256.Sum256([]byte("abc")), Epoch: 9, Coordinator: 2, Outcome: signing.OutcomeSigned,
+		CredentialID: "wallet", RequestID: "r\n1", MessageHash: sha256.Sum256([]byte("abc")), Epoch: 9, Coordinator: 2, Outcome: signer.OutcomeSigned,
 		KeyID: keyid.New(1, 2, 3, keyid.Ed25519, make([]byte, 32)),
 	}
 )

@@ -6,8 +6,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/signing"
 )
 
 const formatVersion = 2
@@ -49,9 +49,13 @@ func newSignLine(r *signRecord) signLine {
 	line := signLine{
 		header: newHeader(eventSign, r.time), Credential: r.CredentialID, RequestID: r.RequestID, KeyID: r.KeyID.String(),
 		MessageSHA256: hex.EncodeToString(r.MessageHash[:]), Epoch: r.Epoch, Coordinator: -1, Outcome: r.Outcome,
+		Taproot: r.Taproot, MerkleRoot: hex.EncodeToString(r.MerkleRoot),
 	}
-	if r.Coordinator != signing.ClientSeat {
-		line.Coordinator = topology.GetNodeNumber(r.KeyID.Group, r.Coordinator)
+	if len(r.Path) > 0 {
+		line.Path = bip32.FormatPath(r.Path)
+	}
+	if member, isMember := r.Coordinator.GetSeat(); isMember {
+		line.Coordinator = topology.GetNodeNumber(r.KeyID.Group, member)
 	}
 	return line
 }

@@ -37,7 +37,7 @@ type Call struct {
 	Latency time.Duration
 
 	group *Group
-	// seat answers the request. It is signing.ClientSeat in a direct call.
+	// seat answers the request. It is clientSeat in a direct call.
 	seat      seat.Index
 	startedAt time.Duration
 	// savedIndex and savedEpoch are what 4 members had acknowledged at startedAt.

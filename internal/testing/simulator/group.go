@@ -25,7 +25,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/eventqueue"
 )
 
@@ -74,7 +74,7 @@ type Group struct {
 	// machines holds, per seat, every node that claims it.
 	machines     [seat.Count][]*Node
 	checker      *checker
-	coordinator  *signing.Coordinator
+	coordinator  *coordinator.Coordinator
 	requestCount int
 	logOutput    io.Writer
 }

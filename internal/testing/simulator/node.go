@@ -16,6 +16,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/ecdsa"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv/memkv"
@@ -79,7 +81,7 @@ func (n *Node) StartWithTopology(signed *topology.Signed) {
 	n.Signing = signing.New(signing.Config{
 		Seat: n.Seat, Ring: n.Ring, Scheduler: p, Send: p.sendSigning, Logger: slog.New(markHandler{n}),
 		GetTopology: func() *topology.Topology { return n.topology.Topology },
-	})
+	}, schnorr.Register, ecdsa.Register)
 	p.loop = eventloop.New(eventloop.Config{
 		GetUptime: p.GetUptime, OnFailure: p.handleStorageError, ReopenInterval: eventloop.ReopenInterval,
 		OpenMember: func() (eventloop.Member, error) {

@@ -5,12 +5,13 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/eventqueue"
 )
 
 // process is one boot of a node. It implements member.Clock, member.Network and
-// signing.Scheduler. Its tasks wait during a pause, and are dropped after a crash.
+// scheduler.Scheduler. Its tasks wait during a pause, and are dropped after a crash.
 type process struct {
 	node               *Node
 	startedAt          time.Duration
@@ -25,7 +26,7 @@ type process struct {
 	// busyFlushCount counts the consecutive flushes that reported more work.
 	busyFlushCount int
 	// client is the connection of the coordinating client, or nil.
-	client *signing.Client
+	client *signer.Client
 	calls  []*Call
 }
 
@@ -53,7 +54,7 @@ func (p *process) Submit(task func())       { p.AfterFunc(0, task) }
 // service measures intervals with the monotonic reading of a real clock.
 func (p *process) Now() time.Time { return p.node.group.GetWallTime().Add(p.initialClockOffset) }
 
-func (p *process) AfterFunc(delay time.Duration, task func()) signing.Timer {
+func (p *process) AfterFunc(delay time.Duration, task func()) scheduler.Timer {
 	// The timer is separate from the event, so that it can be stopped while it waits in the backlog.
 	timer := eventqueue.NewTimer(task)
 	p.node.group.ScheduleTask(delay, func() { p.runTask(timer.RunTask) })

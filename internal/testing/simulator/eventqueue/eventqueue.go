@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Event is a scheduled task. It implements signing.Timer.
+// Event is a scheduled task. It implements scheduler.Timer.
 type Event struct {
 	Time   time.Duration
 	serial uint64
