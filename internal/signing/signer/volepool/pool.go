@@ -146,10 +146,10 @@ func New(host *signer.Signer) *Pool {
 		host: host, bootID: wire.GenerateID(),
 		generationState: generationState{shardGenerations: map[uint32]uint64{}},
 		setups: factory.NewCounter(prometheus.CounterOpts{
-			Name: "dilmun_signing_setups_total", Help: "Directed OT setups that this member has completed.",
+			Name: "dilmun_signing_ecdsa_setups_total", Help: "Directed OT setups that this member has completed.",
 		}),
 		voleWaits: factory.NewCounter(prometheus.CounterOpts{
-			Name: "dilmun_signing_waits_total", Help: "ECDSA sessions that waited for a VOLE or an OT setup.",
+			Name: "dilmun_signing_ecdsa_waits_total", Help: "ECDSA sessions that waited for a VOLE or an OT setup.",
 		}),
 	}
 }
