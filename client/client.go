@@ -92,6 +92,9 @@ type session struct {
 // New returns a client for the cluster in profile. It uses the network only if
 // the profile has no topology file.
 func New(ctx context.Context, profile *Profile, options Options) (*Client, error) {
+	if err := validateConfiguration(profile, options); err != nil {
+		return nil, err
+	}
 	options.Timeout = cmp.Or(options.Timeout, routing.DefaultQuorumTimeout)
 	c := &Client{session: &session{options: options, credentialID: profile.CredentialID, seeds: profile.Seeds}}
 	if err := c.operatorKey.UnmarshalText([]byte(profile.OperatorPublicKey)); err != nil {
@@ -120,10 +123,12 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 	return c, nil
 }
 
-// Close releases the connections. A client that has signed keeps them open until then.
+// Close closes the connections. The calls in flight and all later ones fail with
+// CodeInvalidArgument, also those of a result of WithNode. A change in flight may still take effect.
 func (c *Client) Close() {
-	c.direct.Close()
+	// The router is first, so that a failed direct signature finds no fallback.
 	c.router.Close()
+	c.direct.Close()
 }
 
 // WithNode returns a client that sends its requests to one node only, without
@@ -163,6 +168,9 @@ func (c *Client) signRequest(request *auth.Request) {
 
 // completeRequest is authorize without the credential's signature.
 func (c *Client) completeRequest(request *auth.Request, owner crypto.Signer) error {
+	if err := c.router.CheckOpen(); err != nil {
+		return err
+	}
 	if request.RequestID == "" {
 		request.RequestID = rand.Text()
 	}
@@ -170,10 +178,11 @@ func (c *Client) completeRequest(request *auth.Request, owner crypto.Signer) err
 		return err
 	}
 	request.CredentialID, request.ExpiresAtMS = c.credentialID, time.Now().Add(requestLifetime).UnixMilli()
-	if owner != nil {
-		if err := request.SignAsOwner(c.topology.Load().ClusterID, owner); err != nil {
-			return fmt.Errorf("the owner key did not sign the request: %w", err)
-		}
+	if publicKey, err := getSignerOwner(owner); err != nil || len(publicKey) == 0 {
+		return err
+	}
+	if err := request.SignAsOwner(c.topology.Load().ClusterID, owner); err != nil {
+		return fmt.Errorf("the owner key did not sign the request: %w", err)
 	}
 	return nil
 }

@@ -117,10 +117,13 @@ type Derivation struct {
 	MerkleRoot []byte
 }
 
-// checkChainCode refuses to derive from a chain code that one server chose:
-// nobody could sign for the resulting addresses.
-func (k *Key) checkChainCode(isUsed bool) error {
-	if isUsed && !k.IsConfirmed {
+// checkDerivable refuses to derive from a Key that the SDK did not make, or from a chain
+// code that one server chose: nobody could sign for the resulting addresses.
+func (k *Key) checkDerivable(usesChainCode bool) error {
+	if k == nil || len(k.root.PublicKey) == 0 {
+		return apierror.New(apierror.InvalidArgument, "the key is not a result of CreateKey, GetKey or ListKeys; store its ID, and load it with GetKey")
+	}
+	if usesChainCode && !k.IsConfirmed {
 		return apierror.New(apierror.NoQuorum, "4 members have not confirmed the chain code of key %s; call GetKey while its group has a quorum", k.ID)
 	}
 	return nil
@@ -128,7 +131,7 @@ func (k *Key) checkChainCode(isUsed bool) error {
 
 // DerivePublicKey returns the public key under which Sign signs with derivation.
 func (k *Key) DerivePublicKey(derivation Derivation) ([]byte, error) {
-	if err := k.checkChainCode(len(derivation.Path) > 0); err != nil {
+	if err := k.checkDerivable(len(derivation.Path) > 0); err != nil {
 		return nil, err
 	}
 	return k.root.DerivePublicKey(walletkey.Derivation(derivation))
@@ -142,7 +145,7 @@ func (k *Key) FormatXpub(path []uint32) (string, error) {
 // DeriveXpub returns the extended public key of a BIP340 or ECDSA key at
 // options.Path, which may be empty. For a test network it starts with "tpub".
 func (k *Key) DeriveXpub(options AddressOptions) (string, error) {
-	if err := k.checkChainCode(true); err != nil {
+	if err := k.checkDerivable(true); err != nil {
 		return "", err
 	}
 	return k.root.DeriveXpub(walletkey.AddressOptions(options))
@@ -170,7 +173,7 @@ type AddressOptions struct {
 
 // DeriveAddresses returns the key's addresses.
 func (k *Key) DeriveAddresses(options AddressOptions) (Addresses, error) {
-	if err := k.checkChainCode(len(options.Path) > 0); err != nil {
+	if err := k.checkDerivable(len(options.Path) > 0); err != nil {
 		return Addresses{}, err
 	}
 	addresses, err := k.root.DeriveAddresses(walletkey.AddressOptions(options))

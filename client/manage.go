@@ -92,10 +92,10 @@ func (c *Client) CancelDeletion(ctx context.Context, keyID string) (*Key, error)
 // has its private key. currentOwner is nil for a key without an owner; the
 // credential then needs the operate role as well as the sign role.
 func (c *Client) SetOwner(ctx context.Context, keyID string, newOwner, currentOwner crypto.Signer) (*Key, error) {
-	if newOwner == nil {
+	if isAbsent(newOwner) {
 		return nil, apierror.New(apierror.InvalidArgument, "newOwner is nil; an owner can be replaced, but not removed").WithOutcome(apierror.OutcomeRejected)
 	}
-	owner, err := auth.NewOwner(newOwner.Public())
+	owner, err := getSignerOwner(newOwner)
 	request := &auth.Request{Operation: auth.SetOwner, Owner: owner, OwnerType: owner.GetType()}
 	if err == nil {
 		err = c.authorizeForKey(ctx, keyID, request, currentOwner)

@@ -49,6 +49,9 @@ type Signature struct {
 
 // EncodeDER returns an ECDSA signature in ASN.1 DER.
 func (s *Signature) EncodeDER() ([]byte, error) {
+	if s == nil {
+		return nil, apierror.New(apierror.InvalidArgument, "the signature is nil")
+	}
 	r, lowS, err := secec.ParseCompactSignature(s.Bytes)
 	if s.Scheme != ECDSA || err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "DER requires a valid %v signature, but the scheme is %v", ECDSA, s.Scheme)

@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"io"
+	"slices"
 
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 
@@ -37,6 +38,11 @@ func (c *Client) NewSigner(key *Key, options SignOptions) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, err := getSignerOwner(options.Owner); err != nil {
+		return nil, err
+	}
+	// The public key must keep matching the derivation if the caller reuses its slices.
+	options.Path, options.MerkleRoot = slices.Clone(options.Path), slices.Clone(options.MerkleRoot)
 	signer := &Signer{client: c, keyID: key.ID, scheme: key.Scheme, options: options}
 	switch key.Scheme {
 	case Ed25519:
@@ -59,7 +65,7 @@ func (s *Signer) Public() crypto.PublicKey { return s.publicKey }
 // Sign implements crypto.Signer. It ignores the source of randomness, and is
 // bounded by the client's timeout.
 func (s *Signer) Sign(_ io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
-	if s.scheme == Ed25519 && options != nil {
+	if s.scheme == Ed25519 && !isAbsent(options) {
 		if variant, ok := options.(*ed25519.Options); options.HashFunc() != 0 || ok && variant.Context != "" {
 			return nil, apierror.New(apierror.InvalidArgument, "Ed25519ph and Ed25519ctx are not supported; pass the whole message with crypto.Hash(0)")
 		}

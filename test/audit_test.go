@@ -140,6 +140,10 @@ func TestAuditLogSurvivesRemovalRotationAndSIGHUP(t *testing.T) {
 		})
 		c.waitForAuditLines(node, "request_id", step.name, []string{"event", "key_id"}, "sign "+key.ID)
 	}
+	derivation := client.Derivation{Path: []uint32{0, 5}, Taproot: true, MerkleRoot: bytes.Repeat([]byte{0xab}, 32)}
+	_, err = c.sdk.Sign(c.ctx, key.ID, make([]byte, 32), client.SignOptions{Derivation: derivation, RequestID: "derived"})
+	require.NoError(t, err)
+	c.waitForAuditLines(node, "request_id", "derived", []string{"path", "taproot", "merkle_root"}, "0/5 true "+strings.Repeat("ab", 32))
 	require.Contains(t, c.readLog(node), "received SIGHUP; the node keeps running, and has reopened the audit log")
 	require.Contains(t, c.readLog(node), "the audit file was removed or renamed")
 	_, metrics := c.fetchAdminPage(node, "/metrics")

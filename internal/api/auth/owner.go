@@ -37,7 +37,11 @@ func NewOwner(publicKey crypto.PublicKey) (Owner, error) {
 			return Owner(key), Owner(key).Validate()
 		}
 	case *ecdsa.PublicKey:
-		if uncompressed, err := key.Bytes(); err == nil && key.Curve == elliptic.P256() {
+		// Bytes panics without the coordinates.
+		if key == nil || key.Curve != elliptic.P256() || key.X == nil || key.Y == nil { //nolint:staticcheck // No other API shows that they are unset.
+			break
+		}
+		if uncompressed, err := key.Bytes(); err == nil {
 			if point, err := nistec.NewP256Point().SetBytes(uncompressed); err == nil {
 				return point.BytesCompressed(), nil
 			}

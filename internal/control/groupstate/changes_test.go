@@ -1,0 +1,30 @@
+package groupstate_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+func TestEffectsListEachAppliedChangeOnce(t *testing.T) {
+	f := newFixture(t, testScope)
+	listChanges := func(commands ...groupstate.Command) []groupstate.KeyChange {
+		return f.State.ApplyEntry(groupstate.EncodeEntry(nil, commands)).KeyChanges
+	}
+	schedule := f.buildRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: f.keyID, DeletionDelayMS: day.Milliseconds()})
+	rejected := f.buildRequest(auth.Request{Operation: auth.EnableKey, KeyID: f.keyID})
+	changes := listChanges(schedule, schedule, rejected)
+	require.Equal(t, []groupstate.KeyChange{{Request: schedule.Request, Keys: []keyring.Key{f.getKey()}}}, changes)
+	require.Empty(t, listChanges(schedule, rejected))
+
+	f.ClockMS += (2 * day).Milliseconds()
+	changes = listChanges(f.buildTick(seat.Full))
+	require.Equal(t, keyring.KeyDeleted, f.getKey().State)
+	require.Equal(t, []groupstate.KeyChange{{Keys: []keyring.Key{f.getKey()}}}, changes)
+	require.Empty(t, listChanges(f.buildTick(seat.Full)))
+}
