@@ -2,6 +2,7 @@ package groupstate_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,9 +23,11 @@ func TestEffectsListEachAppliedChangeOnce(t *testing.T) {
 	require.Equal(t, []groupstate.KeyChange{{Request: schedule.Request, Keys: []keyring.Key{f.getKey()}}}, changes)
 	require.Empty(t, listChanges(schedule, rejected))
 
-	f.ClockMS += (2 * day).Milliseconds()
-	changes = listChanges(f.buildTick(seat.Full))
+	changes = nil
+	for range 48 {
+		f.ClockMS += time.Hour.Milliseconds()
+		changes = append(changes, listChanges(f.buildTick(seat.Full))...)
+	}
 	require.Equal(t, keyring.KeyDeleted, f.getKey().State)
 	require.Equal(t, []groupstate.KeyChange{{Keys: []keyring.Key{f.getKey()}}}, changes)
-	require.Empty(t, listChanges(f.buildTick(seat.Full)))
 }
