@@ -11,19 +11,27 @@ build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 [ $# -gt 0 ] || set -- "$root"/internal/testing/simulator/testdata/planted/*.patch
 
+processes=${PROCESSES:-$(getconf _NPROCESSORS_ONLN)}
+
+build_simulator() {
+	local output=$build_directory/$(basename "$1" .patch) source_file=$root/$(sed -n 's|^+++ b/||p' "$1")
+	patch --silent --force --output="$output.go" "$source_file" "$1" &&
+		printf '{"Replace": {"%s": "%s"}}' "$source_file" "$output.go" >"$output.json" &&
+		go -C "$root" test -c -vet=off -overlay "$output.json" -o "$output.test" ./internal/testing/simulator ||
+		{ echo "cannot build $1" >&2 && return 1; }
+}
+export -f build_simulator
+export root build_directory
+printf '%s\0' "$@" | xargs -0 -n 1 -P $(((processes + 1) / 2)) bash -c 'build_simulator "$1"' bash
+
 exit_code=0
 for patch_file in "$@"; do
 	name=$(basename "$patch_file" .patch)
-	source_file=$root/$(sed -n 's|^+++ b/||p' "$patch_file")
 	expected=$(sed -n 's/^Expected: //p' "$patch_file")
-	patch --silent --force --output="$build_directory/$name.go" "$source_file" "$patch_file"
-	printf '{"Replace": {"%s": "%s"}}' "$source_file" "$build_directory/$name.go" >"$build_directory/overlay.json"
-	go -C "$root" test -c -vet=off -overlay "$build_directory/overlay.json" -o "$build_directory/simulator.test" ./internal/testing/simulator
-
-	output=$("$build_directory/simulator.test" -test.run '^TestSeedRange$' -seeds "${SEEDS:-1-3000}" \
-		-processes "${PROCESSES:-$(getconf _NPROCESSORS_ONLN)}" -max-failures 1 || true)
-	if failures=$(grep -E "^FAILED seed .*($expected)" <<<"$output" | sort -n -k 3); then
-		echo "caught $name: ${failures%%$'\n'*}"
+	output=$("$build_directory/$name.test" -test.run '^TestSeedRange$' -seeds "${SEEDS:-1-3000}" \
+		-processes "$processes" -stop-at "$expected" || true)
+	if failure=$(grep -E -m 1 "^FAILED seed .*($expected)" <<<"$output"); then
+		echo "caught $name: $failure"
 	else
 		echo "MISSED $name: no violation matches '$expected'"
 		grep -E '^(FAILED|seeds)' <<<"$output" || true

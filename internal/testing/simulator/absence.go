@@ -33,9 +33,9 @@ type absenceAudit struct {
 	// decoded is the last heartbeat of any member. lastSent is indexed by sender and receiver.
 	decoded  sentHeartbeat
 	lastSent [seat.Count][seat.Count]sentHeartbeat
-	// heardAt is when a member last received a message from the seat, and heardVersion the topology's version then.
-	heardAt      [seat.Count]time.Duration
-	heardVersion [seat.Count]uint64
+	// heardAt is when a member last received a message from the seat, and heardSerial the sum of the serials of its orders in the log then.
+	heardAt     [seat.Count]time.Duration
+	heardSerial [seat.Count]uint64
 	// overdue is set when a seat returns too late.
 	overdue [seat.Count]*overdueReturn
 	// wrongClocks holds the seats that ever ran with a clock error. Two wrong clocks may move the group's time.
@@ -97,8 +97,8 @@ func (c *checker) observeDelivery(packet *Packet) {
 func (c *checker) recordContact(index seat.Index) {
 	audit, g := &c.absences, c.group
 	silentSince, maxAbsence := audit.heardAt[index], g.Topology.Settings.GetMaxAbsence()
-	hasNewOrders := audit.heardVersion[index] != g.Topology.Version
-	audit.heardAt[index], audit.heardVersion[index] = g.now, c.state.GetTopologyVersion()
+	hasNewOrders := audit.heardSerial[index] != c.getOrderSerial(index)
+	audit.heardAt[index], audit.heardSerial[index] = g.now, c.state.Seats[index].ReadmitSerial+c.state.Roster.Serials[index]
 	if g.now-silentSince <= maxAbsence || hasNewOrders {
 		return
 	}

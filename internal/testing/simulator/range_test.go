@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -26,6 +27,7 @@ var (
 	processCount = flag.Int("processes", runtime.NumCPU(), "the number of processes that TestSeedRange runs at once")
 	isReplayed   = flag.Bool("replay", false, "run each seed of TestSeedRange twice, and require the same packets")
 	maxFailures  = flag.Int("max-failures", 100, "the number of failed seeds after which TestSeedRange starts no more")
+	stopPattern  = flag.String("stop-at", "", "a regular expression; TestSeedRange ends all seeds at the first violation that matches it")
 )
 
 const (
@@ -43,6 +45,7 @@ var rareMarks = []string{
 	"member key rotated", "rejoin certified", "repeated creation answered", "seat expired", "seat readmitted",
 	"seat replaced", "seat frozen", "full catch-up page served", "order: declare-lost", "refusal: key_disabled", "refusal: no_capacity",
 	"refusal: key_deleted", "refusal: permission_denied", "final error: conflict", "acknowledged: set_owner", "request of a revoked credential",
+	"undetectable restore", "several restored seats beside 3 stale ones", "order: declare-intact", "return after the maximum absence",
 	"signature coordinated by the client", "signature: ed25519", "signature: bip340", "signature: ecdsa-secp256k1",
 	"log: a repair attempt failed", "log: an exchange failed",
 }
@@ -54,7 +57,9 @@ type seedTotals struct {
 	mutex       sync.Mutex
 	passedCount int
 	failedSeeds []uint64
-	cpuTime     time.Duration
+	// stopSeeds ends the running child processes.
+	stopSeeds context.CancelFunc
+	cpuTime   time.Duration
 	// eventCounts sums the marks, and seedCounts counts the seeds that reached each.
 	eventCounts, seedCounts map[string]int
 }
@@ -84,11 +89,13 @@ func TestSeedRange(t *testing.T) {
 	require.NoError(t, err, "-seeds")
 	require.LessOrEqual(t, first, last, "-seeds")
 
-	totals := &seedTotals{eventCounts: map[string]int{}, seedCounts: map[string]int{}}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	totals := &seedTotals{stopSeeds: cancel, eventCounts: map[string]int{}, seedCounts: map[string]int{}}
 	var children errgroup.Group
 	children.SetLimit(max(*processCount, 1))
-	for seed := first; seed <= last && totals.getFailureCount() < *maxFailures; seed++ {
-		children.Go(func() error { return totals.runChild(seed) })
+	for seed := first; seed <= last && ctx.Err() == nil && totals.getFailureCount() < *maxFailures; seed++ {
+		children.Go(func() error { return totals.runChild(ctx, seed) })
 	}
 	require.NoError(t, children.Wait())
 	totals.printSummary()
@@ -106,15 +113,18 @@ func (s *seedTotals) getFailureCount() int {
 	return len(s.failedSeeds)
 }
 
-func (s *seedTotals) runChild(seed uint64) error {
+func (s *seedTotals) runChild(ctx context.Context, seed uint64) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	child := exec.Command(executable, "-test.run=^TestSeedRange$", "-test.timeout="+seedTimeout.String(),
+	child := exec.CommandContext(ctx, executable, "-test.run=^TestSeedRange$", "-test.timeout="+seedTimeout.String(),
 		fmt.Sprint("-seeds=", seed), fmt.Sprint("-replay=", *isReplayed))
 	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=800", logVariable+"=")
 	output, err := child.CombinedOutput()
+	if ctx.Err() != nil {
+		return nil
+	}
 	if child.ProcessState == nil {
 		return err
 	}
@@ -124,7 +134,11 @@ func (s *seedTotals) runChild(seed uint64) error {
 	if !child.ProcessState.Success() {
 		s.failedSeeds = append(s.failedSeeds, seed)
 		fmt.Printf("FAILED seed %d: %s (%s)\n", seed, violationPattern.Find(output), child.ProcessState)
-		return nil
+		isMatch, err := regexp.Match(*stopPattern, violationPattern.Find(output))
+		if isMatch && *stopPattern != "" {
+			s.stopSeeds()
+		}
+		return err
 	}
 	var marks map[string]int
 	_, result, _ := strings.Cut(string(output), resultPrefix)

@@ -155,8 +155,7 @@ func (r *run) requireQuorumSuffices(silent seat.Set, id keyid.ID) {
 }
 
 // requireCoreRecovers keeps 2 or 3 seats silent after the faults, among them all
-// that have lost data. The others must sign. If they are 5, they must also
-// refresh: a member that has restarted votes only after 4 peers have answered.
+// that have lost data. The others must sign and refresh, with the operator's orders after a reboot.
 func (r *run) requireCoreRecovers(id keyid.ID) {
 	silent := r.getDegradedSeats()
 	for count := 2 + r.Random.IntN(2); silent.GetSize() < count; {
@@ -166,9 +165,7 @@ func (r *run) requireCoreRecovers(id keyid.ID) {
 	r.IsolateSeats(silent)
 	node := r.drawNode(seat.Full &^ silent)
 	r.retryUntilSuccess(node, r.now+quorumTimeout, r.NewSignRequest(id))
-	if seat.Count-silent.GetSize() > seat.Threshold {
-		r.retryUntilSuccess(node, r.now+quorumTimeout, r.AuthorizeRequest(auth.Request{Operation: auth.RefreshKey, KeyID: id}))
-	}
+	r.retryUntilSuccess(node, r.now+quorumTimeout, r.AuthorizeRequest(auth.Request{Operation: auth.RefreshKey, KeyID: id}))
 	r.CountMark("recovery of 4 or 5 members alone")
 	r.HealPartitions()
 }
