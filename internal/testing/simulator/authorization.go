@@ -29,10 +29,14 @@ func (g *Group) findOwnerKey(owner auth.Owner) ed25519.PrivateKey {
 	return nil
 }
 
-// addOwnerSignature signs request as owner, unless that is nil or the operation needs no owner.
+// addOwnerSignature signs request as owner, unless that is nil or the operation needs no owner, and as any new owner.
 func (g *Group) addOwnerSignature(request *auth.Request, owner ed25519.PrivateKey) *auth.Request {
 	if owner != nil && request.Operation.RequiresOwner() {
 		g.requireNoError(request.SignAsOwner(ClusterID, owner))
+	}
+	if request.Operation == auth.SetOwner {
+		request.NewOwnerSignatures = nil
+		g.requireNoError(request.SignAsNewOwner(ClusterID, g.findOwnerKey(request.Owner)))
 	}
 	return request
 }

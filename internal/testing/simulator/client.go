@@ -42,7 +42,6 @@ type Call struct {
 	startedAt time.Duration
 	// savedIndex and savedEpoch are what 4 members had acknowledged at startedAt.
 	savedIndex, savedEpoch uint64
-	rolledBack             seat.Set
 	// wasRevoked is true if 4 members had confirmed the revocation of the credential at startedAt.
 	wasRevoked bool
 	// node is the machine that has answered, or nil.

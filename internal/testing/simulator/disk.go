@@ -50,13 +50,13 @@ func (n *Node) RestoreFiles(snapshot *memfs.FS, directories ...string) {
 // result of Disk.Clone, in a way that the keystore cannot detect.
 func (n *Node) RestoreBlocks(snapshot *memfs.FS) {
 	n.Kill()
-	n.Disk, n.audit.isRolledBack = snapshot.Clone(), true
+	n.Disk = snapshot.Clone()
 }
 
 // CloneMachine returns a second, stopped machine for the seat, with a block-level copy of the disks.
 func (n *Node) CloneMachine() *Node {
 	clone := n.group.addMachine(n.Seat)
-	clone.Disk, clone.audit = n.Disk.Clone(), diskAudit{versions: slices.Clone(n.audit.versions), isRolledBack: true}
+	clone.Disk, clone.audit = n.Disk.Clone(), diskAudit{versions: slices.Clone(n.audit.versions)}
 	return clone
 }
 

@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -33,6 +35,7 @@ var allFaults = []fault{
 	{"message filter", (*run).filterMessages},
 	{"quorum swap", (*run).swapQuorum},
 	{"pause", (*run).pauseNode},
+	{"paused copy of a change", (*run).pauseCopy},
 	{"slow node", (*run).delayNode},
 	{"clock error", (*run).skewClock},
 	{"kill", func(r *run, target seat.Index) { r.stopNode(target).Kill() }},
@@ -106,6 +109,26 @@ func (r *run) pauseNodeFor(target seat.Index, duration time.Duration) {
 	r.ScheduleTask(duration, node.Resume)
 }
 
+// pauseCopy leaves a copy of a change with a paused member. The others reject the
+// change, and then apply one after which the copy would be valid.
+func (r *run) pauseCopy(target seat.Index) {
+	if len(r.AcknowledgedKeys) < 2 {
+		return
+	}
+	id, others := drawElement(r, r.AcknowledgedKeys[1:]).ID, seat.Full.Without(target)
+	rejected, enabling := auth.CancelDeletion, auth.ScheduleDeletion
+	if record, _ := r.checker.state.GetShardKeys(id.Shard).FindKey(id); record.State == keyring.KeyPendingDeletion {
+		rejected, enabling = auth.EnableKey, auth.CancelDeletion
+	}
+	r.pauseNodeFor(target, r.DrawDuration(silenceTimeout, 3*time.Second))
+	r.scheduleStep(silenceTimeout, func() {
+		request := r.newLifecycleRequest(rejected, id)
+		r.sendRequest(seat.NewSet(target), request)
+		r.sendRequest(others, request)
+		r.scheduleStep(r.DrawDuration(0, 200*time.Millisecond), func() { r.sendRequest(others, r.newLifecycleRequest(enabling, id)) })
+	})
+}
+
 func (r *run) delayNode(target seat.Index) {
 	node := r.Nodes[target]
 	node.MaxFlushDelay = r.DrawDuration(10*time.Millisecond, maxSlowFlushDelay)
@@ -149,11 +172,11 @@ func (r *run) exceedAbsence(target seat.Index) {
 		r.seats[target].downUntil = r.now + duration
 	}
 	if r.drawChance(0.5) {
-		// The quorum may end before the log has expired the seat.
-		r.scheduleStep(r.DrawDuration(2*time.Second, duration), func() {
-			first := r.drawSeats(2).With(target)
-			r.scheduleStep(duration, r.isolateSide(first))
-			r.scheduleStep(duration, r.isolateSide(r.drawSeats(3)&^first))
+		// The quorum ends before the log has expired the seat: no side has more than 3 seats.
+		r.scheduleStep(r.DrawDuration(3*time.Second, r.Topology.Settings.GetMaxAbsence()), func() {
+			others := slices.Collect(seat.Full.Without(target).All())
+			r.scheduleStep(duration, r.isolateSide(seat.NewSet(others[:3]...)))
+			r.scheduleStep(duration, r.isolateSide(seat.NewSet(others[3:5]...)))
 		})
 	}
 }

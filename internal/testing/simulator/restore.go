@@ -63,7 +63,7 @@ func (r *run) restoreSnapshot(target seat.Index, kind restoreKind, snapshot *mem
 // swapQuorum lets target and 3 others make progress, and then moves 1 to 3 of them to the
 // remaining 3, mostly after a restore. The moved seats are then all that the two quorums share.
 func (r *run) swapQuorum(target seat.Index) {
-	moved := r.drawSeats(drawElement(r, []int{0, 0, 1, 2})).With(target)
+	moved := r.drawSeats(drawElement(r, []int{0, 0, 2, 2})).With(target)
 	first := moved
 	for first.GetSize() < seat.Threshold {
 		first = first.With(r.drawSeat())
@@ -74,14 +74,17 @@ func (r *run) swapQuorum(target seat.Index) {
 		snapshots[index] = nodes[index].Disk.Clone()
 	}
 	r.sendChange(first)
-	r.scheduleStep(r.DrawDuration(0, drawElement(r, []time.Duration{20 * time.Millisecond, 2 * time.Second, 4 * time.Second})), func() {
+	// The longer delays allow for an election.
+	r.scheduleStep(drawElement(r, []time.Duration{r.DrawDuration(0, 20*time.Millisecond), r.DrawDuration(0, 2*time.Second), 3 * time.Second, 4 * time.Second}), func() {
 		undo()
 		second := seat.Full&^first | moved
-		r.scheduleStep(r.DrawDuration(time.Second, 5*time.Second), r.isolateSide(second))
+		r.scheduleStep(r.DrawDuration(time.Second, 6*time.Second), r.isolateSide(second))
+		kind := drawElement(r, []restoreKind{restoreData, restoreFiles, restoreBlocks, restoreBlocks})
 		for index := range moved.All() {
-			switch kind := drawElement(r, []restoreKind{restoreData, restoreFiles, restoreBlocks}); {
-			case r.Nodes[index] == nodes[index] && r.drawChance(0.8):
+			switch {
+			case r.Nodes[index] == nodes[index] && r.drawChance(0.9):
 				r.restoreSnapshot(index, kind, snapshots[index])
+				r.seats[index].downUntil = min(r.seats[index].downUntil, r.now+time.Second)
 			case r.drawChance(0.5):
 				nodes[index].CutPower()
 			}

@@ -23,6 +23,8 @@ const (
 	faultFreeECDSASeed = faultFreeSeedPeriod
 	// backlogSeedPeriod selects the seeds with a catch-up of several pages.
 	backlogSeedPeriod = 50
+	// swapSeedPeriod selects the seeds that swap the quorum in addition to their other faults.
+	swapSeedPeriod = 5
 	// deletionSeedPeriod selects the seeds in which a deletion becomes final.
 	deletionSeedPeriod = 10
 	// convergenceTimeout starts when the last fault has ended.
@@ -90,6 +92,9 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 	}
 	if seed%backlogSeedPeriod == backlogSeedPeriod/2 {
 		r.scheduleStep(2*time.Second, func() { r.buildBacklog(r.drawSeat()) })
+	}
+	if seed%swapSeedPeriod == 1 {
+		r.scheduleStep(3*time.Second, func() { r.swapQuorum(r.drawSeat()) })
 	}
 	r.startWorkload()
 	r.AdvanceTime(duration)

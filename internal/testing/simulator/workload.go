@@ -5,6 +5,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -117,23 +118,28 @@ func (r *run) varyAuthorization(request *auth.Request) *auth.Request {
 	return r.addOwnerSignature(request, owner)
 }
 
+func (r *run) newLifecycleRequest(operation auth.Operation, id keyid.ID) *auth.Request {
+	request := auth.Request{Operation: operation, KeyID: id}
+	switch operation {
+	case auth.ScheduleDeletion:
+		request.DeletionDelayMS = auth.MinDeletionDelay.Milliseconds()
+	case auth.SetOwner:
+		request.Owner = encodeOwner(drawElement(r, r.ownerKeys[:]))
+	}
+	return r.addOwnerSignature(r.AuthorizeRequest(request), r.getOwnerKey(id))
+}
+
 // sendLifecycleRequest spares the first key, so that one key always signs, and prefers the second, so
 // that changes conflict. Copies of the request reach other members at once, or after later changes.
 func (r *run) sendLifecycleRequest(seats seat.Set) {
 	if len(r.AcknowledgedKeys) < 2 {
 		return
 	}
-	request := auth.Request{Operation: drawElement(r, lifecycleOperations), KeyID: r.AcknowledgedKeys[1].ID}
+	id := r.AcknowledgedKeys[1].ID
 	if r.drawChance(0.4) {
-		request.KeyID = drawElement(r, r.AcknowledgedKeys[1:]).ID
+		id = drawElement(r, r.AcknowledgedKeys[1:]).ID
 	}
-	switch request.Operation {
-	case auth.ScheduleDeletion:
-		request.DeletionDelayMS = auth.MinDeletionDelay.Milliseconds()
-	case auth.SetOwner:
-		request.Owner = encodeOwner(drawElement(r, r.ownerKeys[:]))
-	}
-	authorized := r.varyAuthorization(r.AuthorizeRequest(request))
+	authorized := r.varyAuthorization(r.newLifecycleRequest(drawElement(r, lifecycleOperations), id))
 	r.sendRequest(seats, authorized)
 	for range r.Random.IntN(3) {
 		r.scheduleStep(r.DrawDuration(0, drawElement(r, []time.Duration{0, maxCopyDelay})), func() { r.sendRequest(seat.Full, authorized) })
@@ -164,10 +170,7 @@ func (r *run) scheduleDueDeletion() {
 	}
 	r.WaitForConvergence(convergenceTimeout)
 	id := r.Nodes[0].CreateKeys(r.schemes[0], 2)[1].ID
-	request := r.AuthorizeRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: id, DeletionDelayMS: auth.MinDeletionDelay.Milliseconds()})
-	deleteAt := time.UnixMilli(r.Nodes[0].RequireCall(request).Keys[0].DeleteAtMS)
-	// An earlier stop would postpone the deletion.
-	r.WaitUntil(convergenceTimeout, "two ticks", func() bool { return len(r.GetCertifiedState().RecentDeletions) == 0 })
+	deleteAt := time.UnixMilli(r.Nodes[0].RequireCall(r.newLifecycleRequest(auth.ScheduleDeletion, id)).Keys[0].DeleteAtMS)
 	r.WaitForConvergence(convergenceTimeout)
 	for _, node := range r.Nodes {
 		node.Kill()
