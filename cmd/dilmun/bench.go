@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
 )
 
@@ -36,11 +37,15 @@ type benchCommand struct {
 	CreateRate     float64                  `group:"Load" placeholder:"R" help:"Keys to create per second during the run, one per request."`
 	MessageBytes   int                      `default:"200" group:"Load" help:"Size of an Ed25519 message."`
 	Interface      string                   `default:"direct" enum:"direct,member,grpc,json" group:"Load" help:"direct: the SDK asks 4 signers. member, grpc, json: a member coordinates, and is asked with Connect, gRPC or JSON."`
+	Clients        int                      `default:"1" group:"Load" help:"Number of SDK clients that share the signatures. With 0, each signature opens and closes its own."`
+	NaiveAttempts  uint                     `group:"Load" placeholder:"N" help:"Act as a client without an SDK: send each signature to a random node, up to N times without a delay."`
 	Seed           uint64                   `default:"1" group:"Load" help:"Seed of arrivals and key choices."`
 	Warmup         time.Duration            `group:"Load" placeholder:"T" help:"Send the first rate for this long before the run. Verified, but not counted."`
 	RefreshShards  int                      `group:"Load" placeholder:"N" help:"Refresh N shards before the run, to measure the CPU per refreshed key."`
 	Kill           []int                    `group:"Faults" placeholder:"I,J" help:"Kill these local nodes after the keys are created."`
 	KillAt         time.Duration            `group:"Faults" placeholder:"T" help:"Kill them at this time of the run instead."`
+	Fault          history.Action           `default:"kill" enum:"kill,pause,isolate" group:"Faults" help:"What happens to those nodes at --kill-at: kill, pause or isolate."`
+	FaultDuration  time.Duration            `group:"Faults" placeholder:"T" help:"Undo the fault of --kill-at after this time."`
 	Trace          string                   `type:"existingfile" group:"Faults" placeholder:"FILE" help:"Replay a trace of requests and faults in place of the synthetic load."`
 	History        string                   `type:"path" group:"Files" placeholder:"FILE" help:"Write one line per request, for check-history."`
 	Series         string                   `type:"path" group:"Files" placeholder:"FILE" help:"Write rate, percentiles and refusals for each second."`

@@ -34,16 +34,32 @@ func (c *benchCommand) runBenchmark(ctx context.Context, app *application) (resu
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(benchGCPercent)
 	}
-	sdk, err := app.openClientWith(ctx, client.Options{
-		SkipSignatureVerification: true, DisableDirectSigning: c.Interface != "direct", Protocol: benchProtocols[c.Interface],
-	})
+	clients := &loadgen.ClientSet{NaiveAttemptCount: int(c.NaiveAttempts), OpenClient: func(ctx context.Context) (*client.Client, error) {
+		return app.openClientWith(ctx, client.Options{
+			SkipSignatureVerification: true, DisableDirectSigning: c.Interface != "direct", Protocol: benchProtocols[c.Interface],
+		})
+	}}
+	sdk, err := clients.OpenClient(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer sdk.Close()
 	s := &benchSession{benchCommand: c, app: app, service: loadgen.SDKService{Client: sdk}}
 	s.meter = loadgen.NewMeter(sdk.GetNodeCount(), s.service.ReadNode)
-	s.config = loadgen.Config{Service: s.service, VerifyBacklog: c.VerifyBacklog}
+	clients.SDKService = s.service
+	if c.Clients > 0 {
+		clients.Clients = append(clients.Clients, sdk)
+	}
+	for len(clients.Clients) < c.Clients {
+		other, err := clients.OpenClient(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer other.Close()
+		other.Connect(ctx)
+		clients.Clients = append(clients.Clients, other)
+	}
+	s.config = loadgen.Config{Service: clients, VerifyBacklog: c.VerifyBacklog}
 	if c.StartAt != 0 {
 		s.config.StartTime = time.Unix(c.StartAt, 0)
 	}
@@ -74,6 +90,8 @@ func (s *benchSession) checkKill() error {
 	switch {
 	case s.KillAt != 0 && (len(s.Kill) == 0 || s.Trace != ""):
 		return errors.New("--kill-at needs --kill, and does not apply to --trace")
+	case s.KillAt == 0 && (s.Fault != history.ActionKill || s.FaultDuration != 0):
+		return errors.New("--fault and --fault-duration need --kill-at")
 	case len(s.Kill) > 0:
 		return s.openInjector()
 	}
@@ -119,6 +137,7 @@ func (s *benchSession) newWorkload() (*loadgen.Workload, error) {
 	workload := &loadgen.Workload{
 		Schedule: loadgen.NewConstantSchedule(s.Rate, s.Duration), Mix: s.Mix, SurgeOntoIdleKeys: s.SurgeOntoIdle,
 		HotKeyRatePerS: s.HotKeyRate, CreateRatePerS: s.CreateRate, MessageBytes: s.MessageBytes, KillNodes: s.Kill, KillAt: s.KillAt,
+		Fault: s.Fault, FaultDuration: s.FaultDuration,
 		Seed: s.Seed, GeneratorIndex: s.GeneratorIndex, GeneratorCount: s.GeneratorCount,
 	}
 	if s.Distribution == "zipf" {
@@ -167,7 +186,7 @@ func (s *benchSession) prepareWorkload(ctx context.Context) error {
 	}
 	warmup := *workload
 	warmup.Schedule, warmup.KillNodes = loadgen.NewConstantSchedule(workload.Schedule[0].RatePerS, s.Warmup), nil
-	result, err := loadgen.Run(ctx, loadgen.Config{Service: s.service, Keys: s.config.Keys, Events: warmup.GenerateEvents(counts)})
+	result, err := loadgen.Run(ctx, loadgen.Config{Service: s.config.Service, Keys: s.config.Keys, Events: warmup.GenerateEvents(counts)})
 	if err != nil {
 		return err
 	}

@@ -126,7 +126,10 @@ type ErrorDetail struct {
 	// will, and otherwise "unknown", which is always retryable.
 	Outcome string `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The member's signature of a rejection by its group's log.
-	Attestation   *Attestation `protobuf:"bytes,4,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Attestation *Attestation `protobuf:"bytes,4,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// For "overloaded", the least time to wait before the next request of this kind
+	// to any member of the group. 0 means that the node has no estimate.
+	RetryAfterMs  uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +190,13 @@ func (x *ErrorDetail) GetAttestation() *Attestation {
 		return x.Attestation
 	}
 	return nil
+}
+
+func (x *ErrorDetail) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 // Key is the public record of a key.
@@ -1250,12 +1260,13 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12'\n" +
 	"\x0fowner_signature\x18\x05 \x01(\fR\x0eownerSignature\x120\n" +
-	"\x14new_owner_signatures\x18\x06 \x03(\fR\x12newOwnerSignatures\"\x93\x01\n" +
+	"\x14new_owner_signatures\x18\x06 \x03(\fR\x12newOwnerSignatures\"\xb9\x01\n" +
 	"\vErrorDetail\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1c\n" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x128\n" +
-	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"\x91\x02\n" +
+	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12$\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\x91\x02\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\tR\x06scheme\x12\x1d\n" +

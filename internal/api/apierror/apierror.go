@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Code classifies an error. Its value is its name on the wire.
@@ -45,7 +46,7 @@ const (
 	NoQuorum Code = "no_quorum"
 	// Unavailable reports that one node cannot serve the request.
 	Unavailable Code = "unavailable"
-	// Overloaded reports a full queue.
+	// Overloaded reports more requests than a node or its group can serve.
 	Overloaded Code = "overloaded"
 	// RateLimited reports that the credential exceeded its rate limit.
 	RateLimited Code = "rate_limited"
@@ -88,6 +89,8 @@ type Error struct {
 	Code    Code
 	Message string
 	Outcome Outcome
+	// RetryAfter is set with Overloaded: the least time to wait before the next request to the group.
+	RetryAfter time.Duration
 	// Attestation is set by a member that reports a rejection by its group's log.
 	Attestation *Attestation
 }
@@ -97,7 +100,7 @@ const unknownOutcomeNote = " (the outcome is unknown: the change may have taken 
 
 // WithOutcome returns a copy of e with the given outcome.
 func (e *Error) WithOutcome(outcome Outcome) *Error {
-	marked := &Error{Code: e.Code, Message: strings.ReplaceAll(e.Message, unknownOutcomeNote, ""), Outcome: outcome}
+	marked := &Error{Code: e.Code, Message: strings.ReplaceAll(e.Message, unknownOutcomeNote, ""), Outcome: outcome, RetryAfter: e.RetryAfter}
 	if outcome == OutcomeUnknown {
 		marked.Message += unknownOutcomeNote
 	}
@@ -124,6 +127,12 @@ func IsRejected(err error) bool {
 // New returns an Error whose message is formatted as by fmt.Sprintf.
 func New(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// NewOverloaded returns an Error with the code Overloaded, whose message ends with the delay.
+func NewOverloaded(retryAfter time.Duration, format string, args ...any) *Error {
+	retryAfter = max(retryAfter.Round(time.Millisecond), time.Millisecond)
+	return &Error{Code: Overloaded, Message: fmt.Sprintf(format, args...) + "; retry after " + retryAfter.String(), RetryAfter: retryAfter}
 }
 
 // Error implements the error interface.

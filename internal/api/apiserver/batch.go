@@ -36,7 +36,7 @@ func encodeSignResult(response *dilmunv1.SignResponse, err error) *dilmunv1.Sign
 	}
 	failure := apiwire.DecodeError(err)
 	return &dilmunv1.SignResult{
-		Error:        &dilmunv1.ErrorDetail{Code: string(failure.Code), Retryable: failure.Code.IsRetryable()},
+		Error:        apiwire.EncodeErrorDetail(failure),
 		ErrorMessage: strings.ToValidUTF8(failure.Message, "?"),
 	}
 }

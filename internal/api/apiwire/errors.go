@@ -4,7 +4,9 @@ package apiwire
 
 import (
 	"errors"
+	"strconv"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -38,11 +40,22 @@ func EncodeError(err *apierror.Error) *connect.Error {
 		code = connect.CodeInternal
 	}
 	encoded := connect.NewError(code, errors.New(strings.ToValidUTF8(err.Message, "?")))
-	message := &dilmunv1.ErrorDetail{Code: string(err.Code), Retryable: err.IsRetryable(), Outcome: string(err.Outcome), Attestation: EncodeAttestation(err.Attestation)}
-	if detail, detailErr := connect.NewErrorDetail(message); detailErr == nil {
+	if err.RetryAfter > 0 {
+		// A gRPC client with a retry policy waits for this time instead of its own backoff (gRFC A6).
+		encoded.Meta().Set("Grpc-Retry-Pushback-Ms", strconv.FormatInt(err.RetryAfter.Milliseconds(), 10))
+	}
+	if detail, detailErr := connect.NewErrorDetail(EncodeErrorDetail(err)); detailErr == nil {
 		encoded.AddDetail(detail)
 	}
 	return encoded
+}
+
+// EncodeErrorDetail returns all of err but its message.
+func EncodeErrorDetail(err *apierror.Error) *dilmunv1.ErrorDetail {
+	return &dilmunv1.ErrorDetail{
+		Code: string(err.Code), Retryable: err.IsRetryable(), RetryAfterMs: uint32(err.RetryAfter.Milliseconds()),
+		Outcome: string(err.Outcome), Attestation: EncodeAttestation(err.Attestation),
+	}
 }
 
 // DecodeError returns the apierror.Error that a non-nil err contains or
@@ -57,7 +70,7 @@ func DecodeError(err error) *apierror.Error {
 			value, _ := detail.Value()
 			if known, ok := value.(*dilmunv1.ErrorDetail); ok && known.GetCode() != "" {
 				return &apierror.Error{
-					Code: apierror.Code(known.GetCode()), Message: encoded.Message(),
+					Code: apierror.Code(known.GetCode()), Message: encoded.Message(), RetryAfter: time.Duration(known.GetRetryAfterMs()) * time.Millisecond,
 					Outcome: apierror.Outcome(known.GetOutcome()), Attestation: DecodeAttestation(known.GetAttestation()),
 				}
 			}

@@ -74,9 +74,10 @@ type Workload struct {
 	CreateRatePerS float64
 	// MessageBytes is the size of an Ed25519 message.
 	MessageBytes int
-	// KillNodes are killed at KillAt.
-	KillNodes []int
-	KillAt    time.Duration
+	// KillNodes are killed at KillAt, or suffer Fault instead if that is set. They recover after a positive FaultDuration.
+	KillNodes             []int
+	KillAt, FaultDuration time.Duration
+	Fault                 history.Action
 	// Seed determines the popularity of keys and, with GeneratorIndex, the arrivals.
 	Seed uint64
 	// This generator sends 1/GeneratorCount of the load.
@@ -147,7 +148,11 @@ func (w *Workload) GenerateEvents(keyCounts map[keyid.Scheme]int) iter.Seq[histo
 	})
 	var kills []history.Event
 	if len(w.KillNodes) > 0 && w.KillAt > 0 {
-		kills = append(kills, history.Event{AtUS: w.KillAt.Microseconds(), Operation: history.OperationFault, Action: history.ActionKill, Nodes: w.KillNodes})
+		fault := history.Event{AtUS: w.KillAt.Microseconds(), Operation: history.OperationFault, Action: cmp.Or(w.Fault, history.ActionKill), Nodes: w.KillNodes}
+		if kills = append(kills, fault); w.FaultDuration > 0 {
+			fault.AtUS, fault.Action = fault.AtUS+w.FaultDuration.Microseconds(), recoveryActions[fault.Action]
+			kills = append(kills, fault)
+		}
 	}
 	return mergeEvents(mergeEvents(mergeEvents(signs, hotKeySigns), creations), slices.Values(kills))
 }
@@ -202,4 +207,8 @@ func mergeEvents(dense, sparse iter.Seq[history.Event]) iter.Seq[history.Event] 
 		}
 		yieldPending(math.MaxInt64)
 	}
+}
+
+var recoveryActions = map[history.Action]history.Action{
+	history.ActionKill: history.ActionStart, history.ActionPause: history.ActionResume, history.ActionIsolate: history.ActionHeal,
 }

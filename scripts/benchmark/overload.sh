@@ -1,0 +1,76 @@
+#!/usr/bin/env bash
+# Overloads or disturbs one group that has 2 CPUs, from clients on other CPUs. Runs one scenario per line of its input:
+#   capacity RATE [FLAGS]              signatures per second while RATE, a little above the capacity, is offered
+#   surge CAPACITY FACTOR [FLAGS]      half of CAPACITY, then FACTOR times it for SURGE_S seconds, then half again
+#   fault CAPACITY ACTION NODES SECONDS [FLAGS]   80% of CAPACITY while NODES suffer kill, pause or isolate
+#   fair RATE "OTHER_FLAGS" [FLAGS]    RATE from one credential, while a second one sends with OTHER_FLAGS
+#   load [FLAGS]                       any other load
+# FLAGS go to `dilmun bench`, such as --scheme, --interface, --clients and --naive-attempts.
+# SERVER_CPUS and CLIENT_CPUS are lists for taskset. journal/admission.md has scenarios and results.
+source "$(dirname "$0")/common.sh"
+server_cpus=${SERVER_CPUS:-0,1} client_cpus=${CLIENT_CPUS:-2-7} surge_s=${SURGE_S:-30}
+
+# run_bench NAME FLAGS prints the totals of a run, and leaves its series in $work_directory/NAME.
+run_bench() {
+  taskset -c "$client_cpus" "$DILMUN" bench --json --key-file "$keys" --series "$work_directory/$1" "${@:2}" |
+    jq -c '{invalid_count, sign_count, refusals, cpu_ms: .cpu_ms_per_signature, send_delay_p99_ms, p99_ms: ((.schemes + .classes) | map_values(.p99_ms | if . > 1e9 then "inf" else . end))}'
+}
+
+# query_seconds FILTER applies FILTER to the array of {count, refused, p99} by the second in which the requests were sent.
+query_seconds() {
+  jq -rs "group_by(.second) | map({count: map(.count) | add, refused: map(.refused_count) | add, p99: map(.p99_ms) | max | if . > 1e9 then \"inf\" else round end}) | $1" "$work_directory/main"
+}
+
+print_seconds() { query_seconds '"  signed/refused/p99: " + (map("\(.count)/\(.refused)/\(.p99)") | join(" "))'; }
+
+measure_capacity() {
+  run_bench main --rate "$1" --duration 8s "${@:2}"
+  query_seconds '"  capacity: \(.[3:7] | map(.count) | add / 4 | round)/s"'
+}
+
+measure_surge() {
+  local low=$(($1 / 2)) high=$(($1 * $2)) end_s=$((2 + surge_s))
+  run_bench main --warmup 1s --schedule "0s:$low,2s:$low,2s:$high,${end_s}s:$high,${end_s}s:$low,$((end_s + 4))s:$low" "${@:3}"
+  query_seconds "\"  worst 2 s window: \([range(2; $end_s - 1) as \$s | .[\$s].count + .[\$s + 1].count] | min * 50 / $1 | round)% of capacity;\" +
+    \" p99 before \(.[1].p99) ms, 2 s after the end \(.[$end_s + 2].p99) ms\""
+  print_seconds
+}
+
+# pin_nodes keeps moving the nodes to their CPUs, because a restarted one inherits those of the client.
+pin_nodes() {
+  while sleep 0.05; do
+    for pid in $(cat "$cluster"/nodes/*/node.pid); do taskset -apc "$server_cpus" "$pid" || true; done
+  done &>/dev/null
+}
+
+# The fault ends on a whole second.
+measure_fault() {
+  local end_s pinning_pid
+  pin_nodes &
+  pinning_pid=$!
+  end_s=$(jq -n "2 + $4 | ceil")
+  run_bench main --warmup 1s --rate $(($1 * 8 / 10)) --duration $((end_s + 5))s \
+    --fault "$2" --kill "$3" --kill-at "$(jq -n "$end_s - $4")s" --fault-duration "$4s" "${@:5}"
+  query_seconds "\"  from 2 s after the end: \(.[$end_s + 2:] | map(.refused) | add) refused, p99 \(.[$end_s + 2].p99) ms; p99 before \(.[1].p99) ms\""
+  print_seconds
+  kill "$pinning_pid"
+}
+
+measure_fair() {
+  local start_at=$((EPOCHSECONDS + 8))
+  # shellcheck disable=SC2086 # $2 is a list of flags.
+  echo "  other: $(run_bench other --profile "$work_directory/other-credential/profile.json" --generator-index 0 --start-at $start_at --duration 10s $2)" &
+  run_bench main --start-at $start_at --duration 10s --rate "$1" "${@:3}"
+  wait
+}
+
+measure_load() { run_bench main "$@" && print_seconds; }
+
+taskset -c "$server_cpus" "$DILMUN" cluster up --dir "$cluster" >/dev/null
+create_keys --keys 3000 >/dev/null
+"$DILMUN" credential add other --role sign,read --out "$work_directory/other-credential" >/dev/null
+while read -r scenario; do
+  echo "== $scenario"
+  eval "measure_$scenario" </dev/null
+  sleep 2
+done
