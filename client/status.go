@@ -20,14 +20,16 @@ type NodeState string
 
 // The states of a node.
 const (
-	NodeCurrent     NodeState = "current"
-	NodeCatchingUp  NodeState = "catching_up"
-	NodeUnproven    NodeState = "unproven"
-	NodeRejoining   NodeState = "rejoining"
-	NodeRepairing   NodeState = "repairing"
-	NodeExpired     NodeState = "expired"
-	NodeFrozen      NodeState = "frozen"
-	NodeUnreachable NodeState = "unreachable"
+	NodeCurrent       NodeState = "current"
+	NodeCatchingUp    NodeState = "catching_up"
+	NodeUnproven      NodeState = "unproven"
+	NodeRejoining     NodeState = "rejoining"
+	NodeRepairing     NodeState = "repairing"
+	NodeExpired       NodeState = "expired"
+	NodeFrozen        NodeState = "frozen"
+	NodeUnreachable   NodeState = "unreachable"
+	NodeStalled       NodeState = "stalled"
+	NodeStorageFailed NodeState = "storage_failed"
 )
 
 // SeatStatus describes one member of a group.
@@ -163,7 +165,8 @@ func mergeGroupStatus(members []NodeStatus) (oldestShareAge time.Duration) {
 			if isRefused {
 				member.State = view.State
 			}
-			if isRefused || member.Err != nil {
+			// These members do not know what they have missed.
+			if isRefused || member.Err != nil || member.State == NodeStalled || member.State == NodeStorageFailed {
 				member.PendingUpdates, member.Absence = max(member.PendingUpdates, view.PendingUpdates), max(member.Absence, view.Absence)
 			}
 		}

@@ -69,7 +69,8 @@ func TestHungDisksAreReported(t *testing.T) {
 		_, err := c.sdk.RefreshKey(c.ctx, keys[0].ID)
 		return err
 	})
-	c.waitForState("stalled", hungNodes...)
+	c.waitForState(client.NodeStalled, hungNodes...)
+	c.refreshKeys(keys, 1)
 	for _, node := range hungNodes {
 		code, page := c.fetchAdminPage(node, "/readyz")
 		require.Equal(t, http.StatusServiceUnavailable, code)
@@ -92,6 +93,7 @@ func TestHungDisksAreReported(t *testing.T) {
 	report, err := fleetstatus.FetchReport(c.ctx, c.sdk)
 	require.NoError(t, err)
 	require.Contains(t, report.Nodes[0].Remedy, "check the volumes")
+	require.Positive(t, report.Nodes[0].PendingUpdates)
 	require.Error(t, report.CheckDrain(healthyNodes[0]))
 	c.requireSignatures(keys)
 

@@ -64,7 +64,8 @@ export function createViemAccount(client: DilmunClient, key: Key, options?: Viem
       };
       if (transaction.type === "eip4844" || transaction.blobs || transaction.sidecars)
         Object.assign(signable, { sidecars: false });
-      return serializer(transaction, await signHash(keccak256(await serializer(signable))));
+      const serialized = readHex("the result of serializer", await serializer(signable));
+      return serializer(transaction, await signHash(keccak256(serialized)));
     },
     async signAuthorization(parameters) {
       const authorization = readAuthorization("authorization", parameters);
