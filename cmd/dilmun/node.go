@@ -16,11 +16,12 @@ type nodeCommand struct {
 	Install nodeInstallCommand `cmd:"" group:"On the node's machine" help:"Install the certificates and the topology for the nodes on this host."`
 	Serve   nodeRunCommand     `cmd:"" name:"run" group:"On the node's machine" help:"Run a node in the foreground."`
 
-	Drain       nodeDrainCommand       `cmd:"" group:"For the operator" help:"Wait until a node may stop: until 5 other members of its group are current."`
-	Replace     nodeReplaceCommand     `cmd:"" group:"For the operator" help:"Enroll a new machine in a node's seat."`
-	Readmit     nodeReadmitCommand     `cmd:"" group:"For the operator" help:"Admit an expired member."`
-	DeclareLost nodeDeclareLostCommand `cmd:"" group:"For the operator" help:"Declare that a node will not return, so that its peers stop waiting for it."`
-	SetAddress  nodeSetAddressCommand  `cmd:"" group:"For the operator" help:"Change a node's host or ports."`
+	Drain         nodeDrainCommand         `cmd:"" group:"For the operator" help:"Wait until a node may stop: until 5 other members of its group are current."`
+	Replace       nodeReplaceCommand       `cmd:"" group:"For the operator" help:"Enroll a new machine in a node's seat."`
+	Readmit       nodeReadmitCommand       `cmd:"" group:"For the operator" help:"Admit a member that has expired or was declared lost."`
+	DeclareLost   nodeDeclareLostCommand   `cmd:"" group:"For the operator" help:"Make the peers refuse a node that is down, until it is replaced or readmitted."`
+	DeclareIntact nodeDeclareIntactCommand `cmd:"" group:"For the operator" help:"Declare that the disks of unproven nodes were not restored, so that they stop waiting for their peers."`
+	SetAddress    nodeSetAddressCommand    `cmd:"" group:"For the operator" help:"Change a node's host or ports."`
 }
 
 type nodeRunCommand struct {

@@ -129,14 +129,6 @@ func (c *nodeReadmitCommand) Run(ctx context.Context, app *application) error {
 	})
 }
 
-type nodeDeclareLostCommand struct{ nodeArgument }
-
-func (c *nodeDeclareLostCommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		return object{"node": c.Node}, fmt.Sprintf("Node %d is declared lost. `dilmun node replace %[1]d` fills its seat.", c.Node), session.DeclareLost(c.Node)
-	})
-}
-
 type nodeSetAddressCommand struct {
 	nodeArgument
 	placementFlags

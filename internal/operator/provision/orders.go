@@ -88,21 +88,10 @@ func (o *Operator) moveMember(node int, member *topology.Member, placement Place
 	return o.issueCertificate(node, pki.DefaultValidity)
 }
 
-// ReadmitNode orders that an expired member is admitted once.
+// ReadmitNode orders that an expired member is admitted once, and withdraws DeclareLost.
 func (o *Operator) ReadmitNode(node int) error {
 	return o.updateMember(node, func(member *topology.Member) error {
-		if member.Lost {
-			return fmt.Errorf("node %d was declared lost; run `dilmun node replace %[1]d`", node)
-		}
-		member.ReadmitSerial++
-		return nil
-	})
-}
-
-// DeclareLost states that a node's machine will not return.
-func (o *Operator) DeclareLost(node int) error {
-	return o.updateMember(node, func(member *topology.Member) error {
-		member.Lost = true
+		member.ReadmitSerial, member.Lost = member.ReadmitSerial+1, false
 		return nil
 	})
 }

@@ -173,7 +173,9 @@ func TestReplaceErasesTheOldKeysAndOrdersTheNewOnes(t *testing.T) {
 	require.ErrorContains(t, err, "dilmun node replace 2")
 
 	require.NoError(t, operator.DeclareLost(2))
-	require.ErrorContains(t, operator.ReadmitNode(2), "declared lost")
+	require.NoError(t, operator.ReadmitNode(2))
+	require.False(t, operator.Topology.GetMember(2).Lost)
+	require.NoError(t, operator.DeclareLost(2))
 	require.NoError(t, operator.ReplaceNode(request, previous.Placement))
 	member := operator.Topology.GetMember(2)
 	require.Equal(t, topology.Replacement{Serial: 1, MemberKey: request.MemberKey}, member.Replacement)
