@@ -21,9 +21,8 @@ mkdir -p "$work_directory/source" "$work_directory/$name" "$output_directory"
 git -C "$repository" archive "$commit" | tar -x -C "$work_directory/source"
 
 cd "$work_directory/source"
-# The variables override settings of the caller that would change the binary.
-CGO_ENABLED=0 GOFLAGS=-mod=readonly GOWORK=off GOAMD64=v1 GOARM64=v8.0 \
-  go build -trimpath -buildvcs=false -ldflags "-s -w -X main.version=$version" -o "../$name/dilmun" ./cmd/dilmun
+source scripts/release.env
+go build -trimpath -buildvcs=false -ldflags "-s -w -X main.version=$version" -o "../$name/dilmun" ./cmd/dilmun
 cp -R README.md docs deploy "../$name/"
 
 cd "$output_directory"

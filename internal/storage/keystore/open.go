@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
@@ -60,7 +61,8 @@ func Create(fileSystem vfs.FS, directory string) (publicKey ed25519.PublicKey, e
 // keystore, and vfs.ErrLocked if it is open.
 func Open(fileSystem vfs.FS, directory string, options Options) (Keystore, error) {
 	store := &fileKeystore{fileSystem: fileSystem, directory: directory, options: options}
-	if err := store.openFile(); err != nil {
+	var err error
+	if erase.Call(func() { err = store.openFile() }); err != nil {
 		_ = store.Close()
 		return nil, fmt.Errorf("open keystore in %s: %w", directory, err)
 	}

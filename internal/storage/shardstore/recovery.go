@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
@@ -32,7 +33,8 @@ func Open(fileSystem vfs.FS, directory string, keys keystore.Keystore, identity 
 		header:        encodeHeader(formatVersion, sha256.Sum256(identity)),
 		needsRecovery: map[uint32]bool{},
 	}
-	if err := store.openDirectory(); err != nil {
+	var err error
+	if erase.Call(func() { err = store.openDirectory() }); err != nil {
 		return nil, fmt.Errorf("open shard files in %s: %w", directory, err)
 	}
 	return store, nil

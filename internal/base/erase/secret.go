@@ -1,0 +1,28 @@
+//go:build goexperiment.runtimesecret
+
+package erase
+
+import (
+	"runtime"
+	"runtime/secret"
+	"sync/atomic"
+	"time"
+)
+
+// collectionDelay bounds the life of a heap copy, and the rate of forced garbage collections.
+const collectionDelay = time.Second
+
+var isCollectionScheduled atomic.Bool
+
+// Call runs operation, and erases its registers and stack before it returns. The
+// heap objects that operation has allocated and dropped are erased by a garbage
+// collection that starts within collectionDelay. Goroutines that it starts are not covered.
+func Call(operation func()) {
+	secret.Do(operation)
+	if !secret.Enabled() && isCollectionScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(collectionDelay, func() {
+			isCollectionScheduled.Store(false)
+			runtime.GC()
+		})
+	}
+}

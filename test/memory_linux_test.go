@@ -1,0 +1,189 @@
+//go:build goexperiment.runtimesecret
+
+package test
+
+import (
+	"bytes"
+	"crypto/elliptic"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
+)
+
+const (
+	secretSize = 32
+	// erasureTimeout is far below the 2 minutes after which the Go runtime collects garbage by itself.
+	erasureTimeout = 15 * time.Second
+)
+
+// secretPatterns names each half of a secret: as bytes, as little-endian limbs, and as the words of a SHA-256 state.
+type secretPatterns map[[secretSize / 2]byte]string
+
+func (p secretPatterns) addSecret(name string, secret []byte) {
+	for _, wordSize := range []int{1, 4, 8, secretSize} {
+		encoding := bytes.Clone(secret)
+		for word := range slices.Chunk(encoding, wordSize) {
+			slices.Reverse(word)
+		}
+		for half := range slices.Chunk(encoding, secretSize/2) {
+			p[[secretSize / 2]byte(half)] = name
+		}
+	}
+}
+
+func (p secretPatterns) addShard(shard storedShard) {
+	p.addSecret("update key", shard.UpdateKey[:])
+	p.addSecret("sealing key", shard.sealingKeys[0][:])
+	for share := range slices.Chunk(shard.Shares, secretSize) {
+		p.addSecret("share", share)
+	}
+}
+
+// searchMemory counts, by name, the patterns in the writable memory of a node that this test has started.
+func (c *cluster) searchMemory(node int, patterns secretPatterns) map[string]int {
+	pid, err := c.GetPID(node)
+	require.NoError(c.t, err)
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
+	if errors.Is(err, fs.ErrPermission) {
+		c.t.Skipf("reading a node's memory requires CAP_SYS_PTRACE: %v", err)
+	}
+	require.NoError(c.t, err)
+	defer memory.Close()
+	hasPrefix := make([]bool, 1<<20)
+	for pattern := range patterns {
+		hasPrefix[binary.LittleEndian.Uint32(pattern[:])>>12] = true
+	}
+	counts := map[string]int{}
+	for line := range strings.Lines(string(c.readFile(fmt.Sprintf("/proc/%d/maps", pid)))) {
+		var start, end uint64
+		var permissions string
+		_, err := fmt.Sscanf(line, "%x-%x %s", &start, &end, &permissions)
+		require.NoError(c.t, err)
+		if !strings.HasPrefix(permissions, "rw") {
+			continue
+		}
+		region := make([]byte, end-start)
+		_, err = memory.ReadAt(region, int64(start))
+		require.NoError(c.t, err, line)
+		for ; len(region) >= secretSize/2; region = region[1:] {
+			if prefix := binary.LittleEndian.Uint32(region); prefix != 0 && hasPrefix[prefix>>12] {
+				counts[patterns[[secretSize / 2]byte(region)]]++
+			}
+		}
+	}
+	delete(counts, "")
+	return counts
+}
+
+// findLastRecord returns the last record in the log of an idle node.
+func (c *cluster) findLastRecord(node int) (record *groupstate.Record) {
+	rows, err := kv.OpenBolt(filepath.Join(c.copyDirectory(c.GetDataDirectory(node)), "log.db"))
+	require.NoError(c.t, err)
+	defer rows.Close()
+	scope := roster.Scope{ClusterID: c.loadTopology().ClusterID}
+	store, err := grouplog.OpenStore(rows, zeroCounter{}, codec.ComputeDigest("identity", scope, seat.Index(node)))
+	require.NoError(c.t, err)
+	for index := store.GetLastIndex(); record == nil; index-- {
+		entry, err := groupstate.DecodeEntry(store.GetEntry(index).Data)
+		require.NoError(c.t, err)
+		record = entry.Record
+	}
+	return record
+}
+
+type zeroCounter struct{ grouplog.Counter }
+
+func (zeroCounter) GetCounter() uint64 { return 0 }
+
+// openSeeds decrypts the seeds of a record with the update keys of the 3 absent members, who together hold all.
+func (c *cluster) openSeeds(record *groupstate.Record, shards map[int]storedShard) [][32]byte {
+	plan := &record.Plan
+	planDigest, seeds := plan.ComputeDigest(roster.Scope{ClusterID: c.loadTopology().ClusterID}), make([][32]byte, len(record.Commitments))
+	for sender := range plan.Participants.All() {
+		for absent := range (seat.Full &^ plan.Participants).All() {
+			context := codec.ComputeDigest("seeds", planDigest, sender, absent)
+			plaintext, err := upke.Open(shards[int(absent)].UpdateKey, context[:], record.Seals[plan.GetRank(sender)].Ciphertexts[absent])
+			require.NoError(c.t, err)
+			for i, number := range plan.Subject.ListSharedSeeds(sender, absent) {
+				seeds[number] = [32]byte(plaintext[i*secretSize:])
+			}
+		}
+	}
+	require.NotContains(c.t, seeds, [32]byte{})
+	return seeds
+}
+
+// deriveOfferedKey subtracts the record's tweak from the update key that a participant holds after it.
+func (c *cluster) deriveOfferedKey(record *groupstate.Record, seeds [][32]byte, holder seat.Index, key client.Key) (offered upke.PrivateKey) {
+	var held [][32]byte
+	for _, number := range record.Plan.Subject.ListSharedSeeds(holder, holder) {
+		held = append(held, seeds[number])
+	}
+	current := c.readShard(int(holder), key).UpdateKey
+	advanced := upke.AdvancePrivateKey(current, held)
+	value := new(big.Int).Lsh(new(big.Int).SetBytes(current[:]), 1)
+	value.Sub(value, new(big.Int).SetBytes(advanced[:])).Mod(value, elliptic.P256().Params().N).FillBytes(offered[:])
+	require.Equal(c.t, record.Plan.Offers[record.Plan.GetRank(holder)], offered.GetPublicKey())
+	return offered
+}
+
+func TestMemoryHoldsNoEarlierSecretAfterARefresh(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	keys := c.createKeys(1)[:1]
+	c.waitForRecovery()
+	shards, patterns := map[int]storedShard{}, secretPatterns{}
+	for _, node := range allNodes {
+		shards[node] = c.readShard(node, keys[0])
+		patterns.addShard(shards[node])
+	}
+	require.Subset(t, slices.Collect(maps.Keys(c.searchMemory(0, patterns))), []string{"share", "sealing key"}, "the search finds the current secrets")
+
+	nodes := c.listNodesFromLeader()
+	participants, absent := nodes[:seat.Threshold], nodes[seat.Threshold:]
+	c.applyFault(history.ActionKill, absent...)
+	c.refreshKeys(keys, 1)
+	record := c.findLastRecord(participants[0])
+	seeds := c.openSeeds(record, shards)
+	for _, seed := range seeds {
+		patterns.addSecret("seed", seed[:])
+		streamKey := sha256.Sum256(slices.Concat([]byte("dilmun/v1/sharing/refresh\x00"), []byte{byte(record.Plan.Subject.Curve)}, seed[:]))
+		patterns.addSecret("AES key of a seed", streamKey[:])
+	}
+	for _, node := range participants {
+		offered := c.deriveOfferedKey(record, seeds, seat.Index(node), keys[0])
+		patterns.addSecret("offered key", offered[:])
+	}
+	c.applyFault(history.ActionStart, absent...)
+	c.waitForEpochs(keys, absent...)
+
+	for _, node := range nodes {
+		counts := c.searchMemory(node, patterns)
+		for deadline := time.Now().Add(erasureTimeout); len(counts) > 0 && time.Now().Before(deadline); time.Sleep(time.Second) {
+			counts = c.searchMemory(node, patterns)
+		}
+		require.Empty(t, counts, "matches in the memory of node %d; the participants are %v", node, participants)
+	}
+}
