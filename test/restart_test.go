@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
@@ -73,6 +74,9 @@ func TestRolledBackMemberDoesNotCompleteStaleQuorum(t *testing.T) {
 			require.NotEmpty(t, status.WaitingFor)
 
 			c.applyFault(history.ActionStart, 0, 1, 2)
+			if name == "old directory and keystore" {
+				c.replaceFrozenNode(node)
+			}
 			c.waitForRecovery()
 			c.forceSigners(keys, node, 4, 5, 6)
 			c.refreshKeys(keys, 1)
@@ -94,10 +98,20 @@ func TestRestoredKeystoreBesideCurrentDirectory(t *testing.T) {
 	c.applyFault(history.ActionKill, node)
 	require.NoError(t, loadgen.CopyDirectory(c.GetKeystoreDirectory(node), image.keystoreDirectory))
 	c.applyFault(history.ActionStart, node)
+	c.replaceFrozenNode(node)
 	c.waitForEpochs(keys, node)
 	c.waitForRecovery()
 	c.forceSigners(keys, node, 4, 5, 6)
 	stopLoad()
+}
+
+// replaceFrozenNode requires that a keystore from before a requested refresh is refused, as any other copy is.
+func (c *cluster) replaceFrozenNode(node int) {
+	c.t.Helper()
+	c.waitForState(client.NodeFrozen, node)
+	c.applyFault(history.ActionKill, node)
+	c.requireCommand(nil, "node", "replace", strconv.Itoa(node))
+	c.requireCommand(nil, "cluster", "start-node", "--dir", c.GetDirectory(), strconv.Itoa(node))
 }
 
 func TestNodeRefusesDirectoryOfAnotherNode(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec/codectest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing/sharingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
@@ -79,7 +80,7 @@ func TestRecordOpensOnlyForItsSeatKeyAndScope(t *testing.T) {
 	participant, absent := g.Members[0].Shards[0], g.Members[1].Shards[0]
 	applyRecord := func(scope roster.Scope, self seat.Index, key upke.PrivateKey) error {
 		shares := slices.Clone(absent.Shares)
-		_, _, err := exchange.ApplyRecord(scope, self, record, key, shares)
+		_, _, err := exchange.ApplyRecord(&groupstate.State{Scope: scope, Shards: g.State.Shards}, self, record, key, shares)
 		if err != nil {
 			require.Equal(t, absent.Shares, shares, "a failure must leave the shares unchanged")
 		}

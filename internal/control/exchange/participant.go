@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
@@ -21,7 +22,8 @@ var ErrNotReady = errors.New("the member has not yet applied the epoch")
 type ParticipantHost interface {
 	GetState() *groupstate.State
 	// OfferUpdateKey durably stores a fresh update key for the subject, unless it has
-	// one: an earlier attempt may still commit. It returns the public half.
+	// one for that epoch and revision: an earlier attempt may still commit.
+	// It returns the public half.
 	OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error)
 	// LoadShard returns a copy of the shard's secrets at the subject's epoch.
 	LoadShard(subject groupstate.Subject) (*shardstore.Shard, error)
@@ -53,6 +55,10 @@ func (p *Participant) Erase() {
 // HandleRequest answers a request of the leader. It returns a nil response for a
 // request that is out of order, and a refusal together with any other error.
 func (p *Participant) HandleRequest(request *Request) (*Response, error) {
+	return erase.CallWithResult(func() (*Response, error) { return p.answerRequest(request) })
+}
+
+func (p *Participant) answerRequest(request *Request) (*Response, error) {
 	isSameAttempt := request.Attempt == p.last.Attempt
 	if isSameAttempt && request.Round == p.last.Round {
 		return new(p.last), nil
@@ -115,7 +121,7 @@ func (p *Participant) runRound(request *Request, response *Response) error {
 	if request.Round == RoundCombine && p.Seat >= seat.Threshold {
 		return nil
 	}
-	shares, err := computeShares(p.subject, p.Seat, p.seeds, secrets.Shares)
+	shares, err := computeShares(p.Host.GetState(), p.subject, p.Seat, p.seeds, secrets.Shares)
 	if err != nil {
 		return err
 	}

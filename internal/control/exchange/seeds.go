@@ -7,7 +7,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -45,11 +44,14 @@ func openSeeds(key upke.PrivateKey, context, ciphertext []byte, numbers []int, v
 }
 
 // computeShares returns the shares after an exchange. A refresh updates shares in place.
-func computeShares(subject groupstate.Subject, self seat.Index, seeds []sharing.Seed, shares []byte) ([]byte, error) {
+func computeShares(state *groupstate.State, subject groupstate.Subject, self seat.Index, seeds []sharing.Seed, shares []byte) ([]byte, error) {
 	if subject.IsKeygen() {
 		return sharing.DeriveShares(subject.Curve, self, seeds, subject.SlotCount)
 	}
-	return shares, sharing.AddZeroSharing(subject.Curve, self, seeds, shares)
+	if err := sharing.AddZeroSharing(subject.Curve, self, seeds, shares); err != nil {
+		return shares, err
+	}
+	return shares, sharing.EraseShares(shares, state.Shards[subject.Shard].ListErasedSlots(subject.Epoch+1))
 }
 
 // ApplyRecord opens a member's seeds in a record that the state has accepted,
@@ -57,7 +59,7 @@ func computeShares(subject groupstate.Subject, self seat.Index, seeds []sharing.
 // key if the member took part, and its standing key otherwise. A refresh
 // updates shares in place; after an error they are unchanged.
 func ApplyRecord(
-	scope roster.Scope, self seat.Index, record *groupstate.Record, key upke.PrivateKey, shares []byte,
+	state *groupstate.State, self seat.Index, record *groupstate.Record, key upke.PrivateKey, shares []byte,
 ) ([]byte, upke.PrivateKey, error) {
 	plan := &record.Plan
 	seeds := make([]sharing.Seed, len(record.Commitments))
@@ -66,7 +68,7 @@ func ApplyRecord(
 	defer clear(held[:cap(held)])
 
 	// An absent member has at least 2 copies of each seed, and takes one that matches the commitment.
-	planDigest, expectedCount := plan.ComputeDigest(scope), len(plan.Subject.ListSharedSeeds(self, self))
+	planDigest, expectedCount := plan.ComputeDigest(state.Scope), len(plan.Subject.ListSharedSeeds(self, self))
 	var failures error
 	for sender := range plan.Participants.All() {
 		ciphertext := record.Seals[plan.GetRank(sender)].Ciphertexts[self]
@@ -83,6 +85,6 @@ func ApplyRecord(
 	if len(held) != expectedCount {
 		return nil, upke.PrivateKey{}, errors.Join(fmt.Errorf("opened %d of %d seeds", len(held), expectedCount), failures)
 	}
-	shares, err := computeShares(plan.Subject, self, seeds, shares)
+	shares, err := computeShares(state, plan.Subject, self, seeds, shares)
 	return shares, upke.AdvancePrivateKey(key, held), err
 }

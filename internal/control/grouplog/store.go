@@ -25,6 +25,8 @@ const (
 	tableRosters      Table = 'r' // by roster version: roster.Link
 	// TablePublicKeys holds the public keys of each shard.
 	TablePublicKeys Table = 'K'
+	// TableOfferRevisions holds, by shard, the revision for which its offered update key was generated.
+	TableOfferRevisions Table = 'O'
 	// TableLocal holds single values, such as the state snapshot.
 	TableLocal Table = 'L'
 )

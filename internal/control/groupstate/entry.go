@@ -22,13 +22,14 @@ type Entry struct {
 // Command has exactly one field set. Each carries its own authorization.
 type Command struct {
 	// Topology is a signed topology document.
-	Topology []byte        `cbor:"1,keyasint,omitempty"`
-	Tick     []Report      `cbor:"2,keyasint,omitempty"`
-	Request  *auth.Request `cbor:"3,keyasint,omitempty"`
-	Rotation *Rotation     `cbor:"4,keyasint,omitempty"`
-	Rejoin   *Rejoin       `cbor:"5,keyasint,omitempty"`
-	Freeze   *Freeze       `cbor:"6,keyasint,omitempty"`
-	Repaired *Repaired     `cbor:"7,keyasint,omitempty"`
+	Topology  []byte        `cbor:"1,keyasint,omitempty"`
+	Tick      []Report      `cbor:"2,keyasint,omitempty"`
+	Request   *auth.Request `cbor:"3,keyasint,omitempty"`
+	Rotation  *Rotation     `cbor:"4,keyasint,omitempty"`
+	Rejoin    *Rejoin       `cbor:"5,keyasint,omitempty"`
+	Freeze    *Freeze       `cbor:"6,keyasint,omitempty"`
+	Repaired  *Repaired     `cbor:"7,keyasint,omitempty"`
+	KeyOrigin *KeyOrigin    `cbor:"20,keyasint,omitempty"`
 }
 
 // EncodeEntry returns the data of an entry. The record may be nil.
@@ -112,6 +113,8 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 		return s.prepareFreeze(command.Freeze)
 	case command.Repaired != nil:
 		return s.prepareRepaired(command.Repaired)
+	case command.KeyOrigin != nil:
+		return s.prepareKeyOrigin(command.KeyOrigin)
 	}
 	return nil, errors.New("empty command")
 }

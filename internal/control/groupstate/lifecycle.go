@@ -31,7 +31,7 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	shard := s.Shards[id.Shard]
 	if request.Operation == auth.RefreshKey {
 		outcome.Epoch = shard.Epoch + 1
-		return func() { shard.Urgency = UrgencyRequested }, nil
+		return func() { s.requestRefresh(shard) }, nil
 	}
 	slot, err := s.changeSlot(shard.Slots[id.Slot], request)
 	return func() {

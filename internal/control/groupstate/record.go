@@ -272,6 +272,7 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 			s.markBehind(absent, shard.RefreshedAtMS)
 			s.Seats[absent].MissedEpochs++
 		}
+		s.recordHealing(shard, &record.Plan)
 		s.effects.Record = record
 		s.effects.ChangedShards = append(s.effects.ChangedShards, subject.Shard)
 	}, nil

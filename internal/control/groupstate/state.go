@@ -52,6 +52,10 @@ type Seat struct {
 	RetiredKeys []RetiredKey `cbor:"11,keyasint"`
 	// MissedEpochs counts the refreshes without the member since BehindIndex was set.
 	MissedEpochs int `cbor:"12,keyasint"`
+	// KeyOriginIndex is an entry that the member had applied before it generated its member key.
+	KeyOriginIndex uint64 `cbor:"20,keyasint,omitempty"`
+	// OriginKey is the last member key that had a KeyOrigin.
+	OriginKey roster.Key `cbor:"21,keyasint,omitzero"`
 }
 
 // RetiredKey is a member key that a rotation has replaced.
@@ -69,14 +73,15 @@ type Shard struct {
 	Epoch uint64 `cbor:"3,keyasint"`
 	// RecordIndex is the index of the entry whose record made this epoch.
 	RecordIndex uint64 `cbor:"4,keyasint"`
-	// Revision counts the changes of UpdateKeys outside a refresh. A record is
-	// bound to it, so that no member is sealed to under a key that it has lost.
+	// Revision counts the changes that void a running exchange, whose record is
+	// bound to it: a lost update key, a deleted key, or a KeyOrigin.
 	Revision uint64 `cbor:"5,keyasint"`
 	// UpdateKeys holds each seat's standing update key, or zero if it needs repair.
 	UpdateKeys    [seat.Count]upke.PublicKey `cbor:"6,keyasint"`
 	RefreshedAtMS int64                      `cbor:"7,keyasint"`
 	Urgency       Urgency                    `cbor:"8,keyasint"`
-	// WeightSeed selects the checksum weights, and KeyChecksum is the checksum of the public keys.
+	// WeightSeed selects the checksum weights. KeyChecksum is the checksum of the
+	// public keys that the next epoch keeps.
 	WeightSeed  [32]byte `cbor:"9,keyasint"`
 	KeyChecksum []byte   `cbor:"10,keyasint"`
 	ChainSeed   [32]byte `cbor:"11,keyasint"`
@@ -85,6 +90,13 @@ type Shard struct {
 	// PublicKeys never changes. A snapshot holds only its hash.
 	PublicKeys     []byte   `cbor:"-"`
 	PublicKeysHash [32]byte `cbor:"13,keyasint"`
+	// ErasureEpochs holds, by slot of a deleted key, the first epoch in which its shares are 0.
+	ErasureEpochs map[int]uint64 `cbor:"20,keyasint,omitempty"`
+	// RequestIndex is the entry of the request that set UrgencyRequested.
+	RequestIndex uint64 `cbor:"21,keyasint,omitempty"`
+	// HealedIndexes holds, by seat, an index such that a copy of the member from
+	// before that entry gives no share of this epoch or a later one.
+	HealedIndexes [seat.Count]uint64 `cbor:"22,keyasint,omitzero"`
 }
 
 // Urgency says why a shard is refreshed ahead of the schedule.
@@ -118,6 +130,8 @@ type State struct {
 	// ResumedAtMS is the time of the first tick after a long gap.
 	ResumedAtMS      int64  `cbor:"10,keyasint"`
 	TopologyDocument []byte `cbor:"11,keyasint"`
+	// RefreshRequestIndex is the entry of the last refresh request.
+	RefreshRequestIndex uint64 `cbor:"25,keyasint,omitempty"`
 	// RequestHistories is indexed by credential ID. Entries of format 1 leave it empty.
 	RequestHistories map[string]RequestHistory `cbor:"12,keyasint,omitempty"`
 	// RecentDeletions is indexed by shard<<16 | slot.

@@ -78,6 +78,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 		s.postponeLateDeletions()
 		s.TickIndex, s.effects.HasTick = s.Index, true
 		s.completeDeletions()
+		s.scheduleErasures()
 		s.forgetExpiredRequests()
 	}, nil
 }

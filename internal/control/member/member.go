@@ -197,6 +197,7 @@ func (m *Member) isDue(deadline *time.Duration, interval time.Duration) bool {
 // is most of an idle node's CPU time.
 func (m *Member) IsIdle() bool {
 	return m.replica != nil && m.log.IsIdle() && m.getPeersAhead() == 0 && !m.vault.HasMissing() &&
+		m.keys.pending == nil && !m.state.NeedsNewMemberKey(m.config.Seat) &&
 		len(m.requests) == 0 && (m.leadership == nil || m.leadership.driver == nil && m.leadership.collection == nil)
 }
 

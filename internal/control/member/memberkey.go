@@ -25,6 +25,7 @@ type memberKeys struct {
 	// stepAt is the earliest time for the rotation's next step.
 	stepAt      time.Duration
 	isCertified bool
+	origin      keyOrigin
 }
 
 func (k *memberKeys) findKey(key roster.Key) ed25519.PrivateKey {
@@ -49,7 +50,7 @@ func (k *memberKeys) signDigest(key roster.Key, digest [32]byte) []byte {
 func (k *memberKeys) erase() {
 	clear(k.current)
 	clear(k.pending)
-	*k = memberKeys{}
+	*k = memberKeys{origin: k.origin}
 }
 
 func (m *Member) signAsMember(digest [32]byte) []byte {
@@ -84,6 +85,8 @@ func (m *Member) getKeyAge(member *groupstate.Seat) time.Duration {
 func (m *Member) rotateMemberKey() {
 	k, self := &m.keys, m.config.Seat
 	rosterKey := m.state.Roster.Keys[self]
+	m.reportKeyOrigin()
+	isRequested := m.state.NeedsNewMemberKey(self) && !m.hasUnreportedOrigin()
 	switch {
 	case k.pending != nil && roster.GetPublicKey(k.pending) == rosterKey:
 		if !k.isCertified {
@@ -99,9 +102,10 @@ func (m *Member) rotateMemberKey() {
 			m.sendCommand(&groupstate.Command{Rotation: rotation})
 		}
 	// Without a quorum the new key would wait, and age, beside the old one.
-	case m.getKeyAge(&m.state.Seats[self]) > m.getKeyLifetime() && m.hasQuorum():
+	case (isRequested || m.getKeyAge(&m.state.Seats[self]) > m.getKeyLifetime()) && m.hasQuorum():
 		_, pending, err := ed25519.GenerateKey(nil)
 		if m.store.RecordError(err); err == nil {
+			k.origin = keyOrigin{key: roster.GetPublicKey(pending), requestIndex: m.state.RefreshRequestIndex}
 			m.storeMemberKeys(k.current, pending)
 			clear(pending)
 		}

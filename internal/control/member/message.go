@@ -44,6 +44,7 @@ type Message struct {
 	RepairRequest    *repair.Request     `cbor:"19,keyasint,omitempty"`
 	RepairResponse   *repair.Response    `cbor:"20,keyasint,omitempty"`
 	TransferRequest  *TransferRequest    `cbor:"21,keyasint,omitempty"`
+	RefreshDemand    *RefreshDemand      `cbor:"30,keyasint,omitempty"`
 }
 
 type outgoing struct {
@@ -146,6 +147,8 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 			m.leadership.driver.Receive(from, message.ExchangeResponse)
 			m.leadership.hasInput = true
 		}
+	case message.RefreshDemand != nil:
+		m.receiveRefreshDemand(from, message.RefreshDemand)
 	case message.RepairRequest != nil:
 		response, err := m.repairs.helper.HandleRequest(from, message.RepairRequest)
 		m.rejectMessage(from, err)

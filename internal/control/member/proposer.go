@@ -104,9 +104,7 @@ func (m *Member) advanceLeadership() {
 	if commands = m.takeCommands(commands); record != nil || len(commands) > 0 {
 		m.log.ProposeEntry(groupstate.EncodeEntry(record, commands))
 	}
-	// An exchange that overlaps a rotation may be sealed with the replaced key.
-	isRotating := slices.ContainsFunc(commands, func(command groupstate.Command) bool { return command.Rotation != nil })
-	if record == nil && l.driver == nil && !isRotating {
+	if record == nil && l.driver == nil && !slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges) {
 		m.startExchange()
 	}
 }
@@ -126,8 +124,7 @@ func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Comman
 	l.queue = slices.DeleteFunc(l.queue, func(item *queuedCommand) bool {
 		command := item.command
 		isFresh := m.getUptime()-item.receivedAt < queueTimeout
-		// A rotation would invalidate the seals of the running exchange.
-		if isFresh && (len(commands) == groupstate.MaxCommandCount || command.Rotation != nil && l.driver != nil) {
+		if isFresh && (len(commands) == groupstate.MaxCommandCount || command.IsVoidingExchanges() && l.driver != nil) {
 			return false
 		}
 		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey &&
@@ -154,7 +151,7 @@ func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Comman
 func (m *Member) admitCommand(item *queuedCommand) bool {
 	err := m.state.CheckCommand(item.command)
 	if rotation := item.command.Rotation; err == nil && rotation != nil && rotation.Seat.IsValid() {
-		return m.getKeyAge(&m.state.Seats[rotation.Seat]) > m.getKeyLifetime()/4
+		return m.getKeyAge(&m.state.Seats[rotation.Seat]) > m.getKeyLifetime()/4 || m.admitEarlyRotation(rotation.Seat)
 	}
 	return err == nil
 }

@@ -29,6 +29,8 @@ type pendingRequest struct {
 	reply Reply
 	// slots holds the keys whose shares an acknowledger must hold.
 	slots []groupstate.SlotRange
+	// unhealed holds the live members that a refresh request waits for.
+	unhealed seat.Set
 }
 
 // Submit runs a create, refresh or lifecycle request through the log. The caller
@@ -74,6 +76,10 @@ func (m *Member) advanceRequests() {
 			pending.done(Reply{Err: apierror.New(apierror.NoQuorum,
 				"%d members of group %d are voting, and %d are needed",
 				m.getLiveSeats().GetSize(), m.config.Group, seat.Threshold)})
+		case age > requestTimeout && pending.unhealed != 0:
+			pending.done(Reply{Err: apierror.New(apierror.Unavailable,
+				"seats %v of group %d are live, but took part in no refresh with new keys within %s; repeat the request, or stop or replace those nodes",
+				slices.Collect(pending.unhealed.All()), m.config.Group, requestTimeout)})
 		case age > requestTimeout:
 			pending.done(Reply{Err: apierror.New(apierror.Unavailable, "the request was not acknowledged within %s", requestTimeout)})
 		default:
@@ -110,7 +116,7 @@ func (m *Member) buildReply(pending *pendingRequest, outcome *groupstate.Outcome
 	awaitedIndex := outcome.Index
 	if outcome.Epoch != 0 {
 		shard := m.state.Shards[outcome.Slots[0].Shard]
-		if shard.Epoch < outcome.Epoch {
+		if !m.advanceHealing(pending, outcome) {
 			return false
 		}
 		awaitedIndex = max(awaitedIndex, shard.RecordIndex)

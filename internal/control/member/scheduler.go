@@ -38,6 +38,7 @@ type schedule struct {
 	// exhaustedCurve is the curve of the oldest create request that waits for free slots, or 0.
 	exhaustedCurve curve.ID
 	backoffs       map[uint32]backoff
+	healing        healingSchedule
 
 	// invalidAttemptCount counts consecutive attempts that failed on wrong data.
 	invalidAttemptCount int
@@ -77,12 +78,16 @@ func (m *Member) startExchange() {
 	case needsKeygen && (!needsRefresh || !l.wasKeygen):
 		l.driver, l.wasKeygen = exchange.StartDriver(host{m}, keygen, seat.Full), true
 	case needsRefresh:
-		if m.state.Shards[number].Urgency != groupstate.UrgencyRequested {
+		invited, isFirst := m.chooseInvited(number), m.state.Shards[number].Urgency == groupstate.UrgencyRequested
+		if hasDemand := m.takeRefreshDemands(number); hasDemand && !isFirst {
+			// The request waits for the suspects too.
+			invited = m.filterHolders(m.getLiveSeats(), number)
+		} else if !isFirst {
 			// A start that is late by less than a tick does not delay the later ones.
 			now := m.getUptime()
 			l.pacedAt = min(now, max(l.pacedAt+m.getEvenGap(), now-IdleTickInterval))
 		}
-		l.driver, l.wasKeygen = exchange.StartDriver(host{m}, m.state.GetSubject(number), m.chooseInvited(number)), false
+		l.driver, l.wasKeygen = exchange.StartDriver(host{m}, m.state.GetSubject(number), invited), false
 	}
 }
 
@@ -118,11 +123,11 @@ func (m *Member) chooseRefresh() (uint32, bool) {
 	evenGap := m.getEvenGap()
 	backlogGap, sincePaced := min(evenGap/backlogSpeedup, maxBacklogGap), m.getUptime()-l.pacedAt
 	overdueBeforeMS := m.estimateGroupTimeMS() - (m.getCycleTime() + m.topology.Settings.GetRefreshInterval()/20).Milliseconds()
-	getPriority := func(shard *groupstate.Shard) int {
+	getPriority := func(number uint32, shard *groupstate.Shard) int {
 		switch {
 		case shard.RefreshedAtMS < overdueBeforeMS && sincePaced >= backlogGap:
 			return 4
-		case shard.Urgency == groupstate.UrgencyRequested:
+		case m.isRefreshRequested(number):
 			return 3
 		case sincePaced >= evenGap:
 			return 2
@@ -134,7 +139,7 @@ func (m *Member) chooseRefresh() (uint32, bool) {
 	var best uint32
 	bestPriority := 0
 	for i, shard := range m.state.Shards {
-		number, priority := uint32(i), getPriority(shard)
+		number, priority := uint32(i), getPriority(uint32(i), shard)
 		isBetter := priority > bestPriority || priority > 0 && priority == bestPriority && shard.RefreshedAtMS < m.state.Shards[best].RefreshedAtMS
 		if isBetter && m.getUptime() >= l.backoffs[number].retryAt && m.filterHolders(live, number).GetSize() >= seat.Threshold {
 			best, bestPriority = number, priority

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -34,7 +35,8 @@ func (h *Helper) HandleRequest(from seat.Index, request *Request) (*Response, er
 		return new(attempt.last), nil
 	}
 	response := Response{Round: request.Round, Session: request.Session}
-	if err := h.runRound(from, request, &response); err != nil {
+	var err error
+	if erase.Call(func() { err = h.runRound(from, request, &response) }); err != nil {
 		return &Response{Round: request.Round, Session: request.Session, IsRefusal: true}, err
 	}
 	attempt.last = response

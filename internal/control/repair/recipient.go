@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -34,10 +35,12 @@ type Recipient struct {
 
 // StartRecipient asks 4 of the holders for self's shares at the shard's current epoch.
 func StartRecipient(host Host, self seat.Index, shard uint32, helpers, holders seat.Set) *Recipient {
-	r := &Recipient{host: host, key: upke.GenerateKey(), holders: holders}
-	r.Session = Session{
-		Shard: shard, Epoch: host.GetState().Shards[shard].Epoch, Recipient: self, Helpers: helpers, RecipientKey: r.key.GetPublicKey(),
-	}
+	r := &Recipient{host: host, holders: holders}
+	r.Session = Session{Shard: shard, Epoch: host.GetState().Shards[shard].Epoch, Recipient: self, Helpers: helpers}
+	erase.Call(func() {
+		r.key = upke.GenerateKey()
+		r.Session.RecipientKey = r.key.GetPublicKey()
+	})
 	r.startRound(helpers, &Request{Round: RoundKeys})
 	return r
 }
@@ -88,6 +91,10 @@ func (r *Recipient) Advance() (*shardstore.Shard, error) {
 	if lacking := r.Session.Helpers &^ answered; lacking != 0 {
 		return nil, fmt.Errorf("seats %07b did not serve round %d", lacking, r.request.Round)
 	}
+	return erase.CallWithResult(func() (*shardstore.Shard, error) { return r.finishRound(answered) })
+}
+
+func (r *Recipient) finishRound(answered seat.Set) (*shardstore.Shard, error) {
 	switch r.request.Round {
 	case RoundKeys:
 		var keys [seat.Count]HelperKey
@@ -134,6 +141,9 @@ func (r *Recipient) verifyShares(answered seat.Set) error {
 	shard := r.host.GetState().Shards[r.Session.Shard]
 	weights := sharing.DeriveWeights(shard.Curve, r.request.WeightSeed, shard.SlotCount)
 	keyChecksum, keyErr := sharing.ComputeKeyChecksum(shard.Curve, weights, shard.PublicKeys)
+	if keyErr == nil {
+		keyChecksum, keyErr = sharing.SubtractKeys(shard.Curve, weights, keyChecksum, shard.PublicKeys, shard.ListErasedSlots(shard.Epoch))
+	}
 	ownChecksum, ownErr := sharing.ComputeChecksum(shard.Curve, weights, r.shares)
 	if err := errors.Join(keyErr, ownErr); err != nil {
 		return err

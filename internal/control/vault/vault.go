@@ -3,6 +3,9 @@
 // It is the only writer of shard files and of the key ring's shares. Each step
 // is one atomic file replacement and is derived from the files and the log
 // alone, so a crash resumes where it stopped.
+//
+// Secrets are handled only inside erase.Call, which the callers of LoadShard and
+// OfferUpdateKey must have entered.
 package vault
 
 import (
@@ -13,6 +16,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -57,6 +62,11 @@ type Vault struct {
 // Open reads the shard files and gives the current ones to the key ring.
 func Open(config Config) *Vault {
 	v := &Vault{Config: config, local: map[uint32]localShard{}, pending: map[uint32]bool{}, missing: map[uint32]bool{}}
+	erase.Call(v.readShards)
+	return v
+}
+
+func (v *Vault) readShards() {
 	for i, shard := range v.State.Shards {
 		number := uint32(i)
 		secrets, err := v.readShard(number)
@@ -70,7 +80,6 @@ func Open(config Config) *Vault {
 		}
 		secrets.Erase()
 	}
-	return v
 }
 
 // Close zeroes the shares in the key ring.
@@ -118,8 +127,10 @@ func (v *Vault) publishShard(number uint32, secrets *shardstore.Shard) {
 // ReplaceShard switches signing to verified secrets, stores them and erases the
 // previous ones. The member acknowledges nothing if the store fails.
 func (v *Vault) ReplaceShard(number uint32, secrets *shardstore.Shard) {
-	v.publishShard(number, secrets)
-	v.Log.RecordError(v.Shards.Save(number, secrets))
+	erase.Call(func() {
+		v.publishShard(number, secrets)
+		v.Log.RecordError(v.Shards.Save(number, secrets))
+	})
 }
 
 // ObserveRecord reports that the state has moved a shard to its next epoch. If
@@ -206,11 +217,18 @@ func (v *Vault) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, erro
 		return upke.PublicKey{}, err
 	}
 	defer secrets.Erase()
-	if secrets.OfferedKey == [32]byte{} {
+	// A record of an earlier revision cannot take effect any more, so nothing needs its key.
+	var offerRevision uint64
+	v.Log.LoadRow(grouplog.TableOfferRevisions, uint64(subject.Shard), &offerRevision)
+	if secrets.OfferedKey == [32]byte{} || offerRevision != subject.Revision {
 		secrets.OfferedKey = upke.GenerateKey()
 		if err := v.Shards.Save(subject.Shard, secrets); err != nil {
 			v.Log.RecordError(err)
 			return upke.PublicKey{}, err
+		}
+		// The row is durable before the offer is sent.
+		if offerRevision != subject.Revision {
+			v.Log.PutRow(grouplog.TableOfferRevisions, uint64(subject.Shard), codec.Marshal(subject.Revision))
 		}
 		v.Ring.PrepareShard(subject.Shard)
 	}
@@ -224,6 +242,10 @@ func (v *Vault) ApplyNextShard() {
 		return
 	}
 	number := slices.MinFunc(slices.Sorted(maps.Keys(v.pending)), func(a, b uint32) int { return int(v.getLag(a)) - int(v.getLag(b)) })
+	erase.Call(func() { v.advanceShard(number) })
+}
+
+func (v *Vault) advanceShard(number uint32) {
 	secrets, err := v.readShard(number)
 	if err != nil {
 		return
@@ -249,7 +271,7 @@ func (v *Vault) applyRecords(shard *groupstate.Shard, secrets *shardstore.Shard)
 		if record.Plan.Participants.Has(v.Seat) {
 			key = secrets.OfferedKey
 		}
-		shares, nextKey, err := exchange.ApplyRecord(v.State.Scope, v.Seat, record, key, secrets.Shares)
+		shares, nextKey, err := exchange.ApplyRecord(v.State, v.Seat, record, key, secrets.Shares)
 		clear(key[:])
 		if err != nil {
 			return fmt.Errorf("record for epoch %d: %w", secrets.Epoch+1, err)

@@ -144,7 +144,7 @@ func (c *checker) observeShardFile(node *Node, shard uint32, file []byte) {
 	c.reportViolation("P3: seat %d wrote a file for shard %d that is not sealed under a key in its keystore", node.Seat, shard)
 }
 
-// checkShares requires one share per seat and epoch, which differs from that of the previous epoch.
+// checkShares requires one share per seat and epoch, which differs from that of the previous epoch unless it is erased.
 func (c *checker) checkShares(holder seat.Index, id epochID, shares []byte) {
 	if id.epoch == 0 {
 		return
@@ -156,7 +156,8 @@ func (c *checker) checkShares(holder seat.Index, id epochID, shares []byte) {
 	record.shares[holder] = shares
 	previous := c.getEpochRecord(epochID{shard: id.shard, epoch: id.epoch - 1}).shares[holder]
 	for offset := 0; offset < len(previous); offset += keyring.ShareSize {
-		if bytes.Equal(previous[offset:][:keyring.ShareSize], shares[offset:][:keyring.ShareSize]) {
+		share := [keyring.ShareSize]byte(shares[offset:])
+		if share != [keyring.ShareSize]byte{} && share == [keyring.ShareSize]byte(previous[offset:]) {
 			c.reportViolation("P7: epoch %d of shard %d left a share of seat %d unchanged", id.epoch, id.shard, holder)
 		}
 	}

@@ -76,7 +76,7 @@ func newChecker(g *Group, isEnabled bool) *checker {
 	}
 	c.mayLackData = func(seat.Index) bool { return true }
 	c.changes.revocations = map[string]uint64{}
-	c.offers.subjects = map[[16]byte]epochID{}
+	c.offers.subjects = map[[16]byte]groupstate.Subject{}
 	c.snapshotHashes = map[[32]byte]bool{sha256.Sum256(c.state.EncodeSnapshot()): true}
 	return c
 }

@@ -53,7 +53,7 @@ func (g *Group) WaitForConvergence(timeout time.Duration) {
 			if seat.Full.Filter(func(i seat.Index) bool { return shares[i] != nil }).GetSize() < seat.Threshold {
 				continue
 			}
-			if err := sharingtest.VerifyShares(shard.Curve, shares, shard.PublicKeys); err != nil {
+			if err := sharingtest.VerifyShares(shard.Curve, shares, shard.PublicKeys, shard.ListErasedSlots(epoch)...); err != nil {
 				c.reportViolation("P6: the shares of shard %d, epoch %d are inconsistent: %v", number, epoch, err)
 			}
 		}

@@ -41,7 +41,7 @@ func TestMemberBehindCompactionAnswersTheRestartCheck(t *testing.T) {
 	restarted, restored := g.Nodes[3], g.Nodes[4]
 	snapshot := restored.Disk.Clone()
 	for range 6 {
-		g.Nodes[0].RefreshKey(key.ID)
+		g.Nodes[0].AdvanceEpoch(key.ID)
 	}
 	g.AdvanceTime(4 * time.Second)
 

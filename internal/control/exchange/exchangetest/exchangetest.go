@@ -174,7 +174,7 @@ func (g *Group) CommitRecord(record *groupstate.Record) {
 		if record.Plan.Participants.Has(member.Seat) {
 			key = stored.OfferedKey
 		}
-		shares, nextKey, err := exchange.ApplyRecord(g.State.Scope, member.Seat, record, key, slices.Clone(stored.Shares))
+		shares, nextKey, err := exchange.ApplyRecord(g.State, member.Seat, record, key, slices.Clone(stored.Shares))
 		require.NoError(g.t, err)
 		member.Shards[number] = &shardstore.Shard{Epoch: stored.Epoch + 1, Shares: shares, UpdateKey: nextKey}
 	}

@@ -61,7 +61,8 @@ func InterpolateSecret(c curve.ID, shares [seat.Count][]byte, members seat.Set, 
 // VerifyShares checks that at least 4 share vectors are non-empty and that, in
 // every slot, every set of 4 of them interpolates to the private key of that
 // slot's compressed public key. It costs one base multiplication per slot.
-func VerifyShares(c curve.ID, shares [seat.Count][]byte, publicKeys []byte) error {
+// In erasedSlots, every share must be 0 instead.
+func VerifyShares(c curve.ID, shares [seat.Count][]byte, publicKeys []byte, erasedSlots ...int) error {
 	present := seat.Full.Filter(func(index seat.Index) bool { return len(shares[index]) > 0 })
 	if present.GetSize() < seat.Threshold {
 		return fmt.Errorf("sharingtest: %d share vectors, expected at least %d", present.GetSize(), seat.Threshold)
@@ -74,7 +75,13 @@ func VerifyShares(c curve.ID, shares [seat.Count][]byte, publicKeys []byte) erro
 		}
 	}
 	for slot := range slotCount {
-		if err := verifySlot(c, shares, present, slot, publicKeys[slot*pointSize:][:pointSize]); err != nil {
+		if slices.Contains(erasedSlots, slot) {
+			for index := range present.All() {
+				if [curve.ScalarSize]byte(shares[index][slot*curve.ScalarSize:]) != [curve.ScalarSize]byte{} {
+					return fmt.Errorf("sharingtest: seat %d has a share in the erased slot %d", index, slot)
+				}
+			}
+		} else if err := verifySlot(c, shares, present, slot, publicKeys[slot*pointSize:][:pointSize]); err != nil {
 			return err
 		}
 	}

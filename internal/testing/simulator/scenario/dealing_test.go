@@ -66,7 +66,7 @@ func TestCorruptDealingIsNeverAcknowledged(t *testing.T) {
 		}
 	})
 	for range 18 {
-		leader.RefreshKey(c.keyID)
+		leader.RequestEpoch(c.keyID)
 	}
 	require.GreaterOrEqual(t, dealCount, 2)
 	require.Zero(t, c.Marks["record with the corrupt member"])
@@ -126,7 +126,10 @@ func TestMemberThatAbandonsEveryAttemptCannotBlockRefresh(t *testing.T) {
 	c.ScheduleTask(2*heartbeatInterval, claimRestart)
 	requireRefresh := func() {
 		c.AdvanceTime(recoveryTimeout)
-		require.Less(t, leader.RequireCall(c.newRefreshRequest()).Latency, 3*time.Second)
+		// The reply would wait for the corrupt member, so the request comes as a command.
+		epoch, sender, command := c.getEpoch(), c.listFollowers()[1], &groupstate.Command{Request: c.newRefreshRequest()}
+		c.forgeMessage(sender, c.GetLeader(), getMemberKey(sender), member.Message{Command: command})
+		c.WaitUntil(3*time.Second, "the refresh", func() bool { return c.getEpoch() > epoch })
 	}
 	// The second request follows the end of the first exclusion.
 	requireRefresh()

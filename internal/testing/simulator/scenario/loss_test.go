@@ -25,7 +25,7 @@ func TestRefreshResumesAfterEachLostMessage(t *testing.T) {
 	followers := c.listFollowers()
 	killNodes(followers[3:]...)
 	c.AdvanceTime(lossTimeout)
-	fault := messageFault{inject: dropPacket, expectedKinds: append([]string{"Log/Check", "Log/CheckReply"}, refreshKinds...)}
+	fault := messageFault{isCounted: c.isRefreshMessage, inject: dropPacket, expectedKinds: append([]string{"Log/Check", "Log/CheckReply"}, refreshKinds...)}
 	c.injectAtEachMessage(fault, func(start func(), _ func() bool) {
 		start()
 		require.Less(t, followers[0].RequireCall(c.newRefreshRequest()).Latency, lossTimeout)

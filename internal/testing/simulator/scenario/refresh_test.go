@@ -19,8 +19,15 @@ import (
 
 // refreshKinds are the messages of a requested refresh. A heartbeat carries the acknowledgement.
 var refreshKinds = []string{
-	"Command/Request", "ExchangeRequest/1", "ExchangeResponse/1", "ExchangeRequest/2", "ExchangeResponse/2", "ExchangeRequest/4",
+	"Command/Request", "Command/Rotation", "Command/KeyOrigin",
+	"ExchangeRequest/1", "ExchangeResponse/1", "ExchangeRequest/2", "ExchangeResponse/2", "ExchangeRequest/4",
 	"ExchangeResponse/4", "Log/Raft/MsgApp", "Log/Raft/MsgAppResp", "Log/Vote", "Heartbeat",
+}
+
+// isRefreshMessage selects all messages, but only commands and entries while a request waits for member keys.
+func (c *cluster) isRefreshMessage(message *member.Message) bool {
+	running := seat.Full.Filter(func(i seat.Index) bool { return c.Nodes[i].IsRunning() })
+	return running.Filter(c.GetCertifiedState().NeedsNewMemberKey) == 0 || message.Command != nil || len(listEntries(message)) > 0
 }
 
 // runRefreshUntilFault requests a refresh through a follower. Once the fault is
@@ -43,7 +50,7 @@ func (c *cluster) runRefreshUntilFault(start func(), isInjected func() bool, aft
 // The checker requires one share per seat and epoch, on one polynomial through the public key.
 func TestRefreshSurvivesPowerLossAtEveryMessage(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
-	fault := messageFault{expectedKinds: refreshKinds, inject: func(p *simulator.Packet) bool {
+	fault := messageFault{isCounted: c.isRefreshMessage, expectedKinds: refreshKinds, inject: func(p *simulator.Packet) bool {
 		// The message is still delivered, so the receiver acts on the word of a process that has ended.
 		p.From.CutPower()
 		return true
@@ -57,7 +64,7 @@ func TestRefreshSurvivesPowerLossAtEveryMessage(t *testing.T) {
 func TestRefreshSurvivesTwoLeadersAtEveryMessage(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	var minority, majority []*simulator.Node
-	fault := messageFault{expectedKinds: refreshKinds, inject: func(*simulator.Packet) bool {
+	fault := messageFault{isCounted: c.isRefreshMessage, expectedKinds: refreshKinds, inject: func(*simulator.Packet) bool {
 		c.IsolateSeats(getSeats(minority...))
 		return true
 	}}

@@ -228,7 +228,7 @@ func TestDiskRestoredFromBeforeTheRetainedLogRejoins(t *testing.T) {
 	leader, node := c.GetLeader(), c.listFollowers()[0]
 	snapshot := node.Disk.Clone()
 	for range 16 {
-		leader.RefreshKey(c.keyID)
+		leader.AdvanceEpoch(c.keyID)
 	}
 	c.AdvanceTime(3 * c.Topology.Settings.GetTickPeriod())
 	node.RestoreBlocks(snapshot)

@@ -25,6 +25,9 @@ func (c *cluster) runEveryProtocol() {
 	submit := func(request *auth.Request) *simulator.Call { return c.listFollowers()[0].RunCall(request) }
 	submit(c.newCreateRequest(keyid.Ed25519, c.Topology.Settings.ShardSize))
 	submit(c.AuthorizeRequest(auth.Request{Operation: auth.CancelDeletion, KeyID: c.keyID}))
+	// The second request comes too late for the member keys of the first, and demands another refresh.
+	c.GetLeader().StartCall(c.newRefreshRequest())
+	c.AdvanceTime(300 * time.Millisecond)
 	submit(c.newRefreshRequest())
 	c.WaitForConvergence(supervisionTimeout)
 

@@ -142,7 +142,7 @@ func TestKeystoreRestoredFromFilesDoesNotSignBeforeTheCheck(t *testing.T) {
 	restored, stale := followers[0], followers[3:]
 	snapshot := restored.Disk.Clone()
 	c.IsolateSeats(getSeats(stale...))
-	epoch := leader.RefreshKey(c.keyID)
+	epoch := leader.AdvanceEpoch(c.keyID)
 
 	restored.RestoreFiles(snapshot, simulator.KeystoreDirectory, simulator.DataDirectory)
 	c.HealPartitions()
@@ -262,7 +262,7 @@ func TestFalseClaimsOfOnePeerSilenceNobody(t *testing.T) {
 			for _, node := range honest {
 				c.WaitUntil(recoveryTimeout, fmt.Sprintf("seat %d to sign", node.Seat), node.Ring.IsServing)
 			}
-			honest[0].RefreshKey(c.keyID)
+			honest[0].RequestEpoch(c.keyID)
 			c.requireSignatureBy(getSeats(honest[:4]...), c.keyID)
 			require.Zero(t, c.Marks[markFreeze]+c.Marks[markRejoin])
 		})

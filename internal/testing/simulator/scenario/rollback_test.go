@@ -95,7 +95,7 @@ func TestWitnessProvesOnlyTheCopyThatRanLast(t *testing.T) {
 	node, stale := followers[0], followers[3:]
 	copied := node.Disk.Clone()
 	for range 5 {
-		leader.RefreshKey(c.keyID)
+		leader.AdvanceEpoch(c.keyID)
 	}
 	c.WaitForConvergence(recoveryTimeout)
 	node.Kill()
@@ -115,7 +115,7 @@ func TestWitnessProvesOnlyTheCopyThatRanLast(t *testing.T) {
 	node.RestoreBlocks(copied)
 	c.requireRecovery()
 	killNodes(stale...)
-	leader.RefreshKey(c.keyID)
+	leader.AdvanceEpoch(c.keyID)
 	killNodes(leader, followers[1], followers[2])
 	node.RestoreBlocks(original)
 	startNodes(append(stale, node)...)
@@ -178,7 +178,7 @@ func TestStartWithAnOldKeystoreOrDirectoryLeavesTheRightOneValid(t *testing.T) {
 			c := startCluster(t, onDemandSettings)
 			nodes := c.Nodes[:4]
 			old := cloneDisks(nodes...)
-			c.Nodes[0].RefreshKey(c.keyID)
+			c.Nodes[0].AdvanceEpoch(c.keyID)
 			killNodes(nodes...)
 			latest := cloneDisks(nodes...)
 			for i, node := range nodes {

@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
@@ -35,9 +36,11 @@ type theft struct {
 	observe func(*simulator.Packet, *member.Message)
 }
 
-func startTheft(t *testing.T) *theft {
+func startTheft(t *testing.T) *theft { return startTheftWith(t, pacedSettings) }
+
+func startTheftWith(t *testing.T, settings topology.Settings) *theft {
 	h := &theft{}
-	h.cluster, h.recorded = startRecordedCluster(t, pacedSettings, func(p *simulator.Packet, message *member.Message) {
+	h.cluster, h.recorded = startRecordedCluster(t, settings, func(p *simulator.Packet, message *member.Message) {
 		if h.observe != nil {
 			h.observe(p, message)
 		}

@@ -1,0 +1,52 @@
+package groupstate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+)
+
+// ListErasedSlots returns, in ascending order, the slots whose shares are 0 at an epoch.
+func (shard *Shard) ListErasedSlots(epoch uint64) (slots []int) {
+	for slot, firstEpoch := range shard.ErasureEpochs {
+		if firstEpoch <= epoch {
+			slots = append(slots, slot)
+		}
+	}
+	slices.Sort(slots)
+	return slots
+}
+
+// scheduleErasures makes the next record of each shard erase its deleted keys,
+// including those that an entry of format 1 deleted.
+func (s *State) scheduleErasures() {
+	if s.isFormat1Entry {
+		return
+	}
+	for number, shard := range s.Shards {
+		var slots []int
+		for slot := range shard.Slots {
+			if shard.Slots[slot].State == keyring.KeyDeleted && shard.ErasureEpochs[slot] == 0 {
+				slots = append(slots, slot)
+			}
+		}
+		if len(slots) == 0 {
+			continue
+		}
+		keyChecksum, err := sharing.SubtractKeys(shard.Curve, shard.DeriveWeights(), shard.KeyChecksum, shard.PublicKeys, slots)
+		if err != nil {
+			s.effects.Errors = append(s.effects.Errors, fmt.Errorf("erase %d slots of shard %d: %w", len(slots), number, err))
+			continue
+		}
+		if shard.ErasureEpochs == nil {
+			shard.ErasureEpochs = map[int]uint64{}
+		}
+		for _, slot := range slots {
+			shard.ErasureEpochs[slot] = shard.Epoch + 1
+		}
+		shard.KeyChecksum = keyChecksum
+		shard.Revision++
+	}
+}
