@@ -48,6 +48,9 @@ func (demoCommand) Run(ctx context.Context, app *application) (err error) {
 		}
 		if d.cluster != nil {
 			err = errors.Join(err, d.cluster.StopNodes(context.WithoutCancel(ctx)))
+			for node := range d.cluster.GetNodeCount() {
+				err = errors.Join(err, os.RemoveAll(d.cluster.GetWitnessPath(node)))
+			}
 		}
 		if err = errors.Join(err, os.RemoveAll(directory)); err == nil {
 			err = app.printResult(object{"step": "done", "signature_count": d.signatureCount},
