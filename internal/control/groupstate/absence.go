@@ -30,6 +30,17 @@ func (s *State) getEntryTimes() []EntryTime {
 	return s.EntryTimes
 }
 
+// GetLastTimedIndex returns the index of the last tick or record.
+func (s *State) GetLastTimedIndex() uint64 {
+	times := s.getEntryTimes()
+	return times[len(times)-1].Index
+}
+
+// IsTimed reports whether the entry holds a tick or a record.
+func (e *Entry) IsTimed() bool {
+	return e.Record != nil || slices.ContainsFunc(e.Commands, func(command Command) bool { return len(command.Tick) > 0 })
+}
+
 // recordEntryTime runs for each tick and record, before it marks any seat as behind.
 func (s *State) recordEntryTime(timeMS int64) {
 	if s.isFormat1Entry || s.topology == nil {

@@ -4,27 +4,44 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// computeLogProof shows that holder knows the running hash of anchor, and does not disclose that hash.
-// Only a seat that passes mayReceiveLog learns a later hash, so an expired seat cannot prove a later index.
-func computeLogProof(holder seat.Index, anchor grouplog.Anchor) [32]byte {
-	return codec.ComputeDigest("log-proof", holder, anchor)
+// LogProof shows that a seat holds the tick or record at Index, and does not disclose it. Such an entry has
+// signatures that only a seat which passes mayReceiveLog learns. The log's hashes would not do: roster links publish them.
+type LogProof struct {
+	_      struct{} `cbor:",toarray"`
+	Index  uint64
+	Digest [32]byte
 }
 
-// verifyHeldIndex sets a peer's heldIndex from its last heartbeat, once this member has the entry that it names.
-// Only the absence of a seat that the log counts as behind depends on it.
+func computeLogProof(holder seat.Index, index uint64, data []byte) LogProof {
+	return LogProof{Index: index, Digest: codec.ComputeDigest("log-proof", holder, index, data)}
+}
+
+// buildLogProof returns zero unless the log counts this member as behind, because no absence then depends on a proof.
+func (m *Member) buildLogProof() LogProof {
+	index := m.state.GetLastTimedIndex()
+	if m.state.Seats[m.config.Seat].BehindIndex == 0 || index <= m.store.GetBaseIndex() {
+		return LogProof{}
+	}
+	return computeLogProof(m.config.Seat, index, m.store.GetEntry(index).Data)
+}
+
+// verifyHeldIndex sets a peer's heldIndex from its last heartbeat, once this member has the peer's certified log.
 func (m *Member) verifyHeldIndex(index seat.Index) {
 	p := &m.peers[index]
-	if m.replica == nil || m.state.Seats[index].BehindIndex == 0 || p.Certified.Index == p.heldIndex ||
-		p.Certified.Index > m.store.GetCertifiedIndex() || !m.state.Roster.Keys[index].IsProvenBy(p.provenKeys) {
+	if m.replica == nil || p.LogProof == p.verifiedProof ||
+		max(p.Certified.Index, p.LogProof.Index) > m.store.GetCertifiedIndex() || !m.state.Roster.Keys[index].IsProvenBy(p.provenKeys) {
 		return
 	}
-	p.heldIndex = 0
-	if p.Certified.Index >= m.store.GetBaseIndex() && p.LogProof == computeLogProof(index, m.store.GetAnchor(p.Certified.Index)) {
-		p.heldIndex = p.Certified.Index
+	if p.verifiedProof, p.heldIndex = p.LogProof, 0; p.LogProof.Index <= m.store.GetBaseIndex() {
+		return
+	}
+	data := m.store.GetEntry(p.LogProof.Index).Data
+	if entry, err := groupstate.DecodeEntry(data); err == nil && entry.IsTimed() && p.LogProof == computeLogProof(index, p.LogProof.Index, data) {
+		p.heldIndex = p.LogProof.Index
 	}
 }
 
@@ -65,7 +82,7 @@ func (m *Member) isExpired(index seat.Index, heldIndex uint64) bool {
 	return certificate == nil || !certificate.Signatures.GetSigners().Has(index)
 }
 
-// mayReceiveLog reports whether entries and their hashes may be sent to a peer.
+// mayReceiveLog reports whether entries may be sent to a peer.
 // A paused process would read them from its socket later, and so appear not to have been absent.
 func (m *Member) mayReceiveLog(index seat.Index) bool {
 	if !m.isReachable(index) || m.getExclusion(index) != "" {

@@ -25,9 +25,8 @@ type Heartbeat struct {
 	IsIntact         bool
 	IsVoting         bool
 
-	// Certified.Hash is zero unless the receiver may receive the log. LogProof is computeLogProof of the whole anchor.
 	Certified grouplog.Anchor
-	LogProof  [32]byte
+	LogProof  LogProof
 	BaseIndex uint64
 	// HeldIndexes holds the sender's peer.heldIndex of each seat.
 	HeldIndexes [seat.Count]uint64
@@ -52,8 +51,9 @@ type peer struct {
 	intactAt       time.Duration
 	bootID         uint64
 	topologyPushAt time.Duration
-	// heldIndex is the certified index that the peer has proven to hold, or 0.
-	heldIndex uint64
+	// heldIndex is the index of verifiedProof, or 0 if that proof is invalid.
+	heldIndex     uint64
+	verifiedProof LogProof
 	// fetchFailures counts the fetches that did not confirm the peer's certified index.
 	fetchFailures int
 }
@@ -67,7 +67,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 	if m.replica != nil {
 		common.IsIntact, common.IsVoting = true, m.log.IsVoting()
 		common.Certified = m.store.GetAnchor(m.store.GetCertifiedIndex())
-		common.LogProof, common.BaseIndex = computeLogProof(m.config.Seat, common.Certified), m.store.GetBaseIndex()
+		common.LogProof, common.BaseIndex = m.buildLogProof(), m.store.GetBaseIndex()
 		for i := range m.peers {
 			common.HeldIndexes[i] = m.peers[i].heldIndex
 		}
@@ -79,9 +79,6 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 			heartbeat.ReceiverKey, heartbeat.ReceiverIncarnation = m.state.Roster.Keys[to], m.state.Seats[to].Incarnation
 			if m.isReachable(to) {
 				heartbeat.ReceiverState = m.getExclusion(to)
-			}
-			if !m.mayReceiveLog(to) {
-				heartbeat.Certified.Hash = [32]byte{}
 			}
 		}
 		m.sendMessage(to, &Message{Heartbeat: &heartbeat})

@@ -154,7 +154,7 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 	}
 	raise(AlertMemberOmitted, m.getOmittedSeats(), "nodes %v are live, and the leader repeatedly leaves them out")
 	forked := m.getIntactPeers().Filter(func(i seat.Index) bool {
-		return m.peers[i].Certified.Hash != [32]byte{} && m.log.ContradictsHash(m.peers[i].Certified.Index, m.peers[i].Certified.Hash)
+		return m.log.ContradictsHash(m.peers[i].Certified.Index, m.peers[i].Certified.Hash)
 	})
 	raise(AlertLogConflict, forked|m.log.GetConflicts(), "nodes %v report a certified log that conflicts with this node's")
 	if !m.restartCheck.IsComplete() && m.getUptime()-m.openedAt > restartAlertDelay {

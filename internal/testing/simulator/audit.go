@@ -60,8 +60,6 @@ type diskAudit struct {
 	acknowledgedEpochs map[uint32]uint64
 	// damagedShards holds the shards that were damaged and not written since.
 	damagedShards map[uint32]bool
-	// isRolledBack is true from a block-level restore until the member is level with its earlier acknowledgements.
-	isRolledBack bool
 }
 
 func (a *diskAudit) resetAcknowledgements() { a.acknowledgedEpochs = map[uint32]uint64{} }
@@ -174,7 +172,6 @@ func (c *checker) observeAcknowledgement(node *Node, heartbeat *member.Heartbeat
 	}
 	if heartbeat.SettledIndex >= c.settledIndexes[node.Seat] {
 		c.settledIndexes[node.Seat] = heartbeat.SettledIndex
-		node.audit.isRolledBack = node.audit.isRolledBack && node != c.group.Nodes[node.Seat]
 	}
 	for _, shard := range c.history[heartbeat.SettledIndex].shards {
 		if shard.Epoch <= node.audit.acknowledgedEpochs[shard.Shard] || slices.Contains(heartbeat.Missing, shard.Shard) {

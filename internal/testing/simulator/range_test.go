@@ -43,7 +43,7 @@ var rareMarks = []string{
 	"3 seats degraded at once", "certificate of 4 checked with a peer", "entry of an earlier leader overwritten",
 	"kill during a write", "power loss during a write", "stores closed after an error", "log compacted",
 	"member key rotated", "rejoin certified", "repeated creation answered", "seat expired", "seat readmitted",
-	"seat replaced", "seat frozen", "full catch-up page served", "order: declare-lost", "refusal: key_disabled", "refusal: no_capacity",
+	"seat replaced", "seat frozen", "full catch-up page served", "order: declare-lost", "refusal: key_disabled", "final error: no_capacity",
 	"refusal: key_deleted", "refusal: permission_denied", "final error: conflict", "acknowledged: set_owner", "request of a revoked credential",
 	"undetectable restore", "several restored seats beside 3 stale ones", "order: declare-intact", "return after the maximum absence",
 	"signature coordinated by the client", "signature: ed25519", "signature: bip340", "signature: ecdsa-secp256k1",

@@ -171,6 +171,7 @@ func (r *run) scheduleDueDeletion() {
 	r.WaitForConvergence(convergenceTimeout)
 	id := r.Nodes[0].CreateKeys(r.schemes[0], 2)[1].ID
 	deleteAt := time.UnixMilli(r.Nodes[0].RequireCall(r.newLifecycleRequest(auth.ScheduleDeletion, id)).Keys[0].DeleteAtMS)
+	r.WaitUntil(convergenceTimeout, "the ticks that fix the deletion time", func() bool { return len(r.checker.state.RecentDeletions) == 0 })
 	r.WaitForConvergence(convergenceTimeout)
 	for _, node := range r.Nodes {
 		node.Kill()

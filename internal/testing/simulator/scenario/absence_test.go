@@ -82,19 +82,19 @@ func TestExpiredMemberCannotClaimALaterIndex(t *testing.T) {
 	expired := followers[0]
 	expired.Kill()
 	c.AdvanceTime(maxAbsence + 5*time.Second)
-	// The member repeats the position and the proof that its peers announce.
+	// The member repeats the position and the proof of another one, which is behind and within the limit.
 	var announced member.Heartbeat
 	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
 		switch heartbeat := message.Heartbeat; {
 		case p.To == expired && (message.Log != nil || message.Page != nil):
 			require.Fail(t, "an expired member received a part of the log", getKind(message))
-		case p.To == expired && heartbeat != nil:
-			require.Zero(t, heartbeat.Certified.Hash)
+		case p.From == followers[1] && heartbeat != nil && heartbeat.LogProof.Index != 0:
 			announced = *heartbeat
 		case p.From == expired && heartbeat != nil:
 			heartbeat.Certified, heartbeat.LogProof = announced.Certified, announced.LogProof
 		}
-		return true
+		return p.From != followers[1] || message.Report == nil
 	})
+	c.WaitUntil(recoveryTimeout, "a proof", func() bool { return announced.LogProof.Index != 0 })
 	c.requireRefusal(expired, leader)
 }
