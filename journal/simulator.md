@@ -72,3 +72,23 @@ failure each. **All of seeds 1 to 100,000 pass at c1c7441 and at 37a0455**, in 5
   intact, so a second restored member can pass with 4 answers that all lack a committed entry. This follows from the
   quorum arithmetic; the simulator does not inject it.
 - A rejoin that starts from an older checkpoint than its peers retain waits for its 5 s timeout before it succeeds.
+
+The first two limits ended with the start-up rule. The checker now has no exemption, and up to 3 whole nodes are restored at once.
+
+## Checking P8 and the start-up rule
+
+The workload gained owners, a credential that is revoked, and copies of a change that arrive up to 4 s late. The first
+version missed two planted bugs in 600 seeds each:
+
+| patch | why it was missed | change | first failing seed at 9dd7cf8 |
+| --- | --- | --- | --- |
+| `apply-rejected-change` | A member that knows the rejection answers a late copy itself. Only a member that lags forwards it. | A fault pauses one member with the copy, while the others reject it and then apply a change that makes it valid. | 8 |
+| `trust-unproven-peer` | It needs 2 restored members that restart beside 3 stale ones, after the other quorum has elected a leader and committed. | `swapQuorum` moves up to 3 seats, restarts them within 1 s, and runs in one seed of 5. | 27 |
+
+Two seeds of 200 first reported a change by a revoked credential. The rule counted a late copy, which may be answered with the
+outcome of a copy from before the revocation. It now dates a change by its first copy.
+
+The least deletion delay is 5 minutes, far beyond a run. One seed in 10 schedules a deletion first, and stops all nodes until
+just before it is due. `rareMarks` showed when a later change of the product had silently moved that time.
+
+The simulator had its own copy of the node's rules for ticks, flushes and reopening. Both now run `eventloop`.

@@ -1,0 +1,54 @@
+# Measuring absence
+
+## Problem
+
+P4 admits a member after an absence of up to `max_absence`, and refuses it after a longer one. Release 51e2c67 failed in both
+directions at a limit of 40 s:
+
+| history | result | cause |
+| --- | --- | --- |
+| 26 s away, a full catch-up, 26 s away | expired | Only a report in a tick reset the absence, and a tick needs a quorum. |
+| 5 s away, 42 s present without a quorum, 9 s away | expired | The same. |
+| Paused for 51 s | admitted | Without a quorum, a member that held the first entry that it had missed was exempt. A paused process reads that entry from its socket. |
+
+The next quorum need not contain the peer that saw the return, so the member must carry the evidence. Its own word
+cannot be the evidence, because expiry exists for the case that a thief has its keys.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Time since the last contact | Rejected in the first design: an outage of 8 days expires everyone. |
+| The serving peer proposes the return to the next quorum | Fails if that peer stays down. |
+| The peer signs a receipt with its clock | Two members on the small side of a partition renew each other for ever. A receipt also needs a durable write, and verification under member keys that rotate. |
+| The peer signs a receipt with the index | Correct, and still needs the write and the old keys. |
+| The member proves that it knows the log's running hash | Built first (d99dfe5). **Wrong:** roster links give clients a recent hash, so a thief with any credential could have proven a later index. Hiding the hash in heartbeats did not help. |
+| The member proves that it knows the content of a tick or record | **Chosen** (fb9a375). Those entries hold signatures that only members see. No write and no signature; one digest per heartbeat, and only while the log counts the member as behind. |
+
+Absence is then the age of the first tick or record after the proven one. `State.EntryTimes` dates them: at most about 1,000
+pairs, at a resolution of 0.1% of the limit, and 2 while nobody is behind. Decoding the retained log instead needs no state, but
+would believe the clocks of a tick that had no effect.
+
+An entry's own clocks are read before it is certified, and a loss of the quorum can separate the two by any time. That
+would bring back the second history. So the next tick or record replaces an entry's time with its own. Expiry comes one
+tick period later than before (30 s of 7 days). A member that missed only the last entry before an outage is refused until the
+next tick, and then admitted.
+
+For the pause, members send log messages only to peers with a heartbeat in the last second. A pause is then a kill that
+happens up to 1 s later.
+
+## Cost
+
+The log's `IsExpired` is no longer final: a current report clears it, and a leader accepts that report only after the proof.
+So one corrupt member can readmit an expired one by passing it the log. That holds for every design in which one peer
+can serve a catch-up that the next quorum honours, and is in `docs/security.md`.
+
+While the member is down, only peers that saw its return know of it. They tell the others in heartbeats, for the status only.
+If all of them restart, status flags the member early, until it returns.
+
+## Checks
+
+The three histories are tests on real processes, and all three fail on 51e2c67. The simulator's checker measures absence in
+true time, with one rule for each direction; the planted bugs `add-up-absences` and `expire-only-with-quorum` break one each.
+A planted bug that only sent entries to paused members again was not caught in 600 seeds, and was dropped: the old fault
+also needed the exemption, which is gone.
