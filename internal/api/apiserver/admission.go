@@ -35,7 +35,8 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 		return nil, err
 	}
 	current, err := s.verifyCredential(ctx, request, start)
-	if err != nil {
+	// The log rejects a change for a missing role, so that the refusal still holds after the role is granted.
+	if err != nil && (!operation.IsChange() || apierror.GetCode(err) != apierror.PermissionDenied) {
 		return nil, err
 	}
 	if err := request.CheckExpiry(time.Now()); err != nil {
@@ -53,13 +54,8 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 // role from its peers within that time. It verifies once per topology version.
 // A call beyond maxCredentialWaitCount does not wait, so its error is retryable.
 func (s *Server) verifyCredential(ctx context.Context, request *auth.Request, start time.Time) (*topology.Signed, error) {
-	verify := request.VerifyCredential
-	if request.Operation.IsChange() {
-		// The log checks the role, so that its refusal still holds after the role is granted.
-		verify = request.Authenticate
-	}
 	current := s.config.Backend.GetTopology()
-	err := verify(current.Topology)
+	err := request.VerifyCredential(current.Topology)
 	if err == nil {
 		return current, nil
 	}
@@ -73,7 +69,7 @@ func (s *Server) verifyCredential(ctx context.Context, request *auth.Request, st
 	// After a timeout, err is the refusal under the newest topology.
 	_ = wait.Until(ctx, credentialWaitTime/10, func() (bool, error) {
 		if newest := s.config.Backend.GetTopology(); newest.Version != current.Version {
-			current, err = newest, verify(newest.Topology)
+			current, err = newest, request.VerifyCredential(newest.Topology)
 		}
 		return err == nil, nil
 	})
