@@ -61,7 +61,8 @@ func (c *Client) sendUpdate(ctx context.Context, request *auth.Request) (*Key, e
 	return &keys[0], nil
 }
 
-// RefreshKey refreshes the shard of a key now, and returns when 4 members have
+// RefreshKey refreshes the shard of a key now, with new keys of every live member, so
+// that earlier copies of them are useless for it. It returns when 4 members have
 // stored the new epoch.
 func (c *Client) RefreshKey(ctx context.Context, keyID string) (*Key, error) {
 	return c.updateKey(ctx, keyID, &auth.Request{Operation: auth.RefreshKey}, nil)

@@ -284,15 +284,23 @@ func (c *cluster) refreshKeys(keys []client.Key, epochCount int) {
 		shards[shard] = append(shards[shard], &keys[i])
 	}
 	for range epochCount {
+		// Concurrent requests share one replacement of the member keys.
+		var tasks errgroup.Group
 		for _, shardKeys := range shards {
-			refreshed, err := c.sdk.RefreshKey(c.ctx, shardKeys[0].ID)
-			require.NoError(c.t, err)
-			for _, key := range shardKeys {
-				require.Greater(c.t, refreshed.Epoch, key.Epoch)
-				require.Equal(c.t, shardKeys[0].PublicKey, refreshed.PublicKey)
-				key.Epoch = refreshed.Epoch
-			}
+			tasks.Go(func() error {
+				refreshed, err := c.sdk.RefreshKey(c.ctx, shardKeys[0].ID)
+				if err != nil {
+					return err
+				}
+				assert.Equal(c.t, shardKeys[0].PublicKey, refreshed.PublicKey)
+				for _, key := range shardKeys {
+					assert.Greater(c.t, refreshed.Epoch, key.Epoch)
+					key.Epoch = refreshed.Epoch
+				}
+				return nil
+			})
 		}
+		require.NoError(c.t, tasks.Wait())
 	}
 }
 

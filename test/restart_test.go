@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,7 +76,7 @@ func TestRolledBackMemberDoesNotCompleteStaleQuorum(t *testing.T) {
 
 			c.applyFault(history.ActionStart, 0, 1, 2)
 			if name == "old directory and keystore" {
-				c.replaceFrozenNode(node)
+				c.replaceRefusedNode(node, client.NodeFrozen)
 			}
 			c.waitForRecovery()
 			c.forceSigners(keys, node, 4, 5, 6)
@@ -98,17 +99,22 @@ func TestRestoredKeystoreBesideCurrentDirectory(t *testing.T) {
 	c.applyFault(history.ActionKill, node)
 	require.NoError(t, loadgen.CopyDirectory(c.GetKeystoreDirectory(node), image.keystoreDirectory))
 	c.applyFault(history.ActionStart, node)
-	c.replaceFrozenNode(node)
+	c.replaceRefusedNode(node, client.NodeRejoining)
 	c.waitForEpochs(keys, node)
 	c.waitForRecovery()
 	c.forceSigners(keys, node, 4, 5, 6)
 	stopLoad()
 }
 
-// replaceFrozenNode requires that a keystore from before a requested refresh is refused, as any other copy is.
-func (c *cluster) replaceFrozenNode(node int) {
+// replaceRefusedNode requires that a keystore from before a requested refresh is refused, as any other copy is.
+func (c *cluster) replaceRefusedNode(node int, expected client.NodeState) {
 	c.t.Helper()
-	c.waitForState(client.NodeFrozen, node)
+	c.waitForStatus([]int{node}, func(status *client.NodeStatus) error {
+		if status.State != expected || !strings.Contains(status.Remedy, "node replace") {
+			return fmt.Errorf("the state is %s with the remedy %q, expected %s and node replace", status.State, status.Remedy, expected)
+		}
+		return nil
+	})
 	c.applyFault(history.ActionKill, node)
 	c.requireCommand(nil, "node", "replace", strconv.Itoa(node))
 	c.requireCommand(nil, "cluster", "start-node", "--dir", c.GetDirectory(), strconv.Itoa(node))

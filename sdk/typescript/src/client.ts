@@ -178,7 +178,7 @@ export class DilmunClient {
     }
   }
 
-  /** Refreshes the shard of a key now, and returns when 4 members have stored the new epoch. */
+  /** Refreshes the shard of a key with new keys of every live member, and returns when 4 members have stored the new epoch. */
   refreshKey(keyId: string, options?: CallOptions): Promise<Key> {
     return this.#fetchKey("refreshKey", keyId, {}, options);
   }
