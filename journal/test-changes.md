@@ -27,7 +27,7 @@ After the first five, 3,000 simulator seeds and 2 runs of the independent check 
 | 43b823a | The independent check failed P7 at a refresh interval of 10 s, and moved to 30 s. | **The test was right, and the promise was narrowed.** At 10 s on 92ba3ec, 1 of 2 seeds still has a share overdue by about 1 s, with an alert. The leader waits 2 to 3 s for killed participants although their connections have closed. Closed in be37d91: the product is fixed, and the check has its first interval again. |
 | 43b823a | A deletion may be cancelled until one tick and 5 s after `delete_at`. | The docs changed and not the product. The error keeps a key for longer, and an early deletion is still a violation. |
 | fb7409a | With fewer than 16 cores or the race detector, the tests on real processes omit ECDSA, except one that retries. | A limit of capacity, but wider than needed. With ECDSA and one cluster at a time, 4 cores passed 30 of 30 tests, and 2 cores the 28 that finished in 9 minutes. Two clusters on 2 cores refused requests in 1 of 2 runs. 92ba3ec adds `-ecdsa`. |
-| 055b9b0 | The simulator's convergence also requires that the log counts no seat as behind. | **The test had a race, but the promise was narrowed too.** The new condition is stricter, with the same timeout, workload and seeds, and no tick in flight can then expire a seat. It also hides the only symptom of an [expiry after an unreported return](#expiry-after-an-unreported-return): the checker has no rule against an early expiry, and the simulated operator readmits every seat. |
+| 055b9b0 | The simulator's convergence also requires that the log counts no seat as behind. | **The test had a race, but the promise was narrowed too.** The new condition is stricter, with the same timeout, workload and seeds, and no tick in flight can then expire a seat. It also hides the only symptom of an [expiry after an unreported return](#expiry-after-an-unreported-return): the checker has no rule against an early expiry, and the simulated operator readmits every seat. Closed in d99dfe5: the product is fixed, the added condition is gone, and the checker has a rule for each direction. |
 
 ## As strict
 
@@ -68,5 +68,5 @@ worded on 84757f8, with a `max_absence` of 20 s:
 2. The member starts, catches up from the remaining peer, is `current`, and stops after 2 s.
 3. The 5 start. The member starts 10 s later, and is `expired`.
 
-It costs a `node readmit`, and no data. It is not fixed: the next quorum need not contain the peer that saw the return,
-and the member's own claim has no proof.
+It costs a `node readmit`, and no data. The next quorum need not contain the peer that saw the return, and the member's
+own claim had no proof. [absence.md](absence.md) has the fix.
