@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
@@ -116,45 +115,6 @@ func (c *Client) FetchTopology(ctx context.Context) (Topology, error) {
 	}
 	current := c.topology.Load()
 	return Topology{Version: current.Version, Document: bytes.Clone(current.Document)}, nil
-}
-
-// PushNodeTopology sends a signed topology to one node, at its address in the
-// newest topology, and returns the version that the node holds afterwards.
-func (c *Client) PushNodeTopology(ctx context.Context, number int, document []byte) (uint64, error) {
-	if err := c.adoptTopology(ctx, document); err != nil {
-		return 0, err
-	}
-	return c.sendTopology(ctx, number, document)
-}
-
-func (c *Client) sendTopology(ctx context.Context, number int, document []byte) (uint64, error) {
-	response, err := askNode(ctx, c, number, func(ctx context.Context, node *routing.Node) (*dilmunv1.PushTopologyResponse, error) {
-		return node.Cluster.PushTopology(ctx, &dilmunv1.PushTopologyRequest{Document: document})
-	})
-	return response.GetVersion(), err
-}
-
-// PushTopology sends a signed topology to every node, and returns how many
-// accepted it. It fails only if none did: nodes pass it on to the others, with
-// or without a quorum.
-func (c *Client) PushTopology(ctx context.Context, document []byte) (acceptedCount int, err error) {
-	if err := c.adoptTopology(ctx, document); err != nil {
-		return 0, err
-	}
-	var count atomic.Int64
-	errs := make([]error, c.GetNodeCount())
-	var group sync.WaitGroup
-	for number := range errs {
-		group.Go(func() {
-			if _, errs[number] = c.sendTopology(ctx, number, document); errs[number] == nil {
-				count.Add(1)
-			}
-		})
-	}
-	if group.Wait(); count.Load() == 0 {
-		return 0, fmt.Errorf("no node accepted the topology: %w", errs[0])
-	}
-	return int(count.Load()), nil
 }
 
 // Connect opens the connections to every reachable node, so that no later

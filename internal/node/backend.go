@@ -31,6 +31,10 @@ func (b backend) AdoptTopology(ctx context.Context, document []byte) error {
 	return err
 }
 
+func (b backend) SyncTopology(ctx context.Context) (topology.Receipt, error) {
+	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(topology.Receipt, error)) { finish(plane.SyncTopology()) })
+}
+
 func (b backend) Submit(ctx context.Context, request *auth.Request) ([]keyring.Key, error) {
 	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func([]keyring.Key, error)) {
 		plane.Submit(request, func(reply member.Reply) { finish(reply.Keys, reply.Err) })

@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 const (
@@ -33,6 +34,7 @@ type controlPlane interface {
 	Submit(*auth.Request, func(member.Reply))
 	GetStatus() member.Status
 	AdoptTopology(document []byte) error
+	SyncTopology() (topology.Receipt, error)
 	ListRosterLinks(afterVersion uint64) ([]roster.Link, error)
 	Attest(digest [32]byte) (rosterVersion uint64, signature []byte, err error)
 	// Shutdown closes the member and its stores. cause is the error that Flush returned, or nil.

@@ -548,8 +548,10 @@ func (x *GetTopologyResponse) GetDocument() []byte {
 }
 
 type PushTopologyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Document      []byte                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Document []byte                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	// Ignore the document, and only describe the node's topology.
+	IsQuery       bool `protobuf:"varint,2,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,10 +593,25 @@ func (x *PushTopologyRequest) GetDocument() []byte {
 	return nil
 }
 
+func (x *PushTopologyRequest) GetIsQuery() bool {
+	if x != nil {
+		return x.IsQuery
+	}
+	return false
+}
+
 type PushTopologyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version that the node holds afterwards.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Tells apart documents with one version.
+	Digest string `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// False if the node may have been rolled back, is rejoining, or is refused by its group.
+	IsProven bool `protobuf:"varint,3,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
+	// The node has applied this topology from its group's certified log.
+	IsLogged bool `protobuf:"varint,4,opt,name=is_logged,json=isLogged,proto3" json:"is_logged,omitempty"`
+	// The node holds the current share of every key.
+	IsCurrent     bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +651,34 @@ func (x *PushTopologyResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *PushTopologyResponse) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *PushTopologyResponse) GetIsProven() bool {
+	if x != nil {
+		return x.IsProven
+	}
+	return false
+}
+
+func (x *PushTopologyResponse) GetIsLogged() bool {
+	if x != nil {
+		return x.IsLogged
+	}
+	return false
+}
+
+func (x *PushTopologyResponse) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
 }
 
 type ListRosterLinksRequest struct {
@@ -876,11 +921,17 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"K\n" +
 	"\x13GetTopologyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bdocument\x18\x02 \x01(\fR\bdocument\"1\n" +
+	"\bdocument\x18\x02 \x01(\fR\bdocument\"L\n" +
 	"\x13PushTopologyRequest\x12\x1a\n" +
-	"\bdocument\x18\x01 \x01(\fR\bdocument\"0\n" +
+	"\bdocument\x18\x01 \x01(\fR\bdocument\x12\x19\n" +
+	"\bis_query\x18\x02 \x01(\bR\aisQuery\"\xa1\x01\n" +
 	"\x14PushTopologyResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"=\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x1b\n" +
+	"\tis_proven\x18\x03 \x01(\bR\bisProven\x12\x1b\n" +
+	"\tis_logged\x18\x04 \x01(\bR\bisLogged\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x05 \x01(\bR\tisCurrent\"=\n" +
 	"\x16ListRosterLinksRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"/\n" +
 	"\x17ListRosterLinksResponse\x12\x14\n" +

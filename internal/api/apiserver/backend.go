@@ -26,6 +26,8 @@ type Backend interface {
 	GetTopology() *topology.Signed
 	// AdoptTopology adopts a newer document; GetTopology then returns it.
 	AdoptTopology(ctx context.Context, document []byte) error
+	// SyncTopology returns once the newest topology is durable.
+	SyncTopology(ctx context.Context) (topology.Receipt, error)
 	// Sign coordinates a signature with a key of this group. It returns
 	// KeyDisabled or PermissionDenied only if 4 signers gave that code.
 	Sign(ctx context.Context, request *auth.Request) (*signing.Result, error)

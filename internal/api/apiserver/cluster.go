@@ -73,14 +73,24 @@ func (s clusterService) GetTopology(_ context.Context, message *dilmunv1.GetTopo
 }
 
 func (s clusterService) PushTopology(ctx context.Context, message *dilmunv1.PushTopologyRequest) (*dilmunv1.PushTopologyResponse, error) {
-	if err := s.config.Backend.AdoptTopology(ctx, message.GetDocument()); err != nil {
+	var err error
+	if !message.GetIsQuery() {
+		err = s.config.Backend.AdoptTopology(ctx, message.GetDocument())
+	}
+	if err != nil {
 		failure := apiwire.DecodeError(err)
 		if apierror.GetCode(err) == apierror.Internal && ctx.Err() == nil {
 			failure = apierror.New(apierror.InvalidArgument, "%v", err)
 		}
 		return nil, apiwire.EncodeError(failure)
 	}
-	return &dilmunv1.PushTopologyResponse{Version: s.config.Backend.GetTopology().Version}, nil
+	receipt, err := s.config.Backend.SyncTopology(ctx)
+	if err != nil {
+		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
+	}
+	return &dilmunv1.PushTopologyResponse{
+		Version: receipt.ID.Version, Digest: receipt.ID.Digest, IsProven: receipt.IsProven, IsLogged: receipt.IsLogged, IsCurrent: receipt.IsCurrent,
+	}, nil
 }
 
 func (s clusterService) ListRosterLinks(ctx context.Context, message *dilmunv1.ListRosterLinksRequest) (*dilmunv1.ListRosterLinksResponse, error) {

@@ -140,7 +140,7 @@ func (s *State) addReplacements(members *roster.Roster, document []byte) {
 		return
 	}
 	for i, member := range orders.Groups[s.Scope.Group].Members {
-		if order := member.Replacement; order.Serial > members.Serials[i] {
+		if order := member.Replacement; order.IsPending(members.Serials[i]) {
 			members.Keys[i], members.Serials[i] = order.MemberKey, order.Serial
 		}
 	}

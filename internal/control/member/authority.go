@@ -24,7 +24,7 @@ func (m *Member) isAuthorized(index seat.Index, provenKeys []roster.Key) bool {
 
 // isBeingReplaced reports whether the topology has a replace order that the log lacks.
 func (m *Member) isBeingReplaced(index seat.Index) bool {
-	return m.getOrders(index).Replacement.Serial > m.state.Roster.Serials[index]
+	return m.getOrders(index).Replacement.IsPending(m.state.Roster.Serials[index])
 }
 
 // getExclusion returns StateFrozen or StateExpired for a seat that is refused, and otherwise "".

@@ -10,17 +10,19 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // WireFormat is the version of Message.
 const WireFormat = 2
 
-// Message is the payload of an Envelope. One field after the first two is set.
+// Message is the payload of an Envelope. One field is set besides the format and the topology.
 type Message struct {
 	Format int `cbor:"1,keyasint"`
-	// TopologyVersion is the sender's. A member acts on no message from a newer
+	// TopologyVersion is the sender's. A member acts on no message from a newer or conflicting
 	// topology, so whoever holds a replace order in its log also refuses the old machine.
 	TopologyVersion uint64 `cbor:"2,keyasint"`
+	TopologyDigest  string `cbor:"31,keyasint,omitempty"`
 
 	// The fields below prove themselves or are only hints. A member that lags
 	// cannot check its peers' current keys, so it accepts them from any seat.
@@ -72,7 +74,7 @@ func (m *Member) releaseOutbox() error {
 	outbox := m.outbox
 	m.outbox = nil
 	for _, item := range outbox {
-		item.message.Format, item.message.TopologyVersion = WireFormat, m.topology.Version
+		item.message.Format, item.message.TopologyVersion, item.message.TopologyDigest = WireFormat, m.topology.Version, m.topology.ID.Digest
 		if peers := item.to & m.getPeerSet(); peers != 0 {
 			payload := codec.Marshal(item.message)
 			for to := range peers.All() {
@@ -110,7 +112,7 @@ func (m *Member) Receive(envelope Envelope) {
 		m.receivePage(from, message.Page)
 	case message.Freeze != nil:
 		m.queueCommand(from, &groupstate.Command{Freeze: message.Freeze})
-	case message.TopologyVersion > m.topology.Version:
+	case !m.topology.Includes(topology.ID{Version: message.TopologyVersion, Digest: message.TopologyDigest}):
 	case message.RestartAnswer != nil:
 		m.receiveRestartAnswer(from, envelope.ProvenKeys, message.RestartAnswer)
 	case m.isAuthorized(from, envelope.ProvenKeys):

@@ -92,7 +92,7 @@ func (m *Member) advanceLeadership() {
 	if !m.log.CanPropose() || m.state.Index != m.store.GetLastIndex() {
 		return
 	}
-	if m.state.GetTopologyVersion() < m.topology.Version {
+	if m.state.GetTopologyVersion() < m.topology.Version && m.canSpareReplacedSeats() {
 		m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: m.topology.Document}}))
 		return
 	}

@@ -3,6 +3,7 @@ package topology
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ type Signed struct {
 	*Topology
 	// Document is the JSON that is stored and passed on.
 	Document []byte
+	ID       ID
 }
 
 type document struct {
@@ -79,6 +81,7 @@ func Parse(data []byte, operatorKey roster.Key) (*Signed, error) {
 	if err := json.Unmarshal(outer.Topology, signed.Topology); err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)
 	}
+	signed.ID = ID{Version: signed.Version, Digest: hex.EncodeToString(digest[:8])}
 	if err := signed.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)
 	}

@@ -27,11 +27,13 @@ const (
 // Topology is immutable once it has been signed or parsed.
 type Topology struct {
 	ClusterID string `json:"cluster_id"`
-	// Version increases with each change. Nodes keep the highest that they have seen.
+	// Version increases with each change. A node adopts a document only if that includes its present one.
 	Version     uint64       `json:"version"`
 	Settings    Settings     `json:"settings"`
 	Groups      []Group      `json:"groups"`
 	Credentials []Credential `json:"credentials"`
+	// Ancestors lists the latest documents that this one replaces, by ascending version.
+	Ancestors []ID `json:"ancestors,omitempty"`
 }
 
 // Settings apply to every group.
@@ -104,6 +106,15 @@ type Replacement struct {
 	// Serial is incremented with each order.
 	Serial    uint64     `json:"serial"`
 	MemberKey roster.Key `json:"member_key"`
+	// IsWithdrawn cancels the order, unless the group has already applied it.
+	IsWithdrawn bool `json:"withdrawn,omitempty"`
+	// SkipsShareCheck lets the group apply the order although fewer than 4 other members hold a shard.
+	SkipsShareCheck bool `json:"skip_share_check,omitempty"`
+}
+
+// IsPending reports whether the order has yet to change a seat whose last applied order has appliedSerial.
+func (r Replacement) IsPending(appliedSerial uint64) bool {
+	return r.Serial > appliedSerial && !r.IsWithdrawn
 }
 
 // Role is a class of operations that a credential may request.

@@ -55,7 +55,8 @@ type ClusterServiceClient interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// GetTopology returns the node's topology, which the operator has signed.
 	GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error)
-	// PushTopology makes the node adopt a topology if the operator has signed it and it is newer.
+	// PushTopology makes the node adopt a topology if the operator has signed it and it
+	// includes the node's present one. The answer follows the write to disk.
 	PushTopology(context.Context, *v1.PushTopologyRequest) (*v1.PushTopologyResponse, error)
 	// ListRosterLinks returns certified changes of the group's member keys.
 	ListRosterLinks(context.Context, *v1.ListRosterLinksRequest) (*v1.ListRosterLinksResponse, error)
@@ -167,7 +168,8 @@ type ClusterServiceHandler interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// GetTopology returns the node's topology, which the operator has signed.
 	GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error)
-	// PushTopology makes the node adopt a topology if the operator has signed it and it is newer.
+	// PushTopology makes the node adopt a topology if the operator has signed it and it
+	// includes the node's present one. The answer follows the write to disk.
 	PushTopology(context.Context, *v1.PushTopologyRequest) (*v1.PushTopologyResponse, error)
 	// ListRosterLinks returns certified changes of the group's member keys.
 	ListRosterLinks(context.Context, *v1.ListRosterLinksRequest) (*v1.ListRosterLinksResponse, error)

@@ -78,6 +78,12 @@ func (n *Node) AdoptTopology(_ context.Context, document []byte) error {
 	return err
 }
 
+// SyncTopology implements apiserver.Backend.
+func (n *Node) SyncTopology(context.Context) (topology.Receipt, error) {
+	isProven := !n.getFaults().IsWiped
+	return topology.Receipt{ID: n.topology.Load().ID, IsProven: isProven, IsLogged: isProven, IsCurrent: isProven}, nil
+}
+
 // Sign implements apiserver.Backend. It decides by this node's own record.
 func (n *Node) Sign(_ context.Context, request *auth.Request) (*signing.Result, error) {
 	n.SignCount.Add(1)

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/cluster.proto.
  */
 export const file_dilmun_v1_cluster: GenFile = /*@__PURE__*/
-  fileDesc("ChdkaWxtdW4vdjEvY2x1c3Rlci5wcm90bxIJZGlsbXVuLnYxIkMKEEdldFN0YXR1c1JlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uIkgKClNlYXRTdGF0dXMSDQoFc3RhdGUYASABKAkSFwoPcGVuZGluZ191cGRhdGVzGAIgASgNEhIKCmFic2VuY2VfbXMYAyABKAMiJgoFQWxlcnQSDAoEbmFtZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJIqoBCghDb3VudGVycxIWCg5hcHBsaWVkX2Vwb2NocxgBIAEoBBIWCg5yZWZyZXNoZWRfa2V5cxgCIAEoBBIWCg5nZW5lcmF0ZWRfa2V5cxgDIAEoBBIXCg9yZXBhaXJlZF9zaGFyZHMYBCABKAQSEgoKc2lnbmF0dXJlcxgFIAEoBBIUCgxzaWduX3RpbWVfdXMYBiABKAQSEwoLY3B1X3RpbWVfdXMYByABKAQitQMKEUdldFN0YXR1c1Jlc3BvbnNlEgwKBG5vZGUYASABKA0SJAoFc2VhdHMYAiADKAsyFS5kaWxtdW4udjEuU2VhdFN0YXR1cxITCgt3YWl0aW5nX2ZvchgDIAEoCRIOCgZyZW1lZHkYBCABKAkSIAoGYWxlcnRzGAUgAygLMhAuZGlsbXVuLnYxLkFsZXJ0Eg4KBmxlYWRlchgGIAEoBRIMCgR0ZXJtGAcgASgEEhcKD2NlcnRpZmllZF9pbmRleBgIIAEoBBIYChB0b3BvbG9neV92ZXJzaW9uGAkgASgEEhYKDnJvc3Rlcl92ZXJzaW9uGAogASgEEhMKC3NoYXJkX2NvdW50GAsgASgNEhEKCWtleV9jb3VudBgMIAEoDRIaChJzcGFyZV9lZDI1NTE5X2tleXMYDSABKA0SHAoUc3BhcmVfc2VjcDI1NmsxX2tleXMYDiABKA0SGwoTb2xkZXN0X3NoYXJlX2FnZV9tcxgPIAEoAxIWCg5yZXRhaW5lZF9ieXRlcxgQIAEoAxIlCghjb3VudGVycxgRIAEoCzITLmRpbG11bi52MS5Db3VudGVycyIrChJHZXRUb3BvbG9neVJlcXVlc3QSFQoNa25vd25fdmVyc2lvbhgBIAEoBCI4ChNHZXRUb3BvbG9neVJlc3BvbnNlEg8KB3ZlcnNpb24YASABKAQSEAoIZG9jdW1lbnQYAiABKAwiJwoTUHVzaFRvcG9sb2d5UmVxdWVzdBIQCghkb2N1bWVudBgBIAEoDCInChRQdXNoVG9wb2xvZ3lSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEIi8KFkxpc3RSb3N0ZXJMaW5rc1JlcXVlc3QSFQoNYWZ0ZXJfdmVyc2lvbhgBIAEoBCIoChdMaXN0Um9zdGVyTGlua3NSZXNwb25zZRINCgVsaW5rcxgBIAMoDCIeCgxQcm9iZVJlcXVlc3QSDgoGa2V5X2lkGAEgASgJIjQKDVByb2JlUmVzcG9uc2USEgoKaXNfc2VydmluZxgBIAEoCBIPCgdoYXNfa2V5GAIgASgIMo0DCg5DbHVzdGVyU2VydmljZRJGCglHZXRTdGF0dXMSGy5kaWxtdW4udjEuR2V0U3RhdHVzUmVxdWVzdBocLmRpbG11bi52MS5HZXRTdGF0dXNSZXNwb25zZRJMCgtHZXRUb3BvbG9neRIdLmRpbG11bi52MS5HZXRUb3BvbG9neVJlcXVlc3QaHi5kaWxtdW4udjEuR2V0VG9wb2xvZ3lSZXNwb25zZRJPCgxQdXNoVG9wb2xvZ3kSHi5kaWxtdW4udjEuUHVzaFRvcG9sb2d5UmVxdWVzdBofLmRpbG11bi52MS5QdXNoVG9wb2xvZ3lSZXNwb25zZRJYCg9MaXN0Um9zdGVyTGlua3MSIS5kaWxtdW4udjEuTGlzdFJvc3RlckxpbmtzUmVxdWVzdBoiLmRpbG11bi52MS5MaXN0Um9zdGVyTGlua3NSZXNwb25zZRI6CgVQcm9iZRIXLmRpbG11bi52MS5Qcm9iZVJlcXVlc3QaGC5kaWxtdW4udjEuUHJvYmVSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z", [file_dilmun_v1_keys]);
+  fileDesc("ChdkaWxtdW4vdjEvY2x1c3Rlci5wcm90bxIJZGlsbXVuLnYxIkMKEEdldFN0YXR1c1JlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uIkgKClNlYXRTdGF0dXMSDQoFc3RhdGUYASABKAkSFwoPcGVuZGluZ191cGRhdGVzGAIgASgNEhIKCmFic2VuY2VfbXMYAyABKAMiJgoFQWxlcnQSDAoEbmFtZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJIqoBCghDb3VudGVycxIWCg5hcHBsaWVkX2Vwb2NocxgBIAEoBBIWCg5yZWZyZXNoZWRfa2V5cxgCIAEoBBIWCg5nZW5lcmF0ZWRfa2V5cxgDIAEoBBIXCg9yZXBhaXJlZF9zaGFyZHMYBCABKAQSEgoKc2lnbmF0dXJlcxgFIAEoBBIUCgxzaWduX3RpbWVfdXMYBiABKAQSEwoLY3B1X3RpbWVfdXMYByABKAQitQMKEUdldFN0YXR1c1Jlc3BvbnNlEgwKBG5vZGUYASABKA0SJAoFc2VhdHMYAiADKAsyFS5kaWxtdW4udjEuU2VhdFN0YXR1cxITCgt3YWl0aW5nX2ZvchgDIAEoCRIOCgZyZW1lZHkYBCABKAkSIAoGYWxlcnRzGAUgAygLMhAuZGlsbXVuLnYxLkFsZXJ0Eg4KBmxlYWRlchgGIAEoBRIMCgR0ZXJtGAcgASgEEhcKD2NlcnRpZmllZF9pbmRleBgIIAEoBBIYChB0b3BvbG9neV92ZXJzaW9uGAkgASgEEhYKDnJvc3Rlcl92ZXJzaW9uGAogASgEEhMKC3NoYXJkX2NvdW50GAsgASgNEhEKCWtleV9jb3VudBgMIAEoDRIaChJzcGFyZV9lZDI1NTE5X2tleXMYDSABKA0SHAoUc3BhcmVfc2VjcDI1NmsxX2tleXMYDiABKA0SGwoTb2xkZXN0X3NoYXJlX2FnZV9tcxgPIAEoAxIWCg5yZXRhaW5lZF9ieXRlcxgQIAEoAxIlCghjb3VudGVycxgRIAEoCzITLmRpbG11bi52MS5Db3VudGVycyIrChJHZXRUb3BvbG9neVJlcXVlc3QSFQoNa25vd25fdmVyc2lvbhgBIAEoBCI4ChNHZXRUb3BvbG9neVJlc3BvbnNlEg8KB3ZlcnNpb24YASABKAQSEAoIZG9jdW1lbnQYAiABKAwiOQoTUHVzaFRvcG9sb2d5UmVxdWVzdBIQCghkb2N1bWVudBgBIAEoDBIQCghpc19xdWVyeRgCIAEoCCJxChRQdXNoVG9wb2xvZ3lSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEEg4KBmRpZ2VzdBgCIAEoCRIRCglpc19wcm92ZW4YAyABKAgSEQoJaXNfbG9nZ2VkGAQgASgIEhIKCmlzX2N1cnJlbnQYBSABKAgiLwoWTGlzdFJvc3RlckxpbmtzUmVxdWVzdBIVCg1hZnRlcl92ZXJzaW9uGAEgASgEIigKF0xpc3RSb3N0ZXJMaW5rc1Jlc3BvbnNlEg0KBWxpbmtzGAEgAygMIh4KDFByb2JlUmVxdWVzdBIOCgZrZXlfaWQYASABKAkiNAoNUHJvYmVSZXNwb25zZRISCgppc19zZXJ2aW5nGAEgASgIEg8KB2hhc19rZXkYAiABKAgyjQMKDkNsdXN0ZXJTZXJ2aWNlEkYKCUdldFN0YXR1cxIbLmRpbG11bi52MS5HZXRTdGF0dXNSZXF1ZXN0GhwuZGlsbXVuLnYxLkdldFN0YXR1c1Jlc3BvbnNlEkwKC0dldFRvcG9sb2d5Eh0uZGlsbXVuLnYxLkdldFRvcG9sb2d5UmVxdWVzdBoeLmRpbG11bi52MS5HZXRUb3BvbG9neVJlc3BvbnNlEk8KDFB1c2hUb3BvbG9neRIeLmRpbG11bi52MS5QdXNoVG9wb2xvZ3lSZXF1ZXN0Gh8uZGlsbXVuLnYxLlB1c2hUb3BvbG9neVJlc3BvbnNlElgKD0xpc3RSb3N0ZXJMaW5rcxIhLmRpbG11bi52MS5MaXN0Um9zdGVyTGlua3NSZXF1ZXN0GiIuZGlsbXVuLnYxLkxpc3RSb3N0ZXJMaW5rc1Jlc3BvbnNlEjoKBVByb2JlEhcuZGlsbXVuLnYxLlByb2JlUmVxdWVzdBoYLmRpbG11bi52MS5Qcm9iZVJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vZGlsbXVuLWtleXZhdWx0L2RpbG11bi9hcGkvZGlsbXVuL3YxO2RpbG11bnYxYgZwcm90bzM", [file_dilmun_v1_keys]);
 
 /**
  * @generated from message dilmun.v1.GetStatusRequest
@@ -291,6 +291,13 @@ export type PushTopologyRequest = Message<"dilmun.v1.PushTopologyRequest"> & {
    * @generated from field: bytes document = 1;
    */
   document: Uint8Array;
+
+  /**
+   * Ignore the document, and only describe the node's topology.
+   *
+   * @generated from field: bool is_query = 2;
+   */
+  isQuery: boolean;
 };
 
 /**
@@ -310,6 +317,34 @@ export type PushTopologyResponse = Message<"dilmun.v1.PushTopologyResponse"> & {
    * @generated from field: uint64 version = 1;
    */
   version: bigint;
+
+  /**
+   * Tells apart documents with one version.
+   *
+   * @generated from field: string digest = 2;
+   */
+  digest: string;
+
+  /**
+   * False if the node may have been rolled back, is rejoining, or is refused by its group.
+   *
+   * @generated from field: bool is_proven = 3;
+   */
+  isProven: boolean;
+
+  /**
+   * The node has applied this topology from its group's certified log.
+   *
+   * @generated from field: bool is_logged = 4;
+   */
+  isLogged: boolean;
+
+  /**
+   * The node holds the current share of every key.
+   *
+   * @generated from field: bool is_current = 5;
+   */
+  isCurrent: boolean;
 };
 
 /**
@@ -428,7 +463,8 @@ export const ClusterService: GenService<{
     output: typeof GetTopologyResponseSchema;
   },
   /**
-   * PushTopology makes the node adopt a topology if the operator has signed it and it is newer.
+   * PushTopology makes the node adopt a topology if the operator has signed it and it
+   * includes the node's present one. The answer follows the write to disk.
    *
    * @generated from rpc dilmun.v1.ClusterService.PushTopology
    */

@@ -1,0 +1,54 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxAncestorCount bounds Topology.Ancestors.
+const maxAncestorCount = 256
+
+// ID tells apart documents that have the same version.
+type ID struct {
+	Version uint64 `json:"version"`
+	// Digest is a prefix of the signed digest, in hex.
+	Digest string `json:"digest"`
+}
+
+// Includes reports whether s is the document with the given ID, or was signed
+// with knowledge of it. A version before all of Ancestors counts as known.
+func (s *Signed) Includes(id ID) bool {
+	oldestVersion := s.Version
+	if len(s.Ancestors) > 0 {
+		oldestVersion = s.Ancestors[0].Version
+	}
+	return id == s.ID || id.Version < oldestVersion || slices.Contains(s.Ancestors, id)
+}
+
+// ListUnknownTo returns the IDs of s and of its ancestors that other does not include.
+func (s *Signed) ListUnknownTo(other *Signed) []ID {
+	return slices.DeleteFunc(append(slices.Clone(s.Ancestors), s.ID), other.Includes)
+}
+
+// DraftSuccessor returns a copy of s that, once signed, includes s and superseded.
+func (s *Signed) DraftSuccessor(superseded ...*Signed) *Topology {
+	next, ancestors := s.Clone(), append(slices.Clone(s.Ancestors), s.ID)
+	for _, other := range superseded {
+		ancestors = append(ancestors, other.ListUnknownTo(s)...)
+	}
+	slices.SortFunc(ancestors, func(a, b ID) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Digest, b.Digest)) })
+	ancestors = slices.Compact(ancestors)
+	next.Version, next.Ancestors = ancestors[len(ancestors)-1].Version+1, ancestors[max(0, len(ancestors)-maxAncestorCount):]
+	return next
+}
+
+// Receipt says which topology a member has durably stored.
+type Receipt struct {
+	ID ID
+	// IsProven is false for a member that may have been rolled back, is rejoining, or is refused by its group.
+	IsProven bool
+	// IsLogged reports that the member has applied the topology from its group's certified log.
+	IsLogged bool
+	// IsCurrent reports that the member holds the current share of every key.
+	IsCurrent bool
+}
