@@ -15,7 +15,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -85,8 +84,7 @@ type session struct {
 	direct        *dialer.Pool
 	topology      atomic.Pointer[topology.Signed]
 	follower      *routing.TopologyFollower
-	// rosters maps a group number to its *rosterCache.
-	rosters sync.Map
+	rosters       *routing.RosterFollower
 }
 
 // New returns a client for the cluster in profile. It uses the network only if
@@ -112,6 +110,7 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 		Roots: roots, Dialer: options.Dialer, Protocol: options.Protocol,
 		GetTopology: c.topology.Load, OnTopologyVersion: c.follower.ObserveVersion,
 	})
+	c.rosters = routing.NewRosterFollower(c.router, c.follower)
 	c.direct = dialer.NewPool(dialer.Config{
 		Roots: roots, Dialer: options.Dialer, CredentialID: c.credentialID, CredentialKey: c.credentialKey, GetTopology: c.topology.Load,
 		OnTopologyVersion: func(node int, version uint64) { c.follower.ObserveVersion(c.router.GetNode(node), version) },

@@ -1,15 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
@@ -19,9 +18,7 @@ type keyReport struct {
 	keys []Key
 	// rejection replaces keys if the member reports that the log has rejected a change.
 	rejection *Error
-	digest    [32]byte
-	// attestedBy is the member key that signed digest, or zero.
-	attestedBy roster.Key
+	vote      routing.Vote
 }
 
 // keySender sends a request to one node and returns the keys in its response.
@@ -36,25 +33,26 @@ type keySender func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *
 func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, hasAlternative bool, send keySender) ([]Key, error) {
 	statement := request.BuildStatement(c.topology.Load().ClusterID)
 	var reports [seat.Count]*keyReport
-	var confirmed *keyReport
+	var votes [seat.Count]routing.Vote
+	var agreeing seat.Set
 	var newest []Key
 	last, err := runCall(ctx, c, request, routing.Call[*keyReport]{
-		HasAlternative: hasAlternative,
+		HasAlternative: hasAlternative, IsSheddable: request.Operation == auth.CreateKey && request.GetRoute().Step == 0,
 		Send: func(ctx context.Context, node *routing.Node) (*keyReport, error) {
 			messages, attestation, err := send(ctx, node)
 			report := &keyReport{}
 			if err == nil {
-				report.digest = apiwire.DigestKeys(statement, messages)
+				report.vote.Digest = apiwire.DigestKeys(statement, messages)
 				report.keys, err = decodeRequestedKeys(request, messages)
 			} else if failure := apiwire.DecodeError(err); failure.Attestation != nil && request.Operation.IsChange() {
-				report.digest, report.rejection = apiwire.DigestRejection(statement, failure.Code), failure.WithOutcome(apierror.OutcomeRejected)
+				report.vote.Digest, report.rejection = apiwire.DigestRejection(statement, failure.Code), failure.WithOutcome(apierror.OutcomeRejected)
 				attestation, err = apiwire.EncodeAttestation(failure.Attestation), nil
 			}
 			if err != nil {
 				return nil, err
 			}
-			if attestation != nil && c.onlyNode == nil {
-				report.attestedBy, err = c.verifyAttestation(ctx, request.GetGroup(), node, report.digest, attestation)
+			if c.onlyNode == nil {
+				report.vote, err = c.rosters.VerifyAttestation(ctx, node, report.vote.Digest, attestation)
 			}
 			return report, err
 		},
@@ -65,9 +63,9 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 			if c.onlyNode != nil {
 				return 0
 			}
-			reports[node.GetSeat()] = report
-			confirmed, missingCount = countAttestations(&reports, c.getKnownRoster(request.GetGroup()))
-			return missingCount
+			reports[node.GetSeat()], votes[node.GetSeat()] = report, report.vote
+			agreeing = c.rosters.FindAgreement(request.GetGroup(), &votes)
+			return seat.Threshold - agreeing.GetSize()
 		},
 	})
 	if err != nil {
@@ -76,8 +74,9 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 		}
 		return newest, err
 	}
-	if c.onlyNode != nil {
-		confirmed = last
+	confirmed := last
+	if c.onlyNode == nil {
+		confirmed = mergeReports(&reports, agreeing)
 	}
 	if confirmed.rejection != nil {
 		return nil, confirmed.rejection
@@ -85,51 +84,26 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 	return confirmed.keys, nil
 }
 
-// verifyAttestation returns the member key that signed digest, or the zero key
-// if the node's key has been replaced since.
-func (c *Client) verifyAttestation(ctx context.Context, group uint16, node *routing.Node, digest [32]byte, attestation *dilmunv1.Attestation) (roster.Key, error) {
-	current, err := c.followRoster(ctx, group, node, attestation.GetRosterVersion())
-	if err != nil {
-		return roster.Key{}, err
-	}
-	if key := current.Keys[node.GetSeat()]; key.Verify(digest, attestation.GetSignature()) {
-		return key, nil
-	}
-	if attestation.GetRosterVersion() < current.Version {
-		return roster.Key{}, nil
-	}
-	return roster.Key{}, errors.New("the attestation is not signed by the node's member key")
-}
-
-// countAttestations returns the report that 4 members attest, or how many attestations
-// the best candidate lacks. Only the keys of one roster count: member keys that
-// were stolen at different times must not add up to a quorum.
-func countAttestations(reports *[seat.Count]*keyReport, current Roster) (confirmed *keyReport, missingCount int) {
-	attested := seat.Full.Filter(func(i seat.Index) bool { return reports[i] != nil && reports[i].attestedBy == current.Keys[i] })
-	missingCount = seat.Threshold
-	for candidate := range attested.All() {
-		matching := attested.Filter(func(i seat.Index) bool { return reports[i].digest == reports[candidate].digest })
-		if missingCount = min(missingCount, seat.Threshold-matching.GetSize()); missingCount > 0 {
-			continue
+// mergeReports returns one of the agreeing reports, with each key confirmed and at its highest epoch.
+func mergeReports(reports *[seat.Count]*keyReport, agreeing seat.Set) (merged *keyReport) {
+	for i := range agreeing.All() {
+		merged = cmp.Or(merged, reports[i])
+		for k := range merged.keys {
+			merged.keys[k].IsConfirmed, merged.keys[k].Epoch = true, max(merged.keys[k].Epoch, reports[i].keys[k].Epoch)
 		}
-		confirmed = reports[candidate]
-		for k := range confirmed.keys {
-			key := &confirmed.keys[k]
-			key.IsConfirmed = true
-			for i := range matching.All() {
-				key.Epoch = max(key.Epoch, reports[i].keys[k].Epoch)
-			}
-		}
-		return confirmed, 0
 	}
-	return nil, missingCount
+	return merged
 }
 
 // decodeRequestedKeys decodes messages and checks that they answer request.
 func decodeRequestedKeys(request *auth.Request, messages []*dilmunv1.Key) ([]Key, error) {
 	expectedCount := 1
 	if request.Operation == auth.CreateKey {
-		expectedCount = int(request.Count)
+		expectedCount = request.CountBatchKeys(request.BatchIndex, request.BatchSize)
+		if request.BatchIndex == 0 {
+			// An earlier use of the request ID may have fixed another batch size.
+			expectedCount = min(max(len(messages), 1), int(request.Count))
+		}
 	}
 	if len(messages) != expectedCount {
 		return nil, fmt.Errorf("the response has %d keys, expected %d", len(messages), expectedCount)

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
+	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,25 +24,18 @@ import (
 
 const (
 	// MaxCreateCount bounds the count of one CreateKeys call.
-	MaxCreateCount = 100_000_000
-	// maxCreateRequestIDLength reserves characters for the suffix of a batch.
-	maxCreateRequestIDLength = auth.MaxIdentifierLength - 16
-	minBatchSize             = 16
-	batchesPerGroup          = 2
-	// bulkRedirectDelay is how long a batch of a bulk creation waits for its
-	// group to generate keys, which keeps the groups evenly filled.
-	bulkRedirectDelay = 10 * time.Second
-	// capacityTimeout is how long a batch waits for the last group that it can use.
-	capacityTimeout = 20 * time.Second
-	// quorumRetryTimeout keeps an election from ending a creation of which a batch has succeeded.
-	quorumRetryTimeout = 10 * time.Second
-	createRetryDelay   = 100 * time.Millisecond
+	MaxCreateCount  = auth.MaxBatchedCreateCount
+	minBatchSize    = 16
+	batchesPerGroup = 2
+	// batchRetryTimeout keeps an election or a pause in key generation from ending a creation of which a batch has succeeded.
+	batchRetryTimeout = 20 * time.Second
+	batchRetryDelay   = 100 * time.Millisecond
 )
 
 // CreateOptions are the optional parameters of CreateKeys.
 type CreateOptions struct {
-	// RequestID makes the call idempotent: a repetition with the same
-	// credential, parameters and number of groups returns the same keys.
+	// RequestID names the keys for good: a repetition with the same credential
+	// returns the same keys, or CodeConflict if its scheme, count or owner differs.
 	RequestID string
 	// Owner is the result of EncodeOwner. Signing then needs the owner's signature too.
 	Owner []byte
@@ -57,17 +50,13 @@ type CreateOptions struct {
 	DiscardKeys bool
 }
 
-// creation is one call of CreateKeys.
+// creation is one call of CreateKeys. The nodes choose the group of each batch.
 type creation struct {
-	client  *Client
-	scheme  Scheme
-	options CreateOptions
-	// groups lists the usable groups. Batch i starts at groups[i%len(groups)].
-	groups []uint16
-	isBulk bool
-	// isRepeatable is set if the caller may repeat the call. A batch must then
-	// stay with a group until that group has answered Redirected.
-	isRepeatable bool
+	client *Client
+	// template is the request for batch 0. Without a request ID, each batch is a creation of its own.
+	template auth.Request
+	// firstHome is the home group of batch 0 if there is no request ID.
+	firstHome int
 	// hasProgress is set once a batch has succeeded.
 	hasProgress atomic.Bool
 }
@@ -89,151 +78,164 @@ func (c *Client) CreateKeys(ctx context.Context, scheme Scheme, count int, optio
 	if count < 1 || count > MaxCreateCount {
 		return nil, apierror.New(apierror.InvalidArgument, "count is %d, expected 1 to %d", count, MaxCreateCount)
 	}
-	creation, err := c.newCreation(ctx, scheme, options)
-	if err != nil {
-		return nil, err
+	groupCount := c.GetGroupCount()
+	creation := &creation{client: c, firstHome: mathrand.N(groupCount), template: auth.Request{
+		Operation: auth.CreateKey, Scheme: scheme, Count: uint32(count), Owner: slices.Clone(options.Owner), OwnerType: options.OwnerType, RequestID: options.RequestID,
+	}}
+	if options.Group != nil {
+		if err := c.checkGroup(ctx, *options.Group); err != nil {
+			return nil, err
+		}
+		creation.template.Group, creation.template.HasGroup, groupCount = uint16(*options.Group), true, 1
 	}
-	groupCount := len(creation.groups)
 	batchSize := min(max((count+groupCount-1)/groupCount, minBatchSize), c.topology.Load().Settings.ShardSize, auth.MaxCreateCount)
-	creation.isBulk = count > batchSize
 
 	var keys []Key
 	if !options.DiscardKeys {
 		keys = make([]Key, count)
 	}
 	var progressMutex sync.Mutex
+	runBatch := func(ctx context.Context, batchIndex int) (keyCount int, err error) {
+		batch, err := creation.createBatch(ctx, uint32(batchIndex), uint32(batchSize))
+		if err != nil {
+			return 0, err
+		}
+		if keys != nil {
+			copy(keys[batchIndex*batchSize:], batch)
+		}
+		if options.OnProgress != nil {
+			progressMutex.Lock()
+			defer progressMutex.Unlock()
+			options.OnProgress(batchIndex*batchSize, batch)
+		}
+		return len(batch), nil
+	}
+	nextIndex := 0
+	if options.RequestID != "" || count <= batchSize {
+		// The first use of a request ID has fixed its batch size, which batch 0 shows.
+		keyCount, err := runBatch(ctx, 0)
+		if err != nil {
+			return nil, err
+		}
+		nextIndex, batchSize = 1, keyCount
+	}
 	batches, batchCtx := errgroup.WithContext(ctx)
 	batches.SetLimit(batchesPerGroup * groupCount)
-	for firstIndex := 0; firstIndex < count; firstIndex += batchSize {
+	for batchIndex := nextIndex; batchIndex*batchSize < count; batchIndex++ {
 		if batchCtx.Err() != nil {
-			return nil, cmp.Or(batches.Wait(), ctx.Err())
+			return nil, apierror.SetOutcome(cmp.Or(batches.Wait(), ctx.Err()), apierror.OutcomeUnknown)
 		}
 		batches.Go(func() error {
-			batch, err := creation.createBatch(batchCtx, firstIndex/batchSize, min(batchSize, count-firstIndex))
-			if err != nil {
-				return err
-			}
-			if keys != nil {
-				copy(keys[firstIndex:], batch)
-			}
-			if options.OnProgress != nil {
-				progressMutex.Lock()
-				defer progressMutex.Unlock()
-				options.OnProgress(firstIndex, batch)
-			}
-			return nil
+			_, err := runBatch(batchCtx, batchIndex)
+			return err
 		})
 	}
 	if err := batches.Wait(); err != nil {
-		return nil, err
+		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
 	}
 	return keys, nil
 }
 
-func (c *Client) newCreation(ctx context.Context, scheme Scheme, options CreateOptions) (*creation, error) {
-	if len(options.RequestID) > maxCreateRequestIDLength {
-		return nil, apierror.New(apierror.InvalidArgument, "the request ID has %d characters, expected at most %d", len(options.RequestID), maxCreateRequestIDLength)
-	}
-	options.Owner = slices.Clone(options.Owner)
-	creation := &creation{client: c, scheme: scheme, options: options, isRepeatable: options.RequestID != ""}
-	if !creation.isRepeatable {
-		creation.options.RequestID = rand.Text()
-	}
-	if options.Group != nil {
-		creation.groups = []uint16{uint16(*options.Group)}
-		return creation, c.checkGroup(ctx, *options.Group)
-	}
-	digest := sha256.Sum256([]byte(creation.options.RequestID))
-	groupCount := c.GetGroupCount()
-	for i := range groupCount {
-		creation.groups = append(creation.groups, uint16((int(binary.BigEndian.Uint32(digest[:])>>1)+i)%groupCount))
-	}
-	return creation, nil
-}
-
-// orderGroups returns the groups in the order in which a batch tries them. For
-// a repeatable call, it depends only on the request ID and the batch.
-func (c *creation) orderGroups(batchIndex int, batchRequestID string) []uint16 {
-	first := batchIndex % len(c.groups)
-	groups := slices.Concat(c.groups[first:], c.groups[:first])
-	// Keys never move, so the batches of a group without free slots must not all go to the same alternative.
-	ranks := map[uint16]uint32{}
-	for _, group := range groups {
-		digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", batchRequestID, group))
-		ranks[group] = binary.BigEndian.Uint32(digest[:])
-	}
-	slices.SortStableFunc(groups[1:], func(a, b uint16) int { return cmp.Compare(ranks[a], ranks[b]) })
-	if !c.isRepeatable {
-		if usable := slices.IndexFunc(groups, c.client.router.HasQuorum); usable > 0 {
-			groups = slices.Concat(groups[usable:], groups[:usable])
-		}
-	}
-	return groups
-}
-
-func (c *creation) createBatch(ctx context.Context, batchIndex, count int) (keys []Key, err error) {
-	request := auth.Request{Operation: auth.CreateKey, Scheme: c.scheme, Count: uint32(count), Owner: c.options.Owner, OwnerType: c.options.OwnerType, RequestID: c.options.RequestID}
-	if batchIndex > 0 {
-		request.RequestID = fmt.Sprintf("%s#%d", request.RequestID, batchIndex)
+func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32) ([]Key, error) {
+	request := c.template
+	request.BatchIndex, request.BatchSize, request.CredentialID = batchIndex, batchSize, c.client.credentialID
+	homes := []*uint16{nil}
+	if request.RequestID == "" {
+		request.RequestID, request.Count, request.BatchIndex = rand.Text(), uint32(request.CountBatchKeys(batchIndex, batchSize)), 0
+		homes, request.KnownGroupCount = c.listHomeGroups(int(batchIndex)), uint16(c.client.GetGroupCount())
 	}
 	var retryDeadline time.Time
-	startTimes := map[uint16]time.Time{}
-	for groups := c.orderGroups(batchIndex, request.RequestID); ; {
-		keys, groups, err = c.createInAnyGroup(ctx, request, groups, startTimes)
-		retryDeadline = cmp.Or(retryDeadline, time.Now().Add(quorumRetryTimeout))
-		if len(groups) == 0 || !c.hasProgress.Load() || time.Now().After(retryDeadline) {
+	for {
+		var err error
+		for i, home := range homes {
+			var keys []Key
+			request.HomeGroup = home
+			if keys, err = c.fetchBatch(ctx, request, i < len(homes)-1); err == nil {
+				c.hasProgress.Store(true)
+				return keys, nil
+			}
+			if i > 0 {
+				err = apierror.SetOutcome(err, apierror.OutcomeUnknown)
+			}
+			if apierror.GetCode(err) != apierror.NoQuorum {
+				break
+			}
+		}
+		retryDeadline = cmp.Or(retryDeadline, time.Now().Add(batchRetryTimeout))
+		if !apierror.GetCode(err).IsRetryable() || !c.hasProgress.Load() || time.Now().After(retryDeadline) {
+			return nil, err
+		}
+		if wait.Sleep(ctx, batchRetryDelay) != nil {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// listHomeGroups returns the groups that a batch without a request ID tries in turn. Nobody
+// repeats its generated ID, so any group can be its home, and none without a quorum delays it.
+func (c *creation) listHomeGroups(batchIndex int) []*uint16 {
+	if c.template.HasGroup {
+		return []*uint16{&c.template.Group}
+	}
+	groupCount := c.client.GetGroupCount()
+	homes := make([]*uint16, groupCount)
+	for i, group := range mathrand.Perm(groupCount) {
+		homes[i] = new(uint16(group))
+	}
+	moveToFront := func(matches func(*uint16) bool) {
+		index := max(slices.IndexFunc(homes, matches), 0)
+		homes[0], homes[index] = homes[index], homes[0]
+	}
+	moveToFront(func(home *uint16) bool { return int(*home) == (c.firstHome+batchIndex)%groupCount })
+	moveToFront(func(home *uint16) bool { return c.client.router.HasQuorum(*home) })
+	return homes
+}
+
+// groupReferral is one member's claim that another group holds a batch. That group's members verify it.
+type groupReferral struct{ group uint16 }
+
+func (r groupReferral) Error() string { return fmt.Sprintf("the keys are in group %d", r.group) }
+
+// fetchBatch asks the home group, and then the group to which a member refers it.
+func (c *creation) fetchBatch(ctx context.Context, request auth.Request, hasAlternative bool) ([]Key, error) {
+	if err := c.client.authorizeRequest(&request, nil); err != nil {
+		return nil, err
+	}
+	group := request.GetHomeGroup(c.client.topology.Load().Topology)
+	for step := range uint32(auth.MaxRouteStep) {
+		keys, err := c.fetchFromGroup(ctx, request.WithRoute(auth.Route{Group: group, Step: step}), hasAlternative)
+		referral, isReferred := errors.AsType[groupReferral](err)
+		if !isReferred {
 			return keys, err
 		}
-		if wait.Sleep(ctx, createRetryDelay) != nil {
-			return nil, ctx.Err()
-		}
+		group = referral.group
 	}
+	return nil, apierror.New(apierror.Unavailable, "the members disagree on the group of request ID %q", request.RequestID).WithOutcome(apierror.OutcomeUnknown)
 }
 
-// createInAnyGroup tries groups in order. If it fails for lack of a quorum, it returns
-// the groups that a retry may use, and the error of the first of them. startTimes holds the time of each group's first attempt.
-func (c *creation) createInAnyGroup(ctx context.Context, request auth.Request, groups []uint16, startTimes map[uint16]time.Time) (_ []Key, retryGroups []uint16, quorumErr error) {
-	for step, group := range groups {
-		request.Group, startTimes[group] = group, cmp.Or(startTimes[group], time.Now())
-		isLast := step == len(groups)-1
-		keys, err := c.createInGroup(ctx, request, startTimes[group], isLast)
-		switch code := apierror.GetCode(err); {
-		case code == apierror.NoQuorum && c.isRepeatable:
-			return nil, groups[step:], err
-		case code == apierror.NoQuorum:
-			// Keys that this group creates later stay unused, unless a retry returns to it.
-			retryGroups, quorumErr = append(retryGroups, group), cmp.Or(quorumErr, err)
-		case code != apierror.Redirected || isLast && quorumErr == nil:
-			return keys, nil, err
+func (c *creation) fetchFromGroup(ctx context.Context, request *auth.Request, hasAlternative bool) ([]Key, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	message := apiwire.EncodeCreateKeys(request)
+	var hasKeys atomic.Bool
+	keys, err := c.client.fetchConfirmedKeys(ctx, request, hasAlternative, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
+		response, err := node.Keys.CreateKeys(ctx, message)
+		if err != nil {
+			return nil, nil, err
 		}
+		group := response.GetGroup()
+		if group == uint32(request.GetGroup()) {
+			hasKeys.Store(true)
+			return response.GetKeys(), response.GetAttestation(), nil
+		}
+		referral := groupReferral{uint16(group)}
+		if !hasKeys.Load() && c.client.findGroup(ctx, int(group)) {
+			cancel(referral)
+		}
+		return nil, nil, errors.New(referral.Error())
+	})
+	if referral, isReferred := errors.AsType[groupReferral](context.Cause(ctx)); err != nil && isReferred {
+		return nil, referral
 	}
-	return nil, retryGroups, quorumErr
-}
-
-// createInGroup waits for free slots, and then lets the group redirect the
-// request unless the group is the last.
-func (c *creation) createInGroup(ctx context.Context, template auth.Request, start time.Time, isLast bool) ([]Key, error) {
-	hasAlternative := !isLast && !c.isRepeatable
-	for {
-		request := template
-		request.AllowRedirect = !isLast && (!c.isBulk || time.Since(start) >= bulkRedirectDelay)
-		if err := c.client.authorizeRequest(&request, nil); err != nil {
-			return nil, err
-		}
-		keys, err := c.client.fetchConfirmedKeys(ctx, &request, hasAlternative, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
-			response, err := apiwire.SendCreateKeys(ctx, node.Keys, &request)
-			return response.GetKeys(), response.GetAttestation(), err
-		})
-		switch code := apierror.GetCode(err); {
-		case err == nil:
-			c.hasProgress.Store(true)
-			return keys, nil
-		case code == apierror.NoCapacity && time.Since(start) < capacityTimeout:
-		default:
-			return nil, err
-		}
-		if wait.Sleep(ctx, createRetryDelay) != nil {
-			return nil, ctx.Err()
-		}
-	}
+	return keys, err
 }

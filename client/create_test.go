@@ -148,7 +148,8 @@ func TestCreationWithoutRequestIDSkipsAGroupWithoutQuorum(t *testing.T) {
 }
 
 func TestBulkCreationReturnsToAGroupThatRegainsItsQuorum(t *testing.T) {
-	for name, options := range map[string]client.CreateOptions{"any group": {}, "one group": {Group: new(1)}, "request ID": {Group: new(1), RequestID: "r"}} {
+	for name, options := range map[string]client.CreateOptions{"any group": {}, "one group": {Group: new(1)}, "request ID": {Group: new(1), RequestID: "f"}} {
+		// The request ID has group 1 as its home.
 		t.Run(name, func(t *testing.T) {
 			cluster, _ := startCluster(t, 2)
 			setNetwork := func(group int, network apitest.Network) {

@@ -249,7 +249,7 @@ func extractFixture(t *testing.T, path string) (directory string, keys []fixture
 	operator, err := provision.OpenOperator(directory)
 	require.NoError(t, err)
 	defer operator.Close()
-	placements, err := localcluster.AllocateAddresses(seat.Count)
+	placements, err := localcluster.AllocateAddresses(len(manifest.Nodes))
 	require.NoError(t, err)
 	for node, placement := range placements {
 		require.NoError(t, operator.SetAddress(node, placement))

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
@@ -35,9 +35,15 @@ func (b backend) SyncTopology(ctx context.Context) (topology.Receipt, error) {
 	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(topology.Receipt, error)) { finish(plane.SyncTopology()) })
 }
 
-func (b backend) Submit(ctx context.Context, request *auth.Request) ([]keyring.Key, error) {
-	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func([]keyring.Key, error)) {
-		plane.Submit(request, func(reply member.Reply) { finish(reply.Keys, reply.Err) })
+func (b backend) Submit(ctx context.Context, request *auth.Request) (member.Reply, error) {
+	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(member.Reply, error)) {
+		plane.Submit(request, func(reply member.Reply) { finish(reply, reply.Err) })
+	})
+}
+
+func (b backend) ListFormat1Creations(ctx context.Context) ([]groupstate.Format1Creation, error) {
+	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func([]groupstate.Format1Creation, error)) {
+		finish(plane.ListFormat1Creations())
 	})
 }
 

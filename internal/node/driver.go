@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -32,6 +33,7 @@ type controlPlane interface {
 	eventloop.Member
 	Receive(member.Envelope)
 	Submit(*auth.Request, func(member.Reply))
+	ListFormat1Creations() ([]groupstate.Format1Creation, error)
 	GetStatus() member.Status
 	AdoptTopology(document []byte) error
 	SyncTopology() (topology.Receipt, error)

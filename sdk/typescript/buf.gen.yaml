@@ -3,6 +3,7 @@ version: v2
 clean: true
 inputs:
   - directory: ../../api
+    exclude_paths: [../../api/dilmun/v1/placement.proto]
 plugins:
   - local: protoc-gen-es
     out: src/generated

@@ -389,18 +389,27 @@ func (x *Attestation) GetSignature() []byte {
 type CreateKeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Authorization *Authorization         `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
-	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Scheme        string                 `protobuf:"bytes,3,opt,name=scheme,proto3" json:"scheme,omitempty"`
-	// 1 to 1,024.
+	// The group that must hold the keys. Without it, the nodes choose.
+	Group  *uint32 `protobuf:"varint,2,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	Scheme string  `protobuf:"bytes,3,opt,name=scheme,proto3" json:"scheme,omitempty"`
+	// 1 to 1,024, or to 100,000,000 with batch_size.
 	Count uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
-	// Lets a group without free slots answer "redirected", which is final for this request ID.
+	// Makes group a preference, which a group without spare keys passes on.
 	AllowRedirect bool `protobuf:"varint,5,opt,name=allow_redirect,json=allowRedirect,proto3" json:"allow_redirect,omitempty"`
 	// The public key of the new keys' owner, as in Key.
 	Owner []byte `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
 	// "ed25519" or "p256". It is required if owner could also be a secp256k1 key, as half of all keys could.
-	OwnerType     string `protobuf:"bytes,7,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnerType string `protobuf:"bytes,7,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
+	// Asks for one batch of the keys, of at most 1,024. The first use of a request ID
+	// fixes the size, so take that of later batches from the answer for batch 0.
+	BatchSize  uint32 `protobuf:"varint,8,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"`
+	BatchIndex uint32 `protobuf:"varint,9,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
+	// Replaces the home group of the request ID, and is then part of that ID.
+	HomeGroup *uint32 `protobuf:"varint,10,opt,name=home_group,json=homeGroup,proto3,oneof" json:"home_group,omitempty"`
+	// The number of groups among which the client chose home_group. It is not signed.
+	KnownGroupCount uint32 `protobuf:"varint,11,opt,name=known_group_count,json=knownGroupCount,proto3" json:"known_group_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateKeysRequest) Reset() {
@@ -441,8 +450,8 @@ func (x *CreateKeysRequest) GetAuthorization() *Authorization {
 }
 
 func (x *CreateKeysRequest) GetGroup() uint32 {
-	if x != nil {
-		return x.Group
+	if x != nil && x.Group != nil {
+		return *x.Group
 	}
 	return 0
 }
@@ -482,10 +491,41 @@ func (x *CreateKeysRequest) GetOwnerType() string {
 	return ""
 }
 
+func (x *CreateKeysRequest) GetBatchSize() uint32 {
+	if x != nil {
+		return x.BatchSize
+	}
+	return 0
+}
+
+func (x *CreateKeysRequest) GetBatchIndex() uint32 {
+	if x != nil {
+		return x.BatchIndex
+	}
+	return 0
+}
+
+func (x *CreateKeysRequest) GetHomeGroup() uint32 {
+	if x != nil && x.HomeGroup != nil {
+		return *x.HomeGroup
+	}
+	return 0
+}
+
+func (x *CreateKeysRequest) GetKnownGroupCount() uint32 {
+	if x != nil {
+		return x.KnownGroupCount
+	}
+	return 0
+}
+
 type CreateKeysResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Attestation   *Attestation           `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if a direct request with batch_size must go to the members of group.
+	Keys        []*Key       `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Attestation *Attestation `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// The group that holds the last batch.
+	Group         uint32 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +572,13 @@ func (x *CreateKeysResponse) GetAttestation() *Attestation {
 		return x.Attestation
 	}
 	return nil
+}
+
+func (x *CreateKeysResponse) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
 }
 
 type GetKeyRequest struct {
@@ -1286,19 +1333,30 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\vAttestation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf3\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa1\x03\n" +
 	"\x11CreateKeysRequest\x12>\n" +
-	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\rR\x05group\x12\x16\n" +
+	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x19\n" +
+	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x16\n" +
 	"\x06scheme\x18\x03 \x01(\tR\x06scheme\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12%\n" +
 	"\x0eallow_redirect\x18\x05 \x01(\bR\rallowRedirect\x12\x14\n" +
 	"\x05owner\x18\x06 \x01(\fR\x05owner\x12\x1d\n" +
 	"\n" +
-	"owner_type\x18\a \x01(\tR\townerType\"r\n" +
+	"owner_type\x18\a \x01(\tR\townerType\x12\x1d\n" +
+	"\n" +
+	"batch_size\x18\b \x01(\rR\tbatchSize\x12\x1f\n" +
+	"\vbatch_index\x18\t \x01(\rR\n" +
+	"batchIndex\x12\"\n" +
+	"\n" +
+	"home_group\x18\n" +
+	" \x01(\rH\x01R\thomeGroup\x88\x01\x01\x12*\n" +
+	"\x11known_group_count\x18\v \x01(\rR\x0fknownGroupCountB\b\n" +
+	"\x06_groupB\r\n" +
+	"\v_home_group\"\x88\x01\n" +
 	"\x12CreateKeysResponse\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.dilmun.v1.KeyR\x04keys\x128\n" +
-	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"f\n" +
+	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\rR\x05group\"f\n" +
 	"\rGetKeyRequest\x12>\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\"\x86\x02\n" +
@@ -1459,6 +1517,7 @@ func file_dilmun_v1_keys_proto_init() {
 	if File_dilmun_v1_keys_proto != nil {
 		return
 	}
+	file_dilmun_v1_keys_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

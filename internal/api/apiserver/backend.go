@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/api/placement"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -22,8 +22,7 @@ import (
 // must return when ctx ends. An error without an apierror code reaches the
 // client as Unavailable. Every request has passed VerifyCredential and CheckExpiry.
 type Backend interface {
-	// GetTopology returns the newest topology without blocking.
-	GetTopology() *topology.Signed
+	placement.Backend
 	// AdoptTopology adopts a newer document; GetTopology then returns it.
 	AdoptTopology(ctx context.Context, document []byte) error
 	// SyncTopology returns once the newest topology is durable.
@@ -31,10 +30,6 @@ type Backend interface {
 	// Sign coordinates a signature with a key of this group. It returns
 	// KeyDisabled or PermissionDenied only if 4 signers gave that code.
 	Sign(ctx context.Context, request *auth.Request) (*signing.Result, error)
-	// Submit runs a create, refresh or lifecycle request through the group's log.
-	Submit(ctx context.Context, request *auth.Request) ([]keyring.Key, error)
-	// GetStatus returns a snapshot of the member.
-	GetStatus(ctx context.Context) (member.Status, error)
 	// ListRosterLinks returns consecutive links after the given roster version.
 	ListRosterLinks(ctx context.Context, afterVersion uint64) ([]roster.Link, error)
 	// Attest signs digest with the member key of the returned roster version.

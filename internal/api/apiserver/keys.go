@@ -11,7 +11,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
 )
@@ -28,16 +27,15 @@ func (s *Server) attestKeys(ctx context.Context, request *auth.Request, keys []*
 	return s.attestDigest(ctx, apiwire.DigestKeys(request.BuildStatement(s.config.Backend.GetTopology().ClusterID), keys))
 }
 
-// submitChange runs a request through the group's log, and attests a rejection.
-func (s *Server) submitChange(ctx context.Context, request *auth.Request) ([]keyring.Key, error) {
-	keys, err := s.config.Backend.Submit(ctx, request)
+// attestRejection returns err, with this member's attestation if it is a rejection.
+func (s *Server) attestRejection(ctx context.Context, request *auth.Request, err error) error {
 	if !apierror.IsRejected(err) {
-		return keys, err
+		return err
 	}
 	rejection := *apiwire.DecodeError(err)
 	digest := apiwire.DigestRejection(request.BuildStatement(s.config.Backend.GetTopology().ClusterID), rejection.Code)
 	rejection.Attestation = apiwire.DecodeAttestation(s.attestDigest(ctx, digest))
-	return nil, &rejection
+	return &rejection
 }
 
 func (s *Server) attestDigest(ctx context.Context, digest [32]byte) *dilmunv1.Attestation {
@@ -48,19 +46,6 @@ func (s *Server) attestDigest(ctx context.Context, digest [32]byte) *dilmunv1.At
 		return nil
 	}
 	return &dilmunv1.Attestation{Node: uint32(s.config.Node), RosterVersion: rosterVersion, Signature: signature}
-}
-
-func (s keyService) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequest) (*dilmunv1.CreateKeysResponse, error) {
-	return handleRequest(ctx, s.Server, auth.CreateKey, message, handler[dilmunv1.CreateKeysResponse]{s.serveCreateKeys, apiwire.SendCreateKeys})
-}
-
-func (s *Server) serveCreateKeys(ctx context.Context, request *auth.Request) (*dilmunv1.CreateKeysResponse, error) {
-	keys, err := s.submitChange(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	messages := apiwire.EncodeKeys(keys...)
-	return &dilmunv1.CreateKeysResponse{Keys: messages, Attestation: s.attestKeys(ctx, request, messages)}, nil
 }
 
 func (s keyService) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.GetKeyResponse, error) {
@@ -168,10 +153,11 @@ func (s *Server) handleUpdate(ctx context.Context, operation auth.Operation, mes
 }
 
 func (s *Server) serveUpdate(ctx context.Context, request *auth.Request) (*dilmunv1.UpdateKeyResponse, error) {
-	keys, err := s.submitChange(ctx, request)
+	reply, err := s.config.Backend.Submit(ctx, request)
 	if err != nil {
-		return nil, err
+		return nil, s.attestRejection(ctx, request, err)
 	}
+	keys := reply.Keys
 	if len(keys) != 1 {
 		return nil, apierror.New(apierror.Internal, "%v returned %d keys, expected 1", request.Operation, len(keys))
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/placement"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
@@ -45,13 +46,14 @@ const (
 
 // Server is the API of one node.
 type Server struct {
-	config   Config
-	group    uint16
-	mux      *http.ServeMux
-	router   *routing.Router
-	follower *routing.TopologyFollower
-	limiter  rateLimiter
-	metrics  *metrics
+	config    Config
+	group     uint16
+	mux       *http.ServeMux
+	router    *routing.Router
+	follower  *routing.TopologyFollower
+	placement *placement.Service
+	limiter   rateLimiter
+	metrics   *metrics
 	// credentialWaitCount counts the calls of verifyCredential that wait.
 	credentialWaitCount atomic.Int64
 	// running holds one element per authenticated request of the key service that is in progress.
@@ -66,6 +68,10 @@ func New(config Config) *Server {
 	s.router = routing.NewRouter(routing.Config{
 		Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, OnTopologyVersion: s.follower.ObserveVersion,
 	})
+	s.placement = placement.New(placement.Config{
+		Group: s.group, Backend: config.Backend, Router: s.router, Rosters: routing.NewRosterFollower(s.router, s.follower),
+		IsServing: config.Ring.IsServing, Attest: s.attestDigest,
+	})
 
 	// Keys and signatures do not compress, and a decompressor is attack surface.
 	options := func(maxSize int) connect.HandlerOption {
@@ -76,6 +82,8 @@ func New(config Config) *Server {
 	path, handler := dilmunv1connect.NewKeyServiceHandler(keyService{s}, options(maxRequestSize))
 	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
 	path, handler = dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options(maxRequestSize))
+	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
+	path, handler = dilmunv1connect.NewPlacementServiceHandler(placementService{s}, options(maxRequestSize))
 	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
 	_, handler = dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options(maxPushSize))
 	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, s.limitRequests(handler, maxPushSize, &pendingPool{capacity: maxPendingPushes}))
@@ -107,6 +115,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 		listener = s.config.Direct.RegisterProtocol(ctx, server, listener, s.chargeRateLimit)
 	}
 	tasks.Go(func() { s.pollTopology(ctx) })
+	tasks.Go(func() { s.placement.LoadFormat1Lists(ctx) })
 	tasks.Go(func() {
 		<-ctx.Done()
 		shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)

@@ -34,11 +34,15 @@ func DecodeRequest(operation auth.Operation, message AuthorizedMessage) (*auth.R
 		Signature: authorization.GetSignature(), OwnerSignature: authorization.GetOwnerSignature(), NewOwnerSignatures: authorization.GetNewOwnerSignatures(),
 	}
 	var keyID, scheme string
-	var group uint32
+	var group, homeGroup uint32
 	switch m := message.(type) {
 	case *dilmunv1.CreateKeysRequest:
-		group, scheme, request.Count, request.AllowRedirect, request.Owner = m.Group, m.Scheme, m.Count, m.AllowRedirect, m.Owner
-		request.OwnerType = auth.OwnerType(m.OwnerType)
+		group, scheme, request.Count, request.AllowRedirect, request.Owner = m.GetGroup(), m.Scheme, m.Count, m.AllowRedirect, m.Owner
+		request.OwnerType, request.BatchSize, request.BatchIndex = auth.OwnerType(m.OwnerType), m.BatchSize, m.BatchIndex
+		request.HasGroup, request.KnownGroupCount = m.Group != nil, uint16(min(m.KnownGroupCount, math.MaxUint16))
+		if homeGroup = m.GetHomeGroup(); m.HomeGroup != nil {
+			request.HomeGroup = new(uint16(homeGroup))
+		}
 	case *dilmunv1.GetKeyRequest:
 		keyID = m.KeyId
 	case *dilmunv1.ListKeysRequest:
@@ -48,8 +52,8 @@ func DecodeRequest(operation auth.Operation, message AuthorizedMessage) (*auth.R
 	case *dilmunv1.UpdateKeyRequest:
 		keyID, request.Owner, request.OwnerType, request.DeletionDelayMS = m.KeyId, m.Owner, auth.OwnerType(m.OwnerType), m.DeletionDelayMs
 	}
-	if group > math.MaxUint16 {
-		return nil, apierror.New(apierror.InvalidArgument, "group is %d, expected at most %d", group, math.MaxUint16)
+	if max(group, homeGroup) > math.MaxUint16 {
+		return nil, apierror.New(apierror.InvalidArgument, "group is %d, expected at most %d", max(group, homeGroup), math.MaxUint16)
 	}
 	request.Group = uint16(group)
 	if err := request.KeyID.UnmarshalText([]byte(keyID)); err != nil {
@@ -81,12 +85,19 @@ func formatKeyID(id keyid.ID) string {
 	return id.String()
 }
 
-// SendCreateKeys sends a CreateKey request to one node.
-func SendCreateKeys(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.Request) (*dilmunv1.CreateKeysResponse, error) {
-	return to.CreateKeys(ctx, &dilmunv1.CreateKeysRequest{
-		Authorization: EncodeAuthorization(r), Group: uint32(r.Group), Scheme: r.Scheme.String(),
-		Count: r.Count, AllowRedirect: r.AllowRedirect, Owner: r.Owner, OwnerType: string(r.OwnerType),
-	})
+// EncodeCreateKeys returns the message of a CreateKey request.
+func EncodeCreateKeys(r *auth.Request) *dilmunv1.CreateKeysRequest {
+	message := &dilmunv1.CreateKeysRequest{
+		Authorization: EncodeAuthorization(r), Scheme: r.Scheme.String(), Count: r.Count, AllowRedirect: r.AllowRedirect,
+		Owner: r.Owner, OwnerType: string(r.OwnerType), BatchSize: r.BatchSize, BatchIndex: r.BatchIndex, KnownGroupCount: uint32(r.KnownGroupCount),
+	}
+	if r.HasGroup || r.Group != 0 {
+		message.Group = new(uint32(r.Group))
+	}
+	if r.HomeGroup != nil {
+		message.HomeGroup = new(uint32(*r.HomeGroup))
+	}
+	return message
 }
 
 // SendGetKey sends a GetKey request to one node.

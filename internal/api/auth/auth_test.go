@@ -83,6 +83,9 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 		"Group":           {uint16(0), uint16(2)},
 		"Scheme":          {keyid.Ed25519},
 		"Count":           {uint32(6), uint32(0)},
+		"BatchSize":       {uint32(2)},
+		"BatchIndex":      {uint32(1)},
+		"HomeGroup":       {new(uint16(0)), new(uint16(1))},
 		"AllowRedirect":   {true, false},
 		"Owner":           {auth.Owner(otherBytes), auth.Owner(nil)},
 		"OwnerType":       {auth.OwnerEd25519, auth.OwnerP256},
@@ -95,8 +98,8 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 		"ExpiresAtMS":     {int64(1800000000001)},
 		"CredentialID":    {"other"},
 	}
-	const signatureFieldCount = 3
-	require.Equal(t, reflect.TypeFor[auth.Request]().NumField(), len(changes)+signatureFieldCount, "a field of Request has no test")
+	const signatureFieldCount, routingFieldCount = 3, 3
+	require.Equal(t, reflect.TypeFor[auth.Request]().NumField(), len(changes)+signatureFieldCount+routingFieldCount, "a field of Request has no test")
 
 	current := buildTopology(topology.AllRoles...)
 	for operation, request := range listSignedRequests(t) {

@@ -40,6 +40,9 @@ const (
 	fieldMerkleRoot
 	fieldPath
 	fieldOwnerType
+	fieldBatchSize
+	fieldBatchIndex
+	fieldHomeGroup
 )
 
 type operationRule struct {
@@ -50,7 +53,7 @@ type operationRule struct {
 
 // SetOwner also needs the current owner, or the operate role if there is none; see VerifyNewOwner.
 var operationRules = [...]operationRule{
-	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner | fieldOwnerType},
+	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner | fieldOwnerType | fieldBatchSize | fieldBatchIndex | fieldHomeGroup},
 	GetKey:           {"get_key", topology.RoleRead, fieldKeyID, 0},
 	ListKeys:         {"list_keys", topology.RoleRead, 0, fieldKeyID | fieldGroup | fieldCount},
 	Sign:             {"sign", topology.RoleSign, fieldKeyID, fieldMessage | fieldTaproot | fieldMerkleRoot | fieldPath},

@@ -41,7 +41,7 @@ type Request struct {
 	Scheme keyid.Scheme `cbor:"4,keyasint,omitempty"`
 	// Count is the number of keys to create, or the page size of ListKeys.
 	Count uint32 `cbor:"5,keyasint,omitempty"`
-	// AllowRedirect lets a group without free slots answer Redirected permanently.
+	// AllowRedirect makes the Group of CreateKey a preference.
 	AllowRedirect bool `cbor:"6,keyasint,omitempty"`
 	// Owner is the owner of new keys, or the new owner of SetOwner.
 	Owner           Owner  `cbor:"7,keyasint,omitempty"`
@@ -64,10 +64,25 @@ type Request struct {
 	OwnerType OwnerType `cbor:"18,keyasint,omitempty"`
 	// NewOwnerSignatures holds the statement's signature by each public key in the Owner of SetOwner.
 	NewOwnerSignatures [][]byte `cbor:"19,keyasint,omitempty"`
+
+	// BatchSize, unless it is 0, makes CreateKey return only the batch BatchIndex of its Count keys.
+	BatchSize  uint32 `cbor:"20,keyasint,omitempty"`
+	BatchIndex uint32 `cbor:"21,keyasint,omitempty"`
+	// HomeGroup replaces the home group of RequestID, and is then part of that ID.
+	HomeGroup *uint16 `cbor:"22,keyasint,omitempty"`
+	// Route, HasGroup and KnownGroupCount are not signed. They affect where new keys go, never which keys an ID names.
+	Route *Route `cbor:"23,keyasint,omitempty"`
+	// HasGroup tells a Group of 0 from none.
+	HasGroup bool `cbor:"-"`
+	// KnownGroupCount is the number of groups among which the client chose HomeGroup.
+	KnownGroupCount uint16 `cbor:"-"`
 }
 
 // GetGroup returns the group that serves the request.
 func (r *Request) GetGroup() uint16 {
+	if r.Operation == CreateKey {
+		return r.GetRoute().Group
+	}
 	if r.KeyID.IsZero() {
 		return r.Group
 	}
@@ -77,6 +92,7 @@ func (r *Request) GetGroup() uint16 {
 // fieldNames is indexed by bit position in a fieldSet.
 var fieldNames = [...]string{
 	"key_id", "group", "scheme", "count", "allow_redirect", "owner", "deletion_delay_ms", "message", "taproot", "merkle_root", "path", "owner_type",
+	"batch_size", "batch_index", "home_group",
 }
 
 func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros16(uint16(s))] }
@@ -86,6 +102,7 @@ func (r *Request) getPresentFields() fieldSet {
 	for position, isPresent := range [len(fieldNames)]bool{
 		!r.KeyID.IsZero(), r.Group != 0, r.Scheme != 0, r.Count != 0, r.AllowRedirect, len(r.Owner) > 0,
 		r.DeletionDelayMS != 0, len(r.Message) > 0, r.Taproot, len(r.MerkleRoot) > 0, len(r.Path) > 0, r.OwnerType != "",
+		r.BatchSize != 0, r.BatchIndex != 0, r.HomeGroup != nil,
 	} {
 		if isPresent {
 			present |= 1 << position
@@ -135,7 +152,7 @@ func (r *Request) ValidateBody() error {
 	}
 	switch r.Operation {
 	case CreateKey:
-		return r.validateCreate()
+		return cmp.Or(r.validateBatches(), r.validateOwner())
 	case ListKeys:
 		return r.validateList()
 	case Sign:
@@ -148,16 +165,6 @@ func (r *Request) ValidateBody() error {
 		return r.validateOwner()
 	}
 	return nil
-}
-
-func (r *Request) validateCreate() error {
-	if !r.Scheme.IsValid() {
-		return newInvalidArgument("unknown %v, expected one of %v", r.Scheme, keyid.Schemes)
-	}
-	if r.Count > MaxCreateCount {
-		return newInvalidArgument("count is %d, expected 1 to %d", r.Count, MaxCreateCount)
-	}
-	return r.validateOwner()
 }
 
 func (r *Request) validateList() error {

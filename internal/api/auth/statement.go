@@ -60,6 +60,15 @@ func (r *Request) appendBody(body []byte) []byte {
 	if r.Count != 0 {
 		body = appendNumber(body, "count", int64(r.Count))
 	}
+	if r.BatchSize != 0 {
+		body = appendNumber(body, "batch_size", int64(r.BatchSize))
+	}
+	if r.BatchIndex != 0 {
+		body = appendNumber(body, "batch_index", int64(r.BatchIndex))
+	}
+	if r.HomeGroup != nil {
+		body = appendNumber(body, "home_group", int64(*r.HomeGroup))
+	}
 	if r.AllowRedirect {
 		body = appendText(body, "allow_redirect", "true")
 	}

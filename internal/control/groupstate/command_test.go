@@ -113,10 +113,10 @@ func TestCreationIsRememberedPermanently(t *testing.T) {
 	require.ErrorIs(t, f.requireNoEffect(nil, f.buildRequest(request)), groupstate.ErrAlreadyDecided)
 	require.Len(t, f.State.Shards[0].Slots, 2)
 
-	outcome := f.State.Outcomes[groupstate.GetRequestKey(first.Request)]
-	require.True(t, outcome.MatchesRequest(f.buildRequest(request).Request))
+	outcome := f.State.FindOutcome(first.Request)
+	require.Same(t, outcome, f.State.FindOutcome(f.buildRequest(request).Request))
 	request.Count++
-	require.False(t, outcome.MatchesRequest(f.buildRequest(request).Request))
+	require.Equal(t, apierror.Conflict, f.State.FindDecision(f.buildRequest(request).Request).Err.Code)
 }
 
 func TestReplayedDisableNeverUndoesALaterEnable(t *testing.T) {
@@ -125,7 +125,7 @@ func TestReplayedDisableNeverUndoesALaterEnable(t *testing.T) {
 	f.requireCommands(disable, f.buildRequest(auth.Request{Operation: auth.EnableKey, KeyID: f.keyID}))
 	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyDecided)
 	f.runTicks(time.Hour, seat.Full)
-	require.Len(t, f.State.Outcomes, 1)
+	require.Len(t, f.State.Placements, 1)
 	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyDecided)
 	// Group time follows the clocks back to before the request's expiry.
 	f.runTicks(-time.Hour, seat.Full)

@@ -1,19 +1,154 @@
 package groupstate
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
-func (s *State) prepareCreation(request *auth.Request, outcome *Outcome) (func(), error) {
-	keyCurve, remaining := request.Scheme.GetCurve(), int(request.Count)
-	if free := s.CountFreeSlots(keyCurve); free < remaining {
-		if request.AllowRedirect {
-			return func() {}, nil
+// Placement is a group's permanent decision on a batch of a creation: the keys in
+// Outcome.Slots, or else the next group. Outcome.BodyDigest covers the scheme, the count and the owner.
+//
+// A batch starts at its home group and follows NextGroup, so its keys are those
+// at the end of that route, whichever topology, client or node took part.
+type Placement struct {
+	_         struct{} `cbor:",toarray"`
+	Outcome   Outcome
+	BatchSize uint32
+	NextGroup uint16
+}
+
+// finalStep stands for the step in the key of a placement that has keys. A
+// group therefore creates a batch at most once, at whatever step it is asked.
+const finalStep = auth.MaxRouteStep + 1
+
+func getPlacementKey(request *auth.Request, batchIndex, step uint32) RequestKey {
+	digest := codec.ComputeDigest("placement-key", request.CredentialID, request.RequestID, request.HomeGroup, batchIndex, step)
+	return RequestKey(digest[:])
+}
+
+func digestParameters(request *auth.Request) [16]byte {
+	digest := codec.ComputeDigest("creation-parameters", request.Scheme, request.Count, string(request.Owner))
+	return [16]byte(digest[:])
+}
+
+// findPlacement returns the decision on a step, or nil. It never changes once it exists.
+func (s *State) findPlacement(request *auth.Request, batchIndex, step uint32) *Placement {
+	if placement := s.Placements[getPlacementKey(request, batchIndex, step)]; placement != nil {
+		return placement
+	}
+	return s.Placements[getPlacementKey(request, batchIndex, finalStep)]
+}
+
+func (p *Placement) checkRequest(request *auth.Request) *apierror.Error {
+	if p.Outcome.BodyDigest != digestParameters(request) {
+		return apierror.New(apierror.Conflict, "request ID %q was used with another scheme, count or owner", request.RequestID)
+	}
+	if route := request.GetRoute(); !route.IsRoot() && route.BatchSize != p.BatchSize {
+		return apierror.New(apierror.Conflict, "batch_size is %d, but request ID %q has batches of %d keys", route.BatchSize, request.RequestID, p.BatchSize)
+	}
+	return nil
+}
+
+// findCreationDecision is the part of FindDecision that is particular to a creation.
+func (s *State) findCreationDecision(request *auth.Request) *Decision {
+	route := request.GetRoute()
+	if route.IsFormat1 {
+		batch := request.BuildFormat1Batch(route.BatchIndex, s.Scope.Group, request.CountBatchKeys(route.BatchIndex, route.BatchSize))
+		if outcome := s.Outcomes[GetRequestKey(batch)]; outcome != nil && outcome.MatchesRequest(batch) && len(outcome.Slots) > 0 {
+			return &Decision{Index: outcome.Index, Outcome: outcome, BatchSize: route.BatchSize}
 		}
+		return &Decision{Err: apierror.New(apierror.Unavailable, "this member has not applied the creation with request ID %q", batch.RequestID)}
+	}
+	placement := s.findPlacement(request, route.BatchIndex, route.Step)
+	if placement == nil {
+		return nil
+	}
+	if err := placement.checkRequest(request); err != nil {
+		return &Decision{Index: placement.Outcome.Index, Err: err.WithOutcome(apierror.OutcomeRejected)}
+	}
+	return &Decision{Index: placement.Outcome.Index, Outcome: &placement.Outcome, BatchSize: placement.BatchSize, NextGroup: placement.NextGroup}
+}
+
+// checkPlacement returns the reason to reject an undecided step, other than a lack of spare keys.
+func (s *State) checkPlacement(request *auth.Request) error {
+	if err := s.checkAttempt(request); err != nil {
+		return err
+	}
+	route := request.GetRoute()
+	if int(route.NextGroup) >= len(s.topology.Groups) {
+		// This is no rejection: the proposer's topology may be on its way into the log.
+		return fmt.Errorf("creation: group %d is not in topology version %d", route.NextGroup, s.topology.Version)
+	}
+	if err := request.ValidateRoute(s.topology); err != nil {
+		return err
+	}
+	if request.Group != 0 && !request.AllowRedirect && route.NextGroup != request.Group {
+		return apierror.New(apierror.InvalidArgument, "the request names group %d, not group %d", request.Group, route.NextGroup)
+	}
+	if route.Step > 0 || route.IsRoot() {
+		return nil
+	}
+	root := s.findPlacement(request, 0, 0)
+	if root == nil {
+		return apierror.New(apierror.Conflict, "batch_index is %d, but batch 0 of request ID %q does not exist; create it first", route.BatchIndex, request.RequestID)
+	}
+	if err := root.checkRequest(request); err != nil {
+		return err
+	}
+	return nil
+}
+
+// CountRequiredSlots returns the number of spare keys that applying an untrusted request would take.
+func (s *State) CountRequiredSlots(request *auth.Request) int {
+	route := request.GetRoute()
+	if request.Operation != auth.CreateKey || route.NextGroup != s.Scope.Group || s.topology == nil ||
+		request.ValidateBody() != nil || s.FindDecision(request) != nil || s.checkPlacement(request) != nil {
+		return 0
+	}
+	return request.CountBatchKeys(route.BatchIndex, route.BatchSize)
+}
+
+func (s *State) preparePlacement(request *auth.Request) (func(), error) {
+	if err := s.checkPlacement(request); err != nil {
+		return nil, err
+	}
+	route := request.GetRoute()
+	placement := &Placement{Outcome: Outcome{BodyDigest: digestParameters(request), Index: s.Index}, BatchSize: route.BatchSize, NextGroup: route.NextGroup}
+	step, assignSlots := route.Step, func() {}
+	if route.NextGroup == s.Scope.Group {
+		var err error
+		if assignSlots, err = s.prepareSlots(request, request.CountBatchKeys(route.BatchIndex, route.BatchSize), &placement.Outcome); err != nil {
+			return nil, err
+		}
+		step = finalStep
+	}
+	return func() {
+		assignSlots()
+		if s.Placements == nil {
+			s.Placements = map[RequestKey]*Placement{}
+		}
+		s.Placements[getPlacementKey(request, route.BatchIndex, step)] = placement
+	}, nil
+}
+
+// prepareFormat1Creation leaves the outcome without slots if the request is redirected.
+func (s *State) prepareFormat1Creation(request *auth.Request, outcome *Outcome) (func(), error) {
+	assignSlots, err := s.prepareSlots(request, int(request.Count), outcome)
+	if err != nil && request.AllowRedirect {
+		return func() {}, nil
+	}
+	return assignSlots, err
+}
+
+func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outcome) (func(), error) {
+	keyCurve := request.Scheme.GetCurve()
+	if free := s.CountFreeSlots(keyCurve); free < remaining {
 		return nil, apierror.New(apierror.NoCapacity,
 			"group %d has %d spare %s keys and %d were requested; generating more needs all 7 members", s.Scope.Group, free, keyCurve, remaining)
 	}
@@ -29,4 +164,41 @@ func (s *State) prepareCreation(request *auth.Request, outcome *Outcome) (func()
 			remaining -= count
 		}
 	}, nil
+}
+
+// Format1Creation is a creation that an entry of format 1 applied. Its client chose the group, and no other group knows of it.
+type Format1Creation struct {
+	_          struct{} `cbor:",toarray"`
+	IDHash     auth.IDHash
+	BodyDigest [16]byte
+	Group      uint16
+	KeyCount   int
+}
+
+// MatchesRequest reports whether batch, a result of BuildFormat1Batch, has the body of the creation.
+func (c Format1Creation) MatchesRequest(batch *auth.Request) bool {
+	return c.BodyDigest == getBodyDigest(batch)
+}
+
+// CompareFormat1Creations orders creations by their ID hashes.
+func CompareFormat1Creations(a, b Format1Creation) int {
+	return bytes.Compare(a.IDHash[:], b.IDHash[:])
+}
+
+// ListFormat1Creations returns the creations in any order, or false while entries of format 1 can add more.
+func (s *State) ListFormat1Creations() (creations []Format1Creation, isFinal bool) {
+	if s.Format == firstFormatVersion {
+		return nil, false
+	}
+	for key, outcome := range s.Outcomes {
+		if outcome.ForgetAtMS != 0 || len(outcome.Slots) == 0 {
+			continue
+		}
+		creation := Format1Creation{IDHash: auth.IDHash(key), BodyDigest: outcome.BodyDigest, Group: s.Scope.Group}
+		for _, slots := range outcome.Slots {
+			creation.KeyCount += int(slots.Count)
+		}
+		creations = append(creations, creation)
+	}
+	return creations, true
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 )
 
 const (
@@ -26,7 +27,7 @@ type RequestHistory struct {
 	// rejection has been discarded. No request that expires by then is applied.
 	// Unlike group time it never decreases, so a clock jump permits no replay.
 	ForgottenThroughMS int64
-	// Rejections is indexed by body digest.
+	// Rejections is indexed by getRejectionKey.
 	Rejections map[[16]byte]Rejection
 }
 
@@ -48,10 +49,23 @@ type Decision struct {
 	Index   uint64
 	Outcome *Outcome
 	Err     *apierror.Error
+	// BatchSize and NextGroup are those of a creation's Placement.
+	BatchSize uint32
+	NextGroup uint16
 }
 
 func getBodyDigest(request *auth.Request) [16]byte {
 	digest := request.GetBodyDigest()
+	return [16]byte(digest[:])
+}
+
+// getRejectionKey separates the steps of a creation: the rejection of one says nothing about another.
+func getRejectionKey(request *auth.Request) [16]byte {
+	if request.Operation != auth.CreateKey {
+		return getBodyDigest(request)
+	}
+	route := request.GetRoute()
+	digest := codec.ComputeDigest("step-rejection", getBodyDigest(request), route.BatchIndex, route.Step, route.IsFormat1)
 	return [16]byte(digest[:])
 }
 
@@ -60,15 +74,18 @@ func getBodyDigest(request *auth.Request) [16]byte {
 func (s *State) FindDecision(request *auth.Request) *Decision {
 	history := s.RequestHistories[request.CredentialID]
 	isForgotten := request.ExpiresAtMS <= history.ForgottenThroughMS
-	if rejection, ok := history.Rejections[getBodyDigest(request)]; ok && !isForgotten && request.ExpiresAtMS <= rejection.ExpiresAtMS {
+	if rejection, ok := history.Rejections[getRejectionKey(request)]; ok && !isForgotten && request.ExpiresAtMS <= rejection.ExpiresAtMS {
 		return &Decision{Index: rejection.Index, Err: &apierror.Error{
 			Code: rejection.Code, Outcome: apierror.OutcomeRejected,
 			Message: cmp.Or(rejection.message, "the group rejected this request earlier; sign it with a later expires_at_ms to try again"),
 		}}
 	}
-	// A retry that would outlive the outcome goes through the log, which retains the outcome for longer.
-	if outcome := s.Outcomes[GetRequestKey(request)]; outcome != nil && outcome.MatchesRequest(request) &&
-		(outcome.ForgetAtMS == 0 || request.ExpiresAtMS <= outcome.ForgetAtMS-retentionMS) {
+	if request.Operation == auth.CreateKey {
+		if decision := s.findCreationDecision(request); decision != nil {
+			return decision
+		}
+	} else if outcome := s.FindOutcome(request); outcome != nil && request.ExpiresAtMS <= outcome.ForgetAtMS-retentionMS {
+		// A retry that would outlive the outcome goes through the log, which retains the outcome for longer.
 		return &Decision{Index: outcome.Index, Outcome: outcome}
 	}
 	if isForgotten {
@@ -87,7 +104,7 @@ func (s *State) recordDecision(request *auth.Request, reason *apierror.Error) {
 		if history.Rejections == nil {
 			history.Rejections = map[[16]byte]Rejection{}
 		}
-		history.Rejections[getBodyDigest(request)] = Rejection{ExpiresAtMS: request.ExpiresAtMS, Index: s.Index, Code: reason.Code, message: reason.Message}
+		history.Rejections[getRejectionKey(request)] = Rejection{ExpiresAtMS: request.ExpiresAtMS, Index: s.Index, Code: reason.Code, message: reason.Message}
 	}
 	if len(history.Rejections) > MaxRejectionCount {
 		earliestMS := history.LatestExpiryMS

@@ -87,7 +87,7 @@ func TestConflictingRequestIDStaysRejectedAfterTheFirstOutcomeIsForgotten(t *tes
 	disable := f.buildRequest(auth.Request{Operation: auth.DisableKey, KeyID: f.keyID, RequestID: "reused"})
 	f.requireRejection(apierror.Conflict, disable)
 	f.runTicks(40*time.Second, seat.Full)
-	require.Len(t, f.State.Outcomes, 1)
+	require.Empty(t, f.State.Outcomes)
 	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyDecided)
 }
 

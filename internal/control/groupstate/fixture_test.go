@@ -39,7 +39,7 @@ type fixture struct {
 func newFixture(t testing.TB, scope roster.Scope) *fixture {
 	f := &fixture{Group: exchangetest.NewGroup(t, scope), t: t}
 	f.topology = &topology.Topology{
-		ClusterID: scope.ClusterID, Settings: topology.NewSettings(), Groups: make([]topology.Group, 2),
+		ClusterID: scope.ClusterID, Settings: topology.NewSettings(), Groups: []topology.Group{{Generation: 1}, {Generation: 2}},
 		Credentials: []topology.Credential{{ID: "client", PublicKey: roster.GetPublicKey(credentialKey), Roles: topology.AllRoles}},
 	}
 	for node := range f.topology.GetNodeCount() {
@@ -47,7 +47,7 @@ func newFixture(t testing.TB, scope roster.Scope) *fixture {
 	}
 	f.requireCommands(f.buildTopology(func(*topology.Group) {}), f.buildTick(seat.Full))
 	f.AddShard(curve.Ed25519)
-	f.requireCommands(f.buildRequest(auth.Request{Operation: auth.CreateKey, Group: scope.Group, Scheme: keyid.Ed25519, Count: 1}))
+	f.requireCommands(f.buildRequest(auth.Request{Operation: auth.CreateKey, Group: scope.Group, HomeGroup: &scope.Group, Scheme: keyid.Ed25519, Count: 1}))
 	f.keyID = f.getKey().ID
 	return f
 }

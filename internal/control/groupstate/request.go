@@ -5,7 +5,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
@@ -16,10 +15,7 @@ var ErrAlreadyDecided = errors.New("the request has been decided before")
 type RequestKey [16]byte
 
 // GetRequestKey returns the key of a request.
-func GetRequestKey(request *auth.Request) RequestKey {
-	digest := codec.ComputeDigest("request-key", request.CredentialID, request.RequestID)
-	return RequestKey(digest[:])
-}
+func GetRequestKey(request *auth.Request) RequestKey { return RequestKey(request.HashID()) }
 
 // SlotRange is a run of slots in one shard.
 type SlotRange struct {
@@ -34,7 +30,7 @@ type Outcome struct {
 	BodyDigest [16]byte
 	// Index is the index of the entry that applied the request, or last extended ForgetAtMS.
 	Index uint64
-	// Slots holds the created keys or the named key. It is empty after a redirect.
+	// Slots holds the created keys or the named key. It is empty if a creation passed to another group.
 	Slots []SlotRange
 	// Epoch is the epoch that a refresh request waits for, or 0.
 	Epoch uint64
@@ -62,11 +58,11 @@ func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 // prepareRequest returns an error only for a request that the log cannot decide.
 // It records the refusal of any other, so that no copy of it takes effect later.
 func (s *State) prepareRequest(request *auth.Request) (func(), error) {
-	if request.GetGroup() != s.Scope.Group {
-		return nil, apierror.New(apierror.InvalidArgument, "the request is for group %d, not group %d", request.GetGroup(), s.Scope.Group)
-	}
 	if s.isFormat1Entry {
 		return s.prepareFormat1Request(request)
+	}
+	if err := s.checkGroup(request); err != nil {
+		return nil, err
 	}
 	if s.FindDecision(request) != nil {
 		return nil, ErrAlreadyDecided
@@ -74,7 +70,11 @@ func (s *State) prepareRequest(request *auth.Request) (func(), error) {
 	if err := request.Authenticate(s.topology); err != nil {
 		return nil, err
 	}
-	change, err := s.prepareAttempt(request)
+	prepare := s.prepareAttempt
+	if request.Operation == auth.CreateKey {
+		prepare = s.preparePlacement
+	}
+	change, err := prepare(request)
 	reason, isRejected := errors.AsType[*apierror.Error](err)
 	if err != nil && !isRejected {
 		return nil, err
@@ -95,7 +95,43 @@ func (s *State) prepareFormat1Request(request *auth.Request) (func(), error) {
 	if err := request.AuthenticateFormat1(s.topology); err != nil {
 		return nil, err
 	}
+	if err := s.checkGroup(request); err != nil {
+		return nil, err
+	}
 	return s.prepareAttempt(request)
+}
+
+func (s *State) checkGroup(request *auth.Request) error {
+	if request.GetGroup() != s.Scope.Group {
+		return apierror.New(apierror.InvalidArgument, "the request is for group %d, not group %d", request.GetGroup(), s.Scope.Group)
+	}
+	return nil
+}
+
+// checkAttempt returns the reasons for a rejection that all operations share.
+func (s *State) checkAttempt(request *auth.Request) error {
+	if err := request.CheckRole(s.topology); err != nil {
+		return err
+	}
+	if err := request.CheckOwnerType(); err != nil && !s.isFormat1Entry {
+		return err
+	}
+	if request.ExpiresAtMS < s.TimeMS {
+		return apierror.New(apierror.RequestExpired, "the request expired at %d ms, and the group's time is %d ms", request.ExpiresAtMS, s.TimeMS)
+	}
+	return nil
+}
+
+// FindOutcome returns what a request with this body has done, or nil.
+func (s *State) FindOutcome(request *auth.Request) *Outcome {
+	if request.Operation == auth.CreateKey {
+		if decision := s.findCreationDecision(request); decision != nil {
+			return decision.Outcome
+		}
+	} else if outcome := s.Outcomes[GetRequestKey(request)]; outcome != nil && outcome.MatchesRequest(request) {
+		return outcome
+	}
+	return nil
 }
 
 // prepareAttempt returns the effect of an authenticated request without a decision, or the reason to reject it.
@@ -107,19 +143,13 @@ func (s *State) prepareAttempt(request *auth.Request) (func(), error) {
 		}
 		return func() { outcome.Index, outcome.ForgetAtMS = s.Index, request.ExpiresAtMS+retentionMS }, nil
 	}
-	if err := request.CheckRole(s.topology); err != nil {
+	if err := s.checkAttempt(request); err != nil {
 		return nil, err
-	}
-	if err := request.CheckOwnerType(); err != nil && !s.isFormat1Entry {
-		return nil, err
-	}
-	if request.ExpiresAtMS < s.TimeMS {
-		return nil, apierror.New(apierror.RequestExpired, "the request expired at %d ms, and the group's time is %d ms", request.ExpiresAtMS, s.TimeMS)
 	}
 	outcome := &Outcome{BodyDigest: getBodyDigest(request), Index: s.Index}
 	prepare := s.prepareKeyOperation
 	if request.Operation == auth.CreateKey {
-		prepare = s.prepareCreation
+		prepare = s.prepareFormat1Creation
 	}
 	change, err := prepare(request, outcome)
 	return func() {

@@ -122,7 +122,7 @@ type State struct {
 	Roster roster.Roster    `cbor:"4,keyasint"`
 	Seats  [seat.Count]Seat `cbor:"5,keyasint"`
 	Shards []*Shard         `cbor:"6,keyasint"`
-	// Outcomes remembers create requests permanently, and others until they expire.
+	// Outcomes remembers the creations of format 1 permanently, and other requests until they expire.
 	Outcomes map[RequestKey]*Outcome `cbor:"7,keyasint"`
 	// TimeMS and TickIndex belong to the last tick.
 	TimeMS    int64  `cbor:"8,keyasint"`
@@ -138,6 +138,8 @@ type State struct {
 	RecentDeletions map[uint64]RecentDeletion `cbor:"17,keyasint,omitempty"`
 	// EntryTimes ascends by index, and covers the entries that some seat has not reported.
 	EntryTimes []EntryTime `cbor:"20,keyasint,omitempty"`
+	// Placements remembers the steps of creations permanently. Entries of format 1 leave it empty.
+	Placements map[RequestKey]*Placement `cbor:"30,keyasint,omitempty"`
 
 	operatorKey roster.Key
 	// topology is the parsed TopologyDocument, or nil before the first one.

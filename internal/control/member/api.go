@@ -79,6 +79,9 @@ type Envelope struct {
 type Reply struct {
 	// Keys holds the created keys, or the one key that the request names.
 	Keys []keyring.Key
+	// BatchSize is that of a creation's request ID. A step of a creation that gives no Keys continues at NextGroup.
+	BatchSize uint32
+	NextGroup uint16
 	// Err is an *apierror.Error.
 	Err error
 }

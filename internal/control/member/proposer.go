@@ -127,15 +127,13 @@ func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Comman
 		if isFresh && (len(commands) == groupstate.MaxCommandCount || command.IsVoidingExchanges() && l.driver != nil) {
 			return false
 		}
-		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey &&
-			request.ValidateBody() == nil && request.CheckRole(m.topology.Topology) == nil &&
-			m.state.FindDecision(request) == nil && m.state.Outcomes[groupstate.GetRequestKey(request)] == nil {
-			keyCurve := request.Scheme.GetCurve()
-			if canGenerate && freeSlots[keyCurve] < int(request.Count) {
+		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey && request.Scheme.IsValid() {
+			keyCurve, slotCount := request.Scheme.GetCurve(), m.state.CountRequiredSlots(request)
+			if canGenerate && freeSlots[keyCurve] < slotCount {
 				l.exhaustedCurve = cmp.Or(l.exhaustedCurve, keyCurve)
 				return false
 			}
-			freeSlots[keyCurve] -= int(request.Count)
+			freeSlots[keyCurve] = max(freeSlots[keyCurve]-slotCount, 0)
 		}
 		if isFresh && m.admitCommand(item) {
 			commands = append(commands, *command)

@@ -41,7 +41,7 @@ func (m *Member) Submit(request *auth.Request, done func(Reply)) {
 	switch {
 	case m.replica == nil || m.getRefusal() != "":
 		done(Reply{Err: apierror.New(apierror.Unavailable, "the node is %s; use another member of the group", m.getOwnStatus().State)})
-	case len(m.requests) >= maxPendingRequests:
+	case len(m.requests) >= maxPendingRequests || m.exceedsCreationLimit(request):
 		done(Reply{Err: apierror.New(apierror.Overloaded, "%d requests are waiting for the group's log", len(m.requests))})
 	default:
 		m.requests = append(m.requests, &pendingRequest{request: request, done: done, submittedAt: m.getUptime()})
@@ -104,7 +104,7 @@ func (m *Member) advanceRequest(pending *pendingRequest) bool {
 			return pending.reply.Err != nil
 		case decision.Err != nil:
 			pending.awaitedIndex, pending.reply = decision.Index, Reply{Err: decision.Err}
-		case !m.buildReply(pending, decision.Outcome):
+		case !m.buildReply(pending, decision):
 			return false
 		}
 	}
@@ -112,7 +112,8 @@ func (m *Member) advanceRequest(pending *pendingRequest) bool {
 }
 
 // buildReply sets the reply and the awaited index, unless a requested refresh is still to come.
-func (m *Member) buildReply(pending *pendingRequest, outcome *groupstate.Outcome) bool {
+func (m *Member) buildReply(pending *pendingRequest, decision *groupstate.Decision) bool {
+	outcome := decision.Outcome
 	awaitedIndex := outcome.Index
 	if outcome.Epoch != 0 {
 		shard := m.state.Shards[outcome.Slots[0].Shard]
@@ -121,13 +122,9 @@ func (m *Member) buildReply(pending *pendingRequest, outcome *groupstate.Outcome
 		}
 		awaitedIndex = max(awaitedIndex, shard.RecordIndex)
 	}
-	pending.awaitedIndex, pending.reply = awaitedIndex, Reply{Keys: m.state.ListKeys(outcome)}
+	pending.awaitedIndex, pending.reply = awaitedIndex, Reply{Keys: m.state.ListKeys(outcome), BatchSize: decision.BatchSize, NextGroup: decision.NextGroup}
 	if operation := pending.request.Operation; operation == auth.CreateKey || operation == auth.RefreshKey {
 		pending.slots = outcome.Slots
-	}
-	if len(outcome.Slots) == 0 {
-		pending.reply.Err = apierror.New(apierror.Redirected,
-			"group %d had too few spare keys for this request; use the next group", m.config.Group).WithOutcome(apierror.OutcomeRejected)
 	}
 	return true
 }

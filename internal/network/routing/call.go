@@ -25,6 +25,9 @@ type Call[Response any] struct {
 	// HasAlternative ends a Write as soon as 4 members have failed, because the
 	// caller can use another group instead of waiting for this one.
 	HasAlternative bool
+	// IsSheddable ends a Write at Overloaded unless a member has answered or is still
+	// asked. Once one may have admitted the request, the call waits for its result.
+	IsSheddable bool
 	// Send makes one attempt. It is called concurrently.
 	Send func(ctx context.Context, node *Node) (Response, error)
 	// Collect, if set, receives each response in turn, and returns how many
@@ -215,7 +218,9 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 	case apierror.NoCapacity:
 		return false, failure
 	case apierror.RateLimited, apierror.Overloaded:
-		if e.Class == Write {
+		if e.IsSheddable && failure.Code == apierror.Overloaded && e.running == 0 && e.responseCount == 0 {
+			return false, failure
+		} else if e.Class == Write {
 			e.queue = nil // Back off before the next attempt.
 		} else if failure.Code == apierror.RateLimited || e.countFailures(failure.Code) >= maxOverloadedCount || !e.router.takeRetry() {
 			// An attempt in flight, which was already admitted, may still succeed.

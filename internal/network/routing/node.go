@@ -39,6 +39,8 @@ type Node struct {
 	Address string
 	Keys    dilmunv1connect.KeyServiceClient
 	Cluster dilmunv1connect.ClusterServiceClient
+	// Placement is for other nodes only.
+	Placement dilmunv1connect.PlacementServiceClient
 
 	router    *Router
 	transport *http.Transport
@@ -74,6 +76,7 @@ func newNode(router *Router, number int, address string) *Node {
 	}
 	node.Keys = dilmunv1connect.NewKeyServiceClient(httpClient{node}, "https://"+address, options...)
 	node.Cluster = dilmunv1connect.NewClusterServiceClient(httpClient{node}, "https://"+address, options...)
+	node.Placement = dilmunv1connect.NewPlacementServiceClient(httpClient{node}, "https://"+address, options...)
 	return node
 }
 

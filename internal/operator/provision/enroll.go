@@ -29,8 +29,9 @@ func (m *Manifest) appendNodes(placements []Placement) error {
 
 // extendTopology appends the groups that t lacks, with roster version 0.
 func (m *Manifest) extendTopology(t *topology.Topology) {
+	generation := t.GetNextGeneration()
 	for nodes := range slices.Chunk(m.Nodes[t.GetNodeCount():], seat.Count) {
-		var group topology.Group
+		group := topology.Group{Generation: generation}
 		for index, entry := range nodes {
 			entry.applyTo(&group.Members[index])
 			group.Checkpoint.Keys[index] = entry.Request.MemberKey

@@ -60,7 +60,7 @@ func (c *checker) observeRejection(call *Call) {
 func (c *checker) checkChange(record *changeRecord) {
 	request := record.request
 	// An outcome without slots is a redirect, which changes nothing.
-	if outcome := c.state.Outcomes[groupstate.GetRequestKey(request)]; outcome != nil && len(outcome.Slots) > 0 && outcome.MatchesRequest(request) {
+	if outcome := c.state.FindOutcome(request); outcome != nil {
 		if record.outcome != nil && record.outcome != outcome {
 			c.reportViolation("P8: %v %s took effect at index %d and again at index %d", request.Operation, request.RequestID, record.outcome.Index, outcome.Index)
 		}

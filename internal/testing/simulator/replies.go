@@ -5,7 +5,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
@@ -96,14 +95,14 @@ func haveSameIDs(a, b []keyring.Key) bool {
 
 func (c *checker) checkAcknowledgedRequest(call *Call) {
 	request := call.Request
-	outcome := c.state.Outcomes[groupstate.GetRequestKey(request)]
+	outcome := c.state.FindOutcome(request)
 	if outcome == nil && request.Operation != auth.CreateKey && c.state.TimeMS > request.ExpiresAtMS {
 		return
 	}
 	if outcome != nil && call.node.Member == nil {
 		c.observeFailedResponder(call, outcome.Index)
 	}
-	if outcome == nil || !outcome.MatchesRequest(request) || outcome.Index > c.getSavedIndex() || !haveSameIDs(call.Keys, c.state.ListKeys(outcome)) {
+	if outcome == nil || outcome.Index > c.getSavedIndex() || !haveSameIDs(call.Keys, c.state.ListKeys(outcome)) {
 		c.reportViolation("P5: seat %d acknowledged %v %s, which 4 members have not applied", call.seat, request.Operation, request.RequestID)
 		return
 	}

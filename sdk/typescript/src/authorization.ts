@@ -29,7 +29,10 @@ export interface RequestFields {
   group?: number;
   scheme?: string;
   count?: number;
-  allowRedirect?: boolean;
+  batchSize?: number;
+  batchIndex?: number;
+  homeGroup?: number;
+  knownGroupCount?: number;
   owner?: Uint8Array;
   ownerType?: OwnerType;
   deletionDelayMs?: bigint;
@@ -103,7 +106,9 @@ function buildStatement(clusterId: string, authorization: Authorization, operati
     group: fields.group,
     scheme: fields.scheme,
     count: fields.count,
-    allow_redirect: fields.allowRedirect,
+    batch_size: fields.batchSize,
+    batch_index: fields.batchIndex,
+    home_group: fields.homeGroup?.toString(),
     owner: fields.owner && hex.encode(fields.owner),
     owner_type: fields.ownerType,
     deletion_delay_ms: fields.deletionDelayMs,

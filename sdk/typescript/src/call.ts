@@ -23,6 +23,11 @@ export interface Call<Response> {
   signal?: AbortSignal;
   /** Ends a write as soon as 4 members have failed, because the caller can use another group. */
   hasAlternative?: boolean;
+  /**
+   * Ends a write at "overloaded" unless a member has answered or is still asked.
+   * Once one may have admitted the request, the call waits for its result.
+   */
+  isSheddable?: boolean;
   /** Makes one attempt, and verifies its response. */
   send(node: NodeConnection, signal: AbortSignal): Promise<Response>;
   /** Receives each response, and returns how many further members must respond. The default is none. */
@@ -187,6 +192,8 @@ class Execution<Response> {
       case "overloaded":
       case "rate_limited":
         if (this.call.callClass === "write") {
+          const isAdmitted = this.#attempts.size > 0 || this.#responseCount > 0;
+          if (this.call.isSheddable && failure.code === "overloaded" && !isAdmitted) throw failure;
           this.#queue = []; // Back off before the next attempt.
         } else if (
           failure.code === "rate_limited" ||

@@ -101,8 +101,12 @@ async function fetchAnswer(
     return { seat: node.seat, messages: [], rejection: decodeError(error), digest, attestation };
   }
   const { key, keys: messages = key ? [key] : [], attestation } = response;
-  const { count = 1, keyId } = request.body;
-  if (messages.length !== count) throw new Error(`the response has ${messages.length} keys, expected ${count}`);
+  const { count = 1, batchIndex = 0, batchSize = 1, keyId } = request.body;
+  // An earlier use of the request ID may have fixed another batch size, which batch 0 shows.
+  const expectedCount = Math.min(batchIndex > 0 ? batchSize : messages.length || 1, count - batchIndex * batchSize);
+  if (messages.length !== expectedCount) {
+    throw new Error(`the response has ${messages.length} keys, expected ${expectedCount}`);
+  }
   if (decodeKeys(group, messages).some(({ id }) => keyId && id !== keyId)) {
     throw new Error(`the response does not describe key ${keyId}`);
   }

@@ -1,30 +1,28 @@
-import { randomUUID } from "node:crypto";
+import { randomInt, randomUUID } from "node:crypto";
 import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Authorizer, MAX_REQUEST_ID_LENGTH, checkRequestId } from "./authorization.js";
+import type { AuthorizedRequest, Authorizer, RequestFields } from "./authorization.js";
 import type { KeyConfirmer } from "./confirmation.js";
-import { computeSha256 } from "./crypto.js";
-import { checkArgument, checkRange, getErrorCode } from "./errors.js";
-import { SCHEMES, type Scheme } from "./key-id.js";
+import { computeDigest } from "./crypto.js";
+import { DilmunError, checkRange, getErrorCode, setOutcome } from "./errors.js";
+import type { Scheme } from "./key-id.js";
 import type { Key } from "./key.js";
 import type { OwnerType } from "./owner.js";
 import type { Router } from "./router.js";
 
 const MAX_CREATE_COUNT = 1_000_000;
-/** The characters of a request ID that hold the number of a batch. */
-const BATCH_SUFFIX_LENGTH = 16;
 const MIN_BATCH_SIZE = 16;
 const BATCHES_PER_GROUP = 2;
-/** How long a batch of a bulk creation waits for its group to generate keys, which keeps the groups evenly filled. */
-const BULK_REDIRECT_DELAY_MS = 10_000;
-/** How long a batch waits for the last group that it can use. */
-const CAPACITY_TIMEOUT_MS = 20_000;
-/** Keeps an election from ending a creation of which a batch has succeeded. */
-const QUORUM_RETRY_TIMEOUT_MS = 10_000;
-const RETRY_DELAY_MS = 100;
+const MAX_REFERRAL_COUNT = 15;
+/** Keeps an election or a pause in key generation from ending a creation of which a batch has succeeded. */
+const BATCH_RETRY_TIMEOUT_MS = 20_000;
+const BATCH_RETRY_DELAY_MS = 100;
 
 export interface CreateOptions {
-  /** Makes the call idempotent: a repetition with the same credential, parameters and number of groups returns the same keys. */
+  /**
+   * Names the keys for good: a repetition with the same credential returns
+   * the same keys, or "conflict" if its scheme, count or owner differs.
+   */
   requestId?: string;
   /** A result of encodeOwner. Signing then needs the owner's signature too. */
   owner?: Uint8Array;
@@ -35,16 +33,18 @@ export interface CreateOptions {
   signal?: AbortSignal;
 }
 
-/**
- * One call of createKeys. The batch size, the request IDs and the order of the
- * groups are those of the Go SDK, so either can repeat a call of the other.
- */
+/** One member's claim that another group holds a batch. That group's members verify it. */
+class GroupReferral extends Error {
+  constructor(readonly group: number) {
+    super(`the keys are in group ${group}`);
+  }
+}
+
+/** One call of createKeys. The nodes choose the group of each batch. */
 export class Creation {
-  readonly #requestId: string;
-  /** If the caller may repeat the call, a batch stays with a group until that group has answered "redirected". */
-  readonly #isRepeatable: boolean;
   readonly #controller = new AbortController();
-  #isBulk = false;
+  /** The home group of batch 0 if there is no request ID. */
+  readonly #firstHome: number;
   #hasProgress = false;
 
   constructor(
@@ -54,127 +54,131 @@ export class Creation {
     private readonly scheme: Scheme,
     private readonly options: CreateOptions,
   ) {
-    checkArgument(SCHEMES.includes(scheme), `scheme is "${scheme}", expected one of ${SCHEMES.join(", ")}`);
-    this.#isRepeatable = options.requestId !== undefined;
-    this.#requestId = options.requestId ?? randomUUID();
-    checkRequestId(this.#requestId, MAX_REQUEST_ID_LENGTH - BATCH_SUFFIX_LENGTH);
+    this.#firstHome = randomInt(router.topology.groups.length);
     setMaxListeners(0, this.#controller.signal);
   }
 
   async createKeys(count: number): Promise<Key[]> {
     checkRange("count", count, 1, MAX_CREATE_COUNT);
-    const groups = await this.#listGroups();
-    const batchSize = Math.min(
-      Math.max(Math.ceil(count / groups.length), MIN_BATCH_SIZE),
-      this.router.topology.shardSize,
-    );
-    this.#isBulk = count > batchSize;
-    const batches: Key[][] = [];
-    let nextIndex = 0;
-    const runWorker = async () => {
-      while (nextIndex * batchSize < count) {
-        const index = nextIndex++;
-        batches[index] = await this.#createBatch(groups, index, Math.min(batchSize, count - index * batchSize));
-      }
-    };
-    const { signal } = this.options;
+    const { signal, group } = this.options;
+    if (group !== undefined) {
+      await this.router.findGroup(group);
+      checkRange("group", group, 0, this.router.topology.groups.length - 1);
+    }
     const abortBatches = () => this.#controller.abort(signal?.reason);
     signal?.throwIfAborted();
     signal?.addEventListener("abort", abortBatches);
     try {
-      await Promise.all(Array.from({ length: BATCHES_PER_GROUP * groups.length }, runWorker));
+      return await this.#createBatches(count, group === undefined ? this.router.topology.groups.length : 1);
     } finally {
       signal?.removeEventListener("abort", abortBatches);
       abortBatches();
     }
+  }
+
+  async #createBatches(count: number, groupCount: number): Promise<Key[]> {
+    let batchSize = Math.min(Math.max(Math.ceil(count / groupCount), MIN_BATCH_SIZE), this.router.topology.shardSize);
+    const batches: Key[][] = [];
+    if (this.options.requestId !== undefined || count <= batchSize) {
+      // The first use of a request ID has fixed its batch size, which batch 0 shows.
+      batches.push(await this.#createBatch(count, 0, batchSize));
+      batchSize = batches[0]!.length;
+    }
+    let nextIndex = batches.length;
+    const runWorker = async () => {
+      while (nextIndex * batchSize < count) {
+        const index = nextIndex++;
+        batches[index] = await this.#createBatch(count, index, batchSize);
+      }
+    };
+    await Promise.all(Array.from({ length: BATCHES_PER_GROUP * groupCount }, runWorker)).catch((error: unknown) => {
+      throw setOutcome(error, "unknown");
+    });
     return batches.flat();
   }
 
-  /** Returns the usable groups, starting with that of the first batch. */
-  async #listGroups(): Promise<number[]> {
-    if (this.options.group !== undefined) {
-      await this.router.findGroup(this.options.group);
-      checkRange("group", this.options.group, 0, this.router.topology.groups.length - 1);
-      return [this.options.group];
+  /** Without a request ID, each batch is a creation of its own. */
+  async #createBatch(count: number, batchIndex: number, batchSize: number): Promise<Key[]> {
+    const { requestId = randomUUID(), group, owner, ownerType } = this.options;
+    const fields: RequestFields = { group, scheme: this.scheme, count, owner, ownerType, batchIndex, batchSize };
+    let homeGroups: (number | undefined)[] = [undefined];
+    if (this.options.requestId === undefined) {
+      fields.count = Math.min(batchSize, count - batchIndex * batchSize);
+      fields.batchIndex = 0;
+      fields.knownGroupCount = this.router.topology.groups.length;
+      homeGroups = group === undefined ? this.#listHomeGroups(batchIndex) : [group];
     }
-    const groups = [...this.router.topology.groups.keys()];
-    return rotateList(groups, computeSha256(this.#requestId).readUInt32BE() >>> 1);
-  }
-
-  /** Returns the groups in the order in which a batch tries them. */
-  #orderGroups(usableGroups: number[], batchIndex: number, requestId: string): number[] {
-    const [first, ...alternatives] = rotateList(usableGroups, batchIndex);
-    // Keys never move, so the batches of a group without free slots must not all go to the same alternative.
-    const ranks = new Map(alternatives.map((group) => [group, computeSha256(`${requestId}/${group}`).readUInt32BE()]));
-    const groups = [first!, ...alternatives.sort((a, b) => ranks.get(a)! - ranks.get(b)!)];
-    const usableIndex = this.#isRepeatable ? 0 : groups.findIndex((group) => this.router.hasQuorum(group));
-    return rotateList(groups, Math.max(usableIndex, 0));
-  }
-
-  async #createBatch(usableGroups: number[], batchIndex: number, count: number): Promise<Key[]> {
-    const requestId = batchIndex > 0 ? `${this.#requestId}#${batchIndex}` : this.#requestId;
-    const startTimesMs = new Map<number, number>();
-    let groups = this.#orderGroups(usableGroups, batchIndex, requestId);
     let retryDeadlineMs: number | undefined;
     for (;;) {
-      const retryGroups: number[] = [];
-      let quorumError: unknown;
-      for (const [step, group] of groups.entries()) {
-        const isLast = step === groups.length - 1;
-        if (!startTimesMs.has(group)) startTimesMs.set(group, performance.now());
+      let failure: unknown;
+      for (const [index, homeGroup] of homeGroups.entries()) {
+        const request = await this.authorizer.authorizeRequest("create_keys", { ...fields, homeGroup }, { requestId });
         try {
-          return await this.#createInGroup(group, requestId, count, startTimesMs.get(group)!, isLast);
+          const keys = await this.#fetchBatch(request, index < homeGroups.length - 1);
+          this.#hasProgress = true;
+          return keys;
         } catch (error) {
-          const code = getErrorCode(error);
-          if (code === "redirected" && (!isLast || quorumError)) continue;
-          if (code !== "no_quorum") throw error;
-          quorumError ??= error;
-          // Keys that this group creates later stay unused, unless a retry returns to it.
-          retryGroups.push(...(this.#isRepeatable ? groups.slice(step) : [group]));
-          if (this.#isRepeatable) break;
+          failure = index > 0 ? setOutcome(error, "unknown") : error;
+          if (getErrorCode(error) !== "no_quorum") break;
         }
       }
-      retryDeadlineMs ??= performance.now() + QUORUM_RETRY_TIMEOUT_MS;
-      if (!this.#hasProgress || performance.now() > retryDeadlineMs) throw quorumError;
-      groups = retryGroups;
-      await sleep(RETRY_DELAY_MS);
+      retryDeadlineMs ??= performance.now() + BATCH_RETRY_TIMEOUT_MS;
+      const isRetryable = failure instanceof DilmunError && failure.isRetryable;
+      if (!isRetryable || !this.#hasProgress || performance.now() > retryDeadlineMs) throw failure;
+      await sleep(BATCH_RETRY_DELAY_MS);
     }
   }
 
-  /** Waits for free slots, and then lets the group redirect the request unless the group is the last. */
-  async #createInGroup(
-    group: number,
-    requestId: string,
-    count: number,
-    startMs: number,
-    isLast: boolean,
-  ): Promise<Key[]> {
-    const hasAlternative = !isLast && !this.#isRepeatable;
-    const hasElapsed = (durationMs: number) => performance.now() - startMs >= durationMs;
-    for (;;) {
-      const allowRedirect = !isLast && (!this.#isBulk || hasElapsed(BULK_REDIRECT_DELAY_MS));
-      const { owner, ownerType } = this.options;
-      const fields = { group, scheme: this.scheme, count, allowRedirect, owner, ownerType };
-      const request = await this.authorizer.authorizeRequest("create_keys", fields, { requestId });
+  /**
+   * Returns the groups that a batch without a request ID tries in turn. Nobody repeats
+   * its generated ID, so any group can be its home, and none without a quorum delays it.
+   */
+  #listHomeGroups(batchIndex: number): number[] {
+    const { groups } = this.router.topology;
+    const ranks = groups.map(() => Math.random());
+    ranks[(this.#firstHome + batchIndex) % groups.length] = -1;
+    const homes = [...groups.keys()].sort((left, right) => ranks[left]! - ranks[right]!);
+    const usableIndex = homes.findIndex((home) => this.router.hasQuorum(home));
+    return [...homes.splice(Math.max(usableIndex, 0), 1), ...homes];
+  }
+
+  /** Asks the home group, and then the group to which a member refers it. */
+  async #fetchBatch(request: AuthorizedRequest, hasAlternative: boolean): Promise<Key[]> {
+    const { credentialId, requestId } = request.body.authorization;
+    let group =
+      request.body.homeGroup ??
+      computeDigest("request-key", credentialId, requestId).readUInt32BE() % this.router.topology.homeGroupCount;
+    for (let step = 0; step < MAX_REFERRAL_COUNT; step++) {
+      const referrals = new AbortController();
+      let hasKeys = false;
       try {
-        const keys = await this.confirmer.fetchKeys({
+        return await this.confirmer.fetchKeys({
           group,
           request,
           hasAlternative,
+          isSheddable: step === 0,
           callClass: "write",
-          signal: this.#controller.signal,
-          send: (node, signal) => node.keys.createKeys(request.body, { signal }),
+          signal: AbortSignal.any([this.#controller.signal, referrals.signal]),
+          send: async (node, signal) => {
+            const response = await node.keys.createKeys(request.body, { signal });
+            if (response.group === group) {
+              hasKeys = true;
+              return response;
+            }
+            const referral = new GroupReferral(response.group);
+            await this.router.findGroup(response.group);
+            if (!hasKeys && response.group < this.router.topology.groups.length) referrals.abort(referral);
+            throw referral;
+          },
         });
-        this.#hasProgress = true;
-        return keys;
       } catch (error) {
-        if (getErrorCode(error) !== "no_capacity" || hasElapsed(CAPACITY_TIMEOUT_MS)) throw error;
+        if (!(error instanceof GroupReferral)) throw error;
+        group = error.group;
       }
-      await sleep(RETRY_DELAY_MS);
     }
+    throw setOutcome(
+      new DilmunError("unavailable", `the members disagree on the group of request ID "${requestId}"`),
+      "unknown",
+    );
   }
-}
-
-function rotateList(items: number[], offset: number): number[] {
-  return [...items.slice(offset % items.length), ...items.slice(0, offset % items.length)];
 }

@@ -19,6 +19,8 @@ export interface Topology {
   clusterId: string;
   version: number;
   shardSize: number;
+  /** The number of groups in the oldest generation, which record where the keys of each request ID are. */
+  homeGroupCount: number;
   groups: { checkpoint: Roster; addresses: string[] }[];
 }
 
@@ -26,7 +28,11 @@ interface TopologyBody {
   cluster_id: string;
   version: number;
   settings: { shard_size: number };
-  groups: { checkpoint: { version: number; keys: string[] }; members: { api_address: string }[] }[];
+  groups: {
+    checkpoint: { version: number; keys: string[] };
+    members: { api_address: string }[];
+    generation?: number;
+  }[];
 }
 
 /** Verifies an untrusted document against the operator's public key. */
@@ -48,6 +54,7 @@ export function parseTopology(document: Uint8Array, operatorPublicKey: Uint8Arra
       clusterId: body.cluster_id,
       version: body.version,
       shardSize: body.settings.shard_size,
+      homeGroupCount: body.groups.filter(({ generation }) => generation === body.groups[0]?.generation).length,
       groups: body.groups.map(({ checkpoint, members }) => ({
         checkpoint: { version: checkpoint.version, keys: checkpoint.keys.map((key) => hex.decode(key)) },
         addresses: members.map((member) => member.api_address),

@@ -64,7 +64,7 @@ const (
 
 // KeyServiceClient is a client for the dilmun.v1.KeyService service.
 type KeyServiceClient interface {
-	// CreateKeys assigns new keys in one group. It is idempotent by request ID.
+	// CreateKeys assigns new keys. Its request ID names the same keys for good.
 	CreateKeys(context.Context, *v1.CreateKeysRequest) (*v1.CreateKeysResponse, error)
 	// GetKey returns one member's record of a key.
 	GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error)
@@ -284,7 +284,7 @@ func (c *keyServiceClient) SetOwner(ctx context.Context, req *v1.UpdateKeyReques
 
 // KeyServiceHandler is an implementation of the dilmun.v1.KeyService service.
 type KeyServiceHandler interface {
-	// CreateKeys assigns new keys in one group. It is idempotent by request ID.
+	// CreateKeys assigns new keys. Its request ID names the same keys for good.
 	CreateKeys(context.Context, *v1.CreateKeysRequest) (*v1.CreateKeysResponse, error)
 	// GetKey returns one member's record of a key.
 	GetKey(context.Context, *v1.GetKeyRequest) (*v1.GetKeyResponse, error)

@@ -117,9 +117,10 @@ func (c *Cluster) PublishTopology(change func(*topology.Topology)) {
 func (c *Cluster) AddGroups(count int) *topology.Signed {
 	firstNode := len(c.Nodes)
 	signed := c.SignTopology(func(next *topology.Topology) {
+		generation := next.GetNextGeneration()
 		for range count {
 			group := newGroup(uint16(len(c.Groups)))
-			entry := topology.Group{Checkpoint: group.roster}
+			entry := topology.Group{Checkpoint: group.roster, Generation: generation}
 			for i := range entry.Members {
 				listener, err := net.Listen("tcp", "127.0.0.1:0")
 				require.NoError(c.t, err)

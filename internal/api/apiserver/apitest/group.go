@@ -10,6 +10,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -32,10 +34,11 @@ type Group struct {
 	outcomes map[string]outcome
 }
 
-// outcome is the recorded answer to a request ID. Without keys it is Redirected.
+// outcome is the recorded answer to a batch of a request ID, at any step. Without keys, a creation continues at route.NextGroup.
 type outcome struct {
-	bodyDigest [32]byte
+	parameters string
 	keys       []keyid.ID
+	route      auth.Route
 }
 
 func newGroup(number uint16) *Group {
@@ -92,46 +95,55 @@ func (g *Group) publishKeys() {
 	}
 }
 
-func (g *Group) applyRequest(request *auth.Request) (keys []keyring.Key, err error) {
+// getStatus describes a group that generates no keys.
+func (g *Group) getStatus() member.Status {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	recorded, isRepeated := g.outcomes[request.RequestID]
-	if !isRepeated {
-		recorded = outcome{bodyDigest: request.GetBodyDigest(), keys: []keyid.ID{request.KeyID}}
-		switch err = request.CheckRole(g.nodes[0].GetTopology().Topology); {
-		case err != nil:
-		case request.Operation == auth.CreateKey:
-			recorded.keys, err = g.createKeys(request)
-		default:
-			err = g.updateKey(request)
-		}
-		if err != nil {
-			return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
-		}
-		g.outcomes[request.RequestID] = recorded
-		g.publishKeys()
+	return member.Status{
+		ShardCount:       groupstate.MaxShardCount,
+		SpareEd25519Keys: max(g.capacity-len(g.shards[curve.Ed25519].Slots), 0), SpareSecp256k1Keys: max(g.capacity-len(g.shards[curve.Secp256k1].Slots), 0),
 	}
-	if recorded.bodyDigest != request.GetBodyDigest() {
-		return nil, apierror.New(apierror.Conflict, "the request ID was used with another body").WithOutcome(apierror.OutcomeRejected)
-	}
-	if len(recorded.keys) == 0 {
-		return nil, apierror.New(apierror.Redirected, "the group has no free slot").WithOutcome(apierror.OutcomeRejected)
-	}
-	for _, id := range recorded.keys {
-		keys = append(keys, g.shards[id.Scheme.GetCurve()].GetKey(int(id.Slot)))
-	}
-	return keys, nil
 }
 
-func (g *Group) createKeys(request *auth.Request) (ids []keyid.ID, err error) {
-	shard := g.shards[request.Scheme.GetCurve()]
-	if len(shard.Slots)+int(request.Count) > g.capacity {
-		if request.AllowRedirect {
-			return nil, nil
+func (g *Group) applyRequest(request *auth.Request) (reply member.Reply, err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if err := request.CheckRole(g.nodes[0].GetTopology().Topology); err != nil {
+		return reply, apierror.SetOutcome(err, apierror.OutcomeRejected)
+	}
+	route := request.GetRoute()
+	key := fmt.Sprint(request.RequestID, " ", route.BatchIndex)
+	parameters := fmt.Sprint(request.Operation, request.KeyID, request.Scheme, request.Count, request.Owner, request.DeletionDelayMS)
+	recorded, isRepeated := g.outcomes[key]
+	if !isRepeated {
+		recorded = outcome{parameters: parameters, route: route}
+		if request.Operation != auth.CreateKey {
+			recorded.keys, err = []keyid.ID{request.KeyID}, g.updateKey(request)
+		} else if route.NextGroup == g.number {
+			recorded.keys, err = g.createKeys(request, request.CountBatchKeys(route.BatchIndex, route.BatchSize))
 		}
+		if err != nil {
+			return reply, apierror.SetOutcome(err, apierror.OutcomeRejected)
+		}
+		g.outcomes[key] = recorded
+		g.publishKeys()
+	}
+	if recorded.parameters != parameters {
+		return reply, apierror.New(apierror.Conflict, "the request ID was used with another body").WithOutcome(apierror.OutcomeRejected)
+	}
+	reply = member.Reply{BatchSize: recorded.route.BatchSize, NextGroup: recorded.route.NextGroup}
+	for _, id := range recorded.keys {
+		reply.Keys = append(reply.Keys, g.shards[id.Scheme.GetCurve()].GetKey(int(id.Slot)))
+	}
+	return reply, nil
+}
+
+func (g *Group) createKeys(request *auth.Request, keyCount int) (ids []keyid.ID, err error) {
+	shard := g.shards[request.Scheme.GetCurve()]
+	if len(shard.Slots)+keyCount > g.capacity {
 		return nil, apierror.New(apierror.NoCapacity, "the group has no free slot")
 	}
-	for range request.Count {
+	for range keyCount {
 		slot := len(shard.Slots)
 		shard.PublicKeys = append(shard.PublicKeys, derivePublicKey(keyid.ID{Group: g.number, Slot: uint16(slot), Scheme: request.Scheme})...)
 		shard.Slots = append(shard.Slots, keyring.Slot{Scheme: request.Scheme, Owner: request.Owner})

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -103,21 +104,26 @@ func (n *Node) Sign(_ context.Context, request *auth.Request) (*signing.Result, 
 }
 
 // Submit implements apiserver.Backend.
-func (n *Node) Submit(_ context.Context, request *auth.Request) ([]keyring.Key, error) {
+func (n *Node) Submit(_ context.Context, request *auth.Request) (member.Reply, error) {
 	faults := n.getFaults()
 	if faults.Err != nil {
-		return nil, faults.Err
+		return member.Reply{}, faults.Err
 	}
-	keys, err := n.group.applyRequest(request)
-	if err == nil && faults.AlterKeys != nil {
-		keys = faults.AlterKeys(keys)
+	reply, err := n.group.applyRequest(request)
+	if len(reply.Keys) > 0 && faults.AlterKeys != nil {
+		reply.Keys = faults.AlterKeys(reply.Keys)
 	}
-	return keys, err
+	return reply, err
+}
+
+// ListFormat1Creations implements apiserver.Backend.
+func (n *Node) ListFormat1Creations(context.Context) ([]groupstate.Format1Creation, error) {
+	return nil, nil
 }
 
 // GetStatus implements apiserver.Backend.
 func (n *Node) GetStatus(context.Context) (member.Status, error) {
-	var status member.Status
+	status := n.group.getStatus()
 	for i := range status.Seats {
 		status.Seats[i].State = member.StateCurrent
 	}

@@ -13,7 +13,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/keys.proto.
  */
 export const file_dilmun_v1_keys: GenFile = /*@__PURE__*/
-  fileDesc("ChRkaWxtdW4vdjEva2V5cy5wcm90bxIJZGlsbXVuLnYxIpsBCg1BdXRob3JpemF0aW9uEhUKDWNyZWRlbnRpYWxfaWQYASABKAkSEgoKcmVxdWVzdF9pZBgCIAEoCRIVCg1leHBpcmVzX2F0X21zGAMgASgDEhEKCXNpZ25hdHVyZRgEIAEoDBIXCg9vd25lcl9zaWduYXR1cmUYBSABKAwSHAoUbmV3X293bmVyX3NpZ25hdHVyZXMYBiADKAwihAEKC0Vycm9yRGV0YWlsEgwKBGNvZGUYASABKAkSEQoJcmV0cnlhYmxlGAIgASgIEg8KB291dGNvbWUYAyABKAkSKwoLYXR0ZXN0YXRpb24YBCABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0itwEKA0tleRIOCgZrZXlfaWQYASABKAkSDgoGc2NoZW1lGAIgASgJEhIKCnB1YmxpY19rZXkYAyABKAwSDQoFZXBvY2gYBCABKAQSDQoFc3RhdGUYBSABKAkSFAoMZGVsZXRlX2F0X21zGAYgASgDEg0KBW93bmVyGAcgASgMEhIKCmNoYWluX2NvZGUYCCABKAwSEQoJaGFzX29kZF95GAkgASgIEhIKCm93bmVyX3R5cGUYCiABKAkiRgoLQXR0ZXN0YXRpb24SDAoEbm9kZRgBIAEoDRIWCg5yb3N0ZXJfdmVyc2lvbhgCIAEoBBIRCglzaWduYXR1cmUYAyABKAwirQEKEUNyZWF0ZUtleXNSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhINCgVncm91cBgCIAEoDRIOCgZzY2hlbWUYAyABKAkSDQoFY291bnQYBCABKA0SFgoOYWxsb3dfcmVkaXJlY3QYBSABKAgSDQoFb3duZXIYBiABKAwSEgoKb3duZXJfdHlwZRgHIAEoCSJfChJDcmVhdGVLZXlzUmVzcG9uc2USHAoEa2V5cxgBIAMoCzIOLmRpbG11bi52MS5LZXkSKwoLYXR0ZXN0YXRpb24YAiABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24iUAoNR2V0S2V5UmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJItcBCg5HZXRLZXlSZXNwb25zZRIbCgNrZXkYASABKAsyDi5kaWxtdW4udjEuS2V5EisKC2F0dGVzdGF0aW9uGAIgASgLMhYuZGlsbXVuLnYxLkF0dGVzdGF0aW9uEjsKCWFkZHJlc3NlcxgDIAMoCzIoLmRpbG11bi52MS5HZXRLZXlSZXNwb25zZS5BZGRyZXNzZXNFbnRyeRIMCgR4cHViGAQgASgJGjAKDkFkZHJlc3Nlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEicAoPTGlzdEtleXNSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSDQoFZ3JvdXAYAyABKA0SDQoFY291bnQYBCABKA0iQgoQTGlzdEtleXNSZXNwb25zZRIcCgRrZXlzGAEgAygLMg4uZGlsbXVuLnYxLktleRIQCghoYXNfbW9yZRgCIAEoCCKTAQoLU2lnblJlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uEg4KBmtleV9pZBgCIAEoCRIPCgdtZXNzYWdlGAMgASgMEg8KB3RhcHJvb3QYBCABKAgSEwoLbWVya2xlX3Jvb3QYBSABKAwSDAoEcGF0aBgGIAMoDSKXAQoMU2lnblJlc3BvbnNlEhEKCXNpZ25hdHVyZRgBIAEoDBITCgtyZWNvdmVyeV9pZBgCIAEoDRINCgVlcG9jaBgDIAEoBBIPCgdzaWduZXJzGAQgAygNEhIKCnB1YmxpY19rZXkYBSABKAwSFwoPcm9vdF9wdWJsaWNfa2V5GAYgASgMEhIKCmNoYWluX2NvZGUYByABKAwiPAoQU2lnbkJhdGNoUmVxdWVzdBIoCghyZXF1ZXN0cxgBIAMoCzIWLmRpbG11bi52MS5TaWduUmVxdWVzdCI7ChFTaWduQmF0Y2hSZXNwb25zZRImCgdyZXN1bHRzGAEgAygLMhUuZGlsbXVuLnYxLlNpZ25SZXN1bHQidQoKU2lnblJlc3VsdBIpCghyZXNwb25zZRgBIAEoCzIXLmRpbG11bi52MS5TaWduUmVzcG9uc2USJQoFZXJyb3IYAiABKAsyFi5kaWxtdW4udjEuRXJyb3JEZXRhaWwSFQoNZXJyb3JfbWVzc2FnZRgDIAEoCSKRAQoQVXBkYXRlS2V5UmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJEg0KBW93bmVyGAMgASgMEhkKEWRlbGV0aW9uX2RlbGF5X21zGAQgASgDEhIKCm93bmVyX3R5cGUYBSABKAkiXQoRVXBkYXRlS2V5UmVzcG9uc2USGwoDa2V5GAEgASgLMg4uZGlsbXVuLnYxLktleRIrCgthdHRlc3RhdGlvbhgCIAEoCzIWLmRpbG11bi52MS5BdHRlc3RhdGlvbjKZBgoKS2V5U2VydmljZRJJCgpDcmVhdGVLZXlzEhwuZGlsbXVuLnYxLkNyZWF0ZUtleXNSZXF1ZXN0Gh0uZGlsbXVuLnYxLkNyZWF0ZUtleXNSZXNwb25zZRI9CgZHZXRLZXkSGC5kaWxtdW4udjEuR2V0S2V5UmVxdWVzdBoZLmRpbG11bi52MS5HZXRLZXlSZXNwb25zZRJDCghMaXN0S2V5cxIaLmRpbG11bi52MS5MaXN0S2V5c1JlcXVlc3QaGy5kaWxtdW4udjEuTGlzdEtleXNSZXNwb25zZRI3CgRTaWduEhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0GhcuZGlsbXVuLnYxLlNpZ25SZXNwb25zZRJGCglTaWduQmF0Y2gSGy5kaWxtdW4udjEuU2lnbkJhdGNoUmVxdWVzdBocLmRpbG11bi52MS5TaWduQmF0Y2hSZXNwb25zZRJHCgpSZWZyZXNoS2V5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USRwoKRGlzYWJsZUtleRIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEkYKCUVuYWJsZUtleRIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEk0KEFNjaGVkdWxlRGVsZXRpb24SGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJLCg5DYW5jZWxEZWxldGlvbhIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEkUKCFNldE93bmVyEhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2VCOlo4Z2l0aHViLmNvbS9kaWxtdW4ta2V5dmF1bHQvZGlsbXVuL2FwaS9kaWxtdW4vdjE7ZGlsbXVudjFiBnByb3RvMw");
+  fileDesc("ChRkaWxtdW4vdjEva2V5cy5wcm90bxIJZGlsbXVuLnYxIpsBCg1BdXRob3JpemF0aW9uEhUKDWNyZWRlbnRpYWxfaWQYASABKAkSEgoKcmVxdWVzdF9pZBgCIAEoCRIVCg1leHBpcmVzX2F0X21zGAMgASgDEhEKCXNpZ25hdHVyZRgEIAEoDBIXCg9vd25lcl9zaWduYXR1cmUYBSABKAwSHAoUbmV3X293bmVyX3NpZ25hdHVyZXMYBiADKAwihAEKC0Vycm9yRGV0YWlsEgwKBGNvZGUYASABKAkSEQoJcmV0cnlhYmxlGAIgASgIEg8KB291dGNvbWUYAyABKAkSKwoLYXR0ZXN0YXRpb24YBCABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0itwEKA0tleRIOCgZrZXlfaWQYASABKAkSDgoGc2NoZW1lGAIgASgJEhIKCnB1YmxpY19rZXkYAyABKAwSDQoFZXBvY2gYBCABKAQSDQoFc3RhdGUYBSABKAkSFAoMZGVsZXRlX2F0X21zGAYgASgDEg0KBW93bmVyGAcgASgMEhIKCmNoYWluX2NvZGUYCCABKAwSEQoJaGFzX29kZF95GAkgASgIEhIKCm93bmVyX3R5cGUYCiABKAkiRgoLQXR0ZXN0YXRpb24SDAoEbm9kZRgBIAEoDRIWCg5yb3N0ZXJfdmVyc2lvbhgCIAEoBBIRCglzaWduYXR1cmUYAyABKAwiqAIKEUNyZWF0ZUtleXNSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhISCgVncm91cBgCIAEoDUgAiAEBEg4KBnNjaGVtZRgDIAEoCRINCgVjb3VudBgEIAEoDRIWCg5hbGxvd19yZWRpcmVjdBgFIAEoCBINCgVvd25lchgGIAEoDBISCgpvd25lcl90eXBlGAcgASgJEhIKCmJhdGNoX3NpemUYCCABKA0SEwoLYmF0Y2hfaW5kZXgYCSABKA0SFwoKaG9tZV9ncm91cBgKIAEoDUgBiAEBEhkKEWtub3duX2dyb3VwX2NvdW50GAsgASgNQggKBl9ncm91cEINCgtfaG9tZV9ncm91cCJuChJDcmVhdGVLZXlzUmVzcG9uc2USHAoEa2V5cxgBIAMoCzIOLmRpbG11bi52MS5LZXkSKwoLYXR0ZXN0YXRpb24YAiABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SDQoFZ3JvdXAYAyABKA0iUAoNR2V0S2V5UmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJItcBCg5HZXRLZXlSZXNwb25zZRIbCgNrZXkYASABKAsyDi5kaWxtdW4udjEuS2V5EisKC2F0dGVzdGF0aW9uGAIgASgLMhYuZGlsbXVuLnYxLkF0dGVzdGF0aW9uEjsKCWFkZHJlc3NlcxgDIAMoCzIoLmRpbG11bi52MS5HZXRLZXlSZXNwb25zZS5BZGRyZXNzZXNFbnRyeRIMCgR4cHViGAQgASgJGjAKDkFkZHJlc3Nlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEicAoPTGlzdEtleXNSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSDQoFZ3JvdXAYAyABKA0SDQoFY291bnQYBCABKA0iQgoQTGlzdEtleXNSZXNwb25zZRIcCgRrZXlzGAEgAygLMg4uZGlsbXVuLnYxLktleRIQCghoYXNfbW9yZRgCIAEoCCKTAQoLU2lnblJlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uEg4KBmtleV9pZBgCIAEoCRIPCgdtZXNzYWdlGAMgASgMEg8KB3RhcHJvb3QYBCABKAgSEwoLbWVya2xlX3Jvb3QYBSABKAwSDAoEcGF0aBgGIAMoDSKXAQoMU2lnblJlc3BvbnNlEhEKCXNpZ25hdHVyZRgBIAEoDBITCgtyZWNvdmVyeV9pZBgCIAEoDRINCgVlcG9jaBgDIAEoBBIPCgdzaWduZXJzGAQgAygNEhIKCnB1YmxpY19rZXkYBSABKAwSFwoPcm9vdF9wdWJsaWNfa2V5GAYgASgMEhIKCmNoYWluX2NvZGUYByABKAwiPAoQU2lnbkJhdGNoUmVxdWVzdBIoCghyZXF1ZXN0cxgBIAMoCzIWLmRpbG11bi52MS5TaWduUmVxdWVzdCI7ChFTaWduQmF0Y2hSZXNwb25zZRImCgdyZXN1bHRzGAEgAygLMhUuZGlsbXVuLnYxLlNpZ25SZXN1bHQidQoKU2lnblJlc3VsdBIpCghyZXNwb25zZRgBIAEoCzIXLmRpbG11bi52MS5TaWduUmVzcG9uc2USJQoFZXJyb3IYAiABKAsyFi5kaWxtdW4udjEuRXJyb3JEZXRhaWwSFQoNZXJyb3JfbWVzc2FnZRgDIAEoCSKRAQoQVXBkYXRlS2V5UmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJEg0KBW93bmVyGAMgASgMEhkKEWRlbGV0aW9uX2RlbGF5X21zGAQgASgDEhIKCm93bmVyX3R5cGUYBSABKAkiXQoRVXBkYXRlS2V5UmVzcG9uc2USGwoDa2V5GAEgASgLMg4uZGlsbXVuLnYxLktleRIrCgthdHRlc3RhdGlvbhgCIAEoCzIWLmRpbG11bi52MS5BdHRlc3RhdGlvbjKZBgoKS2V5U2VydmljZRJJCgpDcmVhdGVLZXlzEhwuZGlsbXVuLnYxLkNyZWF0ZUtleXNSZXF1ZXN0Gh0uZGlsbXVuLnYxLkNyZWF0ZUtleXNSZXNwb25zZRI9CgZHZXRLZXkSGC5kaWxtdW4udjEuR2V0S2V5UmVxdWVzdBoZLmRpbG11bi52MS5HZXRLZXlSZXNwb25zZRJDCghMaXN0S2V5cxIaLmRpbG11bi52MS5MaXN0S2V5c1JlcXVlc3QaGy5kaWxtdW4udjEuTGlzdEtleXNSZXNwb25zZRI3CgRTaWduEhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0GhcuZGlsbXVuLnYxLlNpZ25SZXNwb25zZRJGCglTaWduQmF0Y2gSGy5kaWxtdW4udjEuU2lnbkJhdGNoUmVxdWVzdBocLmRpbG11bi52MS5TaWduQmF0Y2hSZXNwb25zZRJHCgpSZWZyZXNoS2V5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USRwoKRGlzYWJsZUtleRIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEkYKCUVuYWJsZUtleRIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEk0KEFNjaGVkdWxlRGVsZXRpb24SGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJLCg5DYW5jZWxEZWxldGlvbhIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEkUKCFNldE93bmVyEhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2VCOlo4Z2l0aHViLmNvbS9kaWxtdW4ta2V5dmF1bHQvZGlsbXVuL2FwaS9kaWxtdW4vdjE7ZGlsbXVudjFiBnByb3RvMw");
 
 /**
  * Authorization proves who sent a request. All signatures cover the same statement.
@@ -242,9 +242,11 @@ export type CreateKeysRequest = Message<"dilmun.v1.CreateKeysRequest"> & {
   authorization?: Authorization | undefined;
 
   /**
-   * @generated from field: uint32 group = 2;
+   * The group that must hold the keys. Without it, the nodes choose.
+   *
+   * @generated from field: optional uint32 group = 2;
    */
-  group: number;
+  group?: number | undefined;
 
   /**
    * @generated from field: string scheme = 3;
@@ -252,14 +254,14 @@ export type CreateKeysRequest = Message<"dilmun.v1.CreateKeysRequest"> & {
   scheme: string;
 
   /**
-   * 1 to 1,024.
+   * 1 to 1,024, or to 100,000,000 with batch_size.
    *
    * @generated from field: uint32 count = 4;
    */
   count: number;
 
   /**
-   * Lets a group without free slots answer "redirected", which is final for this request ID.
+   * Makes group a preference, which a group without spare keys passes on.
    *
    * @generated from field: bool allow_redirect = 5;
    */
@@ -278,6 +280,33 @@ export type CreateKeysRequest = Message<"dilmun.v1.CreateKeysRequest"> & {
    * @generated from field: string owner_type = 7;
    */
   ownerType: string;
+
+  /**
+   * Asks for one batch of the keys, of at most 1,024. The first use of a request ID
+   * fixes the size, so take that of later batches from the answer for batch 0.
+   *
+   * @generated from field: uint32 batch_size = 8;
+   */
+  batchSize: number;
+
+  /**
+   * @generated from field: uint32 batch_index = 9;
+   */
+  batchIndex: number;
+
+  /**
+   * Replaces the home group of the request ID, and is then part of that ID.
+   *
+   * @generated from field: optional uint32 home_group = 10;
+   */
+  homeGroup?: number | undefined;
+
+  /**
+   * The number of groups among which the client chose home_group. It is not signed.
+   *
+   * @generated from field: uint32 known_group_count = 11;
+   */
+  knownGroupCount: number;
 };
 
 /**
@@ -292,6 +321,8 @@ export const CreateKeysRequestSchema: GenMessage<CreateKeysRequest> = /*@__PURE_
  */
 export type CreateKeysResponse = Message<"dilmun.v1.CreateKeysResponse"> & {
   /**
+   * Empty if a direct request with batch_size must go to the members of group.
+   *
    * @generated from field: repeated dilmun.v1.Key keys = 1;
    */
   keys: Key[];
@@ -300,6 +331,13 @@ export type CreateKeysResponse = Message<"dilmun.v1.CreateKeysResponse"> & {
    * @generated from field: dilmun.v1.Attestation attestation = 2;
    */
   attestation?: Attestation | undefined;
+
+  /**
+   * The group that holds the last batch.
+   *
+   * @generated from field: uint32 group = 3;
+   */
+  group: number;
 };
 
 /**
@@ -678,7 +716,7 @@ export const UpdateKeyResponseSchema: GenMessage<UpdateKeyResponse> = /*@__PURE_
  */
 export const KeyService: GenService<{
   /**
-   * CreateKeys assigns new keys in one group. It is idempotent by request ID.
+   * CreateKeys assigns new keys. Its request ID names the same keys for good.
    *
    * @generated from rpc dilmun.v1.KeyService.CreateKeys
    */

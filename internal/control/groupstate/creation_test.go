@@ -1,0 +1,54 @@
+package groupstate_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+)
+
+// buildStep returns a step of a creation of 2 keys in batches of 1.
+func (f *fixture) buildStep(route auth.Route) groupstate.Command {
+	route.Group, route.BatchSize = f.State.Scope.Group, 1
+	return f.buildRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 2, RequestID: "creation", Route: &route})
+}
+
+func TestFirstProposalOfAStepHoldsForGood(t *testing.T) {
+	for _, nextGroup := range []uint16{0, 1} {
+		f := newFixture(t, testScope)
+		first, second := f.buildStep(auth.Route{NextGroup: nextGroup}), f.buildStep(auth.Route{NextGroup: 1 - nextGroup})
+		require.Len(t, f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{first, second})).Errors, 1)
+		decision := f.cloneState(t).FindDecision(second.Request)
+		require.Equal(t, nextGroup, decision.NextGroup)
+		require.Len(t, f.State.ListKeys(decision.Outcome), 1-int(nextGroup))
+	}
+}
+
+func TestGroupCreatesABatchOnceAtAnyStep(t *testing.T) {
+	f := newFixture(t, testScope)
+	f.requireCommands(f.buildStep(auth.Route{NextGroup: 1}), f.buildStep(auth.Route{Step: 2}))
+	require.ErrorIs(t, f.requireNoEffect(nil, f.buildStep(auth.Route{Step: 3})), groupstate.ErrAlreadyDecided)
+	require.ErrorIs(t, f.requireNoEffect(nil, f.buildStep(auth.Route{Step: 4, NextGroup: 1})), groupstate.ErrAlreadyDecided)
+	require.EqualValues(t, 1, f.State.FindDecision(f.buildStep(auth.Route{}).Request).NextGroup)
+}
+
+func TestLogRejectsStepsOutsideTheRoute(t *testing.T) {
+	f := newFixture(t, roster.Scope{ClusterID: testScope.ClusterID, Group: 1})
+	f.requireRejection(apierror.InvalidArgument, f.buildStep(auth.Route{NextGroup: 1}))
+
+	f = newFixture(t, testScope)
+	f.requireRejection(apierror.Conflict, f.buildStep(auth.Route{BatchIndex: 1}))
+	f.requireRejection(apierror.InvalidArgument, f.buildStep(auth.Route{BatchIndex: 2}))
+	f.requireRejection(apierror.InvalidArgument, f.buildStep(auth.Route{Step: auth.MaxRouteStep, NextGroup: 1}))
+	require.ErrorContains(t, f.requireNoEffect(nil, f.buildStep(auth.Route{NextGroup: 2})), "group 2 is not in topology")
+
+	f.requireCommands(f.buildStep(auth.Route{}))
+	otherCount := *f.buildStep(auth.Route{BatchIndex: 1}).Request
+	otherCount.Count++
+	f.requireRejection(apierror.Conflict, f.buildRequest(otherCount))
+}
