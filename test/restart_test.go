@@ -50,8 +50,8 @@ func TestRolledBackMemberDoesNotCompleteStaleQuorum(t *testing.T) {
 			return loadgen.CopyDirectory(c.GetDataDirectory(node), image.dataDirectory)
 		},
 		"old directory and keystore": func(c *cluster, image diskImage) error {
-			require.NoError(c.t, loadgen.CopyDirectory(c.GetDataDirectory(node), image.dataDirectory))
-			return loadgen.CopyDirectory(c.GetKeystoreDirectory(node), image.keystoreDirectory)
+			c.restoreDisk(image)
+			return nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

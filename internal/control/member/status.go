@@ -157,7 +157,7 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 		return m.log.ContradictsHash(m.peers[i].Certified.Index, m.peers[i].Certified.Hash)
 	})
 	raise(AlertLogConflict, forked|m.log.GetConflicts(), "nodes %v report a certified log that conflicts with this node's")
-	if !m.restartCheck.IsComplete() && m.getUptime()-m.openedAt > restartAlertDelay {
+	if !m.restartCheck.IsComplete() && m.getRefusal() == "" && m.getUptime()-m.openedAt > restartAlertDelay {
 		raise(AlertRestartCheck, m.restartCheck.GetSilentPeers(m.getUptime()),
 			"this node neither votes nor signs until nodes %v answer its restart check, or until "+m.formatIntactOrder())
 	}
