@@ -56,6 +56,8 @@ therefore costs 4 requests.
 
 ## Creation across groups
 
+This design was replaced; see [key-placement.md](key-placement.md).
+
 A repeated creation must take the same route as the first, so a group that passes a request on records
 that permanently. With redirection always allowed, a bulk creation that outruns key generation would leave
 such a record in every group for every batch. A batch therefore waits 10 s for its own group before it

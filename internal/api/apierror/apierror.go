@@ -31,8 +31,8 @@ const (
 	// Conflict reports a request ID that was used with another body, or a
 	// change that the current state does not allow.
 	Conflict Code = "conflict"
-	// Redirected reports that a group permanently declined a create request
-	// for lack of free slots. The client continues with another group.
+	// Redirected reports that the keys of a direct create request are in
+	// another group. The client repeats the request there.
 	Redirected Code = "redirected"
 	// Internal reports a defect, or an error that has no code.
 	Internal Code = "internal"

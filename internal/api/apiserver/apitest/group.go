@@ -113,7 +113,7 @@ func (g *Group) applyRequest(request *auth.Request) (reply member.Reply, err err
 	}
 	route := request.GetRoute()
 	key := fmt.Sprint(request.RequestID, " ", route.BatchIndex)
-	parameters := fmt.Sprint(request.Operation, request.KeyID, request.Scheme, request.Count, request.Owner, request.DeletionDelayMS)
+	parameters := fmt.Sprint(request.Operation, request.KeyID, request.Scheme, request.Count, string(request.Owner), request.DeletionDelayMS)
 	recorded, isRepeated := g.outcomes[key]
 	if !isRepeated {
 		recorded = outcome{parameters: parameters, route: route}
