@@ -85,8 +85,9 @@ version missed two planted bugs in 600 seeds each:
 | `apply-rejected-change` | A member that knows the rejection answers a late copy itself. Only a member that lags forwards it. | A fault pauses one member with the copy, while the others reject it and then apply a change that makes it valid. | 8 |
 | `trust-unproven-peer` | It needs 2 restored members that restart beside 3 stale ones, after the other quorum has elected a leader and committed. | `swapQuorum` moves up to 3 seats, restarts them within 1 s, and runs in one seed of 5. | 27 |
 
-Two seeds of 200 first reported a change by a revoked credential. The rule counted a late copy, which may be answered with the
-outcome of a copy from before the revocation. It now dates a change by its first copy.
+Two seeds of 200 first reported a change by a revoked credential; they were not traced. The rule had two errors. It counted a late
+copy, which may be answered with the outcome of an earlier one. And it took an order as acknowledged once 4 members had stored
+it, while a leader that lacks it can still append a change; the command waits until 4 have applied it from the log.
 
 The least deletion delay is 5 minutes, far beyond a run. One seed in 10 schedules a deletion first, and stops all nodes until
 just before it is due. `rareMarks` showed when a later change of the product had silently moved that time.

@@ -59,7 +59,6 @@ func (c *checker) observeRejection(call *Call) {
 // checkChange requires that a request takes effect at most once, and never if all its copies are rejected.
 func (c *checker) checkChange(record *changeRecord) {
 	request := record.request
-	// An outcome without slots is a redirect, which changes nothing.
 	if outcome := c.state.FindOutcome(request); outcome != nil {
 		if record.outcome != nil && record.outcome != outcome {
 			c.reportViolation("P8: %v %s took effect at index %d and again at index %d", request.Operation, request.RequestID, record.outcome.Index, outcome.Index)
@@ -84,9 +83,13 @@ func (c *checker) checkChanges(data []byte) {
 	}
 }
 
-// isRevoked reports whether 4 members have confirmed the revocation of a credential.
-func (c *checker) isRevoked(credentialID string) bool {
-	version, ok := c.changes.revocations[credentialID]
+// isRevoked reports whether a request must fail for the revocation of its credential. An order is acknowledged
+// once 4 members have applied it from the log. Signatures already end once 4 members have stored it.
+func (c *checker) isRevoked(request *auth.Request) bool {
+	version, ok := c.changes.revocations[request.CredentialID]
+	if request.Operation.IsChange() {
+		return ok && c.history[c.getSavedIndex()].topologyVersion >= version
+	}
 	return ok && seat.Full.Filter(func(i seat.Index) bool { return c.changes.topologyVersions[i] >= version }).GetSize() >= seat.Threshold
 }
 

@@ -29,7 +29,8 @@ type proposal struct {
 type certifiedEntry struct {
 	term uint64
 	// shards holds the public data of every shard after the entry.
-	shards []*keyring.ShardKeys
+	shards          []*keyring.ShardKeys
+	topologyVersion uint64
 	// certifiedAt is when the first member announced the entry. hasTime is true for a tick or a record.
 	certifiedAt time.Duration
 	hasTime     bool
@@ -193,7 +194,10 @@ func (c *checker) applyEntry(id entryID) {
 		}
 		shards[number] = c.state.GetShardKeys(number)
 	}
-	c.history = append(c.history, certifiedEntry{term: id.term, shards: shards, certifiedAt: c.group.now, hasTime: effects.HasTick || effects.Record != nil})
+	c.history = append(c.history, certifiedEntry{
+		term: id.term, shards: shards, topologyVersion: c.state.GetTopologyVersion(),
+		certifiedAt: c.group.now, hasTime: effects.HasTick || effects.Record != nil,
+	})
 	c.snapshotHashes[sha256.Sum256(c.state.EncodeSnapshot())] = true
 	c.checkChanges(c.proposals[id].data)
 

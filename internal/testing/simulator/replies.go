@@ -12,7 +12,7 @@ import (
 
 func (c *checker) observeRequest(call *Call) {
 	call.savedIndex = c.getSavedIndex()
-	call.wasRevoked = c.isRevoked(call.Request.CredentialID)
+	call.wasRevoked = c.isRevoked(call.Request)
 	if request := call.Request; request.Operation.IsChange() {
 		c.observeChange(call)
 	} else {
