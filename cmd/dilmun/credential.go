@@ -61,7 +61,12 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) err
 		if profile.CredentialID == c.ID {
 			return nil, "", fmt.Errorf("%s uses credential %s; add another credential and name it in that profile first", app.Profile, c.ID)
 		}
-		return object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID), session.RevokeCredential(c.ID)
+		result, text := object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID)
+		if revoked := session.Topology.FindCredential(c.ID); revoked != nil {
+			result["public_key"] = revoked.PublicKey
+			text += fmt.Sprintf(" `dilmun credential add` with --public-key %x authorizes it again.", revoked.PublicKey[:])
+		}
+		return result, text, session.RevokeCredential(c.ID)
 	})
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -55,18 +53,13 @@ func (f hostListFlags) computePlacements(manifest *provision.Manifest) ([]provis
 
 // printPlan prints the nodes that await enrollment.
 func printPlan(app *application, operator *provision.Operator) error {
-	hasSharedHost := false
 	nodes := operator.Manifest.Nodes
 	for number := operator.GetEnrolledCount(); number < len(nodes); number++ {
 		entry, group := nodes[number], number/seat.Count
-		hasSharedHost = hasSharedHost || slices.ContainsFunc(nodes[group*seat.Count:number], func(other provision.ManifestNode) bool { return other.Host == entry.Host })
 		if err := app.printResult(object{"node": number, "group": group, "zone": entry.Zone, "host": entry.Host, "port": entry.Port},
 			"node %-4d group %-3d zone %s  %s", number, group, entry.Zone, entry.GetAddresses().Peer); err != nil {
 			return err
 		}
-	}
-	if hasSharedHost {
-		fmt.Fprintln(os.Stderr, "dilmun: warning: a host is listed in several zones, so it holds several shares of the same keys")
 	}
 	if app.JSON {
 		return nil
@@ -169,7 +162,12 @@ func (c *fleetWaitCommand) Run(ctx context.Context, app *application) error {
 type fleetPushCommand struct{}
 
 func (fleetPushCommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(*operatorSession) (object, string, error) { return object{}, "The topology is pushed.", nil })
+	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
+		if session.isOwnOrderDiscarded {
+			return nil, "", errors.New("repeat the commands of the discarded orders, or `dilmun fleet push` to go on without them")
+		}
+		return object{}, "The topology is pushed.", nil
+	})
 }
 
 type fleetConfigureCommand struct{ settingsFlags }

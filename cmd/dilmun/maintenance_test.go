@@ -66,14 +66,18 @@ func TestForcedReplacementIsRepairedWhenTheOtherMembersReturn(t *testing.T) {
 	s.requireFailure("add --force", "node replace 3")
 	require.True(t, cluster.IsRunning(3))
 
-	s.runCommand("node replace 3 --force")
-	s.runCommand("cluster start-node --dir cluster 3")
-	s.waitForState(3, client.NodeRejoining)
+	s.requireFailure("may still take effect", "node replace 3 --force")
 	s.requireFailure("dilmun status", "sign %s --message-hex %s", key.KeyID, testDigest)
+	s.runCommand("node replace 3 --withdraw")
+	require.ElementsMatch(t, []int{3, 4, 5, 6}, s.signAndVerify(key, key.PublicKey, "").Signers)
 
+	s.requireFailure("may still take effect", "node replace 3 --force")
 	for node := range 3 {
 		s.runCommand("cluster start-node --dir cluster %d", node)
 	}
+	s.runCommand("node replace 3 --force")
+	s.requireFailure("already applied", "node replace 3 --withdraw")
+	s.runCommand("cluster start-node --dir cluster 3")
 	s.runCommand("fleet wait --all")
 	killNodes(t, cluster, 4, 5, 6)
 	require.ElementsMatch(t, []int{0, 1, 2, 3}, s.signAndVerify(key, key.PublicKey, "").Signers)

@@ -45,7 +45,7 @@ type nodeInitCommand struct {
 	hostFlags
 	Host    string `xor:"nodes" placeholder:"HOST" help:"Set up the nodes that the manifest assigns to this host. The default is the machine's host name."`
 	Nodes   []int  `name:"node" xor:"nodes" placeholder:"I" help:"Set up these nodes."`
-	Replace []int  `xor:"nodes" placeholder:"I" help:"Set up these nodes with new keys for 'dilmun node replace'. Erases the keystore and the shares that they have on this host."`
+	Replace []int  `xor:"nodes" placeholder:"I" help:"Set up these nodes with new keys for 'dilmun node replace'. Erases nothing until 'dilmun node install' finds the replacement confirmed."`
 
 	OutputDirectory  string `name:"out" default:"." type:"path" help:"The directory for the requests, which go to the operator."`
 	KeystoreRoot     string `name:"keystore-dir" type:"path" placeholder:"DIR" help:"Keep the keystores here and not under --dir. Never back this directory up."`
@@ -92,13 +92,12 @@ func (c *nodeInitCommand) Run(app *application) error {
 	options := provision.InitOptions{
 		KeystoreRoot: c.KeystoreRoot, ListenHost: c.ListenHost, MetricsHost: c.MetricsHost, AllowCopyOnWrite: c.AllowCopyOnWrite, EnablePprof: c.EnablePprof,
 	}
+	initNode := host.InitNode
+	if len(c.Replace) > 0 {
+		initNode = host.StageReplacement
+	}
 	for _, number := range nodes {
-		if len(c.Replace) > 0 {
-			if err := host.EraseNode(manifest, number, options); err != nil {
-				return err
-			}
-		}
-		request, err := host.InitNode(manifest, number, options)
+		request, err := initNode(manifest, number, options)
 		if err != nil {
 			return err
 		}
@@ -126,6 +125,9 @@ func (c *nodeInstallCommand) Run(app *application) error {
 		return err
 	}
 	for _, installation := range installations {
+		if installation.IsPending {
+			return fmt.Errorf("node %d keeps its shares, because its group has not confirmed the replacement; repeat `dilmun node replace %[1]d` until it succeeds, and copy the manifest again", installation.Node)
+		}
 		text := fmt.Sprintf("Node %d is installed: dilmun node run --config %s", installation.Node, installation.ConfigPath)
 		if installation.NeedsRestart {
 			text += "\nIts ports have changed; restart it if it is running."

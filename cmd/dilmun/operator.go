@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"os"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
@@ -15,13 +14,16 @@ import (
 // operatorSession is an open operator directory, with a client once it has a topology.
 type operatorSession struct {
 	*provision.Operator
-	app *application
 	sdk *client.Client
+	// isOwnOrderDiscarded is the result of provision.Operator.Reconcile.
+	isOwnOrderDiscarded bool
+	// afterConfirmation, if set, completes an order once every group has applied it.
+	afterConfirmation func() error
 }
 
 // runAsOperator calls run with the directory of the profile open. It first
-// adopts a newer topology from the nodes, so that a directory that was restored
-// from a backup signs no second topology under a version in use.
+// reconciles the directory with the nodes' topologies, because it may have been
+// restored from a backup, or another copy may be in use.
 func (a *application) runAsOperator(ctx context.Context, run func(*operatorSession) error) error {
 	directory, err := a.getProfileDirectory()
 	if err != nil {
@@ -34,7 +36,7 @@ func (a *application) runAsOperator(ctx context.Context, run func(*operatorSessi
 		return err
 	}
 	defer operator.Close()
-	session := &operatorSession{Operator: operator, app: a}
+	session := &operatorSession{Operator: operator}
 	if operator.Topology == nil {
 		return run(session)
 	}
@@ -45,21 +47,44 @@ func (a *application) runAsOperator(ctx context.Context, run func(*operatorSessi
 		return err
 	}
 	defer session.sdk.Close()
-	// An order must be possible while every node is down.
-	if newest, err := session.sdk.FetchTopology(ctx); err == nil {
-		signed, err := topology.Parse(newest.Document, operator.Manifest.OperatorKey)
-		if err != nil {
-			return err
-		}
-		if err := operator.AdoptTopology(signed); err != nil {
-			return err
-		}
+	if err := session.reconcileTopology(ctx); err != nil {
+		return err
 	}
 	return run(session)
 }
 
-// issueOrder calls change, which signs a new topology, and then pushes that to
-// the nodes. change returns the result for JSON, and a sentence for people.
+// reconcileTopology succeeds also while every node is down: the nodes refuse an order that would undo another.
+func (s *operatorSession) reconcileTopology(ctx context.Context) (err error) {
+	receipts := s.sdk.FetchTopologyReceipts(ctx)
+	known := map[topology.ID]*topology.Signed{s.Topology.ID: s.Topology}
+	held, isProven := make([]*topology.Signed, len(receipts)), make([]bool, len(receipts))
+	for node, receipt := range receipts {
+		if receipt.Err != nil {
+			continue
+		}
+		if known[receipt.ID] == nil {
+			fetched, err := s.sdk.FetchNodeTopology(ctx, node)
+			if err != nil {
+				continue
+			}
+			signed, err := topology.Parse(fetched.Document, s.Manifest.OperatorKey)
+			if err != nil {
+				return err
+			}
+			known[signed.ID] = signed
+		}
+		held[node], isProven[node] = known[receipt.ID], receipt.IsProven
+	}
+	ownVersion := s.Topology.Version
+	if s.isOwnOrderDiscarded, err = s.Reconcile(held, isProven); s.isOwnOrderDiscarded {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: this directory's unconfirmed orders up to topology version %d conflict with another copy's, and are discarded\n", ownVersion)
+	}
+	return err
+}
+
+// issueOrder is the path of every order. It calls change, which signs a new
+// topology unless it repeats an order, and succeeds once 4 members of every group
+// have applied that. change returns the result for JSON, and a sentence for people.
 func (a *application) issueOrder(ctx context.Context, change func(*operatorSession) (object, string, error)) error {
 	return a.runAsOperator(ctx, func(session *operatorSession) error {
 		if session.Topology == nil {
@@ -69,39 +94,20 @@ func (a *application) issueOrder(ctx context.Context, change func(*operatorSessi
 		if err != nil {
 			return err
 		}
-		acceptedCount, err := session.pushTopology(ctx)
+		acceptedCount, err := session.sdk.PushTopology(ctx, session.Topology.Document)
 		if err != nil {
+			return fmt.Errorf("%w\nThe order is saved. Repeat the command to complete it, once `dilmun status` shows 4 current members in those groups", err)
+		}
+		if err := session.RecordConfirmation(); err != nil {
 			return err
+		}
+		if session.afterConfirmation != nil {
+			if err := session.afterConfirmation(); err != nil {
+				return err
+			}
 		}
 		version, nodeCount := session.Topology.Version, session.Topology.GetNodeCount()
 		result["topology_version"], result["accepted_count"], result["node_count"] = version, acceptedCount, nodeCount
 		return a.printResult(result, "%s\n%d of %d nodes accepted topology version %d.", text, acceptedCount, nodeCount, version)
 	})
-}
-
-// pushTopology sends the topology to every node, and fails unless it reached a
-// member of each group, which passes it on. The nodes of a local cluster also
-// read it from the file.
-func (s *operatorSession) pushTopology(ctx context.Context) (acceptedCount int, err error) {
-	errs := make([]error, s.Topology.GetNodeCount())
-	if err := provision.RunInParallel(len(errs), func(node int) error {
-		var version uint64
-		if version, errs[node] = s.sdk.PushNodeTopology(ctx, node, s.Topology.Document); version > s.Topology.Version {
-			return fmt.Errorf("node %d has topology version %d, which is newer than the operator's %d; repeat the command", node, version, s.Topology.Version)
-		}
-		return nil
-	}); err != nil {
-		return 0, err
-	}
-	_, localErr := s.app.openLocalCluster()
-	for node, err := range errs {
-		if err == nil {
-			acceptedCount++
-		}
-		if node%seat.Count == 0 && localErr != nil && !slices.Contains(errs[node:][:seat.Count], nil) {
-			return 0, fmt.Errorf("topology version %d is saved, but no member of group %d accepted it; run `dilmun fleet push` when one is reachable: %w",
-				s.Topology.Version, node/seat.Count, err)
-		}
-	}
-	return acceptedCount, nil
 }

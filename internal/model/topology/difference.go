@@ -39,6 +39,7 @@ func indexFields(t *Topology) map[string]any {
 	}
 	fields["groups"], fields["nodes"], fields["credentials"] = groups, nodes, credentials
 	delete(fields, "version")
+	delete(fields, "ancestors")
 	return fields
 }
 

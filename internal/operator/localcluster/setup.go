@@ -97,23 +97,16 @@ func enrollNodes(operator *provision.Operator, host provision.Host) error {
 	return err
 }
 
-// ReplaceNode stops a node, erases it, and enrolls a new one in its seat, which
-// StartNode then starts. operator must have the cluster's directory open.
-func (c *Cluster) ReplaceNode(ctx context.Context, operator *provision.Operator, node int) error {
+// StageReplacement makes the keys of a node's successor, and leaves the node alone.
+func (c *Cluster) StageReplacement(manifest *provision.Manifest, node int) (provision.Request, error) {
+	return c.host.StageReplacement(manifest, node, getInitOptions(manifest, node))
+}
+
+// InstallReplacement stops and erases a node whose replacement the manifest confirms. StartNode then starts its successor.
+func (c *Cluster) InstallReplacement(ctx context.Context, manifest *provision.Manifest, node int) error {
 	if err := c.StopNode(ctx, node); err != nil {
 		return err
 	}
-	manifest, options := operator.Manifest, getInitOptions(c.manifest, node)
-	if err := c.host.EraseNode(manifest, node, options); err != nil {
-		return err
-	}
-	request, err := c.host.InitNode(manifest, node, options)
-	if err != nil {
-		return err
-	}
-	if err := operator.ReplaceNode(request, manifest.Nodes[node].Placement); err != nil {
-		return err
-	}
-	_, err = c.host.InstallManifest(manifest)
+	_, err := c.host.InstallManifest(manifest)
 	return err
 }

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,8 @@ const (
 	certificateName = "tls.crt"
 	requestName     = "request.json"
 	dataName        = "data"
+	// stagingName is the subdirectory, of the node directory and of the keystore directory, for the node's successor.
+	stagingName = "replacement"
 )
 
 // Host is the state of all nodes on one machine:
@@ -52,8 +55,8 @@ func (h Host) GetNodeDirectory(number int) string {
 	return filepath.Join(h.Directory, "nodes", strconv.Itoa(number))
 }
 
-func (h Host) getNodePath(number int, name string) string {
-	return filepath.Join(h.GetNodeDirectory(number), name)
+func (h Host) getNodePath(number int, names ...string) string {
+	return filepath.Join(h.GetNodeDirectory(number), filepath.Join(names...))
 }
 
 // GetConfigPath returns a node's configuration file.
@@ -75,7 +78,8 @@ func (h Host) listNodes() ([]int, error) {
 	}
 	var numbers []int
 	for _, entry := range entries {
-		if number, err := strconv.Atoi(entry.Name()); err == nil && hasFile(h.getNodePath(number, requestName)) {
+		if number, err := strconv.Atoi(entry.Name()); err == nil &&
+			(hasFile(h.getNodePath(number, requestName)) || hasFile(h.getNodePath(number, stagingName, requestName))) {
 			numbers = append(numbers, number)
 		}
 	}
@@ -83,8 +87,8 @@ func (h Host) listNodes() ([]int, error) {
 	return numbers, nil
 }
 
-func (h Host) loadRequest(manifest *Manifest, number int) (request Request, err error) {
-	if err := readJSON(h.getNodePath(number, requestName), &request); err != nil {
+func (h Host) loadRequest(manifest *Manifest, number int, subdirectory string) (request Request, err error) {
+	if err := readJSON(h.getNodePath(number, subdirectory, requestName), &request); err != nil {
 		return Request{}, err
 	}
 	if request.ClusterID != manifest.ClusterID || request.Node != number {
@@ -101,20 +105,25 @@ func (h Host) InitNode(manifest *Manifest, number int, options InitOptions) (Req
 	if err := manifest.ValidateNode(number); err != nil {
 		return Request{}, err
 	}
-	if request, err := h.loadRequest(manifest, number); !errors.Is(err, fs.ErrNotExist) {
+	if request, err := h.loadRequest(manifest, number, ""); !errors.Is(err, fs.ErrNotExist) {
 		return request, err
 	}
+	return h.createNode(manifest, number, options, "")
+}
+
+// createNode writes a node's files into the given subdirectory of its node directory and of its keystore directory.
+func (h Host) createNode(manifest *Manifest, number int, options InitOptions, subdirectory string) (Request, error) {
 	config := h.buildConfig(manifest, number, options)
 	if err := config.Validate(); err != nil {
 		return Request{}, err
 	}
-	memberKey, err := keystore.Create(vfs.OS{}, h.getKeystoreDirectory(number, options))
+	memberKey, err := keystore.Create(vfs.OS{}, filepath.Join(config.KeystoreDirectory, subdirectory))
 	if errors.Is(err, fs.ErrExist) {
-		return Request{}, fmt.Errorf("%w; to erase that keystore and enroll the node anew, add --replace %d", err, number)
+		return Request{}, fmt.Errorf("%w; to enroll the node anew, add --replace %d", err, number)
 	} else if err != nil {
 		return Request{}, err
 	}
-	if err := (vfs.OS{}).MakeDirectory(h.GetDataDirectory(number)); err != nil {
+	if err := (vfs.OS{}).MakeDirectory(h.getNodePath(number, cmp.Or(subdirectory, dataName))); err != nil {
 		return Request{}, err
 	}
 	keyPEM, requestPEM, err := pki.GenerateKey()
@@ -122,12 +131,12 @@ func (h Host) InitNode(manifest *Manifest, number int, options InitOptions) (Req
 		return Request{}, err
 	}
 	defer clear(keyPEM)
-	if err := errors.Join(writeFile(h.getNodePath(number, tlsKeyName), keyPEM, secretMode), h.saveConfig(config)); err != nil {
+	if err := errors.Join(writeFile(h.getNodePath(number, subdirectory, tlsKeyName), keyPEM, secretMode), h.saveConfig(config, subdirectory)); err != nil {
 		return Request{}, err
 	}
 	// The request comes last, because it marks the node as complete.
 	request := Request{Format: formatVersion, ClusterID: manifest.ClusterID, Node: number, MemberKey: roster.Key(memberKey), CertificateRequest: string(requestPEM)}
-	return request, writeJSON(h.getNodePath(number, requestName), request, publicMode)
+	return request, writeJSON(h.getNodePath(number, subdirectory, requestName), request, publicMode)
 }
 
 func (h Host) getKeystoreDirectory(number int, options InitOptions) string {
@@ -160,7 +169,7 @@ func (h Host) buildConfig(manifest *Manifest, number int, options InitOptions) n
 }
 
 // saveConfig writes the paths inside h.Directory as relative ones, so that the directory can move.
-func (h Host) saveConfig(config node.Config) error {
+func (h Host) saveConfig(config node.Config, subdirectory string) error {
 	for _, path := range []*string{
 		&config.DataDirectory, &config.KeystoreDirectory, &config.TopologyFile,
 		&config.TLS.CAFile, &config.TLS.CertificateFile, &config.TLS.KeyFile,
@@ -175,5 +184,5 @@ func (h Host) saveConfig(config node.Config) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(h.GetConfigPath(config.Node), text, publicMode)
+	return writeFile(h.getNodePath(config.Node, subdirectory, configName), text, publicMode)
 }

@@ -1,9 +1,11 @@
 package provision
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -153,7 +155,13 @@ func (m *Manifest) ComputePlacements(entries []HostEntry, firstPort int) ([]Plac
 		nextPorts[existing.Host] = max(nextPorts[existing.Host], existing.Port+PortsPerNode)
 	}
 	hostsByZone := map[string][]string{}
+	zonesByHost := map[string]string{}
 	for _, entry := range entries {
+		// A rehearsal on one machine may use one loopback address for all zones.
+		if zone := cmp.Or(zonesByHost[entry.Host], entry.Zone); zone != entry.Zone && entry.Host != "localhost" && !net.ParseIP(entry.Host).IsLoopback() {
+			return nil, fmt.Errorf("host %s is in the zones %s and %s, expected one zone per host", entry.Host, zone, entry.Zone)
+		}
+		zonesByHost[entry.Host] = entry.Zone
 		if !slices.Contains(zones, entry.Zone) {
 			zones = append(zones, entry.Zone)
 		}

@@ -1,9 +1,12 @@
 package provision
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
@@ -19,12 +22,14 @@ type Installation struct {
 	// NeedsRestart is set if the node's ports changed. A running node picks up
 	// a new certificate and topology by itself.
 	NeedsRestart bool `json:"needs_restart"`
+	// IsPending is set if the node was left alone, because its replacement is unconfirmed.
+	IsPending bool `json:"-"`
 }
 
 // InstallManifest writes the manifest's certificates and topology for all nodes,
 // and moves their listeners to the ports in the topology. It verifies the
-// manifest against the operator key that InitNode recorded, and writes nothing
-// unless every node is enrolled with the keys on this host.
+// manifest against the operator key that InitNode recorded. It activates confirmed
+// replacements, and writes nothing else unless every node is enrolled with the keys on this host.
 func (h Host) InstallManifest(manifest *Manifest) ([]Installation, error) {
 	numbers, err := h.listNodes()
 	if err != nil {
@@ -37,19 +42,28 @@ func (h Host) InstallManifest(manifest *Manifest) ([]Installation, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := h.verifyTrustFiles(manifest, signed); err != nil {
+		return nil, err
+	}
+	var pending []Installation
+	for _, number := range slices.Clone(numbers) {
+		if isPending, err := h.activateReplacement(manifest, number); err != nil {
+			return nil, err
+		} else if isPending {
+			pending = append(pending, Installation{Node: number, IsPending: true})
+			numbers = slices.DeleteFunc(numbers, func(other int) bool { return other == number })
+		}
+	}
 	configs := make([]node.Config, len(numbers))
 	for index, number := range numbers {
 		if configs[index], err = h.verifyEnrollment(manifest, signed, number); err != nil {
 			return nil, err
 		}
 	}
-	if err := h.verifyTrustFiles(manifest, signed); err != nil {
-		return nil, err
-	}
 	if err := saveTrustFiles(h.Directory, manifest, signed); err != nil {
 		return nil, err
 	}
-	installations := make([]Installation, len(numbers))
+	installations := append(make([]Installation, len(numbers)), pending...)
 	return installations, RunInParallel(len(numbers), func(index int) error {
 		config := configs[index]
 		hasMoved := moveListeners(&config, getPlacement(signed.GetMember(config.Node)).Port)
@@ -57,13 +71,15 @@ func (h Host) InstallManifest(manifest *Manifest) ([]Installation, error) {
 		if err := writeFile(config.TLS.CertificateFile, []byte(manifest.Nodes[config.Node].Certificate), publicMode); err != nil || !hasMoved {
 			return err
 		}
-		return h.saveConfig(config)
+		return h.saveConfig(config, "")
 	})
 }
 
 // verifyEnrollment returns the configuration of a node whose keys the manifest certifies.
 func (h Host) verifyEnrollment(manifest *Manifest, signed *topology.Signed, number int) (node.Config, error) {
-	if _, err := h.loadRequest(manifest, number); err != nil {
+	if _, err := h.loadRequest(manifest, number, ""); errors.Is(err, fs.ErrNotExist) {
+		return node.Config{}, fmt.Errorf("the manifest does not enroll the new node %d; run `dilmun node replace %[1]d --request FILE` and use the manifest that it writes", number)
+	} else if err != nil {
 		return node.Config{}, err
 	}
 	config, err := node.LoadConfig(h.GetConfigPath(number))

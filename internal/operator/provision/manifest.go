@@ -127,6 +127,8 @@ type ManifestNode struct {
 	// Request and Certificate are empty until the node is enrolled.
 	Request     Request `json:"request,omitzero"`
 	Certificate string  `json:"certificate,omitempty"`
+	// Replaced is the seat's former machine, until the group has applied its replacement.
+	Replaced *ManifestNode `json:"replaced,omitempty"`
 }
 
 // Manifest is all public state of a cluster. The operator keeps it in one file
@@ -140,6 +142,8 @@ type Manifest struct {
 	InitialSettings topology.Settings `json:"initial_settings"`
 	// Nodes is indexed by node number. Those beyond the topology await enrollment.
 	Nodes []ManifestNode `json:"nodes"`
+	// RevokedCredentials lists the IDs that were revoked and not added again.
+	RevokedCredentials []string `json:"revoked_credentials,omitempty"`
 	// Topology is the signed document. It is empty until the first enrollment.
 	Topology json.RawMessage `json:"topology,omitempty"`
 }

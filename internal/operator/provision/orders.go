@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
@@ -16,8 +17,8 @@ func (o *Operator) updateTopology(change func(*topology.Topology) error) error {
 	if o.Topology == nil {
 		return ErrNotEnrolled
 	}
-	next := o.Topology.Clone()
-	if err := change(next); err != nil || reflect.DeepEqual(next, o.Topology.Topology) {
+	next := o.Topology.DraftSuccessor()
+	if err := change(next); err != nil || reflect.DeepEqual(next, o.Topology.DraftSuccessor()) {
 		return err
 	}
 	return o.signTopology(next)
@@ -41,45 +42,17 @@ func (o *Operator) updateMember(node int, change func(*topology.Member) error) e
 	return o.updateTopology(func(t *topology.Topology) error { return change(t.GetMember(node)) })
 }
 
-// AdoptTopology stores a newer topology that the cluster has, as when the operator
-// directory was restored from a backup. It ignores an older one.
-func (o *Operator) AdoptTopology(signed *topology.Signed) error {
-	if o.Topology != nil && signed.Version <= o.Topology.Version {
-		return nil
-	}
-	for node := range signed.GetNodeCount() {
-		if node == len(o.Manifest.Nodes) {
-			o.Manifest.Nodes = append(o.Manifest.Nodes, ManifestNode{})
-		}
-		o.Manifest.Nodes[node].Placement = getPlacement(signed.GetMember(node))
-	}
-	o.Topology = signed
-	return o.saveFiles()
-}
-
-// ReplaceNode orders that the machine which made request takes its seat, at placement.
-func (o *Operator) ReplaceNode(request Request, placement Placement) error {
-	if err := o.validateRequest(request); err != nil {
-		return err
-	}
-	return o.updateMember(request.Node, func(member *topology.Member) error {
-		entry := &o.Manifest.Nodes[request.Node]
-		if request.MemberKey == entry.Request.MemberKey {
-			return fmt.Errorf("node %d is already enrolled with this request; for another replacement, run `dilmun node init --replace %[1]d` on the new machine", request.Node)
-		}
-		entry.Request = request
-		member.Replacement = topology.Replacement{Serial: member.Replacement.Serial + 1, MemberKey: request.MemberKey}
-		member.Lost = false
-		return o.moveMember(request.Node, member, placement)
-	})
-}
-
 // SetAddress moves a node, with its keys and data, to another host or port.
 func (o *Operator) SetAddress(node int, placement Placement) error {
 	return o.updateMember(node, func(member *topology.Member) error { return o.moveMember(node, member, placement) })
 }
 
 func (o *Operator) moveMember(node int, member *topology.Member, placement Placement) error {
+	for other := node - node%seat.Count; other/seat.Count == node/seat.Count; other++ {
+		if placement.Host != o.Manifest.Nodes[node].Host && placement.Host == o.Manifest.Nodes[other].Host {
+			return fmt.Errorf("host %s already runs node %d of the same group, and would hold 2 shares of each key; choose another host", placement.Host, other)
+		}
+	}
 	o.Manifest.Nodes[node].Placement = placement
 	if err := o.Manifest.validatePorts(); err != nil {
 		return err
@@ -129,11 +102,14 @@ func (o *Operator) AdvanceCheckpoints(rosters []roster.Roster) (movedCount int, 
 	return movedCount, err
 }
 
-// RevokeCredential removes a credential.
+// RevokeCredential removes a credential. Repeating it changes nothing.
 func (o *Operator) RevokeCredential(id string) error {
 	return o.updateTopology(func(t *topology.Topology) error {
-		if t.FindCredential(id) == nil {
-			return fmt.Errorf("credential %q does not exist; `dilmun credential list` shows the IDs", id)
+		if !slices.Contains(o.Manifest.RevokedCredentials, id) {
+			if t.FindCredential(id) == nil {
+				return fmt.Errorf("credential %q does not exist; `dilmun credential list` shows the IDs, and `dilmun fleet push` completes an earlier order", id)
+			}
+			o.Manifest.RevokedCredentials = append(o.Manifest.RevokedCredentials, id)
 		}
 		t.Credentials = slices.DeleteFunc(t.Credentials, func(c topology.Credential) bool { return c.ID == id })
 		return nil

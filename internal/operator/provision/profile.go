@@ -7,10 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -53,13 +56,17 @@ func (o *Operator) SaveProfile() error {
 
 // AddCredential authorizes a client and writes its profile into a new directory,
 // which is all that the client needs. If credential has no public key, the
-// directory gets a new private key; otherwise the client adds its own.
+// directory gets a new private key; otherwise the client adds its own. Repeating
+// it with the same arguments reuses the directory.
 func (o *Operator) AddCredential(credential topology.Credential, directory string) (err error) {
 	if o.Topology == nil {
 		return ErrNotEnrolled
 	}
 	if !credentialIDPattern.MatchString(credential.ID) {
 		return fmt.Errorf("the credential ID is %q, expected 1 to %d printable ASCII characters without spaces", credential.ID, auth.MaxIdentifierLength)
+	}
+	if o.isRepeatedCredential(&credential, directory) {
+		return o.authorizeCredential(credential)
 	}
 	if o.Topology.FindCredential(credential.ID) != nil {
 		return fmt.Errorf("credential %q exists; choose another ID", credential.ID)
@@ -73,13 +80,41 @@ func (o *Operator) AddCredential(credential topology.Credential, directory strin
 		credential.PublicKey, err = createKeyFile(filepath.Join(directory, credentialKeyName))
 	}
 	if err == nil {
-		err = o.updateTopology(func(t *topology.Topology) error {
-			t.Credentials = append(t.Credentials, credential)
-			return nil
-		})
+		err = o.authorizeCredential(credential)
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
 	return o.saveProfile(directory, credential.ID, credentialKeyName)
+}
+
+// isRepeatedCredential reports whether directory was written for a credential
+// of this cluster that has not been revoked since, and then completes its public key.
+func (o *Operator) isRepeatedCredential(credential *topology.Credential, directory string) bool {
+	profile, err := client.LoadProfile(GetProfilePath(directory))
+	if err != nil || profile.CredentialID != credential.ID || profile.OperatorPublicKey != hex.EncodeToString(o.Manifest.OperatorKey[:]) ||
+		slices.Contains(o.Manifest.RevokedCredentials, credential.ID) {
+		return false
+	}
+	if credential.PublicKey == (roster.Key{}) {
+		key, err := inputfile.LoadEd25519Key(profile.CredentialKeyFile)
+		if err != nil {
+			return false
+		}
+		defer clear(key)
+		credential.PublicKey = roster.GetPublicKey(key)
+	}
+	return true
+}
+
+func (o *Operator) authorizeCredential(credential topology.Credential) error {
+	return o.updateTopology(func(t *topology.Topology) error {
+		if existing := t.FindCredential(credential.ID); existing == nil {
+			t.Credentials = append(t.Credentials, credential)
+		} else if !reflect.DeepEqual(*existing, credential) {
+			return fmt.Errorf("credential %q exists with another key, roles or rate limit; choose another ID", credential.ID)
+		}
+		o.Manifest.RevokedCredentials = slices.DeleteFunc(o.Manifest.RevokedCredentials, func(id string) bool { return id == credential.ID })
+		return nil
+	})
 }

@@ -146,7 +146,7 @@ func TestLoadRequestsSearchesDirectories(t *testing.T) {
 	require.ErrorContains(t, err, "expected a file that `dilmun node init` wrote")
 }
 
-func TestReplaceErasesTheOldKeysAndOrdersTheNewOnes(t *testing.T) {
+func TestReplaceErasesTheOldKeysOnlyAfterConfirmation(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	previous := operator.Manifest.Nodes[2]
 	sharePath := filepath.Join(host.GetDataDirectory(2), "shard")
@@ -155,37 +155,35 @@ func TestReplaceErasesTheOldKeysAndOrdersTheNewOnes(t *testing.T) {
 	linkPath := filepath.Join(host.Directory, "link")
 	require.NoError(t, os.Link(filepath.Join(host.GetKeystoreDirectory(2), keystore.FileName), linkPath))
 
+	request, err := host.StageReplacement(operator.Manifest, 2, InitOptions{})
+	require.NoError(t, err)
+	for range 2 {
+		require.NoError(t, operator.ReplaceNode(request, previous.Placement, false))
+		require.Equal(t, topology.Replacement{Serial: 1, MemberKey: request.MemberKey}, operator.Topology.GetMember(2).Replacement)
+	}
+	installations, err := host.InstallManifest(loadSavedManifest(t, operator))
+	require.NoError(t, err)
+	require.Contains(t, installations, Installation{Node: 2, IsPending: true})
+
+	require.NoError(t, operator.RecordConfirmation())
 	running := openKeystore(t, host, 2)
-	require.ErrorContains(t, host.EraseNode(operator.Manifest, 2, InitOptions{}), "node 2 is running")
+	_, err = host.InstallManifest(loadSavedManifest(t, operator))
+	require.ErrorContains(t, err, "node 2 is running")
 	require.FileExists(t, sharePath)
 	require.NoError(t, running.Close())
 
-	require.NoError(t, host.EraseNode(operator.Manifest, 2, InitOptions{}))
+	_, err = host.InstallManifest(loadSavedManifest(t, operator))
+	require.NoError(t, err)
 	require.NoFileExists(t, sharePath)
 	blocks, err := os.ReadFile(linkPath)
 	require.NoError(t, err)
 	require.NotEmpty(t, blocks)
 	require.Empty(t, bytes.Trim(blocks, "\x00"))
-
-	request, err := host.InitNode(operator.Manifest, 2, InitOptions{})
-	require.NoError(t, err)
-	_, err = host.InstallManifest(operator.Manifest)
-	require.ErrorContains(t, err, "dilmun node replace 2")
-
-	require.NoError(t, operator.DeclareLost(2))
-	require.NoError(t, operator.ReadmitNode(2))
-	require.False(t, operator.Topology.GetMember(2).Lost)
-	require.NoError(t, operator.DeclareLost(2))
-	require.NoError(t, operator.ReplaceNode(request, previous.Placement))
-	member := operator.Topology.GetMember(2)
-	require.Equal(t, topology.Replacement{Serial: 1, MemberKey: request.MemberKey}, member.Replacement)
-	require.False(t, member.Lost)
-	require.Equal(t, previous.Request.MemberKey, operator.Topology.Groups[0].Checkpoint.Keys[2])
-	require.ErrorContains(t, operator.ReplaceNode(request, previous.Placement), "already enrolled with this request")
-
-	_, err = host.InstallManifest(loadSavedManifest(t, operator))
-	require.NoError(t, err)
 	loadIdentity(t, host, 2)
+	store := openKeystore(t, host, 2)
+	defer store.Close()
+	memberKey, _ := store.GetMemberKeys()
+	require.Equal(t, request.MemberKey, roster.GetPublicKey(memberKey))
 }
 
 func TestInitNodeNeverOverwritesAKeystore(t *testing.T) {
@@ -195,13 +193,14 @@ func TestInitNodeNeverOverwritesAKeystore(t *testing.T) {
 	require.ErrorContains(t, err, "--replace 1")
 
 	other := createTestOperator(t, 1)
-	require.ErrorContains(t, host.EraseNode(other.Manifest, 0, InitOptions{}), "belongs to node 0 of cluster "+operator.Manifest.ClusterID)
+	_, err = host.StageReplacement(other.Manifest, 0, InitOptions{})
+	require.ErrorContains(t, err, "belongs to node 0 of cluster "+operator.Manifest.ClusterID)
 }
 
 func TestInstallFollowsAddressesAndCertificates(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	outdated := loadSavedManifest(t, operator)
-	require.NoError(t, operator.SetAddress(4, Placement{Host: "host3", Zone: "zone4", Port: 7403}))
+	require.NoError(t, operator.SetAddress(4, Placement{Host: "other", Zone: "zone4", Port: 7403}))
 	require.NoError(t, operator.RenewCertificates(48*time.Hour))
 	installations, err := host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
@@ -214,7 +213,12 @@ func TestInstallFollowsAddressesAndCertificates(t *testing.T) {
 
 	_, err = host.InstallManifest(outdated)
 	require.ErrorContains(t, err, "version 2 is installed")
-	require.ErrorContains(t, operator.SetAddress(4, Placement{Host: "host3", Port: 7402}), "nodes 3 and 4 both use port 7402")
+	require.ErrorContains(t, operator.SetAddress(4, Placement{Host: "host3", Port: 7403}), "host3 already runs node 3")
+
+	twoGroups := createTestOperator(t, 2)
+	_, requests := initNodes(t, twoGroups.Manifest)
+	require.NoError(t, twoGroups.EnrollNodes(requests))
+	require.ErrorContains(t, twoGroups.SetAddress(10, Placement{Host: "host3", Port: 7402}), "nodes 3 and 10 both use port 7402")
 }
 
 func TestInstallRefusesAnEditedManifest(t *testing.T) {
@@ -240,11 +244,23 @@ func TestAdoptContinuesFromTheNewerTopology(t *testing.T) {
 	restored, err := OpenOperator(backup)
 	require.NoError(t, err)
 	defer restored.Close()
-	require.NoError(t, restored.AdoptTopology(operator.Topology))
+	_, err = restored.Reconcile([]*topology.Signed{operator.Topology}, []bool{false})
+	require.NoError(t, err)
 	require.NoError(t, restored.ReadmitNode(5))
 	require.EqualValues(t, 3, restored.Topology.Version)
 	require.EqualValues(t, 1, restored.Topology.GetMember(5).ReadmitSerial)
 	require.Equal(t, moved, restored.Manifest.Nodes[1].Placement)
+
+	// Both directories sign version 3. Only 4 proven holders show which cannot have been acknowledged.
+	require.NoError(t, operator.RevokeCredential(AdminCredentialID))
+	held := []*topology.Signed{operator.Topology, operator.Topology, operator.Topology, operator.Topology, restored.Topology}
+	_, err = restored.Reconcile(held, []bool{true, true, true, false, true})
+	require.ErrorIs(t, err, ErrUndecidedConflict)
+	isOwnDiscarded, err := restored.Reconcile(held, []bool{true, true, true, true, true})
+	require.NoError(t, err)
+	require.True(t, isOwnDiscarded)
+	require.Empty(t, restored.Topology.Credentials)
+	require.True(t, restored.Topology.Includes(held[0].ID) && restored.Topology.Includes(held[4].ID))
 }
 
 func TestCheckpointsOnlyMoveForward(t *testing.T) {

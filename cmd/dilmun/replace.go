@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+)
+
+// The times for which a replacement waits for the other members.
+const (
+	replaceAnswerTimeout  = 5 * time.Second
+	replaceCatchUpTimeout = 2 * time.Minute
+)
+
+type nodeReplaceCommand struct {
+	nodeArgument
+	Request string `type:"path" placeholder:"FILE" help:"The request that 'dilmun node init --replace I' wrote on the new machine. A local cluster needs none."`
+	placementFlags
+	Force    bool `help:"Refuse the old node at once, although fewer than 4 other members are known to hold shares. The seat changes when 4 do."`
+	Withdraw bool `help:"Give the seat back to the old node, if the group has not yet applied the replacement."`
+}
+
+func (c *nodeReplaceCommand) Run(ctx context.Context, app *application) error {
+	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
+		if err := session.ValidateMember(c.Node); err != nil {
+			return nil, "", err
+		}
+		if c.Withdraw {
+			return object{"node": c.Node}, fmt.Sprintf("The replacement of node %d is withdrawn.", c.Node), c.withdrawOrder(ctx, session)
+		}
+		var request provision.Request
+		text := fmt.Sprintf("Node %d is replaced. %s Then start it.", c.Node, installHint)
+		cluster, err := app.openLocalCluster()
+		switch {
+		case err == nil && (c.Request != "" || c.placementFlags != placementFlags{}):
+			err = errors.New("a local cluster makes the new node itself; omit --request, --host and --port")
+		case err == nil:
+			request, err = cluster.StageReplacement(session.Manifest, c.Node)
+			text = fmt.Sprintf("Node %d is replaced. To start it: dilmun cluster start-node --dir %s %[1]d", c.Node, cluster.GetDirectory())
+			session.afterConfirmation = func() error { return cluster.InstallReplacement(ctx, session.Manifest, c.Node) }
+		case errors.Is(err, localcluster.ErrNotFound):
+			request, err = c.loadRequest()
+		}
+		if err != nil {
+			return nil, "", err
+		}
+		return object{"node": c.Node}, text, c.signOrder(ctx, session, request)
+	})
+}
+
+func (c *nodeReplaceCommand) loadRequest() (provision.Request, error) {
+	if c.Request == "" {
+		return provision.Request{}, fmt.Errorf("--request is missing; run `dilmun node init --replace %d` on the new machine and pass the file that it writes", c.Node)
+	}
+	requests, err := provision.LoadRequests(c.Request)
+	if err != nil {
+		return provision.Request{}, err
+	}
+	if len(requests) != 1 || requests[0].Node != c.Node {
+		return provision.Request{}, fmt.Errorf("%s is not the request of node %d alone; pass its request-%[2]d.json", c.Request, c.Node)
+	}
+	return requests[0], nil
+}
+
+func (c *nodeReplaceCommand) signOrder(ctx context.Context, session *operatorSession, request provision.Request) error {
+	placement, err := c.applyTo(session.Manifest.Nodes[c.Node].Placement)
+	if err != nil {
+		return err
+	}
+	if !c.Force && !session.Manifest.IsEnrolled(request) {
+		if err := c.checkShares(ctx, session); err != nil {
+			return err
+		}
+	}
+	return session.ReplaceNode(request, placement, c.Force)
+}
+
+// checkShares spares the group an order that would stop it. The group's leader protects the shares themselves.
+func (c *nodeReplaceCommand) checkShares(ctx context.Context, session *operatorSession) error {
+	err := fleetstatus.WaitUntil(ctx, session.sdk, replaceAnswerTimeout, func(report *fleetstatus.Report) error { return report.CheckReplace(c.Node, true) })
+	if err == nil {
+		err = fleetstatus.WaitUntil(ctx, session.sdk, replaceCatchUpTimeout, func(report *fleetstatus.Report) error { return report.CheckReplace(c.Node, false) })
+	}
+	if errors.Is(err, fleetstatus.ErrTimeout) {
+		return fmt.Errorf("node %d may hold shares that the group needs: %w\nStart or readmit the other members first. To refuse it at once, add --force", c.Node, err)
+	}
+	return err
+}
+
+func (c *nodeReplaceCommand) withdrawOrder(ctx context.Context, session *operatorSession) error {
+	group, index := topology.LocateNode(c.Node)
+	serial := session.Topology.GetMember(c.Node).Replacement.Serial
+	checkPending := func() error {
+		members, err := session.sdk.FetchRoster(ctx, int(group))
+		if err == nil && serial > 0 && members.Serials[index] >= serial {
+			return fmt.Errorf("%w of node %d; run `dilmun node replace %[2]d` to complete it", errReplacementApplied, c.Node)
+		}
+		return err
+	}
+	// Without answers from 4 members, only the check after the order decides.
+	if err := checkPending(); errors.Is(err, errReplacementApplied) {
+		return err
+	}
+	session.afterConfirmation = checkPending
+	return session.WithdrawReplacement(c.Node)
+}
+
+var errReplacementApplied = errors.New("the group has already applied the replacement")
