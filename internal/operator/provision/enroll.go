@@ -106,10 +106,10 @@ func (o *Operator) EnrollNodes(requests []Request) error {
 	return o.signTopology(next)
 }
 
-// draftTopology returns a copy of the topology, or version 0 if there is none.
+// draftTopology returns the next version of the topology, without changes.
 func (o *Operator) draftTopology() (*topology.Topology, error) {
 	if o.Topology != nil {
-		return o.Topology.Clone(), nil
+		return o.Topology.DraftSuccessor(), nil
 	}
 	adminKey, err := inputfile.LoadEd25519Key(filepath.Join(o.directory, adminKeyName))
 	if err != nil {
@@ -118,13 +118,13 @@ func (o *Operator) draftTopology() (*topology.Topology, error) {
 	defer clear(adminKey)
 	return &topology.Topology{
 		ClusterID:   o.Manifest.ClusterID,
+		Version:     1,
 		Settings:    o.Manifest.InitialSettings,
 		Credentials: []topology.Credential{{ID: AdminCredentialID, PublicKey: roster.GetPublicKey(adminKey), Roles: topology.AllRoles}},
 	}, nil
 }
 
 func (o *Operator) signTopology(next *topology.Topology) error {
-	next.Version++
 	signed, err := topology.Sign(next, o.key)
 	if err != nil {
 		return err
