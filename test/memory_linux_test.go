@@ -25,6 +25,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve/curvetest"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -54,11 +56,13 @@ func (p secretPatterns) addSecret(name string, secret []byte) {
 	}
 }
 
-func (p secretPatterns) addShard(shard storedShard) {
+func (p secretPatterns) addShard(curveID curve.ID, shard storedShard) {
 	p.addSecret("update key", shard.UpdateKey[:])
 	p.addSecret("sealing key", shard.sealingKeys[0][:])
 	for share := range slices.Chunk(shard.Shares, secretSize) {
 		p.addSecret("share", share)
+		montgomeryForm := new(big.Int).Lsh(curvetest.DecodeInteger(curveID, share), 8*secretSize)
+		p.addSecret("share in Montgomery form", curvetest.EncodeScalar(curveID, montgomeryForm))
 	}
 }
 
@@ -157,7 +161,7 @@ func TestMemoryHoldsNoEarlierSecretAfterARefresh(t *testing.T) {
 	shards, patterns := map[int]storedShard{}, secretPatterns{}
 	for _, node := range allNodes {
 		shards[node] = c.readShard(node, keys[0])
-		patterns.addShard(shards[node])
+		patterns.addShard(keys[0].Scheme.GetCurve(), shards[node])
 	}
 	require.Subset(t, slices.Collect(maps.Keys(c.searchMemory(0, patterns))), []string{"share", "sealing key"}, "the search finds the current secrets")
 
@@ -176,6 +180,8 @@ func TestMemoryHoldsNoEarlierSecretAfterARefresh(t *testing.T) {
 		offered := c.deriveOfferedKey(record, seeds, seat.Index(node), keys[0])
 		patterns.addSecret("offered key", offered[:])
 	}
+	// Two members catch up, and one is repaired.
+	c.applyFault(history.ActionWipeDisk, absent[0])
 	c.applyFault(history.ActionStart, absent...)
 	c.waitForEpochs(keys, absent...)
 

@@ -1,6 +1,7 @@
 package groupstate_test
 
 import (
+	"crypto/ed25519"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,19 @@ func TestSeatHealsInARecordThatFollowsItsKeyOrigin(t *testing.T) {
 
 	require.Error(t, f.requireNoEffect(nil, f.buildKeyOrigin(0, f.requestRefresh())), "a second origin of one member key")
 	require.True(t, f.cloneState(t).NeedsNewMemberKey(0))
+}
+
+func TestRecentMemberKeyProvesAConflictAfterManyRotations(t *testing.T) {
+	f := newFixture(t, testScope)
+	var keys []ed25519.PrivateKey
+	for range 300 {
+		keys = append(keys, f.Members[0].Key)
+		f.rotateKey(0)
+	}
+	for _, rotationIndex := range []int{0, 127, 172, 299} {
+		f.Members[0].Key = keys[rotationIndex]
+		freeze := f.buildFreeze(0, f.State.Roster.Keys[0])
+		require.NoError(t, f.State.CheckCommand(&freeze), "the key that rotation %d replaced", rotationIndex)
+	}
+	require.Len(t, f.State.Seats[0].RetiredKeys, 256)
 }

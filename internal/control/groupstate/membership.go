@@ -12,8 +12,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// maxRetiredKeyCount bounds Seat.RetiredKeys. The oldest keys are kept, so that
-// a thief cannot rotate the real member's key out of the list.
+// Seat.RetiredKeys keeps the maxRetiredKeyCount oldest keys, which a thief cannot rotate out
+// of the list, and as many of the newest, because each refresh request retires a key.
 const maxRetiredKeyCount = 128
 
 // Rotation replaces a member key. It is signed with the key that it replaces.
@@ -158,7 +158,10 @@ func (s *State) applyRoster(after roster.Roster) {
 				shard.setUpdateKey(i, upke.PublicKey{})
 			}
 		case after.Keys[i] != s.Roster.Keys[i]:
-			if len(member.RetiredKeys) < maxRetiredKeyCount {
+			if len(member.RetiredKeys) == 2*maxRetiredKeyCount {
+				member.RetiredKeys = slices.Delete(member.RetiredKeys, maxRetiredKeyCount, maxRetiredKeyCount+1)
+			}
+			if len(member.RetiredKeys) < maxRetiredKeyCount || !s.isFormat1Entry {
 				member.RetiredKeys = append(member.RetiredKeys, RetiredKey{Key: s.Roster.Keys[i], RetiredAtMS: s.TimeMS})
 			}
 			member.KeySetAtMS = s.TimeMS
