@@ -585,6 +585,8 @@ type GetKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Authorization *Authorization         `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
 	KeyId         string                 `protobuf:"bytes,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// The network of the Bitcoin address and of the xpub: "bc" (the default), "tb" or "bcrt". It is not signed.
+	BitcoinPrefix string `protobuf:"bytes,3,opt,name=bitcoin_prefix,json=bitcoinPrefix,proto3" json:"bitcoin_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,12 +635,19 @@ func (x *GetKeyRequest) GetKeyId() string {
 	return ""
 }
 
+func (x *GetKeyRequest) GetBitcoinPrefix() string {
+	if x != nil {
+		return x.BitcoinPrefix
+	}
+	return ""
+}
+
 type GetKeyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Absent if this member cannot attest at present.
 	Attestation *Attestation `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
-	// The key's mainnet address by chain: "solana", "ethereum" or "bitcoin".
+	// The key's address by chain: "solana", "ethereum" or "bitcoin".
 	Addresses map[string]string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The extended public key of a secp256k1 key.
 	Xpub          string `protobuf:"bytes,4,opt,name=xpub,proto3" json:"xpub,omitempty"`
@@ -1356,10 +1365,11 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\x12CreateKeysResponse\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.dilmun.v1.KeyR\x04keys\x128\n" +
 	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\rR\x05group\"f\n" +
+	"\x05group\x18\x03 \x01(\rR\x05group\"\x8d\x01\n" +
 	"\rGetKeyRequest\x12>\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x15\n" +
-	"\x06key_id\x18\x02 \x01(\tR\x05keyId\"\x86\x02\n" +
+	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12%\n" +
+	"\x0ebitcoin_prefix\x18\x03 \x01(\tR\rbitcoinPrefix\"\x86\x02\n" +
 	"\x0eGetKeyResponse\x12 \n" +
 	"\x03key\x18\x01 \x01(\v2\x0e.dilmun.v1.KeyR\x03key\x128\n" +
 	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12F\n" +

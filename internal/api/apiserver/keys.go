@@ -49,7 +49,33 @@ func (s *Server) attestDigest(ctx context.Context, digest [32]byte) *dilmunv1.At
 }
 
 func (s keyService) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.GetKeyResponse, error) {
-	return handleRequest(ctx, s.Server, auth.GetKey, message, handler[dilmunv1.GetKeyResponse]{s.serveGetKey, apiwire.SendGetKey})
+	response, err := handleRequest(ctx, s.Server, auth.GetKey, message, handler[dilmunv1.GetKeyResponse]{s.serveGetKey, apiwire.SendGetKey})
+	if err != nil {
+		return nil, err
+	}
+	// A forwarded request lacks bitcoin_prefix, so the first node formats the addresses.
+	if err := addAddresses(response, walletkey.AddressOptions{BitcoinPrefix: message.GetBitcoinPrefix()}); err != nil {
+		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
+	}
+	return response, nil
+}
+
+func addAddresses(response *dilmunv1.GetKeyResponse, options walletkey.AddressOptions) error {
+	id, publicKey, err := apiwire.DecodePublicKey(response.GetKey())
+	if err != nil {
+		return err
+	}
+	root := walletkey.Root{Scheme: id.Scheme, PublicKey: publicKey, ChainCode: response.GetKey().GetChainCode()}
+	addresses, err := root.DeriveAddresses(options)
+	if err != nil {
+		return err
+	}
+	response.Addresses = map[string]string{"solana": addresses.Solana, "ethereum": addresses.Ethereum, "bitcoin": addresses.Bitcoin}
+	maps.DeleteFunc(response.Addresses, func(_, address string) bool { return address == "" })
+	if root.Scheme != keyid.Ed25519 {
+		response.Xpub, err = root.DeriveXpub(options)
+	}
+	return err
 }
 
 func (s *Server) serveGetKey(ctx context.Context, request *auth.Request) (*dilmunv1.GetKeyResponse, error) {
@@ -60,21 +86,7 @@ func (s *Server) serveGetKey(ctx context.Context, request *auth.Request) (*dilmu
 		return nil, err
 	}
 	messages := apiwire.EncodeKeys(key)
-	root := walletkey.Root{Scheme: key.ID.Scheme, PublicKey: key.PublicKey, ChainCode: messages[0].GetChainCode()}
-	addresses, err := root.DeriveAddresses(walletkey.AddressOptions{})
-	if err != nil {
-		return nil, err
-	}
-	response := &dilmunv1.GetKeyResponse{
-		Key:       messages[0],
-		Addresses: map[string]string{"solana": addresses.Solana, "ethereum": addresses.Ethereum, "bitcoin": addresses.Bitcoin},
-	}
-	maps.DeleteFunc(response.Addresses, func(_, address string) bool { return address == "" })
-	if root.Scheme != keyid.Ed25519 {
-		if response.Xpub, err = root.FormatXpub(nil); err != nil {
-			return nil, err
-		}
-	}
+	response := &dilmunv1.GetKeyResponse{Key: messages[0]}
 	if mayAttest {
 		response.Attestation = s.attestKeys(ctx, request, messages)
 	}

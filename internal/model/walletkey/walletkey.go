@@ -47,11 +47,6 @@ func (r Root) deriveChild(path []uint32) (bip32.ExtendedKey, error) {
 	return key, nil
 }
 
-// FormatXpub returns the mainnet extended public key at path.
-func (r Root) FormatXpub(path []uint32) (string, error) {
-	return r.DeriveXpub(AddressOptions{Path: path})
-}
-
 // DerivePublicKey returns the selected key in the scheme's own format.
 func (r Root) DerivePublicKey(derivation Derivation) ([]byte, error) {
 	if !r.Scheme.IsValid() || len(r.PublicKey) != r.Scheme.GetCurve().GetPointSize() {
