@@ -41,5 +41,7 @@ because the stack is erased only on return and every allocation would pay.
 
 `BenchmarkRefreshExchange` (7 members, 1,024 keys), alternately on a busy machine: 20.3, 24.7 and 22.5 ms without, and 26.7,
 34.0 and 28.4 ms with it. That is about 1 ms per member and refresh. The forced collections of a full node were not measured.
-Signing does not run under `erase.Call`. After 20 Ed25519 signatures the test finds no earlier share, but only because later
-calls overwrite those stacks. ECDSA was not searched.
+Signing does not run under `erase.Call`. With 20 Ed25519 signatures before the refresh, an earlier share remained in 2 of 37
+runs; the one run that identified it found the share of the key that had signed. Without signatures 0 of 30 runs found any.
+`Ring.ReadShare` returns the share by value, which is the likely source. This is open, so the test does not sign yet.
+ECDSA was not searched.
