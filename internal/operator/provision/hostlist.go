@@ -43,7 +43,8 @@ func LoadHosts(path string) ([]HostEntry, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", path, index+1, err)
 		}
-		if strings.Join(fields, "") == "" {
+		// Excel reads and writes a first line that names the separator.
+		if content := strings.Join(fields, ""); content == "" || content == "sep=" {
 			continue
 		}
 		if header := parseHeader(fields); header != nil {
@@ -135,7 +136,7 @@ func parseHostEntry(columns, fields []string) (HostEntry, error) {
 		return HostEntry{}, fmt.Errorf("host %s has no zone, expected host,zone[,nodes]", host)
 	}
 	if text := values["nodes"]; text != "" {
-		if entry.NodeCount, err = strconv.Atoi(text); err != nil || entry.NodeCount < 1 || entry.NodeCount > topology.MaxGroupCount {
+		if entry.NodeCount, err = strconv.Atoi(strings.TrimSuffix(text, ".0")); err != nil || entry.NodeCount < 1 || entry.NodeCount > topology.MaxGroupCount {
 			return HostEntry{}, fmt.Errorf("nodes is %q, expected an integer from 1 to %d", text, topology.MaxGroupCount)
 		}
 	}

@@ -33,6 +33,7 @@ func TestLoadHostsAcceptsCommonSpellings(t *testing.T) {
 		"extra column":     "host,rack,zone,nodes\na.example.com,r1,east,1\n2001:db8::1,r2,west,2\n",
 		"other headings":   "Hostname,Zone,Nodes\na.example.com,east,1\n2001:db8::1,west,2\n",
 		"spaced headings":  "Host name;IP;Availability Zone;Nodes\na.example.com;10.0.0.1;east;1\n2001:db8::1;;west;2\n",
+		"spreadsheet":      "sep=;\nhost;zone;nodes\na.example.com;east;1.0\n2001:db8::1;west;2.0\n",
 		"column order":     "zone,nodes,host\neast,1,a.example.com\nwest,2,2001:db8::1\n",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -100,6 +101,10 @@ func TestComputePlacementsRefusesUnevenZones(t *testing.T) {
 	entries := listHosts("host", 1)
 	_, err := (&Manifest{}).ComputePlacements(entries[:6], DefaultPort)
 	require.ErrorContains(t, err, "6 zones")
+	entries[1].Host = entries[0].Host
+	_, err = (&Manifest{}).ComputePlacements(entries, DefaultPort)
+	require.ErrorContains(t, err, "host host0 is in the zones zone0 and zone1")
+	entries = listHosts("host", 1)
 	entries[3].NodeCount = 2
 	_, err = (&Manifest{}).ComputePlacements(entries, DefaultPort)
 	require.ErrorContains(t, err, "zone zone0 has 1 new nodes and zone zone3 has 2")

@@ -69,7 +69,7 @@ func (c *cluster) runWithFirstPackets(visit func(kind string, p simulator.Packet
 func requireEveryKind(t *testing.T, kinds []string) {
 	for field := range reflect.TypeFor[member.Message]().Fields() {
 		isCovered := slices.ContainsFunc(kinds, func(kind string) bool { return kind == field.Name || strings.HasPrefix(kind, field.Name+"/") })
-		require.True(t, isCovered || field.Name == "Format" || field.Name == "TopologyVersion", "no message has the field %s", field.Name)
+		require.True(t, isCovered || field.Name == "Format" || field.Name == "TopologyVersion" || field.Name == "TopologyDigest", "no message has the field %s", field.Name)
 	}
 }
 
