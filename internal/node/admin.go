@@ -13,12 +13,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 )
 
 const (
-	adminReadTimeout = 10 * time.Second
+	adminIOTimeout   = 10 * time.Second
 	adminIdleTimeout = 5 * time.Minute
 	maxScrapeCount   = 4
+	// scrapeMemorySize estimates the memory of one request for the metrics.
+	scrapeMemorySize = 512 << 10
 )
 
 // serveAdmin serves metrics, health checks and profiles until ctx ends.
@@ -34,7 +37,8 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) error {
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
 	server := &http.Server{
-		Handler: mux, ReadHeaderTimeout: adminReadTimeout, IdleTimeout: adminIdleTimeout,
+		Handler: connlimit.LimitHandler(mux, scrapeMemorySize), ConnContext: connlimit.AttachConn,
+		ReadTimeout: adminIOTimeout, WriteTimeout: adminIOTimeout, IdleTimeout: adminIdleTimeout,
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()

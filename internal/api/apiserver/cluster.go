@@ -13,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 )
 
 // clusterService implements dilmunv1connect.ClusterServiceHandler. Only
@@ -63,13 +64,13 @@ func (s *Server) serveStatus(ctx context.Context, _ *auth.Request) (*dilmunv1.Ge
 	return response, nil
 }
 
-func (s clusterService) GetTopology(_ context.Context, message *dilmunv1.GetTopologyRequest) (*dilmunv1.GetTopologyResponse, error) {
+func (s clusterService) GetTopology(ctx context.Context, message *dilmunv1.GetTopologyRequest) (*dilmunv1.GetTopologyResponse, error) {
 	current := s.config.Backend.GetTopology()
 	response := &dilmunv1.GetTopologyResponse{Version: current.Version}
 	if message.GetKnownVersion() == 0 || current.Version > message.GetKnownVersion() {
 		response.Document = current.Document
 	}
-	return response, nil
+	return response, connlimit.ReserveMemory(ctx, responseCopyCount*len(response.Document))
 }
 
 func (s clusterService) PushTopology(ctx context.Context, message *dilmunv1.PushTopologyRequest) (*dilmunv1.PushTopologyResponse, error) {
@@ -94,6 +95,9 @@ func (s clusterService) PushTopology(ctx context.Context, message *dilmunv1.Push
 }
 
 func (s clusterService) ListRosterLinks(ctx context.Context, message *dilmunv1.ListRosterLinksRequest) (*dilmunv1.ListRosterLinksResponse, error) {
+	if err := connlimit.ReserveMemory(ctx, responseCopyCount*maxLinksSize); err != nil {
+		return nil, err
+	}
 	links, err := s.config.Backend.ListRosterLinks(ctx, message.GetAfterVersion())
 	if err != nil {
 		return nil, apiwire.EncodeError(apiwire.DecodeError(err))

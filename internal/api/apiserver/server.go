@@ -23,6 +23,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/placement"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
 
@@ -37,6 +38,14 @@ const (
 	maxPendingPushes   = 4
 	maxPendingRequests = 8192
 	maxStreamCount     = 4096
+	// maxFrameSize is the least that HTTP/2 allows. A frame's header alone allocates its whole buffer.
+	maxFrameSize = 16 << 10
+	// requestMemorySize estimates the memory of a request without its body.
+	requestMemorySize = 2 * maxHeaderSize
+	// responseCopyCount allows for a response's encodings, and for base64 in JSON.
+	responseCopyCount = 4
+	// maxLinksSize bounds the links of one ListRosterLinks response.
+	maxLinksSize = 1 << 20
 
 	readTimeout     = 10 * time.Second
 	writeTimeout    = 60 * time.Second
@@ -100,13 +109,13 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // gives the running requests time to finish. It closes listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	server := &http.Server{
-		Handler: s, TLSConfig: tlsConfig, MaxHeaderBytes: maxHeaderSize,
+		Handler: connlimit.LimitHandler(s, requestMemorySize), TLSConfig: tlsConfig, MaxHeaderBytes: maxHeaderSize,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
-		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: maxFrameSize},
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			// Closing the TLS connection would wait to write an alert.
-			return context.WithValue(ctx, connectionKey{}, connection.(*tls.Conn).NetConn())
+			return context.WithValue(connlimit.AttachConn(ctx, connection), connectionKey{}, connection.(*tls.Conn).NetConn())
 		},
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -15,15 +15,12 @@ import (
 )
 
 const (
-	// maxPendingHandshakes bounds the accepted connections that are not yet authenticated.
-	maxPendingHandshakes = 64
-	acceptRetryDelay     = 100 * time.Millisecond
-	refusalLogInterval   = 10 * time.Second
+	acceptRetryDelay   = 100 * time.Millisecond
+	refusalLogInterval = 10 * time.Second
 )
 
 func (t *Transport) runListener() {
 	tlsConfig := t.config.Identity.NewPeerServerConfig()
-	handshakeSlots := make(chan struct{}, maxPendingHandshakes)
 	refusalLog := rate.Sometimes{Interval: refusalLogInterval}
 	logRefusal := func(err error) {
 		if t.ctx.Err() == nil {
@@ -40,18 +37,11 @@ func (t *Transport) runListener() {
 			_ = wait.Sleep(t.ctx, acceptRetryDelay) // The loop ends after Close.
 			continue
 		}
-		select {
-		case handshakeSlots <- struct{}{}:
-			t.goroutines.Go(func() {
-				defer func() { <-handshakeSlots }()
-				if err := t.acceptConnection(conn, tlsConfig); err != nil {
-					logRefusal(fmt.Errorf("from %s: %w", conn.RemoteAddr(), err))
-				}
-			})
-		default:
-			conn.Close()
-			logRefusal(fmt.Errorf("%d handshakes are in progress", maxPendingHandshakes))
-		}
+		t.goroutines.Go(func() {
+			if err := t.acceptConnection(conn, tlsConfig); err != nil {
+				logRefusal(fmt.Errorf("from %s: %w", conn.RemoteAddr(), err))
+			}
+		})
 	}
 }
 
@@ -69,6 +59,7 @@ func (t *Transport) acceptConnection(conn net.Conn, tlsConfig *tls.Config) error
 		if err := t.receiveHello(c, peer); err != nil {
 			return err
 		}
+		c.socket.limited.MarkAuthenticated()
 		l = t.links[peer][c.remote.Channel]
 		return t.sendHello(c, l)
 	})

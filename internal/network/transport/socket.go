@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 type socket struct {
 	net.Conn
 	raw syscall.RawConn
+	// limited is nil for a dialed connection.
+	limited *connlimit.Conn
 	// hasRead is set by each read that returns data.
 	hasRead atomic.Bool
 	// startTime precedes the TLS handshake.
@@ -49,8 +53,11 @@ func newSocket(conn net.Conn) (*socket, error) {
 		return nil, errors.New("the connection has no file descriptor")
 	}
 	raw, err := syscallConn.SyscallConn()
-	return &socket{Conn: conn, raw: raw, startTime: time.Now()}, err
+	return &socket{Conn: conn, raw: raw, limited: connlimit.FindConn(conn), startTime: time.Now()}, err
 }
+
+// NetConn returns the TCP connection.
+func (s *socket) NetConn() net.Conn { return s.Conn }
 
 func (s *socket) startBuffering() {
 	s.mutex.Lock()
@@ -66,6 +73,18 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.beforeRead != nil {
 		s.beforeRead()
 	}
+	read := s.readNonBlocking
+	if s.limited.IsLimited() {
+		read = s.limited.Read
+	}
+	size, err := read(buffer)
+	if size > 0 {
+		s.hasRead.Store(true)
+	}
+	return size, err
+}
+
+func (s *socket) readNonBlocking(buffer []byte) (int, error) {
 	var size int
 	var readError error
 	err := s.raw.Read(func(descriptor uintptr) bool {
@@ -82,7 +101,6 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if size == 0 {
 		return 0, io.EOF
 	}
-	s.hasRead.Store(true)
 	return size, nil
 }
 

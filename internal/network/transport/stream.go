@@ -72,6 +72,9 @@ func AcceptStream(secured *tls.Conn, maxUnsentSize int) (*Stream, error) {
 // GetConnectionState returns the result of the TLS handshake.
 func (s *Stream) GetConnectionState() tls.ConnectionState { return s.tls.ConnectionState() }
 
+// MarkAuthenticated exempts an accepted stream from the limits of package connlimit.
+func (s *Stream) MarkAuthenticated() { s.socket.limited.MarkAuthenticated() }
+
 // GetStartTime returns a time before any key of the connection existed.
 func (s *Stream) GetStartTime() time.Time { return s.socket.startTime }
 

@@ -1,0 +1,54 @@
+package connlimit
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+)
+
+type (
+	connKey struct{}
+	// The value of reservedSizeKey is the *int that sums the reservations of a request.
+	reservedSizeKey struct{}
+)
+
+// AttachConn is the ConnContext of an http.Server on a limited listener.
+func AttachConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, FindConn(conn))
+}
+
+// GetConn returns the connection of a request, or nil if its listener is not limited.
+func GetConn(ctx context.Context) *Conn {
+	c, _ := ctx.Value(connKey{}).(*Conn)
+	return c
+}
+
+// LimitHandler calls ReserveMemory with size for each request, and refunds all reservations when next returns.
+func LimitHandler(next http.Handler, size int) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if c := GetConn(request.Context()); c.IsLimited() {
+			reservedSize := 0
+			defer func() { c.addSize(-reservedSize) }()
+			request = request.WithContext(context.WithValue(request.Context(), reservedSizeKey{}, &reservedSize))
+			if ReserveMemory(request.Context(), size) != nil {
+				return // Nobody can receive a response.
+			}
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// ReserveMemory charges an unauthenticated connection for size bytes, and waits for the CPU time to fill
+// them. It fails if the connection is closed meanwhile. It must run on the goroutine of LimitHandler.
+func ReserveMemory(ctx context.Context, size int) error {
+	reservedSize, isLimited := ctx.Value(reservedSizeKey{}).(*int)
+	if !isLimited {
+		return nil
+	}
+	*reservedSize += size
+	if !GetConn(ctx).charge(size, time.Duration(size)*timePerReservedByte) {
+		return net.ErrClosed
+	}
+	return nil
+}
