@@ -102,8 +102,10 @@ func TestExpiryWithoutQuorum(t *testing.T) {
 	c.requireRefusedReturn(absent, keys[0])
 	c.waitForExpiry(peer, absent)
 
-	// The order reaches both nodes, and takes effect, without a quorum.
-	c.requireCommand(nil, "node", "readmit", strconv.Itoa(absent))
+	// Without a quorum the order is not acknowledged, but it reaches both nodes and takes effect.
+	_, stderr, err := c.runCommand("node", "readmit", strconv.Itoa(absent))
+	require.Error(t, err)
+	require.Contains(t, stderr, "may still take effect")
 	c.waitForEpochs(keys, absent)
 	c.applyFault(history.ActionStart, 1, 2)
 	c.waitForEpochs(keys, 1, 2)

@@ -45,11 +45,10 @@ func (h Host) StageReplacement(manifest *Manifest, number int, options InitOptio
 // because the group may still need its shares. An interrupted run can be repeated.
 func (h Host) activateReplacement(manifest *Manifest, number int) (isPending bool, err error) {
 	request, err := h.loadRequest(manifest, number, stagingName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	if err != nil || !manifest.IsEnrolled(request) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
+	} else if err != nil || !manifest.IsEnrolled(request) {
+		return false, err
 	}
 	config, err := node.LoadConfig(h.getNodePath(number, stagingName, configName))
 	if err != nil {
