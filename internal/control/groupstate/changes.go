@@ -16,11 +16,17 @@ type KeyChange struct {
 // observeRequest returns the function that adds request, which may be nil, to
 // Effects.KeyChanges if it has taken effect between the two calls.
 func (s *State) observeRequest(request *auth.Request) func() {
-	if request == nil || s.Outcomes[GetRequestKey(request)] != nil {
+	findOutcome := func() *Outcome {
+		if request.Operation == auth.CreateKey && !s.isFormat1Entry {
+			return s.FindOutcome(request)
+		}
+		return s.Outcomes[GetRequestKey(request)]
+	}
+	if request == nil || findOutcome() != nil {
 		return func() {}
 	}
 	return func() {
-		if outcome := s.Outcomes[GetRequestKey(request)]; outcome != nil && len(outcome.Slots) > 0 {
+		if outcome := findOutcome(); outcome != nil && len(outcome.Slots) > 0 {
 			s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{Request: request, Keys: s.ListKeys(outcome)})
 		}
 	}

@@ -31,6 +31,8 @@ type Faults struct {
 	AlterKeys      func([]keyring.Key) []keyring.Key
 	// MemberKey, if set, signs the attestations, which claim roster version 0.
 	MemberKey ed25519.PrivateKey
+	// Format1Creations is the result of ListFormat1Creations.
+	Format1Creations []groupstate.Format1Creation
 	// AlterStatus changes the result of GetStatus.
 	AlterStatus func(*member.Status)
 }
@@ -118,7 +120,7 @@ func (n *Node) Submit(_ context.Context, request *auth.Request) (member.Reply, e
 
 // ListFormat1Creations implements apiserver.Backend.
 func (n *Node) ListFormat1Creations(context.Context) ([]groupstate.Format1Creation, error) {
-	return nil, nil
+	return slices.Clone(n.getFaults().Format1Creations), nil
 }
 
 // GetStatus implements apiserver.Backend.
