@@ -1,11 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"sync"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
 // MaxBatchSize is the largest number of inputs of SignBatch.
@@ -24,44 +25,27 @@ type SignResult struct {
 	Err       error
 }
 
-// SignBatch signs all inputs at once, such as those of one transaction, and
-// returns their results in order. Each succeeds or fails as Sign would. The
-// error is not nil only for an invalid number of inputs.
+// SignBatch signs the inputs, such as those of one transaction, as fast as their
+// groups admit them, and returns their results in order. Each has Options.Timeout from
+// its own start. After overloaded or no_quorum, the group's remaining inputs get the
+// same error. The error of the call is not nil only for an invalid number of inputs.
 func (c *Client) SignBatch(ctx context.Context, inputs []SignInput) ([]SignResult, error) {
 	if len(inputs) == 0 || len(inputs) > MaxBatchSize {
 		return nil, apierror.New(apierror.InvalidArgument, "inputs has %d elements, expected 1 to %d", len(inputs), MaxBatchSize)
 	}
 	results, requests := make([]SignResult, len(inputs)), make([]*auth.Request, len(inputs))
-	// An owner key may be slow, so no write is held while it signs.
-	indexesByGroup := map[uint16][]int{}
 	for i, input := range inputs {
-		if requests[i], results[i].Err = c.newSignRequest(ctx, input.KeyID, input.Message, input.SignOptions); results[i].Err == nil {
-			indexesByGroup[requests[i].KeyID.Group] = append(indexesByGroup[requests[i].KeyID.Group], i)
+		if request, err := c.newSignRequest(ctx, input.KeyID, input.Message, input.SignOptions); err == nil {
+			requests[i] = request
+		} else {
+			results[i].Err = err
 		}
 	}
-	var waiting sync.WaitGroup
-	for group, indexes := range indexesByGroup {
-		for len(indexes) > 0 {
-			chunk := indexes[:min(len(indexes), requestsPerWrite)]
-			indexes = indexes[len(chunk):]
-			release := c.holdWrites(group)
-			for _, i := range chunk {
-				pending := c.startSignature(requests[i])
-				waiting.Go(func() { results[i].Signature, results[i].Err = pending.waitForSignature(ctx) })
-			}
-			release()
+	admission.RunBatch(requests, func(i int, refusal error) error {
+		if results[i].Err = cmp.Or(ctx.Err(), refusal); results[i].Err == nil {
+			results[i].Signature, results[i].Err = c.obtainSignature(ctx, requests[i])
 		}
-	}
-	waiting.Wait()
+		return results[i].Err
+	})
 	return results, nil
-}
-
-// requestsPerWrite lets the signers begin while the client prepares the rest of a large batch.
-const requestsPerWrite = 4
-
-func (c *Client) holdWrites(group uint16) (release func()) {
-	if !c.isDirect() {
-		return func() {}
-	}
-	return c.direct.HoldWrites(group)
 }

@@ -82,9 +82,11 @@ type session struct {
 	seeds         []Seed
 	router        *routing.Router
 	direct        *dialer.Pool
-	topology      atomic.Pointer[topology.Signed]
-	follower      *routing.TopologyFollower
-	rosters       *routing.RosterFollower
+	// hasFreeFallback is set while a signature goes through a member without a charge to the budget.
+	hasFreeFallback atomic.Bool
+	topology        atomic.Pointer[topology.Signed]
+	follower        *routing.TopologyFollower
+	rosters         *routing.RosterFollower
 }
 
 // New returns a client for the cluster in profile. It uses the network only if
@@ -112,7 +114,7 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 	})
 	c.rosters = routing.NewRosterFollower(c.router, c.follower)
 	c.direct = dialer.NewPool(dialer.Config{
-		Roots: roots, Dialer: options.Dialer, CredentialID: c.credentialID, CredentialKey: c.credentialKey, GetTopology: c.topology.Load,
+		Budget: &c.router.Budget, Roots: roots, Dialer: options.Dialer, CredentialID: c.credentialID, CredentialKey: c.credentialKey, GetTopology: c.topology.Load,
 		OnTopologyVersion: func(node int, version uint64) { c.follower.ObserveVersion(c.router.GetNode(node), version) },
 	})
 	if err := c.loadTopology(ctx, profile); err != nil {

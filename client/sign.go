@@ -67,7 +67,7 @@ func (c *Client) Sign(ctx context.Context, keyID string, message []byte, options
 	if err != nil {
 		return nil, err
 	}
-	return c.startSignature(request).waitForSignature(ctx)
+	return c.obtainSignature(ctx, request)
 }
 
 // newSignRequest returns a request that lacks only the credential's signature.
@@ -86,49 +86,43 @@ func (c *Client) newSignRequest(ctx context.Context, keyID string, message []byt
 
 func (c *Client) isDirect() bool { return c.onlyNode == nil && !c.options.DisableDirectSigning }
 
-// pendingSignature is a signature that the client has begun.
-type pendingSignature struct {
-	client    *Client
-	request   *auth.Request
-	startTime time.Time
-	// call is nil unless the client coordinates.
-	call *coordinator.Call
-}
-
-// startSignature asks the signers if 4 are connected. Otherwise wait uses a
-// member, so that no request waits for 4 handshakes.
-func (c *Client) startSignature(request *auth.Request) pendingSignature {
-	pending := pendingSignature{client: c, request: request, startTime: time.Now()}
-	if c.isDirect() {
-		pending.call = c.direct.StartSign(request)
+// obtainSignature asks the signers. A member as coordinator costs the group 4 times as much, so it
+// is asked only while fewer than 4 signers are connected or answer, and at the cost of the budget.
+func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*Signature, error) {
+	timeout := c.options.Timeout
+	if !c.isDirect() {
+		return c.signThroughMember(ctx, *request, timeout)
 	}
-	return pending
-}
-
-func (p pendingSignature) waitForSignature(ctx context.Context) (*Signature, error) {
-	c := p.client
-	if p.call == nil {
-		return c.signThroughMember(ctx, *p.request, c.options.Timeout)
+	if !c.direct.PrepareSignature(request.KeyID.Group) {
+		// One request at a time is free, so that an empty budget can refill.
+		isFree := c.hasFreeFallback.CompareAndSwap(false, true)
+		if isFree {
+			defer c.hasFreeFallback.Store(false)
+		}
+		if isFree || c.router.Budget.TakeFailover() {
+			signature, err := c.signThroughMember(ctx, *request, timeout)
+			if err == nil && !isFree {
+				c.router.Budget.RecordSuccess(true)
+			}
+			return signature, err
+		}
 	}
-	callCtx := ctx
-	if c.options.Timeout < coordinator.ClientRequestTimeout {
-		var cancel context.CancelFunc
-		callCtx, cancel = context.WithDeadline(ctx, p.startTime.Add(c.options.Timeout))
-		defer cancel()
+	// The refusal leaves the caller as much of the timeout as that of a member does.
+	startTime, directTimeout := time.Now(), max(timeout-routing.DefaultQuorumTimeout+coordinator.RequestTimeout, timeout/2)
+	deadline, hasDeadline := ctx.Deadline()
+	if hasDeadline {
+		directTimeout = min(directTimeout, time.Until(deadline))
 	}
-	result, err := p.call.Wait(callCtx)
-	if err == nil {
-		return newSignature(p.request.KeyID, result), nil
+	result, err := c.direct.Sign(ctx, request, directTimeout)
+	switch {
+	case err == nil:
+		return newSignature(request.KeyID, result), nil
+	case ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0:
+		return nil, cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	case apierror.GetCode(err) == apierror.Unavailable:
+		return c.signThroughMember(ctx, *request, timeout-time.Since(startTime))
 	}
-	if code := apierror.GetCode(err); ctx.Err() != nil || code != apierror.NoQuorum && code != apierror.Unavailable {
-		return nil, cmp.Or(ctx.Err(), err)
-	}
-	// A member may reach signers that the client cannot.
-	if remaining := c.options.Timeout - time.Since(p.startTime); remaining > 0 {
-		return c.signThroughMember(ctx, *p.request, remaining)
-	}
-	return nil, apierror.New(apierror.NoQuorum, "no 4 members of group %d gave a valid signature within %v; retry, and check `dilmun status`",
-		p.request.KeyID.Group, c.options.Timeout)
+	return nil, err
 }
 
 func newSignature(id keyid.ID, result *coordinator.Result) *Signature {
@@ -147,7 +141,7 @@ func (c *Client) signThroughMember(ctx context.Context, unsigned auth.Request, t
 	request := &unsigned
 	c.signRequest(request)
 	return runCall(ctx, c, request, routing.Call[*Signature]{
-		QuorumTimeout: timeout,
+		Key: request.KeyID, QuorumTimeout: timeout,
 		Send: func(ctx context.Context, node *routing.Node) (*Signature, error) {
 			response, err := apiwire.SendSign(ctx, node.Keys, request)
 			if err != nil {

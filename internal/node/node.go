@@ -23,7 +23,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
 	directserver "github.com/dilmun-keyvault/dilmun/internal/network/direct/server"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
@@ -167,7 +166,7 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	defer apiListener.Close()
 	server := apiserver.New(apiserver.Config{
-		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: &direct.Server{Protocol: n.direct}, Roots: n.identity.GetRoots(),
+		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: n.direct, CheckCapacity: n.signing.Coordinator.CheckCapacity, Roots: n.identity.GetRoots(),
 		GetSignerTotals: n.signing.Signer.GetSignerTotals, Dialer: n.dialer, Logger: n.logger, Registerer: n.registry,
 	})
 	tasks, ctx := errgroup.WithContext(ctx)

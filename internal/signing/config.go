@@ -40,9 +40,6 @@ type Config struct {
 	Audit func(AuditRecord)
 	// Scheduler defaults to the system clock and one worker per CPU.
 	Scheduler scheduler.Scheduler
-	// MaxRequestCount bounds the requests that this member coordinates at
-	// once. The default is 1024.
-	MaxRequestCount int
 }
 
 // These types of the roles appear in the interface of a Service.

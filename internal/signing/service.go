@@ -11,6 +11,7 @@ package signing
 
 import (
 	"context"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
@@ -26,26 +27,27 @@ type Service struct {
 	Coordinator *coordinator.Coordinator
 	Signer      *signer.Signer
 
-	config Config
+	config  Config
+	results *resultMetrics
 	// drainTasks stops the default Scheduler.
 	drainTasks func()
 }
 
 // New returns a running Service, whose signer has the given protocols. The caller must Close it.
 func New(config Config, registerProtocols ...func(*signer.Signer)) *Service {
-	s := &Service{config: config, drainTasks: func() {}}
+	s := &Service{config: config, results: newResultMetrics(config.Registerer), drainTasks: func() {}}
 	if config.Scheduler == nil {
 		workers := scheduler.StartWorkerPool()
 		config.Scheduler, s.drainTasks = workers, workers.StopWorkers
 	}
 	s.Coordinator = coordinator.NewForMember(coordinator.Config{
 		Send: s.sendMessage, Scheduler: config.Scheduler, Logger: config.Logger,
-		OnResult: newResultObserver(config.Registerer), MaxRequestCount: config.MaxRequestCount,
+		OnResult: s.results.recordResult,
 	}, config.Seat, localSigner{s})
 	s.Signer = signer.New(signer.Config{
 		Seat: config.Seat, Ring: config.Ring, GetTopology: config.GetTopology, Scheduler: config.Scheduler,
 		Send: s.sendMessage, SendEncoded: s.sendEncoded, FlagSigners: s.Coordinator.FlagSigners,
-		Audit: config.Audit, Registerer: config.Registerer,
+		OnReport: s.results.addOutcomes, Audit: config.Audit, Registerer: config.Registerer,
 	})
 	for _, registerProtocol := range registerProtocols {
 		registerProtocol(s.Signer)
@@ -56,12 +58,16 @@ func New(config Config, registerProtocols ...func(*signer.Signer)) *Service {
 }
 
 // Sign coordinates a request and returns a verified signature, or an
-// *apierror.Error within 2 seconds.
+// *apierror.Error within 2 seconds or by the deadline of ctx.
 //
 // The caller must have checked request.VerifyCredential, which this member does
 // not repeat as a signer, and must not modify the request afterwards.
 func (s *Service) Sign(ctx context.Context, request *auth.Request) (*Result, error) {
-	return s.Coordinator.StartCall(request).Wait(ctx)
+	timeout := coordinator.RequestTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	return s.Coordinator.StartCall(request, timeout).Wait(ctx)
 }
 
 // StartSign is Sign with the callback of coordinator.Coordinator.StartSign.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Overloads or disturbs one group that has 2 CPUs, from clients on other CPUs. Runs one scenario per line of its input:
-#   capacity RATE [FLAGS]              signatures per second while RATE, a little above the capacity, is offered
+#   capacity RATE [FLAGS]              signatures per second while RATE, a little above the capacity, is offered; sets $capacity
 #   surge CAPACITY FACTOR [FLAGS]      half of CAPACITY, then FACTOR times it for SURGE_S seconds, then half again
 #   fault CAPACITY ACTION NODES SECONDS [FLAGS]   80% of CAPACITY while NODES suffer kill, pause or isolate
 #   fair RATE "OTHER_FLAGS" [FLAGS]    RATE from one credential, while a second one sends with OTHER_FLAGS
@@ -18,14 +18,15 @@ run_bench() {
 
 # query_seconds FILTER applies FILTER to the array of {count, refused, p99} by the second in which the requests were sent.
 query_seconds() {
-  jq -rs "group_by(.second) | map({count: map(.count) | add, refused: map(.refused_count) | add, p99: map(.p99_ms) | max | if . > 1e9 then \"inf\" else round end}) | $1" "$work_directory/main"
+  jq -rs "group_by(.second) | map({count: (map(.count) | add), refused: (map(.refused_count) | add), p99: (map(.p99_ms) | max | if . > 1e9 then \"inf\" else round end)}) | $1" "$work_directory/main"
 }
 
 print_seconds() { query_seconds '"  signed/refused/p99: " + (map("\(.count)/\(.refused)/\(.p99)") | join(" "))'; }
 
 measure_capacity() {
   run_bench main --rate "$1" --duration 8s "${@:2}"
-  query_seconds '"  capacity: \(.[3:7] | map(.count) | add / 4 | round)/s"'
+  capacity=$(query_seconds '.[2:6] | map(.count) | add / 4 | round')
+  echo "  capacity: $capacity/s"
 }
 
 measure_surge() {

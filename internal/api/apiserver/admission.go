@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 )
 
 const (
@@ -34,6 +36,12 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 		}
 		return nil, err
 	}
+	// A signature verification would double the cost of refusing a request, or of one whose client has left.
+	if operation == auth.Sign && request.GetGroup() == s.group && s.config.CheckCapacity != nil {
+		if err := cmp.Or(ctx.Err(), s.config.CheckCapacity(request)); err != nil {
+			return nil, err
+		}
+	}
 	current, err := s.verifyCredential(ctx, request, start)
 	// The log rejects a change for a missing role, so that the refusal still holds after the role is granted.
 	if err != nil && (!operation.IsChange() || apierror.GetCode(err) != apierror.PermissionDenied) {
@@ -42,6 +50,7 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 	if err := request.CheckExpiry(time.Now()); err != nil {
 		return nil, err
 	}
+	connlimit.GetConn(ctx).MarkAuthenticated()
 	if err := s.chargeRateLimit(current.FindCredential(request.CredentialID)); err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
+	directserver "github.com/dilmun-keyvault/dilmun/internal/network/direct/server"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 )
 
@@ -43,8 +43,10 @@ type Config struct {
 	Backend Backend
 	Ring    *keyring.Ring
 	// Direct serves the clients that coordinate for themselves. It may be nil.
-	Direct *direct.Server
-	// GetSignerTotals is signing.Service.GetSignerTotals. It may be nil.
+	Direct *directserver.Server
+	// CheckCapacity is coordinator.Coordinator.CheckCapacity. It may be nil.
+	CheckCapacity func(*auth.Request) error
+	// GetSignerTotals is signer.Signer.GetSignerTotals. It may be nil.
 	GetSignerTotals func() (count uint64, duration time.Duration)
 	// Roots verifies the nodes to which requests are forwarded.
 	Roots *x509.CertPool

@@ -38,25 +38,23 @@ type handler[Response any] struct {
 }
 
 // handleRequest admits a request, answers it and records the outcome.
-func handleRequest[Response any](ctx context.Context, s *Server, operation auth.Operation, message apiwire.AuthorizedMessage, h handler[Response]) (*Response, error) {
-	return beginRequest(ctx, s, operation, message, h, time.Now())()
+func handleRequest[Response any](ctx context.Context, s *Server, operation auth.Operation, message apiwire.AuthorizedMessage, h handler[Response]) (response *Response, err error) {
+	start := time.Now()
+	request, err := s.beginRequest(ctx, operation, message, start)
+	if err == nil {
+		response, err = h.routeWithinTimeout(ctx, s, request, start)
+	}
+	return response, s.recordOutcome(ctx, operation, start, err)
 }
 
-// beginRequest admits a request that arrived at start, on the handler's
-// goroutine. Any goroutine may call finish, which answers it and records the outcome.
-func beginRequest[Response any](ctx context.Context, s *Server, operation auth.Operation, message apiwire.AuthorizedMessage, h handler[Response], start time.Time) (finish func() (*Response, error)) {
+// beginRequest admits a request that arrived at start, and gives it a slot. It must run on the handler's goroutine.
+func (s *Server) beginRequest(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage, start time.Time) (*auth.Request, error) {
 	request, err := s.admitRequest(ctx, operation, message, start)
 	// GetStatus needs no slot, so that an overloaded node answers it.
 	if err == nil && operation != auth.GetStatus {
 		err = s.acquireSlot(ctx)
 	}
-	return func() (*Response, error) {
-		var response *Response
-		if err == nil {
-			response, err = h.routeWithinTimeout(ctx, s, request, start)
-		}
-		return response, s.recordOutcome(ctx, operation, start, err)
-	}
+	return request, err
 }
 
 // recordOutcome returns err as the client receives it.
@@ -116,7 +114,7 @@ func (h handler[Response]) routeRequest(ctx context.Context, s *Server, request 
 		return nil, apierror.New(apierror.Unavailable, "the request is for group %d, but this node is in group %d", group, s.group)
 	}
 	return routing.Run(ctx, s.router, routing.Call[*Response]{
-		Group: group, Class: routing.GetClass(request),
+		Group: group, Class: routing.GetClass(request), Key: request.KeyID,
 		QuorumTimeout: max(forwardTimeout-time.Since(start), minForwardTimeout),
 		Send: func(ctx context.Context, node *routing.Node) (*Response, error) {
 			return h.forward(ctx, node.Keys, request)

@@ -8,15 +8,11 @@
 package direct
 
 import (
-	"context"
 	"errors"
-	"net"
-	"net/http"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 )
 
@@ -84,11 +80,3 @@ func NewClaim(stream *transport.Stream, clusterID string, node int, credentialID
 	exporter, err := state.ExportKeyingMaterial(exporterLabel, nil, exporterSize)
 	return auth.ConnectionClaim{ClusterID: clusterID, Node: node, CredentialID: credentialID, Exporter: exporter}, err
 }
-
-// Protocol is the signer's end of the connections, as the API server uses it.
-type Protocol interface {
-	RegisterProtocol(ctx context.Context, httpServer *http.Server, listener net.Listener, chargeRateLimit func(*topology.Credential) error) net.Listener
-}
-
-// Server is an alias until the API server names the type itself.
-type Server = struct{ Protocol }

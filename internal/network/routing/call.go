@@ -11,12 +11,15 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 )
 
 // Call is one idempotent request to a group.
 type Call[Response any] struct {
 	Group uint16
 	Class Class
+	// Key is the key of a signature.
+	Key keyid.ID
 	// OnlyNode, if set, receives every attempt. It may be in another group.
 	OnlyNode *Node
 	// QuorumTimeout bounds the call, or for a Write the time without a quorum.
@@ -75,6 +78,9 @@ type execution[Response any] struct {
 	width         int
 	responseCount int
 	hedgeTimer    *time.Timer
+	// isExtra means that the budget has paid for the next attempt, and extra holds the seats for which it has.
+	isExtra bool
+	extra   seat.Set
 }
 
 // Run asks members until the call succeeds, and returns the last response.
@@ -90,30 +96,36 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 		return none, err
 	}
 	call.QuorumTimeout = cmp.Or(call.QuorumTimeout, DefaultQuorumTimeout)
-	// The attempts carry no deadline of their own: the timer below ends them all.
-	attemptCtx, cancel := context.WithCancel(ctx)
+	start, timeout := time.Now(), call.QuorumTimeout
+	if call.Class == Write {
+		timeout = max(writeTimeout, timeout)
+	}
+	// Each attempt carries the deadline to its member, and is cancelled when the call ends.
+	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	e := &execution[Response]{
 		Call: call, router: router, ctx: attemptCtx, width: 1,
 		results: make(chan attemptResult[Response], seat.Count), hedgeTimer: time.NewTimer(failoverDelay),
 	}
 	defer e.hedgeTimer.Stop()
-	router.budget.RecordRequest()
+	if err := e.checkRefusal(); err != nil {
+		return none, err
+	}
 	if e.startRound(); e.running == 0 {
 		return none, apierror.New(apierror.InvalidArgument, "group %d is not in the topology", call.Group)
 	}
 
-	start, timeout := time.Now(), call.QuorumTimeout
 	var quorumLost <-chan error
 	if call.Class == Write {
-		timeout, quorumLost = max(writeTimeout, timeout), e.watchQuorum()
+		quorumLost = e.watchQuorum()
 	}
-	deadline := time.NewTimer(timeout)
-	defer deadline.Stop()
 	var nextRound <-chan time.Time
 	for backoff := minBackoff; ; {
 		select {
 		case result := <-e.results:
+			if result.err != nil && attemptCtx.Err() != nil {
+				continue
+			}
 			if isDone, err := e.handleResult(result); err != nil {
 				return none, cmp.Or(ctx.Err(), err)
 			} else if isDone {
@@ -129,12 +141,10 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 			e.startRound()
 		case err := <-quorumLost:
 			return none, err
-		case <-deadline.C:
-			return none, e.selectError()
+		case <-attemptCtx.Done():
+			return none, cmp.Or(ctx.Err(), e.selectError())
 		case <-router.lifetime.Done():
 			return none, router.CheckOpen()
-		case <-ctx.Done():
-			return none, ctx.Err()
 		}
 		e.startAttempts()
 		if len(e.queue) == 0 && nextRound == nil && e.needsAttempt() {
@@ -163,7 +173,10 @@ func (e *execution[Response]) startAttempts() {
 		node := e.queue[0]
 		index := node.GetSeat()
 		e.queue, e.running, e.nodes[index], e.startTimes[index] = e.queue[1:], e.running.With(index), node, time.Now()
-		e.hedgeTimer.Reset(e.router.getHedgeDelay(e.Class))
+		if e.isExtra {
+			e.isExtra, e.extra = false, e.extra.With(index)
+		}
+		e.hedgeTimer.Reset(e.router.hedgers[e.Class].GetTiming().HedgeDelay)
 		go func() {
 			response, err := e.Send(e.ctx, node)
 			e.results <- attemptResult[Response]{node, response, err}
@@ -172,14 +185,20 @@ func (e *execution[Response]) startAttempts() {
 }
 
 // markLateAttempts stops counting on the attempts in flight, which makes
-// startAttempts hedge them, if the budget or their age allows it.
+// startAttempts hedge them, if the budget allows it.
 func (e *execution[Response]) markLateAttempts() {
+	_, refusalAge := e.findRefusal()
+	isCongested := refusalAge < DefaultQuorumTimeout
 	for index := range (e.running &^ e.late).All() {
-		if remaining := failoverDelay - time.Since(e.startTimes[index]); remaining > 0 && !e.router.takeRetry() {
+		remaining := failoverDelay - time.Since(e.startTimes[index])
+		if _, isAllowed := e.router.hedgers[e.Class].TakeAttempt(retry.LateAttempt{IsUnresponsive: remaining <= 0 && !isCongested, IsCongested: isCongested}); isAllowed {
+			e.late, e.isExtra = e.late.With(index), true
+		} else if remaining > 0 {
 			e.hedgeTimer.Reset(remaining)
 			continue
+		} else {
+			e.hedgeTimer.Reset(failoverDelay)
 		}
-		e.late = e.late.With(index)
 		if e.Class == Write {
 			// The whole group is as slow as its log, so let a probe test this member.
 			e.nodes[index].recordMiss(0)
@@ -197,7 +216,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 		e.failures[index] = nil
 		e.responseCount++
 		node.recordSuccess()
-		e.router.latencies[e.Class].addSample(time.Since(e.startTimes[index]))
+		e.router.hedgers[e.Class].RecordSuccess(time.Since(e.startTimes[index]), e.extra.Has(index))
 		if e.Collect == nil {
 			return true, nil
 		}
@@ -215,6 +234,12 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 		if e.ctx.Err() == nil {
 			node.recordMiss(probeInterval)
 		}
+		// A member that reports NoQuorum has done work, unlike one that is down.
+		if failure.Code == apierror.NoQuorum && e.Class != Write {
+			if e.isExtra = e.router.Budget.TakeFailover(); !e.isExtra {
+				return false, failure
+			}
+		}
 	case apierror.NoCapacity:
 		return false, failure
 	case apierror.RateLimited, apierror.Overloaded:
@@ -222,8 +247,11 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 			return false, failure
 		} else if e.Class == Write {
 			e.queue = nil // Back off before the next attempt.
-		} else if failure.Code == apierror.RateLimited || e.countFailures(failure.Code) >= maxOverloadedCount || !e.router.takeRetry() {
-			// An attempt in flight, which was already admitted, may still succeed.
+		} else if e.isExtra = failure.Code == apierror.Overloaded && e.countFailures(failure.Code) < maxOverloadedCount && e.router.Budget.TakeHedge(); !e.isExtra {
+			// One member may be corrupt, so the budget pays for asking another. An attempt in flight may still succeed.
+			if failure.RetryAfter > 0 {
+				e.router.refusals.Store(refusalScope{e.Group, e.Class}, refusal{failure, e.Key, time.Now()})
+			}
 			if e.queue = nil; e.running == 0 {
 				return false, failure
 			}

@@ -1,8 +1,10 @@
 package routing
 
 import (
-	"sync/atomic"
 	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
 // Class groups the requests that have a similar latency and the same timeouts.
@@ -27,11 +29,8 @@ const (
 	DefaultQuorumTimeout = 1750 * time.Millisecond
 	// writeTimeout bounds a Write while its group has a quorum.
 	writeTimeout = 35 * time.Second
-	// failoverDelay is the silence after which the next member is asked,
-	// whatever the budget. Three silent members fit into the quorum timeout.
+	// failoverDelay is the silence after which a member seems to have stopped. Three fit into the quorum timeout.
 	failoverDelay = 400 * time.Millisecond
-	// A hedge waits for hedgeFactor times the mean latency of its class.
-	hedgeFactor = 3
 
 	// maxOverloadedCount is the number of Overloaded members at which their group counts as overloaded.
 	maxOverloadedCount = 3
@@ -44,28 +43,32 @@ var minHedgeDelays = [classCount]time.Duration{
 	Read: 20 * time.Millisecond, SchnorrSign: 15 * time.Millisecond, ECDSASign: 50 * time.Millisecond, Write: 100 * time.Millisecond,
 }
 
-// latencyEstimate is an exponentially weighted mean. Concurrent updates may
-// overwrite each other, which only loses samples.
-type latencyEstimate struct{ mean atomic.Int64 }
-
-const latencyWindow = 32
-
-func (e *latencyEstimate) addSample(latency time.Duration) {
-	mean := e.mean.Load()
-	e.mean.Store(mean + (int64(min(latency, failoverDelay))-mean)/latencyWindow)
+// refusal is the last Overloaded with which a group ended a call.
+type refusal struct {
+	err  *apierror.Error
+	key  keyid.ID
+	time time.Time
 }
 
-func (r *Router) getHedgeDelay(class Class) time.Duration {
-	return min(max(hedgeFactor*time.Duration(r.latencies[class].mean.Load()), minHedgeDelays[class]), failoverDelay)
+type refusalScope struct {
+	group uint16
+	class Class
 }
 
-// Hedges, and retries after Overloaded, are limited to a burst of budgetBurst
-// and then one per callsPerRetry calls.
-const (
-	budgetBurst   = 200
-	callsPerRetry = 20
-)
+// findRefusal returns the group's last refusal of the call's class, and its age, which is huge if there was none.
+func (e *execution[Response]) findRefusal() (last refusal, age time.Duration) {
+	if stored, isStored := e.router.refusals.Load(refusalScope{e.Group, e.Class}); isStored && e.OnlyNode == nil {
+		last = stored.(refusal)
+	}
+	return last, time.Since(last.time)
+}
 
-func (r *Router) takeRetry() bool {
-	return r.budget.TakeRetry(callsPerRetry, budgetBurst*callsPerRetry-1)
+// checkRefusal repeats a refusal until its RetryAfter has passed, which costs the group nothing. A
+// request for another key may pass as a hedge, so that a hot key does not block the others.
+func (e *execution[Response]) checkRefusal() error {
+	last, age := e.findRefusal()
+	if last.err == nil || age >= min(last.err.RetryAfter, DefaultQuorumTimeout) || last.key != e.Key && e.router.Budget.TakeHedge() {
+		return nil
+	}
+	return last.err
 }

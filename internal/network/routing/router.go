@@ -14,7 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/network/retrybudget"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 )
 
 // Protocol is the protocol and the encoding of API requests.
@@ -42,12 +42,16 @@ type Config struct {
 
 // Router is safe for concurrent use.
 type Router struct {
+	// Budget pays for all extra attempts of the client.
+	Budget retry.Budget
+
 	config Config
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	budget      retrybudget.Budget
-	latencies   [classCount]latencyEstimate
+	hedgers     [classCount]retry.Hedger
+	// refusals maps a refusalScope to its refusal.
+	refusals sync.Map
 
 	mutex sync.RWMutex
 	// nodes grows only with the addresses that the operator has signed. The
@@ -63,6 +67,10 @@ type endpoint struct {
 // NewRouter returns a router that connects to each node on first use.
 func NewRouter(config Config) *Router {
 	r := &Router{config: config, nodes: map[endpoint]*Node{}}
+	for class, minDelay := range minHedgeDelays {
+		// A new client's first attempt includes a handshake, and a hedge would add another.
+		r.hedgers[class] = retry.Hedger{Budget: &r.Budget, InitialDelay: retry.MaxHedgeDelay, MinDelay: minDelay}
+	}
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
 	return r
 }

@@ -1,4 +1,3 @@
-// Package admission decides which signing work starts, waits or is refused.
 package admission
 
 import "sync/atomic"

@@ -11,6 +11,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
+// An attempt is late only after queueTimePerLoad for each earlier one that all its
+// signers have yet to answer. Otherwise a batch would hedge its own tail.
+const queueTimePerLoad = 250 * time.Microsecond
+
 // attempt is the coordinator's side of one run of a protocol, with one epoch
 // and one signer set. Its fields belong to the tasks of its coordination.
 type attempt struct {
@@ -18,7 +22,7 @@ type attempt struct {
 	id      uint64
 	request *auth.Request
 	selection
-	// AllowsLaterEpoch makes epoch a lower bound until resolveEpoch.
+	// allowsLaterEpoch makes epoch a lower bound until resolveEpoch.
 	allowsLaterEpoch bool
 	// outputs and outputEpochs are indexed by seat.
 	outputs      [seat.Count][]byte
@@ -33,21 +37,26 @@ type attempt struct {
 	// queueTime is the expected wait behind this coordinator's earlier attempts.
 	queueTime time.Duration
 	// pending holds the signers without a final reply.
-	pending, accepted seat.Set
-	keyRecords        [seat.Count][]byte
-	isStarted         bool
-	hasMissed         bool
+	pending, queued, accepted seat.Set
+	// isExtra means that an earlier attempt was still running at the start of this one.
+	isExtra    bool
+	keyRecords [seat.Count][]byte
+	isStarted  bool
+	hasMissed  bool
 	// isOver is set once the attempt cannot give a signature. Any goroutine may read it.
 	isOver atomic.Bool
-	// seenReplies lets each signer queue one wire.StatusAccepted and one final
-	// reply. It is guarded by Coordinator.mutex.
-	seenReplies [2]seat.Set
+	// seenReplies lets each signer queue one reply of each interim status and one
+	// final reply. It is guarded by Coordinator.mutex.
+	seenReplies [wire.StatusSigned + 1]seat.Set
 }
+
+// isQueued reports whether the attempt waits for admission on all its signers.
+func (a *attempt) isQueued() bool { return a.queued == a.signers && a.accepted == 0 }
 
 // getAge returns the time since the signers should have begun the attempt.
 func (a *attempt) getAge(now time.Time) time.Duration { return now.Sub(a.startTime) - a.queueTime }
 
-// RunTask runs task in turn with the request's other tasks, unless the attempt
+// runTask runs task in turn with the request's other tasks, unless the attempt
 // is over by then. It may be called from any goroutine.
 func (a *attempt) runTask(task func()) {
 	a.parent.runTask(func() {
@@ -65,8 +74,11 @@ func (a *attempt) sendStarts(buildPayload func(signer seat.Index) []byte) {
 	start := wire.Message{
 		Kind: wire.KindStart, Scheme: a.request.KeyID.Scheme, AttemptID: a.id, Epoch: a.epoch,
 		Signers: a.signers, NeedsKey: a.parent.local.PublicKey == nil, AllowsLaterEpoch: a.allowsLaterEpoch, Request: a.request,
+		Demand: a.parent.flow.getDemand(),
 	}
+	deadline := a.parent.getStartDeadline(a.parent.hedger.GetTiming())
 	for signer := range a.signers.All() {
+		start.DeadlineUS = owner.health.convertTime(signer, deadline)
 		if buildPayload != nil {
 			start.Payload = buildPayload(signer)
 		}
@@ -86,19 +98,14 @@ func (a *attempt) excludeSigners(signers seat.Set) {
 	c.runTask(c.advanceRequest)
 }
 
-// excludeOverloadedSigner is excludeSigners for the rest of the request.
-func (a *attempt) excludeOverloadedSigner(signer seat.Index) {
-	a.parent.overloaded = a.parent.overloaded.With(signer)
-	a.parent.owner.health.penalizePeers(seat.NewSet(signer), a.parent.owner.config.Scheduler.Now())
-	a.excludeSigners(seat.NewSet(signer))
-}
-
 // getBlockers returns the signers that may be the cause of a delay. Rounds stall
 // every signer, so isCertain is false once all have accepted.
 func (a *attempt) getBlockers() (blockers seat.Set, isCertain bool) {
 	switch unanswered := a.pending &^ a.accepted; {
 	case !a.isStarted:
 		return a.awaited, true
+	case unanswered&^a.queued != 0:
+		return unanswered &^ a.queued, true
 	case unanswered != 0:
 		return unanswered, true
 	}
@@ -112,7 +119,7 @@ func (a *attempt) endAttempt() {
 	}
 	owner := a.parent.owner
 	owner.health.addLoad(a.pending, -1)
-	for signer := range (a.pending & a.accepted).All() {
+	for signer := range (a.pending & (a.queued | a.accepted)).All() {
 		owner.sendMessage(signer, &wire.Message{Kind: wire.KindCancel, Scheme: a.request.KeyID.Scheme, AttemptID: a.id})
 	}
 }
@@ -171,7 +178,7 @@ func (s *Coordinator) receiveReply(from seat.Index, m *wire.Message) {
 	}
 	isLast := isExpected && a.seenReplies[wire.StatusSigned] == a.signers
 	s.mutex.Unlock()
-	if m.Status == wire.StatusAccepted && (a == nil || a.isOver.Load()) {
+	if m.Status < wire.StatusSigned && (a == nil || a.isOver.Load()) {
 		s.sendMessage(from, &wire.Message{Kind: wire.KindCancel, Scheme: m.Scheme, AttemptID: m.AttemptID})
 	} else if isExpected {
 		c, reply := a.parent, *m

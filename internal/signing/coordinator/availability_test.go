@@ -11,7 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -119,25 +119,8 @@ func TestRefusedRequestCostsFewAttempts(t *testing.T) {
 		}
 		g.RequireRefusal(0, g.NewRequest(keyid.Ed25519, 0), apierror.NoQuorum)
 		attempts := &g.Services[0].Coordinator.Counters.Attempts
-		require.LessOrEqual(t, int(attempts[coordinator.ReasonHedge].Load())+int(attempts[coordinator.ReasonFailover].Load()), 25, "%+v", test)
+		require.LessOrEqual(t, int(attempts[retry.Hedge].Load())+int(attempts[retry.Failover].Load()), 25, "%+v", test)
 	}
-}
-
-func TestHedgesHaveBudgetAndFailoverHasNone(t *testing.T) {
-	g := signingtest.NewGroup(t, 1)
-	g.RequireSignature(0, g.NewRequest(keyid.Ed25519, 0))
-	g.Silent = seat.NewSet(1, 2)
-	var outcomes []*signingtest.Outcome
-	for range 300 {
-		outcomes = append(outcomes, g.StartRequest(0, g.NewRequest(keyid.Ed25519, 0)))
-	}
-	for _, outcome := range outcomes {
-		require.Less(t, g.AwaitSignature(outcome).Latency, 4*coordinator.MinFailoverTimeout)
-	}
-	attempts := &g.Services[0].Coordinator.Counters.Attempts
-	require.Equal(t, coordinator.MaxHedgeBurst, int(attempts[coordinator.ReasonHedge].Load()))
-	require.Positive(t, int(attempts[coordinator.ReasonFailover].Load()))
-	g.RequireIdle()
 }
 
 func TestSlowSignerIsAvoidedAndRecovers(t *testing.T) {
@@ -166,16 +149,6 @@ func TestSlowSignerIsAvoidedAndRecovers(t *testing.T) {
 		used |= g.RequireSignature(0, g.NewRequest(keyid.Ed25519, 0)).Signers
 	}
 	require.True(t, used.Has(3))
-}
-
-func TestFullCoordinatorRefusesAtOnce(t *testing.T) {
-	g := signingtest.NewGroup(t, 1)
-	g.Configure = func(config *signing.Config) { config.MaxRequestCount = 1 }
-	g.RestartMember(0)
-	admitted := g.StartRequest(0, g.NewRequest(keyid.Ed25519, 0))
-	require.Zero(t, g.RequireRefusal(0, g.NewRequest(keyid.Ed25519, 0), apierror.Overloaded).Latency)
-	g.AwaitSignature(admitted)
-	g.RequireSignature(0, g.NewRequest(keyid.Ed25519, 0))
 }
 
 func TestEpochSwitchNeverRefuses(t *testing.T) {
@@ -217,13 +190,13 @@ func TestSignerJustBehindWaitsAndUsesPreparedNonce(t *testing.T) {
 		g.AdvanceTime(time.Second)
 		epoch := g.RefreshShard(scheme, seat.NewSet(0, 1, 2))
 		g.AdvanceTime(signingtest.RoundTripTime)
-		failoverCount := int(g.Services[0].Coordinator.Counters.Attempts[coordinator.ReasonFailover].Load())
+		failoverCount := int(g.Services[0].Coordinator.Counters.Attempts[retry.Failover].Load())
 		outcome := g.StartRequest(0, g.NewRequest(scheme, 0))
 		g.AdvanceTime(2 * signingtest.RoundTripTime)
 		require.False(t, outcome.IsDone)
 		g.InstallEpoch(scheme, epoch, seat.NewSet(3))
 		require.Equal(t, epoch, g.AwaitSignature(outcome).Epoch)
-		require.Equal(t, failoverCount, int(g.Services[0].Coordinator.Counters.Attempts[coordinator.ReasonFailover].Load()))
+		require.Equal(t, failoverCount, int(g.Services[0].Coordinator.Counters.Attempts[retry.Failover].Load()))
 	})
 }
 
@@ -252,7 +225,7 @@ func TestStaleMemberForcedIntoSet(t *testing.T) {
 			outcome := g.StartRequest(0, g.NewRequest(scheme, 0))
 			g.AdvanceTime(500 * time.Millisecond)
 			g.InstallEpoch(scheme, epoch, seat.NewSet(stale))
-			require.Less(t, g.AwaitSignature(outcome).Latency, 500*time.Millisecond+2*coordinator.MinFailoverTimeout)
+			require.Less(t, g.AwaitSignature(outcome).Latency, 500*time.Millisecond+2*retry.MinFailoverTimeout)
 		}
 	})
 }
@@ -309,4 +282,21 @@ func TestLostRepeatedAndReorderedMessages(t *testing.T) {
 			require.Zero(t, int(service.Coordinator.Counters.InvalidSignatures.Load()))
 		}
 	})
+}
+
+func TestWholeWindowLeavesSilentMembers(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	g.RequireSignature(0, g.NewRequest(keyid.Ed25519, 0))
+	g.Silent = seat.NewSet(1, 2)
+	var outcomes []*signingtest.Outcome
+	for range 300 {
+		outcomes = append(outcomes, g.StartRequest(0, g.NewRequest(keyid.Ed25519, 0)))
+	}
+	for _, outcome := range outcomes {
+		require.Less(t, g.AwaitSignature(outcome).Latency, 4*retry.MinFailoverTimeout)
+	}
+	attempts := &g.Services[0].Coordinator.Counters.Attempts
+	require.Positive(t, attempts[retry.Failover].Load())
+	require.LessOrEqual(t, int(attempts[retry.Hedge].Load()+attempts[retry.Failover].Load()), len(outcomes))
+	g.RequireIdle()
 }

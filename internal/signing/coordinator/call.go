@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 )
@@ -18,9 +19,9 @@ type Call struct {
 
 // StartCall begins a request, which the caller must not modify afterwards. The
 // signers authenticate it: by its Signature, or by the connection of a client.
-func (s *Coordinator) StartCall(request *auth.Request) *Call {
+func (s *Coordinator) StartCall(request *auth.Request, timeout time.Duration) *Call {
 	call := &Call{tasks: make(chan func(), 2)}
-	call.cancel = s.startRequest(request, func(result *Result, err error) {
+	call.cancel = s.startRequest(request, timeout, func(result *Result, err error) {
 		call.result, call.err = result, err
 		call.tasks <- nil
 	}, func(task func()) { call.tasks <- task })

@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/ecdsa"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
@@ -170,7 +171,7 @@ func TestClientFindsTheMajoritySideOfAPartition(t *testing.T) {
 		require.Equal(t, majority, g.AwaitECDSA(outcome).Signers)
 		latencies = append(latencies, outcome.Latency)
 	}
-	t.Log(slices.Max(latencies), int(c.Counters.Attempts[coordinator.ReasonHedge].Load()))
+	t.Log(slices.Max(latencies), int(c.Counters.Attempts[retry.Hedge].Load()))
 	require.Less(t, slices.Max(latencies), 150*time.Millisecond)
 
 	g.Intercept = nil

@@ -3,21 +3,18 @@ package coordinator
 import (
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
-	// An attempt is given up, without a budget, after failoverFactor hedge delays.
-	failoverFactor     = 4
-	minFailoverTimeout = 100 * time.Millisecond
-	maxFailoverTimeout = 400 * time.Millisecond
 	// retryInterval separates attempts that repeat a failed member or set. It
 	// doubles with each repetition, up to maxRetryDoublings times.
 	retryInterval     = 20 * time.Millisecond
@@ -39,13 +36,16 @@ var denialCodes = []apierror.Code{
 // coordination is the state of one request on its coordinator. Its mutable
 // fields belong to the tasks of its serializer.
 type coordination struct {
-	owner      *Coordinator
-	serializer scheduler.Serializer
-	id         uint64
-	request    *auth.Request
-	protocol   protocol
-	done       func(*Result, error)
-	startTime  time.Time
+	owner               *Coordinator
+	serializer          scheduler.Serializer
+	id                  uint64
+	request             *auth.Request
+	protocol            protocol
+	done                func(*Result, error)
+	hedger              *retry.Hedger
+	flow                *flow
+	entry               admission.Entry
+	startTime, deadline time.Time
 	// runOnCaller, unless it is nil, runs a task on the goroutine that waits for the result.
 	runOnCaller func(task func())
 
@@ -54,8 +54,8 @@ type coordination struct {
 
 	candidates [seat.Count]candidate
 	denials    [seat.Count]*apierror.Error
-	// overloaded members are not asked again; responsive ones have replied.
-	overloaded, responsive seat.Set
+	// overloaded members are not asked again.
+	overloaded seat.Set
 	// suspects holds the members that a signer has named in an abort.
 	suspects           seat.Set
 	setFailureCounts   [seat.Full + 1]uint8
@@ -63,13 +63,9 @@ type coordination struct {
 	invalidAttempts    []*attempt
 
 	// attempts is in order of creation.
-	attempts     []*attempt
-	timeoutCount int
-	timer        scheduler.Timer
-	isFinished   bool
-	hasSucceeded bool
-	// holdsWindowSlot is false while the request waits in its requestQueue. Any goroutine may set it.
-	holdsWindowSlot atomic.Bool
+	attempts               []*attempt
+	timer                  scheduler.Timer
+	isAdmitted, isFinished bool
 }
 
 func (c *coordination) hasRounds() bool { return wire.HasRounds(c.request.KeyID.Scheme) }
@@ -88,69 +84,93 @@ func (c *coordination) cancelRequest() {
 	})
 }
 
+func (c *coordination) handleDecision(isAdmitted bool) {
+	c.runTask(func() {
+		if c.isAdmitted = isAdmitted; isAdmitted {
+			c.advanceRequest()
+		} else {
+			c.finishRequest(nil, c.buildRefusal())
+		}
+	})
+}
+
+// getStartDeadline returns the time after which a new attempt would finish too late.
+// The bound keeps an outdated estimate from preventing the attempts that would correct it.
+func (c *coordination) getStartDeadline(timing retry.Timing) time.Time {
+	return c.deadline.Add(-min(timing.MeanLatency*3/2, c.deadline.Sub(c.startTime)/2))
+}
+
 // advanceRequest runs at the start, after each failure and on the timer. It
 // starts another attempt if that can help, and sets the timer.
 func (c *coordination) advanceRequest() {
-	now := c.owner.config.Scheduler.Now()
-	remaining := c.owner.limits.requestTimeout - now.Sub(c.startTime)
-	if remaining <= 0 {
-		c.finishRequest(nil, c.buildTimeoutError())
-		return
-	}
-	delay := remaining
-	if c.holdsWindowSlot.Load() {
-		delay = c.startNextAttempt(now)
-	}
-	if c.isFinished {
-		return
+	now, timing := c.owner.config.Scheduler.Now(), c.hedger.GetTiming()
+	delay := c.getStartDeadline(timing).Sub(now)
+	switch {
+	case delay > 0 && c.isAdmitted:
+		delay = min(delay, c.startNextAttempt(now, timing))
+	case delay > 0:
+	case len(c.attempts) > 0 && now.Before(c.deadline):
+		delay = c.deadline.Sub(now)
+	default:
+		c.finishRequest(nil, c.buildRefusal())
 	}
 	if c.timer != nil {
 		c.timer.Stop()
 	}
-	c.timer = c.owner.config.Scheduler.AfterFunc(min(delay, remaining), func() { c.runTask(c.advanceRequest) })
+	if !c.isFinished {
+		c.timer = c.owner.config.Scheduler.AfterFunc(delay, func() { c.runTask(c.advanceRequest) })
+	}
 }
 
 // startNextAttempt returns the time until it must run again.
-func (c *coordination) startNextAttempt(now time.Time) time.Duration {
-	owner := c.owner
-	hedgeDelay := owner.latencies[c.request.KeyID.Scheme].getHedgeDelay(owner.limits.minHedgeDelay)
-	failoverTimeout := min(max(failoverFactor*hedgeDelay, minFailoverTimeout)<<min(c.timeoutCount, 2), maxFailoverTimeout)
+func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time.Duration {
+	owner, pollInterval := c.owner, min(timing.HedgeDelay, retryInterval)
 	var running *attempt
 	for _, a := range c.attempts {
 		if a.isOver.Load() {
 			continue
 		}
-		if age := a.getAge(now); age < hedgeDelay {
-			return hedgeDelay - age
+		if a.isQueued() {
+			return c.deadline.Sub(now)
+		}
+		if age := a.getAge(now); age < timing.HedgeDelay {
+			return timing.HedgeDelay - age
 		}
 		c.recordMiss(a, now)
 		running = a
 	}
-	choice, hasUnresponsiveSigner := c.selectSigners(now)
+	choice := c.selectSigners(now)
+	unresponsive := owner.health.getSilentPeers(now, max(probeInterval, timing.HedgeDelay))
+	isBlocked := choice.signers == 0 || choice.signers&unresponsive != 0
 	switch {
 	case choice.signers == 0 && c.overloaded != 0 && running == nil:
-		c.finishRequest(nil, c.buildOverloadError())
+		c.finishRequest(nil, c.buildRefusal())
+		return 0
+	case isBlocked && owner.config.HasFallback && now.Sub(c.startTime) > c.deadline.Sub(now) && owner.config.Budget.TakeHedge():
+		c.finishRequest(nil, apierror.New(apierror.Unavailable, "seats %v of group %d do not answer this client", unresponsive, c.request.KeyID.Group))
 		return 0
 	case choice.signers == 0,
 		c.setFailureCounts[choice.signers] > 0 && now.Sub(c.lastSetFailureTime) < computeBackoff(int(c.setFailureCounts[choice.signers])),
-		c.isRedundant(choice, now.Add(-failoverTimeout)):
-		return min(hedgeDelay, retryInterval)
+		c.isRedundant(choice, now.Add(-timing.FailoverTimeout)):
+		return pollInterval
 	}
-	reason := ReasonFailover
-	switch {
-	case len(c.attempts) == 0:
-		reason = ReasonFirst
-	case running == nil || c.attempts[len(c.attempts)-1].isOver.Load():
-	case running.getAge(now) >= failoverTimeout:
-		c.timeoutCount++
-	case !hasUnresponsiveSigner && owner.takeHedge():
-		reason = ReasonHedge
-	default:
-		return min(failoverTimeout-running.getAge(now), hedgeDelay, retryInterval)
+	// An attempt that replaces a failed one uses the same credit, so the budget does not pay for it.
+	reason, isAllowed := retry.Failover, true
+	if len(c.attempts) == 0 {
+		reason = retry.First
+	} else if running != nil && !c.attempts[len(c.attempts)-1].isOver.Load() {
+		if isBlocked {
+			return pollInterval
+		}
+		blockers, _ := running.getBlockers()
+		late := retry.LateAttempt{Age: running.getAge(now), IsUnresponsive: blockers&unresponsive != 0, IsCongested: c.flow.queue.IsCongested()}
+		if reason, isAllowed = c.hedger.TakeAttempt(late); !isAllowed {
+			return pollInterval
+		}
 	}
 	owner.Counters.Attempts[reason].Add(1)
-	c.startAttempt(choice, now)
-	return hedgeDelay
+	c.startAttempt(choice, now, running != nil)
+	return timing.HedgeDelay
 }
 
 func (c *coordination) recordMiss(a *attempt, now time.Time) {
@@ -163,6 +183,7 @@ func (c *coordination) recordMiss(a *attempt, now time.Time) {
 	if isCertain {
 		c.owner.health.penalizePeers(blockers, now)
 		c.addCost(blockers, costPerMiss)
+		c.flow.recordMiss(blockers)
 	} else {
 		c.addCost(blockers, costPerSuspicion)
 		for signer := range blockers.All() {
@@ -180,12 +201,12 @@ func (c *coordination) isRedundant(choice selection, startedAfter time.Time) boo
 	})
 }
 
-func (c *coordination) startAttempt(choice selection, now time.Time) {
+func (c *coordination) startAttempt(choice selection, now time.Time, isExtra bool) {
 	owner := c.owner
 	if len(c.attempts) == maxAttemptCount {
 		c.discardAttempts(1)
 	}
-	a := &attempt{parent: c, id: owner.lastID.Add(1), request: c.request, selection: choice, startTime: now, pending: choice.signers}
+	a := &attempt{parent: c, id: owner.lastID.Add(1), request: c.request, selection: choice, startTime: now, pending: choice.signers, isExtra: isExtra}
 	a.allowsLaterEpoch = owner.role.allowsLaterEpoch(c)
 	c.attempts = append(c.attempts, a)
 	a.queueTime = time.Duration(owner.health.addLoad(a.signers, 1)) * queueTimePerLoad
@@ -231,12 +252,25 @@ func (c *coordination) handleReply(a *attempt, from seat.Index, reply *wire.Mess
 	if !a.isStarted {
 		return
 	}
-	c.responsive = c.responsive.With(from)
-	if reply.Status == wire.StatusAccepted {
-		a.accepted = a.accepted.With(from)
+	c.flow.recordGrant(from, int(reply.Credits))
+	wasRunning, wasQueued := !a.isOver.Load(), a.isQueued()
+	switch {
+	case reply.Status == wire.StatusQueued:
+		if a.queued = a.queued.With(from); a.isQueued() {
+			c.owner.recordProgress()
+		}
+		return
+	case reply.Status == wire.StatusAccepted:
+		if a.accepted = a.accepted.With(from); wasRunning && wasQueued {
+			a.startTime = c.owner.config.Scheduler.Now()
+			c.advanceRequest()
+		}
+		return
+	case reply.Status == wire.StatusOverloaded && wasRunning && wasQueued:
+		c.overloaded |= a.signers
+		c.finishRequest(nil, c.buildRefusal())
 		return
 	}
-	wasRunning := !a.isOver.Load()
 	if wasRunning {
 		a.pending = a.pending.Without(from)
 		c.owner.health.addLoad(seat.NewSet(from), -1)

@@ -18,9 +18,16 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/network/retrybudget"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+const (
+	// RequestTimeout is the default, and leaves a refusal time to reach the client within 2 s.
+	RequestTimeout    = 1650 * time.Millisecond
+	initialHedgeDelay = 50 * time.Millisecond
 )
 
 // Config connects a Coordinator to the members of one group. Only Send is required.
@@ -31,10 +38,13 @@ type Config struct {
 	// Scheduler defaults to the system clock.
 	Scheduler scheduler.Scheduler
 	Logger    *slog.Logger
-	// OnResult receives the outcome of every request.
+	// OnResult receives the outcome of every request that a member coordinates.
 	OnResult func(scheme keyid.Scheme, duration time.Duration, err error)
-	// MaxRequestCount bounds the requests in progress. The default depends on the role.
-	MaxRequestCount int
+	// Budget pays for extra attempts. It defaults to a new one.
+	Budget *retry.Budget
+	// HasFallback lets a request for which no 4 members respond end early with Unavailable, at the cost
+	// of a hedge, because the caller can ask a member that may reach them.
+	HasFallback bool
 }
 
 // Result is a signature that the coordinator has verified.
@@ -49,20 +59,9 @@ type Result struct {
 	PublicKey []byte
 }
 
-// Reason says why an attempt was started.
-type Reason uint8
-
-// The reasons for an attempt.
-const (
-	ReasonFirst Reason = iota
-	ReasonHedge
-	ReasonFailover
-	ReasonCount
-)
-
 // Counters are the totals since a Coordinator was created.
 type Counters struct {
-	Attempts [ReasonCount]atomic.Uint64
+	Attempts [retry.ReasonCount]atomic.Uint64
 	// Faults counts provably invalid data by sender.
 	Faults                                         [seat.Count]atomic.Uint64
 	InvalidSignatures, InvalidMessages, NonceWaits atomic.Uint64
@@ -82,7 +81,6 @@ type protocol interface {
 	identifyFaultySigners(invalid, valid *attempt) seat.Set
 	// receiveOffer handles the untrusted payload of a wire.KindOffer, or the trailer of a reply.
 	receiveOffer(from seat.Index, payload []byte) (isValid bool)
-	receiveOfferRefusal(from seat.Index)
 }
 
 // Coordinator obtains signatures from one group. It is safe for concurrent use, and needs no goroutine.
@@ -95,10 +93,9 @@ type Coordinator struct {
 	// ownSeat is empty on a client.
 	ownSeat seat.Set
 	health  healthTracker
-	hedges  retrybudget.Budget
-	// protocols, latencies and queues are indexed by scheme.
+	// protocols and hedgers are indexed by scheme.
 	protocols [keyid.ECDSA + 1]protocol
-	latencies [keyid.ECDSA + 1]latencyEstimator
+	hedgers   [keyid.ECDSA + 1]retry.Hedger
 	isClosed  atomic.Bool
 	// lastID numbers requests and attempts. It starts at random, so that a reply
 	// to an earlier boot matches no attempt.
@@ -107,15 +104,18 @@ type Coordinator struct {
 	// mutex is never held while a message is sent or a task runs.
 	mutex    sync.Mutex
 	requests map[uint64]*coordination
-	queues   [keyid.ECDSA + 1]requestQueue
+	// flows grows only with the credentials that the operator has signed.
+	flows    map[flowID]*flow
 	attempts map[uint64]*attempt
 	// signedEpochs holds, for shards on which this coordinator lags or has no
 	// share, the last epoch that gave a valid signature.
 	signedEpochs map[uint32]uint64
+	// progressTime is when the signers last completed or queued an attempt.
+	progressTime time.Time
 }
 
 func newCoordinator(config Config, role role, limits limits, ownSeat seat.Set) *Coordinator {
-	config.MaxRequestCount = cmp.Or(config.MaxRequestCount, limits.maxRequestCount)
+	config.Budget = cmp.Or(config.Budget, new(retry.Budget))
 	config.Scheduler = cmp.Or[scheduler.Scheduler](config.Scheduler, scheduler.System{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.OnResult == nil {
@@ -123,63 +123,75 @@ func newCoordinator(config Config, role role, limits limits, ownSeat seat.Set) *
 	}
 	s := &Coordinator{
 		config: config, role: role, limits: limits, ownSeat: ownSeat,
-		requests: map[uint64]*coordination{}, attempts: map[uint64]*attempt{}, signedEpochs: map[uint32]uint64{},
+		requests: map[uint64]*coordination{}, attempts: map[uint64]*attempt{}, signedEpochs: map[uint32]uint64{}, flows: map[flowID]*flow{},
 	}
 	s.protocols = [...]protocol{
 		keyid.Ed25519: newFrostProtocol(s, keyid.Ed25519),
 		keyid.BIP340:  newFrostProtocol(s, keyid.BIP340),
 		keyid.ECDSA:   ecdsaProtocol{},
 	}
+	for _, scheme := range keyid.Schemes {
+		s.hedgers[scheme] = retry.Hedger{Budget: config.Budget, InitialDelay: initialHedgeDelay, MinDelay: limits.minHedgeDelay}
+	}
 	s.lastID.Store(wire.GenerateID() >> 1)
 	return s
 }
 
-// StartSign is StartCall with a callback. It calls done exactly once, possibly
+// StartSign is StartCall with RequestTimeout and a callback. It calls done exactly once, possibly
 // before it returns; done must not block. After cancel the error is Unavailable.
 func (s *Coordinator) StartSign(request *auth.Request, done func(*Result, error)) (cancel func()) {
-	return s.startRequest(request, done, nil)
+	return s.startRequest(request, RequestTimeout, done, nil)
 }
 
 // startRequest passes the last step to runOnCaller, unless that is nil.
-func (s *Coordinator) startRequest(request *auth.Request, done func(*Result, error), runOnCaller func(task func())) (cancel func()) {
-	c, err := s.admitRequest(request, done, runOnCaller)
-	if err != nil {
-		s.config.OnResult(request.KeyID.Scheme, 0, err)
-		done(nil, err)
-		return func() {}
-	}
-	c.runTask(c.advanceRequest)
+func (s *Coordinator) startRequest(request *auth.Request, timeout time.Duration, done func(*Result, error), runOnCaller func(task func())) (cancel func()) {
+	now := s.config.Scheduler.Now()
+	c := &coordination{owner: s, id: s.lastID.Add(1), request: request, done: done, runOnCaller: runOnCaller, startTime: now, deadline: now.Add(timeout)}
+	c.runTask(func() {
+		if err := s.addRequest(c); err != nil {
+			c.finishRequest(nil, err)
+			return
+		}
+		c.protocol, c.hedger, c.flow = s.protocols[request.KeyID.Scheme], &s.hedgers[request.KeyID.Scheme], s.getFlow(request)
+		c.entry = admission.Entry{Key: request.KeyID, OnDecision: c.handleDecision}
+		c.flow.queue.AddEntry(&c.entry)
+		c.runTask(func() {
+			if !c.isAdmitted {
+				c.advanceRequest()
+			}
+		})
+	})
 	return c.cancelRequest
 }
 
-func (s *Coordinator) admitRequest(request *auth.Request, done func(*Result, error), runOnCaller func(task func())) (*coordination, error) {
-	if err := request.Validate(); err != nil {
-		return nil, err
+func (s *Coordinator) addRequest(c *coordination) error {
+	if err := cmp.Or(c.request.Validate(), c.request.CheckExpiry(c.startTime)); err != nil {
+		return err
 	}
-	scheme, now := request.KeyID.Scheme, s.config.Scheduler.Now()
-	if request.Operation != auth.Sign {
-		return nil, apierror.New(apierror.InvalidArgument, "the operation is %v, expected %v", request.Operation, auth.Sign)
+	if c.request.Operation != auth.Sign {
+		return apierror.New(apierror.InvalidArgument, "the operation is %v, expected %v", c.request.Operation, auth.Sign)
 	}
-	if err := request.CheckExpiry(now); err != nil {
-		return nil, err
-	}
-	windowSize := s.getWindowSize(scheme)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed.Load() {
-		return nil, apierror.New(apierror.Unavailable, "the coordinator is closed; use another member of the group")
+		return apierror.New(apierror.Unavailable, "the coordinator is closed; use another member of the group")
 	}
-	c := &coordination{
-		owner: s, id: s.lastID.Add(1), request: request, done: done, runOnCaller: runOnCaller, startTime: now,
-		protocol: s.protocols[scheme], signedEpoch: s.signedEpochs[request.KeyID.Shard],
+	s.requests[c.id], c.signedEpoch = c, s.signedEpochs[c.request.KeyID.Shard]
+	return nil
+}
+
+// CheckCapacity returns the refusal of a request whose queue is full. It lets a server refuse
+// before it verifies the credential's signature, so request may be forged.
+func (s *Coordinator) CheckCapacity(request *auth.Request) error {
+	s.mutex.Lock()
+	f := s.flows[flowID{request.CredentialID, request.KeyID.Scheme}]
+	s.mutex.Unlock()
+	if f == nil || !f.queue.IsFull(request.KeyID) {
+		return nil
 	}
-	if len(s.requests) >= s.config.MaxRequestCount || !s.queues[scheme].addRequest(c, windowSize) {
-		return nil, apierror.New(apierror.Overloaded, "the coordinator has %d requests in progress for group %d, its current limit; retry with backoff",
-			len(s.requests), request.KeyID.Group)
-	}
-	s.requests[c.id] = c
-	s.hedges.RecordRequest()
-	return c, nil
+	err := (&coordination{owner: s, request: request, hedger: &s.hedgers[request.KeyID.Scheme]}).buildRefusal()
+	s.config.OnResult(request.KeyID.Scheme, 0, err)
+	return err
 }
 
 // Receive handles an untrusted payload from a member, and takes ownership of it. It does not block.
@@ -199,14 +211,13 @@ func (s *Coordinator) HandleMessage(from seat.Index, m *wire.Message) {
 	s.health.recordMessage(from)
 	switch m.Kind {
 	case wire.KindReply:
+		s.health.recordClock(from, m.TimeUS, s.config.Scheduler.Now())
 		if len(m.Trailer) > 0 {
 			s.receiveOffer(from, m.Scheme, m.Trailer)
 		}
 		s.receiveReply(from, m)
 	case wire.KindOffer:
 		s.receiveOffer(from, m.Scheme, m.Payload)
-	case wire.KindOfferRefusal:
-		s.protocols[m.Scheme].receiveOfferRefusal(from)
 	case wire.KindStallReport:
 		s.health.recordBrokenLinks(from, seat.Set(m.Payload[0]), s.config.Scheduler.Now())
 	}

@@ -32,5 +32,3 @@ func (p ecdsaProtocol) combineOutputs(a *attempt, key *wire.DerivedKey) (*Result
 func (p ecdsaProtocol) identifyFaultySigners(_, _ *attempt) seat.Set { return 0 }
 
 func (p ecdsaProtocol) receiveOffer(seat.Index, []byte) (isValid bool) { return false }
-
-func (p ecdsaProtocol) receiveOfferRefusal(seat.Index) {}

@@ -33,6 +33,9 @@ type peerHealth struct {
 	flaggedUntil   time.Time
 	// load counts this coordinator's attempts that the peer has not answered.
 	load int
+	// clockUS is the peer's clock in its last reply, which arrived at clockTime.
+	clockUS   int64
+	clockTime time.Time
 	// brokenUntil is indexed by the members from which this one has reported no rounds.
 	brokenUntil [seat.Count]time.Time
 }
@@ -54,6 +57,31 @@ func (h *healthTracker) updatePeers(peers seat.Set, update func(*peerHealth)) {
 
 func (h *healthTracker) recordMessage(from seat.Index) {
 	h.updatePeers(seat.NewSet(from), func(p *peerHealth) { p.silentSince = time.Time{} })
+}
+
+func (h *healthTracker) recordClock(from seat.Index, clockUS int64, now time.Time) {
+	h.updatePeers(seat.NewSet(from), func(p *peerHealth) { p.clockUS, p.clockTime = clockUS, now })
+}
+
+// convertTime returns a time on the peer's clock, or 0 if that is unknown, so deadlines need no synchronized
+// clocks. The result is early by the delay of the last reply, which the next reply will need too.
+func (h *healthTracker) convertTime(peer seat.Index, localTime time.Time) (peerTimeUS int64) {
+	h.updatePeers(seat.NewSet(peer), func(p *peerHealth) {
+		if p.clockUS != 0 {
+			peerTimeUS = p.clockUS + localTime.Sub(p.clockTime).Microseconds()
+		}
+	})
+	return peerTimeUS
+}
+
+// getSilentPeers returns the members that have sent nothing for minSilence, in spite of probes.
+func (h *healthTracker) getSilentPeers(now time.Time, minSilence time.Duration) seat.Set {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return seat.Full.Filter(func(peer seat.Index) bool {
+		since := h.peers[peer].silentSince
+		return !since.IsZero() && now.Sub(since) >= minSilence
+	})
 }
 
 func (h *healthTracker) recordSendFailure(to seat.Index, now time.Time) {
@@ -119,10 +147,9 @@ func (h *healthTracker) addLoad(peers seat.Set, delta int) (minLoad int) {
 	return minLoad
 }
 
-// computeCosts returns each member's cost as a signer, the silent members that
-// the caller must probe, and those that have been silent for a probeInterval.
+// computeCosts returns each member's cost as a signer, and the silent members that the caller must probe.
 // A load of up to freeLoad costs nothing.
-func (h *healthTracker) computeCosts(now time.Time, freeLoad int) (costs [seat.Count]int, probed, unresponsive seat.Set) {
+func (h *healthTracker) computeCosts(now time.Time, freeLoad int) (costs [seat.Count]int, probed seat.Set) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index := range seat.Full.All() {
@@ -138,14 +165,11 @@ func (h *healthTracker) computeCosts(now time.Time, freeLoad int) (costs [seat.C
 			continue
 		}
 		costs[index] += costSilent + int(min(now.Sub(p.silentSince), maxSilence).Milliseconds())*costPerSilentMS
-		if now.Sub(p.silentSince) >= probeInterval {
-			unresponsive = unresponsive.With(index)
-		}
 		if now.Sub(p.lastProbeTime) >= probeInterval {
 			p.lastProbeTime, probed = now, probed.With(index)
 		}
 	}
-	return costs, probed, unresponsive
+	return costs, probed
 }
 
 // FlagSigners avoids and reports members that sent provably invalid data.

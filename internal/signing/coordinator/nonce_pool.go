@@ -77,14 +77,6 @@ func (p *noncePool) takeOffer(a *attempt, switchGeneration uint64) (offer nonceO
 	return offer, true, requestCount
 }
 
-func (p *noncePool) takeWaiters() []*attempt {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	waiters := p.waiters
-	p.waiters = nil
-	return waiters
-}
-
 // addBatch returns the waiting attempts that it could serve.
 func (p *noncePool) addBatch(batch *wire.NonceBatch, localGeneration uint64) (served []servedWaiter) {
 	p.mutex.Lock()

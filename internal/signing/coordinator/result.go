@@ -58,7 +58,8 @@ func (c *coordination) completeAttempt(a *attempt) {
 // recordSuccess keeps what later requests can learn from the valid attempt.
 func (c *coordination) recordSuccess(valid *attempt, now time.Time) {
 	owner := c.owner
-	owner.latencies[c.request.KeyID.Scheme].addSample(now.Sub(valid.startTime))
+	c.hedger.RecordSuccess(now.Sub(valid.startTime), valid.isExtra)
+	owner.recordProgress()
 	if !valid.hasMissed {
 		owner.health.recordTimelyOutputs(valid.signers)
 	}
@@ -72,7 +73,7 @@ func (c *coordination) recordSuccess(valid *attempt, now time.Time) {
 	}
 	owner.health.penalizePeers((seat.Full &^ valid.signers).Filter(func(index seat.Index) bool {
 		member := &c.candidates[index]
-		return c.denials[index] != nil || owner.role.selectPenalizedSuspects(c).Has(index) || member.hasEpoch && member.epoch > valid.epoch
+		return c.denials[index] != nil || c.suspects.Has(index) || member.hasEpoch && member.epoch > valid.epoch
 	}), now)
 	// One of the 4 signers that agreed on the key's record is honest.
 	if record := valid.keyRecords[valid.getFirstSigner()]; c.local.PublicKey == nil {
@@ -89,43 +90,41 @@ func (c *coordination) recordSuccess(valid *attempt, now time.Time) {
 	}
 }
 
+func (s *Coordinator) recordProgress() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.progressTime = s.config.Scheduler.Now()
+}
+
 func (c *coordination) finishRequest(result *Result, err error) {
-	owner, scheme := c.owner, c.request.KeyID.Scheme
-	c.isFinished, c.hasSucceeded = true, err == nil
+	owner := c.owner
+	c.isFinished = true
 	if c.timer != nil {
 		c.timer.Stop()
 	}
 	c.discardAttempts(len(c.attempts))
-	now, windowSize := owner.config.Scheduler.Now(), owner.getWindowSize(scheme)
 	owner.mutex.Lock()
 	delete(owner.requests, c.id)
-	started := owner.queues[scheme].removeRequest(c, windowSize, now)
 	owner.mutex.Unlock()
-	owner.config.OnResult(scheme, now.Sub(c.startTime), err)
+	owner.config.OnResult(c.request.KeyID.Scheme, owner.config.Scheduler.Now().Sub(c.startTime), err)
 	c.done(result, err)
-	for _, next := range started {
-		next.runTask(next.advanceRequest)
+	if c.flow != nil {
+		c.flow.queue.RemoveEntry(&c.entry, apierror.GetCode(err) == apierror.Overloaded || apierror.GetCode(err) == apierror.NoQuorum)
 	}
 }
 
-func (c *coordination) buildOverloadError() error {
-	code := apierror.Overloaded
-	if c.overloaded.GetSize() < c.owner.limits.minOverloadedCount {
-		code = apierror.Unavailable
-	}
-	return apierror.New(code, "the signing queues of seats %v in group %d are full; retry with backoff",
-		c.overloaded, c.request.KeyID.Group)
-}
-
-func (c *coordination) buildTimeoutError() error {
-	c.owner.mutex.Lock()
-	isOverloaded := c.owner.queues[c.request.KeyID.Scheme].isOverloaded(c.owner.config.Scheduler.Now())
-	c.owner.mutex.Unlock()
-	if isOverloaded {
-		return apierror.New(apierror.Overloaded, "group %d is saturated, and did not sign within %v; retry with backoff", c.request.KeyID.Group, c.owner.limits.requestTimeout)
-	}
-	if c.overloaded != 0 {
-		return c.buildOverloadError()
+// buildRefusal explains why a request got no signature in time. The group is overloaded if 4
+// members are neither silent nor have declined, and it has recently signed or said so.
+func (c *coordination) buildRefusal() error {
+	owner, group, now := c.owner, c.request.KeyID.Group, c.owner.config.Scheduler.Now()
+	declined := (seat.Full &^ c.overloaded).Filter(func(index seat.Index) bool { return c.candidates[index].exclusionCount > 0 })
+	missing := declined | owner.health.getSilentPeers(now, RequestTimeout/2)
+	owner.mutex.Lock()
+	isWorking := c.overloaded != 0 || now.Sub(owner.progressTime) < RequestTimeout
+	owner.mutex.Unlock()
+	if isWorking && (seat.Full&^missing).GetSize() >= seat.Threshold {
+		return apierror.NewOverloaded(max(c.hedger.GetTiming().MeanLatency, retryInterval),
+			"group %d cannot sign all %v requests of credential %q in time", group, c.request.KeyID.Scheme, c.request.CredentialID)
 	}
 	detail := ""
 	for index, denial := range c.denials {
@@ -133,10 +132,6 @@ func (c *coordination) buildTimeoutError() error {
 			detail = fmt.Sprintf(", and seat %d reported %s", index, denial.Code)
 		}
 	}
-	if c.responsive != 0 || detail != "" {
-		detail = fmt.Sprintf(" (seats %v replied%s)", c.responsive, detail)
-	}
-	return apierror.New(apierror.NoQuorum,
-		"no %d members of group %d gave a valid signature within %v%s; retry, and check `dilmun status`",
-		seat.Threshold, c.request.KeyID.Group, c.owner.limits.requestTimeout, detail)
+	return apierror.New(apierror.NoQuorum, "no %d members of group %d gave a valid signature in time (seats %v are silent or declined%s); retry, and check `dilmun status`",
+		seat.Threshold, group, missing, detail)
 }

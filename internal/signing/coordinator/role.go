@@ -9,32 +9,21 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// ClientRequestTimeout bounds a request that a client coordinates. It leaves the client
-// time to try a member as coordinator within 2 s.
-const ClientRequestTimeout = time.Second
-
 const (
-	// memberRequestTimeout leaves the refusal time to reach the client within 2 s.
-	memberRequestTimeout = 1650 * time.Millisecond
-	minHedgeDelay        = 5 * time.Millisecond
+	minHedgeDelay = 5 * time.Millisecond
 	// minClientHedgeDelay is lower because a client's hedge is not itself hedged by a caller.
-	minClientHedgeDelay   = 2 * time.Millisecond
-	maxMemberRequestCount = 1024
-	// One client may send all of a group's requests, so its limit and its bursts exceed a member's.
-	maxClientRequestCount = 4096
-	minClientPoolSize     = 6
+	minClientHedgeDelay = 2 * time.Millisecond
+	// One client may send all of a group's requests, so its bursts exceed a member's.
+	minClientPoolSize = 6
 	// clientFreeLoad lets a request wait behind 4 others, or about 0.4 ms, on a preferred signer.
 	clientFreeLoad = 4
 )
 
 // limits are the parameters that depend on the role.
 type limits struct {
-	requestTimeout, minHedgeDelay time.Duration
-	maxRequestCount               int
+	minHedgeDelay time.Duration
 	// minPoolSize is the size of a noncePool below which commitments are requested.
 	minPoolSize int
-	// minOverloadedCount signers must report overload before the error is Overloaded.
-	minOverloadedCount int
 	// hasRenewedConnections means that a replaced connection may still deliver offers.
 	hasRenewedConnections bool
 }
@@ -48,8 +37,6 @@ type role interface {
 	// getRotation returns the offset of the order among equal members, and the load
 	// that they take before others are preferred.
 	getRotation(c *coordination, now time.Time) (rotation uint64, freeLoad int)
-	// selectPenalizedSuspects returns the suspects to avoid after the request has succeeded without them.
-	selectPenalizedSuspects(c *coordination) seat.Set
 }
 
 // LocalKey is the public part of what a member knows about a key.
@@ -79,9 +66,7 @@ type memberRole struct {
 
 // NewForMember returns the Coordinator of the member in ownSeat. It needs neither a share nor the key's record.
 func NewForMember(config Config, ownSeat seat.Index, local LocalSigner) *Coordinator {
-	return newCoordinator(config, memberRole{ownSeat, local}, limits{
-		requestTimeout: memberRequestTimeout, minHedgeDelay: minHedgeDelay, maxRequestCount: maxMemberRequestCount, minPoolSize: 1,
-	}, seat.NewSet(ownSeat))
+	return newCoordinator(config, memberRole{ownSeat, local}, limits{minHedgeDelay: minHedgeDelay, minPoolSize: 1}, seat.NewSet(ownSeat))
 }
 
 func (r memberRole) readLocalEpoch(c *coordination) uint64 {
@@ -101,21 +86,16 @@ func (memberRole) getRotation(c *coordination, _ time.Time) (rotation uint64, fr
 	return c.id, 0
 }
 
-func (memberRole) selectPenalizedSuspects(*coordination) seat.Set { return 0 }
-
 type clientRole struct {
 	// rotationOffset is random, so that clients prefer different signers.
 	rotationOffset uint64
 }
 
-// NewForClient returns a Coordinator that learns keys and epochs from the signers.
+// NewForClient returns a Coordinator that learns keys and epochs from the signers, and reports its results to them.
 func NewForClient(config Config) *Coordinator {
-	return newCoordinator(config, clientRole{wire.GenerateID() >> 1}, limits{
-		requestTimeout: ClientRequestTimeout, minHedgeDelay: minClientHedgeDelay, maxRequestCount: maxClientRequestCount,
-		minPoolSize: minClientPoolSize, hasRenewedConnections: true,
-		// Fewer than 4 may all be corrupt, and a member may reach signers that the client cannot.
-		minOverloadedCount: seat.Threshold,
-	}, 0)
+	s := newCoordinator(config, clientRole{wire.GenerateID() >> 1}, limits{minHedgeDelay: minClientHedgeDelay, minPoolSize: minClientPoolSize, hasRenewedConnections: true}, 0)
+	s.config.OnResult = (&reporter{owner: s}).recordResult
+	return s
 }
 
 func (clientRole) readLocalEpoch(c *coordination) uint64 { return c.signedEpoch }
@@ -135,6 +115,3 @@ func (r clientRole) getRotation(c *coordination, now time.Time) (rotation uint64
 	}
 	return r.rotationOffset + uint64(now.Unix()), clientFreeLoad
 }
-
-// A client learns only from aborts which members the others refuse.
-func (clientRole) selectPenalizedSuspects(c *coordination) seat.Set { return c.suspects }

@@ -180,9 +180,3 @@ func (p *frostProtocol) receiveOffer(from seat.Index, payload []byte) (isValid b
 	}
 	return true
 }
-
-func (p *frostProtocol) receiveOfferRefusal(from seat.Index) {
-	for _, waiter := range p.pools[from].takeWaiters() {
-		waiter.runTask(func() { waiter.excludeOverloadedSigner(from) })
-	}
-}

@@ -54,10 +54,10 @@ type selection struct {
 // selectSigners considers the coordinator's own epoch and each that a member has
 // claimed, so a false claim costs an attempt but cannot block the request. Using
 // an older epoch is safe: once a refresh is saved, no 4 members hold that epoch.
-func (c *coordination) selectSigners(now time.Time) (best selection, hasUnresponsiveSigner bool) {
+func (c *coordination) selectSigners(now time.Time) (best selection) {
 	owner := c.owner
 	rotation, freeLoad := owner.role.getRotation(c, now)
-	costs, probed, unresponsive := owner.health.computeCosts(now, freeLoad)
+	costs, probed := owner.health.computeCosts(now, freeLoad)
 	// A disconnected member is probed at every selection, which costs no I/O.
 	// An attempt with it would only waste the other signers' nonces.
 	disconnected := probed.Filter(func(peer seat.Index) bool { return !owner.sendMessage(peer, &wire.Message{Kind: wire.KindProbe}) })
@@ -84,7 +84,7 @@ func (c *coordination) selectSigners(now time.Time) (best selection, hasUnrespon
 			best, bestCost = selection{epoch, signers}, cost
 		}
 	}
-	return best, best.signers&unresponsive != 0
+	return best
 }
 
 func (c *coordination) selectSetForEpoch(epoch uint64, costs [seat.Count]int, unusable seat.Set, now time.Time) (best seat.Set, bestCost int) {

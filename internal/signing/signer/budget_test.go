@@ -47,8 +47,7 @@ func TestCredentialCannotSpendAnotherBudget(t *testing.T) {
 		}
 		other.Connections[0].Receive(start.Encode())
 	}
-	// One signer's claim of overload must leave the SDK its fallback to a member.
-	other.RequireRefusal(keyid.Ed25519, apierror.Unavailable)
+	other.RequireRefusal(keyid.Ed25519, apierror.Overloaded)
 	c.RequireSignature(keyid.Ed25519)
 }
 
@@ -79,6 +78,11 @@ func TestUnauthorizedStartIsNotAudited(t *testing.T) {
 
 func TestFullSignersRefuseAtOnce(t *testing.T) {
 	g := signingtest.NewGroup(t, 1)
+	// A burst fills the nonce pools, because a full signer also drops requests for nonces.
+	for range 20 {
+		g.StartRequest(0, g.NewRequest(keyid.Ed25519, 0))
+	}
+	g.AdvanceTime(time.Second)
 	for index := range seat.NewSet(1, 2, 3).All() {
 		g.Services[index].Signer.ChargeMemory(0, signer.PeerMemoryBudget-admission.MessageOverhead)
 	}

@@ -3,5 +3,5 @@ package signer
 // These constants are exported for the tests that need a whole group.
 const (
 	MaxRememberedSessionCount = maxRememberedSessionCount
-	PeerMemoryBudget          = peerMemoryBudget
+	PeerMemoryBudget          = memoryBudget
 )

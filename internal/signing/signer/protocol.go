@@ -11,6 +11,8 @@ import (
 // exchanges any number of rounds with Session.SendRound, and then calls
 // Session.SendOutput, or declines or aborts.
 //
+// A session that has rounds must begin with one to each other signer, because that admits it there.
+//
 // Calls for one session are serialized; all others are concurrent. No method may
 // block, or hold a mutex while it sends.
 type Protocol interface {

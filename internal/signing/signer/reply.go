@@ -72,9 +72,10 @@ func (s *Session) finishSession(status wire.Status, payload []byte) {
 
 func (s *Session) sendReply(status wire.Status, payload []byte) {
 	s.owner.metrics.replies[status].Inc()
-	s.requester.sendMessage(&wire.Message{
+	s.requester.link.sendMessage(&wire.Message{
 		Kind: wire.KindReply, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Epoch: s.Share.Epoch,
 		Status: status, KeyRecord: s.keyRecord, Payload: payload, Trailer: s.Trailer,
+		Credits: uint16(s.credits), TimeUS: s.owner.Scheduler.Now().UnixMicro(),
 	})
 }
 
@@ -88,8 +89,11 @@ func (s *Session) endSession() {
 	if s.Handler != nil {
 		s.Handler.EraseSecrets()
 	}
+	if s.queue != nil {
+		s.leaveQueue()
+	}
 	if s.Request != nil {
-		s.requester.releaseStart(s, s.startSize)
+		s.requester.releaseMemory(s.startSize)
 	}
 	s.Handler, s.Request, s.start = nil, nil, wire.Message{}
 	s.deliverEarlyRounds()

@@ -11,7 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -94,7 +94,7 @@ func TestRoundsBeforeStartAreBuffered(t *testing.T) {
 	g.AuditRecords = [seat.Count][]signer.AuditRecord{}
 	outcome := g.AwaitOutcome(g.StartRequest(0, g.NewRequest(keyid.ECDSA, 0)))
 	require.NoError(t, outcome.Err)
-	require.Zero(t, int(g.Services[0].Coordinator.Counters.Attempts[coordinator.ReasonHedge].Load()))
+	require.Zero(t, int(g.Services[0].Coordinator.Counters.Attempts[retry.Hedge].Load()))
 	g.RequireIdle()
 	require.Zero(t, *openSessionCount)
 	for signer := range outcome.Signers.All() {

@@ -8,13 +8,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
-	// maxQueueDelay is the age at which a queued start is declined as overloaded.
-	maxQueueDelay = 500 * time.Millisecond
 	// epochWaitTimeout bounds the wait of a signer that is one epoch behind.
 	epochWaitTimeout  = 100 * time.Millisecond
 	epochPollInterval = time.Millisecond
@@ -49,7 +48,7 @@ type Session struct {
 	serializer scheduler.Serializer
 	id         sessionID
 	// requester is nil until the start has arrived.
-	requester requester
+	requester *requester
 
 	// Request, Epoch and Signers are the coordinator's choice. Before
 	// Protocol.StartSession the signer has checked them and set Key and Share.
@@ -69,6 +68,11 @@ type Session struct {
 	startSize   int
 	receiveTime time.Time
 	keyRecord   []byte
+	credits     int
+	// queue is nil unless the session has rounds and its start is verified. isWaiting holds until its admission.
+	queue     *admission.Queue
+	entry     admission.Entry
+	isWaiting bool
 	// earlyRounds arrived before Handler was set.
 	earlyRounds  []bufferedRound
 	roundSenders seat.Set
@@ -76,26 +80,11 @@ type Session struct {
 }
 
 // GetCoordinatorID returns the owner of the offers that the session may use.
-func (s *Session) GetCoordinatorID() CoordinatorID { return s.requester.getID() }
+func (s *Session) GetCoordinatorID() CoordinatorID { return s.requester.id }
 
 // GetAttempt returns the coordinator and its ID of the attempt.
 func (s *Session) GetAttempt() (origin wire.Origin, attemptID uint64) {
 	return s.id.origin, s.id.attemptID
-}
-
-// newStartTask returns the task that begins the session. The caller has charged
-// size bytes to the coordinator.
-func (s *Session) newStartTask(from requester, m *wire.Message, size int) func() {
-	start, receiveTime := *m, s.owner.Scheduler.Now()
-	return func() {
-		if s.isEnded || s.Request != nil || s.owner.isClosed.Load() {
-			from.releaseStart(s, size)
-			return
-		}
-		s.requester, s.start, s.startSize, s.receiveTime = from, start, size, receiveTime
-		s.Request, s.Epoch, s.Signers = start.Request, start.Epoch, start.Signers
-		s.verifyStart()
-	}
 }
 
 // handleControl handles the coordinator's wire.KindCancel or wire.KindStallQuery.
@@ -104,7 +93,7 @@ func (s *Session) handleControl(kind wire.Kind) {
 		s.endSession()
 	} else if s.Handler != nil {
 		missing := s.Signers.Without(s.owner.Seat) &^ s.roundSenders
-		s.requester.sendMessage(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, Payload: []byte{byte(missing)}})
+		s.requester.link.sendMessage(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, Payload: []byte{byte(missing)}})
 	}
 }
 
@@ -121,18 +110,6 @@ func (s *Session) RunTask(task func()) {
 	})
 }
 
-func (s *Session) verifyStart() {
-	if s.owner.Scheduler.Now().Sub(s.receiveTime) > maxQueueDelay {
-		s.DeclineAttempt(wire.StatusOverloaded)
-		return
-	}
-	if err := s.requester.verifyCredential(s.Request); err != nil {
-		s.DenyRequest(err)
-		return
-	}
-	s.startAtEpoch()
-}
-
 // startAtEpoch repeats every check that can change while the signer waits.
 func (s *Session) startAtEpoch() {
 	owner, now := s.owner, s.owner.Scheduler.Now()
@@ -147,7 +124,7 @@ func (s *Session) startAtEpoch() {
 		s.DenyRequest(err)
 		return
 	}
-	if refused := s.requester.findRefusedSigners(s.Signers); refused != 0 {
+	if refused := s.requester.link.findRefusedSigners(s.Signers); refused != 0 {
 		s.AbortAttempt(refused)
 		return
 	}
@@ -233,6 +210,9 @@ func (s *Session) deliverRound(round bufferedRound) {
 	if s.Handler == nil && !s.isEnded {
 		if s.owner.chargeAccount(&s.owner.peers[round.from].earlyRoundBytes, len(round.payload)+earlyRoundOverhead, earlyRoundBudget) {
 			s.earlyRounds = append(s.earlyRounds, round)
+		}
+		if s.isWaiting {
+			s.joinPeers()
 		}
 		return
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -37,6 +36,8 @@ type Config struct {
 	SendEncoded func(to seat.Index, payload []byte) bool
 	// FlagSigners reports members that sent provably invalid data.
 	FlagSigners func(faultySigners seat.Set, cause string)
+	// OnReport receives the unverified results of the requests that a client has coordinated.
+	OnReport func(keyid.Scheme, wire.Outcomes)
 	// Audit is called before the Signer sends its output or denies a request.
 	Audit      func(AuditRecord)
 	Registerer prometheus.Registerer
@@ -51,8 +52,10 @@ type Signer struct {
 
 	metrics *metrics
 	// protocols is indexed by scheme.
-	protocols        [keyid.ECDSA + 1]Protocol
-	peers            [seat.Count]peer
+	protocols [keyid.ECDSA + 1]Protocol
+	peers     [seat.Count]*requester
+	// credits divides the window among the flows of coordinators, and slots among sessionQueues.
+	credits, slots   admission.Ledger
 	activeGeneration atomic.Uint64
 	isClosed         atomic.Bool
 
@@ -60,8 +63,9 @@ type Signer struct {
 	mutex    sync.Mutex
 	sessions map[sessionID]*Session
 	clients  map[CoordinatorID]*Client
-	// credentials grows only with the IDs that the operator has signed.
-	credentials map[string]*credentialAccount
+	// credentials and sessionQueues grow only with the IDs that the operator has signed.
+	sessionQueues map[admission.Flow]*admission.Queue
+	credentials   map[string]*accounts
 	// lastClientID is never reused, so no client can name the offers of another.
 	lastClientID CoordinatorID
 }
@@ -72,25 +76,16 @@ type CoordinatorID uint64
 // IsClient reports whether id names a client connection.
 func (id CoordinatorID) IsClient() bool { return id >= seat.Count }
 
-// requester is the signer's state for the coordinator of a session: a peer or a Client.
-type requester interface {
-	getID() CoordinatorID
-	sendMessage(m *wire.Message)
-	verifyCredential(request *auth.Request) error
-	// findRefusedSigners returns the signers with which this member must not sign.
-	findRefusedSigners(signers seat.Set) seat.Set
-	// releaseStart returns the memory that a start of size bytes was charged.
-	releaseStart(ended *Session, size int)
-}
-
 // New returns a Signer without protocols. The caller must make it the observer of config.Ring.
 func New(config Config) *Signer {
 	s := &Signer{
-		Config: config, metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{},
-		clients: map[CoordinatorID]*Client{}, credentials: map[string]*credentialAccount{}, lastClientID: seat.Count,
+		Config: config, metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{}, sessionQueues: map[admission.Flow]*admission.Queue{},
+		clients: map[CoordinatorID]*Client{}, credentials: map[string]*accounts{}, lastClientID: seat.Count,
 	}
 	for index := range seat.Full.All() {
-		s.peers[index].owner, s.peers[index].seat = s, index
+		s.peers[index] = &requester{
+			accounts: &accounts{}, owner: s, id: CoordinatorID(index), origin: wire.GetMemberOrigin(index), link: peerLink{s, index}, sessions: map[uint64]*Session{},
+		}
 	}
 	return s
 }
@@ -99,7 +94,7 @@ func New(config Config) *Signer {
 func (s *Signer) SendOffer(to CoordinatorID, scheme keyid.Scheme, payload []byte) {
 	offer := &wire.Message{Kind: wire.KindOffer, Scheme: scheme, Payload: payload}
 	if !to.IsClient() {
-		s.peers[to].sendMessage(offer)
+		s.peers[to].link.sendMessage(offer)
 		return
 	}
 	s.mutex.Lock()
@@ -132,11 +127,6 @@ func (s *Signer) openSession(id sessionID, creatorCount *admission.Account) *Ses
 		})
 	}
 	return found
-}
-
-// refuseStart answers a start for which no session begins.
-func (s *Signer) refuseStart(from requester, id sessionID, status wire.Status, payload []byte) {
-	(&Session{owner: s, id: id, requester: from}).sendReply(status, payload)
 }
 
 func (s *Signer) chargeAccount(account *admission.Account, amount, budget int) bool {
@@ -181,4 +171,10 @@ func (s *Signer) Close(drainTasks func()) {
 	}
 	drainTasks()
 	forEachProtocol(s, Protocol.EraseSecrets)
+}
+
+func (s *Signer) restoreStock(scheme keyid.Scheme) {
+	if issuer, isIssuer := s.protocols[scheme].(Issuer); isIssuer && !s.IsClosed() {
+		issuer.RestoreStock()
+	}
 }

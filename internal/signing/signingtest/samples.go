@@ -21,8 +21,8 @@ func ListSampleMessages() []wire.Message {
 		CredentialID: "wallet", Signature: []byte("signature"), OwnerSignature: []byte("owner"),
 	}
 	return []wire.Message{
-		{Kind: wire.KindStart, Scheme: keyid.BIP340, AttemptID: 1, Epoch: 2, Signers: 0b1111, NeedsKey: true, Request: request, Payload: []byte("start")},
-		{Kind: wire.KindReply, Scheme: keyid.Ed25519, AttemptID: 1, Epoch: 2, Status: wire.StatusSigned, KeyRecord: []byte("key"), Payload: []byte("output"), Trailer: []byte("trailer")},
+		{Kind: wire.KindStart, Scheme: keyid.BIP340, AttemptID: 1, Epoch: 2, Signers: 0b1111, NeedsKey: true, Demand: 300, DeadlineUS: 1 << 60, Request: request, Payload: []byte("start")},
+		{Kind: wire.KindReply, Scheme: keyid.Ed25519, AttemptID: 1, Epoch: 2, Status: wire.StatusSigned, Credits: 256, TimeUS: -4, KeyRecord: []byte("key"), Payload: []byte("output"), Trailer: []byte("trailer")},
 		{Kind: wire.KindRound, Scheme: keyid.ECDSA, AttemptID: 1, Origin: 6, Payload: []byte("round")},
 		{Kind: wire.KindRound, Scheme: keyid.ECDSA, AttemptID: 1, Origin: wire.OriginClient, Binding: wire.SessionBinding{1}, Payload: []byte("round")},
 		{Kind: wire.KindStallQuery, Scheme: keyid.ECDSA, AttemptID: 1},
@@ -30,7 +30,7 @@ func ListSampleMessages() []wire.Message {
 		{Kind: wire.KindCancel, Scheme: keyid.ECDSA, AttemptID: 1},
 		{Kind: wire.KindOfferRequest, Scheme: keyid.Ed25519, Payload: []byte{1}},
 		{Kind: wire.KindOffer, Scheme: keyid.Ed25519, Payload: []byte("offer")},
-		{Kind: wire.KindOfferRefusal, Scheme: keyid.BIP340},
+		{Kind: wire.KindReport, Scheme: keyid.BIP340, Payload: wire.AppendFixed(nil, wire.Outcomes{Signed: 1})},
 		{Kind: wire.KindPairwise, Scheme: keyid.ECDSA, Payload: []byte("pairwise")},
 		{Kind: wire.KindProbe},
 		{Kind: wire.KindProbeReply},

@@ -45,5 +45,5 @@ func BuildECDSAStatement(request *auth.Request, key *DerivedKey, signers seat.Se
 // IsPrecomputation reports whether an encoded message belongs to ECDSA's pairwise
 // setups. Those reach 216 kB, so they should not share a connection with the others.
 func IsPrecomputation(payload []byte) bool {
-	return bytes.HasPrefix(payload, []byte{version, byte(KindPairwise), byte(keyid.ECDSA)})
+	return bytes.HasPrefix(payload, []byte{Version, byte(KindPairwise), byte(keyid.ECDSA)})
 }

@@ -6,11 +6,12 @@
 // of auth.Request, as in the log.
 //
 //	header                  | version 1 | kind 1 | scheme 1 |
-//	start                   | attempt 8 | epoch 8 | signers 1 | flags 1 | request * | payload ... |
-//	reply                   | attempt 8 | epoch 8 | status 1 | key record * | payload * | trailer ... |
+//	start                   | attempt 8 | epoch 8 | signers 1 | flags 1 | demand 2 | deadline 8 | request * | payload ... |
+//	reply                   | attempt 8 | epoch 8 | status 1 | credits 2 | time 8 | key record * | payload * | trailer ... |
 //	round                   | attempt 8 | origin 1 | binding 32, if the origin is a client | payload ... |
 //	cancel, stall query     | attempt 8 |
 //	stall report            | missing peers 1 |
+//	report                  | Outcomes |
 //	offer request           | count 1 |
 //	offer, pairwise         | payload ... |
 //
@@ -19,13 +20,16 @@
 package wire
 
 import (
+	"encoding/binary"
+
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-const version = 3
+// Version is the first byte of every message.
+const Version = 3
 
 // MaxPayloadSize bounds every encoded message.
 const MaxPayloadSize = 1 << 20
@@ -50,11 +54,12 @@ const (
 	KindCancel
 	// KindPairwise goes from signer to signer, outside any session.
 	KindPairwise
-	// KindOfferRequest asks a signer for a KindOffer, or else a KindOfferRefusal.
+	// KindOfferRequest asks a signer for a KindOffer.
 	KindOfferRequest
 	// KindOffer gives a coordinator values that it needs before it can start an attempt.
 	KindOffer
-	KindOfferRefusal
+	// KindReport tells a member how the requests that a client coordinated have ended.
+	KindReport
 	// KindProbe asks a silent member for a KindProbeReply.
 	KindProbe
 	KindProbeReply
@@ -66,15 +71,16 @@ const (
 
 // IsForCoordinator reports whether a coordinator handles the kind. A signer handles the others.
 func (k Kind) IsForCoordinator() bool {
-	return k == KindReply || k == KindOffer || k == KindOfferRefusal || k == KindProbeReply || k == KindStallReport
+	return k == KindReply || k == KindOffer || k == KindProbeReply || k == KindStallReport
 }
 
-// Status is a signer's answer. All but StatusAccepted end its session.
+// Status is a signer's answer. StatusSigned and the later ones end its session.
 type Status uint8
 
 const (
-	// StatusAccepted reports that a session with rounds has begun.
-	StatusAccepted Status = iota
+	// StatusQueued reports that a session with rounds waits for admission, and StatusAccepted that it has begun.
+	StatusQueued Status = iota
+	StatusAccepted
 	// StatusSigned carries the signer's output.
 	StatusSigned
 	// StatusDenied carries "code message" of an API error.
@@ -83,7 +89,7 @@ const (
 	StatusAhead
 	StatusBehind
 	// StatusRetry reports a nonce or setup that is spent, unknown or of the wrong
-	// generation. Another attempt with the same signer should succeed.
+	// generation, or a start that arrived after its deadline. Another attempt with the same signer should succeed.
 	StatusRetry
 	// StatusUnavailable reports a member that is not serving or has no share.
 	StatusUnavailable
@@ -95,8 +101,11 @@ const (
 
 // StatusNames holds the metric label of each Status.
 var StatusNames = [StatusCount]string{
-	"accepted", "signed", "denied", "ahead", "behind", "retry", "unavailable", "overloaded", "aborted",
+	"queued", "accepted", "signed", "denied", "ahead", "behind", "retry", "unavailable", "overloaded", "aborted",
 }
+
+// Outcomes counts requests by their result.
+type Outcomes struct{ Signed, Overloaded, NoQuorum uint64 }
 
 // Message is the union of all kinds. Decoded slices alias the input.
 type Message struct {
@@ -113,7 +122,15 @@ type Message struct {
 	// applies only to a protocol without rounds.
 	AllowsLaterEpoch bool
 	Request          *auth.Request
+	// Demand is the number of requests that the flow of Request has on the coordinator.
+	Demand uint16
+	// DeadlineUS, unless it is 0, is the time on the signer's clock after which a session would finish too late.
+	DeadlineUS int64
 
+	// Credits is the number of requests that the flow may keep in flight. It is 0 if the signer has not decided.
+	Credits uint16
+	// TimeUS is the signer's clock, from which the coordinator computes deadlines.
+	TimeUS int64
 	Status Status
 	// KeyRecord is the chain code followed by the compressed public key.
 	KeyRecord []byte
@@ -142,13 +159,15 @@ func (m *Message) Encode() []byte {
 		request = codec.Marshal(m.Request)
 	}
 	size := 48 + len(request) + len(m.Payload) + len(m.KeyRecord) + len(m.Trailer)
-	data := append(make([]byte, 0, size), version, byte(m.Kind), byte(m.Scheme))
+	data := append(make([]byte, 0, size), Version, byte(m.Kind), byte(m.Scheme))
 	switch m.Kind {
 	case KindStart:
 		data = AppendUint64s(data, m.AttemptID, m.Epoch)
-		data = appendField(append(data, byte(m.Signers), m.encodeFlags()), request)
+		data = binary.BigEndian.AppendUint16(append(data, byte(m.Signers), m.encodeFlags()), m.Demand)
+		data = appendField(AppendUint64s(data, uint64(m.DeadlineUS)), request)
 	case KindReply:
 		data = append(AppendUint64s(data, m.AttemptID, m.Epoch), byte(m.Status))
+		data = AppendUint64s(binary.BigEndian.AppendUint16(data, m.Credits), uint64(m.TimeUS))
 		return append(appendField(appendField(data, m.KeyRecord), m.Payload), m.Trailer...)
 	case KindRound:
 		data = append(AppendUint64s(data, m.AttemptID), byte(m.Origin))
@@ -164,7 +183,7 @@ func (m *Message) Encode() []byte {
 // Decode reports whether data is a well-formed message.
 func (m *Message) Decode(data []byte) bool {
 	r := Reader{Data: data}
-	if len(data) > MaxPayloadSize || r.ReadUint8() != version {
+	if len(data) > MaxPayloadSize || r.ReadUint8() != Version {
 		return false
 	}
 	m.Kind, m.Scheme = Kind(r.ReadUint8()), keyid.Scheme(r.ReadUint8())
@@ -174,12 +193,13 @@ func (m *Message) Decode(data []byte) bool {
 		m.Signers = seat.Set(r.ReadUint8())
 		flags := r.ReadUint8()
 		m.NeedsKey, m.AllowsLaterEpoch = flags&flagNeedsKey != 0, flags&flagAllowsLaterEpoch != 0
-		m.Request = new(auth.Request)
+		m.Demand, m.DeadlineUS, m.Request = r.readUint16(), int64(r.ReadUint64()), new(auth.Request)
 		r.requireTrue(codec.Unmarshal(r.readField(), m.Request) == nil && m.Request.Operation == auth.Sign && m.Request.KeyID.Scheme == m.Scheme)
 		m.Payload = r.ReadRest()
 		r.requireTrue(flags == m.encodeFlags() && m.Signers.IsValid() && m.Signers.GetSize() == seat.Threshold)
 	case KindReply:
 		m.AttemptID, m.Epoch, m.Status = r.ReadUint64(), r.ReadUint64(), Status(r.ReadUint8())
+		m.Credits, m.TimeUS = r.readUint16(), int64(r.ReadUint64())
 		m.KeyRecord, m.Payload, m.Trailer = r.readField(), r.readField(), r.ReadRest()
 		r.requireTrue(m.Status < StatusCount)
 	case KindRound:
@@ -196,13 +216,14 @@ func (m *Message) Decode(data []byte) bool {
 		r.requireTrue(len(m.Payload) == 1 && m.Payload[0] >= 1 && m.Payload[0] <= MaxOfferCount)
 	case KindStallReport:
 		m.Payload = r.ReadBytes(1)
-	case KindPairwise, KindOffer:
+	case KindPairwise, KindOffer, KindReport:
 		m.Payload = r.ReadRest()
 	case KindProbe, KindProbeReply:
 		return r.IsComplete()
-	case KindOfferRefusal:
 	default:
 		return false
 	}
 	return r.IsComplete() && m.Scheme.IsValid()
 }
+
+func (r *Reader) readUint16() uint16 { return uint16(r.ReadUint8())<<8 | uint16(r.ReadUint8()) }

@@ -32,7 +32,7 @@ const (
 	// drainTimeout is how long a replaced connection still delivers replies.
 	drainTimeout = 2 * time.Second
 
-	// Dials are at least minDialInterval apart, and back off while they fail.
+	// Dials are at least minDialInterval apart, and back off while they fail: at once, if the budget is spent.
 	minDialInterval = 50 * time.Millisecond
 	maxDialInterval = 500 * time.Millisecond
 	// maxRefusedDialInterval applies to a node that answers, because each refusal costs it a handshake.
@@ -68,8 +68,10 @@ func (l *link) maintainConnection() {
 			interval = minDialInterval
 		case errors.Is(err, errRefused):
 			interval = min(2*interval, maxRefusedDialInterval)
+		case 2*interval < maxDialInterval && l.pool.config.Budget.TakeHedge():
+			interval *= 2
 		default:
-			interval = min(2*interval, maxDialInterval)
+			interval = maxDialInterval
 		}
 		if delay := interval - time.Since(startTime); delay > 0 {
 			_ = wait.Sleep(ctx, delay) // The loop condition checks ctx.

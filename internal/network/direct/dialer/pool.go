@@ -9,11 +9,13 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -25,6 +27,8 @@ type Config struct {
 	Dialer        *net.Dialer
 	CredentialID  string
 	CredentialKey ed25519.PrivateKey
+	// Budget pays for extra attempts and for early dials after a failure.
+	Budget *retry.Budget
 	// GetTopology returns the newest topology without blocking.
 	GetTopology func() *topology.Signed
 	// OnTopologyVersion receives the unverified version that a node reports. It must not block.
@@ -43,8 +47,10 @@ type Pool struct {
 }
 
 type group struct {
-	coordinator *coordinator.Coordinator
-	links       [seat.Count]*link
+	coordinator  *coordinator.Coordinator
+	links        [seat.Count]*link
+	isUsed       atomic.Bool
+	startDialing func()
 }
 
 // NewPool returns a pool without connections. The caller must Close it.
@@ -65,7 +71,7 @@ func (p *Pool) Close() {
 	}
 }
 
-// getGroup starts to connect on first use. The group must be in the topology.
+// getGroup requires a group of the topology.
 func (p *Pool) getGroup(number uint16) *group {
 	p.mutex.RLock()
 	g := p.groups[number]
@@ -77,15 +83,17 @@ func (p *Pool) getGroup(number uint16) *group {
 	defer p.mutex.Unlock()
 	if p.groups[number] == nil {
 		g = &group{}
-		g.coordinator = coordinator.NewForClient(coordinator.Config{Send: g.sendMessage})
+		g.coordinator = coordinator.NewForClient(coordinator.Config{Send: g.sendMessage, Budget: p.config.Budget, HasFallback: true})
 		for index := range seat.Full.All() {
 			g.links[index] = &link{
 				pool: p, coordinator: g.coordinator, node: topology.GetNodeNumber(number, index), seat: index, hasDialed: make(chan struct{}),
 			}
 		}
-		for _, l := range g.links {
-			go l.maintainConnection()
-		}
+		g.startDialing = sync.OnceFunc(func() {
+			for _, l := range g.links {
+				go l.maintainConnection()
+			}
+		})
 		p.groups[number] = g
 	}
 	return p.groups[number]
@@ -100,7 +108,9 @@ func (g *group) sendMessage(to seat.Index, m *wire.Message) bool {
 func (p *Pool) Connect(ctx context.Context) {
 	var links []*link
 	for number := range p.config.GetTopology().Groups {
-		links = append(links, p.getGroup(uint16(number)).links[:]...)
+		g := p.getGroup(uint16(number))
+		g.startDialing()
+		links = append(links, g.links[:]...)
 	}
 	for _, l := range links {
 		select {
@@ -111,34 +121,22 @@ func (p *Pool) Connect(ctx context.Context) {
 	}
 }
 
-// StartSign begins a request that needs no Signature. It returns nil if fewer
-// than 4 members of the key's group are connected.
-func (p *Pool) StartSign(request *auth.Request) *coordinator.Call {
-	if p.ctx.Err() != nil || p.GetConnectedSeats(request.KeyID.Group).GetSize() < seat.Threshold {
-		return nil
+// PrepareSignature reports whether 4 members of a group are connected. The group's second signature
+// starts the dials, because a process that signs once would pay 7 handshakes for nothing.
+func (p *Pool) PrepareSignature(group uint16) (isConnected bool) {
+	if g := p.getGroup(group); g.isUsed.Swap(true) {
+		g.startDialing()
 	}
-	return p.getGroup(request.KeyID.Group).coordinator.StartCall(request)
+	return p.GetConnectedSeats(group).GetSize() >= seat.Threshold
+}
+
+// Sign coordinates a request, which needs no Signature. Its error is Unavailable if a member should coordinate instead.
+func (p *Pool) Sign(ctx context.Context, request *auth.Request, timeout time.Duration) (*coordinator.Result, error) {
+	return p.getGroup(request.KeyID.Group).coordinator.StartCall(request, timeout).Wait(ctx)
 }
 
 // GetConnectedSeats returns the members of a group that have accepted the credential.
 func (p *Pool) GetConnectedSeats(group uint16) seat.Set {
 	links := &p.getGroup(group).links
 	return seat.Full.Filter(func(index seat.Index) bool { return links[index].stream.Load() != nil })
-}
-
-// HoldWrites queues the frames for a group until release is called, so that
-// several requests share one system call per member.
-func (p *Pool) HoldWrites(group uint16) (release func()) {
-	var streams []*transport.Stream
-	for _, l := range p.getGroup(group).links {
-		if stream := l.stream.Load(); stream != nil {
-			stream.HoldWrites()
-			streams = append(streams, stream)
-		}
-	}
-	return func() {
-		for _, stream := range streams {
-			stream.ReleaseWrites()
-		}
-	}
 }

@@ -192,6 +192,7 @@ func (s *Server) admitConnection(stream *transport.Stream) (*serverConnection, e
 	if err != nil {
 		return nil, err
 	}
+	stream.MarkAuthenticated()
 	c := &serverConnection{Stream: stream, credential: credential, renewalTime: time.Now().Add(renewalInterval + rand.N(renewalInterval))}
 	return c, s.addConnection(c)
 }

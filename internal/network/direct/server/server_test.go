@@ -32,8 +32,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
 	"github.com/dilmun-keyvault/dilmun/internal/network/direct/dialer"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
 )
 
@@ -132,9 +134,10 @@ func (g *testGroup) changeTopology(change func(*topology.Topology)) {
 
 func (g *testGroup) connectPool() *dialer.Pool {
 	pool := dialer.NewPool(dialer.Config{
-		Roots: g.roots, CredentialID: testCredentialID, CredentialKey: g.credentialKey, GetTopology: g.topology.Load, OnTopologyVersion: func(int, uint64) {},
+		Budget: new(retry.Budget), Roots: g.roots, CredentialID: testCredentialID, CredentialKey: g.credentialKey, GetTopology: g.topology.Load, OnTopologyVersion: func(int, uint64) {},
 	})
 	g.t.Cleanup(pool.Close)
+	pool.Connect(g.t.Context())
 	require.Eventually(g.t, func() bool {
 		return pool.GetConnectedSeats(0) == seat.Full
 	}, testTimeout, pollInterval)
@@ -148,15 +151,11 @@ func (g *testGroup) signMessage(pool *dialer.Pool, credentialID string) error {
 			Operation: auth.Sign, KeyID: g.key.ID, Message: []byte("message"), RequestID: "r", CredentialID: credentialID,
 			ExpiresAtMS: time.Now().Add(time.Minute).UnixMilli(),
 		}
-		call := pool.StartSign(request)
-		if call == nil {
-			continue
-		}
-		result, err := call.Wait(g.t.Context())
+		result, err := pool.Sign(g.t.Context(), request, coordinator.RequestTimeout)
 		if err == nil && !ed25519.Verify(g.key.PublicKey, request.Message, result.Signature) {
 			return fmt.Errorf("signature %x is invalid", result.Signature)
 		}
-		if code := apierror.GetCode(err); code != apierror.NoQuorum && code != apierror.Overloaded {
+		if code := apierror.GetCode(err); code != apierror.NoQuorum && code != apierror.Overloaded && code != apierror.Unavailable {
 			return err
 		}
 	}

@@ -51,14 +51,6 @@ func (p protocol) StartSession(s *signer.Session, _ []byte) {
 		return
 	}
 	bodyDigest := s.Request.GetBodyDigest()
-	var coordinatedBy seat.Set
-	if member, isMember := origin.GetSeat(); isMember {
-		coordinatedBy = seat.NewSet(member).Without(p.host.Seat)
-	}
-	if p.ShouldShed(bodyDigest[0], coordinatedBy) {
-		s.DeclineAttempt(wire.StatusOverloaded)
-		return
-	}
 	statement := wire.BuildECDSAStatement(s.Request, &s.Key, s.Signers)
 	statement.Context = codec.ComputeDigest("ecdsa-session", p.host.GetTopology().ClusterID,
 		origin, attemptID, s.Epoch, bodyDigest)
@@ -71,7 +63,7 @@ func (p protocol) StartSession(s *signer.Session, _ []byte) {
 	e := &session{session: s, pool: p.Pool, signer: rounds}
 	e.lease = &volepool.Lease{
 		Shard: s.Request.KeyID.Shard, MinGeneration: s.Share.MinGeneration, Peers: s.Signers.Without(p.host.Seat),
-		CoordinatedBy: coordinatedBy, Notify: func() { s.RunTask(e.advanceRounds) },
+		Notify: func() { s.RunTask(e.advanceRounds) },
 	}
 	s.Handler = e
 	p.OpenLease(e.lease)

@@ -230,11 +230,12 @@ func TestClientNoncesAreBounded(t *testing.T) {
 	for range 200 {
 		require.True(t, connection.Receive(request.Encode()))
 	}
+	g.AdvanceTime(0)
 	require.Equal(t, wire.NonceWindow, issuer.CountIssued(firstClientID))
-	require.LessOrEqual(t, int(issuer.GetLastID(firstClientID)), 4096+wire.MaxOfferCount)
 
 	issuer.ExhaustCapacity()
 	g.AdvanceTime(time.Second)
 	require.True(t, connection.Receive(request.Encode()))
+	g.AdvanceTime(0)
 	require.LessOrEqual(t, issuer.CountIssued(firstClientID), noncestore.MinNonceWindow+wire.MaxOfferCount)
 }

@@ -16,8 +16,6 @@ type Lease struct {
 	MinGeneration uint64
 	Peers         seat.Set
 	openTime      time.Time
-	// CoordinatedBy is the peer that coordinates the session. It is empty for a client's session and for this member's.
-	CoordinatedBy seat.Set
 	// Notify is called, without the mutex, after status has changed.
 	Notify func()
 
@@ -82,13 +80,9 @@ func (p *Pool) CloseLease(lease *Lease) {
 	})
 }
 
-// computeDepthLocked returns the number of unused VOLEs to keep for a peer. Beyond one
-// window, sessions are open because of overload, and a stock would only delay their VOLEs.
+// computeDepthLocked returns the number of unused VOLEs to keep for a peer.
 func (p *Pool) computeDepthLocked(peer seat.Index) int {
 	depth := poolDepth
-	if p.listOverloadLeasesLocked(0) != nil {
-		return depth
-	}
 	now := p.host.Scheduler.Now()
 	for _, lease := range p.leases {
 		if lease.Peers.Has(peer) && now.Sub(lease.openTime) >= longSessionAge {

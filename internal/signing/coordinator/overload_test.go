@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
@@ -38,21 +39,25 @@ func sendLoad(c *signingtest.Client, count int, interval time.Duration) (outcome
 	return outcomes
 }
 
-func TestOverloadKeepsTheSignersBusyAndRefusesAtOnce(t *testing.T) {
+func TestOverloadKeepsTheSignersBusyAndRefusesEarly(t *testing.T) {
 	g := signingtest.NewGroup(t, 1)
 	c := g.ConnectClient()
 	// The group's capacity is 7/4 signatures per service time: 1,750 per second.
 	const capacity, durationS = 1750, 2
 	limitSigners(c, time.Millisecond)
 	signatureCount, refusalCount := 0, 0
-	for _, outcome := range sendLoad(c, 2*capacity*durationS, time.Second/(2*capacity)) {
+	for index, outcome := range sendLoad(c, 2*capacity*durationS, time.Second/(2*capacity)) {
 		if g.AwaitOutcome(outcome).Err == nil {
 			signatureCount++
 			continue
 		}
 		refusalCount++
 		require.Equal(t, apierror.Overloaded, apierror.GetCode(outcome.Err))
-		require.Zero(t, outcome.Latency)
+		require.Positive(t, outcome.Err.(*apierror.Error).RetryAfter)
+		// The first second could be a burst. After it, a request waits for at most one window.
+		if index > 3*capacity {
+			require.Less(t, outcome.Latency, 500*time.Millisecond)
+		}
 	}
 	require.GreaterOrEqual(t, signatureCount, capacity*durationS*9/10)
 	require.Positive(t, refusalCount)
@@ -60,7 +65,6 @@ func TestOverloadKeepsTheSignersBusyAndRefusesAtOnce(t *testing.T) {
 		require.Less(t, g.AwaitSignature(outcome).Latency, 20*time.Millisecond)
 	}
 	c.RequireIdle()
-	require.Zero(t, c.CountQueuedRequests(keyid.Ed25519))
 }
 
 func TestBurstWaitsWithoutRefusalOrHedge(t *testing.T) {
@@ -68,10 +72,10 @@ func TestBurstWaitsWithoutRefusalOrHedge(t *testing.T) {
 	c := g.ConnectClient()
 	c.RequireSignature(keyid.Ed25519)
 	limitSigners(c, coordinator.QueueTimePerLoad/2)
-	for _, outcome := range sendLoad(c, 3*admission.SchnorrWindowSize, 0) {
+	for _, outcome := range sendLoad(c, 3*admission.GetMaxCredits(keyid.Ed25519), 0) {
 		g.AwaitSignature(outcome)
 	}
-	require.Zero(t, int(c.Counters.Attempts[coordinator.ReasonHedge].Load()))
+	require.Zero(t, int(c.Counters.Attempts[retry.Hedge].Load()))
 }
 
 func TestQueueWithoutQuorumReportsNoQuorum(t *testing.T) {
@@ -81,5 +85,4 @@ func TestQueueWithoutQuorumReportsNoQuorum(t *testing.T) {
 	for _, outcome := range sendLoad(c, 1200, 2*time.Millisecond) {
 		require.Equal(t, apierror.NoQuorum, apierror.GetCode(g.AwaitOutcome(outcome).Err))
 	}
-	require.Zero(t, c.CountQueuedRequests(keyid.Ed25519))
 }

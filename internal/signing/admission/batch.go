@@ -1,0 +1,39 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+)
+
+// RunBatch calls run, concurrently, for each request that is not nil. Per group it keeps no more in flight than an
+// idle group grants, so no request spends its timeout behind the others. Once a group is overloaded
+// or has no quorum, its remaining requests get that error as refusal, and must not be sent.
+func RunBatch(requests []*auth.Request, run func(index int, refusal error) error) {
+	indexesByGroup, credits := map[uint16][]int{}, windowCost
+	for index, request := range requests {
+		if request != nil {
+			indexesByGroup[request.KeyID.Group] = append(indexesByGroup[request.KeyID.Group], index)
+			credits = min(credits, GetMaxCredits(request.KeyID.Scheme))
+		}
+	}
+	var workers sync.WaitGroup
+	for _, indexes := range indexesByGroup {
+		var startedCount atomic.Int64
+		var sharedRefusal atomic.Pointer[error]
+		sharedRefusal.Store(new(error))
+		for range min(credits, len(indexes)) {
+			workers.Go(func() {
+				for next := startedCount.Add(1) - 1; next < int64(len(indexes)); next = startedCount.Add(1) - 1 {
+					err := run(indexes[next], *sharedRefusal.Load())
+					if code := apierror.GetCode(err); code == apierror.Overloaded || code == apierror.NoQuorum {
+						sharedRefusal.Store(&err)
+					}
+				}
+			})
+		}
+	}
+	workers.Wait()
+}

@@ -1,0 +1,145 @@
+package admission
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+)
+
+// burstFactor windows of requests may wait, which a slow group signs in about the timeout of a request.
+const burstFactor = 8
+
+// Entry is one request in a Queue.
+type Entry struct {
+	Key keyid.ID
+	// OnDecision is called at most once, without a mutex, when the request may start or is refused.
+	OnDecision func(isAdmitted bool)
+
+	// rank grows with the logarithm of the entries that Key had when this one arrived.
+	rank      int
+	isRunning bool
+}
+
+// Queue runs as many requests as it has credits. Of those that wait it starts first the
+// ones whose key has the fewest others, so that a hot key starves no other. Among equals it starts
+// the newest, so that the backlog of a fault or a surge delays no later request. It is safe for concurrent use.
+type Queue struct {
+	// IsBounded limits the waiting requests to burstFactor times the credits, and from a refusal until
+	// the queue is empty to the credits. So a burst waits, but lasting overload is refused at once.
+	IsBounded bool
+
+	mutex                   sync.Mutex
+	credits, runningCount   int
+	isShedding, isSuspended bool
+	// waiting is in order of priority, with the next entry to start at the end.
+	waiting   []*Entry
+	keyCounts map[keyid.ID]int
+}
+
+// GetLoad returns the numbers of running and of waiting requests.
+func (q *Queue) GetLoad() (runningCount, waitingCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.runningCount, len(q.waiting)
+}
+
+// IsCongested reports whether the running requests use all credits.
+func (q *Queue) IsCongested() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.runningCount >= q.credits
+}
+
+// IsFull reports whether a request for key could wait only in place of one with at least its priority.
+func (q *Queue) IsFull(key keyid.ID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.waiting) >= q.getCapacity() && q.getRank(key) >= q.waiting[0].rank
+}
+
+func (q *Queue) getRank(key keyid.ID) int { return bits.Len(uint(q.keyCounts[key])) }
+
+func (q *Queue) getCapacity() int {
+	switch {
+	case !q.IsBounded:
+		return math.MaxInt
+	case q.isShedding:
+		return q.credits
+	}
+	return burstFactor * q.credits
+}
+
+// SetCredits sets the positive number of requests that may run. A suspended queue starts one only if none runs.
+func (q *Queue) SetCredits(credits int, isSuspended bool) {
+	q.updateState(func() { q.credits, q.isSuspended = credits, isSuspended })
+}
+
+// AddEntry queues a request. The caller must remove it when it ends, even if it was refused.
+func (q *Queue) AddEntry(e *Entry) {
+	q.updateState(func() {
+		if q.keyCounts == nil {
+			q.keyCounts = map[keyid.ID]int{}
+		}
+		e.rank = q.getRank(e.Key)
+		q.keyCounts[e.Key]++
+		index := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].rank < e.rank })
+		q.waiting = slices.Insert(q.waiting, index, e)
+	})
+}
+
+// ForceEntry counts a waiting request as running, without a credit and without a decision.
+func (q *Queue) ForceEntry(e *Entry) {
+	q.updateState(func() {
+		if q.removeWaiting(e) {
+			e.isRunning, q.runningCount = true, q.runningCount+1
+		}
+	})
+}
+
+// RemoveEntry ends a request. hasExpired means that its deadline has passed.
+func (q *Queue) RemoveEntry(e *Entry, hasExpired bool) {
+	q.updateState(func() {
+		if q.keyCounts[e.Key]--; q.keyCounts[e.Key] == 0 {
+			delete(q.keyCounts, e.Key)
+		}
+		if e.isRunning {
+			q.runningCount--
+		} else if q.removeWaiting(e) && hasExpired {
+			q.isShedding = true
+		}
+	})
+}
+
+func (q *Queue) removeWaiting(e *Entry) (wasWaiting bool) {
+	index := slices.Index(q.waiting, e)
+	if index >= 0 {
+		q.waiting = slices.Delete(q.waiting, index, index+1)
+	}
+	return index >= 0
+}
+
+// updateState runs change under the mutex, and then makes the decisions that have become due.
+func (q *Queue) updateState(change func()) {
+	q.mutex.Lock()
+	change()
+	admitted := make([]*Entry, 0, 1)
+	for last := len(q.waiting) - 1; last >= 0 && q.runningCount < q.credits && (!q.isSuspended || q.runningCount == 0); last-- {
+		q.waiting[last].isRunning, q.runningCount = true, q.runningCount+1
+		admitted = append(admitted, q.waiting[last])
+		q.waiting = slices.Delete(q.waiting, last, last+1)
+	}
+	q.isShedding = len(q.waiting) > 0 && (q.isShedding || len(q.waiting) > q.getCapacity())
+	refused := slices.Clone(q.waiting[:max(len(q.waiting)-q.getCapacity(), 0)])
+	q.waiting = slices.Delete(q.waiting, 0, len(refused))
+	q.mutex.Unlock()
+	for _, e := range admitted {
+		e.OnDecision(true)
+	}
+	for _, e := range refused {
+		e.OnDecision(false)
+	}
+}

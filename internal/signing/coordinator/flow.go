@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+)
+
+type flowID struct {
+	credentialID string
+	scheme       keyid.Scheme
+}
+
+// flow holds the requests of one credential and scheme, and the credits that the signers have granted them.
+type flow struct {
+	queue admission.Queue
+
+	mutex  sync.Mutex
+	grants [seat.Count]int
+	// late holds the signers that have missed an attempt and not replied since. With 4 of them the
+	// queue is suspended, so that a coordinator stops at once when its whole group falls behind.
+	late seat.Set
+}
+
+func (s *Coordinator) getFlow(request *auth.Request) *flow {
+	id := flowID{request.CredentialID, request.KeyID.Scheme}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.flows[id] == nil {
+		f := &flow{queue: admission.Queue{IsBounded: true}}
+		for signer := range f.grants {
+			f.grants[signer] = admission.GetMaxCredits(id.scheme)
+		}
+		f.queue.SetCredits(f.grants[0], false)
+		s.flows[id] = f
+	}
+	return s.flows[id]
+}
+
+func (f *flow) recordGrant(signer seat.Index, credits int) {
+	f.updateCredits(func() { f.grants[signer], f.late = cmp.Or(credits, f.grants[signer]), f.late.Without(signer) })
+}
+
+func (f *flow) recordMiss(late seat.Set) { f.updateCredits(func() { f.late |= late }) }
+
+func (f *flow) updateCredits(change func()) {
+	f.mutex.Lock()
+	change()
+	// 3 corrupt or stopped signers can neither raise the fourth highest grant nor lower it.
+	grants, isSuspended := f.grants, f.late.GetSize() >= seat.Threshold
+	f.mutex.Unlock()
+	slices.Sort(grants[:])
+	f.queue.SetCredits(grants[seat.Count-seat.Threshold], isSuspended)
+}
+
+func (f *flow) getDemand() uint16 {
+	runningCount, waitingCount := f.queue.GetLoad()
+	return uint16(runningCount + waitingCount)
+}

@@ -1,0 +1,99 @@
+package signer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// maxQueueTime leaves a queued session half of its lifetime.
+const maxQueueTime = sessionTimeout / 2
+
+// verifyStart grants the session's flow its credits, and starts or queues the session.
+func (s *Session) verifyStart() {
+	owner, from, now := s.owner, s.requester, s.owner.Scheduler.Now()
+	queueTime := maxQueueTime
+	if s.start.DeadlineUS != 0 {
+		queueTime = min(queueTime, time.UnixMicro(s.start.DeadlineUS).Sub(now))
+	}
+	if queueTime < 0 {
+		s.DeclineAttempt(wire.StatusRetry)
+		return
+	}
+	if err := from.link.verifyCredential(s.Request); err != nil {
+		s.DenyRequest(err)
+		return
+	}
+	s.credits = owner.credits.GrantCredits(s.getFlow(uint64(from.id)), int(s.start.Demand), now)
+	if !wire.HasRounds(s.id.scheme) {
+		s.startAtEpoch()
+		return
+	}
+	from.mutex.Lock()
+	from.sessions[s.id.attemptID] = s
+	from.mutex.Unlock()
+	// Each member has its own queues, so that a corrupt one cannot fill those of another coordinator.
+	flow := s.getFlow(uint64(s.id.origin))
+	owner.mutex.Lock()
+	if owner.sessionQueues[flow] == nil {
+		owner.sessionQueues[flow] = &admission.Queue{}
+	}
+	s.queue = owner.sessionQueues[flow]
+	owner.mutex.Unlock()
+	s.isWaiting, s.entry = true, admission.Entry{Key: s.Request.KeyID, OnDecision: s.handleDecision}
+	s.updateSlots(1)
+	s.queue.AddEntry(&s.entry)
+	s.joinPeers()
+	s.RunTask(func() {
+		if s.isWaiting {
+			s.credits = 1
+			s.sendReply(wire.StatusQueued, nil)
+			owner.Scheduler.AfterFunc(queueTime, func() { s.handleDecision(false) })
+		}
+	})
+}
+
+func (s *Session) getFlow(coordinator uint64) admission.Flow {
+	return admission.Flow{Coordinator: coordinator, CredentialID: s.Request.CredentialID, Scheme: s.id.scheme}
+}
+
+// updateSlots sets the number of sessions that the queue may run, with addedCount more in it.
+func (s *Session) updateSlots(addedCount int) {
+	runningCount, waitingCount := s.queue.GetLoad()
+	s.queue.SetCredits(s.owner.slots.GrantCredits(s.getFlow(uint64(s.id.origin)), runningCount+waitingCount+addedCount, s.owner.Scheduler.Now()), false)
+}
+
+func (s *Session) handleDecision(isAdmitted bool) {
+	s.RunTask(func() {
+		switch {
+		case !s.isWaiting:
+		case isAdmitted:
+			s.isWaiting = false
+			s.startAtEpoch()
+		default:
+			s.DeclineAttempt(wire.StatusOverloaded)
+		}
+	})
+}
+
+// joinPeers starts a waiting session that another of its signers has admitted. If all 4 had to admit
+// it, they would hold their slots for each other, and waste the work of any that started alone.
+func (s *Session) joinPeers() {
+	if slices.ContainsFunc(s.earlyRounds, func(round bufferedRound) bool { return s.Signers.Has(round.from) }) {
+		s.queue.ForceEntry(&s.entry)
+		s.isWaiting = false
+		s.startAtEpoch()
+	}
+}
+
+// leaveQueue undoes verifyStart.
+func (s *Session) leaveQueue() {
+	s.requester.mutex.Lock()
+	delete(s.requester.sessions, s.id.attemptID)
+	s.requester.mutex.Unlock()
+	s.isWaiting = false
+	s.updateSlots(-1)
+	s.queue.RemoveEntry(&s.entry, false)
+}

@@ -1,0 +1,116 @@
+package signer
+
+import (
+	"sync"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// memoryBudget bounds the bytes of the queued or buffered messages of one member, or of all connections of one credential.
+const memoryBudget = 32 << 20
+
+// accounts hold what one member or credential uses, so that it cannot use up what belongs to another.
+type accounts struct {
+	// Rounds that precede their start have accounts of their own, because a coordinator can make an honest signer send them.
+	chargedBytes, earlyRoundBytes          admission.Account
+	startedSessionCount, earlySessionCount admission.Account
+}
+
+// requester is the signer's state for one coordinator, which is not trusted: a member or a Client.
+type requester struct {
+	*accounts
+	owner  *Signer
+	id     CoordinatorID
+	origin wire.Origin
+	link   link
+
+	mutex sync.Mutex
+	// sessions holds the open sessions that have rounds, by attempt ID.
+	sessions map[uint64]*Session
+}
+
+// link is the behavior in which a member and a client differ as coordinators.
+type link interface {
+	sendMessage(m *wire.Message)
+	// runStart runs the first task of a session.
+	runStart(target *Session, task func())
+	verifyCredential(request *auth.Request) error
+	// findRefusedSigners returns the signers with which this member must not sign.
+	findRefusedSigners(signers seat.Set) seat.Set
+}
+
+// handleMessage reports whether a coordinator may send m, which had size bytes.
+func (r *requester) handleMessage(m *wire.Message, size int) (isValid bool) {
+	protocol := r.owner.protocols[m.Scheme]
+	issuer, isIssuer := protocol.(Issuer)
+	switch {
+	case m.Kind == wire.KindProbe:
+		r.link.sendMessage(&wire.Message{Kind: wire.KindProbeReply})
+	case protocol == nil:
+		return false
+	case m.Kind == wire.KindStart && m.Signers.Has(r.owner.Seat):
+		r.receiveStart(m, size)
+	case m.Kind == wire.KindCancel, m.Kind == wire.KindStallQuery:
+		r.mutex.Lock()
+		target, kind := r.sessions[m.AttemptID], m.Kind
+		r.mutex.Unlock()
+		if target != nil {
+			r.submitTask(&target.serializer, 0, func() { target.handleControl(kind) })
+		}
+	case m.Kind == wire.KindOfferRequest && isIssuer:
+		count := int(m.Payload[0])
+		r.submitTask(new(scheduler.Serializer), 0, func() { issuer.SendOffers(r.id, count) })
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *requester) receiveStart(m *wire.Message, size int) {
+	id := sessionID{origin: r.origin, scheme: m.Scheme, attemptID: m.AttemptID}
+	if r.origin == wire.OriginClient && wire.HasRounds(m.Scheme) {
+		id.binding = m.ComputeBinding()
+	}
+	target := r.owner.openSession(id, &r.startedSessionCount)
+	if target == nil || !r.chargeMemory(size) {
+		r.refuseStart(m, wire.StatusOverloaded, nil)
+		return
+	}
+	start, receiveTime := *m, r.owner.Scheduler.Now()
+	r.link.runStart(target, func() {
+		if target.isEnded || target.Request != nil || r.owner.IsClosed() {
+			r.releaseMemory(size)
+			return
+		}
+		target.requester, target.start, target.startSize, target.receiveTime = r, start, size, receiveTime
+		target.Request, target.Epoch, target.Signers = start.Request, start.Epoch, start.Signers
+		target.verifyStart()
+	})
+}
+
+// refuseStart answers a start for which no session begins.
+func (r *requester) refuseStart(start *wire.Message, status wire.Status, payload []byte) {
+	(&Session{owner: r.owner, id: sessionID{scheme: start.Scheme, attemptID: start.AttemptID}, requester: r}).sendReply(status, payload)
+}
+
+// submitTask runs task on a worker, unless the message of size bytes that caused it exceeds the memory budget.
+func (r *requester) submitTask(serializer *scheduler.Serializer, size int, task func()) {
+	if r.chargeMemory(size) {
+		serializer.SubmitTask(r.owner.Scheduler, func() {
+			defer r.releaseMemory(size)
+			if !r.owner.IsClosed() {
+				task()
+			}
+		})
+	}
+}
+
+func (r *requester) chargeMemory(size int) bool {
+	return r.owner.chargeAccount(&r.chargedBytes, size+admission.MessageOverhead, memoryBudget)
+}
+
+func (r *requester) releaseMemory(size int) { r.chargedBytes.Release(size + admission.MessageOverhead) }
