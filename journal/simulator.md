@@ -93,3 +93,7 @@ The least deletion delay is 5 minutes, far beyond a run. One seed in 10 schedule
 just before it is due. `rareMarks` showed when a later change of the product had silently moved that time.
 
 The simulator had its own copy of the node's rules for ticks, flushes and reopening. Both now run `eventloop`.
+
+Seed 4311 at 3926461 did not converge. Three members were restored from before a change of their member keys, and 3 others had
+expired, so these 6 accepted each other and none asked for an order. The one current member raised `member_expired`, but its remedy
+named no node. A member without a quorum now names a reachable member to readmit.

@@ -102,6 +102,10 @@ func (m *Member) listNodes(seats seat.Set) []int {
 	return nodes
 }
 
+func formatExpiryRemedy(node int) string {
+	return fmt.Sprintf("run `dilmun node readmit %d` if the machine stayed in safe custody, otherwise run `dilmun node replace %[1]d`", node)
+}
+
 // explainState says what this member waits for, and what the operator can do.
 func (m *Member) explainState(state State) (waitingFor, remedy string) {
 	node, unreachable := topology.GetNodeNumber(m.config.Group, m.config.Seat), m.listNodes(m.getPeerSet()&^m.getReachablePeers())
@@ -114,8 +118,7 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 	case m.getOrders(m.config.Seat).Lost:
 		return "an operator order: the node was declared lost", replace + fmt.Sprintf(", or `dilmun node readmit %d` if the machine stayed in safe custody", node)
 	case state == StateExpired:
-		return "an operator order: the node was absent for longer than the limit",
-			fmt.Sprintf("run `dilmun node readmit %d` if the machine stayed in safe custody, otherwise %s", node, replace)
+		return "an operator order: the node was absent for longer than the limit", formatExpiryRemedy(node)
 	case state == StateFrozen:
 		return "an operator order: the group no longer accepts this node's member key", replace
 	case state == StateRejoining && reachableIntact != 0 && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.hasKey(m.peers[i].ReceiverKey) }) == 0:
@@ -130,6 +133,10 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 	case !m.log.IsVoting():
 		return m.explainRestartCheck()
 	case !m.hasQuorum():
+		// An expired member that 3 equally outdated peers accept does not ask for the order itself.
+		for expired := range m.getReachablePeers().Filter(func(i seat.Index) bool { return m.getExclusion(i) == StateExpired }).All() {
+			startPeers = formatExpiryRemedy(topology.GetNodeNumber(m.config.Group, expired))
+		}
 		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers
 	case !m.IsProven():
 		return "the certification of the log's last entries", ""

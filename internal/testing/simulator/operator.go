@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"strings"
 	"time"
 
@@ -86,7 +87,11 @@ func (r *run) superviseSeat(index seat.Index) {
 	case record.isLost && !orders.Lost && r.drawChance(0.2):
 		r.issueOrder("declare-lost", index, r.DeclareLost)
 	case asksFor("readmit") && status.TopologyVersion == r.Topology.Version:
-		r.issueOrder("readmit", index, r.ReadmitSeat)
+		// A member without a quorum may ask for the readmission of another.
+		var expired seat.Index
+		_, err := fmt.Sscanf(record.remedy, "run `dilmun node readmit %d`", &expired)
+		r.requireNoError(err)
+		r.issueOrder("readmit", index, func(seat.Index) { r.ReadmitSeat(expired) })
 	case r.now-record.remedySince > orderDelay && strings.Contains(record.remedy, "declare-intact") && !record.isDegraded && orders.IntactBootID != status.BootID:
 		r.issueOrder("declare-intact", index, r.DeclareIntact)
 	case record.isDegraded && r.isHealed(index, &status):

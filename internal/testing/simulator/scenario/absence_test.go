@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
@@ -97,4 +99,24 @@ func TestExpiredMemberCannotClaimALaterIndex(t *testing.T) {
 	})
 	c.WaitUntil(recoveryTimeout, "a proof", func() bool { return announced.LogProof.Index != 0 })
 	c.requireRefusal(expired, leader)
+}
+
+// The expired members and the restored ones accept each other, so none of them shows that it is refused.
+func TestOnlyCurrentMemberNamesTheMembersToReadmit(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	leader, followers := c.GetLeader(), c.listFollowers()
+	expired, restored := followers[:3], followers[3:]
+	killNodes(expired...)
+	var snapshots []*memfs.FS
+	for _, node := range restored {
+		snapshots = append(snapshots, node.Disk.Clone())
+	}
+	leader.RefreshKey(c.keyID)
+	c.AdvanceTime(maxAbsence + 5*time.Second)
+	for i, node := range restored {
+		node.RestoreBlocks(snapshots[i])
+	}
+	startNodes(followers...)
+	c.AdvanceTime(5 * time.Second)
+	require.Contains(t, leader.GetStatus().Remedy, fmt.Sprintf("run `dilmun node readmit %d`", expired[2].Seat))
 }
