@@ -2,7 +2,7 @@ import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { DilmunError, type ErrorCode, decodeError, getErrorCode } from "./errors.js";
 import { type NodeConnection, PROBE_INTERVAL_MS } from "./node.js";
-import { type CallClass, FAILOVER_DELAY_MS } from "./pacing.js";
+import { FAILOVER_DELAY_MS, type Hedger, type Scope } from "./pacing.js";
 import type { Router } from "./router.js";
 import { SEAT_COUNT, THRESHOLD } from "./topology.js";
 
@@ -16,10 +16,17 @@ const MAX_OVERLOADED_COUNT = 3;
 const MAX_RESPONSE_COUNT = 5 * SEAT_COUNT;
 const QUORUM_REMEDY = "run 'dilmun status' and bring at least 4 members back";
 
+/** The reason with which a call cancels its remaining attempts. One instance saves a stack trace per call. */
+const CALL_ENDED = new Error("the call has ended");
+
+/** The options of a Connect call that cancel an attempt with its call, and tell the member the remaining time. */
+export interface AttemptOptions {
+  signal: AbortSignal;
+  headers: Record<string, string>;
+}
+
 /** One idempotent request to a group. */
-export interface Call<Response> {
-  group: number;
-  callClass: CallClass;
+export interface Call<Response> extends Scope {
   signal?: AbortSignal;
   /** Ends a write as soon as 4 members have failed, because the caller can use another group. */
   hasAlternative?: boolean;
@@ -29,7 +36,7 @@ export interface Call<Response> {
    */
   isSheddable?: boolean;
   /** Makes one attempt, and verifies its response. */
-  send(node: NodeConnection, signal: AbortSignal): Promise<Response>;
+  send(node: NodeConnection, options: AttemptOptions): Promise<Response>;
   /** Receives each response, and returns how many further members must respond. The default is none. */
   collect?(node: NodeConnection, response: Response): number;
 }
@@ -38,12 +45,13 @@ export interface Call<Response> {
  * Asks members until the call succeeds, and returns the last response.
  *
  * It asks the next member at once after a failure, and after the hedge delay
- * while a member is silent. When all have been asked, it backs off and starts a
- * new round. It accepts an error that is not retryable once 4 members report
+ * while a member is silent, if the budget allows it. When all have been asked, it
+ * backs off and starts a new round. It accepts an error that is not retryable once 4 members report
  * it, because one member may be stale or corrupt.
  */
 export async function runCall<Response>(router: Router, call: Call<Response>): Promise<Response> {
   call.signal?.throwIfAborted();
+  router.pacer.checkRefusal(call);
   try {
     return await new Execution(router, call).run();
   } catch (error) {
@@ -57,12 +65,16 @@ interface Attempt {
   startMs: number;
   /** Whether the attempt has missed the hedge delay. */
   isLate: boolean;
+  /** Whether the budget has paid for the attempt. */
+  isExtra: boolean;
 }
 
 /** The state of one call. */
 class Execution<Response> {
   readonly #controller = new AbortController();
   readonly #startMs = performance.now();
+  readonly #timeoutMs: number;
+  readonly #hedger: Hedger;
   readonly #timers = new Set<NodeJS.Timeout>();
   /** The attempt in flight, by seat. */
   readonly #attempts = new Map<number, Attempt>();
@@ -75,6 +87,8 @@ class Execution<Response> {
   #responseCount = 0;
   #backoffMs = MIN_BACKOFF_MS;
   #isRoundScheduled = false;
+  /** Whether the budget has paid for the next attempt. */
+  #isExtra = false;
   #resolve!: (response: Response) => void;
   #reject!: (error: unknown) => void;
 
@@ -83,25 +97,25 @@ class Execution<Response> {
     private readonly call: Call<Response>,
   ) {
     setMaxListeners(0, this.#controller.signal);
+    this.#timeoutMs = Math.max(call.callClass === "write" ? WRITE_TIMEOUT_MS : 0, router.timeoutMs);
+    this.#hedger = router.pacer.hedgers[call.callClass];
   }
 
   async run(): Promise<Response> {
     const { router, call } = this;
     const handleAbort = () => this.#reject(call.signal?.reason);
     call.signal?.addEventListener("abort", handleAbort);
-    router.pacer.recordCall();
     try {
       return await new Promise<Response>((resolve, reject) => {
         [this.#resolve, this.#reject] = [resolve, reject];
-        const isWrite = call.callClass === "write";
-        this.#schedule(Math.max(isWrite ? WRITE_TIMEOUT_MS : 0, router.timeoutMs), () => reject(this.#selectError()));
-        if (isWrite) this.#schedule(router.timeoutMs / 4, () => this.#watchQuorum());
+        this.#schedule(this.#timeoutMs, () => reject(this.#selectError()));
+        if (call.callClass === "write") this.#schedule(router.timeoutMs / 4, () => this.#watchQuorum());
         this.#startRound();
       });
     } finally {
       call.signal?.removeEventListener("abort", handleAbort);
       this.#timers.forEach(clearTimeout);
-      this.#controller.abort();
+      this.#controller.abort(CALL_ENDED);
     }
   }
 
@@ -144,23 +158,29 @@ class Execution<Response> {
 
   #startAttempt(node: NodeConnection): void {
     this.router.checkOpen();
-    const attempt = { startMs: performance.now(), isLate: false };
+    const attempt = { startMs: performance.now(), isLate: false, isExtra: this.#isExtra };
+    this.#isExtra = false;
     this.#attempts.set(node.seat, attempt);
-    this.#schedule(this.router.pacer.getHedgeDelayMs(this.call.callClass), () => this.#hedgeAttempt(node, attempt));
-    this.call.send(node, this.#controller.signal).then(
+    this.#schedule(this.#hedger.getHedgeDelayMs(), () => this.#hedgeAttempt(node, attempt));
+    // Connect's option timeoutMs would add a timer that races with that of the call.
+    const remainingMs = Math.max(Math.ceil(this.#startMs + this.#timeoutMs - attempt.startMs), 1);
+    const headers = { "Connect-Timeout-Ms": String(remainingMs) };
+    this.call.send(node, { signal: this.#controller.signal, headers }).then(
       (response) => this.#handleEvent(() => this.#handleResponse(node, attempt, response)),
       (error) => this.#handleEvent(() => this.#handleFailure(node, decodeError(error))),
     );
   }
 
-  /** Stops counting on an attempt, if the budget or its age allows it. */
+  /** Stops counting on an attempt, which starts the next one, if the budget allows it. */
   #hedgeAttempt(node: NodeConnection, attempt: Attempt): void {
     if (this.#attempts.get(node.seat) !== attempt) return;
-    const remainingMs = FAILOVER_DELAY_MS - (performance.now() - attempt.startMs);
-    if (remainingMs > 0 && !this.router.pacer.takeRetry()) {
-      return this.#schedule(remainingMs, () => this.#hedgeAttempt(node, attempt));
+    const ageMs = performance.now() - attempt.startMs;
+    attempt.isLate = this.#hedger.takeAttempt(ageMs, this.router.pacer.isCongested(this.call));
+    this.#isExtra ||= attempt.isLate;
+    if (!attempt.isLate) {
+      this.#schedule(FAILOVER_DELAY_MS - (ageMs % FAILOVER_DELAY_MS), () => this.#hedgeAttempt(node, attempt));
+      if (ageMs < FAILOVER_DELAY_MS) return;
     }
-    attempt.isLate = true;
     // For a write the whole group is as slow as its log, so a probe tests this member.
     node.recordMiss(this.call.callClass === "write" ? 0 : PROBE_INTERVAL_MS);
     this.#startAttempts();
@@ -171,7 +191,7 @@ class Execution<Response> {
     this.#failures.delete(node.seat);
     this.#responseCount++;
     node.recordSuccess();
-    this.router.pacer.recordLatency(this.call.callClass, performance.now() - attempt.startMs);
+    this.#hedger.recordSuccess(performance.now() - attempt.startMs, attempt.isExtra);
     this.#width = this.call.collect?.(node, response) ?? 0;
     if (this.#width <= 0) this.#resolve(response);
     else this.#continueCall();
@@ -181,11 +201,17 @@ class Execution<Response> {
     this.#attempts.delete(node.seat);
     this.#failures.set(node.seat, failure);
     const failureCount = this.#countFailures(failure.code);
+    const { pacer } = this.router;
     switch (failure.code) {
       case "unavailable":
       case "no_quorum":
         failure.message = `node ${node.number} at ${node.address}: ${failure.message}`;
         node.recordMiss(PROBE_INTERVAL_MS);
+        // A member that reports "no_quorum" has done work, unlike one that is down.
+        if (failure.code === "no_quorum" && this.call.callClass !== "write") {
+          this.#isExtra = pacer.budget.takeFailover();
+          if (!this.#isExtra) throw failure;
+        }
         break;
       case "no_capacity":
         throw failure;
@@ -195,11 +221,13 @@ class Execution<Response> {
           const isAdmitted = this.#attempts.size > 0 || this.#responseCount > 0;
           if (this.call.isSheddable && failure.code === "overloaded" && !isAdmitted) throw failure;
           this.#queue = []; // Back off before the next attempt.
-        } else if (
-          failure.code === "rate_limited" ||
-          failureCount >= MAX_OVERLOADED_COUNT ||
-          !this.router.pacer.takeRetry()
-        ) {
+          break;
+        }
+        // One member may be corrupt, so the budget pays for asking another.
+        this.#isExtra =
+          failure.code === "overloaded" && failureCount < MAX_OVERLOADED_COUNT && pacer.budget.takeHedge();
+        if (!this.#isExtra) {
+          pacer.recordRefusal(this.call, failure);
           // An attempt in flight, which was already admitted, may still succeed.
           if (this.#attempts.size === 0) throw failure;
           this.#queue = [];
@@ -248,6 +276,15 @@ class Execution<Response> {
       .filter(({ code }) => code !== "unavailable")
       .sort((left, right) => getScore(right) - getScore(left));
     if (selected) return selected;
+    const missingCount = new Set([...this.#failures.keys(), ...this.#attempts.keys()]).size;
+    if (this.#responseCount === 0 && missingCount <= SEAT_COUNT - THRESHOLD) {
+      return new DilmunError(
+        "overloaded",
+        `group ${this.call.group} did not complete the request within ${this.#timeoutMs} ms, and this client ` +
+          `asked only ${missingCount} of its members, to limit their load; retry after retryAfterMs`,
+        { retryAfterMs: MAX_BACKOFF_MS },
+      );
+    }
     const agreement = this.#responseCount > 0 ? "fewer than 4 members confirmed the same result; " : "";
     const cause = `${agreement}${failures.length} of its ${SEAT_COUNT} members failed and ${this.#attempts.size} did not answer`;
     const example = failures[0] ? ` (${failures[0].message})` : "";

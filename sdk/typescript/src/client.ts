@@ -1,16 +1,18 @@
 import type { Interceptor } from "@connectrpc/connect";
-import { checkType, readBytes, readOptions } from "./arguments.js";
+import { checkType, readArray, readBytes, readObject, readOptions } from "./arguments.js";
 import { Authorizer, type Operation, type RequestFields } from "./authorization.js";
-import { runCall } from "./call.js";
+import { MAX_BATCH_SIZE, runBatch } from "./batch.js";
+import { type AttemptOptions, runCall } from "./call.js";
 import { KeyConfirmer } from "./confirmation.js";
 import { type CreateOptions, Creation } from "./creation.js";
 import { DIGEST_SIZE, type Derivation, validateDerivation } from "./derivation.js";
-import { DilmunError, checkArgument, checkRange } from "./errors.js";
+import { DilmunError, checkArgument, checkRange, getErrorMessage } from "./errors.js";
 import { type KeyId, type Scheme, checkSchemeName, parseKeyId } from "./key-id.js";
 import { type Key, decodeKeys } from "./key.js";
+import type { NodeConnection } from "./node.js";
 import type { OwnerSigner } from "./owner.js";
 import { type Profile, loadProfile, readProfile } from "./profile.js";
-import { Router } from "./router.js";
+import { Router, WINDOW_SIZES } from "./router.js";
 import { type Signature, verifySignResponse } from "./signature.js";
 
 const DEFAULT_TIMEOUT_MS = 1900;
@@ -36,6 +38,7 @@ export interface ClientOptions {
   /**
    * Bounds a signature or a read, retries included, and the time for which a change
    * waits for a quorum. With a quorum, a change may take 35 s. The default is 1,900.
+   * For a signature that waits behind a burst of others, it counts from the end of that wait.
    */
   timeoutMs?: number;
   /** Connect interceptors that see every attempt, for example for tracing. */
@@ -59,6 +62,12 @@ export interface SetOwnerOptions extends OwnerCallOptions {
 export interface SignOptions extends Derivation, OwnerCallOptions {
   /** Appears in the signers' audit logs. The default is random. */
   requestId?: string;
+}
+
+/** The arguments of one call of sign. */
+export interface SignInput extends Omit<SignOptions, "signal"> {
+  keyId: string;
+  message: Uint8Array;
 }
 
 export interface ListOptions extends CallOptions {
@@ -128,30 +137,28 @@ export class DilmunClient {
    * The signature has been verified under the public key to which keyId is bound.
    */
   async sign(keyId: string, message: Uint8Array, options?: SignOptions): Promise<Signature> {
-    // The copies let the caller reuse its buffers as soon as this method returns its promise.
-    message = readBytes("message", message);
-    options = readOptions(options);
-    const { scheme } = parseKeyId(keyId);
-    checkArgument(
-      message.length <= MAX_MESSAGE_SIZE,
-      `message has ${message.length} bytes, expected at most ${MAX_MESSAGE_SIZE}`,
-    );
-    checkArgument(
-      scheme === "ed25519" || message.length === DIGEST_SIZE,
-      `message has ${message.length} bytes, but scheme ${scheme} signs a digest of exactly ${DIGEST_SIZE} bytes`,
-    );
-    validateDerivation(scheme, options);
-    const { path = [], taproot, merkleRoot } = options;
-    const fields = { keyId, message, path: [...path], taproot, merkleRoot };
-    const { body } = await this.#authorizer.authorizeRequest("sign", fields, options);
-    const id = await this.#locateKey(keyId);
-    return runCall(this.#router, {
-      group: id.group,
-      callClass: scheme === "ecdsa-secp256k1" ? "ecdsa" : "schnorr",
-      signal: options.signal,
-      send: async (node, signal) =>
-        verifySignResponse(id, fields.message, fields, await node.keys.sign(body, { signal })),
+    return this.#signInput(readSignInput(keyId, message, options));
+  }
+
+  /**
+   * Signs 1 to 256 inputs, such as those of one transaction, as fast as their groups admit them, and returns their
+   * results in order. Each has timeoutMs from its own start. After "overloaded" or "no_quorum", the group's remaining
+   * inputs get the same error. The call itself rejects only if it is aborted or, before it signs, for an invalid input.
+   */
+  async signBatch(inputs: readonly SignInput[], options?: CallOptions): Promise<PromiseSettledResult<Signature>[]> {
+    const { signal } = readOptions(options);
+    inputs = readArray("inputs", inputs);
+    checkRange("the number of inputs", inputs.length, 1, MAX_BATCH_SIZE);
+    const tasks = inputs.map((fields, index) => {
+      try {
+        const { keyId, message, ...inputOptions } = readObject("the input", fields);
+        const input = readSignInput(keyId, message, inputOptions);
+        return { group: input.id.group, run: (shared: AbortSignal) => this.#signInput(input, shared) };
+      } catch (cause) {
+        throw new DilmunError("invalid_argument", `inputs[${index}]: ${getErrorMessage(cause)}`, { cause });
+      }
     });
+    return runBatch(tasks, WINDOW_SIZES.ecdsa, signal);
   }
 
   /**
@@ -229,6 +236,22 @@ export class DilmunClient {
     );
   }
 
+  async #signInput(
+    { id, fields, options }: ReturnType<typeof readSignInput>,
+    signal = options.signal,
+  ): Promise<Signature> {
+    signal?.throwIfAborted();
+    const { body } = await this.#authorizer.authorizeRequest("sign", fields, options);
+    const { keyId, message } = fields;
+    const { group, scheme } = await this.#locateKey(keyId);
+    const callClass = scheme === "ecdsa-secp256k1" ? "ecdsa" : "schnorr";
+    const send = async (node: NodeConnection, attempt: AttemptOptions) =>
+      verifySignResponse(id, message, fields, await node.keys.sign(body, attempt));
+    return this.#router
+      .getQueue(group, callClass)
+      .runSignature(keyId, signal, () => runCall(this.#router, { group, callClass, keyId, signal, send }));
+  }
+
   async #fetchKey(
     method: keyof typeof KEY_OPERATIONS,
     keyId: string,
@@ -250,7 +273,7 @@ export class DilmunClient {
       callClass: isRead ? "read" : "write",
       allowsUnconfirmed: isRead,
       signal: options.signal,
-      send: (node, signal) => node.keys[method](request.body, { signal }),
+      send: (node, options) => node.keys[method](request.body, options),
     });
     return key!;
   }
@@ -261,14 +284,33 @@ export class DilmunClient {
       group,
       callClass: "read",
       signal,
-      async send(node, signal) {
-        const { keys, hasMore } = await node.keys.listKeys(body, { signal });
+      async send(node, options) {
+        const { keys, hasMore } = await node.keys.listKeys(body, options);
         if (keys.length > count || (hasMore && keys.length === 0))
           throw new Error(`the page has ${keys.length} keys, expected 1 to ${count}`);
         return { keys: decodeKeys(group, keys), hasMore };
       },
     });
   }
+}
+
+/** Returns validated copies, which let the caller reuse its buffers as soon as its call returns a promise. */
+function readSignInput(keyId: string, message: Uint8Array, options: SignOptions | undefined) {
+  message = readBytes("message", message);
+  options = readOptions(options);
+  const id = parseKeyId(keyId);
+  const { scheme } = id;
+  checkArgument(
+    message.length <= MAX_MESSAGE_SIZE,
+    `message has ${message.length} bytes, expected at most ${MAX_MESSAGE_SIZE}`,
+  );
+  checkArgument(
+    scheme === "ed25519" || message.length === DIGEST_SIZE,
+    `message has ${message.length} bytes, but scheme ${scheme} signs a digest of exactly ${DIGEST_SIZE} bytes`,
+  );
+  validateDerivation(scheme, options);
+  const { path = [], taproot, merkleRoot } = options;
+  return { id, fields: { keyId, message, path: [...path], taproot, merkleRoot }, options };
 }
 
 export function checkClient(client: DilmunClient): void {

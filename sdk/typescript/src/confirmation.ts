@@ -1,5 +1,5 @@
 import type { AuthorizedRequest } from "./authorization.js";
-import { type Call, runCall } from "./call.js";
+import { type AttemptOptions, type Call, runCall } from "./call.js";
 import { areBytesEqual, computeDigest, verifyEd25519 } from "./crypto.js";
 import { type DilmunError, decodeError, findErrorDetail, getErrorCode, setOutcome } from "./errors.js";
 import type { Attestation, Key as KeyMessage } from "./generated/dilmun/v1/keys_pb.js";
@@ -56,7 +56,7 @@ export class KeyConfirmer {
     try {
       await runCall(this.router, {
         ...call,
-        send: (node, signal) => this.#fetchReport(call, node, signal),
+        send: (node, options) => this.#fetchReport(call, node, options),
         collect: ({ seat }, report) => {
           reportsBySeat.set(seat, report);
           agreeing = selectAgreeingReports([...reportsBySeat.values()], this.#rosters.getRoster(call.group));
@@ -72,11 +72,11 @@ export class KeyConfirmer {
     return decodeNewestKeys(agreeing, true);
   }
 
-  async #fetchReport(call: KeyCall, node: NodeConnection, signal: AbortSignal): Promise<Report> {
+  async #fetchReport(call: KeyCall, node: NodeConnection, options: AttemptOptions): Promise<Report> {
     const { group } = call;
-    const { attestation, ...report } = await fetchAnswer(call, node, signal);
+    const { attestation, ...report } = await fetchAnswer(call, node, options);
     if (!attestation) return report;
-    const roster = await this.#rosters.followRoster(group, node, attestation.rosterVersion, signal);
+    const roster = await this.#rosters.followRoster(group, node, attestation.rosterVersion, options.signal);
     const memberKey = roster.keys[node.seat]!;
     if (verifyEd25519(memberKey, report.digest, attestation.signature)) return { ...report, attestedBy: memberKey };
     // The node's key may have been replaced since.
@@ -89,11 +89,11 @@ export class KeyConfirmer {
 async function fetchAnswer(
   { group, request, callClass, send }: KeyCall,
   node: NodeConnection,
-  signal: AbortSignal,
+  options: AttemptOptions,
 ): Promise<Report & { attestation?: Attestation }> {
   let response;
   try {
-    response = await send(node, signal);
+    response = await send(node, options);
   } catch (error) {
     const { code, attestation } = findErrorDetail(error) ?? {};
     if (!code || !attestation || callClass !== "write") throw error;

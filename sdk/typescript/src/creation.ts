@@ -1,5 +1,4 @@
 import { randomInt, randomUUID } from "node:crypto";
-import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { AuthorizedRequest, Authorizer, RequestFields } from "./authorization.js";
 import type { KeyConfirmer } from "./confirmation.js";
@@ -9,6 +8,7 @@ import type { Scheme } from "./key-id.js";
 import type { Key } from "./key.js";
 import type { OwnerType } from "./owner.js";
 import type { Router } from "./router.js";
+import { runWithSharedSignal } from "./signal.js";
 
 const MAX_CREATE_COUNT = 1_000_000;
 const MIN_BATCH_SIZE = 16;
@@ -42,7 +42,7 @@ class GroupReferral extends Error {
 
 /** One call of createKeys. The nodes choose the group of each batch. */
 export class Creation {
-  readonly #controller = new AbortController();
+  #signal!: AbortSignal;
   /** The home group of batch 0 if there is no request ID. */
   readonly #firstHome: number;
   #hasProgress = false;
@@ -55,7 +55,6 @@ export class Creation {
     private readonly options: CreateOptions,
   ) {
     this.#firstHome = randomInt(router.topology.groups.length);
-    setMaxListeners(0, this.#controller.signal);
   }
 
   async createKeys(count: number): Promise<Key[]> {
@@ -65,15 +64,10 @@ export class Creation {
       await this.router.findGroup(group);
       checkRange("group", group, 0, this.router.topology.groups.length - 1);
     }
-    const abortBatches = () => this.#controller.abort(signal?.reason);
-    signal?.throwIfAborted();
-    signal?.addEventListener("abort", abortBatches);
-    try {
-      return await this.#createBatches(count, group === undefined ? this.router.topology.groups.length : 1);
-    } finally {
-      signal?.removeEventListener("abort", abortBatches);
-      abortBatches();
-    }
+    return runWithSharedSignal(signal, (shared) => {
+      this.#signal = shared;
+      return this.#createBatches(count, group === undefined ? this.router.topology.groups.length : 1);
+    });
   }
 
   async #createBatches(count: number, groupCount: number): Promise<Key[]> {
@@ -158,9 +152,9 @@ export class Creation {
           hasAlternative,
           isSheddable: step === 0,
           callClass: "write",
-          signal: AbortSignal.any([this.#controller.signal, referrals.signal]),
-          send: async (node, signal) => {
-            const response = await node.keys.createKeys(request.body, { signal });
+          signal: AbortSignal.any([this.#signal, referrals.signal]),
+          send: async (node, options) => {
+            const response = await node.keys.createKeys(request.body, options);
             if (response.group === group) {
               hasKeys = true;
               return response;

@@ -30,13 +30,16 @@ export class DilmunError extends Error {
   override readonly name = "DilmunError";
   /** Set if a change was sent, whatever the code. */
   outcome?: Outcome;
+  /** For "overloaded", the least time to wait before the next such call, if there is an estimate. */
+  readonly retryAfterMs?: number;
 
   constructor(
     readonly code: ErrorCode,
     message: string,
-    options?: ErrorOptions,
+    options?: ErrorOptions & { retryAfterMs?: number },
   ) {
     super(message, options);
+    this.retryAfterMs = options?.retryAfterMs || undefined;
   }
 
   /** Whether the same call may succeed later. */
@@ -85,8 +88,8 @@ export function checkRange(name: string, value: number, minimum: number, maximum
  * as a lost connection or an invalid response, makes that node unavailable.
  */
 export function decodeError(error: unknown): DilmunError {
-  const code = findErrorDetail(error)?.code || "unavailable";
-  return new DilmunError(code as ErrorCode, getErrorMessage(error));
+  const { code, retryAfterMs } = findErrorDetail(error) ?? {};
+  return new DilmunError((code || "unavailable") as ErrorCode, getErrorMessage(error), { retryAfterMs });
 }
 
 export function findErrorDetail(error: unknown): ErrorDetail | undefined {

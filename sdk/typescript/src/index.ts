@@ -5,6 +5,7 @@
  * @module
  */
 export type { Addresses, BitcoinPrefix } from "./address.js";
+export { MAX_BATCH_SIZE } from "./batch.js";
 export { DilmunClient } from "./client.js";
 export type {
   CallOptions,
@@ -12,6 +13,7 @@ export type {
   ListOptions,
   OwnerCallOptions,
   SetOwnerOptions,
+  SignInput,
   SignOptions,
 } from "./client.js";
 export type { CreateOptions } from "./creation.js";

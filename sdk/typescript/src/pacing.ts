@@ -1,42 +1,127 @@
+/** Decides when a call gets an extra attempt, by the rules of the Go SDK's packages routing and retry. @module */
+import type { DilmunError } from "./errors.js";
+
 /** Requests of one class have a similar latency. A "write" goes through the group's log. */
 export type CallClass = "read" | "schnorr" | "ecdsa" | "write";
 
-/** The silence after which the next member is asked, whatever the budget. */
+/** The silence after which a member seems to have stopped. Three fit into the default timeout. */
 export const FAILOVER_DELAY_MS = 400;
-const MIN_HEDGE_DELAYS_MS: Record<CallClass, number> = { read: 20, schnorr: 15, ecdsa: 50, write: 100 };
-const HEDGE_FACTOR = 3;
-const LATENCY_WINDOW = 32;
-const BUDGET_BURST = 200;
-const CALLS_PER_RETRY = 20;
+/** Also the delay until the first success: a first attempt includes a handshake, and a hedge would add another. */
+const MAX_HEDGE_DELAY_MS = 300;
+/** An attempt counts as lost after this multiple of its expected duration, and at least MIN_FAILOVER_TIMEOUT_MS. */
+const FAILOVER_FACTOR = 4;
+const MIN_FAILOVER_TIMEOUT_MS = 100;
+/** How long a group counts as congested after a refusal. It also bounds the delay that a member can impose. */
+const REFUSAL_LIFETIME_MS = 1750;
 
-/**
- * Times hedges, and limits them and the retries after "overloaded". Without the
- * limit they would multiply the load on a cluster that is slow because it is saturated.
- */
-export class Pacer {
-  readonly #meanLatenciesMs: Record<CallClass, number> = { read: 0, schnorr: 0, ecdsa: 0, write: 0 };
-  #usage = 0;
+/** The number of successes that pay for one extra attempt. */
+const ATTEMPT_COST = 10;
+const INITIAL_BALANCE = 3 * ATTEMPT_COST;
+const MAX_BALANCE = 64 * ATTEMPT_COST;
+/** Lets all calls in flight leave a member that has stopped. */
+const MAX_OVERDRAFT = 256 * ATTEMPT_COST;
 
-  recordCall(): void {
-    this.#usage = Math.max(this.#usage - 1, 0);
+/** Bounds the extra attempts of a client to a tenth of its successes, so that they cannot overload a slow group. */
+export class Budget {
+  #balance = INITIAL_BALANCE;
+
+  /** If an extra attempt gave the success, its cost is refunded. */
+  recordSuccess(isExtraAttempt: boolean): void {
+    this.#balance = Math.min(this.#balance + 1 + (isExtraAttempt ? ATTEMPT_COST : 0), MAX_BALANCE);
   }
 
-  recordLatency(callClass: CallClass, latencyMs: number): void {
-    this.#meanLatenciesMs[callClass] +=
-      (Math.min(latencyMs, FAILOVER_DELAY_MS) - this.#meanLatenciesMs[callClass]) / LATENCY_WINDOW;
+  /** Pays for an attempt that only saves time, if the balance covers it. */
+  takeHedge(): boolean {
+    return this.#takeAttempt(0);
   }
 
-  getHedgeDelayMs(callClass: CallClass): number {
-    return Math.min(
-      Math.max(HEDGE_FACTOR * this.#meanLatenciesMs[callClass], MIN_HEDGE_DELAYS_MS[callClass]),
-      FAILOVER_DELAY_MS,
-    );
+  /** Pays for an attempt without which its call would fail. It may overdraw the budget. */
+  takeFailover(): boolean {
+    return this.#takeAttempt(-MAX_OVERDRAFT);
   }
 
-  /** Reports whether the budget allows one more attempt, and charges it if so. */
-  takeRetry(): boolean {
-    if (this.#usage >= BUDGET_BURST * CALLS_PER_RETRY) return false;
-    this.#usage += CALLS_PER_RETRY;
+  #takeAttempt(minBalance: number): boolean {
+    if (this.#balance - ATTEMPT_COST < minBalance) return false;
+    this.#balance -= ATTEMPT_COST;
     return true;
+  }
+}
+
+/** Times the extra attempts of one class. It smooths the latency of successes as RFC 6298 does round-trip times. */
+export class Hedger {
+  #meanMs: number | undefined;
+  #deviationMs = 0;
+
+  constructor(
+    private readonly budget: Budget,
+    private readonly minDelayMs: number,
+  ) {}
+
+  recordSuccess(latencyMs: number, isExtraAttempt: boolean): void {
+    this.budget.recordSuccess(isExtraAttempt);
+    if (this.#meanMs === undefined) {
+      [this.#meanMs, this.#deviationMs] = [Math.min(latencyMs, MAX_HEDGE_DELAY_MS), latencyMs / 2];
+      return;
+    }
+    this.#deviationMs += (Math.abs(latencyMs - this.#meanMs) - this.#deviationMs) / 4;
+    this.#meanMs += (latencyMs - this.#meanMs) / 8;
+  }
+
+  getHedgeDelayMs(): number {
+    return Math.min(this.#getExpectedMs(), MAX_HEDGE_DELAY_MS);
+  }
+
+  /** Reports whether a late attempt gets a successor now, and pays for it. In a congested group it is only queued. */
+  takeAttempt(ageMs: number, isCongested: boolean): boolean {
+    if (isCongested) return false;
+    const timeoutMs = Math.max(FAILOVER_FACTOR * this.#getExpectedMs(), MIN_FAILOVER_TIMEOUT_MS);
+    return ageMs >= Math.min(timeoutMs, FAILOVER_DELAY_MS) ? this.budget.takeFailover() : this.budget.takeHedge();
+  }
+
+  #getExpectedMs(): number {
+    if (this.#meanMs === undefined) return MAX_HEDGE_DELAY_MS;
+    return Math.max(this.#meanMs + Math.max(4 * this.#deviationMs, this.#meanMs / 2), this.minDelayMs);
+  }
+}
+
+/** The calls that one refusal concerns, and the key of a signature. */
+export interface Scope {
+  group: number;
+  callClass: CallClass;
+  keyId?: string;
+}
+
+/** Holds a client's one budget, its latency estimates, and the last "overloaded" of each group and class. */
+export class Pacer {
+  readonly budget = new Budget();
+  readonly hedgers: Record<CallClass, Hedger> = {
+    read: new Hedger(this.budget, 20),
+    schnorr: new Hedger(this.budget, 15),
+    ecdsa: new Hedger(this.budget, 50),
+    write: new Hedger(this.budget, 100),
+  };
+  readonly #refusals = new Map<string, { error: DilmunError; keyId?: string; timeMs: number }>();
+
+  recordRefusal({ group, callClass, keyId }: Scope, error: DilmunError): void {
+    if (error.retryAfterMs) this.#refusals.set(`${group} ${callClass}`, { error, keyId, timeMs: performance.now() });
+  }
+
+  isCongested(scope: Scope): boolean {
+    return this.#findRefusal(scope) !== undefined;
+  }
+
+  /**
+   * Repeats a refusal until its retryAfterMs has passed, which costs the group nothing. A call
+   * for another key may pass as a hedge, so that a hot key does not block the others.
+   */
+  checkRefusal(scope: Scope): void {
+    const last = this.#findRefusal(scope);
+    if (!last || performance.now() - last.timeMs >= last.error.retryAfterMs!) return;
+    if (last.keyId === scope.keyId || !this.budget.takeHedge()) throw last.error;
+  }
+
+  #findRefusal({ group, callClass }: Scope) {
+    const last = this.#refusals.get(`${group} ${callClass}`);
+    return last && performance.now() - last.timeMs < REFUSAL_LIFETIME_MS ? last : undefined;
   }
 }
