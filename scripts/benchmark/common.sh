@@ -1,5 +1,5 @@
 # Shared by the benchmarks in this directory. They need Linux, curl and jq.
-# DILMUN names the binary; by default the checkout is built.
+# DILMUN names the binary; by default the checkout is built as a release.
 set -euo pipefail
 
 work_directory=$(mktemp -d)
@@ -8,7 +8,7 @@ keys=$work_directory/keys.jsonl
 export DILMUN_PROFILE=$cluster/profile.json
 if [[ -z "${DILMUN:-}" ]]; then
   DILMUN=$work_directory/dilmun
-  (cd "$(dirname "${BASH_SOURCE[0]}")/../.." && go build -o "$DILMUN" ./cmd/dilmun)
+  (cd "$(dirname "${BASH_SOURCE[0]}")/../.." && source scripts/release.env && go build -o "$DILMUN" ./cmd/dilmun)
 fi
 trap '"$DILMUN" cluster down --dir "$cluster" >/dev/null; rm -rf "$work_directory"' EXIT
 
