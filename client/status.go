@@ -47,6 +47,17 @@ type Alert struct {
 	Message string `json:"message"`
 }
 
+// SignResults counts signing requests, however many attempts each took. A request counts on one member of its group.
+type SignResults struct {
+	Signed     uint64 `json:"signed"`
+	Overloaded uint64 `json:"overloaded"`
+	NoQuorum   uint64 `json:"no_quorum"`
+}
+
+func decodeSignResults(message *dilmunv1.SignResults) SignResults {
+	return SignResults{Signed: message.GetSigned(), Overloaded: message.GetOverloaded(), NoQuorum: message.GetNoQuorum()}
+}
+
 // Counters count a node's events since it started.
 type Counters struct {
 	AppliedEpochs, RefreshedKeys, GeneratedKeys, RepairedShards uint64
@@ -54,7 +65,8 @@ type Counters struct {
 	Signatures uint64
 	SignTime   time.Duration
 	// CPUTime is the user and system time of the node's process.
-	CPUTime time.Duration
+	CPUTime     time.Duration
+	SignResults SignResults
 }
 
 // NodeStatus describes one node.
@@ -79,6 +91,11 @@ type NodeStatus struct {
 	OldestShareAge                                       time.Duration
 	RetainedBytes                                        int64
 	Counters                                             Counters
+	// RecentSignResults covers about the last minute.
+	RecentSignResults SignResults
+	// Members work together only if their WireVersion is equal. A node of the
+	// first release reports no Release, no WireVersion and no SignResults.
+	Release, WireVersion string
 }
 
 // FleetStatus describes every node.
@@ -203,11 +220,14 @@ func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.
 	status.ShardCount, status.KeyCount = int(response.GetShardCount()), int(response.GetKeyCount())
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = int(response.GetSpareEd25519Keys()), int(response.GetSpareSecp256K1Keys())
 	status.OldestShareAge, status.RetainedBytes = time.Duration(response.GetOldestShareAgeMs())*time.Millisecond, response.GetRetainedBytes()
+	status.Release, status.WireVersion = response.GetRelease(), response.GetWireVersion()
+	status.RecentSignResults = decodeSignResults(response.GetRecentSignResults())
 	counters := response.GetCounters()
 	status.Counters = Counters{
 		AppliedEpochs: counters.GetAppliedEpochs(), RefreshedKeys: counters.GetRefreshedKeys(),
 		GeneratedKeys: counters.GetGeneratedKeys(), RepairedShards: counters.GetRepairedShards(), Signatures: counters.GetSignatures(),
 		SignTime: time.Duration(counters.GetSignTimeUs()) * time.Microsecond, CPUTime: time.Duration(counters.GetCpuTimeUs()) * time.Microsecond,
+		SignResults: decodeSignResults(counters.GetSignResults()),
 	}
 	return status
 }

@@ -54,6 +54,19 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} neither signs nor votes until more members answer its restart check; `dilmun status` names them."
 
+      # Refusals. A request counts on one member of its group; dilmun_serving only supplies the label.
+      - record: instance:dilmun_signing_requests:rate5m
+        expr: rate(dilmun_signing_requests_total[5m]) * on (job, instance) group_left (group) (dilmun_serving >= bool 0)
+      - alert: DilmunRequestsRefused
+        expr: |
+          sum by (job, group) (instance:dilmun_signing_requests:rate5m{outcome=~"overloaded|no_quorum"})
+          / sum by (job, group) (instance:dilmun_signing_requests:rate5m{outcome=~"signed|overloaded|no_quorum"}) > 0.01
+          and on (job, group) dilmun_quorum_margin >= 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} has a quorum, but refuses {{ $value | humanizePercentage }} of its signing requests."
+
       # Share age. At the normal pace it stays below 75% of the refresh interval.
       - alert: DilmunShareAgeHigh
         expr: |
@@ -153,6 +166,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.node }} has dropped audit records."
+      - alert: DilmunConnectionsEvicted
+        expr: rate(dilmun_evicted_connections_total[5m]) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} closes {{ $value | humanize }} unauthenticated connections per second."
 
       # Storage. The counter also covers a node that fails and reopens its stores between two scrapes.
       - alert: DilmunStorageFailed

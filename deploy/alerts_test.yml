@@ -198,6 +198,29 @@ tests:
         eval_time: 25m
         exp_samples: []
 
+  - name: group 0 refuses half of its requests, and group 1 one in 1,000
+    interval: 1m
+    input_series:
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n0", group="0", node="0"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n7", group="1", node="7"}', values: 3x30}
+      - {series: 'dilmun_serving{job="dilmun", instance="n0", group="0", node="0"}', values: 1x30}
+      - {series: 'dilmun_serving{job="dilmun", instance="n1", group="0", node="1"}', values: 1x30}
+      - {series: 'dilmun_serving{job="dilmun", instance="n7", group="1", node="7"}', values: 1x30}
+      - {series: 'dilmun_signing_requests_total{job="dilmun", instance="n0", scheme="ed25519", outcome="signed"}', values: 0+1000x30}
+      - {series: 'dilmun_signing_requests_total{job="dilmun", instance="n1", scheme="ed25519", outcome="overloaded"}', values: 0+1000x10 10000x20}
+      - {series: 'dilmun_signing_requests_total{job="dilmun", instance="n7", scheme="ed25519", outcome="signed"}', values: 0+1000x30}
+      - {series: 'dilmun_signing_requests_total{job="dilmun", instance="n7", scheme="ed25519", outcome="no_quorum"}', values: 0+1x30}
+      - {series: 'dilmun_evicted_connections_total{job="dilmun", instance="n0", group="0", node="0"}', values: 0+1000x10 10000x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="DilmunRequestsRefused"}', value: 1}
+          - {labels: '{alertname="DilmunConnectionsEvicted"}', value: 1}
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: []
+
   - name: a disk stalls and then fails
     interval: 1m
     input_series:

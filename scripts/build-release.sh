@@ -22,7 +22,7 @@ git -C "$repository" archive "$commit" | tar -x -C "$work_directory/source"
 
 cd "$work_directory/source"
 source scripts/release.env
-go build -trimpath -buildvcs=false -ldflags "-s -w -X main.version=$version" -o "../$name/dilmun" ./cmd/dilmun
+go build -trimpath -buildvcs=false -ldflags "-s -w -X github.com/dilmun-keyvault/dilmun/internal/base/release.version=$version" -o "../$name/dilmun" ./cmd/dilmun
 cp -R README.md docs deploy "../$name/"
 
 cd "$output_directory"

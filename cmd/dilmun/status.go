@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -34,10 +35,12 @@ func (c *statusCommand) Run(ctx context.Context, app *application) error {
 func formatReport(report *fleetstatus.Report, listsHealthyNodes bool) string {
 	var text, notes strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "GROUP\tCURRENT\tLEADER\tKEYS\tSPARE ED25519\tSPARE SECP256K1")
-	var currentCount, reachableCount int
+	fmt.Fprintln(table, "GROUP\tCURRENT\tLEADER\tKEYS\tSPARE ED25519\tSPARE SECP256K1\tREFUSED")
+	var currentCount int
+	var hasKnownGroup bool
 	for _, group := range report.Groups {
-		currentCount, reachableCount = currentCount+group.CurrentCount, reachableCount+group.ReachableCount
+		currentCount, hasKnownGroup = currentCount+group.CurrentCount, hasKnownGroup || group.IsKnown()
+		notes.WriteString(formatGroupNote(group))
 		current, leader := fmt.Sprintf("%d/%d", group.CurrentCount, seat.Count), "-"
 		if group.GetQuorumMargin() < 0 {
 			current += " (no quorum)"
@@ -45,28 +48,49 @@ func formatReport(report *fleetstatus.Report, listsHealthyNodes bool) string {
 		if group.Leader >= 0 {
 			leader = fmt.Sprint(group.Leader)
 		}
-		if group.ReachableCount == 0 {
-			fmt.Fprintf(table, "%d\t%s\t-\t-\t-\t-\n", group.Group, current)
-		} else {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\n", group.Group, current, leader, group.KeyCount, group.SpareEd25519Keys, group.SpareSecp256k1Keys)
+		counts, refused := "unknown\tunknown\tunknown", "unknown"
+		if group.IsKnown() {
+			counts = fmt.Sprintf("%d\t%d\t%d", group.KeyCount, group.SpareEd25519Keys, group.SpareSecp256k1Keys)
 		}
+		if slices.ContainsFunc(report.ListMembers(group.Group), func(node fleetstatus.Node) bool { return node.WireVersion != "" }) {
+			refused = fmt.Sprintf("%.1f%%", group.GetRefusedPercent())
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", group.Group, current, leader, counts, refused)
 	}
-	header := "\nNODE\tGROUP\tZONE\tADDRESS\tSTATE\tPENDING UPDATES\tABSENCE\n"
+	header := "\nNODE\tGROUP\tZONE\tADDRESS\tSTATE\tPENDING UPDATES\tABSENCE\tVERSION\n"
 	for _, node := range report.Nodes {
 		note := formatNote(node)
 		notes.WriteString(note)
-		if listsHealthyNodes || note != "" || node.State != client.NodeCurrent {
-			fmt.Fprintf(table, "%s%d\t%d\t%s\t%s\t%s\t%d\t%s\n", header,
-				node.Node, node.Group, node.Zone, node.Address, node.State, node.PendingUpdates, fleetstatus.FormatSeconds(node.AbsenceSeconds))
+		group, lag := report.Groups[node.Group], "unknown\tunknown"
+		if group.IsKnown() {
+			lag = fmt.Sprintf("%d\t%s", node.PendingUpdates, fleetstatus.FormatSeconds(node.AbsenceSeconds))
+		}
+		if listsHealthyNodes || note != "" || node.State != client.NodeCurrent || group.HasMixedVersions {
+			fmt.Fprintf(table, "%s%d\t%d\t%s\t%s\t%s\t%s\t%s\n", header, node.Node, node.Group, node.Zone, node.Address, node.State, lag, node.FormatVersion())
 			header = ""
 		}
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
 	fmt.Fprintf(&text, "%s\n%d of %d nodes are current.", notes.String(), currentCount, len(report.Nodes))
-	if reachableCount > 0 {
+	if hasKnownGroup {
 		fmt.Fprintf(&text, " The oldest share is %s old.", fleetstatus.FormatSeconds(report.OldestShareAgeSeconds))
 	}
+	if !listsHealthyNodes {
+		fmt.Fprintf(&text, "\nVersions: %s.", report.FormatVersions())
+	}
 	return text.String()
+}
+
+// formatGroupNote describes the refusals and mixed versions of a group, or returns "".
+func formatGroupNote(group fleetstatus.Group) (note string) {
+	if results := group.RecentSignResults; group.IsRefusing() {
+		note = fmt.Sprintf("\nIn the last minute group %d signed %d requests, and refused %d as overloaded and %d as no_quorum.\n",
+			group.Group, results.Signed, results.Overloaded, results.NoQuorum)
+	}
+	if group.HasMixedVersions {
+		note += fmt.Sprintf("\nGroup %d has members of different wire versions, which cannot work together. Finish its upgrade.\n", group.Group)
+	}
+	return note
 }
 
 // formatNote returns what blocks a node and what the operator can do, or "".

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiserver"
+	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -46,6 +48,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	w.writeGauge("certificate_expiry_timestamp_seconds", "Unix time at which the TLS certificate expires.", float64(n.identity.GetExpiry().Unix()))
 	w.writeCounter("storage_errors_total", "Failed writes and failed attempts to open the stores.", n.driver.storageErrorCount.Load())
 	w.writeCounter("control_queue_dropped_messages_total", "Received control messages dropped at a full queue.", n.driver.droppedMessageCount.Load())
+	w.addLabel("release", release.GetVersion()).addLabel("wire_version", apiserver.GetWireVersion()).writeGauge("build_info", "1, with the versions as labels.", 1)
+	openCount, evictedCount := n.connections.GetCounts()
+	w.writeGauge("unauthenticated_connections", "Open connections that have not authenticated.", float64(openCount))
+	w.writeCounter("evicted_connections_total", "Unauthenticated connections closed at a limit of memory or descriptors.", evictedCount)
 	if n.audit != nil {
 		w.writeCounter("audit_records_total", "Records written to the audit log.", n.audit.GetWrittenCount())
 		w.writeCounter("audit_dropped_records_total", "Audit records lost to a full queue or a write error.", n.audit.GetDroppedCount())

@@ -23,6 +23,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	directserver "github.com/dilmun-keyvault/dilmun/internal/network/direct/server"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
@@ -43,6 +44,8 @@ type node struct {
 	dialer   *net.Dialer
 	registry *prometheus.Registry
 	topology atomic.Pointer[topology.Signed]
+	// connections limits the unauthenticated connections of all listeners.
+	connections connlimit.Limiter
 
 	witness   startup.Witness
 	ring      *keyring.Ring
@@ -107,7 +110,7 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 	if n.witness, err = config.openWitness(initialTopology.ClusterID, logger); err != nil {
 		return nil, err
 	}
-	peerListener, err := openListener("peer_listen", config.PeerListen)
+	peerListener, err := n.openListener("peer_listen", config.PeerListen)
 	if err != nil {
 		return nil, err
 	}
@@ -160,18 +163,19 @@ func (n *node) dispatchMessage(message transport.Message) {
 // serve runs the API, the admin endpoints and the file watcher until ctx ends or one of them fails.
 func (n *node) serve(ctx context.Context) error {
 	// The API listens only now, so that clients of a starting node fail over at once.
-	apiListener, err := openListener("api_listen", n.config.APIListen)
+	apiListener, err := n.openListener("api_listen", n.config.APIListen)
 	if err != nil {
 		return err
 	}
 	defer apiListener.Close()
 	server := apiserver.New(apiserver.Config{
 		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: n.direct, CheckCapacity: n.signing.Coordinator.CheckCapacity, Roots: n.identity.GetRoots(),
+		GetSignResults:  n.signing.GetTotals,
 		GetSignerTotals: n.signing.Signer.GetSignerTotals, Dialer: n.dialer, Logger: n.logger, Registerer: n.registry,
 	})
 	tasks, ctx := errgroup.WithContext(ctx)
 	if n.config.AdminListen != "" {
-		adminListener, err := openListener("admin_listen", n.config.AdminListen)
+		adminListener, err := n.openListener("admin_listen", n.config.AdminListen)
 		if err != nil {
 			return err
 		}
@@ -195,10 +199,10 @@ func (n *node) close() {
 	n.logger.Info("node stopped")
 }
 
-func openListener(key, address string) (net.Listener, error) {
+func (n *node) openListener(key, address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen on %s; check that the address is local and that the node is not already running: %w", key, err)
 	}
-	return listener, nil
+	return n.connections.LimitListener(listener), nil
 }

@@ -180,6 +180,68 @@ func (x *Alert) GetMessage() string {
 	return ""
 }
 
+// SignResults counts signing requests, however many attempts each took. A request
+// counts on one member of its group: its coordinator, or the one that its client reports to.
+type SignResults struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signed        uint64                 `protobuf:"varint,1,opt,name=signed,proto3" json:"signed,omitempty"`
+	Overloaded    uint64                 `protobuf:"varint,2,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	NoQuorum      uint64                 `protobuf:"varint,3,opt,name=no_quorum,json=noQuorum,proto3" json:"no_quorum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignResults) Reset() {
+	*x = SignResults{}
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignResults) ProtoMessage() {}
+
+func (x *SignResults) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignResults.ProtoReflect.Descriptor instead.
+func (*SignResults) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SignResults) GetSigned() uint64 {
+	if x != nil {
+		return x.Signed
+	}
+	return 0
+}
+
+func (x *SignResults) GetOverloaded() uint64 {
+	if x != nil {
+		return x.Overloaded
+	}
+	return 0
+}
+
+func (x *SignResults) GetNoQuorum() uint64 {
+	if x != nil {
+		return x.NoQuorum
+	}
+	return 0
+}
+
 // Counters count events since the node started.
 type Counters struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -191,14 +253,15 @@ type Counters struct {
 	Signatures uint64 `protobuf:"varint,5,opt,name=signatures,proto3" json:"signatures,omitempty"`
 	SignTimeUs uint64 `protobuf:"varint,6,opt,name=sign_time_us,json=signTimeUs,proto3" json:"sign_time_us,omitempty"`
 	// The user and system time of the process.
-	CpuTimeUs     uint64 `protobuf:"varint,7,opt,name=cpu_time_us,json=cpuTimeUs,proto3" json:"cpu_time_us,omitempty"`
+	CpuTimeUs     uint64       `protobuf:"varint,7,opt,name=cpu_time_us,json=cpuTimeUs,proto3" json:"cpu_time_us,omitempty"`
+	SignResults   *SignResults `protobuf:"bytes,8,opt,name=sign_results,json=signResults,proto3" json:"sign_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[3]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +273,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[3]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +286,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Counters) GetAppliedEpochs() uint64 {
@@ -275,6 +338,13 @@ func (x *Counters) GetCpuTimeUs() uint64 {
 	return 0
 }
 
+func (x *Counters) GetSignResults() *SignResults {
+	if x != nil {
+		return x.SignResults
+	}
+	return nil
+}
+
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -297,13 +367,20 @@ type GetStatusResponse struct {
 	OldestShareAgeMs   int64     `protobuf:"varint,15,opt,name=oldest_share_age_ms,json=oldestShareAgeMs,proto3" json:"oldest_share_age_ms,omitempty"`
 	RetainedBytes      int64     `protobuf:"varint,16,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	Counters           *Counters `protobuf:"bytes,17,opt,name=counters,proto3" json:"counters,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The results of about the last minute.
+	RecentSignResults *SignResults `protobuf:"bytes,18,opt,name=recent_sign_results,json=recentSignResults,proto3" json:"recent_sign_results,omitempty"`
+	// The first release leaves both empty.
+	Release string `protobuf:"bytes,19,opt,name=release,proto3" json:"release,omitempty"`
+	// The versions of the peer, control and signing protocols, such as "1.2.3".
+	// Members work together only if it is equal.
+	WireVersion   string `protobuf:"bytes,20,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[4]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +392,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[4]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +405,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetStatusResponse) GetNode() uint32 {
@@ -450,6 +527,27 @@ func (x *GetStatusResponse) GetCounters() *Counters {
 	return nil
 }
 
+func (x *GetStatusResponse) GetRecentSignResults() *SignResults {
+	if x != nil {
+		return x.RecentSignResults
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetWireVersion() string {
+	if x != nil {
+		return x.WireVersion
+	}
+	return ""
+}
+
 type GetTopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The document is omitted unless its version is higher than this.
@@ -460,7 +558,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[5]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +570,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[5]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +583,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetTopologyRequest) GetKnownVersion() uint64 {
@@ -505,7 +603,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[6]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +615,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[6]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +628,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetTopologyResponse) GetVersion() uint64 {
@@ -558,7 +656,7 @@ type PushTopologyRequest struct {
 
 func (x *PushTopologyRequest) Reset() {
 	*x = PushTopologyRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[7]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +668,7 @@ func (x *PushTopologyRequest) String() string {
 func (*PushTopologyRequest) ProtoMessage() {}
 
 func (x *PushTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[7]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +681,7 @@ func (x *PushTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushTopologyRequest.ProtoReflect.Descriptor instead.
 func (*PushTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PushTopologyRequest) GetDocument() []byte {
@@ -618,7 +716,7 @@ type PushTopologyResponse struct {
 
 func (x *PushTopologyResponse) Reset() {
 	*x = PushTopologyResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[8]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +728,7 @@ func (x *PushTopologyResponse) String() string {
 func (*PushTopologyResponse) ProtoMessage() {}
 
 func (x *PushTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[8]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +741,7 @@ func (x *PushTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushTopologyResponse.ProtoReflect.Descriptor instead.
 func (*PushTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PushTopologyResponse) GetVersion() uint64 {
@@ -690,7 +788,7 @@ type ListRosterLinksRequest struct {
 
 func (x *ListRosterLinksRequest) Reset() {
 	*x = ListRosterLinksRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[9]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +800,7 @@ func (x *ListRosterLinksRequest) String() string {
 func (*ListRosterLinksRequest) ProtoMessage() {}
 
 func (x *ListRosterLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[9]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +813,7 @@ func (x *ListRosterLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRosterLinksRequest.ProtoReflect.Descriptor instead.
 func (*ListRosterLinksRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRosterLinksRequest) GetAfterVersion() uint64 {
@@ -735,7 +833,7 @@ type ListRosterLinksResponse struct {
 
 func (x *ListRosterLinksResponse) Reset() {
 	*x = ListRosterLinksResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[10]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +845,7 @@ func (x *ListRosterLinksResponse) String() string {
 func (*ListRosterLinksResponse) ProtoMessage() {}
 
 func (x *ListRosterLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[10]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +858,7 @@ func (x *ListRosterLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRosterLinksResponse.ProtoReflect.Descriptor instead.
 func (*ListRosterLinksResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRosterLinksResponse) GetLinks() [][]byte {
@@ -780,7 +878,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[11]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +890,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[11]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +903,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProbeRequest) GetKeyId() string {
@@ -827,7 +925,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +937,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +950,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProbeResponse) GetIsServing() bool {
@@ -884,7 +982,13 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"absence_ms\x18\x03 \x01(\x03R\tabsenceMs\"5\n" +
 	"\x05Alert\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x8a\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"b\n" +
+	"\vSignResults\x12\x16\n" +
+	"\x06signed\x18\x01 \x01(\x04R\x06signed\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x02 \x01(\x04R\n" +
+	"overloaded\x12\x1b\n" +
+	"\tno_quorum\x18\x03 \x01(\x04R\bnoQuorum\"\xc5\x02\n" +
 	"\bCounters\x12%\n" +
 	"\x0eapplied_epochs\x18\x01 \x01(\x04R\rappliedEpochs\x12%\n" +
 	"\x0erefreshed_keys\x18\x02 \x01(\x04R\rrefreshedKeys\x12%\n" +
@@ -895,7 +999,8 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"signatures\x12 \n" +
 	"\fsign_time_us\x18\x06 \x01(\x04R\n" +
 	"signTimeUs\x12\x1e\n" +
-	"\vcpu_time_us\x18\a \x01(\x04R\tcpuTimeUs\"\x83\x05\n" +
+	"\vcpu_time_us\x18\a \x01(\x04R\tcpuTimeUs\x129\n" +
+	"\fsign_results\x18\b \x01(\v2\x16.dilmun.v1.SignResultsR\vsignResults\"\x88\x06\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12+\n" +
 	"\x05seats\x18\x02 \x03(\v2\x15.dilmun.v1.SeatStatusR\x05seats\x12\x1f\n" +
@@ -916,7 +1021,10 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\x14spare_secp256k1_keys\x18\x0e \x01(\rR\x12spareSecp256k1Keys\x12-\n" +
 	"\x13oldest_share_age_ms\x18\x0f \x01(\x03R\x10oldestShareAgeMs\x12%\n" +
 	"\x0eretained_bytes\x18\x10 \x01(\x03R\rretainedBytes\x12/\n" +
-	"\bcounters\x18\x11 \x01(\v2\x13.dilmun.v1.CountersR\bcounters\"9\n" +
+	"\bcounters\x18\x11 \x01(\v2\x13.dilmun.v1.CountersR\bcounters\x12F\n" +
+	"\x13recent_sign_results\x18\x12 \x01(\v2\x16.dilmun.v1.SignResultsR\x11recentSignResults\x12\x18\n" +
+	"\arelease\x18\x13 \x01(\tR\arelease\x12!\n" +
+	"\fwire_version\x18\x14 \x01(\tR\vwireVersion\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"K\n" +
 	"\x13GetTopologyResponse\x12\x18\n" +
@@ -961,43 +1069,46 @@ func file_dilmun_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_cluster_proto_rawDescData
 }
 
-var file_dilmun_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_dilmun_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_dilmun_v1_cluster_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),        // 0: dilmun.v1.GetStatusRequest
 	(*SeatStatus)(nil),              // 1: dilmun.v1.SeatStatus
 	(*Alert)(nil),                   // 2: dilmun.v1.Alert
-	(*Counters)(nil),                // 3: dilmun.v1.Counters
-	(*GetStatusResponse)(nil),       // 4: dilmun.v1.GetStatusResponse
-	(*GetTopologyRequest)(nil),      // 5: dilmun.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),     // 6: dilmun.v1.GetTopologyResponse
-	(*PushTopologyRequest)(nil),     // 7: dilmun.v1.PushTopologyRequest
-	(*PushTopologyResponse)(nil),    // 8: dilmun.v1.PushTopologyResponse
-	(*ListRosterLinksRequest)(nil),  // 9: dilmun.v1.ListRosterLinksRequest
-	(*ListRosterLinksResponse)(nil), // 10: dilmun.v1.ListRosterLinksResponse
-	(*ProbeRequest)(nil),            // 11: dilmun.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 12: dilmun.v1.ProbeResponse
-	(*Authorization)(nil),           // 13: dilmun.v1.Authorization
+	(*SignResults)(nil),             // 3: dilmun.v1.SignResults
+	(*Counters)(nil),                // 4: dilmun.v1.Counters
+	(*GetStatusResponse)(nil),       // 5: dilmun.v1.GetStatusResponse
+	(*GetTopologyRequest)(nil),      // 6: dilmun.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),     // 7: dilmun.v1.GetTopologyResponse
+	(*PushTopologyRequest)(nil),     // 8: dilmun.v1.PushTopologyRequest
+	(*PushTopologyResponse)(nil),    // 9: dilmun.v1.PushTopologyResponse
+	(*ListRosterLinksRequest)(nil),  // 10: dilmun.v1.ListRosterLinksRequest
+	(*ListRosterLinksResponse)(nil), // 11: dilmun.v1.ListRosterLinksResponse
+	(*ProbeRequest)(nil),            // 12: dilmun.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 13: dilmun.v1.ProbeResponse
+	(*Authorization)(nil),           // 14: dilmun.v1.Authorization
 }
 var file_dilmun_v1_cluster_proto_depIdxs = []int32{
-	13, // 0: dilmun.v1.GetStatusRequest.authorization:type_name -> dilmun.v1.Authorization
-	1,  // 1: dilmun.v1.GetStatusResponse.seats:type_name -> dilmun.v1.SeatStatus
-	2,  // 2: dilmun.v1.GetStatusResponse.alerts:type_name -> dilmun.v1.Alert
-	3,  // 3: dilmun.v1.GetStatusResponse.counters:type_name -> dilmun.v1.Counters
-	0,  // 4: dilmun.v1.ClusterService.GetStatus:input_type -> dilmun.v1.GetStatusRequest
-	5,  // 5: dilmun.v1.ClusterService.GetTopology:input_type -> dilmun.v1.GetTopologyRequest
-	7,  // 6: dilmun.v1.ClusterService.PushTopology:input_type -> dilmun.v1.PushTopologyRequest
-	9,  // 7: dilmun.v1.ClusterService.ListRosterLinks:input_type -> dilmun.v1.ListRosterLinksRequest
-	11, // 8: dilmun.v1.ClusterService.Probe:input_type -> dilmun.v1.ProbeRequest
-	4,  // 9: dilmun.v1.ClusterService.GetStatus:output_type -> dilmun.v1.GetStatusResponse
-	6,  // 10: dilmun.v1.ClusterService.GetTopology:output_type -> dilmun.v1.GetTopologyResponse
-	8,  // 11: dilmun.v1.ClusterService.PushTopology:output_type -> dilmun.v1.PushTopologyResponse
-	10, // 12: dilmun.v1.ClusterService.ListRosterLinks:output_type -> dilmun.v1.ListRosterLinksResponse
-	12, // 13: dilmun.v1.ClusterService.Probe:output_type -> dilmun.v1.ProbeResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	14, // 0: dilmun.v1.GetStatusRequest.authorization:type_name -> dilmun.v1.Authorization
+	3,  // 1: dilmun.v1.Counters.sign_results:type_name -> dilmun.v1.SignResults
+	1,  // 2: dilmun.v1.GetStatusResponse.seats:type_name -> dilmun.v1.SeatStatus
+	2,  // 3: dilmun.v1.GetStatusResponse.alerts:type_name -> dilmun.v1.Alert
+	4,  // 4: dilmun.v1.GetStatusResponse.counters:type_name -> dilmun.v1.Counters
+	3,  // 5: dilmun.v1.GetStatusResponse.recent_sign_results:type_name -> dilmun.v1.SignResults
+	0,  // 6: dilmun.v1.ClusterService.GetStatus:input_type -> dilmun.v1.GetStatusRequest
+	6,  // 7: dilmun.v1.ClusterService.GetTopology:input_type -> dilmun.v1.GetTopologyRequest
+	8,  // 8: dilmun.v1.ClusterService.PushTopology:input_type -> dilmun.v1.PushTopologyRequest
+	10, // 9: dilmun.v1.ClusterService.ListRosterLinks:input_type -> dilmun.v1.ListRosterLinksRequest
+	12, // 10: dilmun.v1.ClusterService.Probe:input_type -> dilmun.v1.ProbeRequest
+	5,  // 11: dilmun.v1.ClusterService.GetStatus:output_type -> dilmun.v1.GetStatusResponse
+	7,  // 12: dilmun.v1.ClusterService.GetTopology:output_type -> dilmun.v1.GetTopologyResponse
+	9,  // 13: dilmun.v1.ClusterService.PushTopology:output_type -> dilmun.v1.PushTopologyResponse
+	11, // 14: dilmun.v1.ClusterService.ListRosterLinks:output_type -> dilmun.v1.ListRosterLinksResponse
+	13, // 15: dilmun.v1.ClusterService.Probe:output_type -> dilmun.v1.ProbeResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_cluster_proto_init() }
@@ -1012,7 +1123,7 @@ func file_dilmun_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_cluster_proto_rawDesc), len(file_dilmun_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,6 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	directserver "github.com/dilmun-keyvault/dilmun/internal/network/direct/server"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 // Backend is the node behind the API. Its methods are called concurrently, and
@@ -48,6 +49,8 @@ type Config struct {
 	CheckCapacity func(*auth.Request) error
 	// GetSignerTotals is signer.Signer.GetSignerTotals. It may be nil.
 	GetSignerTotals func() (count uint64, duration time.Duration)
+	// GetSignResults is signing.Service.GetTotals. It may be nil.
+	GetSignResults func() wire.Outcomes
 	// Roots verifies the nodes to which requests are forwarded.
 	Roots *x509.CertPool
 	// Dialer opens the connections to those nodes. It may be nil.

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -10,10 +11,14 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/base/release"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
+	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 // clusterService implements dilmunv1connect.ClusterServiceHandler. Only
@@ -22,6 +27,11 @@ type clusterService struct{ *Server }
 
 func (s clusterService) GetStatus(ctx context.Context, message *dilmunv1.GetStatusRequest) (*dilmunv1.GetStatusResponse, error) {
 	return handleRequest(ctx, s.Server, auth.GetStatus, message, handler[dilmunv1.GetStatusResponse]{serve: s.serveStatus})
+}
+
+// GetWireVersion joins the versions of the protocols between members.
+func GetWireVersion() string {
+	return fmt.Sprintf("%d.%d.%d", transport.ProtocolVersion, member.WireFormat, wire.Version)
 }
 
 func (s *Server) serveStatus(ctx context.Context, _ *auth.Request) (*dilmunv1.GetStatusResponse, error) {
@@ -35,6 +45,7 @@ func (s *Server) serveStatus(ctx context.Context, _ *auth.Request) (*dilmunv1.Ge
 	}
 	response := &dilmunv1.GetStatusResponse{
 		Node: uint32(s.config.Node), WaitingFor: status.WaitingFor, Remedy: status.Remedy,
+		Release: release.GetVersion(), WireVersion: GetWireVersion(),
 		Leader: -1, Term: status.Term, CertifiedIndex: status.CertifiedIndex,
 		TopologyVersion: s.config.Backend.GetTopology().Version, RosterVersion: status.Roster.Version,
 		ShardCount: uint32(status.ShardCount), KeyCount: uint32(status.KeyCount),
@@ -49,6 +60,11 @@ func (s *Server) serveStatus(ctx context.Context, _ *auth.Request) (*dilmunv1.Ge
 	if s.config.GetSignerTotals != nil {
 		count, duration := s.config.GetSignerTotals()
 		response.Counters.Signatures, response.Counters.SignTimeUs = count, uint64(duration.Microseconds())
+	}
+	if s.config.GetSignResults != nil {
+		baseline := s.results.getOldest()
+		totals := s.config.GetSignResults()
+		response.Counters.SignResults, response.RecentSignResults = encodeResultsSince(wire.Outcomes{}, totals), encodeResultsSince(baseline, totals)
 	}
 	if status.Leader >= 0 {
 		response.Leader = int32(topology.GetNodeNumber(s.group, seat.Index(status.Leader)))

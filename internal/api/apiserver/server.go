@@ -40,8 +40,8 @@ const (
 	maxStreamCount     = 4096
 	// maxFrameSize is the least that HTTP/2 allows. A frame's header alone allocates its whole buffer.
 	maxFrameSize = 16 << 10
-	// requestMemorySize estimates the memory of a request without its body.
-	requestMemorySize = 2 * maxHeaderSize
+	// requestMemorySize estimates the memory of a request without its header and body.
+	requestMemorySize = 16 << 10
 	// responseCopyCount allows for a response's encodings, and for base64 in JSON.
 	responseCopyCount = 4
 	// maxLinksSize bounds the links of one ListRosterLinks response.
@@ -63,6 +63,7 @@ type Server struct {
 	placement *placement.Service
 	limiter   rateLimiter
 	metrics   *metrics
+	results   resultWindow
 	// credentialWaitCount counts the calls of verifyCredential that wait.
 	credentialWaitCount atomic.Int64
 	// running holds one element per authenticated request of the key service that is in progress.
@@ -110,7 +111,10 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	server := &http.Server{
 		Handler: connlimit.LimitHandler(s, requestMemorySize), TLSConfig: tlsConfig, MaxHeaderBytes: maxHeaderSize,
-		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		ReadTimeout: readTimeout, WriteTimeout: writeTimeout,
+		// Go 1.26 restarts its own idle timer when an HTTP/2 connection closes with open
+		// streams, and the timer then keeps the connection's memory for the whole timeout.
+		IdleTimeout: -1, ConnState: newIdleCloser(),
 		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: maxFrameSize},
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
@@ -124,6 +128,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 		listener = s.config.Direct.RegisterProtocol(ctx, server, listener, s.chargeRateLimit)
 	}
 	tasks.Go(func() { s.pollTopology(ctx) })
+	tasks.Go(func() { s.sampleResults(ctx) })
 	tasks.Go(func() { s.placement.LoadFormat1Lists(ctx) })
 	tasks.Go(func() {
 		<-ctx.Done()

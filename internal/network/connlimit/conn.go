@@ -2,6 +2,7 @@ package connlimit
 
 import (
 	"container/list"
+	"context"
 	"math"
 	"net"
 	"sync"
@@ -18,10 +19,20 @@ const (
 	// refunded, so a connection that sends without authenticating is evicted in the end.
 	sizePerReadByte = 2
 
-	systemCallTime      = 20 * time.Microsecond
-	handshakeTime       = 300 * time.Microsecond
+	systemCallTime = 20 * time.Microsecond
+	handshakeTime  = 300 * time.Microsecond
+	// timePerReadByte allows for the smallest HTTP/2 frames. Before the answer, TLS only copies the bytes.
 	timePerReadByte     = 50 * time.Nanosecond
-	timePerReservedByte = 2 * time.Nanosecond
+	timePerReservedByte = 5 * time.Nanosecond
+)
+
+const (
+	// maxRecordSize is the size of a TLS record's plaintext.
+	maxRecordSize = 16 << 10
+	// maxDecodingSize lets one full record be decoded beside the first requests of several clients.
+	maxDecodingSize = 2*maxRecordSize - 1
+	// maxDecodingTime ends the turn of a connection that is blocked elsewhere than in Read.
+	maxDecodingTime = 100 * time.Millisecond
 )
 
 // Conn is an accepted connection. Until MarkAuthenticated, its reads wait for
@@ -31,11 +42,15 @@ type Conn struct {
 	listener        *listener
 	acceptTime      time.Time
 	isAuthenticated atomic.Bool
-	answerOnce      sync.Once
-	// released is closed when the connection has authenticated or ended.
-	released chan struct{}
+	isAnswered      atomic.Bool
+	// queued ends when the connection has authenticated or is closed.
+	queued    context.Context
+	endQueued context.CancelFunc
+	// readSize counts the bytes read since the answer, up to maxRecordSize. It belongs to the reader.
+	readSize     int64
+	stopDecoding atomic.Pointer[func()]
 
-	// The Limiter's mutex guards the fields below. queue is nil once released is closed.
+	// The Limiter's mutex guards the fields below. queue is nil once queued has ended.
 	queue    *queue
 	element  *list.Element
 	size     int
@@ -60,6 +75,7 @@ func (c *Conn) MarkAuthenticated() {
 	if !c.IsLimited() {
 		return
 	}
+	c.finishDecoding()
 	l := c.listener
 	l.limiter.mutex.Lock()
 	defer l.limiter.mutex.Unlock()
@@ -72,16 +88,48 @@ func (c *Conn) MarkAuthenticated() {
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
-	size, err := c.TCPConn.Read(buffer)
-	if size > 0 && !c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size)*timePerReadByte) {
+	c.finishDecoding()
+	if !c.IsLimited() {
+		return c.TCPConn.Read(buffer)
+	}
+	size, err := c.TCPConn.Read(buffer[:min(len(buffer), maxRecordSize)])
+	if size == 0 {
+		return 0, err
+	}
+	if !c.isAnswered.Load() {
+		c.charge(size*sizePerReadByte, systemCallTime)
+	} else if c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size)*timePerReadByte) {
+		c.startDecoding(size)
+	}
+	if c.isClosedEarly() {
 		return 0, net.ErrClosed
 	}
 	return size, err
 }
 
+// startDecoding waits until few other bytes are being decoded. One TLS record can start 1,000 HTTP/2
+// requests, which are charged only when they run, and any read may complete a record.
+func (c *Conn) startDecoding(size int) {
+	c.readSize = min(c.readSize+int64(size), maxRecordSize)
+	weight := c.readSize
+	if c.listener.decoding.Acquire(c.queued, weight) != nil {
+		return
+	}
+	release := sync.OnceFunc(func() { c.listener.decoding.Release(weight) })
+	timer := time.AfterFunc(maxDecodingTime, release)
+	c.stopDecoding.Store(new(func() { timer.Stop(); release() }))
+}
+
+// finishDecoding is called when the reader needs more bytes, or none.
+func (c *Conn) finishDecoding() {
+	if stop := c.stopDecoding.Swap(nil); stop != nil {
+		(*stop)()
+	}
+}
+
 // Write implements net.Conn. The first write follows the costly part of a TLS handshake.
 func (c *Conn) Write(data []byte) (int, error) {
-	c.answerOnce.Do(func() {
+	if !c.isAnswered.Swap(true) {
 		l := c.listener
 		l.chargeTime(handshakeTime)
 		l.limiter.mutex.Lock()
@@ -90,12 +138,13 @@ func (c *Conn) Write(data []byte) (int, error) {
 		}
 		l.limiter.mutex.Unlock()
 		c.addSize(answerSize)
-	})
+	}
 	return c.TCPConn.Write(data)
 }
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
+	c.finishDecoding()
 	c.listener.limiter.mutex.Lock()
 	if c.queue != nil {
 		c.leaveQueue()
@@ -112,26 +161,24 @@ func (c *Conn) charge(size int, cpuTime time.Duration) bool {
 	if !c.IsLimited() {
 		return true
 	}
-	c.addSize(size)
-	if !c.isReleased() {
+	// An evicted connection is charged too: the requests that it had sent are still decoded.
+	delay := c.listener.chargeTime(cpuTime)
+	if c.addSize(size); delay > 0 {
 		select {
-		case <-time.After(c.listener.chargeTime(cpuTime)):
-		case <-c.released:
+		case <-time.After(delay):
+		case <-c.queued.Done():
 		}
 	}
-	return !c.isReleased() || !c.IsLimited()
+	return !c.isClosedEarly()
 }
 
-func (c *Conn) isReleased() bool {
-	select {
-	case <-c.released:
-		return true
-	default:
-		return false
-	}
-}
+// isClosedEarly reports whether c was evicted or closed before it authenticated.
+func (c *Conn) isClosedEarly() bool { return c.queued.Err() != nil && c.IsLimited() }
 
 func (c *Conn) addSize(size int) {
+	if c.queued.Err() != nil {
+		return
+	}
 	limiter := c.listener.limiter
 	limiter.mutex.Lock()
 	if c.queue != nil {
@@ -139,7 +186,9 @@ func (c *Conn) addSize(size int) {
 		c.queue.size += size
 	}
 	limiter.mutex.Unlock()
-	limiter.evictConnections(nil, math.MaxInt)
+	if size > 0 {
+		limiter.evictConnections(nil, math.MaxInt)
+	}
 }
 
 // joinQueue moves c to the end of next, or out of its queue if next is nil. It needs the Limiter's mutex.
@@ -157,5 +206,5 @@ func (c *Conn) joinQueue(next *queue) {
 // leaveQueue needs the Limiter's mutex.
 func (c *Conn) leaveQueue() {
 	c.joinQueue(nil)
-	close(c.released)
+	c.endQueued()
 }

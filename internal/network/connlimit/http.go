@@ -24,19 +24,31 @@ func GetConn(ctx context.Context) *Conn {
 	return c
 }
 
-// LimitHandler calls ReserveMemory with size for each request, and refunds all reservations when next returns.
+// LimitHandler calls ReserveMemory for each request, with size plus the size of its header.
+// It refunds all reservations when next returns.
 func LimitHandler(next http.Handler, size int) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if c := GetConn(request.Context()); c.IsLimited() {
 			reservedSize := 0
 			defer func() { c.addSize(-reservedSize) }()
 			request = request.WithContext(context.WithValue(request.Context(), reservedSizeKey{}, &reservedSize))
-			if ReserveMemory(request.Context(), size) != nil {
+			if ReserveMemory(request.Context(), size+measureHeader(request.Header)) != nil {
 				return // Nobody can receive a response.
 			}
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+// measureHeader returns the decoded size of header, which HTTP/2 compresses, as RFC 9113 defines it.
+func measureHeader(header http.Header) (size int) {
+	const fieldOverhead = 32
+	for name, values := range header {
+		for _, value := range values {
+			size += len(name) + len(value) + fieldOverhead
+		}
+	}
+	return size
 }
 
 // ReserveMemory charges an unauthenticated connection for size bytes, and waits for the CPU time to fill

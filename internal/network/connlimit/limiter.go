@@ -9,6 +9,7 @@ package connlimit
 
 import (
 	"container/list"
+	"context"
 	"math"
 	"net"
 	"runtime"
@@ -16,14 +17,17 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 )
 
 const (
 	// maxTotalSize bounds the estimated memory of all unauthenticated connections, in bytes.
 	maxTotalSize = 24 << 20
-	// minLifetime is the age below which a connection is not evicted for a newer one of its listener.
-	minLifetime = 250 * time.Millisecond
+	// A connection is not evicted for a newer one of its listener before these ages. A
+	// client sends its first bytes at once, and needs a round trip after the answer.
+	minAcceptedLifetime = 25 * time.Millisecond
+	minAnsweredLifetime = 250 * time.Millisecond
 	// cpuShare is the part of the CPUs that the unauthenticated connections of one listener may use.
 	cpuShare = 0.2
 	// maxBurstTime is the CPU time that an idle listener may use at once.
@@ -46,6 +50,7 @@ type queue struct {
 	// connections holds *Conn values, oldest first.
 	connections list.List
 	size        int
+	minLifetime time.Duration
 }
 
 type listener struct {
@@ -54,6 +59,7 @@ type listener struct {
 	// cpuBudget has one token per microsecond. Accepts and reads wait for it in
 	// one order, so connections arrive no faster than their handshakes finish.
 	cpuBudget *rate.Limiter
+	decoding  *semaphore.Weighted
 	// The Limiter's mutex guards the fields below. A connection moves from accepted to
 	// answered at the first write, so silent connections do not displace handshakes.
 	accepted, answered queue
@@ -63,7 +69,11 @@ type listener struct {
 // LimitListener returns a listener whose connections are *Conn values. inner must be a TCP listener.
 func (l *Limiter) LimitListener(inner net.Listener) net.Listener {
 	tokensPerSecond := cpuShare * float64(runtime.GOMAXPROCS(0)) * float64(time.Second.Microseconds())
-	limited := &listener{Listener: inner, limiter: l, cpuBudget: rate.NewLimiter(rate.Limit(tokensPerSecond), int(maxBurstTime.Microseconds()))}
+	limited := &listener{
+		Listener: inner, limiter: l, decoding: semaphore.NewWeighted(maxDecodingSize),
+		cpuBudget: rate.NewLimiter(rate.Limit(tokensPerSecond), int(maxBurstTime.Microseconds())),
+	}
+	limited.accepted.minLifetime, limited.answered.minLifetime = minAcceptedLifetime, minAnsweredLifetime
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.queues = append(l.queues, &limited.accepted, &limited.answered)
@@ -112,12 +122,12 @@ func (l *Limiter) findVictim(maxCount int) *Conn {
 }
 
 // evictConnections returns when the limits hold. It waits for a victim of
-// acceptor, which may be nil, to reach minLifetime; the kernel's backlog holds newer connections meanwhile.
+// acceptor, which may be nil, to reach its minLifetime; the kernel's backlog holds newer connections meanwhile.
 func (l *Limiter) evictConnections(acceptor *listener, maxCount int) {
 	for {
 		l.mutex.Lock()
 		victim := l.findVictim(maxCount)
-		isSpared := victim != nil && victim.listener == acceptor && time.Since(victim.acceptTime) < minLifetime
+		isSpared := victim != nil && victim.listener == acceptor && time.Since(victim.acceptTime) < victim.queue.minLifetime
 		if victim != nil && !isSpared {
 			victim.leaveQueue()
 			l.evictedCount++
@@ -129,7 +139,7 @@ func (l *Limiter) evictConnections(acceptor *listener, maxCount int) {
 		case isSpared:
 			time.Sleep(time.Millisecond)
 		default:
-			victim.Close()
+			victim.TCPConn.Close()
 		}
 	}
 }
@@ -141,7 +151,8 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	time.Sleep(l.chargeTime(systemCallTime))
-	c := &Conn{TCPConn: inner.(*net.TCPConn), listener: l, acceptTime: time.Now(), size: acceptedSize, released: make(chan struct{})}
+	c := &Conn{TCPConn: inner.(*net.TCPConn), listener: l, acceptTime: time.Now(), size: acceptedSize}
+	c.queued, c.endQueued = context.WithCancel(context.Background())
 	l.limiter.mutex.Lock()
 	c.joinQueue(&l.accepted)
 	l.limiter.mutex.Unlock()

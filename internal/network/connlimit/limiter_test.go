@@ -47,7 +47,7 @@ func TestSilentConnectionsEvictOnlyTheOldestOfTheirKind(t *testing.T) {
 	require.NoError(t, err)
 
 	silent := openConnections(t, flooded, 12)
-	require.GreaterOrEqual(t, time.Since(silent[3].acceptTime), minLifetime)
+	require.GreaterOrEqual(t, time.Since(silent[3].acceptTime), minAcceptedLifetime)
 	for i, c := range append(silent, spared...) {
 		require.Equal(t, i >= 4, isOpen(c), "connection %d", i)
 	}

@@ -41,7 +41,7 @@ func TestHelloIsValidOnlyAsSigned(t *testing.T) {
 		_, err := verifyHello(b, h.encode())
 		require.Error(t, err, name)
 	}
-	_, err = verifyHello(testBinding, []byte{protocolVersion + 1})
+	_, err = verifyHello(testBinding, []byte{ProtocolVersion + 1})
 	require.ErrorContains(t, err, "protocol version 2")
 }
 

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// protocolVersion is the first byte of a hello; its CBOR encoding follows.
-	protocolVersion = 1
+	// ProtocolVersion is the first byte of a hello; its CBOR encoding follows.
+	ProtocolVersion = 1
 	maxHelloSize    = 1024
 	// maxProvenKeys allows for the current and the pending member key.
 	maxProvenKeys = 2
@@ -44,7 +44,7 @@ type binding struct {
 }
 
 func (h *hello) computeDigest(b binding) [32]byte {
-	return codec.ComputeDigest("transport-hello", protocolVersion, b, h.Channel, h.Instance, h.Keys)
+	return codec.ComputeDigest("transport-hello", ProtocolVersion, b, h.Channel, h.Instance, h.Keys)
 }
 
 func listPublicKeys(privateKeys []ed25519.PrivateKey) []roster.Key {
@@ -64,15 +64,15 @@ func signHello(b binding, channel Channel, instance instanceID, privateKeys []ed
 	return h
 }
 
-func (h *hello) encode() []byte { return append([]byte{protocolVersion}, codec.Marshal(h)...) }
+func (h *hello) encode() []byte { return append([]byte{ProtocolVersion}, codec.Marshal(h)...) }
 
 // verifyHello decodes an untrusted hello and checks each of its proofs.
 func verifyHello(b binding, data []byte) (*hello, error) {
 	if len(data) == 0 {
 		return nil, errors.New("the hello is empty")
 	}
-	if data[0] != protocolVersion {
-		return nil, fmt.Errorf("the peer uses protocol version %d, expected %d; upgrade the older node", data[0], protocolVersion)
+	if data[0] != ProtocolVersion {
+		return nil, fmt.Errorf("the peer uses protocol version %d, expected %d; upgrade the older node", data[0], ProtocolVersion)
 	}
 	h := &hello{}
 	if err := codec.Unmarshal(data[1:], h); err != nil {

@@ -21,10 +21,14 @@ var groupConditions = []struct {
 }{
 	{banner{"no-quorum", severityCritical, "No quorum in %s. The keys there cannot sign."},
 		func(g groupView) bool { return g.GetQuorumMargin() < 0 }},
+	{banner{"refusals", severitySerious, "Signing requests were refused in %s in the last minute."},
+		func(g groupView) bool { return g.IsRefusing() }},
 	{banner{"no-margin", severitySerious, "Margin 0 in %s. One more failure stops signing there."},
 		func(g groupView) bool { return g.GetQuorumMargin() == 0 }},
 	{banner{"no-spares", severitySerious, "No spare keys on a curve in %s. Creating keys there needs all 7 members."},
 		func(g groupView) bool { return g.IsKnown() && !g.HasSpareKeys() }},
+	{banner{"mixed-versions", severityWarning, "Members of different wire versions in %s. They cannot work together; finish the upgrade."},
+		func(g groupView) bool { return g.HasMixedVersions }},
 }
 
 // ListBanners returns at least one banner, the most severe first.

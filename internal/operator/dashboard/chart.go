@@ -9,7 +9,7 @@ import (
 // signingView is the last sample, and the charts of all samples.
 type signingView struct {
 	signingSample
-	RateChart, LatencyChart chart
+	RateChart, RefusalChart, LatencyChart chart
 }
 
 // chart is an SVG path in a box of maxSampleCount by 100, whose top is Peak. It has a gap at each unknown sample.
@@ -23,6 +23,7 @@ func newSigningView(samples []signingSample) *signingView {
 	return &signingView{
 		signingSample: samples[len(samples)-1],
 		RateChart:     newChart(samples, func(sample signingSample) float64 { return sample.RatePerSecond }),
+		RefusalChart:  newChart(samples, func(sample signingSample) float64 { return sample.RefusalsPerSecond }),
 		LatencyChart:  newChart(samples, func(sample signingSample) float64 { return sample.LatencyMS }),
 	}
 }

@@ -24,7 +24,7 @@ func newFleet(nodeCount int) *client.FleetStatus {
 	for node := range nodeCount {
 		status := client.NodeStatus{Node: node, Group: node / seat.Count, Seats: make([]client.SeatStatus, seat.Count), KeyCount: 75_000}
 		status.ShardCount, status.SpareEd25519Keys, status.SpareSecp256k1Keys, status.OldestShareAge = 90, 8192, 8192, time.Hour
-		status.State = client.NodeCurrent
+		status.State, status.Release, status.WireVersion = client.NodeCurrent, "v2", "1.2.3"
 		fleet.Nodes = append(fleet.Nodes, status)
 	}
 	return fleet
@@ -123,6 +123,7 @@ func TestMeterHandlesRestartedUnreachableAndAddedNodes(t *testing.T) {
 		fleet := newFleet(nodeCount)
 		for node, count := range partialCounts {
 			fleet.Nodes[node].Counters = client.Counters{Signatures: count, SignTime: time.Duration(count) * 3 * time.Millisecond}
+			fleet.Nodes[node].Counters.SignResults = client.SignResults{Signed: count / 10, Overloaded: count / 20, NoQuorum: count / 20}
 		}
 		markUnreachable(fleet, unreachableNodes...)
 		now = now.Add(2 * time.Second)
@@ -130,9 +131,9 @@ func TestMeterHandlesRestartedUnreachableAndAddedNodes(t *testing.T) {
 	}
 	addStatus(7, []uint64{1000, 1000, 1000, 0}, 3)
 	require.Equal(t, []signingSample{{}}, meter.samples)
-	// Node 0 signs 60 times, node 1 restarts and signs 20 times, node 2 fails and node 3 returns.
+	// Node 0 makes 60 partial signatures, node 1 restarts and makes 20, node 2 fails and node 3 returns.
 	addStatus(14, []uint64{1060, 20, 0, 5000, 0, 0, 0, 5000}, 2)
-	require.Equal(t, []signingSample{{}, {IsKnown: true, RatePerSecond: 10, LatencyMS: 3}}, meter.samples)
+	require.Equal(t, []signingSample{{}, {IsKnown: true, RatePerSecond: 4, RefusalsPerSecond: 4, LatencyMS: 3}}, meter.samples)
 
 	for range 2 * maxSampleCount {
 		addStatus(7, nil)
@@ -156,6 +157,23 @@ func TestBannersDistinguishTheConditions(t *testing.T) {
 		{"no-margin", severitySerious, "Margin 0 in group 1. One more failure stops signing there."},
 		{"no-spares", severitySerious, "No spare keys on a curve in group 0. Creating keys there needs all 7 members."},
 	}, listBanners())
+}
+
+func TestPageShowsRefusalsAndVersionsOfCurrentNodes(t *testing.T) {
+	fleet := newFleet(21)
+	fleet.Nodes[0].RecentSignResults = client.SignResults{Signed: 995, Overloaded: 5}
+	require.Equal(t, severityOK, newDashboard(t, fleet, nil).page.Load().Fleet.ListBanners()[0].Severity)
+
+	fleet.Nodes[7].RecentSignResults, fleet.Nodes[8].RecentSignResults = client.SignResults{Signed: 10, NoQuorum: 20}, client.SignResults{Overloaded: 70}
+	fleet.Nodes[20].Release, fleet.Nodes[20].WireVersion = "", ""
+	body := renderPage(t, newDashboard(t, fleet, nil))
+	for _, expected := range []string{
+		`serious">Signing requests were refused in group 1 `, ">90.0% refused<", "different wire versions in group 2.", `warning">margin +2<`,
+		"Versions: first release (reports none) on 1 of 21 nodes, v2 (wire 1.2.3) on 20 of 21 nodes.",
+	} {
+		require.Contains(t, body, expected)
+	}
+	require.NotContains(t, body, "banner ok")
 }
 
 func TestOutageKeepsTheKeyCountAndTheCharts(t *testing.T) {

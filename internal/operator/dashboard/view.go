@@ -46,6 +46,7 @@ type fleetView struct {
 	// FlaggedNodes are not current, or wait for something. The groups with the lowest margin come first.
 	FlaggedNodes []fleetstatus.Node
 	Alerts       []alertView
+	Versions     string
 
 	NodeCount, CurrentCount int
 	// KeyCount takes the last known count of a group that does not answer. It
@@ -72,9 +73,9 @@ type alertView struct {
 }
 
 func newFleetView(report *fleetstatus.Report, keyCounts map[int]int) *fleetView {
-	view := &fleetView{NodeCount: len(report.Nodes), OldestShareAgeSeconds: report.OldestShareAgeSeconds}
+	view := &fleetView{NodeCount: len(report.Nodes), Versions: report.FormatVersions(), OldestShareAgeSeconds: report.OldestShareAgeSeconds}
 	for _, group := range report.Groups {
-		view.Groups = append(view.Groups, groupView{Group: group, Members: report.Nodes[group.Group*seat.Count:][:seat.Count]})
+		view.Groups = append(view.Groups, groupView{Group: group, Members: report.ListMembers(group.Group)})
 		keyCount, isCounted := keyCounts[group.Group]
 		view.KeyCount, view.HasUncountedGroup = view.KeyCount+keyCount, view.HasUncountedGroup || !isCounted
 	}

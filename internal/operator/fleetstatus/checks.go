@@ -2,6 +2,7 @@ package fleetstatus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -24,23 +25,22 @@ func (n Node) describeState() string {
 }
 
 // checkCount returns an error unless minCount members of a group, other than
-// excludedNode, satisfy isCounted.
+// excludedNode, satisfy isCounted and can work together.
 func (r *Report) checkCount(group, excludedNode, minCount int, description string, isCounted func(Node) bool) error {
-	var count int
+	members := slices.DeleteFunc(slices.Clone(r.ListMembers(group)), func(node Node) bool { return node.Node == excludedNode })
+	counted := selectCompatibleNodes(members, isCounted)
+	if len(counted) >= minCount {
+		return nil
+	}
 	var others []string
-	for _, node := range r.Nodes[group*seat.Count:][:seat.Count] {
-		switch {
-		case node.Node == excludedNode:
-		case isCounted(node):
-			count++
-		default:
+	for _, node := range members {
+		if !isCounted(node) {
 			others = append(others, node.describeState())
+		} else if node.WireVersion != counted[0].WireVersion {
+			others = append(others, fmt.Sprintf("node %d runs %s and cannot work with %s", node.Node, node.FormatVersion(), counted[0].FormatVersion()))
 		}
 	}
-	if count < minCount {
-		return fmt.Errorf("group %d has %d %s, expected at least %d (%s)", group, count, description, minCount, strings.Join(others, "; "))
-	}
-	return nil
+	return fmt.Errorf("group %d has %d %s, expected at least %d (%s)", group, len(counted), description, minCount, strings.Join(others, "; "))
 }
 
 func isCurrent(node Node) bool { return node.State == client.NodeCurrent }
@@ -79,7 +79,7 @@ func (r *Report) CheckSpareKeys(minCount int) error {
 }
 
 // CheckDrain returns an error unless DrainThreshold other members of the node's
-// group are current and wait for nothing, such as their own restart check.
+// group are current, have one wire version and wait for nothing, such as their own restart check.
 // node must be in the report.
 func (r *Report) CheckDrain(node int) error {
 	return r.checkCount(r.Nodes[node].Group, node, DrainThreshold, "other current members", func(other Node) bool {

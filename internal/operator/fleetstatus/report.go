@@ -15,7 +15,11 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-const minPollInterval = 100 * time.Millisecond
+const (
+	minPollInterval = 100 * time.Millisecond
+	// maxRefusedPercent is also the threshold of DilmunRequestsRefused in deploy/alerts.yml.
+	maxRefusedPercent = 1
+)
 
 // Node is one node's own status, completed with what its peers know.
 type Node struct {
@@ -29,7 +33,10 @@ type Node struct {
 	// unreachable, unless its peers report it as expired or frozen.
 	IsReachable bool `json:"reachable"`
 	// AbsenceSeconds is the age of the oldest entry that the node has not applied.
-	AbsenceSeconds  float64        `json:"absence_s"`
+	AbsenceSeconds float64 `json:"absence_s"`
+	// Release and WireVersion are empty if the node did not answer, or is of the first release.
+	Release         string         `json:"release,omitempty"`
+	WireVersion     string         `json:"wire_version,omitempty"`
 	TopologyVersion uint64         `json:"topology_version,omitempty"`
 	WaitingFor      string         `json:"waiting_for,omitempty"`
 	Remedy          string         `json:"remedy,omitempty"`
@@ -42,7 +49,12 @@ type Node struct {
 type Group struct {
 	Group          int `json:"group"`
 	ReachableCount int `json:"reachable_count"`
-	CurrentCount   int `json:"current_count"`
+	// CurrentCount is the size of the largest set of current members with one wire version.
+	CurrentCount int `json:"current_count"`
+	// HasMixedVersions is true if the members that answered differ in their wire version.
+	HasMixedVersions bool `json:"mixed_wire_versions"`
+	// RecentSignResults covers about the last minute, on the members that answered.
+	RecentSignResults client.SignResults `json:"recent_sign_results"`
 	// Leader is the node that reports itself as the leader, or -1.
 	Leader             int `json:"leader"`
 	ShardCount         int `json:"shard_count"`
@@ -60,6 +72,16 @@ func (g Group) IsKnown() bool { return g.ShardCount > 0 }
 // GetQuorumMargin returns the number of current members that may fail before
 // the group stops signing. It is negative without a quorum.
 func (g Group) GetQuorumMargin() int { return g.CurrentCount - seat.Threshold }
+
+// GetRefusedPercent returns the share of the recent signing requests that were refused, from 0 to 100.
+func (g Group) GetRefusedPercent() float64 {
+	results := g.RecentSignResults
+	refusedCount := results.Overloaded + results.NoQuorum
+	return 100 * float64(refusedCount) / float64(max(refusedCount+results.Signed, 1))
+}
+
+// IsRefusing reports whether so many recent signing requests were refused that an operator should look.
+func (g Group) IsRefusing() bool { return g.GetRefusedPercent() > maxRefusedPercent }
 
 // Report is the state of a cluster. Nodes and Groups are indexed by number.
 type Report struct {
@@ -79,10 +101,15 @@ func NewReport(fleet *client.FleetStatus) *Report {
 		report.Nodes = append(report.Nodes, summarizeNode(status))
 	}
 	for members := range slices.Chunk(fleet.Nodes, seat.Count) {
-		report.Groups = append(report.Groups, summarizeGroup(members))
+		group := summarizeGroup(members)
+		group.CurrentCount = len(selectCompatibleNodes(report.ListMembers(group.Group), isCurrent))
+		report.Groups = append(report.Groups, group)
 	}
 	return report
 }
+
+// ListMembers returns the nodes of a group in the report.
+func (r *Report) ListMembers(group int) []Node { return r.Nodes[group*seat.Count:][:seat.Count] }
 
 // FetchReport asks every node for its status.
 func FetchReport(ctx context.Context, cluster *client.Client) (*Report, error) {
@@ -122,6 +149,7 @@ func summarizeNode(status client.NodeStatus) Node {
 	node := Node{
 		Node: status.Node, Group: status.Group, State: status.State, PendingUpdates: status.PendingUpdates,
 		Zone: status.Zone, Address: status.Address, IsReachable: status.Err == nil, AbsenceSeconds: status.Absence.Seconds(),
+		Release: status.Release, WireVersion: status.WireVersion,
 		TopologyVersion: status.TopologyVersion, WaitingFor: status.WaitingFor, Remedy: status.Remedy, Alerts: status.Alerts,
 	}
 	if status.Err != nil {
@@ -150,10 +178,11 @@ func summarizeGroup(members []client.NodeStatus) Group {
 		if member.Err != nil {
 			continue
 		}
+		group.HasMixedVersions = group.HasMixedVersions || group.ReachableCount > 0 && member.WireVersion != newest.WireVersion
 		group.ReachableCount++
-		if member.State == client.NodeCurrent {
-			group.CurrentCount++
-		}
+		group.RecentSignResults.Signed += member.RecentSignResults.Signed
+		group.RecentSignResults.Overloaded += member.RecentSignResults.Overloaded
+		group.RecentSignResults.NoQuorum += member.RecentSignResults.NoQuorum
 		if member.CertifiedIndex >= newest.CertifiedIndex {
 			newest = member
 		}

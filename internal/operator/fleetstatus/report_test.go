@@ -79,3 +79,22 @@ func TestRemedyFollowsThePeersView(t *testing.T) {
 	require.Equal(t, "start a fourth helper", nodes[3].Remedy)
 	require.Empty(t, nodes[4].Remedy)
 }
+
+func TestOnlyMembersOfOneWireVersionCountTogether(t *testing.T) {
+	fleet := newFleet()
+	upgradeNodes := func(nodes ...int) *Report {
+		for _, node := range nodes {
+			fleet.Nodes[node].Release, fleet.Nodes[node].WireVersion = "v2", "1.2.3"
+		}
+		return NewReport(fleet)
+	}
+	require.NoError(t, upgradeNodes(0).CheckDrain(1))
+	report := upgradeNodes(1)
+	require.ErrorContains(t, report.CheckDrain(2),
+		"4 other current members, expected at least 5 (node 0 runs v2 (wire 1.2.3) and cannot work with first release (reports none); node 1 runs")
+	require.Equal(t, 1, report.Groups[0].GetQuorumMargin())
+	require.True(t, report.Groups[0].HasMixedVersions)
+	require.False(t, report.Groups[1].HasMixedVersions)
+	require.ErrorContains(t, upgradeNodes(2).CheckReplace(3, false), "3 other members that hold shares")
+	require.NoError(t, upgradeNodes(3, 4).CheckDrain(5))
+}

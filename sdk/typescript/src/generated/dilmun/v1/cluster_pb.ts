@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/cluster.proto.
  */
 export const file_dilmun_v1_cluster: GenFile = /*@__PURE__*/
-  fileDesc("ChdkaWxtdW4vdjEvY2x1c3Rlci5wcm90bxIJZGlsbXVuLnYxIkMKEEdldFN0YXR1c1JlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uIkgKClNlYXRTdGF0dXMSDQoFc3RhdGUYASABKAkSFwoPcGVuZGluZ191cGRhdGVzGAIgASgNEhIKCmFic2VuY2VfbXMYAyABKAMiJgoFQWxlcnQSDAoEbmFtZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJIqoBCghDb3VudGVycxIWCg5hcHBsaWVkX2Vwb2NocxgBIAEoBBIWCg5yZWZyZXNoZWRfa2V5cxgCIAEoBBIWCg5nZW5lcmF0ZWRfa2V5cxgDIAEoBBIXCg9yZXBhaXJlZF9zaGFyZHMYBCABKAQSEgoKc2lnbmF0dXJlcxgFIAEoBBIUCgxzaWduX3RpbWVfdXMYBiABKAQSEwoLY3B1X3RpbWVfdXMYByABKAQitQMKEUdldFN0YXR1c1Jlc3BvbnNlEgwKBG5vZGUYASABKA0SJAoFc2VhdHMYAiADKAsyFS5kaWxtdW4udjEuU2VhdFN0YXR1cxITCgt3YWl0aW5nX2ZvchgDIAEoCRIOCgZyZW1lZHkYBCABKAkSIAoGYWxlcnRzGAUgAygLMhAuZGlsbXVuLnYxLkFsZXJ0Eg4KBmxlYWRlchgGIAEoBRIMCgR0ZXJtGAcgASgEEhcKD2NlcnRpZmllZF9pbmRleBgIIAEoBBIYChB0b3BvbG9neV92ZXJzaW9uGAkgASgEEhYKDnJvc3Rlcl92ZXJzaW9uGAogASgEEhMKC3NoYXJkX2NvdW50GAsgASgNEhEKCWtleV9jb3VudBgMIAEoDRIaChJzcGFyZV9lZDI1NTE5X2tleXMYDSABKA0SHAoUc3BhcmVfc2VjcDI1NmsxX2tleXMYDiABKA0SGwoTb2xkZXN0X3NoYXJlX2FnZV9tcxgPIAEoAxIWCg5yZXRhaW5lZF9ieXRlcxgQIAEoAxIlCghjb3VudGVycxgRIAEoCzITLmRpbG11bi52MS5Db3VudGVycyIrChJHZXRUb3BvbG9neVJlcXVlc3QSFQoNa25vd25fdmVyc2lvbhgBIAEoBCI4ChNHZXRUb3BvbG9neVJlc3BvbnNlEg8KB3ZlcnNpb24YASABKAQSEAoIZG9jdW1lbnQYAiABKAwiOQoTUHVzaFRvcG9sb2d5UmVxdWVzdBIQCghkb2N1bWVudBgBIAEoDBIQCghpc19xdWVyeRgCIAEoCCJxChRQdXNoVG9wb2xvZ3lSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEEg4KBmRpZ2VzdBgCIAEoCRIRCglpc19wcm92ZW4YAyABKAgSEQoJaXNfbG9nZ2VkGAQgASgIEhIKCmlzX2N1cnJlbnQYBSABKAgiLwoWTGlzdFJvc3RlckxpbmtzUmVxdWVzdBIVCg1hZnRlcl92ZXJzaW9uGAEgASgEIigKF0xpc3RSb3N0ZXJMaW5rc1Jlc3BvbnNlEg0KBWxpbmtzGAEgAygMIh4KDFByb2JlUmVxdWVzdBIOCgZrZXlfaWQYASABKAkiNAoNUHJvYmVSZXNwb25zZRISCgppc19zZXJ2aW5nGAEgASgIEg8KB2hhc19rZXkYAiABKAgyjQMKDkNsdXN0ZXJTZXJ2aWNlEkYKCUdldFN0YXR1cxIbLmRpbG11bi52MS5HZXRTdGF0dXNSZXF1ZXN0GhwuZGlsbXVuLnYxLkdldFN0YXR1c1Jlc3BvbnNlEkwKC0dldFRvcG9sb2d5Eh0uZGlsbXVuLnYxLkdldFRvcG9sb2d5UmVxdWVzdBoeLmRpbG11bi52MS5HZXRUb3BvbG9neVJlc3BvbnNlEk8KDFB1c2hUb3BvbG9neRIeLmRpbG11bi52MS5QdXNoVG9wb2xvZ3lSZXF1ZXN0Gh8uZGlsbXVuLnYxLlB1c2hUb3BvbG9neVJlc3BvbnNlElgKD0xpc3RSb3N0ZXJMaW5rcxIhLmRpbG11bi52MS5MaXN0Um9zdGVyTGlua3NSZXF1ZXN0GiIuZGlsbXVuLnYxLkxpc3RSb3N0ZXJMaW5rc1Jlc3BvbnNlEjoKBVByb2JlEhcuZGlsbXVuLnYxLlByb2JlUmVxdWVzdBoYLmRpbG11bi52MS5Qcm9iZVJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vZGlsbXVuLWtleXZhdWx0L2RpbG11bi9hcGkvZGlsbXVuL3YxO2RpbG11bnYxYgZwcm90bzM", [file_dilmun_v1_keys]);
+  fileDesc("ChdkaWxtdW4vdjEvY2x1c3Rlci5wcm90bxIJZGlsbXVuLnYxIkMKEEdldFN0YXR1c1JlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uIkgKClNlYXRTdGF0dXMSDQoFc3RhdGUYASABKAkSFwoPcGVuZGluZ191cGRhdGVzGAIgASgNEhIKCmFic2VuY2VfbXMYAyABKAMiJgoFQWxlcnQSDAoEbmFtZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJIkQKC1NpZ25SZXN1bHRzEg4KBnNpZ25lZBgBIAEoBBISCgpvdmVybG9hZGVkGAIgASgEEhEKCW5vX3F1b3J1bRgDIAEoBCLYAQoIQ291bnRlcnMSFgoOYXBwbGllZF9lcG9jaHMYASABKAQSFgoOcmVmcmVzaGVkX2tleXMYAiABKAQSFgoOZ2VuZXJhdGVkX2tleXMYAyABKAQSFwoPcmVwYWlyZWRfc2hhcmRzGAQgASgEEhIKCnNpZ25hdHVyZXMYBSABKAQSFAoMc2lnbl90aW1lX3VzGAYgASgEEhMKC2NwdV90aW1lX3VzGAcgASgEEiwKDHNpZ25fcmVzdWx0cxgIIAEoCzIWLmRpbG11bi52MS5TaWduUmVzdWx0cyKRBAoRR2V0U3RhdHVzUmVzcG9uc2USDAoEbm9kZRgBIAEoDRIkCgVzZWF0cxgCIAMoCzIVLmRpbG11bi52MS5TZWF0U3RhdHVzEhMKC3dhaXRpbmdfZm9yGAMgASgJEg4KBnJlbWVkeRgEIAEoCRIgCgZhbGVydHMYBSADKAsyEC5kaWxtdW4udjEuQWxlcnQSDgoGbGVhZGVyGAYgASgFEgwKBHRlcm0YByABKAQSFwoPY2VydGlmaWVkX2luZGV4GAggASgEEhgKEHRvcG9sb2d5X3ZlcnNpb24YCSABKAQSFgoOcm9zdGVyX3ZlcnNpb24YCiABKAQSEwoLc2hhcmRfY291bnQYCyABKA0SEQoJa2V5X2NvdW50GAwgASgNEhoKEnNwYXJlX2VkMjU1MTlfa2V5cxgNIAEoDRIcChRzcGFyZV9zZWNwMjU2azFfa2V5cxgOIAEoDRIbChNvbGRlc3Rfc2hhcmVfYWdlX21zGA8gASgDEhYKDnJldGFpbmVkX2J5dGVzGBAgASgDEiUKCGNvdW50ZXJzGBEgASgLMhMuZGlsbXVuLnYxLkNvdW50ZXJzEjMKE3JlY2VudF9zaWduX3Jlc3VsdHMYEiABKAsyFi5kaWxtdW4udjEuU2lnblJlc3VsdHMSDwoHcmVsZWFzZRgTIAEoCRIUCgx3aXJlX3ZlcnNpb24YFCABKAkiKwoSR2V0VG9wb2xvZ3lSZXF1ZXN0EhUKDWtub3duX3ZlcnNpb24YASABKAQiOAoTR2V0VG9wb2xvZ3lSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEEhAKCGRvY3VtZW50GAIgASgMIjkKE1B1c2hUb3BvbG9neVJlcXVlc3QSEAoIZG9jdW1lbnQYASABKAwSEAoIaXNfcXVlcnkYAiABKAgicQoUUHVzaFRvcG9sb2d5UmVzcG9uc2USDwoHdmVyc2lvbhgBIAEoBBIOCgZkaWdlc3QYAiABKAkSEQoJaXNfcHJvdmVuGAMgASgIEhEKCWlzX2xvZ2dlZBgEIAEoCBISCgppc19jdXJyZW50GAUgASgIIi8KFkxpc3RSb3N0ZXJMaW5rc1JlcXVlc3QSFQoNYWZ0ZXJfdmVyc2lvbhgBIAEoBCIoChdMaXN0Um9zdGVyTGlua3NSZXNwb25zZRINCgVsaW5rcxgBIAMoDCIeCgxQcm9iZVJlcXVlc3QSDgoGa2V5X2lkGAEgASgJIjQKDVByb2JlUmVzcG9uc2USEgoKaXNfc2VydmluZxgBIAEoCBIPCgdoYXNfa2V5GAIgASgIMo0DCg5DbHVzdGVyU2VydmljZRJGCglHZXRTdGF0dXMSGy5kaWxtdW4udjEuR2V0U3RhdHVzUmVxdWVzdBocLmRpbG11bi52MS5HZXRTdGF0dXNSZXNwb25zZRJMCgtHZXRUb3BvbG9neRIdLmRpbG11bi52MS5HZXRUb3BvbG9neVJlcXVlc3QaHi5kaWxtdW4udjEuR2V0VG9wb2xvZ3lSZXNwb25zZRJPCgxQdXNoVG9wb2xvZ3kSHi5kaWxtdW4udjEuUHVzaFRvcG9sb2d5UmVxdWVzdBofLmRpbG11bi52MS5QdXNoVG9wb2xvZ3lSZXNwb25zZRJYCg9MaXN0Um9zdGVyTGlua3MSIS5kaWxtdW4udjEuTGlzdFJvc3RlckxpbmtzUmVxdWVzdBoiLmRpbG11bi52MS5MaXN0Um9zdGVyTGlua3NSZXNwb25zZRI6CgVQcm9iZRIXLmRpbG11bi52MS5Qcm9iZVJlcXVlc3QaGC5kaWxtdW4udjEuUHJvYmVSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z", [file_dilmun_v1_keys]);
 
 /**
  * @generated from message dilmun.v1.GetStatusRequest
@@ -87,6 +87,36 @@ export const AlertSchema: GenMessage<Alert> = /*@__PURE__*/
   messageDesc(file_dilmun_v1_cluster, 2);
 
 /**
+ * SignResults counts signing requests, however many attempts each took. A request
+ * counts on one member of its group: its coordinator, or the one that its client reports to.
+ *
+ * @generated from message dilmun.v1.SignResults
+ */
+export type SignResults = Message<"dilmun.v1.SignResults"> & {
+  /**
+   * @generated from field: uint64 signed = 1;
+   */
+  signed: bigint;
+
+  /**
+   * @generated from field: uint64 overloaded = 2;
+   */
+  overloaded: bigint;
+
+  /**
+   * @generated from field: uint64 no_quorum = 3;
+   */
+  noQuorum: bigint;
+};
+
+/**
+ * Describes the message dilmun.v1.SignResults.
+ * Use `create(SignResultsSchema)` to create a new message.
+ */
+export const SignResultsSchema: GenMessage<SignResults> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_cluster, 3);
+
+/**
  * Counters count events since the node started.
  *
  * @generated from message dilmun.v1.Counters
@@ -130,6 +160,11 @@ export type Counters = Message<"dilmun.v1.Counters"> & {
    * @generated from field: uint64 cpu_time_us = 7;
    */
   cpuTimeUs: bigint;
+
+  /**
+   * @generated from field: dilmun.v1.SignResults sign_results = 8;
+   */
+  signResults?: SignResults | undefined;
 };
 
 /**
@@ -137,7 +172,7 @@ export type Counters = Message<"dilmun.v1.Counters"> & {
  * Use `create(CountersSchema)` to create a new message.
  */
 export const CountersSchema: GenMessage<Counters> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 3);
+  messageDesc(file_dilmun_v1_cluster, 4);
 
 /**
  * @generated from message dilmun.v1.GetStatusResponse
@@ -233,6 +268,28 @@ export type GetStatusResponse = Message<"dilmun.v1.GetStatusResponse"> & {
    * @generated from field: dilmun.v1.Counters counters = 17;
    */
   counters?: Counters | undefined;
+
+  /**
+   * The results of about the last minute.
+   *
+   * @generated from field: dilmun.v1.SignResults recent_sign_results = 18;
+   */
+  recentSignResults?: SignResults | undefined;
+
+  /**
+   * The first release leaves both empty.
+   *
+   * @generated from field: string release = 19;
+   */
+  release: string;
+
+  /**
+   * The versions of the peer, control and signing protocols, such as "1.2.3".
+   * Members work together only if it is equal.
+   *
+   * @generated from field: string wire_version = 20;
+   */
+  wireVersion: string;
 };
 
 /**
@@ -240,7 +297,7 @@ export type GetStatusResponse = Message<"dilmun.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 4);
+  messageDesc(file_dilmun_v1_cluster, 5);
 
 /**
  * @generated from message dilmun.v1.GetTopologyRequest
@@ -259,7 +316,7 @@ export type GetTopologyRequest = Message<"dilmun.v1.GetTopologyRequest"> & {
  * Use `create(GetTopologyRequestSchema)` to create a new message.
  */
 export const GetTopologyRequestSchema: GenMessage<GetTopologyRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 5);
+  messageDesc(file_dilmun_v1_cluster, 6);
 
 /**
  * @generated from message dilmun.v1.GetTopologyResponse
@@ -281,7 +338,7 @@ export type GetTopologyResponse = Message<"dilmun.v1.GetTopologyResponse"> & {
  * Use `create(GetTopologyResponseSchema)` to create a new message.
  */
 export const GetTopologyResponseSchema: GenMessage<GetTopologyResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 6);
+  messageDesc(file_dilmun_v1_cluster, 7);
 
 /**
  * @generated from message dilmun.v1.PushTopologyRequest
@@ -305,7 +362,7 @@ export type PushTopologyRequest = Message<"dilmun.v1.PushTopologyRequest"> & {
  * Use `create(PushTopologyRequestSchema)` to create a new message.
  */
 export const PushTopologyRequestSchema: GenMessage<PushTopologyRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 7);
+  messageDesc(file_dilmun_v1_cluster, 8);
 
 /**
  * @generated from message dilmun.v1.PushTopologyResponse
@@ -352,7 +409,7 @@ export type PushTopologyResponse = Message<"dilmun.v1.PushTopologyResponse"> & {
  * Use `create(PushTopologyResponseSchema)` to create a new message.
  */
 export const PushTopologyResponseSchema: GenMessage<PushTopologyResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 8);
+  messageDesc(file_dilmun_v1_cluster, 9);
 
 /**
  * @generated from message dilmun.v1.ListRosterLinksRequest
@@ -369,7 +426,7 @@ export type ListRosterLinksRequest = Message<"dilmun.v1.ListRosterLinksRequest">
  * Use `create(ListRosterLinksRequestSchema)` to create a new message.
  */
 export const ListRosterLinksRequestSchema: GenMessage<ListRosterLinksRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 9);
+  messageDesc(file_dilmun_v1_cluster, 10);
 
 /**
  * @generated from message dilmun.v1.ListRosterLinksResponse
@@ -388,7 +445,7 @@ export type ListRosterLinksResponse = Message<"dilmun.v1.ListRosterLinksResponse
  * Use `create(ListRosterLinksResponseSchema)` to create a new message.
  */
 export const ListRosterLinksResponseSchema: GenMessage<ListRosterLinksResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 10);
+  messageDesc(file_dilmun_v1_cluster, 11);
 
 /**
  * @generated from message dilmun.v1.ProbeRequest
@@ -407,7 +464,7 @@ export type ProbeRequest = Message<"dilmun.v1.ProbeRequest"> & {
  * Use `create(ProbeRequestSchema)` to create a new message.
  */
 export const ProbeRequestSchema: GenMessage<ProbeRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 11);
+  messageDesc(file_dilmun_v1_cluster, 12);
 
 /**
  * @generated from message dilmun.v1.ProbeResponse
@@ -433,7 +490,7 @@ export type ProbeResponse = Message<"dilmun.v1.ProbeResponse"> & {
  * Use `create(ProbeResponseSchema)` to create a new message.
  */
 export const ProbeResponseSchema: GenMessage<ProbeResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 12);
+  messageDesc(file_dilmun_v1_cluster, 13);
 
 /**
  * ClusterService describes the node that is asked. No method needs a quorum,

@@ -1,0 +1,23 @@
+package apiserver
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+func TestRecentResultsForgetRefusalsAfterAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		totals := wire.Outcomes{Overloaded: 9}
+		server := &Server{config: Config{GetSignResults: func() wire.Outcomes { return totals }}}
+		go server.sampleResults(t.Context())
+		time.Sleep(59 * time.Second)
+		require.EqualValues(t, 9, encodeResultsSince(server.results.getOldest(), totals).GetOverloaded())
+		time.Sleep(2 * time.Second)
+		require.Zero(t, encodeResultsSince(server.results.getOldest(), totals).GetOverloaded())
+	})
+}
