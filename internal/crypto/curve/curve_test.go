@@ -109,6 +109,9 @@ func TestSumsOfProductsMatchBigIntegers(t *testing.T) {
 			}
 			requirePoint(t, expected, new(curve.Point).SumProductsVarTime(c, scalars, points))
 			requirePoint(t, expected, new(curve.Point).SumSmallProductsVarTime(c, factors[:termCount], points))
+			if termCount >= 1 && termCount <= curve.MaxProductCount {
+				requirePoint(t, expected, new(curve.Point).SumProducts(scalars, points))
+			}
 		}
 	})
 }

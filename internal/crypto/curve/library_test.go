@@ -48,11 +48,13 @@ func checkAgainstLibrary(t *testing.T, scalar *curve.Scalar, encoding []byte, ba
 		return
 	}
 	baseProduct.MultiplyBase(baseScalar)
-	results := make([]curve.Point, 4, 5)
+	results := make([]curve.Point, 5, 6)
 	results[0].Add(results[0].Multiply(scalar, &point), &baseProduct)
 	results[1].Add(&baseProduct, results[1].MultiplyVarTime(scalar, &point))
 	results[2].MultiplyAddBaseVarTime(scalar, &point, baseScalar)
-	results[3].SumProductsVarTime(c, []curve.Scalar{*scalar, *baseScalar}, []curve.Point{point, *new(curve.Point).SetGenerator(c)})
+	scalars, points := []curve.Scalar{*scalar, *baseScalar}, []curve.Point{point, *new(curve.Point).SetGenerator(c)}
+	results[3].SumProductsVarTime(c, scalars, points)
+	results[4].SumProducts(scalars, points)
 
 	minusOne := new(curve.Scalar).SetInt64(c, -1)
 	orderMultiple := new(curve.Point).Add(new(curve.Point).Multiply(minusOne, &point), &point)

@@ -22,16 +22,19 @@ func getWindow(k *field.Element, firstBit, count int) uint64 {
 	return window & (1<<count - 1)
 }
 
-// Multiply sets p = scalar * a.
-func (p *Point) Multiply(scalar *Scalar, a *Point) *Point {
-	// The digits cover one more bit than a part has.
-	c, digitCount := a.id, 128/windowWidth+1
-	if isEd25519(scalar.id, c) {
-		digitCount = 253/windowWidth + 1
-	}
-	// multiples holds a to windowSize * a, by coordinate.
-	var multiples [len(addend{})]field.Table
-	var entry, identity addend
+// MaxProductCount bounds the terms of SumProducts, whose tables are on the stack.
+const MaxProductCount = 8
+
+// secretProduct is a split scalar, and the multiples 1 to windowSize of a point, by coordinate.
+type secretProduct struct {
+	parts     [2]scalarPart
+	partCount int
+	multiples [len(addend{})]field.Table
+}
+
+func (t *secretProduct) prepare(scalar *Scalar, a *Point) {
+	isEd25519(scalar.id, a.id)
+	var entry addend
 	points := [windowSize]Point{*a}
 	for i := range points {
 		if i%2 == 1 {
@@ -41,31 +44,64 @@ func (p *Point) Multiply(scalar *Scalar, a *Point) *Point {
 		}
 		entry.prepare(&points[i])
 		for coordinate := range entry {
-			multiples[coordinate].Set(i, &entry[coordinate])
+			t.multiples[coordinate].Set(i, &entry[coordinate])
 		}
 	}
-	parts, partCount := splitScalar(scalar)
+	t.parts, t.partCount = splitScalar(scalar)
+}
+
+// Multiply sets p = scalar * a.
+func (p *Point) Multiply(scalar *Scalar, a *Point) *Point {
+	var products [1]secretProduct
+	products[0].prepare(scalar, a)
+	return p.sumSecretProducts(a.id, products[:])
+}
+
+// SumProducts sets p to the sum of scalars[i] * points[i], for 1 to
+// MaxProductCount terms of one curve. The terms share their doublings.
+func (p *Point) SumProducts(scalars []Scalar, points []Point) *Point {
+	var products [MaxProductCount]secretProduct
+	for i := range points {
+		isEd25519(points[0].id, points[i].id)
+		products[i].prepare(&scalars[i], &points[i])
+	}
+	return p.sumSecretProducts(points[0].id, products[:len(points)])
+}
+
+// sumSecretProducts erases the scalars of products.
+func (p *Point) sumSecretProducts(c ID, products []secretProduct) *Point {
+	// The digits cover one more bit than a part has. An addend of secp256k1 has no coordinate 2.
+	digitCount, coordinates := 128/windowWidth+1, []int{0, 1, scaleIndex}
+	if c == Ed25519 {
+		digitCount, coordinates = 253/windowWidth+1, []int{0, 1, 2, scaleIndex}
+	}
+	var entry, identity addend
 	identity.prepare(p.SetIdentity(c))
 	for position := digitCount - 1; position >= 0; position-- {
-		for i := range partCount {
-			// Booth recoding: a digit depends on its window and on the bit below.
-			window := getWindow(&parts[i].magnitude, position*windowWidth-1, windowWidth+1)
-			isNegative := -(window >> windowWidth)
-			index := ((window^isNegative)%(2*windowSize)+1)/2 - 1
-			for coordinate := range entry {
-				multiples[coordinate].Lookup(&entry[coordinate], index%windowSize)
-				field.Assign(&entry[coordinate], &identity[coordinate], -(index >> 63))
+		for productIndex := range products {
+			product := &products[productIndex]
+			for i := range product.partCount {
+				// Booth recoding: a digit depends on its window and on the bit below.
+				window := getWindow(&product.parts[i].magnitude, position*windowWidth-1, windowWidth+1)
+				isNegative := -(window >> windowWidth)
+				index := ((window^isNegative)%(2*windowSize)+1)/2 - 1
+				for _, coordinate := range coordinates {
+					product.multiples[coordinate].Lookup(&entry[coordinate], index%windowSize)
+					field.Assign(&entry[coordinate], &identity[coordinate], -(index >> 63))
+				}
+				if i == 1 {
+					entry.multiplyByLambda()
+				}
+				entry.negateIf(c, isNegative^product.parts[i].isNegative)
+				p.addInPlace(&entry, false, position == 0 || productIndex < len(products)-1)
 			}
-			if i == 1 {
-				entry.multiplyByLambda()
-			}
-			entry.negateIf(c, isNegative^parts[i].isNegative)
-			p.addInPlace(&entry, false, position == 0)
 		}
 		if position > 0 {
 			p.doubleRepeatedly(windowWidth)
 		}
 	}
-	eraseValue(&parts)
+	for i := range products {
+		eraseValue(&products[i].parts)
+	}
 	return p
 }
