@@ -5,7 +5,6 @@ import (
 
 	secp256k1 "gitlab.com/yawning/secp256k1-voi"
 
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -19,11 +18,13 @@ type Signature struct {
 }
 
 // Combine returns the verified signature from the partials, which are indexed by seat.
+// It uses only the library's arithmetic, so a defect in package curve cannot produce a wrong signature.
 func Combine(statement *Statement, partials *[seat.Count]Partial) (*Signature, error) {
-	var publicKey, nonce curve.Point
-	if err := publicKey.DecodePublicKey(curve.Secp256k1, statement.PublicKey); err != nil {
+	publicKey, err := secp256k1.NewIdentityPoint().SetCompressedBytes(statement.PublicKey)
+	if err != nil {
 		return nil, fmt.Errorf("decode the public key: %w", err)
 	}
+	nonce := secp256k1.NewIdentityPoint()
 	var u, w secp256k1.Scalar
 	var encodedNonce *Point
 	for signer := range statement.Signers.All() {
@@ -31,8 +32,7 @@ func Combine(statement *Statement, partials *[seat.Count]Partial) (*Signature, e
 		var fields Decoder
 		u.Add(&u, fields.DecodeScalar(&partial.U))
 		w.Add(&w, fields.DecodeScalar(&partial.W))
-		nonce = fields.DecodePoint(&partial.Nonce)
-		if fields.HasFailed {
+		if _, err := nonce.SetUncompressedBytes(partial.Nonce[:]); err != nil || fields.HasFailed {
 			return nil, &PeerError{signer, "a point or scalar is not canonical"}
 		}
 		// Segev's nonce consistency: all signers used the same point, not only the same r.
@@ -45,16 +45,16 @@ func Combine(statement *Statement, partials *[seat.Count]Partial) (*Signature, e
 		return nil, fmt.Errorf("%w: s is zero or undefined", ErrInconsistent)
 	}
 	r, wasReduced := ReduceX(encodedNonce)
-	s := secp256k1.NewScalar().Invert(&u)
-	s.Multiply(s, &w)
+	// One inversion gives both s = w/u and its inverse.
+	inverse := secp256k1.NewScalar().Multiply(&u, &w)
+	inverse.Invert(inverse)
+	s := secp256k1.NewScalar().Product(inverse, &w, &w)
+	inverse.Product(inverse, &u, &u)
 
 	// Segev's sign consistency: verification must give R itself, not -R.
-	inverse := secp256k1.NewScalar().Invert(s)
 	digest, _ := secp256k1.NewScalarFromBytes(&statement.Digest)
-	var keyFactor, baseFactor curve.Scalar
-	keyFactor.AsSecp256k1().Multiply(r, inverse)
-	baseFactor.AsSecp256k1().Multiply(digest, inverse)
-	if r.IsZero() == 1 || !new(curve.Point).MultiplyAddBaseVarTime(&keyFactor, &publicKey, &baseFactor).IsEqual(&nonce) {
+	keyFactor, baseFactor := secp256k1.NewScalar().Multiply(r, inverse), digest.Multiply(digest, inverse)
+	if r.IsZero() == 1 || secp256k1.NewIdentityPoint().DoubleScalarMultBasepointVartime(baseFactor, keyFactor, publicKey).Equal(nonce) != 1 {
 		return nil, fmt.Errorf("%w: the signature does not verify", ErrInconsistent)
 	}
 
