@@ -90,10 +90,10 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 		call.Keys, call.Result, call.node = keys, result, n
 		call.finishCall(err)
 	}
-	p.Submit(func() {
+	p.AfterFunc(0, func() {
 		switch {
 		case request.Operation == auth.Sign:
-			n.Signing.StartSign(request, func(result *signing.Result, err error) { answer(nil, result, err) })
+			p.serveSignRequest(request, func(result *signing.Result, err error) { answer(nil, result, err) })
 		case n.Member == nil:
 			answer(nil, nil, errConnectionLost)
 		default:
@@ -102,6 +102,24 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 		}
 	})
 	return call
+}
+
+// serveSignRequest follows the API server, which checks the capacity before the credential.
+func (p *process) serveSignRequest(request *auth.Request, done func(*signing.Result, error)) {
+	service := p.node.Signing
+	p.runWork(&p.cpu.apiQueue, apiRequestCost, func() {
+		if err := service.Coordinator.CheckCapacity(request); err != nil {
+			done(nil, err)
+			return
+		}
+		p.chargeCPU(credentialCost)
+		service.StartSign(request, func(result *signing.Result, err error) {
+			if err == nil {
+				p.chargeCPU(apiResponseCost)
+			}
+			done(result, err)
+		})
+	})
 }
 
 // finishCall delivers the reply in a later event, after the rest of the node's Flush.

@@ -27,51 +27,89 @@ func (s clientScheduler) AfterFunc(delay time.Duration, task func()) scheduler.T
 	return s.group.addEvent(delay, task)
 }
 
-// StartDirectCall signs with the client as coordinator, as the SDK does. The
-// client reaches every running node, across partitions, with the network's loss.
+// directClient coordinates its own signatures, as the Go SDK does.
+type directClient struct {
+	group       *Group
+	coordinator *coordinator.Coordinator
+	connections [seat.Count]*clientConnection
+}
+
+// clientConnection ends with its process.
+type clientConnection struct {
+	process *process
+	signer  *signer.Client
+	queue   workQueue
+}
+
+func (g *Group) newDirectClient(hasFallback bool) *directClient {
+	c := &directClient{group: g}
+	c.coordinator = coordinator.NewForClient(coordinator.Config{Scheduler: clientScheduler{g}, Send: c.sendMessage, HasFallback: hasFallback})
+	return c
+}
+
+// StartDirectCall signs with a client as coordinator. The client reaches every
+// running node outside BlockedFromClients, with the network's loss.
 func (g *Group) StartDirectCall(request *auth.Request) *Call {
-	if g.coordinator == nil {
-		g.coordinator = coordinator.NewForClient(coordinator.Config{Scheduler: clientScheduler{g}, Send: g.sendFromClient})
+	if g.client == nil {
+		g.client = g.newDirectClient(false)
 	}
-	for _, node := range g.Nodes {
-		node.connectClient()
+	return g.client.startCall(request)
+}
+
+func (c *directClient) startCall(request *auth.Request) *Call {
+	for _, node := range c.group.Nodes {
+		c.connectNode(node)
 	}
-	call := g.newCall(clientSeat, request)
-	g.coordinator.StartSign(request, func(result *signing.Result, err error) {
+	call := c.group.newCall(clientSeat, request)
+	c.coordinator.StartSign(request, func(result *signing.Result, err error) {
 		call.Result = result
 		call.finishCall(err)
 	})
 	return call
 }
 
-func (n *Node) connectClient() {
+// getConnection returns nil unless the client is connected to the seat's running process.
+func (c *directClient) getConnection(index seat.Index) *clientConnection {
+	if connection := c.connections[index]; connection != nil && connection.process == c.group.Nodes[index].process {
+		return connection
+	}
+	return nil
+}
+
+func (c *directClient) connectNode(n *Node) {
 	p, g := n.process, n.group
-	if p == nil || p.isPaused || p.client != nil {
+	if p == nil || p.isPaused || g.BlockedFromClients.Has(n.Seat) || c.getConnection(n.Seat) != nil {
 		return
 	}
-	p.client = n.Signing.Signer.AttachClient(signer.ClientConfig{
+	c.connections[n.Seat] = &clientConnection{process: p, signer: n.Signing.Signer.AttachClient(signer.ClientConfig{
+		CredentialID: CredentialID,
 		Authorize: func(request *auth.Request) error {
 			return cmp.Or(request.Validate(), request.CheckRole(n.topology.Topology))
 		},
 		Send: func(payload []byte) bool {
-			return p.isAlive() && g.routeClientPayload(n.Seat, clientSeat, payload, func(payload []byte) { g.coordinator.Receive(n.Seat, payload) })
+			return p.isAlive() && g.routeClientPayload(n.Seat, clientSeat, payload, func(payload []byte) { c.coordinator.Receive(n.Seat, payload) })
 		},
-	})
+	})}
 }
 
-func (g *Group) sendFromClient(to seat.Index, m *wire.Message) bool {
-	payload := m.Encode()
-	p := g.Nodes[to].process
-	return p != nil && p.client != nil && g.routeClientPayload(clientSeat, to, payload, func(payload []byte) {
-		p.runTask(func() {
-			p.client.Receive(payload)
-			p.client.PrepareNonces()
+func (c *directClient) sendMessage(to seat.Index, m *wire.Message) bool {
+	connection := c.getConnection(to)
+	return connection != nil && c.group.routeClientPayload(clientSeat, to, m.Encode(), func(payload []byte) {
+		connection.process.runTask(func() {
+			connection.process.runWork(&connection.queue, messageCost, func() {
+				connection.signer.Receive(payload)
+				connection.signer.PrepareNonces()
+			})
 		})
 	})
 }
 
 func (g *Group) routeClientPayload(from, to seat.Index, payload []byte, deliver func([]byte)) bool {
-	if g.tracePayload(from, to, payload); !g.drawChance(g.LossRate) {
+	member := from
+	if from == clientSeat {
+		member = to
+	}
+	if g.tracePayload(from, to, payload); !g.BlockedFromClients.Has(member) && !g.drawChance(g.LossRate) {
 		g.ScheduleTask(g.DrawDuration(g.Latency, g.Latency+g.Jitter), func() { deliver(slices.Clone(payload)) })
 	}
 	return true

@@ -25,7 +25,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/eventqueue"
 )
 
@@ -64,6 +63,8 @@ type Group struct {
 	Marks map[string]int
 	// AcknowledgedKeys holds every key that a reply to CreateKey has named.
 	AcknowledgedKeys []keyring.Key
+	// CPUSlowdown multiplies the CPU time of signing work. With 0, work takes no time.
+	CPUSlowdown float64
 	Network
 
 	// ownerKeys holds the owners that keys may have.
@@ -74,7 +75,7 @@ type Group struct {
 	// machines holds, per seat, every node that claims it.
 	machines     [seat.Count][]*Node
 	checker      *checker
-	coordinator  *coordinator.Coordinator
+	client       *directClient
 	requestCount int
 	logOutput    io.Writer
 }

@@ -23,6 +23,8 @@ type Network struct {
 	MaxDelay                             time.Duration
 	// Blocked[from] holds the seats that receive nothing from that seat.
 	Blocked [seat.Count]seat.Set
+	// BlockedFromClients holds the seats that exchange no message with a coordinating client.
+	BlockedFromClients seat.Set
 	// Intercept, unless it is nil, sees each packet before the conditions above
 	// apply. It may edit the packet or crash a node, and returns false to drop the packet.
 	Intercept func(*Packet) bool
@@ -69,7 +71,7 @@ func (n *Network) IsolateSeats(side seat.Set) {
 }
 
 // HealPartitions removes all blocks.
-func (n *Network) HealPartitions() { n.Blocked = [seat.Count]seat.Set{} }
+func (n *Network) HealPartitions() { n.Blocked, n.BlockedFromClients = [seat.Count]seat.Set{}, 0 }
 
 // GetTraceChecksum covers the time, the seats and the bytes of every packet sent so far.
 func (n *Network) GetTraceChecksum() uint32 { return n.traceChecksum }
@@ -131,7 +133,7 @@ func (g *Group) DeliverPacket(packet Packet) {
 func (n *Node) receivePacket(packet Packet) {
 	switch from := packet.From.Seat; {
 	case packet.IsSigning && n.Ring.IsPeerAuthorized(from, packet.ProvenKeys):
-		n.Signing.Receive(from, slices.Clone(packet.Payload))
+		n.process.runWork(&n.process.cpu.peerQueues[from], messageCost, func() { n.Signing.Receive(from, slices.Clone(packet.Payload)) })
 	case !packet.IsSigning && n.Member != nil:
 		n.Member.Receive(member.Envelope{From: from, ProvenKeys: packet.ProvenKeys, Payload: packet.Payload})
 		n.group.checker.observeDelivery(&packet)

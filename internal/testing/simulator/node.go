@@ -79,7 +79,7 @@ func (n *Node) StartWithTopology(signed *topology.Signed) {
 	p := &process{node: n, startedAt: n.group.now, initialClockOffset: n.ClockOffset}
 	n.process, n.topology, n.provenKeys, n.Ring = p, signed, nil, keyring.New()
 	n.Signing = signing.New(signing.Config{
-		Seat: n.Seat, Ring: n.Ring, Scheduler: p, Send: p.sendSigning, Logger: slog.New(markHandler{n}),
+		Seat: n.Seat, Ring: n.Ring, Scheduler: p, Send: p.sendSigning, Audit: p.chargeShare, Logger: slog.New(markHandler{n}),
 		GetTopology: func() *topology.Topology { return n.topology.Topology },
 	}, schnorr.Register, ecdsa.Register)
 	p.loop = eventloop.New(eventloop.Config{

@@ -6,7 +6,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/eventqueue"
 )
 
@@ -25,9 +24,8 @@ type process struct {
 	isFlushScheduled bool
 	// busyFlushCount counts the consecutive flushes that reported more work.
 	busyFlushCount int
-	// client is the connection of the coordinating client, or nil.
-	client *signer.Client
-	calls  []*Call
+	cpu            processor
+	calls          []*Call
 }
 
 func (p *process) isAlive() bool { return p.node.process == p && !p.node.Disk.IsPoweredOff() }
@@ -48,7 +46,10 @@ func (p *process) runTask(task func()) {
 
 func (p *process) GetUptime() time.Duration { return p.node.group.now - p.startedAt }
 func (p *process) GetWallTime() time.Time   { return p.node.group.GetWallTime().Add(p.node.ClockOffset) }
-func (p *process) Submit(task func())       { p.AfterFunc(0, task) }
+
+func (p *process) Submit(task func()) {
+	p.AfterFunc(0, func() { p.runWork(&p.cpu.workerQueue, 0, task) })
+}
 
 // Now does not follow later changes of the clock error, because the signing
 // service measures intervals with the monotonic reading of a real clock.

@@ -1,0 +1,84 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// The CPU time of the steps of a Schnorr signature. The sums follow measurements: a signature
+// costs a group about 0.45 ms with the client as coordinator, and 4 times as much with a member.
+// The division among the steps is an estimate.
+const (
+	messageCost     = 20 * time.Microsecond
+	shareCost       = 90 * time.Microsecond
+	credentialCost  = 100 * time.Microsecond
+	apiRequestCost  = 200 * time.Microsecond
+	apiResponseCost = 700 * time.Microsecond
+
+	directSignatureCost = seat.Threshold * (messageCost + shareCost)
+	memberSignatureCost = apiRequestCost + apiResponseCost + seat.Threshold*(credentialCost+shareCost) + 2*(seat.Threshold-1)*messageCost
+)
+
+// workQueue holds the tasks of one goroutine of a node: a connection's reader, the API server or the worker pool.
+type workQueue struct{ tasks []func() }
+
+// processor is the one CPU of a process's signing plane. It serves the queues in turn, as Go's scheduler does.
+// Timers and the control plane cost nothing.
+type processor struct {
+	apiQueue, workerQueue workQueue
+	peerQueues            [seat.Count]workQueue
+	// runnable holds the queues that have a task.
+	runnable []*workQueue
+	isBusy   bool
+	// chargedTime must pass before the next task.
+	chargedTime time.Duration
+}
+
+func (p *process) chargeCPU(cost time.Duration) {
+	p.cpu.chargedTime += time.Duration(float64(cost) * p.node.group.CPUSlowdown)
+}
+
+// chargeShare is the signing plane's audit callback, which runs once for each output of a signer.
+func (p *process) chargeShare(record signing.AuditRecord) {
+	p.chargeCPU(shareCost)
+	if record.Coordinator != wire.OriginClient && record.Coordinator != wire.GetMemberOrigin(p.node.Seat) {
+		p.chargeCPU(credentialCost)
+	}
+}
+
+// runWork runs task when the CPU reaches it, or at once if work costs no time. The caller runs in the process.
+func (p *process) runWork(queue *workQueue, cost time.Duration, task func()) {
+	if p.node.group.CPUSlowdown == 0 {
+		task()
+		return
+	}
+	if len(queue.tasks) == 0 {
+		p.cpu.runnable = append(p.cpu.runnable, queue)
+	}
+	queue.tasks = append(queue.tasks, func() {
+		p.chargeCPU(cost)
+		task()
+	})
+	if !p.cpu.isBusy {
+		p.cpu.isBusy = true
+		p.runNextWork()
+	}
+}
+
+func (p *process) runNextWork() {
+	cpu := &p.cpu
+	if cpu.isBusy = len(cpu.runnable) > 0; !cpu.isBusy {
+		return
+	}
+	queue := cpu.runnable[0]
+	task := queue.tasks[0]
+	if cpu.runnable, queue.tasks = cpu.runnable[1:], queue.tasks[1:]; len(queue.tasks) > 0 {
+		cpu.runnable = append(cpu.runnable, queue)
+	}
+	task()
+	p.AfterFunc(cpu.chargedTime, p.runNextWork)
+	cpu.chargedTime = 0
+}

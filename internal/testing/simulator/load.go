@@ -1,0 +1,201 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+const (
+	// loadCapacity is the signatures per second of a group in a load test. The CPUs are slowed to match it.
+	loadCapacity = 1000
+	usualRate    = 0.8 * loadCapacity
+	warmUpTime   = 500 * time.Millisecond
+	// Service must be normal for recoveryCheckTime, from recoveryTime after the end of a fault (P9).
+	recoveryTime      = 2 * time.Second
+	recoveryCheckTime = time.Second
+	// normalLatency bounds 99% of the requests of a normal service. It is the work of 100 signatures.
+	normalLatency = 100 * time.Second / loadCapacity
+	// A client without an SDK repeats a failed request on any member after naiveRetryDelay, whatever the error.
+	naiveRetryCount = 2
+	naiveRetryDelay = 50 * time.Millisecond
+)
+
+// LoadFault is the cause of the outage in a load test.
+type LoadFault string
+
+// The faults. The first three affect LoadScenario.Seats.
+const (
+	LoadPause     LoadFault = "pause"
+	LoadKill      LoadFault = "kill"
+	LoadPartition LoadFault = "partition"
+	// LoadSurge offers twice the capacity.
+	LoadSurge LoadFault = "surge"
+)
+
+// LoadFaults lists every LoadFault.
+var LoadFaults = []LoadFault{LoadPause, LoadKill, LoadPartition, LoadSurge}
+
+// LoadScenario is one fault of a group that signs at 80% of its capacity.
+type LoadScenario struct {
+	// CoordinatorCount is the number of clients that coordinate as the Go SDK does.
+	// With 0, members coordinate, and their clients retry naively.
+	CoordinatorCount int
+	Fault            LoadFault
+	Seats            seat.Set
+	Duration         time.Duration
+}
+
+// loadResult is the end of one request, with all its retries.
+type loadResult struct {
+	startedAt, latency time.Duration
+	err                error
+}
+
+// load sends requests at random times, whatever the group answers.
+type load struct {
+	*run
+	LoadScenario
+	clients []*directClient
+	rate    float64
+	results []loadResult
+}
+
+// RunLoadScenario requires normal service within recoveryTime of the fault's end, in a simulation that charges CPU time.
+func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
+	g := StartGroup(t, Options{Seed: seed, Settings: topology.Settings{ShardSize: 16}})
+	g.Logf("scenario %+v", scenario)
+	g.Nodes[0].CreateKeys(keyid.Ed25519, 8)
+	g.WaitForConvergence(convergenceTimeout)
+	l := &load{run: &run{Group: g}, LoadScenario: scenario, rate: usualRate}
+	signatureCost := memberSignatureCost
+	for range scenario.CoordinatorCount {
+		l.clients, signatureCost = append(l.clients, g.newDirectClient(true)), directSignatureCost
+	}
+	g.CPUSlowdown = float64(seat.Count*time.Second/loadCapacity) / float64(signatureCost)
+	l.scheduleRequest()
+	g.AdvanceTime(warmUpTime)
+
+	undo := l.injectLoadFault()
+	g.AdvanceTime(scenario.Duration)
+	undo()
+	g.Logf("the fault ends")
+	checkAt := g.now + recoveryTime
+	g.AdvanceTime(recoveryTime + recoveryCheckTime)
+	l.rate = 0
+	g.WaitUntil(callTimeout, "answers to all requests", func() bool { return l.openCallCount == 0 })
+	l.requireNormalService(checkAt)
+	g.CountMark("recovery under load: " + string(scenario.Fault))
+	return g
+}
+
+// runLoadSeed runs a random LoadScenario.
+func runLoadSeed(t *testing.T, seed uint64, r *run) *Group {
+	return RunLoadScenario(t, seed, LoadScenario{
+		CoordinatorCount: drawElement(r, []int{0, 1, 1, 20}), Fault: drawElement(r, LoadFaults),
+		Seats: r.drawSeats(1 + r.Random.IntN(seat.Count)), Duration: r.DrawDuration(100*time.Millisecond, 3*time.Second),
+	})
+}
+
+func (l *load) injectLoadFault() (undo func()) {
+	forEachNode := func(action func(*Node)) {
+		for index := range l.Seats.All() {
+			action(l.Nodes[index])
+		}
+	}
+	switch l.Fault {
+	case LoadPause:
+		forEachNode((*Node).Pause)
+		return func() { forEachNode((*Node).Resume) }
+	case LoadKill:
+		forEachNode((*Node).Kill)
+		return func() { forEachNode((*Node).Start) }
+	case LoadPartition:
+		l.IsolateSeats(l.Seats)
+		l.BlockedFromClients = l.Seats
+		return l.HealPartitions
+	default:
+		l.rate = 2 * loadCapacity
+		return func() { l.rate = usualRate }
+	}
+}
+
+func (l *load) scheduleRequest() {
+	l.ScheduleTask(time.Duration(l.Random.ExpFloat64()/l.rate*float64(time.Second)), func() {
+		if l.rate > 0 {
+			l.sendLoadRequest()
+			l.scheduleRequest()
+		}
+	})
+}
+
+func (l *load) sendLoadRequest() {
+	// The first keys are the busiest.
+	key := l.AcknowledgedKeys[l.Random.IntN(1+l.Random.IntN(len(l.AcknowledgedKeys)))]
+	request, startedAt := l.NewSignRequest(key.ID), l.now
+	l.openCallCount++
+	finish := func(err error) {
+		l.openCallCount--
+		l.results = append(l.results, loadResult{startedAt: startedAt, latency: l.now - startedAt, err: err})
+	}
+	if len(l.clients) == 0 {
+		l.sendToMembers(request, naiveRetryCount, finish)
+		return
+	}
+	call := drawElement(l.run, l.clients).startCall(request)
+	call.OnDone = func() {
+		// As in the SDK, the coordinator's Unavailable sends the request to a member.
+		if apierror.GetCode(call.Err) == apierror.Unavailable {
+			l.CountMark("fallback to a member")
+			l.sendToMembers(request, 0, finish)
+		} else {
+			finish(call.Err)
+		}
+	}
+}
+
+func (l *load) sendToMembers(request *auth.Request, retryCount int, finish func(error)) {
+	call := l.Nodes[l.drawSeat()].StartCall(request)
+	call.OnDone = func() {
+		if call.Err == nil || retryCount == 0 {
+			finish(call.Err)
+		} else {
+			l.ScheduleTask(naiveRetryDelay, func() { l.sendToMembers(request, retryCount-1, finish) })
+		}
+	}
+}
+
+// summarizeResults returns the errors and the p99 latency of the requests that started in an interval.
+func (l *load) summarizeResults(from, until time.Duration) (count int, errs []error, p99 time.Duration) {
+	var latencies []time.Duration
+	for _, result := range l.results {
+		if result.startedAt >= from && result.startedAt < until {
+			if latencies = append(latencies, result.latency); result.err != nil {
+				errs = append(errs, result.err)
+			}
+		}
+	}
+	slices.Sort(latencies)
+	if len(latencies) > 0 {
+		p99 = latencies[len(latencies)*99/100].Round(time.Millisecond)
+	}
+	return len(latencies), errs, p99
+}
+
+// requireNormalService requires a signature for every request from checkAt on, and 99% of them within normalLatency.
+func (l *load) requireNormalService(checkAt time.Duration) {
+	for from := l.results[0].startedAt; from < checkAt+recoveryCheckTime; from += warmUpTime {
+		count, errs, p99 := l.summarizeResults(from, from+warmUpTime)
+		l.Logf("load from %s: %d requests, %d failed, p99 %s", from.Round(time.Millisecond), count, len(errs), p99)
+	}
+	if count, errs, p99 := l.summarizeResults(checkAt, l.now); len(errs) > 0 || p99 > normalLatency {
+		l.Failf("P9: %s after %+v, %d of %d requests failed and the p99 latency is %s, expected 0 and at most %s: %v",
+			recoveryTime, l.LoadScenario, len(errs), count, p99, normalLatency, errs[:min(len(errs), 1)])
+	}
+}

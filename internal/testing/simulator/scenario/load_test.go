@@ -1,0 +1,31 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
+)
+
+// requireRecoveryUnderLoad takes the quorum away for 1.5 s, or offers twice the capacity for that time.
+func requireRecoveryUnderLoad(t *testing.T, coordinatorCount int) {
+	if testenv.HasRaceDetector() || testing.Short() {
+		t.Skip("each case makes thousands of signatures on one goroutine")
+	}
+	for _, fault := range simulator.LoadFaults {
+		t.Run(fmt.Sprint(fault), func(t *testing.T) {
+			simulator.RunLoadScenario(t, 1, simulator.LoadScenario{
+				CoordinatorCount: coordinatorCount, Fault: fault, Seats: seat.NewSet(0, 1, 2, 3), Duration: 1500 * time.Millisecond,
+			})
+		})
+	}
+}
+
+func TestOneCoordinatingClientRecoversUnderLoad(t *testing.T) { requireRecoveryUnderLoad(t, 1) }
+
+func TestManyCoordinatingClientsRecoverUnderLoad(t *testing.T) { requireRecoveryUnderLoad(t, 20) }
+
+func TestNaiveClientsRecoverUnderLoad(t *testing.T) { requireRecoveryUnderLoad(t, 0) }
