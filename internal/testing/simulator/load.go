@@ -13,15 +13,16 @@ import (
 )
 
 const (
-	// loadCapacity is the signatures per second of a group in a load test. The CPUs are slowed to match it.
-	loadCapacity = 1000
-	usualRate    = 0.8 * loadCapacity
-	warmUpTime   = 500 * time.Millisecond
+	// loadCPUCount is the number of CPUs that the 7 members share. The group then signs 4,500 times
+	// per second for coordinating clients, and 1,100 times for others.
+	loadCPUCount         = 2
+	usualLoad, surgeLoad = 0.8, 2
+	warmUpTime           = 500 * time.Millisecond
 	// Service must be normal for recoveryCheckTime, from recoveryTime after the end of a fault (P9).
 	recoveryTime      = 2 * time.Second
 	recoveryCheckTime = time.Second
-	// normalLatency bounds 99% of the requests of a normal service. It is the work of 100 signatures.
-	normalLatency = 100 * time.Second / loadCapacity
+	// normalLatency bounds 99% of the requests of a normal service.
+	normalLatency = 100 * time.Millisecond
 	// A client without an SDK repeats a failed request on any member after naiveRetryDelay, whatever the error.
 	naiveRetryCount = 2
 	naiveRetryDelay = 50 * time.Millisecond
@@ -63,8 +64,9 @@ type load struct {
 	*run
 	LoadScenario
 	clients []*directClient
-	rate    float64
-	results []loadResult
+	// offeredLoad is a multiple of capacity, which is in signatures per second.
+	offeredLoad, capacity float64
+	results               []loadResult
 }
 
 // RunLoadScenario requires normal service within recoveryTime of the fault's end, in a simulation that charges CPU time.
@@ -73,12 +75,12 @@ func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 	g.Logf("scenario %+v", scenario)
 	g.Nodes[0].CreateKeys(keyid.Ed25519, 8)
 	g.WaitForConvergence(convergenceTimeout)
-	l := &load{run: &run{Group: g}, LoadScenario: scenario, rate: usualRate}
+	l := &load{run: &run{Group: g}, LoadScenario: scenario, offeredLoad: usualLoad}
 	signatureCost := memberSignatureCost
 	for range scenario.CoordinatorCount {
 		l.clients, signatureCost = append(l.clients, g.newDirectClient(true)), directSignatureCost
 	}
-	g.CPUSlowdown = float64(seat.Count*time.Second/loadCapacity) / float64(signatureCost)
+	g.CPUSlowdown, l.capacity = float64(seat.Count)/loadCPUCount, loadCPUCount/signatureCost.Seconds()
 	l.scheduleRequest()
 	g.AdvanceTime(warmUpTime)
 
@@ -88,7 +90,7 @@ func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 	g.Logf("the fault ends")
 	checkAt := g.now + recoveryTime
 	g.AdvanceTime(recoveryTime + recoveryCheckTime)
-	l.rate = 0
+	l.offeredLoad = 0
 	g.WaitUntil(callTimeout, "answers to all requests", func() bool { return l.openCallCount == 0 })
 	l.requireNormalService(checkAt)
 	g.CountMark("recovery under load: " + string(scenario.Fault))
@@ -121,14 +123,14 @@ func (l *load) injectLoadFault() (undo func()) {
 		l.BlockedFromClients = l.Seats
 		return l.HealPartitions
 	default:
-		l.rate = 2 * loadCapacity
-		return func() { l.rate = usualRate }
+		l.offeredLoad = surgeLoad
+		return func() { l.offeredLoad = usualLoad }
 	}
 }
 
 func (l *load) scheduleRequest() {
-	l.ScheduleTask(time.Duration(l.Random.ExpFloat64()/l.rate*float64(time.Second)), func() {
-		if l.rate > 0 {
+	l.ScheduleTask(time.Duration(l.Random.ExpFloat64()/(l.offeredLoad*l.capacity)*float64(time.Second)), func() {
+		if l.offeredLoad > 0 {
 			l.sendLoadRequest()
 			l.scheduleRequest()
 		}
