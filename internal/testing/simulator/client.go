@@ -107,7 +107,7 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 // serveSignRequest follows the API server, which checks the capacity before the credential.
 func (p *process) serveSignRequest(request *auth.Request, done func(*signing.Result, error)) {
 	service := p.node.Signing
-	p.runWork(&p.cpu.apiQueue, apiRequestCost, func() {
+	p.runWork(new(workQueue), apiRequestCost, func() {
 		if err := service.Coordinator.CheckCapacity(request); err != nil {
 			done(nil, err)
 			return

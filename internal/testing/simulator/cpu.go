@@ -22,19 +22,24 @@ const (
 	memberSignatureCost = apiRequestCost + apiResponseCost + seat.Threshold*(credentialCost+shareCost) + 2*(seat.Threshold-1)*messageCost
 )
 
-// workQueue holds the tasks of one goroutine of a node: a connection's reader, the API server or the worker pool.
+const timeSlice = 10 * time.Millisecond
+
+// workQueue holds the tasks of one goroutine of a node: a connection's reader, an API request or the worker pool.
 type workQueue struct{ tasks []func() }
 
-// processor is the one CPU of a process's signing plane. It serves the queues in turn, as Go's scheduler does.
+// processor is the one CPU of a process's signing plane. As in Go's scheduler, a queue
+// runs until it is empty or has used timeSlice, and then waits behind the others.
 // Timers and the control plane cost nothing.
 type processor struct {
-	apiQueue, workerQueue workQueue
-	peerQueues            [seat.Count]workQueue
+	workerQueue workQueue
+	peerQueues  [seat.Count]workQueue
 	// runnable holds the queues that have a task.
 	runnable []*workQueue
 	isBusy   bool
 	// chargedTime must pass before the next task.
 	chargedTime time.Duration
+	// sliceTime is how long the first runnable queue has run.
+	sliceTime time.Duration
 }
 
 func (p *process) chargeCPU(cost time.Duration) {
@@ -75,10 +80,13 @@ func (p *process) runNextWork() {
 	}
 	queue := cpu.runnable[0]
 	task := queue.tasks[0]
-	if cpu.runnable, queue.tasks = cpu.runnable[1:], queue.tasks[1:]; len(queue.tasks) > 0 {
-		cpu.runnable = append(cpu.runnable, queue)
+	if queue.tasks = queue.tasks[1:]; len(queue.tasks) == 0 || cpu.sliceTime >= timeSlice {
+		cpu.runnable, cpu.sliceTime = cpu.runnable[1:], 0
+		if len(queue.tasks) > 0 {
+			cpu.runnable = append(cpu.runnable, queue)
+		}
 	}
 	task()
 	p.AfterFunc(cpu.chargedTime, p.runNextWork)
-	cpu.chargedTime = 0
+	cpu.sliceTime, cpu.chargedTime = cpu.sliceTime+cpu.chargedTime, 0
 }
