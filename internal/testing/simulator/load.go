@@ -97,14 +97,6 @@ func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 	return g
 }
 
-// runLoadSeed runs a random LoadScenario.
-func runLoadSeed(t *testing.T, seed uint64, r *run) *Group {
-	return RunLoadScenario(t, seed, LoadScenario{
-		CoordinatorCount: drawElement(r, []int{0, 1, 1, 20}), Fault: drawElement(r, LoadFaults),
-		Seats: r.drawSeats(1 + r.Random.IntN(seat.Count)), Duration: r.DrawDuration(100*time.Millisecond, 3*time.Second),
-	})
-}
-
 func (l *load) injectLoadFault() (undo func()) {
 	forEachNode := func(action func(*Node)) {
 		for index := range l.Seats.All() {

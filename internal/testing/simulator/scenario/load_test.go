@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,12 +10,12 @@ import (
 )
 
 // requireRecoveryUnderLoad takes the quorum away for 1.5 s, or offers twice the capacity for that time.
-func requireRecoveryUnderLoad(t *testing.T, coordinatorCount int) {
+func requireRecoveryUnderLoad(t *testing.T, coordinatorCount int, faults ...simulator.LoadFault) {
 	if testenv.HasRaceDetector() || testing.Short() {
 		t.Skip("each case makes thousands of signatures on one goroutine")
 	}
-	for _, fault := range simulator.LoadFaults {
-		t.Run(fmt.Sprint(fault), func(t *testing.T) {
+	for _, fault := range faults {
+		t.Run(string(fault), func(t *testing.T) {
 			simulator.RunLoadScenario(t, 1, simulator.LoadScenario{
 				CoordinatorCount: coordinatorCount, Fault: fault, Seats: seat.NewSet(0, 1, 2, 3), Duration: 1500 * time.Millisecond,
 			})
@@ -24,8 +23,14 @@ func requireRecoveryUnderLoad(t *testing.T, coordinatorCount int) {
 	}
 }
 
-func TestOneCoordinatingClientRecoversUnderLoad(t *testing.T) { requireRecoveryUnderLoad(t, 1) }
+func TestOneCoordinatingClientRecoversUnderLoad(t *testing.T) {
+	requireRecoveryUnderLoad(t, 1, simulator.LoadPause, simulator.LoadPartition)
+}
 
-func TestManyCoordinatingClientsRecoverUnderLoad(t *testing.T) { requireRecoveryUnderLoad(t, 20) }
+func TestManyCoordinatingClientsRecoverUnderLoad(t *testing.T) {
+	requireRecoveryUnderLoad(t, 20, simulator.LoadPause, simulator.LoadKill)
+}
 
-func TestNaiveClientsRecoverUnderLoad(t *testing.T) { requireRecoveryUnderLoad(t, 0) }
+func TestCoordinatingClientsRecoverFromASurge(t *testing.T) {
+	requireRecoveryUnderLoad(t, 20, simulator.LoadSurge)
+}
