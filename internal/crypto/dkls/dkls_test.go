@@ -190,7 +190,7 @@ func TestEachAlteredFieldAbortsTheSession(t *testing.T) {
 // Seat 3 shows seat 0 one nonce and seats 1 and 2 another, each with valid proofs.
 func TestSplitViewOfTheNonceReleasesNoPartial(t *testing.T) {
 	g := newTestGroup(t)
-	s := g.newSession(g.newStatement(firstSigners), vole.FewerOTs)
+	s := g.newSession(g.newStatement(firstSigners))
 	s.precomputeVOLEs()
 	s.runCommitRound()
 	clone := *s.signers[3]
@@ -282,7 +282,7 @@ func FuzzRoundMessages(f *testing.F) {
 
 func TestFailedOpenErasesTheVOLEs(t *testing.T) {
 	g := newTestGroup(t)
-	s := g.newSession(g.newStatement(firstSigners), vole.FewerOTs)
+	s := g.newSession(g.newStatement(firstSigners))
 	s.precomputeVOLEs()
 	s.runCommitRound()
 	s.commitments[0][1].Session[0] ^= 1

@@ -74,10 +74,6 @@ func (g *testGroup) createSetups(signers seat.Set) {
 type testSession struct {
 	*testGroup
 	statement   *transcript.Statement
-	variant     vole.Variant
-	voleBytes   int
-	pending     [seat.Count][seat.Count]*vole.Pending
-	voleMessage [seat.Count][seat.Count][]byte
 	sent        [seat.Count][seat.Count]*vole.SenderOutput
 	received    [seat.Count][seat.Count]*vole.ReceiverOutput
 	factors     [seat.Count][seat.Count]*secp256k1.Scalar
@@ -87,40 +83,23 @@ type testSession struct {
 	partials    [seat.Count]transcript.Partial
 }
 
-func (g *testGroup) newSession(statement *transcript.Statement, variant vole.Variant) *testSession {
+func (g *testGroup) newSession(statement *transcript.Statement) *testSession {
 	g.createSetups(statement.Signers)
-	return &testSession{testGroup: g, statement: statement, variant: variant}
-}
-
-func (s *testSession) startVOLEs() {
-	visitPairs(s.statement.Signers, func(from, to seat.Index) {
-		pending, request, err := s.variant.Start(nil, s.receivers[from][to])
-		require.NoError(s.t, err)
-		s.pending[to][from], s.voleMessage[from][to], s.factors[to][from] = pending, request, pending.ComputeEarlyFactor()
-	})
-}
-
-func (s *testSession) respondToVOLEs() {
-	visitPairs(s.statement.Signers, func(from, to seat.Index) {
-		sent, response, err := s.variant.Respond(nil, s.senders[from][to], s.voleMessage[from][to])
-		require.NoError(s.t, err)
-		s.voleBytes += len(s.voleMessage[from][to]) + len(response)
-		s.sent[from][to], s.voleMessage[from][to] = sent, response
-	})
-}
-
-func (s *testSession) finishVOLEs() {
-	visitPairs(s.statement.Signers, func(from, to seat.Index) {
-		received, err := s.pending[to][from].Finish(s.voleMessage[from][to])
-		require.NoError(s.t, err)
-		s.received[to][from], s.factors[to][from] = received, &received.Factor
-	})
+	return &testSession{testGroup: g, statement: statement}
 }
 
 func (s *testSession) precomputeVOLEs() {
-	s.startVOLEs()
-	s.respondToVOLEs()
-	s.finishVOLEs()
+	visitPairs(s.statement.Signers, func(from, to seat.Index) {
+		pending, request, err := vole.Start(nil, s.receivers[from][to])
+		require.NoError(s.t, err)
+		responded, response, err := vole.Respond(nil, s.senders[from][to], request)
+		require.NoError(s.t, err)
+		received, err := pending.Finish(response)
+		require.NoError(s.t, err)
+		s.received[to][from], s.factors[to][from] = received, &received.Factor
+		s.sent[from][to], err = responded.Finish(&received.Seed)
+		require.NoError(s.t, err)
+	})
 }
 
 func (s *testSession) runCommitRound() {
@@ -158,7 +137,7 @@ func (s *testSession) runFinishRound() error {
 
 // signStatement runs a session, and calls alter after each round with its number.
 func (g *testGroup) signStatement(statement *transcript.Statement, alter func(s *testSession, round int)) (*transcript.Signature, error) {
-	s := g.newSession(statement, vole.FewerOTs)
+	s := g.newSession(statement)
 	s.precomputeVOLEs()
 	s.runCommitRound()
 	alter(s, 1)

@@ -129,7 +129,7 @@ func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, sent *[sea
 		opening := &openings[peer]
 		*opening = transcript.Opening{
 			View: s.view, Salt: s.salt, Points: [...]transcript.Point{s.encodedNonce, encodedKey},
-			Gammas: sent[peer].SharePoints,
+			Gammas: computeGammas(sent[peer]),
 			Psi:    transcript.Scalar(secp256k1.NewScalar().Subtract(&s.phi, factors[peer]).Bytes()),
 		}
 		for i := range vole.Length {
@@ -139,6 +139,22 @@ func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, sent *[sea
 	}
 	s.round = roundFinish
 	return openings, nil
+}
+
+// computeGammas returns the sender's shares times G.
+func computeGammas(sent *vole.SenderOutput) (gammas [vole.Length]transcript.Point) {
+	var points [vole.Length]curve.Point
+	var shares [vole.Length]curve.Scalar
+	defer clear(shares[:])
+	for i := range shares {
+		shares[i].SetSecp256k1(&sent.Shares[i])
+	}
+	curve.MultiplyBases(points[:], shares[:])
+	curve.NormalizePoints(points[:])
+	for i := range points {
+		gammas[i] = points[i].EncodeSEC1()
+	}
+	return gammas
 }
 
 func (s *Signer) acceptCommitments(commitments *[seat.Count]transcript.Commitment) error {

@@ -11,7 +11,7 @@ import (
 
 // The payloads of an ECDSA session. A start has none.
 //
-//	round 1 | 1 | setup ID 16 | sequence 8 | transcript.Commitment |
+//	round 1 | 1 | setup ID 16 | sequence 8 | gadget seed 32 | transcript.Commitment |
 //	round 2 | 2 | transcript.Opening |
 //	output  | transcript.Partial |
 const (
@@ -26,6 +26,8 @@ type SetupID [16]byte
 type VOLEID struct {
 	Setup    SetupID
 	Sequence uint64
+	// Seed completes the half of the VOLE's sender.
+	Seed [32]byte
 }
 
 // ECDSACommitment names the VOLE in which its sender is the receiver.
@@ -43,7 +45,7 @@ func BuildECDSAStatement(request *auth.Request, key *DerivedKey, signers seat.Se
 }
 
 // IsPrecomputation reports whether an encoded message belongs to ECDSA's pairwise
-// setups. Those reach 216 kB, so they should not share a connection with the others.
+// setups. Those reach 45 kB, so they should not share a connection with the others.
 func IsPrecomputation(payload []byte) bool {
 	return bytes.HasPrefix(payload, []byte{Version, byte(KindPairwise), byte(keyid.ECDSA)})
 }

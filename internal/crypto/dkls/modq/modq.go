@@ -61,8 +61,8 @@ func (a Element) IsCanonical() bool {
 	return carry == 0
 }
 
-// Mask returns a if mask is all ones, and zero if mask is zero.
-func (a Element) Mask(mask uint64) Element {
+// applyMask returns a if mask is all ones, and zero if mask is zero.
+func (a Element) applyMask(mask uint64) Element {
 	return Element{a.l0 & mask, a.l1 & mask, a.l2 & mask, a.l3 & mask}
 }
 
@@ -82,7 +82,7 @@ func (a Element) Subtract(b Element) Element {
 	l2, borrow := bits.Sub64(a.l2, b.l2, borrow)
 	l3, borrow := bits.Sub64(a.l3, b.l3, borrow)
 	// Adding q is subtracting c modulo 2^256.
-	correction := Element{c0, c1, 1, 0}.Mask(-borrow)
+	correction := Element{c0, c1, 1, 0}.applyMask(-borrow)
 	l0, borrow = bits.Sub64(l0, correction.l0, 0)
 	l1, borrow = bits.Sub64(l1, correction.l1, borrow)
 	l2, borrow = bits.Sub64(l2, correction.l2, borrow)
@@ -97,7 +97,7 @@ func reduceOnce(l0, l1, l2, l3, l4 uint64) Element {
 	_, carry = bits.Add64(l2, 1, carry)
 	_, carry = bits.Add64(l3, 0, carry)
 	// Subtracting q is adding c modulo 2^256.
-	correction := Element{c0, c1, 1, 0}.Mask(-(carry | l4))
+	correction := Element{c0, c1, 1, 0}.applyMask(-(carry | l4))
 	l0, carry = bits.Add64(l0, correction.l0, 0)
 	l1, carry = bits.Add64(l1, correction.l1, carry)
 	l2, carry = bits.Add64(l2, correction.l2, carry)

@@ -49,36 +49,46 @@ func TestElementMatchesBigIntegers(t *testing.T) {
 	}
 }
 
-// drawEncodings returns count elements, encoded and as integers.
-func drawEncodings(random *rand.Rand, count int) (encodings []byte, integers []*big.Int) {
-	encodings = make([]byte, count*Size)
-	for i := range count {
-		element := drawElement(random)
-		element.Store(encodings[i*Size:])
-		integers = append(integers, convertToInteger(element))
-	}
-	return encodings, integers
-}
-
 func TestCombineMatchesBigIntegers(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	for range 50_000 {
-		encodings, v := drawEncodings(random, 5)
-		combiner := NewCombiner(Load(encodings[3*Size:]), Load(encodings[4*Size:]))
+		var elements [5]Element
+		var v [5]*big.Int
+		for i := range elements {
+			elements[i] = drawElement(random)
+			v[i] = convertToInteger(elements[i])
+		}
+		combiner := NewCombiner(elements[3], elements[4])
 		expected := v[2].Add(v[2], v[0].Mul(v[0], v[3]))
-		requireCongruent(t, expected.Add(expected, v[1].Mul(v[1], v[4])), combiner.Combine((*[3 * Size]byte)(encodings)))
+		requireCongruent(t, expected.Add(expected, v[1].Mul(v[1], v[4])), combiner.Combine(&elements[0], &elements[1], &elements[2]))
+	}
+}
+
+func TestSmallMultiplesAndCarriesMatchBigIntegers(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for range 50_000 {
+		a, b, factor := drawElement(random), drawElement(random), []uint8{0, 1, 15, 255, uint8(random.Uint32())}[random.IntN(5)]
+		expected := new(big.Int).Mul(convertToInteger(a), big.NewInt(int64(factor)))
+		requireCongruent(t, expected.Add(expected, convertToInteger(b)), a.MultiplyAdd(factor, b))
+		b.l3 >>= 1 + random.IntN(64)
+		expected.Lsh(convertToInteger(b), 64).Add(expected, convertToInteger(a))
+		requireCongruent(t, expected, PropagateCarries(&[2]uint64{a.l0, a.l1}, &[2]uint64{a.l2, a.l3}, &[2]uint64{b.l0, b.l1}, &[2]uint64{b.l2, b.l3}))
 	}
 }
 
 func TestSumProductsMatchesBigIntegers(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
-	for _, termCount := range append(slices.Repeat([]int{1, 2}, 20_000), 752, 20_000) {
+	for _, termCount := range append(slices.Repeat([]int{1, 2}, 20_000), 104, 20_000) {
 		var a, b []Element
-		expected := new(big.Int)
+		var factors []uint8
+		expected, expectedSmall := new(big.Int), new(big.Int)
 		for j := range termCount {
 			a, b = append(a, drawElement(random)), append(b, drawElement(random))
 			expected.Add(expected, new(big.Int).Mul(convertToInteger(a[j]), convertToInteger(b[j])))
+			factors = append(factors, uint8(b[j].l0))
+			expectedSmall.Add(expectedSmall, new(big.Int).Mul(convertToInteger(a[j]), big.NewInt(int64(factors[j]))))
 		}
+		requireCongruent(t, expectedSmall, SumSmallProducts(a, factors))
 		requireCongruent(t, expected, SumProducts(a, b))
 	}
 }

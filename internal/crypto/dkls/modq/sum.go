@@ -1,9 +1,6 @@
 package modq
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "math/bits"
 
 // column is a 192-bit sum of limb products of one weight.
 type column struct{ low, middle, high uint64 }
@@ -36,13 +33,27 @@ func foldLimbs(low Element, h0, h1 uint64) Element {
 	return reduceOnce(r0.low, r1.low, r2.low, r3.low, r3.middle)
 }
 
+// MultiplyAdd returns a*factor + b mod q, for any a and b.
+func (a Element) MultiplyAdd(factor uint8, b Element) Element {
+	r0 := column{low: b.l0}.addProduct(a.l0, uint64(factor))
+	r1 := r0.getCarry().addLimb(b.l1).addProduct(a.l1, uint64(factor))
+	r2 := r1.getCarry().addLimb(b.l2).addProduct(a.l2, uint64(factor))
+	r3 := r2.getCarry().addLimb(b.l3).addProduct(a.l3, uint64(factor))
+	return foldLimbs(Element{r0.low, r1.low, r2.low, r3.low}, r3.middle, 0)
+}
+
+// PropagateCarries returns (limbs + carries*2^64) mod q, for a last carry below 2^63.
+// Both arguments hold four limbs in pairs, least significant first.
+func PropagateCarries(lowLimbs, highLimbs, lowCarries, highCarries *[2]uint64) Element {
+	l1, carry := bits.Add64(lowLimbs[1], lowCarries[0], 0)
+	l2, carry := bits.Add64(highLimbs[0], lowCarries[1], carry)
+	l3, carry := bits.Add64(highLimbs[1], highCarries[0], carry)
+	return foldLimbs(Element{lowLimbs[0], l1, l2, l3}, highCarries[1]+carry, 0)
+}
+
 // shiftLimb returns a * 2^64 + limb mod q.
 func (a Element) shiftLimb(limb uint64) Element {
 	return foldLimbs(Element{limb, a.l0, a.l1, a.l2}, a.l3, 0)
-}
-
-func loadLimb(encoding []byte, index int) uint64 {
-	return binary.LittleEndian.Uint64(encoding[8*index:])
 }
 
 // Combiner computes a*x + b*y + z for constant a and b. It stores a and b times
@@ -58,29 +69,29 @@ func NewCombiner(a, b Element) (c Combiner) {
 	return c
 }
 
-// Combine returns a*x + b*y + z mod q, where row holds the encodings of x, y and z.
-func (c *Combiner) Combine(row *[3 * Size]byte) Element {
-	m, x := &c.multiples, row[:]
-	r0 := column{low: loadLimb(x, 8)}.
-		addProduct(m[0].l0, loadLimb(x, 0)).addProduct(m[1].l0, loadLimb(x, 1)).
-		addProduct(m[2].l0, loadLimb(x, 2)).addProduct(m[3].l0, loadLimb(x, 3)).
-		addProduct(m[4].l0, loadLimb(x, 4)).addProduct(m[5].l0, loadLimb(x, 5)).
-		addProduct(m[6].l0, loadLimb(x, 6)).addProduct(m[7].l0, loadLimb(x, 7))
-	r1 := r0.getCarry().addLimb(loadLimb(x, 9)).
-		addProduct(m[0].l1, loadLimb(x, 0)).addProduct(m[1].l1, loadLimb(x, 1)).
-		addProduct(m[2].l1, loadLimb(x, 2)).addProduct(m[3].l1, loadLimb(x, 3)).
-		addProduct(m[4].l1, loadLimb(x, 4)).addProduct(m[5].l1, loadLimb(x, 5)).
-		addProduct(m[6].l1, loadLimb(x, 6)).addProduct(m[7].l1, loadLimb(x, 7))
-	r2 := r1.getCarry().addLimb(loadLimb(x, 10)).
-		addProduct(m[0].l2, loadLimb(x, 0)).addProduct(m[1].l2, loadLimb(x, 1)).
-		addProduct(m[2].l2, loadLimb(x, 2)).addProduct(m[3].l2, loadLimb(x, 3)).
-		addProduct(m[4].l2, loadLimb(x, 4)).addProduct(m[5].l2, loadLimb(x, 5)).
-		addProduct(m[6].l2, loadLimb(x, 6)).addProduct(m[7].l2, loadLimb(x, 7))
-	r3 := r2.getCarry().addLimb(loadLimb(x, 11)).
-		addProduct(m[0].l3, loadLimb(x, 0)).addProduct(m[1].l3, loadLimb(x, 1)).
-		addProduct(m[2].l3, loadLimb(x, 2)).addProduct(m[3].l3, loadLimb(x, 3)).
-		addProduct(m[4].l3, loadLimb(x, 4)).addProduct(m[5].l3, loadLimb(x, 5)).
-		addProduct(m[6].l3, loadLimb(x, 6)).addProduct(m[7].l3, loadLimb(x, 7))
+// Combine returns a*x + b*y + z mod q.
+func (c *Combiner) Combine(x, y, z *Element) Element {
+	m := &c.multiples
+	r0 := column{low: z.l0}.
+		addProduct(m[0].l0, x.l0).addProduct(m[1].l0, x.l1).
+		addProduct(m[2].l0, x.l2).addProduct(m[3].l0, x.l3).
+		addProduct(m[4].l0, y.l0).addProduct(m[5].l0, y.l1).
+		addProduct(m[6].l0, y.l2).addProduct(m[7].l0, y.l3)
+	r1 := r0.getCarry().addLimb(z.l1).
+		addProduct(m[0].l1, x.l0).addProduct(m[1].l1, x.l1).
+		addProduct(m[2].l1, x.l2).addProduct(m[3].l1, x.l3).
+		addProduct(m[4].l1, y.l0).addProduct(m[5].l1, y.l1).
+		addProduct(m[6].l1, y.l2).addProduct(m[7].l1, y.l3)
+	r2 := r1.getCarry().addLimb(z.l2).
+		addProduct(m[0].l2, x.l0).addProduct(m[1].l2, x.l1).
+		addProduct(m[2].l2, x.l2).addProduct(m[3].l2, x.l3).
+		addProduct(m[4].l2, y.l0).addProduct(m[5].l2, y.l1).
+		addProduct(m[6].l2, y.l2).addProduct(m[7].l2, y.l3)
+	r3 := r2.getCarry().addLimb(z.l3).
+		addProduct(m[0].l3, x.l0).addProduct(m[1].l3, x.l1).
+		addProduct(m[2].l3, x.l2).addProduct(m[3].l3, x.l3).
+		addProduct(m[4].l3, y.l0).addProduct(m[5].l3, y.l1).
+		addProduct(m[6].l3, y.l2).addProduct(m[7].l3, y.l3)
 	return foldLimbs(Element{r0.low, r1.low, r2.low, r3.low}, r3.middle, r3.high)
 }
 
@@ -122,4 +133,15 @@ func SumProducts(a, b []Element) Element {
 		sum = sum.shiftLimb(limb)
 	}
 	return sum
+}
+
+// SumSmallProducts returns the sum of a[j] * factors[j] mod q, for fewer than 2^28 terms.
+func SumSmallProducts(a []Element, factors []uint8) Element {
+	var r0, r1, r2, r3 column
+	for j, factor := range factors[:len(a)] {
+		r0, r1 = r0.addProduct(a[j].l0, uint64(factor)), r1.addProduct(a[j].l1, uint64(factor))
+		r2, r3 = r2.addProduct(a[j].l2, uint64(factor)), r3.addProduct(a[j].l3, uint64(factor))
+	}
+	return PropagateCarries(&[2]uint64{r0.low, r1.low}, &[2]uint64{r2.low, r3.low},
+		&[2]uint64{r0.middle, r1.middle}, &[2]uint64{r2.middle, r3.middle})
 }

@@ -1,13 +1,10 @@
-// Package oracle provides the random oracle and the pseudorandom generator that
-// the layers of the threshold ECDSA protocol share.
+// Package oracle provides the random oracle that the layers
+// of the threshold ECDSA protocol share.
 package oracle
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
-	"reflect"
 	"slices"
 	"sync"
 
@@ -55,45 +52,4 @@ func HashBulk(domain string, context *[32]byte, data []byte) [32]byte {
 	}
 	var digest [32]byte
 	return Hash(domain, context[:], hasher.Sum(digest[:0]))
-}
-
-// NewBlock returns AES-128 under the first half of seed.
-func NewBlock(seed *[32]byte) cipher.Block {
-	block, err := aes.NewCipher(seed[:aes.BlockSize])
-	if err != nil {
-		panic(err) // The key length is constant.
-	}
-	return block
-}
-
-// NewStream returns AES-128-CTR with the first half of seed as the key and the
-// second half as the initial counter.
-func NewStream(seed *[32]byte) cipher.Stream {
-	block := NewBlock(seed)
-	stream := cipher.NewCTR(block, seed[aes.BlockSize:])
-	// With hardware or generic AES, the stream holds its own copy of the key schedule.
-	if findKeySchedule(stream).IsValid() {
-		reflect.ValueOf(block).Elem().SetZero()
-	}
-	return stream
-}
-
-// EraseStream zeroes the key schedule of a stream from NewStream, which must
-// not be used again. The standard library has no call for this; a test fails if
-// a Go release changes the layout that findKeySchedule expects.
-func EraseStream(stream cipher.Stream) {
-	if state := findKeySchedule(stream); state.IsValid() {
-		state.SetZero()
-	}
-}
-
-// findKeySchedule returns the settable state behind crypto/cipher's AES-CTR
-// wrapper, a struct of one pointer, or the invalid Value for any other type.
-func findKeySchedule(stream cipher.Stream) reflect.Value {
-	wrapper := reflect.ValueOf(stream)
-	if wrapper.Kind() != reflect.Struct || wrapper.NumField() != 1 || wrapper.Field(0).Kind() != reflect.Pointer {
-		return reflect.Value{}
-	}
-	pointer := wrapper.Field(0)
-	return reflect.NewAt(pointer.Type().Elem(), pointer.UnsafePointer()).Elem()
 }

@@ -4,141 +4,177 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/binary"
-	"sync"
+	"slices"
+	"unsafe"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 )
 
 // An extension message is
 //
-//	sequence (8) | per tree: correction column | hash of the choice column (16) | digest of the column hashes (32)
+//	sequence (8) | per block of a column, per tree: correction (16) | hash of the choice column (16) | digest of the column hashes (32)
 //
-// A column has one bit per OT, rounded up to whole blocks, and one more block
-// that masks its hash.
+// A column has one bit per OT, and one more block that masks its hash.
 const (
-	blockSize    = 16
 	sequenceSize = 8
-	proofSize    = blockSize + 32
-	// MaxOTCount bounds the OTs of one extension.
-	MaxOTCount    = 15 * 8 * blockSize
-	maxColumnSize = MaxOTCount/8 + blockSize
+	proofSize    = blocks.BlockSize + 32
+	// OTCount is the number of OTs of one extension.
+	OTCount = (blocks.ColumnLength - 1) * blocks.MatrixOrder
+	// MessageSize is the length of an extension message.
+	MessageSize = sequenceSize + blocks.ColumnLength*groupCount*blocks.VectorSize + proofSize
 	// MaxSequenceGap is the number of consecutive lost messages that a Sender tolerates.
 	MaxSequenceGap = 256
+
+	// choiceIndex is the index of the choice bits in an element of batch.columns.
+	choiceIndex = len(blocks.Matrix{})
 )
 
-func getColumnSize(otCount int) int { return ((otCount+127)/128 + 1) * blockSize }
+// batch is what both parties keep of one extension. The sender's row j is the
+// receiver's row j XOR choice_j * delta.
+type batch struct {
+	// Sequence numbers the extensions of a setup from 0.
+	Sequence uint64
+	// Transcript is the hash of the setup messages and of the extension message.
+	Transcript [32]byte
 
-// GetMessageSize returns the length of an extension message for otCount OTs.
-func GetMessageSize(otCount int) int {
-	return sequenceSize + treeCount*getColumnSize(otCount) + proofSize
+	// columns[i] holds block i of every column, and then block i of the receiver's
+	// choice bits in every lane. Extend finally transposes the former into rows.
+	columns [blocks.ColumnLength][choiceIndex + 1]blocks.Vector
 }
 
-// workspace is the scratch memory of one extension. It is zero while pooled.
-type workspace struct {
-	columnSize int
-	// columns holds the columnCount columns, and then the sum of each tree.
-	columns [vectorCount * maxColumnSize]byte
-	hashes  [columnCount * blockSize]byte
-}
+// ReceiverBatch is the receiver's result of one extension. Its owner must zero it after use.
+type ReceiverBatch struct{ batch }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
-
-func acquireWorkspace(otCount int) *workspace {
-	w := workspaces.Get().(*workspace)
-	w.columnSize = getColumnSize(otCount)
-	return w
-}
-
-func (w *workspace) release() {
-	clear(w.columns[:vectorCount*w.columnSize])
-	clear(w.hashes[:])
-	workspaces.Put(w)
-}
-
-func (w *workspace) getColumn(index int) []byte { return w.columns[index*w.columnSize:][:w.columnSize] }
-
-// ReceiverBatch is the receiver's result of one extension.
-type ReceiverBatch struct {
-	batch
-	choices [maxColumnSize]byte
-}
-
-// SenderBatch is the sender's result of one extension.
+// SenderBatch is the sender's result of one extension. Its owner must zero it after use.
 type SenderBatch struct {
 	batch
-	delta Row
+	// Delta holds the sender's secret in every lane.
+	Delta blocks.Vector
 }
 
-// Extend draws otCount random choice bits and appends the extension message to
-// output. All extensions of a setup use one otCount, at most MaxOTCount.
-func (r *Receiver) Extend(output []byte, otCount int) (*ReceiverBatch, []byte, error) {
+// GetRows returns the rows of the OTs from 8*index to 8*index + 7. They are
+// correlated by delta, so a correlation-robust hash must mask whatever they yield.
+func (b *batch) GetRows(index int) *blocks.Vector {
+	return &b.columns[index/choiceIndex][index%choiceIndex]
+}
+
+// GetChoices returns the choice bits of the OTs from 8*index, least significant first.
+func (b *ReceiverBatch) GetChoices(index int) byte {
+	return b.columns[index/choiceIndex][choiceIndex][index%choiceIndex]
+}
+
+// getCorrections returns the corrections of one block of the columns, for one group of trees.
+func getCorrections(message []byte, block, group int) *blocks.Vector {
+	return (*blocks.Vector)(message[sequenceSize+(block*groupCount+group)*blocks.VectorSize:])
+}
+
+// Extend draws OTCount random choice bits, fills result, and appends the extension message to output.
+func (r *Receiver) Extend(output []byte, result *ReceiverBatch) ([]byte, error) {
 	if r.isErased {
-		return nil, nil, ErrErased
-	}
-	w := acquireWorkspace(otCount)
-	defer w.release()
-	result := new(ReceiverBatch)
-	choices := result.choices[:w.columnSize]
-	rand.Read(choices)
-
-	start := len(output)
-	output = binary.BigEndian.AppendUint64(output, r.sequence)
-	r.drawColumns(w)
-	for tree := range treeCount {
-		correction := w.getColumn(columnCount + tree)
-		subtle.XORBytes(correction, correction, choices)
-		output = append(output, correction...)
-	}
-	challenge := oracle.Hash("extension/challenge", r.transcript[:], output[start:])
-	hasher := newColumnHasher(&challenge, w.columnSize)
-	choiceHash := hasher.hashColumn(make([]byte, 0, blockSize), choices)
-	digest := hasher.digestColumns(w, choiceHash, Row{})
-	output = append(append(output, choiceHash...), digest[:]...)
-
-	result.batch = newBatch(w, r.sequence-1, &challenge, output[len(output)-proofSize:])
-	return result, output, nil
-}
-
-// Extend checks an extension message and returns the sender's side of its OTs.
-// Messages must arrive in order, but may be lost. Any error erases s.
-func (s *Sender) Extend(message []byte, otCount int) (*SenderBatch, error) {
-	if s.isErased {
 		return nil, ErrErased
 	}
-	// The subtraction wraps around for a replayed sequence number.
-	if len(message) != GetMessageSize(otCount) || binary.BigEndian.Uint64(message)-s.sequence > MaxSequenceGap {
-		s.Erase()
-		return nil, ErrMalformed
+	output = slices.Grow(output, MessageSize)[:len(output)+MessageSize]
+	message := output[len(output)-MessageSize:]
+	binary.BigEndian.PutUint64(message, r.sequence)
+	choices := result.columns[0][0][:blocks.ColumnLength*blocks.BlockSize]
+	rand.Read(choices)
+	for block := range result.columns {
+		blocks.Broadcast(&result.columns[block][choiceIndex], (*blocks.Block)(choices[block*blocks.BlockSize:]))
 	}
-	w := acquireWorkspace(otCount)
-	defer w.release()
-	for sequence := binary.BigEndian.Uint64(message); s.sequence <= sequence; {
-		s.drawColumns(w)
+	r.expandLeaves(&result.batch, r.sequence, func(block, group int, total *blocks.Vector) {
+		blocks.Xor(getCorrections(message, block, group), total, &result.columns[block][choiceIndex])
+	})
+
+	proof := message[MessageSize-proofSize:]
+	var hashes [choiceIndex + 1]blocks.Vector
+	challenge := r.hashColumns(hashes[:], &result.batch, message)
+	digest := digestColumnHashes((*blocks.Matrix)(hashes[:]))
+	copy(proof, hashes[choiceIndex][:blocks.BlockSize])
+	copy(proof[blocks.BlockSize:], digest[:])
+	result.finishBatch(&challenge, proof)
+	return output, nil
+}
+
+// Extend checks an extension message and fills result with the sender's side of
+// its OTs. Messages must arrive in order, but may be lost. Any error erases s and result.
+func (s *Sender) Extend(message []byte, result *SenderBatch) error {
+	if s.isErased {
+		return ErrErased
+	}
+	// The subtraction wraps around for a replayed sequence number.
+	if len(message) != MessageSize || binary.BigEndian.Uint64(message)-s.sequence > MaxSequenceGap {
+		s.Erase()
+		return ErrMalformed
 	}
 	// Column i becomes the receiver's column i XOR delta_i * choices.
-	for column := range columnCount {
-		correction := message[sequenceSize+column/treeDepth*w.columnSize:]
-		xorMasked(w.getColumn(column), correction, s.delta.getMask(column))
-	}
+	s.expandLeaves(&result.batch, binary.BigEndian.Uint64(message), func(block, group int, _ *blocks.Vector) {
+		for index := group * treeDepth; index < (group+1)*treeDepth; index++ {
+			blocks.XorMasked(&result.columns[block][index], getCorrections(message, block, group), &s.deltaMasks[index])
+		}
+	})
 
-	proofOffset := len(message) - proofSize
-	proof := message[proofOffset:]
-	challenge := oracle.Hash("extension/challenge", s.transcript[:], message[:proofOffset])
-	digest := newColumnHasher(&challenge, w.columnSize).digestColumns(w, proof[:blockSize], s.delta)
-	if subtle.ConstantTimeCompare(digest[:], proof[blockSize:]) != 1 {
-		s.Erase()
-		return nil, ErrCheckFailed
+	proof := message[MessageSize-proofSize:]
+	var hashes blocks.Matrix
+	var choiceHash blocks.Vector
+	challenge := s.hashColumns(hashes[:], &result.batch, message)
+	blocks.Broadcast(&choiceHash, (*blocks.Block)(proof))
+	for index := range hashes {
+		blocks.XorMasked(&hashes[index], &choiceHash, &s.deltaMasks[index])
 	}
-	return &SenderBatch{batch: newBatch(w, s.sequence-1, &challenge, proof), delta: s.delta}, nil
+	if digest := digestColumnHashes(&hashes); subtle.ConstantTimeCompare(digest[:], proof[blocks.BlockSize:]) != 1 {
+		s.Erase()
+		*result = SenderBatch{}
+		return ErrCheckFailed
+	}
+	blocks.Broadcast(&result.Delta, &s.delta)
+	result.finishBatch(&challenge, proof)
+	return nil
 }
 
 // GetSequence returns the lowest sequence number that Extend accepts.
 func (s *Sender) GetSequence() uint64 { return s.sequence }
 
-// xorMasked XORs operand AND mask into target, whose length is a multiple of 8.
-func xorMasked(target, operand []byte, mask uint64) {
-	for i := 0; i < len(target); i += 8 {
-		word := binary.LittleEndian.Uint64(target[i:]) ^ binary.LittleEndian.Uint64(operand[i:])&mask
-		binary.LittleEndian.PutUint64(target[i:], word)
+// expandLeaves is the small-field VOLE of one extension, which it consumes. Each
+// leaf x yields a column r_x. A tree's column b is the XOR of the r_x for which bit
+// b of x is set. useTotal then receives the XOR of all r_x, one block at a time.
+func (p *party) expandLeaves(result *batch, sequence uint64, useTotal func(block, group int, total *blocks.Vector)) {
+	result.Sequence, p.sequence = sequence, sequence+1
+	key := oracle.Hash("extension/key", p.transcript[:], binary.BigEndian.AppendUint64(make([]byte, 0, sequenceSize), sequence))
+	var permutation blocks.Permutation
+	permutation.SetKey(blocks.Block(key[:]))
+	for group := range p.seeds {
+		for block := range result.columns {
+			permutation.Hash(p.outputs[:], p.seeds[group][:], blocks.Tweak{Low: sequence, High: uint64(block<<32 | group*blocks.LaneCount)})
+			blocks.XorLeaves(&p.outputs, &p.total, (*[treeDepth]blocks.Vector)(result.columns[block][group*treeDepth:]))
+			useTotal(block, group, &p.total)
+		}
+	}
+	clear(p.outputs[:])
+	clear(p.total[:])
+}
+
+// hashColumns returns the challenge of the consistency check, and fills hashes with
+// the hashes of the first columns. The last block of a column masks its hash.
+func (p *party) hashColumns(hashes []blocks.Vector, b *batch, message []byte) [32]byte {
+	challenge := oracle.Hash("extension/challenge", p.transcript[:], message[:MessageSize-proofSize])
+	var inputs [blocks.ColumnLength][]blocks.Vector
+	for block := range inputs {
+		inputs[block] = b.columns[block][:len(hashes)]
+	}
+	blocks.HashColumns(hashes, &inputs, blocks.Block(challenge[:]))
+	return challenge
+}
+
+// digestColumnHashes erases hashes.
+func digestColumnHashes(hashes *blocks.Matrix) [32]byte {
+	defer clear(hashes[:])
+	return oracle.Hash("extension/check", unsafe.Slice(&hashes[0][0], unsafe.Sizeof(*hashes)))
+}
+
+func (b *batch) finishBatch(challenge *[32]byte, proof []byte) {
+	b.Transcript = oracle.Hash("extension/transcript", challenge[:], proof)
+	for block := range blocks.ColumnLength - 1 {
+		blocks.Transpose((*blocks.Matrix)(b.columns[block][:]))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/baseot"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 )
 
@@ -30,41 +31,44 @@ func (o *reverseOTs) checkResponse(response []byte) error {
 	return nil
 }
 
-// StartReverseSetup is StartSetup for the reverse setup of r. It consumes one
-// extension of otCount OTs, which is at least baseot.Count.
-func (r *Receiver) StartReverseSetup(context [32]byte, otCount int) (*PendingSender, []byte, error) {
-	batch, request, err := r.Extend(nil, otCount)
+// StartReverseSetup is StartSetup for the reverse setup of r. It consumes one extension.
+func (r *Receiver) StartReverseSetup(context [32]byte) (*PendingSender, []byte, error) {
+	var batch ReceiverBatch
+	defer func() { batch = ReceiverBatch{} }()
+	request, err := r.Extend(nil, &batch)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer batch.Erase()
-	ots, pad := &reverseOTs{transcript: batch.Transcript}, make([]byte, PadSize)
-	defer clear(pad)
+	ots := &reverseOTs{transcript: batch.Transcript}
 	for i := range baseot.Count {
-		batch.ComputePads(pad, i)
-		ots.choices[i] = byte(batch.GetChoiceMask(i) & 1)
-		ots.pads[i] = deriveBasePad(&context, i, ots.choices[i], pad)
+		ots.choices[i] = batch.GetChoices(i/blocks.LaneCount) >> (i % blocks.LaneCount) & 1
+		ots.pads[i] = batch.deriveBasePad(&context, i, ots.choices[i])
 	}
 	return &PendingSender{context: context, request: request, reverse: ots}, request, nil
 }
 
 // AcceptReverseSetup is AcceptSetup for the request of StartReverseSetup. An error erases s.
-func (s *Sender) AcceptReverseSetup(context [32]byte, request []byte, otCount int, yield func()) (*Receiver, []byte, error) {
-	batch, err := s.Extend(request, otCount)
-	if err != nil {
+func (s *Sender) AcceptReverseSetup(context [32]byte, request []byte, yield func()) (*Receiver, []byte, error) {
+	var batch SenderBatch
+	defer func() { batch = SenderBatch{} }()
+	if err := s.Extend(request, &batch); err != nil {
 		return nil, nil, err
 	}
-	defer batch.Erase()
-	pads, pair := new([baseot.Count][2]baseot.Pad), make([]byte, 2*PadSize)
-	defer clear(pair)
-	for i := range pads {
-		batch.ComputePads(pair[:PadSize], pair[PadSize:], i)
-		pads[i] = [2]baseot.Pad{deriveBasePad(&context, i, 0, pair[:PadSize]), deriveBasePad(&context, i, 1, pair[PadSize:])}
+	pads := new([baseot.Count][2]baseot.Pad)
+	for choice := range byte(2) {
+		for i := range pads {
+			pads[i][choice] = batch.deriveBasePad(&context, i, choice)
+		}
+		for index := range baseot.Count / blocks.LaneCount {
+			blocks.Xor(batch.GetRows(index), batch.GetRows(index), &batch.Delta)
+		}
 	}
 	r, response := buildTrees(context, pads, request, bytes.Clone(batch.Transcript[:]), yield)
 	return r, response, nil
 }
 
-func deriveBasePad(context *[32]byte, index int, choice byte, pad []byte) baseot.Pad {
-	return oracle.Hash("reverse-ot/pad", context[:], []byte{byte(index), choice}, pad)
+// deriveBasePad hashes the row that has the index.
+func (b *batch) deriveBasePad(context *[32]byte, index int, choice byte) baseot.Pad {
+	row := blocks.GetBlock(b.columns[0][:], index)
+	return oracle.Hash("reverse-ot/pad", context[:], b.Transcript[:], []byte{byte(index), choice}, row[:])
 }

@@ -7,33 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/baseot"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 )
 
 var reverseContext = [32]byte{8}
 
-func requireMatchingExtension(t *testing.T, sender *Sender, receiver *Receiver) {
-	received, message := extendReceiver(t, receiver)
-	sent, err := sender.Extend(message, otCount)
-	require.NoError(t, err)
-	for j := range otCount {
-		var chosen [PadSize]byte
-		var pads [2][PadSize]byte
-		received.ComputePads(chosen[:], j)
-		sent.ComputePads(pads[0][:], pads[1][:], j)
-		require.Equal(t, pads[received.GetChoiceMask(j)&1], chosen)
-		require.NotEqual(t, pads[0], pads[1])
-	}
-}
-
 func TestReverseSetupAndItsParentBothExtend(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 5)
 	sender, receiver := createSetup(t)
-	deltas := map[Row]bool{{}: true, sender.delta: true}
+	deltas := map[blocks.Block]bool{{}: true, sender.delta: true}
 	for range 3 {
-		pending, request, err := receiver.StartReverseSetup(reverseContext, otCount)
+		pending, request, err := receiver.StartReverseSetup(reverseContext)
 		require.NoError(t, err)
 		ots := pending.reverse
-		reverseReceiver, response, err := sender.AcceptReverseSetup(reverseContext, request, otCount, skipYield)
+		reverseReceiver, response, err := sender.AcceptReverseSetup(reverseContext, request, skipYield)
 		require.NoError(t, err)
 		reverseSender, err := pending.Finish(response, skipYield)
 		require.NoError(t, err)
@@ -51,9 +38,9 @@ func TestAlteredReverseSetupIsRejected(t *testing.T) {
 	for field, offsets := range map[string][]int{
 		"transcript": {0}, "first level": {baseot.ResponseSize, baseot.ResponseSize + nodeSize}, "proof": {SetupResponseSize - 1},
 	} {
-		pending, request, err := receiver.StartReverseSetup(reverseContext, otCount)
+		pending, request, err := receiver.StartReverseSetup(reverseContext)
 		require.NoError(t, err)
-		_, response, err := sender.AcceptReverseSetup(reverseContext, request, otCount, skipYield)
+		_, response, err := sender.AcceptReverseSetup(reverseContext, request, skipYield)
 		require.NoError(t, err)
 		for _, offset := range offsets {
 			response[offset] ^= 1
@@ -64,10 +51,10 @@ func TestAlteredReverseSetupIsRejected(t *testing.T) {
 		require.ErrorIs(t, err, ErrErased, field)
 	}
 
-	_, request, err := receiver.StartReverseSetup(reverseContext, otCount)
+	_, request, err := receiver.StartReverseSetup(reverseContext)
 	require.NoError(t, err)
 	request[sequenceSize] ^= 1
-	_, _, err = sender.AcceptReverseSetup(reverseContext, request, otCount, skipYield)
+	_, _, err = sender.AcceptReverseSetup(reverseContext, request, skipYield)
 	require.ErrorIs(t, err, ErrCheckFailed)
 	require.True(t, sender.isErased)
 }

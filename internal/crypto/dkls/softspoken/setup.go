@@ -3,31 +3,32 @@
 //
 // A setup is directed. StartSetup, AcceptSetup and PendingSender.Finish create
 // it from one batch of base OTs; Receiver.Extend and Sender.Extend then derive
-// any number of random OTs, among them the base OTs of the opposite direction
+// any number of correlated OTs, among them the base OTs of the opposite direction
 // (reverse.go). Whether a check fails can depend on the sender's
 // secret delta, so the first failure erases the Sender. No type here is safe for
 // concurrent use.
 package softspoken
 
 import (
-	"crypto/cipher"
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/baseot"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 )
 
 const (
-	// treeDepth is the paper's k, and must divide 8. Doubling it halves the
-	// extension message and squares leafCount; journal/ecdsa.md has the figures.
-	treeDepth = 4
-	leafCount = 1 << treeDepth
+	// treeDepth is the paper's k; journal/ecdsa.md has the figures for others.
+	treeDepth = blocks.Depth
+	leafCount = blocks.LeafCount
 	// columnCount is the bit length of delta.
 	columnCount = baseot.Count
 	treeCount   = columnCount / treeDepth
-	nodeSize    = 32
+	// A group has one tree per lane.
+	groupCount = treeCount / blocks.LaneCount
+	nodeSize   = 32
 
 	// A setup response is
 	//
@@ -50,24 +51,28 @@ type node = [nodeSize]byte
 type party struct {
 	// transcript is the hash of the context and of both setup messages.
 	transcript [32]byte
-	// streams holds one generator per leaf.
-	streams [treeCount][leafCount]cipher.Stream
-	// expanded holds the vectors of the current run of runLength extensions.
-	expanded []byte
+	// seeds holds one seed per leaf.
+	seeds [groupCount][leafCount]blocks.Vector
+	// outputs and total are the scratch memory of expandLeaves.
+	outputs [leafCount]blocks.Vector
+	total   blocks.Vector
 	// sequence is the number of the next extension.
 	sequence uint64
 	isErased bool
 }
 
-// Receiver is the party that knows every leaf and obtains one pad per OT.
+// Receiver is the party that knows every leaf and chooses one row per OT.
 type Receiver struct{ party }
 
-// Sender is the party that obtains both pads of every OT. In each tree it lacks
+// Sender is the party that knows both rows of every OT. In each tree it lacks
 // the leaf whose index is that tree's part of delta. It stores leaf x at index
-// x XOR delta, so that no memory access depends on delta; index 0 is nil.
+// x XOR delta, so that no memory access depends on delta; index 0 is zero.
 type Sender struct {
 	party
-	delta Row
+	// Bit b of the part of the tree in lane i of group g is bit 32g + 8b + i of delta.
+	delta blocks.Block
+	// deltaMasks has one block per bit of delta.
+	deltaMasks blocks.Matrix
 }
 
 // PendingSender is a Sender that waits for the setup response.
@@ -115,8 +120,7 @@ func buildTrees(context [32]byte, pads *[baseot.Count][2]baseot.Pad, request, re
 		}
 		var tagSum node
 		for leaf := range nodes {
-			var tag node
-			tag, r.streams[tree][leaf] = expandLeaf(&context, &nodes[leaf])
+			tag := r.expandLeaf(&context, tree, leaf, &nodes[leaf])
 			xorNode(&tagSum, &tag)
 			tags = append(tags, tag[:]...)
 		}
@@ -167,7 +171,7 @@ func (p *PendingSender) finishBaseOTs(response []byte, yield func()) (choices []
 	return p.base.Choices[:], pads, err
 }
 
-// rebuildTree sets one tree's streams and bits of delta in s, and appends its
+// rebuildTree sets one tree's seeds and bits of delta in s, and appends its
 // leaf tags to tags in the receiver's order.
 func (p *PendingSender) rebuildTree(s *Sender, tree int, message, choices []byte, pads []baseot.Pad, tags []byte) []byte {
 	var nodes, leafTags [leafCount]node
@@ -185,11 +189,15 @@ func (p *PendingSender) rebuildTree(s *Sender, tree int, message, choices []byte
 		xorNode(&nodes[1], &pads[level])
 		xorNode(&nodes[1], &sums[1])
 	}
-	s.delta[tree*treeDepth/64] |= uint64(punctured) << (tree * treeDepth % 64)
+	for bit := range treeDepth {
+		index := tree/blocks.LaneCount*treeDepth + bit
+		s.delta[index] |= byte(punctured>>bit&1) << (tree % blocks.LaneCount)
+		blocks.SetMask(&s.deltaMasks[index], s.delta[index])
+	}
 
 	leafTags[0] = node(message[treeMessageSize-nodeSize:])
 	for leaf := 1; leaf < leafCount; leaf++ {
-		leafTags[leaf], s.streams[tree][leaf] = expandLeaf(&p.context, &nodes[leaf])
+		leafTags[leaf] = s.expandLeaf(&p.context, tree, leaf, &nodes[leaf])
 		xorNode(&leafTags[0], &leafTags[leaf])
 	}
 	for bit := range treeDepth {
@@ -219,10 +227,12 @@ func expandLevel(context *[32]byte, nodes *[leafCount]node, level, first int, fl
 	return sums
 }
 
-func expandLeaf(context *[32]byte, leaf *node) (tag node, stream cipher.Stream) {
+// expandLeaf stores the seed of a leaf at the index, and returns its tag.
+func (p *party) expandLeaf(context *[32]byte, tree, index int, leaf *node) (tag node) {
 	seed := oracle.Hash("tree/seed", context[:], leaf[:])
 	defer clear(seed[:])
-	return oracle.Hash("tree/tag", context[:], leaf[:]), oracle.NewStream(&seed)
+	copy(blocks.GetBlock(p.seeds[tree/blocks.LaneCount][index:], tree%blocks.LaneCount)[:], seed[:])
+	return oracle.Hash("tree/tag", context[:], leaf[:])
 }
 
 func xorNode(target, operand *node) { subtle.XORBytes(target[:], target[:], operand[:]) }
@@ -238,19 +248,8 @@ func (p *PendingSender) Erase() {
 	p.base, p.reverse = nil, nil
 }
 
-// Erase zeroes the generators. Extend then returns ErrErased.
-func (p *party) Erase() {
-	for tree := range p.streams {
-		for _, stream := range p.streams[tree] {
-			oracle.EraseStream(stream)
-		}
-	}
-	clear(p.expanded)
-	*p = party{isErased: true}
-}
+// Erase zeroes the seeds. Extend then returns ErrErased.
+func (p *party) Erase() { *p = party{isErased: true} }
 
-// Erase zeroes delta and the generators. Extend then returns ErrErased.
-func (s *Sender) Erase() {
-	s.delta = Row{}
-	s.party.Erase()
-}
+// Erase zeroes delta and the seeds. Extend then returns ErrErased.
+func (s *Sender) Erase() { *s = Sender{party: party{isErased: true}} }

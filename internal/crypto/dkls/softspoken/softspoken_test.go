@@ -2,18 +2,18 @@ package softspoken
 
 import (
 	"bytes"
+	"crypto/aes"
 	"crypto/subtle"
-	"math/rand/v2"
+	"math/bits"
 	"testing"
 	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/baseot"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 )
-
-const otCount = 752
 
 var context = [32]byte{7}
 
@@ -35,83 +35,82 @@ func createSetup(t testing.TB) (*Sender, *Receiver) {
 }
 
 func extendReceiver(t testing.TB, receiver *Receiver) (*ReceiverBatch, []byte) {
-	received, message, err := receiver.Extend(nil, otCount)
+	received := new(ReceiverBatch)
+	message, err := receiver.Extend(nil, received)
 	require.NoError(t, err)
+	require.Len(t, message, MessageSize)
 	return received, message
 }
 
-func TestReceiverLearnsOnlyTheChosenPadsDespiteLostMessages(t *testing.T) {
+func getRow(b *batch, index int) blocks.Block {
+	return blocks.Block(b.GetRows(index / blocks.LaneCount)[index%blocks.LaneCount*blocks.BlockSize:])
+}
+
+// requireMatchingExtension returns the receiver's side of one more extension.
+func requireMatchingExtension(t *testing.T, sender *Sender, receiver *Receiver) *ReceiverBatch {
+	received, message := extendReceiver(t, receiver)
+	var sent SenderBatch
+	require.NoError(t, sender.Extend(message, &sent))
+	require.Equal(t, received.Transcript, sent.Transcript)
+	require.Equal(t, received.Sequence, sent.Sequence)
+	require.Equal(t, bytes.Repeat(sender.delta[:], blocks.LaneCount), sent.Delta[:])
+	oneCount := 0
+	for j := range OTCount {
+		expected := getRow(&sent.batch, j)
+		if received.GetChoices(j/8)>>(j%8)&1 == 1 {
+			subtle.XORBytes(expected[:], expected[:], sender.delta[:])
+			oneCount++
+		}
+		require.Equal(t, expected, getRow(&received.batch, j))
+	}
+	require.InDelta(t, OTCount/2, oneCount, OTCount/8)
+	return received
+}
+
+func TestRowsAreCorrelatedAndFreshDespiteLostMessages(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	sender, receiver := createSetup(t)
-	blocks := map[[blockSize]byte]bool{}
+	rows := map[blocks.Block]bool{}
 	lostCounts := []int{0, 0, 1, MaxSequenceGap}
 	for _, lostCount := range lostCounts {
 		for range lostCount {
 			extendReceiver(t, receiver)
 		}
-		received, message := extendReceiver(t, receiver)
-		sent, err := sender.Extend(message, otCount)
-		require.NoError(t, err)
-		require.Equal(t, received.Transcript, sent.Transcript)
-		require.Equal(t, received.Sequence, sent.Sequence)
-		oneCount := 0
-		for j := range otCount {
-			var chosen [PadSize]byte
-			var pads [2 * PadSize]byte
-			received.ComputePads(chosen[:], j)
-			sent.ComputePads(pads[:PadSize], pads[PadSize:], j)
-			choice := int(received.GetChoiceMask(j) & 1)
-			oneCount += choice
-			require.Equal(t, pads[choice*PadSize:][:PadSize], chosen[:])
-			for offset := 0; offset < len(pads); offset += blockSize {
-				blocks[[blockSize]byte(pads[offset:])] = true
-			}
+		received := requireMatchingExtension(t, sender, receiver)
+		for j := range OTCount {
+			rows[getRow(&received.batch, j)] = true
 		}
-		require.InDelta(t, otCount/2, oneCount, otCount/8)
 	}
-	require.Len(t, blocks, len(lostCounts)*otCount*2*PadSize/blockSize, "a pad block repeats")
+	require.Len(t, rows, len(lostCounts)*OTCount, "a row repeats")
 }
 
-func TestPadsMatchTheirDefinition(t *testing.T) {
+func TestCorrectionsMatchTheirDefinition(t *testing.T) {
 	_, receiver := createSetup(t)
-	received, _ := extendReceiver(t, receiver)
-	const first = 300
-	actual := make([]byte, MaxPadCount*PadSize)
-	received.ComputePads(actual, first)
-	key := oracle.Hash("extension/pad-key", received.Transcript[:])
-	var expected []byte
-	for j := first; j < first+MaxPadCount; j++ {
-		for block := range PadSize / blockSize {
-			var inner, outer [blockSize]byte
-			putBlock(inner[:], received.rows[j][0], received.rows[j][1])
-			oracle.NewBlock(&key).Encrypt(inner[:], inner[:])
-			putBlock(outer[:], uint64(j), uint64(block))
-			subtle.XORBytes(outer[:], outer[:], inner[:])
-			oracle.NewBlock(&key).Encrypt(inner[:], outer[:])
-			subtle.XORBytes(outer[:], outer[:], inner[:])
-			expected = append(expected, outer[:]...)
-		}
-	}
-	require.Equal(t, expected, actual)
-}
-
-func TestTranspositionMatchesBitwiseCopy(t *testing.T) {
-	w := acquireWorkspace(otCount)
-	defer w.release()
-	_, err := rand.NewChaCha8([32]byte{}).Read(w.columns[:columnCount*w.columnSize])
+	extendReceiver(t, receiver)
+	received, message := extendReceiver(t, receiver)
+	key := oracle.Hash("extension/key", receiver.transcript[:], message[:sequenceSize])
+	permutation, err := aes.NewCipher(key[:16])
 	require.NoError(t, err)
-	expected := make([]Row, 768)
-	for j := range expected {
-		for i := range columnCount {
-			expected[j][i/64] |= uint64(w.getColumn(i)[j/8]>>(j%8)&1) << (i % 64)
+	var expected []byte
+	for block := range blocks.ColumnLength {
+		for tree := range treeCount {
+			sum := blocks.Block(received.columns[block][choiceIndex][:])
+			for leaf := range leafCount {
+				z := blocks.Block{0: 1, 8: byte(tree), 12: byte(block)}
+				subtle.XORBytes(z[:], z[:], receiver.seeds[tree/8][leaf][tree%8*16:])
+				subtle.XORBytes(sum[:], sum[:], z[:])
+				permutation.Encrypt(z[:], z[:])
+				subtle.XORBytes(sum[:], sum[:], z[:])
+			}
+			expected = append(expected, sum[:]...)
 		}
 	}
-	require.Equal(t, expected, w.transposeColumns(new([MaxOTCount]Row)))
+	require.Equal(t, expected, message[sequenceSize:MessageSize-proofSize])
 }
 
 func TestAlteredExtensionErasesTheSender(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 2)
-	size := GetMessageSize(otCount)
+	size := MessageSize
 	for field, offset := range map[string]int{
 		"sequence high": 0, "sequence low": 7, "first correction": 8, "last correction": size - proofSize - 1,
 		"choice hash": size - proofSize, "column digest": size - 1,
@@ -119,11 +118,11 @@ func TestAlteredExtensionErasesTheSender(t *testing.T) {
 		sender, receiver := createSetup(t)
 		_, message := extendReceiver(t, receiver)
 		message[offset] ^= 1
-		_, err := sender.Extend(message, otCount)
+		err := sender.Extend(message, new(SenderBatch))
 		require.Error(t, err, field)
 		require.Equal(t, &Sender{party: party{isErased: true}}, sender, field)
 		message[offset] ^= 1
-		_, err = sender.Extend(message, otCount)
+		err = sender.Extend(message, new(SenderBatch))
 		require.ErrorIs(t, err, ErrErased, field)
 	}
 }
@@ -131,9 +130,9 @@ func TestAlteredExtensionErasesTheSender(t *testing.T) {
 func TestReplayedExtensionErasesTheSender(t *testing.T) {
 	sender, receiver := createSetup(t)
 	_, message := extendReceiver(t, receiver)
-	_, err := sender.Extend(message, otCount)
+	err := sender.Extend(message, new(SenderBatch))
 	require.NoError(t, err)
-	_, err = sender.Extend(message, otCount)
+	err = sender.Extend(message, new(SenderBatch))
 	require.ErrorIs(t, err, ErrMalformed)
 	require.True(t, sender.isErased)
 }
@@ -143,14 +142,11 @@ func TestReplayedExtensionErasesTheSender(t *testing.T) {
 func TestInconsistentChoiceBitsFailTheCheck(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 3)
 	sender, receiver := createSetup(t)
-	tree := 0
-	for sender.delta[0]>>(tree*treeDepth)%leafCount == 0 {
-		tree++
-	}
+	tree := bits.TrailingZeros8(sender.delta[0])
 	// Leaf 0 enters only the correction column, not the hashed columns.
-	receiver.streams[tree][0] = oracle.NewStream(&[32]byte{9})
+	blocks.GetBlock(receiver.seeds[0][:], tree)[0] ^= 1
 	_, message := extendReceiver(t, receiver)
-	_, err := sender.Extend(message, otCount)
+	err := sender.Extend(message, new(SenderBatch))
 	require.ErrorIs(t, err, ErrCheckFailed)
 }
 
@@ -182,7 +178,7 @@ func TestAlteredUnopenedSumFailsTheFirstExtension(t *testing.T) {
 	sender, err := pending.Finish(response, skipYield)
 	require.NoError(t, err)
 	_, message := extendReceiver(t, receiver)
-	_, err = sender.Extend(message, otCount)
+	err = sender.Extend(message, new(SenderBatch))
 	require.ErrorIs(t, err, ErrCheckFailed)
 }
 
@@ -213,7 +209,7 @@ func FuzzSetupAndExtension(f *testing.F) {
 				return err
 			}
 			_, message := extendReceiver(t, receiver)
-			_, err = sender.Extend(alterMessage(2, message), otCount)
+			err = sender.Extend(alterMessage(2, message), new(SenderBatch))
 			return err
 		}
 		err := runProtocol()

@@ -2,18 +2,17 @@ package vole
 
 import (
 	"bytes"
-	"math"
+	"fmt"
 	"testing"
 	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
 	secp256k1 "gitlab.com/yawning/secp256k1-voi"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 )
-
-var variants = map[string]Variant{"FewerOTs": FewerOTs, "FewerRounds": FewerRounds}
 
 func createSetup(t testing.TB) (*softspoken.Sender, *softspoken.Receiver) {
 	pending, request := softspoken.StartSetup([32]byte{1}, func() {})
@@ -24,81 +23,112 @@ func createSetup(t testing.TB) (*softspoken.Sender, *softspoken.Receiver) {
 	return sender, receiver
 }
 
-func exchangeMessages(t testing.TB, v Variant, sender *softspoken.Sender, receiver *softspoken.Receiver) (*Pending, *SenderOutput, []byte) {
-	pending, request, err := v.Start(nil, receiver)
+func exchangeMessages(t testing.TB, sender *softspoken.Sender, receiver *softspoken.Receiver) (*PendingReceiver, *PendingSender, []byte) {
+	pending, request, err := Start(nil, receiver)
 	require.NoError(t, err)
-	require.Equal(t, v.GetRequestSize(), len(request))
-	sent, response, err := v.Respond(nil, sender, request)
+	require.Equal(t, RequestSize, len(request))
+	responded, response, err := Respond(nil, sender, request)
 	require.NoError(t, err)
-	return pending, sent, response
+	require.Equal(t, ResponseSize, len(response))
+	return pending, responded, response
 }
 
-func TestOTCountsMeetTheBounds(t *testing.T) {
-	const logQ, kappa, s = 256, 128, 80
-	require.GreaterOrEqual(t, FewerOTs.otCount, logQ+2*kappa+3*s)
-	m := float64(FewerRounds.otCount)
-	require.GreaterOrEqual(t, m, logQ+7*s+2*math.Log2(s+1)+2*s*math.Log2(math.E*m/s))
-	for _, v := range variants {
-		require.GreaterOrEqual(t, float64(logQ), kappa+2*math.Log2(float64(v.otCount)), "one check element must suffice")
-		require.Zero(t, v.otCount%chunkSize)
-		require.LessOrEqual(t, v.otCount, softspoken.MaxOTCount)
+// areProductShares reports whether the outputs satisfy the relation of a VOLE.
+func areProductShares(sent *SenderOutput, received *ReceiverOutput) bool {
+	for i := range Length {
+		sum := secp256k1.NewScalar().Add(&sent.Shares[i], &received.Shares[i])
+		if secp256k1.NewScalar().Multiply(&sent.Factors[i], &received.Factor).Equal(sum) == 0 {
+			return false
+		}
 	}
+	return true
 }
 
 func TestOutputsAreSharesOfTheProducts(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
-	for name, v := range variants {
-		sender, receiver := createSetup(t)
-		seenFactors := map[string]bool{}
-		for sequence := range uint64(5) {
-			pending, sent, response := exchangeMessages(t, v, sender, receiver)
-			earlyFactor := pending.ComputeEarlyFactor()
-			received, err := pending.Finish(response)
-			require.NoError(t, err, name)
-			require.Equal(t, []uint64{sequence, sequence}, []uint64{sent.Sequence, received.Sequence})
-			require.Equal(t, v.isGadgetEarly, earlyFactor != nil && earlyFactor.Equal(&received.Factor) == 1)
-			for i := range Length {
-				sum := secp256k1.NewScalar().Add(&sent.Shares[i], &received.Shares[i])
-				require.Equal(t, secp256k1.NewScalar().Multiply(&sent.Factors[i], &received.Factor).Bytes(), sum.Bytes())
-				seenFactors[string(sent.Factors[i].Bytes())] = true
-			}
-			seenFactors[string(received.Factor.Bytes())] = true
-			_, err = pending.Finish(response)
-			require.ErrorIs(t, err, softspoken.ErrErased)
+	sender, receiver := createSetup(t)
+	seenValues := map[string]bool{}
+	const count = 50
+	for sequence := range uint64(count) {
+		pending, responded, response := exchangeMessages(t, sender, receiver)
+		received, err := pending.Finish(response)
+		require.NoError(t, err)
+		sent, err := responded.Finish(&received.Seed)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{sequence, sequence}, []uint64{sent.Sequence, received.Sequence})
+		require.True(t, areProductShares(sent, received))
+		for _, value := range [][]byte{sent.Factors[0].Bytes(), sent.Factors[1].Bytes(), received.Factor.Bytes(), received.Seed[:], response[:saltSize]} {
+			seenValues[string(value)] = true
 		}
-		require.Len(t, seenFactors, 5*(Length+1))
+		_, err = pending.Finish(response)
+		require.ErrorIs(t, err, softspoken.ErrErased)
+		_, err = responded.Finish(&received.Seed)
+		require.ErrorIs(t, err, softspoken.ErrErased, "the inputs must not serve a second seed")
+	}
+	require.Len(t, seenValues, count*5)
+}
+
+func TestSeedDoesNotFollowFromTheTranscript(t *testing.T) {
+	sender, receiver := createSetup(t)
+	pending, _, response := exchangeMessages(t, sender, receiver)
+	batch := *pending.batch
+	first, err := pending.Finish(response)
+	require.NoError(t, err)
+	second, err := (&PendingReceiver{sequence: batch.Sequence, batch: &batch}).Finish(response)
+	require.NoError(t, err)
+	require.NotEqual(t, first.Seed, second.Seed)
+	require.NotEqual(t, first.Factor.Bytes(), second.Factor.Bytes())
+}
+
+func TestEachByteOfTheSeedSelectsTheGadget(t *testing.T) {
+	sender, receiver := createSetup(t)
+	for offset := range len(Seed{}) {
+		pending, responded, response := exchangeMessages(t, sender, receiver)
+		received, err := pending.Finish(response)
+		require.NoError(t, err)
+		received.Seed[offset] ^= 1
+		sent, err := responded.Finish(&received.Seed)
+		require.NoError(t, err)
+		require.False(t, areProductShares(sent, received), "offset %d", offset)
 	}
 }
 
-func TestAlteredResponseIsRejected(t *testing.T) {
+func TestEveryAlteredFieldOfTheResponseIsRejected(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 2)
 	sender, receiver := createSetup(t)
-	size := FewerOTs.GetResponseSize()
-	// The offsets are the three elements of the first and of the last OT, eta and the digest of mu.
-	for _, offset := range []int{0, 32, 64, size - 160, size - 128, size - 96, size - 64, size - 32} {
-		pending, _, response := exchangeMessages(t, FewerOTs, sender, receiver)
+	for offset := 0; offset < ResponseSize; offset += blocks.BlockSize {
+		pending, _, response := exchangeMessages(t, sender, receiver)
 		response[offset] ^= 1
 		_, err := pending.Finish(response)
 		require.ErrorIs(t, err, ErrCheckFailed, "offset %d", offset)
 		response[offset] ^= 1
 		_, err = pending.Finish(response)
-		require.ErrorIs(t, err, softspoken.ErrErased, "the choice bits must not serve a second response")
+		require.ErrorIs(t, err, softspoken.ErrErased, "the digits must not serve a second response")
 	}
-	for _, offset := range []int{0, size - proofSize} {
-		pending, _, response := exchangeMessages(t, FewerOTs, sender, receiver)
+}
+
+func TestMalformedResponseIsRejected(t *testing.T) {
+	sender, receiver := createSetup(t)
+	for _, offset := range []int{saltSize + treeMessageSize, saltSize + groupSize - modq.Size, proofOffset - modq.Size, proofOffset} {
+		pending, _, response := exchangeMessages(t, sender, receiver)
 		copy(response[offset:], bytes.Repeat([]byte{0xff}, modq.Size))
 		_, err := pending.Finish(response)
-		require.ErrorIs(t, err, ErrMalformed)
+		require.ErrorIs(t, err, ErrMalformed, "offset %d", offset)
+	}
+	for _, size := range []int{0, ResponseSize - 1, ResponseSize + 1} {
+		pending, _, response := exchangeMessages(t, sender, receiver)
+		_, err := pending.Finish(append(response, 0)[:size])
+		require.ErrorIs(t, err, ErrMalformed, "size %d", size)
 	}
 }
 
 func FuzzFinish(f *testing.F) {
 	sender, receiver := createSetup(f)
 	f.Add(uint32(0), []byte{1}, uint8(0))
-	f.Add(uint32(72200), bytes.Repeat([]byte{0xff}, 40), uint8(0))
+	f.Add(uint32(proofOffset), bytes.Repeat([]byte{0xff}, 40), uint8(0))
 	f.Add(uint32(0), []byte{}, uint8(1))
 	f.Fuzz(func(t *testing.T, offset uint32, patch []byte, removedCount uint8) {
-		pending, _, response := exchangeMessages(t, FewerOTs, sender, receiver)
+		pending, _, response := exchangeMessages(t, sender, receiver)
 		altered := bytes.Clone(response)
 		copy(altered[int(offset)%len(altered):], patch)
 		altered = altered[:len(altered)-int(removedCount)]
@@ -107,19 +137,23 @@ func FuzzFinish(f *testing.F) {
 	})
 }
 
+// BenchmarkVOLE runs both parties.
 func BenchmarkVOLE(b *testing.B) {
-	for name, v := range variants {
-		b.Run(name, func(b *testing.B) {
-			sender, receiver := createSetup(b)
-			b.ReportAllocs()
-			for b.Loop() {
-				pending, _, response := exchangeMessages(b, v, sender, receiver)
-				_, err := pending.Finish(response)
-				require.NoError(b, err)
-			}
-			b.ReportMetric(float64(v.GetRequestSize()+v.GetResponseSize()), "wire-B/op")
-		})
+	sender, receiver := createSetup(b)
+	request, response := make([]byte, RequestSize), make([]byte, ResponseSize)
+	b.ReportAllocs()
+	for b.Loop() {
+		pending, _, startErr := Start(request[:0], receiver)
+		responded, _, respondErr := Respond(response[:0], sender, request)
+		received, err := pending.Finish(response)
+		if err == nil {
+			_, err = responded.Finish(&received.Seed)
+		}
+		if err != nil {
+			b.Fatal(fmt.Sprint(startErr, respondErr, err))
+		}
 	}
+	b.ReportMetric(float64(RequestSize+ResponseSize+len(Seed{})), "wire-B/op")
 }
 
 func BenchmarkSetup(b *testing.B) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
@@ -82,7 +83,7 @@ func listSessionAlterations() (alterations []alteration) {
 // listPairAlterations marks the fields that a check of the OT or the VOLE covers.
 // A change to any other makes the message look stale or misrouted.
 func listPairAlterations() (alterations []alteration) {
-	responseSize, requestSize := voleVariant.GetResponseSize(), voleVariant.GetRequestSize()
+	responseSize, requestSize := vole.ResponseSize, vole.RequestSize
 	for _, field := range []struct {
 		kind       byte
 		name       string
@@ -105,9 +106,11 @@ func listPairAlterations() (alterations []alteration) {
 		{pairVOLERequest, "ChoiceHash", requestSize - 48, true},
 		{pairVOLERequest, "ColumnDigest", requestSize - 32, true},
 		{pairVOLEResponse, "Sequence", 6, false},
-		{pairVOLEResponse, "Correction0", 8, true},
-		{pairVOLEResponse, "Correction1", 8 + 32, true},
-		{pairVOLEResponse, "Correction2", 8 + 64, true},
+		{pairVOLEResponse, "Salt", 8, true},
+		{pairVOLEResponse, "TreeSum", 8 + 16, true},
+		{pairVOLEResponse, "Correction0", 8 + 400, true},
+		{pairVOLEResponse, "Correction1", 8 + 432, true},
+		{pairVOLEResponse, "Correction2", 8 + 464, true},
 		{pairVOLEResponse, "Eta", 8 + responseSize - 64, true},
 		{pairVOLEResponse, "MuDigest", 8 + responseSize - 32, true},
 	} {
@@ -132,7 +135,7 @@ func preferSigners(g *signingtest.Group) {
 func TestECDSAEachAlteredSessionField(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners.With(4))
 	alterations := listSessionAlterations()
-	require.Len(t, alterations, 19)
+	require.Len(t, alterations, 20)
 	for _, a := range alterations {
 		g.Intercept = nil
 		preferSigners(g)
@@ -218,7 +221,7 @@ func TestECDSAFailedOTCheckAbortsRunningSessions(t *testing.T) {
 	require.Len(t, running, 1)
 
 	sender := affected[slices.IndexFunc(affected, func(setup *pairSetup) bool { return !setup.isReceiver })]
-	request := wire.AppendUint64s(make([]byte, 0, voleVariant.GetRequestSize()), sender.sender.GetSequence())
+	request := wire.AppendUint64s(make([]byte, 0, vole.RequestSize), sender.sender.GetSequence())
 	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(appendPairHeader(nil, pairVOLERequest, sender.id, false), request[:cap(request)]...))
 	g.AdvanceTime(0)
 	requireErased(t, affected)

@@ -117,7 +117,7 @@ func (p *Pool) supplyLeasesLocked(peer seat.Index) {
 			continue
 		}
 		setup.servedShards[lease.Shard] = true
-		lease.Received[peer], lease.IDs[peer] = setup.received[0], wire.VOLEID{Setup: setup.id, Sequence: setup.received[0].Sequence}
+		lease.Received[peer], lease.IDs[peer] = setup.received[0], wire.VOLEID{Setup: setup.id, Sequence: setup.received[0].Sequence, Seed: setup.received[0].Seed}
 		setup.received = slices.Delete(setup.received, 0, 1)
 		lease.status.Supplied = lease.status.Supplied.With(peer)
 		p.addEffectLocked(lease.Notify)
@@ -155,7 +155,8 @@ func (p *Pool) selectSetupLocked(peer seat.Index, lease *Lease) *pairSetup {
 
 // TakeSenderOutput removes and returns this member's half of the VOLE that a
 // peer has named, or nil if it is unknown, spent or not allowed for the lease.
-func (p *Pool) TakeSenderOutput(lease *Lease, peer seat.Index, id wire.VOLEID) (output *vole.SenderOutput) {
+func (p *Pool) TakeSenderOutput(lease *Lease, peer seat.Index, id wire.VOLEID) *vole.SenderOutput {
+	var pending *vole.PendingSender
 	p.updateState(func() {
 		switch setup := p.findSetupLocked(peer, id.Setup); {
 		case lease.status.IsRevoked:
@@ -164,14 +165,18 @@ func (p *Pool) TakeSenderOutput(lease *Lease, peer seat.Index, id wire.VOLEID) (
 		case !setup.scope.mayServe(lease):
 			p.destroySetupLocked(setup)
 		default:
-			index := slices.IndexFunc(setup.sent, func(sent *vole.SenderOutput) bool { return sent.Sequence == id.Sequence })
+			index := slices.IndexFunc(setup.sent, func(sent *vole.PendingSender) bool { return sent.GetSequence() == id.Sequence })
 			if index >= 0 {
 				setup.servedShards[lease.Shard] = true
-				output = setup.sent[index]
+				pending = setup.sent[index]
 				setup.sent = slices.Delete(setup.sent, index, index+1)
 			}
 		}
 	})
+	if pending == nil {
+		return nil
+	}
+	output, _ := pending.Finish(&id.Seed) // The pool holds no erased VOLE.
 	return output
 }
 

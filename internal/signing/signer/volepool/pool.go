@@ -96,7 +96,7 @@ type pairSetup struct {
 	parent, reverse *pairSetup
 	// received and sent are in order of sequence. Each role uses one.
 	received []*vole.ReceiverOutput
-	sent     []*vole.SenderOutput
+	sent     []*vole.PendingSender
 	// requestedCount - answeredCount VOLEs of R are in flight or lost.
 	requestedCount, answeredCount uint64
 
@@ -107,7 +107,7 @@ type pairSetup struct {
 	// two checks overlap, so nothing is answered after the first has failed.
 	serializer scheduler.Serializer
 	receiver   *softspoken.Receiver
-	pending    []*vole.Pending
+	pending    []*vole.PendingReceiver
 	sender     *softspoken.Sender
 }
 

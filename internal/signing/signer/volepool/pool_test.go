@@ -13,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -53,9 +54,9 @@ func requireErased(t *testing.T, setups []*pairSetup) {
 		require.Zero(t, len(setup.sent)+len(setup.received))
 		var err error
 		if setup.receiver != nil {
-			_, _, err = voleVariant.Start(nil, setup.receiver)
+			_, _, err = vole.Start(nil, setup.receiver)
 		} else if setup.sender != nil {
-			_, _, err = voleVariant.Respond(nil, setup.sender, nil)
+			_, _, err = vole.Respond(nil, setup.sender, nil)
 		} else {
 			continue
 		}

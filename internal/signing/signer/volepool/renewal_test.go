@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
@@ -76,7 +77,7 @@ func TestECDSAParentIsErasedWithItsReverseSetup(t *testing.T) {
 		setups := listReadySetups(g, seat.NewSet(sender), seat.NewSet(peer))
 		require.Len(t, setups, 2)
 		used := setups[slices.IndexFunc(setups, func(setup *pairSetup) bool { return !setup.isReceiver })]
-		require.NotNil(t, getPool(g, sender).TakeSenderOutput(&Lease{Shard: signingtest.ECDSAShard}, peer, wire.VOLEID{Setup: used.id, Sequence: used.sent[0].Sequence}))
+		require.NotNil(t, getPool(g, sender).TakeSenderOutput(&Lease{Shard: signingtest.ECDSAShard}, peer, wire.VOLEID{Setup: used.id, Sequence: used.sent[0].GetSequence()}))
 		g.RefreshShard(keyid.ECDSA, seat.NewSet(sender))
 		requireErased(t, setups)
 	}
@@ -103,7 +104,7 @@ func TestECDSASessionRecoversEachLostRenewalMessage(t *testing.T) {
 func TestECDSAAlteredReverseRequestErasesBothDirections(t *testing.T) {
 	// The offsets are in the ID, the sequence number, the corrections and the proof.
 	idSize := len(wire.SetupID{})
-	for _, offset := range []int{0, idSize + 6, idSize + 8, idSize + voleVariant.GetRequestSize() - 1} {
+	for _, offset := range []int{0, idSize + 6, idSize + 8, idSize + vole.RequestSize - 1} {
 		g := newECDSAGroup(t, 1, testPair)
 		var affected []*pairSetup
 		g.Intercept = func(e *signingtest.Envelope) bool {
@@ -129,7 +130,7 @@ func TestECDSAOversizedVOLERequestIsAFault(t *testing.T) {
 	g := newECDSAGroup(t, 1, testPair)
 	setups := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
 	sender := setups[slices.IndexFunc(setups, func(setup *pairSetup) bool { return !setup.isReceiver })]
-	body := make([]byte, (voleBatchSize+1)*voleVariant.GetRequestSize())
+	body := make([]byte, (voleBatchSize+1)*vole.RequestSize)
 	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(appendPairHeader(nil, pairVOLERequest, sender.id, false), body...))
 	g.AdvanceTime(0)
 	requireErased(t, setups)

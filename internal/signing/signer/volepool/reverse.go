@@ -52,7 +52,7 @@ func (p *Pool) startReverseSetupLocked(parent *pairSetup) []byte {
 	if reverse == nil || reverse.state != setupDeferred {
 		return nil
 	}
-	pending, request, err := parent.receiver.StartReverseSetup(p.deriveSetupContext(reverse), voleVariant.GetOTCount())
+	pending, request, err := parent.receiver.StartReverseSetup(p.deriveSetupContext(reverse))
 	if err != nil {
 		p.destroySetupLocked(reverse)
 		return nil
@@ -68,7 +68,7 @@ func (p *Pool) startReverseSetupLocked(parent *pairSetup) []byte {
 func (p *Pool) acceptReverseSetup(parent *pairSetup, sender *softspoken.Sender, body []byte, yield func()) (storeLocked func(), err error) {
 	id, request := wire.SetupID(body), body[len(wire.SetupID{}):]
 	context := p.deriveSetupContext(&pairSetup{id: id, peer: parent.peer, isReceiver: true})
-	receiver, response, err := sender.AcceptReverseSetup(context, request, voleVariant.GetOTCount(), yield)
+	receiver, response, err := sender.AcceptReverseSetup(context, request, yield)
 	if err != nil {
 		return func() {}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/baseot"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -101,7 +102,7 @@ func (p *Pool) answerSetupRequestLocked(setup *pairSetup, request []byte) {
 
 func (p *Pool) finishSetupLocked(setup *pairSetup, body []byte) {
 	const size = requestEchoSize + softspoken.SetupResponseSize
-	if len(body) != size && len(body) != size+len(wire.SetupID{})+voleVariant.GetRequestSize() {
+	if len(body) != size && len(body) != size+len(wire.SetupID{})+vole.RequestSize {
 		p.failPeerLocked(setup.peer, errSetupLength)
 		return
 	}

@@ -22,23 +22,20 @@ const (
 	maxPoolDepth    = 48
 	longSessionAge  = 15 * time.Millisecond
 	// voleBatchSize VOLEs share a request and a response, which saves system calls,
-	// wake-ups and cache misses. Their computation occupies a worker for 1 ms.
+	// wake-ups and cache misses.
 	voleBatchSize = 3
-	// maxInFlightCount responses of 72 kB bound the burst that other traffic may wait behind in the network.
+	// maxInFlightCount responses of 15 kB bound the burst that other traffic may wait behind in the network.
 	maxInFlightCount = 6
 	// After stallTimeout without a response, one more request finds out whether
 	// the others were lost. At maxUnansweredCount the setup is given up.
 	stallTimeout       = 200 * time.Millisecond
 	maxUnansweredCount = 32
-	// maxSentCount bounds the sender's outputs, which the receiver may never name.
-	maxSentCount = 1024
+	// maxSentCount bounds the sender's VOLEs of 7 kB, which the receiver may never name.
+	maxSentCount = 256
 	sequenceSize = 8
 )
 
-var (
-	voleVariant  = vole.FewerOTs
-	errBatchSize = errors.New("VOLE request has more elements than voleBatchSize")
-)
+var errBatchSize = errors.New("VOLE request has more elements than voleBatchSize")
 
 // refillSetupLocked requests the VOLEs that a receiver's setup lacks.
 func (p *Pool) refillSetupLocked(setup *pairSetup, waitingCount int) {
@@ -103,9 +100,9 @@ func startVOLEMessage(kind byte, id wire.SetupID, bodySize int) []byte {
 }
 
 func (p *Pool) requestVOLEs(setup *pairSetup, count int) {
-	payload := startVOLEMessage(pairVOLERequest, setup.id, count*voleVariant.GetRequestSize())
+	payload := startVOLEMessage(pairVOLERequest, setup.id, count*vole.RequestSize)
 	for range count {
-		pending, extended, err := voleVariant.Start(payload, setup.receiver)
+		pending, extended, err := vole.Start(payload, setup.receiver)
 		if err != nil {
 			return // The setup is destroyed.
 		}
@@ -117,12 +114,12 @@ func (p *Pool) requestVOLEs(setup *pairSetup, count int) {
 }
 
 func (p *Pool) answerVOLERequests(setup *pairSetup, body []byte) {
-	requests := slices.Collect(slices.Chunk(body, voleVariant.GetRequestSize()))
+	requests := slices.Collect(slices.Chunk(body, vole.RequestSize))
 	if len(requests) > voleBatchSize {
 		p.FailPeer(setup.peer, errBatchSize)
 		return
 	}
-	payload := startVOLEMessage(pairVOLEResponse, setup.id, len(requests)*(sequenceSize+voleVariant.GetResponseSize()))
+	payload := startVOLEMessage(pairVOLEResponse, setup.id, len(requests)*(sequenceSize+vole.ResponseSize))
 	isAnswered := false
 	for _, request := range requests {
 		// A request begins with its sequence number. An old one is a duplicate or was overtaken.
@@ -131,7 +128,7 @@ func (p *Pool) answerVOLERequests(setup *pairSetup, body []byte) {
 		if sequence < setup.sender.GetSequence() {
 			continue
 		}
-		output, extended, err := voleVariant.Respond(wire.AppendUint64s(payload, sequence), setup.sender, request)
+		output, extended, err := vole.Respond(wire.AppendUint64s(payload, sequence), setup.sender, request)
 		if err != nil {
 			p.FailPeer(setup.peer, err)
 			return
@@ -147,7 +144,7 @@ func (p *Pool) answerVOLERequests(setup *pairSetup, body []byte) {
 }
 
 // storeSenderOutput erases output and returns false if the setup has been destroyed.
-func (p *Pool) storeSenderOutput(setup *pairSetup, output *vole.SenderOutput) bool {
+func (p *Pool) storeSenderOutput(setup *pairSetup, output *vole.PendingSender) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if setup.state != setupReady {
@@ -163,7 +160,7 @@ func (p *Pool) storeSenderOutput(setup *pairSetup, output *vole.SenderOutput) bo
 }
 
 func (p *Pool) finishVOLEs(setup *pairSetup, body []byte) {
-	for response := range slices.Chunk(body, sequenceSize+voleVariant.GetResponseSize()) {
+	for response := range slices.Chunk(body, sequenceSize+vole.ResponseSize) {
 		if !p.finishVOLE(setup, response) {
 			return
 		}
@@ -173,7 +170,7 @@ func (p *Pool) finishVOLEs(setup *pairSetup, body []byte) {
 // finishVOLE reports whether the setup may check another response.
 func (p *Pool) finishVOLE(setup *pairSetup, response []byte) (isReady bool) {
 	fields := wire.Reader{Data: response}
-	index, isFound := slices.BinarySearchFunc(setup.pending, fields.ReadUint64(), func(pending *vole.Pending, sequence uint64) int {
+	index, isFound := slices.BinarySearchFunc(setup.pending, fields.ReadUint64(), func(pending *vole.PendingReceiver, sequence uint64) int {
 		return cmp.Compare(pending.GetSequence(), sequence)
 	})
 	if !isFound {

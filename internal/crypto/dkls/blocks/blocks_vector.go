@@ -1,0 +1,175 @@
+//go:build goexperiment.simd && amd64
+
+package blocks
+
+import (
+	"simd/archsimd"
+
+	"golang.org/x/sys/cpu"
+)
+
+// Every vector function ends with ClearAVXUpperBits: the compiler uses SSE in
+// scalar code, which is slow until the upper bits are clear.
+
+func detectLevel() level {
+	switch x86 := archsimd.X86; {
+	case !x86.AVX2() || !x86.AVXAES() || !cpu.X86.HasPCLMULQDQ:
+		return levelPortable
+	case !x86.AVX512() || !x86.AVX512VAES() || !x86.AVX512VPCLMULQDQ():
+		return levelAVX2
+	}
+	return levelAVX512
+}
+
+// quarter is a quarter of a Vector.
+type quarter = archsimd.Uint64x4
+
+const quarterCount = 4
+
+func loadQuarter(v *Vector, index uint) quarter {
+	return archsimd.LoadUint8x32((*[32]byte)(v[index%quarterCount*32:])).AsUint64x4()
+}
+
+func storeQuarter(v *Vector, index uint, value quarter) {
+	value.AsUint8x32().Store((*[32]byte)(v[index%quarterCount*32:]))
+}
+
+func xorAVX2(output, a, b *Vector) {
+	for i := range uint(quarterCount) {
+		storeQuarter(output, i, loadQuarter(a, i).Xor(loadQuarter(b, i)))
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func xorMaskedAVX2(target, operand, mask *Vector) {
+	for i := range uint(quarterCount) {
+		storeQuarter(target, i, loadQuarter(operand, i).And(loadQuarter(mask, i)).Xor(loadQuarter(target, i)))
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func splitNodesAVX2(lower, upper []Vector, mask, sum *Vector) {
+	upper = upper[:len(lower)]
+	for i := range uint(quarterCount) {
+		var total quarter
+		isSwapped := loadQuarter(mask, i)
+		for node := range lower {
+			parent := loadQuarter(&lower[node], i)
+			child := parent.And(isSwapped).Xor(loadQuarter(&upper[node], i))
+			storeQuarter(&upper[node], i, child)
+			storeQuarter(&lower[node], i, child.Xor(parent))
+			total = total.Xor(child)
+		}
+		storeQuarter(sum, i, total)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func xorLeavesAVX2(leaves *[LeafCount]Vector, total *Vector, bitSums *[Depth]Vector) {
+	for i := range uint(quarterCount) {
+		xorFour := func(first int) (odd, upper, all quarter) {
+			b, d := loadQuarter(&leaves[first+1], i), loadQuarter(&leaves[first+3], i)
+			upper = d.Xor(loadQuarter(&leaves[first+2], i))
+			return b.Xor(d), upper, upper.Xor(b).Xor(loadQuarter(&leaves[first], i))
+		}
+		odd0, upper0, all0 := xorFour(0)
+		odd1, upper1, all1 := xorFour(4)
+		odd2, upper2, all2 := xorFour(8)
+		odd3, upper3, all3 := xorFour(12)
+		storeQuarter(&bitSums[0], i, odd0.Xor(odd1).Xor(odd2).Xor(odd3))
+		storeQuarter(&bitSums[1], i, upper0.Xor(upper1).Xor(upper2).Xor(upper3))
+		storeQuarter(&bitSums[2], i, all1.Xor(all3))
+		storeQuarter(&bitSums[3], i, all2.Xor(all3))
+		storeQuarter(total, i, all2.Xor(all3).Xor(all0).Xor(all1))
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// addLeavesAVX2 defers the carries. It sums the words modulo 2^64, and their upper halves exactly.
+func addLeavesAVX2(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted *Sums) {
+	for i := range uint(quarterCount) {
+		// addShifted returns the sums of the words, each shifted right first.
+		addShifted := func(shift uint64) (total, sum quarter) {
+			addFour := func(first int) (odd, upper, all quarter) {
+				b, d := loadQuarter(&leaves[first+1], i).ShiftAllRight(shift), loadQuarter(&leaves[first+3], i).ShiftAllRight(shift)
+				upper = d.Add(loadQuarter(&leaves[first+2], i).ShiftAllRight(shift))
+				return b.Add(d), upper, upper.Add(b).Add(loadQuarter(&leaves[first], i).ShiftAllRight(shift))
+			}
+			odd0, upper0, all0 := addFour(0)
+			odd1, upper1, all1 := addFour(4)
+			odd, upper := odd0.Add(odd1), upper0.Add(upper1)
+			odd2, upper2, all2 := addFour(8)
+			odd3, upper3, all3 := addFour(12)
+			total = all2.Add(all3).Add(all0).Add(all1)
+			complement := func(bitSum quarter, bit int) quarter {
+				mask := loadQuarter(&masks[bit], i)
+				return bitSum.Xor(mask).Sub(mask).Add(total.And(mask))
+			}
+			sum = complement(all2.Add(all3), 3)
+			sum = sum.Add(sum).Add(complement(all1.Add(all3), 2))
+			sum = sum.Add(sum).Add(complement(upper.Add(upper2).Add(upper3), 1))
+			return total, sum.Add(sum).Add(complement(odd.Add(odd2).Add(odd3), 0))
+		}
+		total, sum := addShifted(0)
+		upperTotal, upperSum := addShifted(32)
+		totals.storeQuarter(i, total, upperTotal)
+		weighted.storeQuarter(i, sum, upperSum)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// storeQuarter recovers the carries of a sum modulo 2^64 from the sum of the upper halves.
+func (s *Sums) storeQuarter(index uint, wrapped, upper quarter) {
+	lower := wrapped.Sub(upper.ShiftAllLeft(32))
+	wrapped.Store((*[4]uint64)(s.Low[index%quarterCount*4:]))
+	upper.Add(lower.ShiftAllRight(32)).ShiftAllRight(32).Store((*[4]uint64)(s.High[index%quarterCount*4:]))
+}
+
+// exchangeQuadrants is one step of transposePortable, for the width 2^stage.
+func exchangeQuadrants(upper, lower quarter, stage uint64, mask quarter) (quarter, quarter) {
+	difference := upper.ShiftAllRight(1 << stage).Xor(lower).And(mask)
+	return upper.Xor(difference.ShiftAllLeft(1 << stage)), lower.Xor(difference)
+}
+
+func transposeAVX2(matrix *Matrix) {
+	mask0, mask1, mask2 := archsimd.BroadcastUint64x4(lowerHalves[0]), archsimd.BroadcastUint64x4(lowerHalves[1]), archsimd.BroadcastUint64x4(lowerHalves[2])
+	// Widths 1, 2 and 4 stay within one Vector.
+	for i := range matrix {
+		v := &matrix[i]
+		a, b := exchangeQuadrants(loadQuarter(v, 0), loadQuarter(v, 1), 1, mask1)
+		c, d := exchangeQuadrants(loadQuarter(v, 2), loadQuarter(v, 3), 1, mask1)
+		a, c = exchangeQuadrants(a, c, 2, mask2)
+		b, d = exchangeQuadrants(b, d, 2, mask2)
+		a, b = exchangeQuadrants(a.Select128FromPair(0, 2, b), a.Select128FromPair(1, 3, b), 0, mask0)
+		c, d = exchangeQuadrants(c.Select128FromPair(0, 2, d), c.Select128FromPair(1, 3, d), 0, mask0)
+		storeQuarter(v, 0, a.Select128FromPair(0, 2, b))
+		storeQuarter(v, 1, a.Select128FromPair(1, 3, b))
+		storeQuarter(v, 2, c.Select128FromPair(0, 2, d))
+		storeQuarter(v, 3, c.Select128FromPair(1, 3, d))
+	}
+	mask3, mask4, mask5 := archsimd.BroadcastUint64x4(lowerHalves[3]), archsimd.BroadcastUint64x4(lowerHalves[4]), archsimd.BroadcastUint64x4(lowerHalves[5])
+	for i := range uint(quarterCount) {
+		// Widths 8 and 16 pair consecutive vectors.
+		for first := 0; first < len(matrix); first += 4 {
+			v := (*[4]Vector)(matrix[first:])
+			a, b := exchangeQuadrants(loadQuarter(&v[0], i), loadQuarter(&v[1], i), 3, mask3)
+			c, d := exchangeQuadrants(loadQuarter(&v[2], i), loadQuarter(&v[3], i), 3, mask3)
+			a, c = exchangeQuadrants(a, c, 4, mask4)
+			b, d = exchangeQuadrants(b, d, 4, mask4)
+			storeQuarter(&v[0], i, a)
+			storeQuarter(&v[1], i, b)
+			storeQuarter(&v[2], i, c)
+			storeQuarter(&v[3], i, d)
+		}
+		// Widths 32 and 64 pair every fourth vector.
+		for first := range 4 {
+			a, b := exchangeQuadrants(loadQuarter(&matrix[first], i), loadQuarter(&matrix[first+4], i), 5, mask5)
+			c, d := exchangeQuadrants(loadQuarter(&matrix[first+8], i), loadQuarter(&matrix[first+12], i), 5, mask5)
+			storeQuarter(&matrix[first], i, a.InterleaveLoGrouped(c))
+			storeQuarter(&matrix[first+4], i, b.InterleaveLoGrouped(d))
+			storeQuarter(&matrix[first+8], i, a.InterleaveHiGrouped(c))
+			storeQuarter(&matrix[first+12], i, b.InterleaveHiGrouped(d))
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+}

@@ -1,0 +1,84 @@
+package blocks
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+)
+
+const roundCount = 10
+
+// Permutation is AES-128 under a public key, which the protocol models as a random permutation P.
+type Permutation struct {
+	// block serves levelPortable, and roundKeys, which holds each key 4 times, the other levels.
+	block     cipher.Block
+	roundKeys [roundCount + 1][16]uint32
+}
+
+// Tweak is the block (Low, High XOR lane).
+type Tweak struct{ Low, High uint64 }
+
+// SetKey must precede the other methods.
+func (p *Permutation) SetKey(key Block) {
+	if activeLevel >= levelAVX2 {
+		p.expandKeyAVX2(&key)
+	} else {
+		p.block = newCipher(key)
+	}
+}
+
+func newCipher(key Block) cipher.Block {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // The key length is constant.
+	}
+	return block
+}
+
+// Permute sets each block of output to P of that block of input, which may be the same slice.
+func (p *Permutation) Permute(output, input []Vector) {
+	switch output = output[:len(input)]; activeLevel {
+	case levelAVX512:
+		p.encryptAVX512(output, input, Tweak{}, 0)
+	case levelAVX2:
+		p.encryptAVX2(output, input, Tweak{}, 0)
+	default:
+		for i := range input {
+			p.encryptPortable(&output[i], &input[i])
+		}
+	}
+}
+
+// Hash sets each block of output to P(z) XOR z, where z is that block of input
+// XOR tweak. The slices must not overlap. Permute followed by Hash is, up to the
+// public tweak, the tweakable circular correlation-robust hash of Guo, Katz, Wang
+// and Yu (ePrint 2019/074, section 7.4).
+func (p *Permutation) Hash(output, input []Vector, tweak Tweak) {
+	switch output = output[:len(input)]; activeLevel {
+	case levelAVX512:
+		p.encryptAVX512(output, input, tweak, ^uint64(0))
+	case levelAVX2:
+		p.encryptAVX2(output, input, tweak, ^uint64(0))
+	default:
+		var tweaks, tweaked Vector
+		for lane := range LaneCount {
+			putWord(&tweaks, 2*lane, tweak.Low)
+			putWord(&tweaks, 2*lane+1, tweak.High^uint64(lane))
+		}
+		for i := range input {
+			xorPortable(&output[i], &input[i], &tweaks)
+		}
+		for i := range output {
+			tweaked = output[i]
+			p.encryptPortable(&output[i], &output[i])
+			xorPortable(&output[i], &output[i], &tweaked)
+		}
+		clear(tweaked[:])
+	}
+}
+
+// encryptPortable is AES-ECB, for which the library has no pipelined call.
+func (p *Permutation) encryptPortable(output, input *Vector) {
+	for offset := 0; offset < VectorSize; offset += BlockSize {
+		p.block.Encrypt(output[offset:], input[offset:])
+	}
+}

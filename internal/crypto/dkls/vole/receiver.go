@@ -1,0 +1,158 @@
+package vole
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+
+	secp256k1 "gitlab.com/yawning/secp256k1-voi"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
+)
+
+// ReceiverOutput is the receiver's half of one VOLE.
+type ReceiverOutput struct {
+	Sequence uint64
+	// Seed is the argument of the sender's PendingSender.Finish.
+	Seed   Seed
+	Factor secp256k1.Scalar
+	Shares [Length]secp256k1.Scalar
+}
+
+// Erase zeroes o.
+func (o *ReceiverOutput) Erase() { *o = ReceiverOutput{} }
+
+// PendingReceiver is a VOLE whose receiver waits for the response.
+type PendingReceiver struct {
+	sequence uint64
+	// batch is nil after Erase.
+	batch *softspoken.ReceiverBatch
+}
+
+// receiverWorkspace is the scratch memory of PendingReceiver.Finish.
+type receiverWorkspace struct {
+	trees
+	digits [digitCount]uint8
+	sums   [blocks.LaneCount]row
+	// values holds d*a - v for each digit d, if the sender is honest.
+	values digitValues
+	mu     checkValues
+}
+
+var (
+	receiverBatches    zeroedPool[softspoken.ReceiverBatch]
+	receiverWorkspaces zeroedPool[receiverWorkspace]
+)
+
+// Start appends the request of a new VOLE to output.
+func Start(output []byte, setup *softspoken.Receiver) (*PendingReceiver, []byte, error) {
+	batch := receiverBatches.acquireValue()
+	output, err := setup.Extend(output, batch)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &PendingReceiver{sequence: batch.Sequence, batch: batch}, output, nil
+}
+
+// GetSequence returns the Sequence that both outputs will have.
+func (p *PendingReceiver) GetSequence() uint64 { return p.sequence }
+
+// Finish checks the response, then draws the gadget's seed, and returns the
+// receiver's output. It erases p whatever the result, because a check may reveal digits.
+func (p *PendingReceiver) Finish(response []byte) (*ReceiverOutput, error) {
+	if p.batch == nil {
+		return nil, softspoken.ErrErased
+	}
+	defer p.Erase()
+	if !isWellFormed(response) {
+		return nil, ErrMalformed
+	}
+	w := receiverWorkspaces.acquireValue()
+	defer receiverWorkspaces.releaseValue(w)
+	w.setKey(&p.batch.Transcript, p.sequence, response)
+	for group := range groupCount {
+		w.rebuildTrees(p.batch, response, group)
+		w.applyCorrections(response, group)
+	}
+	if !w.isConsistent(&p.batch.Transcript, response) {
+		return nil, ErrCheckFailed
+	}
+
+	// With a seed that the sender can compute from its response, it could select the factor.
+	result := &ReceiverOutput{Sequence: p.sequence}
+	rand.Read(result.Seed[:])
+	g := gadgets.Get().(*gadget)
+	defer gadgets.Put(g)
+	g.expandSeed(&result.Seed)
+	modq.SumSmallProducts(g.elements[:], w.digits[:]).CopyToScalar(&result.Factor)
+	for i := range Length {
+		modq.SumProducts(g.elements[:], w.values[i][:]).CopyToScalar(&result.Shares[i])
+	}
+	return result, nil
+}
+
+func isWellFormed(response []byte) bool {
+	if len(response) != ResponseSize {
+		return false
+	}
+	for group := range groupCount {
+		for corrections := getGroup(response, group)[treeMessageSize:]; len(corrections) > 0; corrections = corrections[modq.Size:] {
+			if !modq.Load(corrections).IsCanonical() {
+				return false
+			}
+		}
+	}
+	return modq.Load(response[proofOffset:]).IsCanonical()
+}
+
+// rebuildTrees sets the digits of a group, and every leaf but the one that each digit names.
+func (w *receiverWorkspace) rebuildTrees(batch *softspoken.ReceiverBatch, response []byte, group int) {
+	for level := range blocks.Depth {
+		choices := batch.GetChoices(getOTIndex(group, level))
+		blocks.SetMask(&w.digitMasks[level], choices)
+		for lane := range blocks.LaneCount {
+			w.digits[group*blocks.LaneCount+lane] |= choices >> lane & 1 << level
+		}
+	}
+	w.nodes[0], w.nodes[1] = blocks.Vector{}, *batch.GetRows(getOTIndex(group, 0))
+	for level := 1; level < blocks.Depth; level++ {
+		// The message XOR the row is the sum of the upper half, which fixes the sibling of index 0.
+		w.expandLevel(group, level)
+		sibling := &w.nodes[1<<level]
+		blocks.Xor(sibling, sibling, &w.levelSum)
+		blocks.Xor(sibling, sibling, getTreeMessage(response, group, level))
+		blocks.Xor(sibling, sibling, batch.GetRows(getOTIndex(group, level)))
+	}
+}
+
+// applyCorrections sets values to d*(sum of r_x + correction) - sum of x*r_x, in which r_d cancels.
+func (w *receiverWorkspace) applyCorrections(response []byte, group int) {
+	w.sumLeaves(group, &w.sums, &w.values)
+	for lane := range w.sums {
+		digit := group*blocks.LaneCount + lane
+		for i := range w.values {
+			total := w.sums[lane][i].Add(modq.Load(getCorrection(response, digit, i)))
+			w.values[i][digit] = total.MultiplyAdd(w.digits[digit], modq.Element{}.Subtract(w.values[i][digit]))
+		}
+	}
+}
+
+// isConsistent is check 3: d*eta - L(d*a - v) is the sender's L(v) for each digit d.
+func (w *receiverWorkspace) isConsistent(transcript *[32]byte, response []byte) bool {
+	challenge, combiner := deriveChallenge(transcript, response)
+	eta := modq.Load(response[proofOffset:])
+	for digit, d := range w.digits[:] {
+		eta.MultiplyAdd(d, modq.Element{}.Subtract(combineRow(&combiner, &w.values, digit))).Store(w.mu[digit*modq.Size:])
+	}
+	digest := w.mu.computeDigest(&challenge)
+	return subtle.ConstantTimeCompare(digest[:], response[proofOffset+modq.Size:]) == 1
+}
+
+// Erase zeroes the secrets of p. Finish then returns softspoken.ErrErased.
+func (p *PendingReceiver) Erase() {
+	if p.batch != nil {
+		receiverBatches.releaseValue(p.batch)
+		p.batch = nil
+	}
+}

@@ -1,0 +1,75 @@
+package vole
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
+)
+
+// trees holds the correlated GGM trees (Half-Tree, ePrint 2022/1431) of one group
+// of digits, one per lane. Level l decides bit l of a leaf's index, and the nodes
+// of each level XOR to the sender's delta.
+//
+// The receiver stores node x at index x XOR d for its digit d, so that no address
+// depends on d. Its index 0, the node that it lacks, holds a value that cancels.
+type trees struct {
+	permutation blocks.Permutation
+	sequence    uint64
+	// digitMasks[l] is the mask of bit l of the receiver's digits. The sender's are zero.
+	digitMasks      [blocks.Depth]blocks.Vector
+	nodes, permuted [blocks.LeafCount]blocks.Vector
+	// levelSum is the XOR of the upper half of the last level.
+	levelSum         blocks.Vector
+	totals, weighted [2]blocks.Sums
+}
+
+// setKey selects the hash of one VOLE. The salt keeps a corrupt receiver from choosing or predicting it.
+func (t *trees) setKey(transcript *[32]byte, sequence uint64, response []byte) {
+	key := oracle.Hash("vole/key", transcript[:], response[:saltSize])
+	t.permutation.SetKey(blocks.Block(key[:]))
+	t.sequence = sequence
+}
+
+// getTweak differs for each VOLE of a setup, digit and purpose. Two hashes of one
+// node under one tweak would reveal delta. The purposes are the levels from 1, and
+// then the blocks of a leaf's row.
+func (t *trees) getTweak(group, purpose int) blocks.Tweak {
+	return blocks.Tweak{Low: t.sequence, High: uint64(purpose)<<32 | uint64(group*blocks.LaneCount)}
+}
+
+// getOTIndex returns the argument of GetRows and GetChoices for one level of a group.
+func getOTIndex(group, level int) int { return group*blocks.Depth + level }
+
+func getTreeMessage(response []byte, group, level int) *blocks.Vector {
+	return (*blocks.Vector)(getGroup(response, group)[(level-1)*blocks.VectorSize:])
+}
+
+// expandLevel replaces the 2^level nodes by their children, and sets levelSum.
+func (t *trees) expandLevel(group, level int) {
+	lower, upper := t.nodes[:1<<level], t.nodes[1<<level:2<<level]
+	t.permutation.Permute(t.permuted[:], lower)
+	t.permutation.Hash(upper, t.permuted[:len(lower)], t.getTweak(group, level))
+	blocks.SplitNodes(lower, upper, &t.digitMasks[level], &t.levelSum)
+}
+
+// sumLeaves expands each leaf x to a row r_x. It stores the sum of all r_x in
+// totals, and that of all x*r_x in the group's digits of weighted.
+func (t *trees) sumLeaves(group int, totals *[blocks.LaneCount]row, weighted *digitValues) {
+	t.permutation.Permute(t.permuted[:], t.nodes[:])
+	for i := range rowLength {
+		for half := range 2 {
+			t.permutation.Hash(t.nodes[:], t.permuted[:], t.getTweak(group, blocks.Depth+2*i+half))
+			blocks.AddLeaves(&t.nodes, &t.digitMasks, &t.totals[half], &t.weighted[half])
+		}
+		for lane := range totals {
+			totals[lane][i] = reduceSums(&t.totals, lane)
+			weighted[i][group*blocks.LaneCount+lane] = reduceSums(&t.weighted, lane)
+		}
+	}
+}
+
+// reduceSums returns the element whose two halves are the blocks of one lane.
+func reduceSums(halves *[2]blocks.Sums, lane int) modq.Element {
+	return modq.PropagateCarries((*[2]uint64)(halves[0].Low[2*lane:]), (*[2]uint64)(halves[1].Low[2*lane:]),
+		(*[2]uint64)(halves[0].High[2*lane:]), (*[2]uint64)(halves[1].High[2*lane:]))
+}
