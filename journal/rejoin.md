@@ -56,6 +56,37 @@ of a peer that answers at that moment.
 - If adoption replaces entries, the member also raises the term. Otherwise the leader's remembered index
   would let a heartbeat commit the wrong entries.
 
+## Fewer than 4 logs
+
+A rejoin needs 4 voters. With `log.db` deleted on 4 members, all 7 shares were intact and no key could ever sign again.
+
+| option | verdict |
+| --- | --- |
+| Adopt a peer's log automatically | The lost logs may hold acknowledged changes that the survivors lack, and nothing shows it (P8). |
+| Copy a survivor's `log.db` by hand | It has another identity, counter, vote and offer revisions, and nothing would protect the slots. |
+| Keep the last certified anchor in the keystore | It would prove that nothing is lost, but only on keystores of a new format, and an order is still needed when something is. |
+| An order that names the digest of a survivor's snapshot, and the start of each member | Chosen. It replaces the 4 signatures; the download and the restart check are the existing ones. |
+
+The restart check still applies, so an adopter waits for every silent member, which may have a longer log. It also takes the
+survivors' terms and uncertified entries, which is why Raft stays safe among the logs that still exist.
+
+Three faults appeared only on reading the design against a stale survivor:
+
+- **Slots.** A lost entry may have assigned any free slot. The order's entry closes every shard. Marking the slots as deleted
+  was the first idea, and would have erased the shares of keys that may hold money.
+- **The survivor's uncertified creation.** An isolated leader has slot 1 for request A, and the lost logs gave it to B. That entry
+  commits before the order's. Dropping the uncertified entries instead would drop a refresh that the others had applied. So no
+  creation is answered until the order is logged, and the order forgets the request IDs after the adopted index. The slot keeps
+  A's scheme and owner, since the lost logs may equally have acknowledged A.
+- **A shard file ahead of the log.** The vault marked it missing until the next restart, even when the log then reached its epoch.
+  It now takes the file if its update key is that of the log.
+
+A member also no longer freezes its seat over a rejoin entry that it applies before it is proven: an earlier start of the same
+machine may have left that entry uncertified on a survivor.
+
+Not recovered: a survivor that missed a refresh or a rotation. A command by which 4 members claim a later epoch would cover the
+first. It was not built, because member keys rotate once per cycle, and replacing 4 of them without a certificate would break the chain that clients verify.
+
 ## The Raft library
 
 - Its election timeouts come from `crypto/rand`, so `grouplog` times elections and the leader lease itself.

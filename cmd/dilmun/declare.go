@@ -57,29 +57,57 @@ type nodeDeclareIntactCommand struct {
 
 func (c *nodeDeclareIntactCommand) Run(ctx context.Context, app *application) error {
 	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		bootIDs := map[int]topology.BootID{}
-		for _, start := range c.Starts {
-			if err := start.checkIsWaiting(ctx, session); err != nil {
-				return nil, "", err
-			}
-			bootIDs[start.node] = start.bootID
+		bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, "declare-intact", func(member *topology.Member, bootID topology.BootID) bool {
+			return member.IntactBootID == bootID
+		})
+		if err != nil {
+			return nil, "", err
 		}
 		nodes := slices.Sorted(maps.Keys(bootIDs))
 		return object{"nodes": nodes}, fmt.Sprintf("The disks of nodes %v are declared intact for their present start.", nodes), session.DeclareIntact(bootIDs)
 	})
 }
 
-// checkIsWaiting refuses an order that would have no effect, unless it repeats one.
-func (s nodeStart) checkIsWaiting(ctx context.Context, session *operatorSession) error {
-	if err := session.ValidateMember(s.node); err != nil || session.Topology.GetMember(s.node).IntactBootID == s.bootID && s.bootID != 0 {
-		return err
+type nodeAdoptStateCommand struct {
+	State  topology.StateID `arg:"" name:"index:digest" help:"The surviving state, as 'dilmun status' shows it. Every change that it lacks is lost."`
+	Starts []nodeStart      `arg:"" name:"node:boot-id" help:"Each rejoining node with its present boot ID, as 'dilmun status' shows them."`
+}
+
+func (c *nodeAdoptStateCommand) Run(ctx context.Context, app *application) error {
+	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
+		bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, "adopt-state "+c.State.String(), func(member *topology.Member, bootID topology.BootID) bool {
+			return member.Adoption == topology.Adoption{BootID: bootID, State: c.State}
+		})
+		if err != nil {
+			return nil, "", err
+		}
+		nodes := slices.Sorted(maps.Keys(bootIDs))
+		text := fmt.Sprintf("Nodes %v adopt the state at index %d. The group discards its spare keys, and generates new ones once all 7 members run.", nodes, c.State.Index)
+		return object{"nodes": nodes, "state": c.State}, text, session.AdoptState(c.State, bootIDs)
+	})
+}
+
+// collectWaitingStarts returns the boot IDs by node. It refuses an order that a node's remedy
+// does not name, unless hasOrder shows that it repeats one.
+func collectWaitingStarts(
+	ctx context.Context, session *operatorSession, starts []nodeStart, order string, hasOrder func(*topology.Member, topology.BootID) bool,
+) (map[int]topology.BootID, error) {
+	bootIDs := map[int]topology.BootID{}
+	for _, start := range starts {
+		if err := session.ValidateMember(start.node); err != nil {
+			return nil, err
+		}
+		if bootIDs[start.node] = start.bootID; start.bootID != 0 && hasOrder(session.Topology.GetMember(start.node), start.bootID) {
+			continue
+		}
+		status, err := session.sdk.GetNodeStatus(ctx, start.node)
+		if err != nil {
+			return nil, fmt.Errorf("node %d must be running: %w", start.node, err)
+		}
+		if !strings.Contains(status.Remedy, fmt.Sprintf("%s %d:%s", order, start.node, start.bootID)) {
+			return nil, fmt.Errorf("node %d is %s and does not wait for an order with boot ID %s of the form `%s`; each start has a new boot ID, and `dilmun status` shows the order that the node accepts",
+				start.node, status.State, start.bootID, order)
+		}
 	}
-	status, err := session.sdk.GetNodeStatus(ctx, s.node)
-	if err != nil {
-		return fmt.Errorf("node %d must be running: %w", s.node, err)
-	}
-	if !strings.Contains(status.Remedy, fmt.Sprintf("%d:%s", s.node, s.bootID)) {
-		return fmt.Errorf("node %d is %s and does not wait for an order with boot ID %s; each start has a new one, which `dilmun status` shows", s.node, status.State, s.bootID)
-	}
-	return nil
+	return bootIDs, nil
 }

@@ -154,7 +154,7 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 	}
 	return func() {
 		for number, shard := range s.Shards {
-			count := min(remaining, shard.SlotCount-len(shard.Slots))
+			count := min(remaining, shard.countFreeSlots())
 			if shard.Curve != keyCurve || count == 0 {
 				continue
 			}

@@ -110,6 +110,7 @@ func (s *State) prepareTopology(document []byte) (func(), error) {
 		return nil, fmt.Errorf("topology version %d is not newer than %d", next.Version, s.topology.Version)
 	}
 	return func() {
+		s.applyAdoptions(next)
 		s.topology, s.TopologyDocument = next, document
 		for i, order := range next.Groups[s.Scope.Group].Members {
 			if member := &s.Seats[i]; order.ReadmitSerial > member.ReadmitSerial {

@@ -97,6 +97,15 @@ type Shard struct {
 	// HealedIndexes holds, by seat, an index such that a copy of the member from
 	// before that entry gives no share of this epoch or a later one.
 	HealedIndexes [seat.Count]uint64 `cbor:"22,keyasint,omitzero"`
+	// IsClosed is true if lost entries may have assigned the slots beyond Slots.
+	IsClosed bool `cbor:"23,keyasint,omitempty"`
+}
+
+func (shard *Shard) countFreeSlots() int {
+	if shard.IsClosed {
+		return 0
+	}
+	return shard.SlotCount - len(shard.Slots)
 }
 
 // Urgency says why a shard is refreshed ahead of the schedule.
@@ -237,7 +246,7 @@ func (s *State) CountFreeSlots(c curve.ID) int {
 	count := 0
 	for _, shard := range s.Shards {
 		if shard.Curve == c {
-			count += shard.SlotCount - len(shard.Slots)
+			count += shard.countFreeSlots()
 		}
 	}
 	return count

@@ -110,13 +110,16 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		l.driver.AbortIfParticipating(effects.Rejoined)
 	}
 	for index := range effects.Rejoined.Without(m.config.Seat).All() {
-		m.offerSnapshot(index)
+		if m.isReachable(index) && !m.peers[index].IsIntact {
+			m.sendMessage(index, &Message{SnapshotOffer: m.rejoinServer.MakeOffer(index, m.signAsMember, m.getUptime())})
+		}
 	}
 	if !effects.Rejoined.Has(m.config.Seat) {
 		return
 	}
 	// This member's own rejoin precedes its snapshot, so another process made this one.
-	if m.log.IsVoting() {
+	// Until the member is proven, that may have been an earlier start of this machine.
+	if m.log.IsVoting() && m.IsProven() {
 		m.supervision.isSuperseded = true
 	} else {
 		m.store.SetIntact(false)

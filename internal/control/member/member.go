@@ -21,6 +21,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/vault"
@@ -57,7 +58,7 @@ type Member struct {
 	counters      Counters
 
 	// Exactly one of rejoin and replica is set.
-	rejoin *rejoin
+	rejoin *rejoin.Attempt
 	*replica
 }
 
@@ -79,7 +80,7 @@ type replica struct {
 	// deferredInvite waits until this member has applied the epoch that it starts from.
 	deferredInvite *exchange.Request
 	repairs        repairs
-	offers         [seat.Count]*servedSnapshot
+	rejoinServer   rejoin.Server
 	requests       []*pendingRequest
 	// leadership is nil unless this member is the Raft leader.
 	leadership *leadership
@@ -154,6 +155,7 @@ func (m *Member) startReplica(state *groupstate.State) {
 	m.supervision.lastOmitted = map[uint32]seat.Set{}
 	m.participant = exchange.Participant{Seat: m.config.Seat, Host: host{m}}
 	m.repairs.helper = repair.Helper{Seat: m.config.Seat, Host: host{m}}
+	m.rejoinServer = rejoin.Server{State: state, Store: m.store}
 	m.loadGroupClock()
 }
 
@@ -216,7 +218,7 @@ func (m *Member) Tick() {
 	m.saveGroupClock()
 	m.rotateMemberKey()
 	m.superviseLeader()
-	m.dropServedSnapshots()
+	m.rejoinServer.DropExpiredSnapshots(m.getUptime())
 	m.rejoinIfCompacted()
 }
 

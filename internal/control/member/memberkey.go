@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
@@ -15,8 +16,6 @@ const (
 	keyOverlap = 500 * time.Millisecond
 	// minKeyLifetime keeps a very short refresh interval from filling the log with rotations.
 	minKeyLifetime = 3 * time.Second
-	// maxLinkCount bounds the roster links in one answer.
-	maxLinkCount = 1024
 )
 
 // memberKeys is the keystore's member key and, during a rotation, its successor.
@@ -124,5 +123,5 @@ func (m *Member) Attest(digest [32]byte) (rosterVersion uint64, signature []byte
 
 // ListRosterLinks returns up to 1,024 consecutive links after the given roster version.
 func (m *Member) ListRosterLinks(afterVersion uint64) ([]roster.Link, error) {
-	return m.store.ListRosterLinks(afterVersion, maxLinkCount), nil
+	return m.store.ListRosterLinks(afterVersion, rejoin.MaxLinkCount), nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -26,27 +27,27 @@ type Message struct {
 
 	// The fields below prove themselves or are only hints. A member that lags
 	// cannot check its peers' current keys, so it accepts them from any seat.
-	Heartbeat        *Heartbeat         `cbor:"3,keyasint,omitempty"`
-	Topology         []byte             `cbor:"4,keyasint,omitempty"`
-	Page             *grouplog.Page     `cbor:"5,keyasint,omitempty"`
-	Freeze           *groupstate.Freeze `cbor:"6,keyasint,omitempty"`
-	SnapshotOffer    *SnapshotOffer     `cbor:"7,keyasint,omitempty"`
-	TransferResponse *TransferResponse  `cbor:"8,keyasint,omitempty"`
+	Heartbeat        *Heartbeat               `cbor:"3,keyasint,omitempty"`
+	Topology         []byte                   `cbor:"4,keyasint,omitempty"`
+	Page             *grouplog.Page           `cbor:"5,keyasint,omitempty"`
+	Freeze           *groupstate.Freeze       `cbor:"6,keyasint,omitempty"`
+	SnapshotOffer    *rejoin.Offer            `cbor:"7,keyasint,omitempty"`
+	TransferResponse *rejoin.TransferResponse `cbor:"8,keyasint,omitempty"`
 
 	// The fields below need the sender's current member key.
-	Log              *grouplog.Message   `cbor:"9,keyasint,omitempty"`
-	FetchAfter       *uint64             `cbor:"10,keyasint,omitempty"`
-	RestartQuery     *uint64             `cbor:"11,keyasint,omitempty"`
-	RestartAnswer    *startup.Answer     `cbor:"12,keyasint,omitempty"`
-	Command          *groupstate.Command `cbor:"13,keyasint,omitempty"`
-	ReportRequest    *uint64             `cbor:"15,keyasint,omitempty"`
-	Report           *groupstate.Report  `cbor:"16,keyasint,omitempty"`
-	ExchangeRequest  *exchange.Request   `cbor:"17,keyasint,omitempty"`
-	ExchangeResponse *exchange.Response  `cbor:"18,keyasint,omitempty"`
-	RepairRequest    *repair.Request     `cbor:"19,keyasint,omitempty"`
-	RepairResponse   *repair.Response    `cbor:"20,keyasint,omitempty"`
-	TransferRequest  *TransferRequest    `cbor:"21,keyasint,omitempty"`
-	RefreshDemand    *RefreshDemand      `cbor:"30,keyasint,omitempty"`
+	Log              *grouplog.Message       `cbor:"9,keyasint,omitempty"`
+	FetchAfter       *uint64                 `cbor:"10,keyasint,omitempty"`
+	RestartQuery     *uint64                 `cbor:"11,keyasint,omitempty"`
+	RestartAnswer    *startup.Answer         `cbor:"12,keyasint,omitempty"`
+	Command          *groupstate.Command     `cbor:"13,keyasint,omitempty"`
+	ReportRequest    *uint64                 `cbor:"15,keyasint,omitempty"`
+	Report           *groupstate.Report      `cbor:"16,keyasint,omitempty"`
+	ExchangeRequest  *exchange.Request       `cbor:"17,keyasint,omitempty"`
+	ExchangeResponse *exchange.Response      `cbor:"18,keyasint,omitempty"`
+	RepairRequest    *repair.Request         `cbor:"19,keyasint,omitempty"`
+	RepairResponse   *repair.Response        `cbor:"20,keyasint,omitempty"`
+	TransferRequest  *rejoin.TransferRequest `cbor:"21,keyasint,omitempty"`
+	RefreshDemand    *RefreshDemand          `cbor:"30,keyasint,omitempty"`
 }
 
 type outgoing struct {
@@ -128,6 +129,17 @@ func (m *Member) rejectMessage(from seat.Index, err error) {
 	}
 }
 
+func (m *Member) dispatchWhileRejoining(from seat.Index, message *Message) {
+	switch {
+	case message.RestartQuery != nil:
+		m.answerRestartQuery(from, *message.RestartQuery)
+	case message.SnapshotOffer != nil:
+		m.rejoin.ReceiveOffer(from, message.SnapshotOffer)
+	case message.TransferResponse != nil:
+		m.rejectMessage(from, m.rejoin.ReceiveResponse(from, message.TransferResponse, m.getUptime()))
+	}
+}
+
 func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 	switch {
 	case message.Log != nil:
@@ -160,6 +172,6 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 			m.repairs.recipient.Receive(from, message.RepairResponse)
 		}
 	case message.TransferRequest != nil:
-		m.serveTransfer(from, message.TransferRequest)
+		m.sendMessage(from, &Message{TransferResponse: m.rejoinServer.HandleRequest(from, *message.TransferRequest, m.hasQuorum(), m.getUptime())})
 	}
 }

@@ -52,8 +52,8 @@ func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
 		m.rejectMessage(from, errors.New("only the leader makes topology and tick commands"))
 	case rejoin == nil:
 		m.queueCommand(from, command)
-	case m.offers[from] != nil && m.offers[from].offer.Summary.Nonce == rejoin.Nonce:
-		m.sendMessage(from, &Message{SnapshotOffer: &m.offers[from].offer})
+	case m.rejoinServer.FindOffer(from, rejoin.Nonce) != nil:
+		m.sendMessage(from, &Message{SnapshotOffer: m.rejoinServer.FindOffer(from, rejoin.Nonce)})
 	// While the old incarnation answers, the request comes from a copy of the member key.
 	case rejoin.Seat == from && m.isPeerAuthorized(from) && m.getUptime()-max(m.peers[from].intactAt, m.openedAt) > takeoverDelay:
 		m.queueCommand(from, &groupstate.Command{Rejoin: rejoin})

@@ -1,112 +1,68 @@
 package member
 
 import (
-	"crypto/rand"
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"strings"
-	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-const (
-	// rejoinTimeout is the time without progress after which a rejoin starts again.
-	rejoinTimeout   = 5 * time.Second
-	transferTimeout = 2 * resendInterval
-)
-
-// rejoin restores a member whose disk is empty or old. It neither votes nor
-// signs meanwhile. The other members commit a rejoin entry without it, and 4 of
-// them sign the state after that entry. The member downloads that state and the
-// retained log, and then continues like any member that was absent. Shard files
-// are left alone; the vault repairs those that it cannot advance.
-type rejoin struct {
-	nonce [16]byte
-	// rosters holds the verified chain, starting at the topology's checkpoint.
-	rosters []roster.Roster
-	offers  [seat.Count]*SnapshotOffer
-
-	// summary is set once a quorum has signed it.
-	summary  *SnapshotSummary
-	snapshot []byte
-	state    *groupstate.State
-	// keyedShardCount counts the shards of state that have their public keys.
-	keyedShardCount int
-
-	// failed holds the peers that could not serve the present kind of transfer.
-	failed                         seat.Set
-	source                         seat.Index
-	commandAt, requestAt, deadline time.Duration
-}
-
-// startRejoin leaves an intact store intact until a quorum has signed its
-// replacement: the reason may be a claim by holders of replaced member keys.
+// startRejoin stops voting and signing. An intact store stays intact until a quorum has
+// signed its replacement, because the reason may be a claim by holders of replaced member keys.
 func (m *Member) startRejoin(reason string) {
 	if m.rejoin == nil {
 		m.config.Logger.Warn("rejoining the group as a new incarnation", "reason", reason)
 	}
 	m.stopReplica()
-	m.rejoin = &rejoin{rosters: []roster.Roster{m.topology.Groups[m.config.Group].Checkpoint}, deadline: m.getUptime() + rejoinTimeout}
-	_, _ = rand.Read(m.rejoin.nonce[:]) // It never fails.
-}
-
-func (m *Member) dispatchWhileRejoining(from seat.Index, message *Message) {
-	switch r := m.rejoin; {
-	case message.RestartQuery != nil:
-		m.answerRestartQuery(from, *message.RestartQuery)
-	case message.SnapshotOffer != nil && message.SnapshotOffer.Summary.Nonce == r.nonce:
-		r.offers[from] = message.SnapshotOffer
-	case message.TransferResponse != nil && from == r.source:
-		if request, ok := m.getNextTransfer(); !ok || request != message.TransferResponse.Request {
-			return
-		}
-		r.requestAt = 0
-		if err := m.storeTransfer(message.TransferResponse); err != nil {
-			m.rejectMessage(from, err)
-			r.failed = r.failed.With(from)
-			return
-		}
-		r.deadline = m.getUptime() + rejoinTimeout
-	}
+	m.rejoin = rejoin.StartAttempt(rejoin.Config{
+		Scope: m.scope, OperatorKey: m.config.OperatorKey, Checkpoint: m.topology.Groups[m.config.Group].Checkpoint,
+		Store: m.store, SnapshotRow: rowSnapshot,
+		SendRequest: func(to seat.Index, request *rejoin.TransferRequest) {
+			m.sendMessage(to, &Message{TransferRequest: request})
+		},
+	}, m.rejoin, m.getUptime())
 }
 
 func (m *Member) advanceRejoin() {
-	r := m.rejoin
-	if r.summary == nil {
-		m.findAgreedSummary()
-	}
-	if r.summary == nil && m.isDue(&r.commandAt, resendInterval) {
-		if m.getPeersWithLog().GetSize() >= seat.Threshold {
-			m.sendRejoinCommands()
-		} else if m.isDeclaredIntact() && m.resumeStoredLog() {
-			return
-		}
-	}
-	request, isNeeded := m.getNextTransfer()
-	sources := seat.Full.Filter(func(i seat.Index) bool { return r.offers[i] != nil }) &^ r.failed
+	now, order := m.getUptime(), m.getOrders(m.config.Seat).Adoption
 	switch {
-	// The retained log serves other absent members. If no peer has more of it, none can be served.
-	case r.summary != nil && (!isNeeded || request.Kind == TransferLog && (sources == 0 || m.getUptime() > r.deadline)):
-		m.config.Logger.Info("rejoined the group", "index", r.state.Index)
+	case !m.rejoin.IsQueryDue(now):
+	case m.getPeersWithLog().GetSize() >= seat.Threshold:
+		m.sendRejoinCommands()
+	case m.isDeclaredIntact() && m.resumeStoredLog():
+		return
+	case order.BootID == topology.BootID(m.bootID) && m.rejoin.AdoptSurvivingState(order.State, now):
+		m.config.Logger.Warn("adopting a surviving state by the operator's order", "state", order.State)
+		m.store.RecordError(m.config.Witness.StoreTag(0))
+	default:
+		m.multicastMessage(m.getPeersWithLog(), &Message{TransferRequest: &rejoin.TransferRequest{Kind: rejoin.TransferSurvivingState}})
+	}
+	switch progress := m.rejoin.Advance(now); {
+	case progress == rejoin.Complete:
+		m.config.Logger.Info("rejoined the group", "index", m.rejoin.State.Index)
 		m.store.SetIntact(true)
-		m.startReplica(r.state)
-	case m.getUptime() > r.deadline && m.store.IsIntact():
+		m.startReplica(m.rejoin.State)
+	case progress == rejoin.TimedOut && m.store.IsIntact():
 		m.config.Logger.Warn("no quorum has confirmed the rejoin; continuing with the stored log")
 		m.store.RecordError(m.openReplica())
-	case m.getUptime() > r.deadline:
+	case progress == rejoin.TimedOut:
 		m.startRejoin("")
-	case isNeeded && sources != 0 && m.getUptime() >= r.requestAt:
-		// requestAt is 0 after a response, and in the past after a timeout.
-		for isStale := r.requestAt != 0; isStale || !sources.Has(r.source); isStale = false {
-			r.source = (r.source + 1) % seat.Count
+	}
+}
+
+// sendRejoinCommands reaches the leader, whoever it is, and makes the others repeat their offers.
+func (m *Member) sendRejoinCommands() {
+	// A proven member would take this rejoin for that of a second machine, and freeze the seat.
+	m.store.RecordError(m.config.Witness.StoreTag(0))
+	for i := range m.getReachablePeers().All() {
+		p := &m.peers[i]
+		command := &groupstate.Rejoin{Seat: m.config.Seat, Incarnation: p.ReceiverIncarnation, Nonce: m.rejoin.Nonce}
+		if command.Signature = m.keys.signDigest(p.ReceiverKey, command.ComputeDigest(m.scope)); command.Signature != nil {
+			m.sendMessage(i, &Message{Command: &groupstate.Command{Rejoin: command}})
 		}
-		r.requestAt = m.getUptime() + transferTimeout
-		m.sendMessage(r.source, &Message{TransferRequest: &request})
 	}
 }
 
@@ -141,101 +97,16 @@ func (m *Member) explainMissingLogs() string {
 	if withoutLog != 0 {
 		remedies = append(remedies, fmt.Sprintf("stop nodes %v and mount or put back their latest data directories and keystores", m.listNodes(withoutLog)))
 	}
-	if m.replica == nil && m.store.GetCertifiedIndex() > 0 {
+	if m.replica != nil {
+		return strings.Join(remedies, ", or ")
+	}
+	if m.store.GetCertifiedIndex() > 0 {
 		remedies = append(remedies, "accept the loss of this node's later changes with "+m.formatIntactOrder())
 	}
+	if id, holders := m.rejoin.FindSurvivingState(m.getPeersWithLog()); holders != 0 {
+		remedies = append(remedies, fmt.Sprintf(
+			"adopt the state of nodes %v, and accept the loss of every change that they lack, with `dilmun node adopt-state %s %d:%s`",
+			m.listNodes(holders), id, topology.GetNodeNumber(m.config.Group, m.config.Seat), topology.BootID(m.bootID)))
+	}
 	return strings.Join(remedies, ", or ")
-}
-
-// sendRejoinCommands reaches the leader, whoever it is, and makes the others repeat their offers.
-func (m *Member) sendRejoinCommands() {
-	// A proven member would take this rejoin for that of a second machine, and freeze the seat.
-	m.store.RecordError(m.config.Witness.StoreTag(0))
-	for i := range m.getReachablePeers().All() {
-		p := &m.peers[i]
-		command := &groupstate.Rejoin{Seat: m.config.Seat, Incarnation: p.ReceiverIncarnation, Nonce: m.rejoin.nonce}
-		if command.Signature = m.keys.signDigest(p.ReceiverKey, command.ComputeDigest(m.scope)); command.Signature != nil {
-			m.sendMessage(i, &Message{Command: &groupstate.Command{Rejoin: command}})
-		}
-	}
-}
-
-func (m *Member) findAgreedSummary() {
-	r := m.rejoin
-	for _, offer := range r.offers {
-		if offer == nil || offer.Summary.RosterVersion-r.rosters[0].Version >= uint64(len(r.rosters)) {
-			continue
-		}
-		matching := seat.Full.Filter(func(i seat.Index) bool { return r.offers[i] != nil && r.offers[i].Summary == offer.Summary })
-		if matching.GetSize() < seat.Threshold {
-			continue
-		}
-		members, digest := &r.rosters[offer.Summary.RosterVersion-r.rosters[0].Version], offer.Summary.computeDigest(m.scope)
-		signers := matching.Filter(func(i seat.Index) bool { return members.Keys[i].Verify(digest, r.offers[i].Signature) })
-		if signers.GetSize() >= seat.Threshold {
-			r.summary, r.failed, r.requestAt, r.deadline = &offer.Summary, 0, 0, m.getUptime()+rejoinTimeout
-		}
-		return
-	}
-}
-
-func (m *Member) getNextTransfer() (TransferRequest, bool) {
-	switch r := m.rejoin; {
-	case r.summary == nil:
-		version := r.rosters[len(r.rosters)-1].Version
-		newer := seat.Full.Filter(func(i seat.Index) bool { return r.offers[i] != nil && r.offers[i].Summary.RosterVersion > version })
-		return TransferRequest{Kind: TransferRosterLinks, Position: version}, newer.GetSize() >= seat.Threshold
-	case r.state == nil:
-		return TransferRequest{Kind: TransferSnapshot, Position: uint64(len(r.snapshot))}, true
-	case r.keyedShardCount < len(r.state.Shards):
-		return TransferRequest{Kind: TransferPublicKeys, Position: uint64(r.keyedShardCount)}, true
-	default:
-		baseIndex := m.store.GetBaseIndex()
-		return TransferRequest{Kind: TransferLog, Position: baseIndex}, baseIndex > r.state.GetCompactionIndex()
-	}
-}
-
-// storeTransfer verifies and keeps the answer to the present request.
-func (m *Member) storeTransfer(response *TransferResponse) error {
-	r := m.rejoin
-	switch kind := response.Request.Kind; {
-	case kind == TransferRosterLinks && len(response.Links) > 0:
-		if _, err := r.rosters[len(r.rosters)-1].FollowChain(m.scope, response.Links); err != nil {
-			return err
-		}
-		for i := range response.Links {
-			r.rosters = append(r.rosters, response.Links[i].Roster)
-			m.store.PutRosterLink(&response.Links[i])
-		}
-		return nil
-	case kind == TransferSnapshot && len(response.Data) > 0:
-		if r.snapshot = append(r.snapshot, response.Data...); uint64(len(r.snapshot)) < r.summary.Size {
-			return nil
-		}
-		return m.installSnapshot()
-	case kind == TransferPublicKeys:
-		if err := r.state.Shards[r.keyedShardCount].SetPublicKeys(response.Data); err != nil {
-			return err
-		}
-		m.store.PutRow(grouplog.TablePublicKeys, response.Request.Position, response.Data)
-		r.keyedShardCount++
-		return nil
-	case kind == TransferLog && response.Page != nil:
-		return m.store.PrependPage(response.Page)
-	}
-	return errors.New("the peer lacks the requested data")
-}
-
-func (m *Member) installSnapshot() (err error) {
-	r, snapshot := m.rejoin, m.rejoin.snapshot
-	if r.snapshot = nil; sha256.Sum256(snapshot) != r.summary.Hash {
-		return errors.New("the snapshot does not match the signed hash")
-	}
-	if r.state, err = groupstate.DecodeSnapshot(snapshot, m.config.OperatorKey); err != nil {
-		return err
-	}
-	m.store.SetIntact(false)
-	m.store.ResetLog(r.summary.Anchor)
-	m.store.PutRow(grouplog.TableLocal, rowSnapshot, snapshot)
-	return nil
 }

@@ -92,6 +92,10 @@ func (m *Member) advanceRequests() {
 // advanceRequest reports whether pending.reply can be sent.
 func (m *Member) advanceRequest(pending *pendingRequest) bool {
 	if pending.awaitedIndex == 0 {
+		// The order's entry withdraws the spare keys, and the creations since the adopted state.
+		if _, isAdopting := m.state.FindUnloggedAdoption(m.topology.Topology); isAdopting && pending.request.Operation == auth.CreateKey {
+			return false
+		}
 		switch decision := m.state.FindDecision(pending.request); {
 		case decision == nil:
 			// The log cannot decide a request whose credential has been revoked since.

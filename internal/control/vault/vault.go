@@ -136,9 +136,11 @@ func (v *Vault) ReplaceShard(number uint32, secrets *shardstore.Shard) {
 // ObserveRecord reports that the state has moved a shard to its next epoch. If
 // ApplyNextShard follows at once, the old shares serve until then; otherwise they stop now.
 func (v *Vault) ObserveRecord(number uint32, isApplyImminent bool) {
-	if v.missing[number] {
+	// A file is ahead of the log if the member lost its log after it had applied this record.
+	if v.missing[number] && v.local[number].epoch < v.State.Shards[number].Epoch {
 		return
 	}
+	delete(v.missing, number)
 	if v.pending[number] || !isApplyImminent {
 		v.Ring.DropShares(number)
 	}
@@ -252,6 +254,11 @@ func (v *Vault) advanceShard(number uint32) {
 	}
 	defer secrets.Erase()
 	firstEpoch := secrets.Epoch
+	// The update key depends on every record, so it shows that the file has applied those of this log.
+	if shard := v.State.Shards[number]; firstEpoch == shard.Epoch && upke.PrivateKey(secrets.UpdateKey).GetPublicKey() == shard.UpdateKeys[v.Seat] {
+		v.publishShard(number, secrets)
+		return
+	}
 	if err := v.applyRecords(v.State.Shards[number], secrets); err != nil {
 		v.markMissing(number, err)
 		return

@@ -99,6 +99,8 @@ type Member struct {
 	Lost bool `json:"lost,omitempty"`
 	// IntactBootID declares that the member's disk was not restored before the start with this ID.
 	IntactBootID BootID `json:"intact_boot_id,omitempty"`
+	// Adoption is the last adopt-state order.
+	Adoption Adoption `json:"adoption,omitzero"`
 }
 
 // Replacement enrolls a new machine in a seat.

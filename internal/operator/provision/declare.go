@@ -24,12 +24,23 @@ func (o *Operator) DeclareLost(node int) error {
 
 // DeclareIntact states that the disk of each node was not restored before the start with the given boot ID.
 func (o *Operator) DeclareIntact(bootIDs map[int]topology.BootID) error {
+	return o.updateStarts(bootIDs, func(member *topology.Member, bootID topology.BootID) { member.IntactBootID = bootID })
+}
+
+// AdoptState lets each node, during the start with the given boot ID, adopt a state that no quorum has signed.
+func (o *Operator) AdoptState(state topology.StateID, bootIDs map[int]topology.BootID) error {
+	return o.updateStarts(bootIDs, func(member *topology.Member, bootID topology.BootID) {
+		member.Adoption = topology.Adoption{BootID: bootID, State: state}
+	})
+}
+
+func (o *Operator) updateStarts(bootIDs map[int]topology.BootID, update func(*topology.Member, topology.BootID)) error {
 	return o.updateTopology(func(t *topology.Topology) error {
 		for node, bootID := range bootIDs {
 			if err := o.ValidateMember(node); err != nil {
 				return err
 			}
-			t.GetMember(node).IntactBootID = bootID
+			update(t.GetMember(node), bootID)
 		}
 		return nil
 	})

@@ -70,6 +70,9 @@ func keepAppliedOrders(next, discarded *topology.Topology) {
 		}
 		for index, member := range group.Members {
 			kept.Members[index].ReadmitSerial = max(kept.Members[index].ReadmitSerial, member.ReadmitSerial)
+			if member.Adoption.State.Index > kept.Members[index].Adoption.State.Index {
+				kept.Members[index].Adoption = member.Adoption
+			}
 			if member.Replacement.Serial > kept.Members[index].Replacement.Serial {
 				kept.Members[index].Replacement = member.Replacement
 				kept.Members[index].Replacement.IsWithdrawn = true

@@ -38,6 +38,12 @@ func (n *Node) WipeDataDirectory() {
 	n.Disk.RemoveDirectory(DataDirectory)
 }
 
+// DeleteLogStore stops the node and deletes its log store. The shard files and the keystore stay.
+func (n *Node) DeleteLogStore() {
+	n.Kill()
+	n.group.requireNoError(n.Disk.Remove(LogStorePath))
+}
+
 // RestoreFiles stops the node and copies directories from snapshot, a result of Disk.Clone.
 func (n *Node) RestoreFiles(snapshot *memfs.FS, directories ...string) {
 	n.Kill()

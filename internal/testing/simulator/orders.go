@@ -60,6 +60,15 @@ func (g *Group) DeclareIntact(index seat.Index) {
 	g.UpdateTopology(func(next *topology.Topology) { next.GetMember(int(index)).IntactBootID = bootID })
 }
 
+// AdoptState signs the order that lets the running members among seats adopt a surviving state.
+func (g *Group) AdoptState(state topology.StateID, seats seat.Set) {
+	g.UpdateTopology(func(next *topology.Topology) {
+		for index := range seats.All() {
+			next.GetMember(int(index)).Adoption = topology.Adoption{BootID: g.Nodes[index].GetStatus().BootID, State: state}
+		}
+	})
+}
+
 // DeclareLost signs the statement that the seat's machine will not return.
 func (g *Group) DeclareLost(index seat.Index) {
 	g.UpdateTopology(func(next *topology.Topology) { next.GetMember(int(index)).Lost = true })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -161,9 +162,13 @@ func TestTheftOfOneMemberPerEpochRebuildsNoKey(t *testing.T) {
 
 // requireCopiesStayAtTheirEpochs runs all copies as nodes, half of them with empty data directories.
 func (h *theft) requireCopiesStayAtTheirEpochs() {
-	h.observe = func(_ *simulator.Packet, message *member.Message) {
+	h.observe = func(p *simulator.Packet, message *member.Message) {
 		require.Nil(h.t, message.RepairResponse)
-		require.Nil(h.t, message.TransferResponse)
+		// A copy has no quorum, so it describes its own state to the other copies.
+		if response := message.TransferResponse; response != nil {
+			require.NotSame(h.t, h.Nodes[p.From.Seat], p.From)
+			require.Equal(h.t, rejoin.TransferSurvivingState, response.Request.Kind)
+		}
 	}
 	for _, stolen := range h.copies {
 		if stolen.machine.Seat%2 == 0 {

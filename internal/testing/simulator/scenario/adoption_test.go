@@ -1,0 +1,148 @@
+package scenario
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+)
+
+var adoptionOrderPattern = regexp.MustCompile("`dilmun node adopt-state ([^ ]+) ")
+
+// deleteLogs restarts nodes without their logs, requires that none recovers by itself, and returns the state in their remedy.
+func (c *cluster) deleteLogs(nodes ...*simulator.Node) (state topology.StateID) {
+	c.t.Helper()
+	for _, node := range nodes {
+		node.DeleteLogStore()
+	}
+	c.Intercept = nil
+	c.HealPartitions()
+	startNodes(c.Nodes[:]...)
+	c.AdvanceTime(12 * time.Second)
+	for _, node := range nodes {
+		require.Equal(c.t, member.StateRejoining, node.GetState())
+	}
+	match := adoptionOrderPattern.FindStringSubmatch(nodes[0].GetStatus().Remedy)
+	require.NotNil(c.t, match, nodes[0].GetStatus().Remedy)
+	require.NoError(c.t, state.UnmarshalText([]byte(match[1])))
+	return state
+}
+
+func (c *cluster) orderAdoption(state topology.StateID, nodes ...*simulator.Node) {
+	c.AdoptState(state, getSeats(nodes...))
+	c.PushTopology(getSeats(nodes...))
+}
+
+func TestOrderRecoversAGroupThatLostFourOrMoreLogs(t *testing.T) {
+	for _, counts := range []struct{ lost, ordered int }{{4, 1}, {4, 4}, {5, 2}, {6, 3}, {6, 6}} {
+		t.Run(fmt.Sprintf("lost=%d,ordered=%d", counts.lost, counts.ordered), func(t *testing.T) {
+			c := startCluster(t, onDemandSettings)
+			request := c.newCreateRequest(keyid.Ed25519, 1)
+			created := c.Nodes[0].RequireCall(request).Keys[0]
+			c.Nodes[0].RefreshKey(c.keyID)
+			c.WaitForConvergence(recoveryTimeout)
+			shardCount, lost := len(c.GetCertifiedState().Shards), c.Nodes[:counts.lost]
+			c.orderAdoption(c.deleteLogs(lost...), lost[:counts.ordered]...)
+			c.requireRecovery()
+			require.Zero(t, c.Marks[markMissingShard])
+			require.Zero(t, c.Marks[markFreeze])
+			require.Equal(t, created.ID, c.Nodes[0].RequireCall(c.AuthorizeRequest(*request)).Keys[0].ID)
+			require.GreaterOrEqual(t, int(c.Nodes[0].CreateKeys(keyid.Ed25519, 1)[0].ID.Shard), shardCount)
+			c.Nodes[0].RefreshKey(c.keyID)
+			c.requireRecovery()
+		})
+	}
+}
+
+func TestAdoptionOrderCoversOnlyItsStateAndItsStart(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	lost := c.Nodes[:4]
+	state := c.deleteLogs(lost...)
+	requireNoAdoption := func() {
+		c.AdvanceTime(12 * time.Second)
+		require.Zero(t, c.Marks["log: rejoined the group"])
+	}
+	c.orderAdoption(topology.StateID{Index: state.Index, Digest: fmt.Sprintf("%064x", 1)}, lost...)
+	requireNoAdoption()
+	c.AdoptState(state, getSeats(lost...))
+	killNodes(lost...)
+	startNodes(lost...)
+	requireNoAdoption()
+	c.orderAdoption(state, lost...)
+	c.requireRecovery()
+}
+
+// The members without a log have erased the shares of the epoch in the adopted state.
+func TestAdoptionKeepsARefreshThatTheSurvivorsHadNotCertified(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	leader, followers, epoch := c.GetLeader(), c.listFollowers(), c.getEpoch()
+	survivors, lost := getSeats(followers[4:]...), append(followers[:4:4], leader)
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		return !survivors.Has(p.To.Seat) || message.Page == nil && (message.Log == nil || message.Log.Vote == nil)
+	})
+	leader.AdvanceEpoch(c.keyID)
+	c.AdvanceTime(100 * time.Millisecond)
+	recordIndex := c.GetCertifiedState().Shards[c.keyID.Shard].RecordIndex
+	killNodes(c.Nodes[:]...)
+	state := c.deleteLogs(lost...)
+	require.Less(t, state.Index, recordIndex)
+	c.orderAdoption(state, lost...)
+	c.requireRecovery()
+	require.Greater(t, c.Nodes[0].RequireSignature(c.keyID).Epoch, epoch)
+}
+
+// The survivor holds an uncertified creation of the slot that the lost logs gave to another request.
+func TestAdoptionGivesNoSlotOfALostCreationToASecondRequest(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	survivor, lost := c.GetLeader(), c.listFollowers()
+	c.IsolateSeats(getSeats(survivor))
+	unanswered := c.newCreateRequest(keyid.Ed25519, 1)
+	survivor.StartCall(unanswered)
+	lostKeys := c.waitForLeader(lost...).CreateKeys(keyid.Ed25519, 2)
+	require.Equal(t, c.keyID.Shard, lostKeys[1].ID.Shard)
+	killNodes(c.Nodes[:]...)
+
+	// The order undoes an acknowledged change, which the checker would report.
+	c.DisableChecker()
+	state := c.deleteLogs(lost...)
+	c.orderAdoption(state, lost...)
+	retry := survivor.StartCall(c.AuthorizeRequest(*unanswered))
+	c.waitForLeader(c.Nodes[:]...)
+	c.AdvanceTime(recoveryTimeout)
+	_, err := survivor.Ring.FindKey(lostKeys[0].ID)
+	require.NoError(t, err, "the survivor's uncertified creation was not applied")
+
+	keys := append(retry.Keys, survivor.RequireCall(c.AuthorizeRequest(*unanswered)).Keys...)
+	for _, key := range append(keys, survivor.CreateKeys(keyid.Ed25519, 2)...) {
+		require.NotEqual(t, c.keyID.Shard, key.ID.Shard)
+	}
+	survivor.RequireSignature(c.keyID)
+}
+
+func TestAdoptionDestroysNoShareOfALostRefresh(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	leader, followers := c.GetLeader(), c.listFollowers()
+	lost := append(followers[:3:3], leader)
+	killNodes(followers[3:]...)
+	leader.AdvanceEpoch(c.keyID)
+	c.AdvanceTime(time.Second)
+	before, err := leader.ReadShard(c.keyID.Shard)
+	require.NoError(t, err)
+
+	c.DisableChecker()
+	c.orderAdoption(c.deleteLogs(lost...), lost...)
+	c.AdvanceTime(recoveryTimeout)
+	require.Equal(t, member.StateRepairing, leader.GetState())
+	after, err := leader.ReadShard(c.keyID.Shard)
+	require.NoError(t, err)
+	require.Equal(t, before.Shares, after.Shares)
+	require.Error(t, leader.RunCall(c.NewSignRequest(c.keyID)).Err)
+	leader.RequireSignature(c.AcknowledgedKeys[1].ID)
+}
