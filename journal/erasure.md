@@ -41,7 +41,19 @@ because the stack is erased only on return and every allocation would pay.
 
 `BenchmarkRefreshExchange` (7 members, 1,024 keys), alternately on a busy machine: 20.3, 24.7 and 22.5 ms without, and 26.7,
 34.0 and 28.4 ms with it. That is about 1 ms per member and refresh. The forced collections of a full node were not measured.
-Signing does not run under `erase.Call`. With 20 Ed25519 signatures before the refresh, an earlier share remained in 2 of 37
-runs; the one run that identified it found the share of the key that had signed. Without signatures 0 of 30 runs found any.
-`Ring.ReadShare` returns the share by value, which is the likely source. This is open, so the test does not sign yet.
-ECDSA was not searched.
+
+## Signing
+
+At first signing did not run under `erase.Call`. With 20 Ed25519 signatures before the refresh, an earlier share remained in 2 of 37
+runs, and without signatures in 0 of 30. The ring returned the share by value. Later calls usually overwrite a stack, which
+made the fault rare after a refresh. Right after signing it is certain: a node held 16 matches of the used share, and 2 of an unused one.
+
+| option | result |
+| --- | --- |
+| Fill a share that the caller owns, and zero it afterwards | Leaves the scalar library's copies on the stack, and each caller can forget it. |
+| Erase only around the use of the share | A nonce gives the share together with the partial signature, and a VOLE together with the round messages. |
+| Lend the ring's own bytes to a callback, and erase around that, nonce generation and every task of the signer | Chosen. No type outside the ring has a field for a share. |
+
+The callback holds the ring's read lock, so a share that was replaced after the session's checks is not used, and the attempt is retried.
+These calls force no collection: the refresh that ends the epoch does. The test searches for shares and their Lagrange multiples, with all three
+schemes and both kinds of coordinator. It cannot search for nonces or VOLEs, which it does not know.

@@ -60,9 +60,39 @@ func (p secretPatterns) addShard(curveID curve.ID, shard storedShard) {
 	p.addSecret("update key", shard.UpdateKey[:])
 	p.addSecret("sealing key", shard.sealingKeys[0][:])
 	for share := range slices.Chunk(shard.Shares, secretSize) {
-		p.addSecret("share", share)
-		montgomeryForm := new(big.Int).Lsh(curvetest.DecodeInteger(curveID, share), 8*secretSize)
-		p.addSecret("share in Montgomery form", curvetest.EncodeScalar(curveID, montgomeryForm))
+		p.addScalar("share", curveID, curvetest.DecodeInteger(curveID, share))
+	}
+}
+
+func (p secretPatterns) addScalar(name string, curveID curve.ID, value *big.Int) {
+	p.addSecret(name, curvetest.EncodeScalar(curveID, value))
+	p.addSecret(name+" in Montgomery form", curvetest.EncodeScalar(curveID, new(big.Int).Lsh(value, 8*secretSize)))
+}
+
+// addWeightedShares adds the share of key times the node's Lagrange coefficient in each set of signers.
+func (c *cluster) addWeightedShares(patterns secretPatterns, node int, key client.Key, shard storedShard) {
+	curveID := key.Scheme.GetCurve()
+	share := curvetest.DecodeInteger(curveID, c.getShare(shard, key))
+	for _, signers := range seat.ListSets(seat.Threshold) {
+		if signers.Has(seat.Index(node)) {
+			coefficient := new(curve.Scalar).SetLagrange(curveID, signers, seat.Index(node)).Encode()
+			if factor := curvetest.DecodeInteger(curveID, coefficient[:]); factor.Cmp(big.NewInt(1)) != 0 {
+				patterns.addScalar("weighted share", curveID, factor.Mul(factor, share))
+			}
+		}
+	}
+}
+
+// signOnBothPaths signs with each key while the SDK coordinates, and while each member does.
+func (c *cluster) signOnBothPaths(keys []client.Key) {
+	for range 20 {
+		c.requireSignatures(keys)
+	}
+	for _, node := range allNodes {
+		for _, key := range keys {
+			_, err := c.trySign(c.sdk.WithNode(node), key)
+			require.NoError(c.t, err)
+		}
 	}
 }
 
@@ -156,19 +186,25 @@ func (c *cluster) deriveOfferedKey(record *groupstate.Record, seeds [][32]byte, 
 
 func TestMemoryHoldsNoEarlierSecretAfterARefresh(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
-	keys := c.createKeys(1)[:1]
+	keys := c.createKeys(1)
 	c.waitForRecovery()
+	c.signOnBothPaths(keys)
 	shards, patterns := map[int]storedShard{}, secretPatterns{}
 	for _, node := range allNodes {
 		shards[node] = c.readShard(node, keys[0])
-		patterns.addShard(keys[0].Scheme.GetCurve(), shards[node])
+		for _, key := range keys {
+			shard := c.readShard(node, key)
+			patterns.addShard(key.Scheme.GetCurve(), shard)
+			c.addWeightedShares(patterns, node, key, shard)
+		}
 	}
 	require.Subset(t, slices.Collect(maps.Keys(c.searchMemory(0, patterns))), []string{"share", "sealing key"}, "the search finds the current secrets")
 
 	nodes := c.listNodesFromLeader()
 	participants, absent := nodes[:seat.Threshold], nodes[seat.Threshold:]
 	c.applyFault(history.ActionKill, absent...)
-	c.refreshKeys(keys, 1)
+	c.refreshKeys(keys[1:], 1)
+	c.refreshKeys(keys[:1], 1)
 	record := c.findLastRecord(participants[0])
 	seeds := c.openSeeds(record, shards)
 	for _, seed := range seeds {
@@ -191,5 +227,24 @@ func TestMemoryHoldsNoEarlierSecretAfterARefresh(t *testing.T) {
 			counts = c.searchMemory(node, patterns)
 		}
 		require.Empty(t, counts, "matches in the memory of node %d; the participants are %v", node, participants)
+	}
+}
+
+// A later call often overwrites a copy on a stack, so this test searches at once, without a refresh.
+func TestMemoryHoldsNoCopyOfAShareAfterSigning(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	for keys := range slices.Chunk(c.createKeys(2), 2) {
+		c.waitForRecovery()
+		used, unused, curveID := keys[0], keys[1], keys[0].Scheme.GetCurve()
+		c.signOnBothPaths(keys[:1])
+		for _, node := range allNodes {
+			shard, patterns := c.readShard(node, used), secretPatterns{}
+			patterns.addScalar("used share", curveID, curvetest.DecodeInteger(curveID, c.getShare(shard, used)))
+			patterns.addScalar("unused share", curveID, curvetest.DecodeInteger(curveID, c.getShare(shard, unused)))
+			c.addWeightedShares(patterns, node, used, shard)
+			counts := c.searchMemory(node, patterns)
+			require.Positive(t, counts["unused share"])
+			require.Equal(t, map[string]int{"used share": counts["unused share"], "unused share": counts["unused share"]}, counts, "%s, node %d", used.Scheme, node)
+		}
 	}
 }

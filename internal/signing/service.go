@@ -140,7 +140,6 @@ func (l localSigner) DescribeKey(request *auth.Request) coordinator.LocalKey {
 		return coordinator.LocalKey{}
 	}
 	share, err := ring.ReadShare(key.ID)
-	clear(share.Value[:])
 	local := coordinator.LocalKey{PublicKey: key.PublicKey, KeyEpoch: key.Epoch, ShareEpoch: share.Epoch, HasShare: err == nil}
 	if len(request.Path) > 0 {
 		local.ChainCode = key.GetChainCode()

@@ -4,3 +4,6 @@ package erase
 
 // Call runs operation, and erases nothing in this build.
 func Call(operation func()) { operation() }
+
+// CallFrequent runs operation, and erases nothing in this build.
+func CallFrequent(operation func()) { operation() }

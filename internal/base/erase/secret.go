@@ -26,3 +26,13 @@ func Call(operation func()) {
 		})
 	}
 }
+
+// CallFrequent is Call without the forced garbage collection, for the secrets of signing. Those
+// must last no longer than their epoch, and the refresh that ends it forces a collection.
+func CallFrequent(operation func()) {
+	if secret.Enabled() {
+		operation()
+	} else {
+		secret.Do(operation)
+	}
+}

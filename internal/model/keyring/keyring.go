@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -45,9 +46,8 @@ type GenerationObserver interface {
 	ActivateGeneration(generation uint64)
 }
 
-// Share is a copy of one share. The reader zeroes Value after use.
+// Share describes one share. Its value never leaves the ring: see Ring.UseShare.
 type Share struct {
-	Value [ShareSize]byte
 	Epoch uint64
 	// A secret may be used with this share only if its generation is in the
 	// range [MinGeneration, ActiveGeneration].
@@ -114,22 +114,41 @@ func (r *Ring) ListKeys(firstShard uint32, firstSlot, limit int) []Key {
 	return keys
 }
 
-// ReadShare returns this member's share of a key that FindKey has found, or
-// ErrNoShare or ErrNotServing.
+// ReadShare describes this member's share of a key that FindKey has found, or
+// returns ErrNoShare or ErrNotServing.
 func (r *Ring) ReadShare(id keyid.ID) (Share, error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	if !r.isServing {
-		return Share{}, ErrNotServing
+	shard, err := r.findShard(id)
+	if err != nil {
+		return Share{}, err
 	}
-	shard, offset := r.shares[id.Shard], int(id.Slot)*ShareSize
-	if offset >= len(shard.values) {
-		return Share{}, ErrNoShare
+	return Share{Epoch: shard.epoch, MinGeneration: shard.minGeneration, ActiveGeneration: r.activeGeneration}, nil
+}
+
+// UseShare calls operation with the value of a described share, under erase.CallFrequent. It returns false instead
+// if that share has been replaced or dropped. operation must neither keep value nor call the ring, whose writer waits for it.
+func (r *Ring) UseShare(id keyid.ID, described Share, operation func(value *[ShareSize]byte)) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	shard, err := r.findShard(id)
+	if err != nil || shard.minGeneration != described.MinGeneration {
+		return false
 	}
-	return Share{
-		Value: [ShareSize]byte(shard.values[offset:]), Epoch: shard.epoch,
-		MinGeneration: shard.minGeneration, ActiveGeneration: r.activeGeneration,
-	}, nil
+	erase.CallFrequent(func() { operation((*[ShareSize]byte)(shard.values[int(id.Slot)*ShareSize:])) })
+	return true
+}
+
+// findShard requires the mutex.
+func (r *Ring) findShard(id keyid.ID) (shardShares, error) {
+	shard := r.shares[id.Shard]
+	switch {
+	case !r.isServing:
+		return shard, ErrNotServing
+	case int(id.Slot)*ShareSize >= len(shard.values):
+		return shard, ErrNoShare
+	}
+	return shard, nil
 }
 
 // IsServing reports whether this member may sign.

@@ -31,7 +31,7 @@ func newServingRing() (*Ring, []Key) {
 	return ring, ring.ListKeys(0, 0, 10)
 }
 
-func readShare(t *testing.T, ring *Ring, key Key) Share {
+func describeShare(t *testing.T, ring *Ring, key Key) Share {
 	share, err := ring.ReadShare(key.ID)
 	require.NoError(t, err)
 	return share
@@ -66,6 +66,14 @@ func TestReplacedAndDroppedSharesAreZeroed(t *testing.T) {
 	require.Equal(t, buildShares(0), dropped)
 }
 
+func TestReplacedShareIsNotUsed(t *testing.T) {
+	ring, keys := newServingRing()
+	replaced, other := describeShare(t, ring, keys[0]), describeShare(t, ring, keys[2])
+	ring.InstallShares(0, 2, buildShares(2))
+	require.False(t, ring.UseShare(keys[0].ID, replaced, func(*[ShareSize]byte) { t.Fatal("the operation ran") }))
+	require.True(t, ring.UseShare(keys[2].ID, other, func(*[ShareSize]byte) {}))
+}
+
 // A generation is in a share's range if its secrets may be used with that share.
 func TestNoGenerationServesTwoEpochsOfAShard(t *testing.T) {
 	ring, keys := newServingRing()
@@ -76,12 +84,12 @@ func TestNoGenerationServesTwoEpochsOfAShard(t *testing.T) {
 		"prepared, then overtaken":   func() { ring.PrepareShard(0); ring.InstallShares(1, 2, buildShares(2)) },
 	} {
 		prepare()
-		before, other := readShare(t, ring, keys[0]), readShare(t, ring, keys[2])
+		before, other := describeShare(t, ring, keys[0]), describeShare(t, ring, keys[2])
 		ring.InstallShares(0, before.Epoch+1, buildShares(before.Epoch+1))
-		after := readShare(t, ring, keys[0])
+		after := describeShare(t, ring, keys[0])
 		require.Greater(t, after.MinGeneration, before.ActiveGeneration, name)
 		require.Equal(t, after.MinGeneration, after.ActiveGeneration, name)
-		require.Equal(t, other.MinGeneration, readShare(t, ring, keys[2]).MinGeneration, name)
+		require.Equal(t, other.MinGeneration, describeShare(t, ring, keys[2]).MinGeneration, name)
 	}
 }
 
@@ -96,9 +104,10 @@ func TestReadersSeeOneEpochAtATime(t *testing.T) {
 	})
 	defer writer.Wait()
 	for {
-		share := readShare(t, ring, keys[1])
-		require.Equal(t, buildShares(share.Epoch)[:ShareSize], share.Value[:])
+		share := describeShare(t, ring, keys[1])
+		isUsed := ring.UseShare(keys[1].ID, share, func(value *[ShareSize]byte) { require.Equal(t, buildShares(share.Epoch)[:ShareSize], value[:]) })
 		if share.Epoch == lastEpoch {
+			require.True(t, isUsed)
 			return
 		}
 		runtime.Gosched()

@@ -64,7 +64,6 @@ func (s *Session) auditOutcome(outcome string) {
 
 func (s *Session) finishSession(status wire.Status, payload []byte) {
 	if !s.isEnded {
-		clear(s.Share.Value[:])
 		s.sendReply(status, payload)
 		s.endSession()
 	}
@@ -85,7 +84,6 @@ func (s *Session) endSession() {
 		return
 	}
 	s.isEnded = true
-	clear(s.Share.Value[:])
 	if s.Handler != nil {
 		s.Handler.EraseSecrets()
 	}

@@ -56,8 +56,7 @@ type Session struct {
 	Epoch   uint64
 	Signers seat.Set
 	Key     wire.DerivedKey
-	// Share is zeroed when the session ends.
-	Share keyring.Share
+	Share   keyring.Share
 
 	// Handler is set by a protocol that has rounds, in StartSession.
 	Handler RoundHandler
@@ -85,6 +84,15 @@ func (s *Session) GetCoordinatorID() CoordinatorID { return s.requester.id }
 // GetAttempt returns the coordinator and its ID of the attempt.
 func (s *Session) GetAttempt() (origin wire.Origin, attemptID uint64) {
 	return s.id.origin, s.id.attemptID
+}
+
+// UseShare is keyring.Ring.UseShare for the session's share. If that has been replaced, it declines the attempt.
+func (s *Session) UseShare(operation func(share *[keyring.ShareSize]byte)) bool {
+	isUsed := s.owner.Ring.UseShare(s.Request.KeyID, s.Share, operation)
+	if !isUsed {
+		s.DeclineAttempt(wire.StatusRetry)
+	}
+	return isUsed
 }
 
 // handleControl handles the coordinator's wire.KindCancel or wire.KindStallQuery.
@@ -138,7 +146,6 @@ func (s *Session) startAtEpoch() {
 	case s.Share.Epoch > s.Epoch:
 		s.DeclineAttempt(wire.StatusAhead)
 	case s.Share.Epoch+1 == s.Epoch && now.Sub(s.receiveTime) < epochWaitTimeout:
-		clear(s.Share.Value[:])
 		owner.Scheduler.AfterFunc(epochPollInterval, func() { s.RunTask(s.pollEpoch) })
 	case s.Share.Epoch < s.Epoch:
 		s.DeclineAttempt(wire.StatusBehind)
@@ -151,7 +158,6 @@ func (s *Session) startAtEpoch() {
 func (s *Session) pollEpoch() {
 	clock := s.owner.Scheduler
 	share, err := s.owner.Ring.ReadShare(s.Request.KeyID)
-	clear(share.Value[:])
 	if err == nil && share.Epoch < s.Epoch && clock.Now().Sub(s.receiveTime) < epochWaitTimeout {
 		clock.AfterFunc(epochPollInterval, func() { s.RunTask(s.pollEpoch) })
 	} else {

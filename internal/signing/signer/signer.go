@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -70,6 +71,14 @@ type Signer struct {
 	lastClientID CoordinatorID
 }
 
+// erasingScheduler erases what the protocols' tasks leave in memory. Together with the
+// messages of a session, its nonce or its VOLEs would give the share.
+type erasingScheduler struct{ scheduler.Scheduler }
+
+func (e erasingScheduler) Submit(task func()) {
+	e.Scheduler.Submit(func() { erase.CallFrequent(task) })
+}
+
 // CoordinatorID names a coordinator on one signer: the seat of a member, or a higher number for a client connection.
 type CoordinatorID uint64
 
@@ -78,6 +87,7 @@ func (id CoordinatorID) IsClient() bool { return id >= seat.Count }
 
 // New returns a Signer without protocols. The caller must make it the observer of config.Ring.
 func New(config Config) *Signer {
+	config.Scheduler = erasingScheduler{config.Scheduler}
 	s := &Signer{
 		Config: config, metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{}, sessionQueues: map[admission.Flow]*admission.Queue{},
 		clients: map[CoordinatorID]*Client{}, credentials: map[string]*accounts{}, lastClientID: seat.Count,

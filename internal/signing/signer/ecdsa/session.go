@@ -54,8 +54,11 @@ func (p protocol) StartSession(s *signer.Session, _ []byte) {
 	statement := wire.BuildECDSAStatement(s.Request, &s.Key, s.Signers)
 	statement.Context = codec.ComputeDigest("ecdsa-session", p.host.GetTopology().ClusterID,
 		origin, attemptID, s.Epoch, bodyDigest)
-	rounds, err := dkls.NewSigner(statement, p.host.Seat, &s.Share.Value)
-	clear(s.Share.Value[:])
+	var rounds *dkls.Signer
+	var err error
+	if !s.UseShare(func(share *[32]byte) { rounds, err = dkls.NewSigner(statement, p.host.Seat, share) }) {
+		return
+	}
 	if err != nil {
 		s.DeclineAttempt(wire.StatusUnavailable)
 		return

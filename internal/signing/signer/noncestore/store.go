@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -145,10 +146,14 @@ func (n *Store) raiseActiveGeneration(generation uint64) {
 
 func (n *Store) generateNonces(generation uint64, count int) []stockedNonce {
 	nonces, secrets := make([]stockedNonce, count), make([]*frost.SecretNonce, count)
-	for i := range secrets {
-		secrets[i] = frost.GenerateNonce(n.scheme.GetCurve())
-	}
-	commitments := frost.AppendCommitments(make([]byte, 0, count*frost.CommitmentSize), secrets...)
+	commitments := make([]byte, 0, count*frost.CommitmentSize)
+	// A copy of a nonce gives the share, together with the partial signature.
+	erase.CallFrequent(func() {
+		for i := range secrets {
+			secrets[i] = frost.GenerateNonce(n.scheme.GetCurve())
+		}
+		commitments = frost.AppendCommitments(commitments, secrets...)
+	})
 	for i, secret := range secrets {
 		nonces[i] = stockedNonce{issuedNonce{secret, generation}, commitments[i*frost.CommitmentSize:][:frost.CommitmentSize]}
 	}

@@ -52,7 +52,11 @@ func (p protocol) StartSession(s *signer.Session, payload []byte) {
 		s.DeclineAttempt(wire.StatusRetry)
 		return
 	}
-	partial, err := values.Sign(p.host.Seat, &s.Share.Value, nonce)
+	defer nonce.Erase()
+	var partial frost.Partial
+	if !s.UseShare(func(share *[32]byte) { partial, err = values.Sign(p.host.Seat, share, nonce) }) {
+		return
+	}
 	if err != nil {
 		s.DeclineAttempt(wire.StatusUnavailable)
 		return

@@ -47,6 +47,6 @@ func TestNextRefreshErasesTheSharesOfADeletedKey(t *testing.T) {
 		require.Equal(t, make([]byte, keyring.ShareSize), shares[node.Seat][int(c.keyID.Slot)*keyring.ShareSize:][:keyring.ShareSize])
 		inMemory, err := node.Ring.ReadShare(c.keyID)
 		require.NoError(t, err)
-		require.Zero(t, inMemory.Value)
+		require.True(t, node.Ring.UseShare(c.keyID, inMemory, func(value *[keyring.ShareSize]byte) { require.Zero(t, *value) }))
 	}
 }
