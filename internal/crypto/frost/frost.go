@@ -1,10 +1,10 @@
 // Package frost implements FROST3 threshold Schnorr signatures for BIP-340 and
 // Ed25519. It does no I/O.
 //
-// On secp256k1 it is draft 0.6.0 of BIP-445, whose symbols the comments use; a
-// seat index is a BIP-445 identifier. Ed25519 differs in three ways: hashes are
-// SHA-512, no point is normalized to an even y, and the nonce is multiplied by
-// the cofactor, which replaces a subgroup check of each commitment.
+// On secp256k1 it is BIP-445, with the binding factor of draft 0.8.0 and later.
+// The comments use its symbols, and a seat index is its identifier. Ed25519 differs
+// in three ways: hashes are SHA-512, no point is normalized to an even y, and the nonce
+// is multiplied by the cofactor, which replaces a subgroup check of each commitment.
 // Commitments are sent uncompressed, and are hashed compressed as in the draft.
 //
 // Each signer calls GenerateNonce. The coordinator adds the commitments with

@@ -1,9 +1,10 @@
 package frost
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"slices"
+
+	"gitlab.com/yawning/secp256k1-voi/secec/bitcoin"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 )
@@ -74,19 +75,12 @@ func (k *Key) computeChallenge(result *curve.Scalar, nonce, message []byte) {
 	hashToScalar(result, k.curve, challengeTag, nonce, k.point.getXOnly(), message)
 }
 
-// Verify reports whether signature is valid under RFC 8032 or BIP-340.
+// Verify reports whether signature is valid under RFC 8032 or BIP-340. It calls libraries, so
+// that a fault in package curve cannot both produce a wrong signature and accept it.
 func (k *Key) Verify(message, signature []byte) bool {
 	if k.curve == curve.Ed25519 {
 		return ed25519.Verify(k.point.getXOnly(), message, signature)
 	}
-	evenKey := k.point
-	evenKey[0] = 2
-	var point curve.Point
-	var response, challenge curve.Scalar
-	if len(signature) != SignatureSize || point.Decode(k.curve, evenKey[:]) != nil || response.Decode(k.curve, signature[32:]) != nil {
-		return false
-	}
-	k.computeChallenge(&challenge, signature[:32], message)
-	nonce := encodePoint(point.MultiplyAddBaseVarTime(challenge.Negate(&challenge), &point, &response))
-	return nonce[0] == 2 && bytes.Equal(nonce.getXOnly(), signature[:32])
+	publicKey, err := bitcoin.NewSchnorrPublicKey(k.point.getXOnly())
+	return err == nil && publicKey.Verify(message, signature)
 }

@@ -35,19 +35,30 @@ func NewSession(key *Key, signers seat.Set, aggregate *Commitment, message []byt
 	if c == 0 || aggregate.points[0].GetCurve() != c {
 		return Session{}, ErrInvalidCommitment
 	}
-	prefix := make([]byte, 0, 4*seat.Count+2*curve.MaxPointSize)
+	var binding curve.Scalar
+	input := binary.BigEndian.AppendUint32(make([]byte, 0, 4+4*seat.Count+2*curve.MaxPointSize), uint32(signers.GetSize()))
+	hashToScalar(&binding, c, bindingTag, aggregate.appendCompressed(appendIdentifiers(input, signers)), key.point.getXOnly(), message)
+	return newBoundSession(key, signers, aggregate, message, &binding), nil
+}
+
+// appendIdentifiers is SerializeIds of BIP-445.
+func appendIdentifiers(output []byte, signers seat.Set) []byte {
 	for signer := range signers.All() {
-		prefix = binary.BigEndian.AppendUint32(prefix, uint32(signer))
+		output = binary.BigEndian.AppendUint32(output, uint32(signer))
 	}
-	s := Session{key: *key, signers: signers}
-	hashToScalar(&s.binding, c, bindingTag, aggregate.appendCompressed(prefix), key.point.getXOnly(), message)
+	return output
+}
+
+// newBoundSession derives R and e from the binding factor b.
+func newBoundSession(key *Key, signers seat.Set, aggregate *Commitment, message []byte, binding *curve.Scalar) Session {
+	s := Session{key: *key, signers: signers, binding: *binding}
 	var nonce curve.Point
-	if aggregate.bindPoints(&nonce, &s.binding).IsIdentity() {
-		nonce.SetGenerator(c)
+	if aggregate.bindPoints(&nonce, binding).IsIdentity() {
+		nonce.SetGenerator(key.curve)
 	}
 	s.nonce = encodePoint(&nonce)
 	key.computeChallenge(&s.challenge, s.nonce.getXOnly(), message)
-	return s, nil
+	return s
 }
 
 // computeShareFactor sets result to e * lambda * g * gacc, the factor of a signer's share.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
@@ -179,7 +180,25 @@ func (g *vectorGroup) buildSession(c *vectorCase) (Session, error) {
 	if err != nil {
 		return Session{}, err
 	}
-	return NewSession(&key, signers, &aggregate, c.Message)
+	// The vectors are those of draft 0.6.0, whose binding factor lacks the count of signers.
+	var binding curve.Scalar
+	hashToScalar(&binding, secp, bindingTag, aggregate.appendCompressed(appendIdentifiers(nil, signers)), key.point.getXOnly(), c.Message)
+	return newBoundSession(&key, signers, &aggregate, c.Message, &binding), nil
+}
+
+// The binding factor is the tagged hash of bytes(4, u) || ser_ids || aggnonce || xbytes(Q) || m.
+func TestBindingFactorHashesTheSignerCount(t *testing.T) {
+	g := readVectorGroups(t, "sig_agg.json")[0]
+	c := g.Valid[0]
+	key, err := NewKey(secp, g.PublicKey)
+	require.NoError(t, err)
+	aggregate, err := decompressCommitment(c.Aggregate)
+	require.NoError(t, err)
+	session, err := NewSession(&key, seat.NewSet(6, 0, 3, 2), &aggregate, c.Message)
+	require.NoError(t, err)
+	countAndIdentifiers := []byte{0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0, 6}
+	expected := chainhash.TaggedHash([]byte("BIP0445/noncecoef"), countAndIdentifiers, c.Aggregate, g.PublicKey[1:], c.Message)
+	require.Equal(t, [curve.ScalarSize]byte(*expected), session.binding.Encode())
 }
 
 func (g *vectorGroup) signCase(c *vectorCase) ([]byte, error) {
