@@ -30,12 +30,19 @@ type SignResult struct {
 // its own start. After overloaded or no_quorum, the group's remaining inputs get the
 // same error. The error of the call is not nil only for an invalid number of inputs.
 func (c *Client) SignBatch(ctx context.Context, inputs []SignInput) ([]SignResult, error) {
-	if len(inputs) == 0 || len(inputs) > MaxBatchSize {
-		return nil, apierror.New(apierror.InvalidArgument, "inputs has %d elements, expected 1 to %d", len(inputs), MaxBatchSize)
+	return c.signRequests(ctx, len(inputs), func(index int) (*auth.Request, error) {
+		return c.newSignRequest(ctx, inputs[index].KeyID, inputs[index].Message, inputs[index].SignOptions)
+	})
+}
+
+// signRequests is SignBatch for the count results of newRequest.
+func (c *Client) signRequests(ctx context.Context, count int, newRequest func(index int) (*auth.Request, error)) ([]SignResult, error) {
+	if count == 0 || count > MaxBatchSize {
+		return nil, apierror.New(apierror.InvalidArgument, "the batch has %d inputs, expected 1 to %d", count, MaxBatchSize)
 	}
-	results, requests := make([]SignResult, len(inputs)), make([]*auth.Request, len(inputs))
-	for i, input := range inputs {
-		if request, err := c.newSignRequest(ctx, input.KeyID, input.Message, input.SignOptions); err == nil {
+	results, requests := make([]SignResult, count), make([]*auth.Request, count)
+	for i := range count {
+		if request, err := newRequest(i); err == nil {
 			requests[i] = request
 		} else {
 			results[i].Err = err

@@ -148,10 +148,17 @@ func (c *Client) getNode(number int) (*routing.Node, error) {
 // parseKeyID also makes sure that the client's topology has the key's group.
 func (c *Client) parseKeyID(ctx context.Context, keyID string) (keyid.ID, error) {
 	id, err := keyid.Parse(keyID)
-	if err == nil && !c.findGroup(ctx, int(id.Group)) {
-		err = apierror.New(apierror.KeyNotFound, "key %v is in group %d, but the cluster has %d groups; check the profile", id, id.Group, c.GetGroupCount())
+	if err != nil {
+		return id, err
 	}
-	return id, err
+	return id, c.checkKeyGroup(ctx, id)
+}
+
+func (c *Client) checkKeyGroup(ctx context.Context, id keyid.ID) error {
+	if !c.findGroup(ctx, int(id.Group)) {
+		return apierror.New(apierror.KeyNotFound, "key %v is in group %d, but the cluster has %d groups; check the profile", id, id.Group, c.GetGroupCount())
+	}
+	return nil
 }
 
 // authorizeRequest completes, validates and signs request. owner may be nil.
@@ -178,7 +185,7 @@ func (c *Client) completeRequest(request *auth.Request, owner crypto.Signer) err
 	if err := request.ValidateBody(); err != nil {
 		return err
 	}
-	request.CredentialID, request.ExpiresAtMS = c.credentialID, time.Now().Add(requestLifetime).UnixMilli()
+	request.CredentialID, request.ExpiresAtMS = c.credentialID, cmp.Or(request.ExpiresAtMS, time.Now().Add(requestLifetime).UnixMilli())
 	if publicKey, err := getSignerOwner(owner); err != nil || len(publicKey) == 0 {
 		return err
 	}

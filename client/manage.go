@@ -24,14 +24,19 @@ func (c *Client) GetKey(ctx context.Context, keyID string) (*Key, error) {
 	if err := c.authorizeForKey(ctx, keyID, request, nil); err != nil {
 		return nil, err
 	}
-	keys, err := c.fetchConfirmedKeys(ctx, request, false, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
-		response, err := apiwire.SendGetKey(ctx, node.Keys, request)
-		return []*dilmunv1.Key{response.GetKey()}, response.GetAttestation(), err
-	})
+	keys, err := c.fetchKey(ctx, request)
 	if err != nil && (len(keys) == 0 || apierror.GetCode(err) != apierror.NoQuorum) {
 		return nil, err
 	}
 	return &keys[0], nil
+}
+
+// fetchKey sends an authorized GetKey request. Its results are those of fetchConfirmedKeys.
+func (c *Client) fetchKey(ctx context.Context, request *auth.Request) ([]Key, error) {
+	return c.fetchConfirmedKeys(ctx, request, false, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
+		response, err := apiwire.SendGetKey(ctx, node.Keys, request)
+		return []*dilmunv1.Key{response.GetKey()}, response.GetAttestation(), err
+	})
 }
 
 func (c *Client) authorizeForKey(ctx context.Context, keyID string, request *auth.Request, owner crypto.Signer) (err error) {

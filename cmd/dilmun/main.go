@@ -32,6 +32,7 @@ type commandLine struct {
 	Cluster      clusterCommand      `cmd:"" help:"Manage a local cluster."`
 	Key          keyCommand          `cmd:"" help:"Create and manage keys."`
 	Sign         signCommand         `cmd:"" help:"Sign a message."`
+	Agent        agentCommand        `cmd:"" help:"Serve the API on a Unix socket, with the profile's credential."`
 	Status       statusCommand       `cmd:"" help:"Show the state of every node. Works without a quorum."`
 	Dashboard    dashboardCommand    `cmd:"" help:"Serve a read-only status page."`
 	Node         nodeCommand         `cmd:"" help:"Set up and run a node, and give operator orders."`

@@ -3,7 +3,6 @@ package apiserver
 import (
 	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -26,7 +25,7 @@ func (s keyService) SignBatch(ctx context.Context, message *dilmunv1.SignBatchRe
 		if request, err := s.beginRequest(ctx, auth.Sign, message, arrivalTime); err == nil {
 			admitted[i] = request
 		} else {
-			results[i] = encodeSignResult(nil, s.recordOutcome(ctx, auth.Sign, arrivalTime, err))
+			results[i] = apiwire.EncodeSignResult(nil, s.recordOutcome(ctx, auth.Sign, arrivalTime, err))
 		}
 	}
 	h := handler[dilmunv1.SignResponse]{s.serveSign, apiwire.SendSign}
@@ -36,19 +35,8 @@ func (s keyService) SignBatch(ctx context.Context, message *dilmunv1.SignBatchRe
 		if err = cmp.Or(err, ctx.Err()); err == nil {
 			response, err = h.routeWithinTimeout(ctx, s.Server, admitted[i], start)
 		}
-		results[i] = encodeSignResult(response, s.recordOutcome(ctx, auth.Sign, start, err))
+		results[i] = apiwire.EncodeSignResult(response, s.recordOutcome(ctx, auth.Sign, start, err))
 		return err
 	})
 	return &dilmunv1.SignBatchResponse{Results: results}, nil
-}
-
-func encodeSignResult(response *dilmunv1.SignResponse, err error) *dilmunv1.SignResult {
-	if err == nil {
-		return &dilmunv1.SignResult{Response: response}
-	}
-	failure := apiwire.DecodeError(err)
-	return &dilmunv1.SignResult{
-		Error:        apiwire.EncodeErrorDetail(failure),
-		ErrorMessage: strings.ToValidUTF8(failure.Message, "?"),
-	}
 }

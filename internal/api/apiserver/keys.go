@@ -3,16 +3,13 @@ package apiserver
 import (
 	"cmp"
 	"context"
-	"maps"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
 )
 
 // attestTimeout bounds the wait for a busy control plane.
@@ -54,28 +51,10 @@ func (s keyService) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest)
 		return nil, err
 	}
 	// A forwarded request lacks bitcoin_prefix, so the first node formats the addresses.
-	if err := addAddresses(response, walletkey.AddressOptions{BitcoinPrefix: message.GetBitcoinPrefix()}); err != nil {
+	if err := apiwire.AddAddresses(response, message.GetBitcoinPrefix()); err != nil {
 		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
 	}
 	return response, nil
-}
-
-func addAddresses(response *dilmunv1.GetKeyResponse, options walletkey.AddressOptions) error {
-	id, publicKey, err := apiwire.DecodePublicKey(response.GetKey())
-	if err != nil {
-		return err
-	}
-	root := walletkey.Root{Scheme: id.Scheme, PublicKey: publicKey, ChainCode: response.GetKey().GetChainCode()}
-	addresses, err := root.DeriveAddresses(options)
-	if err != nil {
-		return err
-	}
-	response.Addresses = map[string]string{"solana": addresses.Solana, "ethereum": addresses.Ethereum, "bitcoin": addresses.Bitcoin}
-	maps.DeleteFunc(response.Addresses, func(_, address string) bool { return address == "" })
-	if root.Scheme != keyid.Ed25519 {
-		response.Xpub, err = root.DeriveXpub(options)
-	}
-	return err
 }
 
 func (s *Server) serveGetKey(ctx context.Context, request *auth.Request) (*dilmunv1.GetKeyResponse, error) {

@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
@@ -83,19 +81,15 @@ func New(config Config) *Server {
 		IsServing: config.Ring.IsServing, Attest: s.attestDigest,
 	})
 
-	// Keys and signatures do not compress, and a decompressor is attack surface.
-	options := func(maxSize int) connect.HandlerOption {
-		return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxSize), connect.WithCompression("gzip", nil, nil), withStrictDecoding())
-	}
 	s.running = make(chan struct{}, maxRunningRequests)
 	pending := &pendingPool{capacity: maxPendingRequests}
-	path, handler := dilmunv1connect.NewKeyServiceHandler(keyService{s}, options(maxRequestSize))
+	path, handler := dilmunv1connect.NewKeyServiceHandler(keyService{s}, BuildHandlerOptions(maxRequestSize))
 	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
-	path, handler = dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options(maxRequestSize))
+	path, handler = dilmunv1connect.NewClusterServiceHandler(clusterService{s}, BuildHandlerOptions(maxRequestSize))
 	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
-	path, handler = dilmunv1connect.NewPlacementServiceHandler(placementService{s}, options(maxRequestSize))
+	path, handler = dilmunv1connect.NewPlacementServiceHandler(placementService{s}, BuildHandlerOptions(maxRequestSize))
 	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
-	_, handler = dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options(maxPushSize))
+	_, handler = dilmunv1connect.NewClusterServiceHandler(clusterService{s}, BuildHandlerOptions(maxPushSize))
 	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, s.limitRequests(handler, maxPushSize, &pendingPool{capacity: maxPendingPushes}))
 	return s
 }

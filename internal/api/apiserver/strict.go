@@ -13,6 +13,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 )
 
+// BuildHandlerOptions returns the options of a handler whose requests have at most maxSize bytes.
+// Keys and signatures do not compress, and a decompressor is attack surface.
+func BuildHandlerOptions(maxSize int) connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxSize), connect.WithCompression("gzip", nil, nil), withStrictDecoding())
+}
+
 // withStrictDecoding refuses a request with an unknown field, which Connect
 // would ignore: a misspelled owner would then create a key without one.
 func withStrictDecoding() connect.HandlerOption {

@@ -101,3 +101,15 @@ func DecodeAttestation(a *dilmunv1.Attestation) *apierror.Attestation {
 func DigestRejection(statement []byte, code apierror.Code) [32]byte {
 	return codec.ComputeDigest("rejection-attestation", statement, code)
 }
+
+// EncodeSignResult returns the result of one request of SignBatch.
+func EncodeSignResult(response *dilmunv1.SignResponse, err error) *dilmunv1.SignResult {
+	if err == nil {
+		return &dilmunv1.SignResult{Response: response}
+	}
+	failure := DecodeError(err)
+	return &dilmunv1.SignResult{
+		Error:        EncodeErrorDetail(failure),
+		ErrorMessage: strings.ToValidUTF8(failure.Message, "?"),
+	}
+}

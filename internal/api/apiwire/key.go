@@ -18,6 +18,11 @@ var stateNames = map[keyring.KeyState]string{
 	keyring.KeyPendingDeletion: "pending_deletion", keyring.KeyDeleted: "deleted",
 }
 
+// HasOddY returns the field has_odd_y of a key with the given compressed public key.
+func HasOddY(scheme keyid.Scheme, compressed []byte) bool {
+	return scheme == keyid.BIP340 && compressed[0] == oddYPrefix
+}
+
 // EncodeKeys converts key records.
 func EncodeKeys(keys ...keyring.Key) []*dilmunv1.Key {
 	messages := make([]*dilmunv1.Key, len(keys))
@@ -26,7 +31,7 @@ func EncodeKeys(keys ...keyring.Key) []*dilmunv1.Key {
 		messages[i] = &dilmunv1.Key{
 			KeyId: key.ID.String(), Scheme: scheme.String(), PublicKey: scheme.FormatPublicKey(key.PublicKey),
 			Epoch: key.Epoch, State: stateNames[key.State], DeleteAtMs: key.DeleteAtMS, Owner: key.Owner,
-			OwnerType: string(auth.Owner(key.Owner).GetType()), HasOddY: scheme == keyid.BIP340 && key.PublicKey[0] == oddYPrefix,
+			OwnerType: string(auth.Owner(key.Owner).GetType()), HasOddY: HasOddY(scheme, key.PublicKey),
 		}
 		if scheme != keyid.Ed25519 {
 			chainCode := key.GetChainCode()

@@ -27,6 +27,15 @@ type AuthorizedMessage interface {
 
 // DecodeRequest converts message and does not validate the result.
 func DecodeRequest(operation auth.Operation, message AuthorizedMessage) (*auth.Request, error) {
+	request, err := DecodeUnsignedRequest(operation, message)
+	if err == nil && message.GetAuthorization() == nil {
+		return nil, apierror.New(apierror.Unauthenticated, "the request has no authorization field")
+	}
+	return request, err
+}
+
+// DecodeUnsignedRequest is DecodeRequest for a message whose authorization is optional.
+func DecodeUnsignedRequest(operation auth.Operation, message AuthorizedMessage) (*auth.Request, error) {
 	authorization := message.GetAuthorization()
 	request := &auth.Request{
 		Operation:    operation,
@@ -63,9 +72,6 @@ func DecodeRequest(operation auth.Operation, message AuthorizedMessage) (*auth.R
 		if err := request.Scheme.UnmarshalText([]byte(scheme)); err != nil {
 			return nil, err
 		}
-	}
-	if authorization == nil {
-		return nil, apierror.New(apierror.Unauthenticated, "the request has no authorization field")
 	}
 	return request, nil
 }

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+)
+
+// Agent answers the messages of dilmun.v1.KeyService and AgentService through a Client,
+// which authorizes each with its credential. `dilmun agent` serves it, and
+// docs/agent.md describes it. Its errors are those of the Client.
+type Agent struct{ client *Client }
+
+// NewAgent returns an Agent that works until c is closed.
+func (c *Client) NewAgent() *Agent { return &Agent{c} }
+
+// decodeRequest returns a valid request that lacks only the credential's signature. It keeps the
+// caller's request ID and expiry, because an owner's signature covers them.
+func (a *Agent) decodeRequest(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage) (*auth.Request, error) {
+	c := a.client
+	request, err := apiwire.DecodeUnsignedRequest(operation, message)
+	switch {
+	case err != nil:
+	case len(request.Signature) > 0:
+		return nil, apierror.New(apierror.InvalidArgument, "authorization.signature is set, but the agent signs with its own credential; omit the field")
+	case cmp.Or(request.CredentialID, c.credentialID) != c.credentialID:
+		return nil, apierror.New(apierror.Unauthenticated, "authorization.credential_id is %.128q, but the agent holds the credential %q", request.CredentialID, c.credentialID)
+	case len(request.OwnerSignature)+len(request.NewOwnerSignatures) > 0 && (request.RequestID == "" || request.ExpiresAtMS == 0):
+		err = apierror.New(apierror.InvalidArgument, "an owner's signature needs the request_id and expires_at_ms of the statement that it signs; BuildStatement returns both")
+	case operation == auth.CreateKey:
+		err = prepareCreation(request)
+	}
+	if err == nil {
+		err = cmp.Or(c.completeRequest(request, nil), request.Validate())
+	}
+	if err != nil {
+		if operation.IsChange() && c.router.CheckOpen() == nil {
+			// No member accepts a malformed request, in any state.
+			err = apierror.SetOutcome(err, apierror.OutcomeRejected)
+		}
+		return nil, err
+	}
+	if !request.KeyID.IsZero() {
+		err = c.checkKeyGroup(ctx, request.KeyID)
+	}
+	return request, err
+}
+
+// GetIdentity implements dilmunv1connect.AgentServiceHandler.
+func (a *Agent) GetIdentity(context.Context, *dilmunv1.GetIdentityRequest) (*dilmunv1.GetIdentityResponse, error) {
+	current := a.client.topology.Load()
+	return &dilmunv1.GetIdentityResponse{ClusterId: current.ClusterID, CredentialId: a.client.credentialID, GroupCount: uint32(len(current.Groups))}, nil
+}
+
+// BuildStatement implements dilmunv1connect.AgentServiceHandler.
+func (a *Agent) BuildStatement(ctx context.Context, message *dilmunv1.BuildStatementRequest) (*dilmunv1.BuildStatementResponse, error) {
+	var request *auth.Request
+	var err error
+	switch {
+	case message.GetSign() != nil:
+		request, err = a.decodeRequest(ctx, auth.Sign, message.GetSign())
+	case message.GetScheduleDeletion() != nil:
+		request, err = a.decodeRequest(ctx, auth.ScheduleDeletion, message.GetScheduleDeletion())
+	case message.GetSetOwner() != nil:
+		request, err = a.decodeRequest(ctx, auth.SetOwner, message.GetSetOwner())
+	default:
+		err = apierror.New(apierror.InvalidArgument, "the request is empty, expected one of sign, schedule_deletion and set_owner")
+	}
+	if err != nil {
+		return nil, err
+	}
+	statement := request.BuildStatement(a.client.topology.Load().ClusterID)
+	return &dilmunv1.BuildStatementResponse{Statement: string(statement), Authorization: apiwire.EncodeAuthorization(request)}, nil
+}
+
+// Sign implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) Sign(ctx context.Context, message *dilmunv1.SignRequest) (*dilmunv1.SignResponse, error) {
+	request, err := a.decodeRequest(ctx, auth.Sign, message)
+	if err != nil {
+		return nil, err
+	}
+	signature, err := a.client.obtainSignature(ctx, request)
+	return encodeSignature(signature, err), err
+}
+
+// SignBatch implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) SignBatch(ctx context.Context, message *dilmunv1.SignBatchRequest) (*dilmunv1.SignBatchResponse, error) {
+	results, err := a.client.signRequests(ctx, len(message.GetRequests()), func(index int) (*auth.Request, error) {
+		return a.decodeRequest(ctx, auth.Sign, message.GetRequests()[index])
+	})
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	response := &dilmunv1.SignBatchResponse{}
+	for _, result := range results {
+		response.Results = append(response.Results, apiwire.EncodeSignResult(encodeSignature(result.Signature, result.Err), result.Err))
+	}
+	return response, nil
+}
+
+// encodeSignature returns nil if err is not nil.
+func encodeSignature(signature *Signature, err error) *dilmunv1.SignResponse {
+	if err != nil {
+		return nil
+	}
+	response := &dilmunv1.SignResponse{Signature: signature.Bytes, RecoveryId: uint32(signature.RecoveryID), Epoch: signature.Epoch, PublicKey: signature.PublicKey}
+	for _, signer := range signature.Signers {
+		response.Signers = append(response.Signers, uint32(signer))
+	}
+	return response
+}

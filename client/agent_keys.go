@@ -1,0 +1,146 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+)
+
+// maxAgentCreateCount keeps a response below the 4 MiB that gRPC clients accept by default.
+const maxAgentCreateCount = 16_384
+
+// prepareCreation refuses the fields that the Client sets for each batch, and lets request pass validation with any count.
+func prepareCreation(request *auth.Request) error {
+	switch {
+	case request.Count > maxAgentCreateCount:
+		return apierror.New(apierror.InvalidArgument, "count is %d, expected 1 to %d through the agent", request.Count, maxAgentCreateCount)
+	case request.BatchSize != 0 || request.BatchIndex != 0 || request.HomeGroup != nil || request.KnownGroupCount != 0 || request.AllowRedirect || request.ExpiresAtMS != 0:
+		return apierror.New(apierror.InvalidArgument,
+			"the agent sets batch_size, batch_index, home_group, known_group_count, allow_redirect and expires_at_ms of a creation itself; omit them")
+	}
+	request.BatchSize = auth.MaxCreateCount
+	return nil
+}
+
+// setUnknownOutcome gives an outcome to each error of a change.
+func setUnknownOutcome(err error) error {
+	if apierror.IsRejected(err) {
+		return err
+	}
+	return apierror.SetOutcome(err, apierror.OutcomeUnknown)
+}
+
+// encodeKeys omits a chain code that only one member reported, from which the caller must not derive addresses.
+func encodeKeys(keys ...Key) []*dilmunv1.Key {
+	messages := make([]*dilmunv1.Key, len(keys))
+	for i, key := range keys {
+		messages[i] = &dilmunv1.Key{
+			KeyId: key.ID, Scheme: key.Scheme.String(), PublicKey: key.PublicKey, HasOddY: apiwire.HasOddY(key.Scheme, key.root.PublicKey),
+			Epoch: key.Epoch, State: string(key.State), Owner: key.Owner, OwnerType: string(key.OwnerType),
+		}
+		if key.IsConfirmed {
+			messages[i].ChainCode = key.root.ChainCode
+		}
+		if !key.DeleteAt.IsZero() {
+			messages[i].DeleteAtMs = key.DeleteAt.UnixMilli()
+		}
+	}
+	return messages
+}
+
+// CreateKeys implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequest) (*dilmunv1.CreateKeysResponse, error) {
+	request, err := a.decodeRequest(ctx, auth.CreateKey, message)
+	if err != nil {
+		return nil, setUnknownOutcome(err)
+	}
+	// A creation without the caller's request ID works while any group does.
+	options := CreateOptions{RequestID: message.GetAuthorization().GetRequestId(), Owner: request.Owner, OwnerType: request.OwnerType}
+	if request.HasGroup {
+		options.Group = new(int(request.Group))
+	}
+	keys, err := a.client.CreateKeys(ctx, request.Scheme, int(request.Count), options)
+	if err != nil {
+		return nil, setUnknownOutcome(err)
+	}
+	return &dilmunv1.CreateKeysResponse{Keys: encodeKeys(keys...)}, nil
+}
+
+// GetKey implements dilmunv1connect.KeyServiceHandler. It never returns an unconfirmed record.
+func (a *Agent) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.GetKeyResponse, error) {
+	request, err := a.decodeRequest(ctx, auth.GetKey, message)
+	if err != nil {
+		return nil, err
+	}
+	a.client.signRequest(request)
+	keys, err := a.client.fetchKey(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	response := &dilmunv1.GetKeyResponse{Key: encodeKeys(keys...)[0]}
+	return response, apiwire.AddAddresses(response, message.GetBitcoinPrefix())
+}
+
+// ListKeys implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) ListKeys(ctx context.Context, message *dilmunv1.ListKeysRequest) (*dilmunv1.ListKeysResponse, error) {
+	request, err := a.decodeRequest(ctx, auth.ListKeys, message)
+	if err == nil {
+		err = a.client.checkGroup(ctx, int(request.Group))
+	}
+	if err != nil {
+		return nil, err
+	}
+	request.Count = cmp.Or(request.Count, auth.MaxPageSize)
+	page, err := a.client.listGroupKeys(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return &dilmunv1.ListKeysResponse{Keys: encodeKeys(page.Keys...), HasMore: page.NextPageToken != ""}, nil
+}
+
+func (a *Agent) updateKey(ctx context.Context, operation auth.Operation, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	request, err := a.decodeRequest(ctx, operation, message)
+	if err != nil {
+		return nil, setUnknownOutcome(err)
+	}
+	a.client.signRequest(request)
+	key, err := a.client.sendUpdate(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return &dilmunv1.UpdateKeyResponse{Key: encodeKeys(*key)[0]}, nil
+}
+
+// RefreshKey implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) RefreshKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return a.updateKey(ctx, auth.RefreshKey, message)
+}
+
+// DisableKey implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) DisableKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return a.updateKey(ctx, auth.DisableKey, message)
+}
+
+// EnableKey implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) EnableKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return a.updateKey(ctx, auth.EnableKey, message)
+}
+
+// ScheduleDeletion implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) ScheduleDeletion(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return a.updateKey(ctx, auth.ScheduleDeletion, message)
+}
+
+// CancelDeletion implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) CancelDeletion(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return a.updateKey(ctx, auth.CancelDeletion, message)
+}
+
+// SetOwner implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) SetOwner(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return a.updateKey(ctx, auth.SetOwner, message)
+}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os/user"
+	"strconv"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/agent"
+)
+
+type agentCommand struct {
+	Socket      string        `required:"" env:"DILMUN_AGENT_SOCKET" placeholder:"PATH" help:"The Unix socket to create. Other users must not be able to write to its directory."`
+	SocketGroup string        `placeholder:"NAME|ID" help:"Let this group's members use the socket too, and with it the credential."`
+	Timeout     time.Duration `help:"Bounds a signature or a read, retries included (default: 1.75s)."`
+}
+
+func (c *agentCommand) getGroupID() (int, error) {
+	if c.SocketGroup == "" {
+		return agent.NoGroup, nil
+	}
+	// A container's group often has no name.
+	if id, err := strconv.ParseUint(c.SocketGroup, 10, 31); err == nil {
+		return int(id), nil
+	}
+	group, err := user.LookupGroup(c.SocketGroup)
+	if err != nil {
+		return 0, fmt.Errorf("--socket-group: %w", err)
+	}
+	return strconv.Atoi(group.Gid)
+}
+
+func (c *agentCommand) Run(ctx context.Context, app *application) error {
+	if c.Timeout < 0 {
+		return fmt.Errorf("--timeout is %v, expected a positive duration", c.Timeout)
+	}
+	groupID, err := c.getGroupID()
+	if err != nil {
+		return err
+	}
+	sdk, err := app.openClientWith(ctx, client.Options{Timeout: c.Timeout})
+	if err != nil {
+		return err
+	}
+	defer sdk.Close()
+	listener, err := agent.Listen(c.Socket, groupID)
+	if err != nil {
+		return fmt.Errorf("--socket: %w", err)
+	}
+	defer listener.Close()
+	// A node that is down must not delay the start.
+	go sdk.Connect(ctx)
+	if err := app.printResult(object{"socket": listener.Addr().String()}, "The agent serves %s", listener.Addr()); err != nil {
+		return err
+	}
+	return agent.Serve(ctx, listener, sdk.NewAgent())
+}
