@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -95,6 +96,17 @@ func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 	l.requireNormalService(checkAt)
 	g.CountMark("recovery under load: " + string(scenario.Fault))
 	return g
+}
+
+func drawLoadScenario(random *rand.Rand) LoadScenario {
+	scenario := LoadScenario{
+		CoordinatorCount: []int{1, 20}[random.IntN(2)], Fault: LoadFaults[random.IntN(len(LoadFaults))],
+		Duration: 100*time.Millisecond + time.Duration(random.Int64N(int64(3*time.Second))),
+	}
+	for _, index := range random.Perm(seat.Count)[random.IntN(seat.Count):] {
+		scenario.Seats = scenario.Seats.With(seat.Index(index))
+	}
+	return scenario
 }
 
 func (l *load) injectLoadFault() (undo func()) {

@@ -23,6 +23,8 @@ const (
 	faultFreeECDSASeed = faultFreeSeedPeriod
 	// backlogSeedPeriod selects the seeds with a catch-up of several pages.
 	backlogSeedPeriod = 50
+	// loadSeedPeriod selects the seeds that run a LoadScenario instead, which costs about 10 other seeds.
+	loadSeedPeriod = 100
 	// swapSeedPeriod selects the seeds that swap the quorum in addition to their other faults.
 	swapSeedPeriod = 5
 	// deletionSeedPeriod selects the seeds in which a deletion becomes final.
@@ -50,6 +52,9 @@ type run struct {
 // requires convergence. The seed also selects the settings and the kinds of fault.
 func RunSeed(t *testing.T, seed uint64) *Group {
 	random := rand.New(rand.NewPCG(seed, 2))
+	if seed%loadSeedPeriod == loadSeedPeriod/2+1 {
+		return RunLoadScenario(t, seed, drawLoadScenario(random))
+	}
 	settings := topology.Settings{
 		RefreshIntervalMS: 12_000 + random.Int64N(18_000), MaxAbsenceMS: 60_000, SpareShards: 1, ShardSize: 4,
 	}
