@@ -133,7 +133,7 @@ func TestTaprootParities(t *testing.T) {
 // computeNoncePoint returns R1 + b * R2 for the start of a BIP-340 session.
 func computeNoncePoint(t *testing.T, start *wire.Message, publicKey []byte) []byte {
 	aggregate, tag := start.Payload[16:], sha256.Sum256([]byte("BIP0445/noncecoef"))
-	input := slices.Concat(tag[:], tag[:])
+	input := slices.Concat(tag[:], tag[:], []byte{0, 0, 0, 4})
 	for signer := range start.Signers.All() {
 		input = append(input, 0, 0, 0, byte(signer))
 	}
