@@ -7,6 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 )
@@ -51,6 +52,10 @@ func (b backend) ListRosterLinks(ctx context.Context, afterVersion uint64) ([]ro
 	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func([]roster.Link, error)) {
 		finish(plane.ListRosterLinks(afterVersion))
 	})
+}
+
+func (b backend) ProveRoster(ctx context.Context, memberKey roster.Key) (*rosterproof.Part, error) {
+	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(*rosterproof.Part, error)) { finish(plane.ProveRoster(memberKey)) })
 }
 
 func (b backend) Attest(ctx context.Context, digest [32]byte) (uint64, []byte, error) {

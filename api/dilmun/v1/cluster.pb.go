@@ -868,6 +868,96 @@ func (x *ListRosterLinksResponse) GetLinks() [][]byte {
 	return nil
 }
 
+type ProveRosterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's member key in the roster that the caller trusts.
+	MemberKey     []byte `protobuf:"bytes,1,opt,name=member_key,json=memberKey,proto3" json:"member_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveRosterRequest) Reset() {
+	*x = ProveRosterRequest{}
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveRosterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveRosterRequest) ProtoMessage() {}
+
+func (x *ProveRosterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveRosterRequest.ProtoReflect.Descriptor instead.
+func (*ProveRosterRequest) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ProveRosterRequest) GetMemberKey() []byte {
+	if x != nil {
+		return x.MemberKey
+	}
+	return nil
+}
+
+type ProveRosterResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Deterministic CBOR.
+	Part          []byte `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveRosterResponse) Reset() {
+	*x = ProveRosterResponse{}
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveRosterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveRosterResponse) ProtoMessage() {}
+
+func (x *ProveRosterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveRosterResponse.ProtoReflect.Descriptor instead.
+func (*ProveRosterResponse) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ProveRosterResponse) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional.
@@ -878,7 +968,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +980,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +993,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProbeRequest) GetKeyId() string {
@@ -925,7 +1015,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[13]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1027,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[13]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1040,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProbeResponse) GetIsServing() bool {
@@ -1043,18 +1133,24 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\x16ListRosterLinksRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"/\n" +
 	"\x17ListRosterLinksResponse\x12\x14\n" +
-	"\x05links\x18\x01 \x03(\fR\x05links\"%\n" +
+	"\x05links\x18\x01 \x03(\fR\x05links\"3\n" +
+	"\x12ProveRosterRequest\x12\x1d\n" +
+	"\n" +
+	"member_key\x18\x01 \x01(\fR\tmemberKey\")\n" +
+	"\x13ProveRosterResponse\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\"%\n" +
 	"\fProbeRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\"G\n" +
 	"\rProbeResponse\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12\x17\n" +
-	"\ahas_key\x18\x02 \x01(\bR\x06hasKey2\x8d\x03\n" +
+	"\ahas_key\x18\x02 \x01(\bR\x06hasKey2\xdb\x03\n" +
 	"\x0eClusterService\x12F\n" +
 	"\tGetStatus\x12\x1b.dilmun.v1.GetStatusRequest\x1a\x1c.dilmun.v1.GetStatusResponse\x12L\n" +
 	"\vGetTopology\x12\x1d.dilmun.v1.GetTopologyRequest\x1a\x1e.dilmun.v1.GetTopologyResponse\x12O\n" +
 	"\fPushTopology\x12\x1e.dilmun.v1.PushTopologyRequest\x1a\x1f.dilmun.v1.PushTopologyResponse\x12X\n" +
-	"\x0fListRosterLinks\x12!.dilmun.v1.ListRosterLinksRequest\x1a\".dilmun.v1.ListRosterLinksResponse\x12:\n" +
+	"\x0fListRosterLinks\x12!.dilmun.v1.ListRosterLinksRequest\x1a\".dilmun.v1.ListRosterLinksResponse\x12L\n" +
+	"\vProveRoster\x12\x1d.dilmun.v1.ProveRosterRequest\x1a\x1e.dilmun.v1.ProveRosterResponse\x12:\n" +
 	"\x05Probe\x12\x17.dilmun.v1.ProbeRequest\x1a\x18.dilmun.v1.ProbeResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
 
 var (
@@ -1069,7 +1165,7 @@ func file_dilmun_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_cluster_proto_rawDescData
 }
 
-var file_dilmun_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_dilmun_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_dilmun_v1_cluster_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),        // 0: dilmun.v1.GetStatusRequest
 	(*SeatStatus)(nil),              // 1: dilmun.v1.SeatStatus
@@ -1083,12 +1179,14 @@ var file_dilmun_v1_cluster_proto_goTypes = []any{
 	(*PushTopologyResponse)(nil),    // 9: dilmun.v1.PushTopologyResponse
 	(*ListRosterLinksRequest)(nil),  // 10: dilmun.v1.ListRosterLinksRequest
 	(*ListRosterLinksResponse)(nil), // 11: dilmun.v1.ListRosterLinksResponse
-	(*ProbeRequest)(nil),            // 12: dilmun.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 13: dilmun.v1.ProbeResponse
-	(*Authorization)(nil),           // 14: dilmun.v1.Authorization
+	(*ProveRosterRequest)(nil),      // 12: dilmun.v1.ProveRosterRequest
+	(*ProveRosterResponse)(nil),     // 13: dilmun.v1.ProveRosterResponse
+	(*ProbeRequest)(nil),            // 14: dilmun.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 15: dilmun.v1.ProbeResponse
+	(*Authorization)(nil),           // 16: dilmun.v1.Authorization
 }
 var file_dilmun_v1_cluster_proto_depIdxs = []int32{
-	14, // 0: dilmun.v1.GetStatusRequest.authorization:type_name -> dilmun.v1.Authorization
+	16, // 0: dilmun.v1.GetStatusRequest.authorization:type_name -> dilmun.v1.Authorization
 	3,  // 1: dilmun.v1.Counters.sign_results:type_name -> dilmun.v1.SignResults
 	1,  // 2: dilmun.v1.GetStatusResponse.seats:type_name -> dilmun.v1.SeatStatus
 	2,  // 3: dilmun.v1.GetStatusResponse.alerts:type_name -> dilmun.v1.Alert
@@ -1098,14 +1196,16 @@ var file_dilmun_v1_cluster_proto_depIdxs = []int32{
 	6,  // 7: dilmun.v1.ClusterService.GetTopology:input_type -> dilmun.v1.GetTopologyRequest
 	8,  // 8: dilmun.v1.ClusterService.PushTopology:input_type -> dilmun.v1.PushTopologyRequest
 	10, // 9: dilmun.v1.ClusterService.ListRosterLinks:input_type -> dilmun.v1.ListRosterLinksRequest
-	12, // 10: dilmun.v1.ClusterService.Probe:input_type -> dilmun.v1.ProbeRequest
-	5,  // 11: dilmun.v1.ClusterService.GetStatus:output_type -> dilmun.v1.GetStatusResponse
-	7,  // 12: dilmun.v1.ClusterService.GetTopology:output_type -> dilmun.v1.GetTopologyResponse
-	9,  // 13: dilmun.v1.ClusterService.PushTopology:output_type -> dilmun.v1.PushTopologyResponse
-	11, // 14: dilmun.v1.ClusterService.ListRosterLinks:output_type -> dilmun.v1.ListRosterLinksResponse
-	13, // 15: dilmun.v1.ClusterService.Probe:output_type -> dilmun.v1.ProbeResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
+	12, // 10: dilmun.v1.ClusterService.ProveRoster:input_type -> dilmun.v1.ProveRosterRequest
+	14, // 11: dilmun.v1.ClusterService.Probe:input_type -> dilmun.v1.ProbeRequest
+	5,  // 12: dilmun.v1.ClusterService.GetStatus:output_type -> dilmun.v1.GetStatusResponse
+	7,  // 13: dilmun.v1.ClusterService.GetTopology:output_type -> dilmun.v1.GetTopologyResponse
+	9,  // 14: dilmun.v1.ClusterService.PushTopology:output_type -> dilmun.v1.PushTopologyResponse
+	11, // 15: dilmun.v1.ClusterService.ListRosterLinks:output_type -> dilmun.v1.ListRosterLinksResponse
+	13, // 16: dilmun.v1.ClusterService.ProveRoster:output_type -> dilmun.v1.ProveRosterResponse
+	15, // 17: dilmun.v1.ClusterService.Probe:output_type -> dilmun.v1.ProbeResponse
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1123,7 +1223,7 @@ func file_dilmun_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_cluster_proto_rawDesc), len(file_dilmun_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -13,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/placement"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	directserver "github.com/dilmun-keyvault/dilmun/internal/network/direct/server"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
@@ -33,6 +34,8 @@ type Backend interface {
 	Sign(ctx context.Context, request *auth.Request) (*signing.Result, error)
 	// ListRosterLinks returns consecutive links after the given roster version.
 	ListRosterLinks(ctx context.Context, afterVersion uint64) ([]roster.Link, error)
+	// ProveRoster returns this member's part of a proof, for a verifier that trusts memberKey for its seat.
+	ProveRoster(ctx context.Context, memberKey roster.Key) (*rosterproof.Part, error)
 	// Attest signs digest with the member key of the returned roster version.
 	Attest(ctx context.Context, digest [32]byte) (rosterVersion uint64, signature []byte, err error)
 }

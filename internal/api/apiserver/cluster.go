@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
@@ -123,6 +124,18 @@ func (s clusterService) ListRosterLinks(ctx context.Context, message *dilmunv1.L
 		response.Links = append(response.Links, codec.Marshal(&links[i]))
 	}
 	return response, nil
+}
+
+func (s clusterService) ProveRoster(ctx context.Context, message *dilmunv1.ProveRosterRequest) (*dilmunv1.ProveRosterResponse, error) {
+	memberKey := message.GetMemberKey()
+	if len(memberKey) != len(roster.Key{}) {
+		return nil, apiwire.EncodeError(apierror.New(apierror.InvalidArgument, "member_key has %d bytes, expected %d", len(memberKey), len(roster.Key{})))
+	}
+	part, err := s.config.Backend.ProveRoster(ctx, roster.Key(memberKey))
+	if err != nil {
+		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
+	}
+	return &dilmunv1.ProveRosterResponse{Part: codec.Marshal(part)}, nil
 }
 
 func (s clusterService) Probe(_ context.Context, message *dilmunv1.ProbeRequest) (*dilmunv1.ProbeResponse, error) {

@@ -27,6 +27,8 @@ const (
 	TablePublicKeys Table = 'K'
 	// TableOfferRevisions holds, by shard, the revision for which its offered update key was generated.
 	TableOfferRevisions Table = 'O'
+	// TableEndorsements holds, for each member key that this member has had, its signature of the group key.
+	TableEndorsements Table = 'E'
 	// TableLocal holds single values, such as the state snapshot.
 	TableLocal Table = 'L'
 )

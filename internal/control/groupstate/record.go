@@ -11,7 +11,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // Subject names the shard epoch that an exchange starts from. Epoch 0 is key generation.
@@ -135,7 +134,7 @@ func (s *State) CheckSubject(subject Subject) error {
 		return nil
 	}
 	expected := Subject{Shard: uint32(len(s.Shards)), Curve: subject.Curve, SlotCount: subject.SlotCount}
-	if subject != expected || subject.Shard >= MaxShardCount || subject.SlotCount < 1 || subject.SlotCount > topology.MaxShardSize {
+	if subject != expected || subject.Shard >= MaxShardCount || subject.SlotCount < 1 || subject.SlotCount > s.getMaxShardSize(subject.Curve) {
 		return fmt.Errorf("shard %d with %d slots cannot be the next new shard", subject.Shard, subject.SlotCount)
 	}
 	return subject.Curve.Validate()
@@ -260,6 +259,9 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 	return func() {
 		if subject.IsKeygen() {
 			s.Shards = append(s.Shards, shard)
+			if s.topology != nil && shard.SlotCount > s.topology.Settings.ShardSize {
+				s.reserveGroupKey(shard)
+			}
 		}
 		var clocks []int64
 		for _, seal := range record.Seals {

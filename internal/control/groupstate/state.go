@@ -99,11 +99,16 @@ type Shard struct {
 	HealedIndexes [seat.Count]uint64 `cbor:"22,keyasint,omitzero"`
 	// IsClosed is true if lost entries may have assigned the slots beyond Slots.
 	IsClosed bool `cbor:"23,keyasint,omitempty"`
+	// HasGroupKey is true for the one shard whose last slot is the group key.
+	HasGroupKey bool `cbor:"25,keyasint,omitempty"`
 }
 
 func (shard *Shard) countFreeSlots() int {
 	if shard.IsClosed {
 		return 0
+	}
+	if shard.HasGroupKey {
+		return shard.SlotCount - len(shard.Slots) - 1
 	}
 	return shard.SlotCount - len(shard.Slots)
 }

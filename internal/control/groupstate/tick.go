@@ -77,6 +77,10 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 		}
 		s.postponeLateDeletions()
 		s.TickIndex, s.effects.HasTick = s.Index, true
+		// A group of the first release has no slot that was generated for the purpose.
+		for _, shard := range s.Shards {
+			s.reserveGroupKey(shard)
+		}
 		s.completeDeletions()
 		s.scheduleErasures()
 		s.forgetExpiredRequests()

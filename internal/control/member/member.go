@@ -216,6 +216,7 @@ func (m *Member) Tick() {
 	}
 	m.log.Tick(isHeartbeatDue)
 	m.saveGroupClock()
+	m.endorseGroupKey()
 	m.rotateMemberKey()
 	m.superviseLeader()
 	m.rejoinServer.DropExpiredSnapshots(m.getUptime())

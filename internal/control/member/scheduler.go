@@ -102,7 +102,7 @@ func (m *Member) chooseKeygen() (groupstate.Subject, bool) {
 	}
 	c := slices.MinFunc(curve.IDs, func(a, b curve.ID) int { return getSpareCount(a) - getSpareCount(b) })
 	isNeeded := getSpareCount(c) <= (settings.SpareShards-1)*settings.ShardSize
-	return groupstate.Subject{Shard: next, Curve: c, SlotCount: settings.ShardSize},
+	return groupstate.Subject{Shard: next, Curve: c, SlotCount: m.state.GetNewShardSize(c, settings.ShardSize)},
 		isNeeded && next < groupstate.MaxShardCount && m.getUptime() >= l.backoffs[next].retryAt && m.getLiveSeats() == seat.Full
 }
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
+
+	"golang.org/x/sync/singleflight"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -17,6 +20,7 @@ import (
 type RosterFollower struct {
 	router     *Router
 	topologies *TopologyFollower
+	proofs     singleflight.Group
 
 	mutex   sync.Mutex
 	rosters map[uint16]roster.Roster
@@ -53,6 +57,12 @@ func (f *RosterFollower) FollowRoster(ctx context.Context, node *Node, minVersio
 	group, _ := topology.LocateNode(node.Number)
 	known := f.GetRoster(group)
 	for known.Version < minVersion {
+		// A caller that asks for all links, such as for a checkpoint, gets no proof instead.
+		if minVersion != math.MaxUint64 {
+			if known = f.skipLinks(ctx, group, minVersion); known.Version >= minVersion {
+				break
+			}
+		}
 		response, err := node.Cluster.ListRosterLinks(ctx, &dilmunv1.ListRosterLinksRequest{AfterVersion: known.Version})
 		if err != nil {
 			// A node drops the links before its checkpoint, which is in its topology.

@@ -2,8 +2,14 @@ import { decode } from "cborg";
 import { areBytesEqual, computeDigest, verifyEd25519 } from "./crypto.js";
 import { getErrorMessage } from "./errors.js";
 import type { NodeConnection } from "./node.js";
+import { RosterProofVerifier } from "./rosterproof.js";
 import type { Router } from "./router.js";
 import { type Roster, THRESHOLD } from "./topology.js";
+
+/** The number of links that cost about as much as a proof. */
+const MAX_FOLLOWED_LINK_COUNT = 8;
+/** Leaves a call time to follow the links instead. */
+const PROOF_TIMEOUT_MS = 500;
 
 /** One change of roster, certified by the previous roster. A missing signature is empty. */
 export type RosterLink = [
@@ -36,6 +42,7 @@ export function verifyRosterLink(clusterId: string, group: number, previous: Ros
 /** Follows each group's member keys from its checkpoint in the topology. */
 export class RosterFollower {
   readonly #newestByGroup = new Map<number, Roster>();
+  readonly #proofsByGroup = new Map<number, Promise<void>>();
 
   constructor(private readonly router: Router) {}
 
@@ -46,9 +53,49 @@ export class RosterFollower {
     return newest && newest.version > checkpoint.version ? newest : checkpoint;
   }
 
+  /** Advances the roster if 4 members prove a newer one. Concurrent calls share one proof. */
+  #skipLinks(group: number): Promise<void> {
+    const proof =
+      this.#proofsByGroup.get(group) ??
+      this.#fetchProvenRoster(group).then((proven) => {
+        this.#proofsByGroup.delete(group);
+        if (proven && proven.version > this.getRoster(group).version) this.#newestByGroup.set(group, proven);
+      });
+    this.#proofsByGroup.set(group, proof);
+    return proof;
+  }
+
+  #fetchProvenRoster(group: number): Promise<Roster | undefined> {
+    const trusted = this.getRoster(group);
+    const verifier = new RosterProofVerifier([this.router.topology.clusterId, group], trusted);
+    const members = this.router.listMembers(group);
+    return new Promise((resolve) => {
+      let isProven = false;
+      let failureCount = 0;
+      const requests = members.map(async ({ seat, cluster }) => {
+        try {
+          const { part } = await cluster.proveRoster(
+            { memberKey: trusted.keys[seat] },
+            { timeoutMs: PROOF_TIMEOUT_MS },
+          );
+          const proven = isProven ? undefined : verifier.addPart(seat, part);
+          isProven ||= proven !== undefined;
+          if (proven) resolve(proven);
+        } catch {
+          if (members.length - ++failureCount < THRESHOLD) resolve(undefined);
+        }
+      });
+      void Promise.all(requests).then(() => resolve(undefined));
+    });
+  }
+
   /** Verifies the node's links until the client knows minVersion, or the node has no more. */
   async followRoster(group: number, node: NodeConnection, minVersion: bigint, signal: AbortSignal): Promise<Roster> {
     for (let known = this.getRoster(group); known.version < minVersion; known = this.getRoster(group)) {
+      if (known.version + MAX_FOLLOWED_LINK_COUNT < minVersion) {
+        await this.#skipLinks(group);
+        if ((known = this.getRoster(group)).version >= minVersion) break;
+      }
       let links: Uint8Array[];
       try {
         ({ links } = await node.cluster.listRosterLinks({ afterVersion: BigInt(known.version) }, { signal }));

@@ -3,10 +3,12 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { decode, encode } from "cborg";
 import { selectAgreeingReports } from "../src/confirmation.js";
-import type { ListRosterLinksResponse } from "../src/generated/dilmun/v1/cluster_pb.js";
+import { computeDigest } from "../src/crypto.js";
+import type { ListRosterLinksResponse, ProveRosterResponse } from "../src/generated/dilmun/v1/cluster_pb.js";
 import {
   type CreateKeysResponse,
   ErrorDetailSchema,
@@ -15,6 +17,7 @@ import {
 } from "../src/generated/dilmun/v1/keys_pb.js";
 import { loadProfile } from "../src/index.js";
 import { type RosterLink, verifyRosterLink } from "../src/roster.js";
+import { type RosterProofPart, RosterProofVerifier } from "../src/rosterproof.js";
 import { parseTopology } from "../src/topology.js";
 import { SCHEMES, assertRefusal, startCluster, waitUntil } from "./cluster.js";
 
@@ -38,6 +41,21 @@ function openAlteringClient<Response>(
     if (request.method.name === method && addresses.indexOf(new URL(request.url).host) < corruptCount) {
       alterResponse(response.message as Response);
     }
+    return response;
+  };
+  return cluster.openClient({ interceptors: [interceptor] });
+}
+
+/** Returns a client that can learn a roster through method only, and passes its responses to recordResponse. */
+function openSingleMethodClient<Response>(
+  method: "ListRosterLinks" | "ProveRoster",
+  recordResponse: (response: Response, seat: number) => unknown,
+) {
+  const interceptor: Interceptor = (next) => async (request) => {
+    const { name } = request.method;
+    if (name !== method && name.includes("Roster")) throw new ConnectError(name, Code.Unimplemented);
+    const response = await next(request);
+    if (name === method) recordResponse(response.message as Response, addresses.indexOf(new URL(request.url).host));
     return response;
   };
   return cluster.openClient({ interceptors: [interceptor] });
@@ -128,7 +146,7 @@ test("only 4 attestations make the refusal of a change final", async () => {
 test("the client follows rotated member keys, and accepts only certified links", async () => {
   let links: Uint8Array[] = [];
   await waitUntil(async () => {
-    const recorder = await openAlteringClient<ListRosterLinksResponse>(7, "ListRosterLinks", (response) => {
+    const recorder = await openSingleMethodClient<ListRosterLinksResponse>("ListRosterLinks", (response) => {
       if (response.links.length > links.length) links = response.links;
     });
     assert.ok((await recorder.createKey("ed25519")).isConfirmed);
@@ -150,6 +168,41 @@ test("the client follows rotated member keys, and accepts only certified links",
       .slice(3)
       .forEach(flipBit);
   assert.throws(() => verifyAlteredLink(keepThreeSignatures), /3 valid signatures/);
+});
+
+test("4 valid parts of a roster proof replace the links", async () => {
+  const parts = new Map<number, Uint8Array>();
+  const countParts = (alterPart: (part: RosterProofPart) => unknown, group = 0) => {
+    const verifier = new RosterProofVerifier([topology.clusterId, group], checkpoint);
+    const index = [...parts].findIndex(([seat, encodedPart]) => {
+      const part = decode(encodedPart.slice()) as RosterProofPart;
+      alterPart(part);
+      return verifier.addPart(seat, encode(part));
+    });
+    return index + 1;
+  };
+  // The client asks for a proof only if it lacks more than 8 links.
+  await waitUntil(async () => {
+    await cluster.runCommand("key", "refresh", keys[0]!.id);
+    parts.clear();
+    const recorder = await openSingleMethodClient<ProveRosterResponse>("ProveRoster", ({ part }, seat) =>
+      parts.set(seat, part),
+    );
+    assert.ok((await recorder.getKey(keys[0]!.id)).isConfirmed);
+    assert.equal(
+      countParts(() => {}),
+      4,
+    );
+  });
+  assert.throws(() => countParts(() => {}, 1), /invalid signature/);
+  assert.throws(() => countParts(([roster]) => flipBit(roster[1][0]!)), /invalid signature/);
+  assert.throws(() => countParts((part) => flipBit(part[2])), /invalid signature/);
+  const signWithOtherShare = (part: RosterProofPart) => {
+    const { secretKey, publicKey } = ed25519.keygen();
+    part[3] = publicKey;
+    part[4] = ed25519.sign(computeDigest("roster-proof", [topology.clusterId, 0], part[0]), secretKey);
+  };
+  assert.equal(countParts(signWithOtherShare), 0);
 });
 
 test("attestations under member keys of different rosters do not add up", () => {

@@ -45,6 +45,9 @@ const (
 	// ClusterServiceListRosterLinksProcedure is the fully-qualified name of the ClusterService's
 	// ListRosterLinks RPC.
 	ClusterServiceListRosterLinksProcedure = "/dilmun.v1.ClusterService/ListRosterLinks"
+	// ClusterServiceProveRosterProcedure is the fully-qualified name of the ClusterService's
+	// ProveRoster RPC.
+	ClusterServiceProveRosterProcedure = "/dilmun.v1.ClusterService/ProveRoster"
 	// ClusterServiceProbeProcedure is the fully-qualified name of the ClusterService's Probe RPC.
 	ClusterServiceProbeProcedure = "/dilmun.v1.ClusterService/Probe"
 )
@@ -60,6 +63,9 @@ type ClusterServiceClient interface {
 	PushTopology(context.Context, *v1.PushTopologyRequest) (*v1.PushTopologyResponse, error)
 	// ListRosterLinks returns certified changes of the group's member keys.
 	ListRosterLinks(context.Context, *v1.ListRosterLinksRequest) (*v1.ListRosterLinksResponse, error)
+	// ProveRoster returns the node's part of a proof of the current member keys.
+	// The parts of 4 members replace any number of roster links.
+	ProveRoster(context.Context, *v1.ProveRosterRequest) (*v1.ProveRosterResponse, error)
 	// Probe is a health check that waits for neither the log nor the disk.
 	Probe(context.Context, *v1.ProbeRequest) (*v1.ProbeResponse, error)
 }
@@ -99,6 +105,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("ListRosterLinks")),
 			connect.WithClientOptions(opts...),
 		),
+		proveRoster: connect.NewClient[v1.ProveRosterRequest, v1.ProveRosterResponse](
+			httpClient,
+			baseURL+ClusterServiceProveRosterProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ProveRoster")),
+			connect.WithClientOptions(opts...),
+		),
 		probe: connect.NewClient[v1.ProbeRequest, v1.ProbeResponse](
 			httpClient,
 			baseURL+ClusterServiceProbeProcedure,
@@ -114,6 +126,7 @@ type clusterServiceClient struct {
 	getTopology     *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
 	pushTopology    *connect.Client[v1.PushTopologyRequest, v1.PushTopologyResponse]
 	listRosterLinks *connect.Client[v1.ListRosterLinksRequest, v1.ListRosterLinksResponse]
+	proveRoster     *connect.Client[v1.ProveRosterRequest, v1.ProveRosterResponse]
 	probe           *connect.Client[v1.ProbeRequest, v1.ProbeResponse]
 }
 
@@ -153,6 +166,15 @@ func (c *clusterServiceClient) ListRosterLinks(ctx context.Context, req *v1.List
 	return nil, err
 }
 
+// ProveRoster calls dilmun.v1.ClusterService.ProveRoster.
+func (c *clusterServiceClient) ProveRoster(ctx context.Context, req *v1.ProveRosterRequest) (*v1.ProveRosterResponse, error) {
+	response, err := c.proveRoster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Probe calls dilmun.v1.ClusterService.Probe.
 func (c *clusterServiceClient) Probe(ctx context.Context, req *v1.ProbeRequest) (*v1.ProbeResponse, error) {
 	response, err := c.probe.CallUnary(ctx, connect.NewRequest(req))
@@ -173,6 +195,9 @@ type ClusterServiceHandler interface {
 	PushTopology(context.Context, *v1.PushTopologyRequest) (*v1.PushTopologyResponse, error)
 	// ListRosterLinks returns certified changes of the group's member keys.
 	ListRosterLinks(context.Context, *v1.ListRosterLinksRequest) (*v1.ListRosterLinksResponse, error)
+	// ProveRoster returns the node's part of a proof of the current member keys.
+	// The parts of 4 members replace any number of roster links.
+	ProveRoster(context.Context, *v1.ProveRosterRequest) (*v1.ProveRosterResponse, error)
 	// Probe is a health check that waits for neither the log nor the disk.
 	Probe(context.Context, *v1.ProbeRequest) (*v1.ProbeResponse, error)
 }
@@ -208,6 +233,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("ListRosterLinks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceProveRosterHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceProveRosterProcedure,
+		svc.ProveRoster,
+		connect.WithSchema(clusterServiceMethods.ByName("ProveRoster")),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceProbeHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceProbeProcedure,
 		svc.Probe,
@@ -224,6 +255,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServicePushTopologyHandler.ServeHTTP(w, r)
 		case ClusterServiceListRosterLinksProcedure:
 			clusterServiceListRosterLinksHandler.ServeHTTP(w, r)
+		case ClusterServiceProveRosterProcedure:
+			clusterServiceProveRosterHandler.ServeHTTP(w, r)
 		case ClusterServiceProbeProcedure:
 			clusterServiceProbeHandler.ServeHTTP(w, r)
 		default:
@@ -249,6 +282,10 @@ func (UnimplementedClusterServiceHandler) PushTopology(context.Context, *v1.Push
 
 func (UnimplementedClusterServiceHandler) ListRosterLinks(context.Context, *v1.ListRosterLinksRequest) (*v1.ListRosterLinksResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.ClusterService.ListRosterLinks is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ProveRoster(context.Context, *v1.ProveRosterRequest) (*v1.ProveRosterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.ClusterService.ProveRoster is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) Probe(context.Context, *v1.ProbeRequest) (*v1.ProbeResponse, error) {

@@ -3,6 +3,7 @@ package apitest
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
@@ -141,6 +143,11 @@ func (n *Node) ListRosterLinks(_ context.Context, afterVersion uint64) ([]roster
 	defer n.group.mutex.Unlock()
 	links := n.group.links[min(afterVersion, uint64(len(n.group.links))):]
 	return slices.Clone(links[:min(len(links), 2)]), nil
+}
+
+// ProveRoster implements apiserver.Backend. It fails, so that clients follow the links.
+func (n *Node) ProveRoster(context.Context, roster.Key) (*rosterproof.Part, error) {
+	return nil, errors.ErrUnsupported
 }
 
 // Attest implements apiserver.Backend.

@@ -198,7 +198,7 @@ func TestTheftOfFourMembersInOneEpochRebuildsEveryKey(t *testing.T) {
 		h.copyMember(node)
 	}
 	h.waitForNextEpoch()
-	require.Equal(t, 2*h.Topology.Settings.ShardSize, h.countRebuiltKeys())
+	require.Equal(t, 2*h.Topology.Settings.ShardSize+1, h.countRebuiltKeys(), "one shard per curve, and the group key")
 }
 
 // This is the threat model's "an absent member does not heal", and the control for the thief's use of records.

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/cluster.proto.
  */
 export const file_dilmun_v1_cluster: GenFile = /*@__PURE__*/
-  fileDesc("ChdkaWxtdW4vdjEvY2x1c3Rlci5wcm90bxIJZGlsbXVuLnYxIkMKEEdldFN0YXR1c1JlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uIkgKClNlYXRTdGF0dXMSDQoFc3RhdGUYASABKAkSFwoPcGVuZGluZ191cGRhdGVzGAIgASgNEhIKCmFic2VuY2VfbXMYAyABKAMiJgoFQWxlcnQSDAoEbmFtZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJIkQKC1NpZ25SZXN1bHRzEg4KBnNpZ25lZBgBIAEoBBISCgpvdmVybG9hZGVkGAIgASgEEhEKCW5vX3F1b3J1bRgDIAEoBCLYAQoIQ291bnRlcnMSFgoOYXBwbGllZF9lcG9jaHMYASABKAQSFgoOcmVmcmVzaGVkX2tleXMYAiABKAQSFgoOZ2VuZXJhdGVkX2tleXMYAyABKAQSFwoPcmVwYWlyZWRfc2hhcmRzGAQgASgEEhIKCnNpZ25hdHVyZXMYBSABKAQSFAoMc2lnbl90aW1lX3VzGAYgASgEEhMKC2NwdV90aW1lX3VzGAcgASgEEiwKDHNpZ25fcmVzdWx0cxgIIAEoCzIWLmRpbG11bi52MS5TaWduUmVzdWx0cyKRBAoRR2V0U3RhdHVzUmVzcG9uc2USDAoEbm9kZRgBIAEoDRIkCgVzZWF0cxgCIAMoCzIVLmRpbG11bi52MS5TZWF0U3RhdHVzEhMKC3dhaXRpbmdfZm9yGAMgASgJEg4KBnJlbWVkeRgEIAEoCRIgCgZhbGVydHMYBSADKAsyEC5kaWxtdW4udjEuQWxlcnQSDgoGbGVhZGVyGAYgASgFEgwKBHRlcm0YByABKAQSFwoPY2VydGlmaWVkX2luZGV4GAggASgEEhgKEHRvcG9sb2d5X3ZlcnNpb24YCSABKAQSFgoOcm9zdGVyX3ZlcnNpb24YCiABKAQSEwoLc2hhcmRfY291bnQYCyABKA0SEQoJa2V5X2NvdW50GAwgASgNEhoKEnNwYXJlX2VkMjU1MTlfa2V5cxgNIAEoDRIcChRzcGFyZV9zZWNwMjU2azFfa2V5cxgOIAEoDRIbChNvbGRlc3Rfc2hhcmVfYWdlX21zGA8gASgDEhYKDnJldGFpbmVkX2J5dGVzGBAgASgDEiUKCGNvdW50ZXJzGBEgASgLMhMuZGlsbXVuLnYxLkNvdW50ZXJzEjMKE3JlY2VudF9zaWduX3Jlc3VsdHMYEiABKAsyFi5kaWxtdW4udjEuU2lnblJlc3VsdHMSDwoHcmVsZWFzZRgTIAEoCRIUCgx3aXJlX3ZlcnNpb24YFCABKAkiKwoSR2V0VG9wb2xvZ3lSZXF1ZXN0EhUKDWtub3duX3ZlcnNpb24YASABKAQiOAoTR2V0VG9wb2xvZ3lSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEEhAKCGRvY3VtZW50GAIgASgMIjkKE1B1c2hUb3BvbG9neVJlcXVlc3QSEAoIZG9jdW1lbnQYASABKAwSEAoIaXNfcXVlcnkYAiABKAgicQoUUHVzaFRvcG9sb2d5UmVzcG9uc2USDwoHdmVyc2lvbhgBIAEoBBIOCgZkaWdlc3QYAiABKAkSEQoJaXNfcHJvdmVuGAMgASgIEhEKCWlzX2xvZ2dlZBgEIAEoCBISCgppc19jdXJyZW50GAUgASgIIi8KFkxpc3RSb3N0ZXJMaW5rc1JlcXVlc3QSFQoNYWZ0ZXJfdmVyc2lvbhgBIAEoBCIoChdMaXN0Um9zdGVyTGlua3NSZXNwb25zZRINCgVsaW5rcxgBIAMoDCIeCgxQcm9iZVJlcXVlc3QSDgoGa2V5X2lkGAEgASgJIjQKDVByb2JlUmVzcG9uc2USEgoKaXNfc2VydmluZxgBIAEoCBIPCgdoYXNfa2V5GAIgASgIMo0DCg5DbHVzdGVyU2VydmljZRJGCglHZXRTdGF0dXMSGy5kaWxtdW4udjEuR2V0U3RhdHVzUmVxdWVzdBocLmRpbG11bi52MS5HZXRTdGF0dXNSZXNwb25zZRJMCgtHZXRUb3BvbG9neRIdLmRpbG11bi52MS5HZXRUb3BvbG9neVJlcXVlc3QaHi5kaWxtdW4udjEuR2V0VG9wb2xvZ3lSZXNwb25zZRJPCgxQdXNoVG9wb2xvZ3kSHi5kaWxtdW4udjEuUHVzaFRvcG9sb2d5UmVxdWVzdBofLmRpbG11bi52MS5QdXNoVG9wb2xvZ3lSZXNwb25zZRJYCg9MaXN0Um9zdGVyTGlua3MSIS5kaWxtdW4udjEuTGlzdFJvc3RlckxpbmtzUmVxdWVzdBoiLmRpbG11bi52MS5MaXN0Um9zdGVyTGlua3NSZXNwb25zZRI6CgVQcm9iZRIXLmRpbG11bi52MS5Qcm9iZVJlcXVlc3QaGC5kaWxtdW4udjEuUHJvYmVSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z", [file_dilmun_v1_keys]);
+  fileDesc("ChdkaWxtdW4vdjEvY2x1c3Rlci5wcm90bxIJZGlsbXVuLnYxIkMKEEdldFN0YXR1c1JlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uIkgKClNlYXRTdGF0dXMSDQoFc3RhdGUYASABKAkSFwoPcGVuZGluZ191cGRhdGVzGAIgASgNEhIKCmFic2VuY2VfbXMYAyABKAMiJgoFQWxlcnQSDAoEbmFtZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJIkQKC1NpZ25SZXN1bHRzEg4KBnNpZ25lZBgBIAEoBBISCgpvdmVybG9hZGVkGAIgASgEEhEKCW5vX3F1b3J1bRgDIAEoBCLYAQoIQ291bnRlcnMSFgoOYXBwbGllZF9lcG9jaHMYASABKAQSFgoOcmVmcmVzaGVkX2tleXMYAiABKAQSFgoOZ2VuZXJhdGVkX2tleXMYAyABKAQSFwoPcmVwYWlyZWRfc2hhcmRzGAQgASgEEhIKCnNpZ25hdHVyZXMYBSABKAQSFAoMc2lnbl90aW1lX3VzGAYgASgEEhMKC2NwdV90aW1lX3VzGAcgASgEEiwKDHNpZ25fcmVzdWx0cxgIIAEoCzIWLmRpbG11bi52MS5TaWduUmVzdWx0cyKRBAoRR2V0U3RhdHVzUmVzcG9uc2USDAoEbm9kZRgBIAEoDRIkCgVzZWF0cxgCIAMoCzIVLmRpbG11bi52MS5TZWF0U3RhdHVzEhMKC3dhaXRpbmdfZm9yGAMgASgJEg4KBnJlbWVkeRgEIAEoCRIgCgZhbGVydHMYBSADKAsyEC5kaWxtdW4udjEuQWxlcnQSDgoGbGVhZGVyGAYgASgFEgwKBHRlcm0YByABKAQSFwoPY2VydGlmaWVkX2luZGV4GAggASgEEhgKEHRvcG9sb2d5X3ZlcnNpb24YCSABKAQSFgoOcm9zdGVyX3ZlcnNpb24YCiABKAQSEwoLc2hhcmRfY291bnQYCyABKA0SEQoJa2V5X2NvdW50GAwgASgNEhoKEnNwYXJlX2VkMjU1MTlfa2V5cxgNIAEoDRIcChRzcGFyZV9zZWNwMjU2azFfa2V5cxgOIAEoDRIbChNvbGRlc3Rfc2hhcmVfYWdlX21zGA8gASgDEhYKDnJldGFpbmVkX2J5dGVzGBAgASgDEiUKCGNvdW50ZXJzGBEgASgLMhMuZGlsbXVuLnYxLkNvdW50ZXJzEjMKE3JlY2VudF9zaWduX3Jlc3VsdHMYEiABKAsyFi5kaWxtdW4udjEuU2lnblJlc3VsdHMSDwoHcmVsZWFzZRgTIAEoCRIUCgx3aXJlX3ZlcnNpb24YFCABKAkiKwoSR2V0VG9wb2xvZ3lSZXF1ZXN0EhUKDWtub3duX3ZlcnNpb24YASABKAQiOAoTR2V0VG9wb2xvZ3lSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEEhAKCGRvY3VtZW50GAIgASgMIjkKE1B1c2hUb3BvbG9neVJlcXVlc3QSEAoIZG9jdW1lbnQYASABKAwSEAoIaXNfcXVlcnkYAiABKAgicQoUUHVzaFRvcG9sb2d5UmVzcG9uc2USDwoHdmVyc2lvbhgBIAEoBBIOCgZkaWdlc3QYAiABKAkSEQoJaXNfcHJvdmVuGAMgASgIEhEKCWlzX2xvZ2dlZBgEIAEoCBISCgppc19jdXJyZW50GAUgASgIIi8KFkxpc3RSb3N0ZXJMaW5rc1JlcXVlc3QSFQoNYWZ0ZXJfdmVyc2lvbhgBIAEoBCIoChdMaXN0Um9zdGVyTGlua3NSZXNwb25zZRINCgVsaW5rcxgBIAMoDCIoChJQcm92ZVJvc3RlclJlcXVlc3QSEgoKbWVtYmVyX2tleRgBIAEoDCIjChNQcm92ZVJvc3RlclJlc3BvbnNlEgwKBHBhcnQYASABKAwiHgoMUHJvYmVSZXF1ZXN0Eg4KBmtleV9pZBgBIAEoCSI0Cg1Qcm9iZVJlc3BvbnNlEhIKCmlzX3NlcnZpbmcYASABKAgSDwoHaGFzX2tleRgCIAEoCDLbAwoOQ2x1c3RlclNlcnZpY2USRgoJR2V0U3RhdHVzEhsuZGlsbXVuLnYxLkdldFN0YXR1c1JlcXVlc3QaHC5kaWxtdW4udjEuR2V0U3RhdHVzUmVzcG9uc2USTAoLR2V0VG9wb2xvZ3kSHS5kaWxtdW4udjEuR2V0VG9wb2xvZ3lSZXF1ZXN0Gh4uZGlsbXVuLnYxLkdldFRvcG9sb2d5UmVzcG9uc2USTwoMUHVzaFRvcG9sb2d5Eh4uZGlsbXVuLnYxLlB1c2hUb3BvbG9neVJlcXVlc3QaHy5kaWxtdW4udjEuUHVzaFRvcG9sb2d5UmVzcG9uc2USWAoPTGlzdFJvc3RlckxpbmtzEiEuZGlsbXVuLnYxLkxpc3RSb3N0ZXJMaW5rc1JlcXVlc3QaIi5kaWxtdW4udjEuTGlzdFJvc3RlckxpbmtzUmVzcG9uc2USTAoLUHJvdmVSb3N0ZXISHS5kaWxtdW4udjEuUHJvdmVSb3N0ZXJSZXF1ZXN0Gh4uZGlsbXVuLnYxLlByb3ZlUm9zdGVyUmVzcG9uc2USOgoFUHJvYmUSFy5kaWxtdW4udjEuUHJvYmVSZXF1ZXN0GhguZGlsbXVuLnYxLlByb2JlUmVzcG9uc2VCOlo4Z2l0aHViLmNvbS9kaWxtdW4ta2V5dmF1bHQvZGlsbXVuL2FwaS9kaWxtdW4vdjE7ZGlsbXVudjFiBnByb3RvMw", [file_dilmun_v1_keys]);
 
 /**
  * @generated from message dilmun.v1.GetStatusRequest
@@ -448,6 +448,44 @@ export const ListRosterLinksResponseSchema: GenMessage<ListRosterLinksResponse> 
   messageDesc(file_dilmun_v1_cluster, 11);
 
 /**
+ * @generated from message dilmun.v1.ProveRosterRequest
+ */
+export type ProveRosterRequest = Message<"dilmun.v1.ProveRosterRequest"> & {
+  /**
+   * The node's member key in the roster that the caller trusts.
+   *
+   * @generated from field: bytes member_key = 1;
+   */
+  memberKey: Uint8Array;
+};
+
+/**
+ * Describes the message dilmun.v1.ProveRosterRequest.
+ * Use `create(ProveRosterRequestSchema)` to create a new message.
+ */
+export const ProveRosterRequestSchema: GenMessage<ProveRosterRequest> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_cluster, 12);
+
+/**
+ * @generated from message dilmun.v1.ProveRosterResponse
+ */
+export type ProveRosterResponse = Message<"dilmun.v1.ProveRosterResponse"> & {
+  /**
+   * Deterministic CBOR.
+   *
+   * @generated from field: bytes part = 1;
+   */
+  part: Uint8Array;
+};
+
+/**
+ * Describes the message dilmun.v1.ProveRosterResponse.
+ * Use `create(ProveRosterResponseSchema)` to create a new message.
+ */
+export const ProveRosterResponseSchema: GenMessage<ProveRosterResponse> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_cluster, 13);
+
+/**
  * @generated from message dilmun.v1.ProbeRequest
  */
 export type ProbeRequest = Message<"dilmun.v1.ProbeRequest"> & {
@@ -464,7 +502,7 @@ export type ProbeRequest = Message<"dilmun.v1.ProbeRequest"> & {
  * Use `create(ProbeRequestSchema)` to create a new message.
  */
 export const ProbeRequestSchema: GenMessage<ProbeRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 12);
+  messageDesc(file_dilmun_v1_cluster, 14);
 
 /**
  * @generated from message dilmun.v1.ProbeResponse
@@ -490,7 +528,7 @@ export type ProbeResponse = Message<"dilmun.v1.ProbeResponse"> & {
  * Use `create(ProbeResponseSchema)` to create a new message.
  */
 export const ProbeResponseSchema: GenMessage<ProbeResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_cluster, 13);
+  messageDesc(file_dilmun_v1_cluster, 15);
 
 /**
  * ClusterService describes the node that is asked. No method needs a quorum,
@@ -539,6 +577,17 @@ export const ClusterService: GenService<{
     methodKind: "unary";
     input: typeof ListRosterLinksRequestSchema;
     output: typeof ListRosterLinksResponseSchema;
+  },
+  /**
+   * ProveRoster returns the node's part of a proof of the current member keys.
+   * The parts of 4 members replace any number of roster links.
+   *
+   * @generated from rpc dilmun.v1.ClusterService.ProveRoster
+   */
+  proveRoster: {
+    methodKind: "unary";
+    input: typeof ProveRosterRequestSchema;
+    output: typeof ProveRosterResponseSchema;
   },
   /**
    * Probe is a health check that waits for neither the log nor the disk.
