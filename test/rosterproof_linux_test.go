@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"flag"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -24,6 +25,27 @@ type linklessCluster struct {
 
 func (linklessCluster) ListRosterLinks(context.Context, *dilmunv1.ListRosterLinksRequest) (*dilmunv1.ListRosterLinksResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, nil)
+}
+
+var benchmarkLinkCount = flag.Uint64("benchmark-link-count", 1700, "the roster links of BenchmarkFirstGetKey; 1,700 take about 7 minutes to make")
+
+// BenchmarkFirstGetKey times a new client up to its first confirmed key. The target is below 50 ms.
+func BenchmarkFirstGetKey(b *testing.B) {
+	c := startBenchmarkCluster(b)
+	for version := uint64(0); version < *benchmarkLinkCount; {
+		_, err := c.sdk.RefreshKey(suiteContext, c.keyID)
+		require.NoError(b, err)
+		status, err := c.sdk.GetNodeStatus(suiteContext, 0)
+		require.NoError(b, err)
+		version = status.RosterVersion
+	}
+	for b.Loop() {
+		sdk, err := c.OpenClient(suiteContext, client.Options{})
+		require.NoError(b, err)
+		_, err = sdk.GetKey(suiteContext, c.keyID)
+		require.NoError(b, err)
+		sdk.Close()
+	}
 }
 
 func TestFourRestartedMembersProveTheRosterWithoutLinks(t *testing.T) {
