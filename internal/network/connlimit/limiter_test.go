@@ -119,8 +119,8 @@ func TestAuthenticationEndsTheWaitForCPUTime(t *testing.T) {
 	result := make(chan error)
 	go func() { result <- serveRequest(t.Context(), c, 1) }()
 	select {
-	case <-result:
-		t.Fatal("the request did not wait")
+	case err := <-result:
+		t.Fatalf("the request did not wait; its error is %v", err)
 	case <-time.After(20 * time.Millisecond):
 	}
 	c.MarkAuthenticated()
