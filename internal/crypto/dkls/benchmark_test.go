@@ -25,7 +25,7 @@ func BenchmarkSignature(b *testing.B) {
 	var onlineTime, verifyTime time.Duration
 	for b.Loop() {
 		s := g.newSession(g.newStatement(firstSigners))
-		s.precomputeVOLEs()
+		s.precomputeSecrets()
 		start := time.Now()
 		s.runCommitRound()
 		require.NoError(b, s.runOpenRound())

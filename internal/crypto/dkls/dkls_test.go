@@ -16,7 +16,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -130,6 +129,9 @@ func (s *testSession) getMessage(round int) any {
 
 // listFields returns the memory of each byte array in a message, by name.
 func listFields(message any) map[string][]byte {
+	if commitment, isCommitment := message.(*transcript.Commitment); isCommitment {
+		return map[string][]byte{"Commitment": commitment[:]}
+	}
 	fields := map[string][]byte{}
 	for field, value := range reflect.ValueOf(message).Elem().Fields() {
 		if field.Type.Elem().Kind() == reflect.Uint8 {
@@ -158,7 +160,7 @@ func TestEachAlteredFieldAbortsTheSession(t *testing.T) {
 		},
 	}
 	// The check of each of these covers only one peer's messages.
-	pairwiseFields := []string{"2 Salt", "2 Points0", "2 Points1", "2 Offsets0", "2 Offsets1", "2 Gammas0", "2 Gammas1"}
+	pairwiseFields := []string{"2 Salt", "2 Points0", "2 Points1", "2 Offsets0", "2 Offsets1", "2 Gamma"}
 	fieldCount := 0
 	for round := 1; round <= 3; round++ {
 		for name := range listFields(new(testSession).getMessage(round)) {
@@ -184,30 +186,28 @@ func TestEachAlteredFieldAbortsTheSession(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, 15, fieldCount)
+	require.Equal(t, 12, fieldCount)
 }
 
 // Seat 3 shows seat 0 one nonce and seats 1 and 2 another, each with valid proofs.
 func TestSplitViewOfTheNonceReleasesNoPartial(t *testing.T) {
 	g := newTestGroup(t)
 	s := g.newSession(g.newStatement(firstSigners))
-	s.precomputeVOLEs()
+	s.precomputeSecrets()
 	s.runCommitRound()
-	clone := *s.signers[3]
-	drawScalar(&clone.secrets[nonceIndex])
-	clone.encodedNonce = clone.commitToSecret(nonceIndex)
-	clone.commitments[3] = clone.commitToNonce(3, &clone.encodedNonce, &clone.salt)
-	s.commitments[0][3] = clone.Commit(0)
-	var sent [seat.Count]*vole.SenderOutput
+	clone, err := NewSigner(s.statement, 3, &g.shares[3], GenerateNonces(&s.statement.Group, 3, 1)[0])
+	require.NoError(t, err)
+	s.commitments[0][3] = clone.GetCommitment()
+	pairs := s.pairs[3]
 	for peer := range clone.getPeers().All() {
-		sent[peer] = new(*s.sent[3][peer])
+		pairs[peer].Sent = new(*pairs[peer].Sent)
 	}
-	cloneOpenings, err := clone.Open(&s.commitments[3], &sent, &s.factors[3])
+	cloneOpenings, err := clone.Open(&s.commitments[3], &pairs)
 	require.NoError(t, err)
 	require.NoError(t, s.runOpenRound())
 	s.openings[0][3] = cloneOpenings[0]
 	for honest := range 3 {
-		_, err := s.signers[honest].Finish(&s.openings[honest], &s.received[honest])
+		_, err := s.signers[honest].Finish(&s.openings[honest], &s.pairs[honest])
 		require.ErrorIs(t, err, transcript.ErrInconsistent)
 	}
 }
@@ -221,7 +221,13 @@ func TestWrongShareReleasesNoPartial(t *testing.T) {
 
 func TestSignerRunsOnceAndErasesItsSecrets(t *testing.T) {
 	g := newTestGroup(t)
+	var pair Pair
 	_, err := g.signStatement(g.newStatement(firstSigners), func(s *testSession, round int) {
+		if round == 1 {
+			pair = s.pairs[0][1]
+			_, err := NewSigner(s.statement, 0, &g.shares[0], s.nonces[0])
+			require.ErrorContains(t, err, "the nonce is spent")
+		}
 		if round != 2 {
 			require.ErrorIs(t, s.runFinishRound(), ErrWrongRound)
 		}
@@ -230,8 +236,10 @@ func TestSignerRunsOnceAndErasesItsSecrets(t *testing.T) {
 		}
 		if round == 3 {
 			require.Zero(t, *s.signers[0])
-			require.Zero(t, *s.sent[0][1])
-			require.Zero(t, *s.received[0][1])
+			require.Zero(t, *s.nonces[0])
+			require.Zero(t, s.pairs[0][1])
+			require.Zero(t, *pair.Sent)
+			require.Zero(t, *pair.Received)
 		}
 	})
 	require.NoError(t, err)
@@ -243,13 +251,16 @@ func TestNewSignerRejectsInvalidStatements(t *testing.T) {
 		"3 signers":    func(s *transcript.Statement) { s.Signers = seat.NewSet(0, 1, 2) },
 		"not a signer": func(s *transcript.Statement) { s.Signers = seat.NewSet(1, 2, 3, 4) },
 		"seat 7":       func(s *transcript.Statement) { s.Signers = seat.NewSet(0, 1, 2, 7) },
+		"group":        func(s *transcript.Statement) { s.Group[0] ^= 1 },
 		"public key":   func(s *transcript.Statement) { s.PublicKey = s.PublicKey[1:] },
 		"tweak":        func(s *transcript.Statement) { s.Tweak = [32]byte(bytes.Repeat([]byte{0xff}, 32)) },
 	} {
 		statement := g.newStatement(firstSigners)
+		nonce := GenerateNonces(&statement.Group, 0, 1)[0]
 		alter(statement)
-		_, err := NewSigner(statement, 0, &g.shares[0])
+		_, err := NewSigner(statement, 0, &g.shares[0], nonce)
 		require.Error(t, err, name)
+		require.Zero(t, *nonce, name)
 	}
 }
 
@@ -280,12 +291,38 @@ func FuzzRoundMessages(f *testing.F) {
 	})
 }
 
-func TestFailedOpenErasesTheVOLEs(t *testing.T) {
+// The coordinator relays the commitments, so two honest signers may hold different statements or VOLEs.
+func TestDisagreementOfHonestSignersIdentifiesNobody(t *testing.T) {
 	g := newTestGroup(t)
-	s := g.newSession(g.newStatement(firstSigners))
-	s.precomputeVOLEs()
-	s.runCommitRound()
-	s.commitments[0][1].Session[0] ^= 1
-	require.ErrorIs(t, s.runOpenRound(), transcript.ErrInconsistent)
-	require.Zero(t, *s.sent[0][1])
+	for name, alter := range map[string]func(*testSession){
+		"statement":    func(s *testSession) { s.signers[1].session[0] ^= 1 },
+		"sent key":     func(s *testSession) { s.pairs[1][0].SentKey[0] ^= 1 },
+		"received key": func(s *testSession) { s.pairs[1][0].ReceivedKey[0] ^= 1 },
+	} {
+		s := g.newSession(g.newStatement(firstSigners))
+		s.precomputeSecrets()
+		s.runCommitRound()
+		alter(s)
+		pair := s.pairs[0][1]
+		require.NoError(t, s.runOpenRound())
+		for signer := range firstSigners.All() {
+			_, err := s.signers[signer].Finish(&s.openings[signer], &s.pairs[signer])
+			require.ErrorIs(t, err, transcript.ErrInconsistent, "%s: seat %d", name, signer)
+		}
+		require.Zero(t, *pair.Sent)
+		require.Zero(t, *pair.Received)
+	}
+}
+
+func TestKeyShareIsFreshInEachSession(t *testing.T) {
+	g, keyPoints := newTestGroup(t), map[transcript.Point]bool{}
+	for range 2 {
+		_, err := g.signStatement(g.newStatement(firstSigners), func(s *testSession, round int) {
+			if round == 2 {
+				keyPoints[s.openings[0][1].Points[keyIndex]] = true
+			}
+		})
+		require.NoError(t, err)
+	}
+	require.Len(t, keyPoints, 2)
 }

@@ -74,9 +74,8 @@ func (g *testGroup) createSetups(signers seat.Set) {
 type testSession struct {
 	*testGroup
 	statement   *transcript.Statement
-	sent        [seat.Count][seat.Count]*vole.SenderOutput
-	received    [seat.Count][seat.Count]*vole.ReceiverOutput
-	factors     [seat.Count][seat.Count]*secp256k1.Scalar
+	pairs       [seat.Count][seat.Count]Pair
+	nonces      [seat.Count]*Nonce
 	signers     [seat.Count]*Signer
 	commitments [seat.Count][seat.Count]transcript.Commitment
 	openings    [seat.Count][seat.Count]transcript.Opening
@@ -88,7 +87,7 @@ func (g *testGroup) newSession(statement *transcript.Statement) *testSession {
 	return &testSession{testGroup: g, statement: statement}
 }
 
-func (s *testSession) precomputeVOLEs() {
+func (s *testSession) precomputeSecrets() {
 	visitPairs(s.statement.Signers, func(from, to seat.Index) {
 		pending, request, err := vole.Start(nil, s.receivers[from][to])
 		require.NoError(s.t, err)
@@ -96,24 +95,28 @@ func (s *testSession) precomputeVOLEs() {
 		require.NoError(s.t, err)
 		received, err := pending.Finish(response)
 		require.NoError(s.t, err)
-		s.received[to][from], s.factors[to][from] = received, &received.Factor
-		s.sent[from][to], err = responded.Finish(&received.Seed)
+		sent, err := responded.Finish(&received.Seed)
 		require.NoError(s.t, err)
+		s.pairs[to][from].Received, s.pairs[to][from].ReceivedKey = received, received.Seed
+		s.pairs[from][to].Sent, s.pairs[from][to].SentKey = sent, received.Seed
 	})
+	for signer := range s.statement.Signers.All() {
+		s.nonces[signer] = GenerateNonces(&s.statement.Group, signer, 1)[0]
+	}
 }
 
 func (s *testSession) runCommitRound() {
 	for from := range s.statement.Signers.All() {
 		var err error
-		s.signers[from], err = NewSigner(s.statement, from, &s.shares[from])
+		s.signers[from], err = NewSigner(s.statement, from, &s.shares[from], s.nonces[from])
 		require.NoError(s.t, err)
 	}
-	visitPairs(s.statement.Signers, func(from, to seat.Index) { s.commitments[to][from] = s.signers[from].Commit(to) })
+	visitPairs(s.statement.Signers, func(from, to seat.Index) { s.commitments[to][from] = s.signers[from].GetCommitment() })
 }
 
 func (s *testSession) runOpenRound() error {
 	for from := range s.statement.Signers.All() {
-		openings, err := s.signers[from].Open(&s.commitments[from], &s.sent[from], &s.factors[from])
+		openings, err := s.signers[from].Open(&s.commitments[from], &s.pairs[from])
 		if err != nil {
 			return err
 		}
@@ -126,7 +129,7 @@ func (s *testSession) runOpenRound() error {
 
 func (s *testSession) runFinishRound() error {
 	for signer := range s.statement.Signers.All() {
-		partial, err := s.signers[signer].Finish(&s.openings[signer], &s.received[signer])
+		partial, err := s.signers[signer].Finish(&s.openings[signer], &s.pairs[signer])
 		if err != nil {
 			return err
 		}
@@ -138,7 +141,7 @@ func (s *testSession) runFinishRound() error {
 // signStatement runs a session, and calls alter after each round with its number.
 func (g *testGroup) signStatement(statement *transcript.Statement, alter func(s *testSession, round int)) (*transcript.Signature, error) {
 	s := g.newSession(statement)
-	s.precomputeVOLEs()
+	s.precomputeSecrets()
 	s.runCommitRound()
 	alter(s, 1)
 	if err := s.runOpenRound(); err != nil {

@@ -2,13 +2,13 @@
 // Lee and shelat (DKLs23, ePrint 2023/765, Protocol 3.6) on secp256k1, with the
 // output checks of Segev (ePrint 2026/929). It does no I/O.
 //
-// Each signer calls NewSigner, Commit, Open and Finish in that order, and anyone
+// Each signer calls GenerateNonces, NewSigner, Open and Finish in that order, and anyone
 // calls transcript.Combine. Each ordered pair of signers consumes one output of package
 // vole. docs/ecdsa.md specifies the protocol and lists every departure from the papers.
 package dkls
 
 import (
-	"crypto/rand"
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -30,6 +30,8 @@ const (
 	keyIndex   = 1
 )
 
+const peerCount = seat.Threshold - 1
+
 type round uint8
 
 const (
@@ -38,41 +40,65 @@ const (
 	roundFinish              // waits for the openings
 )
 
+// VOLEKey is a secret that the two holders of a VOLE share. It must be a hash of the
+// VOLE's gadget seed, so that a corrupt sender cannot compute it before its inputs are fixed.
+type VOLEKey [32]byte
+
+// Pair holds a signer's halves of its two VOLEs with one peer.
+type Pair struct {
+	Sent                 *vole.SenderOutput
+	Received             *vole.ReceiverOutput
+	SentKey, ReceivedKey VOLEKey
+}
+
+// Erase zeroes the halves that p has, and p.
+func (p *Pair) Erase() {
+	if p.Sent != nil {
+		p.Sent.Erase()
+	}
+	if p.Received != nil {
+		p.Received.Erase()
+	}
+	*p = Pair{}
+}
+
 // Signer is one member's state in one session. A failed round erases it.
 type Signer struct {
-	round     round
-	self      seat.Index
-	signers   seat.Set
-	session   [32]byte
-	publicKey curve.Point
-	digest    secp256k1.Scalar
+	round          round
+	self           seat.Index
+	signers        seat.Set
+	group, session [32]byte
+	publicKey      [curve.MaxPointSize]byte
+	digest         secp256k1.Scalar
 
 	// secrets holds r_i and sk_i, and points the same times G.
 	secrets [vole.Length]secp256k1.Scalar
-	points  [vole.Length]curve.Point
+	points  [vole.Length]transcript.Point
 	phi     secp256k1.Scalar
 	// products accumulates the VOLE shares that enter u_i and v_i.
 	products [vole.Length]secp256k1.Scalar
 
-	encodedNonce transcript.Point
-	salt, view   [32]byte
-	commitments  [seat.Count][32]byte
-	zeroShares   [seat.Count]transcript.Scalar
+	salt, view  [32]byte
+	commitments [seat.Count]transcript.Commitment
 }
 
-// NewSigner draws the nonce and the mask, and converts the Shamir share into an
-// additive share of the tweaked key.
-func NewSigner(statement *transcript.Statement, self seat.Index, share *[32]byte) (*Signer, error) {
+// NewSigner fixes the statement for a nonce, which it erases. It draws the
+// mask, and converts the Shamir share into an additive share of the tweaked key.
+func NewSigner(statement *transcript.Statement, self seat.Index, share *[32]byte, nonce *Nonce) (*Signer, error) {
+	defer nonce.Erase()
 	signers := statement.Signers
-	if !signers.IsValid() || signers.GetSize() != seat.Threshold || !signers.Has(self) {
+	switch {
+	case !signers.IsValid() || signers.GetSize() != seat.Threshold || !signers.Has(self):
 		return nil, fmt.Errorf("signer set %v is not %d seats that include seat %d", signers, seat.Threshold, self)
+	case len(statement.PublicKey) != curve.MaxPointSize:
+		return nil, fmt.Errorf("the public key has %d bytes, expected %d", len(statement.PublicKey), curve.MaxPointSize)
+	case nonce.Commitment != commitToNonce(&statement.Group, self, &nonce.point, &nonce.salt):
+		return nil, errors.New("the nonce is spent, or belongs to another seat or group")
 	}
-	s := &Signer{round: roundOpen, self: self, signers: signers}
-	if err := s.publicKey.DecodePublicKey(curve.Secp256k1, statement.PublicKey); err != nil {
-		return nil, fmt.Errorf("decode the public key: %w", err)
-	}
+	s := &Signer{round: roundOpen, self: self, signers: signers, group: statement.Group, salt: nonce.salt}
+	copy(s.publicKey[:], statement.PublicKey)
 	s.digest.SetBytes(&statement.Digest)
-	s.session = oracle.Hash("session", statement.Context[:], []byte{byte(signers)},
+	s.session = oracle.Hash("session", statement.Group[:], statement.Context[:], []byte{byte(signers)},
 		statement.PublicKey, statement.Tweak[:], statement.Digest[:])
 
 	var fields transcript.Decoder
@@ -85,130 +111,108 @@ func NewSigner(statement *transcript.Statement, self seat.Index, share *[32]byte
 		return nil, errors.New("the share or the tweak is not below the group order")
 	}
 	key.Multiply(key, lagrange.SetLagrange(curve.Secp256k1, signers, self).AsSecp256k1())
-	for peer := range s.getPeers().All() {
-		var zeroShare secp256k1.Scalar
-		drawScalar(&zeroShare)
-		key.Subtract(key, &zeroShare)
-		s.zeroShares[peer] = transcript.Scalar(zeroShare.Bytes())
-	}
-
 	drawScalar(&s.phi)
-	drawScalar(&s.secrets[nonceIndex])
-	rand.Read(s.salt[:])
-	s.encodedNonce = s.commitToSecret(nonceIndex)
-	s.commitments[self] = s.commitToNonce(self, &s.encodedNonce, &s.salt)
+	s.secrets[nonceIndex].Set(nonce.secret.AsSecp256k1())
+	s.points[nonceIndex], s.commitments[self] = nonce.point, nonce.Commitment
 	return s, nil
 }
 
-// Commit returns the message of round 1 for a peer.
-func (s *Signer) Commit(peer seat.Index) transcript.Commitment {
-	return transcript.Commitment{Session: s.session, Nonce: s.commitments[s.self], ZeroShare: s.zeroShares[peer]}
-}
+// GetCommitment returns the message of round 1, which is the same for all peers.
+func (s *Signer) GetCommitment() transcript.Commitment { return s.commitments[s.self] }
 
-// Open is round 2. All arguments and the result are indexed by peer: sent holds
-// the VOLEs in which this member is the sender, and factors its factors in those
-// in which it is the receiver. Open erases the elements of sent.
-func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, sent *[seat.Count]*vole.SenderOutput,
-	factors *[seat.Count]*secp256k1.Scalar,
-) (*[seat.Count]transcript.Opening, error) {
+// Open is round 2. The arguments and the result are indexed by peer. The commitments
+// need not come from the peers themselves. Open erases each Pair.Sent.
+func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, pairs *[seat.Count]Pair) (*[seat.Count]transcript.Opening, error) {
 	if s.round != roundOpen {
 		return nil, ErrWrongRound
 	}
-	defer func(peers seat.Set) {
-		for peer := range peers.All() {
-			sent[peer].Erase()
-		}
-	}(s.getPeers())
-	if err := s.acceptCommitments(commitments); err != nil {
-		s.Erase()
-		return nil, err
-	}
-	encodedKey := s.commitToSecret(keyIndex)
-	openings := new([seat.Count]transcript.Opening)
+	key := &s.secrets[keyIndex]
+	var term secp256k1.Scalar
+	defer term.Zero()
 	for peer := range s.getPeers().All() {
-		opening := &openings[peer]
-		*opening = transcript.Opening{
-			View: s.view, Salt: s.salt, Points: [...]transcript.Point{s.encodedNonce, encodedKey},
-			Gammas: computeGammas(sent[peer]),
-			Psi:    transcript.Scalar(secp256k1.NewScalar().Subtract(&s.phi, factors[peer]).Bytes()),
-		}
+		s.commitments[peer] = commitments[peer]
+		key.Add(key, deriveZeroShare(&term, &pairs[peer].SentKey))
+		key.Subtract(key, deriveZeroShare(&term, &pairs[peer].ReceivedKey))
+	}
+	parts := append(make([][]byte, 0, 1+seat.Threshold), s.session[:])
+	for signer := range s.signers.All() {
+		parts = append(parts, s.commitments[signer][:])
+	}
+	s.view = oracle.Hash("view", parts...)
+	var keyScalar curve.Scalar
+	defer keyScalar.Erase()
+	s.points[keyIndex] = new(curve.Point).MultiplyBase(keyScalar.SetSecp256k1(key)).EncodeSEC1()
+
+	openings := new([seat.Count]transcript.Opening)
+	var shares [peerCount]curve.Scalar
+	defer clear(shares[:])
+	peers := s.listPeers()
+	for position, peer := range peers {
+		opening, pair := &openings[peer], &pairs[peer]
+		opening.View, opening.Salt, opening.Points = s.bindView(&pair.SentKey, &pair.ReceivedKey), s.salt, s.points
+		opening.Psi = transcript.Scalar(term.Subtract(&s.phi, &pair.Received.Factor).Bytes())
 		for i := range vole.Length {
-			opening.Offsets[i] = transcript.Scalar(secp256k1.NewScalar().Subtract(&s.secrets[i], &sent[peer].Factors[i]).Bytes())
-			s.products[i].Add(&s.products[i], &sent[peer].Shares[i])
+			opening.Offsets[i] = transcript.Scalar(term.Subtract(&s.secrets[i], &pair.Sent.Factors[i]).Bytes())
+			s.products[i].Add(&s.products[i], &pair.Sent.Shares[i])
 		}
+		combineProducts(shares[position].AsSecp256k1(), &pair.Sent.Shares, deriveChallenge(opening, &pair.SentKey))
+		pair.Sent.Erase()
+	}
+	var gammas [peerCount]curve.Point
+	curve.MultiplyBases(gammas[:], shares[:])
+	curve.NormalizePoints(gammas[:])
+	for position, peer := range peers {
+		openings[peer].Gamma = gammas[position].EncodeSEC1()
 	}
 	s.round = roundFinish
 	return openings, nil
 }
 
-// computeGammas returns the sender's shares times G.
-func computeGammas(sent *vole.SenderOutput) (gammas [vole.Length]transcript.Point) {
-	var points [vole.Length]curve.Point
-	var shares [vole.Length]curve.Scalar
-	defer clear(shares[:])
-	for i := range shares {
-		shares[i].SetSecp256k1(&sent.Shares[i])
-	}
-	curve.MultiplyBases(points[:], shares[:])
-	curve.NormalizePoints(points[:])
-	for i := range points {
-		gammas[i] = points[i].EncodeSEC1()
-	}
-	return gammas
-}
-
-func (s *Signer) acceptCommitments(commitments *[seat.Count]transcript.Commitment) error {
-	for peer := range s.getPeers().All() {
-		commitment := &commitments[peer]
-		if commitment.Session != s.session {
-			// The coordinator may have sent the peer another statement.
-			return fmt.Errorf("%w: seat %d signs another statement", transcript.ErrInconsistent, peer)
-		}
-		var fields transcript.Decoder
-		s.secrets[keyIndex].Add(&s.secrets[keyIndex], fields.DecodeScalar(&commitment.ZeroShare))
-		if fields.HasFailed {
-			return &transcript.PeerError{Peer: peer, Reason: "the zero share is not below the group order"}
-		}
-		s.commitments[peer] = commitment.Nonce
-	}
-	parts := [][]byte{s.session[:]}
-	for signer := range s.signers.All() {
-		parts = append(parts, s.commitments[signer][:])
-	}
-	s.view = oracle.Hash("view", parts...)
-	return nil
-}
-
-// Finish is round 3. Its arguments are indexed by peer, and received holds the
-// VOLEs whose factors went into Open. It erases them and s.
-func (s *Signer) Finish(openings *[seat.Count]transcript.Opening, received *[seat.Count]*vole.ReceiverOutput) (*transcript.Partial, error) {
+// Finish is round 3. Its arguments are indexed by peer. It erases pairs, which went into Open, and s.
+func (s *Signer) Finish(openings *[seat.Count]transcript.Opening, pairs *[seat.Count]Pair) (*transcript.Partial, error) {
 	if s.round != roundFinish {
 		return nil, ErrWrongRound
 	}
+	peers := s.listPeers()
+	var claims [peerCount]inputClaim
 	defer func() {
-		for peer := range s.getPeers().All() {
-			received[peer].Erase()
+		for _, peer := range peers {
+			pairs[peer].Erase()
 		}
+		clear(claims[:])
 		s.Erase()
 	}()
 	// The views come first, so that a third party cannot make an honest peer fail a pairwise check.
-	for peer := range s.getPeers().All() {
-		if openings[peer].View != s.view {
-			return nil, fmt.Errorf("%w: seat %d received other nonce commitments", transcript.ErrInconsistent, peer)
+	for _, peer := range peers {
+		if openings[peer].View != s.bindView(&pairs[peer].ReceivedKey, &pairs[peer].SentKey) {
+			return nil, fmt.Errorf("%w: seat %d has another statement, nonce commitment or VOLE", transcript.ErrInconsistent, peer)
 		}
 	}
-	// mask becomes phi_i plus every psi, and s.points becomes R and the public key.
+	// mask becomes phi_i plus every psi.
 	mask := secp256k1.NewScalarFrom(&s.phi)
 	defer mask.Zero()
-	for peer := range s.getPeers().All() {
-		if err := s.acceptOpening(peer, &openings[peer], received[peer], mask); err != nil {
+	for position, peer := range peers {
+		if err := s.acceptOpening(&claims[position], peer, &openings[peer], &pairs[peer], mask); err != nil {
 			return nil, err
 		}
 	}
-	if !s.points[keyIndex].IsEqual(&s.publicKey) {
+	if err := verifyClaims(&claims); err != nil {
+		return nil, err
+	}
+
+	// sums becomes R and the public key.
+	var sums [vole.Length]curve.Point
+	for i := range sums {
+		sums[i] = new(transcript.Decoder).DecodePoint(&s.points[i])
+		for position := range claims {
+			sums[i].Add(&sums[i], &claims[position].points[i])
+		}
+	}
+	curve.NormalizePoints(sums[:])
+	if !bytes.Equal(sums[keyIndex].AppendEncoding(make([]byte, 0, curve.MaxPointSize)), s.publicKey[:]) {
 		return nil, fmt.Errorf("%w: the key shares do not add up to the public key", transcript.ErrInconsistent)
 	}
-	partial := &transcript.Partial{Nonce: s.points[nonceIndex].EncodeSEC1()}
+	partial := &transcript.Partial{Nonce: sums[nonceIndex].EncodeSEC1()}
 	r, _ := transcript.ReduceX(&partial.Nonce)
 	if r.IsZero() == 1 {
 		return nil, fmt.Errorf("%w: r is zero", transcript.ErrInconsistent)
@@ -222,33 +226,28 @@ func (s *Signer) Finish(openings *[seat.Count]transcript.Opening, received *[sea
 	return partial, nil
 }
 
-// acceptOpening runs the pairwise checks of round 3, and adds the peer's terms
-// to s.points, s.products and mask.
-func (s *Signer) acceptOpening(peer seat.Index, opening *transcript.Opening, received *vole.ReceiverOutput, mask *secp256k1.Scalar) error {
-	if s.commitToNonce(peer, &opening.Points[nonceIndex], &opening.Salt) != s.commitments[peer] {
+// acceptOpening runs check 6, sets claim for check 7, and adds the peer's terms to s.products and mask.
+func (s *Signer) acceptOpening(claim *inputClaim, peer seat.Index, opening *transcript.Opening, pair *Pair, mask *secp256k1.Scalar) error {
+	if commitToNonce(&s.group, peer, &opening.Points[nonceIndex], &opening.Salt) != s.commitments[peer] {
 		return &transcript.PeerError{Peer: peer, Reason: "the nonce does not match its commitment"}
 	}
 	var fields transcript.Decoder
-	var scalar curve.Scalar
-	defer scalar.Erase()
+	received := pair.Received
 	mask.Add(mask, fields.DecodeScalar(&opening.Psi))
 	for i := range vole.Length {
-		point, gamma := fields.DecodePoint(&opening.Points[i]), fields.DecodePoint(&opening.Gammas[i])
+		claim.points[i] = fields.DecodePoint(&opening.Points[i])
 		offset := fields.DecodeScalar(&opening.Offsets[i])
-		if fields.HasFailed {
-			return &transcript.PeerError{Peer: peer, Reason: "a point or scalar is not canonical"}
-		}
-		share := received.Shares[i].Add(&received.Shares[i], offset.Multiply(offset, &received.Factor))
+		s.products[i].Add(&s.products[i], received.Shares[i].Add(&received.Shares[i], offset.Multiply(offset, &received.Factor)))
 		offset.Zero()
-		// chi * point = Gamma + d * G proves that the peer multiplied the logarithm of point.
-		var left, right curve.Point
-		left.Multiply(scalar.SetSecp256k1(&received.Factor), &point)
-		if !left.IsEqual(right.Add(right.MultiplyBase(scalar.SetSecp256k1(share)), &gamma)) {
-			return &transcript.PeerError{Peer: peer, Reason: "a VOLE input does not match its point"}
-		}
-		s.points[i].Add(&s.points[i], &point)
-		s.products[i].Add(&s.products[i], share)
 	}
+	if claim.gamma = fields.DecodePoint(&opening.Gamma); fields.HasFailed {
+		return &transcript.PeerError{Peer: peer, Reason: "a point or scalar is not canonical"}
+	}
+	challenge := deriveChallenge(opening, &pair.ReceivedKey)
+	claim.peer = peer
+	claim.factors[nonceIndex].Set(&received.Factor)
+	claim.factors[keyIndex].Multiply(&received.Factor, challenge)
+	combineProducts(&claim.share, &received.Shares, challenge)
 	return nil
 }
 
@@ -257,15 +256,26 @@ func (s *Signer) Erase() { *s = Signer{} }
 
 func (s *Signer) getPeers() seat.Set { return s.signers.Without(s.self) }
 
-// commitToSecret sets s.points[index] = s.secrets[index] * G and returns its encoding.
-func (s *Signer) commitToSecret(index int) transcript.Point {
-	var secret curve.Scalar
-	defer secret.Erase()
-	return s.points[index].MultiplyBase(secret.SetSecp256k1(&s.secrets[index])).EncodeSEC1()
+func (s *Signer) listPeers() (peers [peerCount]seat.Index) {
+	position := 0
+	for peer := range s.getPeers().All() {
+		peers[position] = peer
+		position++
+	}
+	return peers
 }
 
-func (s *Signer) commitToNonce(signer seat.Index, nonce *transcript.Point, salt *[32]byte) [32]byte {
-	return oracle.Hash("nonce", s.session[:], []byte{byte(signer)}, nonce[:], salt[:])
+// bindView returns Opening.View, for the VOLEs in which its author is the sender and the receiver.
+func (s *Signer) bindView(sentKey, receivedKey *VOLEKey) [32]byte {
+	return oracle.Hash("pair-view", s.view[:], sentKey[:], receivedKey[:])
+}
+
+// deriveZeroShare sets share to the term that the VOLE's sender adds to its key share, and its receiver subtracts.
+func deriveZeroShare(share *secp256k1.Scalar, key *VOLEKey) *secp256k1.Scalar {
+	digest := oracle.Hash("zero-share", key[:])
+	share.SetBytes(&digest)
+	clear(digest[:])
+	return share
 }
 
 func drawScalar(target *secp256k1.Scalar) {

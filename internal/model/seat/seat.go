@@ -66,6 +66,9 @@ func (s Set) listNumbers() []int {
 // GetSize returns the number of seats in s.
 func (s Set) GetSize() int { return bits.OnesCount8(uint8(s)) }
 
+// GetPosition returns the number of seats of s that are below i.
+func (s Set) GetPosition(i Index) int { return (s & (1<<i - 1)).GetSize() }
+
 // All iterates over the valid seats of s in ascending order.
 func (s Set) All() iter.Seq[Index] {
 	return func(yield func(Index) bool) {

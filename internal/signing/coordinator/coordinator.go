@@ -128,7 +128,7 @@ func newCoordinator(config Config, role role, limits limits, ownSeat seat.Set) *
 	s.protocols = [...]protocol{
 		keyid.Ed25519: newFrostProtocol(s, keyid.Ed25519),
 		keyid.BIP340:  newFrostProtocol(s, keyid.BIP340),
-		keyid.ECDSA:   ecdsaProtocol{},
+		keyid.ECDSA:   &ecdsaProtocol{},
 	}
 	for _, scheme := range keyid.Schemes {
 		s.hedgers[scheme] = retry.Hedger{Budget: config.Budget, InitialDelay: initialHedgeDelay, MinDelay: limits.minHedgeDelay}

@@ -8,12 +8,26 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// ecdsaProtocol signs with DKLs23 in two round trips. docs/ecdsa.md describes it.
-type ecdsaProtocol struct{}
+// ecdsaProtocol signs with DKLs23 in 3 message delays, or in 4 without tickets. docs/ecdsa.md describes it.
+type ecdsaProtocol struct{ pool ticketPool }
 
-func (p ecdsaProtocol) prepareAttempt(a *attempt) { a.sendStarts(nil) }
+func (p *ecdsaProtocol) prepareAttempt(a *attempt) {
+	var starts *[seat.Threshold]wire.ECDSAStart
+	if first := a.parent.attempts[0]; a == first {
+		starts = p.pool.takeStarts(a.signers, a.parent.owner.role.getActiveGeneration(), a.startTime)
+	} else if first.state != nil {
+		// A refresh invalidates the tickets of all signers at once, so a later attempt only asks for new ones.
+		starts = new([seat.Threshold]wire.ECDSAStart)
+	}
+	if starts == nil {
+		a.sendStarts(nil)
+		return
+	}
+	a.state = starts
+	a.sendStarts(func(signer seat.Index) []byte { return wire.AppendFixed(nil, &starts[a.signers.GetPosition(signer)]) })
+}
 
-func (p ecdsaProtocol) combineOutputs(a *attempt, key *wire.DerivedKey) (*Result, seat.Set) {
+func (p *ecdsaProtocol) combineOutputs(a *attempt, key *wire.DerivedKey) (*Result, seat.Set) {
 	var partials [seat.Count]transcript.Partial
 	faultySigners := a.signers.Filter(func(signer seat.Index) bool { return !wire.DecodeFixed(a.outputs[signer], &partials[signer]) })
 	if faultySigners != 0 {
@@ -29,6 +43,12 @@ func (p ecdsaProtocol) combineOutputs(a *attempt, key *wire.DerivedKey) (*Result
 }
 
 // identifyFaultySigners finds no signer: a partial of DKLs23 cannot be verified alone.
-func (p ecdsaProtocol) identifyFaultySigners(_, _ *attempt) seat.Set { return 0 }
+func (p *ecdsaProtocol) identifyFaultySigners(_, _ *attempt) seat.Set { return 0 }
 
-func (p ecdsaProtocol) receiveOffer(seat.Index, []byte) (isValid bool) { return false }
+func (p *ecdsaProtocol) receiveOffer(from seat.Index, payload []byte) (isValid bool) {
+	var offer wire.ECDSAOffer
+	if isValid = wire.DecodeFixed(payload, &offer); isValid {
+		p.pool.addOffer(from, &offer)
+	}
+	return isValid
+}

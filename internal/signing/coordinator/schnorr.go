@@ -36,11 +36,6 @@ func newFrostProtocol(owner *Coordinator, scheme keyid.Scheme) *frostProtocol {
 	return p
 }
 
-// getPosition returns the number of signers before signer.
-func getPosition(signers seat.Set, signer seat.Index) int {
-	return (signers & (1<<signer - 1)).GetSize()
-}
-
 func (p *frostProtocol) prepareAttempt(a *attempt) {
 	state := &frostAttempt{}
 	a.state = state
@@ -52,7 +47,7 @@ func (p *frostProtocol) prepareAttempt(a *attempt) {
 	var unreachable seat.Set
 	for signer := range a.signers.All() {
 		offer, isFound, requestCount := p.pools[signer].takeOffer(a, switchGeneration)
-		state.offers[getPosition(a.signers, signer)] = offer
+		state.offers[a.signers.GetPosition(signer)] = offer
 		if !isFound {
 			a.awaited = a.awaited.With(signer)
 		}
@@ -75,7 +70,7 @@ func (p *frostProtocol) prepareAttempt(a *attempt) {
 func (p *frostProtocol) resumeAttempt(a *attempt, signer seat.Index, offer nonceOffer) {
 	a.runTask(func() {
 		state := a.state.(*frostAttempt)
-		state.offers[getPosition(a.signers, signer)] = offer
+		state.offers[a.signers.GetPosition(signer)] = offer
 		if a.awaited = a.awaited.Without(signer); a.awaited == 0 {
 			p.startSigners(a, state)
 		}
@@ -84,7 +79,7 @@ func (p *frostProtocol) resumeAttempt(a *attempt, signer seat.Index, offer nonce
 
 func (p *frostProtocol) startSigners(a *attempt, state *frostAttempt) {
 	faultySigners := a.signers.Filter(func(signer seat.Index) bool {
-		position := getPosition(a.signers, signer)
+		position := a.signers.GetPosition(signer)
 		return state.commitments[position].Decode(p.curve, state.offers[position].commitment[:]) != nil
 	})
 	if faultySigners != 0 {
@@ -94,7 +89,7 @@ func (p *frostProtocol) startSigners(a *attempt, state *frostAttempt) {
 	}
 	state.aggregate = frost.AggregateCommitments(state.commitments[:])
 	a.sendStarts(func(signer seat.Index) []byte {
-		offer := &state.offers[getPosition(a.signers, signer)]
+		offer := &state.offers[a.signers.GetPosition(signer)]
 		payload := wire.AppendUint64s(make([]byte, 0, 16+frost.CommitmentSize), offer.bootID, offer.id)
 		return state.aggregate.AppendEncoding(payload)
 	})
@@ -103,7 +98,7 @@ func (p *frostProtocol) startSigners(a *attempt, state *frostAttempt) {
 func (p *frostProtocol) combineOutputs(a *attempt, derived *wire.DerivedKey) (*Result, seat.Set) {
 	state := a.state.(*frostAttempt)
 	faultySigners := a.signers.Filter(func(signer seat.Index) bool {
-		output, partial := a.outputs[signer], &state.partials[getPosition(a.signers, signer)]
+		output, partial := a.outputs[signer], &state.partials[a.signers.GetPosition(signer)]
 		copy(partial[:], output)
 		return len(output) != frost.SignatureSize || new(curve.Scalar).Decode(p.curve, partial[:]) != nil
 	})
@@ -154,7 +149,7 @@ func (p *frostProtocol) identifyFaultySigners(invalid, valid *attempt) seat.Set 
 	return invalid.signers.Filter(func(suspect seat.Index) bool {
 		var coefficients [seat.Threshold]curve.Scalar
 		for signer := range valid.signers.All() {
-			coefficients[getPosition(valid.signers, signer)].SetLagrangeAt(p.curve, valid.signers, signer, curve.GetX(suspect))
+			coefficients[valid.signers.GetPosition(signer)].SetLagrangeAt(p.curve, valid.signers, signer, curve.GetX(suspect))
 		}
 		implied, err := recoverPublicShare(invalid, suspect)
 		return err == nil && !implied.IsEqual(new(curve.Point).SumProductsVarTime(p.curve, coefficients[:], trusted[:]))
@@ -162,7 +157,7 @@ func (p *frostProtocol) identifyFaultySigners(invalid, valid *attempt) seat.Set 
 }
 
 func recoverPublicShare(a *attempt, signer seat.Index) (curve.Point, error) {
-	state, position := a.state.(*frostAttempt), getPosition(a.signers, signer)
+	state, position := a.state.(*frostAttempt), a.signers.GetPosition(signer)
 	session, err := buildFrostSession(a)
 	if err != nil {
 		return curve.Point{}, err

@@ -17,8 +17,9 @@ import (
 
 const (
 	ECDSAShard = uint32(keyid.ECDSA)
-	// ECDSALatency is that of a signature whose VOLEs are precomputed.
-	ECDSALatency = 2 * RoundTripTime
+	// ECDSALatency is that of a signature whose VOLEs are precomputed, and TicketLatency that with tickets and tokens.
+	ECDSALatency  = 4 * LinkDelay
+	TicketLatency = 3 * LinkDelay
 )
 
 var FirstSigners = seat.NewSet(0, 1, 2, 3)

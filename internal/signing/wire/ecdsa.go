@@ -9,11 +9,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// The payloads of an ECDSA session. A start has none.
+// The payloads of an ECDSA session. A start of any other length has no tickets and asks for none.
 //
-//	round 1 | 1 | setup ID 16 | sequence 8 | gadget seed 32 | transcript.Commitment |
-//	round 2 | 2 | transcript.Opening |
+//	start   | ECDSAStart |
+//	round 1 | 1 | ECDSACommitment |
+//	round 2 | 2 | ECDSAOpening |
 //	output  | transcript.Partial |
+//	offer   | ECDSAOffer |
 const (
 	RoundCommitment = 1
 	RoundOpening    = 2
@@ -22,21 +24,52 @@ const (
 // SetupID names one directed OT setup between two members.
 type SetupID [16]byte
 
-// VOLEID names one precomputed VOLE between two members.
+// VOLEID names one precomputed VOLE between two members, and carries its gadget seed to the sender.
 type VOLEID struct {
 	Setup    SetupID
 	Sequence uint64
-	// Seed completes the half of the VOLE's sender.
-	Seed [32]byte
+	Seed     [32]byte
 }
 
-// ECDSACommitment names the VOLE in which its sender is the receiver.
-type ECDSACommitment struct {
-	VOLE       VOLEID
-	Commitment transcript.Commitment
+// VOLEToken names a VOLE that its receiver has reserved for the coordinator that holds the token.
+// Only the VOLE's two holders can compute Tag. The zero value names none.
+type VOLEToken struct {
+	ID  VOLEID
+	Tag [16]byte
 }
 
-// BuildECDSAStatement has no Context, which only the signers need.
+// ECDSAStart relays what the signers would send in round 1, in order of seat. Any
+// field may be zero: the signers then exchange it themselves, in one more message delay.
+type ECDSAStart [seat.Threshold]struct {
+	Ticket transcript.Commitment
+	// Sent and Received are the VOLEs with this signer in which the start's recipient is the sender and the receiver.
+	Sent, Received VOLEToken
+}
+
+// ECDSAOffer replaces what one attempt has used of a signer's ticket and tokens.
+type ECDSAOffer struct {
+	// Series changes with the signer's boot and generation.
+	Series uint64
+	Ticket transcript.Commitment
+	Tokens [seat.Threshold - 1]struct {
+		Sender seat.Index
+		Token  VOLEToken
+	}
+}
+
+// ECDSACommitment and ECDSAOpening name the VOLE in which their author is the receiver.
+type (
+	ECDSACommitment struct {
+		VOLE       VOLEID
+		Commitment transcript.Commitment
+	}
+	ECDSAOpening struct {
+		VOLE    VOLEID
+		Opening transcript.Opening
+	}
+)
+
+// BuildECDSAStatement has no Group and no Context, which only the signers need.
 func BuildECDSAStatement(request *auth.Request, key *DerivedKey, signers seat.Set) *transcript.Statement {
 	statement := &transcript.Statement{Signers: signers, PublicKey: key.Child}
 	copy(statement.Tweak[:], key.Tweak)
@@ -45,7 +78,7 @@ func BuildECDSAStatement(request *auth.Request, key *DerivedKey, signers seat.Se
 }
 
 // IsPrecomputation reports whether an encoded message belongs to ECDSA's pairwise
-// setups. Those reach 45 kB, so they should not share a connection with the others.
+// setups. Those reach 120 kB, so they should not share a connection with the others.
 func IsPrecomputation(payload []byte) bool {
 	return bytes.HasPrefix(payload, []byte{Version, byte(KindPairwise), byte(keyid.ECDSA)})
 }

@@ -17,6 +17,8 @@ const ProductCount = 2
 
 // Statement is what a session signs. It is fixed before any nonce is revealed.
 type Statement struct {
+	// Group identifies the members, and is the same for all their sessions.
+	Group [32]byte
 	// Context is unique to the session, and binds the key's epoch and the request.
 	Context [32]byte
 	Signers seat.Set
@@ -35,29 +37,22 @@ type (
 	Point = curve.SEC1Point
 )
 
-// Commitment is the message of round 1, from signer i to signer j. Like the
-// other messages it has a fixed size, and needs a private, authenticated channel.
-type Commitment struct {
-	// Session is the hash of everything that the signers must agree on.
-	Session [32]byte
-	// Nonce is the commitment to R_i, the same for every j.
-	Nonce [32]byte
-	// ZeroShare is added to j's key share and subtracted from i's.
-	ZeroShare Scalar
-}
+// Commitment is the message of round 1: it hides and binds R_i. It may travel through the coordinator.
+type Commitment = [32]byte
 
-// Opening is the message of round 2, from signer i to signer j.
+// Opening is the message of round 2, from signer i to signer j. It has a fixed
+// size, and needs a private, authenticated channel.
 type Opening struct {
-	// View is the hash of all nonce commitments as i received them.
+	// View is the hash of the statement, of all commitments as i received them, and of the pair's two VOLEs.
 	View [32]byte
-	// Salt opens Commitment.Nonce.
+	// Salt opens i's Commitment.
 	Salt [32]byte
 	// Points holds R_i and pk_i.
 	Points [ProductCount]Point
 	// Offsets turns the random factors of the VOLE that i sends into r_i and sk_i.
 	Offsets [ProductCount]Scalar
-	// Gammas holds i's shares of that VOLE, times G.
-	Gammas [ProductCount]Point
+	// Gamma is a random combination of i's shares of that VOLE, times G.
+	Gamma Point
 	// Psi is phi_i minus i's factor in the VOLE that j sends.
 	Psi Scalar
 }

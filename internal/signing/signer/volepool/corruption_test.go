@@ -51,7 +51,7 @@ func listFieldEnds(ends map[int]string, name string, fieldType reflect.Type, off
 		for field := range fieldType.Fields() {
 			offset = listFieldEnds(ends, field.Name, field.Type, offset)
 		}
-	case fieldType.Kind() == reflect.Array && fieldType.Elem().Kind() == reflect.Array:
+	case fieldType.Kind() == reflect.Array && fieldType.Elem().Kind() != reflect.Uint8:
 		for i := range fieldType.Len() {
 			offset = listFieldEnds(ends, fmt.Sprint(name, i), fieldType.Elem(), offset)
 		}
@@ -63,8 +63,8 @@ func listFieldEnds(ends map[int]string, name string, fieldType reflect.Type, off
 }
 
 func listSessionAlterations() (alterations []alteration) {
-	pairwiseFields := []string{"Round", "Salt", "Points0", "Points1", "Offsets0", "Offsets1", "Gammas0", "Gammas1"}
-	for round, message := range []any{wire.RoundCommitment: wire.ECDSACommitment{}, wire.RoundOpening: transcript.Opening{}, 0: transcript.Partial{}} {
+	pairwiseFields := []string{"Round", "Salt", "Points0", "Points1", "Offsets0", "Offsets1", "Gamma"}
+	for round, message := range []any{wire.RoundCommitment: wire.ECDSACommitment{}, wire.RoundOpening: wire.ECDSAOpening{}, 0: transcript.Partial{}} {
 		kind, ends := wire.KindRound, map[int]string{0: "Round"}
 		if round == 0 {
 			kind, ends = wire.KindReply, map[int]string{}
@@ -93,6 +93,7 @@ func listPairAlterations() (alterations []alteration) {
 		{pairInvitation, "BootID", 0, false},
 		{pairInvitation, "IsPrepared", 8, false},
 		{pairInvitation, "Shard", 12, false},
+		{pairInvitation, "PairKey", 13, false},
 		{pairSetupRequest, "R0", 1, true},
 		{pairSetupRequest, "R1", 33, true},
 		{pairSetupResponse, "Echo", 0, false},
@@ -149,6 +150,10 @@ func TestECDSAEachAlteredSessionField(t *testing.T) {
 		watchSecretReuse(g)
 		watchReuse := g.Intercept
 		g.Intercept = func(e *signingtest.Envelope) bool {
+			// Round 1 exists only without tickets.
+			if e.Kind == wire.KindStart && a.kind == wire.KindRound && a.firstByte == wire.RoundCommitment {
+				e.Payload = nil
+			}
 			watchReuse(e)
 			if a.alterMessage(e) {
 				alteredCount++
@@ -224,8 +229,8 @@ func TestECDSAFailedOTCheckAbortsRunningSessions(t *testing.T) {
 	request := wire.AppendUint64s(make([]byte, 0, vole.RequestSize), sender.sender.GetSequence())
 	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(appendPairHeader(nil, pairVOLERequest, sender.id, false), request[:cap(request)]...))
 	g.AdvanceTime(0)
-	requireErased(t, affected)
 	g.AdvanceTime(0)
+	requireErased(t, affected)
 	require.Empty(t, getPool(g, targetSeat).leases)
 	require.Zero(t, *running[0].Received[corruptSeat])
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -15,15 +16,19 @@ type Lease struct {
 	Shard         uint32
 	MinGeneration uint64
 	Peers         seat.Set
-	openTime      time.Time
-	// Notify is called, without the mutex, after status has changed.
+	// Tokens may name a reserved VOLE for each peer. It is untrusted.
+	Tokens   [seat.Count]wire.VOLEToken
+	openTime time.Time
+	// Notify is called, without the mutex, after status has changed. OpenLease omits the call for a VOLE that is ready.
 	Notify func()
 
-	// status is guarded by Pool.mutex.
+	// status and isOpen are guarded by Pool.mutex.
 	status LeaseStatus
+	isOpen bool
 	// A peer's elements are constant, and the session's to use, once it is in status.supplied.
 	IDs      [seat.Count]wire.VOLEID
 	Received [seat.Count]*vole.ReceiverOutput
+	Keys     [seat.Count]dkls.VOLEKey
 }
 
 // LeaseStatus is the progress of a Lease.
@@ -36,6 +41,19 @@ type LeaseStatus struct {
 
 func (l *Lease) isWaitingFor(peer seat.Index) bool {
 	return !l.status.IsRevoked && (l.Peers &^ l.status.Supplied).Has(peer)
+}
+
+func (l *Lease) addVOLE(setup *pairSetup, output *vole.ReceiverOutput) {
+	peer := setup.peer
+	setup.servedShards[l.Shard] = true
+	l.Received[peer], l.IDs[peer] = output, setup.buildVOLEID(output)
+	l.Keys[peer], l.status.Supplied = setup.deriveVOLEKey(&l.IDs[peer]), l.status.Supplied.With(peer)
+}
+
+func (s *pairSetup) takeReceived() *vole.ReceiverOutput {
+	output := s.received[0]
+	s.received = slices.Delete(s.received, 0, 1)
+	return output
 }
 
 // mayServe reports whether a setup of this scope may be used with the lease's share.
@@ -57,9 +75,10 @@ func (p *Pool) OpenLease(lease *Lease) {
 		p.leases, lease.openTime = append(p.leases, lease), p.host.Scheduler.Now()
 		p.lastSessionTime, p.hasUnusedRenewal = p.host.Scheduler.Now(), false
 		for peer := range lease.Peers.All() {
+			p.supplyReservedLocked(lease, peer)
 			p.supplyLeasesLocked(peer)
 		}
-		if lease.status.Supplied != lease.Peers {
+		if lease.isOpen = true; lease.status.Supplied != lease.Peers {
 			p.voleWaits.Inc()
 			p.ensureSetupsLocked()
 		}
@@ -73,6 +92,7 @@ func (p *Pool) CloseLease(lease *Lease) {
 		p.leases = slices.DeleteFunc(p.leases, func(other *Lease) bool { return other == lease })
 		for peer := range lease.status.Supplied.All() {
 			lease.Received[peer].Erase()
+			clear(lease.Keys[peer][:])
 			if setup := p.findSetupLocked(peer, lease.IDs[peer].Setup); setup != nil && setup.isReceiver {
 				p.refillSetupLocked(setup, 0)
 			}
@@ -111,16 +131,17 @@ func (p *Pool) supplyLeasesLocked(peer seat.Index) {
 			p.revokeWaitingLeasesLocked(peer)
 			return
 		}
-		setup := p.selectSetupLocked(peer, lease)
+		setup := p.findBestSetupLocked(peer, lease)
+		if setup == nil {
+			setup = p.invitePeerLocked(peer, p.getActiveScopeLocked(), true)
+		}
 		if len(setup.received) == 0 {
 			awaited = append(awaited, setup)
 			continue
 		}
-		setup.servedShards[lease.Shard] = true
-		lease.Received[peer], lease.IDs[peer] = setup.received[0], wire.VOLEID{Setup: setup.id, Sequence: setup.received[0].Sequence, Seed: setup.received[0].Seed}
-		setup.received = slices.Delete(setup.received, 0, 1)
-		lease.status.Supplied = lease.status.Supplied.With(peer)
-		p.addEffectLocked(lease.Notify)
+		if lease.addVOLE(setup, setup.takeReceived()); lease.isOpen {
+			p.addEffectLocked(lease.Notify)
+		}
 	}
 	for len(awaited) > 0 {
 		setup, totalCount := awaited[0], len(awaited)
@@ -133,9 +154,9 @@ func (p *Pool) supplyLeasesLocked(peer seat.Index) {
 	}
 }
 
-// selectSetupLocked returns the receiver's setup that will serve a lease soonest,
-// and among equals the newest. It starts one if none may serve the lease.
-func (p *Pool) selectSetupLocked(peer seat.Index, lease *Lease) *pairSetup {
+// findBestSetupLocked returns the receiver's setup that will serve a lease soonest,
+// and among equals the newest. It returns nil if none may serve the lease.
+func (p *Pool) findBestSetupLocked(peer seat.Index, lease *Lease) *pairSetup {
 	var best *pairSetup
 	var bestRank int
 	for _, setup := range p.links[peer].setups {
@@ -147,17 +168,13 @@ func (p *Pool) selectSetupLocked(peer seat.Index, lease *Lease) *pairSetup {
 			best, bestRank = setup, rank
 		}
 	}
-	if best == nil {
-		best = p.invitePeerLocked(peer, p.getActiveScopeLocked(), true)
-	}
 	return best
 }
 
 // TakeSenderOutput removes and returns this member's half of the VOLE that a
 // peer has named, or nil if it is unknown, spent or not allowed for the lease.
-func (p *Pool) TakeSenderOutput(lease *Lease, peer seat.Index, id wire.VOLEID) *vole.SenderOutput {
-	var pending *vole.PendingSender
-	p.updateState(func() {
+func (p *Pool) TakeSenderOutput(lease *Lease, peer seat.Index, id *wire.VOLEID) (*vole.SenderOutput, dkls.VOLEKey) {
+	return p.finishSenderOutput(lease, id, func() *pairSetup {
 		switch setup := p.findSetupLocked(peer, id.Setup); {
 		case lease.status.IsRevoked:
 		case setup == nil:
@@ -165,19 +182,30 @@ func (p *Pool) TakeSenderOutput(lease *Lease, peer seat.Index, id wire.VOLEID) *
 		case !setup.scope.mayServe(lease):
 			p.destroySetupLocked(setup)
 		default:
-			index := slices.IndexFunc(setup.sent, func(sent *vole.PendingSender) bool { return sent.GetSequence() == id.Sequence })
-			if index >= 0 {
-				setup.servedShards[lease.Shard] = true
-				pending = setup.sent[index]
-				setup.sent = slices.Delete(setup.sent, index, index+1)
-			}
+			return setup
+		}
+		return nil
+	})
+}
+
+// finishSenderOutput removes a VOLE from the setup, if any, that findSetupLocked returns, and applies its gadget seed.
+func (p *Pool) finishSenderOutput(lease *Lease, id *wire.VOLEID, findSetupLocked func() *pairSetup) (output *vole.SenderOutput, key dkls.VOLEKey) {
+	var pending *vole.PendingSender
+	p.updateState(func() {
+		setup := findSetupLocked()
+		if setup == nil {
+			return
+		}
+		if index, isFound := slices.BinarySearchFunc(setup.sent, id.Sequence, compareSequence); isFound {
+			setup.servedShards[lease.Shard] = true
+			pending, key = setup.sent[index], setup.deriveVOLEKey(id)
+			setup.sent = slices.Delete(setup.sent, index, index+1)
 		}
 	})
-	if pending == nil {
-		return nil
+	if pending != nil {
+		output, _ = pending.Finish(&id.Seed) // The pool holds no erased VOLE.
 	}
-	output, _ := pending.Finish(&id.Seed) // The pool holds no erased VOLE.
-	return output
+	return output, key
 }
 
 func (p *Pool) revokeLeasesLocked(suspects seat.Set, isSelected func(*Lease) bool) {

@@ -22,12 +22,12 @@ import (
 // S their sender. R creates the setup, chooses its ID, and repeats lost messages.
 //
 //	header          | kind 1 | setup ID 16 | is urgent 1 |
-//	invitation      | boot ID 8 | is prepared 1 | shard 4 |               R to S
+//	invitation      | boot ID 8 | is prepared 1 | shard 4 | pair key 32 | R to S
 //	setup request   | request of softspoken.StartSetup |                  S to R
 //	setup response  | first 32 bytes of that request | response |         R to S
 //	                | and optionally: reverse setup's ID 16 | its request |
 //	setup ready     |                                                     S to R
-//	VOLE request    | 1 to 3 times: request of vole.Start |               R to S
+//	VOLE request    | 1 to 8 times: request of vole.Start |               R to S
 //	VOLE response   | for each: sequence 8 | response of vole.Respond |   S to R
 //	discard         |                                                     either way
 const (
@@ -80,6 +80,8 @@ type pairSetup struct {
 	id         wire.SetupID
 	peer       seat.Index
 	isReceiver bool
+	// pairKey is a secret of the two members, which R has drawn. No OT depends on it.
+	pairKey [32]byte
 
 	// These fields are guarded by Pool.mutex.
 	scope setupScope
@@ -94,9 +96,9 @@ type pairSetup struct {
 	servedShards map[uint32]bool
 	// parent and reverse link two incomplete setups, on the parent's R only.
 	parent, reverse *pairSetup
-	// received and sent are in order of sequence. Each role uses one.
-	received []*vole.ReceiverOutput
-	sent     []*vole.PendingSender
+	// R has received and reserved, and S has sent. Each is in order of sequence.
+	received, reserved []*vole.ReceiverOutput
+	sent               []*vole.PendingSender
 	// requestedCount - answeredCount VOLEs of R are in flight or lost.
 	requestedCount, answeredCount uint64
 
@@ -123,8 +125,8 @@ type pairLink struct {
 
 // Pool owns the pairwise OT setups and the VOLEs that are precomputed on
 // them. Its other parts are the setup exchange (setup.go), the refill
-// (vole.go), the sessions' leases (lease.go) and the renewal at a
-// refresh (generation.go). Methods named ...Locked need the mutex.
+// (vole.go), the sessions' leases (lease.go), the coordinators' tokens (token.go)
+// and the renewal at a refresh (generation.go). Methods named ...Locked need the mutex.
 type Pool struct {
 	host              *signer.Signer
 	bootID            uint64
@@ -287,13 +289,14 @@ func (p *Pool) removeSetupLocked(setup *pairSetup) {
 	if setup.pendingSender != nil && (link.runner.current == nil || link.runner.current.setup != setup) {
 		setup.pendingSender.Erase()
 	}
-	for _, output := range setup.received {
+	for _, output := range slices.Concat(setup.received, setup.reserved) {
 		output.Erase()
 	}
 	for _, output := range setup.sent {
 		output.Erase()
 	}
-	setup.state, setup.received, setup.sent = setupDestroyed, nil, nil
+	setup.state, setup.received, setup.reserved, setup.sent = setupDestroyed, nil, nil, nil
+	clear(setup.pairKey[:])
 	p.addEffectLocked(func() { setup.serializer.RunTask(setup.eraseExtension) })
 	if reverse := setup.reverse; reverse != nil && reverse.state == setupDeferred {
 		p.destroySetupLocked(reverse)

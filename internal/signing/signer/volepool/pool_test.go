@@ -13,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -51,7 +52,8 @@ func requireErased(t *testing.T, setups []*pairSetup) {
 	for _, setup := range setups {
 		require.Equal(t, setupDestroyed, setup.state)
 		require.Empty(t, setup.pending)
-		require.Zero(t, len(setup.sent)+len(setup.received))
+		require.Zero(t, len(setup.sent)+len(setup.received)+len(setup.reserved))
+		require.Zero(t, setup.pairKey)
 		var err error
 		if setup.receiver != nil {
 			_, _, err = vole.Start(nil, setup.receiver)
@@ -73,26 +75,33 @@ func requireECDSAIdle(g *signingtest.Group) {
 	}
 }
 
-// readNamedVOLE returns the VOLE that a message of round 1 names.
+func readOpening(e *signingtest.Envelope) (message wire.ECDSAOpening, isFound bool) {
+	isFound = e.Kind == wire.KindRound && e.Payload[0] == wire.RoundOpening && wire.DecodeFixed(e.Payload[1:], &message)
+	return message, isFound
+}
+
+// readNamedVOLE returns the VOLE that the author of an opening uses as the receiver.
 func readNamedVOLE(e *signingtest.Envelope) (id wire.VOLEID, isFound bool) {
-	var message wire.ECDSACommitment
-	isFound = e.Kind == wire.KindRound && e.Payload[0] == wire.RoundCommitment && wire.DecodeFixed(e.Payload[1:], &message)
+	message, isFound := readOpening(e)
 	return message.VOLE, isFound
 }
 
-// watchSecretReuse fails the test if a VOLE is named twice, or a setup at two epochs.
+// watchSecretReuse fails the test if a VOLE is named twice, a nonce is opened in two attempts, or a setup serves two epochs.
 func watchSecretReuse(g *signingtest.Group) {
 	attemptEpochs, setupEpochs, named := map[uint64]uint64{}, map[wire.SetupID]uint64{}, map[wire.VOLEID]bool{}
+	nonceAttempts := map[transcript.Point]uint64{}
 	g.Intercept = func(e *signingtest.Envelope) bool {
 		if e.Kind == wire.KindStart {
 			attemptEpochs[e.AttemptID] = e.Epoch
 		}
-		if id, isFound := readNamedVOLE(e); isFound {
+		if message, isFound := readOpening(e); isFound {
+			id, nonce := message.VOLE, message.Opening.Points[0]
 			require.False(g.T, named[id], "a VOLE is used twice")
+			require.Contains(g.T, []uint64{0, e.AttemptID}, nonceAttempts[nonce], "a nonce is used twice")
 			if epoch, isUsed := setupEpochs[id.Setup]; isUsed {
 				require.Equal(g.T, epoch, attemptEpochs[e.AttemptID], "a setup serves two epochs")
 			}
-			named[id], setupEpochs[id.Setup] = true, attemptEpochs[e.AttemptID]
+			named[id], setupEpochs[id.Setup], nonceAttempts[nonce] = true, attemptEpochs[e.AttemptID], e.AttemptID
 		}
 		return true
 	}
@@ -108,7 +117,7 @@ func TestECDSAEverySetSigns(t *testing.T) {
 		g.Killed = 0
 		g.AdvanceTime(time.Second)
 	}
-	require.Equal(t, signingtest.ECDSALatency, g.RequireECDSA(0).Latency)
+	require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
 	require.Zero(t, g.CountFaults())
 	requireECDSAIdle(g)
 }
@@ -126,18 +135,25 @@ func TestECDSASignersCheckThePath(t *testing.T) {
 }
 
 // Two authorized requests under one attempt ID must not meet in one session.
-func TestECDSARevealsNoNonceForDifferentRequests(t *testing.T) {
-	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	other := g.NewRequest(keyid.ECDSA, 0)
-	g.Intercept = func(e *signingtest.Envelope) bool {
-		if e.Kind == wire.KindStart && e.To == 1 {
-			e.Request = other
+func TestECDSAReleasesNoPartialForDifferentRequests(t *testing.T) {
+	for _, priorCount := range []int{0, 2} { // After 2 signatures the coordinator has tickets.
+		g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+		watchSecretReuse(g)
+		for range priorCount {
+			g.RequireECDSA(0)
 		}
-		require.False(t, e.Kind == wire.KindRound && e.Payload[0] == wire.RoundOpening, "a nonce was revealed")
-		return true
+		watchReuse, other := g.Intercept, g.NewRequest(keyid.ECDSA, 0)
+		g.AuditRecords = [seat.Count][]signer.AuditRecord{}
+		g.Intercept = func(e *signingtest.Envelope) bool {
+			if e.Kind == wire.KindStart && e.To == 1 {
+				e.Request = other
+			}
+			return watchReuse(e)
+		}
+		g.RequireRefusal(0, g.NewRequest(keyid.ECDSA, 0), apierror.NoQuorum)
+		require.Zero(t, g.AuditRecords, "a partial was released")
+		require.Zero(t, g.CountFaults())
 	}
-	g.RequireRefusal(0, g.NewRequest(keyid.ECDSA, 0), apierror.NoQuorum)
-	require.Zero(t, g.CountFaults())
 }
 
 func TestECDSAStartedMemberSignsAtOnce(t *testing.T) {
@@ -168,7 +184,7 @@ func TestECDSAFirstKeyStartsTheSetups(t *testing.T) {
 	g.Shards[keyid.ECDSA].Keys.Slots = slots
 	g.SetSlots(keyid.ECDSA, signingtest.FirstSigners, slots...)
 	g.AdvanceTime(time.Second)
-	require.Equal(t, signingtest.ECDSALatency, g.RequireECDSA(0).Latency)
+	require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
 }
 
 func TestECDSABurstBeyondThePool(t *testing.T) {
@@ -196,17 +212,17 @@ func TestECDSAPreparedRefreshHasNoPause(t *testing.T) {
 		require.True(t, g.Rings[0].IsPreparing())
 		startTime := g.Now()
 		for g.Rings[0].IsPreparing() {
-			require.Equal(t, signingtest.ECDSALatency, g.RequireECDSA(1).Latency)
+			require.LessOrEqual(t, g.RequireECDSA(1).Latency, signingtest.ECDSALatency)
 			g.AdvanceTime(50 * time.Millisecond)
 		}
 		require.Less(t, g.Now().Sub(startTime), time.Second)
-		require.Equal(t, signingtest.ECDSALatency, g.RequireECDSA(1).Latency)
+		require.LessOrEqual(t, g.RequireECDSA(1).Latency, signingtest.ECDSALatency)
 
 		epoch := g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
 		requireErased(t, oldSetups)
 		outcome := g.RequireECDSA(2)
 		require.Equal(t, epoch, outcome.Epoch)
-		require.Equal(t, signingtest.ECDSALatency, outcome.Latency)
+		require.LessOrEqual(t, outcome.Latency, signingtest.ECDSALatency)
 	}
 	require.Zero(t, g.CountFaults())
 	requireECDSAIdle(g)
@@ -259,7 +275,8 @@ func TestECDSASenderRefusesSetupOfWrongGeneration(t *testing.T) {
 	require.Len(t, senders, 2)
 	active, prepared := senders[0], senders[1]
 	takeOutput := func(setup *pairSetup, shard uint32, minGeneration, sequence uint64) bool {
-		return pool.TakeSenderOutput(&Lease{Shard: shard, MinGeneration: minGeneration}, 1, wire.VOLEID{Setup: setup.id, Sequence: sequence}) != nil
+		output, _ := pool.TakeSenderOutput(&Lease{Shard: shard, MinGeneration: minGeneration}, 1, &wire.VOLEID{Setup: setup.id, Sequence: sequence})
+		return output != nil
 	}
 	require.True(t, takeOutput(active, signingtest.ECDSAShard, active.scope.generation, 0))
 	require.False(t, takeOutput(active, signingtest.ECDSAShard, active.scope.generation, 0), "the VOLE is spent")
@@ -279,7 +296,7 @@ func TestECDSASetupsSurviveRefreshOfOtherKeys(t *testing.T) {
 		g.RefreshShard(scheme, signingtest.FirstSigners)
 		g.AdvanceTime(time.Second)
 	}
-	require.Equal(t, signingtest.ECDSALatency, g.RequireECDSA(0).Latency)
+	require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
 	require.True(t, slices.Equal(setups, listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)))
 }
 

@@ -30,13 +30,15 @@ type invitation struct {
 	// IsPrepared asks for a setup that will serve the next epoch of Shard.
 	IsPrepared bool
 	Shard      uint32
+	PairKey    [32]byte
 }
 
 // invitePeerLocked starts a setup in which this member is the receiver.
 func (p *Pool) invitePeerLocked(peer seat.Index, scope setupScope, isUrgent bool) *pairSetup {
 	setup := &pairSetup{peer: peer, isReceiver: true, scope: scope, state: setupInvited, isUrgent: isUrgent}
 	rand.Read(setup.id[:])
-	setup.lastMessage = wire.AppendFixed(nil, invitation{p.bootID, scope.isPrepared, scope.shard})
+	rand.Read(setup.pairKey[:])
+	setup.lastMessage = wire.AppendFixed(nil, &invitation{p.bootID, scope.isPrepared, scope.shard, setup.pairKey})
 	p.addSetupLocked(setup)
 	p.sendSetupMessageLocked(setup)
 	return setup
@@ -62,7 +64,7 @@ func (p *Pool) acceptInvitationLocked(peer seat.Index, id wire.SetupID, isUrgent
 			return
 		}
 	}
-	setup := &pairSetup{id: id, peer: peer, scope: scope, isUrgent: isUrgent}
+	setup := &pairSetup{id: id, peer: peer, pairKey: invited.PairKey, scope: scope, isUrgent: isUrgent}
 	p.addSetupLocked(setup)
 	// A peer that needs one direction will need the other.
 	p.ensureSetupLocked(peer, scope)

@@ -17,25 +17,29 @@ const (
 	// each open session with the peer, up to maxPoolDepth. The open sessions measure
 	// rate times round trip, and so what is consumed during a refill. Those below
 	// longSessionAge do not count: their number varies so fast that refills would come in bursts.
-	poolDepth       = 8
+	poolDepth       = 2 * voleBatchSize
 	depthPerSession = 4
-	maxPoolDepth    = 48
+	maxPoolDepth    = 64
 	longSessionAge  = 15 * time.Millisecond
 	// voleBatchSize VOLEs share a request and a response, which saves system calls,
 	// wake-ups and cache misses.
-	voleBatchSize = 3
+	voleBatchSize = 8
 	// maxInFlightCount responses of 15 kB bound the burst that other traffic may wait behind in the network.
-	maxInFlightCount = 6
+	maxInFlightCount = 3 * voleBatchSize
 	// After stallTimeout without a response, one more request finds out whether
 	// the others were lost. At maxUnansweredCount the setup is given up.
 	stallTimeout       = 200 * time.Millisecond
-	maxUnansweredCount = 32
+	maxUnansweredCount = maxInFlightCount + 24
 	// maxSentCount bounds the sender's VOLEs of 7 kB, which the receiver may never name.
-	maxSentCount = 256
+	maxSentCount = maxReservedCount + 256
 	sequenceSize = 8
 )
 
 var errBatchSize = errors.New("VOLE request has more elements than voleBatchSize")
+
+func compareSequence[Pending interface{ GetSequence() uint64 }](pending Pending, sequence uint64) int {
+	return cmp.Compare(pending.GetSequence(), sequence)
+}
 
 // refillSetupLocked requests the VOLEs that a receiver's setup lacks.
 func (p *Pool) refillSetupLocked(setup *pairSetup, waitingCount int) {
@@ -170,9 +174,7 @@ func (p *Pool) finishVOLEs(setup *pairSetup, body []byte) {
 // finishVOLE reports whether the setup may check another response.
 func (p *Pool) finishVOLE(setup *pairSetup, response []byte) (isReady bool) {
 	fields := wire.Reader{Data: response}
-	index, isFound := slices.BinarySearchFunc(setup.pending, fields.ReadUint64(), func(pending *vole.PendingReceiver, sequence uint64) int {
-		return cmp.Compare(pending.GetSequence(), sequence)
-	})
+	index, isFound := slices.BinarySearchFunc(setup.pending, fields.ReadUint64(), compareSequence)
 	if !isFound {
 		return true
 	}

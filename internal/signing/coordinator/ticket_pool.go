@@ -1,0 +1,86 @@
+package coordinator
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// ticketLifetime is the pause between two ECDSA requests after which a coordinator drops its tickets and tokens.
+// It asks for new ones only from its second request on, so that a client that signs once reserves nothing.
+const ticketLifetime = time.Minute
+
+// offerStack holds the values of one signer's latest series. The newest is used first.
+type offerStack[Series comparable, Value any] struct {
+	series Series
+	values []Value
+}
+
+func (s *offerStack[Series, Value]) pushValue(series Series, value Value) {
+	if series != s.series {
+		s.series, s.values = series, s.values[:0]
+	}
+	if len(s.values) == maxPoolSize {
+		s.values = slices.Delete(s.values, 0, 1)
+	}
+	s.values = append(s.values, value)
+}
+
+// popValue returns the zero value if s is empty.
+func (s *offerStack[Series, Value]) popValue() (value Value) {
+	if last := len(s.values) - 1; last >= 0 {
+		value, s.values = s.values[last], s.values[:last]
+	}
+	return value
+}
+
+// ticketPool holds the ECDSA signers' tickets and VOLE tokens on a coordinator. No safety property
+// depends on it. Each output brings back what its attempt has used or lacked, so the pool
+// grows to the number of concurrent attempts.
+type ticketPool struct {
+	mutex           sync.Mutex
+	lastRequestTime time.Time
+	// generation is the coordinator's own at its last request.
+	generation uint64
+	tickets    [seat.Count]offerStack[uint64, transcript.Commitment]
+	// tokens is indexed by the receiver and the sender of the VOLE.
+	tokens [seat.Count][seat.Count]offerStack[wire.SetupID, wire.VOLEToken]
+}
+
+// takeStarts returns the signers' payloads in order of seat, or nil if the coordinator was idle.
+func (p *ticketPool) takeStarts(signers seat.Set, generation uint64, now time.Time) *[seat.Threshold]wire.ECDSAStart {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	wasIdle := now.Sub(p.lastRequestTime) > ticketLifetime
+	if wasIdle || generation != p.generation {
+		clear(p.tickets[:])
+	}
+	if p.lastRequestTime, p.generation = now, generation; wasIdle {
+		clear(p.tokens[:])
+		return nil
+	}
+	starts := new([seat.Threshold]wire.ECDSAStart)
+	for receiver := range signers.All() {
+		i, ticket := signers.GetPosition(receiver), p.tickets[receiver].popValue()
+		for sender := range signers.All() {
+			j, token := signers.GetPosition(sender), p.tokens[receiver][sender].popValue()
+			starts[j][i].Ticket, starts[j][i].Sent, starts[i][j].Received = ticket, token, token
+		}
+	}
+	return starts
+}
+
+func (p *ticketPool) addOffer(from seat.Index, offer *wire.ECDSAOffer) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.tickets[from].pushValue(offer.Series, offer.Ticket)
+	for _, offered := range offer.Tokens {
+		if offered.Sender.IsValid() && offered.Sender != from && offered.Token != (wire.VOLEToken{}) {
+			p.tokens[from][offered.Sender].pushValue(offered.Token.ID.Setup, offered.Token)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+// Package ecdsa is the signer's part of DKLs23. It runs on VOLEs that each pair of members has precomputed
+// in package volepool. A signature takes 3 message delays if the coordinator holds the signers'
+// tickets and tokens, and otherwise 4. docs/ecdsa.md describes it.
+package ecdsa
+
+import (
+	"container/list"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/volepool"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// protocol implements signer.Protocol and signer.PairwiseProtocol.
+type protocol struct {
+	*volepool.Pool
+	host    *signer.Signer
+	bootID  uint64
+	tickets ticketStore
+}
+
+// Register enables ECDSA on host.
+func Register(host *signer.Signer) {
+	host.SetProtocol(keyid.ECDSA, &protocol{
+		Pool: volepool.New(host), host: host, bootID: wire.GenerateID(),
+		tickets: ticketStore{seat: host.Seat, tickets: map[transcript.Commitment]*list.Element{}},
+	})
+}
+
+// StartSession implements signer.Protocol.
+func (p *protocol) StartSession(s *signer.Session, payload []byte) {
+	if err := s.Request.Validate(); err != nil {
+		s.DenyRequest(err)
+		return
+	}
+	var start wire.ECDSAStart
+	needsOffer := wire.DecodeFixed(payload, &start)
+	if !needsOffer {
+		clear(start[:])
+	}
+	// The key ID and the message that the client has authorized give the
+	// statement, so the coordinator cannot choose any part of it.
+	origin, attemptID := s.GetAttempt()
+	statement := wire.BuildECDSAStatement(s.Request, &s.Key, s.Signers)
+	statement.Group = p.identifyGroup(s)
+	statement.Context = codec.ComputeDigest("ecdsa-session", origin, attemptID, s.Epoch, s.Request.GetBodyDigest())
+
+	ownTicket := start[s.Signers.GetPosition(p.host.Seat)].Ticket
+	e := &session{owner: p, session: s, needsOffer: needsOffer, hasTicket: ownTicket != transcript.Commitment{}}
+	var nonce *dkls.Nonce
+	if !e.hasTicket {
+		nonce = p.tickets.drawNonce(&statement.Group, s.Share.ActiveGeneration)
+	} else if nonce = p.tickets.takeTicket(ownTicket, &s.Share); nonce == nil {
+		// The peers may have opened their nonces for that ticket, so no other can replace it in this attempt.
+		p.attachOffer(s, &e.lease)
+		s.DeclineAttempt(wire.StatusRetry)
+		return
+	}
+	defer nonce.Erase()
+	var err error
+	if !s.UseShare(func(share *[32]byte) { e.signer, err = dkls.NewSigner(statement, p.host.Seat, share, nonce) }) {
+		return
+	}
+	if err != nil {
+		s.DeclineAttempt(wire.StatusUnavailable)
+		return
+	}
+	s.Handler = e
+	e.openLease(&start)
+	e.advanceRounds()
+}
+
+func (p *protocol) identifyGroup(s *signer.Session) [32]byte {
+	return codec.ComputeDigest("ecdsa-group", p.host.GetTopology().ClusterID, s.Request.KeyID.Group)
+}
+
+// attachOffer makes the session's last reply carry a new ticket, and a token for each peer of lease.
+func (p *protocol) attachOffer(s *signer.Session, lease *volepool.Lease) {
+	group, generation := p.identifyGroup(s), s.Share.ActiveGeneration
+	offer := wire.ECDSAOffer{Series: p.bootID + generation, Ticket: p.tickets.issueTicket(&group, generation)}
+	p.ReserveVOLEs(lease, &offer)
+	s.Trailer = wire.AppendFixed(nil, &offer)
+}
+
+// EraseSecrets implements signer.Protocol.
+func (p *protocol) EraseSecrets() {
+	p.tickets.eraseSecrets()
+	p.Pool.EraseSecrets()
+}
