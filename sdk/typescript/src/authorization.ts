@@ -8,7 +8,7 @@ import { type Authorization, AuthorizationSchema } from "./generated/dilmun/v1/k
 import type { OwnerSigner, OwnerType } from "./owner.js";
 
 /** Half of the nodes' limit, which allows for a clock error of about 2 minutes either way. */
-const REQUEST_LIFETIME_MS = 150_000;
+export const REQUEST_LIFETIME_MS = 150_000;
 export const MAX_REQUEST_ID_LENGTH = 128;
 
 export type Operation =
@@ -63,14 +63,14 @@ export function checkRequestId(requestId: string, maxLength: number): void {
   );
 }
 
-/** Signs requests with a credential. */
+/** Has the credential and the owners sign requests. Without a key, the agent adds the credential's signature. */
 export class Authorizer {
-  readonly #credentialKey: KeyObject;
+  readonly #credentialKey: KeyObject | undefined;
 
   constructor(
     private readonly clusterId: string,
     private readonly credentialId: string,
-    credentialKey: KeyObject,
+    credentialKey?: KeyObject,
   ) {
     this.#credentialKey = credentialKey;
   }
@@ -85,7 +85,7 @@ export class Authorizer {
     const expiresAtMs = BigInt(Date.now() + REQUEST_LIFETIME_MS);
     const authorization = create(AuthorizationSchema, { credentialId: this.credentialId, requestId, expiresAtMs });
     const statement = buildStatement(this.clusterId, authorization, operation, fields);
-    authorization.signature = sign(null, statement, this.#credentialKey);
+    if (this.#credentialKey) authorization.signature = sign(null, statement, this.#credentialKey);
     const signAs = async (name: string, signer: OwnerSigner) =>
       readBytes(`the result of ${name}`, await signer(statement.slice()));
     if (ownerSigner) authorization.ownerSignature = await signAs("ownerSigner", ownerSigner);

@@ -1,19 +1,19 @@
 import type { Interceptor } from "@connectrpc/connect";
-import { checkType, readArray, readBytes, readObject, readOptions } from "./arguments.js";
-import { Authorizer, type Operation, type RequestFields } from "./authorization.js";
+import { AgentBackend } from "./agent.js";
+import { checkType, readArray, readBytes, readObject, readOptions, readString } from "./arguments.js";
+import type { RequestFields } from "./authorization.js";
+import type { Backend, KeyMethod } from "./backend.js";
 import { MAX_BATCH_SIZE, runBatch } from "./batch.js";
-import { type AttemptOptions, runCall } from "./call.js";
-import { KeyConfirmer } from "./confirmation.js";
-import { type CreateOptions, Creation } from "./creation.js";
+import { ClusterBackend } from "./cluster.js";
+import type { CreateOptions } from "./creation.js";
 import { DIGEST_SIZE, type Derivation, validateDerivation } from "./derivation.js";
 import { DilmunError, checkArgument, checkRange, getErrorMessage } from "./errors.js";
-import { type KeyId, type Scheme, checkSchemeName, parseKeyId } from "./key-id.js";
-import { type Key, decodeKeys } from "./key.js";
-import type { NodeConnection } from "./node.js";
+import { type Scheme, checkSchemeName, parseKeyId } from "./key-id.js";
+import type { Key } from "./key.js";
 import type { OwnerSigner } from "./owner.js";
 import { type Profile, loadProfile, readProfile } from "./profile.js";
-import { Router, WINDOW_SIZES } from "./router.js";
-import { type Signature, verifySignResponse } from "./signature.js";
+import { WINDOW_SIZES } from "./queue.js";
+import type { Signature } from "./signature.js";
 
 const DEFAULT_TIMEOUT_MS = 1900;
 /** A request expires after 150 s. */
@@ -22,17 +22,6 @@ const MAX_MESSAGE_SIZE = 64 << 10;
 const MAX_PAGE_SIZE = 1024;
 const MIN_DELETION_DELAY_MS = 5 * 60_000;
 const MAX_DELETION_DELAY_MS = 365 * 24 * 3_600_000;
-
-/** The operation of each method that returns the record of one key. */
-const KEY_OPERATIONS = {
-  getKey: "get_key",
-  refreshKey: "refresh_key",
-  disableKey: "disable_key",
-  enableKey: "enable_key",
-  scheduleDeletion: "schedule_deletion",
-  cancelDeletion: "cancel_deletion",
-  setOwner: "set_owner",
-} satisfies Record<string, Operation>;
 
 export interface ClientOptions {
   /**
@@ -81,38 +70,37 @@ export interface ListOptions extends CallOptions {
  * A client of one cluster; one is enough for a process. It sends each request directly
  * to a member of the key's group, and hedges, fails over and retries by itself. It trusts no
  * single server: it verifies every signature against the key ID, and has 4 members confirm every key.
+ * A client from openAgent leaves all of that to the agent.
  */
 export class DilmunClient {
-  readonly #router: Router;
-  readonly #authorizer: Authorizer;
-  readonly #confirmer: KeyConfirmer;
+  readonly #backend: Backend;
 
-  private constructor(router: Router, { credentialId, credentialKey }: Profile) {
-    this.#router = router;
-    this.#authorizer = new Authorizer(router.topology.clusterId, credentialId, credentialKey);
-    this.#confirmer = new KeyConfirmer(router);
+  private constructor(backend: Backend) {
+    this.#backend = backend;
   }
 
   /** Takes a profile or the path of one. It uses the network only if the profile has no topology. */
   static async open(source: Profile | string, options?: ClientOptions): Promise<DilmunClient> {
-    const { timeoutMs = DEFAULT_TIMEOUT_MS, interceptors = [] } = readOptions(options);
-    checkRange("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS);
+    const { timeoutMs, interceptors } = readClientOptions(options);
     checkArgument(Boolean(source), "the profile is missing; pass the path of profile.json");
     const profile = readProfile(typeof source === "string" ? await loadProfile(source) : source);
-    const router = new Router(profile, timeoutMs, interceptors);
-    try {
-      if (profile.topologyDocument) router.adoptTopology(profile.topologyDocument);
-      else await router.pollTopology();
-      return new DilmunClient(router, profile);
-    } catch (error) {
-      router.close();
-      throw error;
-    }
+    return new DilmunClient(await ClusterBackend.open(profile, timeoutMs, interceptors));
+  }
+
+  /**
+   * Takes the socket of `dilmun agent`, which holds the credential and does this client's routing and
+   * verification at a fraction of the cost. A call waits up to timeoutMs for an agent that starts or restarts.
+   */
+  static async openAgent(socketPath: string, options?: Pick<ClientOptions, "timeoutMs">): Promise<DilmunClient> {
+    const { timeoutMs, interceptors } = readClientOptions(options);
+    checkArgument(interceptors.length === 0, "options has interceptors, which a client of the agent does not run");
+    checkArgument(readString("socketPath", socketPath) !== "", "socketPath is empty; pass the agent's --socket");
+    return new DilmunClient(await AgentBackend.open(socketPath, timeoutMs));
   }
 
   /** Closes the connections. Calls in flight fail. */
   close(): void {
-    this.#router.close();
+    this.#backend.close();
   }
 
   /** Creates one key. See createKeys. */
@@ -127,9 +115,7 @@ export class DilmunClient {
    */
   async createKeys(scheme: Scheme, count: number, options?: CreateOptions): Promise<Key[]> {
     checkSchemeName(scheme);
-    return new Creation(this.#router, this.#authorizer, this.#confirmer, scheme, readOptions(options)).createKeys(
-      count,
-    );
+    return this.#backend.createKeys(scheme, count, readOptions(options));
   }
 
   /**
@@ -163,7 +149,7 @@ export class DilmunClient {
 
   /**
    * Returns the record on which 4 members agree, which includes every acknowledged change. If the
-   * group has no quorum, it returns one member's record after the timeout, with isConfirmed false.
+   * group has no quorum, it returns one member's record after the timeout, with isConfirmed false; the agent fails instead.
    */
   getKey(keyId: string, options?: CallOptions): Promise<Key> {
     return this.#fetchKey("getKey", keyId, {}, options);
@@ -176,13 +162,13 @@ export class DilmunClient {
   async *listKeys(options?: ListOptions): AsyncGenerator<Key> {
     let { afterKeyId, pageSize = MAX_PAGE_SIZE, signal } = readOptions(options);
     checkRange("pageSize", pageSize, 1, MAX_PAGE_SIZE);
-    let group = afterKeyId === undefined ? 0 : (await this.#locateKey(afterKeyId)).group;
-    while (group < this.#router.topology.groups.length) {
-      const { keys, hasMore } = await this.#fetchPage(group, afterKeyId, pageSize, signal);
+    let group = afterKeyId === undefined ? 0 : parseKeyId(afterKeyId).group;
+    do {
+      const { keys, hasMore } = await this.#backend.fetchPage({ group, keyId: afterKeyId, count: pageSize }, signal);
       yield* keys;
       afterKeyId = hasMore ? keys.at(-1)?.id : undefined;
       if (!hasMore) group++;
-    }
+    } while (afterKeyId !== undefined || group < (await this.#backend.getGroupCount(signal)));
   }
 
   /** Refreshes the shard of a key with new keys of every live member, and returns when 4 members have stored the new epoch. */
@@ -225,73 +211,35 @@ export class DilmunClient {
     return this.#fetchKey("setOwner", keyId, fields, options, newOwnerSigner);
   }
 
-  /** Also makes sure that the client's topology has the key's group. */
-  async #locateKey(keyId: string): Promise<KeyId> {
-    const id = parseKeyId(keyId);
-    if (await this.#router.findGroup(id.group)) return id;
-    const groupCount = this.#router.topology.groups.length;
-    throw new DilmunError(
-      "key_not_found",
-      `key ${keyId} is in group ${id.group}, but the cluster has ${groupCount} groups; check the profile`,
-    );
-  }
-
   async #signInput(
     { id, fields, options }: ReturnType<typeof readSignInput>,
     signal = options.signal,
   ): Promise<Signature> {
     signal?.throwIfAborted();
-    const { body } = await this.#authorizer.authorizeRequest("sign", fields, options);
-    const { keyId, message } = fields;
-    const { group, scheme } = await this.#locateKey(keyId);
-    const callClass = scheme === "ecdsa-secp256k1" ? "ecdsa" : "schnorr";
-    const send = async (node: NodeConnection, attempt: AttemptOptions) =>
-      verifySignResponse(id, message, fields, await node.keys.sign(body, attempt));
-    return this.#router
-      .getQueue(group, callClass)
-      .runSignature(keyId, signal, () => runCall(this.#router, { group, callClass, keyId, signal, send }));
+    return this.#backend.signMessage(id, fields, {
+      ownerSigner: options.ownerSigner,
+      requestId: options.requestId,
+      signal,
+    });
   }
 
   async #fetchKey(
-    method: keyof typeof KEY_OPERATIONS,
+    method: KeyMethod,
     keyId: string,
     fields: RequestFields,
     options?: OwnerCallOptions,
     newOwnerSigner?: OwnerSigner,
   ): Promise<Key> {
-    options = readOptions(options);
-    const { group } = await this.#locateKey(keyId);
-    const request = await this.#authorizer.authorizeRequest(
-      KEY_OPERATIONS[method],
-      { ...fields, keyId },
-      { ownerSigner: options.ownerSigner, newOwnerSigner },
-    );
-    const isRead = method === "getKey";
-    const [key] = await this.#confirmer.fetchKeys({
-      group,
-      request,
-      callClass: isRead ? "read" : "write",
-      allowsUnconfirmed: isRead,
-      signal: options.signal,
-      send: (node, options) => node.keys[method](request.body, options),
-    });
-    return key!;
+    const { ownerSigner, signal } = readOptions(options);
+    parseKeyId(keyId);
+    return this.#backend.fetchKey(method, { ...fields, keyId }, { ownerSigner, newOwnerSigner, signal });
   }
+}
 
-  async #fetchPage(group: number, keyId: string | undefined, count: number, signal: AbortSignal | undefined) {
-    const { body } = await this.#authorizer.authorizeRequest("list_keys", { keyId, group, count });
-    return runCall(this.#router, {
-      group,
-      callClass: "read",
-      signal,
-      async send(node, options) {
-        const { keys, hasMore } = await node.keys.listKeys(body, options);
-        if (keys.length > count || (hasMore && keys.length === 0))
-          throw new Error(`the page has ${keys.length} keys, expected 1 to ${count}`);
-        return { keys: decodeKeys(group, keys), hasMore };
-      },
-    });
-  }
+function readClientOptions(options: ClientOptions | undefined): Required<ClientOptions> {
+  const { timeoutMs = DEFAULT_TIMEOUT_MS, interceptors = [] } = readOptions(options);
+  checkRange("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS);
+  return { timeoutMs, interceptors };
 }
 
 /** Returns validated copies, which let the caller reuse its buffers as soon as its call returns a promise. */

@@ -1,5 +1,8 @@
 import { DilmunError, getErrorCode } from "./errors.js";
+import type { KeyId } from "./key-id.js";
 
+/** The signatures in flight per group: what an idle group grants for ECDSA, and what one process can use for Schnorr. */
+export const WINDOW_SIZES = { ecdsa: 32, schnorr: 64 };
 /** This many windows of signatures may wait, which covers the inputs of a large transaction. */
 const BURST_FACTOR = 8;
 const RETRY_AFTER_MS = 50;
@@ -96,5 +99,23 @@ export class SignQueue {
     if (next) next.start();
     else this.#runningCount--;
     this.#isShedding &&= this.#waiting.length > 0;
+  }
+}
+
+export function getSignClass({ scheme }: KeyId): keyof typeof WINDOW_SIZES {
+  return scheme === "ecdsa-secp256k1" ? "ecdsa" : "schnorr";
+}
+
+/** Holds one SignQueue per group and class. */
+export class SignQueues {
+  readonly #queues = new Map<string, SignQueue>();
+
+  constructor(private readonly maxWaitMs: number) {}
+
+  getQueue(id: KeyId): SignQueue {
+    const name = `${id.group} ${getSignClass(id)}`;
+    const queue = this.#queues.get(name) ?? new SignQueue(WINDOW_SIZES[getSignClass(id)], this.maxWaitMs);
+    this.#queues.set(name, queue);
+    return queue;
   }
 }

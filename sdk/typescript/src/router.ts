@@ -5,7 +5,6 @@ import { DilmunError, checkArgument, getErrorMessage } from "./errors.js";
 import { NodeConnection } from "./node.js";
 import { Pacer } from "./pacing.js";
 import type { Profile } from "./profile.js";
-import { SignQueue } from "./queue.js";
 import { SEAT_COUNT, THRESHOLD, type Topology, parseTopology } from "./topology.js";
 
 /** The number of random nodes that one poll for the topology asks. */
@@ -14,14 +13,11 @@ const TOPOLOGY_SOURCE_COUNT = 14;
 const POLL_GRACE_PERIOD_MS = 250;
 /** Bounds the polls that a node can cause by claiming a version that it does not have. */
 const MIN_POLL_INTERVAL_MS = 200;
-/** The signatures in flight per group: what an idle group grants for ECDSA, and what one process can use for Schnorr. */
-export const WINDOW_SIZES = { ecdsa: 32, schnorr: 64 };
 
 /** Holds the newest verified topology, and the connections to its nodes. */
 export class Router {
   readonly pacer = new Pacer();
   readonly #nodes = new Map<string, NodeConnection>();
-  readonly #queues = new Map<string, SignQueue>();
   #topology: Topology | undefined;
   #nextPollAtMs = 0;
   #isClosed = false;
@@ -109,13 +105,6 @@ export class Router {
   /** Reports whether at least 4 members of the group are not avoided. */
   hasQuorum(group: number): boolean {
     return this.listMembers(group)[THRESHOLD - 1]?.checkAvoided() === false;
-  }
-
-  getQueue(group: number, callClass: keyof typeof WINDOW_SIZES): SignQueue {
-    const name = `${group} ${callClass}`;
-    const queue = this.#queues.get(name) ?? new SignQueue(WINDOW_SIZES[callClass], this.timeoutMs);
-    this.#queues.set(name, queue);
-    return queue;
   }
 
   checkOpen(): void {

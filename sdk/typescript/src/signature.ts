@@ -6,7 +6,7 @@ import { checkArgument } from "./errors.js";
 import type { SignResponse } from "./generated/dilmun/v1/keys_pb.js";
 import type { KeyId, Scheme } from "./key-id.js";
 
-/** A signature that the client has verified. */
+/** A signature that the client or its agent has verified. */
 export interface Signature {
   readonly scheme: Scheme;
   /** 64 bytes. For ECDSA it is r || s, with low s. */
@@ -46,19 +46,22 @@ export function verifySignResponse(
   const { scheme } = id;
   if (!id.matchesPublicKey(response.rootPublicKey))
     throw new Error("the public key in the response does not match the key ID");
-  const signature: Signature = {
+  const root = { scheme, compressedPublicKey: response.rootPublicKey, chainCode: response.chainCode };
+  const signature = decodeSignature(scheme, response, derivePublicKey(root, derivation));
+  if (!verifySignature(signature, message)) throw new Error("the signature in the response is invalid");
+  return signature;
+}
+
+/** Converts a response, and does not verify it. */
+export function decodeSignature(scheme: Scheme, response: SignResponse, publicKey: Uint8Array): Signature {
+  return {
     scheme,
     bytes: Uint8Array.from(response.signature),
     recoveryId: scheme === "ecdsa-secp256k1" ? response.recoveryId : 0,
-    publicKey: derivePublicKey(
-      { scheme, compressedPublicKey: response.rootPublicKey, chainCode: response.chainCode },
-      derivation,
-    ),
+    publicKey,
     epoch: Number(response.epoch),
     signers: response.signers,
   };
-  if (!verifySignature(signature, message)) throw new Error("the signature in the response is invalid");
-  return signature;
 }
 
 function verifySignature({ scheme, bytes, recoveryId, publicKey }: Signature, message: Uint8Array): boolean {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -43,6 +44,12 @@ export async function startCluster(...flags: string[]) {
       const client = await DilmunClient.open(profile, options);
       clients.push(client);
       return client;
+    },
+    /** Returns the process of an agent that serves socketPath. The caller ends it. */
+    async startAgent(socketPath: string) {
+      const agent = spawn(binary, ["agent", "--socket", socketPath], { env, stdio: ["ignore", "pipe", "inherit"] });
+      await once(agent.stdout, "readable");
+      return agent;
     },
     async signalNodes(signal: NodeJS.Signals, nodes: number[]) {
       for (const node of nodes)
