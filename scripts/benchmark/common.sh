@@ -10,7 +10,8 @@ if [[ -z "${DILMUN:-}" ]]; then
   DILMUN=$work_directory/dilmun
   (cd "$(dirname "${BASH_SOURCE[0]}")/../.." && source scripts/release.env && go build -o "$DILMUN" ./cmd/dilmun)
 fi
-trap '"$DILMUN" cluster down --dir "$cluster" >/dev/null; rm -rf "$work_directory"' EXIT
+remove_cluster() { "$DILMUN" cluster down --dir "$cluster" >/dev/null; rm -rf "$work_directory"; }
+trap remove_cluster EXIT
 
 readonly schnorr_mix=ed25519=1,bip340=1
 

@@ -4,13 +4,16 @@
  *
  * @module
  */
+import { execFile } from "node:child_process";
 import { randomFillSync } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
-import { parseArgs } from "node:util";
+import { parseArgs, promisify } from "node:util";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
 import { DilmunClient, DilmunError } from "../src/index.js";
 import { parseKeyId } from "../src/key-id.js";
+
+const MAX_BURST_SIZE = 256;
 
 interface Sample {
   second: number;
@@ -39,6 +42,13 @@ const { values: flags } = parseArgs({
     clients: { type: "string", default: "1" },
     threads: { type: "string", default: "1" },
     "start-at": { type: "string" },
+    fault: { type: "string" },
+    kill: { type: "string" },
+    "kill-at": { type: "string" },
+    "fault-duration": { type: "string" },
+    // These have no effect.
+    json: { type: "boolean" },
+    "generator-index": { type: "string" },
   },
 });
 const threadCount = Number(flags.threads);
@@ -77,12 +87,14 @@ async function sendLoad(startUnixMs: number): Promise<Sample[]> {
   const message = new Uint8Array(Math.max(Number(flags["message-bytes"]), 32));
   const startMs = startUnixMs - performance.timeOrigin;
   const samples: Sample[] = [];
+  let overdueCount = 0;
   const calls = new Set<Promise<unknown>>();
   for (const { timeMs, isHot } of listArrivals()) {
     const { id, scheme } = isHot ? keys[0]! : selectRandom(keys);
     randomFillSync(message, 0, 32);
-    // A thread that is behind sends the overdue requests at once.
-    if (startMs + timeMs > performance.now()) await waitUntilTime(startMs + timeMs);
+    // A thread that is behind sends the overdue requests in bursts, as a server reads them.
+    if (startMs + timeMs > performance.now() || ++overdueCount % MAX_BURST_SIZE === 0)
+      await waitUntilTime(startMs + timeMs);
     const recordSample = (errorCode?: string) => {
       calls.delete(call);
       const latencyMs = performance.now() - startMs - timeMs;
@@ -117,8 +129,21 @@ function mapGroups<Result>(samples: Sample[], field: keyof Sample, getResult: (g
   );
 }
 
+/** Has `dilmun bench`, which DILMUN names, apply the fault and send nothing. */
+function applyFault(startUnixMs: number): Promise<unknown> {
+  const names = ["profile", "key-file", "duration", "fault", "kill", "kill-at", "fault-duration"] as const;
+  const args = [
+    "bench",
+    "--rate=0",
+    `--start-at=${startUnixMs / 1000}`,
+    ...names.map((name) => `--${name}=${flags[name]}`),
+  ];
+  return promisify(execFile)(process.env.DILMUN ?? "dilmun", args);
+}
+
 if (isMainThread) {
-  const startUnixMs = Number(flags["start-at"]) * 1000 || Date.now() + 1000 + parseFloat(flags.warmup) * 1000;
+  const startUnixMs = 1000 * Number(flags["start-at"] ?? Math.ceil(Date.now() / 1000 + 1.5 + parseFloat(flags.warmup)));
+  const fault = flags.fault && applyFault(startUnixMs);
   const runThread = () =>
     new Promise<Sample[]>((resolve, reject) =>
       new Worker(new URL(import.meta.url), { workerData: { args: process.argv.slice(2), startUnixMs } })
@@ -126,6 +151,7 @@ if (isMainThread) {
         .on("error", reject),
     );
   const samples = (await Promise.all(Array.from({ length: threadCount }, runThread))).flat();
+  await fault;
   const series = Object.entries(mapGroups(samples, "second", summarizeSamples)).map(([second, summary]) =>
     JSON.stringify({ second: Number(second), ...summary }),
   );
