@@ -80,6 +80,7 @@ type session struct {
 	credentialID  string
 	credentialKey ed25519.PrivateKey
 	seeds         []Seed
+	roots         *pki.Roots
 	router        *routing.Router
 	direct        *dialer.Pool
 	// hasFreeFallback is set while a signature goes through a member without a charge to the budget.
@@ -107,6 +108,7 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 	if c.credentialKey, err = inputfile.LoadEd25519Key(profile.CredentialKeyFile); err != nil {
 		return nil, fmt.Errorf("credential_key_file in the profile: %w", err)
 	}
+	c.roots, roots.OnUnknownAuthority = roots, c.fetchAuthorities
 	c.follower = routing.NewTopologyFollower(c.getTopologyVersion, c.adoptTopology)
 	c.router = routing.NewRouter(routing.Config{
 		Roots: roots, Dialer: options.Dialer, Protocol: options.Protocol,

@@ -65,7 +65,9 @@ func (c *Client) FetchNodeTopology(ctx context.Context, number int) (Topology, e
 	if err != nil {
 		return Topology{}, err
 	}
-	return Topology{Version: signed.Version, Document: signed.Document}, c.adoptTopology(ctx, signed.Document)
+	// The document may be one that the client refuses to use.
+	_ = c.adoptTopology(ctx, signed.Document)
+	return Topology{Version: signed.Version, Document: signed.Document}, nil
 }
 
 // PushNodeTopology sends a signed topology to one node, at its address in the

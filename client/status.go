@@ -105,6 +105,8 @@ type FleetStatus struct {
 	// OldestShareAge is the time since the refresh of the shard that was
 	// refreshed longest ago, in the groups that have a reachable member.
 	OldestShareAge time.Duration
+	// HasSingleOperator reports that one key can give every order.
+	HasSingleOperator bool
 }
 
 // GetNodeStatus returns what one node says about itself and its group.
@@ -131,7 +133,7 @@ func (c *Client) GetStatus(ctx context.Context) (*FleetStatus, error) {
 		return nil, err
 	}
 	asked := c.topology.Load()
-	fleet := &FleetStatus{Nodes: make([]NodeStatus, asked.GetNodeCount())}
+	fleet := &FleetStatus{Nodes: make([]NodeStatus, asked.GetNodeCount()), HasSingleOperator: asked.Operators.IsZero()}
 	var requests sync.WaitGroup
 	for node := range fleet.Nodes {
 		requests.Go(func() { fleet.Nodes[node] = c.fetchNodeStatus(ctx, node, request) })

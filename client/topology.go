@@ -13,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
 
@@ -70,10 +71,36 @@ func (c *Client) adoptTopology(_ context.Context, document []byte) error {
 		if current != nil && next.Version > current.Version && len(next.Groups) < len(current.Groups) {
 			return apierror.New(apierror.InvalidArgument, "the topology has %d groups, expected at least %d", len(next.Groups), len(current.Groups))
 		}
-		if current != nil && next.Version <= current.Version || c.topology.CompareAndSwap(current, next) {
+		if current != nil && next.Version <= current.Version {
+			return nil
+		}
+		if current != nil {
+			if err := next.CheckAuthority(current.Authority); err != nil {
+				return apierror.New(apierror.InvalidArgument, "%v", err)
+			}
+		}
+		if c.topology.CompareAndSwap(current, next) {
+			c.roots.ReplaceCertificates(next.CACertificates)
 			return nil
 		}
 	}
+}
+
+// fetchAuthorities asks a node whose certificate has an unknown CA for the topology that names that CA.
+func (c *Client) fetchAuthorities(number int) {
+	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, Dialer: c.options.Dialer, GetTopology: c.topology.Load})
+	defer router.Close()
+	var nodes []*routing.Node
+	for _, seed := range c.seeds {
+		if seed.Node == number {
+			nodes = append(nodes, router.GetNodeAt(number, seed.Address))
+		}
+	}
+	if current := c.topology.Load(); current != nil && number < current.GetNodeCount() {
+		nodes = append(nodes, router.GetNode(number))
+	}
+	// After a failure, the handshake fails with its own error.
+	_ = c.follower.PollTopology(context.Background(), nodes, c.options.Timeout)
 }
 
 // listTopologySources returns the seeds and a random sample of the known nodes.

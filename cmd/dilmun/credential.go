@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
@@ -49,10 +50,43 @@ func (c *credentialAddCommand) Run(ctx context.Context, app *application) error 
 }
 
 type credentialRevokeCommand struct {
-	ID string `arg:"" help:"The credential's name."`
+	ID          string `arg:"" help:"The credential's name."`
+	OperatorKey string `type:"path" placeholder:"FILE" help:"Revoke at once with one operator's key. Any profile of the cluster serves."`
+}
+
+// revokeAlone needs no operator directory, which learns of the revocation from the nodes.
+func (c *credentialRevokeCommand) revokeAlone(ctx context.Context, app *application) error {
+	key, err := inputfile.LoadEd25519Key(c.OperatorKey)
+	if err != nil {
+		return err
+	}
+	defer clear(key)
+	sdk, err := app.openClient(ctx)
+	if err != nil {
+		return err
+	}
+	defer sdk.Close()
+	signed, err := app.fetchTopology(ctx, sdk)
+	if err != nil {
+		return err
+	}
+	if signed.Operators.IsZero() {
+		return errors.New("the cluster has a single operator; omit --operator-key, and use the profile in the operator directory")
+	}
+	if signed, err = signed.RevokeCredential(c.ID, key); err != nil {
+		return fmt.Errorf("%w; see `dilmun credential list` and `dilmun operator list`", err)
+	}
+	acceptedCount, err := sdk.PushTopology(ctx, signed.Document)
+	if err != nil {
+		return fmt.Errorf("%w\nRepeat the command to complete the order", err)
+	}
+	return app.printOrderResult(signed, acceptedCount, object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID))
 }
 
 func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) error {
+	if c.OperatorKey != "" {
+		return c.revokeAlone(ctx, app)
+	}
 	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
 		profile, err := client.LoadProfile(app.Profile)
 		if err != nil {
@@ -66,7 +100,10 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) err
 			result["public_key"] = revoked.PublicKey
 			text += fmt.Sprintf(" `dilmun credential add` with --public-key %x authorizes it again.", revoked.PublicKey[:])
 		}
-		return result, text, session.RevokeCredential(c.ID)
+		if err = session.RevokeCredential(c.ID); errors.Is(err, provision.ErrNeedsApproval) {
+			err = fmt.Errorf("%w.\nOr add --operator-key FILE, with which one operator revokes it at once", err)
+		}
+		return result, text, err
 	})
 }
 
@@ -78,19 +115,7 @@ func (credentialListCommand) Run(ctx context.Context, app *application) error {
 		return err
 	}
 	defer sdk.Close()
-	newest, err := sdk.FetchTopology(ctx)
-	if err != nil {
-		return err
-	}
-	profile, err := client.LoadProfile(app.Profile)
-	if err != nil {
-		return err
-	}
-	var operatorKey roster.Key
-	if err := operatorKey.UnmarshalText([]byte(profile.OperatorPublicKey)); err != nil {
-		return err
-	}
-	signed, err := topology.Parse(newest.Document, operatorKey)
+	signed, err := app.fetchTopology(ctx, sdk)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,11 @@ type fleetCommand struct {
 	Configure  fleetConfigureCommand  `cmd:"" help:"Change the settings of all groups."`
 	Renew      fleetRenewCommand      `cmd:"" help:"Issue a new certificate for every node."`
 	Checkpoint fleetCheckpointCommand `cmd:"" help:"Move each group's roster checkpoint to its current member keys."`
+
+	Submit       fleetSubmitCommand       `cmd:"" help:"Complete the proposed order with the operators' approvals."`
+	SetOperators fleetSetOperatorsCommand `cmd:"" help:"Replace the operators who approve orders."`
+	ReplaceCA    fleetReplaceCACommand    `cmd:"" name:"replace-ca" help:"Make a new certificate authority, and have it certify every node."`
+	RetireCA     fleetRetireCACommand     `cmd:"" name:"retire-ca" help:"Stop trusting the replaced certificate authorities."`
 }
 
 // AfterApply is a hook of kong. It makes --dir select that directory's profile.
@@ -70,12 +75,13 @@ func printPlan(app *application, operator *provision.Operator) error {
 
 type fleetInitCommand struct {
 	hostListFlags
+	operatorFlags
 	settingsFlags
 }
 
 func (c *fleetInitCommand) Run(app *application, fleet *fleetCommand) error {
 	if fleet.Directory == "" {
-		return errors.New("--dir is missing; name a new directory for the operator's keys")
+		return errors.New("--dir is missing; name a new directory for the fleet's manifest and CA")
 	}
 	overrides, err := c.getOverrides()
 	if err != nil {
@@ -85,7 +91,11 @@ func (c *fleetInitCommand) Run(app *application, fleet *fleetCommand) error {
 	if err != nil {
 		return err
 	}
-	operator, err := provision.CreateOperator(fleet.Directory, provision.OverrideSettings(topology.NewSettings(), overrides), placements)
+	operators, err := c.buildSet()
+	if err != nil {
+		return err
+	}
+	operator, err := provision.CreateOperator(fleet.Directory, operators, provision.OverrideSettings(topology.NewSettings(), overrides), placements)
 	if err != nil {
 		return err
 	}
@@ -122,15 +132,19 @@ func (c *fleetEnrollCommand) Run(ctx context.Context, app *application) error {
 		if err := session.EnrollNodes(requests); err != nil {
 			return err
 		}
-		nodeCount, manifestPath := session.GetEnrolledCount(), session.GetManifestPath()
-		nextStep := fmt.Sprintf("To use the cluster: export DILMUN_PROFILE=%q", app.Profile)
-		if previousCount > 0 {
-			nextStep = "Then run `dilmun fleet wait` and `dilmun fleet push`."
-		}
-		return app.printResult(
-			object{"enrolled_count": nodeCount - previousCount, "node_count": nodeCount, "topology_version": session.Topology.Version, "manifest": manifestPath, "profile": app.Profile},
-			"Enrolled %d nodes. Copy %s to their hosts, run `dilmun node install` there, and start the nodes.\n%s", nodeCount-previousCount, manifestPath, nextStep)
+		return printEnrollment(app, session, previousCount)
 	})
+}
+
+func printEnrollment(app *application, session *operatorSession, previousCount int) error {
+	nodeCount, manifestPath := session.GetEnrolledCount(), session.GetManifestPath()
+	nextStep := fmt.Sprintf("To use the cluster: export DILMUN_PROFILE=%q", app.Profile)
+	if previousCount > 0 {
+		nextStep = "Then run `dilmun fleet wait` and `dilmun fleet push`."
+	}
+	return app.printResult(
+		object{"enrolled_count": nodeCount - previousCount, "node_count": nodeCount, "topology_version": session.Topology.Version, "manifest": manifestPath, "profile": app.Profile},
+		"Enrolled %d nodes. Copy %s to their hosts, run `dilmun node install` there, and start the nodes.\n%s", nodeCount-previousCount, manifestPath, nextStep)
 }
 
 type fleetWaitCommand struct {

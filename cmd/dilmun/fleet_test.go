@@ -26,6 +26,8 @@ import (
 // directory of the same name.
 type testFleet struct {
 	shell
+	// backend has a credential with every role.
+	backend       shell
 	addressPrefix string
 	processes     map[int]*exec.Cmd
 }
@@ -44,7 +46,11 @@ func (f *testFleet) initHost(machine int, flags string) {
 
 // installHost installs the manifest and starts the machine's stopped nodes.
 func (f *testFleet) installHost(machine int) {
-	for _, installation := range runJSON[provision.Installation](f.shell, "node install %s %s", manifestFlags, f.getHost(machine)) {
+	f.startNodes(runJSON[provision.Installation](f.shell, "node install %s %s", manifestFlags, f.getHost(machine)))
+}
+
+func (f *testFleet) startNodes(installations []provision.Installation) {
+	for _, installation := range installations {
 		if f.processes[installation.Node] != nil {
 			continue
 		}
@@ -71,7 +77,7 @@ func (f *testFleet) addGroup(planCommand string) {
 	for machine := range 7 {
 		f.initHost(machine, fmt.Sprintf("--host %s --out requests/%[1]s", f.getHost(machine)))
 	}
-	f.runCommand("fleet enroll --dir operator requests")
+	f.runOrder("fleet enroll --dir operator requests")
 	for machine := range 7 {
 		f.installHost(machine)
 	}
@@ -102,14 +108,16 @@ func startFleet(t *testing.T) *testFleet {
 		fmt.Fprintf(&hosts, "%s,zone-%d\r\n", f.getHost(machine), machine)
 	}
 	require.NoError(t, os.WriteFile(f.getPath("hosts.csv"), []byte(hosts.String()), 0o600))
-	f.addGroup("init --refresh-interval 10s " + smallShards)
+	f.addGroup("init --refresh-interval 10s " + smallShards + f.createOperators("alice", "bob", "carol"))
+	f.runOrder("credential add backend --role create,sign,read,operate --out backend")
+	f.backend = f.useProfile("backend/profile.json")
 	return f
 }
 
 // startLoad signs with a key until the returned function is called. That
 // function fails the test if a request was refused.
 func (f *testFleet) startLoad(key keyResult) func() {
-	profile, err := client.LoadProfile(f.getPath(f.profile))
+	profile, err := client.LoadProfile(f.getPath(f.backend.profile))
 	require.NoError(f.t, err)
 	sdk, err := client.New(f.t.Context(), profile, client.Options{})
 	require.NoError(f.t, err)
@@ -150,7 +158,7 @@ func (f *testFleet) checkRenewal() {
 
 func TestFleetOperationsRefuseNoRequest(t *testing.T) {
 	f := startFleet(t)
-	key := f.createKey("ed25519")
+	key := f.backend.createKey("ed25519")
 	stopLoad := f.startLoad(key)
 
 	t.Log("rolling restart")
@@ -163,22 +171,22 @@ func TestFleetOperationsRefuseNoRequest(t *testing.T) {
 
 	t.Log("address")
 	f.stopNode(3)
-	f.runCommand("node set-address 3 --port %d", fleetPort+100)
+	f.runOrder("node set-address 3 --port %d", fleetPort+100)
 	f.installHost(3)
 	f.runCommand("fleet wait --all")
 
 	t.Log("checkpoints")
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		stdout, err := f.tryCommand("fleet checkpoint")
-		require.NoError(collect, err)
-		require.Contains(collect, stdout, "Moved the checkpoints of 1 of 1 groups")
+		_, err := f.tryCommand("fleet checkpoint")
+		require.ErrorContains(collect, err, provision.ErrNeedsApproval.Error())
 	}, waitTimeout, pollInterval)
+	require.Contains(t, f.submitProposal("alice", "bob"), "Make clients trust these member keys of group 0")
 
 	t.Log("replacement on another machine")
 	f.stopNode(6)
 	f.initHost(7, "--replace 6 --out replacement")
 	f.requireFailure("--request is missing", "node replace 6")
-	f.runCommand("node replace 6 --request replacement/request-6.json --host %s", f.getHost(7))
+	f.runOrder("node replace 6 --request replacement/request-6.json --host %s", f.getHost(7))
 	f.installHost(7)
 	f.runCommand("fleet wait --all")
 	require.NoError(t, os.RemoveAll(f.getPath(f.getHost(6))))
@@ -186,7 +194,7 @@ func TestFleetOperationsRefuseNoRequest(t *testing.T) {
 
 	t.Log("second group on the same machines")
 	f.addGroup("add-groups")
-	secondKey := runJSON[keyResult](f.shell, "key create --scheme bip340 --group 1")[0]
-	require.GreaterOrEqual(t, f.signAndVerify(secondKey, secondKey.PublicKey, "").Signers[0], 7)
+	secondKey := runJSON[keyResult](f.backend, "key create --scheme bip340 --group 1")[0]
+	require.GreaterOrEqual(t, f.backend.signAndVerify(secondKey, secondKey.PublicKey, "").Signers[0], 7)
 	stopLoad()
 }

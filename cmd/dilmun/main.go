@@ -22,8 +22,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
-// usageExitCode reports a command line that cannot be parsed. Other failures exit with 1.
-const usageExitCode = 2
+// Other failures exit with 1.
+const (
+	// usageExitCode reports a command line that cannot be parsed.
+	usageExitCode = 2
+	// approvalExitCode reports an order that is proposed and awaits approvals.
+	approvalExitCode = 3
+)
 
 type commandLine struct {
 	application
@@ -37,6 +42,7 @@ type commandLine struct {
 	Dashboard    dashboardCommand    `cmd:"" help:"Serve a read-only status page."`
 	Node         nodeCommand         `cmd:"" help:"Set up and run a node, and give operator orders."`
 	Fleet        fleetCommand        `cmd:"" help:"Provision and maintain a cluster on separate machines."`
+	Operator     operatorCommand     `cmd:"" help:"Make operator keys, and approve orders."`
 	Credential   credentialCommand   `cmd:"" help:"Add and revoke client credentials."`
 	Bench        benchCommand        `cmd:"" help:"Send open-loop load through the API, and verify every signature."`
 	CheckHistory checkHistoryCommand `cmd:"" help:"Check a history of bench against the promises."`
@@ -78,7 +84,10 @@ func main() {
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stop)
 	command.BindTo(ctx, (*context.Context)(nil))
-	if err := command.Run(); err != nil {
+	if err := command.Run(); errors.Is(err, provision.ErrNeedsApproval) {
+		fmt.Fprintf(os.Stderr, "dilmun: %v.\n", err)
+		os.Exit(approvalExitCode)
+	} else if err != nil {
 		fmt.Fprintln(os.Stderr, "dilmun: error:", describeError(err))
 		os.Exit(1)
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
@@ -25,6 +26,15 @@ type operatorSession struct {
 // reconciles the directory with the nodes' topologies, because it may have been
 // restored from a backup, or another copy may be in use.
 func (a *application) runAsOperator(ctx context.Context, run func(*operatorSession) error) error {
+	return a.runInOperatorDirectory(ctx, func(session *operatorSession) error {
+		if err := session.reconcileTopology(ctx); err != nil {
+			return err
+		}
+		return run(session)
+	})
+}
+
+func (a *application) runInOperatorDirectory(ctx context.Context, run func(*operatorSession) error) error {
 	directory, err := a.getProfileDirectory()
 	if err != nil {
 		return err
@@ -47,17 +57,17 @@ func (a *application) runAsOperator(ctx context.Context, run func(*operatorSessi
 		return err
 	}
 	defer session.sdk.Close()
-	if err := session.reconcileTopology(ctx); err != nil {
-		return err
-	}
 	return run(session)
 }
 
-// reconcileTopology succeeds also while every node is down: the nodes refuse an order that would undo another.
-func (s *operatorSession) reconcileTopology(ctx context.Context) (err error) {
+// fetchHeldTopologies returns the arguments of provision.Operator.Reconcile.
+func (s *operatorSession) fetchHeldTopologies(ctx context.Context) (held []*topology.Signed, isProven []bool, err error) {
+	if s.Topology == nil {
+		return nil, nil, nil
+	}
 	receipts := s.sdk.FetchTopologyReceipts(ctx)
 	known := map[topology.ID]*topology.Signed{s.Topology.ID: s.Topology}
-	held, isProven := make([]*topology.Signed, len(receipts)), make([]bool, len(receipts))
+	held, isProven = make([]*topology.Signed, len(receipts)), make([]bool, len(receipts))
 	for node, receipt := range receipts {
 		if receipt.Err != nil {
 			continue
@@ -69,11 +79,22 @@ func (s *operatorSession) reconcileTopology(ctx context.Context) (err error) {
 			}
 			signed, err := topology.Parse(fetched.Document, s.Manifest.OperatorKey)
 			if err != nil {
-				return err
+				return nil, nil, err
 			}
 			known[signed.ID] = signed
 		}
-		held[node], isProven[node] = known[receipt.ID], receipt.IsProven
+		if signed := known[receipt.ID]; signed != nil && !signed.IsForgedAgainst(s.Topology) {
+			held[node], isProven[node] = signed, receipt.IsProven
+		}
+	}
+	return held, isProven, nil
+}
+
+// reconcileTopology succeeds also while every node is down: the nodes refuse an order that would undo another.
+func (s *operatorSession) reconcileTopology(ctx context.Context) error {
+	held, isProven, err := s.fetchHeldTopologies(ctx)
+	if err != nil || s.Topology == nil {
+		return err
 	}
 	ownVersion := s.Topology.Version
 	if s.isOwnOrderDiscarded, err = s.Reconcile(held, isProven); s.isOwnOrderDiscarded {
@@ -94,20 +115,49 @@ func (a *application) issueOrder(ctx context.Context, change func(*operatorSessi
 		if err != nil {
 			return err
 		}
-		acceptedCount, err := session.sdk.PushTopology(ctx, session.Topology.Document)
-		if err != nil {
-			return fmt.Errorf("%w\nThe order is saved. Repeat the command to complete it, once `dilmun status` shows 4 current members in those groups", err)
+		return a.pushOrder(ctx, session, result, text)
+	})
+}
+
+// pushOrder succeeds once 4 members of every group have applied the directory's topology, and then prints result or text.
+func (a *application) pushOrder(ctx context.Context, session *operatorSession, result object, text string) error {
+	acceptedCount, err := session.sdk.PushTopology(ctx, session.Topology.Document)
+	if err != nil {
+		remedy := "Run `dilmun fleet push`"
+		if session.Topology.Operators.IsZero() {
+			remedy = "Repeat the command"
 		}
-		if err := session.RecordConfirmation(); err != nil {
+		return fmt.Errorf("%w\nThe order is saved. %s to complete it, once `dilmun status` shows 4 current members in those groups", err, remedy)
+	}
+	if err := session.RecordConfirmation(); err != nil {
+		return err
+	}
+	if session.afterConfirmation != nil {
+		if err := session.afterConfirmation(); err != nil {
 			return err
 		}
-		if session.afterConfirmation != nil {
-			if err := session.afterConfirmation(); err != nil {
-				return err
-			}
-		}
-		version, nodeCount := session.Topology.Version, session.Topology.GetNodeCount()
-		result["topology_version"], result["accepted_count"], result["node_count"] = version, acceptedCount, nodeCount
-		return a.printResult(result, "%s\n%d of %d nodes accepted topology version %d.", text, acceptedCount, nodeCount, version)
-	})
+	}
+	return a.printOrderResult(session.Topology, acceptedCount, result, text)
+}
+
+func (a *application) printOrderResult(signed *topology.Signed, acceptedCount int, result object, text string) error {
+	result["topology_version"], result["accepted_count"], result["node_count"] = signed.Version, acceptedCount, signed.GetNodeCount()
+	return a.printResult(result, "%s\n%d of %d nodes accepted topology version %d.", text, acceptedCount, signed.GetNodeCount(), signed.Version)
+}
+
+// fetchTopology returns the newest topology that the profile or a node has.
+func (a *application) fetchTopology(ctx context.Context, sdk *client.Client) (*topology.Signed, error) {
+	newest, err := sdk.FetchTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	profile, err := client.LoadProfile(a.Profile)
+	if err != nil {
+		return nil, err
+	}
+	var rootKey roster.Key
+	if err := rootKey.UnmarshalText([]byte(profile.OperatorPublicKey)); err != nil {
+		return nil, err
+	}
+	return topology.Parse(newest.Document, rootKey)
 }

@@ -78,6 +78,9 @@ func formatReport(report *fleetstatus.Report, listsHealthyNodes bool) string {
 	if !listsHealthyNodes {
 		fmt.Fprintf(&text, "\nVersions: %s.", report.FormatVersions())
 	}
+	if report.HasSingleOperator {
+		text.WriteString("\n" + singleOperatorNotice)
+	}
 	return text.String()
 }
 

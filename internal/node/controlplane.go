@@ -132,6 +132,7 @@ func (n *node) publishTopology(signed *topology.Signed) {
 	if n.audit != nil {
 		n.audit.AppendTopology(signed.Topology)
 	}
+	n.identity.GetRoots().ReplaceCertificates(signed.CACertificates)
 	n.topology.Store(signed)
 	var addresses [seat.Count]string
 	for i, peer := range signed.Groups[n.group].Members {

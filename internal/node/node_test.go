@@ -68,7 +68,7 @@ func provisionCluster(t *testing.T) *testCluster {
 	operatorDirectory := t.TempDir()
 	settings := provision.OverrideSettings(topology.NewSettings(), topology.Settings{SpareShards: 1, ShardSize: 8})
 	var err error
-	c.operator, err = provision.CreateOperator(operatorDirectory, settings, placements)
+	c.operator, err = provision.CreateOperator(operatorDirectory, topology.OperatorSet{}, settings, placements)
 	require.NoError(t, err)
 	t.Cleanup(func() { c.operator.Close() })
 	var requests []provision.Request

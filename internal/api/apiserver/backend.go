@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"crypto/x509"
 	"log/slog"
 	"net"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	directserver "github.com/dilmun-keyvault/dilmun/internal/network/direct/server"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -55,7 +55,7 @@ type Config struct {
 	// GetSignResults is signing.Service.GetTotals. It may be nil.
 	GetSignResults func() wire.Outcomes
 	// Roots verifies the nodes to which requests are forwarded.
-	Roots *x509.CertPool
+	Roots *pki.Roots
 	// Dialer opens the connections to those nodes. It may be nil.
 	Dialer *net.Dialer
 	Logger *slog.Logger

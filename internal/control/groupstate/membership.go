@@ -90,19 +90,23 @@ func verifySeatSignature(members *roster.Roster, signer seat.Index, digest [32]b
 	return nil
 }
 
-func (s *State) parseTopology(document []byte) (*topology.Topology, error) {
+// parseTopology returns a document of this group that is signed by the given operators or their successors.
+func (s *State) parseTopology(document []byte, authority roster.Authority) (*topology.Signed, error) {
 	signed, err := topology.Parse(document, s.operatorKey)
+	if err == nil {
+		err = signed.CheckAuthority(authority)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if signed.ClusterID != s.Scope.ClusterID || int(s.Scope.Group) >= len(signed.Groups) {
 		return nil, fmt.Errorf("the topology of cluster %q does not contain this group", signed.ClusterID)
 	}
-	return signed.Topology, nil
+	return signed, nil
 }
 
 func (s *State) prepareTopology(document []byte) (func(), error) {
-	next, err := s.parseTopology(document)
+	next, err := s.parseTopology(document, s.Authority)
 	if err != nil {
 		return nil, err
 	}
@@ -110,8 +114,8 @@ func (s *State) prepareTopology(document []byte) (func(), error) {
 		return nil, fmt.Errorf("topology version %d is not newer than %d", next.Version, s.topology.Version)
 	}
 	return func() {
-		s.applyAdoptions(next)
-		s.topology, s.TopologyDocument = next, document
+		s.applyAdoptions(next.Topology)
+		s.topology, s.TopologyDocument, s.Authority = next.Topology, document, next.Authority
 		for i, order := range next.Groups[s.Scope.Group].Members {
 			if member := &s.Seats[i]; order.ReadmitSerial > member.ReadmitSerial {
 				member.ReadmitSerial, member.IsExpired, member.BehindIndex = order.ReadmitSerial, false, 0
@@ -136,10 +140,11 @@ func (s *State) advanceRoster(before roster.Roster, entry Entry) roster.Roster {
 }
 
 func (s *State) addReplacements(members *roster.Roster, document []byte) {
-	orders, err := s.parseTopology(document)
+	orders, err := s.parseTopology(document, members.Authority)
 	if err != nil {
 		return
 	}
+	members.Authority = orders.Authority
 	for i, member := range orders.Groups[s.Scope.Group].Members {
 		if order := member.Replacement; order.IsPending(members.Serials[i]) {
 			members.Keys[i], members.Serials[i] = order.MemberKey, order.Serial
@@ -168,7 +173,7 @@ func (s *State) applyRoster(after roster.Roster) {
 			member.KeySetAtMS = s.TimeMS
 		}
 	}
-	s.Roster = after
+	s.Roster, s.Authority = after, after.Authority
 }
 
 func (shard *Shard) setUpdateKey(member seat.Index, key upke.PublicKey) {

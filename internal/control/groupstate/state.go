@@ -154,6 +154,8 @@ type State struct {
 	EntryTimes []EntryTime `cbor:"20,keyasint,omitempty"`
 	// Placements remembers the steps of creations permanently. Entries of format 1 leave it empty.
 	Placements map[RequestKey]*Placement `cbor:"30,keyasint,omitempty"`
+	// Authority is Roster.Authority, which the encoding of a roster omits.
+	Authority roster.Authority `cbor:"40,keyasint,omitzero"`
 
 	operatorKey roster.Key
 	// topology is the parsed TopologyDocument, or nil before the first one.
@@ -180,7 +182,7 @@ type Effects struct {
 
 // New returns the state of a new group.
 func New(scope roster.Scope, genesis roster.Roster, operatorKey roster.Key) *State {
-	return &State{Format: firstFormatVersion, Scope: scope, Roster: genesis, Outcomes: map[RequestKey]*Outcome{}, operatorKey: operatorKey}
+	return &State{Format: firstFormatVersion, Scope: scope, Roster: genesis, Authority: genesis.Authority, Outcomes: map[RequestKey]*Outcome{}, operatorKey: operatorKey}
 }
 
 // EncodeSnapshot returns the same bytes on every member.
@@ -199,6 +201,7 @@ func DecodeSnapshot(snapshot []byte, operatorKey roster.Key) (*State, error) {
 	if s.Outcomes == nil || slices.Contains(s.Shards, nil) || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
 		return nil, errors.New("the state snapshot has a null shard or outcome")
 	}
+	s.Roster.Authority = s.Authority
 	if len(s.TopologyDocument) > 0 {
 		signed, err := topology.Parse(s.TopologyDocument, operatorKey)
 		if err != nil {

@@ -18,7 +18,7 @@ func (m *Member) loadTopology() error {
 		if err != nil {
 			return fmt.Errorf("the stored topology: %w", err)
 		}
-		if storedVersion = signed.Version; !m.topology.Includes(signed.ID) {
+		if storedVersion = signed.Version; !m.topology.Includes(signed.ID) || m.topology.CheckAuthority(signed.Authority) != nil {
 			m.topology = signed
 		}
 	}
@@ -42,6 +42,9 @@ func (m *Member) AdoptTopology(document []byte) error {
 	}
 	if m.topology.Includes(signed.ID) {
 		return nil
+	}
+	if err := signed.CheckAuthority(m.topology.Authority); err != nil {
+		return apierror.New(apierror.PermissionDenied, "%v", err)
 	}
 	if !signed.Includes(m.topology.ID) {
 		return apierror.New(apierror.Conflict, "topology version %d was signed without knowledge of this node's version %d; `dilmun fleet push` resolves the conflict",

@@ -60,6 +60,16 @@ type Roster struct {
 	Keys    [seat.Count]Key `json:"keys"`
 	// Serials holds, per seat, the serial of the last replace order in effect.
 	Serials [seat.Count]uint64 `json:"serials"`
+	// Authority says whose replace orders count. It follows from the log, and is no part of links or digests.
+	Authority Authority `json:"authority,omitzero" cbor:"-"`
+}
+
+// Authority identifies the operators of a cluster. It is zero for a single operator.
+type Authority struct {
+	// ChainDigest covers every change of operators so far.
+	ChainDigest Key `json:"chain_digest"`
+	// Version is that of the last topology that they approved.
+	Version uint64 `json:"version"`
 }
 
 // ComputeDigest identifies the roster in certificates.

@@ -15,6 +15,10 @@ type ID struct {
 	Digest string `json:"digest"`
 }
 
+func compareIDs(a, b ID) int {
+	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Digest, b.Digest))
+}
+
 // Includes reports whether s is the document with the given ID, or was signed
 // with knowledge of it. A version before all of Ancestors counts as known.
 func (s *Signed) Includes(id ID) bool {
@@ -36,7 +40,7 @@ func (s *Signed) DraftSuccessor(superseded ...*Signed) *Topology {
 	for _, other := range superseded {
 		ancestors = append(ancestors, other.ListUnknownTo(s)...)
 	}
-	slices.SortFunc(ancestors, func(a, b ID) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Digest, b.Digest)) })
+	slices.SortFunc(ancestors, compareIDs)
 	ancestors = slices.Compact(ancestors)
 	next.Version, next.Ancestors = ancestors[len(ancestors)-1].Version+1, ancestors[max(0, len(ancestors)-maxAncestorCount):]
 	return next

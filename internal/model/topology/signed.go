@@ -12,7 +12,11 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
-const formatVersion = 1
+// The formats of a document.
+const (
+	singleOperatorFormat = 1
+	quorumFormat         = 2
+)
 
 // MaxDocumentSize bounds a signed document in bytes.
 const MaxDocumentSize = 3 << 20
@@ -23,12 +27,26 @@ type Signed struct {
 	// Document is the JSON that is stored and passed on.
 	Document []byte
 	ID       ID
+	// ApprovedID is the ID before the revocations that single operators have added.
+	ApprovedID ID
+	// Authority is zero under a single operator.
+	Authority roster.Authority
+
+	rootKey      roster.Key
+	digest       [32]byte
+	envelope     envelope
+	chainDigests []roster.Key
 }
 
-type document struct {
+// envelope is the JSON of a document. Under a single operator it has Signature, and otherwise the fields after that.
+type envelope struct {
 	Format    int             `json:"format"`
 	Topology  json.RawMessage `json:"topology"`
-	Signature []byte          `json:"signature"`
+	Signature []byte          `json:"signature,omitempty"`
+
+	Chain       chain        `json:"handovers,omitempty"`
+	Approvals   []Signature  `json:"approvals,omitempty"`
+	Revocations []revocation `json:"revocations,omitempty"`
 }
 
 // digestBody ignores white space, so that a change of line ends or indentation
@@ -41,49 +59,100 @@ func digestBody(body []byte) ([32]byte, error) {
 	return codec.ComputeDigest("topology", compact.Bytes()), nil
 }
 
-// Sign validates t and signs it with the operator key.
-func Sign(t *Topology, operatorKey ed25519.PrivateKey) (*Signed, error) {
-	body, err := json.Marshal(t)
-	if err != nil {
-		return nil, err
-	}
-	digest, err := digestBody(body)
-	if err != nil {
-		return nil, err
-	}
-	data, err := json.Marshal(document{Format: formatVersion, Topology: body, Signature: ed25519.Sign(operatorKey, digest[:])})
-	if err != nil {
-		return nil, err
-	}
-	return Parse(data, roster.GetPublicKey(operatorKey))
+func digestApproval(chainDigest roster.Key, bodyDigest [32]byte) [32]byte {
+	return codec.ComputeDigest("approval", chainDigest, bodyDigest)
 }
 
-// Parse verifies an untrusted document against the operator's public key.
-func Parse(data []byte, operatorKey roster.Key) (*Signed, error) {
+// newEnvelope returns an envelope without signatures, and the digest of t.
+func newEnvelope(format int, t *Topology) (envelope, [32]byte, error) {
+	body, err := json.Marshal(t)
+	if err != nil {
+		return envelope{}, [32]byte{}, err
+	}
+	digest, err := digestBody(body)
+	return envelope{Format: format, Topology: body}, digest, err
+}
+
+func (e envelope) encodeAndParse(rootKey roster.Key) (*Signed, error) {
+	data, err := json.Marshal(e)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(data, rootKey)
+}
+
+// Sign validates t and signs it with the key of a single operator. Several operators use a Proposal.
+func Sign(t *Topology, operatorKey ed25519.PrivateKey) (*Signed, error) {
+	outer, digest, err := newEnvelope(singleOperatorFormat, t)
+	if err != nil {
+		return nil, err
+	}
+	outer.Signature = ed25519.Sign(operatorKey, digest[:])
+	return outer.encodeAndParse(roster.GetPublicKey(operatorKey))
+}
+
+// Parse verifies an untrusted document against the cluster's root key: the public
+// key of its first, single operator, or OperatorSet.ComputeRootKey. See also CheckAuthority.
+func Parse(data []byte, rootKey roster.Key) (*Signed, error) {
 	if len(data) > MaxDocumentSize {
 		return nil, fmt.Errorf("the topology has %d bytes, expected at most %d", len(data), MaxDocumentSize)
 	}
-	var outer document
-	if err := json.Unmarshal(data, &outer); err != nil {
+	s := &Signed{Topology: &Topology{}, Document: data, rootKey: rootKey}
+	if err := json.Unmarshal(data, &s.envelope); err != nil {
 		return nil, fmt.Errorf("the topology is not valid JSON: %w", err)
 	}
-	if outer.Format != formatVersion {
-		return nil, fmt.Errorf("the topology has format %d, expected %d", outer.Format, formatVersion)
-	}
-	digest, err := digestBody(outer.Topology)
+	operators, err := s.verifyEnvelope()
 	if err != nil {
 		return nil, err
 	}
-	if !operatorKey.Verify(digest, outer.Signature) {
-		return nil, errors.New("the topology is not signed by this cluster's operator key, or was edited after signing")
-	}
-	signed := &Signed{Topology: &Topology{}, Document: data}
-	if err := json.Unmarshal(outer.Topology, signed.Topology); err != nil {
+	if err := json.Unmarshal(s.envelope.Topology, s.Topology); err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)
 	}
-	signed.ID = ID{Version: signed.Version, Digest: hex.EncodeToString(digest[:8])}
-	if err := signed.Validate(); err != nil {
+	if err := s.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)
 	}
-	return signed, nil
+	if !s.Operators.IsEqual(operators) {
+		return nil, errors.New("invalid topology: it names other operators than those who signed it")
+	}
+	if !operators.IsZero() {
+		s.Authority = roster.Authority{ChainDigest: s.chainDigests[len(s.envelope.Chain)], Version: s.Version}
+	}
+	s.setID()
+	s.ApprovedID = s.ID
+	if err := s.applyRevocations(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Signed) setID() { s.ID = ID{Version: s.Version, Digest: hex.EncodeToString(s.digest[:8])} }
+
+// verifyEnvelope sets the digests, and returns the operators who signed the body.
+func (s *Signed) verifyEnvelope() (operators OperatorSet, err error) {
+	outer := &s.envelope
+	expectedFormat := singleOperatorFormat
+	if len(outer.Chain) > 0 {
+		expectedFormat = quorumFormat
+	}
+	if outer.Format != expectedFormat {
+		return operators, fmt.Errorf("the topology has format %d, expected %d", outer.Format, expectedFormat)
+	}
+	if s.digest, err = digestBody(outer.Topology); err != nil {
+		return operators, err
+	}
+	s.chainDigests = outer.Chain.listDigests(s.rootKey)
+	if outer.Format == singleOperatorFormat {
+		if !s.rootKey.Verify(s.digest, outer.Signature) {
+			err = errors.New("the topology is not signed by this cluster's operator key, or was edited after signing")
+		}
+		return operators, err
+	}
+	if operators, err = outer.Chain.verifyLinks(s.rootKey); err == nil {
+		s.digest = digestApproval(s.chainDigests[len(outer.Chain)], s.digest)
+		err = operators.verifyQuorum(s.digest, outer.Approvals)
+	}
+	if err != nil {
+		err = fmt.Errorf("the topology is not approved by this cluster's operators: %w", err)
+	}
+	return operators, err
 }

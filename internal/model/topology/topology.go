@@ -32,6 +32,10 @@ type Topology struct {
 	Settings    Settings     `json:"settings"`
 	Groups      []Group      `json:"groups"`
 	Credentials []Credential `json:"credentials"`
+	// Operators approve this and later topologies.
+	Operators OperatorSet `json:"operators,omitzero"`
+	// CACertificates is PEM. If it is set, it replaces the CA files of nodes and clients.
+	CACertificates string `json:"ca_certificates,omitempty"`
 	// Ancestors lists the latest documents that this one replaces, by ascending version.
 	Ancestors []ID `json:"ancestors,omitempty"`
 }

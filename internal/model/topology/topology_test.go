@@ -93,7 +93,7 @@ func FuzzParseSignedBody(f *testing.F) {
 		if err != nil {
 			return
 		}
-		data, err := json.Marshal(document{Format: formatVersion, Topology: body, Signature: ed25519.Sign(operatorKey, digest[:])})
+		data, err := json.Marshal(envelope{Format: singleOperatorFormat, Topology: body, Signature: ed25519.Sign(operatorKey, digest[:])})
 		if err != nil {
 			return
 		}

@@ -3,7 +3,6 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -22,30 +21,8 @@ type Files struct {
 type Identity struct {
 	files   Files
 	node    int
-	roots   *x509.CertPool
+	roots   *Roots
 	keyPair atomic.Pointer[tls.Certificate]
-}
-
-// ParseRoots returns the pool of the CA certificates in caPEM.
-func ParseRoots(caPEM []byte) (*x509.CertPool, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(caPEM) {
-		return nil, errors.New("the CA certificate is not valid PEM")
-	}
-	return roots, nil
-}
-
-// LoadRoots returns the pool of the CA certificates in a file.
-func LoadRoots(path string) (*x509.CertPool, error) {
-	certificates, err := inputfile.LoadCertificates(path)
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	for _, certificate := range certificates {
-		roots.AddCert(certificate)
-	}
-	return roots, nil
 }
 
 // LoadKeyPair returns certificatePEM with the private key in a file, which it must certify.
@@ -69,16 +46,7 @@ func (f Files) loadKeyPair() (tls.Certificate, error) {
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	var chainPEM []byte
-	for _, certificate := range certificates {
-		chainPEM = append(chainPEM, encodePEM(certificateBlock, certificate.Raw)...)
-	}
-	return LoadKeyPair(chainPEM, f.KeyFile)
-}
-
-// NewClientConfig returns the configuration of an API client that accepts only the given node.
-func NewClientConfig(roots *x509.CertPool, node int) *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: GetNodeName(node)}
+	return LoadKeyPair(encodeCertificates(certificates), f.KeyFile)
 }
 
 // LoadIdentity reads files and checks that they are valid for node.
@@ -105,7 +73,7 @@ func (i *Identity) ReloadCertificate() (bool, error) {
 	if previous := i.keyPair.Load(); previous != nil && previous.Leaf.Equal(keyPair.Leaf) {
 		return false, nil
 	}
-	if _, err := keyPair.Leaf.Verify(x509.VerifyOptions{Roots: i.roots, DNSName: GetNodeName(i.node)}); err != nil {
+	if _, err := keyPair.Leaf.Verify(x509.VerifyOptions{Roots: i.roots.pool.Load(), DNSName: GetNodeName(i.node)}); err != nil {
 		return false, fmt.Errorf("%s is not valid for node %d; have the operator issue a new certificate: %w", i.files.CertificateFile, i.node, err)
 	}
 	i.keyPair.Store(&keyPair)
@@ -113,7 +81,7 @@ func (i *Identity) ReloadCertificate() (bool, error) {
 }
 
 // GetRoots returns the trusted CA certificates.
-func (i *Identity) GetRoots() *x509.CertPool { return i.roots }
+func (i *Identity) GetRoots() *Roots { return i.roots }
 
 // GetExpiry returns the end of the validity of the certificate in use.
 func (i *Identity) GetExpiry() time.Time { return i.keyPair.Load().Leaf.NotAfter }
@@ -131,8 +99,10 @@ func (i *Identity) NewAPIServerConfig() *tls.Config {
 // requires a certificate of the same authority.
 func (i *Identity) NewPeerServerConfig() *tls.Config {
 	config := i.NewAPIServerConfig()
-	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.ClientCAs = i.roots
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return i.roots.verifyPeer(state, "", x509.ExtKeyUsageClientAuth)
+	}
 	// A ticket key would be a long-lived secret that authenticates peers.
 	config.SessionTicketsDisabled = true
 	config.DynamicRecordSizingDisabled = true

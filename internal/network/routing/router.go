@@ -6,7 +6,6 @@ package routing
 import (
 	"cmp"
 	"context"
-	"crypto/x509"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 )
 
@@ -29,7 +29,7 @@ const (
 
 // Config holds everything that a Router uses.
 type Config struct {
-	Roots *x509.CertPool
+	Roots *pki.Roots
 	// Dialer may be nil.
 	Dialer   *net.Dialer
 	Protocol Protocol

@@ -87,6 +87,8 @@ func (g Group) IsRefusing() bool { return g.GetRefusedPercent() > maxRefusedPerc
 type Report struct {
 	Nodes  []Node  `json:"nodes"`
 	Groups []Group `json:"groups"`
+	// HasSingleOperator reports that one key can give every order.
+	HasSingleOperator bool `json:"single_operator"`
 	// OldestShareAgeSeconds covers the groups of which a member answered.
 	OldestShareAgeSeconds float64 `json:"oldest_share_age_s"`
 }
@@ -96,7 +98,7 @@ func FormatSeconds(seconds float64) string { return (time.Duration(seconds) * ti
 
 // NewReport summarizes the result of client.Client.GetStatus.
 func NewReport(fleet *client.FleetStatus) *Report {
-	report := &Report{OldestShareAgeSeconds: fleet.OldestShareAge.Seconds()}
+	report := &Report{OldestShareAgeSeconds: fleet.OldestShareAge.Seconds(), HasSingleOperator: fleet.HasSingleOperator}
 	for _, status := range fleet.Nodes {
 		report.Nodes = append(report.Nodes, summarizeNode(status))
 	}

@@ -50,7 +50,7 @@ func createOperator(directory string, options Options) (*provision.Operator, err
 	if err != nil {
 		return nil, err
 	}
-	operator, err := provision.CreateOperator(directory, provision.OverrideSettings(topology.NewSettings(), options.Settings), placements)
+	operator, err := provision.CreateOperator(directory, topology.OperatorSet{}, provision.OverrideSettings(topology.NewSettings(), options.Settings), placements)
 	if err != nil {
 		return nil, err
 	}

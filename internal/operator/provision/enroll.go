@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -23,15 +22,15 @@ func (m *Manifest) appendNodes(placements []Placement) error {
 		m.Nodes = append(m.Nodes, ManifestNode{Placement: placement})
 	}
 	draft := &topology.Topology{ClusterID: m.ClusterID, Settings: m.InitialSettings}
-	m.extendTopology(draft)
+	m.extendTopology(draft, roster.Authority{})
 	return errors.Join(m.validatePorts(), draft.Validate())
 }
 
 // extendTopology appends the groups that t lacks, with roster version 0.
-func (m *Manifest) extendTopology(t *topology.Topology) {
+func (m *Manifest) extendTopology(t *topology.Topology, authority roster.Authority) {
 	generation := t.GetNextGeneration()
 	for nodes := range slices.Chunk(m.Nodes[t.GetNodeCount():], seat.Count) {
-		group := topology.Group{Generation: generation}
+		group := topology.Group{Generation: generation, Checkpoint: roster.Roster{Authority: authority}}
 		for index, entry := range nodes {
 			entry.applyTo(&group.Members[index])
 			group.Checkpoint.Keys[index] = entry.Request.MemberKey
@@ -102,8 +101,12 @@ func (o *Operator) EnrollNodes(requests []Request) error {
 	if err != nil {
 		return err
 	}
-	o.Manifest.extendTopology(next)
-	return o.signTopology(next)
+	authority := o.Manifest.InitialOperators.ComputeFirstAuthority()
+	if o.Topology != nil {
+		authority = o.Topology.Authority
+	}
+	o.Manifest.extendTopology(next, authority)
+	return o.signTopology(o.Topology, next)
 }
 
 // draftTopology returns the next version of the topology, without changes.
@@ -116,21 +119,17 @@ func (o *Operator) draftTopology() (*topology.Topology, error) {
 		return nil, err
 	}
 	defer clear(adminKey)
+	roles := topology.AllRoles
+	if !o.Manifest.InitialOperators.IsZero() {
+		roles = []topology.Role{topology.RoleRead}
+	}
 	return &topology.Topology{
 		ClusterID:   o.Manifest.ClusterID,
 		Version:     1,
 		Settings:    o.Manifest.InitialSettings,
-		Credentials: []topology.Credential{{ID: AdminCredentialID, PublicKey: roster.GetPublicKey(adminKey), Roles: topology.AllRoles}},
+		Credentials: []topology.Credential{{ID: AdminCredentialID, PublicKey: roster.GetPublicKey(adminKey), Roles: roles}},
+		Operators:   o.Manifest.InitialOperators,
 	}, nil
-}
-
-func (o *Operator) signTopology(next *topology.Topology) error {
-	signed, err := topology.Sign(next, o.key)
-	if err != nil {
-		return err
-	}
-	o.Topology = signed
-	return o.saveFiles()
 }
 
 func (o *Operator) validateRequest(request Request) error {
@@ -138,30 +137,4 @@ func (o *Operator) validateRequest(request Request) error {
 		return fmt.Errorf("the request of node %d is for cluster %s, expected %s", request.Node, request.ClusterID, o.Manifest.ClusterID)
 	}
 	return o.Manifest.ValidateNode(request.Node)
-}
-
-func (o *Operator) issueCertificate(node int, validity time.Duration) error {
-	entry := &o.Manifest.Nodes[node]
-	if entry.Request.CertificateRequest == "" {
-		return fmt.Errorf("%s lacks the request of node %d; restore the newest copy of the operator directory", manifestName, node)
-	}
-	certificate, err := o.authority.IssueCertificate([]byte(entry.Request.CertificateRequest), node, []string{entry.Host}, validity)
-	if err != nil {
-		return fmt.Errorf("node %d: %w", node, err)
-	}
-	entry.Certificate = string(certificate)
-	return nil
-}
-
-// RenewCertificates issues a new certificate for the TLS key of every enrolled node.
-func (o *Operator) RenewCertificates(validity time.Duration) error {
-	if o.Topology == nil {
-		return ErrNotEnrolled
-	}
-	for node := range o.GetEnrolledCount() {
-		if err := o.issueCertificate(node, validity); err != nil {
-			return err
-		}
-	}
-	return o.saveFiles()
 }

@@ -99,20 +99,27 @@ func (h Host) verifyEnrollment(manifest *Manifest, signed *topology.Signed, numb
 	return config, nil
 }
 
-// verifyTrustFiles refuses a manifest that would change the host's CA or roll its topology back.
+// verifyTrustFiles refuses a manifest that would change the host's CA without an order, or roll its topology back.
 func (h Host) verifyTrustFiles(manifest *Manifest, signed *topology.Signed) error {
 	caPath := filepath.Join(h.Directory, caName)
 	expected, err := pki.ParseRoots([]byte(manifest.CACertificate))
 	if err != nil {
 		return err
 	}
-	if installed, err := pki.LoadRoots(caPath); err == nil && !installed.Equal(expected) {
-		return fmt.Errorf("the manifest's ca_certificate differs from %s; use the manifest of this cluster", caPath)
+	trusted, err := pki.LoadRoots(caPath)
+	if signed.CACertificates != "" {
+		trusted, err = pki.ParseRoots([]byte(signed.CACertificates))
+	}
+	if err == nil && !trusted.IsEqual(expected) {
+		return fmt.Errorf("the manifest's ca_certificate differs from %s, and no order has changed it; use the manifest of this cluster", caPath)
 	}
 	// A missing or damaged topology file is replaced.
 	document, _ := inputfile.ReadText(filepath.Join(h.Directory, topologyName), topology.MaxDocumentSize)
-	if installed, err := topology.Parse(document, manifest.OperatorKey); err == nil && installed.Version > signed.Version {
-		return fmt.Errorf("the manifest has topology version %d, but version %d is installed; copy the newest manifest", signed.Version, installed.Version)
+	if installed, err := topology.Parse(document, manifest.OperatorKey); err == nil {
+		if installed.Version > signed.Version {
+			return fmt.Errorf("the manifest has topology version %d, but version %d is installed; copy the newest manifest", signed.Version, installed.Version)
+		}
+		return signed.CheckAuthority(installed.Authority)
 	}
 	return nil
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
-// createKeyFile writes a new Ed25519 key in PKCS #8.
-func createKeyFile(path string) (roster.Key, error) {
+// CreateKeyFile writes a new Ed25519 key in PKCS #8. It replaces a file at path.
+func CreateKeyFile(path string) (roster.Key, error) {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return roster.Key{}, err

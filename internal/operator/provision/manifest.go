@@ -1,13 +1,16 @@
 // Package provision turns a list of hosts into a cluster, and issues the
 // operator's later changes. Local clusters and fleets take the same steps:
 //
-//  1. CreateOperator makes the operator key and the certificate authority, and
+//  1. CreateOperator names the operators and makes the certificate authority, and
 //     Operator.AddNodes assigns hosts to seats in the Manifest.
 //  2. On each host, Host.InitNode makes a node's private keys and returns its Request.
 //  3. Operator.EnrollNodes adds certificates and a signed topology to the Manifest.
 //  4. On each host, Host.InstallManifest writes them beside the keys.
 //
-// Only the Manifest and the Requests are copied between machines. Neither holds a secret.
+// With several operators, each new topology is first a proposal, which
+// Operator.SubmitApprovals completes.
+//
+// Only the Manifest, Requests, proposals and approvals are copied between machines. None holds a secret.
 package provision
 
 import (
@@ -134,12 +137,15 @@ type ManifestNode struct {
 // Manifest is all public state of a cluster. The operator keeps it in one file
 // and copies that to the hosts.
 type Manifest struct {
-	Format        int        `json:"format"`
-	ClusterID     string     `json:"cluster_id"`
-	OperatorKey   roster.Key `json:"operator_public_key"`
-	CACertificate string     `json:"ca_certificate"`
-	// InitialSettings go into the first topology.
-	InitialSettings topology.Settings `json:"initial_settings"`
+	Format    int    `json:"format"`
+	ClusterID string `json:"cluster_id"`
+	// OperatorKey is the root key of topology.Parse. It never changes.
+	OperatorKey roster.Key `json:"operator_public_key"`
+	// CACertificate is PEM. The first certificate issues those of the nodes.
+	CACertificate string `json:"ca_certificate"`
+	// InitialSettings and InitialOperators go into the first topology.
+	InitialSettings  topology.Settings    `json:"initial_settings"`
+	InitialOperators topology.OperatorSet `json:"initial_operators,omitzero"`
 	// Nodes is indexed by node number. Those beyond the topology await enrollment.
 	Nodes []ManifestNode `json:"nodes"`
 	// RevokedCredentials lists the IDs that were revoked and not added again.

@@ -1,7 +1,7 @@
 package provision
 
 import (
-	"crypto/ed25519"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -10,8 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
@@ -28,14 +26,15 @@ const (
 	topologyName    = "topology.json"
 )
 
-// AdminCredentialID is the credential of the operator's own profile. It has every role.
+// AdminCredentialID is the credential of the operator's own profile. Under
+// a single operator it has every role. A cluster that starts with several gives it only `read`.
 const AdminCredentialID = "admin"
 
 // ErrNoOperator reports a directory without a manifest.
 var ErrNoOperator = errors.New("not an operator directory")
 
-// Operator holds the operator key and the certificate authority, and an
-// exclusive lock on their directory. Each method saves its change before it
+// Operator is an open operator directory, on which it holds an exclusive
+// lock. Each method saves its change before it
 // returns. After an error other than one of validation, open the directory again.
 type Operator struct {
 	Manifest *Manifest
@@ -44,8 +43,8 @@ type Operator struct {
 
 	directory string
 	lock      *os.File
-	key       ed25519.PrivateKey
-	authority *pki.Authority
+	// manifestDigest identifies the manifest file as it was last read or written.
+	manifestDigest string
 }
 
 // GetManifestPath returns the manifest file of an operator directory.
@@ -56,9 +55,12 @@ func GetManifestPath(directory string) string { return filepath.Join(directory, 
 func GetProfilePath(directory string) string { return filepath.Join(directory, profileName) }
 
 // CreateOperator makes the keys of a new cluster with the given first nodes.
-// It never overwrites a cluster.
-func CreateOperator(directory string, settings topology.Settings, placements []Placement) (*Operator, error) {
-	manifest := &Manifest{Format: formatVersion, ClusterID: strings.ToLower(rand.Text()[:16]), InitialSettings: settings}
+// For the zero operators, the directory gets the key of a single operator. It never overwrites a cluster.
+func CreateOperator(directory string, operators topology.OperatorSet, settings topology.Settings, placements []Placement) (*Operator, error) {
+	manifest := &Manifest{Format: formatVersion, ClusterID: strings.ToLower(rand.Text()[:16]), InitialSettings: settings, InitialOperators: operators}
+	if err := operators.Validate(); err != nil && !operators.IsZero() {
+		return nil, err
+	}
 	if err := manifest.appendNodes(placements); err != nil {
 		return nil, err
 	}
@@ -90,10 +92,12 @@ func createKeys(directory string, manifest *Manifest) error {
 	if err := writeFile(filepath.Join(directory, caKeyName), caKeyPEM, secretMode); err != nil {
 		return err
 	}
-	if manifest.OperatorKey, err = createKeyFile(filepath.Join(directory, operatorKeyName)); err != nil {
+	if !manifest.InitialOperators.IsZero() {
+		manifest.OperatorKey = manifest.InitialOperators.ComputeRootKey()
+	} else if manifest.OperatorKey, err = CreateKeyFile(filepath.Join(directory, operatorKeyName)); err != nil {
 		return err
 	}
-	if _, err := createKeyFile(filepath.Join(directory, adminKeyName)); err != nil {
+	if _, err := CreateKeyFile(filepath.Join(directory, adminKeyName)); err != nil {
 		return err
 	}
 	return writeJSON(GetManifestPath(directory), manifest, publicMode)
@@ -121,20 +125,7 @@ func (o *Operator) loadFiles() (err error) {
 	if o.Manifest, err = LoadManifest(GetManifestPath(o.directory)); err != nil {
 		return err
 	}
-	if o.key, err = inputfile.LoadEd25519Key(filepath.Join(o.directory, operatorKeyName)); err != nil {
-		return err
-	}
-	if roster.GetPublicKey(o.key) != o.Manifest.OperatorKey {
-		return fmt.Errorf("%s and %s in %s belong to different clusters", operatorKeyName, manifestName, o.directory)
-	}
-	caKeyPEM, err := inputfile.ReadText(filepath.Join(o.directory, caKeyName), inputfile.MaxSize)
-	if err != nil {
-		return err
-	}
-	defer clear(caKeyPEM)
-	if o.authority, err = pki.ParseAuthority([]byte(o.Manifest.CACertificate), caKeyPEM); err != nil {
-		return err
-	}
+	o.manifestDigest = o.Manifest.computeDigest()
 	if o.Topology, err = o.Manifest.GetTopology(); errors.Is(err, ErrNotEnrolled) {
 		return nil
 	} else if err != nil {
@@ -146,17 +137,16 @@ func (o *Operator) loadFiles() (err error) {
 	return nil
 }
 
-// Close zeroes the operator key and releases the directory.
-func (o *Operator) Close() error {
-	clear(o.key)
-	return o.lock.Close()
-}
+// Close releases the directory.
+func (o *Operator) Close() error { return o.lock.Close() }
 
 // saveFiles writes the manifest and then the files derived from it.
 func (o *Operator) saveFiles() error {
 	if o.Topology != nil {
 		o.Manifest.Topology = o.Topology.Document
+		o.Manifest.CACertificate = cmp.Or(o.Topology.CACertificates, o.Manifest.CACertificate)
 	}
+	o.manifestDigest = o.Manifest.computeDigest()
 	if err := writeJSON(GetManifestPath(o.directory), o.Manifest, publicMode); err != nil || o.Topology == nil {
 		return err
 	}

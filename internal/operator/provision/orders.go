@@ -21,7 +21,7 @@ func (o *Operator) updateTopology(change func(*topology.Topology) error) error {
 	if err := change(next); err != nil || reflect.DeepEqual(next, o.Topology.DraftSuccessor()) {
 		return err
 	}
-	return o.signTopology(next)
+	return o.signTopology(o.Topology, next)
 }
 
 // ValidateMember returns an error unless node is in the topology.
@@ -111,7 +111,7 @@ func (o *Operator) RevokeCredential(id string) error {
 			}
 			o.Manifest.RevokedCredentials = append(o.Manifest.RevokedCredentials, id)
 		}
-		t.Credentials = slices.DeleteFunc(t.Credentials, func(c topology.Credential) bool { return c.ID == id })
+		t.RemoveCredentials(id)
 		return nil
 	})
 }

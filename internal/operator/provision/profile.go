@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -77,15 +78,15 @@ func (o *Operator) AddCredential(credential topology.Credential, directory strin
 		return err
 	}
 	if credential.PublicKey == (roster.Key{}) {
-		credential.PublicKey, err = createKeyFile(filepath.Join(directory, credentialKeyName))
+		credential.PublicKey, err = CreateKeyFile(filepath.Join(directory, credentialKeyName))
 	}
 	if err == nil {
 		err = o.authorizeCredential(credential)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrNeedsApproval) {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
-	return o.saveProfile(directory, credential.ID, credentialKeyName)
+	return cmp.Or(o.saveProfile(directory, credential.ID, credentialKeyName), err)
 }
 
 // isRepeatedCredential reports whether directory was written for a credential

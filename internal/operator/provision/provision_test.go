@@ -23,7 +23,7 @@ func createTestOperator(t *testing.T, groupCount int) *Operator {
 	t.Helper()
 	placements, err := (&Manifest{}).ComputePlacements(listHosts("host", groupCount), DefaultPort)
 	require.NoError(t, err)
-	operator, err := CreateOperator(filepath.Join(t.TempDir(), "operator"), topology.NewSettings(), placements)
+	operator, err := CreateOperator(filepath.Join(t.TempDir(), "operator"), topology.OperatorSet{}, topology.NewSettings(), placements)
 	require.NoError(t, err)
 	t.Cleanup(func() { operator.Close() })
 	return operator
@@ -107,7 +107,7 @@ func TestRepeatedStepsChangeNothing(t *testing.T) {
 	require.NoError(t, operator.Close())
 	placements, err := (&Manifest{}).ComputePlacements(listHosts("host", 1), DefaultPort)
 	require.NoError(t, err)
-	_, err = CreateOperator(operator.directory, topology.NewSettings(), placements)
+	_, err = CreateOperator(operator.directory, topology.OperatorSet{}, topology.NewSettings(), placements)
 	require.ErrorContains(t, err, "already holds")
 }
 

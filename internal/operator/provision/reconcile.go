@@ -2,6 +2,7 @@ package provision
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -32,22 +33,29 @@ func (o *Operator) Reconcile(held []*topology.Signed, isProven []bool) (isOwnDis
 	}
 	kept := heads[index]
 	isOwnDiscarded = !kept.Includes(o.Topology.ID)
-	if len(heads) > 1 {
-		next := kept.DraftSuccessor(heads...)
-		for _, rival := range heads {
-			keepAppliedOrders(next, rival.Topology)
-		}
-		if kept, err = topology.Sign(next, o.key); err != nil {
-			return false, err
+	if len(heads) == 1 {
+		return isOwnDiscarded, o.adoptTopology(kept)
+	}
+	next := kept.DraftSuccessor(heads...)
+	for _, rival := range heads {
+		keepAppliedOrders(next, rival.Topology)
+		if rival != kept {
+			next.RemoveCredentials(rival.ListRevocations()...)
 		}
 	}
-	return isOwnDiscarded, o.adoptTopology(kept)
+	if err := o.signTopology(kept, next); err != nil {
+		return false, fmt.Errorf("the nodes hold conflicting topologies, which an order must resolve first: %w", err)
+	}
+	return isOwnDiscarded, nil
 }
 
-// canSupersede reports whether no order of rival that candidate lacks can ever be acknowledged:
+// canSupersede reports whether rival adds only revocations, which are kept, or no order of rival that candidate lacks can ever be acknowledged:
 // for each, 4 members of some group hold a document that conflicts with it.
 func canSupersede(candidate, rival *topology.Signed, held []*topology.Signed, isProven []bool) bool {
-	return !slices.ContainsFunc(rival.ListUnknownTo(candidate), func(id topology.ID) bool {
+	if candidate.Includes(rival.ApprovedID) {
+		return true
+	}
+	return candidate.HasOperatorsOf(rival) && !slices.ContainsFunc(rival.ListUnknownTo(candidate), func(id topology.ID) bool {
 		refusalCounts := map[int]int{}
 		for node, signed := range held {
 			if signed != nil && isProven[node] && !signed.Includes(id) && !rival.Includes(signed.ID) {
@@ -82,7 +90,7 @@ func keepAppliedOrders(next, discarded *topology.Topology) {
 }
 
 func (o *Operator) adoptTopology(signed *topology.Signed) error {
-	if signed.ID == o.Topology.ID {
+	if o.Topology != nil && signed.ID == o.Topology.ID {
 		return nil
 	}
 	for node := range signed.GetNodeCount() {

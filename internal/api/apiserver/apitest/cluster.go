@@ -49,7 +49,7 @@ var operatorKey = DeriveKey("operator")
 type Cluster struct {
 	Groups      []*Group
 	Nodes       []*Node
-	Roots       *x509.CertPool
+	Roots       *pki.Roots
 	ProfilePath string
 
 	t         testing.TB

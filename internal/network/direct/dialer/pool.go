@@ -4,7 +4,6 @@ package dialer
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/x509"
 	"maps"
 	"net"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -22,7 +22,7 @@ import (
 
 // Config holds everything that a Pool uses.
 type Config struct {
-	Roots *x509.CertPool
+	Roots *pki.Roots
 	// Dialer may be nil.
 	Dialer        *net.Dialer
 	CredentialID  string

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -49,7 +48,7 @@ const (
 // testGroup is 7 servers on loopback ports, with one Ed25519 key.
 type testGroup struct {
 	t             testing.TB
-	roots         *x509.CertPool
+	roots         *pki.Roots
 	credentialKey ed25519.PrivateKey
 	key           keyring.Key
 	topology      atomic.Pointer[topology.Signed]

@@ -1,0 +1,225 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+)
+
+// createOperators returns the flags that name the operators. It makes the keys that do not exist.
+func (s shell) createOperators(names ...string) (flags string) {
+	for _, name := range names {
+		if _, err := os.Stat(s.getPath(name + ".key")); err != nil {
+			s.runCommand("operator keygen --out %s.key", name)
+		}
+		publicKey := roster.GetPublicKey(s.loadKey(name + ".key"))
+		flags += fmt.Sprintf(" --operator %s=%x", name, publicKey[:])
+	}
+	return flags
+}
+
+func (s shell) loadKey(path string) ed25519.PrivateKey {
+	key, err := inputfile.LoadEd25519Key(s.getPath(path))
+	require.NoError(s.t, err)
+	return key
+}
+
+func (s shell) proposeOrder(commandLine string, args ...any) {
+	s.t.Helper()
+	s.requireFailure(fmt.Sprintf("exit status %d: dilmun: ", approvalExitCode), commandLine, args...)
+}
+
+// approveProposal returns the names of the approval files.
+func (s shell) approveProposal(names ...string) (paths string) {
+	s.t.Helper()
+	for _, name := range names {
+		s.useProfile("").runCommand("operator approve %s/proposal.json --key %s.key --out %[2]s.json --yes", filepath.Dir(s.profile), name)
+		paths += " " + name + ".json"
+	}
+	return paths
+}
+
+func (s shell) submitProposal(names ...string) string {
+	s.t.Helper()
+	return s.runCommand("fleet submit %s", s.approveProposal(names...))
+}
+
+// runOrder proposes an order, and has alice and bob approve it.
+func (s shell) runOrder(commandLine string, args ...any) {
+	s.t.Helper()
+	s.proposeOrder(commandLine, args...)
+	s.submitProposal("alice", "bob")
+}
+
+func (s shell) loadTopology() (*provision.Manifest, *topology.Signed) {
+	manifest, err := provision.LoadManifest(s.getPath(filepath.Dir(s.profile), "manifest.json"))
+	require.NoError(s.t, err)
+	signed, err := manifest.GetTopology()
+	require.NoError(s.t, err)
+	return manifest, signed
+}
+
+// requireRefusedByNodes sends document to each node, past the SDK's own check.
+func (s shell) requireRefusedByNodes(expected string, document []byte) {
+	_, signed := s.loadTopology()
+	roots, err := pki.LoadRoots(s.getPath(filepath.Dir(s.profile), "ca.crt"))
+	require.NoError(s.t, err)
+	router := routing.NewRouter(routing.Config{Roots: roots, GetTopology: func() *topology.Signed { return signed }})
+	defer router.Close()
+	for node := range signed.GetNodeCount() {
+		_, err := router.GetNode(node).Cluster.PushTopology(s.t.Context(), &dilmunv1.PushTopologyRequest{Document: document})
+		require.ErrorContains(s.t, err, expected, "node %d", node)
+	}
+}
+
+// The thief has the whole operator directory, with the CA's key, and one operator's key.
+func TestOneOperatorWithTheCAObtainsNoShareAndAddsNoCredential(t *testing.T) {
+	f := startFleet(t)
+	key := f.backend.createKey("ed25519")
+	f.requireFailure("requires the role", "sign %s --message-hex 00", key.KeyID)
+	require.NoFileExists(t, f.getPath("operator/operator.key"))
+
+	f.proposeOrder("credential add thief --role sign --out thief")
+	f.requireFailure("1 valid approvals, expected 2", "fleet submit %s", f.approveProposal("alice", "alice"))
+	f.useProfile("thief/profile.json").requireFailure("revoked or never added", "sign %s --message-hex 00", key.KeyID)
+
+	// A complete machine for seat 6, with a genuine certificate, and a topology that only alice has signed.
+	f.stopNode(6)
+	f.runCommand("node init %s %s --listen-host %s --metrics-host %[3]s --allow-copy-on-write --replace 6 --out replacement", manifestFlags, f.getHost(7), f.getHost(6))
+	f.proposeOrder("node replace 6 --request replacement/request-6.json")
+	review, err := provision.LoadProposal(f.getPath("operator/proposal.json"))
+	require.NoError(t, err)
+	approval, err := review.Approve(f.loadKey("alice.key"))
+	require.NoError(t, err)
+	var pending struct{ Manifest provision.Manifest }
+	var document map[string]json.RawMessage
+	require.NoError(t, json.Unmarshal(readTestFile(t, f.getPath("operator/pending.json")), &pending))
+	require.NoError(t, json.Unmarshal(pending.Manifest.Topology, &document))
+	signature := topology.Signature{PublicKey: approval.PublicKey, Bytes: approval.Topology}
+	document["topology"], document["approvals"] = encodeJSON(t, review.Draft), encodeJSON(t, []topology.Signature{signature, signature})
+
+	pending.Manifest.Nodes[6].Replaced = nil
+	require.NoError(t, os.WriteFile(f.getPath("forged.json"), encodeJSON(t, pending.Manifest), 0o600))
+	f.startNodes(runJSON[provision.Installation](f.shell, "node install --manifest forged.json --dir %s", f.getHost(7)))
+	f.waitForState(6, client.NodeRejoining)
+	f.requireRefusedByNodes("1 valid approvals, expected 2", encodeJSON(t, document))
+	f.runCommand("--profile backend/profile.json key refresh %s", key.KeyID)
+	require.Equal(t, client.NodeRejoining, f.getStatus().Nodes[6].State)
+	shardFiles, err := filepath.Glob(f.getPath(f.getHost(7), "nodes/6/data/shards/*[0-9]*"))
+	require.NoError(t, err)
+	require.Empty(t, shardFiles)
+
+	// With a second approval, the same machine does obtain shares.
+	f.submitProposal("alice", "carol")
+	f.waitForState(6, client.NodeCurrent)
+	shardFiles, err = filepath.Glob(f.getPath(f.getHost(7), "nodes/6/data/shards/*[0-9]*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, shardFiles)
+}
+
+func readTestFile(t *testing.T, path string) []byte {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return data
+}
+
+func encodeJSON(t *testing.T, value any) []byte {
+	data, err := json.Marshal(value)
+	require.NoError(t, err)
+	return data
+}
+
+func TestQuorumReplacesALostOperatorAndALostCAUnderLoad(t *testing.T) {
+	f := startFleet(t)
+	key := f.backend.createKey("ed25519")
+	stopLoad := f.startLoad(key)
+	require.NoError(t, errors.Join(os.Remove(f.getPath("alice.key")), os.Remove(f.getPath("operator/ca.key"))))
+
+	f.proposeOrder("fleet set-operators %s", f.createOperators("bob", "carol", "dave"))
+	require.Contains(t, f.submitProposal("bob", "carol"), "any 2 of these operators: bob")
+	f.requireFailure("replace-ca", "fleet renew")
+	f.proposeOrder("fleet replace-ca")
+	f.submitProposal("carol", "dave")
+	f.requireFailure("would be cut off", "fleet retire-ca")
+	for machine := range 7 {
+		f.installHost(machine)
+	}
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		_, err := f.tryCommand("fleet retire-ca")
+		require.ErrorContains(collect, err, provision.ErrNeedsApproval.Error())
+	}, waitTimeout, pollInterval)
+	f.submitProposal("bob", "dave")
+
+	t.Log("a wiped node, whose topology file is from before the last order")
+	f.stopNode(2)
+	require.NoError(t, os.RemoveAll(f.getPath(f.getHost(2), "nodes/2/data")))
+	require.NoError(t, os.Mkdir(f.getPath(f.getHost(2), "nodes/2/data"), 0o700))
+	f.startNodes([]provision.Installation{{Node: 2, ConfigPath: f.getPath(f.getHost(2), "nodes/2/node.toml")}})
+	f.runCommand("fleet wait --all")
+	stopLoad()
+
+	t.Log("a profile with the first operators and the first CA")
+	firstRoots, err := pki.LoadRoots(f.getPath("backend/ca.crt"))
+	require.NoError(t, err)
+	_, err = tls.Dial("tcp", fmt.Sprint(f.getHost(0), ":", fleetPort+1), pki.NewClientConfig(firstRoots, 0))
+	require.ErrorContains(t, err, "unknown authority")
+	f.backend.signAndVerify(key, key.PublicKey, "")
+	require.Contains(t, f.backend.runCommand("operator list"), "dave")
+}
+
+func TestSingleOperatorMigratesWithOneOrderAndAnyOperatorRevokes(t *testing.T) {
+	s, _ := startLocalCluster(t, "")
+	key := s.createKey("ed25519")
+	for _, name := range []string{"first", "second"} {
+		s.runCommand("credential add %s --role sign,read --out %[1]s", name)
+	}
+	require.Contains(t, s.runCommand("status"), "single operator")
+	s.requireFailure("threshold is 2 of 2", "fleet set-operators %s", s.createOperators("alice", "bob"))
+	s.proposeOrder("fleet set-operators %s", s.createOperators("alice", "bob", "carol"))
+
+	command := s.newCommand("operator approve cluster/proposal.json --key alice.key --out alice.json")
+	command.Stdin = strings.NewReader("no\n")
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "Give CONTROL OF THE FLEET to any 2 of these operators: alice")
+	require.NoFileExists(t, s.getPath("alice.json"))
+	s.submitProposal("alice", "bob")
+	require.NotContains(t, s.runCommand("status"), "single operator")
+
+	_, migrated := s.loadTopology()
+	draft := migrated.DraftSuccessor()
+	draft.Operators = topology.OperatorSet{}
+	forged, err := topology.Sign(draft, s.loadKey("cluster/operator.key"))
+	require.NoError(t, err)
+	s.requireRefusedByNodes("have been replaced", forged.Document)
+
+	// The revocation overtakes a proposal, which would bring the credential back.
+	first, second := s.useProfile("first/profile.json"), s.useProfile("second/profile.json")
+	first.signAndVerify(key, key.PublicKey, "")
+	s.proposeOrder("fleet configure --spare-shards 3")
+	approvals := s.approveProposal("alice", "bob")
+	second.requireFailure("not signed by one of this cluster's operators", "credential revoke first --operator-key cluster/operator.key")
+	second.runCommand("credential revoke first --operator-key carol.key")
+	s.requireFailure("has changed since the proposal", "fleet submit %s", approvals)
+	s.runOrder("fleet configure --spare-shards 3")
+	first.requireFailure("revoked or never added", "sign %s --message-hex 00", key.KeyID)
+	second.signAndVerify(key, key.PublicKey, "")
+}

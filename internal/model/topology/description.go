@@ -1,0 +1,138 @@
+package topology
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"reflect"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// memberSentences holds, per field of Member, the sentence for a node number and the field's new value.
+var memberSentences = map[string]string{
+	"zone":           "Move node %s to zone %s.",
+	"peer_address":   "Set the peer address of node %s to %s.",
+	"api_address":    "Set the API address of node %s to %s.",
+	"adoption":       "Let node %s take a state that no quorum has signed: %s. Changes that only the lost logs held are undone.",
+	"readmit_serial": "Readmit node %s, however long it was absent (serial %s).",
+	"intact_boot_id": "Trust that the disk of node %s was not restored before its start %s. If it was, the group can undo acknowledged changes.",
+}
+
+// DescribeChanges returns one sentence for each difference, in printable ASCII.
+// A field without a sentence of its own is shown by its path and values.
+func (r *Review) DescribeChanges() (sentences []string) {
+	previous, next := r.Base, r.Draft
+	for _, id := range r.Discarded {
+		sentences = append(sentences, escapeText(fmt.Sprintf("DISCARD the conflicting topology version %d (%s), whose orders this proposal does not show.", id.Version, id.Digest)))
+	}
+	for _, difference := range ListDifferences(previous, next) {
+		sentence := describeDifference(previous, next, difference)
+		if sentence == "" {
+			sentence = fmt.Sprintf("Change %s from %s to %s.", difference.Field, formatValue(difference.Old), formatValue(difference.New))
+		}
+		// One order can change several fields of a replacement or of the operators.
+		if sentence = escapeText(sentence); len(sentences) == 0 || sentences[len(sentences)-1] != sentence {
+			sentences = append(sentences, sentence)
+		}
+	}
+	return sentences
+}
+
+func describeDifference(previous, next *Topology, difference Difference) string {
+	section, rest, _ := strings.Cut(difference.Field, ".")
+	number, field, _ := strings.Cut(rest, ".")
+	index, _ := strconv.Atoi(number)
+	switch {
+	case section == "operators":
+		return describeOperators(next.Operators)
+	case section == "ca_certificates":
+		return describeAuthorities(next.CACertificates)
+	case section == "credentials" && difference.Old == nil && isObject(difference.New):
+		credential := next.FindCredential(rest)
+		return fmt.Sprintf("Add credential %q with the roles %v for ALL keys, and the public key %x (rate limit %d).",
+			rest, credential.Roles, credential.PublicKey[:], credential.RateLimit)
+	case section == "credentials" && difference.New == nil && isObject(difference.Old):
+		return fmt.Sprintf("Revoke credential %q.", rest)
+	case difference.Field == "settings.refresh_interval_ms":
+		return describePeriod("the refresh interval", previous.Settings.GetRefreshInterval(), next.Settings.GetRefreshInterval())
+	case difference.Field == "settings.max_absence_ms":
+		return describePeriod("the maximum absence", previous.Settings.GetMaxAbsence(), next.Settings.GetMaxAbsence())
+	case section == "groups" && strings.HasPrefix(field, "checkpoint."):
+		checkpoint := next.Groups[index].Checkpoint
+		return fmt.Sprintf("Make clients trust these member keys of group %d, as roster version %d: %x.", index, checkpoint.Version, checkpoint.Keys)
+	case section == "groups" && difference.Old == nil && field == "":
+		return fmt.Sprintf("Add group %d. The machines with these member keys will hold the shares of its keys: %x.", index, next.Groups[index].Checkpoint.Keys)
+	case section == "nodes" && index < next.GetNodeCount():
+		return describeMember(number, field, next.GetMember(index), difference)
+	}
+	return ""
+}
+
+func describeMember(node, field string, member *Member, difference Difference) string {
+	switch order := member.Replacement; {
+	case field == "" && reflect.DeepEqual(*member, Member{Zone: member.Zone, PeerAddress: member.PeerAddress, APIAddress: member.APIAddress}):
+		return fmt.Sprintf("Add node %s in zone %q, at %s and %s.", node, member.Zone, member.PeerAddress, member.APIAddress)
+	case strings.HasPrefix(field, "replacement") && order.IsWithdrawn:
+		return fmt.Sprintf("Withdraw the replacement of node %s.", node)
+	case strings.HasPrefix(field, "replacement") && order.Serial > 0:
+		sentence := fmt.Sprintf("REPLACE node %s: the machine with the member key %x receives a share of every key of its group.", node, order.MemberKey[:])
+		if order.SkipsShareCheck {
+			sentence += " This happens even if fewer than 4 other members hold a shard, whose keys are then lost."
+		}
+		return sentence
+	case field == "lost" && member.Lost:
+		return fmt.Sprintf("Declare node %s lost: its peers refuse it.", node)
+	case field == "lost":
+		return fmt.Sprintf("No longer treat node %s as lost.", node)
+	case memberSentences[field] != "" && difference.New != nil:
+		return fmt.Sprintf(memberSentences[field], node, formatValue(difference.New))
+	}
+	return ""
+}
+
+func describePeriod(name string, previous, next time.Duration) string {
+	return fmt.Sprintf("Change %s from %v to %v.", name, previous, next)
+}
+
+func describeOperators(operators OperatorSet) string {
+	var members []string
+	for _, member := range operators.Members {
+		members = append(members, fmt.Sprintf("%s (%x)", member.Name, member.PublicKey[:]))
+	}
+	return fmt.Sprintf("Give CONTROL OF THE FLEET to any %d of these operators: %s.", operators.Threshold, strings.Join(members, ", "))
+}
+
+func describeAuthorities(certificatesPEM string) string {
+	var fingerprints [][32]byte
+	for block, rest := pem.Decode([]byte(certificatesPEM)); block != nil; block, rest = pem.Decode(rest) {
+		fingerprints = append(fingerprints, sha256.Sum256(block.Bytes))
+	}
+	return fmt.Sprintf("Trust only the certificate authorities with these SHA-256 fingerprints: %x.", fingerprints)
+}
+
+func isObject(value any) bool {
+	_, ok := value.(map[string]any)
+	return ok
+}
+
+func formatValue(value any) []byte {
+	text, _ := json.Marshal(value) // The value was decoded from JSON.
+	return text
+}
+
+// escapeText keeps an address or a name from moving the cursor of the approver's terminal, or from reordering the line.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if character < utf8.RuneSelf && strconv.IsPrint(character) {
+			escaped.WriteRune(character)
+		} else {
+			fmt.Fprintf(&escaped, "\\u%04x", character)
+		}
+	}
+	return escaped.String()
+}

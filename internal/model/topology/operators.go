@@ -1,0 +1,174 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+)
+
+const (
+	minOperatorThreshold = 2
+	maxOperatorCount     = 32
+)
+
+var operatorNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+
+// Operator is a person whose key approves orders.
+type Operator struct {
+	Name      string     `json:"name"`
+	PublicKey roster.Key `json:"public_key"`
+}
+
+// OperatorSet says who approves orders. The zero value stands for a single
+// operator, whose public key is the cluster's root key.
+type OperatorSet struct {
+	// Threshold is the number of members that must approve an order.
+	Threshold int        `json:"threshold"`
+	Members   []Operator `json:"members"`
+}
+
+// IsZero reports whether s stands for a single operator.
+func (s OperatorSet) IsZero() bool { return s.IsEqual(OperatorSet{}) }
+
+// IsEqual reports whether both sets have the same threshold, and the same members in the same order.
+func (s OperatorSet) IsEqual(other OperatorSet) bool {
+	return s.Threshold == other.Threshold && slices.Equal(s.Members, other.Members)
+}
+
+// HasKey reports whether a member has the given public key.
+func (s OperatorSet) HasKey(key roster.Key) bool {
+	return slices.ContainsFunc(s.Members, func(member Operator) bool { return member.PublicKey == key })
+}
+
+// Validate checks that no single key can give an order, and that none is needed for one.
+func (s OperatorSet) Validate() error {
+	if count := len(s.Members); s.Threshold < minOperatorThreshold || s.Threshold >= count || count > maxOperatorCount {
+		return fmt.Errorf("the threshold is %d of %d operators, expected at least %d, and more operators than that up to %d",
+			s.Threshold, count, minOperatorThreshold, maxOperatorCount)
+	}
+	for index, member := range s.Members {
+		if !operatorNamePattern.MatchString(member.Name) {
+			return fmt.Errorf("the operator name %q does not match %s", member.Name, operatorNamePattern)
+		}
+		// Anyone can sign under a point of small order.
+		point, err := new(edwards25519.Point).SetBytes(member.PublicKey[:])
+		if err != nil || point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+			return fmt.Errorf("the key of operator %s is not a valid Ed25519 public key", member.Name)
+		}
+		for _, other := range s.Members[:index] {
+			if other.Name == member.Name || other.PublicKey == member.PublicKey {
+				return fmt.Errorf("operators %s and %s have the same name or key", other.Name, member.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// ComputeRootKey returns the root key of a cluster that starts with these
+// operators. It is a hash, so no private key belongs to it.
+func (s OperatorSet) ComputeRootKey() roster.Key { return codec.ComputeDigest("first-operators", s) }
+
+// ComputeFirstAuthority returns the authority of a cluster that starts with these operators, before its first topology.
+func (s OperatorSet) ComputeFirstAuthority() roster.Authority {
+	if s.IsZero() {
+		return roster.Authority{}
+	}
+	return roster.Authority{ChainDigest: chain{{Operators: s}}.listDigests(s.ComputeRootKey())[1]}
+}
+
+// getSigners resolves the zero set.
+func (s OperatorSet) getSigners(rootKey roster.Key) OperatorSet {
+	if s.IsZero() {
+		return OperatorSet{Threshold: 1, Members: []Operator{{Name: "the single operator", PublicKey: rootKey}}}
+	}
+	return s
+}
+
+// Signature is one operator's signature.
+type Signature struct {
+	PublicKey roster.Key `json:"public_key"`
+	Bytes     []byte     `json:"signature"`
+}
+
+// verifyQuorum verifies at most one signature per member.
+func (s OperatorSet) verifyQuorum(digest [32]byte, signatures []Signature) error {
+	var missing []string
+	for _, member := range s.Members {
+		index := slices.IndexFunc(signatures, func(signature Signature) bool { return signature.PublicKey == member.PublicKey })
+		if index < 0 || !member.PublicKey.Verify(digest, signatures[index].Bytes) {
+			missing = append(missing, member.Name)
+		}
+	}
+	if count := len(s.Members) - len(missing); count < s.Threshold {
+		return fmt.Errorf("%d valid approvals, expected %d; there is none from %q", count, s.Threshold, missing)
+	}
+	return nil
+}
+
+// handover is one link of the chain that leads from the root key to the present operators.
+type handover struct {
+	Operators OperatorSet `json:"operators"`
+	// AfterVersion is the last topology version that the previous operators may have approved.
+	// Any later order of theirs thus voids the approvals of a handover that was abandoned.
+	AfterVersion uint64 `json:"after_version"`
+	// Approvals are those of the previous operators.
+	Approvals []Signature `json:"approvals,omitempty"`
+}
+
+// chain lists handovers, oldest first.
+type chain []handover
+
+// listDigests returns the digest of each prefix of c, from the empty one, whose digest is zero.
+func (c chain) listDigests(rootKey roster.Key) []roster.Key {
+	digests := []roster.Key{{}}
+	for index, link := range c {
+		digests = append(digests, codec.ComputeDigest("handover", rootKey, digests[index], link.Operators, link.AfterVersion))
+	}
+	return digests
+}
+
+// verifyLinks returns the last operators of c.
+func (c chain) verifyLinks(rootKey roster.Key) (operators OperatorSet, err error) {
+	digests := c.listDigests(rootKey)
+	for index, link := range c {
+		// The root key covers no AfterVersion, so any other value would give the same operators a second chain.
+		if index > 0 || link.AfterVersion != 0 || link.Operators.ComputeRootKey() != rootKey {
+			err = operators.getSigners(rootKey).verifyQuorum(digests[index+1], link.Approvals)
+		}
+		if err = errors.Join(err, link.Operators.Validate()); err != nil {
+			return OperatorSet{}, fmt.Errorf("the change of operators after topology version %d: %w", link.AfterVersion, err)
+		}
+		operators = link.Operators
+	}
+	return operators, nil
+}
+
+// CheckAuthority returns an error unless the operators of s are those of present,
+// or were appointed by them. Operators who were replaced can still sign a document
+// that Parse accepts, so whoever holds a topology calls this before it adopts another.
+func (s *Signed) CheckAuthority(present roster.Authority) error {
+	index := slices.Index(s.chainDigests, present.ChainDigest)
+	if index < 0 {
+		return fmt.Errorf("topology version %d is signed by operators who have been replaced", s.Version)
+	}
+	if s.Authority.Version < present.Version || index < len(s.envelope.Chain) && s.envelope.Chain[index].AfterVersion < present.Version {
+		return fmt.Errorf("topology version %d rests on approvals from before version %d", s.Version, present.Version)
+	}
+	return nil
+}
+
+// HasOperatorsOf reports whether the operators of s are those of other, or were appointed by them.
+func (s *Signed) HasOperatorsOf(other *Signed) bool {
+	return slices.Contains(s.chainDigests, other.Authority.ChainDigest)
+}
+
+// IsForgedAgainst reports whether s was approved by operators that present has replaced, and is unknown to present.
+func (s *Signed) IsForgedAgainst(present *Signed) bool {
+	return !s.HasOperatorsOf(present) && !present.Includes(s.ApprovedID)
+}

@@ -1,0 +1,185 @@
+package provision
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+const (
+	proposalName = "proposal.json"
+	// pendingName holds the manifest that goes with the proposal.
+	pendingName = "pending.json"
+)
+
+// ErrNeedsApproval is returned by an order that was only proposed. The directory's topology is unchanged.
+var ErrNeedsApproval = errors.New("the order is proposed, and not yet in effect")
+
+type proposalFile struct {
+	Format int `json:"format"`
+	topology.Proposal
+}
+
+type approvalFile struct {
+	Format int `json:"format"`
+	topology.Approval
+}
+
+type pendingOrder struct {
+	proposalFile
+	// BaseDigest identifies the manifest that Manifest was made from.
+	BaseDigest string    `json:"base_digest"`
+	Manifest   *Manifest `json:"manifest"`
+}
+
+func hashToHex(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+func (m *Manifest) computeDigest() string {
+	data, _ := json.Marshal(m) // The manifest was decoded from JSON.
+	return hashToHex(data)
+}
+
+func (o *Operator) loadSingleKey() (ed25519.PrivateKey, error) {
+	key, err := inputfile.LoadEd25519Key(filepath.Join(o.directory, operatorKeyName))
+	if err == nil && roster.GetPublicKey(key) != o.Manifest.OperatorKey {
+		clear(key)
+		return nil, fmt.Errorf("%s and %s in %s belong to different clusters", operatorKeyName, manifestName, o.directory)
+	}
+	return key, err
+}
+
+// signTopology is the one path to a new topology. It signs next, the successor of base,
+// with the key of a single operator. For several it writes a proposal and returns ErrNeedsApproval.
+func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology) error {
+	if !next.Operators.IsZero() {
+		return o.proposeTopology(base, next)
+	}
+	key, err := o.loadSingleKey()
+	if err != nil {
+		return err
+	}
+	defer clear(key)
+	signed, err := topology.Sign(next, key)
+	if err != nil {
+		return err
+	}
+	return o.adoptTopology(signed)
+}
+
+func (o *Operator) proposeTopology(base *topology.Signed, next *topology.Topology) error {
+	proposal := proposalFile{formatVersion, topology.Proposal{RootKey: o.Manifest.OperatorKey, Draft: next}}
+	if base != nil {
+		proposal.Base = base.Document
+	}
+	review, err := proposal.Verify()
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(o.directory, proposalName)
+	pending := pendingOrder{proposal, o.manifestDigest, o.Manifest}
+	if err := errors.Join(writeJSON(filepath.Join(o.directory, pendingName), pending, publicMode), writeJSON(path, proposal, publicMode)); err != nil {
+		return err
+	}
+	approvers := fmt.Sprintf("%d operators", next.Operators.Threshold)
+	if review.IsHandover() {
+		approvers = fmt.Sprintf("%d of the new operators", next.Operators.Threshold)
+		if threshold := base.Operators.Threshold; threshold > 0 {
+			approvers += fmt.Sprintf(" and %d of the present ones", threshold)
+		}
+	}
+	return fmt.Errorf("%w.\nSend %s to %s. Each runs `dilmun operator approve` on it. Pass their approvals to `dilmun fleet submit`", ErrNeedsApproval, path, approvers)
+}
+
+// LoadProposal reads and verifies a proposal file.
+func LoadProposal(path string) (*topology.Review, error) {
+	var proposal proposalFile
+	if err := readJSON(path, &proposal); err != nil {
+		return nil, err
+	}
+	review, err := proposal.Verify()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return review, nil
+}
+
+// SaveApproval writes an approval file.
+func SaveApproval(path string, approval topology.Approval) error {
+	return writeJSON(path, approvalFile{formatVersion, approval}, publicMode)
+}
+
+// SubmitApprovals completes the directory's proposal. held lists the nodes'
+// topologies, as for Reconcile.
+func (o *Operator) SubmitApprovals(paths []string, held []*topology.Signed) (*topology.Review, error) {
+	var pending pendingOrder
+	pendingPath := filepath.Join(o.directory, pendingName)
+	if !hasFile(pendingPath) {
+		return nil, fmt.Errorf("%s holds no proposed order; `dilmun fleet push` completes one that was already submitted", o.directory)
+	}
+	if err := readJSON(pendingPath, &pending); err != nil {
+		return nil, err
+	}
+	review, err := pending.Verify()
+	if err != nil {
+		return nil, err
+	}
+	approvals, err := o.loadApprovals(review, paths)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := review.Complete(approvals)
+	if err != nil {
+		return nil, fmt.Errorf("%w; an approval counts only for the proposal that it was given for", err)
+	}
+	if pending.Manifest == nil || pending.BaseDigest != o.manifestDigest ||
+		slices.ContainsFunc(held, func(other *topology.Signed) bool { return other != nil && !signed.Includes(other.ID) }) {
+		return nil, errors.New("the fleet or its manifest has changed since the proposal; repeat the order's command, and have the new proposal approved")
+	}
+	o.Manifest = pending.Manifest
+	if err := o.adoptTopology(signed); err != nil {
+		return nil, err
+	}
+	return review, errors.Join(os.Remove(pendingPath), os.RemoveAll(filepath.Join(o.directory, proposalName)))
+}
+
+// loadApprovals adds the approval of the single operator, whose key is in the directory, to its handover.
+func (o *Operator) loadApprovals(review *topology.Review, paths []string) ([]topology.Approval, error) {
+	var approvals []topology.Approval
+	for _, path := range paths {
+		var file approvalFile
+		if err := readJSON(path, &file); err != nil {
+			return nil, err
+		}
+		if file.PublicKey == (roster.Key{}) {
+			return nil, fmt.Errorf("%s lacks public_key, expected a file that `dilmun operator approve` wrote", path)
+		}
+		approvals = append(approvals, file.Approval)
+	}
+	if !review.IsHandover() || !review.Base.Operators.IsZero() {
+		return approvals, nil
+	}
+	key, err := o.loadSingleKey()
+	if err != nil {
+		return nil, err
+	}
+	defer clear(key)
+	approval, err := review.Approve(key)
+	return append(approvals, approval), err
+}
+
+// SetOperators orders that the given operators approve all later orders.
+func (o *Operator) SetOperators(operators topology.OperatorSet) error {
+	return o.updateTopology(func(t *topology.Topology) error {
+		t.Operators = operators
+		return operators.Validate()
+	})
+}

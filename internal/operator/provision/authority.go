@@ -1,0 +1,112 @@
+package provision
+
+import (
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+)
+
+// loadAuthority returns the CA that issues certificates. Its key is whichever
+// ca*.key matches, so that a proposed replacement overwrites no key in use.
+func (o *Operator) loadAuthority() (*pki.Authority, error) {
+	entries, err := os.ReadDir(o.directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if isKey, _ := filepath.Match("ca*.key", entry.Name()); !isKey {
+			continue
+		}
+		keyPEM, err := inputfile.ReadText(filepath.Join(o.directory, entry.Name()), inputfile.MaxSize)
+		if err != nil {
+			return nil, err
+		}
+		authority, err := pki.ParseAuthority([]byte(o.GetIssuerCertificate()), keyPEM)
+		if clear(keyPEM); err == nil {
+			return authority, nil
+		}
+	}
+	return nil, fmt.Errorf("no ca*.key in %s is the key of the cluster's CA; restore it, or run `dilmun fleet replace-ca`", o.directory)
+}
+
+// GetIssuerCertificate returns the PEM certificate of the CA that issues the nodes' certificates.
+func (o *Operator) GetIssuerCertificate() string {
+	block, _ := pem.Decode([]byte(o.Manifest.CACertificate))
+	if block == nil {
+		return ""
+	}
+	return string(pem.EncodeToMemory(block))
+}
+
+func (o *Operator) issueCertificate(node int, validity time.Duration) error {
+	entry := &o.Manifest.Nodes[node]
+	if entry.Request.CertificateRequest == "" {
+		return fmt.Errorf("%s lacks the request of node %d; restore the newest copy of the operator directory", manifestName, node)
+	}
+	authority, err := o.loadAuthority()
+	if err != nil {
+		return err
+	}
+	certificate, err := authority.IssueCertificate([]byte(entry.Request.CertificateRequest), node, []string{entry.Host}, validity)
+	if err != nil {
+		return fmt.Errorf("node %d: %w", node, err)
+	}
+	entry.Certificate = string(certificate)
+	return nil
+}
+
+func (o *Operator) issueAllCertificates(validity time.Duration) error {
+	for node := range o.GetEnrolledCount() {
+		if err := o.issueCertificate(node, validity); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RenewCertificates issues a new certificate for the TLS key of every enrolled node.
+func (o *Operator) RenewCertificates(validity time.Duration) error {
+	if o.Topology == nil {
+		return ErrNotEnrolled
+	}
+	if err := o.issueAllCertificates(validity); err != nil {
+		return err
+	}
+	return o.saveFiles()
+}
+
+// ReplaceAuthority makes a CA, orders that it is trusted beside the present ones,
+// and has it certify every node. Until RetireAuthorities, repeating it changes nothing.
+func (o *Operator) ReplaceAuthority() error {
+	return o.updateTopology(func(t *topology.Topology) error {
+		if _, err := o.loadAuthority(); err == nil && strings.Count(t.CACertificates, "-----BEGIN") > 1 {
+			return nil
+		}
+		caPEM, keyPEM, err := pki.CreateAuthority(o.Manifest.ClusterID)
+		if err != nil {
+			return err
+		}
+		defer clear(keyPEM)
+		if err := writeFile(filepath.Join(o.directory, fmt.Sprintf("ca-%.8s.key", hashToHex(caPEM))), keyPEM, secretMode); err != nil {
+			return err
+		}
+		o.Manifest.CACertificate = string(caPEM) + o.Manifest.CACertificate
+		t.CACertificates = o.Manifest.CACertificate
+		return o.issueAllCertificates(pki.DefaultValidity)
+	})
+}
+
+// RetireAuthorities orders that only the issuing CA is trusted.
+func (o *Operator) RetireAuthorities() error {
+	return o.updateTopology(func(t *topology.Topology) error {
+		t.CACertificates = o.GetIssuerCertificate()
+		return nil
+	})
+}
