@@ -13,7 +13,6 @@ require (
 	github.com/chromedp/chromedp v0.24.0
 	github.com/decred/dcrd/dcrec/secp256k1/v4 v4.4.0
 	github.com/fxamacker/cbor/v2 v2.10.0
-	github.com/gtank/ristretto255 v0.2.0
 	github.com/klauspost/compress v1.20.1
 	github.com/mr-tron/base58 v1.2.0
 	github.com/pelletier/go-toml/v2 v2.4.3

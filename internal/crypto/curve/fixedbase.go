@@ -178,6 +178,11 @@ func (p *Point) MultiplyBaseVarTime(scalar *Scalar) *Point {
 	return p.MultiplyFixedVarTime(scalar, getGeneratorTable(scalar.id))
 }
 
+// MultiplyFixed sets p to the product of scalar and the point of table.
+func (p *Point) MultiplyFixed(scalar *Scalar, table *FixedBase) *Point {
+	return p.multiplyFixed(scalar, table, true)
+}
+
 // MultiplyFixedVarTime sets p to the product of a public scalar and the point of table.
 func (p *Point) MultiplyFixedVarTime(scalar *Scalar, table *FixedBase) *Point {
 	return p.multiplyFixed(scalar, table, false)

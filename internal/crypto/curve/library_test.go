@@ -62,6 +62,7 @@ func checkAgainstLibrary(t *testing.T, scalar *curve.Scalar, encoding []byte, ba
 	require.Equal(t, orderMultiple.IsIdentity() && !point.IsIdentity(), table != nil)
 	if table != nil {
 		results = append(results, *new(curve.Point).Add(&baseProduct, new(curve.Point).MultiplyFixedVarTime(scalar, table)))
+		results = append(results, *new(curve.Point).Add(&baseProduct, new(curve.Point).MultiplyFixed(scalar, table)))
 	}
 
 	require.NoError(t, decoded.DecodeUncompressed(c, uncompressed))

@@ -1,14 +1,17 @@
-// Package baseot is the two-message endemic oblivious transfer of Masny and
-// Rindal (ePrint 2019/706) over ristretto255, for a batch of Count random OTs.
+// Package baseot makes a batch of Count random OTs in two messages. It uses the
+// 1-out-of-16 OT of Naor and Pinkas (SODA 2001, sections 3.1 and 4) on secp256k1
+// for every 4 of them, so that these share one scalar multiplication.
 //
-// The batch shares one sender key B. Each output hashes its index, its choice
-// bit and the transcript, as McQuoid, Rosulek and Roy (ePrint 2021/682) require.
+//	request  = per instance: x*G + (d+1)*C (65)
+//	response = B (65) | per instance, per value of d: 4 encrypted seeds (16 each)
 //
-//	request  = Count times: R_0 (32) | R_1 (32)
-//	response = B (32)
+// Two properties are left to the caller; docs/ecdsa.md shows that package
+// softspoken has both. A corrupt sender can make a pad wrong for some choices, so
+// the pads must be checked. A corrupt receiver fixes its choices only when it
+// computes its pads, so it must be made to do that.
 //
-// A batch takes about 20 ms. Every function calls its yield argument after
-// each scalar multiplication, so that the caller can share the processor.
+// A batch takes about 3 ms. Every function calls its yield argument after each
+// scalar multiplication, so that the caller can share the processor.
 package baseot
 
 import (
@@ -22,16 +25,23 @@ import (
 
 const (
 	// Count is the number of OTs in a batch.
-	Count     = 128
-	pointSize = curve.RistrettoSize
+	Count = 128
+	// An instance transfers the seeds of digitWidth OTs, and has digitCount choices.
+	digitWidth    = 4
+	digitCount    = 1 << digitWidth
+	instanceCount = Count / digitWidth
+
+	pointSize      = len(curve.SEC1Point{})
+	seedSize       = 16
+	ciphertextSize = digitWidth * seedSize
 	// RequestSize is the length of the receiver's message.
-	RequestSize = Count * 2 * pointSize
+	RequestSize = instanceCount * pointSize
 	// ResponseSize is the length of the sender's message.
-	ResponseSize = pointSize
+	ResponseSize = pointSize + instanceCount*digitCount*ciphertextSize
 )
 
 // ErrMalformed is returned for a message with a wrong length or an invalid point.
-var ErrMalformed = errors.New("base OT message has a wrong length or an invalid ristretto255 point")
+var ErrMalformed = errors.New("base OT message has a wrong length or an invalid secp256k1 point")
 
 // Pad is the output of one OT for one choice bit.
 type Pad = [32]byte
@@ -41,7 +51,7 @@ type Receiver struct {
 	// Choices holds one uniform bit per OT, each 0 or 1.
 	Choices [Count]byte
 	context [32]byte
-	keys    [Count]curve.Scalar
+	keys    [instanceCount]curve.Scalar
 	request [RequestSize]byte
 }
 
@@ -50,69 +60,108 @@ type Receiver struct {
 func NewReceiver(context [32]byte, yield func()) (*Receiver, []byte) {
 	r := &Receiver{context: context}
 	rand.Read(r.Choices[:])
-	for i := range Count {
+	for i := range r.Choices {
 		r.Choices[i] &= 1
-		choice := r.Choices[i]
-		var uniform [64]byte
-		rand.Read(uniform[:])
-		var point, mask curve.Point
-		other := point.DeriveRistretto(&uniform).EncodeRistretto()
+	}
+	var multiples [digitCount]curve.Point
+	multiples[0] = hashToPoint(&context)
+	for digit := 1; digit < digitCount; digit++ {
+		multiples[digit].Add(&multiples[digit-1], &multiples[0])
+	}
+	table := appendPoints(nil, multiples[:])
 
-		// R_c = a*G - H(i, c, R_{1-c})
-		point.MultiplyBase(r.keys[i].SetRandom(curve.Ed25519))
-		chosen := point.Subtract(&point, hashToPoint(&mask, &context, i, choice, other[:])).EncodeRistretto()
-
-		pair := getPair(r.request[:], i)
-		copy(pair, chosen[:])
-		copy(pair[pointSize:], other[:])
-		subtle.ConstantTimeCopy(int(choice), pair[:pointSize], other[:])
-		subtle.ConstantTimeCopy(int(choice), pair[pointSize:], chosen[:])
-		clear(uniform[:])
-		clear(other[:])
-		clear(chosen[:])
+	var points [instanceCount]curve.Point
+	var selected curve.SEC1Point
+	var multiple curve.Point
+	for instance := range points {
+		selectEntry(selected[:], table, r.getDigit(instance))
+		if err := multiple.DecodeSEC1(&selected); err != nil {
+			panic(err) // The table holds only valid encodings.
+		}
+		points[instance].MultiplyBase(r.keys[instance].SetRandom(curve.Secp256k1))
+		points[instance].Add(&points[instance], &multiple)
 		yield()
 	}
-	return r, r.request[:]
+	selected, multiple = curve.SEC1Point{}, curve.Point{}
+	return r, appendPoints(r.request[:0], points[:])
 }
 
-// Respond returns the sender's response and both pads of every OT.
+// Respond returns both pads of every OT, and the sender's response.
 func Respond(context [32]byte, request []byte, yield func()) (*[Count][2]Pad, []byte, error) {
 	if len(request) != RequestSize {
 		return nil, nil, ErrMalformed
 	}
-	var key curve.Scalar
-	defer key.Erase()
-	var point, mask curve.Point
-	response := point.MultiplyBase(key.SetRandom(curve.Ed25519)).EncodeRistretto()
-	pads := new([Count][2]Pad)
-	for i := range Count {
-		pair := getPair(request, i)
-		encodings := [2][]byte{pair[:pointSize], pair[pointSize:]}
-		for choice := range byte(2) {
-			if point.DecodeRistretto(encodings[choice]) != nil {
-				clear(pads[:])
-				return nil, nil, ErrMalformed
-			}
-			point.Add(&point, hashToPoint(&mask, &context, i, choice, encodings[1-choice]))
-			pads[i][choice] = derivePad(&context, i, choice, pair, response[:], new(curve.Point).Multiply(&key, &point))
-			yield()
+	var points [instanceCount]curve.Point
+	for instance := range points {
+		if points[instance].DecodeSEC1(getPoint(request, instance)) != nil {
+			return nil, nil, ErrMalformed
 		}
 	}
-	return pads, response[:], nil
+	var key curve.Scalar
+	var seeds [Count * 2 * seedSize]byte
+	var step curve.Point
+	shared := make([]curve.Point, instanceCount*digitCount)
+	defer func() {
+		key.Erase()
+		clear(seeds[:])
+		clear(shared)
+		step = curve.Point{}
+	}()
+	senderKey, base := new(curve.Point).MultiplyBase(key.SetRandom(curve.Secp256k1)).EncodeSEC1(), hashToPoint(&context)
+	step.Multiply(&key, &base)
+	for instance := range points {
+		// Entry d is key * (point - (d+1)*C), which is x*B for the receiver's d.
+		previous := shared[instance*digitCount].Multiply(&key, &points[instance])
+		for digit := range digitCount {
+			previous = shared[instance*digitCount+digit].Subtract(previous, &step)
+		}
+		yield()
+	}
+	curve.NormalizePoints(shared)
+
+	rand.Read(seeds[:])
+	response := append(make([]byte, 0, ResponseSize), senderKey[:]...)
+	pads := new([Count][2]Pad)
+	for instance := range instanceCount {
+		digest := digestInstance(&context, request, &senderKey, instance)
+		for digit := range digitCount {
+			for bit := range digitWidth {
+				response = append(response, seeds[(2*(instance*digitWidth+bit)+digit>>bit&1)*seedSize:][:seedSize]...)
+			}
+			applyKeystream(response[len(response)-ciphertextSize:], &digest, byte(digit), &shared[instance*digitCount+digit])
+		}
+	}
+	for i := range 2 * Count {
+		pads[i/2][i%2] = derivePad(&context, i/2, byte(i%2), seeds[i*seedSize:])
+	}
+	return pads, response, nil
 }
 
 // Finish returns the chosen pad of every OT.
 func (r *Receiver) Finish(response []byte, yield func()) (*[Count]Pad, error) {
 	var senderKey curve.Point
-	// The only encoding of the identity is zero.
-	if senderKey.DecodeRistretto(response) != nil || [pointSize]byte(response) == [pointSize]byte{} {
+	if len(response) != ResponseSize || senderKey.DecodeSEC1(getPoint(response, 0)) != nil {
 		return nil, ErrMalformed
 	}
-	table, pads := curve.NewRistrettoBase(&senderKey), new([Count]Pad)
-	for i := range Count {
-		shared := new(curve.Point).MultiplyRistrettoBase(&r.keys[i], table)
-		pads[i] = derivePad(&r.context, i, r.Choices[i], getPair(r.request[:], i), response, shared)
+	var shared [instanceCount]curve.Point
+	var seeds [ciphertextSize]byte
+	defer clear(shared[:])
+	defer clear(seeds[:])
+	table := curve.NewFixedBase(&senderKey)
+	for instance := range shared {
+		shared[instance].MultiplyFixed(&r.keys[instance], table)
 		yield()
+	}
+	curve.NormalizePoints(shared[:])
+	pads := new([Count]Pad)
+	for instance := range shared {
+		digest := digestInstance(&r.context, r.request[:], getPoint(response, 0), instance)
+		selectEntry(seeds[:], response[pointSize+instance*digitCount*ciphertextSize:], r.getDigit(instance))
+		applyKeystream(seeds[:], &digest, r.getDigit(instance), &shared[instance])
+		for bit := range digitWidth {
+			i := instance*digitWidth + bit
+			pads[i] = derivePad(&r.context, i, r.Choices[i], seeds[bit*seedSize:])
+		}
 	}
 	return pads, nil
 }
@@ -123,21 +172,57 @@ func (r *Receiver) Erase() {
 	clear(r.keys[:])
 }
 
-func getPair(request []byte, index int) []byte { return request[index*2*pointSize:][:2*pointSize] }
-
-// derivePad erases shared.
-func derivePad(context *[32]byte, index int, choice byte, pair, response []byte, shared *curve.Point) Pad {
-	encoding := shared.EncodeRistretto()
-	defer clear(encoding[:])
-	*shared = curve.Point{}
-	return oracle.Hash("base-ot/pad", context[:], []byte{byte(index), choice}, pair, response, encoding[:])
+func (r *Receiver) getDigit(instance int) (digit byte) {
+	for bit := range digitWidth {
+		digit |= r.Choices[instance*digitWidth+bit] << bit
+	}
+	return digit
 }
 
-func hashToPoint(target *curve.Point, context *[32]byte, index int, choice byte, other []byte) *curve.Point {
-	var uniform [64]byte
-	for half := range byte(2) {
-		digest := oracle.Hash("base-ot/point", context[:], []byte{byte(index), choice, half}, other)
-		copy(uniform[32*half:], digest[:])
+// selectEntry copies one of the first digitCount entries of table to entry, in constant time.
+func selectEntry(entry, table []byte, digit byte) {
+	for index := range digitCount {
+		subtle.ConstantTimeCopy(subtle.ConstantTimeByteEq(byte(index), digit), entry, table[index*len(entry):][:len(entry)])
 	}
-	return target.DeriveRistretto(&uniform)
+}
+
+func getPoint(message []byte, index int) *curve.SEC1Point {
+	return (*curve.SEC1Point)(message[index*pointSize:])
+}
+
+func appendPoints(output []byte, points []curve.Point) []byte {
+	curve.NormalizePoints(points)
+	for i := range points {
+		encoding := points[i].EncodeSEC1()
+		output = append(output, encoding[:]...)
+	}
+	return output
+}
+
+// hashToPoint returns C, whose logarithm nobody knows. Its input is public.
+func hashToPoint(context *[32]byte) (point curve.Point) {
+	for x := oracle.Hash("base-ot/point", context[:]); ; x = oracle.Hash("base-ot/point", context[:], x[:]) {
+		if point.Decode(curve.Secp256k1, append([]byte{2}, x[:]...)) == nil {
+			return point
+		}
+	}
+}
+
+func digestInstance(context *[32]byte, request []byte, senderKey *curve.SEC1Point, instance int) [32]byte {
+	return oracle.Hash("base-ot/instance", context[:], []byte{byte(instance)}, getPoint(request, instance)[:], senderKey[:])
+}
+
+// applyKeystream encrypts or decrypts the seeds of one choice.
+func applyKeystream(seeds []byte, instanceDigest *[32]byte, digit byte, shared *curve.Point) {
+	encoding := shared.EncodeSEC1()
+	for half := range byte(2) {
+		keystream := oracle.Hash("base-ot/key", instanceDigest[:], []byte{digit, half}, encoding[:])
+		subtle.XORBytes(seeds[32*half:], seeds[32*half:], keystream[:])
+		clear(keystream[:])
+	}
+	clear(encoding[:])
+}
+
+func derivePad(context *[32]byte, index int, choice byte, seed []byte) Pad {
+	return oracle.Hash("base-ot/pad", context[:], []byte{byte(index), choice}, seed[:seedSize])
 }

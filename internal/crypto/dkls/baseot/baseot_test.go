@@ -2,6 +2,7 @@ package baseot
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"testing/cryptotest"
 
@@ -24,25 +25,47 @@ func TestReceiverLearnsOnlyTheChosenPads(t *testing.T) {
 	}
 }
 
-func TestEqualPointsGiveDistinctPads(t *testing.T) {
-	pads, _, err := Respond([32]byte{1}, make([]byte, RequestSize), skipYield)
+// The request repeats one point, for which the shared point of digit 0 is the identity.
+func TestChosenPointsGiveDistinctKeystreams(t *testing.T) {
+	context := [32]byte{1}
+	base := hashToPoint(&context)
+	encoding := base.EncodeSEC1()
+	_, response, err := Respond(context, bytes.Repeat(encoding[:], instanceCount), skipYield)
 	require.NoError(t, err)
-	distinct := map[Pad]bool{}
-	for _, pair := range pads {
-		distinct[pair[0]], distinct[pair[1]] = true, true
+	distinct := map[string]bool{}
+	for block := range slices.Chunk(response[pointSize:], seedSize) {
+		distinct[string(block)] = true
 	}
-	require.Len(t, distinct, 2*Count)
+	require.Len(t, distinct, instanceCount*digitCount*digitWidth)
+}
+
+func TestKeyOpensNoOtherDigit(t *testing.T) {
+	receiver, request := NewReceiver([32]byte{1}, skipYield)
+	pads, response, err := Respond([32]byte{1}, request, skipYield)
+	require.NoError(t, err)
+	for flipped := 1; flipped < digitCount; flipped++ {
+		cheater := *receiver
+		for i := range cheater.Choices {
+			cheater.Choices[i] ^= byte(flipped >> (i % digitWidth) & 1)
+		}
+		opened, err := cheater.Finish(response, skipYield)
+		require.NoError(t, err)
+		for i := range opened {
+			require.NotContains(t, pads[i], opened[i])
+		}
+	}
 }
 
 func TestMalformedMessagesAreRejected(t *testing.T) {
 	receiver, request := NewReceiver([32]byte{1}, skipYield)
-	for _, altered := range [][]byte{nil, request[1:], bytes.Repeat([]byte{0xff}, RequestSize)} {
-		_, _, err := Respond([32]byte{1}, altered, skipYield)
+	_, response, err := Respond([32]byte{1}, request, skipYield)
+	require.NoError(t, err)
+	identity := append([]byte{4}, make([]byte, pointSize-1)...)
+	offCurve := append(bytes.Clone(request[:pointSize-1]), request[pointSize-1]^1)
+	for _, point := range [][]byte{nil, identity, offCurve, bytes.Repeat([]byte{0xff}, pointSize), request[:pointSize+1]} {
+		_, _, err := Respond([32]byte{1}, slices.Concat(request[pointSize:], point), skipYield)
 		require.ErrorIs(t, err, ErrMalformed)
-	}
-	identity := make([]byte, ResponseSize)
-	for _, response := range [][]byte{nil, identity, bytes.Repeat([]byte{0xff}, ResponseSize)} {
-		_, err := receiver.Finish(response, skipYield)
+		_, err = receiver.Finish(slices.Concat(point, response[pointSize:]), skipYield)
 		require.ErrorIs(t, err, ErrMalformed)
 	}
 }

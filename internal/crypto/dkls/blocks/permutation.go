@@ -5,13 +5,11 @@ import (
 	"crypto/cipher"
 )
 
-const roundCount = 10
-
 // Permutation is AES-128 under a public key, which the protocol models as a random permutation P.
 type Permutation struct {
-	// block serves levelPortable, and roundKeys, which holds each key 4 times, the other levels.
+	// block serves levelPortable, and roundKeys the other levels.
 	block     cipher.Block
-	roundKeys [roundCount + 1][16]uint32
+	roundKeys roundKeys
 }
 
 // Tweak is the block (Low, High XOR lane).
@@ -20,7 +18,7 @@ type Tweak struct{ Low, High uint64 }
 // SetKey must precede the other methods.
 func (p *Permutation) SetKey(key Block) {
 	if activeLevel >= levelAVX2 {
-		p.expandKeyAVX2(&key)
+		p.roundKeys.expandKeyAVX2(&key)
 	} else {
 		p.block = newCipher(key)
 	}

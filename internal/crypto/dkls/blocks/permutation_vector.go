@@ -4,6 +4,11 @@ package blocks
 
 import "simd/archsimd"
 
+const roundCount = 10
+
+// roundKeys holds each round key 4 times.
+type roundKeys [roundCount + 1][16]uint32
+
 // laneIndexes holds the blocks (0, lane).
 var laneIndexes = [wordCount]uint64{0, 0, 0, 1, 0, 2, 0, 3, 0, 4, 0, 5, 0, 6, 0, 7}
 
@@ -24,12 +29,12 @@ func storeHalf(v *Vector, index uint, value archsimd.Uint8x64) {
 }
 
 // expandKeyAVX2 is the key expansion of FIPS 197, section 5.2.
-func (p *Permutation) expandKeyAVX2(key *Block) {
+func (k *roundKeys) expandKeyAVX2(key *Block) {
 	var zero archsimd.Uint8x16
 	words := archsimd.LoadUint8x16(key)
 	for round, constant := range [roundCount + 1]uint32{1, 2, 4, 8, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36} {
-		for offset := 0; offset < len(p.roundKeys[round]); offset += 4 {
-			words.AsUint32x4().StoreSlice(p.roundKeys[round][offset:])
+		for offset := 0; offset < len(k[round]); offset += 4 {
+			words.AsUint32x4().StoreSlice(k[round][offset:])
 		}
 		substituted := words.AsUint32x4().AESRoundKeyGenAssist(0).PermuteScalars(3, 3, 3, 3).Xor(archsimd.BroadcastUint32x4(constant))
 		words = words.Xor(words.ConcatShiftBytesRight(12, zero))

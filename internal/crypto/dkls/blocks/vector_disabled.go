@@ -4,6 +4,8 @@ package blocks
 
 func detectLevel() level { return levelPortable }
 
+type roundKeys struct{}
+
 // These functions are unreachable at levelPortable.
 
 const noVectorCode = "blocks: this build has no vector implementation"
@@ -15,6 +17,6 @@ func xorLeavesAVX2(*[LeafCount]Vector, *Vector, *[Depth]Vector)      { panic(noV
 func addLeavesAVX2(*[LeafCount]Vector, *[Depth]Vector, *Sums, *Sums) { panic(noVectorCode) }
 func transposeAVX2(*Matrix)                                          { panic(noVectorCode) }
 func hashColumnsVector([]Vector, *[ColumnLength][]Vector, Block)     { panic(noVectorCode) }
-func (*Permutation) expandKeyAVX2(*Block)                            { panic(noVectorCode) }
+func (*roundKeys) expandKeyAVX2(*Block)                              { panic(noVectorCode) }
 func (*Permutation) encryptAVX2(_, _ []Vector, _ Tweak, _ uint64)    { panic(noVectorCode) }
 func (*Permutation) encryptAVX512(_, _ []Vector, _ Tweak, _ uint64)  { panic(noVectorCode) }

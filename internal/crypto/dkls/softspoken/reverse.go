@@ -19,7 +19,7 @@ import (
 
 // reverseOTs is the receiver's side of the base OTs of a reverse setup.
 type reverseOTs struct {
-	transcript [baseot.ResponseSize]byte
+	transcript [32]byte
 	choices    [baseot.Count]byte
 	pads       [baseot.Count]baseot.Pad
 }
@@ -44,7 +44,7 @@ func (r *Receiver) StartReverseSetup(context [32]byte) (*PendingSender, []byte, 
 		ots.choices[i] = batch.GetChoices(i/blocks.LaneCount) >> (i % blocks.LaneCount) & 1
 		ots.pads[i] = batch.deriveBasePad(&context, i, ots.choices[i])
 	}
-	return &PendingSender{context: context, request: request, reverse: ots}, request, nil
+	return &PendingSender{context: context, request: request, baseSize: len(ots.transcript), reverse: ots}, request, nil
 }
 
 // AcceptReverseSetup is AcceptSetup for the request of StartReverseSetup. An error erases s.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/baseot"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 )
 
@@ -36,7 +35,7 @@ func TestAlteredReverseSetupIsRejected(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 6)
 	sender, receiver := createSetup(t)
 	for field, offsets := range map[string][]int{
-		"transcript": {0}, "first level": {baseot.ResponseSize, baseot.ResponseSize + nodeSize}, "proof": {SetupResponseSize - 1},
+		"transcript": {0}, "first level": {32, 32 + nodeSize}, "proof": {32 + treesSize - 1},
 	} {
 		pending, request, err := receiver.StartReverseSetup(reverseContext)
 		require.NoError(t, err)

@@ -34,8 +34,9 @@ const (
 	//
 	//	base OT response | per tree: (per level: 2 masked sums) | XOR of the leaf tags | hash of all leaf tags
 	treeMessageSize = (2*treeDepth + 1) * nodeSize
+	treesSize       = treeCount*treeMessageSize + nodeSize
 	// SetupResponseSize is the length of the message that AcceptSetup returns.
-	SetupResponseSize = baseot.ResponseSize + treeCount*treeMessageSize + nodeSize
+	SetupResponseSize = baseot.ResponseSize + treesSize
 )
 
 // The errors of a setup or an extension.
@@ -49,7 +50,8 @@ type node = [nodeSize]byte
 
 // party is the state that both roles keep.
 type party struct {
-	// transcript is the hash of the context and of both setup messages.
+	// transcript is the hash of the context, of both setup messages and of the leaf
+	// tags. A sender can compute it only after it has fixed delta by opening each tree.
 	transcript [32]byte
 	// seeds holds one seed per leaf.
 	seeds [groupCount][leafCount]blocks.Vector
@@ -79,6 +81,8 @@ type Sender struct {
 type PendingSender struct {
 	context [32]byte
 	request []byte
+	// baseSize is the length of the part of the response that precedes the trees.
+	baseSize int
 	// One of base and reverse supplies the base OTs, and both are nil after Erase.
 	base    *baseot.Receiver
 	reverse *reverseOTs
@@ -88,7 +92,7 @@ type PendingSender struct {
 // name both parties in their roles. See package baseot for yield.
 func StartSetup(context [32]byte, yield func()) (*PendingSender, []byte) {
 	base, request := baseot.NewReceiver(context, yield)
-	return &PendingSender{context: context, request: request, base: base}, request
+	return &PendingSender{context: context, request: request, baseSize: baseot.ResponseSize, base: base}, request
 }
 
 // AcceptSetup builds one GGM tree per treeDepth base OTs and returns the second
@@ -109,6 +113,7 @@ func buildTrees(context [32]byte, pads *[baseot.Count][2]baseot.Pad, request, re
 	var nodes [leafCount]node
 	defer clear(nodes[:])
 	tags := make([]byte, 0, treeCount*leafCount*nodeSize)
+	defer clear(tags[:cap(tags)])
 	for tree := range treeCount {
 		rand.Read(nodes[0][:])
 		for level := range treeDepth {
@@ -129,9 +134,12 @@ func buildTrees(context [32]byte, pads *[baseot.Count][2]baseot.Pad, request, re
 	}
 	proof := oracle.Hash("tree/proof", context[:], tags)
 	response = append(response, proof[:]...)
-	r.transcript = oracle.Hash("setup", context[:], request, response)
+	r.transcript = oracle.Hash("setup", context[:], request, response, tags)
 	return r, response
 }
+
+// GetResponseSize returns the length of the message that Finish accepts.
+func (p *PendingSender) GetResponseSize() int { return p.baseSize + treesSize }
 
 // Finish rebuilds the punctured trees and checks that they are consistent. It
 // erases p whatever the result.
@@ -140,26 +148,28 @@ func (p *PendingSender) Finish(response []byte, yield func()) (*Sender, error) {
 		return nil, ErrErased
 	}
 	defer p.Erase()
-	if len(response) != SetupResponseSize {
+	if len(response) != p.GetResponseSize() {
 		return nil, ErrMalformed
 	}
-	choices, pads, err := p.finishBaseOTs(response[:baseot.ResponseSize], yield)
+	choices, pads, err := p.finishBaseOTs(response[:p.baseSize], yield)
 	if err != nil {
 		return nil, err
 	}
 	defer clear(pads[:])
-	s := &Sender{party: party{transcript: oracle.Hash("setup", p.context[:], p.request, response)}}
+	s := new(Sender)
 	tags := make([]byte, 0, treeCount*leafCount*nodeSize)
+	defer clear(tags[:cap(tags)])
 	for tree := range treeCount {
-		message := response[baseot.ResponseSize+tree*treeMessageSize:][:treeMessageSize]
+		message := response[p.baseSize+tree*treeMessageSize:][:treeMessageSize]
 		tags = p.rebuildTree(s, tree, message, choices[tree*treeDepth:], pads[tree*treeDepth:], tags)
 		yield()
 	}
 	proof := oracle.Hash("tree/proof", p.context[:], tags)
-	if subtle.ConstantTimeCompare(proof[:], response[SetupResponseSize-nodeSize:]) != 1 {
+	if subtle.ConstantTimeCompare(proof[:], response[len(response)-nodeSize:]) != 1 {
 		s.Erase()
 		return nil, ErrCheckFailed
 	}
+	s.transcript = oracle.Hash("setup", p.context[:], p.request, response, tags)
 	return s, nil
 }
 

@@ -170,6 +170,21 @@ func TestAlteredSetupIsRejected(t *testing.T) {
 	}
 }
 
+// A receiver that alters one ciphertext of the base OTs learns only whether the sender opens it.
+func TestAlteredBaseCiphertextFailsForOneChoice(t *testing.T) {
+	pending, _, response := startSetup(t)
+	chosen := int(pending.base.Choices[0] | pending.base.Choices[1]<<1 | pending.base.Choices[2]<<2 | pending.base.Choices[3]<<3)
+	for digit := range 16 {
+		for seed := range 4 {
+			attempt, base, altered := *pending, *pending.base, bytes.Clone(response)
+			attempt.base = &base
+			altered[65+64*digit+16*seed] ^= 1
+			_, err := attempt.Finish(altered, skipYield)
+			require.Equal(t, digit == chosen, err != nil, "digit %d, seed %d", digit, seed)
+		}
+	}
+}
+
 // The sender cannot open one masked sum of each level, so a change to it shows
 // only in the transcript, which the first extension checks.
 func TestAlteredUnopenedSumFailsTheFirstExtension(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -25,7 +24,7 @@ const (
 	pairHeaderSize                     = 1 + len(wire.SetupID{}) + 1
 )
 
-// alteration flips one bit of each selected message.
+// alteration flips one bit of each selected message. A negative offset counts from its end.
 type alteration struct {
 	name       string
 	kind       wire.Kind
@@ -38,7 +37,7 @@ func (a alteration) alterMessage(e *signingtest.Envelope) bool {
 	isSelected := e.From == corruptSeat && e.To == targetSeat && e.Kind == a.kind && e.Scheme == keyid.ECDSA &&
 		len(e.Payload) > a.offset && (a.kind == wire.KindReply || e.Payload[0] == a.firstByte)
 	if isSelected {
-		e.Payload[a.offset] ^= 1
+		e.Payload[(a.offset+len(e.Payload))%len(e.Payload)] ^= 1
 	}
 	return isSelected
 }
@@ -94,14 +93,14 @@ func listPairAlterations() (alterations []alteration) {
 		{pairInvitation, "IsPrepared", 8, false},
 		{pairInvitation, "Shard", 12, false},
 		{pairInvitation, "PairKey", 13, false},
-		{pairSetupRequest, "R0", 1, true},
-		{pairSetupRequest, "R1", 33, true},
+		{pairSetupRequest, "FirstPoint", 1, true},
+		{pairSetupRequest, "SecondPoint", 66, true},
 		{pairSetupResponse, "Echo", 0, false},
 		{pairSetupResponse, "B", requestEchoSize + 1, true},
-		{pairSetupResponse, "Sum0", requestEchoSize + 32, true},
-		{pairSetupResponse, "Sum1", requestEchoSize + 64, true},
-		{pairSetupResponse, "TagSum", requestEchoSize + softspoken.SetupResponseSize - 64, true},
-		{pairSetupResponse, "Proof", requestEchoSize + softspoken.SetupResponseSize - 32, true},
+		{pairSetupResponse, "Sum0", -128 - pairHeaderSize, true},
+		{pairSetupResponse, "Sum1", -96 - pairHeaderSize, true},
+		{pairSetupResponse, "TagSum", -64 - pairHeaderSize, true},
+		{pairSetupResponse, "Proof", -32 - pairHeaderSize, true},
 		{pairVOLERequest, "Sequence", 6, true},
 		{pairVOLERequest, "Correction", 8, true},
 		{pairVOLERequest, "ChoiceHash", requestSize - 48, true},
@@ -201,7 +200,7 @@ func TestECDSAEachAlteredPairwiseField(t *testing.T) {
 			require.False(t, outcome.Signers.Has(targetSeat) && outcome.Signers.Has(corruptSeat), a.name)
 			require.NotEmpty(t, affected, a.name)
 			requireErased(t, affected)
-			// A change to R0 or R1 may fail the check of the corrupt seat's own sender instead.
+			// A change to a point may fail the check of the corrupt seat's own sender instead.
 			if a.firstByte != pairSetupRequest {
 				require.Greater(t, int(g.Services[targetSeat].Coordinator.Counters.Faults[corruptSeat].Load()), faultCount, a.name)
 			}

@@ -346,8 +346,10 @@ func TestECDSAUnreliableNetworkFlagsNoSigner(t *testing.T) {
 func TestECDSACloseErasesSetups(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
-	g.AdvanceTime(200 * time.Millisecond)
 	link := &getPool(g, 0).links[1]
+	for step := 0; step < 200 && link.runner.current == nil; step++ {
+		g.AdvanceTime(time.Millisecond)
+	}
 	setups := slices.Clone(link.setups)
 	require.NotNil(t, link.runner.current)
 	g.Services[0].Close()

@@ -140,7 +140,7 @@ func TestECDSAOversizedVOLERequestIsAFault(t *testing.T) {
 // The corrupt seat alters every setup response, so that check 1 fails, and invites again.
 func TestECDSASetupsAfterFailedChecksAreRateLimited(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	change := alteration{"Proof", wire.KindPairwise, pairSetupResponse, plainResponseSize - 32, true}
+	change := alteration{"Proof", wire.KindPairwise, pairSetupResponse, -32, true}
 	pool := getPool(g, corruptSeat)
 	failChecks := func(count int) int {
 		g.Intercept = func(e *signingtest.Envelope) bool { change.alterMessage(e); return true }

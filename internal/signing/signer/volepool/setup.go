@@ -103,7 +103,7 @@ func (p *Pool) answerSetupRequestLocked(setup *pairSetup, request []byte) {
 }
 
 func (p *Pool) finishSetupLocked(setup *pairSetup, body []byte) {
-	const size = requestEchoSize + softspoken.SetupResponseSize
+	size := requestEchoSize + setup.pendingSender.GetResponseSize()
 	if len(body) != size && len(body) != size+len(wire.SetupID{})+vole.RequestSize {
 		p.failPeerLocked(setup.peer, errSetupLength)
 		return
