@@ -16,7 +16,7 @@ import { AgentService } from "./generated/dilmun/v1/agent_pb.js";
 import { KeyService } from "./generated/dilmun/v1/keys_pb.js";
 import type { KeyId, Scheme } from "./key-id.js";
 import { Key, decodeKeys } from "./key.js";
-import { SignQueues } from "./queue.js";
+import { SignQueue, WINDOW_SIZES, getSignClass, memoizeByFlow } from "./queue.js";
 import { type Signature, decodeSignature } from "./signature.js";
 
 const MAX_CREATE_COUNT = 16_384;
@@ -24,15 +24,14 @@ const MAX_GROUP = 0xffff;
 
 /** Asks `dilmun agent`, and trusts it: the agent holds the credential, verifies signatures and confirms keys. */
 export class AgentBackend implements Backend {
-  readonly #queues: SignQueues;
+  /** The agent paces the group. These queues only bound the connections to it. */
+  readonly #getQueue = memoizeByFlow((id) => new SignQueue(WINDOW_SIZES[getSignClass(id)], this.timeoutMs));
 
   private constructor(
     private readonly channel: AgentChannel,
     private readonly authorizer: Authorizer,
     private readonly timeoutMs: number,
-  ) {
-    this.#queues = new SignQueues(timeoutMs);
-  }
+  ) {}
 
   static async open(socketPath: string, timeoutMs: number): Promise<AgentBackend> {
     const channel = new AgentChannel(socketPath, timeoutMs);
@@ -62,9 +61,9 @@ export class AgentBackend implements Backend {
     const request = ownerSigner
       ? (await this.authorizer.authorizeRequest("sign", fields, options)).body
       : { ...fields, authorization: { requestId } };
-    const response = await this.#queues
-      .getQueue(id)
-      .runSignature(fields.keyId, signal, () => this.#sendRequest(KeyService.method.sign, request, signal));
+    const response = await this.#getQueue(id).runSignature(fields.keyId, signal, () =>
+      this.#sendRequest(KeyService.method.sign, request, signal),
+    );
     return decodeSignature(id.scheme, response, Uint8Array.from(response.publicKey));
   }
 

@@ -1,9 +1,11 @@
 import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
-import { DilmunError, type ErrorCode, decodeError, getErrorCode } from "./errors.js";
+import { DilmunError, type ErrorCode, QUORUM_REMEDY, decodeError, getErrorCode } from "./errors.js";
 import { type NodeConnection, PROBE_INTERVAL_MS } from "./node.js";
-import { FAILOVER_DELAY_MS, type Hedger, type Scope } from "./pacing.js";
+import { type CallClass, FAILOVER_DELAY_MS, type Hedger } from "./pacing.js";
+import { RETRY_AFTER_MS } from "./queue.js";
 import type { Router } from "./router.js";
+import type { Throttle } from "./throttle.js";
 import { SEAT_COUNT, THRESHOLD } from "./topology.js";
 
 /** Bounds a write while its group has a quorum. */
@@ -14,7 +16,6 @@ const MAX_BACKOFF_MS = 250;
 const MAX_OVERLOADED_COUNT = 3;
 /** The number of responses after which members that still disagree are not merely lagging. */
 const MAX_RESPONSE_COUNT = 5 * SEAT_COUNT;
-const QUORUM_REMEDY = "run 'dilmun status' and bring at least 4 members back";
 
 /** The reason with which a call cancels its remaining attempts. One instance saves a stack trace per call. */
 const CALL_ENDED = new Error("the call has ended");
@@ -26,7 +27,11 @@ export interface AttemptOptions {
 }
 
 /** One idempotent request to a group. */
-export interface Call<Response> extends Scope {
+export interface Call<Response> {
+  group: number;
+  callClass: CallClass;
+  /** The throttle that has admitted a signature. */
+  throttle?: Throttle;
   signal?: AbortSignal;
   /** Ends a write as soon as 4 members have failed, because the caller can use another group. */
   hasAlternative?: boolean;
@@ -51,7 +56,6 @@ export interface Call<Response> extends Scope {
  */
 export async function runCall<Response>(router: Router, call: Call<Response>): Promise<Response> {
   call.signal?.throwIfAborted();
-  router.pacer.checkRefusal(call);
   try {
     return await new Execution(router, call).run();
   } catch (error) {
@@ -175,7 +179,7 @@ class Execution<Response> {
   #hedgeAttempt(node: NodeConnection, attempt: Attempt): void {
     if (this.#attempts.get(node.seat) !== attempt) return;
     const ageMs = performance.now() - attempt.startMs;
-    attempt.isLate = this.#hedger.takeAttempt(ageMs, this.router.pacer.isCongested(this.call));
+    attempt.isLate = this.#hedger.takeAttempt(ageMs, this.call.throttle?.isCongested() ?? false);
     this.#isExtra ||= attempt.isLate;
     if (!attempt.isLate) {
       this.#schedule(FAILOVER_DELAY_MS - (ageMs % FAILOVER_DELAY_MS), () => this.#hedgeAttempt(node, attempt));
@@ -225,9 +229,11 @@ class Execution<Response> {
         }
         // One member may be corrupt, so the budget pays for asking another.
         this.#isExtra =
-          failure.code === "overloaded" && failureCount < MAX_OVERLOADED_COUNT && pacer.budget.takeHedge();
+          failure.code === "overloaded" &&
+          failureCount < MAX_OVERLOADED_COUNT &&
+          !this.call.throttle?.isCongested() &&
+          pacer.budget.takeHedge();
         if (!this.#isExtra) {
-          pacer.recordRefusal(this.call, failure);
           // An attempt in flight, which was already admitted, may still succeed.
           if (this.#attempts.size === 0) throw failure;
           this.#queue = [];
@@ -276,14 +282,15 @@ class Execution<Response> {
       .filter(({ code }) => code !== "unavailable")
       .sort((left, right) => getScore(right) - getScore(left));
     if (selected) return selected;
+    // A group that serves other calls, or of which too few members were asked, is merely slow.
+    const { group, throttle } = this.call;
     const missingCount = new Set([...this.#failures.keys(), ...this.#attempts.keys()]).size;
-    if (this.#responseCount === 0 && missingCount <= SEAT_COUNT - THRESHOLD) {
-      return new DilmunError(
-        "overloaded",
-        `group ${this.call.group} did not complete the request within ${this.#timeoutMs} ms, and this client ` +
-          `asked only ${missingCount} of its members, to limit their load; retry after retryAfterMs`,
-        { retryAfterMs: MAX_BACKOFF_MS },
-      );
+    if (
+      throttle?.hasAnswerWithin(this.#timeoutMs / 2) ||
+      (throttle && missingCount < THRESHOLD && this.router.hasQuorum(group))
+    ) {
+      const message = `group ${group} gave no signature within ${this.#timeoutMs} ms; retry after ${RETRY_AFTER_MS} ms`;
+      return new DilmunError("overloaded", message, { retryAfterMs: RETRY_AFTER_MS });
     }
     const agreement = this.#responseCount > 0 ? "fewer than 4 members confirmed the same result; " : "";
     const cause = `${agreement}${failures.length} of its ${SEAT_COUNT} members failed and ${this.#attempts.size} did not answer`;

@@ -17,22 +17,25 @@ import { type KeyId, type Scheme, parseKeyId } from "./key-id.js";
 import { type Key, decodeKeys } from "./key.js";
 import type { NodeConnection } from "./node.js";
 import type { Profile } from "./profile.js";
-import { SignQueues, getSignClass } from "./queue.js";
+import { WINDOW_SIZES, getSignClass, memoizeByFlow } from "./queue.js";
 import { Router } from "./router.js";
 import { type Signature, verifySignResponse } from "./signature.js";
+import { Throttle } from "./throttle.js";
 
 /** Holds the credential, and asks the members of the cluster. It trusts no single one. */
 export class ClusterBackend implements Backend {
   readonly #router: Router;
   readonly #authorizer: Authorizer;
   readonly #confirmer: KeyConfirmer;
-  readonly #queues: SignQueues;
+  readonly #getThrottle: (id: KeyId) => Throttle;
 
   private constructor(router: Router, { credentialId, credentialKey }: Profile) {
     this.#router = router;
     this.#authorizer = new Authorizer(router.topology.clusterId, credentialId, credentialKey);
     this.#confirmer = new KeyConfirmer(router);
-    this.#queues = new SignQueues(router.timeoutMs);
+    this.#getThrottle = memoizeByFlow(
+      (id) => new Throttle(WINDOW_SIZES[getSignClass(id)], router.timeoutMs, () => router.hasQuorum(id.group)),
+    );
   }
 
   static async open(profile: Profile, timeoutMs: number, interceptors: Interceptor[]): Promise<ClusterBackend> {
@@ -65,12 +68,12 @@ export class ClusterBackend implements Backend {
     const call = {
       group: await this.#locateKey(keyId),
       callClass: getSignClass(id),
-      keyId,
+      throttle: this.#getThrottle(id),
       signal: options.signal,
       send: async (node: NodeConnection, attempt: AttemptOptions) =>
         verifySignResponse(id, message, fields, await node.keys.sign(body, attempt)),
     };
-    return this.#queues.getQueue(id).runSignature(keyId, call.signal, () => runCall(this.#router, call));
+    return call.throttle.runSignature(keyId, call.signal, () => runCall(this.#router, call));
   }
 
   async fetchKey(method: KeyMethod, fields: KeyFields, options: RequestOptions): Promise<Key> {

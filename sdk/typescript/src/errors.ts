@@ -23,6 +23,7 @@ export type ErrorCode =
  */
 export type Outcome = "rejected" | "unknown";
 
+export const QUORUM_REMEDY = "run 'dilmun status' and bring at least 4 members back";
 const UNKNOWN_OUTCOME_NOTE = " (the outcome is unknown: the change may have taken effect, or may still do so)";
 
 /** A failure with a stable code. An aborted call rejects with the reason of its signal instead. */

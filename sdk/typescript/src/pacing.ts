@@ -1,5 +1,4 @@
 /** Decides when a call gets an extra attempt, by the rules of the Go SDK's packages routing and retry. @module */
-import type { DilmunError } from "./errors.js";
 
 /** Requests of one class have a similar latency. A "write" goes through the group's log. */
 export type CallClass = "read" | "schnorr" | "ecdsa" | "write";
@@ -11,8 +10,6 @@ const MAX_HEDGE_DELAY_MS = 300;
 /** An attempt counts as lost after this multiple of its expected duration, and at least MIN_FAILOVER_TIMEOUT_MS. */
 const FAILOVER_FACTOR = 4;
 const MIN_FAILOVER_TIMEOUT_MS = 100;
-/** How long a group counts as congested after a refusal. It also bounds the delay that a member can impose. */
-const REFUSAL_LIFETIME_MS = 1750;
 
 /** The number of successes that pay for one extra attempt. */
 const ATTEMPT_COST = 10;
@@ -84,14 +81,7 @@ export class Hedger {
   }
 }
 
-/** The calls that one refusal concerns, and the key of a signature. */
-export interface Scope {
-  group: number;
-  callClass: CallClass;
-  keyId?: string;
-}
-
-/** Holds a client's one budget, its latency estimates, and the last "overloaded" of each group and class. */
+/** Holds a client's one budget, and its latency estimates. */
 export class Pacer {
   readonly budget = new Budget();
   readonly hedgers: Record<CallClass, Hedger> = {
@@ -100,28 +90,4 @@ export class Pacer {
     ecdsa: new Hedger(this.budget, 50),
     write: new Hedger(this.budget, 100),
   };
-  readonly #refusals = new Map<string, { error: DilmunError; keyId?: string; timeMs: number }>();
-
-  recordRefusal({ group, callClass, keyId }: Scope, error: DilmunError): void {
-    if (error.retryAfterMs) this.#refusals.set(`${group} ${callClass}`, { error, keyId, timeMs: performance.now() });
-  }
-
-  isCongested(scope: Scope): boolean {
-    return this.#findRefusal(scope) !== undefined;
-  }
-
-  /**
-   * Repeats a refusal until its retryAfterMs has passed, which costs the group nothing. A call
-   * for another key may pass as a hedge, so that a hot key does not block the others.
-   */
-  checkRefusal(scope: Scope): void {
-    const last = this.#findRefusal(scope);
-    if (!last || performance.now() - last.timeMs >= last.error.retryAfterMs!) return;
-    if (last.keyId === scope.keyId || !this.budget.takeHedge()) throw last.error;
-  }
-
-  #findRefusal({ group, callClass }: Scope) {
-    const last = this.#refusals.get(`${group} ${callClass}`);
-    return last && performance.now() - last.timeMs < REFUSAL_LIFETIME_MS ? last : undefined;
-  }
 }

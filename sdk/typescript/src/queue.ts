@@ -1,11 +1,12 @@
-import { DilmunError, getErrorCode } from "./errors.js";
+import { DilmunError, QUORUM_REMEDY, getErrorCode } from "./errors.js";
 import type { KeyId } from "./key-id.js";
 
-/** The signatures in flight per group: what an idle group grants for ECDSA, and what one process can use for Schnorr. */
+/** The most signatures in flight per group: what an idle group grants for ECDSA, and what a process can use for Schnorr. */
 export const WINDOW_SIZES = { ecdsa: 32, schnorr: 64 };
-/** This many windows of signatures may wait, which covers the inputs of a large transaction. */
-const BURST_FACTOR = 8;
-const RETRY_AFTER_MS = 50;
+/** Covers the inputs of two large transactions. */
+const MAX_WAITING_COUNT = 512;
+/** The delay in this client's own "overloaded", which equals that of a node. */
+export const RETRY_AFTER_MS = 500;
 
 interface Entry {
   /** Grows with the logarithm of the signatures that the key had in the queue when this one arrived. */
@@ -30,11 +31,29 @@ export class SignQueue {
   /** Limits the waiting signatures to one window, from a refusal until the queue is empty. */
   #isShedding = false;
 
-  /** @param maxWaitMs The wait after which a signature is refused if further ones still arrive. */
+  /**
+   * @param timeoutMs After half of it, a waiting signature is refused if further ones still arrive.
+   * @param hasQuorum Tells a group that is slow from one that is down.
+   */
   constructor(
-    private readonly windowSize: number,
-    private readonly maxWaitMs: number,
+    private windowSize: number,
+    private readonly timeoutMs: number,
+    private readonly hasQuorum = () => true,
   ) {}
+
+  /** Returns the number of signatures that run or wait. */
+  getDemand(): number {
+    return this.#runningCount + this.#waiting.length;
+  }
+
+  setWindowSize(windowSize: number): void {
+    this.windowSize = windowSize;
+    while (this.#runningCount < windowSize && this.#waiting.length > 0) {
+      this.#runningCount++;
+      this.#waiting.pop()!.start();
+    }
+    this.#isShedding &&= this.#waiting.length > 0;
+  }
 
   /** Calls sign when the window has room, or rejects with "overloaded" or the group's "no_quorum". */
   async runSignature<Result>(keyId: string, signal: AbortSignal | undefined, sign: () => Promise<Result>) {
@@ -51,7 +70,8 @@ export class SignQueue {
         this.#isShedding ||= getErrorCode(error) === "overloaded";
         throw error;
       } finally {
-        this.#startNext();
+        this.#runningCount--;
+        this.setWindowSize(this.windowSize);
       }
     } finally {
       const remainingCount = this.#keyCounts.get(keyId)! - 1;
@@ -72,17 +92,18 @@ export class SignQueue {
   }
 
   #shedEntries(nowMs: number): void {
-    const isExpired = (entry: Entry) => nowMs - entry.arrivalMs > this.maxWaitMs;
+    const isExpired = (entry: Entry) => nowMs - entry.arrivalMs > this.timeoutMs / 2;
     const hasExpired = this.#waiting.some(isExpired);
-    this.#isShedding ||= hasExpired || this.#waiting.length > BURST_FACTOR * this.windowSize;
+    this.#isShedding ||= hasExpired || this.#waiting.length > MAX_WAITING_COUNT;
     const excessCount = this.#isShedding ? this.#waiting.length - this.windowSize : 0;
     if (excessCount <= 0 && !hasExpired) return;
-    const error = new DilmunError(
-      "overloaded",
-      `this client has ${this.#runningCount} signatures in flight to the key's group and ${this.#waiting.length} waiting; ` +
-        "retry after retryAfterMs, or use signBatch",
-      { retryAfterMs: RETRY_AFTER_MS },
-    );
+    const error = this.hasQuorum()
+      ? new DilmunError(
+          "overloaded",
+          `the key's group cannot sign all requests of this client in time; retry after ${RETRY_AFTER_MS} ms`,
+          { retryAfterMs: RETRY_AFTER_MS },
+        )
+      : new DilmunError("no_quorum", `fewer than 4 members of the key's group answer; ${QUORUM_REMEDY}`);
     this.#refuseEntries((entry, index) => index < excessCount || isExpired(entry), error);
   }
 
@@ -92,30 +113,18 @@ export class SignQueue {
       else this.#waiting.push(entry);
     }
   }
-
-  /** Passes the slot of a signature that has ended to the next one. */
-  #startNext(): void {
-    const next = this.#waiting.pop();
-    if (next) next.start();
-    else this.#runningCount--;
-    this.#isShedding &&= this.#waiting.length > 0;
-  }
 }
 
 export function getSignClass({ scheme }: KeyId): keyof typeof WINDOW_SIZES {
   return scheme === "ecdsa-secp256k1" ? "ecdsa" : "schnorr";
 }
 
-/** Holds one SignQueue per group and class. */
-export class SignQueues {
-  readonly #queues = new Map<string, SignQueue>();
-
-  constructor(private readonly maxWaitMs: number) {}
-
-  getQueue(id: KeyId): SignQueue {
+/** Returns a function that creates one value per group and class, on first use. */
+export function memoizeByFlow<Value>(createValue: (id: KeyId) => Value): (id: KeyId) => Value {
+  const values = new Map<string, Value>();
+  return (id) => {
     const name = `${id.group} ${getSignClass(id)}`;
-    const queue = this.#queues.get(name) ?? new SignQueue(WINDOW_SIZES[getSignClass(id)], this.maxWaitMs);
-    this.#queues.set(name, queue);
-    return queue;
-  }
+    if (!values.has(name)) values.set(name, createValue(id));
+    return values.get(name)!;
+  };
 }

@@ -57,7 +57,7 @@ test("each attempt carries the remaining time, and a late one is cancelled", asy
   assert.ok(first!.signal.aborted);
 });
 
-test("overloaded keeps its delay, during which the client sends nothing", async () => {
+test("overloaded keeps its delay, for which the client pauses after 4 refusals", async () => {
   let attemptCount = 0;
   const refuseAttempt: Interceptor = () => async () => {
     attemptCount++;
@@ -65,7 +65,10 @@ test("overloaded keeps its delay, during which the client sends nothing", async 
     throw new ConnectError("scripted", Code.ResourceExhausted, {}, [{ desc: ErrorDetailSchema, value }]);
   };
   const caller = await cluster.openClient({ interceptors: [refuseAttempt] });
-  for (let i = 0; i < 5; i++)
+  for (let i = 0; i < 4; i++)
     await assert.rejects(caller.sign(key.id, randomBytes(32)), { code: "overloaded", retryAfterMs: 1500 });
-  assert.equal(attemptCount, 3);
+  const pausedCall = caller.sign(key.id, randomBytes(32), { signal: AbortSignal.timeout(50) });
+  await assert.rejects(pausedCall, { name: "TimeoutError" });
+  // Only the first call asks further members.
+  assert.equal(attemptCount, 3 + 3);
 });

@@ -3,31 +3,32 @@ import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { runBatch } from "../src/batch.js";
 import { DilmunError, type ErrorCode, getErrorCode } from "../src/errors.js";
-import { Budget, Pacer } from "../src/pacing.js";
+import { Budget } from "../src/pacing.js";
 import { SignQueue } from "../src/queue.js";
+import { Throttle } from "../src/throttle.js";
 
-const MAX_WAIT_MS = 1900;
+const TIMEOUT_MS = 1900;
 
-/** Returns a queue with a window of 1, whose signatures end when the test ends them. */
-function createQueue() {
-  const queue = new SignQueue(1, MAX_WAIT_MS);
+/** Returns a queue, by default with a window of 1, whose signatures end when the test ends them. */
+function createQueue(queue: Pick<SignQueue, "runSignature"> = new SignQueue(1, TIMEOUT_MS)) {
   const started: string[] = [];
   const errors = new Map<string, unknown>();
-  let endRunning: (code?: ErrorCode) => void;
+  const running: ((code?: ErrorCode) => void)[] = [];
   const startSignature = (name: string) =>
     new Promise<void>((resolve, reject) => {
       started.push(name);
-      endRunning = (code) => (code ? reject(new DilmunError(code, "scripted")) : resolve());
+      running.push((code) => (code ? reject(new DilmunError(code, "scripted", { retryAfterMs: 100 })) : resolve()));
     });
   return {
     started,
+    running,
     errors,
     async addSignature(name: string, keyId = name, signal?: AbortSignal) {
       queue.runSignature(keyId, signal, () => startSignature(name)).catch((error) => errors.set(name, error));
       await setImmediate();
     },
     async endSignature(code?: ErrorCode) {
-      endRunning(code);
+      running.shift()!(code);
       await setImmediate();
     },
   };
@@ -43,27 +44,27 @@ test("the queue starts the newest signature, but that of a hot key last", async 
   assert.deepEqual(started, ["hot 1", "new", "old", "hot 2"]);
 });
 
-test("8 windows wait, and after a refusal 1 until the queue is empty", async () => {
+test("512 signatures wait, and after a refusal one window until the queue is empty", async () => {
   const { addSignature, endSignature, errors } = createQueue();
-  for (let i = 0; i <= 8; i++) await addSignature(`first ${i}`);
+  for (let i = 0; i <= 512; i++) await addSignature(`first ${i}`);
   assert.equal(errors.size, 0);
   await addSignature("surplus");
   await addSignature("newest");
-  assert.equal(errors.size, 9);
+  assert.equal(errors.size, 513);
   assert.equal(getErrorCode(errors.get("surplus")), "overloaded");
   assert.ok((errors.get("surplus") as DilmunError).retryAfterMs! > 0);
   await endSignature();
   for (let i = 0; i < 8; i++) await addSignature(`second ${i}`);
-  assert.equal(errors.size, 9);
+  assert.equal(errors.size, 513);
 });
 
-test("a signature that has waited for the timeout is refused when another arrives", async (context) => {
+test("a signature that has waited for half of the timeout is refused when another arrives", async (context) => {
   let nowMs = 0;
   context.mock.method(performance, "now", () => nowMs);
   const { addSignature, errors } = createQueue();
   await addSignature("running");
   await addSignature("old");
-  nowMs = MAX_WAIT_MS + 1;
+  nowMs = TIMEOUT_MS / 2 + 1;
   await addSignature("new");
   assert.deepEqual([...errors.keys()], ["old"]);
 });
@@ -100,19 +101,26 @@ test("a new budget has 3 hedges and 256 failovers, and 10 successes pay for anot
   assert.deepEqual([...counts, countAttempts(() => budget.takeFailover())], [3, 256, 1]);
 });
 
-test("a refusal repeats until retryAfterMs, and another key passes at the cost of a hedge", (context) => {
-  let nowMs = 0;
-  context.mock.method(performance, "now", () => nowMs);
-  const pacer = new Pacer();
-  const scope = { group: 0, callClass: "ecdsa", keyId: "hot" } as const;
-  const refusal = new DilmunError("overloaded", "scripted", { retryAfterMs: 100 });
-  pacer.recordRefusal(scope, refusal);
-  nowMs = 99;
-  assert.throws(() => pacer.checkRefusal(scope), refusal);
-  pacer.checkRefusal({ ...scope, group: 1 });
-  pacer.checkRefusal({ ...scope, callClass: "schnorr" });
-  for (let i = 0; i < 3; i++) pacer.checkRefusal({ ...scope, keyId: "other" });
-  assert.throws(() => pacer.checkRefusal({ ...scope, keyId: "other" }), refusal);
-  nowMs = 100;
-  pacer.checkRefusal(scope);
+test("a throttle starts with 4 calls, grows with successes, and shrinks with refusals to a pause", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(performance, "now", () => 0);
+  const { addSignature, endSignature, running } = createQueue(new Throttle(6, TIMEOUT_MS, () => true));
+  for (let i = 0; i < 20; i++) await addSignature(`${i}`);
+  const windowSizes = [running.length];
+  const refusals = Array<ErrorCode>(6).fill("overloaded");
+  for (const code of [undefined, undefined, undefined, ...refusals]) {
+    await endSignature(code);
+    windowSizes.push(running.length);
+  }
+  context.mock.timers.tick(100);
+  await setImmediate();
+  windowSizes.push(running.length);
+  await endSignature();
+  assert.deepEqual([...windowSizes, running.length], [4, 5, 6, 6, 5, 4, 3, 2, 1, 0, 1, 1]);
+});
+
+test("the surplus for a group whose members do not answer gets no_quorum", async () => {
+  const { addSignature, errors } = createQueue(new SignQueue(1, TIMEOUT_MS, () => false));
+  for (let i = 0; i <= 513; i++) await addSignature(`${i}`);
+  assert.equal(getErrorCode(errors.get("1")), "no_quorum");
 });
