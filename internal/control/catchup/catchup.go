@@ -1,0 +1,142 @@
+// Package catchup decides when and from which peer a member fetches certified
+// pages of the log. Start with Fetcher. It is passive and sends nothing itself.
+package catchup
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const (
+	// UsualLag is the number of entries by which live members differ.
+	UsualLag = 2
+	// fetchDelay is how long a voting member lets Raft close a small gap.
+	fetchDelay   = 100 * time.Millisecond
+	fetchTimeout = 500 * time.Millisecond
+	// maxFailureCount is the number of failed fetches after which a peer's claim of a longer log is ignored.
+	maxFailureCount = 4
+)
+
+// Logs holds this member's certified index, and the unverified claims in its peers' heartbeats.
+type Logs struct {
+	OwnIndex uint64
+	// The indexes count only for the Reachable peers.
+	Reachable                     seat.Set
+	CertifiedIndexes, BaseIndexes [seat.Count]uint64
+}
+
+// GetPeersAhead returns the reachable peers that claim a longer certified log.
+func (l *Logs) GetPeersAhead() seat.Set {
+	return l.Reachable.Filter(func(i seat.Index) bool { return l.CertifiedIndexes[i] > l.OwnIndex })
+}
+
+// Conditions is the rest of the input of Advance.
+type Conditions struct {
+	// HasAllHeartbeats is true once every running peer has had the time to send a heartbeat.
+	HasAllHeartbeats bool
+	// These describe the member's grouplog.Log.
+	IsVoting, HasCandidate, HasConflicts bool
+}
+
+// Fetcher has at most one fetch in flight.
+type Fetcher struct {
+	// Jitter selects among the peers with equally few failures.
+	Jitter *rand.Rand
+
+	// failureCounts counts the fetches that did not confirm a peer's certified index.
+	failureCounts [seat.Count]int
+	hasCaughtUp   bool
+	// lagIndex is the certified index at which this member has been behind since lagSince.
+	lagIndex uint64
+	lagSince time.Duration
+
+	isFetching    bool
+	source        seat.Index
+	claimedIndex  uint64
+	fetchDeadline time.Duration
+	// backlogEnd is in the future while full pages keep arriving.
+	backlogEnd time.Duration
+}
+
+// ResetProgress prepares for another log. The failure counts stay.
+func (f *Fetcher) ResetProgress() { *f = Fetcher{Jitter: f.Jitter, failureCounts: f.failureCounts} }
+
+// ResetFailures makes a peer's claims count again.
+func (f *Fetcher) ResetFailures(peer seat.Index) { f.failureCounts[peer] = 0 }
+
+// HasCaughtUp reports whether this member has at some time had the certified index of every reachable peer.
+func (f *Fetcher) HasCaughtUp() bool { return f.hasCaughtUp }
+
+// IsFetchingBacklog reports whether more pages are expected. Shares wait for
+// them, so that each shard is rewritten once and not once per epoch.
+func (f *Fetcher) IsFetchingBacklog(now time.Duration) bool { return now < f.backlogEnd }
+
+func (f *Fetcher) getCrediblePeersAhead(logs *Logs) seat.Set {
+	return logs.GetPeersAhead().Filter(func(i seat.Index) bool { return f.failureCounts[i] < maxFailureCount })
+}
+
+// GetLag returns the number of certified entries that this member lacks, by the claims that it does not ignore.
+func (f *Fetcher) GetLag(logs Logs) (lag uint64) {
+	for i := range f.getCrediblePeersAhead(&logs).All() {
+		lag = max(lag, logs.CertifiedIndexes[i]-logs.OwnIndex)
+	}
+	return lag
+}
+
+// IsBehind reports whether a result of GetLag is larger or older than that of a live member.
+func (f *Fetcher) IsBehind(lag uint64, now time.Duration) bool {
+	return lag > UsualLag || lag > 0 && now-f.lagSince > fetchTimeout
+}
+
+// NeedsRejoin reports whether 4 peers have compacted the next entry, and no credible peer retains it.
+// That happens to a disk that was restored together with its keystore.
+func (f *Fetcher) NeedsRejoin(logs Logs) bool {
+	compacted := logs.GetPeersAhead().Filter(func(i seat.Index) bool { return logs.BaseIndexes[i] > logs.OwnIndex })
+	return compacted.GetSize() >= seat.Threshold && f.getCrediblePeersAhead(&logs)&^compacted == 0
+}
+
+// Advance returns the peer to ask for the page after logs.OwnIndex, if a fetch is due.
+func (f *Fetcher) Advance(logs Logs, conditions Conditions, now time.Duration) (source seat.Index, isDue bool) {
+	if f.isFetching && now >= f.fetchDeadline {
+		f.isFetching = false
+		f.failureCounts[f.source]++
+	}
+	ahead, lag := logs.GetPeersAhead(), f.GetLag(logs)
+	f.hasCaughtUp = f.hasCaughtUp || conditions.HasAllHeartbeats && lag == 0 && !conditions.HasCandidate
+	if ahead == 0 || f.lagIndex != logs.OwnIndex {
+		f.lagIndex, f.lagSince = logs.OwnIndex, now
+	}
+	isRaftSufficient := conditions.IsVoting && lag <= UsualLag && now-f.lagSince < fetchDelay
+	// Another page could replace the candidate, which helps only if peers dispute it.
+	awaitsCandidate := conditions.HasCandidate && (!conditions.HasConflicts || now < f.fetchDeadline)
+	if ahead == 0 || f.isFetching || isRaftSufficient || awaitsCandidate {
+		return 0, false
+	}
+	// A peer that has compacted the entries sends no page, so its failure count grows and others are preferred.
+	first := seat.Index(f.Jitter.IntN(seat.Count))
+	for offset := range seat.Index(seat.Count) {
+		i := (first + offset) % seat.Count
+		if ahead.Has(i) && (!f.isFetching || f.failureCounts[i] < f.failureCounts[f.source]) {
+			f.isFetching, f.source = true, i
+		}
+	}
+	f.claimedIndex, f.fetchDeadline = logs.CertifiedIndexes[f.source], now+fetchTimeout
+	return f.source, true
+}
+
+// RecordPage records a verified page that ends at lastIndex. logs.OwnIndex does not include it.
+func (f *Fetcher) RecordPage(from seat.Index, lastIndex uint64, isFull bool, logs Logs, now time.Duration) {
+	isNew := lastIndex > logs.OwnIndex
+	hasMore := isNew && isFull && lastIndex < logs.CertifiedIndexes[from]
+	if hasMore {
+		f.backlogEnd = now + 2*fetchTimeout
+	} else if isNew {
+		f.backlogEnd = 0
+	}
+	// A page that is not full and ends before the claimed index counts as a failure at fetchDeadline.
+	if hasMore || from == f.source && lastIndex >= f.claimedIndex {
+		f.isFetching, f.failureCounts[from] = false, 0
+	}
+}

@@ -1,0 +1,170 @@
+// Package refresh decides which exchange the leader runs next: the refresh of a
+// shard, or the generation of a new one. Start with Scheduler. It is passive, and
+// package exchange runs what it chooses.
+package refresh
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+const (
+	// CyclePercent is the part of the refresh interval in which all shards are
+	// refreshed. The rest is slack for elections and retries.
+	CyclePercent = 75
+	// minSlack covers an election or the loss of participants. It takes at most half of a short interval.
+	minSlack = 5 * time.Second
+	// backlogSpeedup is the factor by which overdue and repaired shards exceed the even pace.
+	backlogSpeedup = 8
+	maxBacklogGap  = 2 * time.Second
+)
+
+// priority orders the shards that are due.
+type priority int
+
+const (
+	priorityNone priority = iota
+	priorityRepaired
+	priorityScheduled
+	priorityRequested
+	priorityOverdue
+)
+
+// View is the leader's knowledge of its group at one time.
+type View struct {
+	State    *groupstate.State
+	Settings topology.Settings
+	// Now is the leader's uptime, and GroupTimeMS its estimate of the group's time.
+	Now         time.Duration
+	GroupTimeMS int64
+	// Live holds the members that can take part, the leader included.
+	Live seat.Set
+	// FilterHolders returns the seats that do not report the shard as missing.
+	FilterHolders func(seats seat.Set, shard uint32) seat.Set
+	// IsRepairRunning is true while a reachable peer reports a missing shard.
+	IsRepairRunning bool
+}
+
+func (v *View) getCycleTime() time.Duration {
+	interval := v.Settings.GetRefreshInterval()
+	return min(interval/100*CyclePercent, max(interval-minSlack, interval/2))
+}
+
+// getEvenGap returns the time between two refreshes at the even pace.
+func (v *View) getEvenGap() time.Duration {
+	return v.getCycleTime() / time.Duration(len(v.State.Shards))
+}
+
+// Scheduler is the state of one term of leadership. One exchange runs at a time.
+type Scheduler struct {
+	// ExhaustedCurve is the curve of the oldest create request that waits for free slots, or 0.
+	ExhaustedCurve curve.ID
+
+	leader       seat.Index
+	tickInterval time.Duration
+	// pacedAt is when the last refresh that no client requested began. It is valid if hasPace is true.
+	pacedAt   time.Duration
+	hasPace   bool
+	wasKeygen bool
+	failures
+	requests
+}
+
+// NewScheduler returns the scheduler of a leader that calls ChooseExchange at least once per tickInterval.
+func NewScheduler(leader seat.Index, tickInterval time.Duration) *Scheduler {
+	return &Scheduler{leader: leader, tickInterval: tickInterval, failures: failures{backoffs: map[uint32]backoff{}}}
+}
+
+// ChooseExchange returns the exchange that is due, if any, and counts it as started.
+// While both kinds are due, key generation and refresh alternate.
+func (s *Scheduler) ChooseExchange(view *View) (subject groupstate.Subject, invited seat.Set, isDue bool) {
+	keygen, needsKeygen := s.chooseKeygen(view)
+	number, needsRefresh := s.chooseRefresh(view)
+	if needsKeygen && (!needsRefresh || !s.wasKeygen) {
+		s.wasKeygen = true
+		return keygen, seat.Full, true
+	}
+	if !needsRefresh {
+		return groupstate.Subject{}, 0, false
+	}
+	shard, holders := view.State.Shards[number], view.FilterHolders(view.Live, number)
+	invited, s.wasKeygen = s.excludeSuspects(holders, view.Now), false
+	switch hasDemand := s.takeDemands(Demand{Shard: number, Epoch: shard.Epoch}); {
+	case shard.Urgency == groupstate.UrgencyRequested:
+	case hasDemand:
+		// The request has had one refresh, and still waits for a live member, which may be a suspect.
+		invited = holders
+	default:
+		// A start that is late by less than tickInterval does not delay the later ones.
+		s.pacedAt = min(view.Now, max(s.pacedAt+view.getEvenGap(), view.Now-s.tickInterval))
+	}
+	return view.State.GetSubject(number), invited, true
+}
+
+// CanGenerate reports whether a create request should wait for a new shard.
+func (s *Scheduler) CanGenerate(state *groupstate.State, live seat.Set) bool {
+	next := len(state.Shards)
+	return live == seat.Full && next < groupstate.MaxShardCount && s.backoffs[uint32(next)].failureCount < maxKeygenFailureCount
+}
+
+// chooseKeygen returns a new shard on the curve with the fewest spare keys.
+func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
+	settings, next := view.Settings, uint32(len(view.State.Shards))
+	getSpareCount := func(c curve.ID) int {
+		if c == s.ExhaustedCurve {
+			return -1
+		}
+		return view.State.CountFreeSlots(c)
+	}
+	c := slices.MinFunc(curve.IDs, func(a, b curve.ID) int { return getSpareCount(a) - getSpareCount(b) })
+	isNeeded := getSpareCount(c) <= (settings.SpareShards-1)*settings.ShardSize
+	return groupstate.Subject{Shard: next, Curve: c, SlotCount: settings.ShardSize},
+		isNeeded && next < groupstate.MaxShardCount && view.Now >= s.backoffs[next].retryAt && view.Live == seat.Full
+}
+
+// chooseRefresh returns the shard that is due, if any: a requested one at once,
+// an overdue or repaired one at the backlog pace, or the oldest at the even pace.
+func (s *Scheduler) chooseRefresh(view *View) (uint32, bool) {
+	shards := view.State.Shards
+	if len(shards) == 0 {
+		return 0, false
+	}
+	if !s.hasPace {
+		// A new leader continues the pace of the previous one.
+		newest := slices.MaxFunc(shards, func(a, b *groupstate.Shard) int { return cmp.Compare(a.RefreshedAtMS, b.RefreshedAtMS) })
+		s.hasPace, s.pacedAt = true, view.Now-max(0, time.Duration(view.GroupTimeMS-newest.RefreshedAtMS)*time.Millisecond)
+	}
+	evenGap := view.getEvenGap()
+	backlogGap, sincePaced := min(evenGap/backlogSpeedup, maxBacklogGap), view.Now-s.pacedAt
+	overdueBeforeMS := view.GroupTimeMS - (view.getCycleTime() + view.Settings.GetRefreshInterval()/20).Milliseconds()
+	getPriority := func(number uint32, shard *groupstate.Shard) priority {
+		switch {
+		case shard.RefreshedAtMS < overdueBeforeMS && sincePaced >= backlogGap:
+			return priorityOverdue
+		case s.isRequested(view, number):
+			return priorityRequested
+		case sincePaced >= evenGap:
+			return priorityScheduled
+		// An early refresh would invalidate the running repairs of the same shard.
+		case shard.Urgency == groupstate.UrgencyRepaired && !view.IsRepairRunning && sincePaced >= backlogGap:
+			return priorityRepaired
+		}
+		return priorityNone
+	}
+	var best uint32
+	bestPriority := priorityNone
+	for i, shard := range shards {
+		number, p := uint32(i), getPriority(uint32(i), shard)
+		isBetter := p > bestPriority || p > priorityNone && p == bestPriority && shard.RefreshedAtMS < shards[best].RefreshedAtMS
+		if isBetter && view.Now >= s.backoffs[number].retryAt && view.FilterHolders(view.Live, number).GetSize() >= seat.Threshold {
+			best, bestPriority = number, p
+		}
+	}
+	return best, bestPriority > priorityNone
+}

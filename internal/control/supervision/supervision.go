@@ -1,0 +1,113 @@
+// Package supervision detects a leader that omits a live member or an overdue
+// shard. An omitted member keeps its keys, so a stolen copy of them stays valid.
+//
+// Start with Supervisor. It is passive. Its parameter current holds the members
+// that have no reason to miss an entry.
+package supervision
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const (
+	// maxOmissionCount is the number of consecutive omissions at which the leader is replaced.
+	maxOmissionCount = 3
+	// distrustInterval separates two attempts to replace the leader.
+	distrustInterval = 20 * time.Second
+	// progressTimeout is the time for which the oldest shard may stay overdue.
+	progressTimeout = distrustInterval / 2
+	// rotationTimeout is the time for which a member's due rotation may be missing from the log.
+	rotationTimeout = 10 * time.Second
+	// maxCheckInterval is the longest time between two calls of ShouldReplaceLeader in a running process.
+	maxCheckInterval = 250 * time.Millisecond
+	// minPause is the time between two calls that shows that this process was paused.
+	minPause = 4 * maxCheckInterval
+)
+
+// Supervisor watches the entries that the leader proposes. Its zero value is ready for use.
+type Supervisor struct {
+	refreshOmissionCounts, tickOmissionCounts [seat.Count]int
+	// lastOmitted holds, by shard, the current members that its last refresh omitted.
+	lastOmitted map[uint32]seat.Set
+	// A seat counts as omitted until omittedUntil. Its rotation is expected by rotationDeadlines.
+	omittedUntil, rotationDeadlines [seat.Count]time.Duration
+	// oldestRefreshMS is the earliest refresh time among the shards.
+	oldestRefreshMS int64
+	// progressAt is the last time at which oldestRefreshMS changed, or no refresh was expected.
+	progressAt, checkedAt, distrustAt time.Duration
+}
+
+func countOmissions(counts *[seat.Count]int, omitted seat.Set) {
+	for i := range seat.Full.All() {
+		if counts[i]++; !omitted.Has(i) {
+			counts[i] = 0
+		}
+	}
+}
+
+// ObserveRefresh records the plan of a refresh that state has just applied.
+func (s *Supervisor) ObserveRefresh(state *groupstate.State, plan *groupstate.Plan, current seat.Set, now time.Duration) {
+	omitted := current &^ plan.Participants
+	countOmissions(&s.refreshOmissionCounts, omitted)
+	// A leader could include a member in the refreshes of all shards but one.
+	for i := range (omitted & s.lastOmitted[plan.Subject.Shard]).All() {
+		s.omittedUntil[i] = now + distrustInterval
+	}
+	if s.lastOmitted == nil {
+		s.lastOmitted = map[uint32]seat.Set{}
+	}
+	s.lastOmitted[plan.Subject.Shard] = omitted
+	oldest := slices.MinFunc(state.Shards, func(a, b *groupstate.Shard) int { return cmp.Compare(a.RefreshedAtMS, b.RefreshedAtMS) })
+	if oldest.RefreshedAtMS != s.oldestRefreshMS {
+		s.oldestRefreshMS, s.progressAt = oldest.RefreshedAtMS, now
+	}
+}
+
+// ObserveTick records the members whose reports are missing from the tick that state has just applied.
+func (s *Supervisor) ObserveTick(state *groupstate.State, current seat.Set) {
+	countOmissions(&s.tickOmissionCounts, current.Filter(func(i seat.Index) bool { return state.Seats[i].BehindIndex != 0 }))
+}
+
+// GetOmittedSeats returns the members that the leader repeatedly omits.
+func (s *Supervisor) GetOmittedSeats(now time.Duration) seat.Set {
+	return seat.Full.Filter(func(i seat.Index) bool {
+		return max(s.refreshOmissionCounts[i], s.tickOmissionCounts[i]) >= maxOmissionCount || now < s.omittedUntil[i]
+	})
+}
+
+// Conditions is the input of ShouldReplaceLeader.
+type Conditions struct {
+	// DueRotations holds the current members whose member key has exceeded its lifetime.
+	DueRotations seat.Set
+	// ExpectsRefresh is true while a shard is overdue and a quorum is live.
+	ExpectsRefresh bool
+	// IsFollower is true if this member votes and does not lead.
+	IsFollower bool
+}
+
+// ShouldReplaceLeader advances the timers. It returns true at most once per distrustInterval.
+func (s *Supervisor) ShouldReplaceLeader(conditions Conditions, now time.Duration) bool {
+	// The time in which this member was paused does not count against the leader.
+	if now-s.checkedAt > minPause {
+		s.progressAt, s.rotationDeadlines = now, [seat.Count]time.Duration{}
+	}
+	if s.checkedAt = now; !conditions.ExpectsRefresh {
+		s.progressAt = now
+	}
+	for i := range seat.Full.All() {
+		switch {
+		case !conditions.DueRotations.Has(i) || s.rotationDeadlines[i] == 0:
+			s.rotationDeadlines[i] = now + rotationTimeout
+		case now > s.rotationDeadlines[i]:
+			s.omittedUntil[i] = max(s.omittedUntil[i], now+maxCheckInterval)
+		}
+	}
+	isFailing := s.GetOmittedSeats(now) != 0 || now-s.progressAt > progressTimeout
+	return isFailing && conditions.IsFollower && deadline.AdvanceIfDue(&s.distrustAt, now, distrustInterval)
+}
