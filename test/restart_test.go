@@ -106,6 +106,24 @@ func TestRestoredKeystoreBesideCurrentDirectory(t *testing.T) {
 	stopLoad()
 }
 
+// Without a requested refresh the member key stays valid, so the node needs no order.
+func TestRestoredKeystoreWithTheCurrentMemberKeyRejoinsByItself(t *testing.T) {
+	const node = 3
+	c := startCluster(t, localcluster.Options{})
+	c.waitForEpochs(c.createKeys(1), allNodes...)
+	image := c.copyDisk(node)
+	keys := c.createKeys(1)
+	c.waitForEpochs(keys, allNodes...)
+	stopLoad := c.startLoad(slices.Clone(keys))
+	c.applyFault(history.ActionKill, node)
+	require.NoError(t, loadgen.CopyDirectory(c.GetKeystoreDirectory(node), image.keystoreDirectory))
+	c.applyFault(history.ActionStart, node)
+	c.waitForRecovery()
+	require.Contains(t, c.readLog(node), "rejoined the group")
+	c.forceSigners(keys, node, 4, 5, 6)
+	stopLoad()
+}
+
 // replaceRefusedNode requires that a keystore from before a requested refresh is refused, as any other copy is.
 func (c *cluster) replaceRefusedNode(node int, expected client.NodeState) {
 	c.t.Helper()

@@ -126,6 +126,7 @@ func TestReplayedDisableNeverUndoesALaterEnable(t *testing.T) {
 	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyDecided)
 	f.runTicks(time.Hour, seat.Full)
 	require.Len(t, f.State.Placements, 1)
+	require.Empty(t, f.State.Outcomes)
 	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyDecided)
 	// Group time follows the clocks back to before the request's expiry.
 	f.runTicks(-time.Hour, seat.Full)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
@@ -70,12 +69,13 @@ func (f *fixture) requireNoEffect(record *groupstate.Record, commands ...groupst
 	return errs[0]
 }
 
-// requireRejection applies a request, which must be recorded as rejected and change no key.
+// requireRejection applies a request, which must be recorded as rejected and change nothing else.
 func (f *fixture) requireRejection(code apierror.Code, command groupstate.Command) {
 	f.t.Helper()
-	expected := codec.Marshal([]any{f.State.Shards, f.State.Outcomes})
+	expected := f.cloneState(f.t)
 	f.requireCommands(command)
-	require.Equal(f.t, expected, codec.Marshal([]any{f.State.Shards, f.State.Outcomes}))
+	expected.Index, expected.RequestHistories = expected.Index+1, f.State.RequestHistories
+	require.Equal(f.t, expected.EncodeSnapshot(), f.State.EncodeSnapshot())
 	decision := f.cloneState(f.t).FindDecision(command.Request)
 	require.Equal(f.t, f.State.Index, decision.Index)
 	require.Equal(f.t, code, decision.Err.Code)

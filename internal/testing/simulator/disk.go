@@ -59,6 +59,16 @@ func (n *Node) RestoreBlocks(snapshot *memfs.FS) {
 	n.Disk = snapshot.Clone()
 }
 
+// SaveMachine returns a function that stops the node and resets its disk and its
+// witness to their present state, so that a test can repeat one history with another fault.
+func (n *Node) SaveMachine() (reset func()) {
+	snapshot, witness := n.Disk.Clone(), n.witness
+	return func() {
+		n.RestoreBlocks(snapshot)
+		n.witness = witness
+	}
+}
+
 // CloneMachine returns a second, stopped machine for the seat, with a block-level copy of the disks.
 func (n *Node) CloneMachine() *Node {
 	clone := n.group.addMachine(n.Seat)

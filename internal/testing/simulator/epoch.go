@@ -10,6 +10,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
+// GetSavedEpoch returns the last epoch of a shard that 4 members have acknowledged.
+func (g *Group) GetSavedEpoch(shard uint32) uint64 { return g.checker.getSavedEpoch(shard) }
+
 // AdvanceEpoch refreshes a key as the schedule does, and returns the saved epoch. Unlike
 // RefreshKey it replaces no member key, so an earlier copy of a keystore stays usable.
 func (n *Node) AdvanceEpoch(id keyid.ID) uint64 {

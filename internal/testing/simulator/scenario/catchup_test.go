@@ -19,7 +19,7 @@ func exploreCatchUp(t *testing.T, seedCount uint64, scheduleFault func(disk *mem
 	followers, firstEpoch := c.listFollowers(), c.getEpoch()
 	node, peer := followers[0], followers[3]
 	killNodes(followers[:3]...)
-	snapshot := node.Disk.Clone()
+	resetMachine := node.SaveMachine()
 	c.AdvanceTime(2 * pacedCycle)
 	for c.getEpoch() < firstEpoch+18 {
 		peer.RefreshKey(c.keyID)
@@ -28,12 +28,12 @@ func exploreCatchUp(t *testing.T, seedCount uint64, scheduleFault func(disk *mem
 	c.AdvanceTime(time.Second)
 	require.GreaterOrEqual(t, peer.GetStatus().Roster.Version, uint64(2), "expected rotations during the absence")
 
-	// One peer cannot prove a restored member, which catches up all the same.
-	node.Reboot()
-	isCurrent := func() bool {
+	hasCaughtUp := func(state member.State) bool {
 		status := node.GetStatus()
-		return status.CertifiedIndex == peer.GetStatus().CertifiedIndex && status.Seats[node.Seat] == member.SeatStatus{State: member.StateUnproven}
+		return status.CertifiedIndex == peer.GetStatus().CertifiedIndex && status.Seats[node.Seat] == member.SeatStatus{State: state}
 	}
+	// The checker searches the disk for earlier shares when a current member acknowledges.
+	isCurrent := func() bool { return hasCaughtUp(member.StateCurrent) }
 	node.Start()
 	c.WaitUntil(recoveryTimeout, "the catch-up without faults", isCurrent)
 	expected, err := node.ReadShard(c.keyID.Shard)
@@ -43,7 +43,7 @@ func exploreCatchUp(t *testing.T, seedCount uint64, scheduleFault func(disk *mem
 	faultCount := 0
 	for seed := range seedCount {
 		for step, hasFailed := 0, true; hasFailed; step += faultStride {
-			node.RestoreBlocks(snapshot)
+			resetMachine()
 			node.Disk.SetSeed(seed<<16 + uint64(step))
 			scheduleFault(node.Disk, step)
 			node.StorageError = nil
@@ -55,7 +55,14 @@ func exploreCatchUp(t *testing.T, seedCount uint64, scheduleFault func(disk *mem
 				node.Start()
 			}
 			// With one peer there is no repair, so a lost share or a rejoin would never end.
-			c.WaitUntil(recoveryTimeout, "the catch-up", isCurrent)
+			c.WaitUntil(recoveryTimeout, "the catch-up", func() bool { return isCurrent() || hasCaughtUp(member.StateUnproven) })
+			if !isCurrent() {
+				// One peer cannot prove a member whose witness ended with a power loss.
+				require.Positive(t, c.Marks["power loss during a write"])
+				c.DeclareIntact(node.Seat)
+				c.PushTopology(getSeats(node))
+				c.WaitUntil(recoveryTimeout, "the order", isCurrent)
+			}
 			stored, err := node.ReadShard(c.keyID.Shard)
 			require.NoError(t, err)
 			require.Equal(t, expected, stored, "fault at step %d with seed %d", step, seed)
@@ -67,10 +74,9 @@ func exploreCatchUp(t *testing.T, seedCount uint64, scheduleFault func(disk *mem
 	// The members that caught up sign with the one peer.
 	node.Kill() // This cancels the fault that the last run did not reach.
 	node.Disk.SetErrorInjector(nil)
+	// A refresh would hide the shares of the catch-up.
+	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool { return message.ExchangeRequest == nil })
 	startNodes(followers[:3]...)
-	c.waitForState(node, member.StateUnproven)
-	c.DeclareIntact(node.Seat)
-	c.PushTopology(getSeats(node))
 	for _, returned := range followers[:3] {
 		c.waitForState(returned, member.StateCurrent)
 	}

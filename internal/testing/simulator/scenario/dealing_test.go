@@ -129,7 +129,7 @@ func TestMemberThatAbandonsEveryAttemptCannotBlockRefresh(t *testing.T) {
 		// The reply would wait for the corrupt member, so the request comes as a command.
 		epoch, sender, command := c.getEpoch(), c.listFollowers()[1], &groupstate.Command{Request: c.newRefreshRequest()}
 		c.forgeMessage(sender, c.GetLeader(), getMemberKey(sender), member.Message{Command: command})
-		c.WaitUntil(3*time.Second, "the refresh", func() bool { return c.getEpoch() > epoch })
+		c.WaitUntil(3*time.Second, "the saved refresh", func() bool { return c.GetSavedEpoch(c.keyID.Shard) > epoch })
 	}
 	// The second request follows the end of the first exclusion.
 	requireRefresh()
