@@ -54,6 +54,27 @@ After the first five, 3,000 simulator seeds and 2 runs of the independent check 
 | 96aa0db | The nodes of a small local cluster have sessions of their own again, after a trace test failed without them. | As strict as before d42fd10. No assertion, timeout or workload changed. |
 | 7e4ca3b | The independent check has 2 more rules and a burst of requests. | Stricter. |
 
+## Since 51e2c67
+
+Another model compared the existing tests of the control plane, the storage, the simulator's scenarios and `test/` with 51e2c67, up to
+67743bc. It did not read the signing plane's tests, or the changes to the simulator's checker and fault generator.
+
+| change | verdict |
+| --- | --- |
+| The catch-up under disk faults ran on an unproven member. | **Weaker, restored.** Such a member acknowledges nothing, so the checker never searched its disk for earlier shares (P3), in 4 tests. The witness is now reset with the disk, and an order follows a power loss. |
+| The refresh beside a member that abandons attempts had 3 s to be certified, not acknowledged. | **Weaker, restored.** 4 members must have saved the epoch. |
+| A rejected request was compared on shards and outcomes only. | **Weaker, restored.** The whole state must be equal, apart from the request histories. Placements were unchecked. |
+| The test of a replayed `disable` no longer required that outcomes are forgotten. | **Weaker, restored.** |
+| A keystore from before `key refresh` needs `node replace` in `restart_test.go`. | It follows the design, but no real process then rejoined with a restored keystore. A new test does. |
+| The independent check's shortest deletion delay went from 2 s to 5 minutes. | **Weaker, open.** It follows the product's minimum. No deletion becomes final in the default run of 3 minutes, or in any other test on real processes. The check needs `--duration 8m`. |
+| "A report must not readmit its sender" holds only for a report from before the last tick. | **Weaker, by design.** It ends the [expiry after an unreported return](#expiry-after-an-unreported-return). Only the leader now checks the proof, so one corrupt member can readmit an expired one; `docs/security.md` has the limit. |
+| The marker file's tests (`IsRestored`, `GetFileID`) are gone. | Obsolete. `rollback_test.go` restores a keystore in place, which the marker missed. |
+| A restarted fourth member signed and waited to vote. Now it votes at once, and a rebooted one does neither. | It follows the design. Both cases are tested, and `forbidVoting` also forbids acknowledgements. |
+| `Reboot` replaces `Kill` in 2 tests; `AdvanceEpoch` or `RequestEpoch` replaces `RefreshKey` in 5. | As strict: they keep the restart check, the member keys or the corrupt member in the test. Both functions wait for 4 acknowledgements. |
+| Faults at every message skip votes and heartbeats while member keys rotate. | As strict: that phase is new, and its commands and entries get the fault. |
+| The ext4 journal test moved to `overwrite_linux_test.go`. | The same 3 modes and 7 more volumes. The control requires epochs 2 and 3 in the image, and no longer epoch 1. |
+| Stolen copies may receive a `TransferResponse` from each other, of the kind `TransferSurvivingState` only. | The real members still send none. The reviewer made this change, so it is unchecked. |
+
 ## Expiry after an unreported return
 
 Seed 31636 on c7fd5d4 has a `max_absence` of 9.8 s. Seat 5 was down from 8.6 s to 19.6 s, and the log marked it as

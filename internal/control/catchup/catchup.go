@@ -28,7 +28,7 @@ type Logs struct {
 }
 
 // GetPeersAhead returns the reachable peers that claim a longer certified log.
-func (l *Logs) GetPeersAhead() seat.Set {
+func (l Logs) GetPeersAhead() seat.Set {
 	return l.Reachable.Filter(func(i seat.Index) bool { return l.CertifiedIndexes[i] > l.OwnIndex })
 }
 
@@ -73,13 +73,13 @@ func (f *Fetcher) HasCaughtUp() bool { return f.hasCaughtUp }
 // them, so that each shard is rewritten once and not once per epoch.
 func (f *Fetcher) IsFetchingBacklog(now time.Duration) bool { return now < f.backlogEnd }
 
-func (f *Fetcher) getCrediblePeersAhead(logs *Logs) seat.Set {
+func (f *Fetcher) getCrediblePeersAhead(logs Logs) seat.Set {
 	return logs.GetPeersAhead().Filter(func(i seat.Index) bool { return f.failureCounts[i] < maxFailureCount })
 }
 
 // GetLag returns the number of certified entries that this member lacks, by the claims that it does not ignore.
 func (f *Fetcher) GetLag(logs Logs) (lag uint64) {
-	for i := range f.getCrediblePeersAhead(&logs).All() {
+	for i := range f.getCrediblePeersAhead(logs).All() {
 		lag = max(lag, logs.CertifiedIndexes[i]-logs.OwnIndex)
 	}
 	return lag
@@ -94,7 +94,7 @@ func (f *Fetcher) IsBehind(lag uint64, now time.Duration) bool {
 // That happens to a disk that was restored together with its keystore.
 func (f *Fetcher) NeedsRejoin(logs Logs) bool {
 	compacted := logs.GetPeersAhead().Filter(func(i seat.Index) bool { return logs.BaseIndexes[i] > logs.OwnIndex })
-	return compacted.GetSize() >= seat.Threshold && f.getCrediblePeersAhead(&logs)&^compacted == 0
+	return compacted.GetSize() >= seat.Threshold && f.getCrediblePeersAhead(logs)&^compacted == 0
 }
 
 // Advance returns the peer to ask for the page after logs.OwnIndex, if a fetch is due.

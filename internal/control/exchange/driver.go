@@ -69,7 +69,7 @@ func (d *Driver) GetSubject() groupstate.Subject { return d.plan.Subject }
 // AbortIfParticipating fails the attempt, also a finished one, if one of the seats takes part.
 func (d *Driver) AbortIfParticipating(seats seat.Set) {
 	if lost := d.plan.Participants & seats; lost != 0 {
-		d.Record, d.Failure = nil, &Failure{Silent: lost, Cause: fmt.Errorf("seats %07b lost the update keys that they offered", lost)}
+		d.Record, d.Failure = nil, &Failure{Silent: lost, Cause: fmt.Errorf("seats %v lost the update keys that they offered", lost)}
 	}
 }
 
@@ -135,9 +135,9 @@ func (d *Driver) Advance() {
 	case accepted == d.plan.Participants:
 		d.finishRound(accepted)
 	case isStalled:
-		d.Failure = &Failure{Silent: silent, Cause: fmt.Errorf("seats %07b did not answer round %d", silent, d.round)}
+		d.Failure = &Failure{Silent: silent, Cause: fmt.Errorf("seats %v did not answer round %d", silent, d.round)}
 	case silent == 0:
-		d.Failure = &Failure{Cause: fmt.Errorf("seats %07b refused round %d", d.plan.Participants&^accepted, d.round)}
+		d.Failure = &Failure{Cause: fmt.Errorf("seats %v refused round %d", d.plan.Participants&^accepted, d.round)}
 	case now-d.sentAt >= resendInterval:
 		d.sendRequests()
 	}

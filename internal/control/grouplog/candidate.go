@@ -55,7 +55,7 @@ func (l *Log) setCandidate(next *candidate) {
 	if previous := l.candidate; previous != nil && previous.getCertificate().Position == next.getCertificate().Position {
 		next.createdAt, next.agreeing = previous.createdAt, previous.agreeing
 	} else {
-		// They reported a conflict with another candidate. They are asked again while they are reachable.
+		// A signer of next has reported a conflict only with the previous candidate. It is asked again if it is reachable.
 		l.conflictingPeers &^= next.getCertificate().Signatures.GetSigners()
 	}
 	l.candidate = next

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A follower campaigns after one to two electionTimeouts of silence.
+	// A follower campaigns after 1 to 2 times electionTimeout without a leader's message.
 	electionTimeout = time.Second
 	// leaderLease is the time after a leader's message in which pre-votes are ignored.
 	leaderLease = electionTimeout * 3 / 4

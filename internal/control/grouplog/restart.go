@@ -46,7 +46,7 @@ func (l *Log) StartVoting(tails []Tail) {
 		hasTruncated = l.adoptTail(tail) || hasTruncated
 	}
 	if hasTruncated {
-		// The leader may count on the replaced entries; a new term makes it forget them.
+		// The leader's match index may cover the replaced entries; a higher term resets it.
 		highestTerm++
 	}
 	if highestTerm > h.Term || h.Vote == 0 {

@@ -7,8 +7,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// entryTimeCount is about the greatest length of State.EntryTimes. Its
-// resolution is that fraction of the maximum absence.
+// entryTimeCount approximately bounds the length of State.EntryTimes, whose
+// resolution is the maximum absence divided by entryTimeCount.
 const entryTimeCount = 1000
 
 // EntryTime states that the entries through Index were certified by TimeMS.
@@ -66,7 +66,7 @@ func (s *State) recordEntryTime(timeMS int64) {
 			oldestIndex = min(oldestIndex, member.BehindIndex)
 		}
 	}
-	// One time beyond the maximum absence stands for all earlier entries.
+	// Of the times that are older than the maximum absence, only the latest is kept, for all earlier entries.
 	for len(times) > 1 && (times[0].Index < oldestIndex || timeMS-times[1].TimeMS > maxAbsenceMS) {
 		times = times[1:]
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
-// RecentDeletion is a scheduled deletion of which no tick has yet shown how late it was applied.
+// RecentDeletion is a scheduled deletion whose time of application no later tick has bounded yet.
 type RecentDeletion struct {
 	_       struct{} `cbor:",toarray"`
 	Shard   uint32

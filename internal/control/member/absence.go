@@ -8,8 +8,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// LogProof shows that a seat holds the tick or record at Index, and does not disclose it. Such an entry has
-// signatures that only a seat which passes mayReceiveLog learns. The log's hashes would not do: roster links publish them.
+// LogProof shows that a seat holds the tick or record at Index, and does not disclose it. Only a seat that passes
+// mayReceiveLog can compute Digest, because the entry contains signatures. The running hash is no proof: roster links publish it.
 type LogProof struct {
 	_      struct{} `cbor:",toarray"`
 	Index  uint64
@@ -20,7 +20,7 @@ func computeLogProof(holder seat.Index, index uint64, data []byte) LogProof {
 	return LogProof{Index: index, Digest: codec.ComputeDigest("log-proof", holder, index, data)}
 }
 
-// buildLogProof returns zero unless the log counts this member as behind, because no absence then depends on a proof.
+// buildLogProof returns zero unless the log counts this member as behind, because peers otherwise measure no absence.
 func (m *Member) buildLogProof() LogProof {
 	index := m.state.GetLastTimedIndex()
 	if m.state.Seats[m.config.Seat].BehindIndex == 0 || index <= m.store.GetBaseIndex() {
@@ -45,9 +45,9 @@ func (m *Member) verifyHeldIndex(index seat.Index) {
 	}
 }
 
-// getAbsence returns the age of the oldest entry that a seat has missed. No
-// single wall clock can raise it: it takes the group's time plus this member's
-// uptime, or the lower of this member's clock and peerClockMS.
+// getAbsence returns the age of the oldest entry that a seat has missed. The present time is the
+// later of the estimated group time and the lower of this member's clock and peerClockMS,
+// so one wrong wall clock cannot increase the result.
 func (m *Member) getAbsence(index seat.Index, heldIndex uint64, peerClockMS int64) time.Duration {
 	startMS, isAbsent := m.state.GetAbsenceStart(index, heldIndex)
 	if !isAbsent || index == m.config.Seat {
@@ -67,7 +67,7 @@ func (m *Member) getPeerClockMS(index seat.Index) int64 {
 
 // isExpired reports whether a peer that holds the log through heldIndex is refused for its absence.
 // It needs no quorum. It exempts the signers of the last certificate, so that 4 members remain.
-// A member is never expired by its own log: a peer that accepts it has served that log.
+// It is false for this member, which learns of its own expiry only from its peers' heartbeats.
 func (m *Member) isExpired(index seat.Index, heldIndex uint64) bool {
 	member := &m.state.Seats[index]
 	switch {
@@ -82,14 +82,14 @@ func (m *Member) isExpired(index seat.Index, heldIndex uint64) bool {
 	return certificate == nil || !certificate.Signatures.GetSigners().Has(index)
 }
 
-// mayReceiveLog reports whether entries may be sent to a peer.
-// A paused process would read them from its socket later, and so appear not to have been absent.
+// mayReceiveLog reports whether entries may be sent to a peer. An unreachable peer gets none:
+// a paused process would read them from its socket later, and so appear not to have been absent.
 func (m *Member) mayReceiveLog(index seat.Index) bool {
 	if !m.isReachable(index) || m.getExclusion(index) != "" {
 		return false
 	}
-	// After its own downtime, this member can measure the absence only by its clock or by its peers' log.
-	return m.catchUp.hasCaughtUp || m.getAbsence(index, m.peers[index].heldIndex, m.getClockMS()) <= m.topology.Settings.GetMaxAbsence()
+	// Until this member has caught up, its group time may be stale, so its wall clock decides.
+	return m.fetcher.HasCaughtUp() || m.getAbsence(index, m.peers[index].heldIndex, m.getClockMS()) <= m.topology.Settings.GetMaxAbsence()
 }
 
 // getReportedHeldIndex includes what other members have verified of an unreachable

@@ -71,7 +71,7 @@ func (m *Member) applyEntries() {
 	if m.state.GetTopologyVersion() > m.topology.Version {
 		m.rejectMessage(m.config.Seat, m.AdoptTopology(m.state.TopologyDocument))
 	}
-	if m.isFetchingBacklog() && m.snapshots.replayCost < 4*maxReplayCost {
+	if m.fetcher.IsFetchingBacklog(m.getUptime()) && m.snapshots.replayCost < 4*maxReplayCost {
 		return
 	}
 	target := min(m.state.GetCompactionIndex(), m.settledIndex)
@@ -93,19 +93,19 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 	}
 	if record := effects.Record; record != nil {
 		subject := record.Plan.Subject
-		m.vault.ObserveRecord(subject.Shard, m.config.Ring.IsServing() && !m.isFetchingBacklog())
-		m.recordParticipants(record)
+		m.vault.ObserveRecord(subject.Shard, m.config.Ring.IsServing() && !m.fetcher.IsFetchingBacklog(m.getUptime()))
 		if subject.IsKeygen() {
 			m.counters.GeneratedKeys += uint64(subject.SlotCount)
 		} else {
+			m.supervisor.ObserveRefresh(m.state, &record.Plan, m.getCurrentSeats(), m.getUptime())
 			m.counters.RefreshedKeys += uint64(subject.SlotCount)
 		}
 	}
 	if effects.HasTick {
 		m.groupClock.tickAt = m.getUptime()
-		m.recordReporters()
+		m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
 	}
-	// A new shard would lack the share of a member that already counts as repaired.
+	// A participant that has rejoined has lost the update key that it offered, and could not open the record.
 	if l := m.leadership; l != nil && l.driver != nil {
 		l.driver.AbortIfParticipating(effects.Rejoined)
 	}
@@ -120,7 +120,7 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 	// This member's own rejoin precedes its snapshot, so another process made this one.
 	// Until the member is proven, that may have been an earlier start of this machine.
 	if m.log.IsVoting() && m.IsProven() {
-		m.supervision.isSuperseded = true
+		m.supersession.hasOtherIncarnation = true
 	} else {
 		m.store.SetIntact(false)
 		m.startRejoin("the log has a later incarnation of this seat")

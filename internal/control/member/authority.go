@@ -58,7 +58,7 @@ func (m *Member) getRefusal() State {
 		if exclusion := m.getExclusion(self); exclusion != "" {
 			return exclusion
 		}
-		if m.supervision.isSuperseded || !m.keys.hasKey(m.getAuthorizedKey(self)) {
+		if m.supersession.hasOtherIncarnation || !m.keys.hasKey(m.getAuthorizedKey(self)) {
 			return StateFrozen
 		}
 	}
@@ -89,5 +89,5 @@ func (m *Member) publishAuthority() {
 		keys[i] = m.getAuthorizedKey(i)
 	}
 	m.config.Ring.SetPeerKeys(keys)
-	m.config.Ring.SetServing(m.catchUp.hasCaughtUp && m.IsProven() && m.getRefusal() == "")
+	m.config.Ring.SetServing(m.fetcher.HasCaughtUp() && m.IsProven() && m.getRefusal() == "")
 }

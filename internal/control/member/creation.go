@@ -16,7 +16,7 @@ const (
 )
 
 // exceedsCreationLimit reports whether a request must be refused before it reaches the log. One
-// that is pending or decided is never refused: it takes keys anyway, so its client must get them.
+// that is pending or decided is never refused: it uses spare keys regardless, so its client must receive them.
 func (m *Member) exceedsCreationLimit(request *auth.Request) bool {
 	if request.Operation != auth.CreateKey || len(m.requests) < minPendingCreations {
 		return false

@@ -2,12 +2,31 @@ package member
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
+
+func (m *Member) buildRefreshView() *refresh.View {
+	return &refresh.View{
+		State: m.state, Settings: m.topology.Settings, Now: m.getUptime(), GroupTimeMS: m.estimateGroupTimeMS(),
+		Live: m.getLiveSeats(), FilterHolders: m.filterHolders,
+		IsRepairRunning: m.getReachablePeers().Filter(func(i seat.Index) bool { return len(m.peers[i].Missing) > 0 }) != 0,
+	}
+}
+
+func (m *Member) startExchange() {
+	l := m.leadership
+	// Shard ages are measured in group time, which may be stale before this leader's first tick.
+	if m.state.TickIndex < l.firstIndex {
+		return
+	}
+	if subject, invited, isDue := l.scheduler.ChooseExchange(m.buildRefreshView()); isDue {
+		l.driver = exchange.StartDriver(host{m}, subject, invited)
+	}
+}
 
 func (m *Member) advanceExchange() {
 	l := m.leadership
@@ -34,36 +53,17 @@ func (m *Member) takeRecord() *groupstate.Record {
 		m.recordFailure(&exchange.Failure{Cause: err})
 		return nil
 	}
-	delete(l.backoffs, record.Plan.Subject.Shard)
-	l.driver, l.invalidAttemptCount = nil, 0
+	l.scheduler.RecordSuccess(record.Plan.Subject.Shard)
+	l.driver = nil
 	return record
 }
 
-// recordFailure backs off from the shard and excludes a suspect. Wrong data does
-// not name its sender, so repeated failures exclude each peer in turn.
 func (m *Member) recordFailure(failure *exchange.Failure) {
-	l, subject, now := m.leadership, m.leadership.driver.GetSubject(), m.getUptime()
+	l, subject := m.leadership, m.leadership.driver.GetSubject()
 	m.counters.FailedExchanges++
 	m.config.Logger.Warn("an exchange failed", "shard", subject.Shard, "epoch", subject.Epoch, "error", failure.Cause)
-	failureCount := l.backoffs[subject.Shard].failureCount + 1
-	l.backoffs[subject.Shard] = backoff{failureCount: failureCount, retryAt: now + min(minBackoff<<min(failureCount-1, 8), maxBackoff)}
+	l.scheduler.RecordFailure(m.buildRefreshView(), subject, failure.Silent)
 	l.driver = nil
-	if subject.IsKeygen() {
-		return
-	}
-	// The failed attempt does not count towards the pace.
-	l.pacedAt = now - m.getCycleTime()
-	peers := m.getLiveSeats().Without(m.config.Seat)
-	suspects := failure.Silent & peers
-	if failure.Silent == 0 && peers != 0 {
-		if l.invalidAttemptCount++; l.invalidAttemptCount > 1 {
-			clear(l.excludedUntil[:])
-			suspects = seat.NewSet(slices.Collect(peers.All())[l.invalidAttemptCount%peers.GetSize()])
-		}
-	}
-	for i := range suspects.All() {
-		l.excludedUntil[i] = now + exclusionTime
-	}
 }
 
 func (m *Member) answerExchangeRequest(from seat.Index, request *exchange.Request) {

@@ -18,12 +18,15 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/catchup"
+	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
+	"github.com/dilmun-keyvault/dilmun/internal/control/supervision"
 	"github.com/dilmun-keyvault/dilmun/internal/control/vault"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -56,6 +59,7 @@ type Member struct {
 	lastHeartbeat uint64
 	outbox        []outgoing
 	counters      Counters
+	fetcher       catchup.Fetcher
 
 	// Exactly one of rejoin and replica is set.
 	rejoin *rejoin.Attempt
@@ -73,9 +77,9 @@ type replica struct {
 
 	snapshots    snapshotPolicy
 	groupClock   groupClock
-	catchUp      catchUp
 	restartCheck *startup.Check
-	supervision  supervision
+	supervisor   supervision.Supervisor
+	supersession supersession
 	participant  exchange.Participant
 	// deferredInvite waits until this member has applied the epoch that it starts from.
 	deferredInvite *exchange.Request
@@ -98,6 +102,7 @@ func Open(config Config) (*Member, error) {
 		jitter: mathrand.New(mathrand.NewPCG(config.JitterSeed, uint64(config.Seat))),
 		bootID: binary.BigEndian.Uint64(bootID[:]) | 1<<63, openedAt: config.Clock.GetUptime(),
 	}
+	m.fetcher.Jitter = m.jitter
 	var err error
 	if m.store, err = grouplog.OpenStore(config.Store, config.Keystore, codec.ComputeDigest("identity", m.scope, config.Seat)); err != nil {
 		return nil, err
@@ -152,7 +157,7 @@ func (m *Member) startReplica(state *groupstate.State) {
 	m.vault = vault.Open(vault.Config{
 		Seat: m.config.Seat, State: state, Log: m.store, Shards: m.config.Shards, Ring: m.config.Ring, Logger: m.config.Logger,
 	})
-	m.supervision.lastOmitted = map[uint32]seat.Set{}
+	m.fetcher.ResetProgress()
 	m.participant = exchange.Participant{Seat: m.config.Seat, Host: host{m}}
 	m.repairs.helper = repair.Helper{Seat: m.config.Seat, Host: host{m}}
 	m.rejoinServer = rejoin.Server{State: state, Store: m.store}
@@ -185,20 +190,15 @@ func (m *Member) Close() {
 
 func (m *Member) getUptime() time.Duration { return m.config.Clock.GetUptime() }
 
-// isDue reports whether the deadline has passed, and if so moves it by interval.
-func (m *Member) isDue(deadline *time.Duration, interval time.Duration) bool {
-	now := m.getUptime()
-	if now < *deadline {
-		return false
-	}
-	*deadline = now + interval
-	return true
+// isDue reports whether the uptime has reached dueAt, and if so sets it to interval from now.
+func (m *Member) isDue(dueAt *time.Duration, interval time.Duration) bool {
+	return deadline.AdvanceIfDue(dueAt, m.getUptime(), interval)
 }
 
-// IsIdle reports whether the next Tick may wait for IdleTickInterval. Waking up
-// is most of an idle node's CPU time.
+// IsIdle reports whether the next Tick may wait for IdleTickInterval. Timer wake-ups
+// are most of an idle node's CPU time.
 func (m *Member) IsIdle() bool {
-	return m.replica != nil && m.log.IsIdle() && m.getPeersAhead() == 0 && !m.vault.HasMissing() &&
+	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && !m.vault.HasMissing() &&
 		m.keys.pending == nil && !m.state.NeedsNewMemberKey(m.config.Seat) &&
 		len(m.requests) == 0 && (m.leadership == nil || m.leadership.driver == nil && m.leadership.collection == nil)
 }
@@ -206,7 +206,7 @@ func (m *Member) IsIdle() bool {
 // Tick advances the timers. Call it TickInterval after the last call, or
 // IdleTickInterval after it if IsIdle has held after every Flush since.
 func (m *Member) Tick() {
-	// Both kinds of heartbeat leave together, so that they wake a peer once.
+	// The member's and Raft's heartbeats are sent in one tick, so that a peer wakes up once.
 	isHeartbeatDue := m.isDue(&m.heartbeatAt, heartbeatInterval)
 	if isHeartbeatDue {
 		m.sendHeartbeats()
@@ -219,8 +219,11 @@ func (m *Member) Tick() {
 	m.endorseGroupKey()
 	m.rotateMemberKey()
 	m.superviseLeader()
+	m.reportSupersession()
 	m.rejoinServer.DropExpiredSnapshots(m.getUptime())
-	m.rejoinIfCompacted()
+	if m.fetcher.NeedsRejoin(m.describeLogs()) && m.getRefusal() == "" {
+		m.startRejoin("the peers have compacted entries that this disk lacks")
+	}
 }
 
 // Flush processes, stores and sends what the earlier calls have produced. If
@@ -242,7 +245,7 @@ func (m *Member) Flush() (hasMore bool, err error) {
 	}
 	m.advanceCatchUp()
 	m.publishAuthority()
-	if !m.isFetchingBacklog() {
+	if !m.fetcher.IsFetchingBacklog(m.getUptime()) {
 		m.vault.ApplyNextShard()
 	}
 	m.advanceRepair()
@@ -263,5 +266,5 @@ func (m *Member) Flush() (hasMore bool, err error) {
 		return false, err
 	}
 	return len(m.outbox) > 0 || m.hasLeaderWork() || m.state.Index < m.store.GetCertifiedIndex() ||
-		!m.vault.IsSettled() && !m.isFetchingBacklog(), nil
+		!m.vault.IsSettled() && !m.fetcher.IsFetchingBacklog(m.getUptime()), nil
 }

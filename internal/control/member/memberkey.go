@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
@@ -73,7 +74,7 @@ func (m *Member) storeMemberKeys(current, pending ed25519.PrivateKey) {
 
 // getKeyLifetime leaves slack for the rotation within the refresh interval.
 func (m *Member) getKeyLifetime() time.Duration {
-	return max(m.topology.Settings.GetRefreshInterval()/100*cyclePercent, minKeyLifetime)
+	return max(m.topology.Settings.GetRefreshInterval()/100*refresh.CyclePercent, minKeyLifetime)
 }
 
 func (m *Member) getKeyAge(member *groupstate.Seat) time.Duration {
@@ -100,7 +101,7 @@ func (m *Member) rotateMemberKey() {
 			rotation.Signature = m.signAsMember(rotation.ComputeDigest(m.scope))
 			m.sendCommand(&groupstate.Command{Rotation: rotation})
 		}
-	// Without a quorum the new key would wait, and age, beside the old one.
+	// Without a quorum the new key would stay pending, and a copy of the keystore would hold both keys.
 	case (isRequested || m.getKeyAge(&m.state.Seats[self]) > m.getKeyLifetime()) && m.hasQuorum():
 		_, pending, err := ed25519.GenerateKey(nil)
 		if m.store.RecordError(err); err == nil {

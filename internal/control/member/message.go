@@ -7,6 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
@@ -25,7 +26,7 @@ type Message struct {
 	TopologyVersion uint64 `cbor:"2,keyasint"`
 	TopologyDigest  string `cbor:"31,keyasint,omitempty"`
 
-	// The fields below prove themselves or are only hints. A member that lags
+	// The fields below carry their own signatures or are only hints. A member that lags
 	// cannot check its peers' current keys, so it accepts them from any seat.
 	Heartbeat        *Heartbeat               `cbor:"3,keyasint,omitempty"`
 	Topology         []byte                   `cbor:"4,keyasint,omitempty"`
@@ -47,7 +48,7 @@ type Message struct {
 	RepairRequest    *repair.Request         `cbor:"19,keyasint,omitempty"`
 	RepairResponse   *repair.Response        `cbor:"20,keyasint,omitempty"`
 	TransferRequest  *rejoin.TransferRequest `cbor:"21,keyasint,omitempty"`
-	RefreshDemand    *RefreshDemand          `cbor:"30,keyasint,omitempty"`
+	RefreshDemand    *refresh.Demand         `cbor:"30,keyasint,omitempty"`
 }
 
 type outgoing struct {
@@ -162,7 +163,9 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 			m.leadership.hasInput = true
 		}
 	case message.RefreshDemand != nil:
-		m.receiveRefreshDemand(from, message.RefreshDemand)
+		if l := m.leadership; l != nil && l.scheduler.ReceiveDemand(from, *message.RefreshDemand, m.getUptime()) {
+			l.hasInput = true
+		}
 	case message.RepairRequest != nil:
 		response, err := m.repairs.helper.HandleRequest(from, message.RepairRequest)
 		m.rejectMessage(from, err)

@@ -54,8 +54,6 @@ type peer struct {
 	// heldIndex is the index of verifiedProof, or 0 if that proof is invalid.
 	heldIndex     uint64
 	verifiedProof LogProof
-	// fetchFailures counts the fetches that did not confirm the peer's certified index.
-	fetchFailures int
 }
 
 func (m *Member) sendHeartbeats() { m.sendHeartbeatsTo(m.getPeerSet()) }
@@ -99,9 +97,9 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 	if isStale || wasAuthorized && !isAuthorized {
 		return
 	}
-	// Only silence resets fetchFailures, because a peer can claim any boot ID.
+	// Only silence resets the failed fetches, because a peer can claim any boot ID.
 	if !m.isReachable(from) {
-		p.fetchFailures = 0
+		m.fetcher.ResetFailures(from)
 	}
 	p.Heartbeat, p.provenKeys, p.receivedAt = *heartbeat, envelope.ProvenKeys, now
 	m.verifyHeldIndex(from)

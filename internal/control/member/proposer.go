@@ -8,7 +8,9 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -32,15 +34,17 @@ type leadership struct {
 	counts     [seat.Count]int
 	collection *reportCollection
 	// hasInput is set by input that arrived after the last advanceLeadership.
-	hasInput bool
-	schedule
+	hasInput  bool
+	scheduler *refresh.Scheduler
+	// driver is nil unless an exchange runs.
+	driver *exchange.Driver
 }
 
 type queuedCommand struct {
 	command *groupstate.Command
 	digest  [32]byte
 	from    seat.Index
-	// receivedAt follows the repetitions of the command.
+	// receivedAt is the time of the command's last repetition.
 	receivedAt time.Duration
 }
 
@@ -54,7 +58,7 @@ func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
 		m.queueCommand(from, command)
 	case m.rejoinServer.FindOffer(from, rejoin.Nonce) != nil:
 		m.sendMessage(from, &Message{SnapshotOffer: m.rejoinServer.FindOffer(from, rejoin.Nonce)})
-	// While the old incarnation answers, the request comes from a copy of the member key.
+	// A rejoin while the seat's intact process still sends heartbeats comes from a copy of the member key.
 	case rejoin.Seat == from && m.isPeerAuthorized(from) && m.getUptime()-max(m.peers[from].intactAt, m.openedAt) > takeoverDelay:
 		m.queueCommand(from, &groupstate.Command{Rejoin: rejoin})
 	}
@@ -84,7 +88,7 @@ func (m *Member) advanceLeadership() {
 		return
 	}
 	if m.leadership == nil {
-		m.leadership = &leadership{firstIndex: m.store.GetLastIndex(), queued: map[[32]byte]*queuedCommand{}, schedule: schedule{backoffs: map[uint32]backoff{}}}
+		m.leadership = &leadership{firstIndex: m.store.GetLastIndex(), queued: map[[32]byte]*queuedCommand{}, scheduler: refresh.NewScheduler(m.config.Seat, IdleTickInterval)}
 	}
 	l := m.leadership
 	l.hasInput = false
@@ -112,7 +116,7 @@ func (m *Member) advanceLeadership() {
 // takeCommands moves the valid commands from the queue to the end of commands.
 func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Command {
 	l := m.leadership
-	l.exhaustedCurve = 0
+	l.scheduler.ExhaustedCurve = 0
 	if len(l.queue) == 0 {
 		return commands
 	}
@@ -120,7 +124,7 @@ func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Comman
 	for _, c := range curve.IDs {
 		freeSlots[c] = m.state.CountFreeSlots(c)
 	}
-	canGenerate := m.canGenerate()
+	canGenerate := l.scheduler.CanGenerate(m.state, m.getLiveSeats())
 	l.queue = slices.DeleteFunc(l.queue, func(item *queuedCommand) bool {
 		command := item.command
 		isFresh := m.getUptime()-item.receivedAt < queueTimeout
@@ -130,7 +134,7 @@ func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Comman
 		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey && request.Scheme.IsValid() {
 			keyCurve, slotCount := request.Scheme.GetCurve(), m.state.CountRequiredSlots(request)
 			if canGenerate && freeSlots[keyCurve] < slotCount {
-				l.exhaustedCurve = cmp.Or(l.exhaustedCurve, keyCurve)
+				l.scheduler.ExhaustedCurve = cmp.Or(l.scheduler.ExhaustedCurve, keyCurve)
 				return false
 			}
 			freeSlots[keyCurve] = max(freeSlots[keyCurve]-slotCount, 0)
@@ -149,7 +153,7 @@ func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Comman
 func (m *Member) admitCommand(item *queuedCommand) bool {
 	err := m.state.CheckCommand(item.command)
 	if rotation := item.command.Rotation; err == nil && rotation != nil && rotation.Seat.IsValid() {
-		return m.getKeyAge(&m.state.Seats[rotation.Seat]) > m.getKeyLifetime()/4 || m.admitEarlyRotation(rotation.Seat)
+		return m.getKeyAge(&m.state.Seats[rotation.Seat]) > m.getKeyLifetime()/4 || m.leadership.scheduler.AdmitEarlyRotation(m.state, rotation.Seat)
 	}
 	return err == nil
 }

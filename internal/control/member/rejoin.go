@@ -53,7 +53,7 @@ func (m *Member) advanceRejoin() {
 	}
 }
 
-// sendRejoinCommands reaches the leader, whoever it is, and makes the others repeat their offers.
+// sendRejoinCommands addresses every peer: the leader is unknown, and the others repeat their offers.
 func (m *Member) sendRejoinCommands() {
 	// A proven member would take this rejoin for that of a second machine, and freeze the seat.
 	m.store.RecordError(m.config.Witness.StoreTag(0))

@@ -3,6 +3,7 @@ package member
 import (
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/catchup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -40,7 +41,7 @@ func (m *Member) advanceRepair() {
 	if r.recipient != nil {
 		m.finishRepair()
 	}
-	if r.recipient == nil && m.getUptime() >= r.retryAt && m.catchUp.hasCaughtUp && m.getLag() <= usualLag {
+	if r.recipient == nil && m.getUptime() >= r.retryAt && m.fetcher.HasCaughtUp() && m.fetcher.GetLag(m.describeLogs()) <= catchup.UsualLag {
 		m.startRepair()
 	}
 	if m.isDue(&r.registerAt, resendInterval) {

@@ -79,7 +79,7 @@ func (m *Member) advanceRequests() {
 		case age > requestTimeout && pending.unhealed != 0:
 			pending.done(Reply{Err: apierror.New(apierror.Unavailable,
 				"seats %v of group %d are live, but took part in no refresh with new keys within %s; repeat the request, or stop or replace those nodes",
-				slices.Collect(pending.unhealed.All()), m.config.Group, requestTimeout)})
+				pending.unhealed, m.config.Group, requestTimeout)})
 		case age > requestTimeout:
 			pending.done(Reply{Err: apierror.New(apierror.Unavailable, "the request was not acknowledged within %s", requestTimeout)})
 		default:

@@ -57,7 +57,7 @@ func (m *Member) advanceRestartCheck() {
 	if m.restartCheck.IsProven() && m.log.IsVoting() || m.getRefusal() != "" {
 		return
 	}
-	queried := m.restartCheck.Advance(m.getUptime(), m.isDeclaredIntact() && m.catchUp.hasCaughtUp)
+	queried := m.restartCheck.Advance(m.getUptime(), m.isDeclaredIntact() && m.fetcher.HasCaughtUp())
 	m.multicastMessage(queried&m.getReachablePeers(), &Message{RestartQuery: &m.bootID})
 	if m.restartCheck.IsProven() {
 		m.publishAuthority()

@@ -42,12 +42,11 @@ func (m *Member) getOwnStatus() SeatStatus {
 	if m.replica != nil {
 		epochCount, repairCount := m.vault.CountPendingEpochs(), len(m.vault.ListMissing())+len(m.vault.ListUnregistered())
 		status.PendingUpdates = epochCount + repairCount
-		lag := m.getLag()
-		isBehind := lag > usualLag || lag > 0 && m.getUptime()-m.catchUp.lagSince > fetchTimeout
+		lag := m.fetcher.GetLag(m.describeLogs())
 		switch {
-		case isBehind:
+		case m.fetcher.IsBehind(lag, m.getUptime()):
 			status.State, status.PendingUpdates = StateCatchingUp, status.PendingUpdates+int(min(lag, 1<<30))
-		case !m.catchUp.hasCaughtUp || epochCount > 0:
+		case !m.fetcher.HasCaughtUp() || epochCount > 0:
 			status.State = StateCatchingUp
 		case !m.IsProven():
 			status.State = StateUnproven
@@ -159,7 +158,7 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 	if m.replica == nil {
 		return alerts
 	}
-	raise(AlertMemberOmitted, m.getOmittedSeats(), "nodes %v are live, and the leader repeatedly leaves them out")
+	raise(AlertMemberOmitted, m.supervisor.GetOmittedSeats(m.getUptime()), "nodes %v are live, and the leader repeatedly leaves them out")
 	forked := m.getIntactPeers().Filter(func(i seat.Index) bool {
 		return m.log.ContradictsHash(m.peers[i].Certified.Index, m.peers[i].Certified.Hash)
 	})

@@ -124,7 +124,7 @@ func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 	}
 	c := slices.MinFunc(curve.IDs, func(a, b curve.ID) int { return getSpareCount(a) - getSpareCount(b) })
 	isNeeded := getSpareCount(c) <= (settings.SpareShards-1)*settings.ShardSize
-	return groupstate.Subject{Shard: next, Curve: c, SlotCount: settings.ShardSize},
+	return groupstate.Subject{Shard: next, Curve: c, SlotCount: view.State.GetNewShardSize(c, settings.ShardSize)},
 		isNeeded && next < groupstate.MaxShardCount && view.Now >= s.backoffs[next].retryAt && view.Live == seat.Full
 }
 

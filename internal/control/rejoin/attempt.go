@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -55,14 +56,14 @@ type Attempt struct {
 	keyedShardCount int
 
 	// sources holds the peers that have a snapshot, and failed those that could not serve a request.
-	sources, failed              seat.Set
-	source                       seat.Index
-	queryAt, requestAt, deadline time.Duration
+	sources, failed               seat.Set
+	source                        seat.Index
+	queryAt, requestAt, timeoutAt time.Duration
 }
 
 // StartAttempt begins an attempt with a new nonce. previous, which may be nil, is the attempt that has timed out.
 func StartAttempt(config Config, previous *Attempt, now time.Duration) *Attempt {
-	a := &Attempt{config: config, rosters: []roster.Roster{config.Checkpoint}, deadline: now + attemptTimeout}
+	a := &Attempt{config: config, rosters: []roster.Roster{config.Checkpoint}, timeoutAt: now + attemptTimeout}
 	_, _ = rand.Read(a.Nonce[:]) // It never fails.
 	if previous != nil {
 		a.survivingStates = previous.survivingStates
@@ -75,11 +76,7 @@ func (a *Attempt) IsQueryDue(now time.Duration) bool {
 	if a.summary == nil {
 		a.findAgreedSummary(now)
 	}
-	if a.summary != nil || now < a.queryAt {
-		return false
-	}
-	a.queryAt = now + queryInterval
-	return true
+	return a.summary == nil && deadline.AdvanceIfDue(&a.queryAt, now, queryInterval)
 }
 
 // ReceiveOffer records an offer from any seat. Its signature is verified once a quorum has made the same one.
@@ -108,7 +105,7 @@ func (a *Attempt) findAgreedSummary(now time.Duration) {
 }
 
 func (a *Attempt) selectSummary(summary *Summary, now time.Duration) {
-	a.summary, a.failed, a.requestAt, a.deadline = summary, 0, 0, now+attemptTimeout
+	a.summary, a.failed, a.requestAt, a.timeoutAt = summary, 0, 0, now+attemptTimeout
 }
 
 func (a *Attempt) getHolders(id topology.StateID) seat.Set {
@@ -153,9 +150,9 @@ func (a *Attempt) Advance(now time.Duration) Progress {
 	sources := a.sources &^ a.failed
 	switch {
 	// The retained log only serves other absent members, so the attempt also completes if no peer has more of it.
-	case a.summary != nil && (!isNeeded || request.Kind == TransferLog && (sources == 0 || now > a.deadline)):
+	case a.summary != nil && (!isNeeded || request.Kind == TransferLog && (sources == 0 || now > a.timeoutAt)):
 		return Complete
-	case now > a.deadline:
+	case now > a.timeoutAt:
 		return TimedOut
 	case isNeeded && sources != 0 && now >= a.requestAt:
 		// requestAt is 0 after a response, and in the past after a timeout.
@@ -203,7 +200,7 @@ func (a *Attempt) ReceiveResponse(from seat.Index, response *TransferResponse, n
 		a.failed = a.failed.With(from)
 		return err
 	}
-	a.deadline = now + attemptTimeout
+	a.timeoutAt = now + attemptTimeout
 	return nil
 }
 

@@ -19,7 +19,7 @@ type Helper struct {
 }
 
 type helperAttempt struct {
-	// key is erased when the part is computed, so that it masks only one.
+	// key is erased when the part is computed, so that no mask is used for two parts.
 	key upke.PrivateKey
 	// last answers a repeated request.
 	last Response
@@ -84,7 +84,7 @@ func (h *Helper) sealPart(session Session, key upke.PrivateKey, helperKeys *[sea
 		if !state.Roster.Keys[peer].Verify(session.computeDigest(state.Scope, "key", peer, peerKey.Key), peerKey.Signature) {
 			return nil, fmt.Errorf("the ephemeral key of seat %d is not signed for this attempt", peer)
 		}
-		// Both keys are new and signed for this session alone, so the secret is too.
+		// Both ephemeral keys are signed for this session, so no other session has the same pairwise secret.
 		secret, err := upke.DeriveSharedSecret(key, peerKey.Key)
 		if err != nil {
 			return nil, err

@@ -89,7 +89,7 @@ func (r *Recipient) Advance() (*shardstore.Shard, error) {
 	}
 	answered := (r.asked &^ r.getSilentPeers()).Filter(func(peer seat.Index) bool { return !r.responses[peer].IsRefusal })
 	if lacking := r.Session.Helpers &^ answered; lacking != 0 {
-		return nil, fmt.Errorf("seats %07b did not serve round %d", lacking, r.request.Round)
+		return nil, fmt.Errorf("seats %v did not serve round %d", lacking, r.request.Round)
 	}
 	return erase.CallWithResult(func() (*shardstore.Shard, error) { return r.finishRound(answered) })
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -18,7 +19,7 @@ func (g *Group) GetSavedEpoch(shard uint32) uint64 { return g.checker.getSavedEp
 func (n *Node) AdvanceEpoch(id keyid.ID) uint64 {
 	g := n.group
 	g.t.Helper()
-	demand := &member.RefreshDemand{Shard: id.Shard, Epoch: g.checker.state.Shards[id.Shard].Epoch}
+	demand := &refresh.Demand{Shard: id.Shard, Epoch: g.checker.state.Shards[id.Shard].Epoch}
 	for deadline := g.now + callTimeout; g.now < deadline; {
 		leader := n.GetStatus().Leader
 		for _, sender := range g.Nodes {

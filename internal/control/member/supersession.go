@@ -1,0 +1,41 @@
+package member
+
+import (
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// supersession tracks the use of this member's seat by another holder of its member key.
+type supersession struct {
+	// hasOtherIncarnation is set when another process has rejoined with this member's key.
+	hasOtherIncarnation bool
+	reportAt            time.Duration
+}
+
+// reportSupersession freezes this seat if another holder of the member key has
+// rotated it or has rejoined. The proof names the superseding key, so a peer
+// that forges one obtains nothing that the log accepts.
+func (m *Member) reportSupersession() {
+	if !m.isDue(&m.supersession.reportAt, 4*resendInterval) || m.state.Seats[m.config.Seat].IsFrozen {
+		return
+	}
+	ownKey := m.state.Roster.Keys[m.config.Seat]
+	if m.supersession.hasOtherIncarnation && m.keys.hasKey(ownKey) {
+		m.sendFreeze(m.getReachablePeers(), ownKey, ownKey)
+	}
+	ownCurrentKey := roster.GetPublicKey(m.keys.current)
+	for i := range m.getReachablePeers().All() {
+		if p := &m.peers[i]; p.IsIntact && p.Certified.Index >= m.store.GetCertifiedIndex() && !m.keys.hasKey(p.ReceiverKey) {
+			m.sendFreeze(seat.NewSet(i), ownCurrentKey, p.ReceiverKey)
+		}
+	}
+}
+
+func (m *Member) sendFreeze(to seat.Set, key, supersedingKey roster.Key) {
+	freeze := &groupstate.Freeze{Seat: m.config.Seat, Key: key, SupersedingKey: supersedingKey}
+	freeze.Signature = m.keys.signDigest(key, freeze.ComputeDigest(m.scope))
+	m.multicastMessage(to, &Message{Freeze: freeze})
+}
