@@ -9,6 +9,7 @@ package blocks
 import (
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 )
 
 const (
@@ -41,6 +42,9 @@ type Matrix = [MatrixOrder / LaneCount]Vector
 func GetBlock(vectors []Vector, index int) *Block {
 	return (*Block)(vectors[index/LaneCount][index%LaneCount*BlockSize:])
 }
+
+// AsBytes returns the memory of vectors, which is not empty.
+func AsBytes(vectors []Vector) []byte { return unsafe.Slice(&vectors[0][0], len(vectors)*VectorSize) }
 
 func getWord(v *Vector, index int) uint64 { return binary.LittleEndian.Uint64(v[index%wordCount*8:]) }
 
@@ -148,12 +152,12 @@ var lowerHalves = [...]uint64{
 
 // transposePortable exchanges the off-diagonal quadrants of the squares of each size.
 func transposePortable(matrix *Matrix) {
-	const half = MatrixOrder / 2
+	const halfOrder = MatrixOrder / 2
 	var words [2 * MatrixOrder]uint64
-	for i := range half {
-		upper, lower := &matrix[i/LaneCount], &matrix[(i+half)/LaneCount]
+	for i := range halfOrder {
+		upper, lower := &matrix[i/LaneCount], &matrix[(i+halfOrder)/LaneCount]
 		words[2*i], words[2*i+1] = getWord(upper, 2*i), getWord(lower, 2*i)
-		words[2*(i+half)], words[2*(i+half)+1] = getWord(upper, 2*i+1), getWord(lower, 2*i+1)
+		words[2*(i+halfOrder)], words[2*(i+halfOrder)+1] = getWord(upper, 2*i+1), getWord(lower, 2*i+1)
 	}
 	for stage, mask := range lowerHalves {
 		width := uint(1) << stage % 64

@@ -85,44 +85,38 @@ func xorLeavesAVX2(leaves *[LeafCount]Vector, total *Vector, bitSums *[Depth]Vec
 	archsimd.ClearAVXUpperBits()
 }
 
-// addLeavesAVX2 defers the carries. It sums the words modulo 2^64, and their upper halves exactly.
+// addLeavesAVX2 defers the carries. One pass sums the words modulo 2^64, and a
+// second sums their upper halves exactly, from which the carries follow.
 func addLeavesAVX2(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted *Sums) {
+	shift := archsimd.BroadcastUint64x4(32)
 	for i := range uint(quarterCount) {
-		// addShifted returns the sums of the words, each shifted right first.
-		addShifted := func(shift uint64) (total, sum quarter) {
-			addFour := func(first int) (odd, upper, all quarter) {
-				b, d := loadQuarter(&leaves[first+1], i).ShiftAllRight(shift), loadQuarter(&leaves[first+3], i).ShiftAllRight(shift)
-				upper = d.Add(loadQuarter(&leaves[first+2], i).ShiftAllRight(shift))
-				return b.Add(d), upper, upper.Add(b).Add(loadQuarter(&leaves[first], i).ShiftAllRight(shift))
-			}
-			odd0, upper0, all0 := addFour(0)
-			odd1, upper1, all1 := addFour(4)
-			odd, upper := odd0.Add(odd1), upper0.Add(upper1)
-			odd2, upper2, all2 := addFour(8)
-			odd3, upper3, all3 := addFour(12)
-			total = all2.Add(all3).Add(all0).Add(all1)
+		var wrappedTotal, wrappedSum, total, sum, activeShift quarter
+		for range 2 {
+			wrappedTotal, wrappedSum = total, sum
+			load := func(x int) quarter { return loadQuarter(&leaves[x], i).ShiftRight(activeShift) }
+			addFour := func(a, b, c, d quarter) (odd, upper, all quarter) { return b.Add(d), c.Add(d), c.Add(d).Add(a.Add(b)) }
+			odd0, upper0, all0 := addFour(load(0), load(1), load(2), load(3))
+			odd1, upper1, all1 := addFour(load(4), load(5), load(6), load(7))
+			odd2, upper2, all2 := addFour(load(8), load(9), load(10), load(11))
+			odd3, upper3, all3 := addFour(load(12), load(13), load(14), load(15))
+			total = all2.Add(all3).Add(all0.Add(all1))
 			complement := func(bitSum quarter, bit int) quarter {
 				mask := loadQuarter(&masks[bit], i)
 				return bitSum.Xor(mask).Sub(mask).Add(total.And(mask))
 			}
 			sum = complement(all2.Add(all3), 3)
 			sum = sum.Add(sum).Add(complement(all1.Add(all3), 2))
-			sum = sum.Add(sum).Add(complement(upper.Add(upper2).Add(upper3), 1))
-			return total, sum.Add(sum).Add(complement(odd.Add(odd2).Add(odd3), 0))
+			sum = sum.Add(sum).Add(complement(upper0.Add(upper1).Add(upper2.Add(upper3)), 1))
+			sum, activeShift = sum.Add(sum).Add(complement(odd0.Add(odd1).Add(odd2.Add(odd3)), 0)), shift
 		}
-		total, sum := addShifted(0)
-		upperTotal, upperSum := addShifted(32)
-		totals.storeQuarter(i, total, upperTotal)
-		weighted.storeQuarter(i, sum, upperSum)
+		store := func(s *Sums, wrapped, upper quarter) {
+			wrapped.Store((*[4]uint64)(s.Low[i%quarterCount*4:]))
+			upper.Add(wrapped.Sub(upper.ShiftLeft(shift)).ShiftRight(shift)).ShiftRight(shift).Store((*[4]uint64)(s.High[i%quarterCount*4:]))
+		}
+		store(totals, wrappedTotal, total)
+		store(weighted, wrappedSum, sum)
 	}
 	archsimd.ClearAVXUpperBits()
-}
-
-// storeQuarter recovers the carries of a sum modulo 2^64 from the sum of the upper halves.
-func (s *Sums) storeQuarter(index uint, wrapped, upper quarter) {
-	lower := wrapped.Sub(upper.ShiftAllLeft(32))
-	wrapped.Store((*[4]uint64)(s.Low[index%quarterCount*4:]))
-	upper.Add(lower.ShiftAllRight(32)).ShiftAllRight(32).Store((*[4]uint64)(s.High[index%quarterCount*4:]))
 }
 
 // exchangeQuadrants is one step of transposePortable, for the width 2^stage.

@@ -10,7 +10,13 @@ import "simd/archsimd"
 // polynomialHigh is the upper word of POLYVAL's modulus without x^128. The lower word is 1.
 const polynomialHigh = 0xc200000000000000
 
-var byteReversal = [BlockSize]int8{15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0}
+// byteReversal holds the indexes that reverse each of 4 blocks.
+var byteReversal = func() (indexes [4 * BlockSize]int8) {
+	for i := range indexes {
+		indexes[i] = int8(BlockSize - 1 - i%BlockSize)
+	}
+	return indexes
+}()
 
 type fieldElement = archsimd.Uint64x2
 
@@ -28,9 +34,9 @@ func multiplyElements(a, b fieldElement) (low, middle, high fieldElement) {
 func hashColumnsVector(output []Vector, inputs *[ColumnLength][]Vector, key Block) {
 	var p Permutation
 	var encrypted [1]Vector
-	p.SetKey(key)
-	p.Permute(encrypted[:], encrypted[:])
-	reversal := archsimd.LoadInt8x16(&byteReversal)
+	p.roundKeys.expandKeyAVX2(&key)
+	p.encryptAVX2(encrypted[:], encrypted[:], Tweak{}, 0)
+	reversal := archsimd.LoadInt8x16Slice(byteReversal[:])
 	point := loadBlock(&encrypted[0], 0).PermuteOrZero(reversal).AsUint64x2()
 	low, high := point.GetElem(0), point.GetElem(1)
 	overflow := high >> 63
@@ -39,6 +45,10 @@ func hashColumnsVector(output []Vector, inputs *[ColumnLength][]Vector, key Bloc
 	for i, power := ColumnLength-1, point; i >= 0; i-- {
 		power = reduceProduct(multiplyElements(power, point))
 		power.Store(&powers[i])
+	}
+	if activeLevel == levelAVX512 {
+		sumColumnsAVX512(output, inputs, &powers)
+		return
 	}
 	for j := range output {
 		for lane := range uint(LaneCount) {

@@ -7,7 +7,7 @@ const (
 	levelPortable level = iota
 	// levelAVX2 has AES and carry-less multiplication on 128 bits, and logic on 256.
 	levelAVX2
-	// levelAVX512 has AES and carry-less multiplication on 512 bits.
+	// levelAVX512 has these on 512 bits.
 	levelAVX512
 )
 
@@ -57,9 +57,12 @@ func XorLeaves(leaves *[LeafCount]Vector, total *Vector, bitSums *[Depth]Vector)
 // of all leaves[x], and weighted to that of all (x XOR d) * leaves[x]. Bit b of d
 // is set in the lanes of masks[b].
 func AddLeaves(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted *Sums) {
-	if activeLevel >= levelAVX2 {
+	switch activeLevel {
+	case levelAVX512:
+		addLeavesAVX512(leaves, masks, totals, weighted)
+	case levelAVX2:
 		addLeavesAVX2(leaves, masks, totals, weighted)
-	} else {
+	default:
 		addLeavesPortable(leaves, masks, totals, weighted)
 	}
 }

@@ -3,6 +3,7 @@ package blocks
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/subtle"
 )
 
 // Permutation is AES-128 under a public key, which the protocol models as a random permutation P.
@@ -57,21 +58,31 @@ func (p *Permutation) Hash(output, input []Vector, tweak Tweak) {
 	case levelAVX2:
 		p.encryptAVX2(output, input, tweak, ^uint64(0))
 	default:
-		var tweaks, tweaked Vector
-		for lane := range LaneCount {
-			putWord(&tweaks, 2*lane, tweak.Low)
-			putWord(&tweaks, 2*lane+1, tweak.High^uint64(lane))
-		}
-		for i := range input {
-			xorPortable(&output[i], &input[i], &tweaks)
-		}
-		for i := range output {
-			tweaked = output[i]
-			p.encryptPortable(&output[i], &output[i])
-			xorPortable(&output[i], &output[i], &tweaked)
-		}
-		clear(tweaked[:])
+		p.hashPortable(output, input, tweak)
 	}
+}
+
+// hashPortable has one loop per step, so that the processor overlaps independent AES calls.
+func (p *Permutation) hashPortable(output, input []Vector, tweak Tweak) {
+	var tweaks Vector
+	for lane := range LaneCount {
+		putWord(&tweaks, 2*lane, tweak.Low)
+		putWord(&tweaks, 2*lane+1, tweak.High^uint64(lane))
+	}
+	var buffer [LeafCount]Vector
+	for len(input) > 0 {
+		tweaked := buffer[:min(len(input), len(buffer))]
+		for i := range tweaked {
+			subtle.XORBytes(tweaked[i][:], input[i][:], tweaks[:])
+		}
+		copy(output, tweaked)
+		for i := range tweaked {
+			p.encryptPortable(&output[i], &output[i])
+		}
+		subtle.XORBytes(AsBytes(output), AsBytes(output), AsBytes(tweaked))
+		output, input = output[len(tweaked):], input[len(tweaked):]
+	}
+	clear(buffer[:])
 }
 
 // encryptPortable is AES-ECB, for which the library has no pipelined call.

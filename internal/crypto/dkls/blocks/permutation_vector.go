@@ -20,14 +20,6 @@ func storeBlock(v *Vector, lane uint, value archsimd.Uint8x16) {
 	value.Store((*Block)(v[lane%LaneCount*BlockSize:]))
 }
 
-func loadHalf(v *Vector, index uint) archsimd.Uint8x64 {
-	return archsimd.LoadUint8x64((*[64]byte)(v[index%2*64:]))
-}
-
-func storeHalf(v *Vector, index uint, value archsimd.Uint8x64) {
-	value.Store((*[64]byte)(v[index%2*64:]))
-}
-
 // expandKeyAVX2 is the key expansion of FIPS 197, section 5.2.
 func (k *roundKeys) expandKeyAVX2(key *Block) {
 	var zero archsimd.Uint8x16
@@ -74,28 +66,4 @@ func (p *Permutation) encryptAVX2(output, input []Vector, tweak Tweak, hashMask 
 		store(6, g)
 		store(7, h)
 	}
-}
-
-// encryptAVX512 is encryptAVX2 on two vectors at a time. An odd last vector is computed twice.
-func (p *Permutation) encryptAVX512(output, input []Vector, tweak Tweak, hashMask uint64) {
-	mask := archsimd.BroadcastUint64x8(hashMask).AsUint8x64()
-	base := archsimd.BroadcastUint64x8(tweak.Low).InterleaveLoGrouped(archsimd.BroadcastUint64x8(tweak.High)).AsUint8x64()
-	tweak0 := archsimd.LoadUint64x8Slice(laneIndexes[:8]).AsUint8x64().And(mask).Xor(base)
-	tweak1 := archsimd.LoadUint64x8Slice(laneIndexes[8:]).AsUint8x64().And(mask).Xor(base)
-	first, last := archsimd.LoadUint32x16(&p.roundKeys[0]).AsUint8x64(), archsimd.LoadUint32x16(&p.roundKeys[roundCount])
-	for i := 0; i < len(input); i += 2 {
-		j := min(i+1, len(input)-1)
-		za, zb := loadHalf(&input[i], 0).Xor(tweak0), loadHalf(&input[i], 1).Xor(tweak1)
-		zc, zd := loadHalf(&input[j], 0).Xor(tweak0), loadHalf(&input[j], 1).Xor(tweak1)
-		a, b, c, d := za.Xor(first), zb.Xor(first), zc.Xor(first), zd.Xor(first)
-		for round := 1; round < roundCount; round++ {
-			key := archsimd.LoadUint32x16(&p.roundKeys[round])
-			a, b, c, d = a.AESEncryptOneRound(key), b.AESEncryptOneRound(key), c.AESEncryptOneRound(key), d.AESEncryptOneRound(key)
-		}
-		storeHalf(&output[i], 0, a.AESEncryptLastRound(last).Xor(za.And(mask)))
-		storeHalf(&output[i], 1, b.AESEncryptLastRound(last).Xor(zb.And(mask)))
-		storeHalf(&output[j], 0, c.AESEncryptLastRound(last).Xor(zc.And(mask)))
-		storeHalf(&output[j], 1, d.AESEncryptLastRound(last).Xor(zd.And(mask)))
-	}
-	archsimd.ClearAVXUpperBits()
 }

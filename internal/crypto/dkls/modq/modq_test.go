@@ -72,7 +72,7 @@ func TestSmallMultiplesAndCarriesMatchBigIntegers(t *testing.T) {
 		requireCongruent(t, expected.Add(expected, convertToInteger(b)), a.MultiplyAdd(factor, b))
 		b.l3 >>= 1 + random.IntN(64)
 		expected.Lsh(convertToInteger(b), 64).Add(expected, convertToInteger(a))
-		requireCongruent(t, expected, PropagateCarries(&[2]uint64{a.l0, a.l1}, &[2]uint64{a.l2, a.l3}, &[2]uint64{b.l0, b.l1}, &[2]uint64{b.l2, b.l3}))
+		requireCongruent(t, expected, PropagateCarries(a.l0, a.l1, a.l2, a.l3, b.l0, b.l1, b.l2, b.l3))
 	}
 }
 

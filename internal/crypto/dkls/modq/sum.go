@@ -33,22 +33,45 @@ func foldLimbs(low Element, h0, h1 uint64) Element {
 	return reduceOnce(r0.low, r1.low, r2.low, r3.low, r3.middle)
 }
 
-// MultiplyAdd returns a*factor + b mod q, for any a and b.
-func (a Element) MultiplyAdd(factor uint8, b Element) Element {
-	r0 := column{low: b.l0}.addProduct(a.l0, uint64(factor))
-	r1 := r0.getCarry().addLimb(b.l1).addProduct(a.l1, uint64(factor))
-	r2 := r1.getCarry().addLimb(b.l2).addProduct(a.l2, uint64(factor))
-	r3 := r2.getCarry().addLimb(b.l3).addProduct(a.l3, uint64(factor))
-	return foldLimbs(Element{r0.low, r1.low, r2.low, r3.low}, r3.middle, 0)
+// reduceLimbs returns an integer of five limbs modulo q, for l4 below 2^64 - 1.
+// It subtracts (l4 + 1)*q, and adds q if the result is negative.
+func reduceLimbs(l0, l1, l2, l3, l4 uint64) Element {
+	high0, t0 := bits.Mul64(l4+1, c0)
+	high1, t1 := bits.Mul64(l4+1, c1)
+	t1, carry := bits.Add64(t1, high0, 0)
+	t2, t3 := bits.Add64(high1, l4+1, carry)
+	l0, carry = bits.Add64(l0, t0, 0)
+	l1, carry = bits.Add64(l1, t1, carry)
+	l2, carry = bits.Add64(l2, t2, carry)
+	l3, carry = bits.Add64(l3, t3, carry)
+	isNegative := carry - 1
+	l0, borrow := bits.Sub64(l0, c0&isNegative, 0)
+	l1, borrow = bits.Sub64(l1, c1&isNegative, borrow)
+	l2, borrow = bits.Sub64(l2, 1&isNegative, borrow)
+	l3, _ = bits.Sub64(l3, 0, borrow)
+	return Element{l0, l1, l2, l3}
 }
 
-// PropagateCarries returns (limbs + carries*2^64) mod q, for a last carry below 2^63.
-// Both arguments hold four limbs in pairs, least significant first.
-func PropagateCarries(lowLimbs, highLimbs, lowCarries, highCarries *[2]uint64) Element {
-	l1, carry := bits.Add64(lowLimbs[1], lowCarries[0], 0)
-	l2, carry := bits.Add64(highLimbs[0], lowCarries[1], carry)
-	l3, carry := bits.Add64(highLimbs[1], highCarries[0], carry)
-	return foldLimbs(Element{lowLimbs[0], l1, l2, l3}, highCarries[1]+carry, 0)
+// MultiplyAdd returns a*factor + b mod q, for any a and b.
+func (a Element) MultiplyAdd(factor uint8, b Element) Element {
+	h0, l0 := bits.Mul64(a.l0, uint64(factor))
+	h1, l1 := bits.Mul64(a.l1, uint64(factor))
+	h2, l2 := bits.Mul64(a.l2, uint64(factor))
+	h3, l3 := bits.Mul64(a.l3, uint64(factor))
+	l0, carry := bits.Add64(l0, b.l0, 0)
+	l1, carry = bits.Add64(l1, b.l1, carry)
+	l2, carry = bits.Add64(l2, b.l2, carry)
+	l3, carry = bits.Add64(l3, b.l3, carry)
+	h3, _ = bits.Add64(h3, 0, carry)
+	return PropagateCarries(l0, l1, l2, l3, h0, h1, h2, h3)
+}
+
+// PropagateCarries returns the sum of (l_i + h_i*2^64) * 2^(64i) mod q, for h3 below 2^63.
+func PropagateCarries(l0, l1, l2, l3, h0, h1, h2, h3 uint64) Element {
+	l1, carry := bits.Add64(l1, h0, 0)
+	l2, carry = bits.Add64(l2, h1, carry)
+	l3, carry = bits.Add64(l3, h2, carry)
+	return reduceLimbs(l0, l1, l2, l3, h3+carry)
 }
 
 // shiftLimb returns a * 2^64 + limb mod q.
@@ -142,6 +165,5 @@ func SumSmallProducts(a []Element, factors []uint8) Element {
 		r0, r1 = r0.addProduct(a[j].l0, uint64(factor)), r1.addProduct(a[j].l1, uint64(factor))
 		r2, r3 = r2.addProduct(a[j].l2, uint64(factor)), r3.addProduct(a[j].l3, uint64(factor))
 	}
-	return PropagateCarries(&[2]uint64{r0.low, r1.low}, &[2]uint64{r2.low, r3.low},
-		&[2]uint64{r0.middle, r1.middle}, &[2]uint64{r2.middle, r3.middle})
+	return PropagateCarries(r0.low, r1.low, r2.low, r3.low, r0.middle, r1.middle, r2.middle, r3.middle)
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"slices"
-	"unsafe"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
@@ -87,7 +86,7 @@ func (r *Receiver) Extend(output []byte, result *ReceiverBatch) ([]byte, error) 
 	})
 
 	proof := message[MessageSize-proofSize:]
-	var hashes [choiceIndex + 1]blocks.Vector
+	hashes := &r.scratch
 	challenge := r.hashColumns(hashes[:], &result.batch, message)
 	digest := digestColumnHashes((*blocks.Matrix)(hashes[:]))
 	copy(proof, hashes[choiceIndex][:blocks.BlockSize])
@@ -115,14 +114,14 @@ func (s *Sender) Extend(message []byte, result *SenderBatch) error {
 	})
 
 	proof := message[MessageSize-proofSize:]
-	var hashes blocks.Matrix
+	hashes := (*blocks.Matrix)(s.scratch[:])
 	var choiceHash blocks.Vector
 	challenge := s.hashColumns(hashes[:], &result.batch, message)
 	blocks.Broadcast(&choiceHash, (*blocks.Block)(proof))
 	for index := range hashes {
 		blocks.XorMasked(&hashes[index], &choiceHash, &s.deltaMasks[index])
 	}
-	if digest := digestColumnHashes(&hashes); subtle.ConstantTimeCompare(digest[:], proof[blocks.BlockSize:]) != 1 {
+	if digest := digestColumnHashes(hashes); subtle.ConstantTimeCompare(digest[:], proof[blocks.BlockSize:]) != 1 {
 		s.Erase()
 		*result = SenderBatch{}
 		return ErrCheckFailed
@@ -143,15 +142,15 @@ func (p *party) expandLeaves(result *batch, sequence uint64, useTotal func(block
 	key := oracle.Hash("extension/key", p.transcript[:], binary.BigEndian.AppendUint64(make([]byte, 0, sequenceSize), sequence))
 	var permutation blocks.Permutation
 	permutation.SetKey(blocks.Block(key[:]))
+	outputs, total := (*[leafCount]blocks.Vector)(p.scratch[:]), &p.scratch[leafCount]
 	for group := range p.seeds {
 		for block := range result.columns {
-			permutation.Hash(p.outputs[:], p.seeds[group][:], blocks.Tweak{Low: sequence, High: uint64(block<<32 | group*blocks.LaneCount)})
-			blocks.XorLeaves(&p.outputs, &p.total, (*[treeDepth]blocks.Vector)(result.columns[block][group*treeDepth:]))
-			useTotal(block, group, &p.total)
+			permutation.Hash(outputs[:], p.seeds[group][:], blocks.Tweak{Low: sequence, High: uint64(block<<32 | group*blocks.LaneCount)})
+			blocks.XorLeaves(outputs, total, (*[treeDepth]blocks.Vector)(result.columns[block][group*treeDepth:]))
+			useTotal(block, group, total)
 		}
 	}
-	clear(p.outputs[:])
-	clear(p.total[:])
+	clear(p.scratch[:])
 }
 
 // hashColumns returns the challenge of the consistency check, and fills hashes with
@@ -169,7 +168,7 @@ func (p *party) hashColumns(hashes []blocks.Vector, b *batch, message []byte) [3
 // digestColumnHashes erases hashes.
 func digestColumnHashes(hashes *blocks.Matrix) [32]byte {
 	defer clear(hashes[:])
-	return oracle.Hash("extension/check", unsafe.Slice(&hashes[0][0], unsafe.Sizeof(*hashes)))
+	return oracle.Hash("extension/check", blocks.AsBytes(hashes[:]))
 }
 
 func (b *batch) finishBatch(challenge *[32]byte, proof []byte) {

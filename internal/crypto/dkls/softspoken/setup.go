@@ -55,9 +55,8 @@ type party struct {
 	transcript [32]byte
 	// seeds holds one seed per leaf.
 	seeds [groupCount][leafCount]blocks.Vector
-	// outputs and total are the scratch memory of expandLeaves.
-	outputs [leafCount]blocks.Vector
-	total   blocks.Vector
+	// scratch holds no secret between extensions.
+	scratch [leafCount + 1]blocks.Vector
 	// sequence is the number of the next extension.
 	sequence uint64
 	isErased bool

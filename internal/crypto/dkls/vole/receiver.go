@@ -70,6 +70,7 @@ func (p *PendingReceiver) Finish(response []byte) (*ReceiverOutput, error) {
 	}
 	w := receiverWorkspaces.acquireValue()
 	defer receiverWorkspaces.releaseValue(w)
+	w.firstIndex = 1
 	w.setKey(&p.batch.Transcript, p.sequence, response)
 	for group := range groupCount {
 		w.rebuildTrees(p.batch, response, group)
@@ -115,7 +116,7 @@ func (w *receiverWorkspace) rebuildTrees(batch *softspoken.ReceiverBatch, respon
 			w.digits[group*blocks.LaneCount+lane] |= choices >> lane & 1 << level
 		}
 	}
-	w.nodes[0], w.nodes[1] = blocks.Vector{}, *batch.GetRows(getOTIndex(group, 0))
+	w.nodes[1] = *batch.GetRows(getOTIndex(group, 0))
 	for level := 1; level < blocks.Depth; level++ {
 		// The message XOR the row is the sum of the upper half, which fixes the sibling of index 0.
 		w.expandLevel(group, level)

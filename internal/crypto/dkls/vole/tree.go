@@ -15,6 +15,8 @@ import (
 type trees struct {
 	permutation blocks.Permutation
 	sequence    uint64
+	// firstIndex is 1 for the receiver, which need not hash the node that it lacks.
+	firstIndex int
 	// digitMasks[l] is the mask of bit l of the receiver's digits. The sender's are zero.
 	digitMasks      [blocks.Depth]blocks.Vector
 	nodes, permuted [blocks.LeafCount]blocks.Vector
@@ -44,21 +46,30 @@ func getTreeMessage(response []byte, group, level int) *blocks.Vector {
 	return (*blocks.Vector)(getGroup(response, group)[(level-1)*blocks.VectorSize:])
 }
 
+// permuteNodes is the part of the hash of the first nodes that all tweaks share.
+func (t *trees) permuteNodes(count int) {
+	t.permutation.Permute(t.permuted[t.firstIndex:], t.nodes[t.firstIndex:count])
+}
+
+func (t *trees) hashNodes(output []blocks.Vector, tweak blocks.Tweak) {
+	t.permutation.Hash(output[t.firstIndex:], t.permuted[t.firstIndex:len(output)], tweak)
+}
+
 // expandLevel replaces the 2^level nodes by their children, and sets levelSum.
 func (t *trees) expandLevel(group, level int) {
 	lower, upper := t.nodes[:1<<level], t.nodes[1<<level:2<<level]
-	t.permutation.Permute(t.permuted[:], lower)
-	t.permutation.Hash(upper, t.permuted[:len(lower)], t.getTweak(group, level))
+	t.permuteNodes(len(lower))
+	t.hashNodes(upper, t.getTweak(group, level))
 	blocks.SplitNodes(lower, upper, &t.digitMasks[level], &t.levelSum)
 }
 
 // sumLeaves expands each leaf x to a row r_x. It stores the sum of all r_x in
 // totals, and that of all x*r_x in the group's digits of weighted.
 func (t *trees) sumLeaves(group int, totals *[blocks.LaneCount]row, weighted *digitValues) {
-	t.permutation.Permute(t.permuted[:], t.nodes[:])
+	t.permuteNodes(len(t.nodes))
 	for i := range rowLength {
 		for half := range 2 {
-			t.permutation.Hash(t.nodes[:], t.permuted[:], t.getTweak(group, blocks.Depth+2*i+half))
+			t.hashNodes(t.nodes[:], t.getTweak(group, blocks.Depth+2*i+half))
 			blocks.AddLeaves(&t.nodes, &t.digitMasks, &t.totals[half], &t.weighted[half])
 		}
 		for lane := range totals {
@@ -70,6 +81,6 @@ func (t *trees) sumLeaves(group int, totals *[blocks.LaneCount]row, weighted *di
 
 // reduceSums returns the element whose two halves are the blocks of one lane.
 func reduceSums(halves *[2]blocks.Sums, lane int) modq.Element {
-	return modq.PropagateCarries((*[2]uint64)(halves[0].Low[2*lane:]), (*[2]uint64)(halves[1].Low[2*lane:]),
-		(*[2]uint64)(halves[0].High[2*lane:]), (*[2]uint64)(halves[1].High[2*lane:]))
+	a, b, i := &halves[0], &halves[1], uint(lane)%blocks.LaneCount*2
+	return modq.PropagateCarries(a.Low[i], a.Low[i+1], b.Low[i], b.Low[i+1], a.High[i], a.High[i+1], b.High[i], b.High[i+1])
 }

@@ -123,16 +123,15 @@ var gadgets = sync.Pool{New: func() any { return new(gadget) }}
 // expandSeed encrypts, under the first half of seed, its second half XOR each block index.
 func (g *gadget) expandSeed(seed *Seed) {
 	low, high := binary.LittleEndian.Uint64(seed[16:]), binary.LittleEndian.Uint64(seed[24:])
-	for i := range g.encodings {
-		for lane := range blocks.LaneCount {
-			block := g.encodings[i][lane*blocks.BlockSize:][:blocks.BlockSize]
-			binary.LittleEndian.PutUint64(block, low^uint64(i*blocks.LaneCount+lane))
-			binary.LittleEndian.PutUint64(block[8:], high)
-		}
+	encodings := blocks.AsBytes(g.encodings[:])
+	for i := range len(encodings) / blocks.BlockSize {
+		block := (*blocks.Block)(encodings[i*blocks.BlockSize:])
+		binary.LittleEndian.PutUint64(block[:], low^uint64(i))
+		binary.LittleEndian.PutUint64(block[8:], high)
 	}
 	g.permutation.SetKey(blocks.Block(seed[:]))
 	g.permutation.Permute(g.encodings[:], g.encodings[:])
 	for j := range g.elements {
-		g.elements[j] = modq.Load(g.encodings[j*modq.Size/blocks.VectorSize][j*modq.Size%blocks.VectorSize:])
+		g.elements[j] = modq.Load(encodings[j*modq.Size:])
 	}
 }
