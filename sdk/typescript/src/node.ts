@@ -11,8 +11,13 @@ const MAX_RESPONSE_SIZE = 4 << 20;
 /** The time between probes of an avoided node. */
 export const PROBE_INTERVAL_MS = 500;
 
+/** Accepts every server. It is only for fetching a topology, which is public and proves itself. */
+export const ANY_AUTHORITY = Symbol();
+
 export interface NodeOptions {
-  caCertificate: string;
+  getCaCertificates: () => string | typeof ANY_AUTHORITY;
+  /** A request that failed on an unknown CA waits for this, and is sent again if the CAs have changed. */
+  onUnknownAuthority?: () => Promise<void>;
   interceptors: Interceptor[];
   /** Receives the unverified topology version in each response. */
   observeTopologyVersion(node: NodeConnection, version: number): void;
@@ -34,15 +39,22 @@ export class NodeConnection {
   ) {
     this.seat = number % SEAT_COUNT;
     const baseUrl = `https://${address}`;
-    this.#sessionManager = new SessionManager(new URL(baseUrl).origin, {
-      ca: options.caCertificate,
-      servername: `node-${number}.dilmun`,
-      minVersion: "TLSv1.3",
-      rejectUnauthorized: true,
+    const { getCaCertificates } = options;
+    this.#sessionManager = new SessionManager(new URL(baseUrl).origin, () => {
+      const ca = getCaCertificates();
+      const trust = ca === ANY_AUTHORITY ? { rejectUnauthorized: false } : { ca, rejectUnauthorized: true };
+      return { ...trust, servername: `node-${number}.dilmun`, minVersion: "TLSv1.3" };
     });
+    let authorityFetch: Promise<void> | undefined;
     const handleHeaders: Interceptor = (next) => async (request) => {
       request.header.set("Dilmun-Direct", "1");
-      const response = await next(request);
+      const usedCertificates = getCaCertificates();
+      const response = await next(request).catch(async (error: unknown) => {
+        if (!isUnknownAuthority(error)) throw error;
+        await (authorityFetch ??= options.onUnknownAuthority?.().finally(() => (authorityFetch = undefined)));
+        if (getCaCertificates() === usedCertificates) throw error;
+        return next(request);
+      });
       options.observeTopologyVersion(this, Number(response.header.get("Dilmun-Topology-Version")));
       return response;
     };
@@ -87,4 +99,12 @@ export class NodeConnection {
   close(): void {
     this.#sessionManager.close();
   }
+}
+
+/** OpenSSL gives the second code if the unknown CA has the name of a known one. */
+const UNKNOWN_AUTHORITY_CODES: unknown[] = ["UNABLE_TO_VERIFY_LEAF_SIGNATURE", "CERT_SIGNATURE_FAILURE"];
+
+function isUnknownAuthority(error: unknown): boolean {
+  if (!(error instanceof Error)) return false;
+  return UNKNOWN_AUTHORITY_CODES.includes((error as NodeJS.ErrnoException).code) || isUnknownAuthority(error.cause);
 }

@@ -2,7 +2,8 @@ import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Interceptor } from "@connectrpc/connect";
 import { DilmunError, checkArgument, getErrorMessage } from "./errors.js";
-import { NodeConnection } from "./node.js";
+import { ANY_AUTHORITY, NodeConnection } from "./node.js";
+import { followsAuthority } from "./operators.js";
 import { Pacer } from "./pacing.js";
 import type { Profile } from "./profile.js";
 import { SEAT_COUNT, THRESHOLD, type Topology, parseTopology } from "./topology.js";
@@ -43,6 +44,10 @@ export class Router {
         `the topology is of cluster ${next.clusterId}, expected ${current.clusterId}`,
       );
       if (next.version <= current.version) return;
+      checkArgument(
+        followsAuthority(next.authority, current.authority),
+        `topology version ${next.version} is signed by operators who have been replaced`,
+      );
       checkArgument(
         next.groups.length >= current.groups.length,
         `the topology has ${next.groups.length} groups, expected at least ${current.groups.length}`,
@@ -124,13 +129,26 @@ export class Router {
     return sources.map(({ node, address }) => this.#getNode(node, address));
   }
 
+  /** Asks a node whose certificate has an unknown CA for the topology that names that CA. */
+  async #fetchAuthorities(number: number, address: string): Promise<void> {
+    const node = new NodeConnection(number, address, {
+      getCaCertificates: () => ANY_AUTHORITY,
+      interceptors: [],
+      observeTopologyVersion: () => undefined,
+    });
+    // After a failure, the next handshake fails with its own error.
+    await this.pollTopology([node]).catch(() => undefined);
+    node.close();
+  }
+
   #getNode(number: number, address: string): NodeConnection {
     this.checkOpen();
     const endpoint = `${number} ${address}`;
     const node =
       this.#nodes.get(endpoint) ??
       new NodeConnection(number, address, {
-        caCertificate: this.profile.caCertificate,
+        getCaCertificates: () => this.#topology?.caCertificates ?? this.profile.caCertificate,
+        onUnknownAuthority: () => this.#fetchAuthorities(number, address),
         interceptors: this.interceptors,
         observeTopologyVersion: (source, version) => {
           if (this.#topology && version > this.#topology.version) this.startTopologyPoll([source]);

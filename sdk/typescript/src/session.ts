@@ -23,7 +23,7 @@ export class SessionManager {
 
   constructor(
     readonly authority: string,
-    private readonly options: SecureClientSessionOptions,
+    private readonly getOptions: () => SecureClientSessionOptions,
   ) {}
 
   async request(method: string, path: string, headers: OutgoingHttpHeaders): Promise<ClientHttp2Stream> {
@@ -59,7 +59,7 @@ export class SessionManager {
   }
 
   #openSession(): ClientHttp2Session {
-    const session = connect(this.authority, this.options);
+    const session = connect(this.authority, this.getOptions());
     const handshakeTimer = setTimeout(
       () => session.destroy(new Error(`no TLS handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)),
       HANDSHAKE_TIMEOUT_MS,

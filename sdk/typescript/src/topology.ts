@@ -1,12 +1,12 @@
-import { base64, hex } from "@scure/base";
-import { computeDigest, verifyEd25519 } from "./crypto.js";
+import { hex } from "@scure/base";
+import { computeDigest } from "./crypto.js";
 import { DilmunError, getErrorMessage } from "./errors.js";
 import { decodeText } from "./files.js";
+import { type Authority, type Envelope, verifyEnvelope } from "./operators.js";
 
 export const SEAT_COUNT = 7;
 export const THRESHOLD = 4;
 export const MAX_TOPOLOGY_SIZE = 8 << 20;
-const TOPOLOGY_FORMAT = 1;
 
 /** The member key of each seat of a group. */
 export interface Roster {
@@ -18,6 +18,9 @@ export interface Roster {
 export interface Topology {
   clusterId: string;
   version: number;
+  authority: Authority;
+  /** If it is set, it replaces the CA of the profile. */
+  caCertificates: string | undefined;
   shardSize: number;
   /** The number of groups in the oldest generation, which record where the keys of each request ID are. */
   homeGroupCount: number;
@@ -27,6 +30,7 @@ export interface Topology {
 interface TopologyBody {
   cluster_id: string;
   version: number;
+  ca_certificates?: string;
   settings: { shard_size: number };
   groups: {
     checkpoint: { version: number; keys: string[] };
@@ -35,24 +39,19 @@ interface TopologyBody {
   }[];
 }
 
-/** Verifies an untrusted document against the operator's public key. */
+/** Verifies an untrusted document against the cluster's root key. See also followsAuthority. */
 export function parseTopology(document: Uint8Array, operatorPublicKey: Uint8Array): Topology {
   try {
     if (document.length > MAX_TOPOLOGY_SIZE)
       throw new Error(`it is larger than the limit of ${MAX_TOPOLOGY_SIZE} bytes`);
     const text = decodeText(document);
-    const { format, signature } = JSON.parse(text) as { format: number; signature: string };
-    if (format !== TOPOLOGY_FORMAT) throw new Error(`its format is ${format}, expected ${TOPOLOGY_FORMAT}`);
+    const envelope = JSON.parse(text) as Envelope;
     const signedText = extractSignedText(text);
-    if (
-      !verifyEd25519(operatorPublicKey, computeDigest("topology", Buffer.from(signedText)), base64.decode(signature))
-    ) {
-      throw new Error("it is not signed by this cluster's operator key, or was edited after signing");
-    }
     const body = JSON.parse(signedText) as TopologyBody;
     return {
+      ...verifyEnvelope(envelope, computeDigest("topology", Buffer.from(signedText)), body.version, operatorPublicKey),
       clusterId: body.cluster_id,
-      version: body.version,
+      caCertificates: body.ca_certificates,
       shardSize: body.settings.shard_size,
       homeGroupCount: body.groups.filter(({ generation }) => generation === body.groups[0]?.generation).length,
       groups: body.groups.map(({ checkpoint, members }) => ({

@@ -24,7 +24,7 @@ async function connectToServer(context: TestContext, server: Server) {
   server.on("connection", (socket: Socket) => sockets.push(socket.on("error", () => {})));
   await once(server.listen(0, "127.0.0.1"), "listening");
   const node = new NodeConnection(0, `127.0.0.1:${(server.address() as AddressInfo).port}`, {
-    caCertificate: pem,
+    getCaCertificates: () => pem,
     interceptors: [],
     observeTopologyVersion() {},
   });
