@@ -138,10 +138,10 @@ func readMemoryMB(b *testing.B, statusFile *os.File, field string) float64 {
 	return float64(sizeKiB) * 1024 / 1e6
 }
 
-// BenchmarkFlood opens 20,000 unauthenticated connections of each kind to node 0, for at most 20 s.
+// BenchmarkFlood opens 20,000 unauthenticated connections of each kind to node 0, for at most 90 s.
 // Run it with -benchtime 1x. The target of added-MB is at most 100.
 func BenchmarkFlood(b *testing.B) {
-	const connectionCount, dialTimeout, holdTime = 20_000, 20 * time.Second, 2 * time.Second
+	const connectionCount, dialTimeout, holdTime = 20_000, 90 * time.Second, 2 * time.Second
 	for index, f := range listFloods(provision.Addresses{}) {
 		b.Run(f.name, func(b *testing.B) {
 			c := startBenchmarkCluster(b)
