@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	adminIOTimeout   = 10 * time.Second
-	adminIdleTimeout = 5 * time.Minute
-	maxScrapeCount   = 4
+	adminIOTimeout     = 10 * time.Second
+	adminIdleTimeout   = 5 * time.Minute
+	maxScrapeCount     = 4
+	maxAdminHeaderSize = 16 << 10
 	// scrapeMemorySize estimates the memory of one request for the metrics.
 	scrapeMemorySize = 512 << 10
 )
@@ -38,7 +39,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) error {
 	}
 	server := &http.Server{
 		Handler: connlimit.LimitHandler(mux, scrapeMemorySize), ConnContext: connlimit.AttachConn,
-		ReadTimeout: adminIOTimeout, WriteTimeout: adminIOTimeout, IdleTimeout: adminIdleTimeout,
+		MaxHeaderBytes: maxAdminHeaderSize, ReadTimeout: adminIOTimeout, WriteTimeout: adminIOTimeout, IdleTimeout: adminIdleTimeout,
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()

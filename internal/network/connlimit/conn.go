@@ -15,9 +15,9 @@ const (
 	// acceptedSize covers a goroutine and a read buffer, and answerSize the state of TLS and HTTP/2.
 	acceptedSize = 16 << 10
 	answerSize   = 48 << 10
-	// sizePerReadByte allows for two buffers that grow by doubling. It is never
+	// sizePerReadByte allows for a copy, and a buffer that grows by doubling. It is never
 	// refunded, so a connection that sends without authenticating is evicted in the end.
-	sizePerReadByte = 4
+	sizePerReadByte = 3
 
 	systemCallTime = 20 * time.Microsecond
 	handshakeTime  = 300 * time.Microsecond
@@ -97,7 +97,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	if !c.isAnswered.Load() {
-		c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size)*timePerReservedByte)
+		c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size*sizePerReadByte)*timePerReservedByte)
 	} else if c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size)*timePerReadByte) {
 		c.startDecoding(size)
 	}

@@ -23,7 +23,8 @@ import (
 
 const (
 	// maxTotalSize bounds the estimated memory of all unauthenticated connections, in bytes.
-	maxTotalSize = 24 << 20
+	// It must exceed the charge for the largest request, a topology in JSON.
+	maxTotalSize = 16 << 20
 	// A connection is not evicted for a newer one of its listener before these ages. A
 	// client sends its first bytes at once, and needs a round trip after the answer.
 	minAcceptedLifetime = 25 * time.Millisecond
