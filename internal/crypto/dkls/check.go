@@ -26,11 +26,11 @@ type inputClaim struct {
 	share   secp256k1.Scalar
 }
 
-// deriveChallenge returns rho. Its arguments fix the differences between the sender's inputs and the logarithms of its points.
-func deriveChallenge(opening *transcript.Opening, key *VOLEKey) *secp256k1.Scalar {
+// deriveChallenge sets challenge to rho. The other arguments fix the differences between the sender's inputs and the logarithms of its points.
+func deriveChallenge(challenge *secp256k1.Scalar, opening *transcript.Opening, key *VOLEKey) *secp256k1.Scalar {
 	digest := oracle.Hash("input-challenge", key[:], opening.View[:], opening.Points[nonceIndex][:], opening.Points[keyIndex][:],
 		opening.Offsets[nonceIndex][:], opening.Offsets[keyIndex][:])
-	challenge, _ := secp256k1.NewScalarFromBytes(&digest)
+	challenge.SetBytes(&digest)
 	return challenge
 }
 

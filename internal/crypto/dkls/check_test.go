@@ -31,7 +31,7 @@ func findSuspect(t *testing.T, g *testGroup, alter func(s *testSession, shares *
 }
 
 func shiftOffset(offset *transcript.Scalar, term *secp256k1.Scalar) {
-	sum := new(transcript.Decoder).DecodeScalar(offset)
+	sum := new(transcript.Decoder).DecodeScalar(secp256k1.NewScalar(), offset)
 	*offset = transcript.Scalar(sum.Add(sum, term).Bytes())
 }
 
@@ -43,11 +43,11 @@ func TestInputErrorsCannotCancelUnderTheChallenge(t *testing.T) {
 		for _, updatesGamma := range []bool{false, true} {
 			require.Equal(t, peer, findSuspect(t, g, func(s *testSession, shares *[seat.Count][vole.Length]secp256k1.Scalar) {
 				opening, key := &s.openings[0][peer], &s.pairs[peer][0].SentKey
-				challenge := deriveChallenge(opening, key)
+				challenge := deriveChallenge(secp256k1.NewScalar(), opening, key)
 				shiftOffset(&opening.Offsets[nonceIndex], challenge.Negate(challenge))
 				shiftOffset(&opening.Offsets[keyIndex], secp256k1.NewScalar().One())
 				if share := secp256k1.NewScalar(); updatesGamma {
-					combineProducts(share, &shares[peer], deriveChallenge(opening, key))
+					combineProducts(share, &shares[peer], deriveChallenge(secp256k1.NewScalar(), opening, key))
 					opening.Gamma = transcript.Point(secp256k1.NewIdentityPoint().ScalarBaseMult(share).UncompressedBytes())
 				}
 			}))
@@ -73,10 +73,10 @@ func TestChallengeCoversEveryValueThatFixesTheInputs(t *testing.T) {
 	var opening transcript.Opening
 	var key VOLEKey
 	fields := listFields(&opening)
-	challenges := map[string]bool{string(deriveChallenge(&opening, &key).Bytes()): true}
+	challenges := map[string]bool{string(deriveChallenge(secp256k1.NewScalar(), &opening, &key).Bytes()): true}
 	for _, field := range [][]byte{key[:], fields["View"], fields["Points0"], fields["Points1"], fields["Offsets0"], fields["Offsets1"]} {
 		field[0] ^= 1
-		challenges[string(deriveChallenge(&opening, &key).Bytes())] = true
+		challenges[string(deriveChallenge(secp256k1.NewScalar(), &opening, &key).Bytes())] = true
 	}
 	require.Len(t, challenges, 7)
 }

@@ -103,9 +103,8 @@ func NewSigner(statement *transcript.Statement, self seat.Index, share *[32]byte
 
 	var fields transcript.Decoder
 	var lagrange curve.Scalar
-	shamirShare, key := fields.DecodeScalar(share), &s.secrets[keyIndex]
-	key.Add(shamirShare, fields.DecodeScalar(&statement.Tweak))
-	shamirShare.Zero()
+	key := fields.DecodeScalar(&s.secrets[keyIndex], share)
+	key.Add(key, fields.DecodeScalar(new(secp256k1.Scalar), &statement.Tweak))
 	if fields.HasFailed {
 		s.Erase()
 		return nil, errors.New("the share or the tweak is not below the group order")
@@ -122,9 +121,9 @@ func (s *Signer) GetCommitment() transcript.Commitment { return s.commitments[s.
 
 // Open is round 2. The arguments and the result are indexed by peer. The commitments
 // need not come from the peers themselves. Open erases each Pair.Sent.
-func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, pairs *[seat.Count]Pair) (*[seat.Count]transcript.Opening, error) {
+func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, pairs *[seat.Count]Pair) (openings [seat.Count]transcript.Opening, err error) {
 	if s.round != roundOpen {
-		return nil, ErrWrongRound
+		return openings, ErrWrongRound
 	}
 	key := &s.secrets[keyIndex]
 	var term secp256k1.Scalar
@@ -143,7 +142,6 @@ func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, pairs *[se
 	defer keyScalar.Erase()
 	s.points[keyIndex] = new(curve.Point).MultiplyBase(keyScalar.SetSecp256k1(key)).EncodeSEC1()
 
-	openings := new([seat.Count]transcript.Opening)
 	var shares [peerCount]curve.Scalar
 	defer clear(shares[:])
 	peers := s.listPeers()
@@ -155,7 +153,7 @@ func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, pairs *[se
 			opening.Offsets[i] = transcript.Scalar(term.Subtract(&s.secrets[i], &pair.Sent.Factors[i]).Bytes())
 			s.products[i].Add(&s.products[i], &pair.Sent.Shares[i])
 		}
-		combineProducts(shares[position].AsSecp256k1(), &pair.Sent.Shares, deriveChallenge(opening, &pair.SentKey))
+		combineProducts(shares[position].AsSecp256k1(), &pair.Sent.Shares, deriveChallenge(&term, opening, &pair.SentKey))
 		pair.Sent.Erase()
 	}
 	var gammas [peerCount]curve.Point
@@ -233,17 +231,18 @@ func (s *Signer) acceptOpening(claim *inputClaim, peer seat.Index, opening *tran
 	}
 	var fields transcript.Decoder
 	received := pair.Received
-	mask.Add(mask, fields.DecodeScalar(&opening.Psi))
+	var term secp256k1.Scalar
+	defer term.Zero()
+	mask.Add(mask, fields.DecodeScalar(&term, &opening.Psi))
 	for i := range vole.Length {
 		claim.points[i] = fields.DecodePoint(&opening.Points[i])
-		offset := fields.DecodeScalar(&opening.Offsets[i])
-		s.products[i].Add(&s.products[i], received.Shares[i].Add(&received.Shares[i], offset.Multiply(offset, &received.Factor)))
-		offset.Zero()
+		term.Multiply(fields.DecodeScalar(&term, &opening.Offsets[i]), &received.Factor)
+		s.products[i].Add(&s.products[i], received.Shares[i].Add(&received.Shares[i], &term))
 	}
 	if claim.gamma = fields.DecodePoint(&opening.Gamma); fields.HasFailed {
 		return &transcript.PeerError{Peer: peer, Reason: "a point or scalar is not canonical"}
 	}
-	challenge := deriveChallenge(opening, &pair.ReceivedKey)
+	challenge := deriveChallenge(&term, opening, &pair.ReceivedKey)
 	claim.peer = peer
 	claim.factors[nonceIndex].Set(&received.Factor)
 	claim.factors[keyIndex].Multiply(&received.Factor, challenge)

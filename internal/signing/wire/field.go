@@ -1,6 +1,10 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"reflect"
+	"slices"
+)
 
 // AppendUint64s appends each value in 8 bytes.
 func AppendUint64s(data []byte, values ...uint64) []byte {
@@ -82,17 +86,69 @@ func (r *Reader) readField() []byte {
 	return r.ReadBytes(int(size))
 }
 
-// AppendFixed encodes a struct of arrays and integers, in the order of its fields.
+// AppendFixed encodes a struct of arrays, flags and unsigned integers, in the order of its fields. value should be
+// a pointer, whose byte arrays are then copied whole. Package binary would reflect on each byte.
 func AppendFixed(data []byte, value any) []byte {
-	data, err := binary.Append(data, binary.BigEndian, value)
-	if err != nil {
-		panic(err) // Every caller passes a type of fixed size.
+	return appendValue(slices.Grow(data, binary.Size(value)), reflect.Indirect(reflect.ValueOf(value)))
+}
+
+func appendValue(data []byte, value reflect.Value) []byte {
+	if isByteArray(value) {
+		return append(data, value.Bytes()...)
+	}
+	switch value.Kind() {
+	case reflect.Struct:
+		for i := range value.NumField() {
+			data = appendValue(data, value.Field(i))
+		}
+	case reflect.Array:
+		for i := range value.Len() {
+			data = appendValue(data, value.Index(i))
+		}
+	case reflect.Bool:
+		data = AppendFlag(data, value.Bool())
+	default:
+		for shift := value.Type().Bits() - 8; shift >= 0; shift -= 8 {
+			data = append(data, byte(value.Uint()>>shift))
+		}
 	}
 	return data
 }
 
-// DecodeFixed is the inverse of AppendFixed, and reports whether data has the right length.
+// DecodeFixed is the inverse of AppendFixed. It leaves target unchanged and returns false if data has the wrong length.
 func DecodeFixed(data []byte, target any) bool {
-	size, err := binary.Decode(data, binary.BigEndian, target)
-	return err == nil && size == len(data)
+	hasSize := len(data) == binary.Size(target)
+	if hasSize {
+		(&Reader{Data: data}).readValue(reflect.ValueOf(target).Elem())
+	}
+	return hasSize
+}
+
+func (r *Reader) readValue(value reflect.Value) {
+	if isByteArray(value) {
+		copy(value.Bytes(), r.ReadBytes(value.Len()))
+		return
+	}
+	switch value.Kind() {
+	case reflect.Struct:
+		for i := range value.NumField() {
+			r.readValue(value.Field(i))
+		}
+	case reflect.Array:
+		for i := range value.Len() {
+			r.readValue(value.Index(i))
+		}
+	case reflect.Bool:
+		value.SetBool(r.ReadUint8() != 0)
+	default:
+		var integer uint64
+		for range value.Type().Size() {
+			integer = integer<<8 | uint64(r.ReadUint8())
+		}
+		value.SetUint(integer)
+	}
+}
+
+func isByteArray(value reflect.Value) bool {
+	return value.Kind() == reflect.Array && value.Type().Elem().Kind() == reflect.Uint8 && value.CanAddr()
 }

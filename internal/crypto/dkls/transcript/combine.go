@@ -25,13 +25,13 @@ func Combine(statement *Statement, partials *[seat.Count]Partial) (*Signature, e
 		return nil, fmt.Errorf("decode the public key: %w", err)
 	}
 	nonce := secp256k1.NewIdentityPoint()
-	var u, w secp256k1.Scalar
+	var u, w, term secp256k1.Scalar
 	var encodedNonce *Point
 	for signer := range statement.Signers.All() {
 		partial := &partials[signer]
 		var fields Decoder
-		u.Add(&u, fields.DecodeScalar(&partial.U))
-		w.Add(&w, fields.DecodeScalar(&partial.W))
+		u.Add(&u, fields.DecodeScalar(&term, &partial.U))
+		w.Add(&w, fields.DecodeScalar(&term, &partial.W))
 		if _, err := nonce.SetUncompressedBytes(partial.Nonce[:]); err != nil || fields.HasFailed {
 			return nil, &PeerError{signer, "a point or scalar is not canonical"}
 		}

@@ -82,10 +82,9 @@ func (e *PeerError) Error() string { return fmt.Sprintf("message of seat %d: %s"
 // It returns zero or the identity for an invalid field.
 type Decoder struct{ HasFailed bool }
 
-// DecodeScalar accepts only a value below the group order.
-func (d *Decoder) DecodeScalar(encoding *Scalar) *secp256k1.Scalar {
-	scalar := secp256k1.NewScalar()
-	if _, err := scalar.SetCanonicalBytes(encoding); err != nil {
+// DecodeScalar sets and returns scalar. It accepts only a value below the group order.
+func (d *Decoder) DecodeScalar(scalar *secp256k1.Scalar, encoding *Scalar) *secp256k1.Scalar {
+	if _, err := scalar.Zero().SetCanonicalBytes(encoding); err != nil {
 		d.HasFailed = true
 	}
 	return scalar

@@ -6,8 +6,8 @@ package ecdsa
 import (
 	"container/list"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
@@ -39,15 +39,13 @@ func (p *protocol) StartSession(s *signer.Session, payload []byte) {
 	}
 	var start wire.ECDSAStart
 	needsOffer := wire.DecodeFixed(payload, &start)
-	if !needsOffer {
-		clear(start[:])
-	}
 	// The key ID and the message that the client has authorized give the
 	// statement, so the coordinator cannot choose any part of it.
 	origin, attemptID := s.GetAttempt()
+	bodyDigest := s.Request.GetBodyDigest()
 	statement := wire.BuildECDSAStatement(s.Request, &s.Key, s.Signers)
 	statement.Group = p.identifyGroup(s)
-	statement.Context = codec.ComputeDigest("ecdsa-session", origin, attemptID, s.Epoch, s.Request.GetBodyDigest())
+	statement.Context = oracle.Hash("context", wire.AppendUint64s(make([]byte, 0, 24), uint64(origin), attemptID, s.Epoch), bodyDigest[:])
 
 	ownTicket := start[s.Signers.GetPosition(p.host.Seat)].Ticket
 	e := &session{owner: p, session: s, needsOffer: needsOffer, hasTicket: ownTicket != transcript.Commitment{}}
@@ -75,7 +73,7 @@ func (p *protocol) StartSession(s *signer.Session, payload []byte) {
 }
 
 func (p *protocol) identifyGroup(s *signer.Session) [32]byte {
-	return codec.ComputeDigest("ecdsa-group", p.host.GetTopology().ClusterID, s.Request.KeyID.Group)
+	return oracle.Hash("group", []byte(p.host.GetTopology().ClusterID), wire.AppendUint64s(make([]byte, 0, 8), uint64(s.Request.KeyID.Group)))
 }
 
 // attachOffer makes the session's last reply carry a new ticket, and a token for each peer of lease.

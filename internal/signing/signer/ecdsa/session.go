@@ -1,6 +1,7 @@
 package ecdsa
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
@@ -131,7 +132,7 @@ func (e *session) sendCommitments(peers seat.Set) bool {
 	for peer := range peers.All() {
 		e.committedTo = e.committedTo.With(peer)
 		message := wire.ECDSACommitment{VOLE: e.lease.IDs[peer], Commitment: e.signer.GetCommitment()}
-		if !e.session.SendRound(peer, wire.AppendFixed([]byte{wire.RoundCommitment}, &message)) {
+		if !e.session.SendRound(peer, encodeRound(wire.RoundCommitment, &message)) {
 			return false
 		}
 	}
@@ -150,11 +151,15 @@ func (e *session) sendOpenings() bool {
 	}
 	for peer := range e.lease.Peers.All() {
 		message := wire.ECDSAOpening{VOLE: e.lease.IDs[peer], Opening: openings[peer]}
-		if !e.session.SendRound(peer, wire.AppendFixed([]byte{wire.RoundOpening}, &message)) {
+		if !e.session.SendRound(peer, encodeRound(wire.RoundOpening, &message)) {
 			return false
 		}
 	}
 	return true
+}
+
+func encodeRound(round byte, message any) []byte {
+	return wire.AppendFixed(append(make([]byte, 0, 1+binary.Size(message)), round), message)
 }
 
 // abortSession destroys setups only after a pairwise check. A joint check uses no

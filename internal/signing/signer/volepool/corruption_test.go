@@ -19,10 +19,7 @@ import (
 )
 
 // In these tests the corrupt seat alters its messages to the target, which coordinates.
-const (
-	targetSeat, corruptSeat seat.Index = 0, 1
-	pairHeaderSize                     = 1 + len(wire.SetupID{}) + 1
-)
+const targetSeat, corruptSeat seat.Index = 0, 1
 
 // alteration flips one bit of each selected message. A negative offset counts from its end.
 type alteration struct {

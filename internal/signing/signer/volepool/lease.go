@@ -63,41 +63,45 @@ func (s setupScope) mayServe(lease *Lease) bool {
 
 // OpenLease starts to supply a lease, or revokes it if its shard has been refreshed.
 func (p *Pool) OpenLease(lease *Lease) {
-	p.updateState(func() {
-		// The shard may have been refreshed since the session read its share.
-		if p.isClosed || lease.MinGeneration < p.shardGenerations[lease.Shard] {
-			lease.status.IsRevoked = true
-			return
-		}
-		// The ring installs a share before it reports the activation.
-		p.activateGenerationLocked(lease.Shard, lease.MinGeneration)
-		p.requiredGeneration = max(p.requiredGeneration, lease.MinGeneration)
-		p.leases, lease.openTime = append(p.leases, lease), p.host.Scheduler.Now()
-		p.lastSessionTime, p.hasUnusedRenewal = p.host.Scheduler.Now(), false
-		for peer := range lease.Peers.All() {
-			p.supplyReservedLocked(lease, peer)
-			p.supplyLeasesLocked(peer)
-		}
-		if lease.isOpen = true; lease.status.Supplied != lease.Peers {
-			p.voleWaits.Inc()
-			p.ensureSetupsLocked()
-		}
-	})
+	p.updateState(func() { p.openLeaseLocked(lease) })
+}
+
+func (p *Pool) openLeaseLocked(lease *Lease) {
+	// The shard may have been refreshed since the session read its share.
+	if p.isClosed || lease.MinGeneration < p.shardGenerations[lease.Shard] {
+		lease.status.IsRevoked = true
+		return
+	}
+	// The ring installs a share before it reports the activation.
+	p.activateGenerationLocked(lease.Shard, lease.MinGeneration)
+	p.requiredGeneration = max(p.requiredGeneration, lease.MinGeneration)
+	p.leases, lease.openTime = append(p.leases, lease), p.host.Scheduler.Now()
+	p.lastSessionTime, p.hasUnusedRenewal = p.host.Scheduler.Now(), false
+	for peer := range lease.Peers.All() {
+		p.supplyReservedLocked(lease, peer)
+		p.supplyLeasesLocked(peer)
+	}
+	if lease.isOpen = true; lease.status.Supplied != lease.Peers {
+		p.voleWaits.Inc()
+		p.ensureSetupsLocked()
+	}
 }
 
 // CloseLease erases the lease's VOLEs and replaces them. The refill waits until
 // now, so that it does not delay the session's own rounds.
 func (p *Pool) CloseLease(lease *Lease) {
-	p.updateState(func() {
-		p.leases = slices.DeleteFunc(p.leases, func(other *Lease) bool { return other == lease })
-		for peer := range lease.status.Supplied.All() {
-			lease.Received[peer].Erase()
-			clear(lease.Keys[peer][:])
-			if setup := p.findSetupLocked(peer, lease.IDs[peer].Setup); setup != nil && setup.isReceiver {
-				p.refillSetupLocked(setup, 0)
-			}
+	p.updateState(func() { p.closeLeaseLocked(lease) })
+}
+
+func (p *Pool) closeLeaseLocked(lease *Lease) {
+	p.leases = slices.DeleteFunc(p.leases, func(other *Lease) bool { return other == lease })
+	for peer := range lease.status.Supplied.All() {
+		lease.Received[peer].Erase()
+		clear(lease.Keys[peer][:])
+		if setup := p.findSetupLocked(peer, lease.IDs[peer].Setup); setup != nil && setup.isReceiver {
+			p.refillSetupLocked(setup, 0)
 		}
-	})
+	}
 }
 
 // computeDepthLocked returns the number of unused VOLEs to keep for a peer.

@@ -40,6 +40,8 @@ const (
 	pairDiscard
 )
 
+const pairHeaderSize = 1 + len(wire.SetupID{}) + 1
+
 // maxSetupCount bounds the setups per peer and role: an old one, a new one, and slack.
 const maxSetupCount = 4
 
@@ -174,7 +176,7 @@ func (p *Pool) addEffectLocked(effect func()) { p.effects = append(p.effects, ef
 func (p *Pool) getPeers() seat.Set { return seat.Full.Without(p.host.Seat) }
 
 func appendPairHeader(data []byte, kind byte, id wire.SetupID, isUrgent bool) []byte {
-	return wire.AppendFlag(append(append(data, kind), id[:]...), isUrgent)
+	return wire.AppendFlag(append(append(slices.Grow(data, pairHeaderSize), kind), id[:]...), isUrgent)
 }
 
 func (p *Pool) sendPairPayload(to seat.Index, payload []byte) bool {

@@ -20,7 +20,7 @@ func (s *pairSetup) buildVOLEID(output *vole.ReceiverOutput) wire.VOLEID {
 }
 
 func (s *pairSetup) deriveVOLEKey(id *wire.VOLEID) dkls.VOLEKey {
-	return oracle.Hash("vole-key", s.pairKey[:], id.Setup[:], wire.AppendUint64s(nil, id.Sequence), id.Seed[:])
+	return oracle.Hash("vole-key", s.pairKey[:], id.Setup[:], wire.AppendUint64s(make([]byte, 0, sequenceSize), id.Sequence), id.Seed[:])
 }
 
 func (s *pairSetup) computeTag(id *wire.VOLEID) [16]byte {
@@ -62,23 +62,25 @@ func (p *Pool) RedeemToken(lease *Lease, peer seat.Index, token *wire.VOLEToken)
 
 // ReserveVOLEs sets the tokens of offer to one unused VOLE for each peer of an open lease, where there is one.
 func (p *Pool) ReserveVOLEs(lease *Lease, offer *wire.ECDSAOffer) {
-	p.updateState(func() {
-		tokens := offer.Tokens[:]
-		for peer := range lease.Peers.All() {
-			setup := p.findBestSetupLocked(peer, lease)
-			if setup == nil || len(setup.received) == 0 {
-				continue
-			}
-			if len(setup.reserved) == maxReservedCount {
-				setup.reserved[0].Erase()
-				setup.reserved = slices.Delete(setup.reserved, 0, 1)
-			}
-			output := setup.takeReceived()
-			setup.reserved = append(setup.reserved, output)
-			id := setup.buildVOLEID(output)
-			tokens[0].Sender, tokens[0].Token = peer, wire.VOLEToken{ID: id, Tag: setup.computeTag(&id)}
-			tokens = tokens[1:]
-			p.refillSetupLocked(setup, 0)
+	p.updateState(func() { p.reserveVOLEsLocked(lease, offer) })
+}
+
+func (p *Pool) reserveVOLEsLocked(lease *Lease, offer *wire.ECDSAOffer) {
+	tokens := offer.Tokens[:]
+	for peer := range lease.Peers.All() {
+		setup := p.findBestSetupLocked(peer, lease)
+		if setup == nil || len(setup.received) == 0 {
+			continue
 		}
-	})
+		if len(setup.reserved) == maxReservedCount {
+			setup.reserved[0].Erase()
+			setup.reserved = slices.Delete(setup.reserved, 0, 1)
+		}
+		output := setup.takeReceived()
+		setup.reserved = append(setup.reserved, output)
+		id := setup.buildVOLEID(output)
+		tokens[0].Sender, tokens[0].Token = peer, wire.VOLEToken{ID: id, Tag: setup.computeTag(&id)}
+		tokens = tokens[1:]
+		p.refillSetupLocked(setup, 0)
+	}
 }

@@ -118,14 +118,13 @@ func (p *Pool) requestVOLEs(setup *pairSetup, count int) {
 }
 
 func (p *Pool) answerVOLERequests(setup *pairSetup, body []byte) {
-	requests := slices.Collect(slices.Chunk(body, vole.RequestSize))
-	if len(requests) > voleBatchSize {
+	if len(body) > voleBatchSize*vole.RequestSize {
 		p.FailPeer(setup.peer, errBatchSize)
 		return
 	}
-	payload := startVOLEMessage(pairVOLEResponse, setup.id, len(requests)*(sequenceSize+vole.ResponseSize))
+	payload := startVOLEMessage(pairVOLEResponse, setup.id, len(body)/vole.RequestSize*(sequenceSize+vole.ResponseSize))
 	isAnswered := false
-	for _, request := range requests {
+	for request := range slices.Chunk(body, vole.RequestSize) {
 		// A request begins with its sequence number. An old one is a duplicate or was overtaken.
 		fields := wire.Reader{Data: request}
 		sequence := fields.ReadUint64()
