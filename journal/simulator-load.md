@@ -15,7 +15,7 @@ of that with a member. Charging the host's real time would need no constants, bu
 | --- | --- |
 | Queues take turns by task, and API requests share one queue | Wrong. Under overload the API queue held 1.5 s of requests in front of admission, which no parameter of admission changed. In Go each request is a goroutine, and a goroutine runs for up to 10 ms. |
 | Every group is slowed to 1,000 signatures per second, so that a run costs 3 s of CPU | All 8 cases with 20 clients or with members as coordinators failed. For coordinating clients that is a group with 0.45 CPUs, so the model now has the 2 CPUs of the measurements. The failures were real for such a group: see below. |
-| 2 CPUs, Go's scheduling | Kept. A run costs about 11 s of CPU, so one seed in 100 is one. |
+| 2 CPUs, Go's scheduling | Kept. A run costs about 11 s of CPU, so one seed in 200 is one. |
 
 ## What it found
 

@@ -97,3 +97,6 @@ The simulator had its own copy of the node's rules for ticks, flushes and reopen
 Seed 4311 at 3926461 did not converge. Three members were restored from before a change of their member keys, and 3 others had
 expired, so these 6 accepted each other and none asked for an order. The one current member raised `member_expired`, but its remedy
 named no node. A member without a quorum now names a reachable member to readmit.
+
+Seed 5869 at f27e9ad was an error of the test. The simulated operator gives an order to one random node per second, and for 12 s drew only
+silent ones. The real command sends it to all. After the faults, each push now reaches one node on either side of the partition.

@@ -63,11 +63,15 @@ func (r *run) restartNode(index seat.Index) {
 	}
 }
 
-// pushOrders reaches one node, so that the others depend on their peers.
+// pushOrders reaches one node, so that the others depend on their peers. After the
+// faults it also reaches one on the other side of a partition, which no peer can reach.
 func (r *run) pushOrders() {
-	if index := r.drawSeat(); r.Nodes[index].GetStatus().TopologyVersion < r.Topology.Version {
-		r.PushTopology(seat.NewSet(index))
+	index := r.drawSeat()
+	targets := seat.NewSet(index)
+	if !r.isInjecting && r.Blocked[index] != 0 {
+		targets = targets.With(r.drawNode(r.Blocked[index]).Seat)
 	}
+	r.PushTopology(targets.Filter(func(i seat.Index) bool { return r.Nodes[i].GetStatus().TopologyVersion < r.Topology.Version }))
 }
 
 // superviseSeat gives the order that the node's status asks for. It replaces only
