@@ -9,7 +9,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/edverify"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -111,9 +110,6 @@ func (r *Request) Sign(clusterID, credentialID string, key ed25519.PrivateKey) {
 	r.Signature = ed25519.Sign(key, r.BuildStatement(clusterID))
 }
 
-// credentialTables speeds up the signature checks of the topology's credentials.
-var credentialTables edverify.Cache
-
 // VerifyCredential is Authenticate and CheckRole. The result depends on no clock.
 func (r *Request) VerifyCredential(t *topology.Topology) error {
 	if err := r.Authenticate(t); err != nil {
@@ -136,7 +132,7 @@ func (r *Request) verifySignature(t *topology.Topology) error {
 	if err != nil {
 		return err
 	}
-	if !credentialTables.Verify(credential.PublicKey, r.BuildStatement(t.ClusterID), r.Signature) {
+	if !ed25519.Verify(credential.PublicKey[:], r.BuildStatement(t.ClusterID), r.Signature) {
 		return apierror.New(apierror.Unauthenticated,
 			"the signature of credential %q does not match the request; check the private key, the cluster ID and the signed statement", r.CredentialID)
 	}

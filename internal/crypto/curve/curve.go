@@ -1,6 +1,7 @@
 // Package curve gives the scalars and points of Ed25519 and secp256k1 one API.
-// Scalars wrap library types. Points are implemented here on package field,
-// with complete formulas, and are tested against the libraries.
+// Scalars and Ed25519 points wrap library types. Points of secp256k1, and the vector
+// paths of MultiplyBases and MultiplyVarTime on both curves, are implemented here on
+// package field, with complete formulas, and are tested against the libraries.
 //
 // Scalar and Point are plain values that can live on the stack. As in math/big,
 // the receiver holds the result and may alias an operand; it takes its curve
@@ -93,6 +94,13 @@ func selectCurve(result *ID, first, second ID) (isEd25519 bool) {
 
 // isEd25519 is selectCurve for an operation without a result value.
 func isEd25519(first, second ID) bool { return selectCurve(new(ID), first, second) }
+
+// requireSecp256k1 panics unless both operands are on secp256k1.
+func requireSecp256k1(first, second ID) {
+	if isEd25519(first, second) {
+		panic("curve: the operation is defined only on secp256k1")
+	}
+}
 
 // eraseValue zeroes a secret. It is not inlined, because the compiler removes
 // stores to a local variable that is not read again.

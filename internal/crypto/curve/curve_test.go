@@ -85,7 +85,6 @@ func TestArithmeticMatchesBigIntegers(t *testing.T) {
 				requirePoint(t, new(big.Int).Lsh(a, 1), p.Double(resetPoint()))
 				requirePoint(t, product, p.Multiply(scalarB, resetPoint()))
 				requirePoint(t, product, p.MultiplyVarTime(scalarB, resetPoint()))
-				requirePoint(t, new(big.Int).Add(product, b), p.MultiplyAddBaseVarTime(scalarB, resetPoint(), scalarB))
 				require.Equal(t, a.Cmp(b) == 0, resetPoint().IsEqual(pointB))
 				require.Equal(t, a.Sign() == 0, p.IsIdentity())
 			}
@@ -109,7 +108,7 @@ func TestSumsOfProductsMatchBigIntegers(t *testing.T) {
 			}
 			requirePoint(t, expected, new(curve.Point).SumProductsVarTime(c, scalars, points))
 			requirePoint(t, expected, new(curve.Point).SumSmallProductsVarTime(c, factors[:termCount], points))
-			if termCount >= 1 && termCount <= curve.MaxProductCount {
+			if c == curve.Secp256k1 && termCount >= 1 && termCount <= curve.MaxProductCount {
 				requirePoint(t, expected, new(curve.Point).SumProducts(scalars, points))
 			}
 		}
@@ -199,7 +198,7 @@ func TestArithmeticDoesNotAllocate(t *testing.T) {
 			var point curve.Point
 			var buffer [curve.MaxPointSize]byte
 			encoding := scalar.SetLagrange(c, 0b1111, 2).MultiplyAdd(&scalar, &scalar, &scalar).Encode()
-			point.MultiplyBase(&scalar).Add(&point, &point).Multiply(&scalar, &point).MultiplyAddBaseVarTime(&scalar, &point, &scalar)
+			point.MultiplyBase(&scalar).Add(&point, &point).Multiply(&scalar, &point).MultiplyVarTime(&scalar, &point)
 			if scalar.Decode(c, encoding[:]) != nil || point.Decode(c, point.AppendEncoding(buffer[:0])) != nil {
 				t.Error("an encoding did not decode")
 			}

@@ -20,32 +20,17 @@ func (p *Point) Decode(c ID, encoding []byte) error {
 	if len(encoding) != c.GetPointSize() {
 		return ErrInvalidPoint
 	}
-	var x, y field.Element
-	var recovered *field.Element
-	var parity uint64
+	decoded := Point{id: c}
+	var isValid bool
 	switch {
 	case c == Ed25519:
-		y = field.Load(encoding, false)
-		parity, y[3] = y[3]>>63, y[3]&(1<<63-1)
-		x, recovered = recoverEdwardsX(&y), &x
+		isValid = decodeEdwards(&decoded.ed, encoding)
 	case encoding[0]&^1 == 2:
-		parity, x = uint64(encoding[0]&1), field.Load(encoding[1:], true)
-		y, recovered = recoverWeierstrassY(&x), &y
-	case bytes.Equal(encoding, secpIdentityEncoding[:len(encoding)]):
-		p.SetIdentity(c)
-		return nil
+		isValid = decoded.secp.decompress(field.Load(encoding[1:], true), uint64(encoding[0]&1))
 	default:
-		return ErrInvalidPoint
+		decoded.secp, isValid = secpIdentity, bytes.Equal(encoding, secpIdentityEncoding[:len(encoding)])
 	}
-	f := c.getField()
-	if f.Reduce(recovered, recovered); recovered[0]&1 != parity {
-		f.Negate(recovered, recovered)
-		f.Reduce(recovered, recovered)
-	}
-	if recovered[0]&1 != parity { // The coordinate is zero.
-		return ErrInvalidPoint
-	}
-	return p.setCoordinates(c, &x, &y)
+	return p.setIfValid(&decoded, isValid)
 }
 
 // DecodeUncompressed is Decode for the result of AppendUncompressed, and needs
@@ -57,86 +42,51 @@ func (p *Point) DecodeUncompressed(c ID, encoding []byte) error {
 	if len(encoding) != UncompressedPointSize {
 		return ErrInvalidPoint
 	}
-	if c == Secp256k1 && bytes.Equal(encoding, secpIdentityEncoding[:]) {
-		p.SetIdentity(c)
-		return nil
+	decoded := Point{id: c}
+	var isValid bool
+	switch {
+	case c == Ed25519:
+		isValid = decodeEdwardsUncompressed(&decoded.ed, encoding)
+	case bytes.Equal(encoding, secpIdentityEncoding[:]):
+		decoded.secp, isValid = secpIdentity, true
+	default:
+		isValid = decoded.secp.setAffine(field.Load(encoding, true), field.Load(encoding[field.Size:], true))
 	}
-	x, y := field.Load(encoding, c.isBigEndian()), field.Load(encoding[field.Size:], c.isBigEndian())
-	return p.setCoordinates(c, &x, &y)
+	return p.setIfValid(&decoded, isValid)
 }
 
-// setCoordinates sets p = (x, y) if both are reduced and satisfy the curve's equation.
-func (p *Point) setCoordinates(c ID, x, y *field.Element) error {
-	var reducedX, reducedY field.Element
-	c.getField().Reduce(&reducedX, x)
-	c.getField().Reduce(&reducedY, y)
-	if reducedX != *x || reducedY != *y || c == Ed25519 && !isOnEdwardsCurve(x, y) || c == Secp256k1 && !isOnWeierstrassCurve(x, y) {
+func (p *Point) setIfValid(decoded *Point, isValid bool) error {
+	if !isValid {
 		return ErrInvalidPoint
 	}
-	*p = newAffinePoint(c, *x, *y)
+	*p = *decoded
 	return nil
 }
-
-// isAffine reports whether z is the integer 1, as after decoding and NormalizePoints.
-func (p *Point) isAffine() bool { return p.z[0]^1|p.z[1]|p.z[2]|p.z[3] == 0 }
 
 // NormalizePoints converts points of one curve to affine coordinates with one
 // shared inversion, after which encoding them needs none. Whether a point is
 // the identity must be public.
 func NormalizePoints(points []Point) {
-	if len(points) == 0 {
-		return
+	switch {
+	case len(points) == 0:
+	case points[0].id == Ed25519:
+		normalizeEdwards(points)
+	default:
+		normalizeWeierstrass(points)
 	}
-	c := points[0].id
-	f, inverse, needsInversion := c.getField(), one, false
-	isSkipped := func(p *Point) bool { return p.isAffine() || c == Secp256k1 && p.IsIdentity() }
-	// Montgomery's method. Between the loops, t is the product of the preceding z.
-	for i := range points {
-		if p := &points[i]; !isSkipped(p) {
-			isEd25519(c, p.id)
-			p.t, needsInversion = inverse, true
-			f.Multiply(&inverse, &inverse, &p.z)
-		}
-	}
-	if !needsInversion {
-		return
-	}
-	f.Invert(&inverse, &inverse)
-	for i := len(points) - 1; i >= 0; i-- {
-		if p := &points[i]; !isSkipped(p) {
-			f.Multiply(&p.t, &p.t, &inverse)
-			f.Multiply(&inverse, &inverse, &p.z)
-			f.Multiply(&p.x, &p.x, &p.t)
-			f.Multiply(&p.y, &p.y, &p.t)
-			*p = newAffinePoint(c, p.x, p.y)
-		}
-	}
-}
-
-// computeCoordinates returns the reduced affine coordinates of p, or zeros for
-// the identity of secp256k1.
-func (p *Point) computeCoordinates() (x, y field.Element) {
-	if !isEd25519(p.id, p.id) && p.IsIdentity() {
-		return x, y
-	}
-	normalized := [1]Point{*p}
-	NormalizePoints(normalized[:])
-	p.id.getField().Reduce(&x, &normalized[0].x)
-	p.id.getField().Reduce(&y, &normalized[0].y)
-	return x, y
 }
 
 // AppendEncoding appends the GetPointSize bytes that Decode accepts to output.
 // Whether p is the identity must be public.
 func (p *Point) AppendEncoding(output []byte) []byte {
-	x, y := p.computeCoordinates()
 	switch {
-	case p.id == Ed25519:
-		y[3] |= x[0] << 63
-		return y.AppendBytes(output, false)
+	case isEd25519(p.id, p.id):
+		encoding := encodeEdwards(&p.ed)
+		return append(output, encoding[:]...)
 	case p.IsIdentity():
 		return append(output, secpIdentityEncoding[:MaxPointSize]...)
 	}
+	x, y := p.secp.computeAffine()
 	return x.AppendBytes(append(output, 2|byte(y[0]&1)), true)
 }
 
@@ -147,8 +97,12 @@ func (p *Point) Encode() []byte { return p.AppendEncoding(make([]byte, 0, MaxPoi
 // to output. The identity of secp256k1 is all zeros, and whether p is the
 // identity must be public.
 func (p *Point) AppendUncompressed(output []byte) []byte {
-	x, y := p.computeCoordinates()
-	return y.AppendBytes(x.AppendBytes(output, p.id.isBigEndian()), p.id.isBigEndian())
+	if isEd25519(p.id, p.id) {
+		x, y := computeEdwardsAffine(&p.ed)
+		return append(append(output, x[:]...), y[:]...)
+	}
+	x, y := p.secp.computeAffine()
+	return y.AppendBytes(x.AppendBytes(output, true), true)
 }
 
 // SEC1Point is the uncompressed encoding of SEC 1, section 2.3.3.

@@ -39,12 +39,9 @@ func toSecpScalar(integer field.Element) (scalar secp256k1.Scalar) {
 	return scalar
 }
 
-// splitScalar returns k1 and k2 on secp256k1, and the scalar alone on Ed25519.
-func splitScalar(scalar *Scalar) (parts [2]scalarPart, partCount int) {
+// splitScalar returns k1 and k2 for a scalar of secp256k1.
+func splitScalar(scalar *Scalar) (parts [2]scalarPart) {
 	k := scalar.toInteger()
-	if scalar.id == Ed25519 {
-		return [2]scalarPart{{magnitude: k}}, 1
-	}
 	halves := [2]Scalar{*scalar, {id: Secp256k1}}
 	k1, k2 := &halves[0].secp, &halves[1].secp
 	var term secp256k1.Scalar
@@ -62,7 +59,7 @@ func splitScalar(scalar *Scalar) (parts [2]scalarPart, partCount int) {
 	}
 	eraseValue(&k)
 	eraseValue(&term)
-	return parts, 2
+	return parts
 }
 
 // multiplyAndRound returns the integer nearest to x * y / 2^384.
@@ -81,5 +78,4 @@ func multiplyAndRound(x, y *field.Element) field.Element {
 	return field.Element{low, product[7] + carry}
 }
 
-// multiplyByLambda applies the endomorphism to an addend of secp256k1.
-func (a *addend) multiplyByLambda() { secpField.Multiply(&a[0], &a[0], &secpBeta) }
+func (p *secpPoint) multiplyByLambda() { secpField.Multiply(&p.x, &p.x, &secpBeta) }

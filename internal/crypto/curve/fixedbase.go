@@ -2,6 +2,7 @@ package curve
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
@@ -9,26 +10,23 @@ import (
 
 // The signed multi-comb of Hamburg (ePrint 2012/309, section 3.3). A scalar is
 // written with combBitCount digits of +1 or -1. One table entry covers
-// combToothCount digits that are combSpacing apart, so a multiplication takes
-// combBlockCount * combSpacing additions and combSpacing - 1 doublings. Larger
-// tables are slower, because a secret index costs a scan of its whole block:
+// combToothCount digits that are one spacing apart, so a multiplication takes
+// combAdditionCount additions, and one doubling less than the spacing. Larger
+// blocks are slower, because a secret index costs a scan of its whole block:
 // see journal/curve-arithmetic.md.
 const (
-	combToothCount = 5
-	combSpacing    = 4
-	combBlockCount = 256/(combToothCount*combSpacing) + 1
-	combBitCount   = combBlockCount * combToothCount * combSpacing
+	combToothCount    = 5
+	combAdditionCount = 52
+	combBitCount      = combAdditionCount * combToothCount
 	// combEntryCount is 2^(combToothCount - 1).
 	combEntryCount = field.TableSize
+	// combSpacing is that of a FixedBase.
+	combSpacing = 4
 )
 
-// FixedBase is a table of 20 KB for multiplying one point of prime order. It
-// is safe for concurrent use.
+// FixedBase is a table of 13 KB for multiplying one point of secp256k1. It is safe for concurrent use.
 type FixedBase struct {
-	// blocks holds affine addends by block and coordinate. The last
-	// tooth of each entry is +1; the other sums are their negations.
-	blocks [combBlockCount][scaleIndex]field.Table
-	id     ID
+	blocks [combAdditionCount / combSpacing]struct{ x, y field.Table }
 }
 
 var (
@@ -36,29 +34,28 @@ var (
 		Ed25519:   parseElement("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed"),
 		Secp256k1: parseElement("fffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141"),
 	}
-	generatorTables = [...]func() *FixedBase{
-		Ed25519:   sync.OnceValue(func() *FixedBase { return buildFixedBase(generators[Ed25519]) }),
-		Secp256k1: sync.OnceValue(func() *FixedBase { return buildFixedBase(generators[Secp256k1]) }),
-	}
+	getGeneratorTable = sync.OnceValue(func() *FixedBase { return NewFixedBase(new(Point).SetGenerator(Secp256k1)) })
 )
 
-// NewFixedBase returns the table of a public point, or nil unless the point has prime order.
+// NewFixedBase returns the table of a public point of secp256k1, or nil for the identity.
 func NewFixedBase(base *Point) *FixedBase {
-	if base.IsIdentity() {
+	if requireSecp256k1(base.id, base.id); base.IsIdentity() {
 		return nil
 	}
-	table := buildFixedBase(*base)
-	// Zero is recoded as the order.
-	if !new(Point).MultiplyFixedVarTime(&Scalar{id: base.id}, table).IsIdentity() {
-		return nil
+	table, entries := new(FixedBase), computeCombEntries(*base, combSpacing)
+	for i := range entries {
+		block := &table.blocks[i/combEntryCount]
+		block.x.Set(i%combEntryCount, &entries[i].secp.x)
+		block.y.Set(i%combEntryCount, &entries[i].secp.y)
 	}
 	return table
 }
 
-func buildFixedBase(power Point) *FixedBase {
-	points := make([]Point, combBlockCount*combEntryCount)
-	for block := range combBlockCount {
-		entries := points[block*combEntryCount:][:combEntryCount]
+// computeCombEntries returns the affine entries of all blocks. The last tooth
+// of each entry is +1; the other sums are their negations.
+func computeCombEntries(power Point, spacing int) []Point {
+	points := make([]Point, combAdditionCount/spacing*combEntryCount)
+	for entries := range slices.Chunk(points, combEntryCount) {
 		entries[0].SetIdentity(power.id)
 		for tooth := range combToothCount {
 			for i := range 1 << tooth {
@@ -69,25 +66,13 @@ func buildFixedBase(power Point) *FixedBase {
 					entries[i].Subtract(&entries[i], &power)
 				}
 			}
-			power.doubleRepeatedly(combSpacing)
+			for range spacing {
+				power.Double(&power)
+			}
 		}
 	}
 	NormalizePoints(points)
-
-	// All normalized points have the same scale.
-	table, f := &FixedBase{id: power.id}, power.id.getField()
-	var entry addend
-	var inverseScale field.Element
-	entry.prepare(&points[0])
-	f.Invert(&inverseScale, &entry[scaleIndex])
-	for i := range points {
-		entry.prepare(&points[i])
-		for coordinate := range scaleIndex {
-			f.Multiply(&entry[coordinate], &entry[coordinate], &inverseScale)
-			table.blocks[i/combEntryCount][coordinate].Set(i%combEntryCount, &entry[coordinate])
-		}
-	}
-	return table
+	return points
 }
 
 // combDigits has bit i set if digit i is +1.
@@ -110,10 +95,10 @@ func (d *combDigits) recode(scalar *Scalar) {
 
 // getEntry returns the index of the table entry for a block's teeth at offset,
 // and a mask that is set if the entry must be negated.
-func (d *combDigits) getEntry(block, offset int) (index, isNegative uint64) {
-	firstBit := uint(block*combToothCount*combSpacing + offset)
+func (d *combDigits) getEntry(spacing, block, offset int) (index, isNegative uint64) {
+	firstBit := uint(block*combToothCount*spacing + offset)
 	for tooth := range uint(combToothCount) {
-		bit := firstBit + tooth*combSpacing
+		bit := firstBit + tooth*uint(spacing)
 		index |= d[bit/64] >> (bit % 64) & 1 << tooth
 	}
 	isNegative = index>>(combToothCount-1) - 1
@@ -121,29 +106,26 @@ func (d *combDigits) getEntry(block, offset int) (index, isNegative uint64) {
 }
 
 func (p *Point) multiplyFixed(scalar *Scalar, table *FixedBase, isSecret bool) *Point {
-	coordinateCount := 2
-	if isEd25519(scalar.id, table.id) {
-		coordinateCount = 3
-	}
+	requireSecp256k1(scalar.id, scalar.id)
 	var digits combDigits
-	var entry addend
+	var entry secpPoint
 	digits.recode(scalar)
-	p.SetIdentity(table.id)
+	sum := &p.SetIdentity(Secp256k1).secp
 	for offset := combSpacing - 1; offset >= 0; offset-- {
-		for block := range table.blocks {
-			index, isNegative := digits.getEntry(block, offset)
-			for coordinate := range coordinateCount {
-				if column := &table.blocks[block][coordinate]; isSecret {
-					column.Lookup(&entry[coordinate], index)
-				} else {
-					column.LookupVarTime(&entry[coordinate], index)
-				}
+		for i := range table.blocks {
+			index, isNegative := digits.getEntry(combSpacing, i, offset)
+			if block := &table.blocks[i]; isSecret {
+				block.x.Lookup(&entry.x, index)
+				block.y.Lookup(&entry.y, index)
+			} else {
+				block.x.LookupVarTime(&entry.x, index)
+				block.y.LookupVarTime(&entry.y, index)
 			}
-			entry.negateIf(table.id, isNegative)
-			p.addInPlace(&entry, true, true)
+			entry.negateIf(isNegative)
+			sum.add(&entry, true)
 		}
 		if offset > 0 {
-			p.doubleInPlace(true)
+			sum.double()
 		}
 	}
 	eraseValue(&digits)
@@ -151,39 +133,36 @@ func (p *Point) multiplyFixed(scalar *Scalar, table *FixedBase, isSecret bool) *
 	return p
 }
 
-func getGeneratorTable(c ID) *FixedBase {
-	isEd25519(c, c)
-	return generatorTables[c]()
-}
-
-// MultiplyBase sets p = scalar * G.
-func (p *Point) MultiplyBase(scalar *Scalar) *Point {
-	return p.multiplyFixed(scalar, getGeneratorTable(scalar.id), true)
-}
-
-// MultiplyBases sets points[i] = scalars[i] * G, for scalars of one curve. A
-// build with a vector path computes two at a time.
-func MultiplyBases(points []Point, scalars []Scalar) {
-	for i := 0; i < len(scalars); i++ {
-		if i+1 < len(scalars) && multiplyBasePair((*[2]Point)(points[i:]), (*[2]Scalar)(scalars[i:])) {
-			i++
-		} else {
-			points[i].MultiplyBase(&scalars[i])
-		}
-	}
-}
-
-// MultiplyBaseVarTime sets p = scalar * G for a public scalar.
-func (p *Point) MultiplyBaseVarTime(scalar *Scalar) *Point {
-	return p.MultiplyFixedVarTime(scalar, getGeneratorTable(scalar.id))
-}
-
 // MultiplyFixed sets p to the product of scalar and the point of table.
 func (p *Point) MultiplyFixed(scalar *Scalar, table *FixedBase) *Point {
 	return p.multiplyFixed(scalar, table, true)
 }
 
-// MultiplyFixedVarTime sets p to the product of a public scalar and the point of table.
-func (p *Point) MultiplyFixedVarTime(scalar *Scalar, table *FixedBase) *Point {
-	return p.multiplyFixed(scalar, table, false)
+// MultiplyBase sets p = scalar * G.
+func (p *Point) MultiplyBase(scalar *Scalar) *Point { return p.multiplyBase(scalar, true) }
+
+// MultiplyBaseVarTime sets p = scalar * G for a public scalar.
+func (p *Point) MultiplyBaseVarTime(scalar *Scalar) *Point { return p.multiplyBase(scalar, false) }
+
+func (p *Point) multiplyBase(scalar *Scalar, isSecret bool) *Point {
+	if selectCurve(&p.id, scalar.id, scalar.id) {
+		p.ed.ScalarBaseMult(&scalar.ed)
+		return p
+	}
+	return p.multiplyFixed(scalar, getGeneratorTable(), isSecret)
+}
+
+// MultiplyBases sets points[i] = scalars[i] * G, for scalars of one curve. The
+// vector path computes 8 products in little more than the time of one.
+func MultiplyBases(points []Point, scalars []Scalar) {
+	for chunk := range slices.Chunk(scalars, field.LaneCount) {
+		if hasVectorPath && len(chunk) > 1 {
+			multiplyBasesInLanes(points, chunk)
+		} else {
+			for i := range chunk {
+				points[i].MultiplyBase(&chunk[i])
+			}
+		}
+		points = points[len(chunk):]
+	}
 }

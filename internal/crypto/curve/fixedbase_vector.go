@@ -4,88 +4,99 @@ package curve
 
 import (
 	"simd/archsimd"
+	"sync"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
 )
 
-// vectorPoint holds one Point per lane. Its formulas are those of addEdwards
-// and addWeierstrass for an affine addend; type parameters would make the calls
-// in those indirect, and move their temporaries to the heap.
+// vectorAddend is an affine point: (x, y) on secp256k1, and (y + x, y - x, 2dxy) / 2 on Ed25519.
+type vectorAddend [3]field.Vector
+
+// laneTable is a comb of vectorAddends for the generator. Its spacing is 1, so it needs no doubling.
+type laneTable [combAdditionCount][len(vectorAddend{})]field.Table
+
+// vectorPoint holds one point per lane, and the memory for its additions. It is on the heap, which aligns the vectors.
 type vectorPoint struct {
-	x, y, z, t field.Vector
-	f          field.VectorField
+	x, y, z, t         field.Vector
+	xx, yy, xy, yz, xz field.Vector
+	entry              vectorAddend
+	f                  field.VectorField
+	digits             [field.LaneCount]combDigits
+	indexes, signs     [field.LaneCount]uint64
+	results            [len(coordinates{})][field.LaneCount]field.Element
 }
 
-type vectorAddend [scaleIndex]field.Vector
-
-// multiplyBasePair is MultiplyBases for two scalars. It returns false if the CPU
-// lacks AVX-512. Each lane sums the entries of one scalar at one offset of the comb.
-func multiplyBasePair(points *[2]Point, scalars *[2]Scalar) bool {
-	if !archsimd.X86.AVX512() {
-		return false
+var (
+	zeroVector   field.Vector
+	vectorPoints = sync.Pool{New: func() any { return new(vectorPoint) }}
+	laneTables   = [...]func() *laneTable{
+		Ed25519:   sync.OnceValue(func() *laneTable { return buildLaneTable(Ed25519) }),
+		Secp256k1: sync.OnceValue(func() *laneTable { return buildLaneTable(Secp256k1) }),
 	}
-	isEd25519(scalars[0].id, scalars[1].id)
-	table := getGeneratorTable(scalars[0].id)
-	var digits [field.LaneCount / combSpacing]combDigits
-	digits[0].recode(&scalars[0])
-	digits[1].recode(&scalars[1])
-	var indexes, signs [combBlockCount][field.LaneCount]uint64
-	for block := range indexes {
-		for lane := range field.LaneCount {
-			indexes[block][lane], signs[block][lane] = digits[lane/combSpacing].getEntry(block, lane%combSpacing)
+)
+
+func buildLaneTable(c ID) *laneTable {
+	table, f := new(laneTable), c.getField()
+	half := field.Element{2}
+	f.Invert(&half, &half)
+	for i, entry := range computeCombEntries(*new(Point).SetGenerator(c), 1) {
+		affine := entry.getCoordinates()
+		addend := [len(vectorAddend{})]field.Element{affine[0], affine[1]}
+		if c == Ed25519 {
+			f.Add(&addend[0], &affine[1], &affine[0])
+			f.Subtract(&addend[1], &affine[1], &affine[0])
+			f.Multiply(&addend[2], &affine[3], &edTwiceD)
+			for j := range addend {
+				f.Multiply(&addend[j], &addend[j], &half)
+			}
+		}
+		for j := range addend {
+			table[i/combEntryCount][j].Set(i%combEntryCount, &addend[j])
 		}
 	}
+	return table
+}
 
-	var sum vectorPoint
-	var entry vectorAddend
-	sum.f.SetField(table.id.getField())
-	if sum.y[0] = archsimd.BroadcastInt64x8(1); table.id == Ed25519 {
+// multiplyBasesInLanes is MultiplyBases for 1 to field.LaneCount scalars. It requires hasVectorPath.
+func multiplyBasesInLanes(points []Point, scalars []Scalar) {
+	c, sum := scalars[0].id, vectorPoints.Get().(*vectorPoint)
+	for lane := range scalars {
+		isEd25519(c, scalars[lane].id)
+		sum.digits[lane].recode(&scalars[lane])
+	}
+	table := laneTables[c]()
+	sum.f.SetField(c.getField())
+	if sum.y[0] = archsimd.BroadcastInt64x8(1); c == Ed25519 {
 		sum.z[0] = sum.y[0]
 	}
-	for block := range table.blocks {
-		columns := &table.blocks[block]
-		sum.f.Lookup(&entry[0], &columns[0], &indexes[block])
-		sum.f.Lookup(&entry[1], &columns[1], &indexes[block])
-		if table.id == Ed25519 {
-			sum.f.Lookup(&entry[2], &columns[2], &indexes[block])
-			sum.addEdwards(&entry, &signs[block])
+	for block := range table {
+		for lane := range scalars {
+			sum.indexes[lane], sum.signs[lane] = sum.digits[lane].getEntry(1, block, 0)
+		}
+		sum.f.Lookup(&sum.entry[0], &table[block][0], &sum.indexes)
+		sum.f.Lookup(&sum.entry[1], &table[block][1], &sum.indexes)
+		if c == Ed25519 {
+			sum.f.Lookup(&sum.entry[2], &table[block][2], &sum.indexes)
+			sum.addEdwards(&sum.entry, &sum.signs)
 		} else {
-			sum.addWeierstrass(&entry, &signs[block])
+			sum.addWeierstrass(&sum.entry, &sum.signs)
 		}
 	}
-
-	var x, y, z, t [field.LaneCount]field.Element
-	sum.f.Store(&x, &sum.x)
-	sum.f.Store(&y, &sum.y)
-	sum.f.Store(&z, &sum.z)
-	sum.f.Store(&t, &sum.t)
-	for i := range points {
-		result := &points[i]
-		for offset := combSpacing - 1; offset >= 0; offset-- {
-			lane := i*combSpacing + offset
-			term := Point{x[lane], y[lane], z[lane], t[lane], table.id}
-			if offset < combSpacing-1 {
-				term.Add(&term, result.Double(result))
-			}
-			*result = term
-		}
+	results := &sum.results
+	for i, coordinate := range [...]*field.Vector{&sum.x, &sum.y, &sum.z, &sum.t} {
+		sum.f.Store(&results[i], coordinate)
 	}
-	// A lane's sum depends on only 65 bits of a scalar, and so is secret too.
-	for _, secrets := range [...]*[field.LaneCount]field.Element{&x, &y, &z, &t} {
-		eraseValue(secrets)
+	for lane := range scalars {
+		points[lane].setCoordinates(c, &coordinates{results[0][lane], results[1][lane], results[2][lane], results[3][lane]})
 	}
-	eraseValue(&sum)
-	eraseValue(&entry)
-	eraseValue(&digits)
-	eraseValue(&indexes)
-	eraseValue(&signs)
-	return true
+	// The next call relies on the zeros too.
+	eraseValue(sum)
+	vectorPoints.Put(sum)
 }
 
 // addEdwards adds a, or subtracts it in the lanes where isNegative is set.
 func (p *vectorPoint) addEdwards(a *vectorAddend, isNegative *[field.LaneCount]uint64) {
 	f, first, second := &p.f, &a[0], &a[1]
-	// Each variable is reused, because a new one would cost its initialization.
 	f.Multiply(&p.t, &p.t, &a[2])
 	a[2].Select(second, first, isNegative)
 	second.Select(first, second, isNegative)
@@ -105,37 +116,37 @@ func (p *vectorPoint) addEdwards(a *vectorAddend, isNegative *[field.LaneCount]u
 	f.Multiply(&p.t, first, &a[2])
 }
 
-// addWeierstrass adds a, or subtracts it in the lanes where isNegative is set.
+// addWeierstrass is secpPoint.add for an affine a, which it subtracts in the lanes where isNegative is set.
 func (p *vectorPoint) addWeierstrass(a *vectorAddend, isNegative *[field.LaneCount]uint64) {
 	// t and a[2] are unused on this curve, and serve as temporaries.
 	f, sum, difference := &p.f, &p.t, &a[2]
-	var xx, yy, xy, yz, xz field.Vector
-	f.Subtract(sum, &xx, &a[1])
+	xx, yy, xy, yz, xz := &p.xx, &p.yy, &p.xy, &p.yz, &p.xz
+	f.Subtract(sum, &zeroVector, &a[1])
 	a[1].Select(sum, &a[1], isNegative)
-	f.Multiply(&xx, &p.x, &a[0])
-	f.Multiply(&yy, &p.y, &a[1])
-	f.Add(&xy, &p.x, &p.y)
+	f.Multiply(xx, &p.x, &a[0])
+	f.Multiply(yy, &p.y, &a[1])
+	f.Add(xy, &p.x, &p.y)
 	f.Add(sum, &a[0], &a[1])
-	f.Multiply(&xy, &xy, sum)
-	f.Add(sum, &xx, &yy)
-	f.Subtract(&xy, &xy, sum)
-	f.Multiply(&yz, &p.z, &a[1])
-	f.Multiply(&xz, &p.z, &a[0])
-	f.Add(&yz, &yz, &p.y)
-	f.Add(&xz, &xz, &p.x)
+	f.Multiply(xy, xy, sum)
+	f.Add(sum, xx, yy)
+	f.Subtract(xy, xy, sum)
+	f.Multiply(yz, &p.z, &a[1])
+	f.Multiply(xz, &p.z, &a[0])
+	f.Add(yz, yz, &p.y)
+	f.Add(xz, xz, &p.x)
 	f.MultiplySmall(&p.z, &p.z, 3*secpB)
-	f.MultiplySmall(&xx, &xx, 3)
-	f.MultiplySmall(&xz, &xz, 3*secpB)
-	f.Add(sum, &yy, &p.z)
-	f.Subtract(difference, &yy, &p.z)
+	f.MultiplySmall(xx, xx, 3)
+	f.MultiplySmall(xz, xz, 3*secpB)
+	f.Add(sum, yy, &p.z)
+	f.Subtract(difference, yy, &p.z)
 
-	f.Multiply(&p.x, &xy, difference)
+	f.Multiply(&p.x, xy, difference)
 	f.Multiply(&p.y, sum, difference)
-	f.Multiply(&p.z, &yz, sum)
-	f.Multiply(&yz, &yz, &xz)
-	f.Multiply(&xz, &xz, &xx)
-	f.Multiply(&xy, &xy, &xx)
-	f.Subtract(&p.x, &p.x, &yz)
-	f.Add(&p.y, &p.y, &xz)
-	f.Add(&p.z, &p.z, &xy)
+	f.Multiply(&p.z, yz, sum)
+	f.Multiply(yz, yz, xz)
+	f.Multiply(xz, xz, xx)
+	f.Multiply(xy, xy, xx)
+	f.Subtract(&p.x, &p.x, yz)
+	f.Add(&p.y, &p.y, xz)
+	f.Add(&p.z, &p.z, xy)
 }

@@ -48,21 +48,17 @@ func checkAgainstLibrary(t *testing.T, scalar *curve.Scalar, encoding []byte, ba
 		return
 	}
 	baseProduct.MultiplyBase(baseScalar)
-	results := make([]curve.Point, 5, 6)
+	results := make([]curve.Point, 3)
 	results[0].Add(results[0].Multiply(scalar, &point), &baseProduct)
-	results[1].Add(&baseProduct, results[1].MultiplyVarTime(scalar, &point))
-	results[2].MultiplyAddBaseVarTime(scalar, &point, baseScalar)
+	results[1].Add(results[1].MultiplyVarTime(scalar, &point), new(curve.Point).MultiplyBaseVarTime(baseScalar))
 	scalars, points := []curve.Scalar{*scalar, *baseScalar}, []curve.Point{point, *new(curve.Point).SetGenerator(c)}
-	results[3].SumProductsVarTime(c, scalars, points)
-	results[4].SumProducts(scalars, points)
-
-	minusOne := new(curve.Scalar).SetInt64(c, -1)
-	orderMultiple := new(curve.Point).Add(new(curve.Point).Multiply(minusOne, &point), &point)
-	table := curve.NewFixedBase(&point)
-	require.Equal(t, orderMultiple.IsIdentity() && !point.IsIdentity(), table != nil)
-	if table != nil {
-		results = append(results, *new(curve.Point).Add(&baseProduct, new(curve.Point).MultiplyFixedVarTime(scalar, table)))
-		results = append(results, *new(curve.Point).Add(&baseProduct, new(curve.Point).MultiplyFixed(scalar, table)))
+	results[2].SumProductsVarTime(c, scalars, points)
+	if c == curve.Secp256k1 {
+		results = append(results, *new(curve.Point).SumProducts(scalars, points))
+		table := curve.NewFixedBase(&point)
+		if require.Equal(t, point.IsIdentity(), table == nil); table != nil {
+			results = append(results, *new(curve.Point).Add(&baseProduct, new(curve.Point).MultiplyFixed(scalar, table)))
+		}
 	}
 
 	require.NoError(t, decoded.DecodeUncompressed(c, uncompressed))

@@ -8,100 +8,90 @@ const (
 	windowSize  = field.TableSize
 )
 
-// getWindow returns count bits of k from firstBit, which must be public. Bits
-// below 0 and above 255 are zero.
-func getWindow(k *field.Element, firstBit, count int) uint64 {
-	var window uint64
-	if firstBit < 0 {
-		window = k[0] << -firstBit
-	} else if limb, shift := firstBit/64, uint(firstBit%64); limb < len(k) {
-		if window = k[limb] >> shift; limb+1 < len(k) {
-			window |= k[limb+1] << 1 << (63 - shift)
-		}
-	}
-	return window & (1<<count - 1)
-}
-
 // MaxProductCount bounds the terms of SumProducts, whose tables are on the stack.
 const MaxProductCount = 8
 
-// secretProduct is a split scalar, and the multiples 1 to windowSize of a point, by coordinate.
+// secretProduct is a split scalar, and the coordinates of the multiples 1 to windowSize of a point.
 type secretProduct struct {
-	parts     [2]scalarPart
-	partCount int
-	multiples [len(addend{})]field.Table
+	parts   [2]scalarPart
+	x, y, z field.Table
 }
 
 func (t *secretProduct) prepare(scalar *Scalar, a *Point) {
-	isEd25519(scalar.id, a.id)
-	var entry addend
-	points := [windowSize]Point{*a}
+	requireSecp256k1(scalar.id, a.id)
+	points := [windowSize]secpPoint{a.secp}
 	for i := range points {
 		if i%2 == 1 {
-			points[i].Double(&points[i/2])
+			points[i] = points[i/2]
+			points[i].double()
 		} else if i > 0 {
-			points[i].Add(&points[i-1], a)
+			points[i] = points[i-1]
+			points[i].add(&a.secp, false)
 		}
-		entry.prepare(&points[i])
-		for coordinate := range entry {
-			t.multiples[coordinate].Set(i, &entry[coordinate])
-		}
+		t.x.Set(i, &points[i].x)
+		t.y.Set(i, &points[i].y)
+		t.z.Set(i, &points[i].z)
 	}
-	t.parts, t.partCount = splitScalar(scalar)
+	t.parts = splitScalar(scalar)
 }
 
 // Multiply sets p = scalar * a.
 func (p *Point) Multiply(scalar *Scalar, a *Point) *Point {
+	if selectCurve(&p.id, scalar.id, a.id) {
+		p.ed.ScalarMult(&scalar.ed, &a.ed)
+		return p
+	}
 	var products [1]secretProduct
 	products[0].prepare(scalar, a)
-	return p.sumSecretProducts(a.id, products[:])
+	p.secp.sumSecretProducts(products[:])
+	return p
 }
 
 // SumProducts sets p to the sum of scalars[i] * points[i], for 1 to
-// MaxProductCount terms of one curve. The terms share their doublings.
+// MaxProductCount terms on secp256k1. The terms share their doublings.
 func (p *Point) SumProducts(scalars []Scalar, points []Point) *Point {
 	var products [MaxProductCount]secretProduct
 	for i := range points {
-		isEd25519(points[0].id, points[i].id)
 		products[i].prepare(&scalars[i], &points[i])
 	}
-	return p.sumSecretProducts(points[0].id, products[:len(points)])
+	p.id = Secp256k1
+	p.secp.sumSecretProducts(products[:len(points)])
+	return p
 }
 
 // sumSecretProducts erases the scalars of products.
-func (p *Point) sumSecretProducts(c ID, products []secretProduct) *Point {
-	// The digits cover one more bit than a part has. An addend of secp256k1 has no coordinate 2.
-	digitCount, coordinates := 128/windowWidth+1, []int{0, 1, scaleIndex}
-	if c == Ed25519 {
-		digitCount, coordinates = 253/windowWidth+1, []int{0, 1, 2, scaleIndex}
-	}
-	var entry, identity addend
-	identity.prepare(p.SetIdentity(c))
+func (p *secpPoint) sumSecretProducts(products []secretProduct) {
+	// The digits cover one more bit than a part has.
+	const digitCount = 128/windowWidth + 1
+	var entry secpPoint
+	*p = secpIdentity
 	for position := digitCount - 1; position >= 0; position-- {
 		for productIndex := range products {
 			product := &products[productIndex]
-			for i := range product.partCount {
+			for i := range product.parts {
 				// Booth recoding: a digit depends on its window and on the bit below.
-				window := getWindow(&product.parts[i].magnitude, position*windowWidth-1, windowWidth+1)
+				window := product.parts[i].magnitude.GetBits(position*windowWidth-1, windowWidth+1)
 				isNegative := -(window >> windowWidth)
 				index := ((window^isNegative)%(2*windowSize)+1)/2 - 1
-				for _, coordinate := range coordinates {
-					product.multiples[coordinate].Lookup(&entry[coordinate], index%windowSize)
-					field.Assign(&entry[coordinate], &identity[coordinate], -(index >> 63))
-				}
+				product.x.Lookup(&entry.x, index%windowSize)
+				product.y.Lookup(&entry.y, index%windowSize)
+				product.z.Lookup(&entry.z, index%windowSize)
+				isZero := -(index >> 63)
+				field.Assign(&entry.x, &secpIdentity.x, isZero)
+				field.Assign(&entry.y, &secpIdentity.y, isZero)
+				field.Assign(&entry.z, &secpIdentity.z, isZero)
 				if i == 1 {
 					entry.multiplyByLambda()
 				}
-				entry.negateIf(c, isNegative^product.parts[i].isNegative)
-				p.addInPlace(&entry, false, position == 0 || productIndex < len(products)-1)
+				entry.negateIf(isNegative ^ product.parts[i].isNegative)
+				p.add(&entry, false)
 			}
 		}
-		if position > 0 {
-			p.doubleRepeatedly(windowWidth)
+		for i := 0; i < windowWidth && position > 0; i++ {
+			p.double()
 		}
 	}
 	for i := range products {
 		eraseValue(&products[i].parts)
 	}
-	return p
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"filippo.io/edwards25519"
 )
 
 const (
@@ -13,18 +15,26 @@ const (
 	maxChunkSize = 64
 )
 
-// product is a public integer in non-adjacent form, and the odd multiples of a point.
-type product struct {
+// nafDigits is a public integer in non-adjacent form.
+type nafDigits struct {
 	digits     [256 + 1]int8
 	digitCount int
-	multiples  [1 << (nafWidth - 2)]addend
+}
+
+// oddMultipleCount is the number of positive digits.
+const oddMultipleCount = 1 << (nafWidth - 2)
+
+// product is a public integer and the odd multiples of a point of secp256k1.
+type product struct {
+	nafDigits
+	multiples [oddMultipleCount]secpPoint
 }
 
 // recode sets the digits, which must be zero, to those of part.
-func (t *product) recode(part *scalarPart) {
+func (t *nafDigits) recode(part *scalarPart) {
 	var carry uint64
 	for bit := 0; bit < len(t.digits); {
-		window := getWindow(&part.magnitude, bit, 32)
+		window := part.magnitude.GetBits(bit, 32)
 		// Bits that equal the carry give zero digits.
 		if zeroCount := bits.TrailingZeros32(uint32(window ^ -carry)); zeroCount > 0 {
 			bit += zeroCount
@@ -41,28 +51,31 @@ func (t *product) recode(part *scalarPart) {
 	}
 }
 
+// splitPublicScalar splits a scalar of secp256k1 that has more than 128 bits, and returns any other alone.
+func splitPublicScalar(scalar *Scalar) (parts [2]scalarPart, partCount int) {
+	if k := scalar.toInteger(); scalar.id == Ed25519 || k[2]|k[3] == 0 {
+		return [2]scalarPart{{magnitude: k}}, 1
+	}
+	return splitScalar(scalar), 2
+}
+
 // appendProducts appends one or two products whose sum is scalar * a. products must have the capacity.
 func appendProducts(products []product, scalar *Scalar, a *Point) []product {
-	isEd25519(scalar.id, a.id)
-	parts, partCount := [2]scalarPart{{magnitude: scalar.toInteger()}}, 1
-	if parts[0].magnitude[2]|parts[0].magnitude[3] != 0 {
-		parts, partCount = splitScalar(scalar)
-	}
+	requireSecp256k1(scalar.id, a.id)
+	parts, partCount := splitPublicScalar(scalar)
 	products = products[:len(products)+partCount]
 	added := products[len(products)-partCount:]
 	clear(added)
 
-	var step addend
-	var multiple Point
-	step.prepare(multiple.Double(a))
-	multiple = *a
-	for i := range added[0].multiples {
+	step, multiple := a.secp, a.secp
+	step.double()
+	for i := range oddMultipleCount {
 		if i > 0 {
-			multiple.addInPlace(&step, false, true)
+			multiple.add(&step, false)
 		}
-		added[0].multiples[i].prepare(&multiple)
+		added[0].multiples[i] = multiple
 		if partCount == 2 {
-			added[1].multiples[i] = added[0].multiples[i]
+			added[1].multiples[i] = multiple
 			added[1].multiples[i].multiplyByLambda()
 		}
 	}
@@ -73,26 +86,22 @@ func appendProducts(products []product, scalar *Scalar, a *Point) []product {
 }
 
 // sumProducts sets p to the sum of products, with shared doublings (Straus).
-func (p *Point) sumProducts(c ID, products []product) *Point {
+func (p *Point) sumProducts(products []product) *Point {
 	digitCount := 0
 	for i := range products {
 		digitCount = max(digitCount, products[i].digitCount)
 	}
-	p.SetIdentity(c)
+	sum := &p.SetIdentity(Secp256k1).secp
 	for bit := digitCount - 1; bit >= 0; bit-- {
-		last := len(products) - 1
-		for last >= 0 && products[last].digits[bit] == 0 {
-			last--
-		}
-		p.doubleInPlace(last >= 0 || bit == 0)
-		for i := range last + 1 {
-			switch digit, needsT := products[i].digits[bit], i < last || bit == 0; {
+		sum.double()
+		for i := range products {
+			switch digit := products[i].digits[bit]; {
 			case digit > 0:
-				p.addInPlace(&products[i].multiples[digit/2], false, needsT)
+				sum.add(&products[i].multiples[digit/2], false)
 			case digit < 0:
 				negated := products[i].multiples[-digit/2]
-				negated.negateIf(c, math.MaxUint64)
-				p.addInPlace(&negated, false, needsT)
+				negated.negateIf(math.MaxUint64)
+				sum.add(&negated, false)
 			}
 		}
 	}
@@ -101,14 +110,16 @@ func (p *Point) sumProducts(c ID, products []product) *Point {
 
 // MultiplyVarTime sets p = scalar * a for public inputs.
 func (p *Point) MultiplyVarTime(scalar *Scalar, a *Point) *Point {
-	var products [2]product
-	return p.sumProducts(a.id, appendProducts(products[:0], scalar, a))
-}
-
-// MultiplyAddBaseVarTime sets p = scalar * a + baseScalar * G for public inputs.
-func (p *Point) MultiplyAddBaseVarTime(scalar *Scalar, a *Point, baseScalar *Scalar) *Point {
-	var baseProduct Point
-	return p.Add(p.MultiplyVarTime(scalar, a), baseProduct.MultiplyBaseVarTime(baseScalar))
+	switch isEdwards := selectCurve(&p.id, scalar.id, a.id); {
+	case hasVectorPath:
+		p.multiplyInQuads(scalar, a)
+	case isEdwards:
+		p.ed.VarTimeDoubleScalarBaseMult(&scalar.ed, &a.ed, edwards25519.NewScalar())
+	default:
+		var products [2]product
+		p.sumProducts(appendProducts(products[:0], scalar, a))
+	}
+	return p
 }
 
 // SumProductsVarTime sets p to the sum of scalars[i] * points[i] on curve c, for
@@ -116,17 +127,30 @@ func (p *Point) MultiplyAddBaseVarTime(scalar *Scalar, a *Point, baseScalar *Sca
 func (p *Point) SumProductsVarTime(c ID, scalars []Scalar, points []Point) *Point {
 	var sum, chunkSum Point
 	sum.SetIdentity(c)
-	buffer := make([]product, 0, 2*min(len(points), maxChunkSize))
+	var buffer []product
 	for chunk := range slices.Chunk(points, maxChunkSize) {
-		products := buffer
-		for i := range chunk {
-			isEd25519(c, chunk[i].id)
-			products = appendProducts(products, &scalars[i], &chunk[i])
+		if c == Ed25519 {
+			chunkSum.sumEdwardsProducts(scalars, chunk)
+		} else {
+			buffer = slices.Grow(buffer[:0], 2*len(chunk))
+			for i := range chunk {
+				buffer = appendProducts(buffer, &scalars[i], &chunk[i])
+			}
+			chunkSum.sumProducts(buffer)
 		}
-		sum.Add(&sum, chunkSum.sumProducts(c, products))
+		sum.Add(&sum, &chunkSum)
 		scalars = scalars[len(chunk):]
 	}
 	return p.Set(&sum)
+}
+
+func (p *Point) sumEdwardsProducts(scalars []Scalar, points []Point) {
+	edScalars, edPoints := make([]*edwards25519.Scalar, len(points)), make([]*edwards25519.Point, len(points))
+	for i := range points {
+		selectCurve(&p.id, scalars[i].id, points[i].id)
+		edScalars[i], edPoints[i] = &scalars[i].ed, &points[i].ed
+	}
+	p.ed.VarTimeMultiScalarMult(edScalars, edPoints)
 }
 
 // SumSmallProductsVarTime sets p to the sum of factors[i] * points[i] on curve

@@ -1,6 +1,10 @@
 package curve
 
-import "github.com/dilmun-keyvault/dilmun/internal/crypto/field"
+import (
+	"encoding/hex"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
+)
 
 // secp256k1 is y^2 = x^3 + b. The formulas are the complete ones of Renes,
 // Costello and Batina (ePrint 2015/1060, algorithms 7 to 9).
@@ -9,29 +13,50 @@ const (
 	secpB     = 7
 )
 
-// secpRootExponent is (p + 1) / 4.
-var secpRootExponent = parseElement("3fffffffffffffffffffffffffffffffffffffffffffffffffffffffbfffff0c")
+// secpPoint has the affine coordinates x/z and y/z.
+type secpPoint struct{ x, y, z field.Element }
 
-// prepareWeierstrass sets a = (X, Y, 0, Z).
-func (a *addend) prepareWeierstrass(p *Point) { *a = addend{0: p.x, 1: p.y, scaleIndex: p.z} }
+var (
+	one           = field.Element{1}
+	secpIdentity  = secpPoint{y: one}
+	secpGenerator = secpPoint{
+		parseElement("79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798"),
+		parseElement("483ada7726a3c4655da4fbfc0e1108a8fd17b448a68554199c47d08ffb10d4b8"), one,
+	}
+	// secpRootExponent is (p + 1) / 4.
+	secpRootExponent = parseElement("3fffffffffffffffffffffffffffffffffffffffffffffffffffffffbfffff0c")
+)
 
-// addWeierstrass sets p += a, with 11 multiplications if a is affine, and 12 if not.
-func (p *Point) addWeierstrass(a *addend, isAffine bool) {
+// parseElement reads a constant of 64 hexadecimal digits.
+func parseElement(digits string) field.Element {
+	encoding, _ := hex.DecodeString(digits) // Load panics on a short result.
+	return field.Load(encoding, true)
+}
+
+// negateIf negates p if mask is all ones, and leaves it unchanged if mask is zero.
+func (p *secpPoint) negateIf(mask uint64) {
+	var negated field.Element
+	secpField.Negate(&negated, &p.y)
+	field.Assign(&p.y, &negated, mask)
+}
+
+// add sets p += a, with 12 multiplications, or with 11 if isAffine says that a.z is 1. a must not alias p.
+func (p *secpPoint) add(a *secpPoint, isAffine bool) {
 	// xy is X1 Y2 + X2 Y1, and likewise yz and xz.
 	var xx, yy, zz, xy, yz, xz, sum, difference field.Element
-	secpField.Multiply(&xx, &p.x, &a[0])
-	secpField.Multiply(&yy, &p.y, &a[1])
-	sumCrossProducts(&xy, &p.x, &p.y, &a[0], &a[1], &xx, &yy)
+	secpField.Multiply(&xx, &p.x, &a.x)
+	secpField.Multiply(&yy, &p.y, &a.y)
+	sumCrossProducts(&xy, &p.x, &p.y, &a.x, &a.y, &xx, &yy)
 	if isAffine {
-		secpField.Multiply(&yz, &p.z, &a[1])
-		secpField.Multiply(&xz, &p.z, &a[0])
+		secpField.Multiply(&yz, &p.z, &a.y)
+		secpField.Multiply(&xz, &p.z, &a.x)
 		secpField.MultiplySmall(&zz, &p.z, 3*secpB)
 		secpField.Add(&yz, &yz, &p.y)
 		secpField.Add(&xz, &xz, &p.x)
 	} else {
-		secpField.Multiply(&zz, &p.z, &a[scaleIndex])
-		sumCrossProducts(&yz, &p.y, &p.z, &a[1], &a[scaleIndex], &yy, &zz)
-		sumCrossProducts(&xz, &p.x, &p.z, &a[0], &a[scaleIndex], &xx, &zz)
+		secpField.Multiply(&zz, &p.z, &a.z)
+		sumCrossProducts(&yz, &p.y, &p.z, &a.y, &a.z, &yy, &zz)
+		sumCrossProducts(&xz, &p.x, &p.z, &a.x, &a.z, &xx, &zz)
 		secpField.MultiplySmall(&zz, &zz, 3*secpB)
 	}
 	secpField.MultiplySmall(&xx, &xx, 3)
@@ -60,10 +85,10 @@ func sumCrossProducts(z, u1, v1, u2, v2, uu, vv *field.Element) {
 	secpField.Subtract(z, z, &sum)
 }
 
-// doubleWeierstrass sets p = 2p, with 4 squarings and 4 multiplications:
+// double sets p = 2p, with 4 squarings and 4 multiplications:
 //
 //	X' = 2XY (Y^2 - 9bZ^2),  Y' = (Y^2 + 9bZ^2)^2 - 108 b^2 Z^4,  Z' = 8 Y^3 Z
-func (p *Point) doubleWeierstrass() {
+func (p *secpPoint) double() {
 	var yy, zz, scaled, difference field.Element
 	secpField.Square(&zz, &p.z)
 	secpField.Square(&yy, &p.y)
@@ -90,16 +115,69 @@ func computeWeierstrassSquare(x *field.Element) (square field.Element) {
 	return square
 }
 
-func isOnWeierstrassCurve(x, y *field.Element) bool {
-	expected := computeWeierstrassSquare(x)
+// setAffine sets p = (x, y), and reports whether both are reduced and satisfy the curve's equation.
+func (p *secpPoint) setAffine(x, y field.Element) bool {
+	*p = secpPoint{z: one}
+	secpField.Reduce(&p.x, &x)
+	secpField.Reduce(&p.y, &y)
+	expected := computeWeierstrassSquare(&x)
 	var square field.Element
-	secpField.Square(&square, y)
-	return secpField.IsEqual(&square, &expected)
+	secpField.Square(&square, &y)
+	return p.x == x && p.y == y && secpField.IsEqual(&square, &expected)
 }
 
-// recoverWeierstrassY returns one of the two y for x, if x is on the curve.
-func recoverWeierstrassY(x *field.Element) field.Element {
-	y := computeWeierstrassSquare(x)
+// decompress sets p to a public point with the given x and parity of y, and reports whether it exists.
+func (p *secpPoint) decompress(x field.Element, parity uint64) bool {
+	y := computeWeierstrassSquare(&x)
 	secpField.Power(&y, &y, &secpRootExponent)
-	return y
+	if secpField.Reduce(&y, &y); y[0]&1 != parity {
+		secpField.Negate(&y, &y)
+		secpField.Reduce(&y, &y)
+	}
+	return p.setAffine(x, y)
+}
+
+// needsInversion is false for the identity, and if z is the integer 1, as after decoding and NormalizePoints.
+func (p *secpPoint) needsInversion() bool {
+	return p.z[0]^1|p.z[1]|p.z[2]|p.z[3] != 0 && !secpField.IsZero(&p.z)
+}
+
+// divideByZ makes p affine, given the inverse of z.
+func (p *secpPoint) divideByZ(inverse *field.Element) {
+	secpField.Multiply(&p.x, &p.x, inverse)
+	secpField.Multiply(&p.y, &p.y, inverse)
+	p.z = one
+}
+
+// computeAffine returns the reduced affine coordinates of p, or zeros for the identity.
+func (p secpPoint) computeAffine() (x, y field.Element) {
+	if p.needsInversion() {
+		secpField.Invert(&p.z, &p.z)
+		p.divideByZ(&p.z)
+	} else if secpField.IsZero(&p.z) {
+		return x, y
+	}
+	secpField.Reduce(&x, &p.x)
+	secpField.Reduce(&y, &p.y)
+	return x, y
+}
+
+func normalizeWeierstrass(points []Point) {
+	// Montgomery's method: products[i] is the product of the z before point i.
+	products, inverse := make([]field.Element, len(points)), one
+	defer clear(products)
+	for i := range points {
+		if isEd25519(Secp256k1, points[i].id); points[i].secp.needsInversion() {
+			products[i] = inverse
+			secpField.Multiply(&inverse, &inverse, &points[i].secp.z)
+		}
+	}
+	secpField.Invert(&inverse, &inverse)
+	for i := len(points) - 1; i >= 0; i-- {
+		if p := &points[i].secp; p.needsInversion() {
+			secpField.Multiply(&products[i], &products[i], &inverse)
+			secpField.Multiply(&inverse, &inverse, &p.z)
+			p.divideByZ(&products[i])
+		}
+	}
 }

@@ -15,6 +15,9 @@ import (
 // Size is the length of an encoded Element.
 const Size = 32
 
+// LaneCount is the number of 64-bit lanes in a register of the vector paths.
+const LaneCount = 8
+
 // Element is any 256-bit integer, least significant limb first. Only Reduce
 // returns the representative below the prime.
 type Element [4]uint64
@@ -120,4 +123,18 @@ func (f Field) IsEqual(x, y *Element) bool {
 	var difference Element
 	f.Subtract(&difference, x, y)
 	return f.IsZero(&difference)
+}
+
+// GetBits returns count bits of x from firstBit, which must be public. Bits
+// below 0 and above 255 are zero.
+func (x *Element) GetBits(firstBit, count int) uint64 {
+	var window uint64
+	if firstBit < 0 {
+		window = x[0] << -firstBit
+	} else if limb, shift := firstBit/64, uint(firstBit%64); limb < len(x) {
+		if window = x[limb] >> shift; limb+1 < len(x) {
+			window |= x[limb+1] << 1 << (63 - shift)
+		}
+	}
+	return window & (1<<count - 1)
 }

@@ -4,9 +4,6 @@ package field
 
 import "simd/archsimd"
 
-// LaneCount is the number of elements in a Vector.
-const LaneCount = 8
-
 const (
 	limbWidth = 29
 	limbCount = 9
@@ -19,12 +16,14 @@ const (
 // requires archsimd.X86.AVX512.
 type Vector [limbCount]archsimd.Int64x8
 
-// VectorField is Field for vectors.
+// VectorField is Field for vectors. It holds secrets after a multiplication, and is not safe for concurrent use.
 type VectorField struct {
-	field Field
+	// columns has the purpose of QuadField.columns.
+	columns [2*limbCount - 1]archsimd.Int64x8
 	// 2^261 mod p is wrapLow + wrapHigh * 2^29. They are below 2^15 and 2^9.
 	wrapLow, wrapHigh archsimd.Int64x8
 	mask, width       archsimd.Int64x8
+	field             Field
 }
 
 // SetField initializes v.
@@ -117,47 +116,35 @@ func (v *VectorField) carry(z *Vector, c0, c1, c2, c3, c4, c5, c6, c7, c8, c9 ar
 // Multiply sets z = x * y.
 func (v *VectorField) Multiply(z, x, y *Vector) {
 	x0, x1, x2, x3, x4, x5, x6, x7, x8 := x[0], x[1], x[2], x[3], x[4], x[5], x[6], x[7], x[8]
-	y0, y1, y2, y3, y4, y5, y6, y7, y8 := y[0], y[1], y[2], y[3], y[4], y[5], y[6], y[7], y[8]
-	c0 := x0.Mul(y0)
-	c1 := x0.Mul(y1).Add(x1.Mul(y0))
-	c2 := x0.Mul(y2).Add(x1.Mul(y1)).Add(x2.Mul(y0))
-	c3 := x0.Mul(y3).Add(x1.Mul(y2)).Add(x2.Mul(y1)).Add(x3.Mul(y0))
-	c4 := x0.Mul(y4).Add(x1.Mul(y3)).Add(x2.Mul(y2)).Add(x3.Mul(y1)).Add(x4.Mul(y0))
-	c5 := x0.Mul(y5).Add(x1.Mul(y4)).Add(x2.Mul(y3)).Add(x3.Mul(y2)).Add(x4.Mul(y1)).Add(x5.Mul(y0))
-	c6 := x0.Mul(y6).Add(x1.Mul(y5)).Add(x2.Mul(y4)).Add(x3.Mul(y3)).Add(x4.Mul(y2)).Add(x5.Mul(y1)).Add(x6.Mul(y0))
-	c7 := x0.Mul(y7).Add(x1.Mul(y6)).Add(x2.Mul(y5)).Add(x3.Mul(y4)).Add(x4.Mul(y3)).Add(x5.Mul(y2)).Add(x6.Mul(y1)).Add(x7.Mul(y0))
-	c8 := x0.Mul(y8).Add(x1.Mul(y7)).Add(x2.Mul(y6)).Add(x3.Mul(y5)).Add(x4.Mul(y4)).Add(x5.Mul(y3)).Add(x6.Mul(y2)).Add(x7.Mul(y1)).Add(x8.Mul(y0))
-	c9 := x1.Mul(y8).Add(x2.Mul(y7)).Add(x3.Mul(y6)).Add(x4.Mul(y5)).Add(x5.Mul(y4)).Add(x6.Mul(y3)).Add(x7.Mul(y2)).Add(x8.Mul(y1))
-	c10 := x2.Mul(y8).Add(x3.Mul(y7)).Add(x4.Mul(y6)).Add(x5.Mul(y5)).Add(x6.Mul(y4)).Add(x7.Mul(y3)).Add(x8.Mul(y2))
-	c11 := x3.Mul(y8).Add(x4.Mul(y7)).Add(x5.Mul(y6)).Add(x6.Mul(y5)).Add(x7.Mul(y4)).Add(x8.Mul(y3))
-	c12 := x4.Mul(y8).Add(x5.Mul(y7)).Add(x6.Mul(y6)).Add(x7.Mul(y5)).Add(x8.Mul(y4))
-	c13 := x5.Mul(y8).Add(x6.Mul(y7)).Add(x7.Mul(y6)).Add(x8.Mul(y5))
-	c14 := x6.Mul(y8).Add(x7.Mul(y7)).Add(x8.Mul(y6))
-	c15 := x7.Mul(y8).Add(x8.Mul(y7))
-	c16 := x8.Mul(y8)
+	c := &v.columns
+	c[0] = x0.Mul(y[0])
+	c[1] = x0.Mul(y[1]).Add(x1.Mul(y[0]))
+	c[2] = x0.Mul(y[2]).Add(x1.Mul(y[1])).Add(x2.Mul(y[0]))
+	c[3] = x0.Mul(y[3]).Add(x1.Mul(y[2])).Add(x2.Mul(y[1])).Add(x3.Mul(y[0]))
+	c[4] = x0.Mul(y[4]).Add(x1.Mul(y[3])).Add(x2.Mul(y[2])).Add(x3.Mul(y[1])).Add(x4.Mul(y[0]))
+	c[5] = x0.Mul(y[5]).Add(x1.Mul(y[4])).Add(x2.Mul(y[3])).Add(x3.Mul(y[2])).Add(x4.Mul(y[1])).Add(x5.Mul(y[0]))
+	c[6] = x0.Mul(y[6]).Add(x1.Mul(y[5])).Add(x2.Mul(y[4])).Add(x3.Mul(y[3])).Add(x4.Mul(y[2])).Add(x5.Mul(y[1])).Add(x6.Mul(y[0]))
+	c[7] = x0.Mul(y[7]).Add(x1.Mul(y[6])).Add(x2.Mul(y[5])).Add(x3.Mul(y[4])).Add(x4.Mul(y[3])).Add(x5.Mul(y[2])).Add(x6.Mul(y[1])).Add(x7.Mul(y[0]))
+	c[8] = x0.Mul(y[8]).Add(x1.Mul(y[7])).Add(x2.Mul(y[6])).Add(x3.Mul(y[5])).Add(x4.Mul(y[4])).Add(x5.Mul(y[3])).Add(x6.Mul(y[2])).Add(x7.Mul(y[1])).Add(x8.Mul(y[0]))
+	c[9] = x1.Mul(y[8]).Add(x2.Mul(y[7])).Add(x3.Mul(y[6])).Add(x4.Mul(y[5])).Add(x5.Mul(y[4])).Add(x6.Mul(y[3])).Add(x7.Mul(y[2])).Add(x8.Mul(y[1]))
+	c[10] = x2.Mul(y[8]).Add(x3.Mul(y[7])).Add(x4.Mul(y[6])).Add(x5.Mul(y[5])).Add(x6.Mul(y[4])).Add(x7.Mul(y[3])).Add(x8.Mul(y[2]))
+	c[11] = x3.Mul(y[8]).Add(x4.Mul(y[7])).Add(x5.Mul(y[6])).Add(x6.Mul(y[5])).Add(x7.Mul(y[4])).Add(x8.Mul(y[3]))
+	c[12] = x4.Mul(y[8]).Add(x5.Mul(y[7])).Add(x6.Mul(y[6])).Add(x7.Mul(y[5])).Add(x8.Mul(y[4]))
+	c[13] = x5.Mul(y[8]).Add(x6.Mul(y[7])).Add(x7.Mul(y[6])).Add(x8.Mul(y[5]))
+	c[14] = x6.Mul(y[8]).Add(x7.Mul(y[7])).Add(x8.Mul(y[6]))
+	c[15] = x7.Mul(y[8]).Add(x8.Mul(y[7]))
+	c[16] = x8.Mul(y[8])
 
 	// The upper columns shrink to 34 bits, and then wrap around.
 	mask, width, low, high := v.mask, v.width, v.wrapLow, v.wrapHigh
-	h0 := c9.And(mask)
-	h1 := c10.And(mask).Add(c9.ShiftRight(width))
-	h2 := c11.And(mask).Add(c10.ShiftRight(width))
-	h3 := c12.And(mask).Add(c11.ShiftRight(width))
-	h4 := c13.And(mask).Add(c12.ShiftRight(width))
-	h5 := c14.And(mask).Add(c13.ShiftRight(width))
-	h6 := c15.And(mask).Add(c14.ShiftRight(width))
-	h7 := c16.And(mask).Add(c15.ShiftRight(width))
-	h8 := c16.ShiftRight(width)
-	v.carry(z,
-		c0.Add(h0.Mul(low)),
-		c1.Add(h1.Mul(low)).Add(h0.Mul(high)),
-		c2.Add(h2.Mul(low)).Add(h1.Mul(high)),
-		c3.Add(h3.Mul(low)).Add(h2.Mul(high)),
-		c4.Add(h4.Mul(low)).Add(h3.Mul(high)),
-		c5.Add(h5.Mul(low)).Add(h4.Mul(high)),
-		c6.Add(h6.Mul(low)).Add(h5.Mul(high)),
-		c7.Add(h7.Mul(low)).Add(h6.Mul(high)),
-		c8.Add(h8.Mul(low)).Add(h7.Mul(high)),
-		h8.Mul(high))
+	previous := c[9].And(mask)
+	c[0] = c[0].Add(previous.Mul(low))
+	for i := 1; i < limbCount-1; i++ {
+		upper := c[limbCount+i].And(mask).Add(c[limbCount+i-1].ShiftRight(width))
+		c[i], previous = c[i].Add(upper.Mul(low).Add(previous.Mul(high))), upper
+	}
+	top := c[16].ShiftRight(width)
+	v.carry(z, c[0], c[1], c[2], c[3], c[4], c[5], c[6], c[7], c[8].Add(top.Mul(low)).Add(previous.Mul(high)), top.Mul(high))
 	// Limb 0 is now below 2^53, limb 1 below 2^46, and the others below 2^34.
 	v.carry(z, z[0], z[1], z[2], z[3], z[4], z[5], z[6], z[7], z[8], archsimd.Int64x8{})
 }

@@ -56,10 +56,12 @@ func deriveNonce(c curve.ID, random *[32]byte, inputs nonceInputs) *SecretNonce 
 // AppendCommitments appends the encoding of (k1 * G, k2 * G) of each nonce to output,
 // with one shared inversion. The nonces must be on one curve, and not erased.
 func AppendCommitments(output []byte, nonces ...*SecretNonce) []byte {
-	points := make([]curve.Point, 2*len(nonces))
-	for i, nonce := range nonces {
-		curve.MultiplyBases(points[2*i:], nonce.scalars[:])
+	points, scalars := make([]curve.Point, 2*len(nonces)), make([]curve.Scalar, 0, 2*len(nonces))
+	for _, nonce := range nonces {
+		scalars = append(scalars, nonce.scalars[:]...)
 	}
+	curve.MultiplyBases(points, scalars)
+	clear(scalars)
 	// Normalization also overwrites the projective coordinates, which depend on the secret.
 	curve.NormalizePoints(points)
 	for i := range points {

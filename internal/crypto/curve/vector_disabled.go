@@ -1,0 +1,10 @@
+//go:build !(goexperiment.simd && amd64)
+
+package curve
+
+// hasVectorPath is false in this build, so nothing calls the functions below. The release build has GOEXPERIMENT=simd.
+const hasVectorPath = false
+
+func multiplyBasesInLanes([]Point, []Scalar) { panic("curve: this build has no vector path") }
+
+func (p *Point) multiplyInQuads(*Scalar, *Point) { panic("curve: this build has no vector path") }
