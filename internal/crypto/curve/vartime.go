@@ -51,18 +51,13 @@ func (t *nafDigits) recode(part *scalarPart) {
 	}
 }
 
-// splitPublicScalar splits a scalar of secp256k1 that has more than 128 bits, and returns any other alone.
-func splitPublicScalar(scalar *Scalar) (parts [2]scalarPart, partCount int) {
-	if k := scalar.toInteger(); scalar.id == Ed25519 || k[2]|k[3] == 0 {
-		return [2]scalarPart{{magnitude: k}}, 1
-	}
-	return splitScalar(scalar), 2
-}
-
 // appendProducts appends one or two products whose sum is scalar * a. products must have the capacity.
 func appendProducts(products []product, scalar *Scalar, a *Point) []product {
 	requireSecp256k1(scalar.id, a.id)
-	parts, partCount := splitPublicScalar(scalar)
+	parts, partCount := [2]scalarPart{{magnitude: scalar.toInteger()}}, 1
+	if parts[0].magnitude[2]|parts[0].magnitude[3] != 0 {
+		parts, partCount = splitScalar(scalar), 2
+	}
 	products = products[:len(products)+partCount]
 	added := products[len(products)-partCount:]
 	clear(added)
@@ -111,7 +106,7 @@ func (p *Point) sumProducts(products []product) *Point {
 // MultiplyVarTime sets p = scalar * a for public inputs.
 func (p *Point) MultiplyVarTime(scalar *Scalar, a *Point) *Point {
 	switch isEdwards := selectCurve(&p.id, scalar.id, a.id); {
-	case hasVectorPath:
+	case isEdwards && hasVectorPath:
 		p.multiplyInQuads(scalar, a)
 	case isEdwards:
 		p.ed.VarTimeDoubleScalarBaseMult(&scalar.ed, &a.ed, edwards25519.NewScalar())

@@ -11,13 +11,15 @@ const (
 	quadLimbWidth = 26
 	quadLimbMask  = 1<<quadLimbWidth - 1
 	quadRowCount  = 5
-	// maxProductWeight keeps a column of 10 products below 2^61.
-	maxProductWeight = 32
+	// quadWrap is 2^260 mod p.
+	quadWrap = 19 << 5
+	// maxProductWeight keeps a column of 10 products below 2^60.
+	maxProductWeight = 16
 )
 
-// Quad holds the coordinates of one public point, so that their products run in parallel.
+// Quad holds the coordinates of one public point of Ed25519, so that their products run in parallel.
 //
-// An element has 10 signed limbs of quadLimbWidth bits, each of a magnitude below 1.25 * 2^26.
+// An element has 10 signed limbs of quadLimbWidth bits, each of a magnitude below 2^26 + 2^20.
 // Row k holds limbs k and k + 5 of element e in lanes 2e and 2e + 1, so a pair of
 // lanes (a, b) stands for a + b * 2^130. Using a Quad requires archsimd.X86.AVX512.
 type Quad [quadRowCount]archsimd.Int64x8
@@ -28,30 +30,28 @@ type Term struct{ Factor, Index int64 }
 // Sum is the sum of two terms.
 type Sum [2]Term
 
-// Mix is a linear map from two quads to one.
-type Mix struct {
+// linearMap maps two quads to one.
+type linearMap struct {
 	indexes [len(Sum{})][LaneCount]uint64
 	factors [len(Sum{})][LaneCount]int64
 }
 
-// NewMix returns the map whose result has the given elements. The factors must have at most 8 bits.
-func NewMix(sums [QuadSize]Sum) *Mix {
-	var mix Mix
+func newLinearMap(sums [QuadSize]Sum) (m linearMap) {
 	for lane := range LaneCount {
 		for i, term := range sums[lane/2] {
-			mix.indexes[i][lane], mix.factors[i][lane] = uint64(2*term.Index)+uint64(lane%2), term.Factor
+			m.indexes[i][lane], m.factors[i][lane] = uint64(2*term.Index)+uint64(lane%2), term.Factor
 		}
 	}
-	return &mix
+	return m
 }
 
-func (m *Mix) computeRow(x, y archsimd.Int64x8) archsimd.Int64x8 {
+func (m *linearMap) computeRow(x, y archsimd.Int64x8) archsimd.Int64x8 {
 	return x.ConcatPermute(y, archsimd.LoadUint64x8(&m.indexes[0])).Mul(archsimd.LoadInt64x8(&m.factors[0])).Add(
 		x.ConcatPermute(y, archsimd.LoadUint64x8(&m.indexes[1])).Mul(archsimd.LoadInt64x8(&m.factors[1])))
 }
 
 // Layer is QuadSize products of sums.
-type Layer struct{ left, right Mix }
+type Layer struct{ left, right linearMap }
 
 // NewLayer returns the products of left[i] and right[i]. It panics if one could overflow.
 func NewLayer(left, right [QuadSize]Sum) *Layer {
@@ -61,32 +61,23 @@ func NewLayer(left, right [QuadSize]Sum) *Layer {
 			panic("field: the factors of a product exceed maxProductWeight")
 		}
 	}
-	return &Layer{*NewMix(left), *NewMix(right)}
+	return &Layer{newLinearMap(left), newLinearMap(right)}
 }
 
-// QuadField is Field for quads. It is not safe for concurrent use.
+// QuadField multiplies quads. It is not safe for concurrent use.
 type QuadField struct {
 	// The compiler allocates only 15 vector registers, and spills to an unaligned stack. Storing
-	// factors and columns here bounds the live values; a heap object of this size is aligned.
+	// factors and columns here bounds the live values, and the heap aligns them.
 	factors [2 * quadRowCount]archsimd.Int64x8
 	columns [3*quadRowCount - 1]archsimd.Int64x8
-	// 2^260 mod p is wrapLow + wrapHigh * 2^26. They are below 2^14 and at most 2^10.
-	wrapLow, wrapHigh archsimd.Int64x8
-	// A pair times 2^130 is its swap times rotateLow, plus its swap times rotateHigh in the next row.
-	rotateLow, rotateHigh archsimd.Int64x8
-	// topLow and topHigh are wrapHigh times rotateLow and rotateHigh.
-	topLow, topHigh archsimd.Int64x8
-	mask, width     archsimd.Int64x8
-	field           Field
+	// A pair times 2^130 is its swap times rotation.
+	wrap, rotation, mask, width archsimd.Int64x8
 }
 
-// SetField initializes q.
-func (q *QuadField) SetField(f Field) {
-	wrap := int64(f) << (2*quadRowCount*quadLimbWidth - 256)
-	q.field = f
-	q.wrapLow, q.wrapHigh = archsimd.BroadcastInt64x8(wrap&quadLimbMask), archsimd.BroadcastInt64x8(wrap>>quadLimbWidth)
-	q.rotateLow, q.rotateHigh = q.wrapLow.InterleaveLoGrouped(archsimd.BroadcastInt64x8(1)), q.wrapHigh.InterleaveLoGrouped(archsimd.Int64x8{})
-	q.topLow, q.topHigh = q.rotateLow.Mul(q.wrapHigh), q.rotateHigh.Mul(q.wrapHigh)
+// SetConstants initializes q.
+func (q *QuadField) SetConstants() {
+	q.wrap = archsimd.BroadcastInt64x8(quadWrap)
+	q.rotation = q.wrap.InterleaveLoGrouped(archsimd.BroadcastInt64x8(1))
 	q.mask, q.width = archsimd.BroadcastInt64x8(quadLimbMask), archsimd.BroadcastInt64x8(quadLimbWidth)
 }
 
@@ -103,22 +94,22 @@ func (z *Quad) Load(elements *[QuadSize]Element) {
 	}
 }
 
-// StoreVarTime sets z to the elements of x.
-func (q *QuadField) StoreVarTime(z *[QuadSize]Element, x *Quad) {
+// StoreVarTime sets elements to those of z.
+func (z *Quad) StoreVarTime(elements *[QuadSize]Element) {
 	var rows [quadRowCount][LaneCount]int64
-	for row := range x {
-		x[row].Store(&rows[row])
+	for row := range z {
+		z[row].Store(&rows[row])
 	}
 	archsimd.ClearAVXUpperBits()
-	for i := range z {
-		sum := &z[i]
+	for i := range elements {
+		sum := &elements[i]
 		*sum = Element{}
 		for limb := 2*quadRowCount - 1; limb >= 0; limb-- {
-			q.field.Multiply(sum, sum, &Element{1 << quadLimbWidth})
+			Ed25519.Multiply(sum, sum, &Element{1 << quadLimbWidth})
 			if value := rows[limb%quadRowCount][2*i+limb/quadRowCount]; value < 0 {
-				q.field.Subtract(sum, sum, &Element{uint64(-value)})
+				Ed25519.Subtract(sum, sum, &Element{uint64(-value)})
 			} else {
-				q.field.Add(sum, sum, &Element{uint64(value)})
+				Ed25519.Add(sum, sum, &Element{uint64(value)})
 			}
 		}
 	}
@@ -128,17 +119,11 @@ func swapPairs(x archsimd.Int64x8) archsimd.Int64x8 {
 	return x.AsInt32x16().PermuteScalarsGrouped(2, 3, 0, 1).AsInt64x8()
 }
 
-// Combine sets z to the result of mix for x and y.
-func (q *QuadField) Combine(z *Quad, mix *Mix, x, y *Quad) {
-	q.carry(z, mix.computeRow(x[0], y[0]), mix.computeRow(x[1], y[1]), mix.computeRow(x[2], y[2]), mix.computeRow(x[3], y[3]), mix.computeRow(x[4], y[4]))
-}
-
 // carry sets z to five rows after moving each one's upper bits into the next.
 func (q *QuadField) carry(z *Quad, c0, c1, c2, c3, c4 archsimd.Int64x8) {
 	mask, width := q.mask, q.width
-	top := swapPairs(c4.ShiftRight(width))
-	z[0] = c0.And(mask).Add(top.Mul(q.rotateLow))
-	z[1] = c1.And(mask).Add(c0.ShiftRight(width)).Add(top.Mul(q.rotateHigh))
+	z[0] = c0.And(mask).Add(swapPairs(c4.ShiftRight(width)).Mul(q.rotation))
+	z[1] = c1.And(mask).Add(c0.ShiftRight(width))
 	z[2] = c2.And(mask).Add(c1.ShiftRight(width))
 	z[3] = c3.And(mask).Add(c2.ShiftRight(width))
 	z[4] = c4.And(mask).Add(c3.ShiftRight(width))
@@ -171,24 +156,19 @@ func (q *QuadField) Multiply(z *Quad, layer *Layer, x, y *Quad) {
 	q.reduce(z)
 }
 
-// reduce sets z to the sum of q.columns, which are below 2^61.
+// reduce sets z to the sum of q.columns, which are below 2^60.
 func (q *QuadField) reduce(z *Quad) {
 	var zero archsimd.Int64x8
-	c, mask, width := &q.columns, q.mask, q.width
-	// The rows u hold columns 10 to 18. They shrink to 36 bits, and then wrap around.
+	c, mask, width, wrap := &q.columns, q.mask, q.width, q.wrap
+	// The rows u hold columns 10 to 18. They shrink to 35 bits, and then wrap around.
 	u0, u1, u2 := c[10].Add(c[5].InterleaveHiGrouped(zero)), c[11].Add(c[6].InterleaveHiGrouped(zero)), c[12].Add(c[7].InterleaveHiGrouped(zero))
 	u3, u4 := c[13].Add(c[8].InterleaveHiGrouped(zero)), c[9].InterleaveHiGrouped(zero)
-	h0 := u0.And(mask).Add(swapPairs(u4.ShiftRight(width)))
-	h1 := u1.And(mask).Add(u0.ShiftRight(width))
-	h2 := u2.And(mask).Add(u1.ShiftRight(width))
-	h3 := u3.And(mask).Add(u2.ShiftRight(width))
-	h4 := u4.And(mask).Add(u3.ShiftRight(width))
-	c[4] = c[4].Add(zero.InterleaveLoGrouped(c[9])).Add(h4.Mul(q.wrapLow).Add(h3.Mul(q.wrapHigh)))
-	c[3] = c[3].Add(zero.InterleaveLoGrouped(c[8])).Add(h3.Mul(q.wrapLow).Add(h2.Mul(q.wrapHigh)))
-	c[2] = c[2].Add(zero.InterleaveLoGrouped(c[7])).Add(h2.Mul(q.wrapLow).Add(h1.Mul(q.wrapHigh)))
-	c1 := c[1].Add(zero.InterleaveLoGrouped(c[6])).Add(h1.Mul(q.wrapLow)).Add(h0.Mul(q.wrapHigh).Add(swapPairs(h4).Mul(q.topHigh)))
-	c0 := c[0].Add(zero.InterleaveLoGrouped(c[5])).Add(h0.Mul(q.wrapLow).Add(swapPairs(h4).Mul(q.topLow)))
-	q.carry(z, c0, c1, c[2], c[3], c[4])
-	// Row 0 is now below 2^49, row 1 below 2^46, and the others below 2^36.
+	q.carry(z,
+		c[0].Add(zero.InterleaveLoGrouped(c[5])).Add(u0.And(mask).Add(swapPairs(u4.ShiftRight(width))).Mul(wrap)),
+		c[1].Add(zero.InterleaveLoGrouped(c[6])).Add(u1.And(mask).Add(u0.ShiftRight(width)).Mul(wrap)),
+		c[2].Add(zero.InterleaveLoGrouped(c[7])).Add(u2.And(mask).Add(u1.ShiftRight(width)).Mul(wrap)),
+		c[3].Add(zero.InterleaveLoGrouped(c[8])).Add(u3.And(mask).Add(u2.ShiftRight(width)).Mul(wrap)),
+		c[4].Add(zero.InterleaveLoGrouped(c[9])).Add(u4.And(mask).Add(u3.ShiftRight(width)).Mul(wrap)))
+	// Row 0 is now below 2^44, and the others below 2^35.
 	q.carry(z, z[0], z[1], z[2], z[3], z[4])
 }

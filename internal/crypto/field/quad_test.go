@@ -13,7 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
 )
 
-const maxQuadLimb = 1<<26 + 1<<24 - 1
+const maxQuadLimb = 1<<26 + 1<<20 - 1
 
 // drawQuad returns limbs at the bounds, mostly of one sign, which give the largest columns.
 func drawQuad(random *rand.Rand) (quad field.Quad) {
@@ -67,40 +67,33 @@ func TestQuadsMatchBigIntegersAtTheBounds(t *testing.T) {
 	if !archsimd.X86.AVX512() {
 		t.Skip("the CPU lacks AVX-512")
 	}
-	for f, prime := range primes {
-		random := rand.New(rand.NewPCG(5, uint64(f)))
-		var q field.QuadField
-		q.SetField(f)
-		requireValues := func(expected [field.QuadSize]*big.Int, quad *field.Quad) {
-			var stored [field.QuadSize]field.Element
-			q.StoreVarTime(&stored, quad)
-			for i, actual := range evaluateQuads(t, quad) {
-				require.Zero(t, actual.Mod(actual, prime).Cmp(expected[i].Mod(expected[i], prime)))
-				f.Reduce(&stored[i], &stored[i])
-				require.Equal(t, toElement(actual), stored[i])
-			}
+	random, prime := rand.New(rand.NewPCG(5, 0)), primes[field.Ed25519]
+	var q field.QuadField
+	q.SetConstants()
+	requireValues := func(expected [field.QuadSize]*big.Int, quad *field.Quad) {
+		var stored [field.QuadSize]field.Element
+		quad.StoreVarTime(&stored)
+		for i, actual := range evaluateQuads(t, quad) {
+			require.Zero(t, actual.Mod(actual, prime).Cmp(expected[i].Mod(expected[i], prime)))
+			field.Ed25519.Reduce(&stored[i], &stored[i])
+			require.Equal(t, toElement(actual), stored[i])
 		}
-		for range 5000 {
-			x, y := drawQuad(random), drawQuad(random)
-			operands, leftWeight := evaluateQuads(t, &x, &y), int64(1)<<random.IntN(6)
-			var combined field.Quad
-			sums, values := drawSums(random, 255, operands)
-			q.Combine(&combined, field.NewMix(sums), &x, &y)
-			requireValues(values, &combined)
-
-			left, products := drawSums(random, leftWeight, operands)
-			right, factors := drawSums(random, 32/leftWeight, operands)
-			var elements [field.QuadSize]field.Element
-			for i := range products {
-				products[i].Mul(products[i], factors[i])
-				elements[i] = drawElement(random, f)
-				values[i] = toInteger(elements[i])
-			}
-			q.Multiply(&x, field.NewLayer(left, right), &x, &y)
-			requireValues(products, &x)
-			x.Load(&elements)
-			requireValues(values, &x)
+	}
+	for range 10_000 {
+		x, y := drawQuad(random), drawQuad(random)
+		operands, leftWeight := evaluateQuads(t, &x, &y), int64(1)<<random.IntN(5)
+		left, products := drawSums(random, leftWeight, operands)
+		right, values := drawSums(random, 16/leftWeight, operands)
+		var elements [field.QuadSize]field.Element
+		for i := range products {
+			products[i].Mul(products[i], values[i])
+			elements[i] = drawElement(random, field.Ed25519)
+			values[i] = toInteger(elements[i])
 		}
+		q.Multiply(&x, field.NewLayer(left, right), &x, &y)
+		requireValues(products, &x)
+		x.Load(&elements)
+		requireValues(values, &x)
 	}
 	heavy := [field.QuadSize]field.Sum{{{Factor: 3}, {Factor: -3}}}
 	require.Panics(t, func() { field.NewLayer(heavy, heavy) })
