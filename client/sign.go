@@ -141,7 +141,7 @@ func (c *Client) signThroughMember(ctx context.Context, unsigned auth.Request, t
 	request := &unsigned
 	c.signRequest(request)
 	return runCall(ctx, c, request, routing.Call[*Signature]{
-		Key: request.KeyID, QuorumTimeout: timeout,
+		Request: request, QuorumTimeout: timeout,
 		Send: func(ctx context.Context, node *routing.Node) (*Signature, error) {
 			response, err := apiwire.SendSign(ctx, node.Keys, request)
 			if err != nil {

@@ -57,6 +57,9 @@ func (c *benchCommand) runBenchmark(ctx context.Context, app *application) (resu
 		}
 		defer other.Close()
 		other.Connect(ctx)
+		for node := range other.GetNodeCount() {
+			_, _ = other.GetNodeStatus(ctx, node) // This authenticates the connection, if the node is up.
+		}
 		clients.Clients = append(clients.Clients, other)
 	}
 	s.config = loadgen.Config{Service: clients, VerifyBacklog: c.VerifyBacklog}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,7 +38,8 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 		return nil, err
 	}
 	// A signature verification would double the cost of refusing a request, or of one whose client has left.
-	if operation == auth.Sign && request.GetGroup() == s.group && s.config.CheckCapacity != nil {
+	// A new connection needs one, to leave the limits of unauthenticated connections.
+	if operation == auth.Sign && !connlimit.GetConn(ctx).IsLimited() && request.GetGroup() == s.group && s.config.CheckCapacity != nil {
 		if err := cmp.Or(ctx.Err(), s.config.CheckCapacity(request)); err != nil {
 			return nil, err
 		}
@@ -98,6 +100,8 @@ func (s *Server) chargeRateLimit(credential *topology.Credential) error {
 type rateLimiter struct {
 	mutex   sync.Mutex
 	buckets map[string]*rate.Limiter
+	// refusalSurplus is the recent refusals of signatures beyond refusalsPerSignature per success.
+	refusalSurplus atomic.Int64
 }
 
 func (l *rateLimiter) allowRequest(credential *topology.Credential) bool {

@@ -44,6 +44,9 @@ func handleRequest[Response any](ctx context.Context, s *Server, operation auth.
 	if err == nil {
 		response, err = h.routeWithinTimeout(ctx, s, request, start)
 	}
+	if operation == auth.Sign {
+		s.paceRefusal(ctx, start, err)
+	}
 	return response, s.recordOutcome(ctx, operation, start, err)
 }
 
@@ -114,7 +117,7 @@ func (h handler[Response]) routeRequest(ctx context.Context, s *Server, request 
 		return nil, apierror.New(apierror.Unavailable, "the request is for group %d, but this node is in group %d", group, s.group)
 	}
 	return routing.Run(ctx, s.router, routing.Call[*Response]{
-		Group: group, Class: routing.GetClass(request), Key: request.KeyID,
+		Group: group, Class: routing.GetClass(request), Request: request,
 		QuorumTimeout: max(forwardTimeout-time.Since(start), minForwardTimeout),
 		Send: func(ctx context.Context, node *routing.Node) (*Response, error) {
 			return h.forward(ctx, node.Keys, request)

@@ -18,8 +18,9 @@ import (
 type Call[Response any] struct {
 	Group uint16
 	Class Class
-	// Key is the key of a signature.
-	Key keyid.ID
+	// Request, if it is set and asks for a signature, waits in the throttle of its credential.
+	Request  *auth.Request
+	throttle *throttle
 	// OnlyNode, if set, receives every attempt. It may be in another group.
 	OnlyNode *Node
 	// QuorumTimeout bounds the call, or for a Write the time without a quorum.
@@ -96,6 +97,9 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 		return none, err
 	}
 	call.QuorumTimeout = cmp.Or(call.QuorumTimeout, DefaultQuorumTimeout)
+	if call.Request != nil && call.Request.Operation == auth.Sign && call.OnlyNode == nil && call.throttle == nil {
+		return runThrottled(ctx, router, call)
+	}
 	start, timeout := time.Now(), call.QuorumTimeout
 	if call.Class == Write {
 		timeout = max(writeTimeout, timeout)
@@ -108,9 +112,6 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 		results: make(chan attemptResult[Response], seat.Count), hedgeTimer: time.NewTimer(failoverDelay),
 	}
 	defer e.hedgeTimer.Stop()
-	if err := e.checkRefusal(); err != nil {
-		return none, err
-	}
 	if e.startRound(); e.running == 0 {
 		return none, apierror.New(apierror.InvalidArgument, "group %d is not in the topology", call.Group)
 	}
@@ -187,8 +188,7 @@ func (e *execution[Response]) startAttempts() {
 // markLateAttempts stops counting on the attempts in flight, which makes
 // startAttempts hedge them, if the budget allows it.
 func (e *execution[Response]) markLateAttempts() {
-	_, refusalAge := e.findRefusal()
-	isCongested := refusalAge < DefaultQuorumTimeout
+	isCongested := e.throttle.isCongested()
 	for index := range (e.running &^ e.late).All() {
 		remaining := failoverDelay - time.Since(e.startTimes[index])
 		if _, isAllowed := e.router.hedgers[e.Class].TakeAttempt(retry.LateAttempt{IsUnresponsive: remaining <= 0 && !isCongested, IsCongested: isCongested}); isAllowed {
@@ -247,11 +247,8 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 			return false, failure
 		} else if e.Class == Write {
 			e.queue = nil // Back off before the next attempt.
-		} else if e.isExtra = failure.Code == apierror.Overloaded && e.countFailures(failure.Code) < maxOverloadedCount && e.router.Budget.TakeHedge(); !e.isExtra {
+		} else if e.isExtra = failure.Code == apierror.Overloaded && e.countFailures(failure.Code) < maxOverloadedCount && !e.throttle.isCongested() && e.router.Budget.TakeHedge(); !e.isExtra {
 			// One member may be corrupt, so the budget pays for asking another. An attempt in flight may still succeed.
-			if failure.RetryAfter > 0 {
-				e.router.refusals.Store(refusalScope{e.Group, e.Class}, refusal{failure, e.Key, time.Now()})
-			}
 			if e.queue = nil; e.running == 0 {
 				return false, failure
 			}

@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"fmt"
+	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
@@ -59,6 +60,10 @@ func (e *execution[Response]) selectError() error {
 		return unavailable
 	case e.OnlyNode != nil:
 		return e.describeSilence(0)
+	}
+	// A group that serves other calls, or of which too few members were asked, is merely slow.
+	if e.throttle.hasAnswerSince(time.Now().Add(-e.QuorumTimeout/2)) || e.throttle != nil && e.countFailures(apierror.Unavailable)+e.running.GetSize() < seat.Threshold && e.router.HasQuorum(e.Group) {
+		return newOverloadError(e.Group)
 	}
 	cause := fmt.Sprintf("%d of its %d members failed and %d did not answer", e.countFailures(apierror.Unavailable), seat.Count, e.running.GetSize())
 	if e.responseCount > 0 {

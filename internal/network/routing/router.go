@@ -15,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
 // Protocol is the protocol and the encoding of API requests.
@@ -50,13 +51,13 @@ type Router struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	hedgers     [classCount]retry.Hedger
-	// refusals maps a refusalScope to its refusal.
-	refusals sync.Map
 
 	mutex sync.RWMutex
 	// nodes grows only with the addresses that the operator has signed. The
 	// connection to a former address closes when it is idle.
 	nodes map[endpoint]*Node
+	// throttles grows only with the groups and credentials that the operator has signed.
+	throttles map[admission.Flow]*throttle
 }
 
 type endpoint struct {
@@ -66,7 +67,7 @@ type endpoint struct {
 
 // NewRouter returns a router that connects to each node on first use.
 func NewRouter(config Config) *Router {
-	r := &Router{config: config, nodes: map[endpoint]*Node{}}
+	r := &Router{config: config, nodes: map[endpoint]*Node{}, throttles: map[admission.Flow]*throttle{}}
 	for class, minDelay := range minHedgeDelays {
 		// A new client's first attempt includes a handshake, and a hedge would add another.
 		r.hedgers[class] = retry.Hedger{Budget: &r.Budget, InitialDelay: retry.MaxHedgeDelay, MinDelay: minDelay}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 const (
@@ -20,22 +21,30 @@ const (
 	windowCost = 256
 	// ecdsaCost is below the ratio of the CPU times, because an ECDSA request also stays in flight longer.
 	ecdsaCost = 8
-	// demandLifetime is how long a Ledger keeps a grant that no request renews.
-	demandLifetime = 500 * time.Millisecond
+	// memberCost covers the API call and the 4 verifications of a Schnorr request that a member coordinates.
+	memberCost = 2
+	// demandLifetime is how long a Ledger keeps a grant that no request renews. If a slow request could outlast it, delay would raise the grants.
+	demandLifetime = 2 * time.Second
 )
 
-func getCost(scheme keyid.Scheme) int {
-	if scheme == keyid.ECDSA {
+func (f Flow) getCost() int {
+	switch {
+	case f.Scheme == keyid.ECDSA:
 		return ecdsaCost
+	case f.Coordinator < seat.Count:
+		return memberCost
 	}
 	return 1
 }
 
-// GetMaxCredits returns the credits of a flow that has an idle group to itself.
-func GetMaxCredits(scheme keyid.Scheme) int { return windowCost / getCost(scheme) }
+// GetMaxCredits returns the credits of a client that has an idle group to itself.
+func GetMaxCredits(scheme keyid.Scheme) int {
+	return windowCost / Flow{Coordinator: seat.Count, Scheme: scheme}.getCost()
+}
 
 // Flow is the requests of one credential and scheme that one coordinator sends.
 type Flow struct {
+	// Coordinator is the seat of a member, or a higher number for clients.
 	Coordinator  uint64
 	CredentialID string
 	Scheme       keyid.Scheme
@@ -47,11 +56,11 @@ type grant struct {
 }
 
 // Ledger divides a signer's window equally among the credentials, and the share of
-// each among its flows. A flow may also use what the others leave. The zero value
+// each among its flows. A flow may also use what the others leave, up to about twice its demand, so that
+// the credits of hundreds of light flows do not add up to a flood. The zero value
 // is ready, and safe for concurrent use.
 type Ledger struct {
-	mutex sync.Mutex
-	// grants omits the flows with only one request, which every flow may always send.
+	mutex      sync.Mutex
 	grants     map[Flow]grant
 	flowCounts map[string]int
 	totalCost  int
@@ -83,13 +92,12 @@ func (l *Ledger) GrantCredits(flow Flow, demand int, now time.Time) int {
 	}
 	// A credential with hundreds of flows has one request in flight on each, so every other credential may have as many.
 	share := max(windowCost/(otherCount+1), maxFlowCount) / (l.flowCounts[flow.CredentialID] + 1)
-	cost := getCost(flow.Scheme)
-	credits := max(max(share, windowCost-l.totalCost)/cost, 1)
-	if demand > 1 {
-		l.grants[flow] = grant{min(demand, credits) * cost, now}
-		l.totalCost += l.grants[flow].cost
-		l.flowCounts[flow.CredentialID]++
-	}
+	cost := flow.getCost()
+	credits := max(share/cost, min((windowCost-l.totalCost)/cost, 2*demand+1), 1)
+	// A flow's first request is free, so that many light flows leave the window to a heavy one.
+	l.grants[flow] = grant{max(min(demand, credits)-1, 0) * cost, now}
+	l.totalCost += l.grants[flow].cost
+	l.flowCounts[flow.CredentialID]++
 	return credits
 }
 

@@ -1,17 +1,19 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
-// burstFactor windows of requests may wait, which a slow group signs in about the timeout of a request.
-const burstFactor = 8
+// RetryAfter is the delay that a refusal asks for. It keeps the retries of 400 clients to a tenth of the CPU of a slow group.
+const RetryAfter = 500 * time.Millisecond
 
 // Entry is one request in a Queue.
 type Entry struct {
@@ -28,9 +30,9 @@ type Entry struct {
 // ones whose key has the fewest others, so that a hot key starves no other. Among equals it starts
 // the newest, so that the backlog of a fault or a surge delays no later request. It is safe for concurrent use.
 type Queue struct {
-	// IsBounded limits the waiting requests to burstFactor times the credits, and from a refusal until
-	// the queue is empty to the credits. So a burst waits, but lasting overload is refused at once.
-	IsBounded bool
+	// MaxWaitingCount, unless it is 0, bounds the waiting requests. From a refusal until the queue is empty, the
+	// credits bound them instead. So a burst waits, but lasting overload is refused at once.
+	MaxWaitingCount int
 
 	mutex                   sync.Mutex
 	credits, runningCount   int
@@ -64,16 +66,16 @@ func (q *Queue) IsFull(key keyid.ID) bool {
 func (q *Queue) getRank(key keyid.ID) int { return bits.Len(uint(q.keyCounts[key])) }
 
 func (q *Queue) getCapacity() int {
-	switch {
-	case !q.IsBounded:
-		return math.MaxInt
-	case q.isShedding:
+	if q.isShedding && q.MaxWaitingCount > 0 {
 		return q.credits
 	}
-	return burstFactor * q.credits
+	return cmp.Or(q.MaxWaitingCount, math.MaxInt)
 }
 
-// SetCredits sets the positive number of requests that may run. A suspended queue starts one only if none runs.
+// StartShedding declares that the waiting requests cannot all start in time.
+func (q *Queue) StartShedding() { q.updateState(func() { q.isShedding = true }) }
+
+// SetCredits sets the number of requests that may run. A suspended queue starts one only if none runs.
 func (q *Queue) SetCredits(credits int, isSuspended bool) {
 	q.updateState(func() { q.credits, q.isSuspended = credits, isSuspended })
 }

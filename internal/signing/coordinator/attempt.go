@@ -36,6 +36,8 @@ type attempt struct {
 	startTime time.Time
 	// queueTime is the expected wait behind this coordinator's earlier attempts.
 	queueTime time.Duration
+	// demand is what the starts reported.
+	demand uint16
 	// pending holds the signers without a final reply.
 	pending, queued, accepted seat.Set
 	// isExtra means that an earlier attempt was still running at the start of this one.
@@ -70,11 +72,11 @@ func (a *attempt) runTask(task func()) {
 // payload for a signer; it may be nil if there is none.
 func (a *attempt) sendStarts(buildPayload func(signer seat.Index) []byte) {
 	owner := a.parent.owner
-	a.isStarted, a.awaited, a.startTime = true, 0, owner.config.Scheduler.Now()
+	a.isStarted, a.awaited, a.startTime, a.demand = true, 0, owner.config.Scheduler.Now(), a.parent.flow.getDemand()
 	start := wire.Message{
 		Kind: wire.KindStart, Scheme: a.request.KeyID.Scheme, AttemptID: a.id, Epoch: a.epoch,
 		Signers: a.signers, NeedsKey: a.parent.local.PublicKey == nil, AllowsLaterEpoch: a.allowsLaterEpoch, Request: a.request,
-		Demand: a.parent.flow.getDemand(),
+		Demand: a.demand,
 	}
 	deadline := a.parent.getStartDeadline(a.parent.hedger.GetTiming())
 	for signer := range a.signers.All() {

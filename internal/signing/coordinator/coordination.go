@@ -124,7 +124,7 @@ func (c *coordination) advanceRequest() {
 
 // startNextAttempt returns the time until it must run again.
 func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time.Duration {
-	owner, pollInterval := c.owner, min(timing.HedgeDelay, retryInterval)
+	owner, pollInterval := c.owner, min(max(timing.HedgeDelay, now.Sub(c.startTime)/4), retryInterval)
 	var running *attempt
 	for _, a := range c.attempts {
 		if a.isOver.Load() {
@@ -252,7 +252,7 @@ func (c *coordination) handleReply(a *attempt, from seat.Index, reply *wire.Mess
 	if !a.isStarted {
 		return
 	}
-	c.flow.recordGrant(from, int(reply.Credits))
+	c.flow.recordGrant(from, int(reply.Credits), a.demand, min(c.owner.config.Scheduler.Now().Sub(a.startTime), retry.MaxHedgeDelay))
 	wasRunning, wasQueued := !a.isOver.Load(), a.isQueued()
 	switch {
 	case reply.Status == wire.StatusQueued:

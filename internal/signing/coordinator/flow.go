@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
+
+// burstFactor windows of requests may wait, which a slow group signs in about the timeout of a request.
+const burstFactor = 8
 
 type flowID struct {
 	credentialID string
@@ -32,7 +36,7 @@ func (s *Coordinator) getFlow(request *auth.Request) *flow {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.flows[id] == nil {
-		f := &flow{queue: admission.Queue{IsBounded: true}}
+		f := &flow{queue: admission.Queue{MaxWaitingCount: burstFactor * admission.GetMaxCredits(id.scheme)}}
 		for signer := range f.grants {
 			f.grants[signer] = admission.GetMaxCredits(id.scheme)
 		}
@@ -42,20 +46,26 @@ func (s *Coordinator) getFlow(request *auth.Request) *flow {
 	return s.flows[id]
 }
 
-func (f *flow) recordGrant(signer seat.Index, credits int) {
-	f.updateCredits(func() { f.grants[signer], f.late = cmp.Or(credits, f.grants[signer]), f.late.Without(signer) })
+// recordGrant takes a signer's answer, after latency, to the given demand.
+func (f *flow) recordGrant(signer seat.Index, granted int, demand uint16, latency time.Duration) {
+	credits := f.updateCredits(func() { f.grants[signer], f.late = cmp.Or(granted, f.grants[signer]), f.late.Without(signer) })
+	if waitingCount := int(demand) - credits; latency*time.Duration(waitingCount) > RequestTimeout*time.Duration(credits) {
+		f.queue.StartShedding()
+	}
 }
 
 func (f *flow) recordMiss(late seat.Set) { f.updateCredits(func() { f.late |= late }) }
 
-func (f *flow) updateCredits(change func()) {
+func (f *flow) updateCredits(change func()) (credits int) {
 	f.mutex.Lock()
 	change()
 	// 3 corrupt or stopped signers can neither raise the fourth highest grant nor lower it.
 	grants, isSuspended := f.grants, f.late.GetSize() >= seat.Threshold
 	f.mutex.Unlock()
 	slices.Sort(grants[:])
-	f.queue.SetCredits(grants[seat.Count-seat.Threshold], isSuspended)
+	credits = grants[seat.Count-seat.Threshold]
+	f.queue.SetCredits(credits, isSuspended)
+	return credits
 }
 
 func (f *flow) getDemand() uint16 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
 // findDenial returns a denial whose code 4 members have given. Fewer may all be
@@ -123,8 +124,7 @@ func (c *coordination) buildRefusal() error {
 	isWorking := c.overloaded != 0 || now.Sub(owner.progressTime) < RequestTimeout
 	owner.mutex.Unlock()
 	if isWorking && (seat.Full&^missing).GetSize() >= seat.Threshold {
-		return apierror.NewOverloaded(max(c.hedger.GetTiming().MeanLatency, retryInterval),
-			"group %d cannot sign all %v requests of credential %q in time", group, c.request.KeyID.Scheme, c.request.CredentialID)
+		return apierror.NewOverloaded(admission.RetryAfter, "group %d cannot sign all %v requests of credential %q in time", group, c.request.KeyID.Scheme, c.request.CredentialID)
 	}
 	detail := ""
 	for index, denial := range c.denials {

@@ -8,17 +8,17 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// maxQueueTime leaves a queued session half of its lifetime.
-const maxQueueTime = sessionTimeout / 2
+// minRunTime is what a session needs when others wait, and so the least time that it must have left to stay in a queue.
+const minRunTime = 500 * time.Millisecond
 
 // verifyStart grants the session's flow its credits, and starts or queues the session.
 func (s *Session) verifyStart() {
 	owner, from, now := s.owner, s.requester, s.owner.Scheduler.Now()
-	queueTime := maxQueueTime
+	remaining := sessionTimeout
 	if s.start.DeadlineUS != 0 {
-		queueTime = min(queueTime, time.UnixMicro(s.start.DeadlineUS).Sub(now))
+		remaining = min(remaining, time.UnixMicro(s.start.DeadlineUS).Sub(now))
 	}
-	if queueTime < 0 {
+	if remaining < 0 {
 		s.DeclineAttempt(wire.StatusRetry)
 		return
 	}
@@ -50,7 +50,7 @@ func (s *Session) verifyStart() {
 		if s.isWaiting {
 			s.credits = 1
 			s.sendReply(wire.StatusQueued, nil)
-			owner.Scheduler.AfterFunc(queueTime, func() { s.handleDecision(false) })
+			owner.Scheduler.AfterFunc(max(min(remaining, sessionTimeout*3/4)-minRunTime, 0), func() { s.handleDecision(false) })
 		}
 	})
 }

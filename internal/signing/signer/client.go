@@ -6,6 +6,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
@@ -91,15 +92,15 @@ func (c *Client) PrepareNonces() {
 
 func (c *Client) sendMessage(m *wire.Message) { c.config.Send(m.Encode()) }
 
-// runStart runs a Schnorr session on the caller of Receive, which saves a goroutine
+// runTask runs the work of Schnorr on the caller of Receive, which saves a goroutine
 // switch, and limits a connection to one core.
-func (c *Client) runStart(target *Session, task func()) {
-	if wire.HasRounds(target.id.scheme) {
-		target.serializer.SubmitTask(c.owner.Scheduler, task)
+func (c *Client) runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func()) {
+	if wire.HasRounds(scheme) {
+		serializer.SubmitTask(c.owner.Scheduler, task)
 		return
 	}
-	c.usedSchemes[target.id.scheme] = true
-	target.serializer.RunTask(task)
+	c.usedSchemes[scheme] = true
+	serializer.RunTask(task)
 }
 
 // verifyCredential accepts, because receiveMessage has called Authorize.

@@ -2,7 +2,9 @@ package signer
 
 import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
@@ -22,7 +24,7 @@ func (s *Signer) HandleMessage(from seat.Index, m *wire.Message, size int) {
 	case m.Kind == wire.KindRound && wire.HasRounds(m.Scheme):
 		id, round := sessionID{m.Origin, m.Scheme, m.AttemptID, m.Binding}, bufferedRound{from, m.Payload}
 		if target := s.openSession(id, &sender.earlySessionCount); target != nil {
-			sender.submitTask(&target.serializer, len(m.Payload), func() { target.deliverRound(round) })
+			sender.submitTask(&target.serializer, m.Scheme, len(m.Payload), func() { target.deliverRound(round) })
 		}
 	case !sender.handleMessage(m, size):
 		s.InvalidMessages.Add(1)
@@ -39,10 +41,10 @@ func (s *Signer) ReleaseMemory(from seat.Index, size int) { s.peers[from].releas
 
 func (p peerLink) sendMessage(m *wire.Message) { p.owner.Send(p.seat, m) }
 
-func (p peerLink) runStart(target *Session, task func()) {
-	target.serializer.SubmitTask(p.owner.Scheduler, func() {
+func (p peerLink) runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func()) {
+	serializer.SubmitTask(p.owner.Scheduler, func() {
 		task()
-		p.owner.restoreStock(target.id.scheme)
+		p.owner.restoreStock(scheme)
 	})
 }
 

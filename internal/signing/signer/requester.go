@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
@@ -36,8 +37,8 @@ type requester struct {
 // link is the behavior in which a member and a client differ as coordinators.
 type link interface {
 	sendMessage(m *wire.Message)
-	// runStart runs the first task of a session.
-	runStart(target *Session, task func())
+	// runTask runs the work that a message of the given scheme causes.
+	runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func())
 	verifyCredential(request *auth.Request) error
 	// findRefusedSigners returns the signers with which this member must not sign.
 	findRefusedSigners(signers seat.Set) seat.Set
@@ -59,11 +60,11 @@ func (r *requester) handleMessage(m *wire.Message, size int) (isValid bool) {
 		target, kind := r.sessions[m.AttemptID], m.Kind
 		r.mutex.Unlock()
 		if target != nil {
-			r.submitTask(&target.serializer, 0, func() { target.handleControl(kind) })
+			r.submitTask(&target.serializer, m.Scheme, 0, func() { target.handleControl(kind) })
 		}
 	case m.Kind == wire.KindOfferRequest && isIssuer:
 		count := int(m.Payload[0])
-		r.submitTask(new(scheduler.Serializer), 0, func() { issuer.SendOffers(r.id, count) })
+		r.submitTask(new(scheduler.Serializer), m.Scheme, 0, func() { issuer.SendOffers(r.id, count) })
 	default:
 		return false
 	}
@@ -81,7 +82,7 @@ func (r *requester) receiveStart(m *wire.Message, size int) {
 		return
 	}
 	start, receiveTime := *m, r.owner.Scheduler.Now()
-	r.link.runStart(target, func() {
+	r.link.runTask(&target.serializer, m.Scheme, func() {
 		if target.isEnded || target.Request != nil || r.owner.IsClosed() {
 			r.releaseMemory(size)
 			return
@@ -97,10 +98,10 @@ func (r *requester) refuseStart(start *wire.Message, status wire.Status, payload
 	(&Session{owner: r.owner, id: sessionID{scheme: start.Scheme, attemptID: start.AttemptID}, requester: r}).sendReply(status, payload)
 }
 
-// submitTask runs task on a worker, unless the message of size bytes that caused it exceeds the memory budget.
-func (r *requester) submitTask(serializer *scheduler.Serializer, size int, task func()) {
+// submitTask runs task, unless the message of size bytes that caused it exceeds the memory budget.
+func (r *requester) submitTask(serializer *scheduler.Serializer, scheme keyid.Scheme, size int, task func()) {
 	if r.chargeMemory(size) {
-		serializer.SubmitTask(r.owner.Scheduler, func() {
+		r.link.runTask(serializer, scheme, func() {
 			defer r.releaseMemory(size)
 			if !r.owner.IsClosed() {
 				task()

@@ -2,10 +2,20 @@ package loadgen
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
+
+// CodeDeadlineExceeded means that a naive client gave up.
+const CodeDeadlineExceeded apierror.Code = "deadline_exceeded"
+
+// naiveTimeout is the deadline of all attempts of a naive client together, as in a gRPC retry policy.
+const naiveTimeout = 2 * time.Second
 
 // ClientSet is a Service that spreads its signatures over several clients.
 type ClientSet struct {
@@ -32,10 +42,15 @@ func (s *ClientSet) Sign(ctx context.Context, key *Key, message []byte) (signatu
 	if s.NaiveAttemptCount == 0 {
 		return SDKService{sender}.Sign(ctx, key, message)
 	}
+	ctx, cancel := context.WithTimeout(routing.AllowForwarding(ctx), naiveTimeout)
+	defer cancel()
 	for range s.NaiveAttemptCount {
-		if signature, err = (SDKService{sender.WithNode(rand.N(sender.GetNodeCount()))}).Sign(ctx, key, message); err == nil {
+		if signature, err = (SDKService{sender.WithNode(rand.N(sender.GetNodeCount()))}).Sign(ctx, key, message); err == nil || ctx.Err() != nil {
 			break
 		}
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = apierror.New(CodeDeadlineExceeded, "no answer within %v", naiveTimeout)
 	}
 	return signature, err
 }

@@ -1,0 +1,141 @@
+package admission
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+func TestLedgerSharesTheWindow(t *testing.T) {
+	now := time.Unix(1, 0)
+	getFlow := func(credentialID string, client int, scheme keyid.Scheme) Flow {
+		return Flow{Coordinator: uint64(seat.Count + client), CredentialID: credentialID, Scheme: scheme}
+	}
+	// computeCredits lets clientCount flows of another credential repeat their demand, and then the tested flow.
+	computeCredits := func(tested Flow, demand, clientCount, otherDemand int) (credits, otherCredits int) {
+		var ledger Ledger
+		for range 3 {
+			otherCredits = 0
+			for client := range clientCount {
+				otherCredits += ledger.GrantCredits(getFlow("other", client, keyid.Ed25519), otherDemand, now)
+			}
+			credits = ledger.GrantCredits(tested, demand, now)
+		}
+		return credits, otherCredits
+	}
+	schnorr, ecdsa := getFlow("wallet", 0, keyid.Ed25519), getFlow("wallet", 0, keyid.ECDSA)
+	for name, test := range map[string]struct {
+		flow                             Flow
+		demand, clientCount, otherDemand int
+		expected, expectedOther          int
+	}{
+		"idle group":               {schnorr, 1, 0, 0, windowCost, 0},
+		"idle group, ECDSA":        {ecdsa, 1000, 0, 0, windowCost / ecdsaCost, 0},
+		"idle group, member":       {Flow{Scheme: keyid.BIP340}, 1000, 0, 0, windowCost / memberCost, 0},
+		"two heavy credentials":    {schnorr, 1000, 1, 1000, windowCost / 2, windowCost/2 + 1},
+		"ECDSA beside a flood":     {ecdsa, 1000, 1, 1000, windowCost / 2 / ecdsaCost, windowCost/2 + ecdsaCost},
+		"beside one light flow":    {schnorr, 1000, 1, 1, windowCost, windowCost / 2},
+		"beside 400 heavy clients": {schnorr, 1000, 400, 1000, 400, 400},
+	} {
+		credits, otherCredits := computeCredits(test.flow, test.demand, test.clientCount, test.otherDemand)
+		require.Equal(t, []int{test.expected, test.expectedOther}, []int{credits, otherCredits}, name)
+	}
+}
+
+func TestLedgerForgetsFlowsThatHaveLeft(t *testing.T) {
+	var ledger Ledger
+	now, flow := time.Unix(1, 0), Flow{Coordinator: seat.Count}
+	ledger.GrantCredits(Flow{CredentialID: "other"}, 1000, now)
+	require.Equal(t, windowCost/2, ledger.GrantCredits(flow, 1, now))
+	require.Equal(t, windowCost, ledger.GrantCredits(flow, 1, now.Add(demandLifetime)))
+	require.Len(t, ledger.grants, 1)
+}
+
+// testQueue records the decisions of a Queue as "+name" and "-name". The first letter of a name is its key.
+type testQueue struct {
+	Queue
+	entries   map[string]*Entry
+	decisions []string
+}
+
+func newTestQueue(credits, maxWaitingCount int, names ...string) *testQueue {
+	q := &testQueue{Queue: Queue{MaxWaitingCount: maxWaitingCount}, entries: map[string]*Entry{}}
+	q.SetCredits(credits, false)
+	q.addEntries(names...)
+	return q
+}
+
+func (q *testQueue) addEntries(names ...string) {
+	for _, name := range names {
+		q.entries[name] = &Entry{Key: keyid.ID{Slot: uint16(name[0])}, OnDecision: func(isAdmitted bool) {
+			q.decisions = append(q.decisions, map[bool]string{true: "+", false: "-"}[isAdmitted]+name)
+		}}
+		q.AddEntry(q.entries[name])
+	}
+}
+
+func TestQueueStartsColdKeysAndThenTheNewest(t *testing.T) {
+	q := newTestQueue(1, 0, "h1", "h2", "a", "h3", "b", "h4")
+	q.SetCredits(6, false)
+	require.Equal(t, []string{"+h1", "+b", "+a", "+h2", "+h4", "+h3"}, q.decisions)
+}
+
+func TestQueueHoldsABurstAndShedsLastingOverload(t *testing.T) {
+	q := newTestQueue(1, 3, "a", "b", "c", "d")
+	require.Equal(t, []string{"+a"}, q.decisions)
+	q.addEntries("e")
+	require.Equal(t, []string{"+a", "-b", "-c", "-d"}, q.decisions)
+	require.True(t, q.IsFull(keyid.ID{}))
+	q.RemoveEntry(q.entries["a"], false)
+	q.addEntries("f", "g", "h")
+	require.Equal(t, []string{"+a", "-b", "-c", "-d", "+e"}, q.decisions, "an empty queue holds a burst again")
+	q.RemoveEntry(q.entries["f"], true)
+	require.Equal(t, "-g", q.decisions[len(q.decisions)-1], "an expiry starts the shedding")
+}
+
+func TestFullQueueRefusesTheHotKey(t *testing.T) {
+	q := newTestQueue(1, 1, "h1", "h2")
+	require.True(t, q.IsFull(q.entries["h1"].Key))
+	require.False(t, q.IsFull(keyid.ID{}))
+	q.addEntries("a", "h3")
+	require.Equal(t, []string{"+h1", "-h2", "-h3"}, q.decisions)
+}
+
+func TestSuspendedQueueRunsOneRequest(t *testing.T) {
+	q := newTestQueue(0, 0, "a", "b", "c")
+	q.SetCredits(8, true)
+	q.ForceEntry(q.entries["a"])
+	require.Equal(t, []string{"+c"}, q.decisions)
+	runningCount, waitingCount := q.GetLoad()
+	require.Equal(t, []int{2, 1}, []int{runningCount, waitingCount})
+}
+
+func TestBatchKeepsOneWindowInFlightAndStopsAtARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requests []*auth.Request
+		for index := range 4 * GetMaxCredits(keyid.ECDSA) {
+			requests = append(requests, &auth.Request{KeyID: keyid.ID{Group: uint16(index % 2), Scheme: keyid.ECDSA}})
+		}
+		var sentCounts [2]atomic.Int64
+		startTime := time.Now()
+		RunBatch(append(requests, nil), func(index int, refusal error) error {
+			if refusal != nil {
+				return refusal
+			}
+			sentCounts[index%2].Add(1)
+			time.Sleep(time.Second)
+			return []error{nil, apierror.New(apierror.NoQuorum, "down")}[index%2]
+		})
+		require.Equal(t, 2*time.Second, time.Since(startTime))
+		require.EqualValues(t, 2*GetMaxCredits(keyid.ECDSA), sentCounts[0].Load())
+		require.EqualValues(t, GetMaxCredits(keyid.ECDSA), sentCounts[1].Load())
+	})
+}
