@@ -50,7 +50,7 @@ A local cluster with 2,222 real links, on a shared machine at a load of 30 to 45
 | TypeScript, first `getKey` of a process | 1,753 and 1,875 ms | 143 to 174 ms | 76 to 112 ms |
 | TypeScript, a later new client | 1,421 to 1,919 ms | 57 to 110 ms | 29 to 55 ms |
 
-TypeScript misses 50 ms on that machine, where a new process misses it without any link. A proof adds a round trip, connections to all 7 members
-and cold curve code.
+TypeScript misses 50 ms on that machine, where a new process misses it without any link. Verifying the proof takes 4 to 8 ms. The rest of what
+it adds is probably its round trip and its connections to all 7 members; asking only the 4 connected ones first was not tried.
 
 A wrong guess: one `key refresh` makes 7 links. Rotations share log entries, so it makes 2 to 4.
