@@ -82,7 +82,8 @@ Three faults appeared only on reading the design against a stale survivor:
   It now takes the file if its update key is that of the log.
 
 A member also no longer freezes its seat over a rejoin entry that it applies before it is proven: an earlier start of the same
-machine may have left that entry uncertified on a survivor.
+machine may have left that entry uncertified on a survivor. It rejoins instead, which needs a second order if it was the fourth voter.
+Without any one of these 5 rules, a scenario in `adoption_test.go` fails.
 
 Not recovered: a survivor that missed a refresh or a rotation. A command by which 4 members claim a later epoch would cover the
 first. It was not built, because member keys rotate once per cycle, and replacing 4 of them without a certificate would break the chain that clients verify.

@@ -17,7 +17,7 @@ import (
 var adoptionOrderPattern = regexp.MustCompile("`dilmun node adopt-state ([^ ]+) ")
 
 // deleteLogs restarts nodes without their logs, requires that none recovers by itself, and returns the state in their remedy.
-func (c *cluster) deleteLogs(nodes ...*simulator.Node) (state topology.StateID) {
+func (c *cluster) deleteLogs(nodes ...*simulator.Node) topology.StateID {
 	c.t.Helper()
 	for _, node := range nodes {
 		node.DeleteLogStore()
@@ -26,6 +26,11 @@ func (c *cluster) deleteLogs(nodes ...*simulator.Node) (state topology.StateID) 
 	c.HealPartitions()
 	startNodes(c.Nodes[:]...)
 	c.AdvanceTime(12 * time.Second)
+	return c.requireAdoptionRemedy(nodes...)
+}
+
+func (c *cluster) requireAdoptionRemedy(nodes ...*simulator.Node) (state topology.StateID) {
+	c.t.Helper()
 	for _, node := range nodes {
 		require.Equal(c.t, member.StateRejoining, node.GetState())
 	}
@@ -145,4 +150,31 @@ func TestAdoptionDestroysNoShareOfALostRefresh(t *testing.T) {
 	require.Equal(t, before.Shares, after.Shares)
 	require.Error(t, leader.RunCall(c.NewSignRequest(c.keyID)).Err)
 	leader.RequireSignature(c.AcknowledgedKeys[1].ID)
+}
+
+func TestUncertifiedRejoinOfAnEarlierStartFreezesNoSeat(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	followers := c.listFollowers()
+	lost, isProposed := followers[:4], false
+	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
+		for _, entry := range listEntries(message) {
+			isProposed = isProposed || len(entry.Commands) > 0 && entry.Commands[0].Rejoin != nil
+		}
+		return !isProposed || message.Log == nil || message.Log.Vote == nil
+	})
+	lost[0].DeleteLogStore()
+	lost[0].Start()
+	c.WaitUntil(recoveryTimeout, "the rejoin entry", func() bool { return isProposed })
+	c.AdvanceTime(100 * time.Millisecond)
+	killNodes(c.Nodes[:]...)
+	require.Zero(t, c.Marks[markRejoin])
+	c.orderAdoption(c.deleteLogs(lost...), lost[0])
+	c.AdvanceTime(recoveryTimeout)
+	require.Positive(t, c.Marks[markRejoin])
+	require.NotEqual(t, member.StateFrozen, lost[0].GetState())
+
+	// That entry has ended the incarnation of the fourth voter, so the group needs a second order.
+	c.orderAdoption(c.requireAdoptionRemedy(lost...), lost...)
+	c.requireRecovery()
+	require.Zero(t, c.Marks[markFreeze])
 }
