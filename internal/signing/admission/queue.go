@@ -18,8 +18,6 @@ const RetryAfter = 500 * time.Millisecond
 // Entry is one request in a Queue.
 type Entry struct {
 	Key keyid.ID
-	// Deadline, if it is set, orders the waiting entries, earliest first.
-	Deadline time.Time
 	// OnDecision is called at most once, without a mutex, when the request may start or is refused.
 	OnDecision func(isAdmitted bool)
 
@@ -89,9 +87,6 @@ func (q *Queue) AddEntry(e *Entry) {
 			q.keyCounts = map[keyid.ID]int{}
 		}
 		e.rank = q.getRank(e.Key)
-		if !e.Deadline.IsZero() {
-			e.rank = int(e.Deadline.UnixMicro())
-		}
 		q.keyCounts[e.Key]++
 		index := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].rank < e.rank })
 		q.waiting = slices.Insert(q.waiting, index, e)

@@ -266,7 +266,7 @@ func (c *coordination) handleReply(a *attempt, from seat.Index, reply *wire.Mess
 			c.advanceRequest()
 		}
 		return
-	case reply.Status == wire.StatusOverloaded && wasRunning:
+	case reply.Status == wire.StatusOverloaded && wasRunning && wasQueued:
 		c.overloaded |= a.signers
 		c.finishRequest(nil, c.buildRefusal())
 		return

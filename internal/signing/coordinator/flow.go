@@ -38,7 +38,7 @@ func (s *Coordinator) getFlow(request *auth.Request) *flow {
 	if s.flows[id] == nil {
 		f := &flow{queue: admission.Queue{MaxWaitingCount: burstFactor * admission.GetMaxCredits(id.scheme)}}
 		for signer := range f.grants {
-			f.grants[signer] = 1 << 14
+			f.grants[signer] = admission.GetMaxCredits(id.scheme)
 		}
 		f.queue.SetCredits(f.grants[0], false)
 		s.flows[id] = f
@@ -60,7 +60,7 @@ func (f *flow) updateCredits(change func()) (credits int) {
 	f.mutex.Lock()
 	change()
 	// 3 corrupt or stopped signers can neither raise the fourth highest grant nor lower it.
-	grants, isSuspended := f.grants, false
+	grants, isSuspended := f.grants, f.late.GetSize() >= seat.Threshold
 	f.mutex.Unlock()
 	slices.Sort(grants[:])
 	credits = grants[seat.Count-seat.Threshold]

@@ -26,10 +26,10 @@ func (s *Session) verifyStart() {
 		s.DenyRequest(err)
 		return
 	}
-	// A Schnorr session is shed after 100 ms, so that the queue stays short.
-	queueTime := max(min(remaining, sessionTimeout*3/4)-minRunTime, 0)
+	s.credits = owner.credits.GrantCredits(s.getFlow(uint64(from.id)), int(s.start.Demand), now)
 	if !wire.HasRounds(s.id.scheme) {
-		queueTime = min(remaining, 100*time.Millisecond)
+		s.startAtEpoch()
+		return
 	}
 	from.mutex.Lock()
 	from.sessions[s.id.attemptID] = s
@@ -42,16 +42,15 @@ func (s *Session) verifyStart() {
 	}
 	s.queue = owner.sessionQueues[flow]
 	owner.mutex.Unlock()
-	s.isWaiting, s.entry = true, admission.Entry{Key: s.Request.KeyID, Deadline: now.Add(remaining), OnDecision: s.handleDecision}
+	s.isWaiting, s.entry = true, admission.Entry{Key: s.Request.KeyID, OnDecision: s.handleDecision}
 	s.updateSlots(1)
 	s.queue.AddEntry(&s.entry)
 	s.joinPeers()
 	s.RunTask(func() {
 		if s.isWaiting {
-			if wire.HasRounds(s.id.scheme) {
-				s.sendReply(wire.StatusQueued, nil)
-			}
-			owner.Scheduler.AfterFunc(queueTime, func() { s.handleDecision(false) })
+			s.credits = 1
+			s.sendReply(wire.StatusQueued, nil)
+			owner.Scheduler.AfterFunc(max(min(remaining, sessionTimeout*3/4)-minRunTime, 0), func() { s.handleDecision(false) })
 		}
 	})
 }
@@ -63,10 +62,6 @@ func (s *Session) getFlow(coordinator uint64) admission.Flow {
 // updateSlots sets the number of sessions that the queue may run, with addedCount more in it.
 func (s *Session) updateSlots(addedCount int) {
 	runningCount, waitingCount := s.queue.GetLoad()
-	if !wire.HasRounds(s.id.scheme) {
-		s.queue.SetCredits(2, false)
-		return
-	}
 	s.queue.SetCredits(s.owner.slots.GrantCredits(s.getFlow(uint64(s.id.origin)), runningCount+waitingCount+addedCount, s.owner.Scheduler.Now()), false)
 }
 

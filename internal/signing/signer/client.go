@@ -95,11 +95,12 @@ func (c *Client) sendMessage(m *wire.Message) { c.config.Send(m.Encode()) }
 // runTask runs the work of Schnorr on the caller of Receive, which saves a goroutine
 // switch, and limits a connection to one core.
 func (c *Client) runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func()) {
-	c.usedSchemes[scheme] = true
-	if scheme.IsValid() {
+	if wire.HasRounds(scheme) {
 		serializer.SubmitTask(c.owner.Scheduler, task)
 		return
 	}
+	c.usedSchemes[scheme] = true
+	serializer.RunTask(task)
 }
 
 // verifyCredential accepts, because receiveMessage has called Authorize.
