@@ -21,7 +21,9 @@ func (h Host) StageReplacement(manifest *Manifest, number int, options InitOptio
 	if err := manifest.ValidateNode(number); err != nil {
 		return Request{}, err
 	}
-	if request, err := h.loadRequest(manifest, number, stagingName); !errors.Is(err, fs.ErrNotExist) {
+	directory := h.getKeystoreDirectory(number, options)
+	// A request whose keystore was lost would enroll a member key that nobody has.
+	if request, err := h.loadRequest(manifest, number, stagingName); !errors.Is(err, fs.ErrNotExist) && (err != nil || hasFile(filepath.Join(directory, stagingName))) {
 		return request, err
 	}
 	if _, err := h.loadRequest(manifest, number, ""); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -29,7 +31,6 @@ func (h Host) StageReplacement(manifest *Manifest, number int, options InitOptio
 	}
 	// A configuration that does not load names no keystore.
 	present, _ := node.LoadConfig(h.GetConfigPath(number))
-	directory := h.getKeystoreDirectory(number, options)
 	if directory != present.KeystoreDirectory && directory != h.GetKeystoreDirectory(number) && hasFile(filepath.Join(directory, keystore.FileName)) {
 		return Request{}, fmt.Errorf("%s holds a keystore that %s does not name; check --keystore-dir and --dir", directory, h.GetConfigPath(number))
 	}
@@ -64,7 +65,7 @@ func (h Host) activateReplacement(manifest *Manifest, number int) (isPending boo
 	}
 	staging := filepath.Join(directory, stagingName)
 	if !hasFile(staging) {
-		return false, fmt.Errorf("%s is missing; mount the volume of the keystores", staging)
+		return false, fmt.Errorf("%s is missing; mount the volume of the keystores, or repeat `dilmun node init --replace %d`", staging, number)
 	}
 	if hasFile(filepath.Join(staging, keystore.FileName)) {
 		present, _ := node.LoadConfig(h.GetConfigPath(number))

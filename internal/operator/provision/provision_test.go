@@ -186,6 +186,26 @@ func TestReplaceErasesTheOldKeysOnlyAfterConfirmation(t *testing.T) {
 	require.Equal(t, request.MemberKey, roster.GetPublicKey(memberKey))
 }
 
+func TestStagingIsRepeatedOnlyWhileItsKeystoreExists(t *testing.T) {
+	operator, host := createEnrolledCluster(t)
+	stageReplacement := func() Request {
+		request, err := host.StageReplacement(operator.Manifest, 2, InitOptions{})
+		require.NoError(t, err)
+		return request
+	}
+	first := stageReplacement()
+	require.Equal(t, first, stageReplacement())
+	require.NoError(t, os.RemoveAll(host.GetKeystoreDirectory(2)))
+	second := stageReplacement()
+	require.NotEqual(t, first.MemberKey, second.MemberKey)
+
+	require.NoError(t, operator.ReplaceNode(second, operator.Manifest.Nodes[2].Placement, false))
+	require.NoError(t, operator.RecordConfirmation())
+	_, err := host.InstallManifest(loadSavedManifest(t, operator))
+	require.NoError(t, err)
+	loadIdentity(t, host, 2)
+}
+
 func TestInitNodeNeverOverwritesAKeystore(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	require.NoError(t, os.RemoveAll(host.GetNodeDirectory(1)))
