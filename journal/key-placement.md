@@ -44,6 +44,9 @@ keeps every such ID's first step in that group. An ID that the SDK generates is 
 Labels fit the same registers: derive the home and the placement key from scheme and label instead of credential
 and request ID, and follow the route without proposing to look one up.
 
+A group that did not report its capacity within 500 ms first counted as down. Under the race detector on a busy machine, one of 3 healthy
+groups then got no key of a bulk creation. Only a group that was down before now gets that short timeout.
+
 ## Request IDs of the release
 
 Any group may hold such an ID, since the caller could name one. Asking all groups for each new ID would cost 640 calls

@@ -50,6 +50,8 @@ type Service struct {
 	config Config
 	// capacities maps a group number to its *cachedValue[*dilmunv1.GetCapacityResponse].
 	capacities sync.Map
+	// downGroups holds the number of each group whose last capacity query failed.
+	downGroups sync.Map
 	// format1Lists maps a format1Query to its *cachedValue[[]groupstate.Format1Creation].
 	format1Lists sync.Map
 	// ownFormat1Lists holds this group's creations of format 1, by home group.

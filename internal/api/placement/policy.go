@@ -19,8 +19,8 @@ import (
 const (
 	// capacityMaxAge is how long a node relies on another group's capacity.
 	capacityMaxAge = time.Second
-	// capacityTimeout covers one silent member, whom a hedge replaces.
-	capacityTimeout = 500 * time.Millisecond
+	// recheckTimeout is for a group that had no quorum before. It covers one silent member, whom a hedge replaces.
+	recheckTimeout = 500 * time.Millisecond
 )
 
 // selectGroup proposes the group for a batch: the first usable one of the preferred group,
@@ -108,9 +108,14 @@ func (s *Service) findCapacity(ctx context.Context, group uint16) *dilmunv1.GetC
 }
 
 func (s *Service) fetchCapacity(ctx context.Context, group uint16) *dilmunv1.GetCapacityResponse {
+	// Keys never move, so a group that is only slow must not lose its share of them.
+	timeout := routing.DefaultQuorumTimeout
+	if _, wasDown := s.downGroups.Load(group); wasDown {
+		timeout = recheckTimeout
+	}
 	var serving seat.Set
 	capacity, err := routing.Run(ctx, s.config.Router, routing.Call[*dilmunv1.GetCapacityResponse]{
-		Group: group, Class: routing.Read, QuorumTimeout: capacityTimeout,
+		Group: group, Class: routing.Read, QuorumTimeout: timeout,
 		Send: func(ctx context.Context, node *routing.Node) (*dilmunv1.GetCapacityResponse, error) {
 			return node.Placement.GetCapacity(ctx, &dilmunv1.GetCapacityRequest{})
 		},
@@ -122,7 +127,9 @@ func (s *Service) fetchCapacity(ctx context.Context, group uint16) *dilmunv1.Get
 		},
 	})
 	if err != nil {
+		s.downGroups.Store(group, true)
 		return nil
 	}
+	s.downGroups.Delete(group)
 	return capacity
 }
