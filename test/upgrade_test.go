@@ -1,0 +1,174 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
+)
+
+const releaseCommit = "51e2c67"
+
+// buildRelease builds the last release from the repository's history.
+func buildRelease(t *testing.T) string {
+	source, err := exec.Command("git", "-C", "..", "archive", releaseCommit).Output()
+	if err != nil {
+		require.Empty(t, os.Getenv("CI"), "git archive %s: %v", releaseCommit, err)
+		t.Skipf("the history lacks the release %s: %v", releaseCommit, err)
+	}
+	directory := t.TempDir()
+	unpack, build := exec.Command("tar", "x"), exec.Command("go", "build", "-trimpath", "-buildvcs=false", "./cmd/dilmun")
+	unpack.Stdin, unpack.Dir, build.Dir = bytes.NewReader(source), directory, directory
+	for _, command := range []*exec.Cmd{unpack, build} {
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	return filepath.Join(directory, "dilmun")
+}
+
+// The release's binary makes the cluster and its keys, and is the client throughout.
+func TestUpgradeFromTheReleaseUnderLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short skips the tests on real processes")
+	}
+	release, directory := buildRelease(t), t.TempDir()
+	newReleaseCommand := func(format string, args ...any) *exec.Cmd {
+		command := exec.CommandContext(suiteContext, release, strings.Fields(fmt.Sprintf(format, args...))...)
+		command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), "DILMUN_PROFILE=cluster/profile.json"), os.Stderr
+		return command
+	}
+	runRelease := func(format string, args ...any) string {
+		t.Helper()
+		output, err := newReleaseCommand(format, args...).Output()
+		require.NoError(t, err, format)
+		return string(output)
+	}
+	t.Cleanup(func() { runRelease("cluster down --dir cluster") })
+	runRelease("cluster up --dir cluster --shard-size %d --spare-shards %d --refresh-interval 20s", testShardSize, testSpareShards)
+	runRelease("cluster down --dir cluster")
+	c := createCluster(t, localcluster.Options{Directory: filepath.Join(directory, "cluster")})
+	runRelease("cluster up --dir cluster")
+
+	var keyLines string
+	var mix []string
+	const createKeys = "key create --scheme %s --count 20 --request-id %[1]s --json"
+	for _, scheme := range schemes {
+		keyLines, mix = keyLines+runRelease(createKeys, scheme), append(mix, fmt.Sprint(scheme, "=1"))
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "keys.jsonl"), []byte(keyLines), 0o600))
+	load := newReleaseCommand("bench --key-file keys.jsonl --mix %s --rate 30 --duration 20s --history history.jsonl", strings.Join(mix, ","))
+	require.NoError(t, load.Start())
+	c.waitForStatus([]int{0}, func(status *client.NodeStatus) error {
+		if status.Counters.Signatures < 20 {
+			return fmt.Errorf("the node has made %d partial signatures", status.Counters.Signatures)
+		}
+		return nil
+	})
+
+	// The steps of docs/operations.md.
+	for _, nodes := range [][]int{allNodes[:3], allNodes[3:]} {
+		var tasks errgroup.Group
+		for _, node := range nodes {
+			tasks.Go(func() error { return errors.Join(c.StopNode(c.ctx, node), c.StartNode(c.ctx, node)) })
+		}
+		require.NoError(t, tasks.Wait())
+		time.Sleep(2 * time.Second)
+	}
+	c.waitForRecovery()
+	require.NoError(t, load.Wait(), "bench fails on an invalid signature")
+	logLongestGap(t, filepath.Join(directory, "history.jsonl"))
+
+	var keys []client.Key
+	for _, scheme := range schemes {
+		repeated, err := c.sdk.CreateKeys(c.ctx, scheme, 20, client.CreateOptions{RequestID: scheme.String()})
+		require.NoError(t, err)
+		for _, key := range repeated {
+			require.Contains(t, keyLines, key.ID)
+		}
+		keys = append(keys, repeated...)
+	}
+	c.refreshKeys(keys, 1)
+	c.waitUntil(func() error {
+		_, err := c.signAndVerify(c.sdk, keys[len(keys)-1])
+		return err
+	})
+	c.requireSignatures(keys)
+	for _, node := range allNodes {
+		require.NotContains(t, c.readLog(node), "rejoin", "node %d", node)
+	}
+
+	// The released client cannot read the topology of several operators, and keeps its own.
+	c.requireCommand(nil, "credential", "add", "released", "--role", "sign,read", "--out", filepath.Join(directory, "released"))
+	c.migrateOperators()
+	for _, key := range []client.Key{keys[0], keys[len(keys)-1]} {
+		runRelease("--profile released/profile.json sign %s --message-hex %064d", key.ID, 0)
+		require.Contains(t, runRelease("--profile released/profile.json key get %s", key.ID), key.ID)
+	}
+}
+
+// migrateOperators replaces the single operator by 2 of 3, whose keys are in the cluster's directory.
+func (c *cluster) migrateOperators() {
+	c.t.Helper()
+	arguments := []string{"fleet", "set-operators"}
+	for _, name := range operatorNames {
+		var result struct {
+			PublicKey string `json:"public_key"`
+		}
+		c.requireCommand(&result, "operator", "keygen", "--out", filepath.Join(c.GetDirectory(), name+".key"))
+		arguments = append(arguments, fmt.Sprintf("--operator=%s=%s", name, result.PublicKey))
+	}
+	c.runOrder(arguments...)
+}
+
+var operatorNames = []string{"alice", "bob", "carol"}
+
+// runOrder proposes an order, and has 2 operators approve it.
+func (c *cluster) runOrder(arguments ...string) {
+	c.t.Helper()
+	_, stderr, _ := c.runCommand(arguments...)
+	require.Contains(c.t, stderr, provision.ErrNeedsApproval.Error())
+	submission := []string{"fleet", "submit"}
+	for _, name := range operatorNames[:2] {
+		path := filepath.Join(c.GetDirectory(), name)
+		c.requireCommand(nil, "operator", "approve", filepath.Join(c.GetDirectory(), "proposal.json"), "--yes", "--key", path+".key", "--out", path+".json")
+		submission = append(submission, path+".json")
+	}
+	c.requireCommand(nil, submission...)
+}
+
+// logLongestGap reports for how long the load got no signature.
+func logLongestGap(t *testing.T, path string) {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var times []int64
+	var lastRequestUS int64
+	for line := range bytes.Lines(text) {
+		var record history.Record
+		require.NoError(t, json.Unmarshal(line, &record))
+		if lastRequestUS = max(lastRequestUS, record.AtUS); record.Error == "" {
+			times = append(times, record.DoneUS)
+		}
+	}
+	slices.Sort(times)
+	require.Greater(t, times[len(times)-1], lastRequestUS-time.Second.Microseconds(), "the released client does not sign after the upgrade")
+	var gapUS int64
+	for index := range times[1:] {
+		gapUS = max(gapUS, times[index+1]-times[index])
+	}
+	t.Logf("the longest time without a signature was %d ms; %d of %d requests were refused", gapUS/1000, bytes.Count(text, []byte("\n"))-len(times), bytes.Count(text, []byte("\n")))
+}
