@@ -55,6 +55,10 @@ func (s *Session) verifyStart() {
 	})
 }
 
+// IsCongested reports whether the session has waited for admission, or its flow has no credit to spare.
+// A protocol should then do no work for later requests, which may be refused.
+func (s *Session) IsCongested() bool { return s.credits == 1 }
+
 func (s *Session) getFlow(coordinator uint64) admission.Flow {
 	return admission.Flow{Coordinator: coordinator, CredentialID: s.Request.CredentialID, Scheme: s.id.scheme}
 }
