@@ -10,7 +10,7 @@
 // the pads must be checked. A corrupt receiver fixes its choices only when it
 // computes its pads, so it must be made to do that.
 //
-// A batch takes about 3 ms. Every function calls its yield argument after each
+// A batch takes about 4 ms. Every function calls its yield argument after each
 // scalar multiplication, so that the caller can share the processor.
 package baseot
 

@@ -14,14 +14,13 @@ const (
 	// sliceStepCount steps between two calls of a job's yield take about half a millisecond.
 	sliceStepCount = 12
 	// slicePause separates the slices of a peer's setups while no session waits.
-	// Renewing all setups then takes a third of one core for 0.4 s.
 	slicePause = 6 * time.Millisecond
 	// deferredSlicePause applies while other peers' jobs have priority. It is
 	// finite, so that a corrupt peer's invitations cannot starve the others.
 	deferredSlicePause = 16 * time.Millisecond
 )
 
-// setupJob is the base OT computation for one setup message. It takes 2 to 15
+// setupJob is the base OT computation for one setup message. It takes up to 3
 // ms, so it runs as a coroutine, in slices between which other signing tasks run.
 type setupJob struct {
 	setup *pairSetup

@@ -1,0 +1,93 @@
+# The VOLE with digits
+
+## Problem
+
+At 51e2c67, the 12 VOLEs of an ECDSA signature were 911 of its 917 kB and about half of its CPU. The targets were 260 kB for the
+whole signature, so about 20 kB per VOLE, and 1.5 ms for the 12 VOLEs. `docs/ecdsa.md` has the result and its security argument.
+
+Times are for both parties of one VOLE, without curve operations, on one hardware thread of a shared AMD EPYC (Zen 5) at a load
+average of about 30. Each is the minimum, median and maximum of 7 alternating runs, in µs. The spread comes from the other thread of the core.
+
+## Roofline
+
+With m choice bits and digits of k bits there are m/k digits. Each costs `96 + 16(k-1)` bytes with correlated trees, and
+`96 + 32(k-1)` with plain ones. The extension adds 2,616. For m = 416 and k = 4:
+
+| work, both parties | amount | vector build | portable build |
+| --- | --- | --- | --- |
+| AES for trees and leaves | 27,976 blocks | 13 µs at 0.45 ns | 235 µs at 8.4 ns |
+| AES for the extension and the gadget | 5,536 blocks | 2 µs | 47 µs |
+| sums of leaves, XORs, transposition, GHASH | 156 + 40 + 8 + 2 calls | 7 µs | 50 µs |
+| arithmetic modulo q | 21,000 64-bit products and 1,900 reductions | 16 µs | 16 µs |
+| SHA-256 of 16 kB, BLAKE3 of 30 kB | | 14 µs | 14 µs |
+| total, on an idle core | | 52 µs | 362 µs |
+
+The last three rows are estimates from instruction counts and library speeds. The best runs were 100 and 549 µs.
+
+## Each change's gain
+
+| design | bytes | `GOEXPERIMENT=simd` | portable |
+| --- | --- | --- | --- |
+| 51e2c67: 752 choice bits | 75,896 | 396, 510, 555 | 656, 785, 839 |
+| change 1 alone: the same code with 416 | 42,616 | 217, 237, 334 | 443, 461, 482 |
+| and change 2, k = 4, with the new extension (`2645d15`) | 17,704 | 135, 172, 205 | 517, 871, 940 |
+| **and tuned** (`fc64238`) | 17,704 | 100, 127, 137 | 549, 719, 865 |
+| the same on AVX2 only | | 152, 240, 266 | |
+
+The row for change 1 changes only the count, because the source of the seed costs nothing. The other values of k are from a cost model
+that calls the real kernels and the real extension in the right numbers, but computes no valid VOLE. It overstates the sums for k below 4.
+
+| k | correlated: bytes | simd | portable | plain: bytes | simd | portable |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 26,024 | 123, 172, 196 | 457, 553, 777 | 29,352 | 175, 176, 213 | 493, 719, 786 |
+| 3 | 20,520 | 105, 136, 160 | 501, 637, 742 | 24,968 | 146, 147, 163 | 466, 570, 838 |
+| **4** | **17,704** | 86, 121, 134 | 514, 782, 876 | 22,696 | 113, 132, 144 | 531, 725, 978 |
+| 5 | 16,168 | 96, 137, 172 | 713, 1163, 1307 | 21,544 | 122, 148, 156 | 845, 1321, 1461 |
+| 6 | 15,048 | 122, 168, 220 | 1045, 1800, 2002 | 20,648 | 155, 167, 187 | 1217, 1986, 2191 |
+
+Plain trees need no circular hash, but reach 248 kB for 12 VOLEs only at k = 6. That leaves 12 kB for the rounds, the framing and
+lost VOLEs, and more than doubles the portable time. Correlated trees at k = 4 take 212 kB, and are the fastest vector build.
+
+496 choice bits would cost 2.9 kB and about 15% more. They follow from bounding the pass probability and the distance from uniform
+separately. Their product is what an adversary gains, and it is at most 2^-81 at 416 bits.
+
+## Tuning
+
+| step | on 128 blocks, before | after |
+| --- | --- | --- |
+| AES: the library; AES-NI on 8 blocks; VAES on 512 bits | 2,216 ns | 374; 72 |
+| sums with deferred carries: AVX2; AVX-512 | 307 ns | 105; 38 |
+| transposition with AVX2 shifts | 1,681 ns | 232 |
+| GHASH of 128 columns: carry-less multiplication on 128; on 512 bits | 13,814 ns | 3,220; 630 |
+
+The extension used to keep 512 AES-CTR streams per setup, about 300 kB with their buffers. It now hashes 8 kB of seeds under one key per
+extension, with the VOLE's kernels. That also removed the reflection that erased the streams' key schedules. It costs the portable
+build 5,120 single AES calls, where CTR was 4 times as fast per block.
+
+| tried or considered | result |
+| --- | --- |
+| GFNI for the transposition | Not built: the AVX2 code is under 2% of a VOLE. |
+| Round keys in registers, instead of 4 interleaved states | The same 72 ns. It is shorter, and wastes nothing on an odd count. |
+| A closure per pass in the AVX2 sums | The compiler did not inline it. A loop of two passes replaced it. |
+| One AES call per block of the tree hash | It would save a fifth of the calls, but is not the published construction. |
+| Dropping the check element, and relying on check 7 | S would choose its input after it has seen the gadget. No argument was found. |
+
+## The portable build misses its target
+
+On 7 local nodes at 120 signatures/s with one processor each, side by side at `fc64238`, the nodes used 16.4 and 16.5 ms per signature at
+51e2c67 (and 33.8 in a run with refusals), 7.2 to 7.7 ms with `simd`, and 15.8 to 16.8 ms in the portable build. The target for the last was two thirds.
+
+**Wrong guess:** fewer multiplications modulo q seemed to pay for more AES in every build. But the library encrypts one block per call, in 8.4 ns
+on an idle core and 15 ns on a busy one, and the new VOLE makes 33,500 calls where the old made 15,800. They are 60 to 70% of the portable
+profile. Change 1 alone is the faster portable design, at 2.4 times the bytes. Both builds must send the same messages.
+
+| way to encrypt 128 blocks in groups of 6, without vector code | ns |
+| --- | --- |
+| `cipher.Block.Encrypt` | 1,930 |
+| CBC decryption | 2,250 |
+| AES-GCM with a 16-byte nonce per leaf | 4,380 |
+| a new CTR stream per leaf | 6,500 |
+| one CTR stream | 930 |
+
+Only the last is faster. It would have to overwrite the library's private counter for each leaf, and would change the hash. By estimate
+it gives 0.8 of the release's CPU, which still misses the target, so it was not built.
