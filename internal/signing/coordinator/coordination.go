@@ -182,6 +182,7 @@ func (c *coordination) recordMiss(a *attempt, now time.Time) {
 	c.owner.health.recordSilence(blockers, now)
 	if isCertain {
 		c.owner.health.penalizePeers(blockers, now)
+		c.owner.health.recordLatency(blockers, a.getAge(now), now)
 		c.addCost(blockers, costPerMiss)
 		c.flow.recordMiss(blockers)
 	} else {
@@ -252,7 +253,12 @@ func (c *coordination) handleReply(a *attempt, from seat.Index, reply *wire.Mess
 	if !a.isStarted {
 		return
 	}
-	c.flow.recordGrant(from, int(reply.Credits), a.demand, min(c.owner.config.Scheduler.Now().Sub(a.startTime), retry.MaxHedgeDelay))
+	now := c.owner.config.Scheduler.Now()
+	c.flow.recordGrant(from, int(reply.Credits), a.demand, min(now.Sub(a.startTime), retry.MaxHedgeDelay))
+	// The output of a protocol with rounds waits for all signers, so it says nothing about its sender.
+	if !a.hasMissed && (reply.Status == wire.StatusAccepted || reply.Status == wire.StatusSigned && !c.hasRounds()) {
+		c.owner.health.recordLatency(seat.NewSet(from), now.Sub(a.startTime), now)
+	}
 	wasRunning, wasQueued := !a.isOver.Load(), a.isQueued()
 	switch {
 	case reply.Status == wire.StatusQueued:
@@ -262,7 +268,7 @@ func (c *coordination) handleReply(a *attempt, from seat.Index, reply *wire.Mess
 		return
 	case reply.Status == wire.StatusAccepted:
 		if a.accepted = a.accepted.With(from); wasRunning && wasQueued {
-			a.startTime = c.owner.config.Scheduler.Now()
+			a.startTime = now
 			c.advanceRequest()
 		}
 		return

@@ -33,6 +33,7 @@ type peerHealth struct {
 	flaggedUntil   time.Time
 	// load counts this coordinator's attempts that the peer has not answered.
 	load int
+	tail tailLatency
 	// clockUS is the peer's clock in its last reply, which arrived at clockTime.
 	clockUS   int64
 	clockTime time.Time
@@ -152,9 +153,10 @@ func (h *healthTracker) addLoad(peers seat.Set, delta int) (minLoad int) {
 func (h *healthTracker) computeCosts(now time.Time, freeLoad int) (costs [seat.Count]int, probed seat.Set) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	latencyLoads := h.computeLatencyLoads(now)
 	for index := range seat.Full.All() {
 		p := &h.peers[index]
-		costs[index] = min(max(p.load-freeLoad, 0), maxLoad) * costPerLoad
+		costs[index] = min(max(p.load-freeLoad, 0)+latencyLoads[index], maxLoad) * costPerLoad
 		if now.Before(p.penalizedUntil) {
 			costs[index] += costPenalized
 		}
