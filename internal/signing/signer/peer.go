@@ -14,7 +14,7 @@ type peerLink struct {
 	seat  seat.Index
 }
 
-// HandleMessage handles a message of size bytes from an authenticated and authorized member. It queues expensive work.
+// HandleMessage handles a message of size bytes from an authenticated and authorized member. It queues the work of ECDSA.
 func (s *Signer) HandleMessage(from seat.Index, m *wire.Message, size int) {
 	sender := s.peers[from]
 	pairwise, isPairwise := s.protocols[m.Scheme].(PairwiseProtocol)
@@ -41,11 +41,21 @@ func (s *Signer) ReleaseMemory(from seat.Index, size int) { s.peers[from].releas
 
 func (p peerLink) sendMessage(m *wire.Message) { p.owner.Send(p.seat, m) }
 
+// runTask runs the work of Schnorr on the peer's reader, as Client.runTask does. This member's own part goes
+// to a worker, so that the starts of the other signers leave first. Schnorr erases its secrets by itself.
 func (p peerLink) runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func()) {
-	serializer.SubmitTask(p.owner.Scheduler, func() {
+	runAndRestock := func() {
 		task()
 		p.owner.restoreStock(scheme)
-	})
+	}
+	switch {
+	case wire.HasRounds(scheme):
+		serializer.SubmitTask(p.owner.Scheduler, runAndRestock)
+	case p.seat == p.owner.Seat:
+		serializer.SubmitTask(p.owner.plainScheduler, runAndRestock)
+	default:
+		serializer.RunTask(runAndRestock)
+	}
 }
 
 func (p peerLink) verifyCredential(request *auth.Request) error {

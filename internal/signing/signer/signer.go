@@ -51,7 +51,9 @@ type Signer struct {
 	// InvalidMessages counts malformed messages, and DroppedMessages those beyond their sender's budget.
 	InvalidMessages, DroppedMessages atomic.Uint64
 
-	metrics *metrics
+	// plainScheduler is Scheduler without erasure, which costs about 1 µs per allocation.
+	plainScheduler scheduler.Scheduler
+	metrics        *metrics
 	// protocols is indexed by scheme.
 	protocols [keyid.ECDSA + 1]Protocol
 	peers     [seat.Count]*requester
@@ -87,11 +89,11 @@ func (id CoordinatorID) IsClient() bool { return id >= seat.Count }
 
 // New returns a Signer without protocols. The caller must make it the observer of config.Ring.
 func New(config Config) *Signer {
-	config.Scheduler = erasingScheduler{config.Scheduler}
 	s := &Signer{
 		Config: config, metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{}, sessionQueues: map[admission.Flow]*admission.Queue{},
 		clients: map[CoordinatorID]*Client{}, credentials: map[string]*accounts{}, lastClientID: seat.Count,
 	}
+	s.plainScheduler, s.Scheduler = config.Scheduler, erasingScheduler{config.Scheduler}
 	for index := range seat.Full.All() {
 		s.peers[index] = &requester{
 			accounts: &accounts{}, owner: s, id: CoordinatorID(index), origin: wire.GetMemberOrigin(index), link: peerLink{s, index}, sessions: map[uint64]*Session{},
