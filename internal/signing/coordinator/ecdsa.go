@@ -24,7 +24,14 @@ func (p *ecdsaProtocol) prepareAttempt(a *attempt) {
 		return
 	}
 	a.state = starts
-	a.sendStarts(func(signer seat.Index) []byte { return wire.AppendFixed(nil, &starts[a.signers.GetPosition(signer)]) })
+	// Members that have just returned lack setups. One attempt per member that can be spared may look for a set without them.
+	spareCount := seat.Count - seat.Threshold - a.parent.owner.health.getSilentPeers(a.startTime, 0).GetSize()
+	hasAlternative := len(a.parent.attempts) <= spareCount && p.pool.hasOffer.Load()
+	a.sendStarts(func(signer seat.Index) []byte {
+		start := &starts[a.signers.GetPosition(signer)]
+		start.HasAlternative = hasAlternative
+		return wire.AppendFixed(nil, start)
+	})
 }
 
 func (p *ecdsaProtocol) combineOutputs(a *attempt, key *wire.DerivedKey) (*Result, seat.Set) {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
@@ -46,7 +47,9 @@ type ticketPool struct {
 	lastRequestTime time.Time
 	// generation is the coordinator's own at its last request.
 	generation uint64
-	tickets    [seat.Count]offerStack[uint64, transcript.Commitment]
+	// hasOffer shows that some signers have their OT setups.
+	hasOffer atomic.Bool
+	tickets  [seat.Count]offerStack[uint64, transcript.Commitment]
 	// tokens is indexed by the receiver and the sender of the VOLE.
 	tokens [seat.Count][seat.Count]offerStack[wire.SetupID, wire.VOLEToken]
 }
@@ -61,6 +64,7 @@ func (p *ticketPool) takeStarts(signers seat.Set, generation uint64, now time.Ti
 	}
 	if p.lastRequestTime, p.generation = now, generation; wasIdle {
 		clear(p.tokens[:])
+		p.hasOffer.Store(false)
 		return nil
 	}
 	starts := new([seat.Threshold]wire.ECDSAStart)
@@ -68,7 +72,7 @@ func (p *ticketPool) takeStarts(signers seat.Set, generation uint64, now time.Ti
 		i, ticket := signers.GetPosition(receiver), p.tickets[receiver].popValue()
 		for sender := range signers.All() {
 			j, token := signers.GetPosition(sender), p.tokens[receiver][sender].popValue()
-			starts[j][i].Ticket, starts[j][i].Sent, starts[i][j].Received = ticket, token, token
+			starts[j].Signers[i].Ticket, starts[j].Signers[i].Sent, starts[i].Signers[j].Received = ticket, token, token
 		}
 	}
 	return starts
@@ -77,6 +81,7 @@ func (p *ticketPool) takeStarts(signers seat.Set, generation uint64, now time.Ti
 func (p *ticketPool) addOffer(from seat.Index, offer *wire.ECDSAOffer) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.hasOffer.Store(true)
 	p.tickets[from].pushValue(offer.Series, offer.Ticket)
 	for _, offered := range offer.Tokens {
 		if offered.Sender.IsValid() && offered.Sender != from && offered.Token != (wire.VOLEToken{}) {

@@ -137,7 +137,7 @@ func (s *Session) startAtEpoch() {
 		return
 	}
 	s.Share, err = ring.ReadShare(key.ID)
-	if s.start.AllowsLaterEpoch && !wire.HasRounds(s.id.scheme) {
+	if s.start.AllowsLaterEpoch {
 		s.Epoch = max(s.Epoch, s.Share.Epoch)
 	}
 	switch {

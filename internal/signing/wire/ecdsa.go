@@ -38,12 +38,16 @@ type VOLEToken struct {
 	Tag [16]byte
 }
 
-// ECDSAStart relays what the signers would send in round 1, in order of seat. Any
-// field may be zero: the signers then exchange it themselves, in one more message delay.
-type ECDSAStart [seat.Threshold]struct {
-	Ticket transcript.Commitment
-	// Sent and Received are the VOLEs with this signer in which the start's recipient is the sender and the receiver.
-	Sent, Received VOLEToken
+// ECDSAStart relays what the signers would send in round 1.
+type ECDSAStart struct {
+	// HasAlternative asks a signer to abort, and name the peers, if it would have to wait for an OT setup.
+	HasAlternative bool
+	// Signers is in order of seat. Any field may be zero: the signers then exchange it themselves, in one more message delay.
+	Signers [seat.Threshold]struct {
+		Ticket transcript.Commitment
+		// Sent and Received are the VOLEs with this signer in which the start's recipient is the sender and the receiver.
+		Sent, Received VOLEToken
+	}
 }
 
 // ECDSAOffer replaces what one attempt has used of a signer's ticket and tokens.

@@ -118,8 +118,7 @@ type Message struct {
 	Signers seat.Set
 	// NeedsKey asks for KeyRecord, because the coordinator does not know the key.
 	NeedsKey bool
-	// AllowsLaterEpoch lets a signer that is ahead of epoch use its own. It
-	// applies only to a protocol without rounds.
+	// AllowsLaterEpoch lets a signer that is ahead of epoch use its own.
 	AllowsLaterEpoch bool
 	Request          *auth.Request
 	// Demand is the number of requests that the flow of Request has on the coordinator.

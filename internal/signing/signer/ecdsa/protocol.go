@@ -47,7 +47,7 @@ func (p *protocol) StartSession(s *signer.Session, payload []byte) {
 	statement.Group = p.identifyGroup(s)
 	statement.Context = oracle.Hash("context", wire.AppendUint64s(make([]byte, 0, 24), uint64(origin), attemptID, s.Epoch), bodyDigest[:])
 
-	ownTicket := start[s.Signers.GetPosition(p.host.Seat)].Ticket
+	ownTicket := start.Signers[s.Signers.GetPosition(p.host.Seat)].Ticket
 	e := &session{owner: p, session: s, needsOffer: needsOffer, hasTicket: ownTicket != transcript.Commitment{}}
 	var nonce *dkls.Nonce
 	if !e.hasTicket {
@@ -77,7 +77,11 @@ func (p *protocol) identifyGroup(s *signer.Session) [32]byte {
 }
 
 // attachOffer makes the session's last reply carry a new ticket, and a token for each peer of lease.
+// Under congestion it carries none, because the next request may be refused and its VOLEs wasted.
 func (p *protocol) attachOffer(s *signer.Session, lease *volepool.Lease) {
+	if s.IsCongested() {
+		return
+	}
 	group, generation := p.identifyGroup(s), s.Share.ActiveGeneration
 	offer := wire.ECDSAOffer{Series: p.bootID + generation, Ticket: p.tickets.issueTicket(&group, generation)}
 	p.ReserveVOLEs(lease, &offer)

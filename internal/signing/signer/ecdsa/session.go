@@ -35,13 +35,13 @@ type session struct {
 func (e *session) openLease(start *wire.ECDSAStart) {
 	s, lease := e.session, &e.lease
 	lease.Shard, lease.MinGeneration, lease.Peers = s.Request.KeyID.Shard, s.Share.MinGeneration, s.Signers.Without(e.owner.host.Seat)
-	lease.Notify = func() { s.RunTask(e.advanceRounds) }
+	lease.HasAlternative, lease.Notify = start.HasAlternative, func() { s.RunTask(e.advanceRounds) }
 	for peer := range lease.Peers.All() {
-		lease.Tokens[peer] = start[s.Signers.GetPosition(peer)].Received
+		lease.Tokens[peer] = start.Signers[s.Signers.GetPosition(peer)].Received
 	}
 	e.owner.OpenLease(lease)
 	for peer := range lease.Peers.All() {
-		relayed, pair := &start[s.Signers.GetPosition(peer)], &e.pairs[peer]
+		relayed, pair := &start.Signers[s.Signers.GetPosition(peer)], &e.pairs[peer]
 		if relayed.Ticket != (transcript.Commitment{}) {
 			e.commitments[peer], e.committedBy = relayed.Ticket, e.committedBy.With(peer)
 		}

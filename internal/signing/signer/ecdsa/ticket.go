@@ -13,8 +13,8 @@ import (
 const (
 	// maxTicketCount bounds the unused tickets of all coordinators together. Beyond it the oldest is erased.
 	maxTicketCount = 4096
-	// The nonces of one batch share an inversion.
-	nonceBatchSize = 4
+	// The nonces of one batch share a vector pass and an inversion.
+	nonceBatchSize = 8
 )
 
 // ticket is a nonce whose commitment a coordinator holds. The commitment is also

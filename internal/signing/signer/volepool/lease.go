@@ -16,6 +16,8 @@ type Lease struct {
 	Shard         uint32
 	MinGeneration uint64
 	Peers         seat.Set
+	// HasAlternative revokes the lease if it would wait for a setup, with those peers as suspects.
+	HasAlternative bool
 	// Tokens may name a reserved VOLE for each peer. It is untrusted.
 	Tokens   [seat.Count]wire.VOLEToken
 	openTime time.Time
@@ -77,6 +79,11 @@ func (p *Pool) openLeaseLocked(lease *Lease) {
 	p.requiredGeneration = max(p.requiredGeneration, lease.MinGeneration)
 	p.leases, lease.openTime = append(p.leases, lease), p.host.Scheduler.Now()
 	p.lastSessionTime, p.hasUnusedRenewal = p.host.Scheduler.Now(), false
+	if unready := p.findUnreadyPeersLocked(lease); lease.HasAlternative && unready != 0 {
+		lease.status.IsRevoked, lease.status.Suspects = true, unready
+		p.ensureSetupsLocked()
+		return
+	}
 	for peer := range lease.Peers.All() {
 		p.supplyReservedLocked(lease, peer)
 		p.supplyLeasesLocked(peer)
@@ -85,6 +92,14 @@ func (p *Pool) openLeaseLocked(lease *Lease) {
 		p.voleWaits.Inc()
 		p.ensureSetupsLocked()
 	}
+}
+
+// findUnreadyPeersLocked returns the peers with which no complete setup may serve a lease.
+func (p *Pool) findUnreadyPeersLocked(lease *Lease) seat.Set {
+	return lease.Peers.Filter(func(peer seat.Index) bool {
+		setup := p.findBestSetupLocked(peer, lease)
+		return setup == nil || setup.state != setupReady
+	})
 }
 
 // CloseLease erases the lease's VOLEs and replaces them. The refill waits until

@@ -172,3 +172,48 @@ func TestECDSASignsWithRecycledPayloads(t *testing.T) {
 	}
 	require.Zero(t, g.CountFaults())
 }
+
+func TestECDSAClientNeedsNoAttemptToLearnAnEpoch(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	renewSetups(g, signingtest.FirstSigners)
+	outcome := connectClient(g).RequireSignature(keyid.ECDSA)
+	require.EqualValues(t, 1, outcome.Epoch)
+	require.Equal(t, signingtest.ECDSALatency, outcome.Latency)
+}
+
+func TestECDSAClientSignsWhileTheEpochsOfMembersDiffer(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	client := connectWarmClient(g)
+	epoch := g.RefreshShard(keyid.ECDSA, seat.NewSet(0, 2, 4, 6))
+	for range seat.Count {
+		require.Equal(t, epoch, client.RequireSignature(keyid.ECDSA).Epoch)
+	}
+	require.Zero(t, g.CountFaults())
+}
+
+// Three members return, and their precomputation is delayed, as by a catch-up that starts one generation after another.
+func TestECDSADoesNotWaitForTheSetupsOfReturningMembers(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	client := connectWarmClient(g)
+	g.Killed = 0
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		return e.Kind != wire.KindPairwise || signingtest.FirstSigners.Has(e.From) && signingtest.FirstSigners.Has(e.To)
+	}
+	slowCount := 0
+	for range 20 {
+		outcome := client.RequireSignature(keyid.ECDSA)
+		require.LessOrEqual(t, outcome.Latency, 3*signingtest.RoundTripTime+signingtest.ECDSALatency)
+		if outcome.Latency > signingtest.ECDSALatency {
+			slowCount++
+		}
+		g.AdvanceTime(50 * time.Millisecond)
+	}
+	require.LessOrEqual(t, slowCount, 3)
+	require.Zero(t, readCounter(getPool(g, 0).voleWaits))
+
+	g.Intercept = nil
+	g.AdvanceTime(3 * time.Second)
+	g.Killed = seat.NewSet(1, 2, 3)
+	client.RequireSignature(keyid.ECDSA)
+	require.Zero(t, g.CountFaults())
+}

@@ -43,15 +43,13 @@ func hoardStarts(g *signingtest.Group, client *signingtest.Client) (starts [seat
 	client.StartRequest(keyid.ECDSA)
 	client.Close()
 	g.Intercept = nil
-	require.NotZero(g.T, starts[0][1].Ticket)
+	require.NotZero(g.T, starts[0].Signers[1].Ticket)
 	return starts
 }
 
 // signWithStarts runs a request whose first attempt has the given starts, and returns the openings of that attempt.
 func signWithStarts(g *signingtest.Group, starts [seat.Threshold]wire.ECDSAStart) (openings []wire.ECDSAOpening) {
-	// The first request teaches the client the epoch.
 	client := connectClient(g)
-	client.RequireSignature(keyid.ECDSA)
 	var firstID uint64
 	g.Intercept = func(e *signingtest.Envelope) bool {
 		if e.Kind == wire.KindStart && (firstID == 0 || e.AttemptID == firstID) {
@@ -109,15 +107,15 @@ func TestECDSAMissingPartOfAStartCostsOneMessageDelay(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	client := connectWarmClient(g)
 	for name, edit := range map[string]func(to seat.Index, start *wire.ECDSAStart){
-		"ticket": func(_ seat.Index, start *wire.ECDSAStart) { clear(start[1].Ticket[:]) },
+		"ticket": func(_ seat.Index, start *wire.ECDSAStart) { clear(start.Signers[1].Ticket[:]) },
 		"sender's token": func(to seat.Index, start *wire.ECDSAStart) {
 			if to < 2 {
-				start[1-to].Sent = wire.VOLEToken{}
+				start.Signers[1-to].Sent = wire.VOLEToken{}
 			}
 		},
 		"tokens": func(_ seat.Index, start *wire.ECDSAStart) {
-			for i := range start {
-				start[i].Sent, start[i].Received = wire.VOLEToken{}, wire.VOLEToken{}
+			for i := range start.Signers {
+				start.Signers[i].Sent, start.Signers[i].Received = wire.VOLEToken{}, wire.VOLEToken{}
 			}
 		},
 	} {
@@ -138,7 +136,7 @@ func TestECDSAEachAlteredFieldOfStartAndOffer(t *testing.T) {
 	watchSecretReuse(g)
 	watchReuse := g.Intercept
 	client := connectWarmClient(g)
-	for message, fieldCount := range map[any]int{wire.ECDSAStart{}: 36, wire.ECDSAOffer{}: 17} {
+	for message, fieldCount := range map[any]int{wire.ECDSAStart{}: 37, wire.ECDSAOffer{}: 17} {
 		ends := map[int]string{}
 		size := listFieldEnds(ends, "", reflect.TypeOf(message), 0)
 		require.Len(t, ends, fieldCount)
@@ -177,13 +175,13 @@ func TestECDSACoordinatorCannotReuseOrMixTicketsAndTokens(t *testing.T) {
 	abortCount := 0
 	g.Intercept = func(e *signingtest.Envelope) bool {
 		editStarts(e, func(start *wire.ECDSAStart) {
-			if start[0].Ticket == (transcript.Commitment{}) {
+			if start.Signers[0].Ticket == (transcript.Commitment{}) {
 				return
 			}
-			for i := range start {
-				tickets, tokens = append(tickets, start[i].Ticket), append(tokens, start[i].Sent, start[i].Received)
+			for i := range start.Signers {
+				tickets, tokens = append(tickets, start.Signers[i].Ticket), append(tokens, start.Signers[i].Sent, start.Signers[i].Received)
 			}
-			relayed := &start[random.IntN(len(start))]
+			relayed := &start.Signers[random.IntN(len(start.Signers))]
 			// Recent values are often unused.
 			ticket, token := tickets[max(0, len(tickets)-1-random.IntN(64))], tokens[max(0, len(tokens)-1-random.IntN(128))]
 			switch random.IntN(6) {
@@ -228,8 +226,8 @@ func TestECDSATicketsAndTokensServeOnce(t *testing.T) {
 func requireTokensAreUnused(g *signingtest.Group, starts [seat.Threshold]wire.ECDSAStart) {
 	var ids []wire.VOLEID
 	for i := range starts {
-		for j := range starts[i] {
-			starts[i][j].Ticket, ids = transcript.Commitment{}, append(ids, starts[i][j].Sent.ID)
+		for j := range starts[i].Signers {
+			starts[i].Signers[j].Ticket, ids = transcript.Commitment{}, append(ids, starts[i].Signers[j].Sent.ID)
 		}
 	}
 	openings := signWithStarts(g, starts)
@@ -279,9 +277,9 @@ func TestECDSAForgedTokenSpendsNoVOLE(t *testing.T) {
 	} {
 		forged := starts
 		for i := range forged {
-			for j := range forged[i] {
-				forge(&forged[i][j].Sent)
-				forge(&forged[i][j].Received)
+			for j := range forged[i].Signers {
+				forge(&forged[i].Signers[j].Sent)
+				forge(&forged[i].Signers[j].Received)
 			}
 		}
 		requireTokensAreUnused(g, forged)
@@ -290,7 +288,8 @@ func TestECDSAForgedTokenSpendsNoVOLE(t *testing.T) {
 	require.Len(t, openings, 12)
 	for _, opening := range openings {
 		require.True(t, slices.ContainsFunc(starts[:], func(start wire.ECDSAStart) bool {
-			return slices.Contains([]wire.VOLEID{start[0].Sent.ID, start[1].Sent.ID, start[2].Sent.ID, start[3].Sent.ID}, opening.VOLE)
+			relayed := &start.Signers
+			return slices.Contains([]wire.VOLEID{relayed[0].Sent.ID, relayed[1].Sent.ID, relayed[2].Sent.ID, relayed[3].Sent.ID}, opening.VOLE)
 		}))
 	}
 }
