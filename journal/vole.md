@@ -15,12 +15,12 @@ With m choice bits and digits of k bits there are m/k digits. Each costs `96 + 1
 
 | work, both parties | amount | vector build | portable build |
 | --- | --- | --- | --- |
-| AES for trees and leaves | 27,976 blocks | 13 µs at 0.45 ns | 235 µs at 8.4 ns |
+| AES for trees and leaves | 27,768 blocks | 12 µs at 0.45 ns | 233 µs at 8.4 ns |
 | AES for the extension and the gadget | 5,536 blocks | 2 µs | 47 µs |
 | sums of leaves, XORs, transposition, GHASH | 156 + 40 + 8 + 2 calls | 7 µs | 50 µs |
 | arithmetic modulo q | 21,000 64-bit products and 1,900 reductions | 16 µs | 16 µs |
 | SHA-256 of 16 kB, BLAKE3 of 30 kB | | 14 µs | 14 µs |
-| total, on an idle core | | 52 µs | 362 µs |
+| total, on an idle core | | 51 µs | 360 µs |
 
 The last three rows are estimates from instruction counts and library speeds. The best runs were 100 and 549 µs.
 
@@ -78,7 +78,7 @@ On 7 local nodes at 120 signatures/s with one processor each, side by side at `f
 51e2c67 (and 33.8 in a run with refusals), 7.2 to 7.7 ms with `simd`, and 15.8 to 16.8 ms in the portable build. The target for the last was two thirds.
 
 **Wrong guess:** fewer multiplications modulo q seemed to pay for more AES in every build. But the library encrypts one block per call, in 8.4 ns
-on an idle core and 15 ns on a busy one, and the new VOLE makes 33,500 calls where the old made 15,800. They are 60 to 70% of the portable
+on an idle core and 15 ns on a busy one, and the new VOLE makes 33,300 calls where the old made 15,800. They are 60 to 70% of the portable
 profile. Change 1 alone is the faster portable design, at 2.4 times the bytes. Both builds must send the same messages.
 
 | way to encrypt 128 blocks in groups of 6, without vector code | ns |

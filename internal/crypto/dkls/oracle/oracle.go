@@ -5,7 +5,6 @@ package oracle
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"sync"
 
 	"lukechampine.com/blake3"
@@ -35,21 +34,20 @@ func Hash(domain string, parts ...[]byte) [32]byte {
 	return digest
 }
 
-// maxSerialSize is the longest input for which the BLAKE3 library starts no
-// goroutine. Waking a thread would cost more than the hash.
-const maxSerialSize = 48 << 10
+// bulkHasher includes its output, which would otherwise be allocated.
+type bulkHasher struct {
+	*blake3.Hasher
+	digest [32]byte
+}
 
-var bulkHashers = sync.Pool{New: func() any { return blake3.New(32, nil) }}
+var bulkHashers = sync.Pool{New: func() any { return &bulkHasher{Hasher: blake3.New(32, nil)} }}
 
-// HashBulk returns Hash(domain, context, BLAKE3(data)). On tens of kilobytes it
-// is 3 times as fast as SHA-256.
+// HashBulk returns Hash(domain, context, BLAKE3(data)). On the 15 kB of a VOLE
+// it is twice as fast as SHA-256.
 func HashBulk(domain string, context *[32]byte, data []byte) [32]byte {
-	hasher := bulkHashers.Get().(*blake3.Hasher)
+	hasher := bulkHashers.Get().(*bulkHasher)
 	defer bulkHashers.Put(hasher)
 	hasher.Reset()
-	for chunk := range slices.Chunk(data, maxSerialSize) {
-		_, _ = hasher.Write(chunk) // A hash.Hash returns no error.
-	}
-	var digest [32]byte
-	return Hash(domain, context[:], hasher.Sum(digest[:0]))
+	_, _ = hasher.Write(data) // A hash.Hash returns no error.
+	return Hash(domain, context[:], hasher.Sum(hasher.digest[:0]))
 }

@@ -31,7 +31,7 @@ func TestHashesMatchTheirDefinitions(t *testing.T) {
 		}
 		require.Equal(t, sha256.Sum256(input), Hash("a", data[:size], nil, data[:size/3]))
 	}
-	for _, size := range []int{0, 24_064, maxSerialSize, 72_192, 2 * maxSerialSize, len(data)} {
+	for _, size := range []int{0, 14_992, len(data)} {
 		digest := blake3.Sum256(data[:size])
 		require.Equal(t, Hash("a", context[:], digest[:]), HashBulk("a", &context, data[:size]))
 	}
