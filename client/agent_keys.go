@@ -58,8 +58,15 @@ func (a *Agent) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequ
 	if err != nil {
 		return nil, setUnknownOutcome(err)
 	}
+	if request.FindOnly {
+		key, err := a.client.FindKey(ctx, request.Scheme, request.Label)
+		if err != nil {
+			return nil, err
+		}
+		return &dilmunv1.CreateKeysResponse{Keys: encodeKeys(*key)}, nil
+	}
 	// A creation without the caller's request ID works while any group does.
-	options := CreateOptions{RequestID: message.GetAuthorization().GetRequestId(), Owner: request.Owner, OwnerType: request.OwnerType}
+	options := CreateOptions{RequestID: message.GetAuthorization().GetRequestId(), Label: request.Label, Owner: request.Owner, OwnerType: request.OwnerType}
 	if request.HasGroup {
 		options.Group = new(int(request.Group))
 	}

@@ -37,6 +37,9 @@ type CreateOptions struct {
 	// RequestID names the keys for good: a repetition with the same credential
 	// returns the same keys, or CodeConflict if its scheme, count or owner differs.
 	RequestID string
+	// Label, such as a user ID, names one key of the scheme for good, whatever the credential:
+	// FindKey and a repetition return that key. A repetition with another owner gets CodeConflict.
+	Label string
 	// Owner is the result of EncodeOwner. Signing then needs the owner's signature too.
 	Owner []byte
 	// OwnerType is the type of Owner. Without it, an Owner that could be a secp256k1 key is refused.
@@ -71,6 +74,16 @@ func (c *Client) CreateKey(ctx context.Context, scheme Scheme, options CreateOpt
 	return &keys[0], nil
 }
 
+// FindKey returns the confirmed record of the key that was created with a label, or CodeKeyNotFound. It needs the role read.
+func (c *Client) FindKey(ctx context.Context, scheme Scheme, label string) (*Key, error) {
+	lookup := &creation{client: c}
+	keys, err := lookup.fetchBatch(ctx, auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1, BatchSize: 1, Label: label, FindOnly: true}, false)
+	if err != nil {
+		return nil, err
+	}
+	return &keys[0], nil
+}
+
 // CreateKeys creates count keys in parallel batches. 4 members have stored each
 // returned key, and have attested that they created it for this request. After
 // an error some batches may exist; repeat the call with the same RequestID.
@@ -81,6 +94,7 @@ func (c *Client) CreateKeys(ctx context.Context, scheme Scheme, count int, optio
 	groupCount := c.GetGroupCount()
 	creation := &creation{client: c, firstHome: mathrand.N(groupCount), template: auth.Request{
 		Operation: auth.CreateKey, Scheme: scheme, Count: uint32(count), Owner: slices.Clone(options.Owner), OwnerType: options.OwnerType, RequestID: options.RequestID,
+		Label: options.Label,
 	}}
 	if options.Group != nil {
 		if err := c.checkGroup(ctx, *options.Group); err != nil {
@@ -140,7 +154,9 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 	request := c.template
 	request.BatchIndex, request.BatchSize, request.CredentialID = batchIndex, batchSize, c.client.credentialID
 	homes := []*uint16{nil}
-	if request.RequestID == "" {
+	if request.Label != "" {
+		request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	} else if request.RequestID == "" {
 		request.RequestID, request.Count, request.BatchIndex = rand.Text(), uint32(request.CountBatchKeys(batchIndex, batchSize)), 0
 		homes, request.KnownGroupCount = c.listHomeGroups(int(batchIndex)), uint16(c.client.GetGroupCount())
 	}

@@ -41,8 +41,9 @@ The price: a caller's ID needs its home group even if it names another `group`. 
 keeps every such ID's first step in that group. An ID that the SDK generates is never repeated, so it carries its own
 `home_group` and avoids both costs.
 
-Labels fit the same registers: derive the home and the placement key from scheme and label instead of credential
-and request ID, and follow the route without proposing to look one up.
+Labels use the same registers: the home and the placement key come from scheme and label instead of credential and request ID.
+A lookup is a creation that the log rejects where it would have created. A read of its own would save a log entry per miss,
+but would need a second route, a second attested "no", and both in each SDK.
 
 A group that did not report its capacity within 500 ms first counted as down. Under the race detector on a busy machine, one of 3 healthy
 groups then got no key of a bulk creation. Only a group that was down before now gets that short timeout.

@@ -15,6 +15,7 @@ import (
 type keyCommand struct {
 	Create         keyCreateCommand         `cmd:"" help:"Create keys."`
 	Get            keyGetCommand            `cmd:"" help:"Show a key."`
+	Find           keyFindCommand           `cmd:"" help:"Show the key that has a label."`
 	Derive         keyDeriveCommand         `cmd:"" help:"Show the public key, addresses and xpub of a derived or Taproot key."`
 	List           keyListCommand           `cmd:"" help:"List keys."`
 	Refresh        keyRefreshCommand        `cmd:"" help:"Refresh a key's shard now."`
@@ -39,6 +40,7 @@ type keyCreateCommand struct {
 	Count     int           `default:"1" help:"Number of keys."`
 	Owner     publicKeyFlag `placeholder:"HEX|FILE" help:"Public key of the owner, whose signature each signing request then needs."`
 	OwnerType string        `placeholder:"T" help:"ed25519 or p256: the type of an --owner in hex."`
+	Label     string        `placeholder:"TEXT" help:"A permanent name for one key, such as a user ID, by which any credential finds it."`
 	RequestID string        `placeholder:"ID" help:"Makes the command idempotent: a repetition prints the same keys."`
 	Group     *int          `placeholder:"G" help:"Put all keys into this group."`
 }
@@ -54,7 +56,7 @@ func (c *keyCreateCommand) Run(ctx context.Context, app *application) error {
 	bar := app.newProgressBar(max(c.Count, 1), "creating keys")
 	createdCount := 0
 	_, err = sdk.CreateKeys(ctx, c.Scheme.scheme, c.Count, client.CreateOptions{
-		RequestID: c.RequestID, Group: c.Group, DiscardKeys: true,
+		RequestID: c.RequestID, Label: c.Label, Group: c.Group, DiscardKeys: true,
 		Owner: c.Owner.encoded, OwnerType: cmp.Or(client.OwnerType(strings.ToLower(c.OwnerType)), c.Owner.ownerType),
 		OnProgress: func(_ int, keys []client.Key) {
 			// A failure to draw the bar does not affect the keys.

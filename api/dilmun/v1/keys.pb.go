@@ -408,8 +408,12 @@ type CreateKeysRequest struct {
 	HomeGroup *uint32 `protobuf:"varint,10,opt,name=home_group,json=homeGroup,proto3,oneof" json:"home_group,omitempty"`
 	// The number of groups among which the client chose home_group. It is not signed.
 	KnownGroupCount uint32 `protobuf:"varint,11,opt,name=known_group_count,json=knownGroupCount,proto3" json:"known_group_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Names the one key of this scheme for good, for every credential, in place of the request ID. It needs count 1.
+	Label string `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`
+	// Returns the key with the label, or "key_not_found", and creates none. It needs the role "read", and not "create".
+	FindOnly      bool `protobuf:"varint,21,opt,name=find_only,json=findOnly,proto3" json:"find_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateKeysRequest) Reset() {
@@ -517,6 +521,20 @@ func (x *CreateKeysRequest) GetKnownGroupCount() uint32 {
 		return x.KnownGroupCount
 	}
 	return 0
+}
+
+func (x *CreateKeysRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *CreateKeysRequest) GetFindOnly() bool {
+	if x != nil {
+		return x.FindOnly
+	}
+	return false
 }
 
 type CreateKeysResponse struct {
@@ -1342,7 +1360,7 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\vAttestation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa1\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd4\x03\n" +
 	"\x11CreateKeysRequest\x12>\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x16\n" +
@@ -1359,7 +1377,9 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\n" +
 	"home_group\x18\n" +
 	" \x01(\rH\x01R\thomeGroup\x88\x01\x01\x12*\n" +
-	"\x11known_group_count\x18\v \x01(\rR\x0fknownGroupCountB\b\n" +
+	"\x11known_group_count\x18\v \x01(\rR\x0fknownGroupCount\x12\x14\n" +
+	"\x05label\x18\x14 \x01(\tR\x05label\x12\x1b\n" +
+	"\tfind_only\x18\x15 \x01(\bR\bfindOnlyB\b\n" +
 	"\x06_groupB\r\n" +
 	"\v_home_group\"\x88\x01\n" +
 	"\x12CreateKeysResponse\x12\"\n" +

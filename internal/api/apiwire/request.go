@@ -48,6 +48,7 @@ func DecodeUnsignedRequest(operation auth.Operation, message AuthorizedMessage) 
 	case *dilmunv1.CreateKeysRequest:
 		group, scheme, request.Count, request.AllowRedirect, request.Owner = m.GetGroup(), m.Scheme, m.Count, m.AllowRedirect, m.Owner
 		request.OwnerType, request.BatchSize, request.BatchIndex = auth.OwnerType(m.OwnerType), m.BatchSize, m.BatchIndex
+		request.Label, request.FindOnly = m.Label, m.FindOnly
 		request.HasGroup, request.KnownGroupCount = m.Group != nil, uint16(min(m.KnownGroupCount, math.MaxUint16))
 		if homeGroup = m.GetHomeGroup(); m.HomeGroup != nil {
 			request.HomeGroup = new(uint16(homeGroup))
@@ -96,6 +97,7 @@ func EncodeCreateKeys(r *auth.Request) *dilmunv1.CreateKeysRequest {
 	message := &dilmunv1.CreateKeysRequest{
 		Authorization: EncodeAuthorization(r), Scheme: r.Scheme.String(), Count: r.Count, AllowRedirect: r.AllowRedirect,
 		Owner: r.Owner, OwnerType: string(r.OwnerType), BatchSize: r.BatchSize, BatchIndex: r.BatchIndex, KnownGroupCount: uint32(r.KnownGroupCount),
+		Label: r.Label, FindOnly: r.FindOnly,
 	}
 	if r.HasGroup || r.Group != 0 {
 		message.Group = new(uint32(r.Group))

@@ -86,6 +86,8 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 		"BatchSize":       {uint32(2)},
 		"BatchIndex":      {uint32(1)},
 		"HomeGroup":       {new(uint16(0)), new(uint16(1))},
+		"Label":           {"user"},
+		"FindOnly":        {true},
 		"AllowRedirect":   {true, false},
 		"Owner":           {auth.Owner(otherBytes), auth.Owner(nil)},
 		"OwnerType":       {auth.OwnerEd25519, auth.OwnerP256},

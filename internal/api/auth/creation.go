@@ -20,10 +20,21 @@ const (
 // IDHash identifies a request ID together with its credential.
 type IDHash [16]byte
 
-// HashID returns the hash of the request's ID.
+// HashID returns the hash of the request's label, or else of its ID.
 func (r *Request) HashID() IDHash {
 	digest := codec.ComputeDigest("request-key", r.CredentialID, r.RequestID)
+	if r.Label != "" {
+		digest = codec.ComputeDigest("label", r.Scheme.String(), r.Label)
+	}
 	return IDHash(digest[:])
+}
+
+// DescribeID names what HashID hashes, for an error message.
+func (r *Request) DescribeID() string {
+	if r.Label != "" {
+		return fmt.Sprintf("label %q", r.Label)
+	}
+	return fmt.Sprintf("request ID %q", r.RequestID)
 }
 
 // GetHomeGroup returns the group that records where the keys of the ID are. No later topology changes it.
@@ -89,6 +100,12 @@ func (r *Request) validateBatches() error {
 	switch {
 	case !r.Scheme.IsValid():
 		return newInvalidArgument("unknown %v, expected one of %v", r.Scheme, keyid.Schemes)
+	case (r.Label != "" || r.FindOnly) && !isIdentifier(r.Label):
+		return newInvalidArgument("label must be 1 to %d printable ASCII characters without spaces", MaxIdentifierLength)
+	case r.Label != "" && (r.Count != 1 || r.HomeGroup != nil):
+		return newInvalidArgument("count is %d, but a label names 1 key, and takes no home_group", r.Count)
+	case r.FindOnly && len(r.Owner) > 0:
+		return newInvalidArgument("find_only does not check an owner; omit it, and compare that of the key")
 	case r.BatchSize == 0 && r.Count > MaxCreateCount:
 		return newInvalidArgument("count is %d, expected 1 to %d without batch_size", r.Count, MaxCreateCount)
 	case r.Count > MaxBatchedCreateCount:

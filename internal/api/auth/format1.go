@@ -14,7 +14,7 @@ const minFormat1DeletionDelay = time.Second
 // It clears the fields that the decoder of that format ignored.
 func (r *Request) AuthenticateFormat1(t *topology.Topology) error {
 	r.OwnerType, r.NewOwnerSignatures = "", nil
-	r.BatchSize, r.BatchIndex, r.HomeGroup, r.Route = 0, 0, nil, nil
+	r.BatchSize, r.BatchIndex, r.HomeGroup, r.Route, r.Label, r.FindOnly = 0, 0, nil, nil, "", false
 	current := *r
 	if r.DeletionDelayMS >= minFormat1DeletionDelay.Milliseconds() {
 		current.DeletionDelayMS = max(r.DeletionDelayMS, MinDeletionDelay.Milliseconds())

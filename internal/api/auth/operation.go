@@ -25,7 +25,7 @@ const (
 )
 
 // fieldSet is a bit mask of the fields of Request that depend on the operation.
-type fieldSet uint16
+type fieldSet uint32
 
 const (
 	fieldKeyID fieldSet = 1 << iota
@@ -43,6 +43,8 @@ const (
 	fieldBatchSize
 	fieldBatchIndex
 	fieldHomeGroup
+	fieldLabel
+	fieldFindOnly
 )
 
 type operationRule struct {
@@ -53,7 +55,7 @@ type operationRule struct {
 
 // SetOwner also needs the current owner, or the operate role if there is none; see VerifyNewOwner.
 var operationRules = [...]operationRule{
-	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner | fieldOwnerType | fieldBatchSize | fieldBatchIndex | fieldHomeGroup},
+	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner | fieldOwnerType | fieldBatchSize | fieldBatchIndex | fieldHomeGroup | fieldLabel | fieldFindOnly},
 	GetKey:           {"get_key", topology.RoleRead, fieldKeyID, 0},
 	ListKeys:         {"list_keys", topology.RoleRead, 0, fieldKeyID | fieldGroup | fieldCount},
 	Sign:             {"sign", topology.RoleSign, fieldKeyID, fieldMessage | fieldTaproot | fieldMerkleRoot | fieldPath},

@@ -68,6 +68,12 @@ func (r *Request) appendBody(body []byte) []byte {
 	if r.HomeGroup != nil {
 		body = appendNumber(body, "home_group", int64(*r.HomeGroup))
 	}
+	if r.Label != "" {
+		body = appendText(body, "label", r.Label)
+	}
+	if r.FindOnly {
+		body = appendText(body, "find_only", "true")
+	}
 	if r.AllowRedirect {
 		body = appendText(body, "allow_redirect", "true")
 	}
@@ -144,6 +150,9 @@ func (r *Request) CheckRole(t *topology.Topology) error {
 	credential, err := findCredential(t, r.CredentialID)
 	if err != nil {
 		return err
+	}
+	if r.FindOnly {
+		return checkRole(credential, GetKey)
 	}
 	return checkRole(credential, r.Operation)
 }

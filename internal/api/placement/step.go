@@ -30,12 +30,12 @@ func (s *Service) decideStep(ctx context.Context, request *auth.Request, route a
 	if err := request.WithRoute(route).ValidateRoute(current); err != nil {
 		return nil, err
 	}
-	if route.Step == 0 && request.HomeGroup == nil && current.HasFormat1Groups() {
+	if route.Step == 0 && request.HomeGroup == nil && request.Label == "" && current.HasFormat1Groups() {
 		if found, err := s.findFormat1Batch(ctx, request, route); found != nil || err != nil {
 			return found, err
 		}
 	}
-	if !route.IsFormat1 && route.Step < auth.MaxRouteStep {
+	if !route.IsFormat1 && !request.FindOnly && route.Step < auth.MaxRouteStep {
 		route.NextGroup = s.selectGroup(ctx, request, route)
 	}
 	reply, err := s.config.Backend.Submit(ctx, request.WithRoute(route))

@@ -28,7 +28,7 @@ type Placement struct {
 const finalStep = auth.MaxRouteStep + 1
 
 func getPlacementKey(request *auth.Request, batchIndex, step uint32) RequestKey {
-	digest := codec.ComputeDigest("placement-key", request.CredentialID, request.RequestID, request.HomeGroup, batchIndex, step)
+	digest := codec.ComputeDigest("placement-key", request.HashID(), request.HomeGroup, batchIndex, step)
 	return RequestKey(digest[:])
 }
 
@@ -46,8 +46,8 @@ func (s *State) findPlacement(request *auth.Request, batchIndex, step uint32) *P
 }
 
 func (p *Placement) checkRequest(request *auth.Request) *apierror.Error {
-	if p.Outcome.BodyDigest != digestParameters(request) {
-		return apierror.New(apierror.Conflict, "request ID %q was used with another scheme, count or owner", request.RequestID)
+	if p.Outcome.BodyDigest != digestParameters(request) && !request.FindOnly {
+		return apierror.New(apierror.Conflict, "%s was used with another scheme, count or owner", request.DescribeID())
 	}
 	if route := request.GetRoute(); !route.IsRoot() && route.BatchSize != p.BatchSize {
 		return apierror.New(apierror.Conflict, "batch_size is %d, but request ID %q has batches of %d keys", route.BatchSize, request.RequestID, p.BatchSize)
@@ -79,6 +79,9 @@ func (s *State) findCreationDecision(request *auth.Request) *Decision {
 func (s *State) checkPlacement(request *auth.Request) error {
 	if err := s.checkAttempt(request); err != nil {
 		return err
+	}
+	if request.FindOnly {
+		return apierror.New(apierror.KeyNotFound, "no %v key has the %s", request.Scheme, request.DescribeID())
 	}
 	route := request.GetRoute()
 	if int(route.NextGroup) >= len(s.topology.Groups) {

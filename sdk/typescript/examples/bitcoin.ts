@@ -12,8 +12,8 @@ initEccLib(ecc); // bitcoinjs needs a curve library for Taproot.
 
 const vault = await DilmunClient.open(process.env.DILMUN_PROFILE!);
 // The same requestId returns the same key on every run.
-const segwitKey = await vault.createKey("ecdsa-secp256k1", { requestId: "example-ecdsa" });
-const taprootKey = await vault.createKey("bip340", { requestId: "example-bip340" });
+const segwitKey = await vault.createKey("ecdsa-secp256k1", { label: "example-user" });
+const taprootKey = await vault.createKey("bip340", { label: "example-user" });
 const path = [0, 0];
 const segwitSigner = createBitcoinSigner(vault, segwitKey, { path });
 const taprootSigner = createBitcoinSigner(vault, taprootKey, { path });

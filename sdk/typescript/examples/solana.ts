@@ -18,7 +18,7 @@ import { executeSolanaTransaction } from "./vm/solana.js";
 
 const vault = await DilmunClient.open(process.env.DILMUN_PROFILE!);
 // The same requestId returns the same key on every run.
-const key = await vault.createKey("ed25519", { requestId: "example-ed25519" });
+const key = await vault.createKey("ed25519", { label: "example-user" });
 const signer = createSolanaSigner(vault, key);
 
 // On a network: (await rpc.getLatestBlockhash().send()).value.

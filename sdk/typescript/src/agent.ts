@@ -10,7 +10,7 @@ import {
   type RequestOptions,
   type SignFields,
 } from "./backend.js";
-import type { CreateOptions } from "./creation.js";
+import type { CreationFields } from "./creation.js";
 import { DilmunError, checkRange, setOutcome } from "./errors.js";
 import { AgentService } from "./generated/dilmun/v1/agent_pb.js";
 import { KeyService } from "./generated/dilmun/v1/keys_pb.js";
@@ -47,12 +47,17 @@ export class AgentBackend implements Backend {
     return (await this.#sendRequest(AgentService.method.getIdentity, {}, signal)).groupCount;
   }
 
-  async createKeys(scheme: Scheme, count: number, options: CreateOptions): Promise<Key[]> {
-    const { requestId, group, owner, ownerType, signal } = options;
+  async createKeys(scheme: Scheme, count: number, options: CreationFields): Promise<Key[]> {
+    const { requestId, group, owner, ownerType, label, findOnly, signal } = options;
     checkRange("count", count, 1, MAX_CREATE_COUNT);
     checkRange("group", group ?? 0, 0, MAX_GROUP);
-    const request = { scheme, count, group, owner, ownerType, authorization: { requestId } };
-    const { keys } = await this.#sendChange(KeyService.method.createKeys, request, signal, requestId !== undefined);
+    const request = { scheme, count, group, owner, ownerType, label, findOnly, authorization: { requestId } };
+    const { keys } = await this.#sendChange(
+      KeyService.method.createKeys,
+      request,
+      signal,
+      (requestId ?? label) !== undefined,
+    );
     return keys.map((message) => new Key(message, true));
   }
 

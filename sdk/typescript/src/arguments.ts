@@ -79,6 +79,7 @@ const OPTION_READERS = {
   group: readPrimitive("number"),
   interceptors: (name: string, value: unknown) =>
     readArray(name, value as unknown[]).map((item, index) => readFunction(`${name}[${index}]`, item)),
+  label: readOptionalString,
   merkleRoot: readOptionalBytes,
   newOwnerSigner: readFunction,
   owner: readOptionalBytes,

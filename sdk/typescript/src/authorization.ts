@@ -33,6 +33,8 @@ export interface RequestFields {
   batchIndex?: number;
   homeGroup?: number;
   knownGroupCount?: number;
+  label?: string;
+  findOnly?: boolean;
   owner?: Uint8Array;
   ownerType?: OwnerType;
   deletionDelayMs?: bigint;
@@ -109,6 +111,8 @@ function buildStatement(clusterId: string, authorization: Authorization, operati
     batch_size: fields.batchSize,
     batch_index: fields.batchIndex,
     home_group: fields.homeGroup?.toString(),
+    label: fields.label,
+    find_only: fields.findOnly,
     owner: fields.owner && hex.encode(fields.owner),
     owner_type: fields.ownerType,
     deletion_delay_ms: fields.deletionDelayMs,

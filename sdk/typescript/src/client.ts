@@ -109,6 +109,14 @@ export class DilmunClient {
     return key!;
   }
 
+  /** Returns the confirmed record of the key that was created with a label, or fails with "key_not_found". */
+  async findKey(scheme: Scheme, label: string, options?: { signal?: AbortSignal }): Promise<Key> {
+    checkSchemeName(scheme);
+    const fields = { label: readOptions({ label }).label, signal: readOptions(options).signal, findOnly: true };
+    const [key] = await this.#backend.createKeys(scheme, 1, fields);
+    return key!;
+  }
+
   /**
    * Creates keys in parallel batches. 4 members have stored each returned key, and have attested that they
    * created it for this request. After an error some batches may exist; repeat the call with the same requestId.

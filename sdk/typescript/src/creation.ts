@@ -24,6 +24,11 @@ export interface CreateOptions {
    * the same keys, or "conflict" if its scheme, count or owner differs.
    */
   requestId?: string;
+  /**
+   * Names one key of the scheme for good, whatever the credential: findKey and a repetition
+   * return that key. A repetition with another owner gets "conflict".
+   */
+  label?: string;
   /** A result of encodeOwner. Signing then needs the owner's signature too. */
   owner?: Uint8Array;
   /** The type of owner. Without it, an owner that could be a secp256k1 key is refused. */
@@ -32,6 +37,9 @@ export interface CreateOptions {
   group?: number;
   signal?: AbortSignal;
 }
+
+/** findOnly is for findKey. */
+export type CreationFields = CreateOptions & { findOnly?: boolean };
 
 /** One member's claim that another group holds a batch. That group's members verify it. */
 class GroupReferral extends Error {
@@ -52,7 +60,7 @@ export class Creation {
     private readonly authorizer: Authorizer,
     private readonly confirmer: KeyConfirmer,
     private readonly scheme: Scheme,
-    private readonly options: CreateOptions,
+    private readonly options: CreationFields,
   ) {
     this.#firstHome = randomInt(router.topology.groups.length);
   }
@@ -93,10 +101,20 @@ export class Creation {
 
   /** Without a request ID, each batch is a creation of its own. */
   async #createBatch(count: number, batchIndex: number, batchSize: number): Promise<Key[]> {
-    const { requestId = randomUUID(), group, owner, ownerType } = this.options;
-    const fields: RequestFields = { group, scheme: this.scheme, count, owner, ownerType, batchIndex, batchSize };
+    const { requestId = randomUUID(), group, owner, ownerType, label, findOnly } = this.options;
+    const fields: RequestFields = {
+      group,
+      scheme: this.scheme,
+      count,
+      owner,
+      ownerType,
+      batchIndex,
+      batchSize,
+      label,
+      findOnly,
+    };
     let homeGroups: (number | undefined)[] = [undefined];
-    if (this.options.requestId === undefined) {
+    if (this.options.requestId === undefined && label === undefined) {
       fields.count = Math.min(batchSize, count - batchIndex * batchSize);
       fields.batchIndex = 0;
       fields.knownGroupCount = this.router.topology.groups.length;
@@ -139,9 +157,11 @@ export class Creation {
   /** Asks the home group, and then the group to which a member refers it. */
   async #fetchBatch(request: AuthorizedRequest, hasAlternative: boolean): Promise<Key[]> {
     const { credentialId, requestId } = request.body.authorization;
-    let group =
-      request.body.homeGroup ??
-      computeDigest("request-key", credentialId, requestId).readUInt32BE() % this.router.topology.homeGroupCount;
+    const { label } = this.options;
+    const idHash = label
+      ? computeDigest("label", this.scheme, label)
+      : computeDigest("request-key", credentialId, requestId);
+    let group = request.body.homeGroup ?? idHash.readUInt32BE() % this.router.topology.homeGroupCount;
     for (let step = 0; step < MAX_REFERRAL_COUNT; step++) {
       const referrals = new AbortController();
       let hasKeys = false;

@@ -196,3 +196,12 @@ test("a client finds a group that was added after its topology", async () => {
   const key = await (await cluster.openClient()).createKey("ed25519", { group: 2 });
   assert.ok((await client.sign(key.id, digest)).signers.every((node) => node >= 14));
 });
+
+test("a label names the same key in the SDK and the command line", async () => {
+  await assertRefusal(client.findKey("bip340", "user-1"), "key_not_found");
+  const key = await client.createKey("bip340", { label: "user-1" });
+  assert.equal((await client.createKey("bip340", { label: "user-1" })).id, key.id);
+  assert.equal((await client.findKey("bip340", "user-1")).id, key.id);
+  assert.match(await cluster.runCommand("key", "find", "--scheme=bip340", "--label=user-1"), new RegExp(key.id));
+  await assertRefusal(client.findKey("bip340", ""), "invalid_argument", /label must be/);
+});

@@ -23,11 +23,11 @@ func main() { example.RunTransfer(executeTransfer) }
 
 func executeTransfer(ctx context.Context, vault *client.Client) (*bitcoinvm.Result, error) {
 	// The same RequestID returns the same key on every run.
-	segwitKey, err := vault.CreateKey(ctx, client.ECDSA, client.CreateOptions{RequestID: "example-ecdsa"})
+	segwitKey, err := vault.CreateKey(ctx, client.ECDSA, client.CreateOptions{Label: "example-user"})
 	if err != nil {
 		return nil, err
 	}
-	taprootKey, err := vault.CreateKey(ctx, client.BIP340, client.CreateOptions{RequestID: "example-bip340"})
+	taprootKey, err := vault.CreateKey(ctx, client.BIP340, client.CreateOptions{Label: "example-user"})
 	if err != nil {
 		return nil, err
 	}

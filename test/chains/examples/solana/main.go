@@ -18,7 +18,7 @@ func main() { example.RunTransfer(signTransfer) }
 
 func signTransfer(ctx context.Context, vault *client.Client) (*example.SignedTransaction, error) {
 	// The same RequestID returns the same key on every run.
-	key, err := vault.CreateKey(ctx, client.Ed25519, client.CreateOptions{RequestID: "example-ed25519"})
+	key, err := vault.CreateKey(ctx, client.Ed25519, client.CreateOptions{Label: "example-user"})
 	if err != nil {
 		return nil, err
 	}
