@@ -91,3 +91,11 @@ profile. Change 1 alone is the faster portable design, at 2.4 times the bytes. B
 
 Only the last is faster. It would have to overwrite the library's private counter for each leaf, and would change the hash. By estimate
 it gives 0.8 of the release's CPU, which still misses the target, so it was not built.
+
+## Faults found after the first version
+
+| fault | resolution |
+| --- | --- |
+| On 32-bit builds the extension's tweak shifted an `int` by 32, so the 5 blocks of a column had equal pads. A passive sender could read every digit, and signing still worked. | The tweak is a struct of sized fields, and CI runs these packages with `GOARCH=386`. |
+| The setup response grew past the size from which the transport recycles buffers, and a job read it afterwards. | The pool copies every message that it keeps. `TestECDSAPoolKeepsNoReferenceToAPayload` |
+| The work after a year of guesses at Δ was stated as 2^109, which ignores that one query tests many nodes. | The documented bound is 2^100. The VOLE of 51e2c67 had 752 such targets, not 416. |

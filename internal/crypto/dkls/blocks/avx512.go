@@ -20,7 +20,7 @@ func storeHalf(v *Vector, index uint, value archsimd.Uint8x64) {
 // encryptAVX512 keeps the round keys in registers. The processor overlaps consecutive vectors.
 func (p *Permutation) encryptAVX512(output, input []Vector, tweak Tweak, hashMask uint64) {
 	mask := archsimd.BroadcastUint64x8(hashMask).AsUint8x64()
-	base := archsimd.BroadcastUint64x8(tweak.Low).InterleaveLoGrouped(archsimd.BroadcastUint64x8(tweak.High)).AsUint8x64()
+	base := archsimd.BroadcastUint64x8(tweak.Sequence).InterleaveLoGrouped(archsimd.BroadcastUint64x8(tweak.getHighWord())).AsUint8x64()
 	tweak0 := archsimd.LoadUint64x8Slice(laneIndexes[:8]).AsUint8x64().And(mask).Xor(base)
 	tweak1 := archsimd.LoadUint64x8Slice(laneIndexes[8:]).AsUint8x64().And(mask).Xor(base)
 	load := func(round int) archsimd.Uint32x16 { return archsimd.LoadUint32x16(&p.roundKeys[round]) }

@@ -42,7 +42,7 @@ func TestPermutationMatchesTheLibrary(t *testing.T) {
 	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
 		for count := range 40 {
 			var p Permutation
-			key, tweak := *GetBlock(drawVectors(random, 1), 0), Tweak{random.Uint64(), random.Uint64()}
+			key, tweak := *GetBlock(drawVectors(random, 1), 0), Tweak{random.Uint64(), random.Uint32(), random.Uint32()}
 			p.SetKey(key)
 			input, hashed := drawVectors(random, count), drawVectors(random, count)
 			permuted := slices.Clone(input)
@@ -53,8 +53,8 @@ func TestPermutationMatchesTheLibrary(t *testing.T) {
 				newCipher(key).Encrypt(expected[:], GetBlock(input, i)[:])
 				require.Equal(t, expected, *GetBlock(permuted, i))
 				var tweakBlock Vector
-				putWord(&tweakBlock, 0, tweak.Low)
-				putWord(&tweakBlock, 1, tweak.High^uint64(i%LaneCount))
+				putWord(&tweakBlock, 0, tweak.Sequence)
+				putWord(&tweakBlock, 1, uint64(tweak.Purpose)<<32|uint64(tweak.FirstTree^uint32(i%LaneCount)))
 				z := xorBlocks(*GetBlock(input, i), Block(tweakBlock[:]))
 				newCipher(key).Encrypt(expected[:], z[:])
 				require.Equal(t, xorBlocks(expected, z), *GetBlock(hashed, i))

@@ -13,8 +13,14 @@ type Permutation struct {
 	roundKeys roundKeys
 }
 
-// Tweak is the block (Low, High XOR lane).
-type Tweak struct{ Low, High uint64 }
+// Tweak is the block of its three little-endian fields, with the lane XORed into FirstTree.
+type Tweak struct {
+	Sequence uint64
+	// FirstTree is a multiple of LaneCount.
+	FirstTree, Purpose uint32
+}
+
+func (t Tweak) getHighWord() uint64 { return uint64(t.Purpose)<<32 | uint64(t.FirstTree) }
 
 // SetKey must precede the other methods.
 func (p *Permutation) SetKey(key Block) {
@@ -66,8 +72,8 @@ func (p *Permutation) Hash(output, input []Vector, tweak Tweak) {
 func (p *Permutation) hashPortable(output, input []Vector, tweak Tweak) {
 	var tweaks Vector
 	for lane := range LaneCount {
-		putWord(&tweaks, 2*lane, tweak.Low)
-		putWord(&tweaks, 2*lane+1, tweak.High^uint64(lane))
+		putWord(&tweaks, 2*lane, tweak.Sequence)
+		putWord(&tweaks, 2*lane+1, tweak.getHighWord()^uint64(lane))
 	}
 	var buffer [LeafCount]Vector
 	for len(input) > 0 {

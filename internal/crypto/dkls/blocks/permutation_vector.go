@@ -37,7 +37,7 @@ func (k *roundKeys) expandKeyAVX2(key *Block) {
 // encryptAVX2 is Permute if hashMask is zero, and Hash if it is all ones.
 func (p *Permutation) encryptAVX2(output, input []Vector, tweak Tweak, hashMask uint64) {
 	mask := archsimd.BroadcastUint64x2(hashMask).AsUint8x16()
-	base := archsimd.BroadcastUint64x2(tweak.Low).SetElem(1, tweak.High).AsUint8x16()
+	base := archsimd.BroadcastUint64x2(tweak.Sequence).SetElem(1, tweak.getHighWord()).AsUint8x16()
 	var tweaks Vector
 	for lane := range uint(LaneCount) {
 		storeBlock(&tweaks, lane, archsimd.LoadUint64x2Slice(laneIndexes[2*lane:]).AsUint8x16().And(mask).Xor(base))

@@ -145,7 +145,8 @@ func (p *party) expandLeaves(result *batch, sequence uint64, useTotal func(block
 	outputs, total := (*[leafCount]blocks.Vector)(p.scratch[:]), &p.scratch[leafCount]
 	for group := range p.seeds {
 		for block := range result.columns {
-			permutation.Hash(outputs[:], p.seeds[group][:], blocks.Tweak{Low: sequence, High: uint64(block<<32 | group*blocks.LaneCount)})
+			tweak := blocks.Tweak{Sequence: sequence, FirstTree: uint32(group * blocks.LaneCount), Purpose: uint32(block)}
+			permutation.Hash(outputs[:], p.seeds[group][:], tweak)
 			blocks.XorLeaves(outputs, total, (*[treeDepth]blocks.Vector)(result.columns[block][group*treeDepth:]))
 			useTotal(block, group, total)
 		}

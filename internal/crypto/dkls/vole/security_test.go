@@ -33,7 +33,7 @@ func TestNoTweakRepeats(t *testing.T) {
 	for i := range sequenceCount * purposeCount * digitCount {
 		digit, purpose := i%digitCount, i/digitCount%purposeCount
 		tweak := (&trees{sequence: uint64(i / digitCount / purposeCount)}).getTweak(digit/blocks.LaneCount, purpose)
-		tweak.High ^= uint64(digit % blocks.LaneCount)
+		tweak.FirstTree ^= uint32(digit % blocks.LaneCount)
 		tweaks[tweak] = true
 	}
 	require.Len(t, tweaks, sequenceCount*purposeCount*digitCount)

@@ -36,7 +36,7 @@ func (t *trees) setKey(transcript *[32]byte, sequence uint64, response []byte) {
 // node under one tweak would reveal delta. The purposes are the levels from 1, and
 // then the blocks of a leaf's row.
 func (t *trees) getTweak(group, purpose int) blocks.Tweak {
-	return blocks.Tweak{Low: t.sequence, High: uint64(purpose)<<32 | uint64(group*blocks.LaneCount)}
+	return blocks.Tweak{Sequence: t.sequence, FirstTree: uint32(group * blocks.LaneCount), Purpose: uint32(purpose)}
 }
 
 // getOTIndex returns the argument of GetRows and GetChoices for one level of a group.

@@ -216,6 +216,7 @@ func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
 }
 
 // dispatchPayloadLocked holds the legal moves. Any other message is a duplicate or invalid.
+// The transport reuses body afterwards, so a job or task gets a copy.
 func (p *Pool) dispatchPayloadLocked(setup *pairSetup, kind byte, body []byte) {
 	type move struct {
 		isReceiver bool
@@ -234,9 +235,9 @@ func (p *Pool) dispatchPayloadLocked(setup *pairSetup, kind byte, body []byte) {
 	case move{false, setupReady, pairSetupResponse}:
 		p.sendSetupMessageLocked(setup)
 	case move{true, setupInvited, pairSetupRequest}:
-		p.answerSetupRequestLocked(setup, body)
+		p.answerSetupRequestLocked(setup, slices.Clone(body))
 	case move{false, setupAwaiting, pairSetupResponse}:
-		p.finishSetupLocked(setup, body)
+		p.finishSetupLocked(setup, slices.Clone(body))
 	case move{true, setupAwaiting, pairSetupReady}:
 		p.completeSetupLocked(setup)
 	case move{false, setupReady, pairVOLERequest}:

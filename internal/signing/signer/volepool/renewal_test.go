@@ -159,6 +159,30 @@ func TestECDSASetupsAfterFailedChecksAreRateLimited(t *testing.T) {
 	g.RequireECDSA(targetSeat)
 }
 
+// The transport reuses the memory of a message as soon as ReceivePairwise has returned.
+func TestECDSAPoolKeepsNoReferenceToAPayload(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	kinds := map[byte]bool{}
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if e.Kind != wire.KindPairwise || e.Scheme != keyid.ECDSA || !signingtest.FirstSigners.Has(e.To) {
+			return true
+		}
+		payload := slices.Clone(e.Payload)
+		kinds[payload[0]] = true
+		g.EventQueue.AfterFunc(time.Millisecond, func() {
+			getPool(g, e.To).ReceivePairwise(e.From, payload)
+			clear(payload)
+		})
+		return false
+	}
+	g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
+	g.AdvanceTime(time.Second)
+	require.Zero(t, g.CountFaults())
+	for kind := byte(pairInvitation); kind <= pairVOLEResponse; kind++ {
+		require.True(t, kinds[kind], "kind %d", kind)
+	}
+}
+
 func TestECDSASignsWithRecycledPayloads(t *testing.T) {
 	g := signingtest.NewECDSAGroup(t, 1, signingtest.FirstSigners, RegisterECDSA, func(g *signingtest.Group) {
 		g.Configure = func(config *signing.Config) {
