@@ -25,6 +25,10 @@ const (
 	memberCost = 2
 	// demandLifetime is how long a Ledger keeps a grant that no request renews. If a slow request could outlast it, delay would raise the grants.
 	demandLifetime = 2 * time.Second
+	// Equal shares in flight give unequal rates if latencies differ. So a credential that has been served
+	// much less than another, over about two sweepIntervals, gets catchUpFactor times its share.
+	sweepInterval = 125 * time.Millisecond
+	catchUpFactor = 3
 )
 
 func (f Flow) getCost() int {
@@ -55,16 +59,22 @@ type grant struct {
 	time time.Time
 }
 
+type credentialLoad struct {
+	flowCount int
+	// recentCost is the cost of the credential's requests, halved at each sweep.
+	recentCost int
+}
+
 // Ledger divides a signer's window equally among the credentials, and the share of
 // each among its flows. A flow may also use what the others leave, up to about twice its demand, so that
 // the credits of hundreds of light flows do not add up to a flood. The zero value
 // is ready, and safe for concurrent use.
 type Ledger struct {
-	mutex      sync.Mutex
-	grants     map[Flow]grant
-	flowCounts map[string]int
-	totalCost  int
-	sweepTime  time.Time
+	mutex       sync.Mutex
+	grants      map[Flow]grant
+	credentials map[string]credentialLoad
+	totalCost   int
+	sweepTime   time.Time
 }
 
 // GrantCredits returns the number of requests, at least 1, that a flow may keep in
@@ -72,43 +82,47 @@ type Ledger struct {
 func (l *Ledger) GrantCredits(flow Flow, demand int, now time.Time) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.grants == nil {
-		l.grants, l.flowCounts = map[Flow]grant{}, map[string]int{}
+	if l.grants == nil || now.Sub(l.sweepTime).Abs() >= sweepInterval {
+		l.sweepGrants(now)
 	}
-	if now.Sub(l.sweepTime).Abs() >= demandLifetime {
-		l.sweepTime = now
-		for other, granted := range l.grants {
-			if now.Sub(granted.time).Abs() >= demandLifetime {
-				l.removeGrant(other)
+	cost, own := flow.getCost(), l.credentials[flow.CredentialID]
+	previous, isKnown := l.grants[flow]
+	if !isKnown {
+		own.flowCount++
+	}
+	own.recentCost += cost
+	l.credentials[flow.CredentialID] = own
+	share, factor := windowCost/len(l.credentials), 1
+	for credentialID, other := range l.credentials {
+		if credentialID != flow.CredentialID {
+			// A credential with hundreds of flows has one request in flight on each, so every other credential may have as many.
+			share = max(share, other.flowCount)
+			if own.recentCost < other.recentCost*3/4 {
+				factor = catchUpFactor
 			}
 		}
 	}
-	l.removeGrant(flow)
-	otherCount, maxFlowCount := 0, 0
-	for credentialID, count := range l.flowCounts {
-		if credentialID != flow.CredentialID {
-			otherCount, maxFlowCount = otherCount+1, max(maxFlowCount, count)
-		}
-	}
-	// A credential with hundreds of flows has one request in flight on each, so every other credential may have as many.
-	share := max(windowCost/(otherCount+1), maxFlowCount) / (l.flowCounts[flow.CredentialID] + 1)
-	cost := flow.getCost()
-	credits := max(share/cost, min((windowCost-l.totalCost)/cost, 2*demand+1), 1)
+	l.totalCost -= previous.cost
+	credits := max(factor*share/own.flowCount/cost, min((windowCost-l.totalCost)/cost, 2*demand+1), 1)
 	// A flow's first request is free, so that many light flows leave the window to a heavy one.
 	l.grants[flow] = grant{max(min(demand, credits)-1, 0) * cost, now}
 	l.totalCost += l.grants[flow].cost
-	l.flowCounts[flow.CredentialID]++
 	return credits
 }
 
-func (l *Ledger) removeGrant(flow Flow) {
-	granted, isGranted := l.grants[flow]
-	if !isGranted {
-		return
+// sweepGrants drops the expired grants, and recomputes the totals.
+func (l *Ledger) sweepGrants(now time.Time) {
+	if l.grants == nil {
+		l.grants = map[Flow]grant{}
 	}
-	delete(l.grants, flow)
-	l.totalCost -= granted.cost
-	if l.flowCounts[flow.CredentialID]--; l.flowCounts[flow.CredentialID] == 0 {
-		delete(l.flowCounts, flow.CredentialID)
+	previous := l.credentials
+	l.credentials, l.totalCost, l.sweepTime = map[string]credentialLoad{}, 0, now
+	for flow, granted := range l.grants {
+		if now.Sub(granted.time).Abs() >= demandLifetime {
+			delete(l.grants, flow)
+			continue
+		}
+		l.totalCost += granted.cost
+		l.credentials[flow.CredentialID] = credentialLoad{l.credentials[flow.CredentialID].flowCount + 1, previous[flow.CredentialID].recentCost / 2}
 	}
 }
