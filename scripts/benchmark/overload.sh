@@ -62,6 +62,7 @@ measure_fair() {
   # shellcheck disable=SC2086 # $2 is a list of flags.
   echo "  other: $(run_bench other --profile "$work_directory/other-credential/profile.json" --generator-index 0 --start-at $start_at --duration 10s $2)" &
   run_bench main --start-at $start_at --duration 10s --rate "$1" "${@:3}"
+  print_seconds
   wait
 }
 

@@ -2,10 +2,14 @@ package apiserver
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 )
 
@@ -32,4 +36,14 @@ func (s *Server) paceRefusal(ctx context.Context, start time.Time, err error) {
 		}
 		_ = wait.Sleep(ctx, delay) // recordOutcome checks ctx.
 	}
+}
+
+// checkBacklog refuses the signatures of a connection until the node has caught up with it. A request's timeout
+// counts from when it is read, so the node would otherwise sign only for callers that have left.
+func (s *Server) checkBacklog(ctx context.Context) error {
+	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
+	if transport.GetBacklogAge(connection) < retry.MaxHedgeDelay {
+		return nil
+	}
+	return apierror.NewOverloaded(admission.RetryAfter, "node %d cannot read the requests of this connection in time", s.config.Node)
 }

@@ -31,6 +31,8 @@ type socket struct {
 	limited *connlimit.Conn
 	// hasRead is set by each read that returns data.
 	hasRead atomic.Bool
+	// backlogTime is nil unless every read since then has filled its buffer.
+	backlogTime atomic.Pointer[time.Time]
 	// startTime precedes the TLS handshake.
 	startTime time.Time
 	// beforeRead, unless it is nil, is called when the reader has consumed all received data.
@@ -81,7 +83,22 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if size > 0 {
 		s.hasRead.Store(true)
 	}
+	if size < len(buffer) {
+		s.backlogTime.Store(nil)
+	} else if s.backlogTime.Load() == nil {
+		s.backlogTime.Store(new(time.Now()))
+	}
 	return size, err
+}
+
+// GetBacklogAge returns how long the reader of a connection from a NewStreamListener has always found more data than it asked for.
+func GetBacklogAge(conn net.Conn) time.Duration {
+	if s, isSocket := conn.(*socket); isSocket {
+		if since := s.backlogTime.Load(); since != nil {
+			return time.Since(*since)
+		}
+	}
+	return 0
 }
 
 func (s *socket) readNonBlocking(buffer []byte) (int, error) {

@@ -41,9 +41,9 @@ func TestLedgerSharesTheWindow(t *testing.T) {
 		"idle group, ECDSA":        {ecdsa, 1000, 0, 0, windowCost / ecdsaCost, 0},
 		"idle group, member":       {Flow{Scheme: keyid.BIP340}, 1000, 0, 0, windowCost / memberCost, 0},
 		"two heavy credentials":    {schnorr, 1000, 1, 1000, windowCost / 2, windowCost/2 + 1},
-		"ECDSA beside a flood":     {ecdsa, 1000, 1, 1000, windowCost / 2 / ecdsaCost, catchUpFactor * windowCost / 2},
+		"ECDSA beside a flood":     {ecdsa, 1000, 1, 1000, windowCost / 2 / ecdsaCost, windowCost},
 		"beside one light flow":    {schnorr, 1000, 1, 1, windowCost, windowCost / 2},
-		"beside 400 heavy clients": {schnorr, 1000, 400, 1000, catchUpFactor * 400, 400},
+		"beside 400 heavy clients": {schnorr, 1000, 400, 1000, windowCost, 400},
 	} {
 		credits, otherCredits := computeCredits(test.flow, test.demand, test.clientCount, test.otherDemand)
 		require.Equal(t, []int{test.expected, test.expectedOther}, []int{credits, otherCredits}, name)

@@ -9,14 +9,14 @@ import (
 )
 
 // RunBatch calls run, concurrently, for each request that is not nil. Per group it keeps no more in flight than an
-// idle group grants, so no request spends its timeout behind the others. Once a group is overloaded
+// idle group grants a member, so no request spends its timeout behind the others. Once a group is overloaded
 // or has no quorum, its remaining requests get that error as refusal, and must not be sent.
 func RunBatch(requests []*auth.Request, run func(index int, refusal error) error) {
 	indexesByGroup, credits := map[uint16][]int{}, windowCost
 	for index, request := range requests {
 		if request != nil {
 			indexesByGroup[request.KeyID.Group] = append(indexesByGroup[request.KeyID.Group], index)
-			credits = min(credits, GetMaxCredits(request.KeyID.Scheme))
+			credits = min(credits, windowCost/Flow{Scheme: request.KeyID.Scheme}.getCost())
 		}
 	}
 	var workers sync.WaitGroup

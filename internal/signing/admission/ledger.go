@@ -22,7 +22,7 @@ const (
 	// ecdsaCost is below the ratio of the CPU times, because an ECDSA request also stays in flight longer.
 	ecdsaCost = 8
 	// memberCost covers the API call and the 4 verifications of a Schnorr request that a member coordinates.
-	memberCost = 2
+	memberCost = 4
 	// demandLifetime is how long a Ledger keeps a grant that no request renews. If a slow request could outlast it, delay would raise the grants.
 	demandLifetime = 2 * time.Second
 	// Equal shares in flight give unequal rates if latencies differ. So a credential that has been served
@@ -104,6 +104,8 @@ func (l *Ledger) GrantCredits(flow Flow, demand int, now time.Time) int {
 	}
 	l.totalCost -= previous.cost
 	credits := max(factor*share/own.flowCount/cost, min((windowCost-l.totalCost)/cost, 2*demand+1), 1)
+	// More than one window in flight would outrun a signer's nonces for that coordinator.
+	credits = min(credits, windowCost/cost)
 	// A flow's first request is free, so that many light flows leave the window to a heavy one.
 	l.grants[flow] = grant{max(min(demand, credits)-1, 0) * cost, now}
 	l.totalCost += l.grants[flow].cost

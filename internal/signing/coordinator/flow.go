@@ -15,6 +15,9 @@ import (
 // burstFactor windows of requests may wait, which a slow group signs in about the timeout of a request.
 const burstFactor = 8
 
+// initialCredits apply until a signer has replied, so that many new clients do not flood a group.
+const initialCredits = 4
+
 type flowID struct {
 	credentialID string
 	scheme       keyid.Scheme
@@ -23,6 +26,8 @@ type flowID struct {
 // flow holds the requests of one credential and scheme, and the credits that the signers have granted them.
 type flow struct {
 	queue admission.Queue
+	// maxBacklogTime is the expected wait at which the queue starts to shed.
+	maxBacklogTime time.Duration
 
 	mutex  sync.Mutex
 	grants [seat.Count]int
@@ -37,8 +42,12 @@ func (s *Coordinator) getFlow(request *auth.Request) *flow {
 	defer s.mutex.Unlock()
 	if s.flows[id] == nil {
 		f := &flow{queue: admission.Queue{MaxWaitingCount: burstFactor * admission.GetMaxCredits(id.scheme)}}
+		// A member's callers retry, so its backlog must be short enough to drain within 2 s at 80% load.
+		if f.maxBacklogTime = RequestTimeout; s.ownSeat != 0 {
+			f.maxBacklogTime /= 4
+		}
 		for signer := range f.grants {
-			f.grants[signer] = admission.GetMaxCredits(id.scheme)
+			f.grants[signer] = initialCredits
 		}
 		f.queue.SetCredits(f.grants[0], false)
 		s.flows[id] = f
@@ -49,7 +58,8 @@ func (s *Coordinator) getFlow(request *auth.Request) *flow {
 // recordGrant takes a signer's answer, after latency, to the given demand.
 func (f *flow) recordGrant(signer seat.Index, granted int, demand uint16, latency time.Duration) {
 	credits := f.updateCredits(func() { f.grants[signer], f.late = cmp.Or(granted, f.grants[signer]), f.late.Without(signer) })
-	if waitingCount := int(demand) - credits; latency*time.Duration(waitingCount) > RequestTimeout*time.Duration(credits) {
+	credits = max(credits, granted)
+	if waitingCount := int(demand) - credits; latency*time.Duration(waitingCount) > f.maxBacklogTime*time.Duration(credits) {
 		f.queue.StartShedding()
 	}
 }
