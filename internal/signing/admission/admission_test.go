@@ -53,7 +53,7 @@ func TestLedgerSharesTheWindow(t *testing.T) {
 func TestLedgerForgetsFlowsThatHaveLeft(t *testing.T) {
 	var ledger Ledger
 	now, flow := time.Unix(1, 0), Flow{Coordinator: seat.Count}
-	ledger.GrantCredits(Flow{CredentialID: "other"}, 1000, now)
+	ledger.GrantCredits(Flow{}, 1000, now)
 	require.Equal(t, windowCost/2, ledger.GrantCredits(flow, 1, now))
 	require.Equal(t, windowCost, ledger.GrantCredits(flow, 1, now.Add(demandLifetime)))
 	require.Len(t, ledger.grants, 1)
