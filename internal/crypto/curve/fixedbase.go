@@ -155,7 +155,9 @@ func (p *Point) multiplyBase(scalar *Scalar, isSecret bool) *Point {
 // MultiplyBases sets points[i] = scalars[i] * G, for scalars of one curve. The
 // vector path computes 8 products in little more than the time of one.
 func MultiplyBases(points []Point, scalars []Scalar) {
-	for chunk := range slices.Chunk(scalars, field.LaneCount) {
+	// slices.Chunk would move the scalars to the heap.
+	for len(scalars) > 0 {
+		chunk := scalars[:min(len(scalars), field.LaneCount)]
 		if hasVectorPath && len(chunk) > 1 {
 			multiplyBasesInLanes(points, chunk)
 		} else {
@@ -163,6 +165,6 @@ func MultiplyBases(points []Point, scalars []Scalar) {
 				points[i].MultiplyBase(&chunk[i])
 			}
 		}
-		points = points[len(chunk):]
+		points, scalars = points[len(chunk):], scalars[len(chunk):]
 	}
 }

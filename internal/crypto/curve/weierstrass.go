@@ -2,6 +2,7 @@ package curve
 
 import (
 	"encoding/hex"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
 )
@@ -164,7 +165,8 @@ func (p secpPoint) computeAffine() (x, y field.Element) {
 
 func normalizeWeierstrass(points []Point) {
 	// Montgomery's method: products[i] is the product of the z before point i.
-	products, inverse := make([]field.Element, len(points)), one
+	var buffer [field.LaneCount]field.Element
+	products, inverse := slices.Grow(buffer[:0], len(points))[:len(points)], one
 	defer clear(products)
 	for i := range points {
 		if isEd25519(Secp256k1, points[i].id); points[i].secp.needsInversion() {

@@ -42,18 +42,15 @@ func (s *Signer) ReleaseMemory(from seat.Index, size int) { s.peers[from].releas
 func (p peerLink) sendMessage(m *wire.Message) { p.owner.Send(p.seat, m) }
 
 // runTask runs the work of Schnorr on the peer's reader, as Client.runTask does. This member's own part goes
-// to a worker, so that the starts of the other signers leave first. Schnorr erases its secrets by itself.
+// to a worker, so that the starts of the other signers leave first.
 func (p peerLink) runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func()) {
 	runAndRestock := func() {
 		task()
 		p.owner.restoreStock(scheme)
 	}
-	switch {
-	case wire.HasRounds(scheme):
+	if wire.HasRounds(scheme) || p.seat == p.owner.Seat {
 		serializer.SubmitTask(p.owner.Scheduler, runAndRestock)
-	case p.seat == p.owner.Seat:
-		serializer.SubmitTask(p.owner.plainScheduler, runAndRestock)
-	default:
+	} else {
 		serializer.RunTask(runAndRestock)
 	}
 }

@@ -13,6 +13,9 @@ import (
 //
 // A session that has rounds must begin with one to each other signer, because that admits it there.
 //
+// With the messages of a session, its nonce or its VOLEs would give the share, so a protocol computes on them under
+// erase.CallFrequent. It sends outside of that call, in which each small allocation costs microseconds.
+//
 // Calls for one session are serialized; all others are concurrent. No method may
 // block, or hold a mutex while it sends.
 type Protocol interface {

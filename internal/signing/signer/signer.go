@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -51,9 +50,7 @@ type Signer struct {
 	// InvalidMessages counts malformed messages, and DroppedMessages those beyond their sender's budget.
 	InvalidMessages, DroppedMessages atomic.Uint64
 
-	// plainScheduler is Scheduler without erasure, which costs about 1 µs per allocation.
-	plainScheduler scheduler.Scheduler
-	metrics        *metrics
+	metrics *metrics
 	// protocols is indexed by scheme.
 	protocols [keyid.ECDSA + 1]Protocol
 	peers     [seat.Count]*requester
@@ -73,14 +70,6 @@ type Signer struct {
 	lastClientID CoordinatorID
 }
 
-// erasingScheduler erases what the protocols' tasks leave in memory. Together with the
-// messages of a session, its nonce or its VOLEs would give the share.
-type erasingScheduler struct{ scheduler.Scheduler }
-
-func (e erasingScheduler) Submit(task func()) {
-	e.Scheduler.Submit(func() { erase.CallFrequent(task) })
-}
-
 // CoordinatorID names a coordinator on one signer: the seat of a member, or a higher number for a client connection.
 type CoordinatorID uint64
 
@@ -93,7 +82,6 @@ func New(config Config) *Signer {
 		Config: config, metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{}, sessionQueues: map[admission.Flow]*admission.Queue{},
 		clients: map[CoordinatorID]*Client{}, credentials: map[string]*accounts{}, lastClientID: seat.Count,
 	}
-	s.plainScheduler, s.Scheduler = config.Scheduler, erasingScheduler{config.Scheduler}
 	for index := range seat.Full.All() {
 		s.peers[index] = &requester{
 			accounts: &accounts{}, owner: s, id: CoordinatorID(index), origin: wire.GetMemberOrigin(index), link: peerLink{s, index}, sessions: map[uint64]*Session{},

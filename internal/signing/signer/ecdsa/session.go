@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -40,12 +41,16 @@ func (e *session) openLease(start *wire.ECDSAStart) {
 		lease.Tokens[peer] = start.Signers[s.Signers.GetPosition(peer)].Received
 	}
 	e.owner.OpenLease(lease)
-	for peer := range lease.Peers.All() {
-		relayed, pair := &start.Signers[s.Signers.GetPosition(peer)], &e.pairs[peer]
+	erase.CallFrequent(func() { e.acceptStart(start) })
+}
+
+func (e *session) acceptStart(start *wire.ECDSAStart) {
+	for peer := range e.lease.Peers.All() {
+		relayed, pair := &start.Signers[e.session.Signers.GetPosition(peer)], &e.pairs[peer]
 		if relayed.Ticket != (transcript.Commitment{}) {
 			e.commitments[peer], e.committedBy = relayed.Ticket, e.committedBy.With(peer)
 		}
-		if pair.Sent, pair.SentKey = e.owner.RedeemToken(lease, peer, &relayed.Sent); pair.Sent != nil {
+		if pair.Sent, pair.SentKey = e.owner.RedeemToken(&e.lease, peer, &relayed.Sent); pair.Sent != nil {
 			e.sentIDs[peer], e.namedBy = relayed.Sent.ID, e.namedBy.With(peer)
 		}
 	}
@@ -83,7 +88,7 @@ func (e *session) acceptVOLEID(peer seat.Index, id *wire.VOLEID) bool {
 		return e.sentIDs[peer] == *id
 	}
 	pair := &e.pairs[peer]
-	pair.Sent, pair.SentKey = e.owner.TakeSenderOutput(&e.lease, peer, id)
+	erase.CallFrequent(func() { pair.Sent, pair.SentKey = e.owner.TakeSenderOutput(&e.lease, peer, id) })
 	e.sentIDs[peer], e.namedBy = *id, e.namedBy.With(peer)
 	return pair.Sent != nil
 }
@@ -105,7 +110,9 @@ func (e *session) advanceRounds() {
 	if !e.hasOpened || e.openedBy != e.lease.Peers {
 		return
 	}
-	partial, err := e.signer.Finish(&e.openings, &e.pairs)
+	var partial *transcript.Partial
+	var err error
+	erase.CallFrequent(func() { partial, err = e.signer.Finish(&e.openings, &e.pairs) })
 	if err != nil {
 		e.abortSession(err)
 	} else if _, isValid := e.checkLease(); isValid {
@@ -144,7 +151,9 @@ func (e *session) sendOpenings() bool {
 	for peer := range e.lease.Peers.All() {
 		e.pairs[peer].Received, e.pairs[peer].ReceivedKey = e.lease.Received[peer], e.lease.Keys[peer]
 	}
-	openings, err := e.signer.Open(&e.commitments, &e.pairs)
+	var openings [seat.Count]transcript.Opening
+	var err error
+	erase.CallFrequent(func() { openings, err = e.signer.Open(&e.commitments, &e.pairs) })
 	if err != nil {
 		e.abortSession(err)
 		return false

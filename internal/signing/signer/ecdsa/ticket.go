@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"sync"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -44,7 +45,7 @@ func (t *ticketStore) drawNonce(group *[32]byte, generation uint64) *dkls.Nonce 
 	defer t.mutex.Unlock()
 	if len(t.stock) == 0 || t.stockGeneration != generation {
 		t.eraseStockLocked()
-		t.stock, t.stockGeneration = dkls.GenerateNonces(group, t.seat, nonceBatchSize), generation
+		erase.CallFrequent(func() { t.stock, t.stockGeneration = dkls.GenerateNonces(group, t.seat, nonceBatchSize), generation })
 	}
 	nonce := t.stock[0]
 	t.stock = t.stock[1:]

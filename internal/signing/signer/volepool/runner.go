@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 )
@@ -70,7 +71,7 @@ func (p *Pool) scheduleSliceLocked(peer seat.Index) {
 }
 
 func (p *Pool) submitSlice(peer seat.Index) {
-	p.host.Scheduler.Submit(func() { p.runSetupSlice(peer) })
+	p.host.Scheduler.Submit(func() { erase.CallFrequent(func() { p.runSetupSlice(peer) }) })
 }
 
 // resumePriorityRunnersLocked ends the pause of each runner that has gained priority.

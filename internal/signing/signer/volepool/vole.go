@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -105,14 +106,17 @@ func startVOLEMessage(kind byte, id wire.SetupID, bodySize int) []byte {
 
 func (p *Pool) requestVOLEs(setup *pairSetup, count int) {
 	payload := startVOLEMessage(pairVOLERequest, setup.id, count*vole.RequestSize)
-	for range count {
-		pending, extended, err := vole.Start(payload, setup.receiver)
-		if err != nil {
-			return // The setup is destroyed.
+	var err error
+	erase.CallFrequent(func() {
+		for range count {
+			var pending *vole.PendingReceiver
+			if pending, payload, err = vole.Start(payload, setup.receiver); err != nil {
+				return // The setup is destroyed.
+			}
+			setup.pending = append(setup.pending, pending)
 		}
-		setup.pending, payload = append(setup.pending, pending), extended
-	}
-	if !p.host.SendEncoded(setup.peer, payload) {
+	})
+	if err == nil && !p.host.SendEncoded(setup.peer, payload) {
 		p.updateState(func() { p.revokeWaitingLeasesLocked(setup.peer) })
 	}
 }
@@ -123,7 +127,14 @@ func (p *Pool) answerVOLERequests(setup *pairSetup, body []byte) {
 		return
 	}
 	payload := startVOLEMessage(pairVOLEResponse, setup.id, len(body)/vole.RequestSize*(sequenceSize+vole.ResponseSize))
-	isAnswered := false
+	erase.CallFrequent(func() { payload = p.appendResponses(payload, setup, body) })
+	if payload != nil {
+		p.host.SendEncoded(setup.peer, payload)
+	}
+}
+
+// appendResponses returns nil if there is nothing to send.
+func (p *Pool) appendResponses(payload []byte, setup *pairSetup, body []byte) (answer []byte) {
 	for request := range slices.Chunk(body, vole.RequestSize) {
 		// A request begins with its sequence number. An old one is a duplicate or was overtaken.
 		fields := wire.Reader{Data: request}
@@ -134,16 +145,14 @@ func (p *Pool) answerVOLERequests(setup *pairSetup, body []byte) {
 		output, extended, err := vole.Respond(wire.AppendUint64s(payload, sequence), setup.sender, request)
 		if err != nil {
 			p.FailPeer(setup.peer, err)
-			return
+			return nil
 		}
 		if !p.storeSenderOutput(setup, output) {
-			return
+			return nil
 		}
-		payload, isAnswered = extended, true
+		payload, answer = extended, extended
 	}
-	if isAnswered {
-		p.host.SendEncoded(setup.peer, payload)
-	}
+	return answer
 }
 
 // storeSenderOutput erases output and returns false if the setup has been destroyed.
@@ -163,11 +172,12 @@ func (p *Pool) storeSenderOutput(setup *pairSetup, output *vole.PendingSender) b
 }
 
 func (p *Pool) finishVOLEs(setup *pairSetup, body []byte) {
-	for response := range slices.Chunk(body, sequenceSize+vole.ResponseSize) {
-		if !p.finishVOLE(setup, response) {
-			return
+	erase.CallFrequent(func() {
+		for isReady := true; isReady && len(body) > 0; {
+			size := min(len(body), sequenceSize+vole.ResponseSize)
+			isReady, body = p.finishVOLE(setup, body[:size]), body[size:]
 		}
-	}
+	})
 }
 
 // finishVOLE reports whether the setup may check another response.
