@@ -244,6 +244,9 @@ func (p *party) expandLeaf(context *[32]byte, tree, index int, leaf *node) (tag 
 	return oracle.Hash("tree/tag", context[:], leaf[:])
 }
 
+// DerivePairKey returns a secret that both parties share. It is exactly as old as the setup's other secrets.
+func (p *party) DerivePairKey() [32]byte { return oracle.Hash("pair-key", p.transcript[:]) }
+
 func xorNode(target, operand *node) { subtle.XORBytes(target[:], target[:], operand[:]) }
 
 // Erase zeroes the secrets of p. Finish then returns ErrErased.

@@ -89,7 +89,6 @@ func listPairAlterations() (alterations []alteration) {
 		{pairInvitation, "BootID", 0, false},
 		{pairInvitation, "IsPrepared", 8, false},
 		{pairInvitation, "Shard", 12, false},
-		{pairInvitation, "PairKey", 13, false},
 		{pairSetupRequest, "FirstPoint", 1, true},
 		{pairSetupRequest, "SecondPoint", 66, true},
 		{pairSetupResponse, "Echo", 0, false},

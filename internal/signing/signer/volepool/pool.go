@@ -22,7 +22,7 @@ import (
 // S their sender. R creates the setup, chooses its ID, and repeats lost messages.
 //
 //	header          | kind 1 | setup ID 16 | is urgent 1 |
-//	invitation      | boot ID 8 | is prepared 1 | shard 4 | pair key 32 | R to S
+//	invitation      | boot ID 8 | is prepared 1 | shard 4 |               R to S
 //	setup request   | request of softspoken.StartSetup |                  S to R
 //	setup response  | first 32 bytes of that request | response |         R to S
 //	                | and optionally: reverse setup's ID 16 | its request |
@@ -82,12 +82,12 @@ type pairSetup struct {
 	id         wire.SetupID
 	peer       seat.Index
 	isReceiver bool
-	// pairKey is a secret of the two members, which R has drawn. No OT depends on it.
-	pairKey [32]byte
 
 	// These fields are guarded by Pool.mutex.
 	scope setupScope
 	state setupState
+	// pairKey is a secret of the two members, and zero unless the setup is ready.
+	pairKey [32]byte
 	// isUrgent means that a session has waited for the setup.
 	isUrgent bool
 	// lastMessage is the body of the last message of the setup exchange.

@@ -169,7 +169,7 @@ func TestECDSAPoolKeepsNoReferenceToAPayload(t *testing.T) {
 		}
 		payload := slices.Clone(e.Payload)
 		kinds[payload[0]] = true
-		g.EventQueue.AfterFunc(time.Millisecond, func() {
+		g.AfterFunc(time.Millisecond, func() {
 			getPool(g, e.To).ReceivePairwise(e.From, payload)
 			clear(payload)
 		})
@@ -240,4 +240,24 @@ func TestECDSADoesNotWaitForTheSetupsOfReturningMembers(t *testing.T) {
 	g.Killed = seat.NewSet(1, 2, 3)
 	client.RequireSignature(keyid.ECDSA)
 	require.Zero(t, g.CountFaults())
+}
+
+// The corrupt seat's invitation outlasts a refresh, and its setup then takes the generation of a newer parent.
+func TestECDSAPairKeyIsNotOlderThanItsGeneration(t *testing.T) {
+	g := newECDSAGroup(t, 1, testPair)
+	g.Intercept = func(e *signingtest.Envelope) bool { return e.Kind != wire.KindPairwise }
+	pool := getPool(g, corruptSeat)
+	var setup *pairSetup
+	pool.updateState(func() { setup = pool.invitePeerLocked(targetSeat, pool.getActiveScopeLocked(), false) })
+	g.AdvanceTime(time.Second)
+	oldKey, oldGeneration := setup.pairKey, setup.scope.generation
+	g.RefreshShard(keyid.ECDSA, testPair)
+
+	g.Intercept = nil
+	pool.updateState(func() { pool.awaitSetupLocked(setup) })
+	g.AdvanceTime(time.Second)
+	require.Equal(t, setupReady, setup.state)
+	require.Greater(t, setup.scope.generation, oldGeneration)
+	require.NotEqual(t, oldKey, setup.pairKey)
+	require.Equal(t, setup.pairKey, getPool(g, targetSeat).findSetupLocked(corruptSeat, setup.id).pairKey)
 }

@@ -30,15 +30,13 @@ type invitation struct {
 	// IsPrepared asks for a setup that will serve the next epoch of Shard.
 	IsPrepared bool
 	Shard      uint32
-	PairKey    [32]byte
 }
 
 // invitePeerLocked starts a setup in which this member is the receiver.
 func (p *Pool) invitePeerLocked(peer seat.Index, scope setupScope, isUrgent bool) *pairSetup {
 	setup := &pairSetup{peer: peer, isReceiver: true, scope: scope, state: setupInvited, isUrgent: isUrgent}
 	rand.Read(setup.id[:])
-	rand.Read(setup.pairKey[:])
-	setup.lastMessage = wire.AppendFixed(nil, &invitation{p.bootID, scope.isPrepared, scope.shard, setup.pairKey})
+	setup.lastMessage = wire.AppendFixed(nil, &invitation{p.bootID, scope.isPrepared, scope.shard})
 	p.addSetupLocked(setup)
 	p.sendSetupMessageLocked(setup)
 	return setup
@@ -64,7 +62,7 @@ func (p *Pool) acceptInvitationLocked(peer seat.Index, id wire.SetupID, isUrgent
 			return
 		}
 	}
-	setup := &pairSetup{id: id, peer: peer, pairKey: invited.PairKey, scope: scope, isUrgent: isUrgent}
+	setup := &pairSetup{id: id, peer: peer, scope: scope, isUrgent: isUrgent}
 	p.addSetupLocked(setup)
 	// A peer that needs one direction will need the other.
 	p.ensureSetupLocked(peer, scope)
@@ -147,11 +145,14 @@ func (p *Pool) completeSetupLocked(setup *pairSetup) {
 	setup.state, setup.lastMessage, setup.pendingSender = setupReady, nil, nil
 	setup.parent, setup.reverse = nil, nil
 	p.setups.Inc()
-	if setup.isReceiver {
-		p.retireSetupsLocked(setup.peer)
-		p.supplyLeasesLocked(setup.peer)
-		p.refillSetupLocked(setup, 0)
+	if !setup.isReceiver {
+		setup.pairKey = setup.sender.DerivePairKey()
+		return
 	}
+	setup.pairKey = setup.receiver.DerivePairKey()
+	p.retireSetupsLocked(setup.peer)
+	p.supplyLeasesLocked(setup.peer)
+	p.refillSetupLocked(setup, 0)
 }
 
 // sendSetupMessageLocked sends, or repeats, the message that belongs to the setup's state.
