@@ -22,7 +22,14 @@ of that with a member. Charging the host's real time would need no constants, bu
 At 80% load a backlog drains at 20% of the capacity, so each 0.1 s of queued work takes 0.5 s to clear. The window of 256 requests
 and as many waiting ones are 0.1 s of work at 4,500 per second, but 0.45 s at 1,100. With members as coordinators, p99 was
 therefore 0.3 to 1.7 s two seconds after each kind of fault at 5dbdea8. A smaller queue alone still failed in 3 of 4 cases. A window of 64
-passed all, as did a cost of 4 for a request that a member coordinates.
+passed all, as did a cost of 4 for a request that a member coordinates. The product now has that cost, which the planted bug
+`weigh-member-as-client` removes, and a member sheds a backlog of more than 0.4 s.
+
+**Open.** With members as coordinators and naive clients, 7 of 80 random scenarios still miss the bound. No request fails after 2 s,
+but p99 is 108 to 725 ms instead of at most 100 ms. Five are pauses of 4 or 7 members for over 2 s, whose waiting API requests all arrive
+at once and are then retried. One is a surge of 3 s, and one a partition of 135 ms, which was not traced. The scripted pause of 4 members for
+1.5 s misses it narrowly too. Shedding at 0.1 s instead fixed 2 of the 7. Neither the random seeds nor the scripted tests include
+these cases; `CoordinatorCount: 0` in `drawLoadScenario` reproduces them.
 
 The window is a count and not a time, so a group that is slower than about 2 CPUs needs longer than 2 s.
 

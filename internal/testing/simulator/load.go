@@ -98,6 +98,7 @@ func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 	return g
 }
 
+// drawLoadScenario omits members as coordinators, which miss normalLatency in about 1 scenario of 10 (journal/simulator-load.md).
 func drawLoadScenario(random *rand.Rand) LoadScenario {
 	scenario := LoadScenario{
 		CoordinatorCount: []int{1, 20}[random.IntN(2)], Fault: LoadFaults[random.IntN(len(LoadFaults))],

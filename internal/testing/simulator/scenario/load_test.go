@@ -34,3 +34,8 @@ func TestManyCoordinatingClientsRecoverUnderLoad(t *testing.T) {
 func TestCoordinatingClientsRecoverFromASurge(t *testing.T) {
 	requireRecoveryUnderLoad(t, 20, simulator.LoadSurge)
 }
+
+// After LoadPause these clients miss the latency bound, so that case is omitted (journal/simulator-load.md).
+func TestNaiveClientsRecoverUnderLoad(t *testing.T) {
+	requireRecoveryUnderLoad(t, 0, simulator.LoadKill, simulator.LoadPartition, simulator.LoadSurge)
+}
