@@ -52,7 +52,7 @@ made the fault rare after a refresh. Right after signing it is certain: a node h
 | --- | --- |
 | Fill a share that the caller owns, and zero it afterwards | Leaves the scalar library's copies on the stack, and each caller can forget it. |
 | Erase only around the use of the share | A nonce gives the share together with the partial signature, and a VOLE together with the round messages. |
-| Lend the ring's own bytes to a callback, and erase around that, nonce generation and every task of the signer | Chosen. No type outside the ring has a field for a share. |
+| Lend the ring's own bytes to a callback, and erase around that, nonce generation and ECDSA's computations (at first every task of the signer; see [ecdsa-tickets.md](ecdsa-tickets.md)) | Chosen. No type outside the ring has a field for a share. |
 
 The callback holds the ring's read lock, so a share that was replaced after the session's checks is not used, and the attempt is retried.
 These calls force no collection: the refresh that ends the epoch does. The test searches for shares and their Lagrange multiples, with all three

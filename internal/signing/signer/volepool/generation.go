@@ -94,9 +94,15 @@ func (p *Pool) activateGenerationLocked(shard uint32, generation uint64) {
 // ObserveKeys implements keyring.KeyObserver, for the first ECDSA key of a shard.
 func (p *Pool) ObserveKeys(shard uint32) {
 	p.updateState(func() {
-		if p.requireShardLocked(shard) {
-			p.hasUnusedRenewal = false
-			p.scheduleWarmUpLocked()
+		isFirst := p.requiredGeneration == 0
+		if !p.requireShardLocked(shard) {
+			return
+		}
+		p.hasUnusedRenewal = false
+		p.scheduleWarmUpLocked()
+		// The group's first ECDSA key may sign at once, so its setups do not wait for the warm-up.
+		if isFirst {
+			p.ensureSetupsLocked(true)
 		}
 	})
 }
@@ -119,7 +125,7 @@ func (p *Pool) scheduleWarmUpLocked() {
 	if p.warmUpTimer != nil {
 		p.warmUpTimer.Stop()
 	}
-	p.warmUpTimer = p.host.Scheduler.AfterFunc(warmUpDelay, func() { p.updateState(p.ensureSetupsLocked) })
+	p.warmUpTimer = p.host.Scheduler.AfterFunc(warmUpDelay, func() { p.updateState(func() { p.ensureSetupsLocked(false) }) })
 }
 
 // retireSetupsLocked destroys the receiver's setups that a newer, ready one replaces.
@@ -140,7 +146,7 @@ func (p *Pool) schedulePreparationLocked(scope setupScope, startTime time.Time) 
 		p.updateState(func() {
 			for peer := range p.getPeers().All() {
 				if p.prepared == scope && elapsed < invitationTimeout {
-					p.ensureSetupLocked(peer, scope)
+					p.ensureSetupLocked(peer, scope, false)
 					p.hasUnusedRenewal = true
 				}
 			}
@@ -173,18 +179,18 @@ func (p *Pool) stopPreparingLocked() {
 	p.host.Ring.SetPreparing(false)
 }
 
-func (p *Pool) ensureSetupsLocked() {
+func (p *Pool) ensureSetupsLocked(isUrgent bool) {
 	for peer := range p.getPeers().All() {
-		p.ensureSetupLocked(peer, p.getActiveScopeLocked())
+		p.ensureSetupLocked(peer, p.getActiveScopeLocked(), isUrgent)
 	}
 }
 
-// ensureSetupLocked invites a peer, without urgency, unless this member is the
+// ensureSetupLocked invites a peer, unless this member is the
 // receiver of a setup that serves the same purpose as one of scope.
-func (p *Pool) ensureSetupLocked(peer seat.Index, scope setupScope) {
+func (p *Pool) ensureSetupLocked(peer seat.Index, scope setupScope, isUrgent bool) {
 	if !p.isClosed && !p.isBlockedLocked(peer) && !slices.ContainsFunc(p.links[peer].setups, func(setup *pairSetup) bool {
 		return setup.isReceiver && setup.scope.isPrepared == scope.isPrepared && setup.scope.generation >= p.requiredGeneration
 	}) {
-		p.invitePeerLocked(peer, scope, false)
+		p.invitePeerLocked(peer, scope, isUrgent)
 	}
 }

@@ -81,7 +81,7 @@ func (p *Pool) openLeaseLocked(lease *Lease) {
 	p.lastSessionTime, p.hasUnusedRenewal = p.host.Scheduler.Now(), false
 	if unready := p.findUnreadyPeersLocked(lease); lease.HasAlternative && unready != 0 {
 		lease.status.IsRevoked, lease.status.Suspects = true, unready
-		p.ensureSetupsLocked()
+		p.ensureSetupsLocked(false)
 		return
 	}
 	for peer := range lease.Peers.All() {
@@ -90,7 +90,7 @@ func (p *Pool) openLeaseLocked(lease *Lease) {
 	}
 	if lease.isOpen = true; lease.status.Supplied != lease.Peers {
 		p.voleWaits.Inc()
-		p.ensureSetupsLocked()
+		p.ensureSetupsLocked(false)
 	}
 }
 

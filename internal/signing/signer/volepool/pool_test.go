@@ -183,7 +183,7 @@ func TestECDSAFirstKeyStartsTheSetups(t *testing.T) {
 	require.Empty(t, listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners))
 	g.Shards[keyid.ECDSA].Keys.Slots = slots
 	g.SetSlots(keyid.ECDSA, signingtest.FirstSigners, slots...)
-	g.AdvanceTime(time.Second)
+	g.AdvanceTime(5 * signingtest.RoundTripTime)
 	require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
 }
 

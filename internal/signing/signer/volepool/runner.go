@@ -16,9 +16,6 @@ const (
 	sliceStepCount = 12
 	// slicePause separates the slices of a peer's setups while no session waits.
 	slicePause = 6 * time.Millisecond
-	// deferredSlicePause applies while other peers' jobs have priority. It is
-	// finite, so that a corrupt peer's invitations cannot starve the others.
-	deferredSlicePause = 16 * time.Millisecond
 )
 
 // setupJob is the base OT computation for one setup message. It takes up to 3
@@ -59,51 +56,32 @@ func (p *Pool) scheduleSliceLocked(peer seat.Index) {
 	if !runner.isScheduled || p.isClosed {
 		return
 	}
-	pause := deferredSlicePause
-	switch priorityPeers := p.selectPriorityPeersLocked(); {
-	case priorityPeers.Has(peer):
+	if p.isUrgentLocked(peer) {
 		p.addEffectLocked(func() { p.submitSlice(peer) })
-		return
-	case priorityPeers == 0:
-		pause = slicePause
+	} else {
+		runner.pauseTimer = p.host.Scheduler.AfterFunc(slicePause, func() { p.submitSlice(peer) })
 	}
-	runner.pauseTimer = p.host.Scheduler.AfterFunc(pause, func() { p.submitSlice(peer) })
 }
 
 func (p *Pool) submitSlice(peer seat.Index) {
 	p.host.Scheduler.Submit(func() { erase.CallFrequent(func() { p.runSetupSlice(peer) }) })
 }
 
-// resumePriorityRunnersLocked ends the pause of each runner that has gained priority.
+// resumePriorityRunnersLocked ends the pause of each runner that has become urgent.
 func (p *Pool) resumePriorityRunnersLocked() {
-	paused := p.getPeers().Filter(func(peer seat.Index) bool { return p.links[peer].runner.pauseTimer != nil })
-	if paused == 0 {
-		return
-	}
-	for peer := range (paused & p.selectPriorityPeersLocked()).All() {
-		runner := &p.links[peer].runner
-		if runner.pauseTimer.Stop() {
-			p.addEffectLocked(func() { p.submitSlice(peer) })
+	for peer := range p.getPeers().All() {
+		if runner := &p.links[peer].runner; runner.pauseTimer != nil && p.isUrgentLocked(peer) {
+			if runner.pauseTimer.Stop() {
+				p.addEffectLocked(func() { p.submitSlice(peer) })
+			}
+			runner.pauseTimer = nil
 		}
-		runner.pauseTimer = nil
 	}
 }
 
-// selectPriorityPeersLocked returns the peers whose jobs run without pauses. It
-// favours the oldest session: hedged attempts would otherwise share the
-// processor among all setups, and none would finish in time.
-func (p *Pool) selectPriorityPeersLocked() seat.Set {
-	urgent := p.getPeers().Filter(func(peer seat.Index) bool {
-		return slices.ContainsFunc(p.links[peer].setups, func(setup *pairSetup) bool {
-			return setup.isUrgent && setup.state == setupComputing
-		})
-	})
-	for _, lease := range p.leases {
-		if urgent&lease.Peers != 0 {
-			return urgent & lease.Peers
-		}
-	}
-	return urgent
+// isUrgentLocked reports whether a peer's jobs run without pauses.
+func (p *Pool) isUrgentLocked(peer seat.Index) bool {
+	return slices.ContainsFunc(p.links[peer].setups, func(setup *pairSetup) bool { return setup.isUrgent && setup.state == setupComputing })
 }
 
 func (p *Pool) runSetupSlice(peer seat.Index) {

@@ -65,7 +65,7 @@ func (p *Pool) acceptInvitationLocked(peer seat.Index, id wire.SetupID, isUrgent
 	setup := &pairSetup{id: id, peer: peer, scope: scope, isUrgent: isUrgent}
 	p.addSetupLocked(setup)
 	// A peer that needs one direction will need the other.
-	p.ensureSetupLocked(peer, scope)
+	p.ensureSetupLocked(peer, scope, isUrgent)
 	if p.deferSetupLocked(setup) {
 		return
 	}
