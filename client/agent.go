@@ -67,8 +67,12 @@ func (a *Agent) BuildStatement(ctx context.Context, message *dilmunv1.BuildState
 		request, err = a.decodeRequest(ctx, auth.ScheduleDeletion, message.GetScheduleDeletion())
 	case message.GetSetOwner() != nil:
 		request, err = a.decodeRequest(ctx, auth.SetOwner, message.GetSetOwner())
+	case message.GetStartRecovery() != nil:
+		request, err = a.decodeRequest(ctx, auth.StartRecovery, message.GetStartRecovery())
+	case message.GetCancelRecovery() != nil:
+		request, err = a.decodeRequest(ctx, auth.CancelRecovery, message.GetCancelRecovery())
 	default:
-		err = apierror.New(apierror.InvalidArgument, "the request is empty, expected one of sign, schedule_deletion and set_owner")
+		err = apierror.New(apierror.InvalidArgument, "the request is empty, expected one of sign, schedule_deletion, set_owner, start_recovery and cancel_recovery")
 	}
 	if err != nil {
 		return nil, err

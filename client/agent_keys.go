@@ -45,6 +45,9 @@ func encodeKeys(keys ...Key) []*dilmunv1.Key {
 		if key.IsConfirmed {
 			messages[i].ChainCode = key.root.ChainCode
 		}
+		if key.Recovery != nil {
+			messages[i].PendingOwner, messages[i].RecoverAtMs = key.Recovery.Owner, key.Recovery.RecoverAt.UnixMilli()
+		}
 		if !key.DeleteAt.IsZero() {
 			messages[i].DeleteAtMs = key.DeleteAt.UnixMilli()
 		}
@@ -150,4 +153,14 @@ func (a *Agent) CancelDeletion(ctx context.Context, message *dilmunv1.UpdateKeyR
 // SetOwner implements dilmunv1connect.KeyServiceHandler.
 func (a *Agent) SetOwner(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
 	return a.updateKey(ctx, auth.SetOwner, message)
+}
+
+// StartRecovery implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) StartRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return a.updateKey(ctx, auth.StartRecovery, message)
+}
+
+// CancelRecovery implements dilmunv1connect.KeyServiceHandler.
+func (a *Agent) CancelRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return a.updateKey(ctx, auth.CancelRecovery, message)
 }

@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestClientImportsNoSignerOTOrPrometheusCode(t *testing.T) {
+func TestClientImportsNoSignerOTWebAuthnOrPrometheusCode(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
 	require.NoError(t, err)
 	const internal = "github.com/dilmun-keyvault/dilmun/internal/"
 	packages := strings.Fields(string(output))
 	require.Contains(t, packages, internal+"signing/coordinator")
 	for _, path := range packages {
-		require.NotRegexp(t, `prometheus|/internal/(signing(/signer.*)?|network/direct/server|control/.*|storage/.*|crypto/dkls(/(baseot|softspoken|vole))?)$`, path)
+		require.NotRegexp(t, `prometheus|webauthn|/internal/(signing(/signer.*)?|network/direct/server|control/.*|storage/.*|crypto/dkls(/(baseot|softspoken|vole))?)$`, path)
 	}
 }

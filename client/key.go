@@ -1,7 +1,6 @@
 package client
 
 import (
-	"crypto"
 	"fmt"
 	"time"
 
@@ -39,19 +38,6 @@ func ParsePath(text string) ([]uint32, error) {
 	return path, nil
 }
 
-// EncodeOwner returns the owner encoding of an ed25519.PublicKey, or of an
-// *ecdsa.PublicKey on P-256.
-func EncodeOwner(publicKey crypto.PublicKey) ([]byte, error) { return auth.NewOwner(publicKey) }
-
-// OwnerType names the algorithm of an owner.
-type OwnerType = auth.OwnerType
-
-// The owner types.
-const (
-	OwnerEd25519 = auth.OwnerEd25519
-	OwnerP256    = auth.OwnerP256
-)
-
 // KeyState is a key's position in its lifecycle. Only an enabled key signs.
 type KeyState string
 
@@ -77,9 +63,11 @@ type Key struct {
 	State KeyState
 	// DeleteAt is the time at which a pending deletion becomes final, or zero.
 	DeleteAt time.Time
-	// Owner is empty, or the result of EncodeOwner.
+	// Owner is empty, or the result of EncodeOwner or OwnerSet.Encode.
 	Owner     []byte
 	OwnerType OwnerType
+	// Recovery is nil unless a recovery is pending.
+	Recovery *Recovery
 
 	root walletkey.Root
 }
@@ -98,6 +86,9 @@ func decodeKeys(group uint16, messages []*dilmunv1.Key) ([]Key, error) {
 			ID: message.GetKeyId(), Scheme: id.Scheme, PublicKey: id.Scheme.FormatPublicKey(compressed),
 			Epoch: message.GetEpoch(), State: KeyState(message.GetState()), Owner: message.GetOwner(), OwnerType: auth.Owner(message.GetOwner()).GetType(),
 			root: walletkey.Root{Scheme: id.Scheme, PublicKey: compressed, ChainCode: message.GetChainCode()},
+		}
+		if len(message.GetPendingOwner()) > 0 {
+			keys[i].Recovery = &Recovery{Owner: message.GetPendingOwner(), RecoverAt: time.UnixMilli(message.GetRecoverAtMs())}
 		}
 		if message.GetDeleteAtMs() != 0 {
 			keys[i].DeleteAt = time.UnixMilli(message.GetDeleteAtMs())

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"fmt"
 	"strconv"
 	"time"
 
@@ -92,27 +91,6 @@ func (c *Client) ScheduleDeletion(ctx context.Context, keyID string, delay time.
 // CancelDeletion cancels a pending deletion. The key stays disabled.
 func (c *Client) CancelDeletion(ctx context.Context, keyID string) (*Key, error) {
 	return c.updateKey(ctx, keyID, &auth.Request{Operation: auth.CancelDeletion}, nil)
-}
-
-// SetOwner transfers a key to newOwner, which signs the request to prove that it
-// has its private key. currentOwner is nil for a key without an owner; the
-// credential then needs the operate role as well as the sign role.
-func (c *Client) SetOwner(ctx context.Context, keyID string, newOwner, currentOwner crypto.Signer) (*Key, error) {
-	if isAbsent(newOwner) {
-		return nil, apierror.New(apierror.InvalidArgument, "newOwner is nil; an owner can be replaced, but not removed").WithOutcome(apierror.OutcomeRejected)
-	}
-	owner, err := getSignerOwner(newOwner)
-	request := &auth.Request{Operation: auth.SetOwner, Owner: owner, OwnerType: owner.GetType()}
-	if err == nil {
-		err = c.authorizeForKey(ctx, keyID, request, currentOwner)
-	}
-	if err != nil {
-		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
-	}
-	if err := request.SignAsNewOwner(c.topology.Load().ClusterID, newOwner); err != nil {
-		return nil, fmt.Errorf("the new owner key did not sign the request: %w", err)
-	}
-	return c.sendUpdate(ctx, request)
 }
 
 // ListOptions select a page of keys.

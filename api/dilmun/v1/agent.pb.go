@@ -125,6 +125,8 @@ type BuildStatementRequest struct {
 	//	*BuildStatementRequest_Sign
 	//	*BuildStatementRequest_ScheduleDeletion
 	//	*BuildStatementRequest_SetOwner
+	//	*BuildStatementRequest_StartRecovery
+	//	*BuildStatementRequest_CancelRecovery
 	Request       isBuildStatementRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -194,6 +196,24 @@ func (x *BuildStatementRequest) GetSetOwner() *UpdateKeyRequest {
 	return nil
 }
 
+func (x *BuildStatementRequest) GetStartRecovery() *UpdateKeyRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BuildStatementRequest_StartRecovery); ok {
+			return x.StartRecovery
+		}
+	}
+	return nil
+}
+
+func (x *BuildStatementRequest) GetCancelRecovery() *UpdateKeyRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BuildStatementRequest_CancelRecovery); ok {
+			return x.CancelRecovery
+		}
+	}
+	return nil
+}
+
 type isBuildStatementRequest_Request interface {
 	isBuildStatementRequest_Request()
 }
@@ -210,11 +230,23 @@ type BuildStatementRequest_SetOwner struct {
 	SetOwner *UpdateKeyRequest `protobuf:"bytes,3,opt,name=set_owner,json=setOwner,proto3,oneof"`
 }
 
+type BuildStatementRequest_StartRecovery struct {
+	StartRecovery *UpdateKeyRequest `protobuf:"bytes,4,opt,name=start_recovery,json=startRecovery,proto3,oneof"`
+}
+
+type BuildStatementRequest_CancelRecovery struct {
+	CancelRecovery *UpdateKeyRequest `protobuf:"bytes,5,opt,name=cancel_recovery,json=cancelRecovery,proto3,oneof"`
+}
+
 func (*BuildStatementRequest_Sign) isBuildStatementRequest_Request() {}
 
 func (*BuildStatementRequest_ScheduleDeletion) isBuildStatementRequest_Request() {}
 
 func (*BuildStatementRequest_SetOwner) isBuildStatementRequest_Request() {}
+
+func (*BuildStatementRequest_StartRecovery) isBuildStatementRequest_Request() {}
+
+func (*BuildStatementRequest_CancelRecovery) isBuildStatementRequest_Request() {}
 
 type BuildStatementResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -280,11 +312,13 @@ const file_dilmun_v1_agent_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
 	"\rcredential_id\x18\x02 \x01(\tR\fcredentialId\x12\x1f\n" +
 	"\vgroup_count\x18\x03 \x01(\rR\n" +
-	"groupCount\"\xd8\x01\n" +
+	"groupCount\"\xe6\x02\n" +
 	"\x15BuildStatementRequest\x12,\n" +
 	"\x04sign\x18\x01 \x01(\v2\x16.dilmun.v1.SignRequestH\x00R\x04sign\x12J\n" +
 	"\x11schedule_deletion\x18\x02 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\x10scheduleDeletion\x12:\n" +
-	"\tset_owner\x18\x03 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\bsetOwnerB\t\n" +
+	"\tset_owner\x18\x03 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\bsetOwner\x12D\n" +
+	"\x0estart_recovery\x18\x04 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\rstartRecovery\x12F\n" +
+	"\x0fcancel_recovery\x18\x05 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\x0ecancelRecoveryB\t\n" +
 	"\arequest\"v\n" +
 	"\x16BuildStatementResponse\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\tR\tstatement\x12>\n" +
@@ -319,16 +353,18 @@ var file_dilmun_v1_agent_proto_depIdxs = []int32{
 	4, // 0: dilmun.v1.BuildStatementRequest.sign:type_name -> dilmun.v1.SignRequest
 	5, // 1: dilmun.v1.BuildStatementRequest.schedule_deletion:type_name -> dilmun.v1.UpdateKeyRequest
 	5, // 2: dilmun.v1.BuildStatementRequest.set_owner:type_name -> dilmun.v1.UpdateKeyRequest
-	6, // 3: dilmun.v1.BuildStatementResponse.authorization:type_name -> dilmun.v1.Authorization
-	0, // 4: dilmun.v1.AgentService.GetIdentity:input_type -> dilmun.v1.GetIdentityRequest
-	2, // 5: dilmun.v1.AgentService.BuildStatement:input_type -> dilmun.v1.BuildStatementRequest
-	1, // 6: dilmun.v1.AgentService.GetIdentity:output_type -> dilmun.v1.GetIdentityResponse
-	3, // 7: dilmun.v1.AgentService.BuildStatement:output_type -> dilmun.v1.BuildStatementResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 3: dilmun.v1.BuildStatementRequest.start_recovery:type_name -> dilmun.v1.UpdateKeyRequest
+	5, // 4: dilmun.v1.BuildStatementRequest.cancel_recovery:type_name -> dilmun.v1.UpdateKeyRequest
+	6, // 5: dilmun.v1.BuildStatementResponse.authorization:type_name -> dilmun.v1.Authorization
+	0, // 6: dilmun.v1.AgentService.GetIdentity:input_type -> dilmun.v1.GetIdentityRequest
+	2, // 7: dilmun.v1.AgentService.BuildStatement:input_type -> dilmun.v1.BuildStatementRequest
+	1, // 8: dilmun.v1.AgentService.GetIdentity:output_type -> dilmun.v1.GetIdentityResponse
+	3, // 9: dilmun.v1.AgentService.BuildStatement:output_type -> dilmun.v1.BuildStatementResponse
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_agent_proto_init() }
@@ -341,6 +377,8 @@ func file_dilmun_v1_agent_proto_init() {
 		(*BuildStatementRequest_Sign)(nil),
 		(*BuildStatementRequest_ScheduleDeletion)(nil),
 		(*BuildStatementRequest_SetOwner)(nil),
+		(*BuildStatementRequest_StartRecovery)(nil),
+		(*BuildStatementRequest_CancelRecovery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

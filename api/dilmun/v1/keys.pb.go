@@ -34,10 +34,11 @@ type Authorization struct {
 	ExpiresAtMs int64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// The credential's Ed25519 signature.
 	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The signature of the key's current owner, for Sign, SetOwner and
-	// ScheduleDeletion: Ed25519, or ECDSA P-256 with SHA-256 in DER or as r || s.
+	// The signature of a current owner, for Sign, SetOwner, ScheduleDeletion and CancelRecovery,
+	// or of the recovery owner, for StartRecovery: Ed25519, ECDSA P-256 with SHA-256 in DER
+	// or as r || s, or the JSON of a passkey's assertion response.
 	OwnerSignature []byte `protobuf:"bytes,5,opt,name=owner_signature,json=ownerSignature,proto3" json:"owner_signature,omitempty"`
-	// SetOwner only: one signature by the new owner, in the same forms.
+	// SetOwner and StartRecovery only: a signature by each added owner, in the same forms and in any order.
 	NewOwnerSignatures [][]byte `protobuf:"bytes,6,rep,name=new_owner_signatures,json=newOwnerSignatures,proto3" json:"new_owner_signatures,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -212,14 +213,18 @@ type Key struct {
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The Unix time after which the next tick of the log makes a pending deletion final.
 	DeleteAtMs int64 `protobuf:"varint,6,opt,name=delete_at_ms,json=deleteAtMs,proto3" json:"delete_at_ms,omitempty"`
-	// 32 bytes of Ed25519 or 33 of compressed P-256; empty if the key has no owner.
+	// 32 bytes of Ed25519, 33 of compressed P-256, a passkey or an owner set; empty if the key has no owner.
 	Owner []byte `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The BIP-32 chain code of a secp256k1 key.
 	ChainCode []byte `protobuf:"bytes,8,opt,name=chain_code,json=chainCode,proto3" json:"chain_code,omitempty"`
 	// For BIP-340, the parity that public_key omits. BIP-32 and the key ID depend on it.
 	HasOddY bool `protobuf:"varint,9,opt,name=has_odd_y,json=hasOddY,proto3" json:"has_odd_y,omitempty"`
-	// "ed25519" or "p256"; empty if the key has no owner. It follows from owner.
-	OwnerType     string `protobuf:"bytes,10,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
+	// "ed25519", "p256", "passkey" or "set"; empty if the key has no owner. It follows from owner.
+	OwnerType string `protobuf:"bytes,10,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
+	// The value that a pending recovery gives to owner; empty if there is none.
+	PendingOwner []byte `protobuf:"bytes,11,opt,name=pending_owner,json=pendingOwner,proto3" json:"pending_owner,omitempty"`
+	// The Unix time after which the next tick of the log completes that recovery.
+	RecoverAtMs   int64 `protobuf:"varint,12,opt,name=recover_at_ms,json=recoverAtMs,proto3" json:"recover_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +329,20 @@ func (x *Key) GetOwnerType() string {
 	return ""
 }
 
+func (x *Key) GetPendingOwner() []byte {
+	if x != nil {
+		return x.PendingOwner
+	}
+	return nil
+}
+
+func (x *Key) GetRecoverAtMs() int64 {
+	if x != nil {
+		return x.RecoverAtMs
+	}
+	return 0
+}
+
 // Attestation is a member's signature of the keys in a response or of a rejection, bound to the request.
 type Attestation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -396,9 +415,9 @@ type CreateKeysRequest struct {
 	Count uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// Makes group a preference, which a group without spare keys passes on.
 	AllowRedirect bool `protobuf:"varint,5,opt,name=allow_redirect,json=allowRedirect,proto3" json:"allow_redirect,omitempty"`
-	// The public key of the new keys' owner, as in Key.
+	// The new keys' owner, as in Key.
 	Owner []byte `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
-	// "ed25519" or "p256". It is required if owner could also be a secp256k1 key, as half of all keys could.
+	// The type of owner, as in Key. It is required if owner could also be a secp256k1 key, as half of all keys could.
 	OwnerType string `protobuf:"bytes,7,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
 	// Asks for one batch of the keys, of at most 1,024. The first use of a request ID
 	// fixes the size, so take that of later batches from the answer for batch 0.
@@ -1195,11 +1214,11 @@ type UpdateKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Authorization *Authorization         `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
 	KeyId         string                 `protobuf:"bytes,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
-	// SetOwner only: the new owner.
+	// SetOwner and StartRecovery only: the new owner or owner set.
 	Owner []byte `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// ScheduleDeletion only: 5 minutes to 365 days.
 	DeletionDelayMs int64 `protobuf:"varint,4,opt,name=deletion_delay_ms,json=deletionDelayMs,proto3" json:"deletion_delay_ms,omitempty"`
-	// SetOwner only: "ed25519" or "p256". It is optional, because the new owner's signature proves the type.
+	// The type of owner, as in Key. It is optional, because the new owner's signature proves the type.
 	OwnerType     string `protobuf:"bytes,5,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1340,7 +1359,7 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x128\n" +
 	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\x91\x02\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\xda\x02\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\tR\x06scheme\x12\x1d\n" +
@@ -1356,7 +1375,9 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\thas_odd_y\x18\t \x01(\bR\ahasOddY\x12\x1d\n" +
 	"\n" +
 	"owner_type\x18\n" +
-	" \x01(\tR\townerType\"f\n" +
+	" \x01(\tR\townerType\x12#\n" +
+	"\rpending_owner\x18\v \x01(\fR\fpendingOwner\x12\"\n" +
+	"\rrecover_at_ms\x18\f \x01(\x03R\vrecoverAtMs\"f\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x1c\n" +
@@ -1443,7 +1464,7 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"owner_type\x18\x05 \x01(\tR\townerType\"o\n" +
 	"\x11UpdateKeyResponse\x12 \n" +
 	"\x03key\x18\x01 \x01(\v2\x0e.dilmun.v1.KeyR\x03key\x128\n" +
-	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\x99\x06\n" +
+	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\xb2\a\n" +
 	"\n" +
 	"KeyService\x12I\n" +
 	"\n" +
@@ -1459,7 +1480,9 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\tEnableKey\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponse\x12M\n" +
 	"\x10ScheduleDeletion\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponse\x12K\n" +
 	"\x0eCancelDeletion\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponse\x12E\n" +
-	"\bSetOwner\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
+	"\bSetOwner\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponse\x12J\n" +
+	"\rStartRecovery\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponse\x12K\n" +
+	"\x0eCancelRecovery\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
 
 var (
 	file_dilmun_v1_keys_proto_rawDescOnce sync.Once
@@ -1524,19 +1547,23 @@ var file_dilmun_v1_keys_proto_depIdxs = []int32{
 	15, // 26: dilmun.v1.KeyService.ScheduleDeletion:input_type -> dilmun.v1.UpdateKeyRequest
 	15, // 27: dilmun.v1.KeyService.CancelDeletion:input_type -> dilmun.v1.UpdateKeyRequest
 	15, // 28: dilmun.v1.KeyService.SetOwner:input_type -> dilmun.v1.UpdateKeyRequest
-	5,  // 29: dilmun.v1.KeyService.CreateKeys:output_type -> dilmun.v1.CreateKeysResponse
-	7,  // 30: dilmun.v1.KeyService.GetKey:output_type -> dilmun.v1.GetKeyResponse
-	9,  // 31: dilmun.v1.KeyService.ListKeys:output_type -> dilmun.v1.ListKeysResponse
-	11, // 32: dilmun.v1.KeyService.Sign:output_type -> dilmun.v1.SignResponse
-	13, // 33: dilmun.v1.KeyService.SignBatch:output_type -> dilmun.v1.SignBatchResponse
-	16, // 34: dilmun.v1.KeyService.RefreshKey:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 35: dilmun.v1.KeyService.DisableKey:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 36: dilmun.v1.KeyService.EnableKey:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 37: dilmun.v1.KeyService.ScheduleDeletion:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 38: dilmun.v1.KeyService.CancelDeletion:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 39: dilmun.v1.KeyService.SetOwner:output_type -> dilmun.v1.UpdateKeyResponse
-	29, // [29:40] is the sub-list for method output_type
-	18, // [18:29] is the sub-list for method input_type
+	15, // 29: dilmun.v1.KeyService.StartRecovery:input_type -> dilmun.v1.UpdateKeyRequest
+	15, // 30: dilmun.v1.KeyService.CancelRecovery:input_type -> dilmun.v1.UpdateKeyRequest
+	5,  // 31: dilmun.v1.KeyService.CreateKeys:output_type -> dilmun.v1.CreateKeysResponse
+	7,  // 32: dilmun.v1.KeyService.GetKey:output_type -> dilmun.v1.GetKeyResponse
+	9,  // 33: dilmun.v1.KeyService.ListKeys:output_type -> dilmun.v1.ListKeysResponse
+	11, // 34: dilmun.v1.KeyService.Sign:output_type -> dilmun.v1.SignResponse
+	13, // 35: dilmun.v1.KeyService.SignBatch:output_type -> dilmun.v1.SignBatchResponse
+	16, // 36: dilmun.v1.KeyService.RefreshKey:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 37: dilmun.v1.KeyService.DisableKey:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 38: dilmun.v1.KeyService.EnableKey:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 39: dilmun.v1.KeyService.ScheduleDeletion:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 40: dilmun.v1.KeyService.CancelDeletion:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 41: dilmun.v1.KeyService.SetOwner:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 42: dilmun.v1.KeyService.StartRecovery:output_type -> dilmun.v1.UpdateKeyResponse
+	16, // 43: dilmun.v1.KeyService.CancelRecovery:output_type -> dilmun.v1.UpdateKeyResponse
+	31, // [31:44] is the sub-list for method output_type
+	18, // [18:31] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name

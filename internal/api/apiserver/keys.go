@@ -139,6 +139,14 @@ func (s keyService) SetOwner(ctx context.Context, message *dilmunv1.UpdateKeyReq
 	return s.handleUpdate(ctx, auth.SetOwner, message)
 }
 
+func (s keyService) StartRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return s.handleUpdate(ctx, auth.StartRecovery, message)
+}
+
+func (s keyService) CancelRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return s.handleUpdate(ctx, auth.CancelRecovery, message)
+}
+
 func (s *Server) handleUpdate(ctx context.Context, operation auth.Operation, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
 	return handleRequest(ctx, s, operation, message, handler[dilmunv1.UpdateKeyResponse]{s.serveUpdate, apiwire.SendUpdateKey})
 }

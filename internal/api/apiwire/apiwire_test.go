@@ -32,13 +32,15 @@ func TestEachKeyFieldIsAttestedOrBound(t *testing.T) {
 	expected := DigestKeys(statement, []*dilmunv1.Key{encodeSampleKey(keyid.BIP340)})
 	require.NotEqual(t, expected, DigestKeys([]byte("other"), []*dilmunv1.Key{encodeSampleKey(keyid.BIP340)}))
 	for field, change := range map[string]func(*dilmunv1.Key){
-		"key_id":       func(key *dilmunv1.Key) { key.KeyId = encodeSampleKey(keyid.ECDSA).KeyId },
-		"public_key":   func(key *dilmunv1.Key) { key.PublicKey[5] ^= 1 },
-		"has_odd_y":    func(key *dilmunv1.Key) { key.HasOddY = false },
-		"chain_code":   func(key *dilmunv1.Key) { key.ChainCode[0] ^= 1 },
-		"owner":        func(key *dilmunv1.Key) { key.Owner = []byte{1} },
-		"state":        func(key *dilmunv1.Key) { key.State = "disabled" },
-		"delete_at_ms": func(key *dilmunv1.Key) { key.DeleteAtMs = 1 },
+		"key_id":        func(key *dilmunv1.Key) { key.KeyId = encodeSampleKey(keyid.ECDSA).KeyId },
+		"public_key":    func(key *dilmunv1.Key) { key.PublicKey[5] ^= 1 },
+		"has_odd_y":     func(key *dilmunv1.Key) { key.HasOddY = false },
+		"chain_code":    func(key *dilmunv1.Key) { key.ChainCode[0] ^= 1 },
+		"pending owner": func(key *dilmunv1.Key) { key.PendingOwner = []byte{1} },
+		"recovery time": func(key *dilmunv1.Key) { key.RecoverAtMs = 1 },
+		"owner":         func(key *dilmunv1.Key) { key.Owner = []byte{1} },
+		"state":         func(key *dilmunv1.Key) { key.State = "disabled" },
+		"delete_at_ms":  func(key *dilmunv1.Key) { key.DeleteAtMs = 1 },
 	} {
 		key := encodeSampleKey(keyid.BIP340)
 		change(key)

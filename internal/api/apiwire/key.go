@@ -33,6 +33,9 @@ func EncodeKeys(keys ...keyring.Key) []*dilmunv1.Key {
 			Epoch: key.Epoch, State: stateNames[key.State], DeleteAtMs: key.DeleteAtMS, Owner: key.Owner,
 			OwnerType: string(auth.Owner(key.Owner).GetType()), HasOddY: HasOddY(scheme, key.PublicKey),
 		}
+		if key.Recovery != nil {
+			messages[i].PendingOwner, messages[i].RecoverAtMs = key.Recovery.Owner, key.Recovery.RecoverAtMS
+		}
 		if scheme != keyid.Ed25519 {
 			chainCode := key.GetChainCode()
 			messages[i].ChainCode = chainCode[:]
@@ -65,9 +68,13 @@ func DecodePublicKey(key *dilmunv1.Key) (keyid.ID, []byte, error) {
 // with the given statement. The key IDs bind the public keys. The epoch is
 // left out, because members apply a refresh at different times.
 func DigestKeys(statement []byte, keys []*dilmunv1.Key) [32]byte {
-	rows := make([][5]any, len(keys))
+	rows := make([][]any, len(keys))
 	for i, key := range keys {
-		rows[i] = [5]any{key.GetKeyId(), key.GetChainCode(), key.GetOwner(), key.GetState(), key.GetDeleteAtMs()}
+		rows[i] = []any{key.GetKeyId(), key.GetChainCode(), key.GetOwner(), key.GetState(), key.GetDeleteAtMs()}
+		// Without a pending recovery, the row is the one that the first release's SDKs verify.
+		if len(key.GetPendingOwner()) > 0 || key.GetRecoverAtMs() != 0 {
+			rows[i] = append(rows[i], key.GetPendingOwner(), key.GetRecoverAtMs())
+		}
 	}
 	return codec.ComputeDigest("key-attestation", statement, rows)
 }

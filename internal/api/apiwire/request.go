@@ -146,6 +146,10 @@ func SendUpdateKey(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *
 		return to.CancelDeletion(ctx, message)
 	case auth.SetOwner:
 		return to.SetOwner(ctx, message)
+	case auth.StartRecovery:
+		return to.StartRecovery(ctx, message)
+	case auth.CancelRecovery:
+		return to.CancelRecovery(ctx, message)
 	default:
 		return nil, apierror.New(apierror.Internal, "%v is not an update of a key", r.Operation)
 	}

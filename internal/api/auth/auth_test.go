@@ -17,6 +17,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -41,7 +42,7 @@ func buildTopology(roles ...topology.Role) *topology.Topology {
 	}}
 }
 
-// listSignedRequests returns one request per operation, with every optional field set.
+// listSignedRequests returns one request per operation but StartRecovery, with every optional field set.
 func listSignedRequests(t testing.TB) map[auth.Operation]auth.Request {
 	requests := map[auth.Operation]auth.Request{
 		auth.CreateKey:        {Group: 1, Scheme: keyid.BIP340, Count: 5, AllowRedirect: true, Owner: owner},
@@ -55,6 +56,7 @@ func listSignedRequests(t testing.TB) map[auth.Operation]auth.Request {
 		auth.CancelDeletion:   {KeyID: sampleID},
 		auth.SetOwner:         {KeyID: sampleID, Owner: owner},
 		auth.GetStatus:        {},
+		auth.CancelRecovery:   {KeyID: sampleID},
 	}
 	for operation, request := range requests {
 		request.Operation, request.RequestID, request.ExpiresAtMS = operation, "r1", 1800000000000
@@ -106,7 +108,7 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 	current := buildTopology(topology.AllRoles...)
 	for operation, request := range listSignedRequests(t) {
 		require.NoError(t, request.VerifyCredential(current))
-		require.NoError(t, request.VerifyOwner(clusterID, owner))
+		require.NoError(t, ownership.VerifyOwner(&request, clusterID, owner))
 		require.Error(t, request.VerifyCredential(&topology.Topology{ClusterID: "other", Credentials: current.Credentials}))
 		for field, values := range changes {
 			for _, value := range values {
@@ -116,7 +118,7 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 				}
 				require.Error(t, changed.VerifyCredential(current), "%v with %s = %v", operation, field, value)
 				if changed.Operation.RequiresOwner() {
-					require.Error(t, changed.VerifyOwner(clusterID, owner), "%v with %s = %v", operation, field, value)
+					require.Error(t, ownership.VerifyOwner(&changed, clusterID, owner), "%v with %s = %v", operation, field, value)
 				}
 				mayChangeOnRetry := field == "ExpiresAtMS" || field == "AllowRedirect" || field == "OwnerType"
 				require.Equal(t, mayChangeOnRetry, changed.GetBodyDigest() == request.GetBodyDigest(), "%v with %s = %v", operation, field, value)
@@ -128,7 +130,7 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 func TestEachRoleAllowsOnlyItsOperations(t *testing.T) {
 	for role, expected := range map[topology.Role][]auth.Operation{
 		topology.RoleCreate:  {auth.CreateKey},
-		topology.RoleSign:    {auth.Sign, auth.SetOwner},
+		topology.RoleSign:    {auth.Sign, auth.SetOwner, auth.CancelRecovery},
 		topology.RoleRead:    {auth.GetKey, auth.ListKeys, auth.GetStatus},
 		topology.RoleOperate: {auth.RefreshKey, auth.DisableKey, auth.EnableKey, auth.ScheduleDeletion, auth.CancelDeletion},
 	} {
@@ -167,16 +169,16 @@ func TestP256OwnerSignsInDEROrFixedWidth(t *testing.T) {
 	p256Owner, err := auth.NewOwner(privateKey.Public())
 	require.NoError(t, err)
 	request := listSignedRequests(t)[auth.Sign]
-	require.Error(t, request.VerifyOwner(clusterID, p256Owner))
+	require.Error(t, ownership.VerifyOwner(&request, clusterID, p256Owner))
 	require.NoError(t, request.SignAsOwner(clusterID, privateKey))
-	require.NoError(t, request.VerifyOwner(clusterID, p256Owner))
+	require.NoError(t, ownership.VerifyOwner(&request, clusterID, p256Owner))
 
 	statementDigest := sha256.Sum256(request.BuildStatement(clusterID))
 	r, s, err := ecdsa.Sign(rand.Reader, privateKey, statementDigest[:])
 	require.NoError(t, err)
 	request.OwnerSignature = append(r.FillBytes(make([]byte, 32)), s.FillBytes(make([]byte, 32))...)
-	require.NoError(t, request.VerifyOwner(clusterID, p256Owner))
-	require.Error(t, request.VerifyOwner("other", p256Owner))
+	require.NoError(t, ownership.VerifyOwner(&request, clusterID, p256Owner))
+	require.Error(t, ownership.VerifyOwner(&request, "other", p256Owner))
 }
 
 func TestUnusableOwnerIsRefused(t *testing.T) {
@@ -201,7 +203,7 @@ func FuzzVerifyCredential(f *testing.F) {
 		if codec.Unmarshal(data, &request) != nil {
 			return
 		}
-		_ = request.VerifyOwner(clusterID, request.Owner) // It must not panic.
+		_ = ownership.VerifyOwner(&request, clusterID, request.Owner) // It must not panic.
 		if request.VerifyCredential(current) == nil {
 			expected := signed[request.Operation]
 			expected.OwnerSignature = request.OwnerSignature

@@ -3,45 +3,61 @@ package auth
 import (
 	"crypto"
 	"crypto/ed25519"
-	"slices"
 
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
-
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// OwnerType names the algorithm of an owner.
+// OwnerType names the kind of an owner.
 type OwnerType string
 
 // The owner types.
 const (
 	OwnerEd25519 OwnerType = "ed25519"
 	OwnerP256    OwnerType = "p256"
+	OwnerPasskey OwnerType = "passkey"
+	OwnerTypeSet OwnerType = "set"
 )
 
 // GetType returns the type of a valid owner, or "" if there is none.
 func (o Owner) GetType() OwnerType {
-	switch len(o) {
-	case ed25519.PublicKeySize:
+	switch size := len(o); {
+	case size == ed25519.PublicKeySize:
 		return OwnerEd25519
-	case p256OwnerSize:
+	case size == p256OwnerSize:
 		return OwnerP256
+	case size > p256OwnerSize && o[0] == passkeyTag:
+		return OwnerPasskey
+	case size > p256OwnerSize && o[0] == setTag:
+		return OwnerTypeSet
 	}
 	return ""
 }
 
+// IsPublicKey reports whether o has the size of a single Ed25519 or P-256 key.
+func (o Owner) IsPublicKey() bool { return len(o) == ed25519.PublicKeySize || len(o) == p256OwnerSize }
+
 // validateOwner checks Owner, and OwnerType if it is set.
 func (r *Request) validateOwner() error {
-	switch {
-	case r.OwnerType == "":
-	case r.OwnerType != OwnerEd25519 && r.OwnerType != OwnerP256:
-		return newInvalidArgument("owner_type is %.32q, expected %q or %q", r.OwnerType, OwnerEd25519, OwnerP256)
-	case r.OwnerType != r.Owner.GetType():
-		return newInvalidArgument("owner_type is %q, but owner has %d bytes; expected %d for %q or %d for %q",
-			r.OwnerType, len(r.Owner), ed25519.PublicKeySize, OwnerEd25519, p256OwnerSize, OwnerP256)
+	switch r.OwnerType {
+	case "", r.Owner.GetType():
+	case OwnerEd25519, OwnerP256, OwnerPasskey, OwnerTypeSet:
+		return newInvalidArgument("owner_type is %q, but owner has %d bytes and the type %q", r.OwnerType, len(r.Owner), r.Owner.GetType())
+	default:
+		return newInvalidArgument("owner_type is %.32q, expected %q, %q, %q or %q", r.OwnerType, OwnerEd25519, OwnerP256, OwnerPasskey, OwnerTypeSet)
 	}
-	return r.Owner.Validate()
+	if err := r.Owner.Validate(); err != nil {
+		return err
+	}
+	// Each key's record repeats the owner.
+	if r.Count > MaxCreateCount && len(r.Owner) > p256OwnerSize {
+		return newInvalidArgument("count is %d, expected at most %d for an owner of the type %q", r.Count, MaxCreateCount, r.Owner.GetType())
+	}
+	if r.Operation == StartRecovery {
+		if set, _ := r.Owner.DecodeSet(); len(set.RecoveryOwner) > 0 {
+			return newInvalidArgument("owner has a recovery owner, but %v replaces only the owners", r.Operation)
+		}
+	}
+	return nil
 }
 
 // CheckOwnerType refuses a valid creation whose owner has no type and may be a
@@ -71,32 +87,15 @@ func (r *Request) SignAsNewOwner(clusterID string, owner crypto.Signer) error {
 }
 
 func (r *Request) validateNewOwnerSignatures() error {
-	switch count := len(r.NewOwnerSignatures); {
-	case count > 0 && r.Operation != SetOwner:
-		return newInvalidArgument("%v does not accept new_owner_signatures", r.Operation)
-	case count > 1 || count == 1 && len(r.NewOwnerSignatures[0]) > maxSignatureSize:
-		return newInvalidArgument("new_owner_signatures must hold one signature of at most %d bytes", maxSignatureSize)
+	count, size := len(r.NewOwnerSignatures), 0
+	for _, signature := range r.NewOwnerSignatures {
+		size += len(signature)
 	}
-	return nil
-}
-
-// VerifyNewOwner checks that an authenticated SetOwner request cannot lock its key:
-// the new owner must have signed it, and a first owner needs the operate role.
-func (r *Request) VerifyNewOwner(t *topology.Topology, currentOwner Owner) error {
-	if r.Operation != SetOwner {
-		return nil
-	}
-	credential, err := findCredential(t, r.CredentialID)
 	switch {
-	case err != nil:
-		return err
-	case len(currentOwner) == 0 && !slices.Contains(credential.Roles, topology.RoleOperate):
-		return apierror.New(apierror.PermissionDenied, "key %v has no owner, so %v also requires the role %q, but credential %q has the roles %v",
-			r.KeyID, r.Operation, topology.RoleOperate, credential.ID, credential.Roles)
-	case len(r.NewOwnerSignatures) == 0:
-		return apierror.New(apierror.PermissionDenied, "%v requires new_owner_signatures, which proves that the new owner has its private key", r.Operation)
-	case !r.Owner.verifySignature(r.BuildStatement(t.ClusterID), r.NewOwnerSignatures[0]):
-		return apierror.New(apierror.PermissionDenied, "new_owner_signatures holds no signature of this request by the new owner, whose type is %q", r.Owner.GetType())
+	case count > 0 && !r.Operation.HasNewOwner():
+		return newInvalidArgument("%v does not accept new_owner_signatures", r.Operation)
+	case count > MaxOwnerCount+1 || size > maxProofSize:
+		return newInvalidArgument("new_owner_signatures has %d signatures of %d bytes in all, expected at most %d and %d", count, size, MaxOwnerCount+1, maxProofSize)
 	}
 	return nil
 }

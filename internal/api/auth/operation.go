@@ -22,6 +22,8 @@ const (
 	CancelDeletion
 	SetOwner
 	GetStatus
+	StartRecovery
+	CancelRecovery
 )
 
 // fieldSet is a bit mask of the fields of Request that depend on the operation.
@@ -53,7 +55,7 @@ type operationRule struct {
 	required, optional fieldSet
 }
 
-// SetOwner also needs the current owner, or the operate role if there is none; see VerifyNewOwner.
+// SetOwner also needs the current owner, or the operate role if there is none; see package ownership.
 var operationRules = [...]operationRule{
 	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner | fieldOwnerType | fieldBatchSize | fieldBatchIndex | fieldHomeGroup | fieldLabel | fieldFindOnly},
 	GetKey:           {"get_key", topology.RoleRead, fieldKeyID, 0},
@@ -66,6 +68,8 @@ var operationRules = [...]operationRule{
 	CancelDeletion:   {"cancel_deletion", topology.RoleOperate, fieldKeyID, 0},
 	SetOwner:         {"set_owner", topology.RoleSign, fieldKeyID | fieldOwner, fieldOwnerType},
 	GetStatus:        {"get_status", topology.RoleRead, 0, 0},
+	StartRecovery:    {"start_recovery", topology.RoleSign, fieldKeyID | fieldOwner, fieldOwnerType},
+	CancelRecovery:   {"cancel_recovery", topology.RoleSign, fieldKeyID, 0},
 }
 
 // IsValid reports whether o is a defined operation.
@@ -86,5 +90,10 @@ func (o Operation) IsChange() bool {
 
 // RequiresOwner reports whether the operation needs the signature of the key's
 // owner, if the key has one. An operator can disable a key alone, but cannot
-// use it, transfer it or destroy it.
-func (o Operation) RequiresOwner() bool { return o == Sign || o == SetOwner || o == ScheduleDeletion }
+// use it, transfer it or destroy it. For StartRecovery the signer is the recovery owner.
+func (o Operation) RequiresOwner() bool {
+	return o == Sign || o == ScheduleDeletion || o == CancelRecovery || o.HasNewOwner()
+}
+
+// HasNewOwner reports whether the operation replaces the owners of an existing key.
+func (o Operation) HasNewOwner() bool { return o == SetOwner || o == StartRecovery }

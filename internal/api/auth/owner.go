@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -11,8 +12,6 @@ import (
 
 	"filippo.io/edwards25519"
 	"filippo.io/nistec"
-
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 )
 
 const (
@@ -20,18 +19,23 @@ const (
 	p256OwnerSize  = 1 + p256ScalarSize
 	// maxSignatureSize is the size of the longest P-256 signature in DER.
 	maxSignatureSize = 72
+	// maxAssertionSize bounds the signature of a passkey, and maxProofSize all NewOwnerSignatures together.
+	maxAssertionSize = 1 << 10
+	maxProofSize     = 4 << 10
+
+	passkeyTag, setTag = 1, 2
 )
 
-// Owner is the public key of a key's owner: 32 bytes of Ed25519, or a
-// compressed P-256 point of 33 bytes. An empty Owner means that there is none.
-//
-// The log, the key ring and attestations treat it as opaque. Every other length is
-// reserved for encodings whose first byte names their type, such as a set of owners.
+// Owner is a key's owner: 32 bytes of Ed25519, a compressed P-256 point of 33
+// bytes, or a longer encoding whose first byte names a Passkey or an OwnerSet. An
+// empty Owner means that there is none. The key ring and attestations treat it as opaque.
 type Owner []byte
 
-// NewOwner encodes an ed25519.PublicKey, or an *ecdsa.PublicKey on P-256.
+// NewOwner encodes an ed25519.PublicKey, an *ecdsa.PublicKey on P-256, or a Passkey.
 func NewOwner(publicKey crypto.PublicKey) (Owner, error) {
 	switch key := publicKey.(type) {
+	case Passkey:
+		return key.encodeOwner()
 	case ed25519.PublicKey:
 		if len(key) == ed25519.PublicKeySize {
 			return Owner(key), Owner(key).Validate()
@@ -50,25 +54,35 @@ func NewOwner(publicKey crypto.PublicKey) (Owner, error) {
 	return nil, newInvalidArgument("the owner key of type %T is not an Ed25519 or P-256 public key", publicKey)
 }
 
-// Validate checks that o is empty or a usable public key.
+// Validate checks that o is empty or a usable owner.
 func (o Owner) Validate() error {
-	switch len(o) {
-	case 0:
+	if len(o) == 0 {
 		return nil
-	case ed25519.PublicKeySize:
+	}
+	if len(o) > MaxOwnerSize {
+		return newInvalidArgument("owner has %d bytes, expected at most %d", len(o), MaxOwnerSize)
+	}
+	switch o.GetType() {
+	case OwnerPasskey:
+		passkey, err := o.DecodePasskey()
+		return cmp.Or(err, passkey.validateNames())
+	case OwnerTypeSet:
+		set, err := o.DecodeSet()
+		return cmp.Or(err, set.validateFields())
+	case OwnerEd25519:
 		// Anyone can sign under a point of small order.
 		point, err := new(edwards25519.Point).SetBytes(o)
 		if err != nil || point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
 			return newInvalidArgument("owner is not a valid Ed25519 public key")
 		}
 		return nil
-	case p256OwnerSize:
+	case OwnerP256:
 		if _, err := o.parseP256(); err != nil {
 			return newInvalidArgument("owner is not a valid compressed P-256 public key")
 		}
 		return nil
 	default:
-		return newInvalidArgument("owner has %d bytes, expected %d (Ed25519) or %d (compressed P-256)", len(o), ed25519.PublicKeySize, p256OwnerSize)
+		return newInvalidArgument("owner has %d bytes, expected %d (Ed25519), %d (compressed P-256), a passkey or an owner set", len(o), ed25519.PublicKeySize, p256OwnerSize)
 	}
 }
 
@@ -80,9 +94,9 @@ func (o Owner) parseP256() (*ecdsa.PublicKey, error) {
 	return ecdsa.ParseUncompressedPublicKey(elliptic.P256(), point.Bytes())
 }
 
-// verifySignature accepts a P-256 signature in DER, as OpenSSL and phone
-// keystores make it, or as r || s, as WebCrypto does.
-func (o Owner) verifySignature(statement, signature []byte) bool {
+// VerifySignature applies to an owner that is a public key. It accepts a P-256 signature
+// in DER, as OpenSSL and phone keystores make it, or as r || s, as WebCrypto does.
+func (o Owner) VerifySignature(statement, signature []byte) bool {
 	if len(o) == ed25519.PublicKeySize {
 		return ed25519.Verify(ed25519.PublicKey(o), statement, signature)
 	}
@@ -111,18 +125,4 @@ func signStatement(owner crypto.Signer, statement []byte) ([]byte, error) {
 		hash = 0
 	}
 	return crypto.SignMessage(owner, rand.Reader, statement, hash)
-}
-
-// VerifyOwner checks the signature of owner, the key's current owner. It
-// succeeds if the key has no owner or the operation does not require one.
-func (r *Request) VerifyOwner(clusterID string, owner Owner) error {
-	switch {
-	case len(owner) == 0 || !r.Operation.RequiresOwner():
-		return nil
-	case len(r.OwnerSignature) == 0:
-		return apierror.New(apierror.PermissionDenied, "key %v has an owner, so %v requires owner_signature", r.KeyID, r.Operation)
-	case !owner.verifySignature(r.BuildStatement(clusterID), r.OwnerSignature):
-		return apierror.New(apierror.PermissionDenied, "owner_signature is not a signature of this request by the current owner of key %v", r.KeyID)
-	}
-	return nil
 }

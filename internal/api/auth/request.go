@@ -2,7 +2,7 @@
 //
 // A client signs a text statement of every field of a Request. The request
 // is passed unchanged to each signer and into the log, and each member checks it
-// for itself: Validate, VerifyCredential, CheckExpiry and VerifyOwner. All
+// for itself: Validate, VerifyCredential, CheckExpiry and package ownership. All
 // errors are of type *apierror.Error.
 package auth
 
@@ -43,7 +43,7 @@ type Request struct {
 	Count uint32 `cbor:"5,keyasint,omitempty"`
 	// AllowRedirect makes the Group of CreateKey a preference.
 	AllowRedirect bool `cbor:"6,keyasint,omitempty"`
-	// Owner is the owner of new keys, or the new owner of SetOwner.
+	// Owner is the owner of new keys, or the new owner of SetOwner and StartRecovery.
 	Owner           Owner  `cbor:"7,keyasint,omitempty"`
 	DeletionDelayMS int64  `cbor:"8,keyasint,omitempty"`
 	Message         []byte `cbor:"9,keyasint,omitempty"`
@@ -62,7 +62,7 @@ type Request struct {
 	OwnerSignature []byte `cbor:"17,keyasint,omitempty"`
 	// OwnerType is the type that the client states for Owner.
 	OwnerType OwnerType `cbor:"18,keyasint,omitempty"`
-	// NewOwnerSignatures holds the statement's signature by each public key in the Owner of SetOwner.
+	// NewOwnerSignatures holds the statement's signature by each public key or passkey that Owner adds to a key.
 	NewOwnerSignatures [][]byte `cbor:"19,keyasint,omitempty"`
 
 	// BatchSize, unless it is 0, makes CreateKey return only the batch BatchIndex of its Count keys.
@@ -129,9 +129,9 @@ func (r *Request) validateAuthorization() error {
 		return apierror.New(apierror.Unauthenticated,
 			"credential_id must be 1 to %d printable ASCII characters without spaces", MaxIdentifierLength)
 	}
-	if len(r.Signature) > maxSignatureSize || len(r.OwnerSignature) > maxSignatureSize {
-		return newInvalidArgument("signature has %d bytes and owner_signature %d, expected at most %d each",
-			len(r.Signature), len(r.OwnerSignature), maxSignatureSize)
+	if len(r.Signature) > maxSignatureSize || len(r.OwnerSignature) > maxAssertionSize {
+		return newInvalidArgument("signature has %d bytes and owner_signature %d, expected at most %d and %d",
+			len(r.Signature), len(r.OwnerSignature), maxSignatureSize, maxAssertionSize)
 	}
 	return nil
 }
@@ -165,7 +165,7 @@ func (r *Request) ValidateBody() error {
 		if minimum, maximum := MinDeletionDelay.Milliseconds(), MaxDeletionDelay.Milliseconds(); r.DeletionDelayMS < minimum || r.DeletionDelayMS > maximum {
 			return newInvalidArgument("deletion_delay_ms is %d, expected %d (5 minutes) to %d (365 days)", r.DeletionDelayMS, minimum, maximum)
 		}
-	case SetOwner:
+	case SetOwner, StartRecovery:
 		return r.validateOwner()
 	}
 	return nil

@@ -5,10 +5,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
-// KeyChange is a request that took effect, or a deletion that became final.
+// KeyChange is a request that took effect, or a deletion or recovery that became final.
 type KeyChange struct {
-	// Request is nil for a deletion that became final.
+	// Request is nil for a deletion or recovery that became final.
 	Request *auth.Request
+	// IsRecovery tells a completed recovery from a deletion.
+	IsRecovery bool
 	// Keys holds the records after the change.
 	Keys []keyring.Key
 }

@@ -18,7 +18,7 @@ type RecentDeletion struct {
 	Index uint64
 }
 
-// getDelayStartMS returns the time from which a deletion's delay counts. Group time
+// getDelayStartMS returns the time from which the delay of a deletion or recovery counts. Group time
 // lags by one tick, by an outage, or by a corrupt leader's choice, but no request is
 // sent after its signed expiry.
 func (s *State) getDelayStartMS(request *auth.Request) int64 {

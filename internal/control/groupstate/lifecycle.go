@@ -5,6 +5,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
@@ -17,11 +18,11 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if key.State == keyring.KeyDeleted {
 		return nil, apierror.New(apierror.KeyDeleted, "key %s is deleted", id)
 	}
-	if err := request.VerifyOwner(s.Scope.ClusterID, key.Owner); err != nil {
+	if err := ownership.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
 		return nil, err
 	}
 	if !s.isFormat1Entry {
-		if err := request.VerifyNewOwner(s.topology, key.Owner); err != nil {
+		if err := ownership.VerifyNewOwner(request, s.topology, key.Owner); err != nil {
 			return nil, err
 		}
 	}
@@ -34,8 +35,13 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 		return func() { s.requestRefresh(shard) }, nil
 	}
 	slot, err := s.changeSlot(shard.Slots[id.Slot], request)
+	if err != nil {
+		return nil, err
+	}
+	recovery, err := s.changeRecovery(key, request)
 	return func() {
 		s.replaceSlot(id.Shard, int(id.Slot), slot)
+		s.replaceRecovery(id.Shard, int(id.Slot), recovery)
 		s.trackDeletion(request)
 	}, err
 }
@@ -60,6 +66,8 @@ func (s *State) changeSlot(slot keyring.Slot, request *auth.Request) (keyring.Sl
 			return slot, apierror.New(apierror.Conflict, "key %s is not scheduled for deletion", request.KeyID)
 		}
 		slot.State, slot.DeleteAtMS = keyring.KeyDisabled, 0
+	case auth.StartRecovery, auth.CancelRecovery:
+		// changeRecovery makes the change.
 	default:
 		return slot, apierror.New(apierror.InvalidArgument, "operation %s does not go through the log", request.Operation)
 	}

@@ -101,6 +101,8 @@ type Shard struct {
 	IsClosed bool `cbor:"23,keyasint,omitempty"`
 	// HasGroupKey is true for the one shard whose last slot is the group key.
 	HasGroupKey bool `cbor:"25,keyasint,omitempty"`
+	// Recoveries is indexed by slot. It is shared with the key ring: replace it, never modify it.
+	Recoveries map[int]*keyring.Recovery `cbor:"26,keyasint,omitempty"`
 }
 
 func (shard *Shard) countFreeSlots() int {
@@ -237,7 +239,7 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 	}
 	return &keyring.ShardKeys{
 		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch,
-		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: slices.Clip(shard.Slots),
+		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: slices.Clip(shard.Slots), Recoveries: shard.Recoveries,
 	}
 }
 

@@ -76,6 +76,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 			s.expireIfOverdue(&s.Seats[i])
 		}
 		s.postponeLateDeletions()
+		s.advanceRecoveries()
 		s.TickIndex, s.effects.HasTick = s.Index, true
 		// A group of the first release has no slot that was generated for the purpose.
 		for _, shard := range s.Shards {

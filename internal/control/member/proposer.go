@@ -18,7 +18,8 @@ import (
 const (
 	maxQueuedPerMember = maxPendingRequests
 	// maxCommandSize bounds a queued command, so that a full entry fits grouplog.MaxEntrySize.
-	maxCommandSize = 4 << 10
+	// It holds the largest valid request: an owner set with the assertions of all its passkeys.
+	maxCommandSize = 7 << 10
 	// queueTimeout drops a command that its sender no longer repeats.
 	queueTimeout = 8 * resendInterval
 	// takeoverDelay is the silence of a seat's intact process before another may rejoin in it.

@@ -28,6 +28,17 @@ type Slot struct {
 	Owner []byte
 }
 
+// Recovery is a pending replacement of a key's owners. It is immutable once published.
+type Recovery struct {
+	_ struct{} `cbor:",toarray"`
+	// Owner replaces Slot.Owner at the first tick from the Unix time RecoverAtMS.
+	Owner       []byte
+	RecoverAtMS int64
+	DelayMS     int64
+	// RecentIndex is the entry that started the recovery, or 0 once a later tick has bounded that entry's time.
+	RecentIndex uint64
+}
+
 // ShardKeys is the certified public data of a shard. It is immutable once published.
 type ShardKeys struct {
 	Group uint16
@@ -41,6 +52,8 @@ type ShardKeys struct {
 	ChainSeed [32]byte
 	// Slots holds the assigned slots, which are a prefix of all slots.
 	Slots []Slot
+	// Recoveries is indexed by slot.
+	Recoveries map[int]*Recovery
 }
 
 // Key is the public record of one key. Its slices must not be modified.
@@ -51,6 +64,8 @@ type Key struct {
 	Owner      []byte
 	State      KeyState
 	DeleteAtMS int64
+	// Recovery is nil unless one is pending.
+	Recovery *Recovery
 	// Epoch is the epoch of the key's shard in this member's certified log.
 	Epoch     uint64
 	chainSeed [32]byte
@@ -68,7 +83,7 @@ func (s *ShardKeys) GetKey(slotIndex int) Key {
 	return Key{
 		ID:        keyid.New(s.Group, s.Shard, uint16(slotIndex), slot.Scheme, publicKey),
 		PublicKey: publicKey, Owner: slot.Owner, State: slot.State, DeleteAtMS: slot.DeleteAtMS,
-		Epoch: s.Epoch, chainSeed: s.ChainSeed,
+		Recovery: s.Recoveries[slotIndex], Epoch: s.Epoch, chainSeed: s.ChainSeed,
 	}
 }
 

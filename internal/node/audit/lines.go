@@ -16,6 +16,7 @@ const formatVersion = 2
 const (
 	eventSign             = "sign"
 	eventCompleteDeletion = "complete_deletion"
+	eventCompleteRecovery = "complete_recovery"
 	eventChangeTopology   = "change_topology"
 )
 
@@ -62,13 +63,15 @@ func newSignLine(r *signRecord) signLine {
 
 type keyLine struct {
 	header
-	LogIndex   uint64 `json:"log_index"`
-	Credential string `json:"credential,omitempty"`
-	RequestID  string `json:"request_id,omitempty"`
-	KeyID      string `json:"key_id"`
-	State      string `json:"state"`
-	Owner      string `json:"owner,omitempty"`
-	DeleteAtMS int64  `json:"delete_at_ms,omitempty"`
+	LogIndex     uint64 `json:"log_index"`
+	Credential   string `json:"credential,omitempty"`
+	RequestID    string `json:"request_id,omitempty"`
+	KeyID        string `json:"key_id"`
+	State        string `json:"state"`
+	Owner        string `json:"owner,omitempty"`
+	DeleteAtMS   int64  `json:"delete_at_ms,omitempty"`
+	PendingOwner string `json:"pending_owner,omitempty"`
+	RecoverAtMS  int64  `json:"recover_at_ms,omitempty"`
 }
 
 // appendKeyLines appends one line for each key of change.
@@ -76,9 +79,12 @@ func appendKeyLines(lines []any, logIndex uint64, change groupstate.KeyChange) [
 	line := keyLine{header: newHeader(eventCompleteDeletion, time.Now()), LogIndex: logIndex}
 	if request := change.Request; request != nil {
 		line.Event, line.Credential, line.RequestID = request.Operation.String(), request.CredentialID, request.RequestID
+	} else if change.IsRecovery {
+		line.Event = eventCompleteRecovery
 	}
 	for _, key := range apiwire.EncodeKeys(change.Keys...) {
 		line.KeyID, line.State, line.Owner, line.DeleteAtMS = key.GetKeyId(), key.GetState(), hex.EncodeToString(key.GetOwner()), key.GetDeleteAtMs()
+		line.PendingOwner, line.RecoverAtMS = hex.EncodeToString(key.GetPendingOwner()), key.GetRecoverAtMs()
 		lines = append(lines, line)
 	}
 	return lines

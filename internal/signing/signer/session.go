@@ -5,6 +5,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -180,7 +181,7 @@ func (s *Session) authorizeKey(now time.Time) (keyring.Key, error) {
 	case key.State != keyring.KeyEnabled:
 		return key, apierror.New(apierror.KeyDisabled, "key %v is disabled or scheduled for deletion; enable it to sign", id)
 	}
-	return key, s.Request.VerifyOwner(owner.GetTopology().ClusterID, key.Owner)
+	return key, ownership.VerifyOwner(s.Request, owner.GetTopology().ClusterID, key.Owner)
 }
 
 func (s *Session) startProtocol(key *keyring.Key) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -98,7 +99,7 @@ func (c *checker) isRevoked(request *auth.Request) bool {
 func (c *checker) wasPermittedDuring(call *Call) bool {
 	for index := call.savedIndex; index <= c.state.Index; index++ {
 		key, err := c.findKey(call.Request, index)
-		if err == nil && key.State == keyring.KeyEnabled && call.Request.VerifyOwner(ClusterID, key.Owner) == nil {
+		if err == nil && key.State == keyring.KeyEnabled && ownership.VerifyOwner(call.Request, ClusterID, key.Owner) == nil {
 			return true
 		}
 	}

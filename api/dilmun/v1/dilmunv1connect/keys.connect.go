@@ -60,6 +60,12 @@ const (
 	KeyServiceCancelDeletionProcedure = "/dilmun.v1.KeyService/CancelDeletion"
 	// KeyServiceSetOwnerProcedure is the fully-qualified name of the KeyService's SetOwner RPC.
 	KeyServiceSetOwnerProcedure = "/dilmun.v1.KeyService/SetOwner"
+	// KeyServiceStartRecoveryProcedure is the fully-qualified name of the KeyService's StartRecovery
+	// RPC.
+	KeyServiceStartRecoveryProcedure = "/dilmun.v1.KeyService/StartRecovery"
+	// KeyServiceCancelRecoveryProcedure is the fully-qualified name of the KeyService's CancelRecovery
+	// RPC.
+	KeyServiceCancelRecoveryProcedure = "/dilmun.v1.KeyService/CancelRecovery"
 )
 
 // KeyServiceClient is a client for the dilmun.v1.KeyService service.
@@ -84,8 +90,12 @@ type KeyServiceClient interface {
 	ScheduleDeletion(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 	// CancelDeletion cancels a pending deletion. The key stays disabled.
 	CancelDeletion(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
-	// SetOwner gives the key a new owner, which must sign the request.
+	// SetOwner gives the key a new owner or owner set. Each added owner must sign the request.
 	SetOwner(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
+	// StartRecovery, signed by the recovery owner, replaces the key's owners after its recovery delay.
+	StartRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
+	// CancelRecovery, signed by any owner, ends a pending recovery.
+	CancelRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 }
 
 // NewKeyServiceClient constructs a client for the dilmun.v1.KeyService service. By default, it uses
@@ -165,6 +175,18 @@ func NewKeyServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(keyServiceMethods.ByName("SetOwner")),
 			connect.WithClientOptions(opts...),
 		),
+		startRecovery: connect.NewClient[v1.UpdateKeyRequest, v1.UpdateKeyResponse](
+			httpClient,
+			baseURL+KeyServiceStartRecoveryProcedure,
+			connect.WithSchema(keyServiceMethods.ByName("StartRecovery")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelRecovery: connect.NewClient[v1.UpdateKeyRequest, v1.UpdateKeyResponse](
+			httpClient,
+			baseURL+KeyServiceCancelRecoveryProcedure,
+			connect.WithSchema(keyServiceMethods.ByName("CancelRecovery")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -181,6 +203,8 @@ type keyServiceClient struct {
 	scheduleDeletion *connect.Client[v1.UpdateKeyRequest, v1.UpdateKeyResponse]
 	cancelDeletion   *connect.Client[v1.UpdateKeyRequest, v1.UpdateKeyResponse]
 	setOwner         *connect.Client[v1.UpdateKeyRequest, v1.UpdateKeyResponse]
+	startRecovery    *connect.Client[v1.UpdateKeyRequest, v1.UpdateKeyResponse]
+	cancelRecovery   *connect.Client[v1.UpdateKeyRequest, v1.UpdateKeyResponse]
 }
 
 // CreateKeys calls dilmun.v1.KeyService.CreateKeys.
@@ -282,6 +306,24 @@ func (c *keyServiceClient) SetOwner(ctx context.Context, req *v1.UpdateKeyReques
 	return nil, err
 }
 
+// StartRecovery calls dilmun.v1.KeyService.StartRecovery.
+func (c *keyServiceClient) StartRecovery(ctx context.Context, req *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error) {
+	response, err := c.startRecovery.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelRecovery calls dilmun.v1.KeyService.CancelRecovery.
+func (c *keyServiceClient) CancelRecovery(ctx context.Context, req *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error) {
+	response, err := c.cancelRecovery.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // KeyServiceHandler is an implementation of the dilmun.v1.KeyService service.
 type KeyServiceHandler interface {
 	// CreateKeys assigns new keys. Its request ID names the same keys for good.
@@ -304,8 +346,12 @@ type KeyServiceHandler interface {
 	ScheduleDeletion(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 	// CancelDeletion cancels a pending deletion. The key stays disabled.
 	CancelDeletion(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
-	// SetOwner gives the key a new owner, which must sign the request.
+	// SetOwner gives the key a new owner or owner set. Each added owner must sign the request.
 	SetOwner(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
+	// StartRecovery, signed by the recovery owner, replaces the key's owners after its recovery delay.
+	StartRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
+	// CancelRecovery, signed by any owner, ends a pending recovery.
+	CancelRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 }
 
 // NewKeyServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -381,6 +427,18 @@ func NewKeyServiceHandler(svc KeyServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(keyServiceMethods.ByName("SetOwner")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyServiceStartRecoveryHandler := connect.NewUnaryHandlerSimple(
+		KeyServiceStartRecoveryProcedure,
+		svc.StartRecovery,
+		connect.WithSchema(keyServiceMethods.ByName("StartRecovery")),
+		connect.WithHandlerOptions(opts...),
+	)
+	keyServiceCancelRecoveryHandler := connect.NewUnaryHandlerSimple(
+		KeyServiceCancelRecoveryProcedure,
+		svc.CancelRecovery,
+		connect.WithSchema(keyServiceMethods.ByName("CancelRecovery")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/dilmun.v1.KeyService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case KeyServiceCreateKeysProcedure:
@@ -405,6 +463,10 @@ func NewKeyServiceHandler(svc KeyServiceHandler, opts ...connect.HandlerOption) 
 			keyServiceCancelDeletionHandler.ServeHTTP(w, r)
 		case KeyServiceSetOwnerProcedure:
 			keyServiceSetOwnerHandler.ServeHTTP(w, r)
+		case KeyServiceStartRecoveryProcedure:
+			keyServiceStartRecoveryHandler.ServeHTTP(w, r)
+		case KeyServiceCancelRecoveryProcedure:
+			keyServiceCancelRecoveryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -456,4 +518,12 @@ func (UnimplementedKeyServiceHandler) CancelDeletion(context.Context, *v1.Update
 
 func (UnimplementedKeyServiceHandler) SetOwner(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.KeyService.SetOwner is not implemented"))
+}
+
+func (UnimplementedKeyServiceHandler) StartRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.KeyService.StartRecovery is not implemented"))
+}
+
+func (UnimplementedKeyServiceHandler) CancelRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.KeyService.CancelRecovery is not implemented"))
 }

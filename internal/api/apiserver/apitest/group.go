@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
@@ -158,7 +159,7 @@ func (g *Group) updateKey(request *auth.Request) error {
 		return apierror.New(apierror.KeyNotFound, "no key has the ID %v", request.KeyID)
 	}
 	slot := &shard.Slots[request.KeyID.Slot]
-	if err := cmp.Or(request.VerifyOwner(ClusterID, slot.Owner), request.VerifyNewOwner(g.nodes[0].GetTopology().Topology, slot.Owner)); err != nil {
+	if err := cmp.Or(ownership.VerifyOwner(request, ClusterID, slot.Owner), ownership.VerifyNewOwner(request, g.nodes[0].GetTopology().Topology, slot.Owner)); err != nil {
 		return err
 	}
 	switch request.Operation {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -45,7 +46,7 @@ func signRequest(key keyring.Key, request *auth.Request) (*signing.Result, error
 	if key.State != keyring.KeyEnabled {
 		return nil, apierror.New(apierror.KeyDisabled, "the key is disabled")
 	}
-	if err := request.VerifyOwner(ClusterID, key.Owner); err != nil {
+	if err := ownership.VerifyOwner(request, ClusterID, key.Owner); err != nil {
 		return nil, err
 	}
 	result := &signing.Result{Epoch: key.Epoch, Signers: seat.NewSet(0, 2, 4, 6), PublicKey: key.PublicKey}

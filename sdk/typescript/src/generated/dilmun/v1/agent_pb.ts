@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/agent.proto.
  */
 export const file_dilmun_v1_agent: GenFile = /*@__PURE__*/
-  fileDesc("ChVkaWxtdW4vdjEvYWdlbnQucHJvdG8SCWRpbG11bi52MSIUChJHZXRJZGVudGl0eVJlcXVlc3QiVQoTR2V0SWRlbnRpdHlSZXNwb25zZRISCgpjbHVzdGVyX2lkGAEgASgJEhUKDWNyZWRlbnRpYWxfaWQYAiABKAkSEwoLZ3JvdXBfY291bnQYAyABKA0itgEKFUJ1aWxkU3RhdGVtZW50UmVxdWVzdBImCgRzaWduGAEgASgLMhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0SAASOAoRc2NoZWR1bGVfZGVsZXRpb24YAiABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjAKCXNldF9vd25lchgDIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SABCCQoHcmVxdWVzdCJcChZCdWlsZFN0YXRlbWVudFJlc3BvbnNlEhEKCXN0YXRlbWVudBgBIAEoCRIvCg1hdXRob3JpemF0aW9uGAIgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24yswEKDEFnZW50U2VydmljZRJMCgtHZXRJZGVudGl0eRIdLmRpbG11bi52MS5HZXRJZGVudGl0eVJlcXVlc3QaHi5kaWxtdW4udjEuR2V0SWRlbnRpdHlSZXNwb25zZRJVCg5CdWlsZFN0YXRlbWVudBIgLmRpbG11bi52MS5CdWlsZFN0YXRlbWVudFJlcXVlc3QaIS5kaWxtdW4udjEuQnVpbGRTdGF0ZW1lbnRSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z", [file_dilmun_v1_keys]);
+  fileDesc("ChVkaWxtdW4vdjEvYWdlbnQucHJvdG8SCWRpbG11bi52MSIUChJHZXRJZGVudGl0eVJlcXVlc3QiVQoTR2V0SWRlbnRpdHlSZXNwb25zZRISCgpjbHVzdGVyX2lkGAEgASgJEhUKDWNyZWRlbnRpYWxfaWQYAiABKAkSEwoLZ3JvdXBfY291bnQYAyABKA0ipQIKFUJ1aWxkU3RhdGVtZW50UmVxdWVzdBImCgRzaWduGAEgASgLMhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0SAASOAoRc2NoZWR1bGVfZGVsZXRpb24YAiABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjAKCXNldF9vd25lchgDIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASNQoOc3RhcnRfcmVjb3ZlcnkYBCABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjYKD2NhbmNlbF9yZWNvdmVyeRgFIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SABCCQoHcmVxdWVzdCJcChZCdWlsZFN0YXRlbWVudFJlc3BvbnNlEhEKCXN0YXRlbWVudBgBIAEoCRIvCg1hdXRob3JpemF0aW9uGAIgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24yswEKDEFnZW50U2VydmljZRJMCgtHZXRJZGVudGl0eRIdLmRpbG11bi52MS5HZXRJZGVudGl0eVJlcXVlc3QaHi5kaWxtdW4udjEuR2V0SWRlbnRpdHlSZXNwb25zZRJVCg5CdWlsZFN0YXRlbWVudBIgLmRpbG11bi52MS5CdWlsZFN0YXRlbWVudFJlcXVlc3QaIS5kaWxtdW4udjEuQnVpbGRTdGF0ZW1lbnRSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z", [file_dilmun_v1_keys]);
 
 /**
  * @generated from message dilmun.v1.GetIdentityRequest
@@ -81,6 +81,18 @@ export type BuildStatementRequest = Message<"dilmun.v1.BuildStatementRequest"> &
      */
     value: UpdateKeyRequest;
     case: "setOwner";
+  } | {
+    /**
+     * @generated from field: dilmun.v1.UpdateKeyRequest start_recovery = 4;
+     */
+    value: UpdateKeyRequest;
+    case: "startRecovery";
+  } | {
+    /**
+     * @generated from field: dilmun.v1.UpdateKeyRequest cancel_recovery = 5;
+     */
+    value: UpdateKeyRequest;
+    case: "cancelRecovery";
   } | { case: undefined; value?: undefined };
 };
 

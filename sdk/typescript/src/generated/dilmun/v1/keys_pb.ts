@@ -13,7 +13,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/keys.proto.
  */
 export const file_dilmun_v1_keys: GenFile = /*@__PURE__*/
-  fileDesc("ChRkaWxtdW4vdjEva2V5cy5wcm90bxIJZGlsbXVuLnYxIpsBCg1BdXRob3JpemF0aW9uEhUKDWNyZWRlbnRpYWxfaWQYASABKAkSEgoKcmVxdWVzdF9pZBgCIAEoCRIVCg1leHBpcmVzX2F0X21zGAMgASgDEhEKCXNpZ25hdHVyZRgEIAEoDBIXCg9vd25lcl9zaWduYXR1cmUYBSABKAwSHAoUbmV3X293bmVyX3NpZ25hdHVyZXMYBiADKAwihAEKC0Vycm9yRGV0YWlsEgwKBGNvZGUYASABKAkSEQoJcmV0cnlhYmxlGAIgASgIEg8KB291dGNvbWUYAyABKAkSKwoLYXR0ZXN0YXRpb24YBCABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0itwEKA0tleRIOCgZrZXlfaWQYASABKAkSDgoGc2NoZW1lGAIgASgJEhIKCnB1YmxpY19rZXkYAyABKAwSDQoFZXBvY2gYBCABKAQSDQoFc3RhdGUYBSABKAkSFAoMZGVsZXRlX2F0X21zGAYgASgDEg0KBW93bmVyGAcgASgMEhIKCmNoYWluX2NvZGUYCCABKAwSEQoJaGFzX29kZF95GAkgASgIEhIKCm93bmVyX3R5cGUYCiABKAkiRgoLQXR0ZXN0YXRpb24SDAoEbm9kZRgBIAEoDRIWCg5yb3N0ZXJfdmVyc2lvbhgCIAEoBBIRCglzaWduYXR1cmUYAyABKAwiygIKEUNyZWF0ZUtleXNSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhISCgVncm91cBgCIAEoDUgAiAEBEg4KBnNjaGVtZRgDIAEoCRINCgVjb3VudBgEIAEoDRIWCg5hbGxvd19yZWRpcmVjdBgFIAEoCBINCgVvd25lchgGIAEoDBISCgpvd25lcl90eXBlGAcgASgJEhIKCmJhdGNoX3NpemUYCCABKA0SEwoLYmF0Y2hfaW5kZXgYCSABKA0SFwoKaG9tZV9ncm91cBgKIAEoDUgBiAEBEhkKEWtub3duX2dyb3VwX2NvdW50GAsgASgNEg0KBWxhYmVsGBQgASgJEhEKCWZpbmRfb25seRgVIAEoCEIICgZfZ3JvdXBCDQoLX2hvbWVfZ3JvdXAibgoSQ3JlYXRlS2V5c1Jlc3BvbnNlEhwKBGtleXMYASADKAsyDi5kaWxtdW4udjEuS2V5EisKC2F0dGVzdGF0aW9uGAIgASgLMhYuZGlsbXVuLnYxLkF0dGVzdGF0aW9uEg0KBWdyb3VwGAMgASgNImgKDUdldEtleVJlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uEg4KBmtleV9pZBgCIAEoCRIWCg5iaXRjb2luX3ByZWZpeBgDIAEoCSLXAQoOR2V0S2V5UmVzcG9uc2USGwoDa2V5GAEgASgLMg4uZGlsbXVuLnYxLktleRIrCgthdHRlc3RhdGlvbhgCIAEoCzIWLmRpbG11bi52MS5BdHRlc3RhdGlvbhI7CglhZGRyZXNzZXMYAyADKAsyKC5kaWxtdW4udjEuR2V0S2V5UmVzcG9uc2UuQWRkcmVzc2VzRW50cnkSDAoEeHB1YhgEIAEoCRowCg5BZGRyZXNzZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBInAKD0xpc3RLZXlzUmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJEg0KBWdyb3VwGAMgASgNEg0KBWNvdW50GAQgASgNIkIKEExpc3RLZXlzUmVzcG9uc2USHAoEa2V5cxgBIAMoCzIOLmRpbG11bi52MS5LZXkSEAoIaGFzX21vcmUYAiABKAgikwEKC1NpZ25SZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSDwoHbWVzc2FnZRgDIAEoDBIPCgd0YXByb290GAQgASgIEhMKC21lcmtsZV9yb290GAUgASgMEgwKBHBhdGgYBiADKA0ilwEKDFNpZ25SZXNwb25zZRIRCglzaWduYXR1cmUYASABKAwSEwoLcmVjb3ZlcnlfaWQYAiABKA0SDQoFZXBvY2gYAyABKAQSDwoHc2lnbmVycxgEIAMoDRISCgpwdWJsaWNfa2V5GAUgASgMEhcKD3Jvb3RfcHVibGljX2tleRgGIAEoDBISCgpjaGFpbl9jb2RlGAcgASgMIjwKEFNpZ25CYXRjaFJlcXVlc3QSKAoIcmVxdWVzdHMYASADKAsyFi5kaWxtdW4udjEuU2lnblJlcXVlc3QiOwoRU2lnbkJhdGNoUmVzcG9uc2USJgoHcmVzdWx0cxgBIAMoCzIVLmRpbG11bi52MS5TaWduUmVzdWx0InUKClNpZ25SZXN1bHQSKQoIcmVzcG9uc2UYASABKAsyFy5kaWxtdW4udjEuU2lnblJlc3BvbnNlEiUKBWVycm9yGAIgASgLMhYuZGlsbXVuLnYxLkVycm9yRGV0YWlsEhUKDWVycm9yX21lc3NhZ2UYAyABKAkikQEKEFVwZGF0ZUtleVJlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uEg4KBmtleV9pZBgCIAEoCRINCgVvd25lchgDIAEoDBIZChFkZWxldGlvbl9kZWxheV9tcxgEIAEoAxISCgpvd25lcl90eXBlGAUgASgJIl0KEVVwZGF0ZUtleVJlc3BvbnNlEhsKA2tleRgBIAEoCzIOLmRpbG11bi52MS5LZXkSKwoLYXR0ZXN0YXRpb24YAiABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24ymQYKCktleVNlcnZpY2USSQoKQ3JlYXRlS2V5cxIcLmRpbG11bi52MS5DcmVhdGVLZXlzUmVxdWVzdBodLmRpbG11bi52MS5DcmVhdGVLZXlzUmVzcG9uc2USPQoGR2V0S2V5EhguZGlsbXVuLnYxLkdldEtleVJlcXVlc3QaGS5kaWxtdW4udjEuR2V0S2V5UmVzcG9uc2USQwoITGlzdEtleXMSGi5kaWxtdW4udjEuTGlzdEtleXNSZXF1ZXN0GhsuZGlsbXVuLnYxLkxpc3RLZXlzUmVzcG9uc2USNwoEU2lnbhIWLmRpbG11bi52MS5TaWduUmVxdWVzdBoXLmRpbG11bi52MS5TaWduUmVzcG9uc2USRgoJU2lnbkJhdGNoEhsuZGlsbXVuLnYxLlNpZ25CYXRjaFJlcXVlc3QaHC5kaWxtdW4udjEuU2lnbkJhdGNoUmVzcG9uc2USRwoKUmVmcmVzaEtleRIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEkcKCkRpc2FibGVLZXkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJGCglFbmFibGVLZXkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJNChBTY2hlZHVsZURlbGV0aW9uEhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USSwoOQ2FuY2VsRGVsZXRpb24SGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJFCghTZXRPd25lchIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vZGlsbXVuLWtleXZhdWx0L2RpbG11bi9hcGkvZGlsbXVuL3YxO2RpbG11bnYxYgZwcm90bzM");
+  fileDesc("ChRkaWxtdW4vdjEva2V5cy5wcm90bxIJZGlsbXVuLnYxIpsBCg1BdXRob3JpemF0aW9uEhUKDWNyZWRlbnRpYWxfaWQYASABKAkSEgoKcmVxdWVzdF9pZBgCIAEoCRIVCg1leHBpcmVzX2F0X21zGAMgASgDEhEKCXNpZ25hdHVyZRgEIAEoDBIXCg9vd25lcl9zaWduYXR1cmUYBSABKAwSHAoUbmV3X293bmVyX3NpZ25hdHVyZXMYBiADKAwihAEKC0Vycm9yRGV0YWlsEgwKBGNvZGUYASABKAkSEQoJcmV0cnlhYmxlGAIgASgIEg8KB291dGNvbWUYAyABKAkSKwoLYXR0ZXN0YXRpb24YBCABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0i5QEKA0tleRIOCgZrZXlfaWQYASABKAkSDgoGc2NoZW1lGAIgASgJEhIKCnB1YmxpY19rZXkYAyABKAwSDQoFZXBvY2gYBCABKAQSDQoFc3RhdGUYBSABKAkSFAoMZGVsZXRlX2F0X21zGAYgASgDEg0KBW93bmVyGAcgASgMEhIKCmNoYWluX2NvZGUYCCABKAwSEQoJaGFzX29kZF95GAkgASgIEhIKCm93bmVyX3R5cGUYCiABKAkSFQoNcGVuZGluZ19vd25lchgLIAEoDBIVCg1yZWNvdmVyX2F0X21zGAwgASgDIkYKC0F0dGVzdGF0aW9uEgwKBG5vZGUYASABKA0SFgoOcm9zdGVyX3ZlcnNpb24YAiABKAQSEQoJc2lnbmF0dXJlGAMgASgMIsoCChFDcmVhdGVLZXlzUmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SEgoFZ3JvdXAYAiABKA1IAIgBARIOCgZzY2hlbWUYAyABKAkSDQoFY291bnQYBCABKA0SFgoOYWxsb3dfcmVkaXJlY3QYBSABKAgSDQoFb3duZXIYBiABKAwSEgoKb3duZXJfdHlwZRgHIAEoCRISCgpiYXRjaF9zaXplGAggASgNEhMKC2JhdGNoX2luZGV4GAkgASgNEhcKCmhvbWVfZ3JvdXAYCiABKA1IAYgBARIZChFrbm93bl9ncm91cF9jb3VudBgLIAEoDRINCgVsYWJlbBgUIAEoCRIRCglmaW5kX29ubHkYFSABKAhCCAoGX2dyb3VwQg0KC19ob21lX2dyb3VwIm4KEkNyZWF0ZUtleXNSZXNwb25zZRIcCgRrZXlzGAEgAygLMg4uZGlsbXVuLnYxLktleRIrCgthdHRlc3RhdGlvbhgCIAEoCzIWLmRpbG11bi52MS5BdHRlc3RhdGlvbhINCgVncm91cBgDIAEoDSJoCg1HZXRLZXlSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSFgoOYml0Y29pbl9wcmVmaXgYAyABKAki1wEKDkdldEtleVJlc3BvbnNlEhsKA2tleRgBIAEoCzIOLmRpbG11bi52MS5LZXkSKwoLYXR0ZXN0YXRpb24YAiABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SOwoJYWRkcmVzc2VzGAMgAygLMiguZGlsbXVuLnYxLkdldEtleVJlc3BvbnNlLkFkZHJlc3Nlc0VudHJ5EgwKBHhwdWIYBCABKAkaMAoOQWRkcmVzc2VzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASJwCg9MaXN0S2V5c1JlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uEg4KBmtleV9pZBgCIAEoCRINCgVncm91cBgDIAEoDRINCgVjb3VudBgEIAEoDSJCChBMaXN0S2V5c1Jlc3BvbnNlEhwKBGtleXMYASADKAsyDi5kaWxtdW4udjEuS2V5EhAKCGhhc19tb3JlGAIgASgIIpMBCgtTaWduUmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJEg8KB21lc3NhZ2UYAyABKAwSDwoHdGFwcm9vdBgEIAEoCBITCgttZXJrbGVfcm9vdBgFIAEoDBIMCgRwYXRoGAYgAygNIpcBCgxTaWduUmVzcG9uc2USEQoJc2lnbmF0dXJlGAEgASgMEhMKC3JlY292ZXJ5X2lkGAIgASgNEg0KBWVwb2NoGAMgASgEEg8KB3NpZ25lcnMYBCADKA0SEgoKcHVibGljX2tleRgFIAEoDBIXCg9yb290X3B1YmxpY19rZXkYBiABKAwSEgoKY2hhaW5fY29kZRgHIAEoDCI8ChBTaWduQmF0Y2hSZXF1ZXN0EigKCHJlcXVlc3RzGAEgAygLMhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0IjsKEVNpZ25CYXRjaFJlc3BvbnNlEiYKB3Jlc3VsdHMYASADKAsyFS5kaWxtdW4udjEuU2lnblJlc3VsdCJ1CgpTaWduUmVzdWx0EikKCHJlc3BvbnNlGAEgASgLMhcuZGlsbXVuLnYxLlNpZ25SZXNwb25zZRIlCgVlcnJvchgCIAEoCzIWLmRpbG11bi52MS5FcnJvckRldGFpbBIVCg1lcnJvcl9tZXNzYWdlGAMgASgJIpEBChBVcGRhdGVLZXlSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSDQoFb3duZXIYAyABKAwSGQoRZGVsZXRpb25fZGVsYXlfbXMYBCABKAMSEgoKb3duZXJfdHlwZRgFIAEoCSJdChFVcGRhdGVLZXlSZXNwb25zZRIbCgNrZXkYASABKAsyDi5kaWxtdW4udjEuS2V5EisKC2F0dGVzdGF0aW9uGAIgASgLMhYuZGlsbXVuLnYxLkF0dGVzdGF0aW9uMrIHCgpLZXlTZXJ2aWNlEkkKCkNyZWF0ZUtleXMSHC5kaWxtdW4udjEuQ3JlYXRlS2V5c1JlcXVlc3QaHS5kaWxtdW4udjEuQ3JlYXRlS2V5c1Jlc3BvbnNlEj0KBkdldEtleRIYLmRpbG11bi52MS5HZXRLZXlSZXF1ZXN0GhkuZGlsbXVuLnYxLkdldEtleVJlc3BvbnNlEkMKCExpc3RLZXlzEhouZGlsbXVuLnYxLkxpc3RLZXlzUmVxdWVzdBobLmRpbG11bi52MS5MaXN0S2V5c1Jlc3BvbnNlEjcKBFNpZ24SFi5kaWxtdW4udjEuU2lnblJlcXVlc3QaFy5kaWxtdW4udjEuU2lnblJlc3BvbnNlEkYKCVNpZ25CYXRjaBIbLmRpbG11bi52MS5TaWduQmF0Y2hSZXF1ZXN0GhwuZGlsbXVuLnYxLlNpZ25CYXRjaFJlc3BvbnNlEkcKClJlZnJlc2hLZXkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJHCgpEaXNhYmxlS2V5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USRgoJRW5hYmxlS2V5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USTQoQU2NoZWR1bGVEZWxldGlvbhIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEksKDkNhbmNlbERlbGV0aW9uEhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USRQoIU2V0T3duZXISGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJKCg1TdGFydFJlY292ZXJ5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USSwoOQ2FuY2VsUmVjb3ZlcnkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z");
 
 /**
  * Authorization proves who sent a request. All signatures cover the same statement.
@@ -48,15 +48,16 @@ export type Authorization = Message<"dilmun.v1.Authorization"> & {
   signature: Uint8Array;
 
   /**
-   * The signature of the key's current owner, for Sign, SetOwner and
-   * ScheduleDeletion: Ed25519, or ECDSA P-256 with SHA-256 in DER or as r || s.
+   * The signature of a current owner, for Sign, SetOwner, ScheduleDeletion and CancelRecovery,
+   * or of the recovery owner, for StartRecovery: Ed25519, ECDSA P-256 with SHA-256 in DER
+   * or as r || s, or the JSON of a passkey's assertion response.
    *
    * @generated from field: bytes owner_signature = 5;
    */
   ownerSignature: Uint8Array;
 
   /**
-   * SetOwner only: one signature by the new owner, in the same forms.
+   * SetOwner and StartRecovery only: a signature by each added owner, in the same forms and in any order.
    *
    * @generated from field: repeated bytes new_owner_signatures = 6;
    */
@@ -166,7 +167,7 @@ export type Key = Message<"dilmun.v1.Key"> & {
   deleteAtMs: bigint;
 
   /**
-   * 32 bytes of Ed25519 or 33 of compressed P-256; empty if the key has no owner.
+   * 32 bytes of Ed25519, 33 of compressed P-256, a passkey or an owner set; empty if the key has no owner.
    *
    * @generated from field: bytes owner = 7;
    */
@@ -187,11 +188,25 @@ export type Key = Message<"dilmun.v1.Key"> & {
   hasOddY: boolean;
 
   /**
-   * "ed25519" or "p256"; empty if the key has no owner. It follows from owner.
+   * "ed25519", "p256", "passkey" or "set"; empty if the key has no owner. It follows from owner.
    *
    * @generated from field: string owner_type = 10;
    */
   ownerType: string;
+
+  /**
+   * The value that a pending recovery gives to owner; empty if there is none.
+   *
+   * @generated from field: bytes pending_owner = 11;
+   */
+  pendingOwner: Uint8Array;
+
+  /**
+   * The Unix time after which the next tick of the log completes that recovery.
+   *
+   * @generated from field: int64 recover_at_ms = 12;
+   */
+  recoverAtMs: bigint;
 };
 
 /**
@@ -268,14 +283,14 @@ export type CreateKeysRequest = Message<"dilmun.v1.CreateKeysRequest"> & {
   allowRedirect: boolean;
 
   /**
-   * The public key of the new keys' owner, as in Key.
+   * The new keys' owner, as in Key.
    *
    * @generated from field: bytes owner = 6;
    */
   owner: Uint8Array;
 
   /**
-   * "ed25519" or "p256". It is required if owner could also be a secp256k1 key, as half of all keys could.
+   * The type of owner, as in Key. It is required if owner could also be a secp256k1 key, as half of all keys could.
    *
    * @generated from field: string owner_type = 7;
    */
@@ -679,7 +694,7 @@ export type UpdateKeyRequest = Message<"dilmun.v1.UpdateKeyRequest"> & {
   keyId: string;
 
   /**
-   * SetOwner only: the new owner.
+   * SetOwner and StartRecovery only: the new owner or owner set.
    *
    * @generated from field: bytes owner = 3;
    */
@@ -693,7 +708,7 @@ export type UpdateKeyRequest = Message<"dilmun.v1.UpdateKeyRequest"> & {
   deletionDelayMs: bigint;
 
   /**
-   * SetOwner only: "ed25519" or "p256". It is optional, because the new owner's signature proves the type.
+   * The type of owner, as in Key. It is optional, because the new owner's signature proves the type.
    *
    * @generated from field: string owner_type = 5;
    */
@@ -837,11 +852,31 @@ export const KeyService: GenService<{
     output: typeof UpdateKeyResponseSchema;
   },
   /**
-   * SetOwner gives the key a new owner, which must sign the request.
+   * SetOwner gives the key a new owner or owner set. Each added owner must sign the request.
    *
    * @generated from rpc dilmun.v1.KeyService.SetOwner
    */
   setOwner: {
+    methodKind: "unary";
+    input: typeof UpdateKeyRequestSchema;
+    output: typeof UpdateKeyResponseSchema;
+  },
+  /**
+   * StartRecovery, signed by the recovery owner, replaces the key's owners after its recovery delay.
+   *
+   * @generated from rpc dilmun.v1.KeyService.StartRecovery
+   */
+  startRecovery: {
+    methodKind: "unary";
+    input: typeof UpdateKeyRequestSchema;
+    output: typeof UpdateKeyResponseSchema;
+  },
+  /**
+   * CancelRecovery, signed by any owner, ends a pending recovery.
+   *
+   * @generated from rpc dilmun.v1.KeyService.CancelRecovery
+   */
+  cancelRecovery: {
     methodKind: "unary";
     input: typeof UpdateKeyRequestSchema;
     output: typeof UpdateKeyResponseSchema;
