@@ -1,5 +1,7 @@
 # Curve arithmetic
 
+[What stays](#what-stays) has the present state. The sections before it describe release 51e2c67.
+
 ## Problem
 
 The target is 0.7 ms of CPU per Schnorr signature over all nodes. On library arithmetic
@@ -178,3 +180,63 @@ cell has 3 runs of 3 s, and other commits lie between the two versions.
 | SDK coordinates, BIP-340 | 1.19, 1.18, 1.24 | 0.78, 0.79, 0.75 | 0.70, 0.72, 0.70 |
 | member coordinates, Ed25519 | 2.89, 2.88, 2.71 | 2.61, 2.50, 2.51 | 2.60, 2.30, 2.54 |
 | member coordinates, BIP-340 | 3.44, 3.23, 3.02 | 2.61, 2.28, 2.52 | 2.27, 2.32, 2.29 |
+
+## What stays
+
+Our arithmetic is the largest risk in an audit. The rule: a part stays only if it lowers the CPU time of the whole service by 15%
+against a library, for the scheme that uses it. The comparison is per scheme because a customer may use only one; in the mix with 30%
+ECDSA, no Ed25519 part would reach 15%.
+
+`BenchmarkPoint` lets the operations take turns, and reports medians. These are the medians of 3 runs, in µs, on the busy machine.
+
+| operation | library | ours, portable | ours, AVX-512 |
+| --- | --- | --- | --- |
+| Ed25519, a nonce's 2 base multiplications | 37 | (28 against 44 at 51e2c67) | 7.4 |
+| Ed25519, `b*R2` | 53 | (51 against 63 at 51e2c67) | 32 |
+| secp256k1, a nonce's 2 base multiplications | 66 | 34 | 10 |
+| secp256k1, `b*R2` | 80 (decred: 137) | 35 | 28, dropped |
+| secp256k1, secret scalar | 85 | 44 | |
+
+A share below is 4 signers' saving over the service's cost with the library in that part's place. The service takes 0.39 ms near saturation, and
+2.1 ms through a member. The shares are computed from these figures, not measured with a build of each variant.
+
+| part | saves, µs | share | verdict |
+| --- | --- | --- | --- |
+| secp256k1 points and field, portable | 310 | 44% | Stays. ECDSA's multiplications are twice as fast too. |
+| of that, the comb | 130 | 25% | Stays. |
+| of that, GLV and wNAF | 180 | 32% | Stays. |
+| base multiplications in lanes, Ed25519 | 120 | 23% | Stays. |
+| the same on secp256k1, against our comb | 95 | 20% | Stays. |
+| `b*R2` in parallel lanes, Ed25519 | 85 | 18% | Stays. |
+| the same on secp256k1, against our portable code | 30 | 7% | Deleted; commit 2c25811 has it. |
+| portable Edwards points | 0 in the release build with AVX-512; about 100 without | 0, or about 15% | Deleted. Without AVX-512, Ed25519 now uses only the library. |
+| `edverify` | 180, only through a member | 9% | Deleted. Authorization is also the worst place for a fault. |
+| ristretto255 | | under 1% | Deleted with the base OT that used it. |
+
+The amount of code did not fall: 2,330 lines became 2,410, of which about 500 now only wrap libraries. What changed is that no verdict, on a credential or on a
+signature, rests on it. The library also checks that each vector result on Ed25519 is on the curve. The library's BIP-340 verification takes about 60 µs more than ours did, on the coordinator.
+
+### The doublings in parallel lanes
+
+The earlier estimate, no gain, was for 4 of 8 lanes with 9 limbs. With 4 elements in 5 registers, half of each element per lane, a step of 4 products has
+50 multiplications instead of 81.
+
+| a step of 4 products and their sums | ns |
+| --- | --- |
+| scalar code | 52 to 82 |
+| all values in Go variables | 53 to 75 |
+| factors and columns stored in an aligned heap object | 42 to 55 |
+
+The guess was 25 ns. Go 1.26 allocates only 15 of the 32 vector registers, schedules every load first, and spills to a stack that is not aligned: 114 spills and
+reloads in one step. Explicit stores removed all of them. The same change to the 8-lane multiplication had no visible effect in the service's profile.
+
+The nonces' lanes now hold 8 scalars instead of the 4 offsets of 2. That needs a table of 80 KB instead of 20, but no scalar Edwards code to
+add the lanes. Base multiplications went from 12.4% to 10.7% of a node's profile.
+
+Intel's 64-bit vector multiplication takes 3 µops, so there the parallel doublings may gain nothing. That was not measured.
+
+### Timing
+
+`internal/testing/timing` follows dudect. Samples count relative to the quantiles of their own batch of 256, because the machine's load changes the
+duration by 1.7 times within seconds. In 10 s per operation (58,000 to 3.7 million samples), |t| was at most 3.0 for 12 operations in both builds, and at most 1.3 for the
+VOLE's kernels in 4 s. A planted 53rd addition for half of the secrets, 1% on average, reached |t| = 10 after 5,000 to 121,000 samples. A variable-time multiplication did after 256.

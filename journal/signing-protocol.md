@@ -20,7 +20,8 @@ Prototype figures from the design study: Ed25519, all parties and the final veri
 `internal/crypto/frost` follows draft 0.6.0 of BIP-445, the version of the vectors. It was written from
 an earlier revision of the draft's text, with the 0.6.0 hash tags. Public implementations show that
 later drafts put the signer count before the identifiers in the binding hash. Our count is always 4, so
-that input is unambiguous already. Departures:
+that input is unambiguous already. (The count was added later, as in draft 0.8.0, when the wire format changed anyway. No vectors of
+that draft were at hand: the formula was compared with its reference code, and the 0.6.0 vectors cover everything after the hash.) Departures:
 
 - Ed25519 uses SHA-512 and multiplies the nonce by 8 instead of checking subgroups. This variant has no
   vectors; its signatures are checked by `crypto/ed25519`.
@@ -33,7 +34,7 @@ that input is unambiguous already. Departures:
   the result; the verification vectors run unchanged.
 
 The BIP-340 verifier of secp256k1-voi imports another module, so `Key.Verify` has its own ten lines.
-The service's tests verify with btcec.
+The service's tests verify with btcec. (It now calls that verifier, so that the check is independent of our arithmetic.)
 
 ## Structure: events, not goroutines
 

@@ -1,0 +1,33 @@
+# Choosing signers by their tail latency
+
+## Problem
+
+A signature waits for the slowest of 4 signers. On round trips recorded between machines, the best 4 of 7 had a p50/p99 of 2.9/8.4 ms, and
+a random 4 had 3.9/10.9. The coordinator avoided only members that missed the hedge delay, and that for 100 ms.
+
+## Design
+
+Each coordinator keeps one number per member, which rises by 1/4 of the difference to a higher sample and falls by 1/64 toward a lower one. A sample is
+the time to a Schnorr output or to an ECDSA acceptance. An ECDSA output waits for all 4 signers, so it would blame each for the others.
+
+- **The load stays spread.** Members within 1.25 times the fourth lowest value are equal. The excess above that counts as one queued request per
+  250 µs, so slow members get work as soon as the fast ones have a queue.
+- **An avoided member gives no samples**, so its value halves in 10 s, and it is tried again. Probes would not risk a request, but cost a wake-up each and do not wait for the CPU as a signature does.
+- A member without a sample must not lower the reference. At first it counted as 0, and a new coordinator left the members that it had just used.
+
+## Measurements
+
+In virtual time, with a 1 ms round trip and 50 requests/s. Each reply has an exponential extra delay with a mean of 0.3 ms, or 2 ms on 3 slow members.
+With no slow member, p50/p99 is 1.5/2.8 ms, which is the limit. An even share of the requests is 0.57.
+
+| rise, fall, half-life, tolerance | p50 / p99, ms | share of a slow member | shares after they recover |
+| --- | --- | --- | --- |
+| before | 3.1 / 10.2 | 0.51 to 0.54 | |
+| **1/4, 1/64, 10 s, 1.25** | 1.6 / 5.0 | 0.03 to 0.05 | 0.56 to 0.58 |
+| 1/2, 1/64, 10 s, 1.25 | 1.6 / 5.4 | 0.03 to 0.04 | 0.56 to 0.58 |
+| 1/4, 1/64, 30 s, 1.25 | 1.6 / 5.0 | 0.02 to 0.03 | 0.48 to 0.60 |
+| 1/4, 1/32, 60 s, 1.25 | 1.6 / 5.0 | 0.01 to 0.04 | 0.15 to 0.70 |
+| 1/8, 1/64, 30 s, 1.1 | 1.6 / 4.6 | 0.02 to 0.03 | 0.56 to 0.58 |
+
+The guess was that a longer half-life would bring p99 to the limit. It does not, so the slow members' remaining share has another source, probably the penalty
+of a fast member that missed a hedge delay. The constants matter little. The rule was not measured between separate machines.
