@@ -119,10 +119,13 @@ func (j *setupJob) resumeJob() bool {
 		// Every job runs to its end, so the coroutine needs no stop function.
 		j.runSlice, _ = iter.Pull(func(yield func(struct{}) bool) {
 			stepCount := 0
-			j.storeLocked = j.compute(func() {
-				if stepCount++; stepCount%sliceStepCount == 0 {
-					yield(struct{}{})
-				}
+			// The coroutine is another goroutine, which the caller's erasure does not cover.
+			erase.CallFrequent(func() {
+				j.storeLocked = j.compute(func() {
+					if stepCount++; stepCount%sliceStepCount == 0 {
+						yield(struct{}{})
+					}
+				})
 			})
 		})
 	}
