@@ -139,3 +139,18 @@ func TestBatchKeepsOneWindowInFlightAndStopsAtARefusal(t *testing.T) {
 		require.EqualValues(t, GetMaxCredits(keyid.ECDSA), sentCounts[1].Load())
 	})
 }
+
+func TestManyFlowsWaitOnlyWhileAnotherCredentialStarves(t *testing.T) {
+	var ledger Ledger
+	now := time.Unix(1, 0)
+	for client := range uint64(101) {
+		ledger.GrantCredits(Flow{Coordinator: seat.Count + client, CredentialID: "other"}, 1000, now)
+	}
+	wallet := Flow{Coordinator: seat.Count, CredentialID: "wallet"}
+	ledger.GrantCredits(wallet, 10, now)
+	require.Zero(t, ledger.GetDelay("other", now))
+	ledger.GrantCredits(wallet, windowCost, now)
+	require.Equal(t, 100*delayPerFlow, ledger.GetDelay("other", now))
+	require.Zero(t, ledger.GetDelay("wallet", now))
+	require.Zero(t, ledger.GetDelay("other", now.Add(2*sweepInterval)))
+}

@@ -29,6 +29,8 @@ const (
 	// much less than another, over about two sweepIntervals, gets catchUpFactor times its share.
 	sweepInterval = 125 * time.Millisecond
 	catchUpFactor = 3
+	// One credit on each of many flows can still be too much, so their requests then wait delayPerFlow for each flow.
+	delayPerFlow = time.Millisecond
 )
 
 func (f Flow) getCost() int {
@@ -74,6 +76,9 @@ type Ledger struct {
 	grants      map[Flow]grant
 	credentials map[string]credentialLoad
 	totalCost   int
+	// starved last needed more than half of its credits, at starvedTime, while it was served less than another credential.
+	starved     string
+	starvedTime time.Time
 	sweepTime   time.Time
 }
 
@@ -106,10 +111,24 @@ func (l *Ledger) GrantCredits(flow Flow, demand int, now time.Time) int {
 	credits := max(factor*share/own.flowCount/cost, min((windowCost-l.totalCost)/cost, 2*demand+1), 1)
 	// More than one window in flight would outrun a signer's nonces for that coordinator.
 	credits = min(credits, windowCost/cost)
+	if factor > 1 && demand > credits/2 {
+		l.starved, l.starvedTime = flow.CredentialID, now
+	}
 	// A flow's first request is free, so that many light flows leave the window to a heavy one.
 	l.grants[flow] = grant{max(min(demand, credits)-1, 0) * cost, now}
 	l.totalCost += l.grants[flow].cost
 	return credits
+}
+
+// GetDelay returns how long a credential's request must wait, so that a credential that is served less can catch up.
+func (l *Ledger) GetDelay(credentialID string, now time.Time) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	own := l.credentials[credentialID]
+	if now.Sub(l.starvedTime).Abs() > sweepInterval || own.recentCost <= l.credentials[l.starved].recentCost {
+		return 0
+	}
+	return min(time.Duration(own.flowCount-1)*delayPerFlow, RetryAfter/2)
 }
 
 // sweepGrants drops the expired grants, and recomputes the totals.

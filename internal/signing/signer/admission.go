@@ -28,7 +28,12 @@ func (s *Session) verifyStart() {
 	}
 	s.credits = owner.credits.GrantCredits(s.getFlow(uint64(from.id)), int(s.start.Demand), now)
 	if !wire.HasRounds(s.id.scheme) {
-		s.startAtEpoch()
+		if delay := owner.credits.GetDelay(s.Request.CredentialID, now); delay > 0 {
+			s.credits = 1
+			owner.Scheduler.AfterFunc(delay, func() { s.RunTask(s.startAtEpoch) })
+		} else {
+			s.startAtEpoch()
+		}
 		return
 	}
 	from.mutex.Lock()
