@@ -48,7 +48,7 @@ func (s *Session) verifyStart() {
 	s.queue = owner.sessionQueues[flow]
 	owner.mutex.Unlock()
 	s.isWaiting, s.entry = true, admission.Entry{Key: s.Request.KeyID, OnDecision: s.handleDecision}
-	s.updateSlots(1)
+	s.updateSlots(1, 0)
 	s.queue.AddEntry(&s.entry)
 	s.joinPeers()
 	s.RunTask(func() {
@@ -68,10 +68,16 @@ func (s *Session) getFlow(coordinator uint64) admission.Flow {
 	return admission.Flow{Coordinator: coordinator, CredentialID: s.Request.CredentialID, Scheme: s.id.scheme}
 }
 
-// updateSlots sets the number of sessions that the queue may run, with addedCount more in it.
-func (s *Session) updateSlots(addedCount int) {
+// updateSlots sets the number of sessions that the queue may run, with addedCount more in it. While sessions
+// wait, only one that has run changes it: in proportion if its runTime left little margin to minRunTime.
+func (s *Session) updateSlots(addedCount int, runTime time.Duration) {
 	runningCount, waitingCount := s.queue.GetLoad()
-	s.queue.SetCredits(s.owner.slots.GrantCredits(s.getFlow(uint64(s.id.origin)), runningCount+waitingCount+addedCount, s.owner.Scheduler.Now()), false)
+	slotCount := s.owner.slots.GrantCredits(s.getFlow(uint64(s.id.origin)), runningCount+waitingCount+addedCount, s.owner.Scheduler.Now())
+	if waitingCount == 0 {
+		s.queue.SetCredits(slotCount, false)
+	} else if runTime > 0 {
+		s.queue.SetCredits(min(slotCount, int(time.Duration(runningCount)*minRunTime/2/runTime)+1), false)
+	}
 }
 
 func (s *Session) handleDecision(isAdmitted bool) {
@@ -79,7 +85,7 @@ func (s *Session) handleDecision(isAdmitted bool) {
 		switch {
 		case !s.isWaiting:
 		case isAdmitted:
-			s.isWaiting = false
+			s.isWaiting, s.receiveTime = false, s.owner.Scheduler.Now()
 			s.startAtEpoch()
 		default:
 			s.DeclineAttempt(wire.StatusOverloaded)
@@ -92,7 +98,7 @@ func (s *Session) handleDecision(isAdmitted bool) {
 func (s *Session) joinPeers() {
 	if slices.ContainsFunc(s.earlyRounds, func(round bufferedRound) bool { return s.Signers.Has(round.from) }) {
 		s.queue.ForceEntry(&s.entry)
-		s.isWaiting = false
+		s.isWaiting, s.receiveTime = false, s.owner.Scheduler.Now()
 		s.startAtEpoch()
 	}
 }
@@ -102,7 +108,11 @@ func (s *Session) leaveQueue() {
 	s.requester.mutex.Lock()
 	delete(s.requester.sessions, s.id.attemptID)
 	s.requester.mutex.Unlock()
+	var runTime time.Duration
+	if !s.isWaiting {
+		runTime = max(s.owner.Scheduler.Now().Sub(s.receiveTime), time.Millisecond)
+	}
 	s.isWaiting = false
-	s.updateSlots(-1)
+	s.updateSlots(-1, runTime)
 	s.queue.RemoveEntry(&s.entry, false)
 }
