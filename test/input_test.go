@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -135,6 +136,8 @@ func TestCommandsNameCauseOfBadInput(t *testing.T) {
 	unknownID := c.parseKeyID(keys[0])
 	unknownID.Slot++
 	unknownID.Binding[0] ^= 1
+	emptyPath := filepath.Join(t.TempDir(), "empty")
+	require.NoError(t, os.WriteFile(emptyPath, nil, 0o600))
 	requireFailure := func(expected, arguments string) {
 		stdout, stderr, err := c.runCommand(strings.Fields(arguments)...)
 		assert.Error(t, err, arguments)
@@ -153,7 +156,8 @@ func TestCommandsNameCauseOfBadInput(t *testing.T) {
 		"bench --rate=-1":                                        "the rate",
 		"bench --schedule 5":                                     "TIME:RATE",
 		"bench --start-at 1":                                     "later --start-at",
-		"bench --trace " + os.DevNull:                            "header",
+		"bench --trace " + os.DevNull:                            "is a device",
+		"bench --trace " + emptyPath:                             "header",
 	} {
 		requireFailure(expected, arguments)
 	}
