@@ -126,7 +126,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	if !s.isBuffering {
 		s.mutex.Unlock()
-		return s.Conn.Write(data)
+		return s.writeBlocking(data)
 	}
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -135,6 +135,29 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.pending = append(s.pending, data...)
 	s.unsentSize += len(data)
 	return len(data), nil
+}
+
+// writeBlocking makes an ordinary system call only for what writeNonBlocking has left.
+func (s *socket) writeBlocking(data []byte) (int, error) {
+	if s.limited.IsLimited() {
+		return s.Conn.Write(data)
+	}
+	writtenSize := s.writeNonBlocking(data)
+	if writtenSize == len(data) {
+		return writtenSize, nil
+	}
+	size, err := s.Conn.Write(data[writtenSize:])
+	return writtenSize + size, err
+}
+
+// writeNonBlocking makes one system call. After an error, a blocking write repeats the call and reports it.
+func (s *socket) writeNonBlocking(data []byte) (writtenSize int) {
+	_ = s.raw.Write(func(descriptor uintptr) bool {
+		size, _ := writeDescriptor(descriptor, data[:min(len(data), maxTransferSize)])
+		writtenSize = max(size, 0)
+		return true
+	})
+	return writtenSize
 }
 
 // SetWriteDeadline does nothing after startBuffering. tls.Conn.CloseWrite sets a
@@ -173,13 +196,7 @@ func (s *socket) flush() {
 	batch := s.takePending()
 	s.mutex.Unlock()
 
-	// After an error the blocking write repeats the call, and reports it.
-	writtenSize := 0
-	_ = s.raw.Write(func(descriptor uintptr) bool {
-		size, _ := writeDescriptor(descriptor, batch[:min(len(batch), maxTransferSize)])
-		writtenSize = max(size, 0)
-		return true
-	})
+	writtenSize := s.writeNonBlocking(batch)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
