@@ -139,7 +139,7 @@ func (l localSigner) DescribeKey(request *auth.Request) coordinator.LocalKey {
 	if err != nil {
 		return coordinator.LocalKey{}
 	}
-	share, err := ring.ReadShare(key.ID)
+	share, err := ring.DescribeShare(key.ID)
 	local := coordinator.LocalKey{PublicKey: key.PublicKey, KeyEpoch: key.Epoch, ShareEpoch: share.Epoch, HasShare: err == nil}
 	if len(request.Path) > 0 {
 		local.ChainCode = key.GetChainCode()

@@ -34,7 +34,7 @@ func (m *Member) ProveRoster(memberKey roster.Key) (*rosterproof.Part, error) {
 	}
 	groupKey, exists := m.state.FindGroupKey()
 	id, part := keyid.ID{Shard: groupKey.Shard, Slot: groupKey.Slot}, &rosterproof.Part{Roster: m.state.Roster, GroupKey: groupKey.PublicKey, Endorsement: endorsement}
-	share, err := m.config.Ring.ReadShare(id)
+	share, err := m.config.Ring.DescribeShare(id)
 	if !exists || err != nil || !m.config.Ring.UseShare(id, share, func(value *[keyring.ShareSize]byte) { err = part.Sign(m.scope, value[:]) }) {
 		return nil, apierror.New(apierror.Unavailable, "the node holds no share of the group key at present; use ListRosterLinks")
 	}

@@ -21,7 +21,7 @@ import (
 // ShareSize is the length of an encoded share.
 const ShareSize = 32
 
-// The errors of FindKey and ReadShare.
+// The errors of FindKey and DescribeShare.
 var (
 	// ErrUnassigned means that this member knows no key in the slot. It may be lagging.
 	ErrUnassigned = errors.New("no key is assigned to the slot")
@@ -114,9 +114,9 @@ func (r *Ring) ListKeys(firstShard uint32, firstSlot, limit int) []Key {
 	return keys
 }
 
-// ReadShare describes this member's share of a key that FindKey has found, or
+// DescribeShare describes this member's share of a key that FindKey has found, or
 // returns ErrNoShare or ErrNotServing.
-func (r *Ring) ReadShare(id keyid.ID) (Share, error) {
+func (r *Ring) DescribeShare(id keyid.ID) (Share, error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	shard, err := r.findShard(id)

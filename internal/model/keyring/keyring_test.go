@@ -32,7 +32,7 @@ func newServingRing() (*Ring, []Key) {
 }
 
 func describeShare(t *testing.T, ring *Ring, key Key) Share {
-	share, err := ring.ReadShare(key.ID)
+	share, err := ring.DescribeShare(key.ID)
 	require.NoError(t, err)
 	return share
 }
@@ -50,10 +50,10 @@ func TestLookupsNameTheReasonForARefusal(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 	ring.DropShares(0)
-	_, err := ring.ReadShare(keys[0].ID)
+	_, err := ring.DescribeShare(keys[0].ID)
 	require.ErrorIs(t, err, ErrNoShare)
 	ring.SetServing(false)
-	_, err = ring.ReadShare(keys[2].ID)
+	_, err = ring.DescribeShare(keys[2].ID)
 	require.ErrorIs(t, err, ErrNotServing)
 }
 

@@ -137,7 +137,7 @@ func (s *Session) startAtEpoch() {
 		s.AbortAttempt(refused)
 		return
 	}
-	s.Share, err = ring.ReadShare(key.ID)
+	s.Share, err = ring.DescribeShare(key.ID)
 	if s.start.AllowsLaterEpoch {
 		s.Epoch = max(s.Epoch, s.Share.Epoch)
 	}
@@ -158,7 +158,7 @@ func (s *Session) startAtEpoch() {
 // pollEpoch repeats startAtEpoch, which may verify a signature, only once its result can differ.
 func (s *Session) pollEpoch() {
 	clock := s.owner.Scheduler
-	share, err := s.owner.Ring.ReadShare(s.Request.KeyID)
+	share, err := s.owner.Ring.DescribeShare(s.Request.KeyID)
 	if err == nil && share.Epoch < s.Epoch && clock.Now().Sub(s.receiveTime) < epochWaitTimeout {
 		clock.AfterFunc(epochPollInterval, func() { s.RunTask(s.pollEpoch) })
 	} else {

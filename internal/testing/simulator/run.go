@@ -198,7 +198,7 @@ func (r *run) requireOnePeerSuffices(silent seat.Set, id keyid.ID) {
 	r.BlockTraffic(seat.Full, seat.Full)
 	r.Blocked[absent.Seat], r.Blocked[source.Seat] = seat.Full.Without(source.Seat), seat.Full.Without(absent.Seat)
 	r.WaitUntil(quorumTimeout, "catch-up from one peer (P4)", func() bool {
-		share, err := absent.Ring.ReadShare(id)
+		share, err := absent.Ring.DescribeShare(id)
 		return err == nil && share.Epoch >= epoch ||
 			absent.GetState() == member.StateExpired && source.GetStatus().Seats[absent.Seat].Absence > r.Topology.Settings.GetMaxAbsence()
 	})

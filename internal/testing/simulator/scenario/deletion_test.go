@@ -45,7 +45,7 @@ func TestNextRefreshErasesTheSharesOfADeletedKey(t *testing.T) {
 	}
 	for _, node := range c.Nodes {
 		require.Equal(t, make([]byte, keyring.ShareSize), shares[node.Seat][int(c.keyID.Slot)*keyring.ShareSize:][:keyring.ShareSize])
-		inMemory, err := node.Ring.ReadShare(c.keyID)
+		inMemory, err := node.Ring.DescribeShare(c.keyID)
 		require.NoError(t, err)
 		require.True(t, node.Ring.UseShare(c.keyID, inMemory, func(value *[keyring.ShareSize]byte) { require.Zero(t, *value) }))
 	}
