@@ -20,7 +20,7 @@ import type { Profile } from "./profile.js";
 import { WINDOW_SIZES, getSignClass, memoizeByFlow } from "./queue.js";
 import { Router } from "./router.js";
 import { type Signature, verifySignResponse } from "./signature.js";
-import { Throttle } from "./throttle.js";
+import { type GroupActivity, Throttle } from "./throttle.js";
 
 /** Holds the credential, and asks the members of the cluster. It trusts no single one. */
 export class ClusterBackend implements Backend {
@@ -33,9 +33,11 @@ export class ClusterBackend implements Backend {
     this.#router = router;
     this.#authorizer = new Authorizer(router.topology.clusterId, credentialId, credentialKey);
     this.#confirmer = new KeyConfirmer(router);
-    this.#getThrottle = memoizeByFlow(
-      (id) => new Throttle(WINDOW_SIZES[getSignClass(id)], router.timeoutMs, () => router.hasQuorum(id.group)),
-    );
+    const activities: GroupActivity[] = [];
+    this.#getThrottle = memoizeByFlow((id) => {
+      const activity = (activities[id.group] ??= { answerMs: -Infinity });
+      return new Throttle(WINDOW_SIZES[getSignClass(id)], activity, router.timeoutMs, () => router.hasQuorum(id.group));
+    });
   }
 
   static async open(profile: Profile, timeoutMs: number, interceptors: Interceptor[]): Promise<ClusterBackend> {

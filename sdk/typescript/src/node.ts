@@ -28,6 +28,7 @@ export class NodeConnection {
   readonly seat: number;
   readonly keys: Client<typeof KeyService>;
   readonly cluster: Client<typeof ClusterService>;
+  successCount = 0;
   readonly #sessionManager: SessionManager;
   /** Undefined for a healthy node. For an avoided one it is the time of the next probe, or Infinity during a probe. */
   #probeAtMs: number | undefined;
@@ -75,7 +76,12 @@ export class NodeConnection {
     this.#probeAtMs ??= performance.now() + probeDelayMs;
   }
 
+  isConnected(): boolean {
+    return this.#sessionManager.hasSession();
+  }
+
   recordSuccess(): void {
+    this.successCount++;
     this.#probeAtMs = undefined;
   }
 

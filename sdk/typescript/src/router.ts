@@ -14,6 +14,8 @@ const TOPOLOGY_SOURCE_COUNT = 14;
 const POLL_GRACE_PERIOD_MS = 250;
 /** Bounds the polls that a node can cause by claiming a version that it does not have. */
 const MIN_POLL_INTERVAL_MS = 200;
+/** A handshake costs a node more than a signature, so a client opens a connection by choice only after this many successes. */
+const SUCCESSES_PER_CONNECTION = 64;
 
 /** Holds the newest verified topology, and the connections to its nodes. */
 export class Router {
@@ -100,11 +102,16 @@ export class Router {
     return this.topology.groups[group] !== undefined;
   }
 
-  /** Returns the members of a group in random order, with the avoided ones last. */
+  /** Returns the members of a group in random order, with the avoided ones last, and for a light client the connected ones first. */
   listMembers(group: number): NodeConnection[] {
     const addresses = this.topology.groups[group]?.addresses ?? [];
     const members = addresses.map((address, seat) => this.#getNode(group * SEAT_COUNT + seat, address));
-    return sortByRank(members, (node) => Number(node.checkAvoided()) + Math.random());
+    const successCount = members.reduce((sum, node) => sum + node.successCount, 0);
+    const mayConnect = successCount >= SUCCESSES_PER_CONNECTION * members.filter((node) => node.isConnected()).length;
+    return sortByRank(
+      members,
+      (node) => 2 * Number(node.checkAvoided()) + Number(!mayConnect && !node.isConnected()) + Math.random(),
+    );
   }
 
   /** Reports whether at least 4 members of the group are not avoided. */

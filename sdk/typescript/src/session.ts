@@ -43,6 +43,11 @@ export class SessionManager {
     return stream;
   }
 
+  /** Reports whether a session is open or opening. */
+  hasSession(): boolean {
+    return this.#streamCounts.size > 0;
+  }
+
   notifyResponseByteRead(): void {
     this.#lastReadMs = performance.now();
   }

@@ -8,6 +8,12 @@ const SPARE_CALL_COUNT = 3;
 /** How long a group counts as congested after a refusal. It also bounds the pause that a member can impose. */
 const REFUSAL_LIFETIME_MS = 1750;
 
+/** What the throttles of one group share. */
+export interface GroupActivity {
+  /** When the group last ended a call with "overloaded" or a signature. */
+  answerMs: number;
+}
+
 /**
  * Sizes the window of a SignQueue, by the rules of the Go SDK's package routing. Members pass
  * on no credits, so the window grows with successes and shrinks with refusals.
@@ -18,11 +24,10 @@ export class Throttle {
   #isPaused = false;
   /** When the group last ended a call with "overloaded". */
   #refusalMs = -Infinity;
-  /** When the group last ended a call with "overloaded" or a signature. */
-  #answerMs = -Infinity;
 
   constructor(
     private readonly maxCallCount: number,
+    private readonly group: GroupActivity,
     timeoutMs: number,
     hasQuorum: () => boolean,
   ) {
@@ -39,7 +44,7 @@ export class Throttle {
 
   /** Reports whether the group has recently shown that it has a quorum. */
   hasAnswerWithin(durationMs: number): boolean {
-    return performance.now() - this.#answerMs < durationMs;
+    return performance.now() - this.group.answerMs < durationMs;
   }
 
   /** See SignQueue.runSignature. */
@@ -57,14 +62,14 @@ export class Throttle {
   }
 
   #recordSuccess(): void {
-    this.#answerMs = performance.now();
+    this.group.answerMs = performance.now();
     const maxWindow = Math.min(2 * this.#queue.getDemand() + SPARE_CALL_COUNT, this.maxCallCount) * CALL_SIZE;
     this.#setWindow(Math.min(this.#window + (this.isCongested() ? 1 : CALL_SIZE), maxWindow));
   }
 
   /** A window of one call that is refused pauses for retryAfterMs. */
   #recordRefusal(retryAfterMs: number): void {
-    this.#refusalMs = this.#answerMs = performance.now();
+    this.#refusalMs = this.group.answerMs = performance.now();
     if (this.#window < 2 * CALL_SIZE && !this.#isPaused) {
       this.#isPaused = true;
       const endPause = () => {

@@ -5,7 +5,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
 import { ErrorDetailSchema } from "../src/generated/dilmun/v1/keys_pb.js";
-import { MAX_BATCH_SIZE } from "../src/index.js";
+import { MAX_BATCH_SIZE, loadProfile } from "../src/index.js";
+import { Router } from "../src/router.js";
 import { assertRefusal, startCluster } from "./cluster.js";
 
 const cluster = await startCluster();
@@ -71,4 +72,18 @@ test("overloaded keeps its delay, for which the client pauses after 4 refusals",
   await assert.rejects(pausedCall, { name: "TimeoutError" });
   // Only the first call asks further members.
   assert.equal(attemptCount, 3 + 3);
+});
+
+test("a client prefers its one connection until it has had 64 successes", async () => {
+  const profile = await loadProfile(cluster.profilePath);
+  const router = new Router(profile, 1900, []);
+  router.adoptTopology(profile.topologyDocument!);
+  const countFirstMembers = () => new Set(Array.from({ length: 500 }, () => router.listMembers(0)[0])).size;
+  const [connected] = router.listMembers(0);
+  await connected!.cluster.probe({});
+  for (let i = 0; i < 63; i++) connected!.recordSuccess();
+  const lightCount = countFirstMembers();
+  connected!.recordSuccess();
+  assert.deepEqual([lightCount, countFirstMembers()], [1, 7]);
+  router.close();
 });

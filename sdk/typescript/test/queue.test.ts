@@ -104,7 +104,9 @@ test("a new budget has 3 hedges and 256 failovers, and 10 successes pay for anot
 test("a throttle starts with 4 calls, grows with successes, and shrinks with refusals to a pause", async (context) => {
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(performance, "now", () => 0);
-  const { addSignature, endSignature, running } = createQueue(new Throttle(6, TIMEOUT_MS, () => true));
+  const { addSignature, endSignature, running } = createQueue(
+    new Throttle(6, { answerMs: -Infinity }, TIMEOUT_MS, () => true),
+  );
   for (let i = 0; i < 20; i++) await addSignature(`${i}`);
   const windowSizes = [running.length];
   const refusals = Array<ErrorCode>(6).fill("overloaded");
