@@ -40,6 +40,7 @@ func (c *agentCommand) Run(ctx context.Context, app *application) error {
 	if err != nil {
 		return err
 	}
+	reduceCollections()
 	sdk, err := app.openClientWith(ctx, client.Options{Timeout: c.Timeout})
 	if err != nil {
 		return err

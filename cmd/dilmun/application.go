@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -54,6 +55,15 @@ func (a *application) openClientWith(ctx context.Context, options client.Options
 		return nil, err
 	}
 	return client.New(ctx, profile, options)
+}
+
+// reduceCollections makes garbage collections rare, unless GOGC is set. A client's heap is
+// so small that by default a few large requests start one, which delays the others.
+func reduceCollections() {
+	const gcPercent = 400
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 }
 
 // openLocalCluster returns the local cluster that wrote the profile, or localcluster.ErrNotFound.

@@ -17,8 +17,6 @@ import (
 
 const (
 	defaultBenchKeyCount = 1000
-	// benchGCPercent makes the generator's own collections rare, because they delay requests.
-	benchGCPercent = 400
 )
 
 var benchProtocols = map[string]client.Protocol{"grpc": client.ProtocolGRPC, "json": client.ProtocolJSON}

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -31,9 +30,7 @@ type benchSession struct {
 }
 
 func (c *benchCommand) runBenchmark(ctx context.Context, app *application) (result *loadgen.Result, err error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(benchGCPercent)
-	}
+	reduceCollections()
 	clients := &loadgen.ClientSet{NaiveAttemptCount: int(c.NaiveAttempts), OpenClient: func(ctx context.Context) (*client.Client, error) {
 		return app.openClientWith(ctx, client.Options{
 			SkipSignatureVerification: true, DisableDirectSigning: c.Interface != "direct", Protocol: benchProtocols[c.Interface],

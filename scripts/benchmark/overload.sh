@@ -6,13 +6,18 @@
 #   fair RATE "OTHER_FLAGS" [FLAGS]    RATE from one credential, while a second one sends with OTHER_FLAGS
 #   load [FLAGS]                       any other load
 # FLAGS go to `dilmun bench`, such as --scheme, --interface, --clients and --naive-attempts.
+# With GENERATOR=typescript they go to sdk/typescript/benchmark/load.ts, which `npm run build` compiles.
 # SERVER_CPUS and CLIENT_CPUS are lists for taskset. journal/admission.md has scenarios and results.
 source "$(dirname "$0")/common.sh"
 server_cpus=${SERVER_CPUS:-0,1} client_cpus=${CLIENT_CPUS:-2-7} surge_s=${SURGE_S:-30}
+generator=("$DILMUN" bench)
+if [[ ${GENERATOR:-} == typescript ]]; then
+  generator=(env "DILMUN=$DILMUN" node "$(dirname "$0")/../../sdk/typescript/build/benchmark/load.js")
+fi
 
 # run_bench NAME FLAGS prints the totals of a run, and leaves its series in $work_directory/NAME.
 run_bench() {
-  taskset -c "$client_cpus" "$DILMUN" bench --json --key-file "$keys" --series "$work_directory/$1" "${@:2}" |
+  taskset -c "$client_cpus" "${generator[@]}" --json --key-file "$keys" --series "$work_directory/$1" "${@:2}" |
     jq -c '{invalid_count, sign_count, refusals, cpu_ms: .cpu_ms_per_signature, send_delay_p99_ms, p99_ms: ((.schemes + .classes) | map_values(.p99_ms | if . > 1e9 then "inf" else . end))}'
 }
 
