@@ -1,0 +1,51 @@
+# The agent
+
+## Problem
+
+Most backends are not in Go. A JSON client has a member coordinate (p50 8.4 ms against 4.6 on 56 nodes), and trusts
+that member for new keys. The TypeScript SDK repeats the Go SDK's routing and confirmation, and its signature checks
+limit one thread to about 300 signatures/s of a mix. A port per language would repeat all of it again.
+
+## Design
+
+| question | choice | rejected |
+| --- | --- | --- |
+| Where the logic is | `client.Agent` maps messages to the SDK's own internal calls. It shares decoding, strict fields, addresses and errors with the node's handlers. | The node's `apiserver.Server` over a backend made of the SDK: it authenticates, forwards and attests, none of which applies. The SDK's public methods: they choose the expiry and want a `crypto.Signer`, so a finished owner signature cannot pass. |
+| What an owner signs | The unchanged statement. The caller's request ID and expiry are kept. `BuildStatement` returns the text, and `GetIdentity` the cluster and the credential. | A callback from the agent, which needs a stream and state. A statement without the credential, which any credential could then use. |
+| Unconfirmed records | `GetKey` fails, and `ListKeys` omits chain codes. | A flag, which a JSON caller would overlook and then derive addresses from one member's word. |
+| Access | The socket's mode, and a directory that others cannot write to. | A TCP port, which every local user and web page can reach. |
+
+## Measurements
+
+`scripts/benchmark/agent.sh`: one group and all clients on one 32-core virtual machine, open loop, 5 s per figure, one
+run each. p50 / p99 in ms. The host was not quiet: the Go SDK's own p99 for the same load varied from 2.3 to 5.1.
+
+| workload | Go SDK | TypeScript | Python |
+| --- | --- | --- | --- |
+| Ed25519, 200 B, 400/s, TypeScript on Connect's transport | 0.98 / 2.3 | 2.30 / 7.1 | 2.80 / 9.5 |
+| Ed25519, 200 B, 400/s | 1.20 / 5.1 | 1.71 / 5.1 | 1.96 / 3.5 |
+| Ed25519, 200 B, 200/s | 1.10 / 2.1 | 2.39 / 6.8 | 2.01 / 3.5 |
+| ECDSA, 200/s | 3.33 / 7.4 | 4.44 / 8.9 | 5.91 / 12.4 |
+| Ed25519, 64 KiB, 400/s | 3.01 / 8.8 | 4.90 / 16.7 | 7.24 / 17.8 |
+
+The target, a p99 within 1 ms, is met in one row of five, and only because the Go SDK was slow there. Count it as missed.
+For small Ed25519 messages the median is usually 0.5 to 1.3 ms higher: two more process wake-ups, and an HTTP library on each side.
+The TypeScript figures include V8's compilation, since the warmup is 2 s.
+
+Two changes followed.
+
+- **`node:http` in place of Connect's transport**, which flushes the headers in a write of their own and builds several
+  `Headers` objects per call. The median gap fell from 1.3 to 0.5 ms at 400/s (rows 1 and 2). That is one run each, and
+  Python, which did not change, moved as much, so the gain is not established. A profile of what remains is flat.
+- **Fewer collections in the agent**, for the worst gap. Its live heap is a few MB and a large request is copied several
+  times, so every fourth or fifth started a collection. The table precedes this change. Python, 1,000 requests of 64 KiB
+  at 200/s, 3 alternating runs on a loaded machine:
+
+| `GOGC` | collections | agent's CPU per request | resident | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 100 | 217 to 231 | 4.7 to 5.1 ms | 40 MB | 4.2, 4.3, 4.7 | 19.1, 9.8, 11.0 |
+| 400, chosen | 35 to 37 | 3.1 to 3.3 ms | 60 MB | 3.8, 4.4, 4.2 | 6.1, 14.5, 11.0 |
+| 800, 2 earlier runs | 13 to 16 | 2.8 to 3.2 ms | 90 MB | 5.1, 4.2 | 18.6, 8.1 |
+
+The CPU falls by a third; the change in latency is within the noise. Not tried: a protobuf body from Python, which
+avoids base64 and JSON for large messages but needs a library.
