@@ -1,0 +1,74 @@
+# The CPU time of a Schnorr signature
+
+## Problem
+
+The targets against 51e2c67 were 0.7 of the nodes' CPU time near saturation, 0.5 through a member, and a p99 of 10 ms for 280 nodes
+on one machine at 20,000/s. At the same time, our own arithmetic had to shrink ([curve-arithmetic.md](curve-arithmetic.md#what-stays)).
+
+**Result: 0.76 near saturation, and no gain through a member or on a node that sleeps. Both CPU targets are missed.**
+
+## Roofline
+
+In µs per signature, over all nodes. The floor takes each operation at its best time in a benchmark, and a system call at its time in a saturated node.
+
+| | SDK coordinates | member coordinates |
+| --- | --- | --- |
+| `R1 + b*R2` and its inversion, 4 times | 150 | 150 |
+| 4 nonces | 45 | 45 |
+| 4 credential checks, with the library | | 240 |
+| combining, and the library's verification | on the client | 110 |
+| 4 reads and 4 writes; with a member, 7 of each | 45 | 80 |
+| **floor** | **240** | **625** |
+| target | 350 | 1,000 |
+
+The first target leaves 110 µs for TLS, decoding, authorization, the audit log, garbage and the scheduler, which take about 150. The second leaves
+375 µs for those, for HTTP/2, and for about 10 thread wake-ups, which take about 1,400.
+
+## Each change by itself
+
+`scripts/benchmark/schnorr.sh 2s`: 7 nodes on 8 cores, half Ed25519 and half BIP-340, in turn, on a machine with a load average of 21 to 37. Each cell has 3 runs, in ms.
+
+| version | SDK, 8,000/s | SDK, 500/s | member, 2,000/s |
+| --- | --- | --- | --- |
+| 51e2c67 | 0.50, 0.47, 0.52 | 0.94, 0.88, 0.94 | 1.79, 2.05, 2.07 |
+| 8d5f934, with the vector paths off | 0.54, 0.53, 0.54 | 1.03, 1.08, 1.05 | 2.11, 2.24, 2.28 |
+| 8d5f934 without the heap reserve | 0.45, 0.44, 0.44 | 1.03, 1.01, 1.05 | 2.17, 2.23, 2.04 |
+| **8d5f934** | **0.38, 0.41, 0.38** | 0.95, 0.91, 1.02 | 2.05, 2.14, 2.05 |
+
+So the vector paths save 27%, and the heap reserve 12%. The reserve is 16 MB that is never written, and costs as much in garbage. It saves less on a node with
+many keys, whose heap is larger anyway. Without AVX-512, a signature costs 7% more than at 51e2c67.
+
+Smaller gains disappear in that noise. Clusters that run at the same time share it, and resolve 1%. Through a member at 500/s each:
+
+| version | ms | own gain |
+| --- | --- | --- |
+| 51e2c67 | 2.77, 2.81, 2.88 | |
+| **73d7909** | 2.71, 2.77, 2.83 | |
+| without raw system calls for API responses | 2.84, 2.95, 2.92 | 4.6% |
+| with a peer's start on a worker instead of its reader | 2.85, 2.89, 2.91 | 3.9% |
+
+With one thread per node, as on the crowded machine, the ratios to 51e2c67 at 500/s were 1.00, 0.98 and 0.93 for the SDK, and 1.06, 1.07 and 1.06 through a member.
+
+## Where the rest is
+
+| share of the nodes' profile, % | SDK, 8,000/s, before the reserve | SDK, 500/s | member, 2,000/s |
+| --- | --- | --- | --- |
+| `R1 + b*R2`, its inversion and hashes | 40 | 19 | 9 |
+| nonces | 15 | 7 | 3 |
+| credential checks and verification | | | 20 |
+| system calls, with the context switches | 16 | 35 | 29 |
+| HTTP/2 and Connect | | | about 17 |
+| allocation and collection | 12 | 5 | 6 |
+| decoding the start; the audit log | 3; 3 | 5; 2 | 2; 1 |
+
+On a sleeping node the arithmetic saves 145 µs of 1,290. Other work of the same period takes back 110: decoding the request as CBOR (63 µs with cold caches), admission, and erasure.
+Through a member, library checks take back more than that.
+
+## Rejected
+
+| option | reason |
+| --- | --- |
+| The coordinator supplies `R`, and signers check it with half-size scalars | Saves an estimated 90 µs on the nodes and costs the client 60. The client would need the public key before its first message. |
+| Credential checks with a table per key, in vector lanes | An estimated 11 to 17% through a member. But authorization would rest on our arithmetic, for a path that `dilmun agent` replaces. |
+| Skipping the read that ends in `EAGAIN` | About 1.5%. Go's poller forgets an event that arrives between two reads, so a request could stall. |
+| Erasure around every task of the signer | 23% of an ECDSA signature: the runtime keeps a sorted list per span of the objects to erase. It now surrounds only the cryptography. |
