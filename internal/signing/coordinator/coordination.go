@@ -155,7 +155,7 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 		return pollInterval
 	}
 	// An attempt that replaces a failed one uses the same credit, so the budget does not pay for it.
-	reason, isAllowed := retry.Failover, true
+	reason := retry.Failover
 	if len(c.attempts) == 0 {
 		reason = retry.First
 	} else if running != nil && !c.attempts[len(c.attempts)-1].isOver.Load() {
@@ -164,6 +164,7 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 		}
 		blockers, _ := running.getBlockers()
 		late := retry.LateAttempt{Age: running.getAge(now), IsUnresponsive: blockers&unresponsive != 0, IsCongested: c.flow.queue.IsCongested()}
+		var isAllowed bool
 		if reason, isAllowed = c.hedger.TakeAttempt(late); !isAllowed {
 			return pollInterval
 		}

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -53,7 +54,8 @@ func TestOverloadKeepsTheSignersBusyAndRefusesEarly(t *testing.T) {
 		}
 		refusalCount++
 		require.Equal(t, apierror.Overloaded, apierror.GetCode(outcome.Err))
-		require.Positive(t, outcome.Err.(*apierror.Error).RetryAfter)
+		refusal, _ := errors.AsType[*apierror.Error](outcome.Err)
+		require.Positive(t, refusal.RetryAfter)
 		// The first second could be a burst. After it, a request waits for at most one window.
 		if index > 3*capacity {
 			require.Less(t, outcome.Latency, 500*time.Millisecond)
