@@ -36,6 +36,9 @@ type OwnerSet = auth.OwnerSet
 // DecodeOwnerSet returns an owner of any type, such as Key.Owner, as a set.
 func DecodeOwnerSet(owner []byte) (OwnerSet, error) { return auth.Owner(owner).DecodeSet() }
 
+// DecodePasskey returns the fields of an owner of the type OwnerPasskey.
+func DecodePasskey(owner []byte) (Passkey, error) { return auth.Owner(owner).DecodePasskey() }
+
 // PasskeySigner signs as a passkey wherever the Client takes an owner's crypto.Signer.
 type PasskeySigner struct {
 	Passkey Passkey
