@@ -83,6 +83,32 @@ func (c *cluster) startPasskeyExample() string {
 	return strings.TrimSpace(origin)
 }
 
+// signThroughCommand answers the challenge that `dilmun sign` prints.
+func (b passkeyBrowser) signThroughCommand(c *cluster, key *client.Key, passkeyFile map[string]string) {
+	path := filepath.Join(b.t.TempDir(), "passkey.json")
+	text, err := json.Marshal(passkeyFile)
+	require.NoError(b.t, err)
+	require.NoError(b.t, os.WriteFile(path, text, 0o600))
+	var created struct{ Owner string }
+	c.requireCommand(&created, "key", "create", "--scheme", "ed25519", "--owner", "passkey:"+path)
+	require.Equal(b.t, fmt.Sprintf("%x", key.Owner), created.Owner)
+
+	command := exec.CommandContext(c.ctx, executable, "sign", key.ID, "--profile", c.GetProfilePath(), "--message-hex", "00", "--owner-key", "passkey:"+path)
+	stdin, err := command.StdinPipe()
+	require.NoError(b.t, err)
+	stderr, err := command.StderrPipe()
+	require.NoError(b.t, err)
+	require.NoError(b.t, command.Start())
+	lines := bufio.NewScanner(stderr)
+	for !strings.HasSuffix(lines.Text(), "challenge:") {
+		require.True(b.t, lines.Scan())
+	}
+	require.True(b.t, lines.Scan())
+	fmt.Fprintln(stdin, b.evaluateScript(`navigator.credentials.get({publicKey: PublicKeyCredential.parseRequestOptionsFromJSON({challenge: %q, userVerification: "required"})})
+		.then((credential) => JSON.stringify(credential.toJSON().response))`, lines.Text()))
+	require.NoError(b.t, command.Wait())
+}
+
 func TestPasskeyExampleCreatesSignsAndStartsARecovery(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	origin := c.startPasskeyExample()
@@ -136,6 +162,8 @@ func TestSignersRefuseAlteredAssertions(t *testing.T) {
 		_, err = c.signWithOptions(c.sdk, *key, newOptions(getAssertion))
 		require.NoError(t, err)
 	}
+
+	browser.signThroughCommand(c, key, map[string]string{"rpId": "localhost", "origin": origin, "publicKey": base64.RawURLEncoding.EncodeToString(encoded)})
 
 	// The largest request fits a direct connection and the messages of a coordinating member.
 	forwarding, err := c.OpenClient(c.ctx, client.Options{DisableDirectSigning: true})

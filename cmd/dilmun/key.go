@@ -1,10 +1,7 @@
 package main
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -23,7 +20,9 @@ type keyCommand struct {
 	Enable         keyEnableCommand         `cmd:"" help:"Let a disabled key sign again."`
 	Delete         keyDeleteCommand         `cmd:"" help:"Disable a key now, and delete it after a delay."`
 	CancelDeletion keyCancelDeletionCommand `cmd:"" aliases:"cancel" help:"Cancel a pending deletion. The key stays disabled."`
-	SetOwner       keySetOwnerCommand       `cmd:"" help:"Give a key an owner, or replace its owner."`
+	SetOwner       keySetOwnerCommand       `cmd:"" help:"Give a key an owner, or replace all its owners and its recovery owner."`
+	Recover        keyRecoverCommand        `cmd:"" help:"As the recovery owner, replace a key's owners after its recovery delay."`
+	CancelRecovery keyCancelRecoveryCommand `cmd:"" help:"As an owner, cancel a pending recovery."`
 }
 
 // schemeFlag is a scheme name in any letter case.
@@ -36,16 +35,20 @@ func (f *schemeFlag) UnmarshalText(text []byte) (err error) {
 }
 
 type keyCreateCommand struct {
-	Scheme    schemeFlag    `required:"" placeholder:"S" help:"ed25519, bip340 or ecdsa-secp256k1."`
-	Count     int           `default:"1" help:"Number of keys."`
-	Owner     publicKeyFlag `placeholder:"HEX|FILE" help:"Public key of the owner, whose signature each signing request then needs."`
-	OwnerType string        `placeholder:"T" help:"ed25519 or p256: the type of an --owner in hex."`
-	Label     string        `placeholder:"TEXT" help:"A permanent name for one key, such as a user ID, by which any credential finds it."`
-	RequestID string        `placeholder:"ID" help:"Makes the command idempotent: a repetition prints the same keys."`
-	Group     *int          `placeholder:"G" help:"Put all keys into this group."`
+	Scheme schemeFlag `required:"" placeholder:"S" help:"ed25519, bip340 or ecdsa-secp256k1."`
+	Count  int        `default:"1" help:"Number of keys."`
+	ownerSetFlags
+	OwnerType string `placeholder:"T" help:"ed25519 or p256: the type of an --owner in hex."`
+	Label     string `placeholder:"TEXT" help:"A permanent name for one key, such as a user ID, by which any credential finds it."`
+	RequestID string `placeholder:"ID" help:"Makes the command idempotent: a repetition prints the same keys."`
+	Group     *int   `placeholder:"G" help:"Put all keys into this group."`
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context, app *application) error {
+	owner, ownerType, err := c.encodeForCreation(client.OwnerType(strings.ToLower(c.OwnerType)))
+	if err != nil {
+		return err
+	}
 	sdk, err := app.openClient(ctx)
 	if err != nil {
 		return err
@@ -57,7 +60,7 @@ func (c *keyCreateCommand) Run(ctx context.Context, app *application) error {
 	createdCount := 0
 	_, err = sdk.CreateKeys(ctx, c.Scheme.scheme, c.Count, client.CreateOptions{
 		RequestID: c.RequestID, Label: c.Label, Group: c.Group, DiscardKeys: true,
-		Owner: c.Owner.encoded, OwnerType: cmp.Or(client.OwnerType(strings.ToLower(c.OwnerType)), c.Owner.ownerType),
+		Owner: owner, OwnerType: ownerType,
 		OnProgress: func(_ int, keys []client.Key) {
 			// A failure to draw the bar does not affect the keys.
 			_ = bar.Clear()
@@ -142,25 +145,6 @@ type keyDeleteCommand struct {
 func (c *keyDeleteCommand) Run(ctx context.Context, app *application) error {
 	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
 		return sdk.ScheduleDeletion(ctx, keyID, c.Delay, c.OwnerKey.signer)
-	})
-}
-
-type keySetOwnerCommand struct {
-	keyArgument
-	NewOwnerKey privateKeyFlag `placeholder:"FILE" help:"Private key of the new owner, in PEM. It signs the request."`
-	Owner       publicKeyFlag  `placeholder:"HEX|FILE" help:"Public key that --new-owner-key must have."`
-	ownerKeyFlags
-}
-
-func (c *keySetOwnerCommand) Run(ctx context.Context, app *application) error {
-	if c.NewOwnerKey.signer == nil {
-		return errors.New("--new-owner-key is missing: the new owner must sign the request, which proves that it has its private key")
-	}
-	if owner, _ := client.EncodeOwner(c.NewOwnerKey.signer.Public()); c.Owner.encoded != nil && !bytes.Equal(owner, c.Owner.encoded) {
-		return fmt.Errorf("--new-owner-key has the public key %x, but --owner is %x", owner, c.Owner.encoded)
-	}
-	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
-		return sdk.SetOwner(ctx, keyID, c.NewOwnerKey.signer, c.OwnerKey.signer)
 	})
 }
 

@@ -34,7 +34,7 @@ func TestClientCommands(t *testing.T) {
 	s.writeKeyPair("p256", p256Key)
 	for name, check := range map[string]func(shell){
 		"schemes": checkSchemes, "derivation": checkDerivation, "paging": checkPaging,
-		"lifecycle": checkLifecycle, "owners": checkOwners, "credentials": checkCredentials,
+		"lifecycle": checkLifecycle, "owners": checkOwners, "owner sets": checkOwnerSets, "credentials": checkCredentials,
 	} {
 		t.Run(name, func(t *testing.T) { check(shell{t: t, directory: s.directory, profile: s.profile}) })
 	}
@@ -119,6 +119,30 @@ func checkOwners(s shell) {
 	s.runCommand("key set-owner %s --owner ed25519.pub --new-owner-key ed25519.key --owner-key p256.key", key.KeyID)
 	s.requireFailure("permission_denied", "sign %s --message-hex %s --owner-key p256.key", key.KeyID, testDigest)
 	s.signAndVerify(key, key.PublicKey, "--owner-key ed25519.key")
+}
+
+func checkOwnerSets(s shell) {
+	for _, name := range []string{"backup", "tablet"} {
+		_, privateKey, err := ed25519.GenerateKey(nil)
+		require.NoError(s.t, err)
+		s.writeKeyPair(name, privateKey)
+	}
+	s.requireFailure("0 owners", "key create --scheme bip340 --recovery-owner backup.pub")
+	s.requireFailure("no recovery owner", "key create --scheme bip340 --owner p256.pub --recovery-delay 1h")
+	key := runJSON[keyResult](s, "key create --scheme bip340 --owner p256.pub --owner ed25519.pub --recovery-owner backup.pub")[0]
+	require.Equal(s.t, "168h0m0s", key.RecoveryDelay)
+	s.requireFailure("--owner-type p256", "key create --scheme bip340 --owner %s --owner ed25519.pub", key.Owners[0])
+	s.signAndVerify(key, key.PublicKey, "--owner-key ed25519.key")
+
+	pending := runJSON[keyResult](s, "key recover %s --recovery-key backup.key --new-owner-key tablet.key", key.KeyID)[0]
+	require.Len(s.t, pending.PendingOwners, 1)
+	require.Contains(s.t, s.runCommand("key get %s", key.KeyID), "next owner   "+pending.PendingOwners[0].String())
+	s.requireFailure("permission_denied", "key cancel-recovery %s --owner-key backup.key", key.KeyID)
+	require.Empty(s.t, runJSON[keyResult](s, "key cancel-recovery %s --owner-key p256.key", key.KeyID)[0].RecoverAt)
+
+	changed := runJSON[keyResult](s, "key set-owner %s --owner %s --owner tablet.pub --recovery-owner %s --recovery-delay 1h --owner-key p256.key --new-owner-key tablet.key",
+		key.KeyID, key.Owners[0], key.RecoveryOwner)[0]
+	require.Equal(s.t, ownerSetResult{Owners: []hexBytes{key.Owners[0], pending.PendingOwners[0]}, RecoveryOwner: key.RecoveryOwner, RecoveryDelay: "1h0m0s"}, changed.ownerSetResult)
 }
 
 func checkCredentials(s shell) {

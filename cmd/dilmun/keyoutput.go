@@ -30,13 +30,65 @@ type keyResult struct {
 	DeleteAt  string           `json:"delete_at,omitempty"`
 	Owner     hexBytes         `json:"owner,omitempty"`
 	OwnerType client.OwnerType `json:"owner_type,omitempty"`
+	ownerSetResult
 	Addresses client.Addresses `json:"addresses"`
+}
+
+// ownerSetResult is empty unless the owner is a set.
+type ownerSetResult struct {
+	Owners        []hexBytes `json:"owners,omitempty"`
+	RecoveryOwner hexBytes   `json:"recovery_owner,omitempty"`
+	RecoveryDelay string     `json:"recovery_delay,omitempty"`
+	PendingOwners []hexBytes `json:"pending_owners,omitempty"`
+	RecoverAt     string     `json:"recover_at,omitempty"`
+}
+
+func convertOwners(set client.OwnerSet) (owners []hexBytes) {
+	for _, owner := range set.Owners {
+		owners = append(owners, owner)
+	}
+	return owners
+}
+
+func newOwnerSetResult(key *client.Key) (result ownerSetResult, err error) {
+	set, err := client.DecodeOwnerSet(key.Owner)
+	if err != nil || key.OwnerType != client.OwnerTypeSet {
+		return result, err
+	}
+	result.Owners, result.RecoveryOwner = convertOwners(set), set.RecoveryOwner
+	if set.RecoveryDelay != 0 {
+		result.RecoveryDelay = set.RecoveryDelay.String()
+	}
+	if key.Recovery != nil {
+		set, err = client.DecodeOwnerSet(key.Recovery.Owner)
+		result.PendingOwners, result.RecoverAt = convertOwners(set), key.Recovery.RecoverAt.UTC().Format(time.RFC3339)
+	}
+	return result, err
+}
+
+func (r keyResult) listOwnerFields() (fields []field) {
+	if len(r.Owners) == 0 {
+		return []field{{"owner", r.Owner.String()}, {"owner type", string(r.OwnerType)}}
+	}
+	for _, owner := range r.Owners {
+		fields = append(fields, field{"owner", owner.String()})
+	}
+	if len(r.RecoveryOwner) > 0 {
+		fields = append(fields, field{"recovery", fmt.Sprintf("by %s after %s", r.RecoveryOwner, r.RecoveryDelay)})
+	}
+	for _, owner := range r.PendingOwners {
+		fields = append(fields, field{"next owner", owner.String()})
+	}
+	return append(fields, field{"recover at", r.RecoverAt})
 }
 
 func newKeyResult(key *client.Key) (result keyResult, err error) {
 	result = keyResult{KeyID: key.ID, Scheme: key.Scheme.String(), PublicKey: key.PublicKey, Epoch: key.Epoch, State: key.State, Owner: key.Owner, OwnerType: key.OwnerType}
 	if !key.DeleteAt.IsZero() {
 		result.DeleteAt = key.DeleteAt.UTC().Format(time.RFC3339)
+	}
+	if result.ownerSetResult, err = newOwnerSetResult(key); err != nil {
+		return result, err
 	}
 	result.Addresses, err = key.DeriveAddresses(client.AddressOptions{})
 	return result, err
@@ -71,9 +123,9 @@ func (a *application) printKey(key *client.Key) error {
 	}
 	fields := []field{
 		{"key ID", result.KeyID}, {"scheme", result.Scheme}, {"public key", result.PublicKey.String()}, {"epoch", strconv.FormatUint(result.Epoch, 10)},
-		{"state", string(result.State)}, {"delete at", result.DeleteAt}, {"owner", result.Owner.String()}, {"owner type", string(result.OwnerType)},
+		{"state", string(result.State)}, {"delete at", result.DeleteAt},
 	}
-	return a.printResult(result, "%s", formatFields(append(fields, listAddressFields(result.Addresses)...)))
+	return a.printResult(result, "%s", formatFields(slices.Concat(fields, result.listOwnerFields(), listAddressFields(result.Addresses))))
 }
 
 // printKeys prints one line per key.

@@ -81,7 +81,7 @@ const OPTION_READERS = {
     readArray(name, value as unknown[]).map((item, index) => readFunction(`${name}[${index}]`, item)),
   label: readOptionalString,
   merkleRoot: readOptionalBytes,
-  newOwnerSigner: readFunction,
+  newOwnerSigner: (name: string, value: unknown) => [value].flat().map((signer) => readFunction(name, signer)),
   owner: readOptionalBytes,
   ownerSigner: readFunction,
   ownerType: readOptionalString,

@@ -21,7 +21,9 @@ export type Operation =
   | "enable_key"
   | "schedule_deletion"
   | "cancel_deletion"
-  | "set_owner";
+  | "set_owner"
+  | "start_recovery"
+  | "cancel_recovery";
 
 /** The fields of all request messages, apart from the authorization. */
 export interface RequestFields {
@@ -47,7 +49,7 @@ export interface RequestFields {
 export interface AuthorizationOptions {
   requestId?: string;
   ownerSigner?: OwnerSigner;
-  newOwnerSigner?: OwnerSigner;
+  newOwnerSigners?: OwnerSigner[];
 }
 
 export interface AuthorizedRequest {
@@ -82,7 +84,7 @@ export class Authorizer {
     fields: RequestFields,
     options: AuthorizationOptions = {},
   ): Promise<AuthorizedRequest> {
-    const { requestId = randomUUID(), ownerSigner, newOwnerSigner } = options;
+    const { requestId = randomUUID(), ownerSigner, newOwnerSigners = [] } = options;
     checkRequestId(requestId, MAX_REQUEST_ID_LENGTH);
     const expiresAtMs = BigInt(Date.now() + REQUEST_LIFETIME_MS);
     const authorization = create(AuthorizationSchema, { credentialId: this.credentialId, requestId, expiresAtMs });
@@ -91,7 +93,7 @@ export class Authorizer {
     const signAs = async (name: string, signer: OwnerSigner) =>
       readBytes(`the result of ${name}`, await signer(statement.slice()));
     if (ownerSigner) authorization.ownerSignature = await signAs("ownerSigner", ownerSigner);
-    if (newOwnerSigner) authorization.newOwnerSignatures = [await signAs("newOwnerSigner", newOwnerSigner)];
+    for (const signer of newOwnerSigners) authorization.newOwnerSignatures.push(await signAs("newOwnerSigner", signer));
     return { body: { ...fields, authorization }, statement };
   }
 }

@@ -13,6 +13,8 @@ export const KEY_OPERATIONS = {
   scheduleDeletion: "schedule_deletion",
   cancelDeletion: "cancel_deletion",
   setOwner: "set_owner",
+  startRecovery: "start_recovery",
+  cancelRecovery: "cancel_recovery",
 } satisfies Record<string, Operation>;
 export type KeyMethod = keyof typeof KEY_OPERATIONS;
 

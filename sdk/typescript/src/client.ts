@@ -10,6 +10,7 @@ import { DIGEST_SIZE, type Derivation, validateDerivation } from "./derivation.j
 import { DilmunError, checkArgument, checkRange, getErrorMessage } from "./errors.js";
 import { type Scheme, checkSchemeName, parseKeyId } from "./key-id.js";
 import type { Key } from "./key.js";
+import { MAX_DELAY_MS, MIN_DELAY_MS } from "./owner-set.js";
 import type { OwnerSigner } from "./owner.js";
 import { type Profile, loadProfile, readProfile } from "./profile.js";
 import { WINDOW_SIZES } from "./queue.js";
@@ -20,8 +21,6 @@ const DEFAULT_TIMEOUT_MS = 1900;
 const MAX_TIMEOUT_MS = 120_000;
 const MAX_MESSAGE_SIZE = 64 << 10;
 const MAX_PAGE_SIZE = 1024;
-const MIN_DELETION_DELAY_MS = 5 * 60_000;
-const MAX_DELETION_DELAY_MS = 365 * 24 * 3_600_000;
 
 export interface ClientOptions {
   /**
@@ -44,8 +43,8 @@ export interface OwnerCallOptions extends CallOptions {
 }
 
 export interface SetOwnerOptions extends OwnerCallOptions {
-  /** Signs as the new owner, which proves that it has its private key. */
-  newOwnerSigner: OwnerSigner;
+  /** One signer for each owner that the key does not have yet, which proves that it has its private key. */
+  newOwnerSigner: OwnerSigner | readonly OwnerSigner[];
 }
 
 export interface SignOptions extends Derivation, OwnerCallOptions {
@@ -196,7 +195,7 @@ export class DilmunClient {
 
   /** Disables a key now, and deletes it after delayMs, which is between 5 minutes and 365 days. */
   async scheduleDeletion(keyId: string, delayMs: number, options?: OwnerCallOptions): Promise<Key> {
-    checkRange("delayMs", delayMs, MIN_DELETION_DELAY_MS, MAX_DELETION_DELAY_MS);
+    checkRange("delayMs", delayMs, MIN_DELAY_MS, MAX_DELAY_MS);
     return this.#fetchKey("scheduleDeletion", keyId, { deletionDelayMs: BigInt(delayMs) }, options);
   }
 
@@ -206,17 +205,34 @@ export class DilmunClient {
   }
 
   /**
-   * Transfers a key to owner, a result of encodeOwner. For a key without an
-   * owner, the credential needs the operate role as well as the sign role.
+   * Replaces all owners and the recovery owner of a key with owner: a result of encodeOwner, encodePasskey or
+   * encodeOwnerSet. For a key without an owner, the credential needs the operate role as well as the sign role.
    */
-  async setOwner(keyId: string, owner: Uint8Array, options: SetOwnerOptions): Promise<Key> {
+  setOwner(keyId: string, owner: Uint8Array, options: SetOwnerOptions): Promise<Key> {
+    return this.#changeOwners("setOwner", keyId, owner, options);
+  }
+
+  /**
+   * Makes owner, which has no recovery of its own, the key's owners after the key's recovery delay, unless an
+   * owner cancels that. ownerSigner signs as the recovery owner, which stays. It replaces a pending recovery.
+   */
+  startRecovery(keyId: string, owner: Uint8Array, options: SetOwnerOptions): Promise<Key> {
+    return this.#changeOwners("startRecovery", keyId, owner, options);
+  }
+
+  /** Ends a pending recovery. ownerSigner signs as any current owner. */
+  cancelRecovery(keyId: string, options: OwnerCallOptions): Promise<Key> {
+    return this.#fetchKey("cancelRecovery", keyId, {}, options);
+  }
+
+  async #changeOwners(method: KeyMethod, keyId: string, owner: Uint8Array, options: SetOwnerOptions): Promise<Key> {
     const fields = { owner: readBytes("owner", owner) };
     const { newOwnerSigner } = readOptions(options);
     checkArgument(
       newOwnerSigner !== undefined,
       "options.newOwnerSigner is missing; the new owner must sign the request",
     );
-    return this.#fetchKey("setOwner", keyId, fields, options, newOwnerSigner);
+    return this.#fetchKey(method, keyId, fields, options, [newOwnerSigner].flat());
   }
 
   async #signInput(
@@ -236,11 +252,11 @@ export class DilmunClient {
     keyId: string,
     fields: RequestFields,
     options?: OwnerCallOptions,
-    newOwnerSigner?: OwnerSigner,
+    newOwnerSigners?: OwnerSigner[],
   ): Promise<Key> {
     const { ownerSigner, signal } = readOptions(options);
     parseKeyId(keyId);
-    return this.#backend.fetchKey(method, { ...fields, keyId }, { ownerSigner, newOwnerSigner, signal });
+    return this.#backend.fetchKey(method, { ...fields, keyId }, { ownerSigner, newOwnerSigners, signal });
   }
 }
 

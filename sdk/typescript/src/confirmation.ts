@@ -116,6 +116,7 @@ async function fetchAnswer(
     record.owner,
     record.state,
     record.deleteAtMs,
+    ...(record.pendingOwner.length > 0 || record.recoverAtMs ? [record.pendingOwner, record.recoverAtMs] : []),
   ]);
   return { seat: node.seat, messages, digest: computeDigest("key-attestation", request.statement, rows), attestation };
 }

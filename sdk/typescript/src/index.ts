@@ -21,6 +21,14 @@ export type { Derivation } from "./derivation.js";
 export { DilmunError, type ErrorCode, type Outcome } from "./errors.js";
 export type { Scheme } from "./key-id.js";
 export type { AddressOptions, Key, KeyState } from "./key.js";
-export { type OwnerSigner, type OwnerType, createOwnerSigner, encodeOwner } from "./owner.js";
+export { type OwnerSet, decodeOwnerSet, encodeOwnerSet } from "./owner-set.js";
+export {
+  type OwnerSigner,
+  type OwnerType,
+  type Passkey,
+  createOwnerSigner,
+  encodeOwner,
+  encodePasskey,
+} from "./owner.js";
 export { type Profile, type Seed, loadProfile } from "./profile.js";
 export { type Signature, encodeDer } from "./signature.js";

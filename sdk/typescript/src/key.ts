@@ -26,9 +26,11 @@ export class Key {
   readonly state: KeyState;
   /** The time at which a pending deletion becomes final. */
   readonly deleteAt: Date | undefined;
-  /** The owner's public key, as encodeOwner returns it. */
+  /** A result of encodeOwner, encodePasskey or encodeOwnerSet. */
   readonly owner: Uint8Array | undefined;
   readonly ownerType: OwnerType | undefined;
+  /** A pending recovery: the value that owner gets, and the earliest time of that. */
+  readonly recovery: { owner: Uint8Array; recoverAt: Date } | undefined;
   readonly #root: RootKey;
 
   /**
@@ -48,6 +50,10 @@ export class Key {
     this.deleteAt = message.deleteAtMs ? new Date(Number(message.deleteAtMs)) : undefined;
     this.owner = message.owner.length > 0 ? Uint8Array.from(message.owner) : undefined;
     this.ownerType = getOwnerType(message.owner);
+    this.recovery =
+      message.pendingOwner.length > 0
+        ? { owner: Uint8Array.from(message.pendingOwner), recoverAt: new Date(Number(message.recoverAtMs)) }
+        : undefined;
   }
 
   /** Returns the public key under which sign signs with the same derivation. */

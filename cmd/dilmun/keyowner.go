@@ -1,0 +1,121 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+)
+
+const defaultRecoveryDelay = 7 * 24 * time.Hour
+
+type ownerSetFlags struct {
+	Owner         []publicKeyFlag `sep:"none" placeholder:"HEX|FILE|passkey:FILE" help:"An owner, whose signature each signing request needs. Repeat it for up to 4 owners, of which any one signs."`
+	RecoveryOwner publicKeyFlag   `placeholder:"HEX|FILE|passkey:FILE" help:"Who can replace the owners after --recovery-delay."`
+	RecoveryDelay *time.Duration  `placeholder:"168h" help:"Time during which an owner can cancel a recovery; at least 5m."`
+}
+
+func (f ownerSetFlags) buildSet() client.OwnerSet {
+	set := client.OwnerSet{RecoveryOwner: f.RecoveryOwner.encoded}
+	for _, owner := range f.Owner {
+		set.Owners = append(set.Owners, owner.encoded)
+	}
+	if f.RecoveryDelay != nil {
+		set.RecoveryDelay = *f.RecoveryDelay
+	} else if len(set.RecoveryOwner) > 0 {
+		set.RecoveryDelay = defaultRecoveryDelay
+	}
+	return set
+}
+
+// encodeForCreation returns the owner of new keys and its type. No signature proves
+// the type of an owner in hex, so a set takes one only if statedType is that type.
+func (f ownerSetFlags) encodeForCreation(statedType client.OwnerType) ([]byte, client.OwnerType, error) {
+	set := f.buildSet()
+	if len(set.ListSigners()) == 0 && f.RecoveryDelay == nil {
+		return nil, statedType, nil
+	}
+	owner, err := set.Encode()
+	if err != nil {
+		return nil, "", err
+	}
+	if len(set.ListSigners()) == 1 {
+		return owner, cmp.Or(statedType, f.Owner[0].ownerType), nil
+	}
+	for _, element := range append([]publicKeyFlag{f.RecoveryOwner}, f.Owner...) {
+		if encoded := auth.Owner(element.encoded); encoded.IsPublicKey() && cmp.Or(element.ownerType, statedType) != encoded.GetType() {
+			return nil, "", fmt.Errorf("the owner %x is in hex; pass it as a PEM file, or confirm its type with --owner-type %s", element.encoded, encoded.GetType())
+		}
+	}
+	return owner, client.OwnerTypeSet, nil
+}
+
+type newOwnerKeyFlags struct {
+	NewOwnerKey []privateKeyFlag `sep:"none" placeholder:"FILE|passkey:FILE" help:"Private key of a new owner, in PEM. It signs the request. Repeat it for each."`
+}
+
+var errNoNewOwnerKey = errors.New("--new-owner-key is missing: the new owner must sign the request, which proves that it has its private key")
+
+func (f newOwnerKeyFlags) listSigners() (signers []crypto.Signer) {
+	for _, key := range f.NewOwnerKey {
+		signers = append(signers, key.signer)
+	}
+	return signers
+}
+
+type keySetOwnerCommand struct {
+	keyArgument
+	newOwnerKeyFlags
+	ownerSetFlags
+	ownerKeyFlags
+}
+
+func (c *keySetOwnerCommand) Run(ctx context.Context, app *application) error {
+	set := c.buildSet()
+	if len(c.NewOwnerKey) == 0 && !auth.ContainsOwner(set.Owners, c.OwnerKey.encoded) {
+		return errNoNewOwnerKey
+	}
+	for _, key := range c.NewOwnerKey {
+		switch {
+		case auth.ContainsOwner(set.ListSigners(), key.encoded):
+		case len(c.Owner) == 0:
+			set.Owners = append(set.Owners, key.encoded)
+		default:
+			return fmt.Errorf("--new-owner-key has the public key %x, but --owner is %x", key.encoded, set.Owners)
+		}
+	}
+	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
+		return sdk.SetOwners(ctx, keyID, set, c.OwnerKey.signer, c.listSigners()...)
+	})
+}
+
+type keyRecoverCommand struct {
+	keyArgument
+	RecoveryKey privateKeyFlag `required:"" placeholder:"FILE|passkey:FILE" help:"Private key of the key's recovery owner, in PEM."`
+	newOwnerKeyFlags
+}
+
+func (c *keyRecoverCommand) Run(ctx context.Context, app *application) error {
+	if len(c.NewOwnerKey) == 0 {
+		return errNoNewOwnerKey
+	}
+	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
+		return sdk.StartRecovery(ctx, keyID, c.RecoveryKey.signer, c.listSigners()...)
+	})
+}
+
+type keyCancelRecoveryCommand struct {
+	keyArgument
+	ownerKeyFlags
+}
+
+func (c *keyCancelRecoveryCommand) Run(ctx context.Context, app *application) error {
+	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
+		return sdk.CancelRecovery(ctx, keyID, c.OwnerKey.signer)
+	})
+}
