@@ -38,6 +38,12 @@ wait_until_ready() {
   done
 }
 
+# get_node_cpu_ms prints the user and system CPU time of all nodes.
+get_node_cpu_ms() {
+  for pid in $(cat "$cluster"/nodes/*/node.pid); do cat "/proc/$pid/stat"; done |
+    awk -v tick_rate="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { printf "%.0f\n", ticks * 1000 / tick_rate }'
+}
+
 # get_max_resident_mb prints the highest resident size that any running node has had.
 get_max_resident_mb() {
   for pid in $(cat "$cluster"/nodes/*/node.pid); do cat "/proc/$pid/status" 2>/dev/null || true; done |

@@ -8,12 +8,6 @@ source "$(dirname "$0")/common.sh"
 
 readonly shard_size=1024
 
-# get_node_cpu_ms prints the user and system CPU time of all nodes.
-get_node_cpu_ms() {
-  for pid in $(cat "$cluster"/nodes/*/node.pid); do cat "/proc/$pid/stat"; done |
-    awk -v tick_rate="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { printf "%.0f\n", ticks * 1000 / tick_rate }'
-}
-
 # measure_idle_cpu prints the CPU time of all nodes in ms per second, over 3 s.
 measure_idle_cpu() {
   local start_cpu_ms
