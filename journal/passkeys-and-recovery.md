@@ -54,6 +54,9 @@ limit of 4 KiB, above which it drops a command silently. The limit is now 7 KiB,
 
 The delay reuses the start time of a deletion and its postponement by the next two ticks; see `final-errors.md`.
 
+Tests end a delay only in virtual time. One run of the example in Chromium on 7 processes waited for it: the minimum of 5 minutes
+ended after 8 minutes, which include the request's lifetime of 150 s and the wait for a tick. Then only the new passkey signed.
+
 ## What remains
 
 - A creation still proves nothing, for the reasons in `owners.md`. The origin and the relying party ID are checked for form and for each other.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
@@ -36,7 +38,7 @@ func TestAnyOwnerSignsAndCancelsARecovery(t *testing.T) {
 	set := client.OwnerSet{Owners: [][]byte{phone, laptop}, RecoveryOwner: backup, RecoveryDelay: time.Hour}
 	owner, err := set.Encode()
 	require.NoError(t, err)
-	key, err := c.sdk.CreateKey(c.ctx, client.ECDSA, client.CreateOptions{Owner: owner})
+	key, err := c.sdk.CreateKey(c.ctx, client.BIP340, client.CreateOptions{Owner: owner})
 	require.NoError(t, err)
 	requireSigners := func(expected ...*ecdsa.PrivateKey) {
 		t.Helper()
@@ -68,9 +70,15 @@ func TestAnyOwnerSignsAndCancelsARecovery(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.OwnerSet{Owners: [][]byte{tablet}, RecoveryOwner: backup, RecoveryDelay: time.Hour}, pendingSet)
 
-	_, err = c.sdk.CancelRecovery(c.ctx, key.ID, backupKey)
+	jsonSDK, err := c.OpenClient(c.ctx, client.Options{Protocol: client.ProtocolJSON})
+	require.NoError(t, err)
+	defer jsonSDK.Close()
+	overJSON, err := jsonSDK.GetKey(c.ctx, key.ID)
+	require.NoError(t, err)
+	require.Equal(t, pending.Recovery, overJSON.Recovery)
+	_, err = jsonSDK.CancelRecovery(c.ctx, key.ID, backupKey)
 	require.True(t, client.IsRejected(err), err)
-	cancelled, err := c.sdk.CancelRecovery(c.ctx, key.ID, laptopKey)
+	cancelled, err := jsonSDK.CancelRecovery(c.ctx, key.ID, laptopKey)
 	require.NoError(t, err)
 	require.Nil(t, cancelled.Recovery)
 	fields := []string{"key_id", "pending_owner"}
@@ -108,4 +116,43 @@ func TestLogDecidesTheLargestOwnerChange(t *testing.T) {
 	c.requireRejection(apierror.PermissionDenied, request)
 	request.NewOwnerSignatures[4] = make([]byte, 821)
 	require.Equal(t, apierror.InvalidArgument, c.sendChange(0, request).Code)
+}
+
+func TestAgentStartsAndCancelsARecovery(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	agent := c.startAgent()
+	phoneKey, phone := generateOwner(t)
+	backupKey, backup := generateOwner(t)
+	tabletKey, tablet := generateOwner(t)
+	owner, err := client.OwnerSet{Owners: [][]byte{phone}, RecoveryOwner: backup, RecoveryDelay: time.Hour}.Encode()
+	require.NoError(t, err)
+	created, err := agent.CreateKeys(c.ctx, &dilmunv1.CreateKeysRequest{Scheme: "ed25519", Count: 1, Owner: owner})
+	require.NoError(t, err)
+	signStatement := func(key *ecdsa.PrivateKey, statement string) []byte {
+		signature, err := crypto.SignMessage(key, rand.Reader, []byte(statement), crypto.SHA256)
+		require.NoError(t, err)
+		return signature
+	}
+
+	start := &dilmunv1.UpdateKeyRequest{KeyId: created.Keys[0].KeyId, Owner: tablet}
+	prepared, err := agent.BuildStatement(c.ctx, &dilmunv1.BuildStatementRequest{Request: &dilmunv1.BuildStatementRequest_StartRecovery{StartRecovery: start}})
+	require.NoError(t, err)
+	start.Authorization = prepared.Authorization
+	start.Authorization.OwnerSignature = signStatement(backupKey, prepared.Statement)
+	start.Authorization.NewOwnerSignatures = [][]byte{signStatement(tabletKey, prepared.Statement)}
+	pending, err := agent.StartRecovery(c.ctx, start)
+	require.NoError(t, err)
+	require.Equal(t, start.Authorization.ExpiresAtMs+time.Hour.Milliseconds(), pending.Key.RecoverAtMs)
+
+	cancellation := &dilmunv1.UpdateKeyRequest{KeyId: start.KeyId}
+	prepared, err = agent.BuildStatement(c.ctx, &dilmunv1.BuildStatementRequest{Request: &dilmunv1.BuildStatementRequest_CancelRecovery{CancelRecovery: cancellation}})
+	require.NoError(t, err)
+	cancellation.Authorization = prepared.Authorization
+	cancellation.Authorization.OwnerSignature = signStatement(phoneKey, prepared.Statement)
+	_, err = agent.CancelRecovery(c.ctx, cancellation)
+	require.NoError(t, err)
+
+	repeated, err := agent.StartRecovery(c.ctx, start)
+	require.NoError(t, err)
+	require.Empty(t, repeated.Key.PendingOwner, "a copy of the cancelled request started the recovery again")
 }

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -154,8 +155,9 @@ func TestSignersRefuseAlteredAssertions(t *testing.T) {
 	newOptions := func(get func(statement []byte) []byte) client.SignOptions {
 		return client.SignOptions{Owner: client.PasskeySigner{Passkey: passkey, GetAssertion: func(statement []byte) ([]byte, error) { return get(statement), nil }}}
 	}
+	// The last key is one of Ed25519, which signs the longest messages.
 	var key *client.Key
-	for _, scheme := range []client.Scheme{client.ECDSA, client.BIP340, client.Ed25519} {
+	for _, scheme := range slices.Backward(schemes) {
 		key, err = c.sdk.CreateKey(c.ctx, scheme, client.CreateOptions{Owner: owner})
 		require.NoError(t, err)
 		require.Equal(t, client.OwnerPasskey, key.OwnerType)
