@@ -6,7 +6,7 @@ source "$(dirname "$0")/common.sh"
 readonly scheme=ecdsa-secp256k1
 
 measure_cost() {
-  local load=(--scheme "$scheme" --rate "${1:-1200}" --duration 6s --warmup 2s)
+  local load=(--scheme "$scheme" --rate "${1:-950}" --duration 6s --warmup 2s)
   create_keys --keys 4000 --scheme "$scheme" >/dev/null
   echo "7 members: $(run_load "${load[@]}")"
   echo "400 clients: $(run_load "${load[@]}" --clients 400), highest resident size $(get_max_resident_mb) MB"
