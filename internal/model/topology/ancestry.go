@@ -5,7 +5,8 @@ import (
 	"slices"
 )
 
-// maxAncestorCount bounds Topology.Ancestors.
+// maxAncestorCount bounds Topology.Ancestors up to the last approved document. Later ones do not
+// count, or one operator's revocations could make a document include orders that it has never seen.
 const maxAncestorCount = 256
 
 // ID tells apart documents that have the same version.
@@ -36,13 +37,19 @@ func (s *Signed) ListUnknownTo(other *Signed) []ID {
 
 // DraftSuccessor returns a copy of s that, once signed, includes s and superseded.
 func (s *Signed) DraftSuccessor(superseded ...*Signed) *Topology {
-	next, ancestors := s.Clone(), append(slices.Clone(s.Ancestors), s.ID)
+	var discarded []ID
 	for _, other := range superseded {
-		ancestors = append(ancestors, other.ListUnknownTo(s)...)
+		discarded = append(discarded, other.ListUnknownTo(s)...)
 	}
+	return s.draftSuccessorDiscarding(discarded)
+}
+
+func (s *Signed) draftSuccessorDiscarding(discarded []ID) *Topology {
+	next, ancestors := s.Clone(), slices.Concat(s.Ancestors, discarded, []ID{s.ID})
 	slices.SortFunc(ancestors, compareIDs)
 	ancestors = slices.Compact(ancestors)
-	next.Version, next.Ancestors = ancestors[len(ancestors)-1].Version+1, ancestors[max(0, len(ancestors)-maxAncestorCount):]
+	approvedCount := slices.Index(ancestors, s.ApprovedID) + 1
+	next.Version, next.Ancestors = ancestors[len(ancestors)-1].Version+1, ancestors[max(0, approvedCount-maxAncestorCount):]
 	return next
 }
 

@@ -3,13 +3,14 @@ package topology
 import (
 	"crypto/sha256"
 	"encoding/json"
-	"encoding/pem"
 	"fmt"
 	"reflect"
 	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // memberSentences holds, per field of Member, the sentence for a node number and the field's new value.
@@ -25,12 +26,11 @@ var memberSentences = map[string]string{
 // DescribeChanges returns one sentence for each difference, in printable ASCII.
 // A field without a sentence of its own is shown by its path and values.
 func (r *Review) DescribeChanges() (sentences []string) {
-	previous, next := r.Base, r.Draft
 	for _, id := range r.Discarded {
 		sentences = append(sentences, escapeText(fmt.Sprintf("DISCARD the conflicting topology version %d (%s), whose orders this proposal does not show.", id.Version, id.Digest)))
 	}
-	for _, difference := range ListDifferences(previous, next) {
-		sentence := describeDifference(previous, next, difference)
+	for _, difference := range ListDifferences(r.Base, r.Draft) {
+		sentence := r.describeDifference(difference)
 		if sentence == "" {
 			sentence = fmt.Sprintf("Change %s from %s to %s.", difference.Field, formatValue(difference.Old), formatValue(difference.New))
 		}
@@ -42,7 +42,8 @@ func (r *Review) DescribeChanges() (sentences []string) {
 	return sentences
 }
 
-func describeDifference(previous, next *Topology, difference Difference) string {
+func (r *Review) describeDifference(difference Difference) string {
+	previous, next := r.Base, r.Draft
 	section, rest, _ := strings.Cut(difference.Field, ".")
 	number, field, _ := strings.Cut(rest, ".")
 	index, _ := strconv.Atoi(number)
@@ -63,13 +64,30 @@ func describeDifference(previous, next *Topology, difference Difference) string 
 		return describePeriod("the maximum absence", previous.Settings.GetMaxAbsence(), next.Settings.GetMaxAbsence())
 	case section == "groups" && strings.HasPrefix(field, "checkpoint."):
 		checkpoint := next.Groups[index].Checkpoint
-		return fmt.Sprintf("Make clients trust these member keys of group %d, as roster version %d: %x.", index, checkpoint.Version, checkpoint.Keys)
+		return fmt.Sprintf("Make clients trust these member keys of group %d, as roster version %d: %x.", index, checkpoint.Version, checkpoint.Keys) +
+			r.describeCheckpointDetails(index)
 	case section == "groups" && difference.Old == nil && field == "":
-		return fmt.Sprintf("Add group %d. The machines with these member keys will hold the shares of its keys: %x.", index, next.Groups[index].Checkpoint.Keys)
+		group := &next.Groups[index]
+		return fmt.Sprintf("Add group %d. The machines with these member keys will hold the shares of its keys: %x. It has generation %d and roster version %d.",
+			index, group.Checkpoint.Keys, group.Generation, group.Checkpoint.Version) + r.describeCheckpointDetails(index)
 	case section == "nodes" && index < next.GetNodeCount():
 		return describeMember(number, field, next.GetMember(index), difference)
 	}
 	return ""
+}
+
+// describeCheckpointDetails covers the fields of a group's checkpoint that usually have their default.
+func (r *Review) describeCheckpointDetails(group int) (sentences string) {
+	checkpoint := &r.Draft.Groups[group].Checkpoint
+	if checkpoint.Serials != [seat.Count]uint64{} {
+		sentences = fmt.Sprintf(" Its seats have applied the replace orders with the serials %d.", checkpoint.Serials)
+	}
+	// A group's log starts with the authority of roster version 0.
+	if checkpoint.Version == 0 && checkpoint.Authority != r.authority {
+		sentences += fmt.Sprintf(" Its log starts with OTHER OPERATORS or older approvals than the present ones (chain %x, version %d), which can replace its members.",
+			checkpoint.Authority.ChainDigest[:], checkpoint.Authority.Version)
+	}
+	return sentences
 }
 
 func describeMember(node, field string, member *Member, difference Difference) string {
@@ -108,8 +126,8 @@ func describeOperators(operators OperatorSet) string {
 
 func describeAuthorities(certificatesPEM string) string {
 	var fingerprints [][32]byte
-	for block, rest := pem.Decode([]byte(certificatesPEM)); block != nil; block, rest = pem.Decode(rest) {
-		fingerprints = append(fingerprints, sha256.Sum256(block.Bytes))
+	for _, certificate := range decodeCertificates(certificatesPEM) {
+		fingerprints = append(fingerprints, sha256.Sum256(certificate))
 	}
 	return fmt.Sprintf("Trust only the certificate authorities with these SHA-256 fingerprints: %x.", fingerprints)
 }

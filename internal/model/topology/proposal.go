@@ -3,6 +3,7 @@ package topology
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,6 +37,8 @@ type Review struct {
 	// Discarded lists the documents that Draft supersedes and Base does not include.
 	Discarded []ID
 
+	// authority is that of Base, or the cluster's first.
+	authority                   roster.Authority
 	rootKey                     roster.Key
 	envelope                    envelope
 	chainDigest, approvalDigest [32]byte
@@ -59,17 +62,42 @@ func (p *Proposal) Verify() (*Review, error) {
 		return nil, errors.New("the proposal has no base, and its operators are not the cluster's first")
 	}
 	r := &Review{Base: base.Topology, Draft: p.Draft, Discarded: slices.DeleteFunc(slices.Clone(p.Draft.Ancestors), base.Includes), rootKey: p.RootKey}
-	// A draft includes every version below its ancestors, so one that omits the base could supersede documents unseen.
-	if len(p.Base) > 0 && !slices.Contains(p.Draft.Ancestors, base.ID) || len(p.Base) == 0 && len(p.Draft.Ancestors) > 0 ||
-		p.Draft.Version != slices.MaxFunc(append(slices.Clone(r.Discarded), base.ID), compareIDs).Version+1 {
+	expected := &Topology{Version: 1}
+	if r.authority = p.Draft.Operators.ComputeFirstAuthority(); len(p.Base) > 0 {
+		expected, r.authority = base.draftSuccessorDiscarding(r.Discarded), base.Authority
+	}
+	// A draft includes every version below its ancestors, so one that omits any could supersede documents unseen.
+	if p.Draft.Version != expected.Version || !slices.Equal(p.Draft.Ancestors, expected.Ancestors) {
 		return nil, fmt.Errorf("the draft of version %d does not follow its base of version %d", p.Draft.Version, base.Version)
 	}
+	if p.Draft.CACertificates != base.CACertificates && !isCanonicalPEM(p.Draft.CACertificates) {
+		return nil, errors.New("invalid draft: ca_certificates is not one or more PEM certificates without other text")
+	}
 	if outer.Chain = slices.Clone(base.envelope.Chain); !base.Operators.IsEqual(p.Draft.Operators) {
-		outer.Chain = append(outer.Chain, handover{Operators: p.Draft.Operators, AfterVersion: p.Draft.Version - 1})
+		// Revocations do not count, because one operator can add them to the base without publishing them.
+		lastApproved := slices.MaxFunc(append(slices.Clone(r.Discarded), base.ApprovedID), compareIDs)
+		outer.Chain = append(outer.Chain, handover{Operators: p.Draft.Operators, AfterVersion: lastApproved.Version})
 	}
 	r.envelope, r.chainDigest = outer, outer.Chain.listDigests(p.RootKey)[len(outer.Chain)]
 	r.approvalDigest = digestApproval(r.chainDigest, bodyDigest)
 	return r, nil
+}
+
+// isCanonicalPEM reports whether text is exactly the encoding of its certificates. Parsers
+// differ on any other text, so a client could trust a certificate that DescribeChanges omits.
+func isCanonicalPEM(text string) bool {
+	var encoded []byte
+	for _, certificate := range decodeCertificates(text) {
+		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+	}
+	return text != "" && string(encoded) == text
+}
+
+func decodeCertificates(text string) (certificates [][]byte) {
+	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
+		certificates = append(certificates, block.Bytes)
+	}
+	return certificates
 }
 
 // IsHandover reports whether the draft replaces the operators. It then needs a

@@ -52,7 +52,12 @@ func (s *Signed) RevokeCredential(id string, key ed25519.PrivateKey) (*Signed, e
 	if slices.Contains(s.ListRevocations(), id) {
 		return s, nil
 	}
-	digest, outer := s.digestRevocation(id), s.envelope
-	outer.Revocations = append(slices.Clone(outer.Revocations), revocation{id, Signature{roster.GetPublicKey(key), ed25519.Sign(key, digest[:])}})
+	outer := s.envelope
+	outer.Revocations = append(slices.Clone(outer.Revocations), s.signRevocation(id, key))
 	return outer.encodeAndParse(s.rootKey)
+}
+
+func (s *Signed) signRevocation(id string, key ed25519.PrivateKey) revocation {
+	digest := s.digestRevocation(id)
+	return revocation{id, Signature{roster.GetPublicKey(key), ed25519.Sign(key, digest[:])}}
 }

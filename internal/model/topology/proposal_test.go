@@ -1,0 +1,83 @@
+package topology
+
+import (
+	"encoding/pem"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+)
+
+// buildRevocationBranch returns an approved topology with count spare credentials, and its
+// successor in which operator "a" has revoked them. The latter has a high version without any approval.
+func buildRevocationBranch(t *testing.T, count int) (approved, branch *Signed) {
+	approved = applyChange(t, buildMigrated(t), func(next *Topology) {
+		for index := range count {
+			next.Credentials = append(next.Credentials, Credential{ID: fmt.Sprint("spare", index)})
+		}
+	}, "a", "b")
+	key, outer, signer := getKey("a"), approved.envelope, *approved
+	for index := range count {
+		order := signer.signRevocation(fmt.Sprint("spare", index), key)
+		outer.Revocations, signer.digest = append(outer.Revocations, order), signer.digestRevocation(order.CredentialID)
+	}
+	branch, err := outer.encodeAndParse(approved.rootKey)
+	require.NoError(t, err)
+	return approved, branch
+}
+
+func TestDraftSupersedesNoOrderUnseen(t *testing.T) {
+	for _, count := range []int{2, maxAncestorCount + 2} {
+		approved, branch := buildRevocationBranch(t, count)
+		present := applyChange(t, approved, func(next *Topology) { next.RemoveCredentials("client") }, "b", "c")
+		require.False(t, branch.Includes(present.ID), "%d revocations", count)
+		require.False(t, applyChange(t, branch, func(*Topology) {}, "a", "b").Includes(present.ID), "%d revocations", count)
+
+		draft := branch.DraftSuccessor()
+		draft.Ancestors = []ID{branch.ID}
+		_, err := (&Proposal{RootKey: operatorPublicKey, Base: branch.Document, Draft: draft}).Verify()
+		require.ErrorContains(t, err, "does not follow its base")
+	}
+}
+
+func TestRevocationsDoNotExtendAnAbandonedHandover(t *testing.T) {
+	approved, branch := buildRevocationBranch(t, 2)
+	abandoned := applyChange(t, branch, setOperators("a", "x", "y"), "a", "b", "x")
+	require.NoError(t, abandoned.CheckAuthority(approved.Authority))
+	present := applyChange(t, approved, addCredential, "b", "c")
+	require.ErrorContains(t, abandoned.CheckAuthority(present.Authority), "approvals from before")
+}
+
+func TestDraftHidesNoCertificateAuthority(t *testing.T) {
+	encodeCertificate := func(content string) string {
+		return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: []byte(content)}))
+	}
+	base := applyChange(t, buildMigrated(t), func(next *Topology) { next.CACertificates = encodeCertificate("a") + encodeCertificate("b") }, "a", "b")
+	// Package pem skips a block after a byte order mark, and OpenSSL does not.
+	for _, certificates := range []string{"\ufeff" + encodeCertificate("hidden") + encodeCertificate("a"), ""} {
+		draft := base.DraftSuccessor()
+		draft.CACertificates = certificates
+		_, err := (&Proposal{RootKey: operatorPublicKey, Base: base.Document, Draft: draft}).Verify()
+		require.ErrorContains(t, err, "ca_certificates")
+	}
+}
+
+func TestDescriptionShowsEveryFieldOfANewGroup(t *testing.T) {
+	base := buildMigrated(t)
+	describeGroup := func(change func(*Group)) string {
+		return strings.Join(proposeChange(t, base, func(next *Topology) {
+			group := Group{Checkpoint: roster.Roster{Authority: base.Authority}, Members: next.Groups[0].Members, Generation: next.GetNextGeneration()}
+			change(&group)
+			next.Groups = append(next.Groups, group)
+		}).DescribeChanges(), "\n")
+	}
+	regular := describeGroup(func(*Group) {})
+	require.NotContains(t, regular, "OTHER OPERATORS")
+	require.Contains(t, describeGroup(func(group *Group) { group.Checkpoint.Authority = roster.Authority{} }), "OTHER OPERATORS")
+	require.NotEqual(t, regular, describeGroup(func(group *Group) { group.Checkpoint.Serials[1] = 1 }))
+	require.NotEqual(t, regular, describeGroup(func(group *Group) { group.Checkpoint.Version = 1 }))
+	require.NotEqual(t, regular, describeGroup(func(group *Group) { group.Generation = 0 }))
+}
