@@ -6,33 +6,52 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
+var operatorNames = []string{"a", "b", "c"}
+
+func setOperators(draft *topology.Topology) {
+	draft.Operators.Threshold = 2
+	for _, name := range operatorNames {
+		draft.Operators.Members = append(draft.Operators.Members, topology.Operator{Name: name, PublicKey: roster.GetPublicKey(exchangetest.DeriveKey(name))})
+	}
+}
+
+// approveChange returns the changed successor of base, with the approvals of all its operators.
+func (f *fixture) approveChange(base *topology.Signed, change func(*topology.Topology)) *topology.Signed {
+	proposal := topology.Proposal{RootKey: roster.GetPublicKey(f.OperatorKey), Base: base.Document, Draft: base.DraftSuccessor()}
+	change(proposal.Draft)
+	review, err := proposal.Verify()
+	require.NoError(f.t, err)
+	var keys []ed25519.PrivateKey
+	if review.IsHandover() {
+		keys = append(keys, f.OperatorKey)
+	}
+	for _, name := range operatorNames {
+		keys = append(keys, exchangetest.DeriveKey(name))
+	}
+	var approvals []topology.Approval
+	for _, key := range keys {
+		approval, err := review.Approve(key)
+		require.NoError(f.t, err)
+		approvals = append(approvals, approval)
+	}
+	signed, err := review.Complete(approvals)
+	require.NoError(f.t, err)
+	return signed
+}
+
 // A corrupt leader can log any document, and members sign the roster after it before they apply it.
 func TestFormerOperatorKeyChangesNeitherRosterNorState(t *testing.T) {
 	f := newFixture(t, testScope)
 	base, err := topology.Sign(f.topology, f.OperatorKey)
 	require.NoError(t, err)
-	proposal := topology.Proposal{RootKey: roster.GetPublicKey(f.OperatorKey), Base: base.Document, Draft: base.DraftSuccessor()}
-	keys, operators := []ed25519.PrivateKey{f.OperatorKey}, &proposal.Draft.Operators
-	for _, name := range []string{"a", "b", "c"} {
-		keys = append(keys, exchangetest.DeriveKey(name))
-		operators.Threshold, operators.Members = 2, append(operators.Members, topology.Operator{Name: name, PublicKey: roster.GetPublicKey(keys[len(keys)-1])})
-	}
-	review, err := proposal.Verify()
-	require.NoError(t, err)
-	var approvals []topology.Approval
-	for _, key := range keys {
-		approval, err := review.Approve(key)
-		require.NoError(t, err)
-		approvals = append(approvals, approval)
-	}
-	migrated, err := review.Complete(approvals)
-	require.NoError(t, err)
+	migrated := f.approveChange(base, setOperators)
 
 	f.topology.Version += 10
 	forged := f.buildTopology(func(group *topology.Group) {
@@ -46,4 +65,31 @@ func TestFormerOperatorKeyChangesNeitherRosterNorState(t *testing.T) {
 	f.requireCommands(groupstate.Command{Topology: migrated.Document})
 	require.Equal(t, after, f.cloneState(t).Roster)
 	require.ErrorContains(t, f.requireNoEffect(nil, forged), "have been replaced")
+}
+
+func TestOnlyAQuorumRestoresARevokedCredential(t *testing.T) {
+	f := newFixture(t, testScope)
+	base, err := topology.Sign(f.topology, f.OperatorKey)
+	require.NoError(t, err)
+	approved := f.approveChange(base, func(draft *topology.Topology) {
+		setOperators(draft)
+		draft.Credentials = append(draft.Credentials, topology.Credential{ID: "first"}, topology.Credential{ID: "second"})
+	})
+	revokeCredentials := func(operator string, ids ...string) *topology.Signed {
+		signed := approved
+		for _, id := range ids {
+			signed, err = signed.RevokeCredential(id, exchangetest.DeriveKey(operator))
+			require.NoError(t, err)
+		}
+		return signed
+	}
+	// The second document has a higher version, and lacks the first one's revocation.
+	revoked, rival := revokeCredentials("a", "client"), revokeCredentials("b", "first", "second")
+	f.requireCommands(groupstate.Command{Topology: revoked.Document}, groupstate.Command{Topology: rival.Document})
+	request := f.buildKeyRequest(auth.DisableKey)
+	require.ErrorContains(t, f.State.CheckCommand(&request), "client")
+	require.ErrorContains(t, f.cloneState(t).CheckCommand(&request), "client")
+
+	f.requireCommands(groupstate.Command{Topology: f.approveChange(rival, func(*topology.Topology) {}).Document})
+	f.requireCommands(request)
 }

@@ -115,13 +115,24 @@ func (s *State) prepareTopology(document []byte) (func(), error) {
 	}
 	return func() {
 		s.applyAdoptions(next.Topology)
-		s.topology, s.TopologyDocument, s.Authority = next.Topology, document, next.Authority
+		// One operator can make a newer document that omits another's revocation.
+		if next.Authority != s.Authority {
+			s.RevokedCredentials = nil
+		}
+		s.RevokedCredentials = slices.Compact(slices.Sorted(slices.Values(append(next.ListRevocations(), s.RevokedCredentials...))))
+		s.setTopology(next)
+		s.TopologyDocument, s.Authority = document, next.Authority
 		for i, order := range next.Groups[s.Scope.Group].Members {
 			if member := &s.Seats[i]; order.ReadmitSerial > member.ReadmitSerial {
 				member.ReadmitSerial, member.IsExpired, member.BehindIndex = order.ReadmitSerial, false, 0
 			}
 		}
 	}, nil
+}
+
+func (s *State) setTopology(signed *topology.Signed) {
+	s.topology = signed.Clone()
+	s.topology.RemoveCredentials(s.RevokedCredentials...)
 }
 
 func (s *State) advanceRoster(before roster.Roster, entry Entry) roster.Roster {

@@ -158,9 +158,11 @@ type State struct {
 	Placements map[RequestKey]*Placement `cbor:"30,keyasint,omitempty"`
 	// Authority is Roster.Authority, which the encoding of a roster omits.
 	Authority roster.Authority `cbor:"40,keyasint,omitzero"`
+	// RevokedCredentials lists, in order, the IDs that single operators have revoked since the last approved topology.
+	RevokedCredentials []string `cbor:"41,keyasint,omitempty"`
 
 	operatorKey roster.Key
-	// topology is the parsed TopologyDocument, or nil before the first one.
+	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.
 	topology *topology.Topology
 	effects  Effects
 	// isFormat1Entry is true while ApplyEntry applies an entry of format 1. Some
@@ -209,7 +211,7 @@ func DecodeSnapshot(snapshot []byte, operatorKey roster.Key) (*State, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.topology = signed.Topology
+		s.setTopology(signed)
 	}
 	return s, nil
 }

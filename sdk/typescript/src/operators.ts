@@ -34,11 +34,11 @@ export interface Authority {
   approvedVersion: number;
 }
 
-/** Verifies every signature of a document whose body has the given digest and version. */
+/** Verifies every signature of a document whose body has the given digest. */
 export function verifyEnvelope(
   envelope: Envelope,
   bodyDigest: Uint8Array,
-  version: number,
+  { version, credentials }: { version: number; credentials: { id: string }[] | null },
   rootKey: Uint8Array,
 ): { authority: Authority; version: number } {
   const { handovers = [], revocations = [] } = envelope;
@@ -66,7 +66,10 @@ export function verifyEnvelope(
   }
   let digest = computeDigest("approval", chainDigest, bodyDigest);
   verifyQuorum(operators, digest, envelope.approvals);
+  const credentialIds = new Set(credentials?.map(({ id }) => id));
   for (const revocation of revocations) {
+    // Otherwise one operator could raise the version without limit, and the client would ignore later topologies.
+    if (!credentialIds.delete(revocation.credential_id)) throw new Error("a revocation names no credential");
     digest = computeDigest("revocation", digest, revocation.credential_id);
     verifyQuorum({ ...operators, threshold: 1 }, digest, [revocation]);
   }

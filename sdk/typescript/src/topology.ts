@@ -30,6 +30,7 @@ export interface Topology {
 interface TopologyBody {
   cluster_id: string;
   version: number;
+  credentials: { id: string }[] | null;
   ca_certificates?: string;
   settings: { shard_size: number };
   groups: {
@@ -49,7 +50,7 @@ export function parseTopology(document: Uint8Array, operatorPublicKey: Uint8Arra
     const signedText = extractSignedText(text);
     const body = JSON.parse(signedText) as TopologyBody;
     return {
-      ...verifyEnvelope(envelope, computeDigest("topology", Buffer.from(signedText)), body.version, operatorPublicKey),
+      ...verifyEnvelope(envelope, computeDigest("topology", Buffer.from(signedText)), body, operatorPublicKey),
       clusterId: body.cluster_id,
       caCertificates: body.ca_certificates,
       shardSize: body.settings.shard_size,

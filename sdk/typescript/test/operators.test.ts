@@ -2,7 +2,9 @@ import assert from "node:assert/strict";
 import { cp, readFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
-import { hex } from "@scure/base";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { base64, hex } from "@scure/base";
+import { computeDigest, computeSha256 } from "../src/crypto.js";
 import { Router } from "../src/router.js";
 import { parseTopology } from "../src/topology.js";
 import { PACKAGE_DIRECTORY, startCluster, waitUntil } from "./cluster.js";
@@ -32,6 +34,25 @@ test("each signature of a document is needed", () => {
     const altered = vector.revoked.replace(signature, Buffer.alloc(64, 1).toString("base64"));
     assert.throws(() => parseTopology(Buffer.from(altered), rootKey), /valid approvals/);
   }
+});
+
+test("one operator cannot raise the version without removing a credential", () => {
+  const seed = computeSha256("a");
+  const appendRevocations = (...ids: string[]) => {
+    const envelope = JSON.parse(vector.migrated);
+    const chainDigest = hex.decode(parseTopology(getDocument("migrated"), rootKey).authority.chainDigests.at(-1)!);
+    const bodyDigest = computeDigest("topology", Buffer.from(JSON.stringify(envelope.topology)));
+    let digest = computeDigest("approval", chainDigest, bodyDigest);
+    envelope.revocations = ids.map((id) => {
+      digest = computeDigest("revocation", digest, id);
+      const signature = base64.encode(ed25519.sign(digest, seed));
+      return { credential_id: id, public_key: hex.encode(ed25519.getPublicKey(seed)), signature };
+    });
+    return parseTopology(Buffer.from(JSON.stringify(envelope)), rootKey);
+  };
+  assert.equal(appendRevocations("client").version, 3);
+  assert.throws(() => appendRevocations("absent"), /names no credential/);
+  assert.throws(() => appendRevocations("client", "client"), /names no credential/);
 });
 
 test("an old profile signs after the operators and the CA were replaced", async () => {
