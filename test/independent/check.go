@@ -25,7 +25,13 @@ const (
 	ruleAvailability = "P6 availability"
 	ruleRefreshAge   = "P7 age"
 	ruleShareChange  = "P7 share change"
-	ruleCreation     = "creation"
+	ruleUnproven     = "P6 unproven"
+	ruleCreation     = "P8 creation"
+	ruleFinalError   = "P8 final error"
+	ruleOnce         = "P8 applied once"
+	ruleOrder        = "P8 order"
+	ruleOverload     = "P9 overload"
+	rulePlacement    = "placement"
 	ruleKeyState     = "key state"
 	ruleOwner        = "owner"
 	ruleDeletion     = "deletion"
@@ -47,6 +53,8 @@ const (
 	latencyBound = 2 * time.Second
 	// settleTime is how long a member must have been current before it is expected to sign.
 	settleTime = 2 * time.Second
+	// overloadRecoveryTime is the time after an overload in which docs/testing.md expects the refusals to end.
+	overloadRecoveryTime = 2 * time.Second
 	// deletionGrace is the documented period of the tick after which a deletion is final, plus one failover.
 	deletionGrace = maxAbsence/40 + 5*time.Second
 	// auditLossWindow is 4 times the documented write period of the audit log.
@@ -93,7 +101,8 @@ func checkHistory(events []event) *checker {
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Start, b.Start) })
 	c := &checker{timeline: buildTimeline(events), events: events, keys: map[string]keyRecord{}, checkCounts: map[string]int{}, noteCounts: map[string]int{}}
 	for _, check := range []func(){c.checkCreations, c.checkSignatures, c.checkTiming, c.checkEpochs, c.checkObservations,
-		c.checkErrors, c.checkLifecycles, c.checkDeletionTimes, c.checkCredentials, c.checkTopologyWaits, c.checkAuditLog, c.checkFinalSignatures} {
+		c.checkErrors, c.checkLifecycles, c.checkDeletionTimes, c.checkCredentials, c.checkTopologyWaits, c.checkAuditLog, c.checkFinalSignatures,
+		c.checkFinalErrors, c.checkAppliedChanges, c.checkOrders, c.checkUnprovenMembers, c.checkZeroShares} {
 		check()
 	}
 	return c
@@ -132,25 +141,37 @@ func (c *checker) selectSuccesses(op string) []event {
 	return slices.DeleteFunc(c.selectEvents(op), func(e event) bool { return e.Code != "" || e.ExpectedCode != "" })
 }
 
+// getCreationName returns what names the keys of a creation for good: its label, or else its request ID.
+func getCreationName(e event) string {
+	if e.KeyLabel != "" {
+		return fmt.Sprintln("label", e.Scheme, e.KeyLabel)
+	}
+	return fmt.Sprintln("request ID", e.Credential, e.RequestID)
+}
+
 func (c *checker) checkCreations() {
-	firstByRequestID := map[string]event{}
+	firstByName := map[string]event{}
 	isTaken := map[string]bool{}
 	for _, e := range c.selectSuccesses("create_keys") {
 		c.require(ruleCreation, len(e.Keys) == e.Count, e, "%d keys for count %d", len(e.Keys), e.Count)
-		if first, isRepetition := firstByRequestID[e.RequestID]; isRepetition {
+		if first, isRepetition := firstByName[getCreationName(e)]; isRepetition {
 			isEqual := slices.EqualFunc(first.Keys, e.Keys, func(a, b keyRecord) bool { return a.KeyID == b.KeyID })
 			c.require(ruleCreation, isEqual, e, "the repetition returned other keys")
 			continue
 		}
-		firstByRequestID[e.RequestID] = e
+		firstByName[getCreationName(e)] = e
 		for _, key := range e.Keys {
 			slot := string(decodeKeyID(key.KeyID)[2:10])
 			c.require(ruleCreation, !isTaken[slot] && !isTaken[string(key.PublicKey)], e, "slot or public key of %s was assigned before", key.KeyID)
 			c.require(ruleCreation, findRootPublicKey(key) != nil, e, "%s is not bound to its public key", key.KeyID)
-			c.require(ruleCreation, key.Scheme == e.Scheme && getShardID(key.KeyID).group == e.Group && bytes.Equal(key.Owner, e.NewOwner),
+			c.require(ruleCreation, key.Scheme == e.Scheme && (e.IsPlaced || getShardID(key.KeyID).group == e.Group) && bytes.Equal(key.Owner, e.NewOwner),
 				e, "%s has another scheme, group or owner than requested", key.KeyID)
 			isTaken[slot], isTaken[string(key.PublicKey)], c.keys[key.KeyID] = true, true, key
 		}
+	}
+	for _, e := range c.selectSuccesses("find_key") {
+		created := firstByName[getCreationName(e)].Keys
+		c.require(ruleCreation, len(e.Keys) == 1 && len(created) == 1 && e.Keys[0].KeyID == created[0].KeyID, e, "label %s names another key", e.KeyLabel)
 	}
 	for _, e := range c.events {
 		for _, key := range e.Keys {
@@ -191,10 +212,18 @@ func (c *checker) checkTiming() {
 		if e.ExpectedCode != "" || e.Label == probeRateLimit {
 			continue
 		}
+		if e.Code == "overloaded" && c.overloads.overlapsRange(e.Start-overloadRecoveryTime, e.End) {
+			c.noteCounts["allowed refusal: overloaded during an overload or within 2 s after it"]++
+			continue
+		}
+		rule := ruleAvailability
+		if c.overloads.overlapsRange(e.Start-5*overloadRecoveryTime, e.End) {
+			rule = ruleOverload
+		}
 		group := getShardID(e.KeyID).group
 		currentCount := c.countCurrent(group, e.Start-settleTime, e.End)
 		if currentCount >= quorumSize && (e.Route != routeJSON || target.current.coversRange(e.Start-settleTime, e.End)) {
-			c.requireTimely(ruleAvailability, !e.IsRetryable, e, latencyBound/4, fmt.Sprintf("refused with %d current members", currentCount))
+			c.requireTimely(rule, !e.IsRetryable, e, latencyBound/4, fmt.Sprintf("refused with %d current members", currentCount))
 			if currentCount == quorumSize && e.Code == "" {
 				c.noteCounts["signatures with exactly 4 current members"]++
 			}
@@ -297,8 +326,12 @@ func (c *checker) checkErrors() {
 			continue
 		}
 		documented, isDocumented := documentedErrors[e.Code]
-		c.require(ruleErrorCode, isDocumented && e.IsRetryable == (documented.isRetryable || e.hasUnknownOutcome()) && (e.Status == "" || e.Status == documented.status),
+		c.require(ruleErrorCode, isDocumented && e.IsRetryable == (documented.isRetryable || e.Outcome == outcomeUnknown) && (e.Status == "" || e.Status == documented.status),
 			e, "code %s with status %q and retryable %t is not documented", e.Code, e.Status, e.IsRetryable)
+		if isChange(e.Op) {
+			saysUnknown := strings.Contains(e.Detail, unknownOutcomeText)
+			c.require(ruleErrorCode, e.Outcome == outcomeRejected && !saysUnknown || e.Outcome == outcomeUnknown && saysUnknown, e, "outcome %q is missing or contradicts the message", e.Outcome)
+		}
 		// checkLifecycles and checkCredentials check the other codes.
 		isCheckedElsewhere := e.Code == "unauthenticated" || (e.KeyID != "" && slices.Contains(lifecycleCodes, e.Code))
 		if e.ExpectedCode == "" && !e.IsRetryable && !isCheckedElsewhere {
@@ -322,12 +355,7 @@ func (c *checker) checkCredentials() {
 			c.require(ruleRevocation, isRevoked && revocation.Start < e.End, e, "a valid credential was refused")
 		}
 		if isRevoked && revocation.End < e.Start {
-			isDelivered := func(node *nodeTimeline) bool { return !node.disturbed.overlapsRange(revocation.Start, revocation.End) }
-			if c.countMembers(getShardID(e.KeyID).group, isDelivered) >= quorumSize {
-				c.require(ruleRevocation, e.Code != "", e, "signed %v after the revocation", e.Start-revocation.End)
-			} else {
-				c.noteCounts["revocation not checked: it reached fewer than 4 members"]++
-			}
+			c.require(ruleRevocation, e.Code != "", e, "signed %v after the revocation", e.Start-revocation.End)
 		}
 		if e.Label == probeRateLimit && e.Code == "" {
 			burst = append(burst, e)
@@ -342,7 +370,7 @@ func (c *checker) checkTopologyWaits() {
 	var orders intervalSet // the commands that can change the topology, and so end a wait early
 	var refusals, burst []event
 	for _, e := range c.events {
-		if e.Op == "add_credential" || e.Op == "revoke_credential" || strings.HasPrefix(e.Label, "node re") { // replace, readmit
+		if e.Op == "order" || e.Op == "add_groups" {
 			orders = append(orders, interval{e.Start, e.End})
 		}
 		if e.Route == routeJSON && (e.Code == "unauthenticated" || (e.Code == "permission_denied" && e.Label == probeMissingRole)) {

@@ -86,9 +86,10 @@ func (c *checker) checkLifecycles() {
 	requests := slices.DeleteFunc(slices.Clone(c.events), func(e event) bool {
 		return e.Route == "" || e.ExpectedCode != "" || models[e.KeyID] == nil
 	})
+	rejections := c.listRejections()
 	for _, e := range requests {
 		model := models[e.KeyID]
-		if isKeyChange(e.Op) && (e.Code == "" || e.IsRetryable) {
+		if isKeyChange(e.Op) && (e.Code == "" || e.IsRetryable && e.Outcome != outcomeRejected && !rejections.coversRequest(e)) {
 			model.addAttempt(e)
 		}
 		if e.Code == "key_deleted" || (len(e.Keys) == 1 && e.Keys[0].State == "deleted") {
@@ -96,7 +97,8 @@ func (c *checker) checkLifecycles() {
 		}
 	}
 	for _, e := range requests {
-		if !e.IsRetryable {
+		// The copy of a rejected request gets the first one's code, whatever the key's present state.
+		if !e.IsRetryable && (e.Label != probeRejectedCopy || e.Code == "") {
 			c.checkKeyAnswer(models[e.KeyID], e)
 		}
 	}
@@ -135,6 +137,25 @@ func (c *checker) checkUnconfirmedRecord(m *keyModel, e event) {
 	c.require(ruleOwner, hasOwner, e, "the owner was never set")
 }
 
+// isDeletionDue reports whether the group must have logged a tick between deleteAt and the start of e.
+func (c *checker) isDeletionDue(e event, deleteAt time.Duration) bool {
+	return e.Start >= deleteAt+deletionGrace && c.canRefresh(getShardID(e.KeyID).group, e.Start-deletionGrace, e.Start)
+}
+
+// checkZeroShares requires that a share is 0 only if the delay of a deletion of its key has passed.
+func (c *checker) checkZeroShares() {
+	deletions := c.selectEvents("schedule_deletion")
+	for _, e := range c.selectEvents("inspect_disks") {
+		for _, slot := range slices.Compact(slices.Sorted(slices.Values(e.ZeroSlots))) {
+			mayBeDeleted := slices.ContainsFunc(deletions, func(deletion event) bool {
+				return deletion.Start+deletion.Delay <= e.End && deletion.Outcome != outcomeRejected &&
+					getShardID(deletion.KeyID) == getShardID(e.KeyID) && getSlot(deletion.KeyID) == slot
+			})
+			c.require(ruleDeletion, mayBeDeleted, e, "the share in slot %d is 0, but its key is not deleted", slot)
+		}
+	}
+}
+
 // checkKeyAnswer requires a state and an owner that explain a definite answer.
 func (c *checker) checkKeyAnswer(m *keyModel, e event) {
 	mayBeIn := func(states ...string) bool {
@@ -169,6 +190,10 @@ func (c *checker) checkKeyAnswer(m *keyModel, e event) {
 			c.checkUnconfirmedRecord(m, e)
 		} else if len(key) == 1 {
 			c.require(ruleKeyState, mayBeIn(key[0].State) || (key[0].State == "deleted" && mayBeDeleted()), e, "the state %s is outdated or was never set", key[0].State)
+			if key[0].State == "pending_deletion" {
+				deleteAt := time.Duration(key[0].DeleteAtMs) * time.Millisecond
+				c.require(ruleDeletion, !c.isDeletionDue(e, deleteAt), e, "still pending %v after delete_at", e.Start-deleteAt)
+			}
 			c.require(ruleOwner, m.owner.hasCandidate(e, func(w *write) bool { return bytes.Equal(w.first.NewOwner, key[0].Owner) }), e, "the owner is outdated or was never set")
 		}
 	case e.Op == "sign" || isKeyChange(e.Op):
@@ -181,7 +206,7 @@ func (c *checker) checkKeyAnswer(m *keyModel, e event) {
 			c.require(ruleKeyState, mayBeIn("enabled"), e, "signed after the key was disabled")
 		case "cancel_deletion":
 			isCancellable := func(w *write) bool {
-				return w.deleteAt == 0 || e.Start < w.deleteAt+deletionGrace || !c.canRefresh(getShardID(e.KeyID).group, e.Start-deletionGrace, e.Start)
+				return w.deleteAt == 0 || !c.isDeletionDue(e, w.deleteAt)
 			}
 			c.require(ruleDeletion, m.state.hasCandidate(e, isCancellable), e, "cancelled after the first tick that follows delete_at")
 		default:

@@ -64,6 +64,11 @@ func (f *fixture) addSignature(keyIndex int, credentialID string) *event {
 // addRequest adds a request for the first key, and returns a pointer as addEvent does.
 func (f *fixture) addRequest(op, code string) *event {
 	e := event{Op: op, Route: routeSDK, KeyID: f.keys[0].KeyID, SigningOwner: firstOwner, Code: code, IsRetryable: documentedErrors[code].isRetryable}
+	if code != "" && isChange(op) {
+		if e.Outcome = outcomeRejected; e.IsRetryable {
+			e.Outcome, e.Detail = outcomeUnknown, unknownOutcomeText
+		}
+	}
 	if code == "" {
 		e.Keys = []keyRecord{f.keys[0]}
 	}
@@ -107,9 +112,35 @@ func (f *fixture) addWaitBurst(waitingCount int) {
 	}
 }
 
+// addAttempt adds a copy of one request over JSON that disables the first key.
+func (f *fixture) addAttempt(code string, expiresAtMs int64) {
+	e := f.addRequest("disable_key", code)
+	e.Route, e.RequestID, e.ExpiresAtMs = routeJSON, "r", expiresAtMs
+	if code == "conflict" {
+		e.Label = probeRejectedCopy // the key's state need not explain the code
+	}
+}
+
+func (f *fixture) addChangeRecord(op, requestID string, logIndex uint64) {
+	f.addEvent(event{Op: "audit", Label: op, KeyID: f.keys[0].KeyID, RequestID: requestID, LogIndex: logIndex})
+}
+
+// addLabelSearch gives the first creation a label, and adds a search for it that returns the key at resultIndex.
+func (f *fixture) addLabelSearch(resultIndex int) {
+	f.events[initialGroupCount*groupSize].KeyLabel = "l"
+	f.addEvent(event{Op: "find_key", Route: routeSDK, Scheme: f.keys[0].Scheme, KeyLabel: "l", Keys: f.keys[resultIndex:][:1]})
+}
+
+func (f *fixture) addOrder(result string) { f.addEvent(event{Op: "order", Count: 1, Observed: result}) }
+
+// addInterval adds an event of node 0 that the next events overlap.
+func (f *fixture) addInterval(op string, duration time.Duration) {
+	f.addEvent(event{Op: op}).End += duration
+}
+
 func newFixture() *fixture {
 	f := &fixture{now: time.Hour}
-	for node := range groupSize {
+	for node := range initialGroupCount * groupSize {
 		f.addStatus(node, "current")
 	}
 	f.now += maxAbsence
@@ -229,6 +260,42 @@ var plantedViolations = []plantedViolation{
 			f.addSignature(0, "").Label = probeRateLimit
 		}
 	}},
+	{ruleCreation, "label with another key", func(f *fixture) { f.addLabelSearch(1) }},
+	{ruleCreation, "request ID of another credential", func(f *fixture) { f.addCreation("0", f.keys[0]).Credential = "c" }},
+	{ruleFinalError, "copy succeeds", func(f *fixture) { f.addAttempt("conflict", 2); f.addAttempt("", 2) }},
+	{ruleFinalError, "rejected after a success", func(f *fixture) { f.addAttempt("", 1); f.addAttempt("conflict", 2) }},
+	{ruleFinalError, "applied without an answer", func(f *fixture) {
+		f.addAttempt("unavailable", 1)
+		f.addAttempt("conflict", 2)
+		f.addChangeRecord("disable_key", "r", 5)
+	}},
+	{ruleKeyState, "rejected change takes effect", func(f *fixture) {
+		f.addAttempt("unavailable", 1)
+		f.addAttempt("conflict", 2)
+		f.addRequest("sign", "key_disabled")
+	}},
+	{ruleOnce, "two log indexes", func(f *fixture) { f.addChangeRecord("disable_key", "r", 5); f.addChangeRecord("disable_key", "r", 6) }},
+	{ruleOnce, "key created twice", func(f *fixture) { f.addChangeRecord("create_keys", "a", 5); f.addChangeRecord("create_keys", "b", 6) }},
+	{ruleOrder, "success with 3", func(f *fixture) { f.killNodes(4); f.now += time.Second; f.addOrder("success") }},
+	{ruleOrder, "failure with 4", func(f *fixture) { f.killNodes(3); f.addOrder("failure") }},
+	{ruleUnproven, "signs", func(f *fixture) { f.addInterval("unproven", time.Second); f.addSignature(0, "") }},
+	{ruleUnproven, "current", func(f *fixture) { f.addInterval("unproven", time.Second); f.addStatus(0, "current") }},
+	{ruleOverload, "lasting", func(f *fixture) {
+		f.addInterval("overload", time.Second)
+		f.now += time.Second + overloadRecoveryTime + time.Millisecond
+		f.addRequest("sign", "overloaded")
+	}},
+	{ruleOverload, "no_quorum with 7", func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "no_quorum") }},
+	{ruleErrorCode, "no outcome", func(f *fixture) { f.addRequest("disable_key", "unavailable").Outcome = "" }},
+	{ruleDeletion, "zero share of a live key", func(f *fixture) {
+		f.addEvent(event{Op: "inspect_disks", KeyID: f.keys[0].KeyID, StoredCount: 4, ErasedCount: 4, ZeroSlots: []int{0}})
+	}},
+	{ruleDeletion, "never final", func(f *fixture) {
+		pending := f.addRequest("schedule_deletion", "").Keys[0]
+		pending.State = "pending_deletion"
+		f.now += 2*time.Second + deletionGrace
+		f.addEvent(event{Op: "get_key", Route: routeSDK, KeyID: pending.KeyID, Keys: []keyRecord{pending}, IsConfirmed: true})
+	}},
 	{ruleAudit, "missing record", func(f *fixture) { f.addSignature(0, "").Signers[3] = 4 }},
 	{ruleAudit, "no request", func(f *fixture) { f.addEvent(event{Op: "audit", Observed: "signed"}) }},
 }
@@ -250,7 +317,7 @@ func (f *fixture) setAuditEpoch(epoch uint64) {
 func TestCheckerCatchesPlantedViolations(t *testing.T) {
 	violations := slices.Clone(plantedViolations)
 	// The scenarios record these rules as an expected and an observed value.
-	for _, rule := range []string{ruleCatchUp, ruleExpiry, ruleRecovery, ruleBatch, ruleDrain, ruleReplace, ruleProcess, ruleHarness} {
+	for _, rule := range []string{ruleCatchUp, ruleExpiry, ruleRecovery, ruleBatch, ruleDrain, ruleReplace, rulePlacement, ruleProcess, ruleHarness} {
 		violations = append(violations, plantedViolation{rule, "other outcome", func(f *fixture) {
 			f.addEvent(event{Op: "expectation", Rule: rule, Expected: "success", Observed: "failure"})
 		}})
@@ -276,8 +343,16 @@ func TestCheckerAcceptsAllowedHistories(t *testing.T) {
 		"concurrent disable":  func(f *fixture) { f.addRequest("disable_key", "").End += time.Second; f.addSignature(0, "") },
 		"long deletion delay": func(f *fixture) { f.addLongDeletion(routeJSON, 0) },
 		"wait limit reached":  func(f *fixture) { f.addWaitBurst(maxWaitingCount) },
+		"label search":        func(f *fixture) { f.addLabelSearch(0) },
+		"later expiry after a rejection": func(f *fixture) {
+			f.addAttempt("conflict", 1)
+			f.addAttempt("", 2)
+			f.addChangeRecord("disable_key", "r", 5)
+		},
+		"order fails with 3":         func(f *fixture) { f.killNodes(4); f.addOrder("failure") },
+		"refusal during an overload": func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "overloaded") },
 		"newer topology ends the wait": func(f *fixture) {
-			f.addEvent(event{Op: "add_credential"})
+			f.addOrder("success")
 			f.addCredentialRefusal(probeMissingRole, "permission_denied", time.Millisecond)
 		},
 		"failed change takes effect later": func(f *fixture) {

@@ -19,8 +19,8 @@ type cluster struct {
 	*recorder
 	binary, directory string
 
-	// orderMutex serializes operator orders with each other and with the outage of a whole group,
-	// because an order fails unless it reaches a member of every group.
+	// orderMutex serializes operator orders. A group's outage must end without waiting for it,
+	// because an order is repeated until 4 members of every group have applied it.
 	orderMutex sync.Mutex
 
 	stateMutex sync.Mutex
@@ -57,10 +57,29 @@ func (c *cluster) expectCommand(rule, expected string, arguments ...string) bool
 	return e.Observed == expected
 }
 
-func (c *cluster) startCluster() error {
-	_, err := c.runCommand("cluster", "up", "--dir", c.directory, "--nodes", strconv.Itoa(nodeCount), "--shard-size", "64",
+// runOrder repeats an order until it succeeds, as the docs require, and records each attempt and the result.
+// The caller holds orderMutex.
+func (c *cluster) runOrder(rule string, arguments ...string) bool {
+	result := event{Op: "expectation", Rule: rule, Start: getTime(), Label: strings.Join(arguments, " "), Expected: "success"}
+	for attemptCount := 1; result.Observed != "success" && getTime() < result.Start+recoveryTimeout; attemptCount++ {
+		attempt := event{Op: "order", Start: getTime(), Label: result.Label, Count: attemptCount, Observed: "success"}
+		if _, err := c.runCommand(arguments...); err != nil {
+			attempt.Observed, attempt.Detail = "failure", err.Error()
+		}
+		c.addEvent(attempt)
+		if result.Observed, result.Detail = attempt.Observed, attempt.Detail; result.Observed != "success" {
+			time.Sleep(500 * time.Millisecond)
+		}
+	}
+	c.addEvent(result)
+	return result.Observed == "success"
+}
+
+// startCluster creates the cluster with the first groups, or adds the others to it.
+func (c *cluster) startCluster(groups int) error {
+	_, err := c.runCommand("cluster", "up", "--dir", c.directory, "--nodes", strconv.Itoa(groups*groupSize), "--shard-size", "64",
 		"--spare-shards", "4", "--refresh-interval", refreshInterval.String(), "--max-absence", maxAbsence.String())
-	for node := range nodeCount {
+	for node := range groups * groupSize {
 		c.setRunning(node, true)
 	}
 	return err
@@ -206,6 +225,13 @@ func (c *cluster) expectState(rule string, observer, node int, expected string, 
 	}
 	c.addEvent(e)
 	return isReached
+}
+
+// expectWithin records whether isTrue holds before the timeout.
+func (c *cluster) expectWithin(rule, label string, timeout time.Duration, isTrue func() bool) {
+	e := event{Op: "expectation", Rule: rule, Label: label, Start: getTime(), Expected: "true"}
+	e.Observed = strconv.FormatBool(waitUntil(timeout, isTrue))
+	c.addEvent(e)
 }
 
 func waitUntil(timeout time.Duration, isTrue func() bool) bool {

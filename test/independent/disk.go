@@ -24,6 +24,9 @@ const (
 	shareSize         = 32
 )
 
+// zeroShare is the share of a deleted key.
+var zeroShare = make([]byte, shareSize)
+
 type shardLocation struct{ node, shard int }
 
 type shardVersion struct{ file, shares []byte }
@@ -74,7 +77,7 @@ func (c *cluster) readStoredEpoch(node int, keyID string) uint64 {
 }
 
 // inspectDisks counts the members that store at least epoch of the key's shard, those among them whose keystore
-// opens no copy of a version before epoch, and the shares that are equal to one of an earlier version.
+// opens no copy of a version before epoch, and the nonzero shares that are equal to one of an earlier version.
 func (c *cluster) inspectDisks(keyID string, epoch uint64) event {
 	c.diskMutex.Lock()
 	defer c.diskMutex.Unlock()
@@ -89,6 +92,11 @@ func (c *cluster) inspectDisks(keyID string, epoch uint64) event {
 		e.StoredCount++
 		isErased := true
 		shares := c.shardVersions[location][storedEpoch].shares
+		for slot, share := range slices.Collect(slices.Chunk(shares, shareSize)) {
+			if bytes.Equal(share, zeroShare) {
+				e.ZeroSlots = append(e.ZeroSlots, slot)
+			}
+		}
 		for earlierEpoch, version := range c.shardVersions[location] {
 			if earlierEpoch >= epoch {
 				continue
@@ -96,7 +104,7 @@ func (c *cluster) inspectDisks(keyID string, epoch uint64) event {
 			e.Count++
 			isErased = isErased && openShardFile(version.file, keystore, id.shard) == nil
 			for offset := 0; offset+shareSize <= min(len(shares), len(version.shares)); offset += shareSize {
-				if bytes.Equal(shares[offset:][:shareSize], version.shares[offset:][:shareSize]) {
+				if share := shares[offset:][:shareSize]; bytes.Equal(share, version.shares[offset:][:shareSize]) && !bytes.Equal(share, zeroShare) {
 					e.UnchangedCount++
 				}
 			}
@@ -122,13 +130,14 @@ func (c *cluster) collectAuditLog(node int) {
 		c.requireSuccess(err)
 		for line := range strings.Lines(string(content)) {
 			var record struct {
-				Time          time.Time
-				Credential    string
-				RequestID     string `json:"request_id"`
-				KeyID         string `json:"key_id"`
-				MessageSHA256 string `json:"message_sha256"`
-				Epoch         uint64
-				Outcome       string
+				Time           time.Time
+				Credential     string
+				RequestID      string `json:"request_id"`
+				KeyID          string `json:"key_id"`
+				MessageSHA256  string `json:"message_sha256"`
+				Epoch          uint64
+				Outcome, Event string
+				LogIndex       uint64 `json:"log_index"`
 			}
 			// A line that does not parse is skipped; the checker then reports its record as missing.
 			if c.auditLines[node][line] || json.Unmarshal([]byte(line), &record) != nil {
@@ -136,7 +145,8 @@ func (c *cluster) collectAuditLog(node int) {
 			}
 			c.auditLines[node][line] = true
 			c.addEvent(event{Op: "audit", End: time.Duration(record.Time.UnixNano()), Node: node, Credential: record.Credential,
-				RequestID: record.RequestID, KeyID: record.KeyID, Detail: record.MessageSHA256, Epoch: record.Epoch, Observed: record.Outcome})
+				RequestID: record.RequestID, KeyID: record.KeyID, Detail: record.MessageSHA256, Epoch: record.Epoch, Observed: record.Outcome,
+				Label: record.Event, LogIndex: record.LogIndex})
 		}
 	}
 }

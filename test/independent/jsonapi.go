@@ -16,24 +16,44 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
 // jsonClient sends Connect requests in JSON to one chosen node, without retries or checks.
 type jsonClient struct {
 	clusterID string
-	addresses []string
-	clients   []*http.Client
+	addresses atomic.Pointer[[]string] // of the nodes that have been added so far
+	clients   [nodeCount]*http.Client
 }
 
 var methodNames = map[string]string{
 	"create_keys": "KeyService/CreateKeys", "get_key": "KeyService/GetKey", "sign": "KeyService/Sign",
 	"refresh_key": "KeyService/RefreshKey", "disable_key": "KeyService/DisableKey", "enable_key": "KeyService/EnableKey",
 	"schedule_deletion": "KeyService/ScheduleDeletion", "cancel_deletion": "KeyService/CancelDeletion",
-	"set_owner": "KeyService/SetOwner", "get_status": "ClusterService/GetStatus",
+	"set_owner": "KeyService/SetOwner", "find_key": "KeyService/CreateKeys", "get_status": "ClusterService/GetStatus",
 }
 
 func newJSONClient(directory string) (*jsonClient, error) {
+	certificate, err := os.ReadFile(filepath.Join(directory, "ca.crt"))
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificate)
+	j := &jsonClient{}
+	for node := range nodeCount {
+		config := &tls.Config{RootCAs: roots, ServerName: fmt.Sprintf("node-%d.dilmun", node)}
+		j.clients[node] = &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}}
+	}
+	j.clusterID, err = j.loadAddresses(directory)
+	return j, err
+}
+
+func (j *jsonClient) getNodeCount() int { return len(*j.addresses.Load()) }
+
+// loadAddresses reads the API addresses from the topology file.
+func (j *jsonClient) loadAddresses(directory string) (clusterID string, err error) {
 	var document struct {
 		Topology struct {
 			ClusterID string `json:"cluster_id"`
@@ -46,26 +66,19 @@ func newJSONClient(directory string) (*jsonClient, error) {
 	}
 	content, err := os.ReadFile(filepath.Join(directory, "topology.json"))
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	if err := json.Unmarshal(content, &document); err != nil {
-		return nil, err
+		return "", err
 	}
-	certificate, err := os.ReadFile(filepath.Join(directory, "ca.crt"))
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(certificate)
-	j := &jsonClient{clusterID: document.Topology.ClusterID}
+	var addresses []string
 	for _, group := range document.Topology.Groups {
 		for _, member := range group.Members {
-			config := &tls.Config{RootCAs: roots, ServerName: fmt.Sprintf("node-%d.dilmun", len(j.addresses))}
-			j.clients = append(j.clients, &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}})
-			j.addresses = append(j.addresses, member.APIAddress)
+			addresses = append(addresses, member.APIAddress)
 		}
 	}
-	return j, nil
+	j.addresses.Store(&addresses)
+	return document.Topology.ClusterID, nil
 }
 
 func formatPath(path []uint32) string {
@@ -78,13 +91,17 @@ func formatPath(path []uint32) string {
 
 // buildBody signs the statement of docs/api.md. The labels of some probes make the request invalid on purpose.
 func (j *jsonClient) buildBody(e *event, identity *credential, owner *ownerKey) map[string]any {
-	expiresAt := time.Now().Add(time.Minute)
 	if e.Label == probeExpired {
-		expiresAt = time.Now().Add(-time.Minute)
+		e.ExpiresAtMs = time.Now().Add(-time.Minute).UnixMilli()
+	} else if e.ExpiresAtMs == 0 {
+		e.ExpiresAtMs = time.Now().Add(time.Minute).UnixMilli()
 	}
-	e.ExpiresAtMs = expiresAt.UnixMilli()
+	operation := e.Op
+	if e.Op == "find_key" {
+		operation = "create_keys"
+	}
 	statement := fmt.Appendf(nil, "dilmun-request-v1\ncluster_id=%s\nexpires_at_ms=%d\ncredential_id=%s\nrequest_id=%s\noperation=%s\n",
-		j.clusterID, expiresAt.UnixMilli(), e.Credential, e.RequestID, e.Op)
+		j.clusterID, e.ExpiresAtMs, e.Credential, e.RequestID, operation)
 	body := map[string]any{}
 	addField := func(isPresent bool, name string, text any, field string, value any) {
 		if isPresent {
@@ -93,9 +110,17 @@ func (j *jsonClient) buildBody(e *event, identity *credential, owner *ownerKey) 
 		}
 	}
 	addField(e.KeyID != "", "key_id", e.KeyID, "keyId", e.KeyID)
-	addField(e.Group != 0, "group", e.Group, "group", e.Group)
-	addField(e.Op == "create_keys", "scheme", e.Scheme, "scheme", e.Scheme)
+	if e.Op == "create_keys" && !e.IsPlaced {
+		body["group"] = e.Group
+		addField(e.Group != 0, "group", e.Group, "group", e.Group)
+	}
+	addField(operation == "create_keys", "scheme", e.Scheme, "scheme", e.Scheme)
 	addField(e.Count != 0, "count", e.Count, "count", e.Count)
+	if e.HomeGroup != nil {
+		addField(true, "home_group", *e.HomeGroup, "homeGroup", *e.HomeGroup)
+	}
+	addField(e.KeyLabel != "", "label", e.KeyLabel, "label", e.KeyLabel)
+	addField(e.Op == "find_key", "find_only", true, "findOnly", true)
 	addField(e.NewOwner != nil, "owner", hex.EncodeToString(e.NewOwner), "owner", e.NewOwner)
 	addField(e.NewOwner != nil, "owner_type", e.newOwner.getType(), "ownerType", e.newOwner.getType())
 	addField(e.Delay != 0, "deletion_delay_ms", e.Delay.Milliseconds(), "deletionDelayMs", e.Delay.Milliseconds())
@@ -107,7 +132,7 @@ func (j *jsonClient) buildBody(e *event, identity *credential, owner *ownerKey) 
 		statement = append(statement, '\n')
 	}
 	authorization := map[string]any{"credentialId": e.Credential, "requestId": e.RequestID,
-		"expiresAtMs": expiresAt.UnixMilli(), "signature": ed25519.Sign(identity.privateKey, statement)}
+		"expiresAtMs": e.ExpiresAtMs, "signature": ed25519.Sign(identity.privateKey, statement)}
 	if owner != nil {
 		authorization["ownerSignature"] = owner.signStatement(statement)
 	}
@@ -124,8 +149,8 @@ func hashMessage(message []byte) string {
 }
 
 type errorDetail struct {
-	Code      string
-	Retryable bool
+	Code, Outcome string
+	Retryable     bool
 }
 
 // jsonResponse has the fields of every response type that is used, and of an error.
@@ -140,7 +165,7 @@ type jsonResponse struct {
 	Epoch                uint64 `json:"epoch,string"`
 	Signers              []int
 	Seats                []struct{ State string }
-	WaitingFor           string
+	WaitingFor, Remedy   string
 	Alerts               []struct{ Name string }
 	Results              []struct {
 		Response     jsonResponse
@@ -158,7 +183,7 @@ func (j *jsonClient) postRequest(node int, method string, body any, timeout time
 		if err != nil {
 			return err
 		}
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+j.addresses[node]+"/dilmun.v1."+method, bytes.NewReader(content))
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+(*j.addresses.Load())[node]+"/dilmun.v1."+method, bytes.NewReader(content))
 		if err != nil {
 			return err
 		}
@@ -177,7 +202,7 @@ func (j *jsonClient) postRequest(node int, method string, body any, timeout time
 		return nil
 	}()
 	if err != nil {
-		return jsonResponse{Message: err.Error(), Details: []struct{ Debug errorDetail }{{errorDetail{codeTransport, true}}}}
+		return jsonResponse{Message: err.Error(), Details: []struct{ Debug errorDetail }{{errorDetail{Code: codeTransport, Retryable: true}}}}
 	}
 	return response
 }
@@ -185,6 +210,7 @@ func (j *jsonClient) postRequest(node int, method string, body any, timeout time
 func (r jsonResponse) copyResult(e *event) {
 	if len(r.Details) > 0 {
 		e.Code, e.IsRetryable, e.Status, e.Detail = r.Details[0].Debug.Code, r.Details[0].Debug.Retryable, r.Code, r.Message
+		e.Outcome = r.Details[0].Debug.Outcome
 		return
 	}
 	e.Keys, e.Signature, e.PublicKey, e.RecoveryID, e.Epoch, e.Signers = r.Keys, r.Signature, r.PublicKey, r.RecoveryID, r.Epoch, r.Signers
@@ -194,7 +220,7 @@ func (r jsonResponse) copyResult(e *event) {
 	for _, seat := range r.Seats {
 		e.SeatStates = append(e.SeatStates, seat.State)
 	}
-	e.IsWaiting, e.Detail = r.WaitingFor != "", r.WaitingFor
+	e.IsWaiting, e.Detail, e.remedy = r.WaitingFor != "", r.WaitingFor, r.Remedy
 	for _, alert := range r.Alerts {
 		e.Observed += alert.Name + " "
 	}

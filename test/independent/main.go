@@ -1,8 +1,8 @@
-// Command independent checks the promises of the docs from outside. It starts a local cluster of 14 nodes, records
+// Command independent checks the promises of the docs from outside. It starts a local cluster of 14 nodes, grows it to 21, records
 // every request and result while it injects faults, and checks the record. It was written without reading the
 // product's code; see journal/independent-check.md.
 //
-//	go run ./test/independent --binary ./dilmun --seed 1 --duration 3m
+//	go run ./test/independent --binary ./dilmun --seed 1 --duration 6m
 //
 // The exit code is 0 without findings, 1 after a violation, 2 if the run failed, and 3 if the only findings
 // coincide with stalls of this process.
@@ -22,6 +22,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -37,7 +38,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.binary, "binary", "", "path of the dilmun binary")
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the fault schedule and the workload")
-	flag.DurationVar(&o.duration, "duration", 3*time.Minute, "minimum duration of the faults; every scenario runs at least once")
+	flag.DurationVar(&o.duration, "duration", 6*time.Minute, "minimum duration of the faults; every scenario runs at least once")
 	flag.IntVar(&o.ratePerSecond, "rate", 100, "sign calls per second in the open loop")
 	flag.StringVar(&o.outputDirectory, "output-directory", "", "new directory for the cluster and history.jsonl (default: a temporary one)")
 	historyPath := flag.String("history", "", "check this history.jsonl instead of running a cluster")
@@ -84,13 +85,14 @@ func recordHistory(o options) (events []event, err error) {
 		c.killCluster()
 		os.Exit(2)
 	}()
-	if err := c.startCluster(); err != nil {
+	if err := c.startCluster(initialGroupCount); err != nil {
 		return nil, err
 	}
 	w, err := newWorkload(c)
 	if err != nil {
 		return nil, err
 	}
+	defer w.removeWitnesses()
 	w.runPhases(o)
 	events = c.copyEvents()
 	return events, writeHistory(filepath.Join(o.outputDirectory, "history.jsonl"), events)
@@ -108,6 +110,12 @@ func newWorkload(c *cluster) (w *workload, err error) {
 	if w.reader, err = w.addCredential("reader", "read"); err != nil {
 		return nil, err
 	}
+	if w.creator, err = w.addCredential("creator", "create,read"); err != nil {
+		return nil, err
+	}
+	if err := w.writeOldProfile(); err != nil {
+		return nil, err
+	}
 	for index := range 4 {
 		owner, err := newOwnerKey(c.directory, index)
 		if err != nil {
@@ -116,7 +124,7 @@ func newWorkload(c *cluster) (w *workload, err error) {
 		w.owners = append(w.owners, owner)
 	}
 	for _, owner := range [][]byte{nil, w.owners[1].publicKey} {
-		for group := range groupCount {
+		for group := range initialGroupCount {
 			for _, scheme := range schemes {
 				result := w.sendRequest(event{Op: "create_keys", Route: routeJSON, Group: group, Scheme: scheme, Count: 1, NewOwner: owner})
 				if result.Code != "" {
@@ -135,56 +143,82 @@ func (w *workload) runPhases(o options) {
 		streamCount++
 		return rand.New(rand.NewPCG(o.seed, streamCount))
 	}
-	var observers, clients, injectors sync.WaitGroup
+	var observers, clients sync.WaitGroup
 	observerContext, stopObservers := context.WithCancel(context.Background())
 	observers.Go(func() { w.measureStalls(observerContext) })
-	for node := range nodeCount {
-		observers.Go(func() { w.pollStatus(observerContext, node) })
-	}
-	w.exceedRateLimit(newRandom())
-
 	ctx, stopClients := context.WithCancel(context.Background())
 	startClient := func(run func(*rand.Rand)) {
 		random := newRandom()
 		clients.Go(func() { run(random) })
 	}
-	startClient(func(random *rand.Rand) { w.runSigning(ctx, random, o.ratePerSecond) })
-	startClient(func(random *rand.Rand) { w.runRevocation(ctx, random) })
-	for group := range groupCount {
+	order := slices.Clone(scenarios)
+	newRandom().Shuffle(len(order), func(a, b int) { order[a], order[b] = order[b], order[a] })
+	// Each group starts at another part of the order, so together they run all scenarios.
+	partSize := (len(order) + groupCount - 1) / groupCount
+	var injectors []*injector
+	startGroup := func(group int) {
+		for _, node := range listMembers(group) {
+			observers.Go(func() { w.pollStatus(observerContext, node) })
+		}
 		startClient(func(random *rand.Rand) { w.runCreation(ctx, random, group) })
 		startClient(func(random *rand.Rand) { w.runRefreshes(ctx, random) })
+		startClient(func(random *rand.Rand) { w.runDeletion(ctx, random, group) })
 		for range 4 {
 			startClient(func(random *rand.Rand) { w.runLifecycle(ctx, random, group) })
 		}
+		injectors = append(injectors, &injector{workload: w, random: newRandom(), group: group,
+			schedule: slices.Concat(order[group*partSize:], order[:group*partSize])})
+	}
+
+	w.exceedRateLimit(newRandom())
+	startClient(func(random *rand.Rand) { w.runSigning(ctx, random, o.ratePerSecond) })
+	startClient(func(random *rand.Rand) { w.runRevocation(ctx, random) })
+	for group := range initialGroupCount {
+		startGroup(group)
 	}
 	time.Sleep(5 * time.Second)
-
-	order := slices.Clone(scenarios)
-	newRandom().Shuffle(len(order), func(a, b int) { order[a], order[b] = order[b], order[a] })
 	deadline := time.Now().Add(o.duration)
-	var hasRecovered [groupCount]bool
-	for group := range groupCount {
-		groupInjector, groupOrder := &injector{workload: w, random: newRandom(), group: group}, slices.Clone(order)
-		injectors.Go(func() { hasRecovered[group] = groupInjector.runSchedule(groupOrder, deadline) })
-		slices.Reverse(order)
+	isHealthy := runInjectors(injectors, 2, time.Now().Add(o.duration/5)) && w.addGroups(newRandom())
+	if isHealthy {
+		for group := initialGroupCount; group < groupCount; group++ {
+			startGroup(group)
+		}
+		isHealthy = w.overloadGroup(newRandom()) && runInjectors(injectors, partSize, deadline)
 	}
-	injectors.Wait()
 	stopClients()
 	clients.Wait()
 
-	if !slices.Contains(hasRecovered[:], false) {
+	if isHealthy {
 		log.Printf("signing with all %d keys", len(w.copyKeys()))
+		w.repeatAllCreations(newRandom())
 		w.signWithAllKeys(newRandom())
 		w.exceedWaitLimit(newRandom())
 	}
 	stopObservers()
 	observers.Wait()
-	w.stopNodes(append(listMembers(0), listMembers(1)...)...)
-	for node := range nodeCount {
+	for _, groupInjector := range injectors {
+		w.stopNodes(listMembers(groupInjector.group)...)
+	}
+	for node := range len(injectors) * groupSize {
 		w.collectAuditLog(node)
 		output, err := os.ReadFile(w.getNodePath(node, "node.log"))
 		w.requireSuccess(err)
 		w.addEvent(event{Op: "expectation", Rule: ruleProcess, Node: node, Label: "stack traces in node.log",
 			Expected: "0", Observed: strconv.Itoa(strings.Count(string(output), "\ngoroutine "))})
 	}
+}
+
+// runInjectors runs the schedules concurrently, and reports whether every group recovered.
+func runInjectors(injectors []*injector, minCount int, deadline time.Time) bool {
+	var schedules sync.WaitGroup
+	var hasFailed atomic.Bool
+	for _, groupInjector := range injectors {
+		schedules.Go(func() {
+			if !groupInjector.runSchedule(minCount, deadline) {
+				hasFailed.Store(true)
+			}
+		})
+	}
+	schedules.Wait()
+	return !hasFailed.Load()
 }

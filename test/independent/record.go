@@ -6,16 +6,17 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
 
 const (
-	groupSize  = 7
-	groupCount = 2
-	nodeCount  = groupSize * groupCount
-	quorumSize = 4
+	groupSize = 7
+	// The cluster starts with initialGroupCount groups, and grows to groupCount during the run.
+	initialGroupCount = 2
+	groupCount        = 3
+	nodeCount         = groupSize * groupCount
+	quorumSize        = 4
 
 	// refreshInterval is the shortest for which docs/security.md promises P7 under failures.
 	refreshInterval = 10 * time.Second
@@ -32,6 +33,12 @@ const (
 
 // codeTransport marks a failure without an error detail, such as a lost connection.
 const codeTransport = "transport"
+
+// The outcomes of a change that failed.
+const (
+	outcomeRejected = "rejected"
+	outcomeUnknown  = "unknown"
+)
 
 var schemes = []string{"ed25519", "bip340", "ecdsa-secp256k1"}
 
@@ -63,6 +70,9 @@ type event struct {
 	KeyID        string   `json:"key_id,omitempty"`
 	Scheme       string   `json:"scheme,omitempty"`
 	Count        int      `json:"count,omitempty"`
+	IsPlaced     bool     `json:"is_placed,omitempty"` // the creation names no group
+	HomeGroup    *int     `json:"home_group,omitempty"`
+	KeyLabel     string   `json:"key_label,omitempty"`
 	Message      []byte   `json:"message,omitempty"`
 	Path         []uint32 `json:"path,omitempty"`
 	Taproot      bool     `json:"taproot,omitempty"`
@@ -70,6 +80,7 @@ type event struct {
 	SigningOwner []byte   `json:"signing_owner,omitempty"` // the owner key that signed the request
 	NewOwner     []byte   `json:"new_owner,omitempty"`
 	newOwner     *ownerKey
+	timeout      time.Duration // replaces the default timeout of a JSON request
 	Delay        time.Duration `json:"delay_ns,omitempty"`
 	ExpiresAtMs  int64         `json:"expires_at_ms,omitempty"` // known only for a JSON request
 	IsBatched    bool          `json:"is_batched,omitempty"`
@@ -78,6 +89,7 @@ type event struct {
 	Code        string      `json:"code,omitempty"`
 	Status      string      `json:"status,omitempty"`
 	IsRetryable bool        `json:"is_retryable,omitempty"`
+	Outcome     string      `json:"outcome,omitempty"`
 	Detail      string      `json:"detail,omitempty"`
 	Keys        []keyRecord `json:"keys,omitempty"`
 	IsConfirmed bool        `json:"is_confirmed,omitempty"`
@@ -92,9 +104,12 @@ type event struct {
 	StoredCount    int      `json:"stored_count,omitempty"`
 	ErasedCount    int      `json:"erased_count,omitempty"`
 	UnchangedCount int      `json:"unchanged_count,omitempty"`
-	Rule           string   `json:"rule,omitempty"`
-	Expected       string   `json:"expected,omitempty"`
-	Observed       string   `json:"observed,omitempty"`
+	ZeroSlots      []int    `json:"zero_slots,omitempty"` // each slot once per disk on which its share is 0
+	LogIndex       uint64   `json:"log_index,omitempty"`
+	remedy         string
+	Rule           string `json:"rule,omitempty"`
+	Expected       string `json:"expected,omitempty"`
+	Observed       string `json:"observed,omitempty"`
 }
 
 var processStart = time.Now()
@@ -158,5 +173,5 @@ func readHistory(path string) ([]event, error) {
 	return events, nil
 }
 
-// hasUnknownOutcome reports whether the error of a change says that it is not final.
-func (e *event) hasUnknownOutcome() bool { return strings.Contains(e.Detail, "the outcome is unknown") }
+// isChange reports whether an error of the operation has an outcome.
+func isChange(op string) bool { return op == "create_keys" || op == "refresh_key" || isKeyChange(op) }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -65,11 +66,13 @@ func (c *checker) printTraffic(output io.Writer) {
 		switch {
 		case e.Op == "fault" || e.Op == "scenario":
 			counts[e.Op+" "+e.Label]++
+		case e.Op == "order":
+			counts["order "+e.Observed]++
 		case e.Op == "stall":
 			latencies["own stalls of 20 ms or more"] = append(latencies["own stalls of 20 ms or more"], e.End-e.Start)
 		case e.Route == "" || e.Op == "get_status":
 		case e.Code != "":
-			counts["error "+e.Code]++
+			counts[strings.TrimSpace("error "+e.Code+" "+e.Outcome)]++
 		case e.Op == "sign":
 			latencies[e.Scheme+" "+e.Route] = append(latencies[e.Scheme+" "+e.Route], e.End-e.Start)
 			fallthrough

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ecdsa"
@@ -134,7 +135,7 @@ func (s *sender) findOwner(publicKey []byte) *ownerKey {
 func (s *sender) sendRequest(e event) event { return s.sendRequestAs(s.admin, e) }
 
 func (s *sender) sendRequestAs(identity *credential, e event) event {
-	e.Credential = identity.id
+	e.Credential, e.Node = identity.id, e.Node%s.api.getNodeCount()
 	// The SDK and the CLI choose the request IDs of the other operations themselves.
 	if e.RequestID == "" && (e.Route == routeJSON || e.Op == "create_keys" || (e.Op == "sign" && e.Route != routeCLI)) {
 		e.RequestID = rand.Text()
@@ -144,7 +145,7 @@ func (s *sender) sendRequestAs(identity *credential, e event) event {
 	e.Start = getTime()
 	switch e.Route {
 	case routeJSON:
-		s.api.postRequest(e.Node, methodNames[e.Op], s.api.buildBody(&e, identity, owner), getJSONTimeout(e.Op)).copyResult(&e)
+		s.api.postRequest(e.Node, methodNames[e.Op], s.api.buildBody(&e, identity, owner), cmp.Or(e.timeout, getJSONTimeout(e.Op))).copyResult(&e)
 	case routeCLI:
 		s.callCLI(&e, identity, owner)
 	default:
@@ -157,7 +158,7 @@ func (s *sender) sendRequestAs(identity *credential, e event) event {
 
 // sendBatch signs all requests in one call over the route and node of the first, and records each by itself.
 func (s *sender) sendBatch(requests []event) {
-	route, node := requests[0].Route, requests[0].Node
+	route, node := requests[0].Route, requests[0].Node%s.api.getNodeCount()
 	var bodies []any
 	var inputs []client.SignInput
 	for index := range requests {
@@ -207,7 +208,11 @@ func copySDKError(e *event, err error) {
 	if err != nil {
 		code := client.GetErrorCode(err)
 		e.Code, e.IsRetryable, e.Detail = string(code), code.IsRetryable(), err.Error()
-		e.IsRetryable = e.IsRetryable || e.hasUnknownOutcome()
+		if client.IsRejected(err) {
+			e.Outcome = outcomeRejected
+		} else if isChange(e.Op) {
+			e.Outcome, e.IsRetryable = outcomeUnknown, true
+		}
 	}
 }
 
@@ -231,17 +236,23 @@ func callSDK(e *event, sdk *client.Client, owner *ownerKey) {
 	ctx := context.Background()
 	var key *client.Key
 	var err error
+	scheme, _ := client.ParseScheme(e.Scheme) // the calls that use it refuse an unknown scheme
 	switch e.Op {
 	case "sign":
 		signature, err := sdk.Sign(ctx, e.KeyID, e.Message, buildSignOptions(e, owner))
 		copySDKSignature(e, signature, err)
 	case "create_keys":
-		scheme, _ := client.ParseScheme(e.Scheme) // CreateKeys refuses an unknown scheme
 		var keys []client.Key
-		keys, err = sdk.CreateKeys(ctx, scheme, e.Count, client.CreateOptions{RequestID: e.RequestID, Owner: e.NewOwner, OwnerType: client.OwnerType(e.newOwner.getType()), Group: &e.Group})
+		options := client.CreateOptions{RequestID: e.RequestID, Label: e.KeyLabel, Owner: e.NewOwner, OwnerType: client.OwnerType(e.newOwner.getType())}
+		if !e.IsPlaced {
+			options.Group = &e.Group
+		}
+		keys, err = sdk.CreateKeys(ctx, scheme, e.Count, options)
 		for _, created := range keys {
 			e.Keys = append(e.Keys, convertSDKKey(created))
 		}
+	case "find_key":
+		key, err = sdk.FindKey(ctx, scheme, e.KeyLabel)
 	case "get_key":
 		key, err = sdk.GetKey(ctx, e.KeyID)
 	case "refresh_key":
@@ -270,12 +281,16 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// unknownOutcomeText is the part of an error message that says that the error is not final.
+const unknownOutcomeText = "the outcome is unknown"
+
 var cliCodePattern = regexp.MustCompile(`dilmun: error: (?:.*?: )??([a-z_]+): `)
 
 func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 	arguments := map[string][]string{
 		"sign":              {"sign", e.KeyID, "--message-hex", hex.EncodeToString(e.Message)},
-		"create_keys":       {"key", "create", "--scheme", e.Scheme, "--count", strconv.Itoa(e.Count), "--group", strconv.Itoa(e.Group), "--request-id", e.RequestID},
+		"create_keys":       {"key", "create", "--scheme", e.Scheme, "--count", strconv.Itoa(e.Count), "--request-id", e.RequestID},
+		"find_key":          {"key", "find", "--scheme", e.Scheme},
 		"get_key":           {"key", "get", e.KeyID},
 		"refresh_key":       {"key", "refresh", e.KeyID},
 		"disable_key":       {"key", "disable", e.KeyID},
@@ -289,6 +304,8 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 			arguments = append(arguments, flag)
 		}
 	}
+	addFlag(e.Op == "create_keys" && !e.IsPlaced, "--group="+strconv.Itoa(e.Group))
+	addFlag(e.KeyLabel != "", "--label="+e.KeyLabel)
 	addFlag(e.NewOwner != nil, "--owner="+hex.EncodeToString(e.NewOwner))
 	addFlag(e.NewOwner != nil && e.Op == "create_keys", "--owner-type="+e.newOwner.getType())
 	if e.Op == "set_owner" {
@@ -304,7 +321,12 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 	if err != nil {
 		e.Code, e.Detail = "unparsed", err.Error()
 		if match := cliCodePattern.FindStringSubmatch(e.Detail); match != nil {
-			e.Code, e.IsRetryable = match[1], documentedErrors[match[1]].isRetryable || e.hasUnknownOutcome()
+			e.Code, e.IsRetryable = match[1], documentedErrors[match[1]].isRetryable
+		}
+		if strings.Contains(e.Detail, unknownOutcomeText) {
+			e.Outcome, e.IsRetryable = outcomeUnknown, true
+		} else if isChange(e.Op) {
+			e.Outcome = outcomeRejected
 		}
 		return
 	}

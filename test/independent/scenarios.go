@@ -2,11 +2,10 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"log"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -18,9 +17,12 @@ const recoveryTimeout = time.Minute
 // injector runs fault scenarios on one group, one at a time. Each starts with 7 current members.
 type injector struct {
 	*workload
-	random  *rand.Rand // determines the schedule only, so that retries do not change it
-	group   int
-	members []int // shuffled before each scenario
+	random *rand.Rand // determines the schedule only, so that retries do not change it
+	group  int
+	// schedule is this group's order of the scenarios, and runCount the number that it has run.
+	schedule []scenario
+	runCount int
+	members  []int // shuffled before each scenario
 }
 
 type scenario struct {
@@ -40,18 +42,23 @@ var scenarios = []scenario{
 	{"wipe", (*injector).wipeMinority},
 	{"wipe_after_four_acknowledge", (*injector).wipeAcknowledgingMembers},
 	{"roll_back_data", (*injector).rollBackData},
-	{"roll_back_keystore", (*injector).rollBackKeystore},
+	{"restore_nodes", (*injector).restoreMinority},
+	{"restore_after_four_acknowledge", (*injector).restoreAcknowledgingMembers},
+	{"reboot", (*injector).rebootMinority},
+	{"reboot_group", (*injector).rebootGroup},
+	{"reboot_with_three_down", (*injector).rebootWithThreeDown},
+	{"empty_directories", (*injector).startWithEmptyDirectories},
 	{"catch_up_from_one_peer", (*injector).catchUpFromOnePeer},
 	{"expire", (*injector).expireAndReadmit},
 	{"replace", (*injector).replaceDestroyedNodes},
 	{"rolling_restart", (*injector).restartWithDrain},
 }
 
-// runSchedule runs at least half of the scenarios, and goes on until the deadline. The other group
-// has the reverse order, so together they run all. It returns false if the group did not recover.
-func (i *injector) runSchedule(order []scenario, deadline time.Time) bool {
-	for index := 0; index < (len(order)+1)/2 || time.Now().Before(deadline); index++ {
-		next := order[index%len(order)]
+// runSchedule continues until runCount has reached minCount and the deadline has passed.
+// It returns false if the group did not recover.
+func (i *injector) runSchedule(minCount int, deadline time.Time) bool {
+	for ; i.runCount < minCount || time.Now().Before(deadline); i.runCount++ {
+		next := i.schedule[i.runCount%len(i.schedule)]
 		i.members = listMembers(i.group)
 		i.random.Shuffle(groupSize, func(a, b int) { i.members[a], i.members[b] = i.members[b], i.members[a] })
 		log.Printf("group %d: %s %v", i.group, next.name, i.members)
@@ -97,7 +104,7 @@ func (i *injector) createAndRefresh(node int) (key keyRecord) {
 	random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
 	e := event{Op: "expectation", Rule: ruleAvailability, Label: "creation and refresh with a quorum", Start: getTime(), Expected: "success", Observed: "timeout"}
 	request := i.newCreateRequest(random, i.group)
-	request.Route, request.Node, request.Scheme = routeJSON, node, "bip340"
+	request.Route, request.Node, request.Scheme, request.HomeGroup = routeJSON, node, "bip340", &i.group
 	waitUntil(15*time.Second, func() bool {
 		created := i.sendRequest(request)
 		if len(created.Keys) == 0 {
@@ -115,21 +122,29 @@ func (i *injector) createAndRefresh(node int) (key keyRecord) {
 }
 
 // changeKeysAfter disables, enables, transfers and creates keys after disconnect has removed the first 3 members.
-// The function that it returns signs with those keys, as both owners, while reconnect brings the members back.
+// The function that it returns signs with those keys, as both owners, and resends the rejected changes, while reconnect brings the members back.
 func (i *injector) changeKeysAfter(disconnect func()) (signRepeatedly func(reconnect func())) {
 	random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
 	firstOwner, secondOwner := i.owners[0].publicKey, i.owners[1].publicKey
 	var keys []keyRecord
+	var rejected []event
 	createKeys := func() []keyRecord {
-		created := i.sendRequest(event{Op: "create_keys", Route: routeJSON, Node: i.members[6], Group: i.group,
-			Scheme: pickItem(random, schemes...), Count: 3, NewOwner: firstOwner}).Keys
+		created := i.sendRequest(event{Op: "create_keys", Route: routeJSON, Node: i.members[6], Group: i.group, HomeGroup: &i.group,
+			Scheme: pickItem(random, schemes...), Count: 4, NewOwner: firstOwner}).Keys
 		i.storeKeys(created, false)
 		keys = append(keys, created...)
 		return created
 	}
 	changeKey := func(created []keyRecord, index int, op string, newOwner []byte) {
-		if index < len(created) {
-			i.sendRequest(event{Op: op, Route: routeJSON, Node: i.members[6], KeyID: created[index].KeyID, SigningOwner: firstOwner, NewOwner: newOwner})
+		if index >= len(created) {
+			return
+		}
+		request := event{Op: op, Route: routeJSON, Node: i.members[6], KeyID: created[index].KeyID, SigningOwner: firstOwner, NewOwner: newOwner}
+		if op == "schedule_deletion" {
+			request.Delay = time.Hour
+		}
+		if result := i.sendRequest(request); result.Outcome == outcomeRejected {
+			rejected = append(rejected, result)
 		}
 	}
 	known := createKeys()
@@ -140,11 +155,23 @@ func (i *injector) changeKeysAfter(disconnect func()) (signRepeatedly func(recon
 		changeKey(created, 0, "disable_key", nil)
 		changeKey(created, 1, "set_owner", secondOwner)
 		changeKey(created, 2, "enable_key", nil)
+		// The enabling is rejected, but would be valid before and after the other two changes.
+		for _, op := range []string{"schedule_deletion", "enable_key", "cancel_deletion"} {
+			changeKey(created, 3, op, nil)
+		}
 	}
 	return func(reconnect func()) {
 		var calls sync.WaitGroup
 		defer calls.Wait()
 		calls.Go(reconnect)
+		for index, original := range slices.Repeat(rejected, groupSize) {
+			calls.Go(func() {
+				time.Sleep(time.Duration(index) * 50 * time.Millisecond)
+				request := copyRejectedRequest(original, i.members[index%groupSize])
+				request.timeout = 3 * time.Second // the node may be paused
+				i.sendRequest(request)
+			})
+		}
 		for index := range 25 * len(keys) {
 			request := newSignRequest(random, keys[index%len(keys)], 0)
 			request.SigningOwner = pickItem(random, firstOwner, firstOwner, secondOwner)
@@ -176,6 +203,7 @@ func (i *injector) pauseMajority() {
 
 // runWithFourMembers lasts longer than a refresh interval. The guards of drain and replace must refuse meanwhile.
 func (i *injector) runWithFourMembers() {
+	i.orderMutex.Lock()
 	i.killNodes(i.members[:2]...)
 	live := strconv.Itoa(i.members[6])
 	i.expectCommand(ruleDrain, "failure", "node", "drain", live, "--timeout", "2s")
@@ -183,7 +211,6 @@ func (i *injector) runWithFourMembers() {
 	i.createAndRefresh(i.members[3])
 	var commands sync.WaitGroup
 	commands.Go(func() {
-		i.orderMutex.Lock()
 		defer i.orderMutex.Unlock()
 		i.expectCommand(ruleReplace, "failure", "node", "replace", live)
 	})
@@ -204,8 +231,6 @@ func (i *injector) swapQuorum(disconnect, reconnect func(...int)) {
 }
 
 func (i *injector) crashGroup() {
-	i.orderMutex.Lock()
-	defer i.orderMutex.Unlock()
 	i.createAndRefresh(i.members[0])
 	i.killNodes(i.members...)
 	i.sleepBetween(1, 3)
@@ -249,45 +274,6 @@ func (i *injector) wipeAcknowledgingMembers() {
 	i.startNodes(i.members[:6]...)
 }
 
-// rollBackNodes copies the directories of stopped nodes, lets the nodes acknowledge more, and restores the copies.
-func (i *injector) rollBackNodes(nodes []int, listDirectories func(node int) []string) {
-	getCopyPath := func(node, index int) string {
-		return filepath.Join(i.directory, fmt.Sprintf("copy-%d-%d", node, index))
-	}
-	i.killNodes(nodes...)
-	for _, node := range nodes {
-		for index, directory := range listDirectories(node) {
-			i.copyDirectory(directory, getCopyPath(node, index))
-		}
-	}
-	i.startNodes(nodes...)
-	i.expectCurrent(nodes...)
-	i.sleepBetween(1, 4)
-	i.createAndRefresh(nodes[0])
-	i.killNodes(nodes...)
-	for _, node := range nodes {
-		for index, directory := range listDirectories(node) {
-			i.replaceDirectory(node, directory, getCopyPath(node, index))
-		}
-	}
-	i.startNodes(nodes...)
-}
-
-func (i *injector) rollBackData() {
-	i.rollBackNodes(i.members[:3], func(node int) []string { return []string{i.getNodePath(node, "data")} })
-}
-
-// rollBackKeystore replaces the node if it does not return, as the docs require once its member key has changed.
-func (i *injector) rollBackKeystore() {
-	node := i.members[0]
-	i.rollBackNodes(i.members[:1], func(node int) []string { return []string{i.getNodePath(node, "data"), i.getKeystorePath(node)} })
-	since := getTime() + 2*time.Second
-	if !waitUntil(10*time.Second, func() bool { return i.getSeatState(node, node, since) == "current" }) {
-		i.killNodes(node)
-		i.replaceNode(node)
-	}
-}
-
 func (i *injector) catchUpFromOnePeer() {
 	node := i.members[0]
 	i.killNodes(node)
@@ -296,9 +282,8 @@ func (i *injector) catchUpFromOnePeer() {
 	waitUntil(5*time.Second, func() bool { return i.readStoredEpoch(i.members[6], key.KeyID) >= key.Epoch })
 	i.killNodes(i.members[1:6]...)
 	i.startNodes(node)
-	e := event{Op: "expectation", Rule: ruleCatchUp, Node: node, Label: "acknowledged epoch is on the disk", Start: getTime(), Expected: "true"}
-	e.Observed = strconv.FormatBool(waitUntil(15*time.Second, func() bool { return i.readStoredEpoch(node, key.KeyID) >= key.Epoch }))
-	i.addEvent(e)
+	i.expectWithin(ruleCatchUp, "the acknowledged epoch is on the disk of node "+strconv.Itoa(node), 15*time.Second,
+		func() bool { return i.readStoredEpoch(node, key.KeyID) >= key.Epoch })
 	i.expectState(ruleCatchUp, node, node, "current", 10*time.Second)
 	i.startNodes(i.members[1:6]...)
 }
@@ -316,14 +301,14 @@ func (i *injector) expireAndReadmit() {
 		Expected: strconv.FormatUint(storedEpoch, 10), Observed: strconv.FormatUint(i.readStoredEpoch(node, key.KeyID), 10)})
 	i.orderMutex.Lock()
 	defer i.orderMutex.Unlock()
-	i.expectCommand(ruleExpiry, "success", "node", "readmit", strconv.Itoa(node))
+	i.runOrder(ruleExpiry, "node", "readmit", strconv.Itoa(node))
 }
 
 func (i *injector) replaceNode(node int) {
 	i.replaceDirectory(node, i.getNodePath(node, "data"), "")
 	i.requireSuccess(os.RemoveAll(i.getKeystorePath(node)))
 	i.orderMutex.Lock()
-	i.expectCommand(ruleReplace, "success", "node", "replace", strconv.Itoa(node))
+	i.runOrder(ruleReplace, "node", "replace", strconv.Itoa(node))
 	i.orderMutex.Unlock()
 	i.startNodes(node)
 }
@@ -352,29 +337,49 @@ var finalPhases = []string{"final, seats 3-6", "final, seats 0-3"}
 // signWithAllKeys enables every key that is not deleted, and signs with it under each of two quorums.
 func (w *workload) signWithAllKeys(random *rand.Rand) {
 	keys := w.copyKeys()
-	for index, key := range keys {
+	runWorkers(random, len(keys), func(random *rand.Rand, index int) {
 		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-		result := w.sendUntilDefinite(ctx, random, event{Op: "get_key", Route: routeSDK, KeyID: key.KeyID})
+		defer cancel()
+		keyID := keys[index].KeyID
+		result := w.sendUntilDefinite(ctx, random, event{Op: "get_key", Route: routeSDK, KeyID: keyID})
 		for _, step := range [][2]string{{"pending_deletion", "cancel_deletion"}, {"disabled", "enable_key"}} {
 			if len(result.Keys) == 1 && result.Keys[0].State == step[0] {
-				result = w.sendUntilDefinite(ctx, random, event{Op: step[1], Route: routeJSON, KeyID: key.KeyID})
+				result = w.sendUntilDefinite(ctx, random, event{Op: step[1], Route: routeJSON, KeyID: keyID})
 			}
 		}
 		if len(result.Keys) == 1 {
 			keys[index].Owner = result.Keys[0].Owner
 		}
-		cancel()
-	}
-	for phase, targets := range [][]int{{0, 1, 2, 7, 8, 9}, {4, 5, 6, 11, 12, 13}} {
+	})
+	for phase, firstSeat := range []int{0, quorumSize} {
+		var targets []int
+		for group := range groupCount {
+			targets = append(targets, listMembers(group)[firstSeat:][:groupSize-quorumSize]...)
+		}
 		w.killNodes(targets...)
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
-		for _, key := range keys {
-			request := newSignRequest(random, key, 0)
+		runWorkers(random, len(keys), func(random *rand.Rand, index int) {
+			request := newSignRequest(random, keys[index], 0)
 			request.Route, request.Label = routeSDK, finalPhases[phase]
 			w.sendUntilDefinite(ctx, random, request)
-		}
+		})
 		cancel()
 		w.startNodes(targets...)
 		w.expectCurrent(targets...)
 	}
+}
+
+// runWorkers calls run for each index below count on 4 goroutines, each with its own generator.
+func runWorkers(random *rand.Rand, count int, run func(random *rand.Rand, index int)) {
+	const workerCount = 4
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workerRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+		workers.Go(func() {
+			for index := worker; index < count; index += workerCount {
+				run(workerRandom, index)
+			}
+		})
+	}
+	workers.Wait()
 }

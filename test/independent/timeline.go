@@ -45,23 +45,34 @@ type nodeTimeline struct {
 	disturbed   intervalSet // possibly dead or paused
 	current     intervalSet // undisturbed, and reports itself as current
 	voting      intervalSet // current, and waits for nothing
+	unproven    intervalSet // certainly without a proof that its disk was not restored
 	crashes     intervalSet
 	diskChanges intervalSet
 }
 
 type timeline struct {
-	nodes  [nodeCount]nodeTimeline
-	stalls intervalSet
+	nodes     [nodeCount]nodeTimeline
+	stalls    intervalSet
+	overloads intervalSet
+	// growthStart is when the command that adds groups started, or endOfTime.
+	growthStart time.Duration
 }
 
 // buildTimeline needs events in the order of their start.
 func buildTimeline(events []event) *timeline {
-	t := &timeline{}
+	t := &timeline{growthStart: endOfTime}
 	for _, e := range events {
 		node := &t.nodes[e.Node]
 		switch {
 		case e.Op == "stall":
 			t.stalls = append(t.stalls, interval{e.Start, e.End})
+		case e.Op == "overload":
+			t.overloads = append(t.overloads, interval{e.Start, e.End})
+		case e.Op == "add_groups":
+			t.growthStart = e.Start
+		case e.Op == "unproven":
+			node.unproven = append(node.unproven, interval{e.Start, e.End})
+		case e.Op == "fault" && e.Label == "reboot":
 		case e.Op == "fault" && e.Label == "change_disk":
 			node.diskChanges = append(node.diskChanges, interval{e.Start, e.End})
 		case e.Op == "fault" && (e.Label == "start" || e.Label == "resume"):

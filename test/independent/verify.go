@@ -35,6 +35,8 @@ func getShardID(keyID string) shardID {
 	return shardID{int(binary.BigEndian.Uint16(raw[2:])), int(binary.BigEndian.Uint32(raw[4:]))}
 }
 
+func getSlot(keyID string) int { return int(binary.BigEndian.Uint16(decodeKeyID(keyID)[8:])) }
+
 // encodeKeyID builds a key ID from its first 10 bytes and the compressed public key, as docs/api.md specifies.
 func encodeKeyID(prefix, publicKey []byte) string {
 	binding := sha256.Sum256(slices.Concat([]byte("dilmun/v1/key-id"), prefix, publicKey))

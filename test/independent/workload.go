@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,7 @@ const (
 	probeExpired             = "expired request"
 	probeMismatchedSignature = "signature of another statement"
 	probeMissingRole         = "missing role"
+	probeRejectedCopy        = "copy of a rejected request"
 	probeRateLimit           = "rate limit"
 	probeWaitLimit           = "topology wait limit"
 )
@@ -29,10 +31,16 @@ type workload struct {
 	*sender
 	reader *credential // has only the role read
 
+	creator *credential // has only the roles create and read
+	// isRefreshSuspended stops the requested refreshes of a group, each of which replaces its member keys.
+	isRefreshSuspended [groupCount]atomic.Bool
+
 	keyMutex sync.Mutex
 	keys     []keyRecord // every acknowledged key, with its last acknowledged owner
 	// stableKeys never change their state or owner.
 	stableKeys []keyRecord
+	// creations are the acknowledged requests of runCreation.
+	creations []event
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) bool {
@@ -84,7 +92,7 @@ func (w *workload) pickKey(random *rand.Rand, isStable bool) keyRecord {
 	if isStable {
 		keys = w.stableKeys
 	}
-	hotCount := min(len(keys), 2*groupCount*len(schemes))
+	hotCount := min(len(keys), 2*initialGroupCount*len(schemes))
 	return pickItem(random, pickItem(random, keys, keys[:hotCount], keys[len(keys)-hotCount:])...)
 }
 
@@ -182,27 +190,6 @@ func (w *workload) newProbe(random *rand.Rand) (*credential, event) {
 	return identity, e
 }
 
-// runCreation creates keys, and repeats earlier creations: unchanged, or with another count.
-func (w *workload) runCreation(ctx context.Context, random *rand.Rand, group int) {
-	var acknowledged []event
-	for sleepFor(ctx, 500*time.Millisecond) {
-		request := w.newCreateRequest(random, group)
-		if result := w.sendUntilDefinite(ctx, random, request); result.Code == "" {
-			w.storeKeys(result.Keys, true)
-			acknowledged = append(acknowledged, request)
-		}
-		if len(acknowledged) == 0 {
-			continue
-		}
-		repetition := pickItem(random, acknowledged...)
-		repetition.Node = random.IntN(nodeCount)
-		if random.IntN(4) == 0 {
-			repetition.Count, repetition.Label, repetition.ExpectedCode = repetition.Count+1, "request ID with another count", "conflict"
-		}
-		w.sendRequest(repetition)
-	}
-}
-
 // refreshKey refreshes a shard, inspects the disks as soon as that is acknowledged, and signs.
 func (w *workload) refreshKey(random *rand.Rand, request event, key keyRecord) event {
 	w.inspectDisks(key.KeyID, 0) // copies the files of the epoch before the refresh
@@ -220,7 +207,7 @@ func (w *workload) refreshKey(random *rand.Rand, request event, key keyRecord) e
 // runRefreshes requests refreshes of secp256k1 shards only, so that the Ed25519 shards show the automatic pace.
 func (w *workload) runRefreshes(ctx context.Context, random *rand.Rand) {
 	for sleepFor(ctx, 150*time.Millisecond) {
-		if key := w.pickKey(random, true); key.Scheme != "ed25519" {
+		if key := w.pickKey(random, true); key.Scheme != "ed25519" && !w.isRefreshSuspended[getShardID(key.KeyID).group].Load() {
 			w.refreshKey(random, newRequest(random, "refresh_key", 10), key)
 		}
 	}
@@ -240,7 +227,7 @@ func (w *workload) runLifecycle(ctx context.Context, random *rand.Rand, group in
 
 // changeKey returns after 25 changes, after scheduling a deletion that it lets complete, or after a change with an unknown outcome.
 func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyRecord) {
-	var repeatable []event
+	var repeatable, rejected []event
 	for range 25 {
 		op := pickItem(random, "disable_key", "disable_key", "set_owner", "set_owner", "schedule_deletion")
 		switch key.State {
@@ -269,6 +256,12 @@ func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyReco
 		if result.IsRetryable || result.Code == "key_deleted" {
 			return
 		}
+		if len(rejected) > 0 && random.IntN(2) == 0 {
+			w.sendRequest(copyRejectedRequest(pickItem(random, rejected...), random.IntN(nodeCount)))
+		}
+		if request.Route == routeJSON && result.Outcome == outcomeRejected {
+			rejected = append(rejected, result)
+		}
 		previous := key
 		if len(result.Keys) == 1 {
 			key.State, key.Owner = result.Keys[0].State, result.Keys[0].Owner
@@ -292,15 +285,48 @@ func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyReco
 	}
 }
 
+// copyRejectedRequest returns a request to node with the same signed statement as a rejected change over JSON.
+func copyRejectedRequest(rejected event, node int) event {
+	rejected.Node, rejected.Label = node, probeRejectedCopy
+	rejected.Code, rejected.Status, rejected.Outcome, rejected.Detail, rejected.IsRetryable = "", "", "", "", false
+	return rejected
+}
+
+// runDeletion deletes a key with the least delay. It reads and signs with it until then, and expects its shares to become 0.
+func (w *workload) runDeletion(ctx context.Context, random *rand.Rand, group int) {
+	request := w.newCreateRequest(random, group)
+	request.Count = 1
+	created := w.sendUntilDefinite(ctx, random, request).Keys
+	if len(created) == 0 {
+		return
+	}
+	w.storeKeys(created, false)
+	key := created[0]
+	w.sendRequest(event{Op: "schedule_deletion", Route: routeJSON, KeyID: key.KeyID, SigningOwner: key.Owner,
+		Delay: minDeletionDelay, ExpiresAtMs: time.Now().Add(15 * time.Second).UnixMilli()})
+	for key.State != "deleted" {
+		if !sleepFor(ctx, time.Second) {
+			return
+		}
+		w.sendRequest(newSignRequest(random, key, 0))
+		if read := w.sendRequest(event{Op: "get_key", Route: routeSDK, KeyID: key.KeyID}); read.IsConfirmed {
+			key.State = read.Keys[0].State
+		}
+	}
+	w.sendRequest(event{Op: "cancel_deletion", Route: routeJSON, KeyID: key.KeyID})
+	w.expectWithin(ruleDeletion, "4 disks hold 0 as the share of "+key.KeyID, recoveryTimeout, func() bool {
+		zeroSlots := w.inspectDisks(key.KeyID, 0).ZeroSlots
+		return len(slices.DeleteFunc(zeroSlots, func(slot int) bool { return slot != getSlot(key.KeyID) })) >= quorumSize
+	})
+}
+
 func (w *workload) addCredential(id, roles string, flags ...string) (*credential, error) {
 	w.orderMutex.Lock()
 	defer w.orderMutex.Unlock()
 	directory := filepath.Join(w.directory, "credential-"+id)
-	start := getTime()
-	if _, err := w.runCommand(append([]string{"credential", "add", id, "--role", roles, "--out", directory}, flags...)...); err != nil {
-		return nil, err
+	if !w.runOrder(ruleOrder, append([]string{"credential", "add", id, "--role", roles, "--out", directory}, flags...)...) {
+		return nil, fmt.Errorf("the order that adds credential %s failed", id)
 	}
-	w.addEvent(event{Op: "add_credential", Credential: id, Start: start})
 	return loadCredential(filepath.Join(directory, "profile.json"))
 }
 
@@ -319,7 +345,7 @@ func (w *workload) runRevocation(ctx context.Context, random *rand.Rand) {
 		signFor(4 * time.Second)
 		w.orderMutex.Lock()
 		start := getTime()
-		if w.expectCommand(ruleRevocation, "success", "credential", "revoke", identity.id) {
+		if w.runOrder(ruleOrder, "credential", "revoke", identity.id) {
 			w.addEvent(event{Op: "revoke_credential", Credential: identity.id, Start: start})
 		}
 		w.orderMutex.Unlock()

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+)
+
+// rejectionSet holds the latest rejected expiry of each change over JSON, by getChangeIdentity.
+type rejectionSet map[string]int64
+
+// getChangeIdentity is equal for two requests that differ only in their expiry.
+func getChangeIdentity(e event) string {
+	return fmt.Sprintln(e.Credential, e.RequestID, e.Op, e.KeyID, e.Count, string(e.NewOwner))
+}
+
+// coversRequest reports whether e, or a copy of it with a later expiry, was rejected at any time.
+func (r rejectionSet) coversRequest(e event) bool {
+	return e.ExpiresAtMs != 0 && e.ExpiresAtMs <= r[getChangeIdentity(e)]
+}
+
+func (c *checker) listRejections() rejectionSet {
+	rejections := rejectionSet{}
+	for _, e := range c.events {
+		if e.Outcome == outcomeRejected {
+			rejections[getChangeIdentity(e)] = max(rejections[getChangeIdentity(e)], e.ExpiresAtMs)
+		}
+	}
+	return rejections
+}
+
+// checkFinalErrors requires that no copy of a rejected request succeeds, and that no member logs it as applied.
+func (c *checker) checkFinalErrors() {
+	type requestKey struct{ credential, requestID string }
+	rejections := c.listRejections()
+	isSent, mayBeApplied := map[requestKey]bool{}, map[requestKey]bool{}
+	for _, e := range c.events {
+		if !isChange(e.Op) || e.RequestID == "" {
+			continue
+		}
+		key := requestKey{e.Credential, e.RequestID}
+		isSent[key] = true
+		if rejections.coversRequest(e) {
+			c.require(ruleFinalError, e.Code != "", e, "a copy of a rejected request succeeded")
+		} else if e.Outcome != outcomeRejected {
+			mayBeApplied[key] = true
+		}
+	}
+	for _, record := range c.selectEvents("audit") {
+		if key := (requestKey{record.Credential, record.RequestID}); isChange(record.Label) && isSent[key] {
+			c.require(ruleFinalError, mayBeApplied[key], record, "a member applied a rejected request")
+		}
+	}
+}
+
+// checkAppliedChanges compares the members' audit logs: a request is applied to a key at one log index, and a key is created once.
+func (c *checker) checkAppliedChanges() {
+	indexes := map[[3]string]uint64{}
+	for _, record := range c.selectEvents("audit") {
+		if !isChange(record.Label) {
+			continue
+		}
+		key := [3]string{record.KeyID, record.Credential, record.RequestID}
+		if record.Label == "create_keys" {
+			key = [3]string{record.KeyID}
+		}
+		if _, isKnown := indexes[key]; !isKnown {
+			indexes[key] = record.LogIndex
+		}
+		c.require(ruleOnce, indexes[key] == record.LogIndex, record, "applied at log indexes %d and %d", indexes[key], record.LogIndex)
+	}
+}
+
+// checkOrders requires that an order succeeds if 4 members of every group vote, and only if 4 of each could have applied it.
+func (c *checker) checkOrders() {
+	for _, e := range c.selectEvents("order") {
+		groups := initialGroupCount
+		if c.growthStart < e.Start {
+			groups = groupCount
+		}
+		hasQuorums, hasOutage := true, false
+		for group := range groups {
+			hasQuorums = hasQuorums && c.canRefresh(group, e.Start-settleTime, e.End)
+			hasOutage = hasOutage || c.countMembers(group, func(node *nodeTimeline) bool {
+				return !node.absent.coversRange(e.Start, e.End) && !node.unproven.coversRange(e.Start, e.End)
+			}) < quorumSize
+		}
+		// The members may have applied an earlier attempt.
+		if e.Observed == "success" && e.Count == 1 {
+			c.require(ruleOrder, !hasOutage, e, "succeeded while a group had fewer than 4 proven members")
+		} else if hasQuorums {
+			c.require(ruleOrder, e.Observed == "success", e, "failed while 4 members of every group voted")
+		}
+	}
+}
+
+// checkUnprovenMembers requires that a member which cannot have a proof neither signs nor reports itself as current.
+func (c *checker) checkUnprovenMembers() {
+	for _, e := range c.selectSuccesses("sign") {
+		hasUnprovenSigner := slices.ContainsFunc(e.Signers, func(node int) bool {
+			return node < nodeCount && c.nodes[node].unproven.coversRange(e.Start, e.End)
+		})
+		c.require(ruleUnproven, !hasUnprovenSigner, e, "one of the signers %v has no proof", e.Signers)
+	}
+	for _, e := range c.selectSuccesses("get_status") {
+		if len(e.SeatStates) == groupSize && c.nodes[e.Node].unproven.coversRange(e.Start, e.End) {
+			c.require(ruleUnproven, e.SeatStates[e.Node%groupSize] != "current", e, "current without a proof")
+		}
+	}
+}

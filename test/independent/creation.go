@@ -1,0 +1,123 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// writeOldProfile writes a profile of the admin credential whose topology file is never updated.
+func (w *workload) writeOldProfile() error {
+	profile, profileError := os.ReadFile(w.admin.profilePath)
+	topology, topologyError := os.ReadFile(filepath.Join(w.directory, "topology.json"))
+	return errors.Join(profileError, topologyError, os.WriteFile(filepath.Join(w.directory, "old-topology.json"), topology, 0o600),
+		os.WriteFile(w.getOldProfilePath(), bytes.Replace(profile, []byte("topology.json"), []byte("old-topology.json"), 1), 0o600))
+}
+
+func (w *workload) getOldProfilePath() string { return filepath.Join(w.directory, "old-profile.json") }
+
+// sendWithOldProfile sends a request from a new client, which knows only the first groups.
+func (w *workload) sendWithOldProfile(request event) event {
+	identity, err := loadCredential(w.getOldProfilePath())
+	if w.requireSuccess(err); err != nil {
+		return event{}
+	}
+	defer identity.closeClients()
+	return w.sendRequestAs(identity, request)
+}
+
+// runCreation creates keys in group or wherever the nodes choose, some with a label. A second client sends each
+// creation at the same time. After each, it repeats an earlier one.
+func (w *workload) runCreation(ctx context.Context, random *rand.Rand, group int) {
+	for sleepFor(ctx, 500*time.Millisecond) {
+		request := w.newCreateRequest(random, group)
+		if request.IsPlaced = random.IntN(3) > 0; request.IsPlaced && random.IntN(2) == 0 {
+			request.Count, request.KeyLabel = 1, cryptorand.Text()
+		}
+		var duplicate sync.WaitGroup
+		duplicateRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+		duplicate.Go(func() { w.storeKeys(w.repeatCreation(duplicateRandom, request).Keys, true) })
+		result := w.sendUntilDefinite(ctx, random, request)
+		duplicate.Wait()
+		if result.Code != "" {
+			continue
+		}
+		w.storeKeys(result.Keys, true)
+		w.keyMutex.Lock()
+		w.creations = append(w.creations, request)
+		earlier := pickItem(random, w.creations...)
+		w.keyMutex.Unlock()
+		switch draw := random.IntN(8); {
+		case draw < 2 && earlier.KeyLabel == "":
+			earlier.Count, earlier.Label, earlier.ExpectedCode = earlier.Count+1, "request ID with another count", "conflict"
+		case draw == 0 && earlier.NewOwner == nil:
+			earlier.NewOwner, earlier.Label, earlier.ExpectedCode = w.owners[0].publicKey, "label with another owner", "conflict"
+		case draw < 4 && earlier.KeyLabel != "":
+			earlier = event{Op: "find_key", Scheme: earlier.Scheme, Count: 1, KeyLabel: earlier.KeyLabel}
+			if draw == 1 {
+				earlier.KeyLabel, earlier.Label, earlier.ExpectedCode = cryptorand.Text(), "unused label", "key_not_found"
+			}
+		}
+		w.repeatCreation(random, earlier)
+	}
+}
+
+// repeatCreation sends request over a new route: with the old profile, or a label with another credential and request ID.
+func (w *workload) repeatCreation(random *rand.Rand, request event) event {
+	route := newRequest(random, request.Op, 10)
+	request.Route, request.Node = route.Route, route.Node
+	switch draw := random.IntN(6); {
+	case draw == 0:
+		return w.sendWithOldProfile(request)
+	case draw < 4 && request.KeyLabel != "":
+		request.RequestID = cryptorand.Text()
+		return w.sendRequestAs(w.creator, request)
+	}
+	return w.sendRequest(request)
+}
+
+// repeatAllCreations requires an answer to a repetition of each acknowledged creation. No fault may be active.
+func (w *workload) repeatAllCreations(random *rand.Rand) {
+	w.keyMutex.Lock()
+	creations := slices.Clone(w.creations)
+	w.keyMutex.Unlock()
+	runWorkers(random, len(creations), func(random *rand.Rand, index int) {
+		w.expectWithin(ruleCreation, "repetition of "+creations[index].RequestID, 10*time.Second,
+			func() bool { return len(w.repeatCreation(random, creations[index]).Keys) > 0 })
+	})
+}
+
+// addGroups grows the cluster under load, repeats all creations, and expects that the nodes also place
+// the keys of clients with the old profile in the new groups. The command would start stopped nodes, so all must run.
+func (w *workload) addGroups(random *rand.Rand) bool {
+	log.Printf("growing to %d groups", groupCount)
+	w.orderMutex.Lock()
+	start := getTime()
+	err := w.startCluster(groupCount)
+	w.addEvent(event{Op: "add_groups", Start: start})
+	w.orderMutex.Unlock()
+	if err == nil {
+		_, err = w.api.loadAddresses(w.directory)
+	}
+	if w.requireSuccess(err); err != nil {
+		return false
+	}
+	w.repeatAllCreations(random)
+	hasNewGroup := false
+	for attemptCount := 0; attemptCount < 60 && !hasNewGroup; attemptCount++ {
+		result := w.sendWithOldProfile(event{Op: "create_keys", Route: routeSDK, IsPlaced: true, Scheme: pickItem(random, schemes...), Count: 1})
+		w.storeKeys(result.Keys, true)
+		hasNewGroup = len(result.Keys) == 1 && getShardID(result.Keys[0].KeyID).group >= initialGroupCount
+	}
+	w.addEvent(event{Op: "expectation", Rule: rulePlacement, Label: "one of 60 keys is in a new group", Expected: "true", Observed: strconv.FormatBool(hasNewGroup)})
+	return true
+}

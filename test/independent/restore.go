@@ -1,0 +1,184 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// getWitnessPath returns the default path of docs/storage.md.
+func (w *workload) getWitnessPath(node int) string {
+	return fmt.Sprintf("/dev/shm/dilmun-%d/%s-%d.witness", os.Getuid(), w.api.clusterID, node)
+}
+
+// removeWitnesses removes this cluster's files from tmpfs after the run.
+func (w *workload) removeWitnesses() {
+	for node := range nodeCount {
+		os.Remove(w.getWitnessPath(node))
+	}
+}
+
+// rebootMachines removes the witnesses of stopped nodes, which were proven and so must have one.
+func (i *injector) rebootMachines(nodes ...int) {
+	for _, node := range nodes {
+		i.requireSuccess(os.Remove(i.getWitnessPath(node)))
+		i.addFault("reboot", node, getTime())
+	}
+}
+
+// startUnproven starts nodes, and records that they can obtain no proof until wait returns.
+func (i *injector) startUnproven(nodes []int, wait func()) {
+	start := getTime()
+	i.startNodes(nodes...)
+	wait()
+	for _, node := range nodes {
+		i.addEvent(event{Op: "unproven", Node: node, Start: start})
+	}
+}
+
+// copyDisks copies the data directories of stopped nodes, and optionally their keystores. It returns the function that restores them.
+func (i *injector) copyDisks(nodes []int, includesKeystore bool) (restore func()) {
+	visitDirectories := func(visit func(node int, directory, copyPath string)) {
+		for _, node := range nodes {
+			visit(node, i.getNodePath(node, "data"), i.getNodePath(node, "data-copy"))
+			if includesKeystore {
+				visit(node, i.getKeystorePath(node), i.getNodePath(node, "keystore-copy"))
+			}
+		}
+	}
+	visitDirectories(func(_ int, directory, copyPath string) { i.copyDirectory(directory, copyPath) })
+	return func() { visitDirectories(i.replaceDirectory) }
+}
+
+// rollBackNodes copies the disks of nodes, lets the nodes acknowledge more, and restores the copies.
+func (i *injector) rollBackNodes(nodes []int, includesKeystore bool) {
+	i.killNodes(nodes...)
+	restore := i.copyDisks(nodes, includesKeystore)
+	i.startNodes(nodes...)
+	i.expectCurrent(nodes...)
+	i.sleepBetween(1, 4)
+	i.createAndRefresh(nodes[0])
+	i.killNodes(nodes...)
+	restore()
+	i.startNodes(nodes...)
+}
+
+func (i *injector) rollBackData() { i.rollBackNodes(i.members[:3], false) }
+
+// restoreMinority restores whole nodes from before a refresh that replaced their member keys.
+func (i *injector) restoreMinority() {
+	targets := i.members[:1+i.random.IntN(3)]
+	i.rollBackNodes(targets, true)
+	i.replaceUnlessCurrent(targets)
+}
+
+// replaceUnlessCurrent replaces the restored nodes that do not return, as the docs require once a member key has changed.
+func (i *injector) replaceUnlessCurrent(nodes []int) {
+	since := getTime() + 2*time.Second
+	isCurrent := func(node int) bool { return i.getSeatState(node, node, since) == "current" }
+	var remaining []int
+	waitUntil(10*time.Second, func() bool {
+		remaining = slices.DeleteFunc(slices.Clone(nodes), isCurrent)
+		return len(remaining) == 0
+	})
+	i.killNodes(remaining...)
+	for _, node := range remaining {
+		i.replaceNode(node)
+	}
+}
+
+// restoreAcknowledgingMembers has 4 members acknowledge changes, and restores 3 of them whole from before. They start
+// beside the 3 that missed the changes, while the only member that knows them is down.
+func (i *injector) restoreAcknowledgingMembers() {
+	absent, restored, informed := i.members[:3], i.members[3:6], i.members[6]
+	// A restored node whose member key has been replaced would be refused for that reason alone.
+	i.isRefreshSuspended[i.group].Store(true)
+	defer i.isRefreshSuspended[i.group].Store(false)
+	time.Sleep(2 * time.Second)
+	var restore func()
+	signRepeatedly := i.changeKeysAfter(func() {
+		i.killNodes(restored...)
+		restore = i.copyDisks(restored, true)
+		i.startNodes(restored...)
+		i.expectCurrent(restored...)
+		i.killNodes(absent...)
+	})
+	i.killNodes(i.members[3:]...)
+	restore()
+	i.rebootMachines(restored[:i.random.IntN(4)]...)
+	i.startNodes(absent...)
+	i.startUnproven(restored, func() {
+		signRepeatedly(func() {})
+		i.sleepBetween(2, 3)
+	})
+	signRepeatedly(func() { i.startNodes(informed) })
+	i.replaceUnlessCurrent(restored)
+}
+
+func (i *injector) rebootMinority() {
+	targets := i.members[:3]
+	signRepeatedly := i.changeKeysAfter(func() { i.killNodes(targets...) })
+	i.rebootMachines(targets...)
+	i.sleepBetween(1, 4)
+	signRepeatedly(func() { i.startNodes(targets...) })
+}
+
+// rebootGroup reboots all members. The first 6 must wait for the seventh.
+func (i *injector) rebootGroup() {
+	signRepeatedly := i.changeKeysAfter(func() { i.killNodes(i.members[:3]...) })
+	i.killNodes(i.members[3:]...)
+	i.rebootMachines(i.members...)
+	i.startUnproven(i.members[:6], func() { i.sleepBetween(3, 4) })
+	signRepeatedly(func() { i.startNodes(i.members[6]) })
+}
+
+var declareIntactPattern = regexp.MustCompile(`node declare-intact( \d+:[0-9a-f]+)+`)
+
+// rebootWithThreeDown ends the wait of a rebooted member with the order that its status names.
+func (i *injector) rebootWithThreeDown() {
+	i.orderMutex.Lock()
+	defer i.orderMutex.Unlock()
+	node := i.members[3]
+	i.killNodes(i.members[:3]...)
+	i.createAndRefresh(node)
+	i.killNodes(node)
+	i.rebootMachines(node)
+	i.startUnproven([]int{node}, func() {
+		i.expectState(ruleUnproven, node, node, "unproven", 5*time.Second)
+		i.sleepBetween(2, 3)
+	})
+	var order string
+	i.expectWithin(ruleUnproven, "the remedy names node declare-intact", 5*time.Second, func() bool {
+		order = declareIntactPattern.FindString(i.sendRequest(event{Op: "get_status", Route: routeJSON, Node: node}).remedy)
+		return order != ""
+	})
+	if order != "" && i.runOrder(ruleOrder, strings.Fields(order)...) && i.expectCurrent(node) {
+		i.createAndRefresh(node)
+	}
+	i.startNodes(i.members[:3]...)
+}
+
+// startWithEmptyDirectories starts 4 to 7 members as if their data volumes were not mounted, and then mounts them.
+func (i *injector) startWithEmptyDirectories() {
+	targets := i.members[:quorumSize+i.random.IntN(4)]
+	i.createAndRefresh(targets[0])
+	i.killNodes(targets...)
+	start := getTime()
+	getUnmountedPath := func(node int) string { return i.getNodePath(node, "unmounted") }
+	for _, node := range targets {
+		i.collectAuditLog(node)
+		i.requireSuccess(os.Rename(i.getNodePath(node, "data"), getUnmountedPath(node)))
+	}
+	i.startUnproven(targets, func() { i.sleepBetween(3, 5) })
+	i.killNodes(targets...)
+	for _, node := range targets {
+		i.collectAuditLog(node)
+		i.requireSuccess(os.RemoveAll(i.getNodePath(node, "data")))
+		i.requireSuccess(os.Rename(getUnmountedPath(node), i.getNodePath(node, "data")))
+		i.addFault("change_disk", node, start)
+	}
+	i.startNodes(targets...)
+}
