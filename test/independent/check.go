@@ -178,6 +178,10 @@ func (c *checker) checkCreations() {
 			original := c.keys[key.KeyID]
 			isChainCodeEqual := key.ChainCode == nil || original.ChainCode == nil || bytes.Equal(key.ChainCode, original.ChainCode)
 			c.require(ruleCreation, bytes.Equal(key.PublicKey, original.PublicKey) && isChainCodeEqual, e, "public key or chain code of %s changed", key.KeyID)
+			if original.PublicKey != nil && original.ChainCode == nil { // only JSON answers have one
+				original.ChainCode, original.HasOddY = key.ChainCode, key.HasOddY
+				c.keys[key.KeyID] = original
+			}
 		}
 	}
 }
