@@ -18,7 +18,7 @@ const (
 	// refreshTimeout and keygenTimeout bound one round.
 	refreshTimeout = 2 * time.Second
 	keygenTimeout  = 10 * time.Second
-	// maxPreparationDelay bounds the wait for DriverHost.IsPreparing.
+	// maxPreparationDelay bounds the wait for DriverHost.ShouldWaitForSetups.
 	maxPreparationDelay = 3 * time.Second
 )
 
@@ -27,8 +27,8 @@ type DriverHost interface {
 	GetUptime() time.Duration
 	// GetLiveSeats returns the members that can take part, this one included.
 	GetLiveSeats() seat.Set
-	// IsPreparing reports whether signing still builds the setups for the next epoch.
-	IsPreparing() bool
+	// ShouldWaitForSetups reports whether signing still builds the setups for the next epoch, and no shard is near its age limit.
+	ShouldWaitForSetups() bool
 	// SendExchangeRequest also delivers to this member, but not within the call.
 	SendExchangeRequest(to seat.Index, request *Request)
 }
@@ -129,7 +129,7 @@ func (d *Driver) Advance() {
 	isOptional := d.round == RoundInvite && !d.plan.Subject.IsKeygen()
 	switch {
 	case isOptional && accepted.GetSize() >= seat.Threshold && (silent == 0 || isStalled || elapsed > inviteTimeout):
-		if !d.host.IsPreparing() || elapsed > maxPreparationDelay {
+		if !d.host.ShouldWaitForSetups() || elapsed > maxPreparationDelay {
 			d.finishRound(accepted)
 		}
 	case accepted == d.plan.Participants:

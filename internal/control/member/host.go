@@ -21,7 +21,10 @@ func (h host) GetClockMS() int64           { return h.m.getClockMS() }
 func (h host) GetState() *groupstate.State { return h.m.state }
 func (h host) GetReachable() seat.Set      { return h.m.getIntactPeers() }
 func (h host) GetLiveSeats() seat.Set      { return h.m.getLiveSeats() }
-func (h host) IsPreparing() bool           { return h.m.config.Ring.IsPreparing() }
+
+func (h host) ShouldWaitForSetups() bool {
+	return h.m.config.Ring.IsPreparing() && h.m.buildRefreshView().CanDelayExchange()
+}
 
 func (h host) GetBootIDs() (bootIDs [seat.Count]uint64) {
 	for i := range bootIDs {

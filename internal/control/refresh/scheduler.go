@@ -61,6 +61,13 @@ func (v *View) getEvenGap() time.Duration {
 	return v.getCycleTime() / time.Duration(len(v.State.Shards))
 }
 
+// CanDelayExchange reports whether more than half of the oldest shard's slack is left.
+// One exchange runs at a time, so an optional wait in any of them delays every shard.
+func (v *View) CanDelayExchange() bool {
+	limitMS := v.GroupTimeMS - ((v.getCycleTime() + v.Settings.GetRefreshInterval()) / 2).Milliseconds()
+	return !slices.ContainsFunc(v.State.Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS <= limitMS })
+}
+
 // Scheduler is the state of one term of leadership. One exchange runs at a time.
 type Scheduler struct {
 	// ExhaustedCurve is the curve of the oldest create request that waits for free slots, or 0.

@@ -46,6 +46,14 @@ func chooseShard(s *Scheduler, view *View) int {
 	return noExchange
 }
 
+func TestExchangeIsNotDelayedOnceHalfOfTheSlackIsUsed(t *testing.T) {
+	view := newView()
+	advanceTime(view, 90*time.Minute-time.Millisecond) // The oldest shard is then 1 ms short of 3.5 hours.
+	require.True(t, view.CanDelayExchange())
+	advanceTime(view, time.Millisecond)
+	require.False(t, view.CanDelayExchange())
+}
+
 func TestSchedulerChoosesByPriority(t *testing.T) {
 	requestRefresh := func(_ *Scheduler, v *View) { v.State.Shards[2].Urgency = groupstate.UrgencyRequested }
 	markRepaired := func(_ *Scheduler, v *View) { v.State.Shards[1].Urgency = groupstate.UrgencyRepaired }

@@ -106,8 +106,8 @@ func (g *Group) GetUptime() time.Duration { return g.uptime }
 // GetLiveSeats implements exchange.DriverHost.
 func (g *Group) GetLiveSeats() seat.Set { return seat.Full }
 
-// IsPreparing implements exchange.DriverHost.
-func (g *Group) IsPreparing() bool { return false }
+// ShouldWaitForSetups implements exchange.DriverHost.
+func (g *Group) ShouldWaitForSetups() bool { return false }
 
 // SendExchangeRequest implements exchange.DriverHost.
 func (g *Group) SendExchangeRequest(to seat.Index, original *exchange.Request) {
