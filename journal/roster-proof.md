@@ -29,7 +29,7 @@ The log reserves one Ed25519 slot as the group key. Each member key signs its pu
 100 bytes, for good, so that profiles with an old checkpoint benefit too. The members do not make a threshold signature, which needs nonces
 and a coordinator. Each signs the roster with its share as an ordinary Ed25519 private key, and the client interpolates the 4 public shares.
 
-The argument, which nobody else has reviewed: 4 endorsements under the trusted roster include an honest one, so the group key is the
+The argument: 4 endorsements under the trusted roster include an honest one, so the group key is the
 real one. Each signature proves knowledge of the logarithm of its public share, and the challenge covers that share and the roster. Four
 for a roster that no honest member has signed thus give the group's private key. That needs 4 shares of one epoch, with which the thief has the
 shard's wallets anyway. A replayed proof shows an old true roster, as withheld links do.
@@ -54,3 +54,18 @@ TypeScript misses 50 ms on that machine, where a new process misses it without a
 it adds is probably its round trip and its connections to all 7 members; asking only the 4 connected ones first was not tried.
 
 A wrong guess: one `key refresh` makes 7 links. Rotations share log entries, so it makes 2 to 4.
+
+## Review
+
+A model that did not write the code read the argument, the member, and both verifiers at 0a6f011. It is a model's review, not an audit, and found no fault.
+
+| question | answer |
+| --- | --- |
+| Can a part leak a share or a nonce? | No. The nonce hashes the share and the digest, and the public share is computed from that share, so a nonce has one challenge. The caller chooses no part of the message. |
+| Can parts of different epochs or rosters be mixed? | The 4 parts must name one roster. Public shares of different epochs interpolate to another point. Rogue public shares fail, because each needs a signature whose challenge covers it. |
+| Can a member be made to sign another roster? | It signs only the roster of its applied state, and only while it is proven. 3 corrupt members and one such signature prove that roster, as they would a link. |
+| Can a stale proof move a client back? | No, both SDKs keep the higher version. |
+| Can a client sign with the group key? | No. This matters more than the design says: **one** signature under the group key is a whole proof, as 4 equal public shares interpolate to themselves. The slot is never assigned, and each signer looks the key up first. |
+
+Endorsements are public and can be replayed, so they authenticate the group key and not the member. The limit after a theft of 4 shares
+is now in `docs/security.md`.

@@ -73,7 +73,23 @@ Another model compared the existing tests of the control plane, the storage, the
 | `Reboot` replaces `Kill` in 2 tests; `AdvanceEpoch` or `RequestEpoch` replaces `RefreshKey` in 5. | As strict: they keep the restart check, the member keys or the corrupt member in the test. Both functions wait for 4 acknowledgements. |
 | Faults at every message skip votes and heartbeats while member keys rotate. | As strict: that phase is new, and its commands and entries get the fault. |
 | The ext4 journal test moved to `overwrite_linux_test.go`. | The same 3 modes and 7 more volumes. The control requires epochs 2 and 3 in the image, and no longer epoch 1. |
-| Stolen copies may receive a `TransferResponse` from each other, of the kind `TransferSurvivingState` only. | The real members still send none. The reviewer made this change, so it is unchecked. |
+| Stolen copies may receive a `TransferResponse` from each other, of the kind `TransferSurvivingState` only. | The real members still send none. Another model checked it: the answer holds the sender's own public summary, and `RepairResponse`, the epochs and the absence of a rejoin are required as before. |
+
+A further model compared the 101 tests under `internal/signing` of 51e2c67 with those of 52c02de, function by function. It did not compare the
+harness in `signingtest`. 92 keep their names, and all but the following differ only in names, wire formats or a tighter limit.
+
+| change | verdict |
+| --- | --- |
+| `TestTheftOfFourMembersInOneEpochRebuildsEveryKey`, a simulator scenario, expects one more key. | As strict: the count is still exact, and the additional key is the group key. |
+| The test of the VOLE pool's depth was deleted with the shedding. | **Weaker, restored.** The thresholds remained, without a test. |
+| The queue without a quorum no longer had to be empty. | **Weaker.** It passes with `RequireIdle` at its end. |
+| A signer could reveal no nonce if requests differed. Now it may release no partial. | **Weaker, by design.** Round 1 has no `sid` any more. [The review](ecdsa-review-vole-2.md) accepts the argument, and the test now also watches for reuse. |
+| A refusal under overload had no latency. Now it has under 500 ms, from 1.5 s after the start. The test of a full coordinator is gone. | **Weaker, by design.** Requests wait in a queue, which has its own tests. The required goodput is the same. |
+| The number of hedges had to equal their budget. Now hedges and failovers together may not exceed the requests. | **Weaker, by design.** The budget moved to package `retry`; the latency limit is the same. |
+| A client's requests for nonces no longer have to stay within a burst. | **Weaker, open.** 5dbdea8 removed that limit. The test still bounds the memory, but not the work that an authenticated client causes. |
+| A credential over its budget on one of only 4 signers gets `overloaded`, not `unavailable`. | It follows the credits. Another client must still sign. |
+| Four tests of shedding are gone. | Obsolete. Those of silent coordinators and of one member's flood have successors for the admission queue. |
+| ECDSA's latency must be at most 4 message delays, not exactly 4. | As strict: tickets give 3, which a new test requires. |
 
 ## Expiry after an unreported return
 
