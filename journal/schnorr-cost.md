@@ -5,7 +5,7 @@
 The targets against 51e2c67 were 0.7 of the nodes' CPU time near saturation, 0.5 through a member, and a p99 of 10 ms for 280 nodes
 on one machine at 20,000/s. At the same time, our own arithmetic had to shrink ([curve-arithmetic.md](curve-arithmetic.md#what-stays)).
 
-**Result: 0.76 near saturation, and no gain through a member or on a node that sleeps. Both CPU targets are missed.**
+**Result: 0.76 near saturation with AVX-512, and 1.09 without. There is no gain through a member or on a node that sleeps. All three targets are missed.**
 
 ## Roofline
 
@@ -48,6 +48,25 @@ Smaller gains disappear in that noise. Clusters that run at the same time share 
 | with a peer's start on a worker instead of its reader | 2.85, 2.89, 2.91 | 3.9% |
 
 With one thread per node, as on the crowded machine, the ratios to 51e2c67 at 500/s were 1.00, 0.98 and 0.93 for the SDK, and 1.06, 1.07 and 1.06 through a member.
+
+## Without AVX-512, and 280 nodes
+
+These ran alternately on a 32-core machine that ran nothing else, with 3 runs each. The first row was on Zen 3, which has no AVX-512. The others had a second such
+machine, whose CPU was not recorded but whose ratio is the same, and whose host took 5 to 26 s of CPU time per run. The 280 nodes had 40,000 keys
+and 20,000 requests/s for 12 s, from 14 generator threads. Nothing was refused.
+
+| | 51e2c67 | 7b514d7 |
+| --- | --- | --- |
+| SDK, 8,000/s, ms | 0.54, 0.55, 0.58 | 0.59, 0.61, 0.62 |
+| the same on the second machine | 0.49, 0.52, 0.52 | 0.55, 0.58, 0.56 |
+| SDK, 500/s | 0.76, 0.87, 0.78 | 0.85, 0.92, 0.92 |
+| member, 2,000/s | 1.59, 1.88, 1.71 | 1.88, 1.98, 1.97 |
+| 280 nodes: CPU on the nodes | 0.90, 0.91, 0.89 | 1.02, 0.95, 0.98 |
+| 280 nodes: p99 | 84, 36, 22 | 64, 34, 161 |
+
+So on such a CPU Schnorr has become more expensive: Ed25519 lost our portable code, and nothing replaces it. The wrong guess was that every machine of
+interest has AVX-512. An AVX2 version of the lanes is possible, because `archsimd` has a widening multiplication at 256 bits, and was not built.
+280 nodes were not measured with AVX-512. By the figures for one thread per node, they would save at most 7%, which is unlikely to bring p99 to 10 ms.
 
 ## Where the rest is
 
