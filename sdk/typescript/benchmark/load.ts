@@ -14,11 +14,15 @@ import { DilmunClient, DilmunError } from "../src/index.js";
 import { parseKeyId } from "../src/key-id.js";
 
 const MAX_BURST_SIZE = 256;
+/** The time that the threads get to start and to connect their clients. */
+const CONNECT_TIME_S = 3;
 
 interface Sample {
   second: number;
   scheme: string;
   latencyMs: number;
+  /** How late the generator sent the request. */
+  sendDelayMs: number;
   errorCode?: string;
 }
 
@@ -67,8 +71,12 @@ function* listArrivals(): Generator<{ timeMs: number; isHot: boolean }> {
   }
 }
 
-/** A timer is up to 1 ms late, which would count as latency, so the last 2 ms poll the event loop. */
+/**
+ * A timer is up to 1 ms late, which would count as latency, so a single thread polls the event loop for
+ * the last 2 ms. Several would leave no CPU to the threads of the compiler and the garbage collector.
+ */
 async function waitUntilTime(timeMs: number): Promise<void> {
+  if (threadCount > 1 && timeMs > performance.now()) return sleep(timeMs - performance.now());
   if (timeMs - performance.now() > 3) await sleep(timeMs - performance.now() - 2);
   do await setImmediate();
   while (performance.now() < timeMs);
@@ -86,27 +94,30 @@ async function sendLoad(startUnixMs: number): Promise<Sample[]> {
   const selectRandom = <Item>(items: Item[]) => items[Math.floor(Math.random() * items.length)]!;
   const message = new Uint8Array(Math.max(Number(flags["message-bytes"]), 32));
   const startMs = startUnixMs - performance.timeOrigin;
+  const signMessage = (client: DilmunClient, { id, scheme }: (typeof keys)[number]) =>
+    client.sign(id, scheme === "ed25519" ? message : message.subarray(0, 32));
+  // Real clients do not share a thread. These connect in turn, so that none mistakes the others' handshakes for a silent member.
+  for (const client of clients) await signMessage(client, selectRandom(keys)).catch(() => undefined);
   const samples: Sample[] = [];
   let overdueCount = 0;
   const calls = new Set<Promise<unknown>>();
   for (const { timeMs, isHot } of listArrivals()) {
-    const { id, scheme } = isHot ? keys[0]! : selectRandom(keys);
+    const key = isHot ? keys[0]! : selectRandom(keys);
     randomFillSync(message, 0, 32);
     // A thread that is behind sends the overdue requests in bursts, as a server reads them.
     if (startMs + timeMs > performance.now() || ++overdueCount % MAX_BURST_SIZE === 0)
       await waitUntilTime(startMs + timeMs);
+    const sendDelayMs = performance.now() - startMs - timeMs;
     const recordSample = (errorCode?: string) => {
       calls.delete(call);
       const latencyMs = performance.now() - startMs - timeMs;
-      if (timeMs >= 0)
-        samples.push({ second: Math.floor(timeMs / 1000), scheme: isHot ? "hot" : scheme, latencyMs, errorCode });
+      const second = Math.floor(timeMs / 1000);
+      if (second >= 0) samples.push({ second, scheme: isHot ? "hot" : key.scheme, latencyMs, sendDelayMs, errorCode });
     };
-    const call: Promise<unknown> = selectRandom(clients)
-      .sign(id, scheme === "ed25519" ? message : message.subarray(0, 32))
-      .then(
-        () => recordSample(),
-        (error) => recordSample(error instanceof DilmunError ? error.code : String(error)),
-      );
+    const call: Promise<unknown> = signMessage(selectRandom(clients), key).then(
+      () => recordSample(),
+      (error) => recordSample(error instanceof DilmunError ? error.code : String(error)),
+    );
     calls.add(call);
   }
   await Promise.all(calls);
@@ -117,9 +128,17 @@ async function sendLoad(startUnixMs: number): Promise<Sample[]> {
 /** A refusal counts as an infinite latency. */
 function summarizeSamples(samples: Sample[]) {
   const latencies = Float64Array.from(samples, ({ errorCode, latencyMs }) => (errorCode ? 1e12 : latencyMs)).sort();
-  const getQuantile = (fraction: number) => Number(latencies[Math.floor(fraction * latencies.length)]?.toFixed(2));
+  const sendDelays = Float64Array.from(samples, ({ sendDelayMs }) => sendDelayMs).sort();
+  const getQuantile = (values: Float64Array, fraction: number) =>
+    Number(values[Math.floor(fraction * values.length)]?.toFixed(2));
   const count = samples.filter(({ errorCode }) => !errorCode).length;
-  return { count, refused_count: samples.length - count, p50_ms: getQuantile(0.5), p99_ms: getQuantile(0.99) };
+  return {
+    count,
+    refused_count: samples.length - count,
+    p50_ms: getQuantile(latencies, 0.5),
+    p99_ms: getQuantile(latencies, 0.99),
+    send_delay_p99_ms: getQuantile(sendDelays, 0.99),
+  };
 }
 
 function mapGroups<Result>(samples: Sample[], field: keyof Sample, getResult: (group: Sample[]) => Result) {
@@ -142,7 +161,8 @@ function applyFault(startUnixMs: number): Promise<unknown> {
 }
 
 if (isMainThread) {
-  const startUnixMs = 1000 * Number(flags["start-at"] ?? Math.ceil(Date.now() / 1000 + 1.5 + parseFloat(flags.warmup)));
+  const startUnixMs =
+    1000 * Number(flags["start-at"] ?? Math.ceil(Date.now() / 1000 + CONNECT_TIME_S + parseFloat(flags.warmup)));
   const fault = flags.fault && applyFault(startUnixMs);
   const runThread = () =>
     new Promise<Sample[]>((resolve, reject) =>
@@ -158,7 +178,8 @@ if (isMainThread) {
   if (flags.series) writeFileSync(flags.series, series.join("\n"));
   const refusals = mapGroups(samples, "errorCode", (group) => group.length);
   const schemes = mapGroups(samples, "scheme", summarizeSamples);
-  console.log(JSON.stringify({ sign_count: summarizeSamples(samples).count, refusals, schemes, classes: {} }));
+  const { count, send_delay_p99_ms } = summarizeSamples(samples);
+  console.log(JSON.stringify({ sign_count: count, send_delay_p99_ms, refusals, schemes, classes: {} }));
 } else {
   parentPort!.postMessage(await sendLoad(workerData.startUnixMs));
 }

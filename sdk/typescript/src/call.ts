@@ -10,6 +10,7 @@ import { SEAT_COUNT, THRESHOLD } from "./topology.js";
 
 /** Bounds a write while its group has a quorum. */
 const WRITE_TIMEOUT_MS = 35_000;
+const SILENCE_STEP_MS = FAILOVER_DELAY_MS / 8;
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 250;
 /** The number of overloaded members that stand for their group. */
@@ -165,7 +166,7 @@ class Execution<Response> {
     const attempt = { startMs: performance.now(), isLate: false, isExtra: this.#isExtra };
     this.#isExtra = false;
     this.#attempts.set(node.seat, attempt);
-    this.#schedule(this.#hedger.getHedgeDelayMs(), () => this.#hedgeAttempt(node, attempt));
+    this.#watchAttempt(node, attempt, 0, Math.ceil(this.#hedger.getHedgeDelayMs()));
     // Connect's option timeoutMs would add a timer that races with that of the call.
     const remainingMs = Math.max(Math.ceil(this.#startMs + this.#timeoutMs - attempt.startMs), 1);
     const headers = { "Connect-Timeout-Ms": String(remainingMs) };
@@ -175,19 +176,33 @@ class Execution<Response> {
     );
   }
 
+  /** silenceMs adds up the delays of timers, and so omits the time in which this process was too busy to read a response. */
+  #watchAttempt(node: NodeConnection, attempt: Attempt, silenceMs: number, delayMs: number): void {
+    this.#schedule(delayMs, () => this.#hedgeAttempt(node, attempt, silenceMs + delayMs));
+  }
+
   /** Stops counting on an attempt, which starts the next one, if the budget allows it. */
-  #hedgeAttempt(node: NodeConnection, attempt: Attempt): void {
+  #hedgeAttempt(node: NodeConnection, attempt: Attempt, silenceMs: number): void {
     if (this.#attempts.get(node.seat) !== attempt) return;
-    const ageMs = performance.now() - attempt.startMs;
-    attempt.isLate = this.#hedger.takeAttempt(ageMs, this.call.throttle?.isCongested() ?? false);
+    const isLost = silenceMs >= FAILOVER_DELAY_MS;
+    const { budget } = this.router.pacer;
+    attempt.isLate = isLost
+      ? !this.call.throttle?.isCongested() && budget.takeFailover()
+      : this.#canHedge() && budget.takeHedge();
     this.#isExtra ||= attempt.isLate;
     if (!attempt.isLate) {
-      this.#schedule(FAILOVER_DELAY_MS - (ageMs % FAILOVER_DELAY_MS), () => this.#hedgeAttempt(node, attempt));
-      if (ageMs < FAILOVER_DELAY_MS) return;
+      this.#watchAttempt(node, attempt, silenceMs, SILENCE_STEP_MS - (silenceMs % SILENCE_STEP_MS));
+      // A member that answers other calls has only queued this one.
+      if (!isLost || node.hasRespondedSince(attempt.startMs)) return;
     }
     // For a write the whole group is as slow as its log, so a probe tests this member.
     node.recordMiss(this.call.callClass === "write" ? 0 : PROBE_INTERVAL_MS);
     this.#startAttempts();
+  }
+
+  /** In a congested group a hedge would only be queued, and a handshake costs both sides more than a signature. */
+  #canHedge(): boolean {
+    return !this.call.throttle?.isCongested() && this.#queue[0]?.isConnected() !== false;
   }
 
   #handleResponse(node: NodeConnection, attempt: Attempt, response: Response): void {
@@ -227,11 +242,11 @@ class Execution<Response> {
           this.#queue = []; // Back off before the next attempt.
           break;
         }
-        // One member may be corrupt, so the budget pays for asking another.
+        // One member may be corrupt, so the budget pays for asking another, at any cost if the client gets no signatures.
         this.#isExtra =
           failure.code === "overloaded" &&
           failureCount < MAX_OVERLOADED_COUNT &&
-          !this.call.throttle?.isCongested() &&
+          (!this.call.throttle?.hasSignatureWithin(this.#timeoutMs) || this.#canHedge()) &&
           pacer.budget.takeHedge();
         if (!this.#isExtra) {
           // An attempt in flight, which was already admitted, may still succeed.

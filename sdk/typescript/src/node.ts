@@ -1,3 +1,4 @@
+import { type SecureContext, createSecureContext } from "node:tls";
 import { type Client, type Interceptor, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 import { ClusterService } from "./generated/dilmun/v1/cluster_pb.js";
@@ -43,8 +44,8 @@ export class NodeConnection {
     const { getCaCertificates } = options;
     this.#sessionManager = new SessionManager(new URL(baseUrl).origin, () => {
       const ca = getCaCertificates();
-      const trust = ca === ANY_AUTHORITY ? { rejectUnauthorized: false } : { ca, rejectUnauthorized: true };
-      return { ...trust, servername: `node-${number}.dilmun`, minVersion: "TLSv1.3" };
+      const rejectUnauthorized = ca !== ANY_AUTHORITY;
+      return { secureContext: getSecureContext(ca), rejectUnauthorized, servername: `node-${number}.dilmun` };
     });
     let authorityFetch: Promise<void> | undefined;
     const handleHeaders: Interceptor = (next) => async (request) => {
@@ -80,6 +81,10 @@ export class NodeConnection {
     return this.#sessionManager.hasSession();
   }
 
+  hasRespondedSince(sinceMs: number): boolean {
+    return this.#sessionManager.hasReadSince(sinceMs);
+  }
+
   recordSuccess(): void {
     this.successCount++;
     this.#probeAtMs = undefined;
@@ -105,6 +110,16 @@ export class NodeConnection {
   close(): void {
     this.#sessionManager.close();
   }
+}
+
+/** Creating a context costs half as much as a handshake. The map grows only with the CAs of verified topologies. */
+const secureContexts = new Map<string | typeof ANY_AUTHORITY, SecureContext>();
+
+function getSecureContext(ca: string | typeof ANY_AUTHORITY): SecureContext {
+  const context =
+    secureContexts.get(ca) ?? createSecureContext({ ca: ca === ANY_AUTHORITY ? undefined : ca, minVersion: "TLSv1.3" });
+  secureContexts.set(ca, context);
+  return context;
 }
 
 /** OpenSSL gives the second code if the unknown CA has the name of a known one. */

@@ -5,11 +5,8 @@ export type CallClass = "read" | "schnorr" | "ecdsa" | "write";
 
 /** The silence after which a member seems to have stopped. Three fit into the default timeout. */
 export const FAILOVER_DELAY_MS = 400;
-/** Also the delay until the first success: a first attempt includes a handshake, and a hedge would add another. */
+/** Also the delay until the first success, because a first attempt includes a handshake. */
 const MAX_HEDGE_DELAY_MS = 300;
-/** An attempt counts as lost after this multiple of its expected duration, and at least MIN_FAILOVER_TIMEOUT_MS. */
-const FAILOVER_FACTOR = 4;
-const MIN_FAILOVER_TIMEOUT_MS = 100;
 
 /** The number of successes that pay for one extra attempt. */
 const ATTEMPT_COST = 10;
@@ -65,19 +62,9 @@ export class Hedger {
   }
 
   getHedgeDelayMs(): number {
-    return Math.min(this.#getExpectedMs(), MAX_HEDGE_DELAY_MS);
-  }
-
-  /** Reports whether a late attempt gets a successor now, and pays for it. In a congested group it is only queued. */
-  takeAttempt(ageMs: number, isCongested: boolean): boolean {
-    if (isCongested) return false;
-    const timeoutMs = Math.max(FAILOVER_FACTOR * this.#getExpectedMs(), MIN_FAILOVER_TIMEOUT_MS);
-    return ageMs >= Math.min(timeoutMs, FAILOVER_DELAY_MS) ? this.budget.takeFailover() : this.budget.takeHedge();
-  }
-
-  #getExpectedMs(): number {
     if (this.#meanMs === undefined) return MAX_HEDGE_DELAY_MS;
-    return Math.max(this.#meanMs + Math.max(4 * this.#deviationMs, this.#meanMs / 2), this.minDelayMs);
+    const expectedMs = this.#meanMs + Math.max(4 * this.#deviationMs, this.#meanMs / 2);
+    return Math.min(Math.max(expectedMs, this.minDelayMs), MAX_HEDGE_DELAY_MS);
   }
 }
 

@@ -52,9 +52,13 @@ export class SessionManager {
     this.#lastReadMs = performance.now();
   }
 
+  hasReadSince(sinceMs: number): boolean {
+    return this.#lastReadMs >= sinceMs;
+  }
+
   /** Destroys the sessions unless a response has arrived since sinceMs. The next request reconnects. */
   resetIfSilent(sinceMs: number): void {
-    if (this.#lastReadMs < sinceMs) for (const session of this.#streamCounts.keys()) session.destroy();
+    if (!this.hasReadSince(sinceMs)) for (const session of this.#streamCounts.keys()) session.destroy();
   }
 
   /** Fails the requests in flight, and all later ones. */

@@ -24,6 +24,7 @@ export class Throttle {
   #isPaused = false;
   /** When the group last ended a call with "overloaded". */
   #refusalMs = -Infinity;
+  #signatureMs = -Infinity;
 
   constructor(
     private readonly maxCallCount: number,
@@ -47,6 +48,10 @@ export class Throttle {
     return performance.now() - this.group.answerMs < durationMs;
   }
 
+  hasSignatureWithin(durationMs: number): boolean {
+    return performance.now() - this.#signatureMs < durationMs;
+  }
+
   /** See SignQueue.runSignature. */
   runSignature<Result>(keyId: string, signal: AbortSignal | undefined, sign: () => Promise<Result>): Promise<Result> {
     return this.#queue.runSignature(keyId, signal, async () => {
@@ -62,7 +67,7 @@ export class Throttle {
   }
 
   #recordSuccess(): void {
-    this.group.answerMs = performance.now();
+    this.#signatureMs = this.group.answerMs = performance.now();
     const maxWindow = Math.min(2 * this.#queue.getDemand() + SPARE_CALL_COUNT, this.maxCallCount) * CALL_SIZE;
     this.#setWindow(Math.min(this.#window + (this.isCongested() ? 1 : CALL_SIZE), maxWindow));
   }

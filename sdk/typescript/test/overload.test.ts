@@ -7,7 +7,7 @@ import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
 import { ErrorDetailSchema } from "../src/generated/dilmun/v1/keys_pb.js";
 import { MAX_BATCH_SIZE, loadProfile } from "../src/index.js";
 import { Router } from "../src/router.js";
-import { assertRefusal, startCluster } from "./cluster.js";
+import { assertRefusal, startCluster, waitUntil } from "./cluster.js";
 
 const cluster = await startCluster();
 const client = await cluster.openClient();
@@ -70,8 +70,25 @@ test("overloaded keeps its delay, for which the client pauses after 4 refusals",
     await assert.rejects(caller.sign(key.id, randomBytes(32)), { code: "overloaded", retryAfterMs: 1500 });
   const pausedCall = caller.sign(key.id, randomBytes(32), { signal: AbortSignal.timeout(50) });
   await assert.rejects(pausedCall, { name: "TimeoutError" });
-  // Only the first call asks further members.
-  assert.equal(attemptCount, 3 + 3);
+  // The initial budget pays for 3 further attempts.
+  assert.equal(attemptCount, 4 + 3);
+});
+
+test("a client opens no connection at a refusal, but leaves a member that gives it no signatures", async () => {
+  const urls: string[] = [];
+  const refuseAtFirstMember: Interceptor = (next) => async (request) => {
+    if (urls.push(request.url) === 1 || request.url !== urls[0]) return next(request);
+    const value = { code: "overloaded", retryAfterMs: 100 };
+    throw new ConnectError("scripted", Code.ResourceExhausted, {}, [{ desc: ErrorDetailSchema, value }]);
+  };
+  const caller = await cluster.openClient({ interceptors: [refuseAtFirstMember] });
+  // On a busy machine the first call may fail over, and so open a second connection.
+  await caller.sign(key.id, randomBytes(32));
+  if (urls.length === 1) {
+    await assertRefusal(caller.sign(key.id, randomBytes(32)), "overloaded");
+    assert.deepEqual(urls, [urls[0], urls[0]]);
+  }
+  await waitUntil(() => caller.sign(key.id, randomBytes(32)));
 });
 
 test("a client prefers its one connection until it has had 64 successes", async () => {

@@ -25,9 +25,15 @@ const tablePath = join(PACKAGE_DIRECTORY, "../../test/testdata/retry-scenarios.j
 const { scenarios } = JSON.parse(await readFile(tablePath, "utf8")) as { scenarios: Scenario[] };
 assert.ok(scenarios.length > 0);
 
-/** Returns a router without connections. */
-function createRouter(): Router {
-  const members = Array.from({ length: SEAT_COUNT }, (_, seat) => ({ seat, recordMiss() {}, recordSuccess() {} }));
+/** Returns a router without sockets, whose first connectedCount members count as connected. */
+function createRouter(connectedCount = SEAT_COUNT): Router {
+  const members = Array.from({ length: SEAT_COUNT }, (_, seat) => ({
+    seat,
+    isConnected: () => seat < connectedCount,
+    hasRespondedSince: () => false,
+    recordMiss() {},
+    recordSuccess() {},
+  }));
   const router = {
     pacer: new Pacer(),
     timeoutMs: 1900,
@@ -67,5 +73,33 @@ for (const scenario of scenarios) {
     }
     assert.equal(result, scenario.result);
     if (!scenario.later_attempts) assert.equal(attemptCount, scenario.attempts.length);
+  });
+}
+
+for (const { name, connectedCount, tickMs, expectedMs } of [
+  { name: "a hedge uses an open connection", connectedCount: 2, tickMs: 1, expectedMs: 15 },
+  { name: "only a failover opens a connection", connectedCount: 1, tickMs: 1, expectedMs: 400 },
+  // The 9 timers up to the failover take one iteration of the event loop each.
+  { name: "a blocked event loop does not count as silence", connectedCount: 1, tickMs: 150, expectedMs: 9 * 150 },
+]) {
+  test(name, async (context) => {
+    let nowMs = 0;
+    context.mock.timers.enable({ apis: ["setTimeout"] });
+    context.mock.method(performance, "now", () => nowMs);
+    const router = createRouter(connectedCount);
+    router.pacer.hedgers.schnorr.recordSuccess(1, false);
+    const attemptTimes: number[] = [];
+    const call = runCall(router, {
+      group: 0,
+      callClass: "schnorr",
+      send: () => new Promise<void>((resolve) => attemptTimes.push(nowMs) > 1 && resolve()),
+    });
+    while (attemptTimes.length < 2 && nowMs < router.timeoutMs) {
+      nowMs += tickMs;
+      context.mock.timers.tick(tickMs);
+      await setImmediate();
+    }
+    assert.deepEqual(attemptTimes, [0, expectedMs]);
+    await call;
   });
 }
