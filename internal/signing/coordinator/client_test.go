@@ -140,7 +140,8 @@ func TestClientCoordinatesECDSA(t *testing.T) {
 		}
 		return true
 	}
-	c.RequireRefusal(keyid.ECDSA, apierror.NoQuorum)
+	// No member is missing: all answer probes.
+	c.RequireRefusal(keyid.ECDSA, apierror.Overloaded)
 	g.Intercept = nil
 	require.Zero(t, g.CountFaults())
 

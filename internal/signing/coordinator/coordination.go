@@ -263,9 +263,7 @@ func (c *coordination) handleReply(a *attempt, from seat.Index, reply *wire.Mess
 	wasRunning, wasQueued := !a.isOver.Load(), a.isQueued()
 	switch {
 	case reply.Status == wire.StatusQueued:
-		if a.queued = a.queued.With(from); a.isQueued() {
-			c.owner.recordProgress()
-		}
+		a.queued = a.queued.With(from)
 		return
 	case reply.Status == wire.StatusAccepted:
 		if a.accepted = a.accepted.With(from); wasRunning && wasQueued {

@@ -110,8 +110,6 @@ type Coordinator struct {
 	// signedEpochs holds, for shards on which this coordinator lags or has no
 	// share, the last epoch that gave a valid signature.
 	signedEpochs map[uint32]uint64
-	// progressTime is when the signers last completed or queued an attempt.
-	progressTime time.Time
 }
 
 func newCoordinator(config Config, role role, limits limits, ownSeat seat.Set) *Coordinator {

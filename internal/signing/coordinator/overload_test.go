@@ -87,4 +87,24 @@ func TestQueueWithoutQuorumReportsNoQuorum(t *testing.T) {
 	for _, outcome := range sendLoad(c, 1200, 2*time.Millisecond) {
 		require.Equal(t, apierror.NoQuorum, apierror.GetCode(g.AwaitOutcome(outcome).Err))
 	}
+	c.RequireIdle()
+}
+
+// The client has had no signature, and its requests expire in its own queue or behind the signers' work.
+func TestMembersThatAnswerProbesAreOverloadedAndNotMissing(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	c := g.ConnectClient()
+	limitSigners(c, 2*coordinator.RequestTimeout)
+	for _, outcome := range sendLoad(c, 100, 50*time.Millisecond) {
+		refusal, _ := errors.AsType[*apierror.Error](g.AwaitOutcome(outcome).Err)
+		require.NotNil(t, refusal)
+		require.Equal(t, []any{apierror.Overloaded, admission.RetryAfter}, []any{refusal.Code, refusal.RetryAfter})
+	}
+}
+
+func TestSignersThatRefuseEachOtherAreNoQuorum(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	c := g.ConnectClient()
+	g.AuthorizePeers(seat.NewSet(0, 1))
+	c.RequireRefusal(keyid.ECDSA, apierror.NoQuorum)
 }

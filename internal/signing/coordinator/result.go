@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
@@ -60,7 +61,6 @@ func (c *coordination) completeAttempt(a *attempt) {
 func (c *coordination) recordSuccess(valid *attempt, now time.Time) {
 	owner := c.owner
 	c.hedger.RecordSuccess(now.Sub(valid.startTime), valid.isExtra)
-	owner.recordProgress()
 	if !valid.hasMissed {
 		owner.health.recordTimelyOutputs(valid.signers)
 	}
@@ -91,12 +91,6 @@ func (c *coordination) recordSuccess(valid *attempt, now time.Time) {
 	}
 }
 
-func (s *Coordinator) recordProgress() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.progressTime = s.config.Scheduler.Now()
-}
-
 func (c *coordination) finishRequest(result *Result, err error) {
 	owner := c.owner
 	c.isFinished = true
@@ -114,16 +108,13 @@ func (c *coordination) finishRequest(result *Result, err error) {
 	}
 }
 
-// buildRefusal explains why a request got no signature in time. The group is overloaded if 4
-// members are neither silent nor have declined, and it has recently signed or said so.
+// buildRefusal explains why a request got no signature in time. The group is overloaded unless each set
+// of 4 has failed, or has a member that is disconnected, silent to probes, refused by a signer, or has declined for another reason.
 func (c *coordination) buildRefusal() error {
 	owner, group, now := c.owner, c.request.KeyID.Group, c.owner.config.Scheduler.Now()
 	declined := (seat.Full &^ c.overloaded).Filter(func(index seat.Index) bool { return c.candidates[index].exclusionCount > 0 })
-	missing := declined | owner.health.getSilentPeers(now, RequestTimeout/2)
-	owner.mutex.Lock()
-	isWorking := c.overloaded != 0 || now.Sub(owner.progressTime) < RequestTimeout
-	owner.mutex.Unlock()
-	if isWorking && (seat.Full&^missing).GetSize() >= seat.Threshold {
+	missing := declined | c.suspects | owner.health.getSilentPeers(now, RequestTimeout/2)
+	if slices.ContainsFunc(signerSets, func(signers seat.Set) bool { return signers&missing == 0 && c.setFailureCounts[signers] == 0 }) {
 		return apierror.NewOverloaded(admission.RetryAfter, "group %d cannot sign all %v requests of credential %q in time", group, c.request.KeyID.Scheme, c.request.CredentialID)
 	}
 	detail := ""

@@ -55,7 +55,8 @@ func (s *Session) verifyStart() {
 		if s.isWaiting {
 			s.credits = 1
 			s.sendReply(wire.StatusQueued, nil)
-			owner.Scheduler.AfterFunc(max(min(remaining, sessionTimeout*3/4)-minRunTime, 0), func() { s.handleDecision(false) })
+			// An immediate refusal would precede the other signers' StatusQueued, and cause a failover.
+			owner.Scheduler.AfterFunc(max(min(remaining, sessionTimeout*3/4)-minRunTime, remaining/2), func() { s.handleDecision(false) })
 		}
 	})
 }
