@@ -129,8 +129,17 @@ func (v *Vault) publishShard(number uint32, secrets *shardstore.Shard) {
 func (v *Vault) ReplaceShard(number uint32, secrets *shardstore.Shard) {
 	erase.Call(func() {
 		v.publishShard(number, secrets)
-		v.Log.RecordError(v.Shards.Save(number, secrets))
+		v.saveShard(number, secrets)
 	})
+}
+
+// saveShard reports whether it has stored secrets. It stores nothing after a storage
+// error, because secrets may then derive from a failed read.
+func (v *Vault) saveShard(number uint32, secrets *shardstore.Shard) bool {
+	if !v.Log.HasFailed() {
+		v.Log.RecordError(v.Shards.Save(number, secrets))
+	}
+	return !v.Log.HasFailed()
 }
 
 // ObserveRecord reports that the state has moved a shard to its next epoch. If
@@ -224,9 +233,8 @@ func (v *Vault) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, erro
 	v.Log.LoadRow(grouplog.TableOfferRevisions, uint64(subject.Shard), &offerRevision)
 	if secrets.OfferedKey == [32]byte{} || offerRevision != subject.Revision {
 		secrets.OfferedKey = upke.GenerateKey()
-		if err := v.Shards.Save(subject.Shard, secrets); err != nil {
-			v.Log.RecordError(err)
-			return upke.PublicKey{}, err
+		if !v.saveShard(subject.Shard, secrets) {
+			return upke.PublicKey{}, fmt.Errorf("the update key for shard %d was not stored, because the storage has failed", subject.Shard)
 		}
 		// The row is durable before the offer is sent.
 		if offerRevision != subject.Revision {
