@@ -113,6 +113,10 @@ func (p *process) serveSignRequest(request *auth.Request, done func(*signing.Res
 			return
 		}
 		p.chargeCPU(credentialCost)
+		if err := request.VerifyCredential(p.node.topology.Topology); err != nil {
+			done(nil, err)
+			return
+		}
 		service.StartSign(request, func(result *signing.Result, err error) {
 			if err == nil {
 				p.chargeCPU(apiResponseCost)
