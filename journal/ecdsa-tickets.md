@@ -72,13 +72,20 @@ others. Two runs of one build differed by up to 9%, so only the first two differ
 | check 7 for each peer by itself | 5.80, 6.27, 6.47 | 1% less to 8% more |
 | an experiment without the "accepted" reply | none, 6.45, 6.48 | no gain; 10% less on the client |
 
-`scripts/benchmark/ecdsa.sh cost RATE` on 8 cores of another, quiet host, alternately. The rate of 1,400/s **overloaded** the new build, which refused 10 to 39%.
+Against 51e2c67, alternately, on 8 saturated cores. The Zen 3 rows are `scripts/benchmark/ecdsa.sh cost RATE`, at 420/s and 950/s. The first row is its
+first load with 3,000 keys for 5 s, at 380/s and 1,100/s, on the busy machine.
 
-| CPU per signature, ms | 51e2c67 at 450/s | now, overloaded |
-| --- | --- | --- |
-| 7 members | 15.3, 15.5, 15.5 | 7.5, 6.5, 8.6 |
-| 4 members | 16.2, 14.4, 16.6 | 6.3, 6.1, 8.2 |
-| 400 clients | | 8.0, 6.4, 8.3 |
+| CPU per signature, ms | 51e2c67 | now | ratio of medians |
+| --- | --- | --- | --- |
+| AVX-512, 7 members | 14.3, 15.4, 15.4 | 4.9, 5.3, 5.0 | 0.33 |
+| Zen 3, which lacks AVX-512, 7 members | 17.1, 16.7, 17.7 | 7.6, 8.1, 7.7 | **0.45** |
+| Zen 3, 4 members | 15.9, 17.6, 18.2 | 7.8, 7.3, 7.4 | **0.42** |
+| Zen 3, 400 clients | | 7.8, 7.5, 7.9 | |
+| Zen 3, the portable build at 450/s | as with 7 members | 16.4, 15.4, 13.3 | **0.90** |
+
+The target of a third is just met with AVX-512 and **missed** without it, and the portable build misses its two thirds. The cryptography alone takes 45 verifications with
+AVX-512 and 75 on Zen 3, while the rounds take 21 on both, so the gap is the VOLE. The new build refused up to 6% in these runs, and 10 to 39% in an earlier set at 1,400/s,
+where it cost 6.1 to 8.6 ms. The profile with AVX-512: VOLE 40%, check 7 18%, system calls 11%, allocation 6%. The roofline of 3.5 ms is not reached.
 
 **Erasure was the largest cost.** The release build ran each signing task under `runtime/secret`, which inserts every allocation into a sorted list per span.
 An object of 8 bytes shares its span with 1,023 others and cost about 10 µs; one such variable in the socket's flush was 7% of a signature, and all of them 18%.
