@@ -6,6 +6,29 @@ source file, test or other journal entry. From this module it imports only `clie
 request signing, key ID decoding, BIP-32 and BIP-341 derivation and shard file reader, and verifies with
 `crypto/ed25519` and btcec. [docs/testing.md](../docs/testing.md#independent-check) has the command.
 
+A second model, which had written none of the product either, brought it up to the behaviour after release 51e2c67 and added P8 and P9.
+It wrote the rules from the same sources, and read product code only afterwards, to explain findings. This is a model-written
+check, and no audit.
+
+## What the documents promise
+
+| source | promise | checked |
+| --- | --- | --- |
+| security | P1 to P7, as in [security.md](../docs/security.md#promises) | yes, but not secrecy or the even pace |
+| security | P8: an acknowledged change holds, a change with a final error never takes effect, a request ID always names the same keys, and no key goes to two requests | yes |
+| security | P9: overload or an outage ends when its cause does, and no command or mistake that leaves 4 shares intact makes a key unusable | overload, outages, and the mistakes of empty volumes and restored nodes |
+| architecture, runbook | A member that starts without a witness neither signs nor is `current` until 4 proven peers or all 6 answer, or `declare-intact` names it. A restarted process needs no answer. | yes |
+| operations | 4 or more members that started with empty directories recover when the directories are put back. | yes |
+| operations | An order succeeds once 4 members of every group have applied it, and repeating a failed one completes it. A revoked credential signs nothing afterwards. | yes |
+| operations, api | After groups are added, request IDs keep their keys, and clients with an old profile get keys in the new groups. | yes, but not the evenness |
+| api | A label names one key for every credential. Another owner is a `conflict`, and an unused label `key_not_found`. | yes |
+| api | Each error of a change has an `outcome`. A rejection covers every copy whose expiry is not later. | yes |
+| api, changelog | Overload is answered with `overloaded`; `no_quorum` means that members are missing. | yes |
+| api, security | A deletion is final at the first tick after `delete_at_ms`, and the next refresh sets the key's shares to 0. | yes, on disk |
+| configuration | Each member logs each change that it applies, with its log index. A rejected or repeated request has no line. | the second sentence, and equal indexes |
+| security | `key refresh` replaces the member keys, so a node restored from before needs `node replace`. | only that the group recovers |
+| api, operations, agent | Owner sets, passkeys, recovery, several operators, CA replacement, `adopt-state`, `declare-lost`, the agent, fairness among credentials, connection limits, upgrades | no |
+
 ## Promises and rules
 
 A member counts as current from its own status report until the next fault or another report.
@@ -18,14 +41,20 @@ A member counts as current from its own status report until the next fault or an
 | P4 | A member that missed epochs stores the acknowledged one with a single peer running. After `max_absence`, and not before, it is `expired`, and its disk does not advance until `readmit`. |
 | P5 | All 7 members are current within 60 s after each scenario. At the end every acknowledged key that is not deleted signs with seats 3 to 6, and with seats 0 to 3. |
 | P6 | The signers are 4 distinct running members. No request gets a retryable error while 4 members have been current for 2 s. |
-| P7 | No epoch signs for longer than the refresh interval while 4 members vote. No share equals one of an earlier epoch. |
-| creation | A repeated request ID returns the same keys, and with another count `conflict`. No slot or public key is assigned twice. The ID is bound to the public key. |
+| P6 unproven | A member that can have no proof is no signer and never reports `current`: restored or rebooted beside too few peers, or started with an empty directory beside 3 others. The order in its remedy ends the wait. |
+| P7 | No epoch signs for longer than the refresh interval while 4 members vote. No share but 0 equals one of an earlier epoch. |
+| P8 creation | A request ID or a label returns the same keys: concurrently, over any route and node, with a new client from the first topology, and before and after a group is added. A label also does so for another credential. Another count or owner is a `conflict`. No slot or public key is assigned twice. The key ID is bound to the public key. |
+| P8 final error | No copy of a rejected request succeeds, before or after, though it is resent to all 7 members once the key's state would allow it. No audit log has a line for it, and it explains no later state. |
+| P8 applied once | All audit logs have one log index for a request's change of a key, and one for the key's creation. |
+| P8 order | A first attempt never succeeds while a group has fewer than 4 proven members running. No attempt fails while 4 members of every group vote. Repetitions succeed within 60 s. |
+| P9 overload | During an overload the only refusal is `overloaded`, within 2 s. From 2 s after it, the P6 rule applies again. |
+| placement | One of 60 keys that new clients with the first topology create is in the added group. |
 | key state, owner | Each is a register. Every signature, change, refusal and confirmed read must be explained by a write that no acknowledged write has superseded. A change without a definite answer may take effect at any later time. A repeated request ID is no new write. |
-| deletion | Not final before the delay. Not cancellable one tick and 5 s after `delete_at`. Nothing succeeds once it was reported as final. |
+| deletion | Not final before the delay. Not cancellable one tick and 5 s after `delete_at`. Not pending by then either. Nothing succeeds once it was reported as final, and 4 disks then hold 0 as the share within 60 s. No other share is 0. |
 | deletion time | With a delay of 5 minutes or more, `delete_at_ms` is `expires_at_ms` plus the delay over JSON, and at least the request's start plus the delay through the SDK and the CLI. Through the CLI it is at most 3 minutes after any delay. |
 | topology wait | Over JSON, `unauthenticated` and a missing role take at least 300 ms, unless the topology changed or the node was not current in the last 2 s. In the final burst at least 64 requests wait, and at most 64 at a time. |
 | roles, revocation | A missing role is refused. A revoked credential never signs, also on connections opened before. A valid one is never `unauthenticated`. The rate limit holds. |
-| errors | Code, status and retryability match the table in `docs/api.md`. Invalid requests get the documented code, and an acknowledged key is never `key_not_found`. |
+| errors | Code, status and retryability match the table in `docs/api.md`. The error of a change has an outcome that agrees with its message. Invalid requests get the documented code, and an acknowledged key is never `key_not_found`. |
 | batch | One result per input, each under all the rules above, with an invalid input among valid ones. |
 | audit log | Each signer has a matching `signed` record unless it was killed within 1 s. Each such record matches a request that was sent. |
 | drain, replace | `drain` fails with 4 other current members, and `replace` with 3. Both succeed otherwise. |
@@ -33,20 +62,24 @@ A member counts as current from its own status report until the next fault or an
 
 ## Method
 
-Two groups run with a refresh interval of 10 s, `max_absence` 40 s and shards of 64 keys. The load is 100 sign
+Two groups, and later three, run with a refresh interval of 10 s, `max_absence` 40 s and shards of 64 keys. The load is 100 sign
 calls per second in an open loop, on all three schemes with uneven key popularity, through the default SDK, the SDK
 with a member as coordinator, JSON to a random node of either group, and the CLI. Closed loops add creations,
-refreshes, lifecycle changes, handovers and revocations, for about 200 requests per second. At the end one node gets 128
+refreshes, lifecycle changes, handovers and revocations, for 200 to 300 requests per second. At the end one node gets 128
 concurrent requests with mismatched signatures, and a valid one while they wait.
 
-The groups run 16 scenarios in opposite orders, which the seed shuffles:
+The seed shuffles 21 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
+added under load, and one group is overloaded.
 
 | fault | scenarios |
 | --- | --- |
 | kill | 1 to 3 members; 3 for longer than a refresh interval; repeatedly during start-up; all 7, of which 4 return first; 6, of which one catches up from the seventh |
 | pause | 3 members; 4 to 6 |
 | change of quorum | 3 members miss a disable, an enable, a handover and a creation, and return as 3 others leave; by kill and by pause |
-| disk | 3 wiped; 3 wiped of exactly 4 that acknowledged a key; 3 data directories rolled back; one rolled back with its keystore |
+| disk | 3 wiped; 3 wiped of exactly 4 that acknowledged a key; 3 data directories rolled back; 4 to 7 started with empty directories, which are then put back |
+| restore | 1 to 3 whole nodes, from before a refresh; 3 of exactly 4 that acknowledged changes, started beside the 3 that missed them while the fourth is down, with or without their witnesses |
+| reboot | 3; all 7, of which 6 return first; one while 3 are down, with `declare-intact` |
+| overload | 600 closed-loop callers of ECDSA for 4 s, with 7 members and with 4 |
 | operator | expiry and `readmit`; 1 to 3 destroyed and replaced; a rolling restart with `drain` |
 
 A goroutine records each time that it wakes 20 ms late. A late answer is inconclusive only if those stalls
@@ -54,7 +87,7 @@ cover the excess, and a refusal only if they total 500 ms. Inconclusive findings
 with their own exit code. Skipped timing checks and allowed refusals are counted in the report.
 
 `go test ./test/independent` plants at least one violation of each rule in a valid history, and requires that rule
-and no other to fire. For catch-up, recovery, batch size, drain, replace and process, the scenario records an
+and no other to fire. For catch-up, recovery, batch size, drain, replace, placement and process, the scenario records an
 expected and an observed value, and the self-test covers only their comparison.
 
 ## What it cannot see
@@ -66,11 +99,13 @@ expected and an observed value, and the self-test covers only their comparison.
 - The even pace of P7, attestations other than through the SDK, `ListKeys`, gRPC and the TypeScript SDK.
 - A node's bound of 1.72 s for `Sign`, which starts when it has received the body. The rule is the client's 2 s.
 - The limits on requests in progress (8,192, and 4 for `PushTopology`), and the 10 s for a body.
-- The SDK's 10 s of further retries once a batch of `CreateKeys` has succeeded. The checker creates at most 3 keys
-  per call, in a fixed group, so no call has a second batch or a redirect.
-- The figures in the README and `docs/performance.md`: latency percentiles, throughput, CPU, memory, overload and
-  recovery times. It checks only the 2 s for `Sign` and the 60 s for recovery, on 14 nodes.
-- A deletion with a long delay becoming final. It checks only `delete_at_ms`.
+- Creations of several batches: a call has at most 4 keys.
+- The identical resending of a rejected request other than over JSON, and rejections that a group has discarded after 10 minutes.
+- A real reboot: it removes the witness, but the page cache and the kernel's boot ID stay.
+- Overload of Schnorr, of the control plane or by many clients, and how much is served during it.
+- The last row of the table of promises.
+- The figures in the README and `docs/performance.md`: latency percentiles, throughput, CPU, memory and
+  recovery times. It checks only the 2 s for `Sign` and after an overload, and the 60 s for recovery, on 21 nodes.
 - Revocation by gossip: the nodes of a local cluster share one topology file.
 - A stall of a node's process that the checker's process does not share. It counts against the product.
 - A member that wrongly reports itself as not current lowers what the availability rule demands.
@@ -90,6 +125,24 @@ The first runs used a refresh interval of 10 s and `max_absence` 40 s, on 34ba9d
 | One refused request writes about 50 audit records if a member coordinates. | The median for `key_disabled` over JSON was 48 to 52, on 27976b0 too. The docs said that a request can appear twice on a node. | Fixed in 7bffb80: 9 records over JSON, and still about 36 through the SDK or a node of another group, which have 4 coordinators confirm a denial. No rule limits it. |
 | ECDSA was refused as `overloaded` beside paused members. | 5 violations of P6 in each of two runs of seed 1 on c7fd5d4. | ec874f8 fixed a cause. |
 | A deletion was final before its delay had passed. | 9 violations in one of those runs. The delay counted from outdated group time. | Fixed in 854728b and 5212019. |
+| P7 failed after a restart loop and after a replacement. | 52 signatures in epochs of 10.0 to 11.4 s. The first guess was the busy host, but the checker's longest stall was 111 ms, and the members raised `refresh_overdue` themselves. | Real; see below. Fixed in 09169e3. |
+| In an overload the Go SDK answered `no_quorum` with all needed members up. | 447 violations of P9 in seed 2 on 8b6bc1a, on a starved host, most within 300 ms. A client without a success in the last 2 s gave that code to the requests that its own queue shed. | Fixed in 2372a68: the code now depends on the members' answers to probes. |
+| 1,068 signatures "did not verify". | All on derived keys whose first answer came from the SDK, for which the checker records no chain code. | The checker was wrong. It takes the chain code from any record now, and the same history passes. |
+
+### The refresh waited for ECDSA
+
+A leader runs one exchange at a time, and each refresh of a shard with ECDSA keys waited for new OT setups, which are built with
+pauses: about 0.3 s, 2.1 s once in an overload, and 3 s at most. The schedule's slack did not allow for that. With 48 such shards, an interval of 10 s
+and no fault, the oldest share reached 14.8 s. That run has no timing of the single waits, and neither has the one with the 52 violations, so for
+that one the cause is an inference. At the default of 4 hours it takes about 4,000 shards that each wait the full 3 s to come near the limit.
+
+| option | result |
+| --- | --- |
+| Never wait. | Not tried: every refresh would delay the shard's ECDSA signatures. |
+| Stop waiting once a shard is overdue for the pace (5.5 s of 10). | Not tried: at short intervals every election would end the waits. |
+| Stop waiting once any shard has used half of its slack (7.5 s of 10, 3.5 hours of 4). | Chosen. The same 48 shards stay at 7.7 s, and none of 25 signatures failed. |
+
+In a backlog, ECDSA sessions then wait for setups that are built at full speed. That delay was not measured separately.
 
 The random workload alone was a wrong guess: its closed loops wait on paused nodes, so few changes fell into
 the seconds that matter. The aimed step made the first finding reproducible and exposed the second.
@@ -136,3 +189,18 @@ and 3 ECDSA requests got `overloaded`, all in conditions under which the P6 rule
 
 On 37a0455 each seed ran once, with the checker unchanged since 7e4ca3b. The slowest answer to `Sign` through the SDK or the
 CLI took 1.794 s. Each burst got 64 `unauthenticated` and 64 `overloaded`, and no other request got `overloaded`.
+
+### With P8 and P9
+
+Release builds, on the same shared host. Every run covered all 21 scenarios, the added group and the overload.
+
+| commit | seed | `--duration` | signatures | with exactly 4 members | keys | violations | inconclusive |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0a6f011 | 1 | 10s | 43,133 | 10,780 | 1,517 | 2,755 | 2,117 |
+| 8b6bc1a | 2 | 10s | 25,301 | 7,585 | 919 | 765 | 532 |
+| 09169e3 | 3 | 6m | 54,960 | 21,595 | 2,271 | 0 | 0 |
+
+The first two ran at a load average of up to 147, before both fixes, and the second with a log line added for the wait. All their findings are of the timing
+rules: latency, availability, age, overload, and one order that timed out. In seed 1 they lie in two periods in which the checker itself was stalled
+for up to 63% of the time, and epochs reached 28 s. They say nothing about an idle machine, and are no pass either. The
+figure for seed 1 excludes the 1,068 mistakes of the checker. No run broke a rule about signatures, keys, disks or final errors.
