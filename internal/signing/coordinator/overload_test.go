@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,6 +47,7 @@ func TestOverloadKeepsTheSignersBusyAndRefusesEarly(t *testing.T) {
 	// The group's capacity is 7/4 signatures per service time: 1,750 per second.
 	const capacity, durationS = 1750, 2
 	limitSigners(c, time.Millisecond)
+	windowTime := time.Duration(admission.GetMaxCredits(keyid.Ed25519)) * time.Second / capacity
 	signatureCount, refusalCount := 0, 0
 	for index, outcome := range sendLoad(c, 2*capacity*durationS, time.Second/(2*capacity)) {
 		if g.AwaitOutcome(outcome).Err == nil {
@@ -58,7 +60,7 @@ func TestOverloadKeepsTheSignersBusyAndRefusesEarly(t *testing.T) {
 		require.Positive(t, refusal.RetryAfter)
 		// The first second could be a burst. After it, a request waits for at most one window.
 		if index > 3*capacity {
-			require.Less(t, outcome.Latency, 500*time.Millisecond)
+			require.Less(t, outcome.Latency, windowTime*5/4)
 		}
 	}
 	require.GreaterOrEqual(t, signatureCount, capacity*durationS*9/10)
@@ -107,4 +109,49 @@ func TestSignersThatRefuseEachOtherAreNoQuorum(t *testing.T) {
 	c := g.ConnectClient()
 	g.AuthorizePeers(seat.NewSet(0, 1))
 	c.RequireRefusal(keyid.ECDSA, apierror.NoQuorum)
+}
+
+func TestFullCoordinatorRefusesAtOnce(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	member := g.Services[0].Coordinator
+	outcomes := []*signingtest.Outcome{g.StartRequest(0, g.NewRequest(keyid.Ed25519, 0))}
+	require.NoError(t, member.CheckCapacity(outcomes[0].Request))
+	for !slices.ContainsFunc(outcomes, func(outcome *signingtest.Outcome) bool { return outcome.IsDone }) {
+		require.Less(t, len(outcomes), 9*admission.GetMaxCredits(keyid.Ed25519))
+		outcomes = append(outcomes, g.StartRequest(0, g.NewRequest(keyid.Ed25519, 0)))
+	}
+	require.Equal(t, apierror.Overloaded, apierror.GetCode(member.CheckCapacity(outcomes[0].Request)))
+	for _, outcome := range outcomes {
+		if g.AwaitOutcome(outcome).Err != nil {
+			require.Equal(t, apierror.Overloaded, apierror.GetCode(outcome.Err))
+			require.Zero(t, outcome.Latency)
+		}
+	}
+	g.AwaitSignature(outcomes[0])
+	g.RequireSignature(0, g.NewRequest(keyid.Ed25519, 0))
+	g.RequireIdle()
+}
+
+func TestHedgesStopAtTheBudget(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	c := g.ConnectClient()
+	// The budget starts at 3 hedges, and gains one per 10 successes.
+	const successCount, expectedHedgeCount, startDelay = 20, 5, 80 * time.Millisecond
+	for range successCount {
+		c.RequireSignature(keyid.Ed25519)
+	}
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if e.Kind == wire.KindStart {
+			g.AfterFunc(startDelay, func() { c.Connections[e.To].Receive(e.Encode()) })
+		}
+		return e.Kind != wire.KindStart
+	}
+	outcomes := sendLoad(c, 100, 0)
+	g.AdvanceTime(startDelay)
+	require.EqualValues(t, expectedHedgeCount, c.Counters.Attempts[retry.Hedge].Load())
+	require.Zero(t, c.Counters.Attempts[retry.Failover].Load())
+	for _, outcome := range outcomes {
+		g.AwaitSignature(outcome)
+	}
+	c.RequireIdle()
 }

@@ -93,3 +93,11 @@ func TestFullSignersRefuseAtOnce(t *testing.T) {
 	// The budget is per coordinator.
 	g.RequireSignature(5, g.NewRequest(keyid.Ed25519, 0))
 }
+
+func TestFullSignersThatDropNonceRequestsAreOverloaded(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	for index := range seat.NewSet(1, 2, 3, 4).All() {
+		g.Services[index].Signer.ChargeMemory(0, signer.PeerMemoryBudget-admission.MessageOverhead)
+	}
+	g.RequireRefusal(0, g.NewRequest(keyid.Ed25519, 0), apierror.Overloaded)
+}

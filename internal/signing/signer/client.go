@@ -3,12 +3,18 @@ package signer
 import (
 	"cmp"
 
+	"golang.org/x/time/rate"
+
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
+
+// ClientOfferRate bounds the nonces per second, and in a burst, that one credential's clients get beyond those that
+// replace used ones. A request for nonces needs no role, and the credential's rate limit does not count it.
+const ClientOfferRate = 4096
 
 // ClientConfig describes one authenticated connection of a client.
 type ClientConfig struct {
@@ -34,7 +40,7 @@ type Client struct {
 func (s *Signer) AttachClient(config ClientConfig) *Client {
 	c := &Client{config: config}
 	s.mutex.Lock()
-	s.credentials[config.CredentialID] = cmp.Or(s.credentials[config.CredentialID], &accounts{})
+	s.credentials[config.CredentialID] = cmp.Or(s.credentials[config.CredentialID], &accounts{offerLimiter: rate.NewLimiter(ClientOfferRate, ClientOfferRate)})
 	s.lastClientID++
 	c.requester = requester{accounts: s.credentials[config.CredentialID], owner: s, id: s.lastClientID, origin: wire.OriginClient, link: c, sessions: map[uint64]*Session{}}
 	s.clients[c.id] = c
@@ -69,6 +75,10 @@ func (c *Client) receiveMessage(m *wire.Message, size int) (isValid bool) {
 			c.owner.OnReport(m.Scheme, outcomes)
 		}
 		return isValid
+	case wire.KindOfferRequest:
+		if !c.offerLimiter.AllowN(c.owner.Scheduler.Now(), int(m.Payload[0])) {
+			return true
+		}
 	case wire.KindStart:
 		// As at the API server, a refusal here is not audited: its fields are claims, and the rate limit does not bound it.
 		if err := c.config.Authorize(m.Request); err != nil {

@@ -3,6 +3,8 @@ package signer
 import (
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -19,6 +21,8 @@ type accounts struct {
 	// Rounds that precede their start have accounts of their own, because a coordinator can make an honest signer send them.
 	chargedBytes, earlyRoundBytes          admission.Account
 	startedSessionCount, earlySessionCount admission.Account
+	// offerLimiter is nil for a member.
+	offerLimiter *rate.Limiter
 }
 
 // requester is the signer's state for one coordinator, which is not trusted: a member or a Client.

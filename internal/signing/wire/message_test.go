@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,11 +36,21 @@ func FuzzDecodeMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var decoded wire.Message
-		if decoded.Decode(data) {
-			var again wire.Message
-			require.True(t, again.Decode(decoded.Encode()))
-			require.Equal(t, decoded.Encode(), again.Encode())
+		if !decoded.Decode(data) {
+			return
 		}
+		encoded := decoded.Encode()
+		if decoded.Kind != wire.KindStart {
+			require.Equal(t, data, encoded)
+			return
+		}
+		// Only the request, which is CBOR, has several encodings.
+		const requestOffset = 31
+		require.Equal(t, data[:requestOffset], encoded[:requestOffset])
+		require.True(t, bytes.HasSuffix(data, decoded.Payload) && bytes.HasSuffix(encoded, decoded.Payload))
+		var again wire.Message
+		require.True(t, again.Decode(encoded))
+		require.Equal(t, encoded, again.Encode())
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/noncestore"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -232,6 +233,7 @@ func TestClientNoncesAreBounded(t *testing.T) {
 	}
 	g.AdvanceTime(0)
 	require.Equal(t, wire.NonceWindow, issuer.CountIssued(firstClientID))
+	require.LessOrEqual(t, int(issuer.GetLastID(firstClientID)), signer.ClientOfferRate+wire.MaxOfferCount)
 
 	issuer.ExhaustCapacity()
 	g.AdvanceTime(time.Second)

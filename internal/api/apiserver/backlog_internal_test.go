@@ -1,0 +1,49 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+)
+
+func TestConnectionWithABacklogIsRefusedUntilItIsDrained(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	sender, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer sender.Close()
+	receiver, err := transport.NewStreamListener(listener).Accept()
+	require.NoError(t, err)
+	defer receiver.Close()
+	_, err = io.WriteString(sender, "abc")
+	require.NoError(t, err)
+
+	synctest.Test(t, func(t *testing.T) {
+		s, ctx := &Server{}, context.WithValue(t.Context(), connectionKey{}, receiver)
+		readAndCheck := func(bufferSize int, delay time.Duration) error {
+			size, err := receiver.Read(make([]byte, bufferSize))
+			require.NoError(t, err)
+			require.Equal(t, 1, size)
+			time.Sleep(delay)
+			return s.checkBacklog(ctx)
+		}
+		require.NoError(t, readAndCheck(1, retry.MaxHedgeDelay-time.Nanosecond))
+		refusal, _ := errors.AsType[*apierror.Error](readAndCheck(1, time.Nanosecond))
+		require.NotNil(t, refusal)
+		require.Equal(t, []any{apierror.Overloaded, admission.RetryAfter}, []any{refusal.Code, refusal.RetryAfter})
+		require.NoError(t, s.checkBacklog(t.Context()), "a request without that connection")
+		require.NoError(t, readAndCheck(2, time.Minute))
+	})
+}
