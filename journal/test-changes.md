@@ -82,12 +82,17 @@ harness in `signingtest`. 92 keep their names, and all but the following differ 
 | --- | --- |
 | `TestTheftOfFourMembersInOneEpochRebuildsEveryKey`, a simulator scenario, expects one more key. | As strict: the count is still exact, and the additional key is the group key. |
 | The test of the VOLE pool's depth was deleted with the shedding. | **Weaker, restored.** The thresholds remained, without a test. |
-| The queue without a quorum no longer had to be empty. | **Weaker.** It passes with `RequireIdle` at its end. |
+| The queue without a quorum no longer had to be empty. | **Weaker, restored.** It ends with `RequireIdle`. |
 | A signer could reveal no nonce if requests differed. Now it may release no partial. | **Weaker, by design.** Round 1 has no `sid` any more. [The review](ecdsa-review-vole-2.md) accepts the argument, and the test now also watches for reuse. |
-| A refusal under overload had no latency. Now it has under 500 ms, from 1.5 s after the start. The test of a full coordinator is gone. | **Weaker, by design.** Requests wait in a queue, which has its own tests. The required goodput is the same. |
-| The number of hedges had to equal their budget. Now hedges and failovers together may not exceed the requests. | **Weaker, by design.** The budget moved to package `retry`; the latency limit is the same. |
-| A client's requests for nonces no longer have to stay within a burst. | **Weaker, open.** 5dbdea8 removed that limit. The test still bounds the memory, but not the work that an authenticated client causes. |
+| A refusal under overload had no latency. Now it has under 500 ms, from 1.5 s after the start. The test of a full coordinator is gone. | **Weaker, partly by design.** The newest request starts first, so a refused one has waited for one window. The limit is now 1.25 windows, or 183 ms. `TestFullCoordinatorRefusesAtOnce` is back, and also covers `CheckCapacity`. |
+| The number of hedges had to equal their budget. Now hedges and failovers together may not exceed the requests. | **Weaker, restored.** `TestHedgesStopAtTheBudget` requires the exact number again. That failovers are free is obsolete. |
+| A client's requests for nonces no longer have to stay within a burst. | **Weaker, restored** in the product and the test, at 4,096 per second and credential as before. The excess is now dropped without a reply. |
 | A credential over its budget on one of only 4 signers gets `overloaded`, not `unavailable`. | It follows the credits. Another client must still sign. |
+| The test of full signers first fills the nonce pools. | **Weaker, open.** A full signer drops a request for nonces, so a coordinator without any is refused at its timeout and not in 4 round trips. A new test requires `overloaded` for that case. |
+| A decoded message no longer had to encode to the same bytes. | **Weaker, restored** for every kind and field but a start's request, which is now CBOR and has several encodings. |
+| "7 silent members are asked once each" accepted any number of attempts. | **Weaker, restored** as an exact count in both SDKs. It is 6 by design: a new client has 3 hedges, and then fails over every 400 ms. |
+| `TestClientCoordinatesECDSA` expects `overloaded`, not `no_quorum`, from signers that got different requests. | It follows the rule that `no_quorum` needs missing members; these all answer probes. New tests cover both codes. The reviewer made this change, so it is unchecked. |
+| The API server's `checkBacklog` had no test. | Added: the threshold, the delay to retry after, and the end of the backlog. |
 | Four tests of shedding are gone. | Obsolete. Those of silent coordinators and of one member's flood have successors for the admission queue. |
 | ECDSA's latency must be at most 4 message delays, not exactly 4. | As strict: tickets give 3, which a new test requires. |
 
