@@ -117,6 +117,8 @@ func TestPasskeyExampleCreatesSignsAndStartsARecovery(t *testing.T) {
 	created := phone.pressButton("create")
 	key, err := c.sdk.GetKey(c.ctx, created["keyId"])
 	require.NoError(t, err, created)
+	require.Contains(t, phone.pressButton("create")["error"], "already has the wallet "+created["address"])
+	require.Contains(t, newPhone.pressButton("recover")["error"], "the recovery code is invalid")
 	signed := phone.pressButton("sign")
 	signature, err := base64.StdEncoding.DecodeString(signed["signature"])
 	require.NoError(t, err)
@@ -126,6 +128,7 @@ func TestPasskeyExampleCreatesSignsAndStartsARecovery(t *testing.T) {
 	require.Contains(t, newPhone.pressButton("recover"), "recoverAt")
 	require.Contains(t, phone.pressButton("show"), "recoverAt")
 	require.Contains(t, newPhone.pressButton("sign")["error"], "permission_denied")
+	require.Contains(t, newPhone.pressButton("sign")["error"], "another passkey made it")
 	require.Contains(t, newPhone.pressButton("cancel")["error"], "permission_denied")
 	require.Equal(t, created, phone.pressButton("cancel"))
 }

@@ -193,7 +193,12 @@ func TestSingleOperatorMigratesWithOneOrderAndAnyOperatorRevokes(t *testing.T) {
 	}
 	require.Contains(t, s.runCommand("status"), "single operator")
 	s.requireFailure("threshold is 2 of 2", "fleet set-operators %s", s.createOperators("alice", "bob"))
-	s.proposeOrder("fleet set-operators %s", s.createOperators("alice", "bob", "carol"))
+	s.requireFailure("expected 3 to 32 operators", "fleet set-operators")
+	s.proposeOrder("fleet set-operators %s", s.createOperators("alice", "bob", "dave"))
+	s.requireFailure("omits these changes of it:\n- Give CONTROL", "fleet set-operators %s", s.createOperators("alice", "bob", "carol"))
+	_, err := s.tryCommand("fleet set-operators %s", s.createOperators("alice", "bob", "carol"))
+	require.ErrorContains(t, err, "not yet in effect.\nSend")
+	s.requireFailure("expected the proposal.json that an order wrote", "operator approve cluster/manifest.json --key alice.key --out alice.json")
 
 	command := s.newCommand("operator approve cluster/proposal.json --key alice.key --out alice.json")
 	command.Stdin = strings.NewReader("no\n")

@@ -25,9 +25,12 @@ async function signWithPasskey(statement, allowCredentials = []) {
   return JSON.stringify(credential.toJSON().response);
 }
 
-async function signWithRecoveryCode(statement) {
-  const key = await crypto.subtle.importKey("pkcs8", decodeBase64(getElement("code").value), "Ed25519", false, ["sign"]);
-  return crypto.subtle.sign("Ed25519", key, encodeText(statement));
+async function importRecoveryCode() {
+  try {
+    return await crypto.subtle.importKey("pkcs8", decodeBase64(getElement("code").value), "Ed25519", false, ["sign"]);
+  } catch {
+    throw new Error("the recovery code is invalid, expected the 64 characters that Create showed");
+  }
 }
 
 // Sends an operation, signs each statement that the backend asks for, and returns the result.
@@ -47,8 +50,13 @@ async function callBackend(operation, fields, signers) {
   throw new Error("the backend ended its response without a result");
 }
 
+// An operation checks its input before createPasskey, because the device keeps offering a passkey that the backend refused.
 const operations = {
   async create() {
+    const existing = await callBackend("show").catch((error) => {
+      if (!error.message.startsWith("key_not_found")) throw error;
+    });
+    if (existing) throw new Error(`this user already has the wallet ${existing.address}`);
     const passkey = await createPasskey();
     const { publicKey, privateKey } = await crypto.subtle.generateKey("Ed25519", true, ["sign", "verify"]);
     const wallet = await callBackend("create", {
@@ -61,9 +69,11 @@ const operations = {
   show: () => callBackend("show"),
   sign: () => callBackend("sign", { message: getElement("message").value }, { passkey: signWithPasskey }),
   async recover() {
+    const recoveryKey = await importRecoveryCode();
+    await callBackend("show");
     const passkey = await createPasskey();
     return callBackend("recover", { newPasskey: encodeBase64(passkey.response.getPublicKey()) }, {
-      recoveryCode: signWithRecoveryCode,
+      recoveryCode: (statement) => crypto.subtle.sign("Ed25519", recoveryKey, encodeText(statement)),
       newPasskey: (statement) => signWithPasskey(statement, [{ type: "public-key", id: passkey.rawId }]),
     });
   },

@@ -47,6 +47,9 @@ func verifyAssertion(owner auth.Owner, statement, assertion []byte) error {
 	err = parsed.Verify(base64.RawURLEncoding.EncodeToString(challenge[:]), passkey.RelyingPartyID, appID, []string{passkey.Origin}, nil, nil,
 		protocol.TopOriginExplicitVerificationMode, allowCrossOrigin, requireVerification, requirePresence, codec.Marshal(coseKey), protocol.SignaturePolicy{})
 	if failure, ok := errors.AsType[*protocol.Error](err); ok {
+		if failure.Type == protocol.ErrAssertionSignature.Type {
+			return errors.New("the assertion signature is invalid: another passkey made it, or its data was changed")
+		}
 		// DevInfo may quote the client's text.
 		return fmt.Errorf("the passkey's assertion is invalid: %.200q", strings.Join(strings.Fields(failure.Details+" "+failure.DevInfo), " "))
 	}

@@ -49,8 +49,8 @@ func (s OperatorSet) HasKey(key roster.Key) bool {
 // Validate checks that no single key can give an order, and that none is needed for one.
 func (s OperatorSet) Validate() error {
 	if count := len(s.Members); s.Threshold < minOperatorThreshold || s.Threshold >= count || count > maxOperatorCount {
-		return fmt.Errorf("the threshold is %d of %d operators, expected at least %d, and more operators than that up to %d",
-			s.Threshold, count, minOperatorThreshold, maxOperatorCount)
+		return fmt.Errorf("the threshold is %d of %d operators, expected %d to %d operators and a threshold from %d to one less than their number",
+			s.Threshold, count, minOperatorThreshold+1, maxOperatorCount, minOperatorThreshold)
 	}
 	for index, member := range s.Members {
 		if !operatorNamePattern.MatchString(member.Name) {

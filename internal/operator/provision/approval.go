@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -84,6 +85,7 @@ func (o *Operator) proposeTopology(base *topology.Signed, next *topology.Topolog
 	if err != nil {
 		return err
 	}
+	notice := o.describeReplacedProposal(review)
 	path := filepath.Join(o.directory, proposalName)
 	pending := pendingOrder{proposal, o.manifestDigest, o.Manifest}
 	if err := errors.Join(writeJSON(filepath.Join(o.directory, pendingName), pending, publicMode), writeJSON(path, proposal, publicMode)); err != nil {
@@ -96,7 +98,21 @@ func (o *Operator) proposeTopology(base *topology.Signed, next *topology.Topolog
 			approvers += fmt.Sprintf(" and %d of the present ones", threshold)
 		}
 	}
-	return fmt.Errorf("%w.\nSend %s to %s. Each runs `dilmun operator approve` on it. Pass their approvals to `dilmun fleet submit`", ErrNeedsApproval, path, approvers)
+	return fmt.Errorf("%w.%s\nSend %s to %s. Each runs `dilmun operator approve` on it. Pass their approvals to `dilmun fleet submit`", ErrNeedsApproval, notice, path, approvers)
+}
+
+// describeReplacedProposal lists the changes of the directory's proposal that next lacks. It returns "" if there are none.
+func (o *Operator) describeReplacedProposal(next *topology.Review) string {
+	previous, err := LoadProposal(filepath.Join(o.directory, proposalName))
+	if err != nil {
+		return "" // A missing or invalid proposal cannot be approved.
+	}
+	kept := next.DescribeChanges()
+	discarded := slices.DeleteFunc(previous.DescribeChanges(), func(change string) bool { return slices.Contains(kept, change) })
+	if len(discarded) == 0 {
+		return ""
+	}
+	return "\nIt replaces a proposal that was not submitted, and omits these changes of it:\n- " + strings.Join(discarded, "\n- ")
 }
 
 // LoadProposal reads and verifies a proposal file.
@@ -104,6 +120,9 @@ func LoadProposal(path string) (*topology.Review, error) {
 	var proposal proposalFile
 	if err := readJSON(path, &proposal); err != nil {
 		return nil, err
+	}
+	if proposal.Draft == nil {
+		return nil, fmt.Errorf("%s lacks draft, expected the %s that an order wrote", path, proposalName)
 	}
 	review, err := proposal.Verify()
 	if err != nil {
