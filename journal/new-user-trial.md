@@ -1,58 +1,45 @@
-# Trial as a new user, and the stored fixture
+# A first use, from the docs alone
 
-A model followed `README.md` and `docs/` in a fresh clone, without reading the source, first as a backend
-engineer and then as an operator. The machine had 32 cores and a load average of about 80.
+A model played a wallet team that had only `README.md` and `docs/`, and read the source only after something failed. No person
+took part, and the judgements of messages are the model's. Everything ran as separate processes on loopback addresses of one machine,
+so systemd, `sudo` and real networks were not tried.
 
-## What worked unchanged
+## What worked as documented
 
-| task | result |
+| trial | result |
 | --- | --- |
-| `go run ./cmd/dilmun demo`, `go test ./...` | 15 s with the build; no test failed |
-| A transfer on each chain, in TypeScript and in Go | All 6, with the same senders; `npm ci` took 38 s |
-| curl and OpenSSL, an owner, adding and revoking a credential | As documented |
-| 7 hosts on loopback addresses: setup, drain and restart, replacement | As documented; the new node was current after 1.5 s |
-| Bad input through the command line and curl | A specific error within 0.3 s |
-| Requests with 4 or 7 nodes stopped | `no_quorum` after 1.8 s |
+| The README's demo and local cluster | Both ran unchanged; the demo took 15 s with its build. `go test ./...` was not part of the trial. |
+| A fleet of 7 with 3 operators: add credentials, replace a node, revoke as one operator, replace an operator and the CA | Every step succeeded. A running agent and an old profile signed or read after the CA was retired. |
+| A key under a label, found with another credential | From the command line, and from TypeScript through two agents. Python and TypeScript signed through the agent. |
+| The dashboard of 42 nodes at 1440 and 390 px, with one node down, then a zone and a quorum | The banners named the group, and the page had no horizontal overflow. |
+| A passkey wallet in Chromium with virtual authenticators | RECOVERY |
+| An upgrade of a local cluster of 51e2c67 | The old and the new binary signed with an old ECDSA key after steps 3 and 4. Step 4 took 1 to 2 s. |
+| A proposal and an approval with CRLF and a byte order mark, in UTF-8 and UTF-16 | Accepted, with the same signature. |
+| 46 generated variants of a proposal, and 22 of an approval | 28 gave the same result, and 36 were rejected. 4 changed a credential's name, which the review showed. None crashed. |
 
-## What was in the way
+## What tripped, and was fixed
 
-| finding | change |
+| mistake or surprise | fix |
 | --- | --- |
-| The README's `sign KEY_ID` failed when pasted, and `key create` prints unlabelled columns. | The README captures the ID, and `docs/cli.md` names the columns. |
-| `dilmun`, `dilmun help` and `dilmun --version` were errors. | They print the help and the version. |
-| A mistyped profile or message file gave only the system's error. | The errors name the flag. |
-| Ctrl-C in `demo` printed `refresh key ...: context canceled`. | It names the signal. |
-| Ctrl-C in a bulk creation left keys that were created but not printed, without saying so. | The error says so, and how to resume. With `--request-id`, a run interrupted at 9,216 keys and its repetition gave 40,000 distinct keys of 40,000. |
-| `fleet wait --all` printed "All 1 groups", and nothing about the nodes. | It confirms both conditions. |
-| A fleet on one machine needs 3 flags that the procedure did not show. | `docs/operations.md` has a rehearsal. |
-| `node run` before `node install`, and `topology.json` as the profile, gave no remedy. | The errors name the command and the file. |
-| With 3 nodes up, `sign` said "seats [] replied". | The error omits an empty list. |
-| `node.toml` had no version. | It has the optional key `format`. |
-| An order to a stopped local cluster succeeds, although the manual said that it fails. | The manual has the exception. |
+| Two `credential add` in a row: the second discarded the first proposal without a word, and left a profile that did not work. | The command lists the changes that it discards. Refusing the second was the alternative; it needs a command or flag to withdraw a proposal. |
+| A refused Create or Recover in the passkey example left a new passkey on the device. The device later signed with a passkey that owned nothing. | The page checks the user's name and the code's format before it makes a passkey. |
+| An empty recovery code gave an empty error. | The error names the code. |
+| The wrong passkey gave `Error validating the assertion signature: <nil>`. | The error says that another passkey signed. |
+| `operator approve` on a manifest or an approval said "the proposal has no draft". | It names the expected file. |
+| `fleet init` without operators said "expected at least 2, and more operators than that up to 32". | It states both ranges. |
+| The agent's first example named a wallet by a request ID, where the other pages use a label. | It uses a label. |
+| The setup ended with `credential add`, without saying that the profile fails until that order is submitted, or that the operator's profile cannot create keys. | `operations.md` says both. |
+| After `fleet set-operators`, the advice to hand out the new `topology.json` stops a released SDK. Only the changelog's last row said so. | The procedure says so. |
+| The upgrade's steps omitted the checkpoint and the new alerts, and the changelog omitted labels. | Added. |
 
-Two things stay. `cluster up` accepts a directory that has other files, so that a script may put its own there first.
-An interrupted creation does not print a generated request ID: the SDK takes a request ID as a promise of repetition,
-and then cannot move a batch away from a failed group.
+## What was left
 
-## The fixture
-
-The fixture must not depend on the date or on a port.
-
-| problem | options | choice |
-| --- | --- | --- |
-| Certificates expire, the authority's after 20 years. | Long validity; a new authority when the test starts. | A new authority. TLS files are not among the project's formats. |
-| The lagging member expires. | A maximum absence of 10 years, which is the limit; `node readmit`. | Default settings, and `readmit` if the member is expired. |
-| The recorded addresses may be in use. | Reuse them; `SetAddress` orders. | Orders, so that concurrent runs do not collide. |
-| Size. | ZIP, 809 kB; tar with Zstandard, 153 kB. | Zstandard, which stores the 7 copies of the log once. |
-
-Every extracted keystore counts as restored, so the restart check needs all 7 members. The test therefore reads
-the lagging member's old epoch while it runs alone, and then starts the others.
-
-The test passed 10 runs at the real date, and 6 runs each with `time.Now` moved by 1 day, 30 days and 25 years through a
-build overlay. At 30 days it takes the `readmit` path. Three deliberate changes each made it fail:
-
-| change | failure |
-| --- | --- |
-| Version of the shard file | The member does not serve. |
-| Hash domain of request IDs | A repeated creation returns another key. |
-| Hash domain of the update key's tweak | Every key still signs, because repair rebuilds the lagging member's 3 shards. Only the check for repairs finds it. |
+- During step 3 of an upgrade, the remedy of an `unproven` node says to start nodes that are running, or to run `node declare-intact`.
+  The line above it does say to finish the upgrade. The docs now say to ignore the remedy.
+- The advice that `fleet submit` prints after a change of operators does not mention released SDKs.
+- A recovery code of the right format for another wallet still leaves an unused passkey on the device.
+- The review of a new group lists its 7 member keys without their node numbers, which makes them hard to compare.
+- `fleet retire-ca` before `fleet replace-ca` proposes an order where it could say that there is nothing to retire.
+- A file that is not JSON gets the decoder's message with the file's name, and no word on the expected file.
+- `key create` with a credential whose order is not yet submitted adds that "the outcome is unknown", which alarms a new user.
+- `sign` without a message exits with 1, where other invalid command lines give 2.
