@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
@@ -49,7 +50,8 @@ const (
 // fixtureKey is a key as the binary that wrote the fixture reported it.
 type fixtureKey struct {
 	client.Key
-	RequestID string
+	// The key was created with either RequestID or Label.
+	RequestID, Label string
 	// Xpub is empty for Ed25519.
 	Xpub string
 	// OwnerKey is the owner's private key in PKCS #8, or empty.
@@ -72,6 +74,9 @@ func TestWriteFixture(t *testing.T) {
 			keys = append(keys, c.createFixtureKey(scheme, owner))
 		}
 	}
+	labelled, err := c.sdk.CreateKey(c.ctx, keyid.Ed25519, client.CreateOptions{Label: "user-1"})
+	require.NoError(t, err)
+	keys = append(keys, fixtureKey{Key: *labelled, Label: "user-1"}, c.createRecoveringKey())
 	c.waitForStatus(allNodes, func(status *client.NodeStatus) error {
 		if status.RosterVersion < seat.Count {
 			return fmt.Errorf("the roster version is %d, expected at least %d", status.RosterVersion, seat.Count)
@@ -152,6 +157,26 @@ func (c *cluster) createFixtureKey(scheme keyid.Scheme, owner crypto.Signer) fix
 	return key
 }
 
+// createRecoveringKey starts a recovery that keeps the owner in OwnerKey, so that it signs at any age of the fixture.
+func (c *cluster) createRecoveringKey() fixtureKey {
+	c.t.Helper()
+	keptKey, kept := generateOwner(c.t)
+	_, removed := generateOwner(c.t)
+	backupKey, backup := generateOwner(c.t)
+	key := fixtureKey{RequestID: rand.Text()}
+	owner, err := client.OwnerSet{Owners: [][]byte{kept, removed}, RecoveryOwner: backup, RecoveryDelay: 365 * 24 * time.Hour}.Encode()
+	require.NoError(c.t, err)
+	created, err := c.sdk.CreateKey(c.ctx, keyid.BIP340, client.CreateOptions{RequestID: key.RequestID, Owner: owner})
+	require.NoError(c.t, err)
+	recovering, err := c.sdk.StartRecovery(c.ctx, created.ID, backupKey, keptKey)
+	require.NoError(c.t, err)
+	require.NotNil(c.t, recovering.Recovery)
+	key.Key, key.Xpub = *recovering, formatRootXpub(c.t, created)
+	key.OwnerKey, err = x509.MarshalPKCS8PrivateKey(keptKey)
+	require.NoError(c.t, err)
+	return key
+}
+
 func TestFixturesOpenWithCurrentBinary(t *testing.T) {
 	paths, err := filepath.Glob(fixturePattern)
 	require.NoError(t, err)
@@ -192,12 +217,16 @@ func checkFixture(t *testing.T, path string) {
 
 	for _, expected := range keys {
 		// A repeated creation returns the confirmed record of the same key.
-		record, err := c.sdk.CreateKey(c.ctx, expected.Scheme, client.CreateOptions{RequestID: expected.RequestID, Owner: expected.Owner})
+		record, err := c.sdk.CreateKey(c.ctx, expected.Scheme, client.CreateOptions{RequestID: expected.RequestID, Label: expected.Label, Owner: expected.Owner})
 		require.NoError(t, err)
 		require.Equal(t, expected.ID, record.ID)
 		require.Equal(t, expected.PublicKey, record.PublicKey)
 		require.Equal(t, expected.State, record.State)
 		require.Equal(t, expected.Xpub, formatRootXpub(t, record))
+		if recovery := expected.Recovery; recovery != nil && time.Until(recovery.RecoverAt) > 0 {
+			require.Equal(t, recovery.Owner, record.Recovery.Owner)
+			require.WithinDuration(t, recovery.RecoverAt, record.Recovery.RecoverAt, 0)
+		}
 		switch {
 		case expected.State == client.KeyDisabled:
 			c.waitForSignError(expected.Key, client.CodeKeyDisabled)
