@@ -12,7 +12,7 @@ so systemd, `sudo` and real networks were not tried.
 | A fleet of 7 with 3 operators: add credentials, replace a node, revoke as one operator, replace an operator and the CA | Every step succeeded. A running agent and an old profile signed or read after the CA was retired. |
 | A key under a label, found with another credential | From the command line, and from TypeScript through two agents. Python and TypeScript signed through the agent. |
 | The dashboard of 42 nodes at 1440 and 390 px, with one node down, then a zone and a quorum | The banners named the group, and the page had no horizontal overflow. |
-| A passkey wallet in Chromium with virtual authenticators | RECOVERY |
+| A passkey wallet in Chromium with virtual authenticators | Create, sign, recover and cancel worked. A second recovery completed after 7.6 minutes with the same address, and the old passkey was then refused. For the new passkey, see below. |
 | An upgrade of a local cluster of 51e2c67 | The old and the new binary signed with an old ECDSA key after steps 3 and 4. Step 4 took 1 to 2 s. |
 | A proposal and an approval with CRLF and a byte order mark, in UTF-8 and UTF-16 | Accepted, with the same signature. |
 | 46 generated variants of a proposal, and 22 of an approval | 28 gave the same result, and 36 were rejected. 4 changed a credential's name, which the review showed. None crashed. |
@@ -34,6 +34,8 @@ so systemd, `sudo` and real networks were not tried.
 
 ## What was left
 
+- After the recovery, Sign in the new browser was refused. That device also held the passkey of the cancelled recovery, and the page
+  lets the device choose. The audit log shows the second recovery's passkey as the owner. `wallets.md` now says to remove the other.
 - During step 3 of an upgrade, the remedy of an `unproven` node says to start nodes that are running, or to run `node declare-intact`.
   The line above it does say to finish the upgrade. The docs now say to ignore the remedy.
 - The advice that `fleet submit` prints after a change of operators does not mention released SDKs.
