@@ -34,6 +34,11 @@ would bring back the second history. So the next tick or record replaces an entr
 tick period later than before (30 s of 7 days). A member that missed only the last entry before an outage is refused until the
 next tick, and then admitted.
 
+Entries older than the limit share one time. It was first the latest of theirs, which is only just over the limit. A record's
+time can be ahead of the members' estimates, so they admitted a seat that had been away for 18 s of a limit of 9 s and held the
+first entry that it had missed (simulator seed 328273 on f2e37ef). It is now the earliest. Keeping times for twice the limit
+also passed the seed, but doubles the list.
+
 For the pause, members send log messages only to peers with a heartbeat in the last second. A pause is then a kill that
 happens up to 1 s later.
 

@@ -66,8 +66,13 @@ func (s *State) recordEntryTime(timeMS int64) {
 			oldestIndex = min(oldestIndex, member.BehindIndex)
 		}
 	}
-	// Of the times that are older than the maximum absence, only the latest is kept, for all earlier entries.
-	for len(times) > 1 && (times[0].Index < oldestIndex || timeMS-times[1].TimeMS > maxAbsenceMS) {
+	for len(times) > 1 && times[0].Index < oldestIndex {
+		times = times[1:]
+	}
+	// The entries that are older than the maximum absence share the earliest of their times. The latest
+	// one is barely over the limit, and would be within it for a member whose estimate is behind timeMS.
+	for len(times) > 1 && timeMS-times[1].TimeMS > maxAbsenceMS {
+		times[1].TimeMS = times[0].TimeMS
 		times = times[1:]
 	}
 	s.EntryTimes = append(times, EntryTime{Index: s.Index, TimeMS: timeMS})

@@ -49,3 +49,19 @@ func TestEntryTimesStayBoundedDuringAnAbsence(t *testing.T) {
 	f.runTicks(day, quorum)
 	require.LessOrEqual(t, len(f.State.EntryTimes), 1003)
 }
+
+// A later start would admit the seat whenever a member's estimate of the time is slightly behind the last entry's.
+func TestMergedEntryTimesDoNotShortenAnAbsence(t *testing.T) {
+	f := newFixture(t, testScope)
+	f.requireCommands(f.buildTick(seat.Full))
+	f.runTicks(time.Hour, quorum)
+	heldIndex := f.State.Seats[6].BehindIndex
+	require.NotZero(t, heldIndex)
+	f.runTicks(day, quorum)
+	expectedMS, _ := f.State.GetAbsenceStart(6, heldIndex)
+
+	f.runTicks(10*day, quorum)
+	startMS, isAbsent := f.State.GetAbsenceStart(6, heldIndex)
+	require.True(t, isAbsent)
+	require.Equal(t, expectedMS, startMS)
+}
