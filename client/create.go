@@ -27,7 +27,8 @@ const (
 	MaxCreateCount  = auth.MaxBatchedCreateCount
 	minBatchSize    = 16
 	batchesPerGroup = 2
-	// batchRetryTimeout keeps an election or a pause in key generation from ending a creation of which a batch has succeeded.
+	// batchRetryTimeout is how long a batch is repeated while no batch succeeds. A creation that ends
+	// at an election, at a pause in key generation or beside other creations leaves unclaimed keys.
 	batchRetryTimeout = 20 * time.Second
 	batchRetryDelay   = 100 * time.Millisecond
 )
@@ -60,8 +61,8 @@ type creation struct {
 	template auth.Request
 	// firstHome is the home group of batch 0 if there is no request ID.
 	firstHome int
-	// hasProgress is set once a batch has succeeded.
-	hasProgress atomic.Bool
+	// successCount is the number of batches that have succeeded.
+	successCount atomic.Int64
 }
 
 // CreateKey creates one key. See CreateKeys.
@@ -161,13 +162,14 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 		homes, request.KnownGroupCount = c.listHomeGroups(int(batchIndex)), uint16(c.client.GetGroupCount())
 	}
 	var retryDeadline time.Time
+	var knownSuccessCount int64
 	for {
 		var err error
 		for i, home := range homes {
 			var keys []Key
 			request.HomeGroup = home
 			if keys, err = c.fetchBatch(ctx, request, i < len(homes)-1); err == nil {
-				c.hasProgress.Store(true)
+				c.successCount.Add(1)
 				return keys, nil
 			}
 			if i > 0 {
@@ -177,8 +179,12 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 				break
 			}
 		}
-		retryDeadline = cmp.Or(retryDeadline, time.Now().Add(batchRetryTimeout))
-		if !apierror.GetCode(err).IsRetryable() || !c.hasProgress.Load() || time.Now().After(retryDeadline) {
+		if successCount := c.successCount.Load(); retryDeadline.IsZero() || successCount > knownSuccessCount {
+			retryDeadline, knownSuccessCount = time.Now().Add(batchRetryTimeout), successCount
+		}
+		code := apierror.GetCode(err)
+		mayRetry := code.IsRetryable() && knownSuccessCount > 0 || code == apierror.Overloaded && c.template.Count > batchSize
+		if !mayRetry || time.Now().After(retryDeadline) {
 			return nil, err
 		}
 		if wait.Sleep(ctx, batchRetryDelay) != nil {

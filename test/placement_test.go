@@ -268,6 +268,19 @@ func TestCreationOverloadIsRefusedAndTakesNoUnclaimedKey(t *testing.T) {
 	c.waitForKeyCount((len(errs) - len(failures)) * testShardSize)
 }
 
+// The later creations start while the members refuse further requests.
+func TestConcurrentBulkCreationsWaitForEachOther(t *testing.T) {
+	const creationCount, keyCount = 60, 2 * testShardSize
+	c := startCluster(t, localcluster.Options{})
+	var creations errgroup.Group
+	for range creationCount {
+		creations.Go(func() error { _, err := c.createKeyIDs(c.sdk, "", keyCount); return err })
+		time.Sleep(10 * time.Millisecond)
+	}
+	require.NoError(t, creations.Wait())
+	c.waitForKeyCount(creationCount * keyCount)
+}
+
 // readStoredKeyIDs returns the key IDs in a file that `dilmun key create --json` wrote.
 func (c *cluster) readStoredKeyIDs(name string) (ids []string) {
 	for line := range strings.Lines(string(c.readFile(c.GetDirectory() + "/creations/" + name))) {

@@ -14,7 +14,7 @@ const MAX_CREATE_COUNT = 1_000_000;
 const MIN_BATCH_SIZE = 16;
 const BATCHES_PER_GROUP = 2;
 const MAX_REFERRAL_COUNT = 15;
-/** Keeps an election or a pause in key generation from ending a creation of which a batch has succeeded. */
+/** How long a batch is repeated while no batch succeeds. A creation that ends early leaves unclaimed keys. */
 const BATCH_RETRY_TIMEOUT_MS = 20_000;
 const BATCH_RETRY_DELAY_MS = 100;
 
@@ -53,7 +53,8 @@ export class Creation {
   #signal!: AbortSignal;
   /** The home group of batch 0 if there is no request ID. */
   readonly #firstHome: number;
-  #hasProgress = false;
+  /** The number of batches that have succeeded. */
+  #successCount = 0;
 
   constructor(
     private readonly router: Router,
@@ -121,22 +122,27 @@ export class Creation {
       homeGroups = group === undefined ? this.#listHomeGroups(batchIndex) : [group];
     }
     let retryDeadlineMs: number | undefined;
+    let knownSuccessCount = 0;
     for (;;) {
       let failure: unknown;
       for (const [index, homeGroup] of homeGroups.entries()) {
         const request = await this.authorizer.authorizeRequest("create_keys", { ...fields, homeGroup }, { requestId });
         try {
           const keys = await this.#fetchBatch(request, index < homeGroups.length - 1);
-          this.#hasProgress = true;
+          this.#successCount++;
           return keys;
         } catch (error) {
           failure = index > 0 ? setOutcome(error, "unknown") : error;
           if (getErrorCode(error) !== "no_quorum") break;
         }
       }
-      retryDeadlineMs ??= performance.now() + BATCH_RETRY_TIMEOUT_MS;
+      if (retryDeadlineMs === undefined || this.#successCount > knownSuccessCount) {
+        retryDeadlineMs = performance.now() + BATCH_RETRY_TIMEOUT_MS;
+        knownSuccessCount = this.#successCount;
+      }
       const isRetryable = failure instanceof DilmunError && failure.isRetryable;
-      if (!isRetryable || !this.#hasProgress || performance.now() > retryDeadlineMs) throw failure;
+      const mayRetry = (isRetryable && knownSuccessCount > 0) || (getErrorCode(failure) === "overloaded" && count > batchSize);
+      if (!mayRetry || performance.now() > retryDeadlineMs) throw failure;
       await sleep(BATCH_RETRY_DELAY_MS);
     }
   }
