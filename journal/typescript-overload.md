@@ -93,7 +93,7 @@ and the capacity moved by up to 30% within a minute. It measured 1,526/s and lat
 | 80%, 4 paused for 1.5 s, refusals from 2 s after the end | 0 | 0 | 0, at 50% | **47 of 960**; 7% were refused before the fault too |
 | 80%, 4 killed for 3 s | 0 | 0 | | |
 | 80%, 3 isolated for 3 s | 0 | 0, and none during it | | |
-| twice, 400 clients, worst 2 s window | 90% | **78%** in 30 s, with a mean of 89%; **74%** in 10 s | **83%**, at 1.25 times | **39%** in 10 s |
+| twice, 400 clients, worst 2 s window | 90% | **78%** in 30 s, with a mean of 88%; **74%** in 10 s | **83%**, at 1.25 times | **39%** in 10 s |
 | the same, first 2 s | 90% | 103% and 110% | 83% | 51% |
 | 10 times for 10 s, 400 clients | 75% | 62%, but the generator was 3.3 s late | **42%**, at 6 times | **26%**, and the generator was 1.1 s late |
 | a credential at a quarter beside one at twice, refused | 0 | 0 of 3,901 | | 0 of 1,034 |

@@ -141,7 +141,8 @@ export class Creation {
         knownSuccessCount = this.#successCount;
       }
       const isRetryable = failure instanceof DilmunError && failure.isRetryable;
-      const mayRetry = (isRetryable && knownSuccessCount > 0) || (getErrorCode(failure) === "overloaded" && count > batchSize);
+      const mayRetry =
+        (isRetryable && knownSuccessCount > 0) || (getErrorCode(failure) === "overloaded" && count > batchSize);
       if (!mayRetry || performance.now() > retryDeadlineMs) throw failure;
       await sleep(BATCH_RETRY_DELAY_MS);
     }
