@@ -92,6 +92,12 @@ is pending or decided. The SDK gives up at once only if no member can have admit
 keys. A fixed small limit was rejected because it would refuse a burst on an idle group. The SDK no longer retries
 `no_capacity` before its first success: the leader already waits for key generation while that is possible.
 
+A count does not bound the wait. Under the race detector on 8 cores, a group admitted 103 creations of a whole shard each, and
+54 of them took keys although their clients got `overloaded`. The cause was inferred from the code and from a passing run of 32 s:
+key generation outlasted the members' 30 s, and the next member refused the retry. Now a member also refuses a creation while
+those that wait need 3 shards beyond the spare keys, so a group owes about 21 shards. The SDKs count every failure but a refusal as a
+possible admission, and report `unavailable` if such a change times out.
+
 `bench --create-rate 1000` for 10 s, one group on 2 CPUs of a busy machine, three runs each. Times are p50 / p99 in ms.
 
 | | acknowledged | keys used | refusals | further log lines on the leader | time to the key |

@@ -29,8 +29,8 @@ type Call[Response any] struct {
 	// HasAlternative ends a Write as soon as 4 members have failed, because the
 	// caller can use another group instead of waiting for this one.
 	HasAlternative bool
-	// IsSheddable ends a Write at Overloaded unless a member has answered or is still
-	// asked. Once one may have admitted the request, the call waits for its result.
+	// IsSheddable ends a Write at Overloaded if every member that was asked has refused
+	// it. Once one may have admitted the request, the call waits for its result.
 	IsSheddable bool
 	// Send makes one attempt. It is called concurrently.
 	Send func(ctx context.Context, node *Node) (Response, error)
@@ -78,7 +78,9 @@ type execution[Response any] struct {
 	// width is the number of timely attempts to keep in flight.
 	width         int
 	responseCount int
-	hedgeTimer    *time.Timer
+	// hasUnknownOutcome means that an attempt has failed with an error other than a refusal.
+	hasUnknownOutcome bool
+	hedgeTimer        *time.Timer
 	// isExtra means that the budget has paid for the next attempt, and extra holds the seats for which it has.
 	isExtra bool
 	extra   seat.Set
@@ -169,6 +171,11 @@ func (e *execution[Response]) startRound() {
 
 func (e *execution[Response]) needsAttempt() bool { return (e.running &^ e.late).GetSize() < e.width }
 
+// mayBeAdmitted reports whether a member may have passed the request to its group's log.
+func (e *execution[Response]) mayBeAdmitted() bool {
+	return e.running != 0 || e.responseCount > 0 || e.hasUnknownOutcome
+}
+
 func (e *execution[Response]) startAttempts() {
 	for len(e.queue) > 0 && e.needsAttempt() {
 		node := e.queue[0]
@@ -229,6 +236,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 		failure = apierror.New(failure.Code, "node %d at %s: %s", node.Number, node.Address, failure.Message)
 	}
 	e.failures[index] = failure
+	e.hasUnknownOutcome = e.hasUnknownOutcome || failure.Code != apierror.Overloaded && failure.Code != apierror.RateLimited
 	switch failure.Code {
 	case apierror.Unavailable, apierror.NoQuorum:
 		if e.ctx.Err() == nil {
@@ -243,7 +251,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 	case apierror.NoCapacity:
 		return false, failure
 	case apierror.RateLimited, apierror.Overloaded:
-		if e.IsSheddable && failure.Code == apierror.Overloaded && e.running == 0 && e.responseCount == 0 {
+		if e.IsSheddable && failure.Code == apierror.Overloaded && !e.mayBeAdmitted() {
 			return false, failure
 		} else if e.Class == Write {
 			e.queue = nil // Back off before the next attempt.

@@ -54,6 +54,8 @@ func (e *execution[Response]) selectError() error {
 		}
 	}
 	switch {
+	case selected != nil && selected.Code == apierror.Overloaded && e.Class == Write && e.mayBeAdmitted():
+		return apierror.New(apierror.Unavailable, "group %d did not confirm the request in time, and may still apply it; repeat it with the same request ID", e.Group)
 	case selected != nil:
 		return selected
 	case e.OnlyNode != nil && unavailable != nil:

@@ -37,7 +37,7 @@ export interface Call<Response> {
   /** Ends a write as soon as 4 members have failed, because the caller can use another group. */
   hasAlternative?: boolean;
   /**
-   * Ends a write at "overloaded" unless a member has answered or is still asked.
+   * Ends a write at "overloaded" if every member that was asked has refused it.
    * Once one may have admitted the request, the call waits for its result.
    */
   isSheddable?: boolean;
@@ -90,6 +90,8 @@ class Execution<Response> {
   /** The number of timely attempts to keep in flight. */
   #width = 1;
   #responseCount = 0;
+  /** Whether an attempt has failed with an error other than a refusal. */
+  #hasUnknownOutcome = false;
   #backoffMs = MIN_BACKOFF_MS;
   #isRoundScheduled = false;
   /** Whether the budget has paid for the next attempt. */
@@ -219,6 +221,7 @@ class Execution<Response> {
   #handleFailure(node: NodeConnection, failure: DilmunError): void {
     this.#attempts.delete(node.seat);
     this.#failures.set(node.seat, failure);
+    this.#hasUnknownOutcome ||= failure.code !== "overloaded" && failure.code !== "rate_limited";
     const failureCount = this.#countFailures(failure.code);
     const { pacer } = this.router;
     switch (failure.code) {
@@ -237,8 +240,7 @@ class Execution<Response> {
       case "overloaded":
       case "rate_limited":
         if (this.call.callClass === "write") {
-          const isAdmitted = this.#attempts.size > 0 || this.#responseCount > 0;
-          if (this.call.isSheddable && failure.code === "overloaded" && !isAdmitted) throw failure;
+          if (this.call.isSheddable && failure.code === "overloaded" && !this.#mayBeAdmitted()) throw failure;
           this.#queue = []; // Back off before the next attempt.
           break;
         }
@@ -266,6 +268,11 @@ class Execution<Response> {
     const canGiveUp = this.call.hasAlternative || performance.now() - this.#startMs >= this.router.timeoutMs;
     if (this.call.callClass === "write" && canGiveUp && this.#isQuorumDenied()) throw this.#selectError();
     this.#startAttempts();
+  }
+
+  /** Reports whether a member may have passed the request to its group's log. */
+  #mayBeAdmitted(): boolean {
+    return this.#attempts.size > 0 || this.#responseCount > 0 || this.#hasUnknownOutcome;
   }
 
   #countFailures(code: ErrorCode): number {
@@ -296,6 +303,10 @@ class Execution<Response> {
     const [selected] = failures
       .filter(({ code }) => code !== "unavailable")
       .sort((left, right) => getScore(right) - getScore(left));
+    if (selected?.code === "overloaded" && this.call.callClass === "write" && this.#mayBeAdmitted()) {
+      const message = `group ${this.call.group} did not confirm the request in time, and may still apply it`;
+      return new DilmunError("unavailable", `${message}; repeat it with the same request ID`);
+    }
     if (selected) return selected;
     // A group that serves other calls, or of which too few members were asked, is merely slow.
     const { group, throttle } = this.call;
