@@ -112,3 +112,15 @@ worded on 84757f8, with a `max_absence` of 20 s:
 
 It costs a `node readmit`, and no data. The next quorum need not contain the peer that saw the return, and the member's
 own claim had no proof. [absence.md](absence.md) has the fix.
+
+## Changes that follow new cryptography and input checks
+
+A model that wrote none of them read these diffs.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 88ba76a | The BIP-445 vectors run with a binding factor that the test computes, since draft 0.6.0 lacks the signer count. | Weaker in one respect: no published vector covers the binding factor of `NewSession`. A new test compares it with an independent tagged hash. |
+| 215c9ee | `TestTaprootParities` hashes the signer count. | As strict: it still requires all 16 combinations. |
+| 1d81b63 | The key ring and deletion tests read shares through `UseShare`. | As strict. Each requires that the callback ran, the concurrent one at the last epoch. |
+| 2c25811 | The tests of `edverify` are deleted. | They compared that package with `crypto/ed25519`, and it is deleted with them. |
+| 0a6f011 | An empty trace is a regular file instead of the null device. | Stricter: both inputs are tested, each with its message. |
