@@ -1,9 +1,14 @@
 package grouplog
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -113,7 +118,12 @@ func (l *Log) ReceivePage(page *Page) error {
 	}
 	next := &candidate{anchors: anchors[skipped:], entries: page.Entries[skipped:]}
 	before := l.Roster
+	verifications, failure := errgroup.WithContext(context.Background())
+	verifications.SetLimit(runtime.GOMAXPROCS(0))
 	for i, entry := range next.entries {
+		if failure.Err() != nil {
+			break
+		}
 		after := l.Host.AdvanceRoster(before, entry.Data)
 		if after == before && i < len(next.entries)-1 {
 			continue
@@ -121,13 +131,20 @@ func (l *Log) ReceivePage(page *Page) error {
 		position := roster.Position{Index: next.anchors[i+1].Index, LogHash: next.anchors[i+1].Hash, RosterDigest: after.ComputeDigest()}
 		found := slices.IndexFunc(page.Certificates, func(c roster.Certificate) bool { return c.Position == position })
 		if found < 0 {
-			return fmt.Errorf("the page lacks a certificate for index %d", position.Index)
+			return cmp.Or(verifications.Wait(), fmt.Errorf("the page lacks a certificate for index %d", position.Index))
 		}
-		if err := before.VerifyQuorum(position.ComputeDigest(l.Scope), &page.Certificates[found].Signatures); err != nil {
-			return fmt.Errorf("certificate for index %d: %w", position.Index, err)
-		}
+		signers := before
+		verifications.Go(func() error {
+			if err := signers.VerifyQuorum(position.ComputeDigest(l.Scope), &page.Certificates[found].Signatures); err != nil {
+				return fmt.Errorf("certificate for index %d: %w", position.Index, err)
+			}
+			return nil
+		})
 		next.links = append(next.links, roster.Link{Roster: after, Certificate: page.Certificates[found]})
 		before = after
+	}
+	if err := verifications.Wait(); err != nil {
+		return err
 	}
 	l.setCandidate(next)
 	if !next.isConclusive() {

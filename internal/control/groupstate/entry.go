@@ -100,7 +100,7 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 		return s.prepareTopology(command.Topology)
 	case command.Rotation != nil:
 		// applyRoster makes the change.
-		return func() {}, command.Rotation.verifySignature(s.Scope, &s.Roster)
+		return func() {}, s.verifyRotation(command.Rotation, &s.Roster)
 	case s.topology == nil:
 		return nil, errors.New("the log has no topology yet")
 	case len(command.Tick) > 0:

@@ -50,7 +50,7 @@ func (s *State) requestRefresh(shard *Shard) {
 
 // prepareKeyOrigin accepts one statement per member key, so that a member cannot void exchanges at will.
 func (s *State) prepareKeyOrigin(origin *KeyOrigin) (func(), error) {
-	if err := verifySeatSignature(&s.Roster, origin.Seat, origin.ComputeDigest(s.Scope), origin.Signature); err != nil {
+	if err := s.verifySeatSignature(&s.Roster, origin.Seat, origin.ComputeDigest(s.Scope), origin.Signature); err != nil {
 		return nil, err
 	}
 	member, key := &s.Seats[origin.Seat], s.Roster.Keys[origin.Seat]

@@ -29,12 +29,12 @@ func (r *Rotation) ComputeDigest(scope roster.Scope) [32]byte {
 	return codec.ComputeDigest("rotation", scope, r.Seat, r.NewKey)
 }
 
-func (r *Rotation) verifySignature(scope roster.Scope, members *roster.Roster) error {
+func (s *State) verifyRotation(r *Rotation, members *roster.Roster) error {
 	// Another seat may hold NewKey: it could otherwise block the rotation by taking the key first.
 	if r.NewKey == (roster.Key{}) || r.Seat.IsValid() && r.NewKey == members.Keys[r.Seat] {
 		return errors.New("rotation: the new member key is zero or unchanged")
 	}
-	return verifySeatSignature(members, r.Seat, r.ComputeDigest(scope), r.Signature)
+	return s.verifySeatSignature(members, r.Seat, r.ComputeDigest(s.Scope), r.Signature)
 }
 
 // Rejoin starts a new incarnation of a member whose disk is empty or old.
@@ -81,13 +81,6 @@ type Repaired struct {
 // ComputeDigest returns the value to sign.
 func (r *Repaired) ComputeDigest(scope roster.Scope) [32]byte {
 	return codec.ComputeDigest("repaired", scope, r.Seat, r.Shard, r.Epoch, r.Revision, r.UpdateKey)
-}
-
-func verifySeatSignature(members *roster.Roster, signer seat.Index, digest [32]byte, signature []byte) error {
-	if !signer.IsValid() || !members.Keys[signer].Verify(digest, signature) {
-		return fmt.Errorf("invalid signature of seat %d under roster version %d", signer, members.Version)
-	}
-	return nil
 }
 
 // parseTopology returns a document of this group that is signed by the given operators or their successors.
@@ -140,7 +133,7 @@ func (s *State) advanceRoster(before roster.Roster, entry Entry) roster.Roster {
 	for _, command := range entry.Commands {
 		if len(command.Topology) > 0 {
 			s.addReplacements(&after, command.Topology)
-		} else if command.Rotation != nil && command.Rotation.verifySignature(s.Scope, &after) == nil {
+		} else if command.Rotation != nil && s.verifyRotation(command.Rotation, &after) == nil {
 			after.Keys[command.Rotation.Seat] = command.Rotation.NewKey
 		}
 	}
@@ -194,7 +187,7 @@ func (shard *Shard) setUpdateKey(member seat.Index, key upke.PublicKey) {
 }
 
 func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
-	if err := verifySeatSignature(&s.Roster, rejoin.Seat, rejoin.ComputeDigest(s.Scope), rejoin.Signature); err != nil {
+	if err := s.verifySeatSignature(&s.Roster, rejoin.Seat, rejoin.ComputeDigest(s.Scope), rejoin.Signature); err != nil {
 		return nil, err
 	}
 	member := &s.Seats[rejoin.Seat]
@@ -235,6 +228,6 @@ func (s *State) prepareRepaired(repaired *Repaired) (func(), error) {
 		return nil, fmt.Errorf("repaired: shard %d is not at epoch %d, revision %d", repaired.Shard, repaired.Epoch, repaired.Revision)
 	}
 	err := errors.Join(repaired.UpdateKey.Validate(),
-		verifySeatSignature(&s.Roster, repaired.Seat, repaired.ComputeDigest(s.Scope), repaired.Signature))
+		s.verifySeatSignature(&s.Roster, repaired.Seat, repaired.ComputeDigest(s.Scope), repaired.Signature))
 	return func() { shard.setUpdateKey(repaired.Seat, repaired.UpdateKey) }, err
 }

@@ -168,9 +168,17 @@ func (s *State) GetRecipients(plan *Plan, sender seat.Index) seat.Set {
 	return absent.Filter(func(i seat.Index) bool { return s.GetRecipientKey(plan, i) != upke.PublicKey{} }).With(sender)
 }
 
+func (r *Record) hasAllParts() bool {
+	return len(r.Seals) == len(r.Plan.Offers) && len(r.Commitments) == len(r.Plan.Subject.ListSeedSets())
+}
+
+func (r *Record) computeSealDigest(planDigest [32]byte, signer seat.Index) [32]byte {
+	return r.Seals[r.Plan.GetRank(signer)].ComputeDigest(planDigest, signer, r.ListCommitments(signer), r.KeyVector)
+}
+
 func (s *State) verifySeals(record *Record) error {
 	plan := &record.Plan
-	if len(record.Seals) != len(plan.Offers) || len(record.Commitments) != len(plan.Subject.ListSeedSets()) {
+	if !record.hasAllParts() {
 		return fmt.Errorf("the record has %d seals and %d commitments", len(record.Seals), len(record.Commitments))
 	}
 	planDigest := plan.ComputeDigest(s.Scope)
@@ -188,8 +196,8 @@ func (s *State) verifySeals(record *Record) error {
 		if len(seal.Checksum) == 0 {
 			return fmt.Errorf("the seal of seat %d has no checksum", signer)
 		}
-		digest := seal.ComputeDigest(planDigest, signer, record.ListCommitments(signer), record.KeyVector)
-		if err := verifySeatSignature(&s.Roster, signer, digest, seal.Signature); err != nil {
+		digest := record.computeSealDigest(planDigest, signer)
+		if err := s.verifySeatSignature(&s.Roster, signer, digest, seal.Signature); err != nil {
 			return err
 		}
 	}

@@ -165,6 +165,8 @@ type State struct {
 	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.
 	topology *topology.Topology
 	effects  Effects
+	// validSignatures holds the result of VerifyAhead. It changes no outcome.
+	validSignatures map[signatureCheck]bool
 	// isFormat1Entry is true while ApplyEntry applies an entry of format 1. Some
 	// members applied it with that format's rules, so the others must as well.
 	isFormat1Entry bool

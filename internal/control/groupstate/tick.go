@@ -33,7 +33,7 @@ func (s *State) CheckReport(report *Report) error {
 	if report.TickIndex != s.TickIndex || report.SettledIndex > s.Index {
 		return fmt.Errorf("report: tick index %d or settled index %d does not fit the log", report.TickIndex, report.SettledIndex)
 	}
-	return verifySeatSignature(&s.Roster, report.Seat, report.ComputeDigest(s.Scope), report.Signature)
+	return s.verifySeatSignature(&s.Roster, report.Seat, report.ComputeDigest(s.Scope), report.Signature)
 }
 
 // getMedian returns the lower median. Among 4 or more clocks, one cannot move

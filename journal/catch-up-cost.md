@@ -1,0 +1,15 @@
+# The cost of catching up
+
+A member that returns must serve within 2 s. Each requested refresh rotates all member keys, so a missed epoch now holds
+rotations, key origins and roster links besides its records. Under the race detector a member that had missed 18 epochs was late.
+
+In a profile of its first 3 s, Ed25519 verification was about 70% of the control plane's goroutine. It was serial, and each
+rotation was verified three times: to find the page's rosters, to report an error, and to apply it.
+
+| option | verdict |
+| --- | --- |
+| Skip the signatures within certified entries | Wrong: a certificate proves an entry's position, not the validity of its commands. |
+| Batch verification | It accepts other edge cases than single verification, so members could disagree on an entry. |
+| Verify a page's signatures once and in parallel, before it is applied | Chosen: `State.VerifyAhead`. The results are keyed by key, digest and signature, so they change no outcome. |
+
+`Log.ReceivePage` verifies the certificates of a page in parallel too.
