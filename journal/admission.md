@@ -59,14 +59,55 @@ Single runs, on the last commits of this work unless marked (e) for an earlier o
 
 | target | result |
 | --- | --- |
-| Normal 2 s after a fault at 80% | No refusal from then on for the Go SDK: Ed25519 after a pause, kill or isolation of 4 members for 1.5 to 6 s (e); ECDSA (e), the mix and gRPC after a pause. p99 was normal for direct Ed25519, and 270 to 580 ms for the others, which were near saturation before the fault too. **Missed** for JSON with 3 immediate attempts: 14% still failed 4 s after a pause of 6 s (e). Faults of 30 s were not run. |
-| 90% at twice the capacity | Ed25519 for 30 s: 87% from 1 client, with a mean of 100%; 96% from 400, of a capacity that was measured low. The mix: over 100%, since only ECDSA is refused. **Missed** from 400 clients for ECDSA (63%) and gRPC (78%), and for JSON without an SDK (71%). |
-| 75% at 10 times | 1 client: 101% direct (e), 98% gRPC (e). **Missed** from 400 clients: 65 to 83% direct (e), 58% ECDSA, 45 to 59% gRPC (e). |
+| Normal 2 s after a fault at 80% | No refusal from then on for the Go SDK: Ed25519 after a pause, kill or isolation of 4 members for 1.5 to 6 s (e); ECDSA (e), the mix and gRPC after a pause. p99 was normal for direct Ed25519, and 270 to 580 ms for the others, which were near saturation before the fault too. **Missed** for JSON with 3 immediate attempts: 14% still failed 4 s after a pause of 6 s (e). [Below](#the-direct-path-measured-again) are faults of 0.1 and 30 s. |
+| 90% at twice the capacity | Ed25519 for 30 s: 87% from 1 client, with a mean of 100%; 96% from 400, of a capacity that was measured low. The mix: over 100%, since only ECDSA is refused. **Missed** from 400 clients for ECDSA (63%; later 80 and 87%) and Ed25519 (later 61 and 64%, with a saturated generator) and gRPC (78%), and for JSON without an SDK (71%). |
+| 75% at 10 times | 1 client: 101% direct (e), 98% gRPC (e). **Missed** from 400 clients: 65 to 83% direct (e), 58% ECDSA (later 68 and 69%), 45 to 59% gRPC (e). |
 | Fairness | No refusal of 1,200/s of Ed25519, or of 30/s of ECDSA, beside 100 flooding clients, or of 500/s beside a hot key at 10,000/s (e). **Missed:** 26 of 200 ECDSA requests failed, all in the first 3 s of a naive gRPC flood (e). |
-| `no_quorum` only for missing members | Up to 5% of the refusals in an overload from 400 clients, and usually under 1%, still have that code. |
+| `no_quorum` only for missing members | Direct path: none of 273,763 refusals of Ed25519 at 10 times from 400 clients, against up to 5% before 2372a68. |
 
 An HTTP/2 refusal costs 70 to 200 µs against 1,200 for a signature. So a client with 3 immediate attempts cannot get 90% from any
 rule above the HTTP server. ECDSA from 400 clients costs 17 ms per signature against 11 from one, and recovers slowly, because each client banks tickets.
+
+## The direct path, measured again
+
+These runs had 2 CPUs for the clients unless stated, surges of 6 or 8 s, and two groups at once on a host with a load average of
+up to 220. ECDSA's capacity varied from 330 to 480/s. No signature was invalid.
+
+**False `no_quorum`.** The coordinator said `overloaded` only if it had seen progress within 1.65 s, which one of 400 clients often has not.
+That explained 79% of 5,974 such refusals. In the others 4 members seemed silent to a generator that was itself 5.8 s late; that
+case remains. The condition is gone. The run in the table above had 6 CPUs for the clients.
+
+**Faults of 4 members at 80% load**, one run each, from 1 client. No request was refused from 2 s after the end. The table has
+p99 in ms before the fault, and 2 s after its end. Ed25519 after the short kill needed one more second to be normal (14 ms).
+
+| | pause 0.1 s | pause 30 s | kill 0.1 s | kill 30 s | isolate 0.1 s | isolate 30 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| ECDSA | 137, 156 | 97, 61 | 57, 31 | 123, 41 | 410, 111 | 50, 31 |
+| Ed25519 | 163, 99 | 28, 14 | 120, 246 | 40, 21 | 31, 40 | 33, 17 |
+
+The earlier 270 to 580 ms did not recur, also not after a pause of 3 s on unchanged code (16 ms). These 12 runs had the reverted rule below, which needs several flows.
+
+**ECDSA from 400 clients still misses its targets.** A profile and counts of attempts show four costs:
+
+| cost | evidence | what was tried |
+| --- | --- | --- |
+| Messages | 6.8 ms per signature against 5.3 from one client. Each signature comes with 2 starts, their `queued` replies, round 1, and the probes and stall queries of 0.7 misses. | Nothing. This bounds the steady state near 80%. |
+| A signer refused a late start at once, before the others' `queued` arrived, so the client failed over. | 116 to 164 failovers per second at twice the capacity. | **Kept:** a session waits at least half of its remaining time. 22 to 28 per second. |
+| 400 new clients have 1,200 free hedges. | Up to 300 hedges for 180 requests in a second at half load, with refusals. | No hedge once all 4 signers have accepted: as many hedges, and a signer that stops in a round cost 114 ms instead of under 30. Dropped. |
+| Each client fills its ticket pool after the surge. | p99 2 s after the end was 21 and 58 ms without any tickets, against 222 to 831 with them. | The rule below. |
+
+6378576 left a flow no spare credit, and so no hedges or new tickets, while 4 sessions of other flows ran. Its first runs looked good (83 and 78%; 117 and 39 ms).
+Alternating runs did not confirm that, so it is reverted. Each cell has the worst 2 s window, and then p99 in ms 2 s after the end:
+
+| | twice the capacity | 10 times |
+| --- | --- | --- |
+| before this work | 94, 77, 65%; 57, 145, 750 | 94, 68, 59%; 156, 162, 152 |
+| with the rule, beside those | 86, 87, 72%; 37, 106, 97 | 63, 82, 74%; 191, 89, 138 |
+| without the rule (kept) | 80, 87%; 102, 516 | 69, 68%; 330, 420 |
+| with the rule, beside those | 65, 75%; 102, 410 | 59, 47%; 73, 459 |
+
+The noise exceeds every difference, so no gain in goodput is shown for the kept change either. A quiet machine may still favor the rule for recovery.
+Untried: a coordinator could keep the tickets of a refused attempt, and the first hedges could cost more for ECDSA.
 
 ## Size
 
@@ -85,6 +126,7 @@ Both were meant to fall. **Lines did not**, and this work removed only 3 constan
 
 ## Changed tests
 
-The 5 tests of ECDSA shedding and pool depth in overload, `TestFullCoordinatorRefusesAtOnce`, and the nonce rate assertion went with their rules.
+The 5 tests of ECDSA shedding and pool depth in overload went with their rules.
 `signer/admission_test.go` and `admission_test.go` replace them. A refusal in lasting overload may now wait for one window instead of none. A full signer's
 refusal is `overloaded`, not `unavailable`. A new client asks 6 of 7 silent members, not all. Failovers are no longer free of the budget.
+[test-changes.md](test-changes.md) has the review, which restored the nonce rate limit. With it, 400 clients of Ed25519 got 64% at twice the capacity, and 61% without it.

@@ -11,10 +11,6 @@ import (
 // minRunTime is what a session needs when others wait, and so the least time that it must have left to stay in a queue.
 const minRunTime = 500 * time.Millisecond
 
-// busySessionCount sessions of other flows leave a flow no spare credit, and so no hedges and no new tickets.
-// The Ledger cannot tell, because it does not count a flow's first request.
-const busySessionCount = 4
-
 // verifyStart grants the session's flow its credits, and starts or queues the session.
 func (s *Session) verifyStart() {
 	owner, from, now := s.owner, s.requester, s.owner.Scheduler.Now()
@@ -51,9 +47,6 @@ func (s *Session) verifyStart() {
 	}
 	s.queue = owner.sessionQueues[flow]
 	owner.mutex.Unlock()
-	if runningCount, _ := s.queue.GetLoad(); runningCount >= int(s.start.Demand)+busySessionCount {
-		s.credits = min(s.credits, max(int(s.start.Demand), 1))
-	}
 	s.isWaiting, s.entry = true, admission.Entry{Key: s.Request.KeyID, OnDecision: s.handleDecision}
 	s.updateSlots(1, 0)
 	s.queue.AddEntry(&s.entry)

@@ -39,28 +39,6 @@ func TestSignersRunFewSessionsOfManyClientsAndWasteNone(t *testing.T) {
 	g.RequireIdle()
 }
 
-func TestBusySignersIssueNoTicketsToLightClients(t *testing.T) {
-	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	c := g.ConnectClient()
-	g.AwaitECDSA(c.StartRequest(keyid.ECDSA))
-	for _, test := range []struct{ otherSessionCount, expectedOfferCount int }{{0, seat.Threshold}, {8, 0}} {
-		offerCount := 0
-		g.Intercept = func(e *signingtest.Envelope) bool {
-			if e.Kind == wire.KindReply && len(e.Trailer) > 0 {
-				offerCount++
-			}
-			return true
-		}
-		// Each of these sessions has a start on one signer only, so it stays open.
-		for attemptID := range uint64(test.otherSessionCount * seat.Threshold) {
-			start := wire.Message{Kind: wire.KindStart, Scheme: keyid.ECDSA, AttemptID: attemptID, Signers: signingtest.FirstSigners, Request: g.NewRequest(keyid.ECDSA, 0)}
-			c.Connections[attemptID%seat.Threshold].Receive(start.Encode())
-		}
-		g.AwaitECDSA(c.StartRequest(keyid.ECDSA))
-		require.Equal(t, test.expectedOfferCount, offerCount)
-	}
-}
-
 // The member's starts reach one signer each, so its sessions never finish.
 func TestSessionsOfOneMemberBlockNoOtherCoordinator(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
