@@ -36,6 +36,7 @@ so systemd, `sudo` and real networks were not tried.
 
 - After the recovery, Sign in the new browser was refused. That device also held the passkey of the cancelled recovery, and the page
   lets the device choose. The audit log shows the second recovery's passkey as the owner. `wallets.md` now says to remove the other.
+  In a repetition, with requests that expire in 5 s to shorten the wait, the new passkey signed once the other was removed.
 - During step 3 of an upgrade, the remedy of an `unproven` node says to start nodes that are running, or to run `node declare-intact`.
   The line above it does say to finish the upgrade. The docs now say to ignore the remedy.
 - The advice that `fleet submit` prints after a change of operators does not mention released SDKs.
