@@ -199,8 +199,22 @@ Release builds, on the same shared host. Every run covered all 21 scenarios, the
 | 0a6f011 | 1 | 10s | 43,133 | 10,780 | 1,517 | 2,755 | 2,117 |
 | 8b6bc1a | 2 | 10s | 25,301 | 7,585 | 919 | 765 | 532 |
 | 09169e3 | 3 | 6m | 54,960 | 21,595 | 2,271 | 0 | 0 |
+| 7840f76 | 4 | 6m | 47,907 | 16,188 | 1,429 | 3,624 | 505 |
 
 The first two ran at a load average of up to 147, before both fixes, and the second with a log line added for the wait. All their findings are of the timing
 rules: latency, availability, age, overload, and one order that timed out. In seed 1 they lie in two periods in which the checker itself was stalled
 for up to 63% of the time, and epochs reached 28 s. They say nothing about an idle machine, and are no pass either. The
 figure for seed 1 excludes the 1,068 mistakes of the checker. No run broke a rule about signatures, keys, disks or final errors.
+
+Seed 4 had both fixes, and ran at a load average of up to 165, partly beside the next run. Its violations are 3,469 of age, 138 of availability and 17 of
+latency, and none of P9 or of another rule. The checker was stalled for up to 40% of each 10 s, and a node's start took about 1 s.
+One epoch signed for 51 s: two outages were followed by 28 s in which the members replaced a slow leader and two exchanges timed out. Starvation is the
+likely cause, but was not isolated. The last commit therefore still needs a run on an idle machine.
+
+**Planted bugs in the real binary.** A build of 7840f76 with the simulator's patches `trust-missing-witness` and `apply-rejected-change` (seed 3, `--rate 30`)
+broke `P6 unproven` 136 times, `P8 final error` 14 times and `key state` 18 times. No run of the product broke those rules.
+
+**Open: a resumed member can flag current peers as expired.** That run also broke `P4 expiry` 24 times, apparently for a reason that is unrelated to the patches.
+Three members were paused for 31 s, and returned and caught up as three others were paused for 16 s. When those resumed, they added their own pause to the
+absence that they last knew, showed the first three as `expired` and raised `member_expired`. That ended by itself after 1.1 s, with no order; the alert rule waits for a minute.
+It needs two pauses that together exceed `max_absence`. It is not fixed, and the rule is unchanged.
