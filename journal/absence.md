@@ -39,6 +39,20 @@ time can be ahead of the members' estimates, so they admitted a seat that had be
 first entry that it had missed (simulator seed 328273 on f2e37ef). It is now the earliest. Keeping times for twice the limit
 also passed the seed, but doubles the list.
 
+The next entry's clocks can also predate the certification. In seed 53413 on 5dda95e, two records were sealed at 432.8 s and
+certified at 435.6 s and 436.0 s, and no tick followed until the check at 438.3 s. Both kept the time 432.8 s, so a seat that had
+lacked them for 2.7 s of a limit of 5.4 s was refused. The error is on the side of refusal, and is not fixed:
+
+| Option | Result |
+| --- | --- |
+| Only ticks date entries | A seat that missed several records just before an outage is admitted after it, however long it was. The refusal until the next tick remains. |
+| A member dates an entry when it applies or signs it | A member that does so late admits a seat that is over the limit. |
+| Seals and reports state the signer's last tick or record, and an entry is valid only directly after that one | Only the last entry would lack a time, but concurrent exchanges would have to seal again. Not built. |
+
+A failed read returns a zero value until the next flush closes the member. In that interval the status showed a peer as expired
+(seeds 56876 and 73745 on 5dda95e). No message carried that result, because the outbox is released after a sync. The status
+now reports only the storage failure.
+
 For the pause, members send log messages only to peers with a heartbeat in the last second. A pause is then a kill that
 happens up to 1 s later.
 

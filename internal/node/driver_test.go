@@ -81,7 +81,7 @@ func TestStorageErrorIsReportedAndRetried(t *testing.T) {
 	waitUntil(t, func() bool { return d.storageErrorCount.Load() >= 3 })
 
 	status := d.getStatus()
-	require.Equal(t, StateStorageFailed, status.Seats[0].State)
+	require.Equal(t, member.StateStorageFailed, status.Seats[0].State)
 	require.Equal(t, member.StateUnreachable, status.Seats[1].State)
 	require.Equal(t, []member.Alert{{Name: AlertStorageFailed, Message: syscall.ENOSPC.Error()}}, status.Alerts)
 	require.Equal(t, apierror.Unavailable, apierror.GetCode(callNoOperation(t.Context(), d)))

@@ -20,7 +20,7 @@ import (
 var (
 	allStates = []member.State{
 		member.StateCurrent, member.StateCatchingUp, member.StateUnproven, member.StateRejoining, member.StateRepairing,
-		member.StateExpired, member.StateFrozen, member.StateUnreachable, StateStorageFailed, StateStalled,
+		member.StateExpired, member.StateFrozen, member.StateUnreachable, member.StateStorageFailed, StateStalled,
 	}
 	allAlertNames = append(slices.Clone(member.AllAlertNames), AlertStorageFailed, AlertControlPlaneStalled)
 )

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
@@ -185,7 +186,7 @@ func TestGroupOfSevenNodes(t *testing.T) {
 	c.waitForMetric(1, `alert\{.*name="storage_failed".*\} 1`)
 	status, err := c.client.GetNodeStatus(t.Context(), 1)
 	require.NoError(t, err)
-	require.EqualValues(t, node.StateStorageFailed, status.State)
+	require.EqualValues(t, member.StateStorageFailed, status.State)
 	require.NotContains(t, c.signAndVerify(key).Signers, 1)
 	require.NoError(t, os.Remove(logStorePath))
 	require.NoError(t, os.Rename(logStorePath+".saved", logStorePath))

@@ -11,9 +11,7 @@ import (
 
 // The conditions that a member cannot report itself.
 const (
-	// StateStorageFailed is the state of a node whose stores are closed after an error.
-	StateStorageFailed member.State = "storage_failed"
-	// AlertStorageFailed accompanies StateStorageFailed.
+	// AlertStorageFailed accompanies member.StateStorageFailed.
 	AlertStorageFailed member.AlertName = "storage_failed"
 	// StateStalled is the state of a node whose control plane does not run, usually because a disk write does not return.
 	StateStalled member.State = "stalled"
@@ -72,7 +70,7 @@ func (d *driver) overrideState(status *member.Status, state member.State, alert 
 
 func (d *driver) describeFailure() member.Status {
 	status := d.getStatus()
-	d.overrideState(&status, StateStorageFailed, member.Alert{Name: AlertStorageFailed, Message: d.lastError.Error()})
+	d.overrideState(&status, member.StateStorageFailed, member.Alert{Name: AlertStorageFailed, Message: d.lastError.Error()})
 	status.WaitingFor = "working storage: " + d.lastError.Error()
 	status.Remedy = fmt.Sprintf("free disk space or repair the disk; the node reopens its stores every %s", d.reopenInterval)
 	return status
@@ -87,7 +85,7 @@ func (d *driver) getStatus() member.Status {
 		status.OldestShareAge += age
 	}
 	// After a storage error, the status is renewed only by an attempt to reopen the stores.
-	if age >= stallTimeout && status.Seats[d.seat].State != StateStorageFailed {
+	if age >= stallTimeout && status.Seats[d.seat].State != member.StateStorageFailed {
 		message := fmt.Sprintf("the control plane has not run for %s", age.Round(time.Second))
 		d.overrideState(&status, StateStalled, member.Alert{Name: AlertControlPlaneStalled, Message: message})
 		status.WaitingFor = "the disk: " + message

@@ -107,6 +107,8 @@ const (
 	StateFrozen State = "frozen"
 	// StateUnreachable has sent no recent heartbeat.
 	StateUnreachable State = "unreachable"
+	// StateStorageFailed had a storage error, and must reopen its stores.
+	StateStorageFailed State = "storage_failed"
 )
 
 // AlertName identifies a condition that needs an operator.

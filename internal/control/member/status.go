@@ -12,8 +12,22 @@ import (
 // restartAlertDelay is the time after which a waiting restart check raises an alert.
 const restartAlertDelay = 5 * time.Second
 
-// GetStatus returns a snapshot. It needs no quorum.
+// GetStatus returns a snapshot. It needs no quorum. After a storage error it reports only StateStorageFailed,
+// because a failed read returns a zero value, from which a peer's absence would be computed wrongly.
 func (m *Member) GetStatus() Status {
+	status := m.buildStatus()
+	// The check follows buildStatus, whose own reads may fail.
+	if m.store.HasFailed() {
+		status = Status{Leader: -1, TopologyVersion: status.TopologyVersion, BootID: status.BootID, Counters: status.Counters}
+		for i := range status.Seats {
+			status.Seats[i].State = StateUnreachable
+		}
+		status.Seats[m.config.Seat].State = StateStorageFailed
+	}
+	return status
+}
+
+func (m *Member) buildStatus() Status {
 	status := Status{Leader: -1, TopologyVersion: m.topology.Version, BootID: topology.BootID(m.bootID), Counters: m.counters}
 	for i := range m.getPeerSet().All() {
 		status.Seats[i] = m.getPeerStatus(i)

@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -119,4 +120,22 @@ func TestOnlyCurrentMemberNamesTheMembersToReadmit(t *testing.T) {
 	startNodes(followers...)
 	c.AdvanceTime(5 * time.Second)
 	require.Contains(t, leader.GetStatus().Remedy, fmt.Sprintf("run `dilmun node readmit %d`", expired[2].Seat))
+}
+
+// The read of the last certificate fails, and that certificate decides whether the absent seat is expired.
+func TestStatusAfterAFailedReadReportsOnlyTheStorageFailure(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	peer, followers := c.GetLeader(), c.listFollowers()
+	absent := followers[0]
+	absent.Kill()
+	c.AdvanceTime(maxAbsence / 4)
+	killNodes(followers[1:]...)
+	c.AdvanceTime(maxAbsence)
+	require.Equal(t, member.StateExpired, peer.GetStatus().Seats[absent.Seat].State)
+
+	peer.Disk.ScheduleError(0, syscall.EIO)
+	status := peer.GetStatus()
+	require.Equal(t, member.StateStorageFailed, status.Seats[peer.Seat].State)
+	require.Equal(t, member.StateUnreachable, status.Seats[absent.Seat].State)
+	require.Empty(t, status.Alerts)
 }
