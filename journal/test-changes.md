@@ -124,3 +124,12 @@ A model that wrote none of them read these diffs.
 | 1d81b63 | The key ring and deletion tests read shares through `UseShare`. | As strict. Each requires that the callback ran, the concurrent one at the last epoch. |
 | 2c25811 | The tests of `edverify` are deleted. | They compared that package with `crypto/ed25519`, and it is deleted with them. |
 | 0a6f011 | An empty trace is a regular file instead of the null device. | Stricter: both inputs are tested, each with its message. |
+
+## A restored seat with a rotation in transit
+
+The simulator counted a restored seat as healed while a rotation to a key that the restore had removed was still queued or in transit
+(seed 210802 of f2e37ef, seed 10537 of 5dda95e). That rotation freezes the seat, so the restore has cost it its key, and it needs `node replace`.
+The seat now stays degraded until its member key has changed. No check is removed.
+
+The first attempt, ccc8fa6, made the leader drop a queued rotation when its sender's boot ID changed. It missed a delayed packet, and
+is reverted. Requiring that the sender's connection proves the new key kept a thief's rotation from freezing the seat.

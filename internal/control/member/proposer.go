@@ -47,8 +47,6 @@ type queuedCommand struct {
 	from    seat.Index
 	// receivedAt is the time of the command's last repetition.
 	receivedAt time.Duration
-	// senderBootID is the boot ID of the sender at receivedAt.
-	senderBootID uint64
 }
 
 func (m *Member) hasLeaderWork() bool { return m.leadership != nil && m.leadership.hasInput }
@@ -82,7 +80,7 @@ func (m *Member) queueCommand(from seat.Index, command *groupstate.Command) {
 		l.queue, l.queued[digest], l.hasInput = append(l.queue, item), item, true
 		l.counts[from]++
 	}
-	item.receivedAt, item.senderBootID = m.getUptime(), m.peers[from].bootID
+	item.receivedAt = m.getUptime()
 }
 
 func (m *Member) advanceLeadership() {
@@ -130,9 +128,7 @@ func (m *Member) takeCommands(commands []groupstate.Command) []groupstate.Comman
 	canGenerate := l.scheduler.CanGenerate(m.state, m.getLiveSeats())
 	l.queue = slices.DeleteFunc(l.queue, func(item *queuedCommand) bool {
 		command := item.command
-		// A restarted sender must repeat its rotation: after a restore, its keystore may lack the new key.
-		isOrphaned := command.Rotation != nil && item.senderBootID != m.peers[item.from].bootID
-		isFresh := m.getUptime()-item.receivedAt < queueTimeout && !isOrphaned
+		isFresh := m.getUptime()-item.receivedAt < queueTimeout
 		if isFresh && (len(commands) == groupstate.MaxCommandCount || command.IsVoidingExchanges() && l.driver != nil) {
 			return false
 		}

@@ -63,6 +63,8 @@ type checker struct {
 	epochs         map[epochID]*epochRecord
 	offers         offerAudit
 	absences       absenceAudit
+	// rotatingKeys holds the member key that each seat last asked the leader to replace.
+	rotatingKeys [seat.Count]roster.Key
 
 	createdKeys map[string][]keyring.Key
 	changes     changeAudit
@@ -121,6 +123,8 @@ func (c *checker) observeMessage(sender *Node, payload []byte) {
 		if message.Heartbeat.IsVoting {
 			c.changes.topologyVersions[sender.Seat] = max(c.changes.topologyVersions[sender.Seat], message.TopologyVersion)
 		}
+	case message.Command != nil && message.Command.Rotation != nil:
+		c.rotatingKeys[sender.Seat] = c.state.Roster.Keys[sender.Seat]
 	case message.RestartAnswer != nil:
 		tail := &message.RestartAnswer.Tail
 		c.observeEntries(sender.Seat, entryID{index: tail.Certified.Index, term: tail.Certified.Term}, tail.Entries)

@@ -226,6 +226,7 @@ func (r *run) degradeSeat(target seat.Index) bool {
 		return false
 	}
 	record.isDegraded, record.degradedAtIndex = true, r.checker.state.Index
+	record.rotatingKey = r.checker.rotatingKeys[target]
 	r.Logf("degraded seats: %07b", r.getDegradedSeats())
 	if r.getDegradedSeats().GetSize() == maxDegradedCount {
 		r.CountMark("3 seats degraded at once")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
@@ -29,6 +30,8 @@ type seatRecord struct {
 	// isDegraded is true from a loss of data until the member holds every share again.
 	isDegraded      bool
 	degradedAtIndex uint64
+	// While rotatingKey is the seat's member key, a rotation to a key that the seat has lost may still take effect.
+	rotatingKey roster.Key
 	// isLost is true from the destruction of the machine until the replace order.
 	isLost bool
 
@@ -121,5 +124,6 @@ func (r *run) issueOrder(name string, index seat.Index, sign func(seat.Index)) {
 func (r *run) isHealed(index seat.Index, status *member.Status) bool {
 	state := r.checker.state
 	return status.Seats[index].State == member.StateCurrent && status.WaitingFor == "" && len(r.Nodes[index].audit.damagedShards) == 0 &&
+		state.Roster.Keys[index] != r.seats[index].rotatingKey &&
 		status.CertifiedIndex >= max(state.Index, r.seats[index].degradedAtIndex+healingEntryCount) && status.TopologyVersion == r.Topology.Version
 }
