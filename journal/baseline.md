@@ -13,4 +13,4 @@ The tag `baseline` is **4d15ec37dc7b**, the first commit at which 28 nodes with 
 | CPU per refreshed key | 0.18 ms | 0.17 to 0.19 ms |
 | CPU per created key | 0.93 ms | 0.75 to 0.76 ms |
 
-The first p99 shows the host's other load. Compare versions with the second column's method; `docs/performance.md` has the current comparison.
+The first p99 shows the host's other load. Compare versions with the second column's method; [release-measurement.md](release-measurement.md#against-the-baseline) has the comparison with the first release.

@@ -11,12 +11,33 @@ with traffic through user-space tunnels on their own cores. The allowance was 1,
 | --- | --- |
 | A few large generator machines | A machine's tunnel saturated above about 500 requests/s. 40 small generators replaced them. |
 | Nodes on 4-core machines (5b61d66) | The loss of a zone overloaded the busiest group's ECDSA, which never recovered: 9,353 refusals. That was a defect; see [hedging.md](hedging.md#overload-from-many-clients). |
-| 140 machines of 6 cores (735bcd6) | The short runs in `docs/performance.md`. |
+| 140 machines of 6 cores (735bcd6) | [The short runs](#the-short-runs). |
 | 69 machines of 7 cores (37a0455) | [The 15-minute run](#the-15-minute-run). |
 
 The round trip between the machines was measured during each run. A request waits for the slowest of 4, so its p99 cannot be below
 about the p99.75 of one round trip. That is the floor. It was 10 to 12 ms in the calm runs, and 46 ms while the hosts were contended, which was during
 the run with faults.
+
+## The short runs
+
+735bcd6 on 140 machines of 6 cores, with 40 generators of 3 cores: 280 nodes, 3 million keys and 20,000 signatures/s with 30% ECDSA; one run each. Each of the 40 generators runs this, with the flags of the row:
+
+```sh
+dilmun bench --key-file keys.jsonl --rate 20000 --generator-count 40 --generator-index $I --start-at $UNIX_TIME --result $I.json
+```
+
+A request waits for the slowest of 4 signers, so the floor of its p99 is the p99.75 of a round trip. The median round trip was 2 ms. Cells are p50 / p99 / p99.9, in ms.
+
+| run | floor | Schnorr | ECDSA | also | refused |
+| --- | --- | --- | --- | --- | --- |
+| from 2,000/s in 3 s: `--schedule`, `--surge-onto-idle` | 10.1 | 3.3 / 11.4 / 48 | 8.7 / 29 / 86 | | 0 |
+| `--hot-key-rate 2000`, 30 s | 11.7 | 3.3 / 12.4 / 24 | 9.0 / 41 / 128 | hot key 3.1 / 9.2 / 21 | 0 |
+| `--create-rate 1000` | 11.3 | 3.5 / 13.6 / 23 | 9.7 / 56 / 137 | creation 33 / 111 / 174 | 0 |
+| the faults in the plot, 125 s | 46 | 3.9 / 38 / 132 | 10.8 / 73 / 169 | slowest Schnorr request 633 | 7, ECDSA |
+
+![p99 per second while nodes are killed, paused and cut off at peak](images/failure-at-peak.png)
+
+The hosts were contended during that run, as the floor and the first 20 s show. The network's tail hides most of the faults' effect.
 
 ## What failed
 

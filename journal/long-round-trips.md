@@ -26,7 +26,7 @@ The first guess, TCP's slow start after an idle period, was only a part: without
 | both, counting only sessions older than 15 ms | 107, 139, 88 | 4.2 to 4.6 and 8.7 to 9.5 |
 
 Neither fix works alone. Together they made the tail worse on a fast network: the number of open sessions jumps there, and each
-jump started a burst of refills. So **only sessions older than 15 ms count, with 4 VOLEs each**; `docs/performance.md` has that result.
+jump started a burst of refills. So **only sessions older than 15 ms count, with 4 VOLEs each**; [release-measurement.md](release-measurement.md#30-ms-between-zones) has that result.
 12 in flight gained 3 ms, but with a 2 ms round trip and an MTU of 1,500 it raised Schnorr's p99 from 13-17 to 27-48 ms, behind the bursts in the saturated delay line. It was dropped.
 With 6, that delay line still showed 1 to 8 ms more, before the 15 ms rule.
 
