@@ -31,3 +31,22 @@ With no slow member, p50/p99 is 1.5/2.8 ms, which is the limit. An even share of
 
 The guess was that a longer half-life would bring p99 to the limit. It does not, so the slow members' remaining share has another source, probably the penalty
 of a fast member that missed a hedge delay. The constants matter little. The rule was not measured between separate machines.
+
+## Outdated latencies after an overload
+
+About 1 load scenario in 150 with 20 clients missed P9 in the simulator (seeds 42301, 73301 and 209501). The first guess, a window that
+regrows too slowly, was wrong: every client kept its share of 12 credits or more. During the overload the clients recorded high latencies, and
+afterwards most of them avoided the same 2 members, with costs of up to 300 queued requests. An avoided member gives no samples, and a client with 12 credits
+never has a load that outweighs such a cost. So 5 members, or 71% of the capacity, served 80% load until the values had decayed.
+
+The table has 10 seeds of a kill of 3 random members for 1.5 s with 20 clients, and the measurement above with 3 slow members.
+
+| variant | missed P9 | worst p99 of a 0.5 s window from 2 s after the end | p99 with slow members |
+| --- | --- | --- | --- |
+| before | 5 of 10 | 1,010 ms | 5.1 ms |
+| half-life of 2 s | not run | | 6.0 ms |
+| half-life of 1 s | 0 of 10 | 47 ms | 6.5 ms |
+| **no latency cost while the flow uses all its credits** | 0 of 10 | 37 ms | within the test's 6 ms |
+
+A congested flow needs capacity more than a short tail, and its count of unanswered attempts still steers it away from a slow member.
+A congested flow beside a member that is permanently slow was not measured, and neither were real processes.

@@ -33,6 +33,9 @@ these cases; `CoordinatorCount: 0` in `drawLoadScenario` reproduces them.
 
 The window is a count and not a time, so a group that is slower than about 2 CPUs needs longer than 2 s.
 
+With 20 coordinating clients, about 1 scenario in 150 missed the bound because the clients avoided idle members:
+see [signer-selection.md](signer-selection.md#outdated-latencies-after-an-overload).
+
 ## Planted bugs
 
 A pause of 4 members for 1.5 s, at 63e025f:

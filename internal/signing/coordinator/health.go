@@ -150,10 +150,16 @@ func (h *healthTracker) addLoad(peers seat.Set, delta int) (minLoad int) {
 
 // computeCosts returns each member's cost as a signer, and the silent members that the caller must probe.
 // A load of up to freeLoad costs nothing.
-func (h *healthTracker) computeCosts(now time.Time, freeLoad int) (costs [seat.Count]int, probed seat.Set) {
+//
+// Tail latencies cost nothing if isCongested is set. The credits then cap the load, which could never outweigh
+// a latency from an earlier overload, so a member would stay idle while requests wait for its capacity.
+func (h *healthTracker) computeCosts(now time.Time, freeLoad int, isCongested bool) (costs [seat.Count]int, probed seat.Set) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	latencyLoads := h.computeLatencyLoads(now)
+	var latencyLoads [seat.Count]int
+	if !isCongested {
+		latencyLoads = h.computeLatencyLoads(now)
+	}
 	for index := range seat.Full.All() {
 		p := &h.peers[index]
 		costs[index] = min(max(p.load-freeLoad, 0)+latencyLoads[index], maxLoad) * costPerLoad

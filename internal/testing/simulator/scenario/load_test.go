@@ -9,11 +9,15 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// requireRecoveryUnderLoad takes the quorum away for 1.5 s, or offers twice the capacity for that time.
-func requireRecoveryUnderLoad(t *testing.T, coordinatorCount int, faults ...simulator.LoadFault) {
+func skipLoadTestIfSlow(t *testing.T) {
 	if testenv.HasRaceDetector() || testing.Short() {
 		t.Skip("each case makes thousands of signatures on one goroutine")
 	}
+}
+
+// requireRecoveryUnderLoad takes the quorum away for 1.5 s, or offers twice the capacity for that time.
+func requireRecoveryUnderLoad(t *testing.T, coordinatorCount int, faults ...simulator.LoadFault) {
+	skipLoadTestIfSlow(t)
 	for _, fault := range faults {
 		t.Run(string(fault), func(t *testing.T) {
 			simulator.RunLoadScenario(t, 1, simulator.LoadScenario{
@@ -38,4 +42,12 @@ func TestCoordinatingClientsRecoverFromASurge(t *testing.T) {
 // After LoadPause these clients miss the latency bound, so that case is omitted (journal/simulator-load.md).
 func TestNaiveClientsRecoverUnderLoad(t *testing.T) {
 	requireRecoveryUnderLoad(t, 0, simulator.LoadKill, simulator.LoadPartition, simulator.LoadSurge)
+}
+
+// The 4 remaining members are overloaded, so every client records high latencies for them. 80% load needs 6 members afterwards.
+func TestClientsUseAllMembersAgainAfterThreeRestartUnderLoad(t *testing.T) {
+	skipLoadTestIfSlow(t)
+	simulator.RunLoadScenario(t, 42301, simulator.LoadScenario{
+		CoordinatorCount: 20, Fault: simulator.LoadKill, Seats: seat.NewSet(0, 2, 6), Duration: 1500 * time.Millisecond,
+	})
 }
