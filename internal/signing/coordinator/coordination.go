@@ -324,6 +324,11 @@ func (c *coordination) recordDecline(a *attempt, from seat.Index, reply *wire.Me
 		c.overloaded |= sender
 	case wire.StatusAhead, wire.StatusBehind:
 		member.epoch, member.hasEpoch = reply.Epoch, true
+	case wire.StatusRetry:
+		// Signers that chose different epochs have no common setup. The next attempt pins the epoch.
+		if a.allowsLaterEpoch && c.hasRounds() {
+			member.epoch, member.hasEpoch = reply.Epoch, true
+		}
 	}
 	if reply.Status == wire.StatusAhead || reply.Status == wire.StatusRetry {
 		if member.retryCount++; member.retryCount <= immediateRetryCount {
