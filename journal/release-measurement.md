@@ -8,8 +8,20 @@ remain the ones of [schnorr-cost.md](schnorr-cost.md) and [ecdsa-tickets.md](ecd
 - **280 nodes on that machine were overloaded in the first load of `fleet.sh`**, in all 3 runs: 30 s with 14 generator threads, directly after
   key creation. The 10 s with the default threads that followed refused nothing. Nodes and generator need about 27 of the 32 cores at their usual cost, and the
   virtual CPUs waited 95 to 144 s for the host in each run, `cost.sh` included. Thread count, duration and order were not separated, no profile was taken, and
-  51e2c67 was not run beside it. So a regression is not excluded. Runs of 12 s on 7b514d7 had refused nothing.
+  51e2c67 was not run beside it. The runs refused 139,641, 104,666 and 82,429 requests, at 1.04 to 1.25 ms of node CPU per signature.
+  Runs of 12 s on 7b514d7 had refused nothing. [A repetition beside the release](#280-nodes-beside-the-release) refused nothing either, but shows a regression.
 - **`recovery.sh` on 8d5281c did not finish its 42 requested refreshes within a timeout of 100 s**, at a mean of 1.3 busy cores. It has no result.
+
+### 280 nodes beside the release
+
+51e2c67 in its default build and 9265fd9 in the release build ran alternately on a Zen 3 machine without AVX-512, 3 runs each: 100,000 keys, then
+20,000/s for 20 s with 14 generator threads and for 15 s with 32. Steal time during the loads was 2.4 s in the release's first run, and below 0.4 s in the other five.
+`docs/performance.md` has the table.
+
+- Neither version refused a request, so the thread count and the order alone do not cause the overload. Host contention is the likely cause; the first load was also 10 s shorter here.
+- 9265fd9 is worse in every pair of runs. Node CPU per signature is 0.94 against 0.83 ms with 14 threads, and 0.91 against 0.82 ms with 32, and the ranges do not overlap.
+  The median p99 is 35 against 7.7 ms, and 30 against 10 ms. The release met the target of 10 ms in 4 of its 6 loads, and 9265fd9 in none.
+- The added CPU time takes 2 of the 7 idle cores, which may explain the tail. No profile was taken, and the comparison was not made with AVX-512 or on a contended host.
 
 The rest of this entry is the first release's figures. They are from f924786 unless a commit is named, on Zen 5 virtual machines of 32 cores,
 where `ed25519.Verify` took 41 to 89 µs. [fleet-measurement.md](fleet-measurement.md) has those from separate machines.
