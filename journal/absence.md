@@ -39,9 +39,10 @@ time can be ahead of the members' estimates, so they admitted a seat that had be
 first entry that it had missed (simulator seed 328273 on f2e37ef). It is now the earliest. Keeping times for twice the limit
 also passed the seed, but doubles the list.
 
-The next entry's clocks can also predate the certification. In seed 53413 on 5dda95e, two records were sealed at 432.8 s and
-certified at 435.6 s and 436.0 s, and no tick followed until the check at 438.3 s. Both kept the time 432.8 s, so a seat that had
-lacked them for 2.7 s of a limit of 5.4 s was refused. The error is on the side of refusal, and is not fixed:
+The next entry's clocks can also predate the certification. In seed 53413 on 5dda95e, a seat that had lacked an entry for 2.7 s of a
+limit of 5.4 s was refused. The first guess was two concurrent records. In fact the next entry was a tick, whose reports the leader had
+collected before the log stalled for 3 s. The leader now restarts a collection that is older than 1.2 s, and doubles that limit each
+time, so that a slow log still gets ticks. A tick that is itself delayed after its proposal remains early. These options lost:
 
 | Option | Result |
 | --- | --- |

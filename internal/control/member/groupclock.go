@@ -61,6 +61,8 @@ type reportCollection struct {
 	tickIndex            uint64
 	reports              [seat.Count]*groupstate.Report
 	startedAt, requestAt time.Duration
+	// maxAge is the age at which the reports' clocks are too old to date the preceding entry.
+	maxAge time.Duration
 }
 
 // reportTimeout is how long a tick waits for more reports than a quorum.
@@ -87,9 +89,13 @@ func (m *Member) collectTick() []groupstate.Report {
 		if m.state.TickIndex >= l.firstIndex && m.getTimeSinceTick() < m.topology.Settings.GetTickPeriod() {
 			return nil
 		}
-		l.collection = &reportCollection{tickIndex: m.state.TickIndex, startedAt: m.getUptime()}
+		l.collection = &reportCollection{tickIndex: m.state.TickIndex, startedAt: m.getUptime(), maxAge: 2 * reportTimeout}
 	}
 	c := l.collection
+	if age := m.getUptime() - c.startedAt; age > c.maxAge {
+		// The limit grows, so that a log whose every entry is that slow still gets ticks.
+		*c = reportCollection{tickIndex: c.tickIndex, startedAt: m.getUptime(), maxAge: 2 * age}
+	}
 	awaited := m.getIntactPeers().With(m.config.Seat)
 	var reports []groupstate.Report
 	for _, report := range c.reports {
