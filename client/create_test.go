@@ -26,7 +26,9 @@ func listIDs(keys []client.Key) []string {
 }
 
 func TestBulkCreationSpreadsOverGroupsAndIsIdempotent(t *testing.T) {
-	cluster, sdk := startCluster(t, 3)
+	// The test is not parallel, because a group that answers no capacity request in time gets no keys.
+	cluster := apitest.StartCluster(t, 3)
+	sdk := cluster.NewClient(longTimeout)
 	for _, group := range cluster.Groups {
 		group.SetCapacity(1000)
 	}
