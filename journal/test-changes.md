@@ -133,3 +133,8 @@ The seat now stays degraded until its member key has changed. No check is remove
 
 The first attempt, ccc8fa6, made the leader drop a queued rotation when its sender's boot ID changed. It missed a delayed packet, and
 is reverted. Requiring that the sender's connection proves the new key kept a thief's rotation from freezing the seat.
+
+## Clusters at once under the race detector
+
+With 16 clusters on 32 cores, the load average passed 100, and 4 process tests failed on timing. Each cluster now gets 4 cores under
+the race detector. No limit, workload or assertion has changed. The client's test of even placement no longer runs in parallel, for the same reason.

@@ -29,6 +29,7 @@ const commandDirectory = "../cmd/dilmun"
 const (
 	schnorrCoreCount = 2
 	ecdsaCoreCount   = 5
+	raceCoreCount    = 4
 	// minECDSACoreCount is the size of a machine on which a group renews its
 	// ECDSA setups well within answerLimit, beside the tests of other packages.
 	minECDSACoreCount = 16
@@ -67,6 +68,9 @@ func runSuite(m *testing.M) error {
 	}
 	coreCount := runtime.GOMAXPROCS(0)
 	clusterCount := max(coreCount/schnorrCoreCount, 2)
+	if testenv.HasRaceDetector() {
+		clusterCount = max(coreCount/raceCoreCount, 2)
+	}
 	if *isECDSAForced || coreCount >= minECDSACoreCount && !testenv.HasRaceDetector() {
 		schemes, clusterCount = keyid.Schemes, max(coreCount/ecdsaCoreCount, 1)
 	}
