@@ -80,7 +80,7 @@ The runs of 7840f76 in `docs/performance.md` took 28 minutes on 540 cores. A reh
 16.9 ms for ECDSA at a floor of 11.4 ms. With 50% ECDSA and the faults, its p99.9 was 23 and 32 ms. So the full fleet's ECDSA tail under faults is 6 times the rehearsal's, at twice the floor.
 
 - **The rehearsal hid a fault.** With 40 clients instead of 4, 12 bulk creations ended at their first `overloaded` batch, because the SDK retried only after a
-  first success. The first two runs therefore signed with 2.1 million keys. 4a08b1b fixes it, with a test of 60 clients on one group; the fix has not run on the fleet.
+  first success. The first two runs therefore signed with 2.1 million keys. 4a08b1b fixes it, with a test of concurrent creations on one group; the fix has not run on the fleet.
 - **The floor is measured under the load.** The servers were 146 cores busy, of which the nodes had 69, and lost 16 to their hosts. For a third of the 15 minutes, 400 more cores of the same provider ran the simulator.
 - **ECDSA's tail is in single seconds.** In the run with the partition and the power loss, 7 of 70 seconds had a p99 above 100 ms, among them the first second of each
   fault (285 and 176 ms), the partition's end and the restart. No profile covers those seconds. The likely cause is the tickets and reserved VOLEs that a client loses with its signers.

@@ -209,7 +209,18 @@ figure for seed 1 excludes the 1,068 mistakes of the checker. No run broke a rul
 Seed 4 had both fixes, and ran at a load average of up to 165, partly beside the next run. Its violations are 3,469 of age, 138 of availability and 17 of
 latency, and none of P9 or of another rule. The checker was stalled for up to 40% of each 10 s, and a node's start took about 1 s.
 One epoch signed for 51 s: two outages were followed by 28 s in which the members replaced a slow leader and two exchanges timed out. Starvation is the
-likely cause, but was not isolated. The last commit therefore still needs a run on an idle machine.
+likely cause, but was not isolated.
+
+**Open: runs on dedicated machines of 8 cores are not clean.** The check alone raises their load average to 30 and more, so "8 idle cores" was too few.
+No rule about signatures, keys, disks or final errors was broken.
+
+| commit | `--rate` | seed | age | availability | overload | latency |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8d5281c | 100 | 10, 11, 12 | 16, 127, 92 | 0, 20, 4 | 172, 0, 0 | 0, 0, 5 |
+| 158bf2f | 30 | 20, 21, 22 | 36, 2, 28 | 2, 1, 0 | 0 | 0 |
+
+Every sample of age that was read lies in a `restart_loop` of the same group, with epochs of up to 13.4 s at an interval of 10 s. That is a pattern, and not only
+starvation: a member that keeps restarting delays refresh. The overload sample is a `no_quorum` from `routing/throttle.go` during the deliberate overload.
 
 **Planted bugs in the real binary.** A build of 7840f76 with the simulator's patches `trust-missing-witness` and `apply-rejected-change` (seed 3, `--rate 30`)
 broke `P6 unproven` 136 times, `P8 final error` 14 times and `key state` 18 times. No run of the product broke those rules.

@@ -100,3 +100,14 @@ named no node. A member without a quorum now names a reachable member to readmit
 
 Seed 5869 at f27e9ad was an error of the test. The simulated operator gives an order to one random node per second, and for 12 s drew only
 silent ones. The real command sends it to all. After the faults, each push now reaches one node on either side of the partition.
+
+## 100,000 seeds
+
+| commit | seeds | failed | causes |
+| --- | --- | --- | --- |
+| f2e37ef | about 35,000 | 6 | A shard file written after a failed read; [merged entry times](absence.md); a [rotation in transit](test-changes.md); slow recovery of 20 clients; twice, no credential check in the simulator's member path. |
+| 5dda95e | 1 to 100,000 | 6 | Twice, the status after a failed read; twice, [signer selection](signer-selection.md) after an overload; the rotation; a tick with old reports. |
+| 158bf2f | 1 to 100,000 | 1 | The tick. |
+| with the tick's fix | 1 to 100,000 | 0 | |
+
+The mark "full catch-up page served" is missing from about a third of the ranges of 2,000 seeds, which then fail their coverage assertion although each seed passes.

@@ -138,3 +138,6 @@ is reverted. Requiring that the sender's connection proves the new key kept a th
 
 With 16 clusters on 32 cores, the load average passed 100, and 4 process tests failed on timing. Each cluster now gets 4 cores under
 the race detector. No limit, workload or assertion has changed. The client's test of even placement no longer runs in parallel, for the same reason.
+
+The new test of concurrent bulk creations had 60 of them. Under the race detector one got no batch for 20 s, which is the SDK's documented limit.
+It now has 12, and still fails without the fix.

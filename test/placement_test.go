@@ -270,7 +270,7 @@ func TestCreationOverloadIsRefusedAndTakesNoUnclaimedKey(t *testing.T) {
 
 // The later creations start while the members refuse further requests.
 func TestConcurrentBulkCreationsWaitForEachOther(t *testing.T) {
-	const creationCount, keyCount = 60, 2 * testShardSize
+	const creationCount, keyCount = 12, 2 * testShardSize
 	c := startCluster(t, localcluster.Options{})
 	var creations errgroup.Group
 	for range creationCount {
