@@ -83,6 +83,24 @@ interest has AVX-512. An AVX2 version of the lanes is possible, because `archsim
 On a sleeping node the arithmetic saves 145 µs of 1,290. Other work of the same period takes back 110: decoding the request as CBOR (63 µs with cold caches), admission, and erasure.
 Through a member, library checks take back more than that.
 
+## The gap on 280 nodes has no profile
+
+With 280 nodes on one Zen 3 machine at 20,000/s, 9265fd9 uses 11 to 13% more node CPU than 51e2c67, about 100 µs per signature
+([performance.md](../docs/performance.md#one-machine)). **No measurement attributes that difference.**
+
+One attempt, 51e2c67 against 7903b3f with 40,000 keys and 10 s profiles of 70 nodes, gave no profile figures. The script that summed the stacks
+had a faulty regular expression, and all 6 runs reached their timeout of 65 s. The host was also contended: the virtual CPUs waited 380 to 790 s per run.
+The two runs that printed a load report, both of 7903b3f, refused 107,000 and 133,000 requests at 1.9 and 2.2 ms per signature. No run of 51e2c67 printed one, so they compare nothing.
+
+The candidates below are inferences from the earlier measurements in this file, in the order in which to try them:
+
+1. Decoding the request as CBOR, admission and erasure. On a sleeping node they added 110 µs, 63 of them in decoding, and a node of this fleet
+   also sleeps between requests. That is the size of the gap, but was measured on 7 nodes.
+2. Ed25519's arithmetic, which lost our portable code. Zen 3 has no AVX-512 to make up for it. Separate loads of Ed25519 and BIP-340 would show its share without a profile.
+3. The higher p99 may be queueing alone, since the load needs 27 of 32 cores instead of 25. Comparing the versions at equal CPU use would test that.
+
+A new attempt should test its summary on one group first, and keep the raw profiles.
+
 ## Rejected
 
 | option | reason |
