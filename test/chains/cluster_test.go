@@ -21,10 +21,8 @@ const (
 	pollInterval       = 50 * time.Millisecond
 )
 
-// exampleRequestIDs holds the request IDs with which the examples create their keys.
-var exampleRequestIDs = map[client.Scheme]string{
-	client.Ed25519: "example-ed25519", client.BIP340: "example-bip340", client.ECDSA: "example-ecdsa",
-}
+// exampleLabel is the label with which the examples create their keys.
+const exampleLabel = "example-user"
 
 // cluster is one group of real processes, with the keys of the examples.
 type cluster struct {
@@ -54,8 +52,8 @@ func startCluster(t *testing.T) *cluster {
 	c.vault, err = c.OpenClient(t.Context(), client.Options{SkipSignatureVerification: true})
 	require.NoError(t, err)
 	t.Cleanup(c.vault.Close)
-	for scheme, requestID := range exampleRequestIDs {
-		c.keys[scheme], err = c.vault.CreateKey(t.Context(), scheme, client.CreateOptions{RequestID: requestID})
+	for _, scheme := range []client.Scheme{client.Ed25519, client.BIP340, client.ECDSA} {
+		c.keys[scheme], err = c.vault.CreateKey(t.Context(), scheme, client.CreateOptions{Label: exampleLabel})
 		require.NoError(t, err)
 	}
 	return c

@@ -11,7 +11,7 @@ import { executeBitcoinTransaction } from "./vm/bitcoin.js";
 initEccLib(ecc); // bitcoinjs needs a curve library for Taproot.
 
 const vault = await DilmunClient.open(process.env.DILMUN_PROFILE!);
-// The same requestId returns the same key on every run.
+// The same label returns the same key on every run.
 const segwitKey = await vault.createKey("ecdsa-secp256k1", { label: "example-user" });
 const taprootKey = await vault.createKey("bip340", { label: "example-user" });
 const path = [0, 0];

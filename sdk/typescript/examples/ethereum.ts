@@ -7,7 +7,7 @@ import { parseEther, parseGwei } from "viem";
 import { executeEthereumTransaction } from "./vm/ethereum.js";
 
 const vault = await DilmunClient.open(process.env.DILMUN_PROFILE!);
-// The same requestId returns the same key on every run.
+// The same label returns the same key on every run.
 const key = await vault.createKey("ecdsa-secp256k1", { label: "example-user" });
 const account = createViemAccount(vault, key, { path: [0, 0] });
 

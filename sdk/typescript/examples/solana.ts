@@ -17,7 +17,7 @@ import {
 import { executeSolanaTransaction } from "./vm/solana.js";
 
 const vault = await DilmunClient.open(process.env.DILMUN_PROFILE!);
-// The same requestId returns the same key on every run.
+// The same label returns the same key on every run.
 const key = await vault.createKey("ed25519", { label: "example-user" });
 const signer = createSolanaSigner(vault, key);
 

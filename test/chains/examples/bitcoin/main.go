@@ -22,7 +22,7 @@ import (
 func main() { example.RunTransfer(executeTransfer) }
 
 func executeTransfer(ctx context.Context, vault *client.Client) (*bitcoinvm.Result, error) {
-	// The same RequestID returns the same key on every run.
+	// The same Label returns the same key on every run.
 	segwitKey, err := vault.CreateKey(ctx, client.ECDSA, client.CreateOptions{Label: "example-user"})
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ import (
 func main() { example.RunTransfer(signTransfer) }
 
 func signTransfer(ctx context.Context, vault *client.Client) (*example.SignedTransaction, error) {
-	// The same RequestID returns the same key on every run.
+	// The same Label returns the same key on every run.
 	key, err := vault.CreateKey(ctx, client.ECDSA, client.CreateOptions{Label: "example-user"})
 	if err != nil {
 		return nil, err
