@@ -1,7 +1,12 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, misspell, nilerr, unconvert, wastedassign]
+  enable: [bodyclose, copyloopvar, errorlint, forbidigo, misspell, nilerr, unconvert, wastedassign]
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: it can abort under the race detector; call testenv.RunInBubble
   exclusions:
     generated: strict
     presets: [std-error-handling]

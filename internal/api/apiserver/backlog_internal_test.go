@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestConnectionWithABacklogIsRefusedUntilItIsDrained(t *testing.T) {
@@ -30,7 +30,7 @@ func TestConnectionWithABacklogIsRefusedUntilItIsDrained(t *testing.T) {
 	_, err = io.WriteString(sender, "abc")
 	require.NoError(t, err)
 
-	synctest.Test(t, func(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
 		s, ctx := &Server{}, context.WithValue(t.Context(), connectionKey{}, receiver)
 		readAndCheck := func(bufferSize int, delay time.Duration) error {
 			size, err := receiver.Read(make([]byte, bufferSize))

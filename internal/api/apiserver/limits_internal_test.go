@@ -12,10 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
 		server, pool := &Server{running: make(chan struct{}, 1)}, &pendingPool{capacity: 1}
 		serveRequest := func(connection net.Conn, handle func(context.Context)) {
 			request := httptest.NewRequestWithContext(context.WithValue(t.Context(), connectionKey{}, connection), http.MethodPost, "/", nil)

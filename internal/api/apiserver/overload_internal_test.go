@@ -2,17 +2,17 @@ package apiserver
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestRefusalsBeyondTheirShareAreHeld(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
 		s, refusal := &Server{}, apierror.NewOverloaded(time.Second, "the queue is full")
 		measureDelay := func(err error) time.Duration {
 			start := time.Now()

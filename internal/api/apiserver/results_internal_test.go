@@ -2,16 +2,16 @@ package apiserver
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestRecentResultsForgetRefusalsAfterAMinute(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
 		totals := wire.Outcomes{Overloaded: 9}
 		server := &Server{config: Config{GetSignResults: func() wire.Outcomes { return totals }}}
 		go server.sampleResults(t.Context())

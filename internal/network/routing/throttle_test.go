@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -17,11 +16,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // The group signs 1,000 requests per second, and refuses those beyond 64 in flight.
 func TestClientRefusesItsExcessItselfAndRecovers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
 		current := &topology.Signed{Topology: &topology.Topology{Groups: make([]topology.Group, 1)}}
 		router := routing.NewRouter(routing.Config{GetTopology: func() *topology.Signed { return current }})
 		defer router.Close()
