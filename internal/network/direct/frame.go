@@ -3,7 +3,7 @@
 //
 // A connection is TLS 1.3 on the API port, with its own ALPN protocol. The
 // client's first frame proves its credential for this connection. The server
-// answers with nonce commitments and a status. After that, frames are signing
+// answers with a status and nonce commitments. After that, frames are signing
 // messages, pings and statuses. journal/sdk-coordinator.md has the reasons.
 package direct
 

@@ -21,8 +21,6 @@ import (
 
 const (
 	maxClientUnsentSize = 4 << 20
-	// maxFirstFrameCount bounds the signing messages that precede the first status.
-	maxFirstFrameCount = 16
 	// pingInterval is the silence after which the client sends a ping, which gets a status.
 	pingInterval = time.Second
 	// maxSilentPingCount is the number of unanswered pings after which a connection is dead.
@@ -58,6 +56,7 @@ func (l *link) getAddress() string { return l.pool.config.GetTopology().GetMembe
 // maintainConnection runs until the pool is closed. A connection stays in use until its successor is ready.
 func (l *link) maintainConnection() {
 	ctx, reportDial := l.pool.ctx, sync.OnceFunc(func() { close(l.hasDialed) })
+	defer reportDial()
 	for interval := minDialInterval; ctx.Err() == nil; {
 		startTime := time.Now()
 		needsSuccessor, err := l.openConnection()
@@ -73,11 +72,8 @@ func (l *link) maintainConnection() {
 		default:
 			interval = maxDialInterval
 		}
-		if delay := interval - time.Since(startTime); delay > 0 {
-			_ = wait.Sleep(ctx, delay) // The loop condition checks ctx.
-		}
+		_ = wait.Sleep(ctx, interval-time.Since(startTime)) // The loop condition checks ctx.
 	}
-	reportDial()
 }
 
 // openConnection puts a new connection into use. The returned channel is closed
@@ -93,7 +89,7 @@ func (l *link) openConnection() (needsSuccessor <-chan struct{}, err error) {
 		return nil, err
 	}
 	stopTimeout := context.AfterFunc(ctx, stream.Close)
-	firstFrames, err := l.proveCredential(stream)
+	status, err := l.proveCredential(stream)
 	if !stopTimeout() || err != nil {
 		stream.Close()
 		return nil, cmp.Or(err, ctx.Err())
@@ -102,52 +98,32 @@ func (l *link) openConnection() (needsSuccessor <-chan struct{}, err error) {
 		time.AfterFunc(drainTimeout, previous.Close)
 	}
 	renewal, requestRenewal := context.WithCancel(context.Background())
-	for _, frame := range firstFrames {
-		l.handleFrame(frame, requestRenewal)
-	}
+	l.handleStatus(&status, requestRenewal)
 	go l.receiveFrames(stream, address, requestRenewal)
 	return renewal.Done(), nil
 }
 
-// proveCredential returns the frames up to the first status.
-func (l *link) proveCredential(stream *transport.Stream) (frames [][]byte, err error) {
+// proveCredential returns the status with which the node has accepted the connection.
+func (l *link) proveCredential(stream *transport.Stream) (status direct.Status, err error) {
 	config := &l.pool.config
 	if protocol := stream.GetConnectionState().NegotiatedProtocol; protocol != direct.ProtocolName {
-		return nil, fmt.Errorf("%w: its protocol is %q, expected %q", errRefused, protocol, direct.ProtocolName)
+		return status, fmt.Errorf("%w: its protocol is %q, expected %q", errRefused, protocol, direct.ProtocolName)
 	}
 	claim, err := direct.NewClaim(stream, config.GetTopology().ClusterID, l.node, config.CredentialID)
 	if err != nil {
-		return nil, err
+		return status, err
 	}
 	stream.Send(direct.EncodeControlFrame(&direct.Hello{CredentialID: config.CredentialID, Signature: claim.Sign(config.CredentialKey)}))
-	for len(frames) <= maxFirstFrameCount {
-		frame, err := stream.Receive(direct.MaxFrameSize)
-		if err != nil {
-			return nil, err
-		}
-		if frames = append(frames, frame); !direct.IsControlFrame(frame) {
-			continue
-		}
-		var reply direct.Status
-		if err := direct.DecodeControlFrame(frame, &reply); err != nil || reply.Refusal == "" {
-			return frames, err
-		}
-		return nil, fmt.Errorf("%w: %q", errRefused, reply.Refusal)
+	frame, err := stream.Receive(direct.MaxFrameSize)
+	if err == nil && (direct.DecodeControlFrame(frame, &status) != nil || status.Refusal != "") {
+		err = fmt.Errorf("%w: %q", errRefused, status.Refusal)
 	}
-	return nil, fmt.Errorf("%w: it sent no status in %d frames", errRefused, len(frames))
+	return status, err
 }
 
-func (l *link) handleFrame(frame []byte, requestRenewal func()) {
-	if !direct.IsControlFrame(frame) {
-		l.coordinator.Receive(l.seat, frame)
-		return
-	}
-	var reply direct.Status
-	if direct.DecodeControlFrame(frame, &reply) != nil {
-		return
-	}
-	l.pool.config.OnTopologyVersion(l.node, reply.TopologyVersion)
-	if reply.MustRenew {
+func (l *link) handleStatus(status *direct.Status, requestRenewal func()) {
+	l.pool.config.OnTopologyVersion(l.node, status.TopologyVersion)
+	if status.MustRenew {
 		requestRenewal()
 	}
 }
@@ -161,7 +137,11 @@ func (l *link) receiveFrames(stream *transport.Stream, address string, requestRe
 		if err != nil {
 			break
 		}
-		l.handleFrame(frame, requestRenewal)
+		if !direct.IsControlFrame(frame) {
+			l.coordinator.Receive(l.seat, frame)
+		} else if status := new(direct.Status); direct.DecodeControlFrame(frame, status) == nil {
+			l.handleStatus(status, requestRenewal)
+		}
 	}
 	l.stream.CompareAndSwap(stream, nil)
 	requestRenewal()

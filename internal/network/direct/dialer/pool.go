@@ -4,9 +4,7 @@ package dialer
 import (
 	"context"
 	"crypto/ed25519"
-	"maps"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +40,7 @@ type Pool struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mutex  sync.RWMutex
+	mutex  sync.Mutex
 	groups map[uint16]*group
 }
 
@@ -61,29 +59,16 @@ func NewPool(config Config) *Pool {
 }
 
 // Close closes all connections for good, and fails the calls in progress.
-func (p *Pool) Close() {
-	p.cancel()
-	p.mutex.RLock()
-	groups := slices.Collect(maps.Values(p.groups))
-	p.mutex.RUnlock()
-	for _, g := range groups {
-		g.coordinator.Close()
-	}
-}
+func (p *Pool) Close() { p.cancel() }
 
 // getGroup requires a group of the topology.
 func (p *Pool) getGroup(number uint16) *group {
-	p.mutex.RLock()
-	g := p.groups[number]
-	p.mutex.RUnlock()
-	if g != nil {
-		return g
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.groups[number] == nil {
-		g = &group{}
+		g := &group{}
 		g.coordinator = coordinator.NewForClient(coordinator.Config{Send: g.sendMessage, Budget: p.config.Budget, HasFallback: true})
+		context.AfterFunc(p.ctx, g.coordinator.Close)
 		for index := range seat.Full.All() {
 			g.links[index] = &link{
 				pool: p, coordinator: g.coordinator, node: topology.GetNodeNumber(number, index), seat: index, hasDialed: make(chan struct{}),

@@ -49,12 +49,11 @@ type Config struct {
 
 // Server is the signer's end of all direct connections. It is safe for concurrent use.
 type Server struct {
-	config          Config
-	connectionGauge prometheus.Gauge
+	config Config
 
-	mutex            sync.Mutex
-	connections      map[*serverConnection]struct{}
-	connectionCounts map[auth.ProvenCredential]int
+	mutex sync.Mutex
+	// connections holds the time at which each open connection must be renewed.
+	connections      map[*serverConnection]time.Time
 	current, pending memberKey
 }
 
@@ -67,18 +66,19 @@ type memberKey struct {
 type serverConnection struct {
 	*transport.Stream
 	credential auth.ProvenCredential
-	// The Server's mutex guards renewalTime.
-	renewalTime time.Time
 }
 
 // New returns a Server that serves nothing until RegisterProtocol.
 func New(config Config) *Server {
-	return &Server{
-		config: config, connections: map[*serverConnection]struct{}{}, connectionCounts: map[auth.ProvenCredential]int{},
-		connectionGauge: promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{
-			Name: "dilmun_direct_connections", Help: "Open connections of clients that coordinate for themselves.",
-		}),
-	}
+	s := &Server{config: config, connections: map[*serverConnection]time.Time{}}
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "dilmun_direct_connections", Help: "Open connections of clients that coordinate for themselves.",
+	}, func() float64 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return float64(len(s.connections))
+	})
+	return s
 }
 
 // RegisterProtocol adds direct.ProtocolName to httpServer, which must have a TLSConfig and serve
@@ -128,7 +128,7 @@ func (s *Server) SetMemberKeys(current, pending roster.Key) {
 		if c.GetStartTime().Before(s.current.startTime) {
 			c.Close()
 		} else if isPendingNew {
-			c.renewalTime = now
+			s.connections[c] = now
 			s.sendStatus(c.Stream, direct.Status{MustRenew: true})
 		}
 	}
@@ -147,6 +147,7 @@ func (s *Server) serveStream(stream *transport.Stream, chargeRateLimit func(*top
 	}
 	defer s.removeConnection(c)
 	stream.HoldWrites()
+	s.answerPing(c)
 	client := s.config.Signer.AttachClient(signer.ClientConfig{
 		CredentialID: c.credential.GetID(),
 		Authorize: func(request *auth.Request) error {
@@ -166,7 +167,6 @@ func (s *Server) serveStream(stream *transport.Stream, chargeRateLimit func(*top
 		},
 	})
 	defer client.Close()
-	s.answerPing(c)
 	stream.ReleaseWrites()
 	s.scheduleCheck(c)
 	s.receiveFrames(c, client)
@@ -193,24 +193,29 @@ func (s *Server) admitConnection(stream *transport.Stream) (*serverConnection, e
 		return nil, err
 	}
 	stream.MarkAuthenticated()
-	c := &serverConnection{Stream: stream, credential: credential, renewalTime: time.Now().Add(renewalInterval + rand.N(renewalInterval))}
+	c := &serverConnection{Stream: stream, credential: credential}
 	return c, s.addConnection(c)
 }
 
 func (s *Server) addConnection(c *serverConnection) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	credentialCount := 0
+	for other := range s.connections {
+		if other.credential == c.credential {
+			credentialCount++
+		}
+	}
 	switch {
-	case len(s.connections) >= maxConnectionCount || s.connectionCounts[c.credential] >= maxConnectionsPerCredential:
+	case len(s.connections) >= maxConnectionCount || credentialCount >= maxConnectionsPerCredential:
 		return fmt.Errorf("node %d accepts %d direct connections, and %d per credential", s.config.Node, maxConnectionCount, maxConnectionsPerCredential)
 	case c.GetStartTime().Before(s.current.startTime):
 		return fmt.Errorf("the connection is older than the member key of node %d; connect again", s.config.Node)
 	case c.GetStartTime().Before(s.pending.startTime):
-		c.renewalTime = time.Now()
+		s.connections[c] = time.Now()
+	default:
+		s.connections[c] = time.Now().Add(renewalInterval + rand.N(renewalInterval))
 	}
-	s.connections[c] = struct{}{}
-	s.connectionCounts[c.credential]++
-	s.connectionGauge.Inc()
 	return nil
 }
 
@@ -218,31 +223,24 @@ func (s *Server) removeConnection(c *serverConnection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, c)
-	if s.connectionCounts[c.credential]--; s.connectionCounts[c.credential] == 0 {
-		delete(s.connectionCounts, c.credential)
-	}
-	s.connectionGauge.Dec()
 }
 
-// getOverdueTime returns the time since the connection's renewal was due, which may be negative.
-func (s *Server) getOverdueTime(c *serverConnection) (overdue time.Duration, isOpen bool) {
+// getOverdueTime returns the time since the connection's renewal was due, which may be negative. A removed connection is long overdue.
+func (s *Server) getOverdueTime(c *serverConnection) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, isOpen = s.connections[c]
-	return time.Since(c.renewalTime), isOpen
+	return time.Since(s.connections[c])
 }
 
 func (s *Server) answerPing(c *serverConnection) {
-	overdue, _ := s.getOverdueTime(c)
-	s.sendStatus(c.Stream, direct.Status{MustRenew: overdue >= 0})
+	s.sendStatus(c.Stream, direct.Status{MustRenew: s.getOverdueTime(c) >= 0})
 }
 
 // scheduleCheck closes the connection once it is silent, overdue or revoked.
 func (s *Server) scheduleCheck(c *serverConnection) {
 	time.AfterFunc(checkInterval, func() {
-		overdue, isOpen := s.getOverdueTime(c)
 		_, err := c.credential.FindCredential(s.config.GetTopology().Topology)
-		if isOpen && err == nil && overdue < checkInterval && c.CheckReceived() {
+		if err == nil && s.getOverdueTime(c) < checkInterval && c.CheckReceived() {
 			s.scheduleCheck(c)
 		} else {
 			c.Close()

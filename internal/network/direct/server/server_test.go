@@ -312,8 +312,10 @@ func TestConnectionsAreBounded(t *testing.T) {
 	g := startGroup(t)
 	stream, server := g.openStream(), g.servers[0]
 	server.mutex.Lock()
-	for credential := range server.connectionCounts {
-		server.connectionCounts[credential] = maxConnectionsPerCredential
+	var placeholders []*serverConnection
+	for open := slices.Collect(maps.Keys(server.connections))[0]; len(server.connections) < maxConnectionsPerCredential; {
+		placeholder := &serverConnection{credential: open.credential}
+		placeholders, server.connections[placeholder] = append(placeholders, placeholder), time.Time{}
 	}
 	server.mutex.Unlock()
 	refused := g.dialNode(0)
@@ -325,7 +327,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 	require.Eventually(t, func() bool {
 		server.mutex.Lock()
 		defer server.mutex.Unlock()
-		return len(server.connections) == 0
+		return len(server.connections) == len(placeholders)
 	}, testTimeout, pollInterval)
 }
 
