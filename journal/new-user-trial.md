@@ -31,18 +31,17 @@ so systemd, `sudo` and real networks were not tried.
 | The setup ended with `credential add`, without saying that the profile fails until that order is submitted, or that the operator's profile cannot create keys. | `operations.md` says both. |
 | After `fleet set-operators`, the advice to hand out the new `topology.json` stops a released SDK. Only the changelog's last row said so. | The procedure says so. |
 | The upgrade's steps omitted the checkpoint and the new alerts, and the changelog omitted labels. | Added. |
+| During step 3 of an upgrade, the remedy of an `unproven` node said to start nodes that were running, or to run `node declare-intact`. | In a group with several wire versions it says to finish the upgrade. |
+| The advice that `fleet submit` prints after a change of operators did not mention released SDKs. | It does. |
+| The review of a new group listed its 7 member keys without their nodes. | Each key has its node number. |
+| `fleet retire-ca` before `fleet replace-ca` proposed an order. | It fails, and names the missing step. |
+| A file that is not JSON got only the decoder's message. `sign` without a message exited with 1. | The error says what was expected. The exit code is 2. |
 
 ## What was left
 
 - After the recovery, Sign in the new browser was refused. That device also held the passkey of the cancelled recovery, and the page
   lets the device choose. The audit log shows the second recovery's passkey as the owner. `wallets.md` now says to remove the other.
   In a repetition, with requests that expire in 5 s to shorten the wait, the new passkey signed once the other was removed.
-- During step 3 of an upgrade, the remedy of an `unproven` node says to start nodes that are running, or to run `node declare-intact`.
-  The line above it does say to finish the upgrade. The docs now say to ignore the remedy.
-- The advice that `fleet submit` prints after a change of operators does not mention released SDKs.
 - A recovery code of the right format for another wallet still leaves an unused passkey on the device.
-- The review of a new group lists its 7 member keys without their node numbers, which makes them hard to compare.
-- `fleet retire-ca` before `fleet replace-ca` proposes an order where it could say that there is nothing to retire.
-- A file that is not JSON gets the decoder's message with the file's name, and no word on the expected file.
 - `key create` with a credential whose order is not yet submitted adds that "the outcome is unknown", which alarms a new user.
-- `sign` without a message exits with 1, where other invalid command lines give 2.
+  It is true: a member that receives the order in time could still accept the request.

@@ -80,15 +80,11 @@ func (c *operatorApproveCommand) Run(app *application) error {
 type operatorListCommand struct{}
 
 func (operatorListCommand) Run(ctx context.Context, app *application) error {
-	sdk, err := app.openClient(ctx)
+	sdk, signed, err := app.openClientWithTopology(ctx)
 	if err != nil {
 		return err
 	}
 	defer sdk.Close()
-	signed, err := app.fetchTopology(ctx, sdk)
-	if err != nil {
-		return err
-	}
 	operators := signed.Operators
 	text := fmt.Sprintf("An order needs %d of these operators:", operators.Threshold)
 	for _, member := range operators.Members {
@@ -176,7 +172,7 @@ func (c *fleetSubmitCommand) Run(ctx context.Context, app *application) error {
 			text += "\nCopy manifest.json to the machines of those nodes, and run `dilmun node install` there."
 		}
 		if review.IsHandover() {
-			text += "\nDestroy every copy of the keys that were replaced, and give the clients the new topology.json."
+			text += "\nDestroy every copy of the keys that were replaced, and give the clients the new topology.json. An SDK of the first release cannot read it, so upgrade such clients first."
 		}
 		return app.pushOrder(ctx, session, object{"changes": changes}, text)
 	})

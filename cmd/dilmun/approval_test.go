@@ -156,6 +156,7 @@ func TestQuorumReplacesALostOperatorAndALostCAUnderLoad(t *testing.T) {
 	f.proposeOrder("fleet set-operators %s", f.createOperators("bob", "carol", "dave"))
 	require.Contains(t, f.submitProposal("bob", "carol"), "any 2 of these operators: bob")
 	f.requireFailure("replace-ca", "fleet renew")
+	f.requireFailure("only its first CA", "fleet retire-ca")
 	f.proposeOrder("fleet replace-ca")
 	f.submitProposal("carol", "dave")
 	f.requireFailure("would be cut off", "fleet retire-ca")

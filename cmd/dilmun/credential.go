@@ -61,15 +61,11 @@ func (c *credentialRevokeCommand) revokeAlone(ctx context.Context, app *applicat
 		return err
 	}
 	defer clear(key)
-	sdk, err := app.openClient(ctx)
+	sdk, signed, err := app.openClientWithTopology(ctx)
 	if err != nil {
 		return err
 	}
 	defer sdk.Close()
-	signed, err := app.fetchTopology(ctx, sdk)
-	if err != nil {
-		return err
-	}
 	if signed.Operators.IsZero() {
 		return errors.New("the cluster has a single operator; omit --operator-key, and use the profile in the operator directory")
 	}
@@ -110,15 +106,11 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) err
 type credentialListCommand struct{}
 
 func (credentialListCommand) Run(ctx context.Context, app *application) error {
-	sdk, err := app.openClient(ctx)
+	sdk, signed, err := app.openClientWithTopology(ctx)
 	if err != nil {
 		return err
 	}
 	defer sdk.Close()
-	signed, err := app.fetchTopology(ctx, sdk)
-	if err != nil {
-		return err
-	}
 	for _, credential := range signed.Credentials {
 		limit := "no rate limit"
 		if credential.RateLimit > 0 {

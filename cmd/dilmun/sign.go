@@ -48,13 +48,18 @@ type signResult struct {
 	Signers    []int    `json:"signers"`
 }
 
-func (c *signCommand) readMessage() (message []byte, err error) {
-	if c.MessageHex != nil {
-		return c.MessageHex, nil
+// Validate is called by the parser, so that a missing message is a usage error.
+func (c *signCommand) Validate() error {
+	if c.MessageHex == nil && c.MessageFile == "" {
+		return errors.New("the message is missing; pass --message-hex H or --message-file FILE")
 	}
+	return nil
+}
+
+func (c *signCommand) readMessage() (message []byte, err error) {
 	switch c.MessageFile {
 	case "":
-		return nil, errors.New("the message is missing; pass --message-hex H or --message-file FILE")
+		return c.MessageHex, nil
 	case "-":
 		message, err = inputfile.ReadAll(os.Stdin, auth.MaxMessageSize)
 	default:

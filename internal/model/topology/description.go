@@ -64,16 +64,25 @@ func (r *Review) describeDifference(difference Difference) string {
 		return describePeriod("the maximum absence", previous.Settings.GetMaxAbsence(), next.Settings.GetMaxAbsence())
 	case section == "groups" && strings.HasPrefix(field, "checkpoint."):
 		checkpoint := next.Groups[index].Checkpoint
-		return fmt.Sprintf("Make clients trust these member keys of group %d, as roster version %d: %x.", index, checkpoint.Version, checkpoint.Keys) +
+		return fmt.Sprintf("Make clients trust these member keys of group %d, as roster version %d: %s.", index, checkpoint.Version, r.listMemberKeys(index)) +
 			r.describeCheckpointDetails(index)
 	case section == "groups" && difference.Old == nil && field == "":
 		group := &next.Groups[index]
-		return fmt.Sprintf("Add group %d. The machines with these member keys will hold the shares of its keys: %x. It has generation %d and roster version %d.",
-			index, group.Checkpoint.Keys, group.Generation, group.Checkpoint.Version) + r.describeCheckpointDetails(index)
+		return fmt.Sprintf("Add group %d. The machines with these member keys will hold the shares of its keys: %s. It has generation %d and roster version %d.",
+			index, r.listMemberKeys(index), group.Generation, group.Checkpoint.Version) + r.describeCheckpointDetails(index)
 	case section == "nodes" && index < next.GetNodeCount():
 		return describeMember(number, field, next.GetMember(index), difference)
 	}
 	return ""
+}
+
+// listMemberKeys returns the keys of a group's checkpoint, each with its node.
+func (r *Review) listMemberKeys(group int) string {
+	var entries []string
+	for index, key := range r.Draft.Groups[group].Checkpoint.Keys {
+		entries = append(entries, fmt.Sprintf("node %d has %x", group*seat.Count+index, key[:]))
+	}
+	return strings.Join(entries, ", ")
 }
 
 // describeCheckpointDetails covers the fields of a group's checkpoint that usually have their default.

@@ -105,9 +105,22 @@ func NewReport(fleet *client.FleetStatus) *Report {
 	for members := range slices.Chunk(fleet.Nodes, seat.Count) {
 		group := summarizeGroup(members)
 		group.CurrentCount = len(selectCompatibleNodes(report.ListMembers(group.Group), isCurrent))
+		if group.HasMixedVersions {
+			adviseUpgrade(report.ListMembers(group.Group))
+		}
 		report.Groups = append(report.Groups, group)
 	}
 	return report
+}
+
+// adviseUpgrade replaces the remedy of the unproven members of a group with several wire versions.
+// They cannot hear the members of another version, and so would name those as down.
+func adviseUpgrade(members []Node) {
+	for index := range members {
+		if members[index].State == client.NodeUnproven {
+			members[index].Remedy = "the members of this group have different wire versions; finish the upgrade"
+		}
+	}
 }
 
 // ListMembers returns the nodes of a group in the report.

@@ -98,3 +98,11 @@ func TestOnlyMembersOfOneWireVersionCountTogether(t *testing.T) {
 	require.ErrorContains(t, upgradeNodes(2).CheckReplace(3, false), "3 other members that hold shares")
 	require.NoError(t, upgradeNodes(3, 4).CheckDrain(5))
 }
+
+func TestRemedyOfAnUnprovenNodeDuringAnUpgrade(t *testing.T) {
+	fleet := newFleet(client.NodeUnproven)
+	fleet.Nodes[0].Remedy = "start nodes 1 to 6"
+	require.Equal(t, "start nodes 1 to 6", NewReport(fleet).Nodes[0].Remedy)
+	fleet.Nodes[0].WireVersion = "2"
+	require.Contains(t, NewReport(fleet).Nodes[0].Remedy, "finish the upgrade")
+}

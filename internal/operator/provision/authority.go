@@ -2,6 +2,7 @@ package provision
 
 import (
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -106,6 +107,9 @@ func (o *Operator) ReplaceAuthority() error {
 // RetireAuthorities orders that only the issuing CA is trusted.
 func (o *Operator) RetireAuthorities() error {
 	return o.updateTopology(func(t *topology.Topology) error {
+		if t.CACertificates == "" {
+			return errors.New("the cluster has only its first CA; complete `dilmun fleet replace-ca` first")
+		}
 		t.CACertificates = o.GetIssuerCertificate()
 		return nil
 	})

@@ -77,7 +77,7 @@ func readJSON(path string, target any) error {
 	}
 	var header struct{ Format int }
 	if err := json.Unmarshal(text, &header); err != nil {
-		return fmt.Errorf("%s is not valid: %w", path, err)
+		return fmt.Errorf("%s is not valid JSON, expected a file that dilmun wrote: %w", path, err)
 	}
 	if header.Format != formatVersion {
 		return fmt.Errorf("%s has format %d, expected %d", path, header.Format, formatVersion)
