@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -10,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 // backend implements apiserver.Backend.
@@ -24,6 +26,16 @@ func (b backend) GetStatus(context.Context) (member.Status, error) {
 func (b backend) Sign(ctx context.Context, request *auth.Request) (*signing.Result, error) {
 	return b.node.signing.Sign(ctx, request)
 }
+
+func (b backend) CheckCapacity(request *auth.Request) error {
+	return b.node.signing.Coordinator.CheckCapacity(request)
+}
+
+func (b backend) GetSignerTotals() (count uint64, duration time.Duration) {
+	return b.node.signing.Signer.GetSignerTotals()
+}
+
+func (b backend) GetSignResults() wire.Outcomes { return b.node.signing.GetTotals() }
 
 func (b backend) AdoptTopology(ctx context.Context, document []byte) error {
 	_, err := callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(struct{}, error)) {

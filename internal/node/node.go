@@ -169,9 +169,8 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	defer apiListener.Close()
 	server := apiserver.New(apiserver.Config{
-		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: n.direct, CheckCapacity: n.signing.Coordinator.CheckCapacity, Roots: n.identity.GetRoots(),
-		GetSignResults:  n.signing.GetTotals,
-		GetSignerTotals: n.signing.Signer.GetSignerTotals, Dialer: n.dialer, Logger: n.logger, Registerer: n.registry,
+		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: n.direct, Roots: n.identity.GetRoots(),
+		Dialer: n.dialer, Logger: n.logger, Registerer: n.registry,
 	})
 	tasks, ctx := errgroup.WithContext(ctx)
 	if n.config.AdminListen != "" {

@@ -3,19 +3,15 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net"
 	"net/http"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiserver"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 )
 
 const (
@@ -29,7 +25,7 @@ const (
 // Serve answers requests until ctx ends, and then gives the running ones time to finish. It closes listener.
 // It never closes an idle connection, because many HTTP libraries fail the next request on it.
 func Serve(ctx context.Context, listener net.Listener, service *client.Agent) error {
-	options := connect.WithHandlerOptions(apiserver.BuildHandlerOptions(maxRequestSize), connect.WithInterceptors(connect.UnaryInterceptorFunc(encodeErrors)))
+	options := apiserver.BuildHandlerOptions(maxRequestSize)
 	mux := http.NewServeMux()
 	mux.Handle(dilmunv1connect.NewKeyServiceHandler(service, options))
 	mux.Handle(dilmunv1connect.NewAgentServiceHandler(service, options))
@@ -51,17 +47,4 @@ func Serve(ctx context.Context, listener net.Listener, service *client.Agent) er
 		return err
 	}
 	return nil
-}
-
-// encodeErrors gives an error the status and the detail that it would have from a node.
-func encodeErrors(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := next(ctx, request)
-		if failure, isCoded := errors.AsType[*client.Error](err); isCoded {
-			return nil, apiwire.EncodeError(failure)
-		} else if err != nil {
-			return nil, cmp.Or(ctx.Err(), err)
-		}
-		return response, nil
-	}
 }

@@ -39,8 +39,8 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 	}
 	// A signature verification would double the cost of refusing a request, or of one whose client has left.
 	// A new connection needs one, to leave the limits of unauthenticated connections.
-	if operation == auth.Sign && !connlimit.GetConn(ctx).IsLimited() && request.GetGroup() == s.group && s.config.CheckCapacity != nil {
-		if err := cmp.Or(ctx.Err(), s.config.CheckCapacity(request), s.checkBacklog(ctx)); err != nil {
+	if operation == auth.Sign && !connlimit.GetConn(ctx).IsLimited() && request.GetGroup() == s.group {
+		if err := cmp.Or(ctx.Err(), s.config.Backend.CheckCapacity(request), s.checkBacklog(ctx)); err != nil {
 			return nil, err
 		}
 	}

@@ -32,6 +32,11 @@ type Backend interface {
 	// Sign coordinates a signature with a key of this group. It returns
 	// KeyDisabled or PermissionDenied only if 4 signers gave that code.
 	Sign(ctx context.Context, request *auth.Request) (*signing.Result, error)
+	// CheckCapacity is coordinator.Coordinator.CheckCapacity. Its request is not yet verified.
+	CheckCapacity(request *auth.Request) error
+	// GetSignerTotals is signer.Signer.GetSignerTotals, and GetSignResults is signing.Service.GetTotals.
+	GetSignerTotals() (count uint64, duration time.Duration)
+	GetSignResults() wire.Outcomes
 	// ListRosterLinks returns consecutive links after the given roster version.
 	ListRosterLinks(ctx context.Context, afterVersion uint64) ([]roster.Link, error)
 	// ProveRoster returns this member's part of a proof, for a verifier that trusts memberKey for its seat.
@@ -48,12 +53,6 @@ type Config struct {
 	Ring    *keyring.Ring
 	// Direct serves the clients that coordinate for themselves. It may be nil.
 	Direct *directserver.Server
-	// CheckCapacity is coordinator.Coordinator.CheckCapacity. It may be nil.
-	CheckCapacity func(*auth.Request) error
-	// GetSignerTotals is signer.Signer.GetSignerTotals. It may be nil.
-	GetSignerTotals func() (count uint64, duration time.Duration)
-	// GetSignResults is signing.Service.GetTotals. It may be nil.
-	GetSignResults func() wire.Outcomes
 	// Roots verifies the nodes to which requests are forwarded.
 	Roots *pki.Roots
 	// Dialer opens the connections to those nodes. It may be nil.

@@ -17,7 +17,7 @@ import (
 func (s keyService) SignBatch(ctx context.Context, message *dilmunv1.SignBatchRequest) (*dilmunv1.SignBatchResponse, error) {
 	requests := message.GetRequests()
 	if len(requests) == 0 || len(requests) > auth.MaxBatchSize {
-		return nil, apiwire.EncodeError(apierror.New(apierror.InvalidArgument, "requests has %d elements, expected 1 to %d", len(requests), auth.MaxBatchSize))
+		return nil, apierror.New(apierror.InvalidArgument, "requests has %d elements, expected 1 to %d", len(requests), auth.MaxBatchSize)
 	}
 	results := make([]*dilmunv1.SignResult, len(requests))
 	admitted, arrivalTime := make([]*auth.Request, len(requests)), time.Now()

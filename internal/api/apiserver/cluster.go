@@ -8,7 +8,6 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/base/release"
@@ -44,6 +43,8 @@ func (s *Server) serveStatus(ctx context.Context, _ *auth.Request) (*dilmunv1.Ge
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		return nil, err
 	}
+	baseline, totals := s.oldestResults.Load(), s.config.Backend.GetSignResults()
+	signatureCount, signTime := s.config.Backend.GetSignerTotals()
 	response := &dilmunv1.GetStatusResponse{
 		Node: uint32(s.config.Node), WaitingFor: status.WaitingFor, Remedy: status.Remedy,
 		Release: release.GetVersion(), WireVersion: GetWireVersion(),
@@ -52,20 +53,13 @@ func (s *Server) serveStatus(ctx context.Context, _ *auth.Request) (*dilmunv1.Ge
 		ShardCount: uint32(status.ShardCount), KeyCount: uint32(status.KeyCount),
 		SpareEd25519Keys: uint32(status.SpareEd25519Keys), SpareSecp256K1Keys: uint32(status.SpareSecp256k1Keys),
 		OldestShareAgeMs: status.OldestShareAge.Milliseconds(), RetainedBytes: status.RetainedBytes,
+		RecentSignResults: encodeResultsSince(baseline, totals),
 		Counters: &dilmunv1.Counters{
 			AppliedEpochs: status.Counters.AppliedEpochs, RefreshedKeys: status.Counters.RefreshedKeys,
 			GeneratedKeys: status.Counters.GeneratedKeys, RepairedShards: status.Counters.RepairedShards,
+			Signatures: signatureCount, SignTimeUs: uint64(signTime.Microseconds()), SignResults: encodeResultsSince(nil, totals),
 			CpuTimeUs: uint64(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Microseconds()),
 		},
-	}
-	if s.config.GetSignerTotals != nil {
-		count, duration := s.config.GetSignerTotals()
-		response.Counters.Signatures, response.Counters.SignTimeUs = count, uint64(duration.Microseconds())
-	}
-	if s.config.GetSignResults != nil {
-		baseline := s.results.getOldest()
-		totals := s.config.GetSignResults()
-		response.Counters.SignResults, response.RecentSignResults = encodeResultsSince(wire.Outcomes{}, totals), encodeResultsSince(baseline, totals)
 	}
 	if status.Leader >= 0 {
 		response.Leader = int32(topology.GetNodeNumber(s.group, seat.Index(status.Leader)))
@@ -91,20 +85,16 @@ func (s clusterService) GetTopology(ctx context.Context, message *dilmunv1.GetTo
 }
 
 func (s clusterService) PushTopology(ctx context.Context, message *dilmunv1.PushTopologyRequest) (*dilmunv1.PushTopologyResponse, error) {
-	var err error
 	if !message.GetIsQuery() {
-		err = s.config.Backend.AdoptTopology(ctx, message.GetDocument())
-	}
-	if err != nil {
-		failure := apiwire.DecodeError(err)
-		if apierror.GetCode(err) == apierror.Internal && ctx.Err() == nil {
-			failure = apierror.New(apierror.InvalidArgument, "%v", err)
+		if err := s.config.Backend.AdoptTopology(ctx, message.GetDocument()); apierror.GetCode(err) == apierror.Internal && ctx.Err() == nil {
+			return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+		} else if err != nil {
+			return nil, err
 		}
-		return nil, apiwire.EncodeError(failure)
 	}
 	receipt, err := s.config.Backend.SyncTopology(ctx)
 	if err != nil {
-		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
+		return nil, err
 	}
 	return &dilmunv1.PushTopologyResponse{
 		Version: receipt.ID.Version, Digest: receipt.ID.Digest, IsProven: receipt.IsProven, IsLogged: receipt.IsLogged, IsCurrent: receipt.IsCurrent,
@@ -117,7 +107,7 @@ func (s clusterService) ListRosterLinks(ctx context.Context, message *dilmunv1.L
 	}
 	links, err := s.config.Backend.ListRosterLinks(ctx, message.GetAfterVersion())
 	if err != nil {
-		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
+		return nil, err
 	}
 	response := &dilmunv1.ListRosterLinksResponse{}
 	for i := range links {
@@ -129,11 +119,11 @@ func (s clusterService) ListRosterLinks(ctx context.Context, message *dilmunv1.L
 func (s clusterService) ProveRoster(ctx context.Context, message *dilmunv1.ProveRosterRequest) (*dilmunv1.ProveRosterResponse, error) {
 	memberKey := message.GetMemberKey()
 	if len(memberKey) != len(roster.Key{}) {
-		return nil, apiwire.EncodeError(apierror.New(apierror.InvalidArgument, "member_key has %d bytes, expected %d", len(memberKey), len(roster.Key{})))
+		return nil, apierror.New(apierror.InvalidArgument, "member_key has %d bytes, expected %d", len(memberKey), len(roster.Key{}))
 	}
 	part, err := s.config.Backend.ProveRoster(ctx, roster.Key(memberKey))
 	if err != nil {
-		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
+		return nil, err
 	}
 	return &dilmunv1.ProveRosterResponse{Part: codec.Marshal(part)}, nil
 }
@@ -144,7 +134,7 @@ func (s clusterService) Probe(_ context.Context, message *dilmunv1.ProbeRequest)
 	if message.GetKeyId() != "" {
 		id, err := keyid.Parse(message.GetKeyId())
 		if err != nil {
-			return nil, apiwire.EncodeError(apiwire.DecodeError(err))
+			return nil, err
 		}
 		_, err = s.config.Ring.FindKey(id)
 		response.HasKey = err == nil

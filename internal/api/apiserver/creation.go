@@ -1,10 +1,10 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 )
 
@@ -27,10 +27,7 @@ func (s *Server) serveCreateKeys(ctx context.Context, request *auth.Request) (*d
 type placementService struct{ *Server }
 
 func (s placementService) DecideStep(ctx context.Context, message *dilmunv1.DecideStepRequest) (*dilmunv1.DecideStepResponse, error) {
-	creation := message.GetRequest()
-	if creation == nil {
-		creation = &dilmunv1.CreateKeysRequest{}
-	}
+	creation := cmp.Or(message.GetRequest(), &dilmunv1.CreateKeysRequest{})
 	return handleRequest(ctx, s.Server, auth.CreateKey, creation, handler[dilmunv1.DecideStepResponse]{
 		serve: func(ctx context.Context, request *auth.Request) (*dilmunv1.DecideStepResponse, error) {
 			return s.placement.DecideStep(ctx, request, message)
@@ -43,9 +40,5 @@ func (s placementService) GetCapacity(ctx context.Context, _ *dilmunv1.GetCapaci
 }
 
 func (s placementService) ListFormat1Creations(ctx context.Context, message *dilmunv1.ListFormat1CreationsRequest) (*dilmunv1.ListFormat1CreationsResponse, error) {
-	response, err := s.placement.ListFormat1Creations(ctx, message)
-	if err != nil {
-		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
-	}
-	return response, nil
+	return s.placement.ListFormat1Creations(ctx, message)
 }

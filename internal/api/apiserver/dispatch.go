@@ -16,11 +16,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 )
 
 const (
-	// keyLookupTimeout bounds the wait for peers that may know a key.
-	keyLookupTimeout = 1500 * time.Millisecond
 	// forwardTimeout ends before the SDK's timeout, so that the client learns the cause.
 	forwardTimeout = routing.DefaultQuorumTimeout - 50*time.Millisecond
 	// minForwardTimeout is the least time that a forwarded request gets after a slow local refusal, within signTimeout.
@@ -78,7 +77,7 @@ func (s *Server) recordOutcome(ctx context.Context, operation auth.Operation, st
 	if failure.Code == apierror.Internal {
 		s.config.Logger.Error("API request failed", "operation", operation.String(), "error", err)
 	}
-	return apiwire.EncodeError(failure)
+	return failure
 }
 
 // routeWithinTimeout is routeRequest, with one deadline for all steps of Sign.
@@ -153,7 +152,7 @@ func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) 
 		lacking = seat.NewSet(s.router.GetNode(s.config.Node).GetSeat())
 	}
 	response, err := routing.Run(ctx, s.router, routing.Call[*dilmunv1.ProbeResponse]{
-		Group: s.group, Class: routing.Read, QuorumTimeout: keyLookupTimeout,
+		Group: s.group, Class: routing.Read, QuorumTimeout: coordinator.RequestTimeout,
 		Send: func(ctx context.Context, node *routing.Node) (*dilmunv1.ProbeResponse, error) {
 			return node.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{KeyId: id.String()})
 		},

@@ -39,6 +39,8 @@ func (b slowBackend) GetTopology() *topology.Signed {
 	return current
 }
 
+func (slowBackend) CheckCapacity(*auth.Request) error { return nil }
+
 func (b slowBackend) Sign(ctx context.Context, _ *auth.Request) (*signing.Result, error) {
 	if wait.Sleep(ctx, b.delay) != nil {
 		return nil, apierror.New(apierror.Unavailable, "the request was cancelled")
@@ -58,7 +60,7 @@ func TestCredentialWaitCountsAgainstTheSignTimeout(t *testing.T) {
 		keyID   keyid.ID
 	}{
 		"signing timeout": {slowBackend{delay: 1650 * time.Millisecond, code: apierror.NoQuorum}, shard.GetKey(0).ID},
-		"late forward":    {slowBackend{delay: keyLookupTimeout, code: apierror.Unavailable}, shard.GetKey(0).ID},
+		"late forward":    {slowBackend{delay: 1500 * time.Millisecond, code: apierror.Unavailable}, shard.GetKey(0).ID},
 		"short forward":   {slowBackend{delay: 1400 * time.Millisecond, code: apierror.Unavailable}, shard.GetKey(0).ID},
 		"key lookup":      {keyID: keyid.New(0, 9, 0, keyid.Ed25519, nil)},
 	} {

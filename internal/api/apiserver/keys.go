@@ -51,10 +51,7 @@ func (s keyService) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest)
 		return nil, err
 	}
 	// A forwarded request lacks bitcoin_prefix, so the first node formats the addresses.
-	if err := apiwire.AddAddresses(response, message.GetBitcoinPrefix()); err != nil {
-		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
-	}
-	return response, nil
+	return response, apiwire.AddAddresses(response, message.GetBitcoinPrefix())
 }
 
 func (s *Server) serveGetKey(ctx context.Context, request *auth.Request) (*dilmunv1.GetKeyResponse, error) {

@@ -39,7 +39,7 @@ type ticket struct {
 	connection net.Conn
 	// removed is closed when the request has authenticated or ended.
 	removed chan struct{}
-	// slotCount counts the request's elements in Server.running. Only the handler's goroutine uses it.
+	// slotCount is the request's part of Server.running. Only the handler's goroutine uses it.
 	slotCount int
 }
 
@@ -101,9 +101,7 @@ func (s *Server) limitRequests(next http.Handler, maxSize int64, pool *pendingPo
 		t := pool.addRequest(writer, request)
 		defer func() {
 			t.leavePool()
-			for range t.slotCount {
-				<-s.running
-			}
+			s.running.Release(t.slotCount)
 		}()
 		// Connect reads an oversized body to its end unless the reader stops it.
 		request.Body = http.MaxBytesReader(writer, request.Body, 2*maxSize)
@@ -118,12 +116,10 @@ func (s *Server) acquireSlot(ctx context.Context) error {
 	if !hasTicket {
 		return nil
 	}
-	select {
-	case s.running <- struct{}{}:
-		t.slotCount++
-		t.leavePool()
-		return nil
-	default:
-		return apierror.New(apierror.Overloaded, "%d requests are in progress on this node; retry with backoff", cap(s.running))
+	if !s.running.Charge(1, maxRequestCount) {
+		return apierror.New(apierror.Overloaded, "%d requests are in progress on this node; retry with backoff", maxRequestCount)
 	}
+	t.slotCount++
+	t.leavePool()
+	return nil
 }

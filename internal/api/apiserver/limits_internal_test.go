@@ -17,7 +17,8 @@ import (
 
 func TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection(t *testing.T) {
 	testenv.RunInBubble(t, func(t *testing.T) {
-		server, pool := &Server{running: make(chan struct{}, 1)}, &pendingPool{capacity: 1}
+		server, pool := &Server{}, &pendingPool{capacity: 1}
+		server.running.Charge(maxRequestCount-1, maxRequestCount)
 		serveRequest := func(connection net.Conn, handle func(context.Context)) {
 			request := httptest.NewRequestWithContext(context.WithValue(t.Context(), connectionKey{}, connection), http.MethodPost, "/", nil)
 			handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { handle(request.Context()) })
@@ -39,11 +40,11 @@ func TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection(t *testing.T) {
 			require.Equal(t, apierror.Overloaded, apierror.GetCode(server.acquireSlot(ctx)))
 		})
 		require.Equal(t, evictionTimeout, time.Since(start))
-		require.Len(t, server.running, 1)
+		require.Equal(t, maxRequestCount, server.running.GetUsage())
 
 		connections[0].Close()
 		synctest.Wait()
-		require.Empty(t, server.running)
+		require.Equal(t, maxRequestCount-1, server.running.GetUsage())
 		require.Zero(t, pool.tickets.Len())
 	})
 }

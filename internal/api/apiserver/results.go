@@ -1,8 +1,8 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -16,31 +16,17 @@ const (
 	resultSampleCount    = 12
 )
 
-// resultWindow holds the last samples of the signing totals, oldest first. It is safe for concurrent use.
-type resultWindow struct {
-	mutex   sync.Mutex
-	samples [resultSampleCount]wire.Outcomes
-}
-
-func (w *resultWindow) addSample(totals wire.Outcomes) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.samples[copy(w.samples[:], w.samples[1:])] = totals
-}
-
-func (w *resultWindow) getOldest() wire.Outcomes {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.samples[0]
-}
-
+// sampleResults keeps oldestResults at the totals of resultSampleCount samples ago, until ctx ends.
 func (s *Server) sampleResults(ctx context.Context) {
-	for s.config.GetSignResults != nil && wait.Sleep(ctx, resultSampleInterval) == nil {
-		s.results.addSample(s.config.GetSignResults())
+	for samples := make([]*wire.Outcomes, resultSampleCount); wait.Sleep(ctx, resultSampleInterval) == nil; {
+		samples = append(samples[1:], new(s.config.Backend.GetSignResults()))
+		s.oldestResults.Store(samples[0])
 	}
 }
 
-func encodeResultsSince(baseline, totals wire.Outcomes) *dilmunv1.SignResults {
+// encodeResultsSince counts from the start of the process if baseline is nil.
+func encodeResultsSince(baseline *wire.Outcomes, totals wire.Outcomes) *dilmunv1.SignResults {
+	baseline = cmp.Or(baseline, &wire.Outcomes{})
 	return &dilmunv1.SignResults{
 		Signed: totals.Signed - baseline.Signed, Overloaded: totals.Overloaded - baseline.Overloaded, NoQuorum: totals.NoQuorum - baseline.NoQuorum,
 	}

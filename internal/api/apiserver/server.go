@@ -23,6 +23,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
@@ -30,12 +32,11 @@ const (
 	maxRequestSize = 2 * auth.MaxMessageSize
 	maxPushSize    = topology.MaxDocumentSize * 3 / 2
 	maxHeaderSize  = 16 << 10
-	// maxRunningRequests bounds the authenticated requests in progress, and with it their memory.
-	maxRunningRequests = 8192
-	// The capacities of the pendingPool of PushTopology, and of that of all other methods.
-	maxPendingPushes   = 4
-	maxPendingRequests = 8192
-	maxStreamCount     = 4096
+	// maxRequestCount bounds the authenticated requests in progress, and likewise the pending ones, and with it their memory.
+	maxRequestCount = 8192
+	// maxPendingPushes is the capacity of the pendingPool of PushTopology, whose requests are large.
+	maxPendingPushes = 4
+	maxStreamCount   = 4096
 	// maxFrameSize is the least that HTTP/2 allows. A frame's header alone allocates its whole buffer.
 	maxFrameSize = 16 << 10
 	// requestMemorySize estimates the memory of a request without its header and body.
@@ -61,11 +62,12 @@ type Server struct {
 	placement *placement.Service
 	limiter   rateLimiter
 	metrics   *metrics
-	results   resultWindow
+	// oldestResults is nil until the process has run for resultSampleCount samples.
+	oldestResults atomic.Pointer[wire.Outcomes]
 	// credentialWaitCount counts the calls of verifyCredential that wait.
 	credentialWaitCount atomic.Int64
-	// running holds one element per authenticated request of the key service that is in progress.
-	running chan struct{}
+	// running counts the authenticated requests of the key service that are in progress.
+	running admission.Account
 }
 
 // New returns a server that is ready to handle requests.
@@ -81,15 +83,14 @@ func New(config Config) *Server {
 		IsServing: config.Ring.IsServing, Attest: s.attestDigest,
 	})
 
-	s.running = make(chan struct{}, maxRunningRequests)
-	pending := &pendingPool{capacity: maxPendingRequests}
-	path, handler := dilmunv1connect.NewKeyServiceHandler(keyService{s}, BuildHandlerOptions(maxRequestSize))
-	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
-	path, handler = dilmunv1connect.NewClusterServiceHandler(clusterService{s}, BuildHandlerOptions(maxRequestSize))
-	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
-	path, handler = dilmunv1connect.NewPlacementServiceHandler(placementService{s}, BuildHandlerOptions(maxRequestSize))
-	s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
-	_, handler = dilmunv1connect.NewClusterServiceHandler(clusterService{s}, BuildHandlerOptions(maxPushSize))
+	pending, options := &pendingPool{capacity: maxRequestCount}, BuildHandlerOptions(maxRequestSize)
+	addService := func(path string, handler http.Handler) {
+		s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
+	}
+	addService(dilmunv1connect.NewKeyServiceHandler(keyService{s}, options))
+	addService(dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options))
+	addService(dilmunv1connect.NewPlacementServiceHandler(placementService{s}, options))
+	_, handler := dilmunv1connect.NewClusterServiceHandler(clusterService{s}, BuildHandlerOptions(maxPushSize))
 	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, s.limitRequests(handler, maxPushSize, &pendingPool{capacity: maxPendingPushes}))
 	return s
 }

@@ -14,25 +14,30 @@ import (
 )
 
 // BuildHandlerOptions returns the options of a handler whose requests have at most maxSize bytes.
-// Keys and signatures do not compress, and a decompressor is attack surface.
+// Keys and signatures do not compress, and a decompressor is attack surface. A request with an unknown
+// field is refused: Connect would ignore a misspelled owner, and so create a key without one.
 func BuildHandlerOptions(maxSize int) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxSize), connect.WithCompression("gzip", nil, nil), withStrictDecoding())
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxSize), connect.WithCompression("gzip", nil, nil),
+		connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptCall)),
+	)
 }
 
-// withStrictDecoding refuses a request with an unknown field, which Connect
-// would ignore: a misspelled owner would then create a key without one.
-func withStrictDecoding() connect.HandlerOption {
-	return connect.WithHandlerOptions(
-		connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
-			return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-				if err := findUnknownField(request.Any().(proto.Message).ProtoReflect()); err != nil {
-					return nil, apiwire.EncodeError(err)
-				}
-				return next(ctx, request)
-			}
-		})),
-	)
+// interceptCall refuses unknown fields, and gives the error of every method its status and detail.
+func interceptCall(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if err := findUnknownField(request.Any().(proto.Message).ProtoReflect()); err != nil {
+			return nil, apiwire.EncodeError(err)
+		}
+		response, err := next(ctx, request)
+		if err == nil {
+			return response, nil
+		} else if ctx.Err() != nil && apierror.GetCode(err) == apierror.Internal {
+			return nil, ctx.Err()
+		}
+		return nil, apiwire.EncodeError(apiwire.DecodeError(err))
+	}
 }
 
 // strictJSONCodec implements connect.Codec. Its value is its name in a content type.

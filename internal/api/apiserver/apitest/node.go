@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -18,6 +19,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 // Faults change the behavior of one node's backend.
@@ -106,6 +108,15 @@ func (n *Node) Sign(_ context.Context, request *auth.Request) (*signing.Result, 
 	}
 	return result, err
 }
+
+// CheckCapacity implements apiserver.Backend. The node is never overloaded.
+func (n *Node) CheckCapacity(*auth.Request) error { return nil }
+
+// GetSignerTotals implements apiserver.Backend. The node counts nothing.
+func (n *Node) GetSignerTotals() (count uint64, duration time.Duration) { return 0, 0 }
+
+// GetSignResults implements apiserver.Backend.
+func (n *Node) GetSignResults() wire.Outcomes { return wire.Outcomes{} }
 
 // Submit implements apiserver.Backend.
 func (n *Node) Submit(_ context.Context, request *auth.Request) (member.Reply, error) {

@@ -1,4 +1,4 @@
-package agent
+package apiserver
 
 import (
 	"context"
@@ -9,15 +9,16 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 )
 
 func TestErrorKeepsCodeOutcomeAndRetryDelay(t *testing.T) {
 	expected := apierror.NewOverloaded(70*time.Millisecond, "scripted").WithOutcome(apierror.OutcomeUnknown)
-	_, err := encodeErrors(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+	_, err := interceptCall(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
 		return nil, fmt.Errorf("wrapped: %w", expected)
-	})(t.Context(), nil)
+	})(t.Context(), connect.NewRequest(&dilmunv1.ProbeRequest{}))
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
 	require.Equal(t, expected, apiwire.DecodeError(err))
 }
