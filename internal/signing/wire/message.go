@@ -2,11 +2,11 @@
 // the values that both derive from them.
 //
 // Integers are big endian. A field marked * has a uvarint length before it, and
-// one marked ... takes the rest of the message. The request is the CBOR encoding
-// of auth.Request, as in the log.
+// one marked ... takes the rest of the message.
 //
 //	header                  | version 1 | kind 1 | scheme 1 |
-//	start                   | attempt 8 | epoch 8 | signers 1 | flags 1 | demand 2 | deadline 8 | request * | payload ... |
+//	start                   | attempt 8 | epoch 8 | signers 1 | flags 1 | demand 2 | deadline 8 | request | payload ... |
+//	request                 | group 2 | shard 4 | slot 2 | binding | expiry 8 | taproot 1 | path * | Merkle root * | message * | ID * | credential ID * | signature * | owner signature * |
 //	reply                   | attempt 8 | epoch 8 | status 1 | credits 2 | time 8 | key record * | payload * | trailer ... |
 //	round                   | attempt 8 | origin 1 | binding 32, if the origin is a client | payload ... |
 //	cancel, stall query     | attempt 8 |
@@ -23,7 +23,6 @@ import (
 	"encoding/binary"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -153,17 +152,16 @@ func (m *Message) encodeFlags() (flags byte) {
 
 // Encode returns the message in a new buffer.
 func (m *Message) Encode() []byte {
-	var request []byte
+	size := 48 + len(m.Payload) + len(m.KeyRecord) + len(m.Trailer)
 	if m.Kind == KindStart {
-		request = codec.Marshal(m.Request)
+		size += 192 + len(m.Request.Message)
 	}
-	size := 48 + len(request) + len(m.Payload) + len(m.KeyRecord) + len(m.Trailer)
 	data := append(make([]byte, 0, size), Version, byte(m.Kind), byte(m.Scheme))
 	switch m.Kind {
 	case KindStart:
 		data = AppendUint64s(data, m.AttemptID, m.Epoch)
 		data = binary.BigEndian.AppendUint16(append(data, byte(m.Signers), m.encodeFlags()), m.Demand)
-		data = appendField(AppendUint64s(data, uint64(m.DeadlineUS)), request)
+		data = appendRequest(AppendUint64s(data, uint64(m.DeadlineUS)), m.Request)
 	case KindReply:
 		data = append(AppendUint64s(data, m.AttemptID, m.Epoch), byte(m.Status))
 		data = AppendUint64s(binary.BigEndian.AppendUint16(data, m.Credits), uint64(m.TimeUS))
@@ -192,8 +190,7 @@ func (m *Message) Decode(data []byte) bool {
 		m.Signers = seat.Set(r.ReadUint8())
 		flags := r.ReadUint8()
 		m.NeedsKey, m.AllowsLaterEpoch = flags&flagNeedsKey != 0, flags&flagAllowsLaterEpoch != 0
-		m.Demand, m.DeadlineUS, m.Request = r.readUint16(), int64(r.ReadUint64()), new(auth.Request)
-		r.requireTrue(codec.Unmarshal(r.readField(), m.Request) == nil && m.Request.Operation == auth.Sign && m.Request.KeyID.Scheme == m.Scheme)
+		m.Demand, m.DeadlineUS, m.Request = r.readUint16(), int64(r.ReadUint64()), r.readRequest(m.Scheme)
 		m.Payload = r.ReadRest()
 		r.requireTrue(flags == m.encodeFlags() && m.Signers.IsValid() && m.Signers.GetSize() == seat.Threshold)
 	case KindReply:
@@ -226,3 +223,33 @@ func (m *Message) Decode(data []byte) bool {
 }
 
 func (r *Reader) readUint16() uint16 { return uint16(r.ReadUint8())<<8 | uint16(r.ReadUint8()) }
+
+func (r *Reader) readUint32() uint32 { return uint32(r.readUint16())<<16 | uint32(r.readUint16()) }
+
+// appendRequest encodes the fields that auth.Sign accepts. Decoding CBOR would take 5% of a signer's time.
+func appendRequest(data []byte, r *auth.Request) []byte {
+	data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(data, r.KeyID.Group), r.KeyID.Shard)
+	data = append(binary.BigEndian.AppendUint16(data, r.KeyID.Slot), r.KeyID.Binding[:]...)
+	data = binary.AppendUvarint(AppendFlag(AppendUint64s(data, uint64(r.ExpiresAtMS)), r.Taproot), uint64(4*len(r.Path)))
+	for _, index := range r.Path {
+		data = binary.BigEndian.AppendUint32(data, index)
+	}
+	for _, field := range [...][]byte{r.MerkleRoot, r.Message, []byte(r.RequestID), []byte(r.CredentialID), r.Signature, r.OwnerSignature} {
+		data = appendField(data, field)
+	}
+	return data
+}
+
+func (r *Reader) readRequest(scheme keyid.Scheme) *auth.Request {
+	request := &auth.Request{Operation: auth.Sign, KeyID: keyid.ID{Scheme: scheme, Group: r.readUint16(), Shard: r.readUint32(), Slot: r.readUint16()}}
+	copy(request.KeyID.Binding[:], r.ReadBytes(len(request.KeyID.Binding)))
+	request.ExpiresAtMS, request.Taproot = int64(r.ReadUint64()), r.ReadFlag()
+	path := Reader{Data: r.readField()}
+	r.requireTrue(len(path.Data)%4 == 0)
+	for len(path.Data) > 0 {
+		request.Path = append(request.Path, path.readUint32())
+	}
+	request.MerkleRoot, request.Message, request.RequestID, request.CredentialID = r.readField(), r.readField(), string(r.readField()), string(r.readField())
+	request.Signature, request.OwnerSignature = r.readField(), r.readField()
+	return request
+}

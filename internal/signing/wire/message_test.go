@@ -1,7 +1,6 @@
 package wire_test
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,21 +35,9 @@ func FuzzDecodeMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var decoded wire.Message
-		if !decoded.Decode(data) {
-			return
+		if decoded.Decode(data) {
+			require.Equal(t, data, decoded.Encode())
 		}
-		encoded := decoded.Encode()
-		if decoded.Kind != wire.KindStart {
-			require.Equal(t, data, encoded)
-			return
-		}
-		// Only the request, which is CBOR, has several encodings.
-		const requestOffset = 31
-		require.Equal(t, data[:requestOffset], encoded[:requestOffset])
-		require.True(t, bytes.HasSuffix(data, decoded.Payload) && bytes.HasSuffix(encoded, decoded.Payload))
-		var again wire.Message
-		require.True(t, again.Decode(encoded))
-		require.Equal(t, encoded, again.Encode())
 	})
 }
 
@@ -60,13 +47,11 @@ func TestOnlyPairwisePayloadsArePrecomputation(t *testing.T) {
 	require.False(t, wire.IsPrecomputation((&wire.Message{Kind: wire.KindOffer, Scheme: keyid.Ed25519}).Encode()))
 }
 
-func TestStartCarriesOnlyASignRequestOfItsScheme(t *testing.T) {
-	for _, alter := range []func(*wire.Message){
-		func(m *wire.Message) { m.Request.Operation = auth.DisableKey },
-		func(m *wire.Message) { m.Scheme = keyid.ECDSA },
-	} {
-		start := signingtest.ListSampleMessages()[0]
-		alter(&start)
-		require.False(t, new(wire.Message).Decode(start.Encode()))
-	}
+func TestStartDecodesAsASignRequestOfItsScheme(t *testing.T) {
+	start := signingtest.ListSampleMessages()[0]
+	start.Scheme, start.Request.Operation = keyid.ECDSA, auth.DisableKey
+	var decoded wire.Message
+	require.True(t, decoded.Decode(start.Encode()))
+	require.Equal(t, auth.Sign, decoded.Request.Operation)
+	require.Equal(t, keyid.ECDSA, decoded.Request.KeyID.Scheme)
 }

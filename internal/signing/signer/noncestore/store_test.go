@@ -167,7 +167,7 @@ func TestSignerRefusesInvalidStart(t *testing.T) {
 		requireStatus(wire.StatusAborted, func(m *wire.Message) { m.Payload = append(m.Payload, m.Payload[16:]...) })
 		requireStatus(wire.StatusBehind, func(m *wire.Message) { m.Epoch = 1 })
 		requireStatus(wire.StatusBehind, func(m *wire.Message) { m.Epoch = 1<<64 - 1 })
-		requireStatus(wire.StatusCount, func(m *wire.Message) { m.Scheme = keyid.Ed25519 + keyid.BIP340 - scheme })
+		requireStatus(wire.StatusDenied, func(m *wire.Message) { m.Scheme = keyid.Ed25519 + keyid.BIP340 - scheme })
 		requireStatus(wire.StatusCount, func(m *wire.Message) { m.Scheme = 9 })
 		// A nonce belongs to one coordinator, and the network cannot pose as this member.
 		require.Equal(t, wire.StatusRetry, g.ExchangeStart(2, valid))
