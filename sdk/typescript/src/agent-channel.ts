@@ -1,17 +1,9 @@
 import { Agent, request as startRequest } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
-import {
-  type DescMessage,
-  type DescMethodUnary,
-  type MessageInitShape,
-  type MessageShape,
-  create,
-  fromBinary,
-  toBinary,
-} from "@bufbuild/protobuf";
-import { Code, ConnectError } from "@connectrpc/connect";
-import { errorFromJsonBytes } from "@connectrpc/connect/protocol-connect";
+import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import { ConnectError } from "@connectrpc/connect";
 import { DilmunError, type Outcome, checkArgument, decodeError, findErrorDetail } from "./errors.js";
+import { type UnaryRequest, type UnaryResponse, decodeResponse, encodeRequest, encodeTimeout } from "./unary.js";
 
 const RECONNECT_DELAY_MS = 20;
 /** The errors of a request that never reached the agent. */
@@ -26,10 +18,7 @@ export interface ChannelCallOptions {
   isIdempotent?: boolean;
 }
 
-/**
- * Makes unary Connect calls over HTTP/1.1 on the agent's socket. It uses node:http
- * directly, because Connect's transport costs more than the agent; see journal/agent.md.
- */
+/** Makes unary Connect calls over HTTP/1.1 on the agent's socket. */
 export class AgentChannel {
   readonly #pool = new Agent({ keepAlive: true });
   #isClosed = false;
@@ -52,13 +41,12 @@ export class AgentChannel {
     request: MessageInitShape<Input>,
     { timeoutMs, signal, isIdempotent = true }: ChannelCallOptions,
   ): Promise<MessageShape<Output>> {
-    const path = `/${method.parent.typeName}/${method.name}`;
-    const body = toBinary(method.input, create(method.input, request));
+    const encoded = { ...encodeRequest(method, request), signal };
     const deadlineMs = performance.now() + timeoutMs;
     for (let reconnectDeadlineMs = deadlineMs; ; await sleep(RECONNECT_DELAY_MS)) {
       this.#checkActive(signal);
       try {
-        return fromBinary(method.output, await this.#sendRequest(path, body, deadlineMs - performance.now(), signal));
+        return decodeResponse(method, await this.#sendRequest(encoded, deadlineMs - performance.now()));
       } catch (cause) {
         this.#checkActive(signal);
         if (cause instanceof ConnectError) throw decodeAgentError(cause);
@@ -80,36 +68,26 @@ export class AgentChannel {
   }
 
   /** A timeout or an abort closes the connection, which cancels the request in the agent. */
-  #sendRequest(path: string, body: Uint8Array, timeoutMs: number, signal: AbortSignal | undefined): Promise<Buffer> {
-    const headers = { "Content-Type": "application/proto", "Connect-Timeout-Ms": Math.max(Math.ceil(timeoutMs), 1) };
+  #sendRequest({ path, headers, body, signal }: UnaryRequest, timeoutMs: number): Promise<UnaryResponse> {
     const request = startRequest({
       socketPath: this.socketPath,
       agent: this.#pool,
       method: "POST",
       path,
-      headers,
+      headers: { ...headers, ...encodeTimeout(timeoutMs) },
       signal,
     });
     const timer = setTimeout(() => request.destroy(new Error("no answer within the timeout")), timeoutMs);
-    return new Promise<Buffer>((resolve, reject) => {
+    return new Promise<UnaryResponse>((resolve, reject) => {
       request.on("error", reject).on("response", (response) => {
         const chunks: Buffer[] = [];
         response.on("error", reject).on("data", (chunk) => chunks.push(chunk));
-        response.on("end", () => {
-          if (response.statusCode === 200) resolve(Buffer.concat(chunks));
-          else reject(parseError(response.statusCode, Buffer.concat(chunks)));
-        });
+        response.on("end", () =>
+          resolve({ status: response.statusCode!, headers: response.headers, body: Buffer.concat(chunks) }),
+        );
       });
       request.end(body);
     }).finally(() => clearTimeout(timer));
-  }
-}
-
-function parseError(status: number | undefined, body: Uint8Array): ConnectError {
-  try {
-    return errorFromJsonBytes(body, undefined, new ConnectError(`HTTP status ${status}`, Code.Unknown));
-  } catch (fallback) {
-    return fallback as ConnectError;
   }
 }
 

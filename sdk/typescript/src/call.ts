@@ -7,6 +7,7 @@ import { RETRY_AFTER_MS } from "./queue.js";
 import type { Router } from "./router.js";
 import type { Throttle } from "./throttle.js";
 import { SEAT_COUNT, THRESHOLD } from "./topology.js";
+import { encodeTimeout } from "./unary.js";
 
 /** Bounds a write while its group has a quorum. */
 const WRITE_TIMEOUT_MS = 35_000;
@@ -169,9 +170,8 @@ class Execution<Response> {
     this.#isExtra = false;
     this.#attempts.set(node.seat, attempt);
     this.#watchAttempt(node, attempt, 0, Math.ceil(this.#hedger.getHedgeDelayMs()));
-    // Connect's option timeoutMs would add a timer that races with that of the call.
-    const remainingMs = Math.max(Math.ceil(this.#startMs + this.#timeoutMs - attempt.startMs), 1);
-    const headers = { "Connect-Timeout-Ms": String(remainingMs) };
+    // The option timeoutMs would add a timer that races with that of the call.
+    const headers = encodeTimeout(this.#startMs + this.#timeoutMs - attempt.startMs);
     this.call.send(node, { signal: this.#controller.signal, headers }).then(
       (response) => this.#handleEvent(() => this.#handleResponse(node, attempt, response)),
       (error) => this.#handleEvent(() => this.#handleFailure(node, decodeError(error))),

@@ -94,5 +94,5 @@ export function decodeError(error: unknown): DilmunError {
 }
 
 export function findErrorDetail(error: unknown): ErrorDetail | undefined {
-  return ConnectError.from(error).findDetails(ErrorDetailSchema)[0];
+  return error instanceof ConnectError ? error.findDetails(ErrorDetailSchema)[0] : undefined;
 }

@@ -1,13 +1,13 @@
 import { type SecureContext, createSecureContext } from "node:tls";
-import { type Client, type Interceptor, createClient } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-node";
+import type { DescMethodUnary, DescService } from "@bufbuild/protobuf";
+import { type Client, type Interceptor, makeAnyClient } from "@connectrpc/connect";
 import { ClusterService } from "./generated/dilmun/v1/cluster_pb.js";
 import { KeyService } from "./generated/dilmun/v1/keys_pb.js";
 import { SessionManager } from "./session.js";
 import { SEAT_COUNT } from "./topology.js";
+import { type UnaryRequest, type UnaryResponse, callUnaryMethod } from "./unary.js";
 
 const PROBE_TIMEOUT_MS = 3000;
-const MAX_RESPONSE_SIZE = 4 << 20;
 
 /** The time between probes of an avoided node. */
 export const PROBE_INTERVAL_MS = 500;
@@ -33,43 +33,51 @@ export class NodeConnection {
   readonly #sessionManager: SessionManager;
   /** Undefined for a healthy node. For an avoided one it is the time of the next probe, or Infinity during a probe. */
   #probeAtMs: number | undefined;
+  #authorityFetch: Promise<void> | undefined;
 
   constructor(
     readonly number: number,
     readonly address: string,
-    options: NodeOptions,
+    private readonly options: NodeOptions,
   ) {
     this.seat = number % SEAT_COUNT;
-    const baseUrl = `https://${address}`;
-    const { getCaCertificates } = options;
-    this.#sessionManager = new SessionManager(new URL(baseUrl).origin, () => {
-      const ca = getCaCertificates();
+    this.#sessionManager = new SessionManager(`https://${address}`, () => {
+      const ca = options.getCaCertificates();
       const rejectUnauthorized = ca !== ANY_AUTHORITY;
       return { secureContext: getSecureContext(ca), rejectUnauthorized, servername: `node-${number}.dilmun` };
     });
-    let authorityFetch: Promise<void> | undefined;
-    const handleHeaders: Interceptor = (next) => async (request) => {
-      request.header.set("Dilmun-Direct", "1");
-      const usedCertificates = getCaCertificates();
-      const response = await next(request).catch(async (error: unknown) => {
-        if (!isUnknownAuthority(error)) throw error;
-        await (authorityFetch ??= options.onUnknownAuthority?.().finally(() => (authorityFetch = undefined)));
-        if (getCaCertificates() === usedCertificates) throw error;
-        return next(request);
-      });
-      options.observeTopologyVersion(this, Number(response.header.get("Dilmun-Topology-Version")));
-      return response;
-    };
-    const transport = createConnectTransport({
-      baseUrl,
-      httpVersion: "2",
-      sessionManager: this.#sessionManager,
-      readMaxBytes: MAX_RESPONSE_SIZE,
-      acceptCompression: [],
-      interceptors: [handleHeaders, ...options.interceptors],
+    this.keys = this.#createClient(KeyService);
+    this.cluster = this.#createClient(ClusterService);
+  }
+
+  /** Of Connect's call options, the methods take only signal, timeoutMs and headers in a record. */
+  #createClient<Service extends DescService>(service: Service): Client<Service> {
+    const origin = `https://${this.address}`;
+    const sendRequest = (request: UnaryRequest) => this.#sendRequest(request);
+    return makeAnyClient(service, (method) => (message, { signal, timeoutMs, headers } = {}) => {
+      const options = { signal, timeoutMs, headers: { ...headers, "dilmun-direct": "1" } };
+      return callUnaryMethod(
+        origin,
+        method as DescMethodUnary,
+        message,
+        options,
+        this.options.interceptors,
+        sendRequest,
+      );
+    }) as Client<Service>;
+  }
+
+  async #sendRequest(request: UnaryRequest): Promise<UnaryResponse> {
+    const { options } = this;
+    const usedCertificates = options.getCaCertificates();
+    const response = await this.#sessionManager.sendRequest(request).catch(async (error: unknown) => {
+      if (!isUnknownAuthority(error)) throw error;
+      await (this.#authorityFetch ??= options.onUnknownAuthority?.().finally(() => (this.#authorityFetch = undefined)));
+      if (options.getCaCertificates() === usedCertificates) throw error;
+      return this.#sessionManager.sendRequest(request);
     });
-    this.keys = createClient(KeyService, transport);
-    this.cluster = createClient(ClusterService, transport);
+    options.observeTopologyVersion(this, Number(response.headers["dilmun-topology-version"]));
+    return response;
   }
 
   /** Avoids the node until it answers a request, or a probe that starts after probeDelayMs. */

@@ -1,18 +1,13 @@
-import {
-  type ClientHttp2Session,
-  type ClientHttp2Stream,
-  type OutgoingHttpHeaders,
-  type SecureClientSessionOptions,
-  connect,
-} from "node:http2";
+import { type ClientHttp2Session, type SecureClientSessionOptions, connect, constants } from "node:http2";
+import type { UnaryRequest, UnaryResponse } from "./unary.js";
 
+const MAX_RESPONSE_SIZE = 4 << 20;
 const HANDSHAKE_TIMEOUT_MS = 3000;
 const KEEP_ALIVE_DELAY_MS = 10_000;
 
 /**
- * Holds the HTTP/2 session to one node, for Connect's transport. Each session and stream has an
- * "error" listener for its whole life, so a connection event fails requests and nothing else.
- * Connect's own Http2SessionManager removes the listener while an error can be pending, which ends the process.
+ * Holds the HTTP/2 session to one node. Each session and stream has an "error"
+ * listener for its whole life, so a connection event fails requests and nothing else.
  */
 export class SessionManager {
   /** The number of open streams of each session that is not closed. A session drains after GOAWAY. */
@@ -22,34 +17,55 @@ export class SessionManager {
   #isClosed = false;
 
   constructor(
-    readonly authority: string,
+    private readonly authority: string,
     private readonly getOptions: () => SecureClientSessionOptions,
   ) {}
 
-  async request(method: string, path: string, headers: OutgoingHttpHeaders): Promise<ClientHttp2Stream> {
-    if (this.#isClosed) throw new Error("the client is closed");
-    if (!this.#current || this.#current.closed || this.#current.destroyed) this.#current = this.#openSession();
-    const session = this.#current;
-    const stream = session.request({ ...headers, ":method": method, ":path": path });
-    let hasResponse = false;
-    this.#countStreams(session, 1);
-    stream.on("error", ignoreError);
-    stream.once("response", () => (hasResponse = true));
-    stream.once("close", () => {
-      this.#countStreams(session, -1);
-      // The transport would wait for ever on a stream that closes with NO_ERROR before its response.
-      if (!hasResponse) stream.emit("error", new Error("the connection closed before the response"));
+  /** The headers and the body leave in one write. An abort or a timeout cancels the stream. */
+  sendRequest({ path, headers, body, signal, timeoutMs }: UnaryRequest): Promise<UnaryResponse> {
+    return new Promise((resolve, reject) => {
+      signal?.throwIfAborted();
+      if (this.#isClosed) throw new Error("the client is closed");
+      if (!this.#current || this.#current.closed || this.#current.destroyed) this.#current = this.#openSession();
+      const session = this.#current;
+      const stream = session.request({ ...headers, ":method": "POST", ":path": path });
+      const cancelStream = (reason: unknown) => {
+        reject(reason);
+        stream.close(constants.NGHTTP2_CANCEL);
+      };
+      const handleAbort = () => cancelStream(signal?.reason);
+      signal?.addEventListener("abort", handleAbort);
+      const timer =
+        timeoutMs && setTimeout(() => cancelStream(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
+      this.#countStreams(session, 1);
+      let isComplete = false;
+      stream.on("error", reject).on("close", () => {
+        signal?.removeEventListener("abort", handleAbort);
+        clearTimeout(timer);
+        this.#countStreams(session, -1);
+        if (!isComplete) reject(new Error(`the stream closed before its response ended, with code ${stream.rstCode}`));
+      });
+      stream.on("response", (headers) => {
+        this.#lastReadMs = performance.now();
+        const chunks: Buffer[] = [];
+        let size = 0;
+        stream.on("data", (chunk: Buffer) => {
+          if ((size += chunk.length) <= MAX_RESPONSE_SIZE) chunks.push(chunk);
+          else cancelStream(new Error(`the response is larger than the limit of ${MAX_RESPONSE_SIZE} bytes`));
+        });
+        stream.on("end", () => {
+          // A stream that was reset, or whose session has ended, emits "end" too.
+          isComplete = !stream.destroyed && !stream.rstCode;
+          if (isComplete) resolve({ status: headers[":status"]!, headers, body: Buffer.concat(chunks) });
+        });
+      });
+      stream.end(body);
     });
-    return stream;
   }
 
   /** Reports whether a session is open or opening. */
   hasSession(): boolean {
     return this.#streamCounts.size > 0;
-  }
-
-  notifyResponseByteRead(): void {
-    this.#lastReadMs = performance.now();
   }
 
   hasReadSince(sinceMs: number): boolean {

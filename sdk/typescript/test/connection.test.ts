@@ -6,6 +6,7 @@ import { type ServerHttp2Stream, constants, createSecureServer } from "node:http
 import { type AddressInfo, type Server, type Socket, createServer } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
+import type { Interceptor } from "@connectrpc/connect";
 import { NodeConnection } from "../src/node.js";
 import { runProgram, waitUntil } from "./cluster.js";
 
@@ -19,13 +20,13 @@ const { stdout: pem } = await runProgram("openssl", [
   ...["-addext", "subjectAltName=DNS:node-0.dilmun"],
 ]);
 
-async function connectToServer(context: TestContext, server: Server) {
+async function connectToServer(context: TestContext, server: Server, interceptors: Interceptor[] = []) {
   const sockets: Socket[] = [];
   server.on("connection", (socket: Socket) => sockets.push(socket.on("error", () => {})));
   await once(server.listen(0, "127.0.0.1"), "listening");
   const node = new NodeConnection(0, `127.0.0.1:${(server.address() as AddressInfo).port}`, {
     getCaCertificates: () => pem,
-    interceptors: [],
+    interceptors,
     observeTopologyVersion() {},
   });
   context.after(() => {
@@ -93,6 +94,59 @@ for (const [name, injectFault] of Object.entries(FAULTS)) {
     await waitUntil(async () => assert.ok((await node.cluster.probe({})).isServing));
   });
 }
+
+for (const [name, interruptBody] of Object.entries<(stream: ServerHttp2Stream, socket: Socket) => void>({
+  "a reset stream": (stream) => stream.destroy(new Error("reset")),
+  "a destroyed session": (stream) => stream.session!.destroy(),
+  "a closed socket": (_, socket) => socket.destroy(),
+})) {
+  test(`a body that ${name} interrupts is no response, although it decodes`, async (context) => {
+    const server = createNodeServer((stream) => {
+      stream.respond(HEADERS);
+      stream.write(RESPONSE, () => setImmediate().then(() => interruptBody(stream, sockets[0]!)));
+    });
+    const { node, sockets } = await connectToServer(context, server);
+    await assert.rejects(node.cluster.probe({}));
+  });
+}
+
+test("a response above the size limit fails", async (context) => {
+  const server = createNodeServer((stream) => {
+    stream.respond(HEADERS);
+    stream.end(Buffer.alloc((4 << 20) + RESPONSE.length, RESPONSE));
+  });
+  const { node } = await connectToServer(context, server);
+  await assert.rejects(node.cluster.probe({}), /larger than the limit/);
+});
+
+test("an abort or a timeout cancels the stream", async (context) => {
+  const server = createNodeServer(() => {});
+  const { node } = await connectToServer(context, server);
+  const controller = new AbortController();
+  const refusal = assert.rejects(node.cluster.probe({}, { signal: controller.signal }), { name: "AbortError" });
+  const [stream] = await once(server, "stream");
+  controller.abort();
+  await Promise.all([refusal, once(stream, "close")]);
+  assert.equal(stream.rstCode, constants.NGHTTP2_CANCEL);
+  await assert.rejects(node.cluster.probe({}, { timeoutMs: 1 }), /no response within 1 ms/);
+});
+
+test("an interceptor sets the headers of a request, and reads those of its response", async (context) => {
+  const server = createSecureServer({ key: pem, cert: pem }, (request, response) => {
+    response.setHeader("echo", `${request.headers["trace-id"]} ${request.headers["dilmun-direct"]}`);
+    response.end(RESPONSE);
+  });
+  let echo;
+  const traceRequest: Interceptor = (next) => async (request) => {
+    request.header.set("Trace-ID", "4711");
+    const response = await next(request);
+    echo = response.header.get("Echo");
+    return response;
+  };
+  const { node } = await connectToServer(context, server, [traceRequest]);
+  assert.ok((await node.cluster.probe({})).isServing);
+  assert.equal(echo, "4711 1");
+});
 
 test("a request to a server that never completes the handshake fails", async (context) => {
   const { node } = await connectToServer(context, createServer());
