@@ -42,6 +42,8 @@ export interface Call<Response> {
    * Once one may have admitted the request, the call waits for its result.
    */
   isSheddable?: boolean;
+  /** The number of members to ask at first. The default is 1. */
+  initialWidth?: number;
   /** Makes one attempt, and verifies its response. */
   send(node: NodeConnection, options: AttemptOptions): Promise<Response>;
   /** Receives each response, and returns how many further members must respond. The default is none. */
@@ -89,7 +91,7 @@ class Execution<Response> {
   /** The members that this round has yet to ask. */
   #queue: NodeConnection[] = [];
   /** The number of timely attempts to keep in flight. */
-  #width = 1;
+  #width: number;
   #responseCount = 0;
   /** Whether an attempt has failed with an error other than a refusal. */
   #hasUnknownOutcome = false;
@@ -106,6 +108,7 @@ class Execution<Response> {
   ) {
     setMaxListeners(0, this.#controller.signal);
     this.#timeoutMs = Math.max(call.callClass === "write" ? WRITE_TIMEOUT_MS : 0, router.timeoutMs);
+    this.#width = call.initialWidth ?? 1;
     this.#hedger = router.pacer.hedgers[call.callClass];
   }
 

@@ -56,6 +56,8 @@ export class KeyConfirmer {
     try {
       await runCall(this.router, {
         ...call,
+        // One member passes a write to the log, and the others then only report its result.
+        initialWidth: call.callClass === "read" ? THRESHOLD : 1,
         send: (node, options) => this.#fetchReport(call, node, options),
         collect: ({ seat }, report) => {
           reportsBySeat.set(seat, report);

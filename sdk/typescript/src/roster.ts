@@ -4,12 +4,13 @@ import { getErrorMessage } from "./errors.js";
 import type { NodeConnection } from "./node.js";
 import { RosterProofVerifier } from "./rosterproof.js";
 import type { Router } from "./router.js";
-import { type Roster, THRESHOLD } from "./topology.js";
+import { type Roster, SEAT_COUNT, THRESHOLD } from "./topology.js";
 
 /** The number of links that cost about as much as a proof. */
 const MAX_FOLLOWED_LINK_COUNT = 8;
 /** Leaves a call time to follow the links instead. */
 const PROOF_TIMEOUT_MS = 500;
+const PROOF_HEDGE_DELAY_MS = PROOF_TIMEOUT_MS / 5;
 
 /** One change of roster, certified by the previous roster. A missing signature is empty. */
 export type RosterLink = [
@@ -70,22 +71,35 @@ export class RosterFollower {
     const verifier = new RosterProofVerifier([this.router.topology.clusterId, group], trusted);
     const members = this.router.listMembers(group);
     return new Promise((resolve) => {
-      let isProven = false;
+      let isSettled = false;
       let failureCount = 0;
-      const requests = members.map(async ({ seat, cluster }) => {
+      let pendingCount = 0;
+      const settleProof = (roster?: Roster) => {
+        isSettled = true;
+        clearTimeout(timer);
+        resolve(roster);
+      };
+      const requestPart = async ({ seat, cluster }: NodeConnection) => {
+        pendingCount++;
         try {
           const { part } = await cluster.proveRoster(
             { memberKey: trusted.keys[seat] },
             { timeoutMs: PROOF_TIMEOUT_MS },
           );
-          const proven = isProven ? undefined : verifier.addPart(seat, part);
-          isProven ||= proven !== undefined;
-          if (proven) resolve(proven);
+          const proven = isSettled ? undefined : verifier.addPart(seat, part);
+          if (proven) settleProof(proven);
         } catch {
-          if (members.length - ++failureCount < THRESHOLD) resolve(undefined);
+          if (SEAT_COUNT - ++failureCount < THRESHOLD) settleProof();
         }
-      });
-      void Promise.all(requests).then(() => resolve(undefined));
+        if (--pendingCount === 0 && !isSettled) requestRemainingParts();
+      };
+      const requestRemainingParts = () => {
+        members.splice(0).forEach(requestPart);
+        if (pendingCount === 0) settleProof();
+      };
+      // A handshake costs more than the whole proof, so the other members are asked only if these 4 do not complete it.
+      const timer = setTimeout(requestRemainingParts, PROOF_HEDGE_DELAY_MS);
+      members.splice(0, THRESHOLD).forEach(requestPart);
     });
   }
 

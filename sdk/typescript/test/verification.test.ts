@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { secp256k1 } from "@noble/curves/secp256k1.js";
@@ -203,6 +204,30 @@ test("4 valid parts of a roster proof replace the links", async () => {
     part[4] = ed25519.sign(computeDigest("roster-proof", [topology.clusterId, 0], part[0]), secretKey);
   };
   assert.equal(countParts(signWithOtherShare), 0);
+});
+
+test("a read and its roster proof start at the same 4 members, and the proof continues past a silent one", async () => {
+  const hosts: Record<string, string[]> = { GetKey: [], ProveRoster: [] };
+  const initialCounts: number[] = [];
+  const stallFirstProof: Interceptor = (next) => async (request) => {
+    const { method, url, signal } = request;
+    const sentHosts = hosts[method.name];
+    if (!sentHosts) throw new ConnectError(method.name, Code.Unimplemented);
+    if (sentHosts.push(new URL(url).host) === 1) {
+      queueMicrotask(() => initialCounts.push(sentHosts.length));
+      if (method.name === "ProveRoster") await sleep(60_000, undefined, { signal });
+    }
+    return next(request);
+  };
+  // The test above has made more than 8 links. On a busy machine a failover may ask a fifth member.
+  await waitUntil(async () => {
+    for (const list of [...Object.values(hosts), initialCounts]) list.length = 0;
+    const caller = await cluster.openClient({ interceptors: [stallFirstProof] });
+    assert.ok((await caller.getKey(keys[0]!.id)).isConfirmed);
+    assert.deepEqual(initialCounts, [4, 4]);
+    assert.deepEqual(hosts.ProveRoster!.slice(0, 4).sort(), hosts.GetKey!.slice(0, 4).sort());
+    assert.equal(hosts.ProveRoster!.length, 7);
+  });
 });
 
 test("attestations under member keys of different rosters do not add up", () => {
