@@ -9,13 +9,12 @@ import {
   type RequestOptions,
   type SignFields,
 } from "./backend.js";
-import { type AttemptOptions, runCall } from "./call.js";
+import { runCall } from "./call.js";
 import { KeyConfirmer } from "./confirmation.js";
 import { type CreateOptions, Creation } from "./creation.js";
 import { DilmunError } from "./errors.js";
 import { type KeyId, type Scheme, parseKeyId } from "./key-id.js";
 import { type Key, decodeKeys } from "./key.js";
-import type { NodeConnection } from "./node.js";
 import type { Profile } from "./profile.js";
 import { WINDOW_SIZES, getSignClass, memoizeByFlow } from "./queue.js";
 import { Router } from "./router.js";
@@ -66,16 +65,22 @@ export class ClusterBackend implements Backend {
 
   async signMessage(id: KeyId, fields: SignFields, options: RequestOptions): Promise<Signature> {
     const { keyId, message } = fields;
-    const { body } = await this.#authorizer.authorizeRequest("sign", fields, options);
-    const call = {
-      group: await this.#locateKey(keyId),
-      callClass: getSignClass(id),
-      throttle: this.#getThrottle(id),
-      signal: options.signal,
-      send: async (node: NodeConnection, attempt: AttemptOptions) =>
-        verifySignResponse(id, message, fields, await node.keys.sign(body, attempt)),
-    };
-    return call.throttle.runSignature(keyId, call.signal, () => runCall(this.#router, call));
+    const { signal } = options;
+    const authorizeRequest = () => this.#authorizer.authorizeRequest("sign", fields, options);
+    // An owner may take minutes, and so signs outside the window. Otherwise a refusal by the queue costs no signature.
+    const ownerRequest = options.ownerSigner && (await authorizeRequest());
+    const group = await this.#locateKey(keyId, id);
+    const throttle = this.#getThrottle(id);
+    return throttle.runSignature(keyId, signal, async () => {
+      const { body } = ownerRequest ?? (await authorizeRequest());
+      return runCall(this.#router, {
+        group,
+        callClass: getSignClass(id),
+        throttle,
+        signal,
+        send: async (node, attempt) => verifySignResponse(id, message, fields, await node.keys.sign(body, attempt)),
+      });
+    });
   }
 
   async fetchKey(method: KeyMethod, fields: KeyFields, options: RequestOptions): Promise<Key> {
@@ -111,8 +116,7 @@ export class ClusterBackend implements Backend {
   }
 
   /** Returns the key's group, and makes sure that the client's topology has it. */
-  async #locateKey(keyId: string): Promise<number> {
-    const { group } = parseKeyId(keyId);
+  async #locateKey(keyId: string, { group } = parseKeyId(keyId)): Promise<number> {
     if (await this.#router.findGroup(group)) return group;
     const groupCount = this.#router.topology.groups.length;
     throw new DilmunError(
