@@ -60,11 +60,11 @@ func (g *testGroup) createSetups(signers seat.Set) {
 			return
 		}
 		context := [32]byte{byte(from), byte(to)}
-		pending, request := softspoken.StartSetup(context, func() {})
-		receiver, response, err := softspoken.AcceptSetup(context, request, func() {})
+		pending, request := softspoken.StartSetup(context)
+		receiver, response, err := softspoken.AcceptSetup(context, request)
 		require.NoError(g.t, err)
 		g.receivers[from][to] = receiver
-		g.senders[from][to], err = pending.Finish(response, func() {})
+		g.senders[from][to], err = pending.Finish(response)
 		require.NoError(g.t, err)
 	})
 }

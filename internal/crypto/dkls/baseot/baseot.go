@@ -9,9 +9,6 @@
 // softspoken has both. A corrupt sender can make a pad wrong for some choices, so
 // the pads must be checked. A corrupt receiver fixes its choices only when it
 // computes its pads, so it must be made to do that.
-//
-// A batch takes about 4 ms. Every function calls its yield argument after each
-// scalar multiplication, so that the caller can share the processor.
 package baseot
 
 import (
@@ -57,7 +54,7 @@ type Receiver struct {
 
 // NewReceiver draws the choice bits and returns the request. The context must
 // be unique to the batch and name both parties.
-func NewReceiver(context [32]byte, yield func()) (*Receiver, []byte) {
+func NewReceiver(context [32]byte) (*Receiver, []byte) {
 	r := &Receiver{context: context}
 	rand.Read(r.Choices[:])
 	for i := range r.Choices {
@@ -80,14 +77,13 @@ func NewReceiver(context [32]byte, yield func()) (*Receiver, []byte) {
 		}
 		points[instance].MultiplyBase(r.keys[instance].SetRandom(curve.Secp256k1))
 		points[instance].Add(&points[instance], &multiple)
-		yield()
 	}
 	selected, multiple = curve.SEC1Point{}, curve.Point{}
 	return r, appendPoints(r.request[:0], points[:])
 }
 
 // Respond returns both pads of every OT, and the sender's response.
-func Respond(context [32]byte, request []byte, yield func()) (*[Count][2]Pad, []byte, error) {
+func Respond(context [32]byte, request []byte) (*[Count][2]Pad, []byte, error) {
 	if len(request) != RequestSize {
 		return nil, nil, ErrMalformed
 	}
@@ -115,7 +111,6 @@ func Respond(context [32]byte, request []byte, yield func()) (*[Count][2]Pad, []
 		for digit := range digitCount {
 			previous = shared[instance*digitCount+digit].Subtract(previous, &step)
 		}
-		yield()
 	}
 	curve.NormalizePoints(shared)
 
@@ -138,7 +133,7 @@ func Respond(context [32]byte, request []byte, yield func()) (*[Count][2]Pad, []
 }
 
 // Finish returns the chosen pad of every OT.
-func (r *Receiver) Finish(response []byte, yield func()) (*[Count]Pad, error) {
+func (r *Receiver) Finish(response []byte) (*[Count]Pad, error) {
 	var senderKey curve.Point
 	if len(response) != ResponseSize || senderKey.DecodeSEC1(getPoint(response, 0)) != nil {
 		return nil, ErrMalformed
@@ -150,7 +145,6 @@ func (r *Receiver) Finish(response []byte, yield func()) (*[Count]Pad, error) {
 	table := curve.NewFixedBase(&senderKey)
 	for instance := range shared {
 		shared[instance].MultiplyFixed(&r.keys[instance], table)
-		yield()
 	}
 	curve.NormalizePoints(shared[:])
 	pads := new([Count]Pad)

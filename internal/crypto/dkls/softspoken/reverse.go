@@ -48,7 +48,7 @@ func (r *Receiver) StartReverseSetup(context [32]byte) (*PendingSender, []byte, 
 }
 
 // AcceptReverseSetup is AcceptSetup for the request of StartReverseSetup. An error erases s.
-func (s *Sender) AcceptReverseSetup(context [32]byte, request []byte, yield func()) (*Receiver, []byte, error) {
+func (s *Sender) AcceptReverseSetup(context [32]byte, request []byte) (*Receiver, []byte, error) {
 	var batch SenderBatch
 	defer func() { batch = SenderBatch{} }()
 	if err := s.Extend(request, &batch); err != nil {
@@ -63,7 +63,7 @@ func (s *Sender) AcceptReverseSetup(context [32]byte, request []byte, yield func
 			blocks.Xor(batch.GetRows(index), batch.GetRows(index), &batch.Delta)
 		}
 	}
-	r, response := buildTrees(context, pads, request, bytes.Clone(batch.Transcript[:]), yield)
+	r, response := buildTrees(context, pads, request, bytes.Clone(batch.Transcript[:]))
 	return r, response, nil
 }
 

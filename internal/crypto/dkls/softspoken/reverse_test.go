@@ -19,9 +19,9 @@ func TestReverseSetupAndItsParentBothExtend(t *testing.T) {
 		pending, request, err := receiver.StartReverseSetup(reverseContext)
 		require.NoError(t, err)
 		ots := pending.reverse
-		reverseReceiver, response, err := sender.AcceptReverseSetup(reverseContext, request, skipYield)
+		reverseReceiver, response, err := sender.AcceptReverseSetup(reverseContext, request)
 		require.NoError(t, err)
-		reverseSender, err := pending.Finish(response, skipYield)
+		reverseSender, err := pending.Finish(response)
 		require.NoError(t, err)
 		require.Zero(t, *ots)
 		requireMatchingExtension(t, reverseSender, reverseReceiver)
@@ -39,21 +39,21 @@ func TestAlteredReverseSetupIsRejected(t *testing.T) {
 	} {
 		pending, request, err := receiver.StartReverseSetup(reverseContext)
 		require.NoError(t, err)
-		_, response, err := sender.AcceptReverseSetup(reverseContext, request, skipYield)
+		_, response, err := sender.AcceptReverseSetup(reverseContext, request)
 		require.NoError(t, err)
 		for _, offset := range offsets {
 			response[offset] ^= 1
 		}
-		_, err = pending.Finish(response, skipYield)
+		_, err = pending.Finish(response)
 		require.ErrorIs(t, err, ErrCheckFailed, field)
-		_, err = pending.Finish(response, skipYield)
+		_, err = pending.Finish(response)
 		require.ErrorIs(t, err, ErrErased, field)
 	}
 
 	_, request, err := receiver.StartReverseSetup(reverseContext)
 	require.NoError(t, err)
 	request[sequenceSize] ^= 1
-	_, _, err = sender.AcceptReverseSetup(reverseContext, request, skipYield)
+	_, _, err = sender.AcceptReverseSetup(reverseContext, request)
 	require.ErrorIs(t, err, ErrCheckFailed)
 	require.True(t, sender.isErased)
 }

@@ -88,25 +88,25 @@ type PendingSender struct {
 }
 
 // StartSetup returns the first setup message. The context must be unique and
-// name both parties in their roles. See package baseot for yield.
-func StartSetup(context [32]byte, yield func()) (*PendingSender, []byte) {
-	base, request := baseot.NewReceiver(context, yield)
+// name both parties in their roles.
+func StartSetup(context [32]byte) (*PendingSender, []byte) {
+	base, request := baseot.NewReceiver(context)
 	return &PendingSender{context: context, request: request, baseSize: baseot.ResponseSize, base: base}, request
 }
 
 // AcceptSetup builds one GGM tree per treeDepth base OTs and returns the second
 // setup message, which lets the sender compute all leaves but one of each.
-func AcceptSetup(context [32]byte, request []byte, yield func()) (*Receiver, []byte, error) {
-	pads, response, err := baseot.Respond(context, request, yield)
+func AcceptSetup(context [32]byte, request []byte) (*Receiver, []byte, error) {
+	pads, response, err := baseot.Respond(context, request)
 	if err != nil {
 		return nil, nil, err
 	}
-	r, response := buildTrees(context, pads, request, response, yield)
+	r, response := buildTrees(context, pads, request, response)
 	return r, response, nil
 }
 
 // buildTrees appends the trees' messages to the base OT response, and erases pads.
-func buildTrees(context [32]byte, pads *[baseot.Count][2]baseot.Pad, request, response []byte, yield func()) (*Receiver, []byte) {
+func buildTrees(context [32]byte, pads *[baseot.Count][2]baseot.Pad, request, response []byte) (*Receiver, []byte) {
 	defer clear(pads[:])
 	r := new(Receiver)
 	var nodes [leafCount]node
@@ -129,7 +129,6 @@ func buildTrees(context [32]byte, pads *[baseot.Count][2]baseot.Pad, request, re
 			tags = append(tags, tag[:]...)
 		}
 		response = append(response, tagSum[:]...)
-		yield()
 	}
 	proof := oracle.Hash("tree/proof", context[:], tags)
 	response = append(response, proof[:]...)
@@ -142,7 +141,7 @@ func (p *PendingSender) GetResponseSize() int { return p.baseSize + treesSize }
 
 // Finish rebuilds the punctured trees and checks that they are consistent. It
 // erases p whatever the result.
-func (p *PendingSender) Finish(response []byte, yield func()) (*Sender, error) {
+func (p *PendingSender) Finish(response []byte) (*Sender, error) {
 	if p.base == nil && p.reverse == nil {
 		return nil, ErrErased
 	}
@@ -150,7 +149,7 @@ func (p *PendingSender) Finish(response []byte, yield func()) (*Sender, error) {
 	if len(response) != p.GetResponseSize() {
 		return nil, ErrMalformed
 	}
-	choices, pads, err := p.finishBaseOTs(response[:p.baseSize], yield)
+	choices, pads, err := p.finishBaseOTs(response[:p.baseSize])
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +160,6 @@ func (p *PendingSender) Finish(response []byte, yield func()) (*Sender, error) {
 	for tree := range treeCount {
 		message := response[p.baseSize+tree*treeMessageSize:][:treeMessageSize]
 		tags = p.rebuildTree(s, tree, message, choices[tree*treeDepth:], pads[tree*treeDepth:], tags)
-		yield()
 	}
 	proof := oracle.Hash("tree/proof", p.context[:], tags)
 	if subtle.ConstantTimeCompare(proof[:], response[len(response)-nodeSize:]) != 1 {
@@ -172,11 +170,11 @@ func (p *PendingSender) Finish(response []byte, yield func()) (*Sender, error) {
 	return s, nil
 }
 
-func (p *PendingSender) finishBaseOTs(response []byte, yield func()) (choices []byte, pads *[baseot.Count]baseot.Pad, err error) {
+func (p *PendingSender) finishBaseOTs(response []byte) (choices []byte, pads *[baseot.Count]baseot.Pad, err error) {
 	if p.reverse != nil {
 		return p.reverse.choices[:], &p.reverse.pads, p.reverse.checkResponse(response)
 	}
-	pads, err = p.base.Finish(response, yield)
+	pads, err = p.base.Finish(response)
 	return p.base.Choices[:], pads, err
 }
 

@@ -17,11 +17,9 @@ import (
 
 var context = [32]byte{7}
 
-func skipYield() {}
-
 func startSetup(t testing.TB) (*PendingSender, *Receiver, []byte) {
-	pending, request := StartSetup(context, skipYield)
-	receiver, response, err := AcceptSetup(context, request, skipYield)
+	pending, request := StartSetup(context)
+	receiver, response, err := AcceptSetup(context, request)
 	require.NoError(t, err)
 	require.Equal(t, SetupResponseSize, len(response))
 	return pending, receiver, response
@@ -29,7 +27,7 @@ func startSetup(t testing.TB) (*PendingSender, *Receiver, []byte) {
 
 func createSetup(t testing.TB) (*Sender, *Receiver) {
 	pending, receiver, response := startSetup(t)
-	sender, err := pending.Finish(response, skipYield)
+	sender, err := pending.Finish(response)
 	require.NoError(t, err)
 	return sender, receiver
 }
@@ -163,9 +161,9 @@ func TestAlteredSetupIsRejected(t *testing.T) {
 		for _, offset := range offsets {
 			response[offset] ^= 1
 		}
-		_, err := pending.Finish(response, skipYield)
+		_, err := pending.Finish(response)
 		require.Error(t, err, field)
-		_, err = pending.Finish(response, skipYield)
+		_, err = pending.Finish(response)
 		require.ErrorIs(t, err, ErrErased, field)
 	}
 }
@@ -179,7 +177,7 @@ func TestAlteredBaseCiphertextFailsForOneChoice(t *testing.T) {
 			attempt, base, altered := *pending, *pending.base, bytes.Clone(response)
 			attempt.base = &base
 			altered[65+64*digit+16*seed] ^= 1
-			_, err := attempt.Finish(altered, skipYield)
+			_, err := attempt.Finish(altered)
 			require.Equal(t, digit == chosen, err != nil, "digit %d, seed %d", digit, seed)
 		}
 	}
@@ -190,7 +188,7 @@ func TestAlteredBaseCiphertextFailsForOneChoice(t *testing.T) {
 func TestAlteredUnopenedSumFailsTheFirstExtension(t *testing.T) {
 	pending, receiver, response := startSetup(t)
 	response[baseot.ResponseSize+int(pending.base.Choices[0]^1)*nodeSize] ^= 1
-	sender, err := pending.Finish(response, skipYield)
+	sender, err := pending.Finish(response)
 	require.NoError(t, err)
 	_, message := extendReceiver(t, receiver)
 	err = sender.Extend(message, new(SenderBatch))
@@ -214,12 +212,12 @@ func FuzzSetupAndExtension(f *testing.F) {
 			return altered
 		}
 		runProtocol := func() error {
-			pending, request := StartSetup(context, skipYield)
-			receiver, response, err := AcceptSetup(context, alterMessage(0, request), skipYield)
+			pending, request := StartSetup(context)
+			receiver, response, err := AcceptSetup(context, alterMessage(0, request))
 			if err != nil {
 				return err
 			}
-			sender, err := pending.Finish(alterMessage(1, response), skipYield)
+			sender, err := pending.Finish(alterMessage(1, response))
 			if err != nil {
 				return err
 			}

@@ -15,10 +15,10 @@ import (
 )
 
 func createSetup(t testing.TB) (*softspoken.Sender, *softspoken.Receiver) {
-	pending, request := softspoken.StartSetup([32]byte{1}, func() {})
-	receiver, response, err := softspoken.AcceptSetup([32]byte{1}, request, func() {})
+	pending, request := softspoken.StartSetup([32]byte{1})
+	receiver, response, err := softspoken.AcceptSetup([32]byte{1}, request)
 	require.NoError(t, err)
-	sender, err := pending.Finish(response, func() {})
+	sender, err := pending.Finish(response)
 	require.NoError(t, err)
 	return sender, receiver
 }

@@ -222,7 +222,7 @@ func TestECDSAFailedOTCheckAbortsRunningSessions(t *testing.T) {
 
 	sender := affected[slices.IndexFunc(affected, func(setup *pairSetup) bool { return !setup.isReceiver })]
 	request := wire.AppendUint64s(make([]byte, 0, vole.RequestSize), sender.sender.GetSequence())
-	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(appendPairHeader(nil, pairVOLERequest, sender.id, false), request[:cap(request)]...))
+	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(buildPairHeader(pairVOLERequest, sender.id), request[:cap(request)]...))
 	g.AdvanceTime(0)
 	g.AdvanceTime(0)
 	requireErased(t, affected)
@@ -234,10 +234,9 @@ func TestECDSAInvitationsAreBounded(t *testing.T) {
 	g := newECDSAGroup(t, 1, seat.NewSet(targetSeat))
 	pool := getPool(g, targetSeat)
 	for i := range 100 {
-		pool.ReceivePairwise(corruptSeat, wire.AppendFixed(appendPairHeader(nil, pairInvitation, wire.SetupID{byte(i)}, false), invitation{BootID: 1}))
-		g.AdvanceTime(slicePause)
+		pool.ReceivePairwise(corruptSeat, wire.AppendFixed(buildPairHeader(pairInvitation, wire.SetupID{byte(i)}), invitation{BootID: 1}))
+		g.AdvanceTime(0)
 		require.LessOrEqual(t, len(pool.links[corruptSeat].setups), 2*maxSetupCount)
-		require.LessOrEqual(t, len(pool.links[corruptSeat].runner.jobs), maxSetupCount)
 	}
 }
 

@@ -12,10 +12,8 @@ import (
 const (
 	// preparationInterval is the period at which a preparation invites and reports.
 	preparationInterval = 20 * time.Millisecond
-	// A preparation waits invitationTimeout for a peer's first answer, and
-	// preparationTimeout in all. After that the setups are made on demand.
-	invitationTimeout  = 500 * time.Millisecond
-	preparationTimeout = 3 * time.Second
+	// After preparationTimeout the missing setups are made on demand.
+	preparationTimeout = 500 * time.Millisecond
 	// warmUpDelay lets a burst of activations, at start-up or catch-up, end first.
 	warmUpDelay = 200 * time.Millisecond
 	// idleTimeout is the time without a session after which renewals may stop.
@@ -102,7 +100,7 @@ func (p *Pool) ObserveKeys(shard uint32) {
 		p.scheduleWarmUpLocked()
 		// The group's first ECDSA key may sign at once, so its setups do not wait for the warm-up.
 		if isFirst {
-			p.ensureSetupsLocked(true)
+			p.ensureSetupsLocked()
 		}
 	})
 }
@@ -125,7 +123,7 @@ func (p *Pool) scheduleWarmUpLocked() {
 	if p.warmUpTimer != nil {
 		p.warmUpTimer.Stop()
 	}
-	p.warmUpTimer = p.host.Scheduler.AfterFunc(warmUpDelay, func() { p.updateState(func() { p.ensureSetupsLocked(false) }) })
+	p.warmUpTimer = p.host.Scheduler.AfterFunc(warmUpDelay, func() { p.updateState(p.ensureSetupsLocked) })
 }
 
 // retireSetupsLocked destroys the receiver's setups that a newer, ready one replaces.
@@ -142,13 +140,10 @@ func (p *Pool) retireSetupsLocked(peer seat.Index) {
 
 func (p *Pool) schedulePreparationLocked(scope setupScope, startTime time.Time) {
 	p.preparationTimer = p.host.Scheduler.AfterFunc(preparationInterval, func() {
-		elapsed := p.host.Scheduler.Now().Sub(startTime)
 		p.updateState(func() {
-			for peer := range p.getPeers().All() {
-				if p.prepared == scope && elapsed < invitationTimeout {
-					p.ensureSetupLocked(peer, scope, false)
-					p.hasUnusedRenewal = true
-				}
+			if p.prepared == scope {
+				p.ensureScopeLocked(scope)
+				p.hasUnusedRenewal = true
 			}
 		})
 		// The invitations to disconnected peers have been withdrawn by now.
@@ -156,20 +151,15 @@ func (p *Pool) schedulePreparationLocked(scope setupScope, startTime time.Time) 
 			if p.prepared != scope || p.isClosed {
 				return
 			}
-			if elapsed < preparationTimeout && p.isPreparationRunningLocked(elapsed < invitationTimeout) {
+			isIncomplete := func(setup *pairSetup) bool { return setup.scope.isPrepared && setup.state != setupReady }
+			isRunning := slices.ContainsFunc(p.links[:], func(link pairLink) bool { return slices.ContainsFunc(link.setups, isIncomplete) })
+			if isRunning && p.host.Scheduler.Now().Sub(startTime) < preparationTimeout {
 				p.schedulePreparationLocked(scope, startTime)
 			} else {
 				p.stopPreparingLocked()
 			}
 		})
 	})
-}
-
-func (p *Pool) isPreparationRunningLocked(countsInvitations bool) bool {
-	isIncomplete := func(setup *pairSetup) bool {
-		return setup.scope.isPrepared && setup.state != setupReady && (setup.state != setupInvited || countsInvitations)
-	}
-	return p.getPeers().Filter(func(peer seat.Index) bool { return slices.ContainsFunc(p.links[peer].setups, isIncomplete) }) != 0
 }
 
 func (p *Pool) stopPreparingLocked() {
@@ -179,18 +169,20 @@ func (p *Pool) stopPreparingLocked() {
 	p.host.Ring.SetPreparing(false)
 }
 
-func (p *Pool) ensureSetupsLocked(isUrgent bool) {
+func (p *Pool) ensureSetupsLocked() { p.ensureScopeLocked(p.getActiveScopeLocked()) }
+
+func (p *Pool) ensureScopeLocked(scope setupScope) {
 	for peer := range p.getPeers().All() {
-		p.ensureSetupLocked(peer, p.getActiveScopeLocked(), isUrgent)
+		p.ensureSetupLocked(peer, scope)
 	}
 }
 
 // ensureSetupLocked invites a peer, unless this member is the
 // receiver of a setup that serves the same purpose as one of scope.
-func (p *Pool) ensureSetupLocked(peer seat.Index, scope setupScope, isUrgent bool) {
+func (p *Pool) ensureSetupLocked(peer seat.Index, scope setupScope) {
 	if !p.isClosed && !p.isBlockedLocked(peer) && !slices.ContainsFunc(p.links[peer].setups, func(setup *pairSetup) bool {
 		return setup.isReceiver && setup.scope.isPrepared == scope.isPrepared && setup.scope.generation >= p.requiredGeneration
 	}) {
-		p.invitePeerLocked(peer, scope, isUrgent)
+		p.invitePeerLocked(peer, scope)
 	}
 }

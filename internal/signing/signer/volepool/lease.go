@@ -2,7 +2,6 @@ package volepool
 
 import (
 	"slices"
-	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
@@ -19,8 +18,7 @@ type Lease struct {
 	// HasAlternative revokes the lease if it would wait for a setup, with those peers as suspects.
 	HasAlternative bool
 	// Tokens may name a reserved VOLE for each peer. It is untrusted.
-	Tokens   [seat.Count]wire.VOLEToken
-	openTime time.Time
+	Tokens [seat.Count]wire.VOLEToken
 	// Notify is called, without the mutex, after status has changed. OpenLease omits the call for a VOLE that is ready.
 	Notify func()
 
@@ -77,20 +75,21 @@ func (p *Pool) openLeaseLocked(lease *Lease) {
 	// The ring installs a share before it reports the activation.
 	p.activateGenerationLocked(lease.Shard, lease.MinGeneration)
 	p.requiredGeneration = max(p.requiredGeneration, lease.MinGeneration)
-	p.leases, lease.openTime = append(p.leases, lease), p.host.Scheduler.Now()
+	p.leases = append(p.leases, lease)
 	p.lastSessionTime, p.hasUnusedRenewal = p.host.Scheduler.Now(), false
 	if unready := p.findUnreadyPeersLocked(lease); lease.HasAlternative && unready != 0 {
 		lease.status.IsRevoked, lease.status.Suspects = true, unready
-		p.ensureSetupsLocked(false)
+		p.ensureSetupsLocked()
 		return
 	}
 	for peer := range lease.Peers.All() {
+		p.links[peer].addDemand(1, p.lastSessionTime)
 		p.supplyReservedLocked(lease, peer)
 		p.supplyLeasesLocked(peer)
 	}
 	if lease.isOpen = true; lease.status.Supplied != lease.Peers {
 		p.voleWaits.Inc()
-		p.ensureSetupsLocked(false)
+		p.ensureSetupsLocked()
 	}
 }
 
@@ -114,21 +113,9 @@ func (p *Pool) closeLeaseLocked(lease *Lease) {
 		lease.Received[peer].Erase()
 		clear(lease.Keys[peer][:])
 		if setup := p.findSetupLocked(peer, lease.IDs[peer].Setup); setup != nil && setup.isReceiver {
-			p.refillSetupLocked(setup, 0)
+			p.refillSetupLocked(setup)
 		}
 	}
-}
-
-// computeDepthLocked returns the number of unused VOLEs to keep for a peer.
-func (p *Pool) computeDepthLocked(peer seat.Index) int {
-	depth := poolDepth
-	now := p.host.Scheduler.Now()
-	for _, lease := range p.leases {
-		if lease.Peers.Has(peer) && now.Sub(lease.openTime) >= longSessionAge {
-			depth += depthPerSession
-		}
-	}
-	return min(depth, maxPoolDepth)
 }
 
 // GetLeaseStatus returns the current status of an open lease.
@@ -141,7 +128,6 @@ func (p *Pool) GetLeaseStatus(lease *Lease) LeaseStatus {
 // supplyLeasesLocked gives the leases that wait for a peer a VOLE each, oldest
 // lease first, and starts the work that the others need.
 func (p *Pool) supplyLeasesLocked(peer seat.Index) {
-	var awaited []*pairSetup
 	for _, lease := range p.leases {
 		if !lease.isWaitingFor(peer) {
 			continue
@@ -152,23 +138,14 @@ func (p *Pool) supplyLeasesLocked(peer seat.Index) {
 		}
 		setup := p.findBestSetupLocked(peer, lease)
 		if setup == nil {
-			setup = p.invitePeerLocked(peer, p.getActiveScopeLocked(), true)
+			setup = p.invitePeerLocked(peer, p.getActiveScopeLocked())
 		}
-		if len(setup.received) == 0 {
-			awaited = append(awaited, setup)
-			continue
-		}
-		if lease.addVOLE(setup, setup.takeReceived()); lease.isOpen {
-			p.addEffectLocked(lease.Notify)
-		}
-	}
-	for len(awaited) > 0 {
-		setup, totalCount := awaited[0], len(awaited)
-		awaited = slices.DeleteFunc(awaited, func(other *pairSetup) bool { return other == setup })
-		if setup.state == setupReady {
-			p.refillSetupLocked(setup, totalCount-len(awaited))
-		} else {
+		if setup.state != setupReady {
 			p.awaitSetupLocked(setup)
+		} else if len(setup.received) == 0 {
+			p.refillSetupLocked(setup)
+		} else if lease.addVOLE(setup, setup.takeReceived()); lease.isOpen {
+			p.addEffectLocked(lease.Notify)
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -21,7 +23,7 @@ import (
 // The pairwise payloads. R is the member that is the receiver of the VOLEs, and
 // S their sender. R creates the setup, chooses its ID, and repeats lost messages.
 //
-//	header          | kind 1 | setup ID 16 | is urgent 1 |
+//	header          | kind 1 | setup ID 16 |
 //	invitation      | boot ID 8 | is prepared 1 | shard 4 |               R to S
 //	setup request   | request of softspoken.StartSetup |                  S to R
 //	setup response  | first 32 bytes of that request | response |         R to S
@@ -40,7 +42,7 @@ const (
 	pairDiscard
 )
 
-const pairHeaderSize = 1 + len(wire.SetupID{}) + 1
+const pairHeaderSize = 1 + len(wire.SetupID{})
 
 // maxSetupCount bounds the setups per peer and role: an old one, a new one, and slack.
 const maxSetupCount = 4
@@ -57,7 +59,7 @@ type setupState uint8
 const (
 	// setupInvited means that R waits for the setup request.
 	setupInvited setupState = iota
-	// setupComputing means that a setupJob is queued or running.
+	// setupComputing means that a task for a setup message is queued or running.
 	setupComputing
 	// setupDeferred means that S will take its base OTs from a parent that is incomplete.
 	setupDeferred
@@ -88,8 +90,6 @@ type pairSetup struct {
 	state setupState
 	// pairKey is a secret of the two members, and zero unless the setup is ready.
 	pairKey [32]byte
-	// isUrgent means that a session has waited for the setup.
-	isUrgent bool
 	// lastMessage is the body of the last message of the setup exchange.
 	lastMessage []byte
 	// progressTime is when R last sent or repeated a message for which it waits.
@@ -104,15 +104,13 @@ type pairSetup struct {
 	// requestedCount - answeredCount VOLEs of R are in flight or lost.
 	requestedCount, answeredCount uint64
 
-	// pendingSender is guarded by Pool.mutex, except while a job of this setup runs.
+	// These fields belong to the tasks of serializer, and so does their erasure. No two checks overlap, so
+	// nothing is answered after the first has failed. A parent sets those of its reverse setup, which has no task yet.
+	serializer    scheduler.Serializer
 	pendingSender *softspoken.PendingSender
-
-	// Once the setup is ready, these fields belong to the tasks of serializer. No
-	// two checks overlap, so nothing is answered after the first has failed.
-	serializer scheduler.Serializer
-	receiver   *softspoken.Receiver
-	pending    []*vole.PendingReceiver
-	sender     *softspoken.Sender
+	sender        *softspoken.Sender
+	receiver      *softspoken.Receiver
+	pending       []*vole.PendingReceiver
 }
 
 // pairLink is the state that is kept per peer.
@@ -120,7 +118,9 @@ type pairLink struct {
 	bootID uint64
 	// setups holds both roles, in order of creation.
 	setups []*pairSetup
-	runner setupRunner
+	// demand counts the sessions with the peer until demandTime, with a weight that decays over demandPeriod.
+	demand     float64
+	demandTime time.Time
 	// failuresExpireAt is when the failed checks are forgotten, at one per failureInterval.
 	failuresExpireAt time.Time
 }
@@ -162,7 +162,6 @@ func New(host *signer.Signer) *Pool {
 func (p *Pool) updateState(change func()) {
 	p.mutex.Lock()
 	change()
-	p.resumePriorityRunnersLocked()
 	effects := p.effects
 	p.effects = nil
 	p.mutex.Unlock()
@@ -175,40 +174,33 @@ func (p *Pool) addEffectLocked(effect func()) { p.effects = append(p.effects, ef
 
 func (p *Pool) getPeers() seat.Set { return seat.Full.Without(p.host.Seat) }
 
-func appendPairHeader(data []byte, kind byte, id wire.SetupID, isUrgent bool) []byte {
-	return wire.AppendFlag(append(append(slices.Grow(data, pairHeaderSize), kind), id[:]...), isUrgent)
-}
+func buildPairHeader(kind byte, id wire.SetupID) []byte { return append([]byte{kind}, id[:]...) }
 
 func (p *Pool) sendPairPayload(to seat.Index, payload []byte) bool {
 	return p.host.Send(to, &wire.Message{Kind: wire.KindPairwise, Scheme: keyid.ECDSA, Payload: payload})
 }
 
 func (p *Pool) sendDiscardLocked(to seat.Index, id wire.SetupID) {
-	p.addEffectLocked(func() { p.sendPairPayload(to, appendPairHeader(nil, pairDiscard, id, false)) })
+	p.addEffectLocked(func() { p.sendPairPayload(to, buildPairHeader(pairDiscard, id)) })
 }
 
 // ReceivePairwise implements signer.PairwiseProtocol.
 func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
-	fields := wire.Reader{Data: payload}
-	var id wire.SetupID
-	kind := fields.ReadUint8()
-	copy(id[:], fields.ReadBytes(len(id)))
-	isUrgent, body := fields.ReadFlag(), fields.ReadRest()
-	if !fields.IsComplete() || kind < pairInvitation || kind > pairDiscard {
+	if len(payload) < pairHeaderSize || payload[0] < pairInvitation || payload[0] > pairDiscard {
 		p.host.InvalidMessages.Add(1)
 		return
 	}
+	kind, id, body := payload[0], wire.SetupID(payload[1:]), payload[pairHeaderSize:]
 	p.updateState(func() {
 		setup := p.findSetupLocked(from, id)
 		switch {
 		case p.isClosed:
 		case setup != nil:
-			setup.isUrgent = setup.isUrgent || isUrgent
 			p.dispatchPayloadLocked(setup, kind, body)
 		case kind == pairInvitation && p.isBlockedLocked(from):
 			// A discard would make the peer invite again at once.
 		case kind == pairInvitation:
-			p.acceptInvitationLocked(from, id, isUrgent, body)
+			p.acceptInvitationLocked(from, id, body)
 		case kind != pairDiscard:
 			p.sendDiscardLocked(from, id)
 		}
@@ -216,7 +208,6 @@ func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
 }
 
 // dispatchPayloadLocked holds the legal moves. Any other message is a duplicate or invalid.
-// The transport reuses body afterwards, so a job or task gets a copy.
 func (p *Pool) dispatchPayloadLocked(setup *pairSetup, kind byte, body []byte) {
 	type move struct {
 		isReceiver bool
@@ -224,9 +215,7 @@ func (p *Pool) dispatchPayloadLocked(setup *pairSetup, kind byte, body []byte) {
 		kind       byte
 	}
 	switch (move{setup.isReceiver, setup.state, kind}) {
-	case move{false, setupDeferred, pairInvitation}:
-		p.awaitParentLocked(setup)
-	case move{false, setupAwaiting, pairInvitation}:
+	case move{false, setupDeferred, pairInvitation}, move{false, setupAwaiting, pairInvitation}:
 		if setup.parent != nil {
 			p.awaitParentLocked(setup)
 		} else {
@@ -235,19 +224,65 @@ func (p *Pool) dispatchPayloadLocked(setup *pairSetup, kind byte, body []byte) {
 	case move{false, setupReady, pairSetupResponse}:
 		p.sendSetupMessageLocked(setup)
 	case move{true, setupInvited, pairSetupRequest}:
-		p.answerSetupRequestLocked(setup, slices.Clone(body))
+		p.submitMessageLocked(setup, setupComputing, body, p.answerSetupRequest)
 	case move{false, setupAwaiting, pairSetupResponse}:
-		p.finishSetupLocked(setup, slices.Clone(body))
+		p.submitMessageLocked(setup, setupComputing, body, p.finishSetup)
 	case move{true, setupAwaiting, pairSetupReady}:
 		p.completeSetupLocked(setup)
 	case move{false, setupReady, pairVOLERequest}:
-		p.submitVOLETaskLocked(setup, body, p.answerVOLERequests)
+		p.submitMessageLocked(setup, setupReady, body, p.answerVOLERequests)
 	case move{true, setupReady, pairVOLEResponse}:
-		p.submitVOLETaskLocked(setup, body, p.finishVOLEs)
+		p.submitMessageLocked(setup, setupReady, body, p.finishVOLEs)
 	case move{setup.isReceiver, setup.state, pairDiscard}:
 		p.removeSetupLocked(setup)
 		p.supplyLeasesLocked(setup.peer)
 	}
+}
+
+// submitMessageLocked moves a setup to state and queues handleBody, unless body exceeds the
+// peer's memory budget. The transport reuses body, so handleBody gets a copy.
+func (p *Pool) submitMessageLocked(setup *pairSetup, state setupState, body []byte, handleBody func(*pairSetup, []byte) (answer []byte)) {
+	if !p.host.ChargeMemory(setup.peer, len(body)) {
+		return
+	}
+	setup.state = state
+	p.addEffectLocked(func() {
+		copied := append(bufferpool.Get(len(body))[:0], body...)
+		setup.serializer.SubmitTask(p.host.Scheduler, func() {
+			p.runTask(setup, func() []byte { return handleBody(setup, copied) })
+			p.host.ReleaseMemory(setup.peer, len(copied))
+			bufferpool.Put(copied)
+		})
+	})
+}
+
+func (p *Pool) submitTaskLocked(setup *pairSetup, task func() (message []byte)) {
+	p.addEffectLocked(func() { setup.serializer.SubmitTask(p.host.Scheduler, func() { p.runTask(setup, task) }) })
+}
+
+// runTask runs task unless the setup is destroyed, and sends the encoded message that it returns, if any.
+func (p *Pool) runTask(setup *pairSetup, task func() (message []byte)) {
+	var message []byte
+	if p.updateSetup(setup, nil, func() {}) {
+		erase.CallFrequent(func() { message = task() })
+	}
+	if message != nil && !p.host.SendEncoded(setup.peer, message) {
+		p.updateState(func() { p.revokeWaitingLeasesLocked(setup.peer) })
+	}
+}
+
+// updateSetup stores the result of a task. It fails the peer if err is not nil, and
+// otherwise runs change under the mutex. It reports whether the setup still existed.
+func (p *Pool) updateSetup(setup *pairSetup, err error, change func()) (isAlive bool) {
+	p.updateState(func() {
+		if err != nil {
+			p.failPeerLocked(setup.peer, err)
+		}
+		if isAlive = setup.state != setupDestroyed; isAlive {
+			change()
+		}
+	})
+	return isAlive
 }
 
 func (p *Pool) findSetupLocked(peer seat.Index, id wire.SetupID) *pairSetup {
@@ -288,10 +323,6 @@ func (p *Pool) destroySetupLocked(setup *pairSetup) {
 func (p *Pool) removeSetupLocked(setup *pairSetup) {
 	link := &p.links[setup.peer]
 	link.setups = slices.DeleteFunc(link.setups, func(other *pairSetup) bool { return other == setup })
-	link.runner.jobs = slices.DeleteFunc(link.runner.jobs, func(job *setupJob) bool { return job.setup == setup })
-	if setup.pendingSender != nil && (link.runner.current == nil || link.runner.current.setup != setup) {
-		setup.pendingSender.Erase()
-	}
 	for _, output := range slices.Concat(setup.received, setup.reserved) {
 		output.Erase()
 	}
@@ -300,13 +331,16 @@ func (p *Pool) removeSetupLocked(setup *pairSetup) {
 	}
 	setup.state, setup.received, setup.reserved, setup.sent = setupDestroyed, nil, nil, nil
 	clear(setup.pairKey[:])
-	p.addEffectLocked(func() { setup.serializer.RunTask(setup.eraseExtension) })
+	p.addEffectLocked(func() { setup.serializer.RunTask(setup.eraseTaskSecrets) })
 	if reverse := setup.reverse; reverse != nil && reverse.state == setupDeferred {
 		p.destroySetupLocked(reverse)
 	}
 }
 
-func (s *pairSetup) eraseExtension() {
+func (s *pairSetup) eraseTaskSecrets() {
+	if s.pendingSender != nil {
+		s.pendingSender.Erase()
+	}
 	if s.receiver != nil {
 		s.receiver.Erase()
 	}
@@ -353,7 +387,4 @@ func (p *Pool) EraseSecrets() {
 			}
 		}
 	})
-	for peer := range p.getPeers().All() {
-		p.drainSetupJob(peer)
-	}
 }

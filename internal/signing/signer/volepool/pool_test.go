@@ -55,6 +55,10 @@ func requireErased(t *testing.T, setups []*pairSetup) {
 		require.Zero(t, len(setup.sent)+len(setup.received)+len(setup.reserved))
 		require.Zero(t, setup.pairKey)
 		var err error
+		if setup.pendingSender != nil {
+			_, err = setup.pendingSender.Finish(nil)
+			require.ErrorIs(t, err, softspoken.ErrErased)
+		}
 		if setup.receiver != nil {
 			_, _, err = vole.Start(nil, setup.receiver)
 		} else if setup.sender != nil {
@@ -191,7 +195,7 @@ func TestECDSABurstBeyondThePool(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	watchSecretReuse(g)
 	var outcomes []*signingtest.Outcome
-	for i := range 3 * poolDepth {
+	for i := range 6 * voleBatchSize {
 		outcomes = append(outcomes, g.StartRequest(seat.Index(i%seat.Threshold), g.NewRequest(keyid.ECDSA, 0)))
 	}
 	for _, outcome := range outcomes {
@@ -304,7 +308,7 @@ func TestECDSAPreparationDoesNotWaitForSilentPeer(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	g.Killed, g.Silent = 0, seat.Full&^signingtest.FirstSigners
 	g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
-	g.AdvanceTime(invitationTimeout + 2*preparationInterval)
+	g.AdvanceTime(preparationTimeout + 2*preparationInterval)
 	require.False(t, g.Rings[0].IsPreparing())
 }
 
@@ -347,14 +351,13 @@ func TestECDSACloseErasesSetups(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
 	link := &getPool(g, 0).links[1]
-	for step := 0; step < 200 && link.runner.current == nil; step++ {
-		g.AdvanceTime(time.Millisecond)
+	for !slices.ContainsFunc(link.setups, func(setup *pairSetup) bool { return setup.state == setupComputing }) {
+		g.RunNextEvent()
 	}
 	setups := slices.Clone(link.setups)
-	require.NotNil(t, link.runner.current)
 	g.Services[0].Close()
+	g.AdvanceTime(0)
 	requireErased(t, setups)
-	require.Nil(t, link.runner.current)
 	require.False(t, g.Rings[0].IsPreparing())
 }
 
@@ -409,9 +412,9 @@ func TestECDSAConcurrentSigningAndRefresh(t *testing.T) {
 	require.Zero(t, g.CountFaults())
 }
 
-func TestPoolDepthFollowsTheOpenSessions(t *testing.T) {
+func TestPoolDepthFollowsTheDemand(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	// At this rate a refill takes longer than poolDepth VOLEs last.
+	// At this rate a refill takes longer than minPoolDepth VOLEs last.
 	const oneWayDelay, requestInterval = 15 * time.Millisecond, 8 * time.Millisecond
 	g.Intercept = func(e *signingtest.Envelope) bool {
 		g.DeliverPayload(e.From, e.To, e.Encode(), oneWayDelay)
@@ -431,4 +434,32 @@ func TestPoolDepthFollowsTheOpenSessions(t *testing.T) {
 	warmUpWaitCount := countWaits()
 	require.Positive(t, warmUpWaitCount)
 	require.Equal(t, warmUpWaitCount, countWaits())
+}
+
+// Each refill is 100 ms late, as behind a retransmission, while 4 members sign 200 times per second.
+func TestPoolOutlastsASlowRefill(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	client := connectWarmClient(g)
+	countWaits := func() int {
+		for range 60 {
+			g.AdvanceTime(5*time.Millisecond - client.RequireSignature(keyid.ECDSA).Latency)
+		}
+		return readCounter(getPool(g, 1).voleWaits)
+	}
+	waitCount := countWaits()
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		isDelayed := isPairMessage(e, pairVOLEResponse)
+		if isDelayed {
+			g.DeliverPayload(e.From, e.To, e.Encode(), 100*time.Millisecond)
+		}
+		return !isDelayed
+	}
+	require.Equal(t, waitCount, countWaits())
+
+	// The demand decays, so a refresh of an idle group erases few VOLEs.
+	g.AdvanceTime(10 * demandPeriod)
+	renewSetups(g, signingtest.FirstSigners)
+	for _, setup := range listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners) {
+		require.Len(t, setup.sent, minPoolDepth-len(setup.received))
+	}
 }

@@ -132,7 +132,7 @@ func TestECDSAOversizedVOLERequestIsAFault(t *testing.T) {
 	setups := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
 	sender := setups[slices.IndexFunc(setups, func(setup *pairSetup) bool { return !setup.isReceiver })]
 	body := make([]byte, (voleBatchSize+1)*vole.RequestSize)
-	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(appendPairHeader(nil, pairVOLERequest, sender.id, false), body...))
+	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(buildPairHeader(pairVOLERequest, sender.id), body...))
 	g.AdvanceTime(0)
 	requireErased(t, setups)
 }
@@ -145,7 +145,7 @@ func TestECDSASetupsAfterFailedChecksAreRateLimited(t *testing.T) {
 	failChecks := func(count int) int {
 		g.Intercept = func(e *signingtest.Envelope) bool { change.alterMessage(e); return true }
 		for range count {
-			pool.updateState(func() { pool.invitePeerLocked(targetSeat, pool.getActiveScopeLocked(), true) })
+			pool.updateState(func() { pool.invitePeerLocked(targetSeat, pool.getActiveScopeLocked()) })
 			g.AdvanceTime(50 * time.Millisecond)
 		}
 		g.Intercept = nil
@@ -191,7 +191,7 @@ func TestECDSASignsWithRecycledPayloads(t *testing.T) {
 			config.Send = func(to seat.Index, payload []byte) bool { return send(to, slices.Clone(payload)) }
 		}
 	})
-	for range 2 * poolDepth {
+	for range 4 * voleBatchSize {
 		require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
 	}
 	require.Zero(t, g.CountFaults())
@@ -248,7 +248,7 @@ func TestECDSAPairKeyIsNotOlderThanItsGeneration(t *testing.T) {
 	g.Intercept = func(e *signingtest.Envelope) bool { return e.Kind != wire.KindPairwise }
 	pool := getPool(g, corruptSeat)
 	var setup *pairSetup
-	pool.updateState(func() { setup = pool.invitePeerLocked(targetSeat, pool.getActiveScopeLocked(), false) })
+	pool.updateState(func() { setup = pool.invitePeerLocked(targetSeat, pool.getActiveScopeLocked()) })
 	g.AdvanceTime(time.Second)
 	oldKey, oldGeneration := setup.pairKey, setup.scope.generation
 	g.RefreshShard(keyid.ECDSA, testPair)

@@ -3,7 +3,6 @@ package volepool
 import (
 	"slices"
 
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -28,9 +27,7 @@ func (p *Pool) deferSetupLocked(setup *pairSetup) bool {
 		if parent.isReceiver && isBeforeResponse && parent.reverse == nil && parent.scope == setup.scope {
 			parent.reverse, setup.parent, setup.state = setup, parent, setupDeferred
 			setup.servedShards = parent.servedShards
-			if setup.isUrgent {
-				p.awaitSetupLocked(parent)
-			}
+			p.awaitSetupLocked(parent)
 			return true
 		}
 	}
@@ -63,27 +60,25 @@ func (p *Pool) startReverseSetupLocked(parent *pairSetup) []byte {
 	return slices.Concat(reverse.id[:], request)
 }
 
-// acceptReverseSetup runs in the parent's last job, on the result of
-// startReverseSetupLocked. storeLocked runs after the parent is stored or has failed.
-func (p *Pool) acceptReverseSetup(parent *pairSetup, sender *softspoken.Sender, body []byte, yield func()) (storeLocked func(), err error) {
+// acceptReverseSetup runs in the parent's last task, on the result of startReverseSetupLocked.
+func (p *Pool) acceptReverseSetup(parent *pairSetup, body []byte) error {
 	id, request := wire.SetupID(body), body[len(wire.SetupID{}):]
 	context := p.deriveSetupContext(&pairSetup{id: id, peer: parent.peer, isReceiver: true})
-	receiver, response, err := sender.AcceptReverseSetup(context, request, yield)
+	receiver, response, err := parent.sender.AcceptReverseSetup(context, request)
 	if err != nil {
-		return func() {}, err
+		return err
 	}
-	return func() {
+	p.updateState(func() {
 		reverse := p.findSetupLocked(parent.peer, id)
-		if parent.state != setupReady || reverse == nil || reverse.state != setupInvited {
+		if parent.state == setupDestroyed || reverse == nil || reverse.state != setupInvited {
 			receiver.Erase()
 			return
 		}
 		// Its secrets follow from the parent's: they are as old, and are erased at the same refresh.
-		reverse.scope, reverse.servedShards = parent.scope, parent.servedShards
-		reverse.receiver, reverse.state = receiver, setupAwaiting
-		reverse.lastMessage = slices.Concat(request[:requestEchoSize], response)
-		p.sendSetupMessageLocked(reverse)
+		reverse.scope, reverse.servedShards, reverse.receiver = parent.scope, parent.servedShards, receiver
+		p.awaitAnswerLocked(reverse, slices.Concat(request[:requestEchoSize], response))
 		// The new scope may not suit a session that waits for this setup.
 		p.supplyLeasesLocked(parent.peer)
-	}, nil
+	})
+	return nil
 }

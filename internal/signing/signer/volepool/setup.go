@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/baseot"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -16,8 +15,8 @@ import (
 )
 
 const (
-	// repeatInterval is the least time between two copies of a setup message.
-	repeatInterval = 100 * time.Millisecond
+	// repeatInterval is the least time between two copies of a setup message, and between two VOLE requests to a silent peer.
+	repeatInterval = 200 * time.Millisecond
 	// requestEchoSize is the part of a setup request, one random point, that its response repeats.
 	requestEchoSize = 32
 )
@@ -33,8 +32,8 @@ type invitation struct {
 }
 
 // invitePeerLocked starts a setup in which this member is the receiver.
-func (p *Pool) invitePeerLocked(peer seat.Index, scope setupScope, isUrgent bool) *pairSetup {
-	setup := &pairSetup{peer: peer, isReceiver: true, scope: scope, state: setupInvited, isUrgent: isUrgent}
+func (p *Pool) invitePeerLocked(peer seat.Index, scope setupScope) *pairSetup {
+	setup := &pairSetup{peer: peer, isReceiver: true, scope: scope, state: setupInvited}
 	rand.Read(setup.id[:])
 	setup.lastMessage = wire.AppendFixed(nil, &invitation{p.bootID, scope.isPrepared, scope.shard})
 	p.addSetupLocked(setup)
@@ -42,7 +41,7 @@ func (p *Pool) invitePeerLocked(peer seat.Index, scope setupScope, isUrgent bool
 	return setup
 }
 
-func (p *Pool) acceptInvitationLocked(peer seat.Index, id wire.SetupID, isUrgent bool, body []byte) {
+func (p *Pool) acceptInvitationLocked(peer seat.Index, id wire.SetupID, body []byte) {
 	var invited invitation
 	if !wire.DecodeFixed(body, &invited) {
 		p.host.InvalidMessages.Add(1)
@@ -62,88 +61,60 @@ func (p *Pool) acceptInvitationLocked(peer seat.Index, id wire.SetupID, isUrgent
 			return
 		}
 	}
-	setup := &pairSetup{id: id, peer: peer, scope: scope, isUrgent: isUrgent}
+	setup := &pairSetup{id: id, peer: peer, scope: scope}
 	p.addSetupLocked(setup)
 	// A peer that needs one direction will need the other.
-	p.ensureSetupLocked(peer, scope, isUrgent)
+	p.ensureSetupLocked(peer, scope)
 	if p.deferSetupLocked(setup) {
 		return
 	}
-	p.queueSetupJobLocked(setup, func(yield func()) func() {
-		pending, request := softspoken.StartSetup(p.deriveSetupContext(setup), yield)
-		return func() {
-			setup.pendingSender = pending
-			if p.advanceSetupLocked(setup, nil) {
-				setup.state, setup.lastMessage = setupAwaiting, request
-				p.sendSetupMessageLocked(setup)
-			}
-		}
+	setup.state = setupComputing
+	p.submitTaskLocked(setup, func() []byte {
+		var request []byte
+		setup.pendingSender, request = softspoken.StartSetup(p.deriveSetupContext(setup))
+		p.updateSetup(setup, nil, func() { p.awaitAnswerLocked(setup, request) })
+		return nil
 	})
 }
 
-func (p *Pool) answerSetupRequestLocked(setup *pairSetup, request []byte) {
-	if len(request) != baseot.RequestSize {
-		p.failPeerLocked(setup.peer, errSetupLength)
-		return
-	}
-	p.queueSetupJobLocked(setup, func(yield func()) func() {
-		receiver, response, err := softspoken.AcceptSetup(p.deriveSetupContext(setup), request, yield)
-		return func() {
-			if p.advanceSetupLocked(setup, err) {
-				setup.receiver, setup.state = receiver, setupAwaiting
-				setup.lastMessage = slices.Concat(request[:requestEchoSize], response, p.startReverseSetupLocked(setup))
-				p.sendSetupMessageLocked(setup)
-			} else if receiver != nil {
-				receiver.Erase()
-			}
-		}
+func (p *Pool) answerSetupRequest(setup *pairSetup, request []byte) []byte {
+	receiver, response, err := softspoken.AcceptSetup(p.deriveSetupContext(setup), request)
+	setup.receiver = receiver
+	p.updateSetup(setup, err, func() {
+		p.awaitAnswerLocked(setup, slices.Concat(request[:requestEchoSize], response, p.startReverseSetupLocked(setup)))
 	})
+	return nil
 }
 
-func (p *Pool) finishSetupLocked(setup *pairSetup, body []byte) {
+func (p *Pool) awaitAnswerLocked(setup *pairSetup, message []byte) {
+	setup.state, setup.lastMessage = setupAwaiting, message
+	p.sendSetupMessageLocked(setup)
+}
+
+func (p *Pool) finishSetup(setup *pairSetup, body []byte) []byte {
 	size := requestEchoSize + setup.pendingSender.GetResponseSize()
 	if len(body) != size && len(body) != size+len(wire.SetupID{})+vole.RequestSize {
-		p.failPeerLocked(setup.peer, errSetupLength)
-		return
+		p.FailPeer(setup.peer, errSetupLength)
+		return nil
 	}
 	if !bytes.HasPrefix(setup.lastMessage, body[:requestEchoSize]) {
 		// The response is to a request that this member sent before it lost the setup.
-		p.destroySetupLocked(setup)
-		return
+		p.updateSetup(setup, nil, func() { p.destroySetupLocked(setup) })
+		return nil
 	}
-	p.queueSetupJobLocked(setup, func(yield func()) func() {
-		sender, err := setup.pendingSender.Finish(body[requestEchoSize:size], yield)
-		storeReverseLocked := func() {}
-		if err == nil && len(body) > size {
-			storeReverseLocked, err = p.acceptReverseSetup(setup, sender, body[size:], yield)
-		}
-		return func() {
-			if p.advanceSetupLocked(setup, err) {
-				setup.sender = sender
-				p.completeSetupLocked(setup)
-				p.sendSetupMessageLocked(setup)
-			} else if sender != nil {
-				sender.Erase()
-			}
-			storeReverseLocked()
-		}
+	var err error
+	if setup.sender, err = setup.pendingSender.Finish(body[requestEchoSize:size]); err == nil && len(body) > size {
+		err = p.acceptReverseSetup(setup, body[size:])
+	}
+	p.updateSetup(setup, err, func() {
+		p.completeSetupLocked(setup)
+		p.sendSetupMessageLocked(setup)
 	})
-}
-
-// advanceSetupLocked reports whether a setup continues after a job that returned err.
-func (p *Pool) advanceSetupLocked(setup *pairSetup, err error) bool {
-	if err != nil {
-		p.failPeerLocked(setup.peer, err)
-	}
-	if setup.state == setupDestroyed && setup.pendingSender != nil {
-		setup.pendingSender.Erase()
-	}
-	return setup.state != setupDestroyed
+	return nil
 }
 
 func (p *Pool) completeSetupLocked(setup *pairSetup) {
-	setup.state, setup.lastMessage, setup.pendingSender = setupReady, nil, nil
-	setup.parent, setup.reverse = nil, nil
+	setup.state, setup.lastMessage, setup.parent, setup.reverse = setupReady, nil, nil, nil
 	p.setups.Inc()
 	if !setup.isReceiver {
 		setup.pairKey = setup.sender.DerivePairKey()
@@ -152,7 +123,7 @@ func (p *Pool) completeSetupLocked(setup *pairSetup) {
 	setup.pairKey = setup.receiver.DerivePairKey()
 	p.retireSetupsLocked(setup.peer)
 	p.supplyLeasesLocked(setup.peer)
-	p.refillSetupLocked(setup, 0)
+	p.refillSetupLocked(setup)
 }
 
 // sendSetupMessageLocked sends, or repeats, the message that belongs to the setup's state.
@@ -171,7 +142,7 @@ func (p *Pool) sendSetupMessageLocked(setup *pairSetup) {
 		return
 	}
 	setup.progressTime = p.host.Scheduler.Now()
-	payload := append(appendPairHeader(nil, kind, setup.id, setup.isUrgent), setup.lastMessage...)
+	payload := append(buildPairHeader(kind, setup.id), setup.lastMessage...)
 	p.addEffectLocked(func() {
 		if !p.sendPairPayload(setup.peer, payload) && setup.isReceiver {
 			p.updateState(func() {
@@ -184,10 +155,9 @@ func (p *Pool) sendSetupMessageLocked(setup *pairSetup) {
 	})
 }
 
-// awaitSetupLocked is called for a receiver's setup that a session needs.
+// awaitSetupLocked repeats the last message of a receiver's setup that a session needs, if it seems lost.
 func (p *Pool) awaitSetupLocked(setup *pairSetup) {
-	if !setup.isUrgent || p.host.Scheduler.Now().Sub(setup.progressTime) >= repeatInterval {
-		setup.isUrgent = true
+	if p.host.Scheduler.Now().Sub(setup.progressTime) >= repeatInterval {
 		p.sendSetupMessageLocked(setup)
 	}
 }

@@ -72,15 +72,11 @@ func (p *Pool) reserveVOLEsLocked(lease *Lease, offer *wire.ECDSAOffer) {
 		if setup == nil || len(setup.received) == 0 {
 			continue
 		}
-		if len(setup.reserved) == maxReservedCount {
-			setup.reserved[0].Erase()
-			setup.reserved = slices.Delete(setup.reserved, 0, 1)
-		}
 		output := setup.takeReceived()
-		setup.reserved = append(setup.reserved, output)
+		setup.reserved = appendBounded(setup.reserved, output, maxReservedCount)
 		id := setup.buildVOLEID(output)
 		tokens[0].Sender, tokens[0].Token = peer, wire.VOLEToken{ID: id, Tag: setup.computeTag(&id)}
 		tokens = tokens[1:]
-		p.refillSetupLocked(setup, 0)
+		p.refillSetupLocked(setup)
 	}
 }
