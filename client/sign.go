@@ -109,12 +109,8 @@ func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*S
 	}
 	// The refusal leaves the caller as much of the timeout as that of a member does.
 	startTime, directTimeout := time.Now(), max(timeout-routing.DefaultQuorumTimeout+coordinator.RequestTimeout, timeout/2)
-	deadline, hasDeadline := ctx.Deadline()
-	if hasDeadline {
-		directTimeout = min(directTimeout, time.Until(deadline))
-	}
 	result, err := c.direct.Sign(ctx, request, directTimeout)
-	switch {
+	switch deadline, hasDeadline := ctx.Deadline(); {
 	case err == nil:
 		return newSignature(request.KeyID, result), nil
 	case ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0:

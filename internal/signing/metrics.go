@@ -1,12 +1,14 @@
 package signing
 
 import (
+	"cmp"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -20,10 +22,8 @@ const metricPrefix = "dilmun_signing_"
 // resultMetrics counts the requests that this member has coordinated, and those that clients have reported to it.
 type resultMetrics struct {
 	requests *prometheus.CounterVec
-	// successes and durations are indexed by scheme.
-	successes                    [keyid.ECDSA + 1]prometheus.Counter
-	durations                    [keyid.ECDSA + 1]prometheus.Observer
-	signed, overloaded, noQuorum atomic.Uint64
+	// durations is indexed by scheme.
+	durations [keyid.ECDSA + 1]prometheus.Observer
 }
 
 func newResultMetrics(registerer prometheus.Registerer) *resultMetrics {
@@ -35,40 +35,43 @@ func newResultMetrics(registerer prometheus.Registerer) *resultMetrics {
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	}, []string{"scheme"})
 	for _, scheme := range keyid.Schemes {
-		m.successes[scheme], m.durations[scheme] = m.requests.WithLabelValues(scheme.String(), signer.OutcomeSigned), histograms.WithLabelValues(scheme.String())
+		m.durations[scheme] = histograms.WithLabelValues(scheme.String())
 		m.addOutcomes(scheme, wire.Outcomes{})
 	}
 	return m
 }
 
 func (m *resultMetrics) recordResult(scheme keyid.Scheme, duration time.Duration, err error) {
-	switch code := apierror.GetCode(err); {
-	case err == nil:
-		m.signed.Add(1)
-		m.successes[scheme].Inc()
+	if err == nil {
 		m.durations[scheme].Observe(duration.Seconds())
-	case code == apierror.Overloaded:
-		m.addOutcomes(scheme, wire.Outcomes{Overloaded: 1})
-	case code == apierror.NoQuorum:
-		m.addOutcomes(scheme, wire.Outcomes{NoQuorum: 1})
-	case scheme.IsValid():
-		m.requests.WithLabelValues(scheme.String(), string(code)).Inc()
+	}
+	if scheme.IsValid() {
+		m.requests.WithLabelValues(scheme.String(), cmp.Or(string(apierror.GetCode(err)), signer.OutcomeSigned)).Inc()
 	}
 }
 
+// mapOutcomes returns the fields of outcomes by their label.
+func mapOutcomes(outcomes *wire.Outcomes) map[string]*uint64 {
+	return map[string]*uint64{signer.OutcomeSigned: &outcomes.Signed, string(apierror.Overloaded): &outcomes.Overloaded, string(apierror.NoQuorum): &outcomes.NoQuorum}
+}
+
 func (m *resultMetrics) addOutcomes(scheme keyid.Scheme, outcomes wire.Outcomes) {
-	m.signed.Add(outcomes.Signed)
-	m.overloaded.Add(outcomes.Overloaded)
-	m.noQuorum.Add(outcomes.NoQuorum)
-	m.successes[scheme].Add(float64(outcomes.Signed))
-	m.requests.WithLabelValues(scheme.String(), string(apierror.Overloaded)).Add(float64(outcomes.Overloaded))
-	m.requests.WithLabelValues(scheme.String(), string(apierror.NoQuorum)).Add(float64(outcomes.NoQuorum))
+	for label, count := range mapOutcomes(&outcomes) {
+		m.requests.WithLabelValues(scheme.String(), label).Add(float64(*count))
+	}
 }
 
 // GetTotals returns the results of the requests that this member has coordinated or that clients have reported
 // to it. Each request counts on one member, however many attempts it took.
-func (s *Service) GetTotals() wire.Outcomes {
-	return wire.Outcomes{Signed: s.results.signed.Load(), Overloaded: s.results.overloaded.Load(), NoQuorum: s.results.noQuorum.Load()}
+func (s *Service) GetTotals() (totals wire.Outcomes) {
+	for label, total := range mapOutcomes(&totals) {
+		for _, scheme := range keyid.Schemes {
+			var metric dto.Metric
+			_ = s.results.requests.WithLabelValues(scheme.String(), label).Write(&metric) // A counter's Write returns nil.
+			*total += uint64(metric.GetCounter().GetValue())
+		}
+	}
+	return totals
 }
 
 // registerCounters exports the totals that the roles keep.

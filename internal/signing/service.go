@@ -11,7 +11,6 @@ package signing
 
 import (
 	"context"
-	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
@@ -63,16 +62,7 @@ func New(config Config, registerProtocols ...func(*signer.Signer)) *Service {
 // The caller must have checked request.VerifyCredential, which this member does
 // not repeat as a signer, and must not modify the request afterwards.
 func (s *Service) Sign(ctx context.Context, request *auth.Request) (*Result, error) {
-	timeout := coordinator.RequestTimeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline))
-	}
-	return s.Coordinator.StartCall(request, timeout).Wait(ctx)
-}
-
-// StartSign is Sign with the callback of coordinator.Coordinator.StartSign.
-func (s *Service) StartSign(request *auth.Request, done func(*Result, error)) (cancel func()) {
-	return s.Coordinator.StartSign(request, done)
+	return s.Coordinator.Sign(ctx, request, coordinator.RequestTimeout)
 }
 
 // Receive handles a payload from an authenticated and authorized member, and

@@ -28,7 +28,7 @@ const (
 	// MaxHelloSize bounds the frame of a client that is not yet authenticated.
 	MaxHelloSize = 512
 
-	// HandshakeTimeout bounds the connection's set-up on both sides.
+	// HandshakeTimeout bounds the set-up of a client's connection to the API port, on both sides.
 	HandshakeTimeout = 3 * time.Second
 )
 

@@ -123,7 +123,7 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 		quorumLost = e.watchQuorum()
 	}
 	var nextRound <-chan time.Time
-	for backoff := minBackoff; ; {
+	for roundCount := 1; ; {
 		select {
 		case result := <-e.results:
 			if result.err != nil && attemptCtx.Err() != nil {
@@ -151,7 +151,7 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 		}
 		e.startAttempts()
 		if len(e.queue) == 0 && nextRound == nil && e.needsAttempt() {
-			nextRound, backoff = time.After(backoff), min(2*backoff, maxBackoff)
+			nextRound, roundCount = time.After(retry.ComputeBackoff(roundCount)), roundCount+1
 		}
 	}
 }

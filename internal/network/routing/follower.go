@@ -3,8 +3,9 @@ package routing
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
@@ -21,16 +22,15 @@ const (
 
 // TopologyFollower fetches newer topologies from nodes.
 type TopologyFollower struct {
-	getVersion func() uint64
-	adopt      func(ctx context.Context, document []byte) error
-	// nextFetchAt is the uptime before which no background fetch starts.
-	nextFetchAt atomic.Int64
+	getVersion      func() uint64
+	adopt           func(ctx context.Context, document []byte) error
+	backgroundPolls rate.Sometimes
 }
 
 // NewTopologyFollower returns a follower that passes each document with a
 // claimed version above getVersion to adopt, which must verify it.
 func NewTopologyFollower(getVersion func() uint64, adopt func(ctx context.Context, document []byte) error) *TopologyFollower {
-	return &TopologyFollower{getVersion: getVersion, adopt: adopt}
+	return &TopologyFollower{getVersion: getVersion, adopt: adopt, backgroundPolls: rate.Sometimes{Interval: minFetchInterval}}
 }
 
 // ObserveVersion fetches the node's topology in the background if version is newer.
@@ -42,14 +42,10 @@ func (f *TopologyFollower) ObserveVersion(node *Node, version uint64) {
 
 // StartPoll runs Poll in the background, unless another has just started.
 func (f *TopologyFollower) StartPoll(listNodes func() []*Node) {
-	now, next := getUptime(), f.nextFetchAt.Load()
-	if now < next || !f.nextFetchAt.CompareAndSwap(next, now+int64(minFetchInterval)) {
-		return
-	}
-	go func() {
+	f.backgroundPolls.Do(func() {
 		// A failure is ignored: the next response or failed call starts another poll.
-		_ = f.PollTopology(context.Background(), listNodes(), connectTimeout)
-	}()
+		go func() { _ = f.PollTopology(context.Background(), listNodes(), connectTimeout) }()
+	})
 }
 
 // PollTopology asks nodes in parallel, and adopts the newest topology that they have.

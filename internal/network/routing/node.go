@@ -3,7 +3,6 @@ package routing
 import (
 	"cmp"
 	"context"
-	"math"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -16,15 +15,15 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
 
 const (
-	connectTimeout = 3 * time.Second
+	connectTimeout = direct.HandshakeTimeout
 	// A connection that is silent for pingInterval, and then for pingTimeout, is closed.
 	pingInterval = 10 * time.Second
 	pingTimeout  = 5 * time.Second
-	idleTimeout  = 10 * time.Minute
 	// maxConnectionCount bounds the parallel handshakes of a burst of requests.
 	// One HTTP/2 connection carries them all afterwards.
 	maxConnectionCount = 2
@@ -44,16 +43,9 @@ type Node struct {
 
 	router    *Router
 	transport *http.Transport
-	// probeAt is 0 for a healthy node. For an avoided one it is the uptime of
-	// the next probe, or probeRunning.
-	probeAt atomic.Int64
+	// probeTime is nil for a healthy node. For an avoided one it is the time of the next probe.
+	probeTime atomic.Pointer[time.Time]
 }
-
-const probeRunning = math.MaxInt64
-
-var processStart = time.Now()
-
-func getUptime() int64 { return int64(time.Since(processStart)) }
 
 func newNode(router *Router, number int, address string) *Node {
 	config := &router.config
@@ -64,7 +56,6 @@ func newNode(router *Router, number int, address string) *Node {
 		ForceAttemptHTTP2:   true,
 		DisableCompression:  true,
 		MaxConnsPerHost:     maxConnectionCount,
-		IdleConnTimeout:     idleTimeout,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout, WriteByteTimeout: pingTimeout},
 	}}
 	options := []connect.ClientOption{connect.WithReadMaxBytes(maxResponseSize), connect.WithAcceptCompression("gzip", nil, nil)}
@@ -118,29 +109,28 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 
 // recordMiss avoids the node until it answers a request, or a probe that starts after probeDelay.
 func (n *Node) recordMiss(probeDelay time.Duration) {
-	n.probeAt.CompareAndSwap(0, getUptime()+int64(probeDelay))
+	n.probeTime.CompareAndSwap(nil, new(time.Now().Add(probeDelay)))
 }
 
-func (n *Node) recordSuccess() {
-	if n.probeAt.Load() != 0 {
-		n.probeAt.Store(0)
-	}
-}
+func (n *Node) recordSuccess() { n.probeTime.Store(nil) }
 
 // checkAvoided reports whether the node missed a request and has not answered
 // since. It starts a probe when one is due, so that no request waits for the test.
 func (n *Node) checkAvoided() bool {
-	probeAt := n.probeAt.Load()
-	if probeAt != 0 && probeAt <= getUptime() && n.probeAt.CompareAndSwap(probeAt, probeRunning) {
+	due := n.probeTime.Load()
+	if due == nil || time.Until(*due) > 0 {
+		return due != nil
+	}
+	if probeDeadline := new(time.Now().Add(connectTimeout)); n.probeTime.CompareAndSwap(due, probeDeadline) {
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+			ctx, cancel := context.WithDeadline(context.Background(), *probeDeadline)
 			defer cancel()
 			if response, err := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{}); err == nil && response.GetIsServing() {
 				n.recordSuccess()
 			} else {
-				n.probeAt.CompareAndSwap(probeRunning, getUptime()+int64(probeInterval))
+				n.probeTime.CompareAndSwap(probeDeadline, new(time.Now().Add(probeInterval)))
 			}
 		}()
 	}
-	return probeAt != 0
+	return true
 }

@@ -31,9 +31,6 @@ const (
 
 	// maxOverloadedCount is the number of Overloaded members at which their group counts as overloaded.
 	maxOverloadedCount = 3
-
-	minBackoff = 20 * time.Millisecond
-	maxBackoff = 250 * time.Millisecond
 )
 
 var minHedgeDelays = [classCount]time.Duration{

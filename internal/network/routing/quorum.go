@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 )
 
 func (e *execution[Response]) countFailures(code apierror.Code) int {
@@ -103,7 +104,7 @@ func (e *execution[Response]) watchQuorum() <-chan error {
 						answers <- struct{}{}
 						return
 					}
-					if wait.Sleep(ctx, maxBackoff) != nil {
+					if wait.Sleep(ctx, retry.MaxBackoff) != nil {
 						return
 					}
 				}

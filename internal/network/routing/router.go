@@ -52,9 +52,9 @@ type Router struct {
 	endLifetime context.CancelFunc
 	hedgers     [classCount]retry.Hedger
 
-	mutex sync.RWMutex
-	// nodes grows only with the addresses that the operator has signed. The
-	// connection to a former address closes when it is idle.
+	mutex sync.Mutex
+	// nodes grows only with the addresses that the operator has signed. A node
+	// closes the connection to its former address when that is idle.
 	nodes map[endpoint]*Node
 	// throttles grows only with the groups and credentials that the operator has signed.
 	throttles map[admission.Flow]*throttle
@@ -86,12 +86,6 @@ func (r *Router) getNode(t *topology.Signed, number int) *Node {
 // GetNodeAt returns the node with the given number at the given address.
 func (r *Router) GetNodeAt(number int, address string) *Node {
 	key := endpoint{number, address}
-	r.mutex.RLock()
-	node := r.nodes[key]
-	r.mutex.RUnlock()
-	if node != nil {
-		return node
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.nodes[key] == nil {
@@ -139,19 +133,15 @@ func (r *Router) ListMembers(group uint16) []*Node {
 	if int(group) >= len(t.Groups) {
 		return nil
 	}
-	members := make([]*Node, seat.Count)
-	preferredCount, avoidedCount := 0, 0
+	preferred, avoided := make([]*Node, 0, seat.Count), []*Node(nil)
 	for _, index := range rand.Perm(seat.Count) {
-		node := r.getNode(t, topology.GetNodeNumber(group, seat.Index(index)))
-		if node.checkAvoided() {
-			avoidedCount++
-			members[seat.Count-avoidedCount] = node
+		if node := r.getNode(t, topology.GetNodeNumber(group, seat.Index(index))); node.checkAvoided() {
+			avoided = append(avoided, node)
 		} else {
-			members[preferredCount] = node
-			preferredCount++
+			preferred = append(preferred, node)
 		}
 	}
-	return members
+	return append(preferred, avoided...)
 }
 
 // HasQuorum reports whether at least 4 of the group's members are not avoided.

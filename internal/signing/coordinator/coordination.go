@@ -15,12 +15,8 @@ import (
 )
 
 const (
-	// retryInterval separates attempts that repeat a failed member or set. It
-	// doubles with each repetition, up to maxRetryDoublings times.
-	retryInterval     = 20 * time.Millisecond
-	maxRetryDoublings = 3
 	// immediateRetryCount bounds, per member, the retries at an epoch switch
-	// that do not wait for retryInterval.
+	// that have no backoff.
 	immediateRetryCount = 4
 	// maxAttemptCount bounds the attempts whose replies a request still reads.
 	maxAttemptCount = 16
@@ -124,7 +120,7 @@ func (c *coordination) advanceRequest() {
 
 // startNextAttempt returns the time until it must run again.
 func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time.Duration {
-	owner, pollInterval := c.owner, min(max(timing.HedgeDelay, now.Sub(c.startTime)/4), retryInterval)
+	owner, pollInterval := c.owner, min(max(timing.HedgeDelay, now.Sub(c.startTime)/4), retry.MinBackoff)
 	var running *attempt
 	for _, a := range c.attempts {
 		if a.isOver.Load() {
@@ -150,7 +146,7 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 		c.finishRequest(nil, apierror.New(apierror.Unavailable, "seats %v of group %d do not answer this client", unresponsive, c.request.KeyID.Group))
 		return 0
 	case choice.signers == 0,
-		c.setFailureCounts[choice.signers] > 0 && now.Sub(c.lastSetFailureTime) < computeBackoff(int(c.setFailureCounts[choice.signers])),
+		c.setFailureCounts[choice.signers] > 0 && now.Sub(c.lastSetFailureTime) < retry.ComputeBackoff(int(c.setFailureCounts[choice.signers])),
 		c.isRedundant(choice, now.Add(-timing.FailoverTimeout)):
 		return pollInterval
 	}
@@ -239,15 +235,10 @@ func (c *coordination) excludeMembers(members seat.Set, now time.Time) {
 	for index := range members.All() {
 		if member := &c.candidates[index]; !now.Before(member.excludedUntil) {
 			member.exclusionCount++
-			member.excludedUntil = now.Add(computeBackoff(member.exclusionCount))
+			member.excludedUntil = now.Add(retry.ComputeBackoff(member.exclusionCount))
 		}
 	}
 	c.addCost(members, costPerMiss)
-}
-
-// computeBackoff requires a positive failureCount.
-func computeBackoff(failureCount int) time.Duration {
-	return retryInterval << min(failureCount-1, maxRetryDoublings)
 }
 
 func (c *coordination) handleReply(a *attempt, from seat.Index, reply *wire.Message) {

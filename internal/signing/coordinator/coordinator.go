@@ -30,7 +30,7 @@ const (
 	initialHedgeDelay = 50 * time.Millisecond
 )
 
-// Config connects a Coordinator to the members of one group. Only Send is required.
+// Config connects a Coordinator to the members of one group. It needs Send, and on a member OnResult.
 type Config struct {
 	// Send passes a message to a signer and must not block. It returns false
 	// if that member is not connected or its queue is full.
@@ -96,13 +96,13 @@ type Coordinator struct {
 	// protocols and hedgers are indexed by scheme.
 	protocols [keyid.ECDSA + 1]protocol
 	hedgers   [keyid.ECDSA + 1]retry.Hedger
-	isClosed  atomic.Bool
 	// lastID numbers requests and attempts. It starts at random, so that a reply
 	// to an earlier boot matches no attempt.
 	lastID atomic.Uint64
 
 	// mutex is never held while a message is sent or a task runs.
 	mutex    sync.Mutex
+	isClosed bool
 	requests map[uint64]*coordination
 	// flows grows only with the credentials that the operator has signed.
 	flows    map[flowID]*flow
@@ -116,9 +116,6 @@ func newCoordinator(config Config, role role, limits limits, ownSeat seat.Set) *
 	config.Budget = cmp.Or(config.Budget, new(retry.Budget))
 	config.Scheduler = cmp.Or[scheduler.Scheduler](config.Scheduler, scheduler.System{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if config.OnResult == nil {
-		config.OnResult = func(keyid.Scheme, time.Duration, error) {}
-	}
 	s := &Coordinator{
 		config: config, role: role, limits: limits, ownSeat: ownSeat,
 		requests: map[uint64]*coordination{}, attempts: map[uint64]*attempt{}, signedEpochs: map[uint32]uint64{}, flows: map[flowID]*flow{},
@@ -135,7 +132,7 @@ func newCoordinator(config Config, role role, limits limits, ownSeat seat.Set) *
 	return s
 }
 
-// StartSign is StartCall with RequestTimeout and a callback. It calls done exactly once, possibly
+// StartSign is Sign with RequestTimeout and a callback. It calls done exactly once, possibly
 // before it returns; done must not block. After cancel the error is Unavailable.
 func (s *Coordinator) StartSign(request *auth.Request, done func(*Result, error)) (cancel func()) {
 	return s.startRequest(request, RequestTimeout, done, nil)
@@ -171,7 +168,7 @@ func (s *Coordinator) addRequest(c *coordination) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosed.Load() {
+	if s.isClosed {
 		return apierror.New(apierror.Unavailable, "the coordinator is closed; use another member of the group")
 	}
 	s.requests[c.id], c.signedEpoch = c, s.signedEpochs[c.request.KeyID.Shard]
@@ -256,7 +253,7 @@ func (s *Coordinator) GetUsage() (usage Usage) {
 // Close fails the running requests and all later ones.
 func (s *Coordinator) Close() {
 	s.mutex.Lock()
-	s.isClosed.Store(true)
+	s.isClosed = true
 	requests := maps.Clone(s.requests)
 	s.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(requests)) {

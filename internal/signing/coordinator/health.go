@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 )
 
 const (
@@ -14,8 +15,9 @@ const (
 	minPenalty = 100 * time.Millisecond
 	maxPenalty = 10 * time.Second
 	// flagPeriod is how long a peer is avoided after a provably invalid message.
-	flagPeriod    = 10 * time.Minute
-	probeInterval = 100 * time.Millisecond
+	flagPeriod = 10 * time.Minute
+	// probeInterval is also the silence after which an attempt that waits for the peer counts as lost.
+	probeInterval = retry.MinFailoverTimeout
 	// brokenLinkPeriod is how long two signers are kept apart after a report. If
 	// they are still partitioned afterwards, that costs one request a hedge.
 	brokenLinkPeriod = 2 * time.Second

@@ -20,12 +20,11 @@ const (
 	costOlderEpoch = 1 << 15
 	// costPerMiss applies to a member that delayed an attempt of this request.
 	costPerMiss = 1 << 16
-	// costLagging applies to a member that is known to be behind the epoch.
-	costLagging = 1 << 17
-	// costBrokenLink applies, in a protocol with rounds, to each signer that has reported another of the set as missing.
-	costBrokenLink    = 1 << 17
-	costFlagged       = 1 << 18
-	costPerSetFailure = 1 << 19
+	// costExpectedDecline applies to a member that is known to be behind the epoch. In a protocol
+	// with rounds it also applies to each signer that has reported another of the set as missing.
+	costExpectedDecline = 1 << 17
+	costFlagged         = 1 << 18
+	costPerSetFailure   = 1 << 19
 	// A member that has only just missed is preferred to one that has long been silent.
 	costSilent      = 1 << 20
 	costPerSilentMS = 1 << 10
@@ -68,7 +67,7 @@ func (c *coordination) selectSigners(now time.Time) (best selection) {
 		if !owner.ownSeat.Has(index) {
 			costs[index] += 1 + int((uint64(index)+rotation)%seat.Count)
 		} else if !member.hasEpoch {
-			costs[index] += costLagging
+			costs[index] += costExpectedDecline
 		}
 		if member.hasEpoch && !slices.Contains(epochs, member.epoch) {
 			epochs = append(epochs, member.epoch)
@@ -93,7 +92,7 @@ func (c *coordination) selectSetForEpoch(epoch uint64, costs [seat.Count]int, un
 		case now.Before(member.excludedUntil), member.hasEpoch && member.epoch > epoch:
 			unusable = unusable.With(index)
 		case member.hasEpoch && member.epoch < epoch:
-			costs[index] += costLagging
+			costs[index] += costExpectedDecline
 		}
 	}
 	var brokenLinks [seat.Count]seat.Set
@@ -108,7 +107,7 @@ func (c *coordination) selectSetForEpoch(epoch uint64, costs [seat.Count]int, un
 		for index := range signers.All() {
 			cost += costs[index]
 			if brokenLinks[index]&signers != 0 {
-				cost += costBrokenLink
+				cost += costExpectedDecline
 			}
 		}
 		if best == 0 || cost < bestCost {

@@ -306,7 +306,7 @@ type Outcome struct {
 
 func (g *Group) StartRequest(coordinator seat.Index, request *auth.Request) *Outcome {
 	outcome, startTime := &Outcome{Request: request}, g.Now()
-	g.Services[coordinator].StartSign(request, func(result *signing.Result, err error) {
+	g.Services[coordinator].Coordinator.StartSign(request, func(result *signing.Result, err error) {
 		require.False(g.T, outcome.IsDone, "done was called twice")
 		outcome.Result, outcome.Err, outcome.Latency, outcome.IsDone = result, err, g.Now().Sub(startTime), true
 	})

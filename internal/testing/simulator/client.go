@@ -117,7 +117,7 @@ func (p *process) serveSignRequest(request *auth.Request, done func(*signing.Res
 			done(nil, err)
 			return
 		}
-		service.StartSign(request, func(result *signing.Result, err error) {
+		service.Coordinator.StartSign(request, func(result *signing.Result, err error) {
 			if err == nil {
 				p.chargeCPU(apiResponseCost)
 			}

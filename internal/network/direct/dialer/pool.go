@@ -117,7 +117,7 @@ func (p *Pool) PrepareSignature(group uint16) (isConnected bool) {
 
 // Sign coordinates a request, which needs no Signature. Its error is Unavailable if a member should coordinate instead.
 func (p *Pool) Sign(ctx context.Context, request *auth.Request, timeout time.Duration) (*coordinator.Result, error) {
-	return p.getGroup(request.KeyID.Group).coordinator.StartCall(request, timeout).Wait(ctx)
+	return p.getGroup(request.KeyID.Group).coordinator.Sign(ctx, request, timeout)
 }
 
 // GetConnectedSeats returns the members of a group that have accepted the credential.
