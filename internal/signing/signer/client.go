@@ -24,15 +24,13 @@ type ClientConfig struct {
 	// called for every attempt, and must include auth.Request.Validate.
 	Authorize func(*auth.Request) error
 	// Send queues a payload for Coordinator.Receive, and must not block.
-	Send func(payload []byte) bool
+	Send func(payload []byte)
 }
 
 // Client is a signer's state for one client connection.
 type Client struct {
 	requester
 	config ClientConfig
-	// usedSchemes marks the schemes whose stock PrepareNonces must restore.
-	usedSchemes [keyid.ECDSA + 1]bool
 }
 
 // AttachClient sends the client its first offers. The caller must
@@ -43,7 +41,7 @@ func (s *Signer) AttachClient(config ClientConfig) *Client {
 	s.credentials[config.CredentialID] = cmp.Or(s.credentials[config.CredentialID], &accounts{offerLimiter: rate.NewLimiter(ClientOfferRate, ClientOfferRate)})
 	s.lastClientID++
 	c.requester = requester{accounts: s.credentials[config.CredentialID], owner: s, id: s.lastClientID, origin: wire.OriginClient, link: c, sessions: map[uint64]*Session{}}
-	s.clients[c.id] = c
+	s.links[c.id] = c
 	s.mutex.Unlock()
 	forEachProtocol(s, func(issuer Issuer) { issuer.AddClient(c.id) })
 	return c
@@ -53,7 +51,7 @@ func (s *Signer) AttachClient(config ClientConfig) *Client {
 func (c *Client) Close() {
 	s := c.owner
 	s.mutex.Lock()
-	delete(s.clients, c.id)
+	delete(s.links, c.id)
 	s.mutex.Unlock()
 	forEachProtocol(s, func(issuer Issuer) { issuer.RemoveClient(c.id) })
 }
@@ -89,17 +87,6 @@ func (c *Client) receiveMessage(m *wire.Message, size int) (isValid bool) {
 	return c.handleMessage(m, size)
 }
 
-// PrepareNonces replaces the nonces that Receive has taken from the stock. Call
-// it after the replies have left, so that they do not wait for it.
-func (c *Client) PrepareNonces() {
-	for scheme, isUsed := range c.usedSchemes {
-		if isUsed {
-			c.owner.restoreStock(keyid.Scheme(scheme))
-		}
-	}
-	clear(c.usedSchemes[:])
-}
-
 func (c *Client) sendMessage(m *wire.Message) { c.config.Send(m.Encode()) }
 
 // runTask runs the work of Schnorr on the caller of Receive, which saves a goroutine
@@ -107,10 +94,9 @@ func (c *Client) sendMessage(m *wire.Message) { c.config.Send(m.Encode()) }
 func (c *Client) runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func()) {
 	if wire.HasRounds(scheme) {
 		serializer.SubmitTask(c.owner.Scheduler, task)
-		return
+	} else {
+		serializer.RunTask(task)
 	}
-	c.usedSchemes[scheme] = true
-	serializer.RunTask(task)
 }
 
 // verifyCredential accepts, because receiveMessage has called Authorize.

@@ -46,7 +46,7 @@ func (p peerLink) sendMessage(m *wire.Message) { p.owner.Send(p.seat, m) }
 func (p peerLink) runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func()) {
 	runAndRestock := func() {
 		task()
-		p.owner.restoreStock(scheme)
+		p.owner.RestoreStocks()
 	}
 	if wire.HasRounds(scheme) || p.seat == p.owner.Seat {
 		serializer.SubmitTask(p.owner.Scheduler, runAndRestock)

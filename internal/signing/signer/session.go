@@ -119,13 +119,17 @@ func (s *Session) RunTask(task func()) {
 	})
 }
 
-// startAtEpoch repeats every check that can change while the signer waits.
+// startAtEpoch waits for a share that is one epoch behind, and only then makes the checks that can change meanwhile.
 func (s *Session) startAtEpoch() {
 	owner, now := s.owner, s.owner.Scheduler.Now()
-	ring := owner.Ring
 	// A member that is not serving may have an empty ring, so it denies nothing.
-	if !ring.IsServing() {
+	if !owner.Ring.IsServing() {
 		s.DeclineAttempt(wire.StatusUnavailable)
+		return
+	}
+	share, shareErr := owner.Ring.DescribeShare(s.Request.KeyID)
+	if shareErr == nil && share.Epoch+1 == s.Epoch && now.Sub(s.receiveTime) < epochWaitTimeout {
+		owner.Scheduler.AfterFunc(epochPollInterval, func() { s.RunTask(s.startAtEpoch) })
 		return
 	}
 	key, err := s.authorizeKey(now)
@@ -133,36 +137,20 @@ func (s *Session) startAtEpoch() {
 		s.DenyRequest(err)
 		return
 	}
-	if refused := s.requester.link.findRefusedSigners(s.Signers); refused != 0 {
+	if s.Share = share; s.start.AllowsLaterEpoch {
+		s.Epoch = max(s.Epoch, share.Epoch)
+	}
+	switch refused := s.requester.link.findRefusedSigners(s.Signers); {
+	case refused != 0:
 		s.AbortAttempt(refused)
-		return
-	}
-	s.Share, err = ring.DescribeShare(key.ID)
-	if s.start.AllowsLaterEpoch {
-		s.Epoch = max(s.Epoch, s.Share.Epoch)
-	}
-	switch {
-	case err != nil:
+	case shareErr != nil:
 		s.DeclineAttempt(wire.StatusUnavailable)
-	case s.Share.Epoch > s.Epoch:
+	case share.Epoch > s.Epoch:
 		s.DeclineAttempt(wire.StatusAhead)
-	case s.Share.Epoch+1 == s.Epoch && now.Sub(s.receiveTime) < epochWaitTimeout:
-		owner.Scheduler.AfterFunc(epochPollInterval, func() { s.RunTask(s.pollEpoch) })
-	case s.Share.Epoch < s.Epoch:
+	case share.Epoch < s.Epoch:
 		s.DeclineAttempt(wire.StatusBehind)
 	default:
 		s.startProtocol(&key)
-	}
-}
-
-// pollEpoch repeats startAtEpoch, which may verify a signature, only once its result can differ.
-func (s *Session) pollEpoch() {
-	clock := s.owner.Scheduler
-	share, err := s.owner.Ring.DescribeShare(s.Request.KeyID)
-	if err == nil && share.Epoch < s.Epoch && clock.Now().Sub(s.receiveTime) < epochWaitTimeout {
-		clock.AfterFunc(epochPollInterval, func() { s.RunTask(s.pollEpoch) })
-	} else {
-		s.startAtEpoch()
 	}
 }
 

@@ -62,7 +62,8 @@ type Signer struct {
 	// mutex is never held while a message is sent or a task runs.
 	mutex    sync.Mutex
 	sessions map[sessionID]*Session
-	clients  map[CoordinatorID]*Client
+	// links has an entry for each member and each attached client.
+	links map[CoordinatorID]link
 	// credentials and sessionQueues grow only with the IDs that the operator has signed.
 	sessionQueues map[admission.Flow]*admission.Queue
 	credentials   map[string]*accounts
@@ -80,28 +81,24 @@ func (id CoordinatorID) IsClient() bool { return id >= seat.Count }
 func New(config Config) *Signer {
 	s := &Signer{
 		Config: config, metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{}, sessionQueues: map[admission.Flow]*admission.Queue{},
-		clients: map[CoordinatorID]*Client{}, credentials: map[string]*accounts{}, lastClientID: seat.Count,
+		links: map[CoordinatorID]link{}, credentials: map[string]*accounts{}, lastClientID: seat.Count,
 	}
 	for index := range seat.Full.All() {
 		s.peers[index] = &requester{
 			accounts: &accounts{}, owner: s, id: CoordinatorID(index), origin: wire.GetMemberOrigin(index), link: peerLink{s, index}, sessions: map[uint64]*Session{},
 		}
+		s.links[CoordinatorID(index)] = s.peers[index].link
 	}
 	return s
 }
 
 // SendOffer sends the payload of a wire.KindOffer, unless the coordinator is a closed client.
 func (s *Signer) SendOffer(to CoordinatorID, scheme keyid.Scheme, payload []byte) {
-	offer := &wire.Message{Kind: wire.KindOffer, Scheme: scheme, Payload: payload}
-	if !to.IsClient() {
-		s.peers[to].link.sendMessage(offer)
-		return
-	}
 	s.mutex.Lock()
-	client := s.clients[to]
+	link := s.links[to]
 	s.mutex.Unlock()
-	if client != nil {
-		client.sendMessage(offer)
+	if link != nil {
+		link.sendMessage(&wire.Message{Kind: wire.KindOffer, Scheme: scheme, Payload: payload})
 	}
 }
 
@@ -173,8 +170,10 @@ func (s *Signer) Close(drainTasks func()) {
 	forEachProtocol(s, Protocol.EraseSecrets)
 }
 
-func (s *Signer) restoreStock(scheme keyid.Scheme) {
-	if issuer, isIssuer := s.protocols[scheme].(Issuer); isIssuer && !s.IsClosed() {
-		issuer.RestoreStock()
+// RestoreStocks replaces the nonces that replies have taken. The caller of Client.Receive
+// calls it after the replies have left, so that they do not wait for it.
+func (s *Signer) RestoreStocks() {
+	if !s.IsClosed() {
+		forEachProtocol(s, Issuer.RestoreStock)
 	}
 }

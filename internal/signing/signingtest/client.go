@@ -45,7 +45,7 @@ func (g *Group) ConnectClient() *Client {
 		connection := c.Connections[to]
 		return c.routePayload(ClientSeat, to, m.Encode(), func(payload []byte) {
 			connection.Receive(payload)
-			connection.PrepareNonces()
+			g.Services[to].Signer.RestoreStocks()
 		})
 	}}
 	c.Coordinator = coordinator.NewForClient(config)
@@ -65,8 +65,8 @@ func (c *Client) OpenConnection(index seat.Index) {
 			}
 			return request.Validate()
 		},
-		Send: func(payload []byte) bool {
-			return c.routePayload(index, ClientSeat, payload, func(payload []byte) { c.Receive(index, payload) })
+		Send: func(payload []byte) {
+			c.routePayload(index, ClientSeat, payload, func(payload []byte) { c.Receive(index, payload) })
 		},
 	})
 }

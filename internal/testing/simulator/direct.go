@@ -86,8 +86,10 @@ func (c *directClient) connectNode(n *Node) {
 		Authorize: func(request *auth.Request) error {
 			return cmp.Or(request.Validate(), request.CheckRole(n.topology.Topology))
 		},
-		Send: func(payload []byte) bool {
-			return p.isAlive() && g.routeClientPayload(n.Seat, clientSeat, payload, func(payload []byte) { c.coordinator.Receive(n.Seat, payload) })
+		Send: func(payload []byte) {
+			if p.isAlive() {
+				g.routeClientPayload(n.Seat, clientSeat, payload, func(payload []byte) { c.coordinator.Receive(n.Seat, payload) })
+			}
 		},
 	})}
 }
@@ -98,7 +100,7 @@ func (c *directClient) sendMessage(to seat.Index, m *wire.Message) bool {
 		connection.process.runTask(func() {
 			connection.process.runWork(&connection.queue, messageCost, func() {
 				connection.signer.Receive(payload)
-				connection.signer.PrepareNonces()
+				c.group.Nodes[to].Signing.Signer.RestoreStocks()
 			})
 		})
 	})

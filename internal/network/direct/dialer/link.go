@@ -27,8 +27,6 @@ const (
 	maxSilentPingCount = 4
 	// maxSkippedPingCount bounds the time for which a busy connection gets no status.
 	maxSkippedPingCount = 4
-	// drainTimeout is how long a replaced connection still delivers replies.
-	drainTimeout = 2 * time.Second
 
 	// Dials are at least minDialInterval apart, and back off while they fail: at once, if the budget is spent.
 	minDialInterval = 50 * time.Millisecond
@@ -95,7 +93,8 @@ func (l *link) openConnection() (needsSuccessor <-chan struct{}, err error) {
 		return nil, cmp.Or(err, ctx.Err())
 	}
 	if previous := l.stream.Swap(stream); previous != nil {
-		time.AfterFunc(drainTimeout, previous.Close)
+		// The replaced connection still delivers the replies to its requests.
+		time.AfterFunc(coordinator.RequestTimeout, previous.Close)
 	}
 	renewal, requestRenewal := context.WithCancel(context.Background())
 	l.handleStatus(&status, requestRenewal)

@@ -157,13 +157,11 @@ func (s *Server) serveStream(stream *transport.Stream, chargeRateLimit func(*top
 			}
 			return chargeRateLimit(credential)
 		},
-		Send: func(payload []byte) bool {
+		Send: func(payload []byte) {
 			// A client that does not read must not keep a node signing.
-			isSent := stream.Send(payload)
-			if !isSent {
+			if !stream.Send(payload) {
 				stream.Close()
 			}
-			return isSent
 		},
 	})
 	defer client.Close()
@@ -261,7 +259,7 @@ func (s *Server) receiveFrames(c *serverConnection, client *signer.Client) {
 	}
 	c.SetBeforeRead(func() {
 		releaseReplies()
-		client.PrepareNonces()
+		s.config.Signer.RestoreStocks()
 	})
 	for {
 		frame, err := c.Receive(direct.MaxFrameSize)

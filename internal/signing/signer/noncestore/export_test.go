@@ -1,6 +1,8 @@
 package noncestore
 
 import (
+	"cmp"
+
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 )
 
@@ -15,9 +17,13 @@ func (n *Store) GetStore() *Store { return n }
 
 func (n *Store) GetActiveGeneration() uint64 { return n.activeGeneration.Load() }
 
-func (n *Store) CountIssued(coordinator signer.CoordinatorID) int { return len(n.issued[coordinator]) }
+func (n *Store) CountIssued(coordinator signer.CoordinatorID) int {
+	return len(cmp.Or(n.windows[coordinator], &window{}).nonces)
+}
 
-func (n *Store) GetLastID(coordinator signer.CoordinatorID) uint64 { return n.lastIDs[coordinator] }
+func (n *Store) GetLastID(coordinator signer.CoordinatorID) uint64 {
+	return n.windows[coordinator].lastID
+}
 
 func (n *Store) ExhaustCapacity() { n.issuedCount += maxNonceCount }
 

@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	maxStockSize = 64
 	// RestoreStock adds stockBatchSize nonces to a stock below
 	// minStockSize. A batch shares one inversion, and loads the tables into the cache once.
 	minStockSize   = 4
@@ -51,6 +50,14 @@ type stockedNonce struct {
 	commitment []byte
 }
 
+// window holds the unused nonces of one coordinator, by ID.
+type window struct {
+	nonces map[uint64]issuedNonce
+	lastID uint64
+	// useCount counts the nonces that were taken since the last generation was announced.
+	useCount int
+}
+
 // Store holds a signer's secret nonces for one scheme. A nonce belongs to
 // one boot, one coordinator and one generation, and exists only in memory.
 type Store struct {
@@ -63,11 +70,9 @@ type Store struct {
 	announcements                        *rate.Limiter
 
 	mutex sync.Mutex
-	// issued has an entry for each member and each attached client.
-	issued      map[signer.CoordinatorID]map[uint64]issuedNonce
+	// windows has an entry for each member and each attached client.
+	windows     map[signer.CoordinatorID]*window
 	issuedCount int
-	lastIDs     map[signer.CoordinatorID]uint64
-	useCounts   map[signer.CoordinatorID]int
 	// stock holds nonces whose commitments have not been sent.
 	stock                              []stockedNonce
 	announcedActive, announcedPrepared uint64
@@ -78,26 +83,23 @@ func New(host *signer.Signer, scheme keyid.Scheme) *Store {
 	issuer := &Store{
 		host: host, scheme: scheme, bootID: wire.GenerateID(),
 		announcements: rate.NewLimiter(rate.Every(announcementInterval), announcementBurst),
-		issued:        map[signer.CoordinatorID]map[uint64]issuedNonce{}, lastIDs: map[signer.CoordinatorID]uint64{}, useCounts: map[signer.CoordinatorID]int{},
+		windows:       map[signer.CoordinatorID]*window{},
 	}
 	for coordinator := range signer.CoordinatorID(seat.Count) {
-		issuer.issued[coordinator] = map[uint64]issuedNonce{}
+		issuer.windows[coordinator] = &window{nonces: map[uint64]issuedNonce{}}
 	}
 	return issuer
 }
 
-// getBootID differs between clients, so a client notices that its connection was replaced.
+// getBootID differs between coordinators, so a client notices that its connection was replaced.
 func (n *Store) getBootID(coordinator signer.CoordinatorID) uint64 {
-	if coordinator.IsClient() {
-		return n.bootID + uint64(coordinator)
-	}
-	return n.bootID
+	return n.bootID + uint64(coordinator)
 }
 
 // AddClient sends a new client its first nonces.
 func (n *Store) AddClient(client signer.CoordinatorID) {
 	n.mutex.Lock()
-	n.issued[client] = map[uint64]issuedNonce{}
+	n.windows[client] = &window{nonces: map[uint64]issuedNonce{}}
 	n.mutex.Unlock()
 	n.SendOffers(client, stockBatchSize)
 	if prepared := n.preparedGeneration.Load(); prepared > n.activeGeneration.Load() {
@@ -109,10 +111,10 @@ func (n *Store) AddClient(client signer.CoordinatorID) {
 func (n *Store) RemoveClient(client signer.CoordinatorID) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.eraseNonces(client, func(uint64, issuedNonce) bool { return true })
-	delete(n.issued, client)
-	delete(n.lastIDs, client)
-	delete(n.useCounts, client)
+	if w := n.windows[client]; w != nil {
+		n.eraseNonces(w, func(uint64, issuedNonce) bool { return true })
+		delete(n.windows, client)
+	}
 }
 
 // TakeNonce removes a nonce, so that it is returned at most once. It returns nil
@@ -122,13 +124,14 @@ func (n *Store) TakeNonce(coordinator signer.CoordinatorID, bootID, id uint64, s
 	n.raiseActiveGeneration(share.ActiveGeneration)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	nonce, isIssued := n.issued[coordinator][id]
-	if bootID != n.getBootID(coordinator) || !isIssued {
+	w := n.windows[coordinator]
+	if w == nil || bootID != n.getBootID(coordinator) || w.nonces[id].secret == nil {
 		return nil
 	}
-	delete(n.issued[coordinator], id)
+	nonce := w.nonces[id]
+	delete(w.nonces, id)
 	n.issuedCount--
-	n.useCounts[coordinator]++
+	w.useCount++
 	// A nonce from before the share's epoch may have been copied with the
 	// previous share. Its partial signature would reveal this one.
 	if nonce.generation < share.MinGeneration || nonce.generation > share.ActiveGeneration {
@@ -165,27 +168,26 @@ func (n *Store) generateNonces(generation uint64, count int) []stockedNonce {
 func (n *Store) issueNonces(coordinator signer.CoordinatorID, generation uint64, nonces ...stockedNonce) []byte {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	issued := n.issued[coordinator]
-	if issued == nil {
+	w := n.windows[coordinator]
+	if w == nil {
 		for _, nonce := range nonces {
 			nonce.secret.Erase()
 		}
 		return nil
 	}
 	batch := wire.NonceBatch{
-		BootID: n.getBootID(coordinator), ActiveGeneration: n.activeGeneration.Load(), Generation: generation, FirstID: n.lastIDs[coordinator] + 1,
+		BootID: n.getBootID(coordinator), ActiveGeneration: n.activeGeneration.Load(), Generation: generation, FirstID: w.lastID + 1,
 	}
 	if coordinator.IsClient() && n.issuedCount > maxNonceCount {
-		n.eraseNonces(coordinator, func(id uint64, _ issuedNonce) bool { return id+minNonceWindow < batch.FirstID })
+		n.eraseNonces(w, func(id uint64, _ issuedNonce) bool { return id+minNonceWindow < batch.FirstID })
 	}
 	n.issuedCount += len(nonces)
 	for _, nonce := range nonces {
-		n.lastIDs[coordinator]++
-		id := n.lastIDs[coordinator]
-		issued[id] = nonce.issuedNonce
-		if evicted, isIssued := issued[id-wire.NonceWindow]; isIssued {
+		w.lastID++
+		w.nonces[w.lastID] = nonce.issuedNonce
+		if evicted, isIssued := w.nonces[w.lastID-wire.NonceWindow]; isIssued {
 			evicted.secret.Erase()
-			delete(issued, id-wire.NonceWindow)
+			delete(w.nonces, w.lastID-wire.NonceWindow)
 			n.issuedCount--
 		}
 		batch.Commitments = append(batch.Commitments, nonce.commitment...)
@@ -214,26 +216,16 @@ func (n *Store) IssueFromStock(coordinator signer.CoordinatorID) []byte {
 	return n.issueNonces(coordinator, generation, nonce)
 }
 
-func (n *Store) refillStock(count int) {
-	nonces := n.generateNonces(n.activeGeneration.Load(), count)
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	for _, nonce := range nonces {
-		if len(n.stock) < maxStockSize {
-			n.stock = append(n.stock, nonce)
-		} else {
-			nonce.secret.Erase()
-		}
-	}
-}
-
-// RestoreStock refills the stock if it is below minStockSize.
+// RestoreStock refills the stock if it is below minStockSize. Concurrent calls may add one batch each.
 func (n *Store) RestoreStock() {
 	n.mutex.Lock()
 	isLow := len(n.stock) < minStockSize
 	n.mutex.Unlock()
 	if isLow {
-		n.refillStock(stockBatchSize)
+		nonces := n.generateNonces(n.activeGeneration.Load(), stockBatchSize)
+		n.mutex.Lock()
+		n.stock = append(n.stock, nonces...)
+		n.mutex.Unlock()
 	}
 }
 
@@ -269,7 +261,7 @@ func (n *Store) announceGeneration() {
 		return
 	}
 	n.mutex.Lock()
-	coordinators := slices.Sorted(maps.Keys(n.issued))
+	coordinators := slices.Sorted(maps.Keys(n.windows))
 	counts := make([]int, len(coordinators))
 	active := n.activeGeneration.Load()
 	prepared := max(n.preparedGeneration.Load(), active)
@@ -278,11 +270,12 @@ func (n *Store) announceGeneration() {
 	})
 	if prepared > n.announcedPrepared {
 		for i, coordinator := range coordinators {
-			if useCount := n.useCounts[coordinator]; useCount > 0 || i < seat.Count+maxIdleClientCount {
-				counts[i] = min(max(useCount/usesPerNonce, minBatchSize), wire.MaxOfferCount)
+			w := n.windows[coordinator]
+			if w.useCount > 0 || i < seat.Count+maxIdleClientCount {
+				counts[i] = min(max(w.useCount/usesPerNonce, minBatchSize), wire.MaxOfferCount)
 			}
+			w.useCount = 0
 		}
-		clear(n.useCounts)
 	}
 	n.announcedActive, n.announcedPrepared = active, prepared
 	n.mutex.Unlock()
@@ -293,14 +286,14 @@ func (n *Store) announceGeneration() {
 
 // eraseGenerations requires the mutex.
 func (n *Store) eraseGenerations(isObsolete func(generation uint64) bool) {
-	for coordinator := range n.issued {
-		n.eraseNonces(coordinator, func(_ uint64, nonce issuedNonce) bool { return isObsolete(nonce.generation) })
+	for _, w := range n.windows {
+		n.eraseNonces(w, func(_ uint64, nonce issuedNonce) bool { return isObsolete(nonce.generation) })
 	}
 }
 
 // eraseNonces requires the mutex.
-func (n *Store) eraseNonces(coordinator signer.CoordinatorID, isObsolete func(id uint64, nonce issuedNonce) bool) {
-	maps.DeleteFunc(n.issued[coordinator], func(id uint64, nonce issuedNonce) bool {
+func (n *Store) eraseNonces(w *window, isObsolete func(id uint64, nonce issuedNonce) bool) {
+	maps.DeleteFunc(w.nonces, func(id uint64, nonce issuedNonce) bool {
 		if !isObsolete(id, nonce) {
 			return false
 		}
