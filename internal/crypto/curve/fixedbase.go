@@ -153,12 +153,12 @@ func (p *Point) multiplyBase(scalar *Scalar, isSecret bool) *Point {
 }
 
 // MultiplyBases sets points[i] = scalars[i] * G, for scalars of one curve. The
-// vector path computes 8 products in little more than the time of one.
+// vector path computes 8 products in the time of 2 to 4.
 func MultiplyBases(points []Point, scalars []Scalar) {
 	// slices.Chunk would move the scalars to the heap.
 	for len(scalars) > 0 {
 		chunk := scalars[:min(len(scalars), field.LaneCount)]
-		if hasVectorPath && len(chunk) > 1 {
+		if isFasterInLanes(len(chunk)) {
 			multiplyBasesInLanes(points, chunk)
 		} else {
 			for i := range chunk {

@@ -13,16 +13,16 @@ import (
 type vectorAddend [3]field.Vector
 
 // laneTable is a comb of vectorAddends for the generator. Its spacing is 1, so it needs no doubling.
-type laneTable [combAdditionCount][len(vectorAddend{})]field.Table
+type laneTable [combAdditionCount][len(vectorAddend{})]field.VectorTable
 
 // vectorPoint holds one point per lane, and the memory for its additions. It is on the heap, which aligns the vectors.
 type vectorPoint struct {
+	f                  field.VectorField
 	x, y, z, t         field.Vector
 	xx, yy, xy, yz, xz field.Vector
 	entry              vectorAddend
-	f                  field.VectorField
 	digits             [field.LaneCount]combDigits
-	indexes, signs     [field.LaneCount]uint64
+	indexes, signs     [field.LaneCount]uint32
 	results            [len(coordinates{})][field.LaneCount]field.Element
 }
 
@@ -57,7 +57,7 @@ func buildLaneTable(c ID) *laneTable {
 	return table
 }
 
-// multiplyBasesInLanes is MultiplyBases for 1 to field.LaneCount scalars. It requires hasVectorPath.
+// multiplyBasesInLanes is MultiplyBases for 1 to field.LaneCount scalars. It requires AVX2.
 func multiplyBasesInLanes(points []Point, scalars []Scalar) {
 	c, sum := scalars[0].id, vectorPoints.Get().(*vectorPoint)
 	for lane := range scalars {
@@ -66,17 +66,18 @@ func multiplyBasesInLanes(points []Point, scalars []Scalar) {
 	}
 	table := laneTables[c]()
 	sum.f.SetField(c.getField())
-	if sum.y[0] = archsimd.BroadcastInt64x8(1); c == Ed25519 {
+	if sum.y[0] = archsimd.BroadcastUint32x8(1); c == Ed25519 {
 		sum.z[0] = sum.y[0]
 	}
 	for block := range table {
 		for lane := range scalars {
-			sum.indexes[lane], sum.signs[lane] = sum.digits[lane].getEntry(1, block, 0)
+			index, isNegative := sum.digits[lane].getEntry(1, block, 0)
+			sum.indexes[lane], sum.signs[lane] = uint32(index), uint32(isNegative)
 		}
-		sum.f.Lookup(&sum.entry[0], &table[block][0], &sum.indexes)
-		sum.f.Lookup(&sum.entry[1], &table[block][1], &sum.indexes)
+		sum.entry[0].Lookup(&table[block][0], &sum.indexes)
+		sum.entry[1].Lookup(&table[block][1], &sum.indexes)
 		if c == Ed25519 {
-			sum.f.Lookup(&sum.entry[2], &table[block][2], &sum.indexes)
+			sum.entry[2].Lookup(&table[block][2], &sum.indexes)
 			sum.addEdwards(&sum.entry, &sum.signs)
 		} else {
 			sum.addWeierstrass(&sum.entry, &sum.signs)
@@ -95,7 +96,7 @@ func multiplyBasesInLanes(points []Point, scalars []Scalar) {
 }
 
 // addEdwards adds a, or subtracts it in the lanes where isNegative is set.
-func (p *vectorPoint) addEdwards(a *vectorAddend, isNegative *[field.LaneCount]uint64) {
+func (p *vectorPoint) addEdwards(a *vectorAddend, isNegative *[field.LaneCount]uint32) {
 	f, first, second := &p.f, &a[0], &a[1]
 	f.Multiply(&p.t, &p.t, &a[2])
 	a[2].Select(second, first, isNegative)
@@ -117,7 +118,7 @@ func (p *vectorPoint) addEdwards(a *vectorAddend, isNegative *[field.LaneCount]u
 }
 
 // addWeierstrass is secpPoint.add for an affine a, which it subtracts in the lanes where isNegative is set.
-func (p *vectorPoint) addWeierstrass(a *vectorAddend, isNegative *[field.LaneCount]uint64) {
+func (p *vectorPoint) addWeierstrass(a *vectorAddend, isNegative *[field.LaneCount]uint32) {
 	// t and a[2] are unused on this curve, and serve as temporaries.
 	f, sum, difference := &p.f, &p.t, &a[2]
 	xx, yy, xy, yz, xz := &p.xx, &p.yy, &p.xy, &p.yz, &p.xz
@@ -134,9 +135,11 @@ func (p *vectorPoint) addWeierstrass(a *vectorAddend, isNegative *[field.LaneCou
 	f.Multiply(xz, &p.z, &a[0])
 	f.Add(yz, yz, &p.y)
 	f.Add(xz, xz, &p.x)
-	f.MultiplySmall(&p.z, &p.z, 3*secpB)
+	f.MultiplySmall(&p.z, &p.z, 3)
+	f.MultiplySmall(&p.z, &p.z, secpB)
 	f.MultiplySmall(xx, xx, 3)
-	f.MultiplySmall(xz, xz, 3*secpB)
+	f.MultiplySmall(xz, xz, 3)
+	f.MultiplySmall(xz, xz, secpB)
 	f.Add(sum, yy, &p.z)
 	f.Subtract(difference, yy, &p.z)
 

@@ -15,7 +15,7 @@ import (
 // Size is the length of an encoded Element.
 const Size = 32
 
-// LaneCount is the number of 64-bit lanes in a register of the vector paths.
+// LaneCount is the number of lanes in a register of the vector paths.
 const LaneCount = 8
 
 // Element is any 256-bit integer, least significant limb first. Only Reduce

@@ -11,8 +11,7 @@ func Assign(z, x *Element, mask uint64) {
 // TableSize is the number of entries in a Table.
 const TableSize = 16
 
-// Table holds elements by limb and then by index, so that one vector
-// permutation selects a limb.
+// Table holds elements by limb and then by index.
 type Table [len(Element{})][TableSize]uint64
 
 // Set stores x at a public index.

@@ -8,75 +8,95 @@ const (
 	limbWidth = 29
 	limbCount = 9
 	limbMask  = 1<<limbWidth - 1
+	// MaxVectorFactor keeps the limbs of VectorField.MultiplySmall below 2^32.
+	MaxVectorFactor = 7
 )
 
-// Vector holds LaneCount elements as signed limbs of limbWidth bits, because
-// archsimd multiplies only to 64 bits. Each limb is above -2^25 and below
-// 2^29 + 2^25, so a column of a product stays below 2^62. Using a Vector
-// requires archsimd.X86.AVX512.
-type Vector [limbCount]archsimd.Int64x8
+// Vector holds LaneCount elements as limbs of limbWidth bits. Each limb is below 2^29 + 2^25,
+// so a column of a product stays below 2^62. Using a Vector requires archsimd.X86.AVX2.
+type Vector [limbCount]archsimd.Uint32x8
+
+// VectorTable is Table with the limbs of a Vector.
+type VectorTable [limbCount][TableSize]uint32
+
+// Set stores x at a public index.
+func (t *VectorTable) Set(index int, x *Element) {
+	words := [...]uint64{x[0], x[1], x[2], x[3], 0}
+	for i := range t {
+		word, shift := i*limbWidth/64, i*limbWidth%64
+		t[i][index] = uint32(words[word]>>shift|words[word+1]<<(64-shift)) & limbMask
+	}
+}
 
 // VectorField is Field for vectors. It holds secrets after a multiplication, and is not safe for concurrent use.
 type VectorField struct {
-	// columns has the purpose of QuadField.columns.
-	columns [2*limbCount - 1]archsimd.Int64x8
+	// wideColumns and wideY belong to multiplyAllLanes.
+	wideColumns [2*limbCount - 1]archsimd.Uint64x8
+	wideY       [limbCount]archsimd.Uint64x8
+	// limbs are those of a product before its reduction. Storing them keeps the compiler from spilling registers.
+	limbs [2 * limbCount]archsimd.Uint32x8
+	// A product of AVX2 reads only the even lanes, so the odd ones take a second pass.
+	even, oddX, oddY Vector
+	// bias is a multiple of p whose limbs exceed those of any Vector.
+	bias Vector
 	// 2^261 mod p is wrapLow + wrapHigh * 2^29. They are below 2^15 and 2^9.
-	wrapLow, wrapHigh archsimd.Int64x8
-	mask, width       archsimd.Int64x8
-	field             Field
+	wrapLow, wrapHigh archsimd.Uint32x8
+	// Shift counts are vectors, because the compiler loads a scalar count with SSE, which is slow between AVX instructions.
+	mask, width                        archsimd.Uint32x8
+	columnMask, columnWidth, laneWidth archsimd.Uint64x4
+	field                              Field
 }
 
 // SetField initializes v.
 func (v *VectorField) SetField(f Field) {
-	wrap := int64(f) << (limbCount*limbWidth - 256)
+	wrap := uint64(f) << (limbCount*limbWidth - 256)
 	v.field = f
-	v.wrapLow, v.wrapHigh = archsimd.BroadcastInt64x8(wrap&limbMask), archsimd.BroadcastInt64x8(wrap>>limbWidth)
-	v.mask, v.width = archsimd.BroadcastInt64x8(limbMask), archsimd.BroadcastInt64x8(limbWidth)
+	v.wrapLow, v.wrapHigh = archsimd.BroadcastUint32x8(uint32(wrap&limbMask)), archsimd.BroadcastUint32x8(uint32(wrap>>limbWidth))
+	v.mask, v.width = archsimd.BroadcastUint32x8(limbMask), archsimd.BroadcastUint32x8(limbWidth)
+	v.columnMask, v.columnWidth, v.laneWidth = archsimd.BroadcastUint64x4(limbMask), archsimd.BroadcastUint64x4(limbWidth), archsimd.BroadcastUint64x4(32)
+	for i := range v.bias {
+		// The bias is 2 * (2^261 - wrap), and no limb of wrap - 1 exceeds limbMask.
+		v.bias[i] = archsimd.BroadcastUint32x8(2 * uint32(limbMask-(wrap-1)>>(i*limbWidth)&limbMask))
+	}
 }
 
 // Lookup sets each lane of z to the entry of table at that lane's secret index.
-func (v *VectorField) Lookup(z *Vector, table *Table, indexes *[LaneCount]uint64) {
-	selector := archsimd.LoadUint64x8(indexes)
-	w0 := archsimd.LoadUint64x8Slice(table[0][:]).ConcatPermute(archsimd.LoadUint64x8Slice(table[0][LaneCount:]), selector)
-	w1 := archsimd.LoadUint64x8Slice(table[1][:]).ConcatPermute(archsimd.LoadUint64x8Slice(table[1][LaneCount:]), selector)
-	w2 := archsimd.LoadUint64x8Slice(table[2][:]).ConcatPermute(archsimd.LoadUint64x8Slice(table[2][LaneCount:]), selector)
-	w3 := archsimd.LoadUint64x8Slice(table[3][:]).ConcatPermute(archsimd.LoadUint64x8Slice(table[3][LaneCount:]), selector)
-	z[0] = w0.AsInt64x8().And(v.mask)
-	z[1] = w0.ShiftAllRight(29).AsInt64x8().And(v.mask)
-	z[2] = w0.ShiftAllRight(58).Or(w1.ShiftAllLeft(6)).AsInt64x8().And(v.mask)
-	z[3] = w1.ShiftAllRight(23).AsInt64x8().And(v.mask)
-	z[4] = w1.ShiftAllRight(52).Or(w2.ShiftAllLeft(12)).AsInt64x8().And(v.mask)
-	z[5] = w2.ShiftAllRight(17).AsInt64x8().And(v.mask)
-	z[6] = w2.ShiftAllRight(46).Or(w3.ShiftAllLeft(18)).AsInt64x8().And(v.mask)
-	z[7] = w3.ShiftAllRight(11).AsInt64x8().And(v.mask)
-	z[8] = w3.ShiftAllRight(40).AsInt64x8().And(v.mask)
+func (z *Vector) Lookup(table *VectorTable, indexes *[LaneCount]uint32) {
+	selector := archsimd.LoadUint32x8(indexes)
+	// Permute reads only bits 0 to 2 of an index.
+	isUpper := selector.AsInt32x8().Greater(archsimd.BroadcastInt32x8(LaneCount - 1)).ToInt32x8().AsUint32x8()
+	for i := range z {
+		lower := archsimd.LoadUint32x8Slice(table[i][:]).Permute(selector)
+		upper := archsimd.LoadUint32x8Slice(table[i][LaneCount:]).Permute(selector)
+		z[i] = lower.Xor(lower.Xor(upper).And(isUpper))
+	}
 }
 
 // Store sets z to the lanes of x.
 func (v *VectorField) Store(z *[LaneCount]Element, x *Vector) {
-	// Adding 2^261 - (2^261 mod p), which is 0 modulo p, makes every limb positive.
-	var limbs [limbCount]archsimd.Uint64x8
-	carry := archsimd.BroadcastInt64x8(1).Sub(v.wrapLow).Sub(v.wrapHigh.ShiftLeft(v.width))
+	var limbs [limbCount][LaneCount]uint32
 	for i := range x {
-		sum := x[i].Add(v.mask).Add(carry)
-		limbs[i], carry = sum.And(v.mask).AsUint64x8(), sum.ShiftRight(v.width)
+		x[i].Store(&limbs[i])
 	}
-	var words [len(Element{}) + 1][LaneCount]uint64
-	limbs[0].Or(limbs[1].ShiftAllLeft(29)).Or(limbs[2].ShiftAllLeft(58)).Store(&words[0])
-	limbs[2].ShiftAllRight(6).Or(limbs[3].ShiftAllLeft(23)).Or(limbs[4].ShiftAllLeft(52)).Store(&words[1])
-	limbs[4].ShiftAllRight(12).Or(limbs[5].ShiftAllLeft(17)).Or(limbs[6].ShiftAllLeft(46)).Store(&words[2])
-	limbs[6].ShiftAllRight(18).Or(limbs[7].ShiftAllLeft(11)).Or(limbs[8].ShiftAllLeft(40)).Store(&words[3])
-	limbs[8].ShiftAllRight(24).Or(carry.AsUint64x8().ShiftAllLeft(5)).Store(&words[4])
 	// The compiler uses SSE in scalar code, which is slow until the upper bits are clear.
 	archsimd.ClearAVXUpperBits()
 	for lane := range z {
-		v.field.Add(&z[lane], &Element{words[0][lane], words[1][lane], words[2][lane], words[3][lane]}, &Element{words[4][lane] * uint64(v.field)})
+		var words [len(Element{}) + 1]uint64
+		var carry uint64
+		for i := range limbs {
+			word, shift := i*limbWidth/64, i*limbWidth%64
+			carry += uint64(limbs[i][lane])
+			words[word] |= carry & limbMask << shift
+			words[word+1] |= carry & limbMask >> (64 - shift)
+			carry >>= limbWidth
+		}
+		v.field.Add(&z[lane], (*Element)(words[:]), &Element{(words[4] | carry<<(limbCount*limbWidth-256)) * uint64(v.field)})
 	}
 }
 
 // Select sets z = x in the lanes where masks is all ones, and z = y where it is zero.
-func (z *Vector) Select(x, y *Vector, masks *[LaneCount]uint64) {
-	mask := archsimd.LoadUint64x8(masks).AsInt64x8()
+func (z *Vector) Select(x, y *Vector, masks *[LaneCount]uint32) {
+	mask := archsimd.LoadUint32x8(masks)
 	for i := range z {
 		z[i] = y[i].Xor(x[i].Xor(y[i]).And(mask))
 	}
@@ -84,26 +104,29 @@ func (z *Vector) Select(x, y *Vector, masks *[LaneCount]uint64) {
 
 // Add sets z = x + y.
 func (v *VectorField) Add(z, x, y *Vector) {
-	v.carry(z, x[0].Add(y[0]), x[1].Add(y[1]), x[2].Add(y[2]), x[3].Add(y[3]), x[4].Add(y[4]), x[5].Add(y[5]), x[6].Add(y[6]), x[7].Add(y[7]), x[8].Add(y[8]), archsimd.Int64x8{})
+	v.carry(z, x[0].Add(y[0]), x[1].Add(y[1]), x[2].Add(y[2]), x[3].Add(y[3]), x[4].Add(y[4]), x[5].Add(y[5]), x[6].Add(y[6]), x[7].Add(y[7]), x[8].Add(y[8]))
 }
 
 // Subtract sets z = x - y.
 func (v *VectorField) Subtract(z, x, y *Vector) {
-	v.carry(z, x[0].Sub(y[0]), x[1].Sub(y[1]), x[2].Sub(y[2]), x[3].Sub(y[3]), x[4].Sub(y[4]), x[5].Sub(y[5]), x[6].Sub(y[6]), x[7].Sub(y[7]), x[8].Sub(y[8]), archsimd.Int64x8{})
+	b := &v.bias
+	v.carry(z, b[0].Add(x[0]).Sub(y[0]), b[1].Add(x[1]).Sub(y[1]), b[2].Add(x[2]).Sub(y[2]),
+		b[3].Add(x[3]).Sub(y[3]), b[4].Add(x[4]).Sub(y[4]), b[5].Add(x[5]).Sub(y[5]),
+		b[6].Add(x[6]).Sub(y[6]), b[7].Add(x[7]).Sub(y[7]), b[8].Add(x[8]).Sub(y[8]))
 }
 
-// MultiplySmall sets z = x * factor.
-func (v *VectorField) MultiplySmall(z, x *Vector, factor uint8) {
-	y := archsimd.BroadcastInt64x8(int64(factor))
-	v.carry(z, x[0].Mul(y), x[1].Mul(y), x[2].Mul(y), x[3].Mul(y), x[4].Mul(y), x[5].Mul(y), x[6].Mul(y), x[7].Mul(y), x[8].Mul(y), archsimd.Int64x8{})
+// MultiplySmall sets z = x * factor, for a factor of at most MaxVectorFactor.
+func (v *VectorField) MultiplySmall(z, x *Vector, factor uint32) {
+	y := archsimd.BroadcastUint32x8(factor)
+	v.carry(z, x[0].Mul(y), x[1].Mul(y), x[2].Mul(y), x[3].Mul(y), x[4].Mul(y), x[5].Mul(y), x[6].Mul(y), x[7].Mul(y), x[8].Mul(y))
 }
 
-// carry sets z to ten columns after moving each one's upper bits into the next.
-func (v *VectorField) carry(z *Vector, c0, c1, c2, c3, c4, c5, c6, c7, c8, c9 archsimd.Int64x8) {
+// carry sets z to nine sums after moving each one's upper 3 bits into the next.
+func (v *VectorField) carry(z *Vector, c0, c1, c2, c3, c4, c5, c6, c7, c8 archsimd.Uint32x8) {
 	mask, width := v.mask, v.width
-	c9 = c9.Add(c8.ShiftRight(width))
-	z[0] = c0.And(mask).Add(c9.Mul(v.wrapLow))
-	z[1] = c1.And(mask).Add(c0.ShiftRight(width)).Add(c9.Mul(v.wrapHigh))
+	top := c8.ShiftRight(width)
+	z[0] = c0.And(mask).Add(top.Mul(v.wrapLow))
+	z[1] = c1.And(mask).Add(c0.ShiftRight(width)).Add(top.Mul(v.wrapHigh))
 	z[2] = c2.And(mask).Add(c1.ShiftRight(width))
 	z[3] = c3.And(mask).Add(c2.ShiftRight(width))
 	z[4] = c4.And(mask).Add(c3.ShiftRight(width))
@@ -115,36 +138,68 @@ func (v *VectorField) carry(z *Vector, c0, c1, c2, c3, c4, c5, c6, c7, c8, c9 ar
 
 // Multiply sets z = x * y.
 func (v *VectorField) Multiply(z, x, y *Vector) {
-	x0, x1, x2, x3, x4, x5, x6, x7, x8 := x[0], x[1], x[2], x[3], x[4], x[5], x[6], x[7], x[8]
-	c := &v.columns
-	c[0] = x0.Mul(y[0])
-	c[1] = x0.Mul(y[1]).Add(x1.Mul(y[0]))
-	c[2] = x0.Mul(y[2]).Add(x1.Mul(y[1])).Add(x2.Mul(y[0]))
-	c[3] = x0.Mul(y[3]).Add(x1.Mul(y[2])).Add(x2.Mul(y[1])).Add(x3.Mul(y[0]))
-	c[4] = x0.Mul(y[4]).Add(x1.Mul(y[3])).Add(x2.Mul(y[2])).Add(x3.Mul(y[1])).Add(x4.Mul(y[0]))
-	c[5] = x0.Mul(y[5]).Add(x1.Mul(y[4])).Add(x2.Mul(y[3])).Add(x3.Mul(y[2])).Add(x4.Mul(y[1])).Add(x5.Mul(y[0]))
-	c[6] = x0.Mul(y[6]).Add(x1.Mul(y[5])).Add(x2.Mul(y[4])).Add(x3.Mul(y[3])).Add(x4.Mul(y[2])).Add(x5.Mul(y[1])).Add(x6.Mul(y[0]))
-	c[7] = x0.Mul(y[7]).Add(x1.Mul(y[6])).Add(x2.Mul(y[5])).Add(x3.Mul(y[4])).Add(x4.Mul(y[3])).Add(x5.Mul(y[2])).Add(x6.Mul(y[1])).Add(x7.Mul(y[0]))
-	c[8] = x0.Mul(y[8]).Add(x1.Mul(y[7])).Add(x2.Mul(y[6])).Add(x3.Mul(y[5])).Add(x4.Mul(y[4])).Add(x5.Mul(y[3])).Add(x6.Mul(y[2])).Add(x7.Mul(y[1])).Add(x8.Mul(y[0]))
-	c[9] = x1.Mul(y[8]).Add(x2.Mul(y[7])).Add(x3.Mul(y[6])).Add(x4.Mul(y[5])).Add(x5.Mul(y[4])).Add(x6.Mul(y[3])).Add(x7.Mul(y[2])).Add(x8.Mul(y[1]))
-	c[10] = x2.Mul(y[8]).Add(x3.Mul(y[7])).Add(x4.Mul(y[6])).Add(x5.Mul(y[5])).Add(x6.Mul(y[4])).Add(x7.Mul(y[3])).Add(x8.Mul(y[2]))
-	c[11] = x3.Mul(y[8]).Add(x4.Mul(y[7])).Add(x5.Mul(y[6])).Add(x6.Mul(y[5])).Add(x7.Mul(y[4])).Add(x8.Mul(y[3]))
-	c[12] = x4.Mul(y[8]).Add(x5.Mul(y[7])).Add(x6.Mul(y[6])).Add(x7.Mul(y[5])).Add(x8.Mul(y[4]))
-	c[13] = x5.Mul(y[8]).Add(x6.Mul(y[7])).Add(x7.Mul(y[6])).Add(x8.Mul(y[5]))
-	c[14] = x6.Mul(y[8]).Add(x7.Mul(y[7])).Add(x8.Mul(y[6]))
-	c[15] = x7.Mul(y[8]).Add(x8.Mul(y[7]))
-	c[16] = x8.Mul(y[8])
-
-	// The upper columns shrink to 34 bits, and then wrap around.
-	mask, width, low, high := v.mask, v.width, v.wrapLow, v.wrapHigh
-	previous := c[9].And(mask)
-	c[0] = c[0].Add(previous.Mul(low))
-	for i := 1; i < limbCount-1; i++ {
-		upper := c[limbCount+i].And(mask).Add(c[limbCount+i-1].ShiftRight(width))
-		c[i], previous = c[i].Add(upper.Mul(low).Add(previous.Mul(high))), upper
+	if archsimd.X86.AVX512() {
+		v.multiplyAllLanes(z, x, y)
+		return
 	}
-	top := c[16].ShiftRight(width)
-	v.carry(z, c[0], c[1], c[2], c[3], c[4], c[5], c[6], c[7], c[8].Add(top.Mul(low)).Add(previous.Mul(high)), top.Mul(high))
-	// Limb 0 is now below 2^53, limb 1 below 2^46, and the others below 2^34.
-	v.carry(z, z[0], z[1], z[2], z[3], z[4], z[5], z[6], z[7], z[8], archsimd.Int64x8{})
+	v.multiplyEvenLanes(&v.even, x, y)
+	v.moveOddLanes(&v.oddX, x)
+	v.moveOddLanes(&v.oddY, y)
+	v.multiplyEvenLanes(z, &v.oddX, &v.oddY)
+	width := v.laneWidth
+	for i := range z {
+		z[i] = z[i].AsUint64x4().ShiftLeft(width).AsUint32x8().Or(v.even[i])
+	}
+}
+
+// moveOddLanes sets the even lanes of z to the odd lanes of x.
+func (v *VectorField) moveOddLanes(z, x *Vector) {
+	width := v.laneWidth
+	for i := range z {
+		z[i] = x[i].AsUint64x4().ShiftRight(width).AsUint32x8()
+	}
+}
+
+// storeLimb sets z to the lower bits of column, and returns the others.
+func (v *VectorField) storeLimb(z *archsimd.Uint32x8, column archsimd.Uint64x4) archsimd.Uint64x4 {
+	*z = column.And(v.columnMask).AsUint32x8()
+	return column.ShiftRight(v.columnWidth)
+}
+
+// wrapLimbs returns what the limbs at index - 1 and index of a product add to its column index - limbCount.
+func (v *VectorField) wrapLimbs(index int) archsimd.Uint64x4 {
+	return v.limbs[index].MulEvenWiden(v.wrapLow).Add(v.limbs[index-1].MulEvenWiden(v.wrapHigh))
+}
+
+// multiplyEvenLanes sets the even lanes of z, which must not alias y, to those of x * y, and its odd lanes
+// to 0. It begins with the upper columns, so that each carry runs in parallel with the next column's products.
+func (v *VectorField) multiplyEvenLanes(z, x, y *Vector) {
+	x0, x1, x2, x3, x4, x5, x6, x7, x8 := x[0], x[1], x[2], x[3], x[4], x[5], x[6], x[7], x[8]
+	limbs := &v.limbs
+	carry := v.storeLimb(&limbs[7], x0.MulEvenWiden(y[7]).Add(x1.MulEvenWiden(y[6])).Add(x2.MulEvenWiden(y[5])).Add(x3.MulEvenWiden(y[4])).Add(x4.MulEvenWiden(y[3])).Add(x5.MulEvenWiden(y[2])).Add(x6.MulEvenWiden(y[1])).Add(x7.MulEvenWiden(y[0])))
+	carry = v.storeLimb(&limbs[8], x0.MulEvenWiden(y[8]).Add(x1.MulEvenWiden(y[7])).Add(x2.MulEvenWiden(y[6])).Add(x3.MulEvenWiden(y[5])).Add(x4.MulEvenWiden(y[4])).Add(x5.MulEvenWiden(y[3])).Add(x6.MulEvenWiden(y[2])).Add(x7.MulEvenWiden(y[1])).Add(x8.MulEvenWiden(y[0])).Add(carry))
+	carry = v.storeLimb(&limbs[9], x1.MulEvenWiden(y[8]).Add(x2.MulEvenWiden(y[7])).Add(x3.MulEvenWiden(y[6])).Add(x4.MulEvenWiden(y[5])).Add(x5.MulEvenWiden(y[4])).Add(x6.MulEvenWiden(y[3])).Add(x7.MulEvenWiden(y[2])).Add(x8.MulEvenWiden(y[1])).Add(carry))
+	carry = v.storeLimb(&limbs[10], x2.MulEvenWiden(y[8]).Add(x3.MulEvenWiden(y[7])).Add(x4.MulEvenWiden(y[6])).Add(x5.MulEvenWiden(y[5])).Add(x6.MulEvenWiden(y[4])).Add(x7.MulEvenWiden(y[3])).Add(x8.MulEvenWiden(y[2])).Add(carry))
+	carry = v.storeLimb(&limbs[11], x3.MulEvenWiden(y[8]).Add(x4.MulEvenWiden(y[7])).Add(x5.MulEvenWiden(y[6])).Add(x6.MulEvenWiden(y[5])).Add(x7.MulEvenWiden(y[4])).Add(x8.MulEvenWiden(y[3])).Add(carry))
+	carry = v.storeLimb(&limbs[12], x4.MulEvenWiden(y[8]).Add(x5.MulEvenWiden(y[7])).Add(x6.MulEvenWiden(y[6])).Add(x7.MulEvenWiden(y[5])).Add(x8.MulEvenWiden(y[4])).Add(carry))
+	carry = v.storeLimb(&limbs[13], x5.MulEvenWiden(y[8]).Add(x6.MulEvenWiden(y[7])).Add(x7.MulEvenWiden(y[6])).Add(x8.MulEvenWiden(y[5])).Add(carry))
+	carry = v.storeLimb(&limbs[14], x6.MulEvenWiden(y[8]).Add(x7.MulEvenWiden(y[7])).Add(x8.MulEvenWiden(y[6])).Add(carry))
+	carry = v.storeLimb(&limbs[15], x7.MulEvenWiden(y[8]).Add(x8.MulEvenWiden(y[7])).Add(carry))
+	carry = v.storeLimb(&limbs[16], x8.MulEvenWiden(y[8]).Add(carry))
+
+	// Limb 17 is below 2^30. It wraps around to column 8, and to column 9, which is below 2^39.
+	limbs[17] = carry.AsUint32x8()
+	carry = v.storeLimb(&limbs[8], v.wrapLimbs(17).Add(limbs[8].AsUint64x4()))
+	carry = v.storeLimb(&limbs[9], limbs[17].MulEvenWiden(v.wrapHigh).Add(limbs[9].AsUint64x4()).Add(carry))
+	limbs[10] = limbs[10].Add(carry.AsUint32x8())
+
+	carry = v.storeLimb(&z[0], x0.MulEvenWiden(y[0]).Add(limbs[9].MulEvenWiden(v.wrapLow)))
+	carry = v.storeLimb(&z[1], x0.MulEvenWiden(y[1]).Add(x1.MulEvenWiden(y[0])).Add(v.wrapLimbs(10)).Add(carry))
+	carry = v.storeLimb(&z[2], x0.MulEvenWiden(y[2]).Add(x1.MulEvenWiden(y[1])).Add(x2.MulEvenWiden(y[0])).Add(v.wrapLimbs(11)).Add(carry))
+	carry = v.storeLimb(&z[3], x0.MulEvenWiden(y[3]).Add(x1.MulEvenWiden(y[2])).Add(x2.MulEvenWiden(y[1])).Add(x3.MulEvenWiden(y[0])).Add(v.wrapLimbs(12)).Add(carry))
+	carry = v.storeLimb(&z[4], x0.MulEvenWiden(y[4]).Add(x1.MulEvenWiden(y[3])).Add(x2.MulEvenWiden(y[2])).Add(x3.MulEvenWiden(y[1])).Add(x4.MulEvenWiden(y[0])).Add(v.wrapLimbs(13)).Add(carry))
+	carry = v.storeLimb(&z[5], x0.MulEvenWiden(y[5]).Add(x1.MulEvenWiden(y[4])).Add(x2.MulEvenWiden(y[3])).Add(x3.MulEvenWiden(y[2])).Add(x4.MulEvenWiden(y[1])).Add(x5.MulEvenWiden(y[0])).Add(v.wrapLimbs(14)).Add(carry))
+	carry = v.storeLimb(&z[6], x0.MulEvenWiden(y[6]).Add(x1.MulEvenWiden(y[5])).Add(x2.MulEvenWiden(y[4])).Add(x3.MulEvenWiden(y[3])).Add(x4.MulEvenWiden(y[2])).Add(x5.MulEvenWiden(y[1])).Add(x6.MulEvenWiden(y[0])).Add(v.wrapLimbs(15)).Add(carry))
+	carry = v.storeLimb(&z[7], v.wrapLimbs(16).Add(limbs[7].AsUint64x4()).Add(carry))
+	z[8] = limbs[8].Add(carry.AsUint32x8())
 }
