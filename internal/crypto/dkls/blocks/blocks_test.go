@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var levelNames = [...]string{levelPortable: "portable", levelAVX2: "AVX2", levelAVX512: "AVX512"}
+var levelNames = [...]string{levelPortable: "portable", levelAVX2: "AVX2", levelVAES: "VAES", levelAVX512: "AVX512"}
 
 // runAtEachLevel runs test with every implementation that the build and the processor have.
 func runAtEachLevel[T interface{ Run(string, func(T)) bool }](t T, test func(t T, random *rand.Rand)) {

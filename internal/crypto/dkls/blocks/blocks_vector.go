@@ -15,8 +15,10 @@ func detectLevel() level {
 	switch x86 := archsimd.X86; {
 	case !x86.AVX2() || !x86.AVXAES() || !cpu.X86.HasPCLMULQDQ:
 		return levelPortable
-	case !x86.AVX512() || !x86.AVX512VAES() || !x86.AVX512VPCLMULQDQ():
+	case !x86.VAES():
 		return levelAVX2
+	case !x86.AVX512() || !x86.AVX512VAES() || !x86.AVX512VPCLMULQDQ():
+		return levelVAES
 	}
 	return levelAVX512
 }

@@ -7,6 +7,8 @@ const (
 	levelPortable level = iota
 	// levelAVX2 has AES and carry-less multiplication on 128 bits, and logic on 256.
 	levelAVX2
+	// levelVAES has AES on 256 bits.
+	levelVAES
 	// levelAVX512 has these on 512 bits.
 	levelAVX512
 )
@@ -60,7 +62,7 @@ func AddLeaves(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted
 	switch activeLevel {
 	case levelAVX512:
 		addLeavesAVX512(leaves, masks, totals, weighted)
-	case levelAVX2:
+	case levelAVX2, levelVAES:
 		addLeavesAVX2(leaves, masks, totals, weighted)
 	default:
 		addLeavesPortable(leaves, masks, totals, weighted)

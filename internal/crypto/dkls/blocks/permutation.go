@@ -41,12 +41,9 @@ func newCipher(key Block) cipher.Block {
 
 // Permute sets each block of output to P of that block of input, which may be the same slice.
 func (p *Permutation) Permute(output, input []Vector) {
-	switch output = output[:len(input)]; activeLevel {
-	case levelAVX512:
-		p.encryptAVX512(output, input, Tweak{}, 0)
-	case levelAVX2:
-		p.encryptAVX2(output, input, Tweak{}, 0)
-	default:
+	if activeLevel >= levelAVX2 {
+		p.encryptVectors(output[:len(input)], input, Tweak{}, 0)
+	} else {
 		for i := range input {
 			p.encryptPortable(&output[i], &input[i])
 		}
@@ -58,12 +55,9 @@ func (p *Permutation) Permute(output, input []Vector) {
 // public tweak, the tweakable circular correlation-robust hash of Guo, Katz, Wang
 // and Yu (ePrint 2019/074, section 7.4).
 func (p *Permutation) Hash(output, input []Vector, tweak Tweak) {
-	switch output = output[:len(input)]; activeLevel {
-	case levelAVX512:
-		p.encryptAVX512(output, input, tweak, ^uint64(0))
-	case levelAVX2:
-		p.encryptAVX2(output, input, tweak, ^uint64(0))
-	default:
+	if output = output[:len(input)]; activeLevel >= levelAVX2 {
+		p.encryptVectors(output, input, tweak, ^uint64(0))
+	} else {
 		p.hashPortable(output, input, tweak)
 	}
 }

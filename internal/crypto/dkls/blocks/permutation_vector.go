@@ -34,7 +34,38 @@ func (k *roundKeys) expandKeyAVX2(key *Block) {
 	}
 }
 
-// encryptAVX2 is Permute if hashMask is zero, and Hash if it is all ones.
+// encryptVectors is Permute if hashMask is zero, and Hash if it is all ones.
+func (p *Permutation) encryptVectors(output, input []Vector, tweak Tweak, hashMask uint64) {
+	switch activeLevel {
+	case levelAVX512:
+		p.encryptAVX512(output, input, tweak, hashMask)
+	case levelVAES:
+		p.encryptVAES(output, input, tweak, hashMask)
+	default:
+		p.encryptAVX2(output, input, tweak, hashMask)
+	}
+}
+
+// encryptVAES keeps the round keys in registers. The processor overlaps consecutive vectors.
+func (p *Permutation) encryptVAES(output, input []Vector, tweak Tweak, hashMask uint64) {
+	mask := archsimd.BroadcastUint64x4(hashMask).AsUint8x32()
+	base := archsimd.BroadcastUint64x4(tweak.Sequence).InterleaveLoGrouped(archsimd.BroadcastUint64x4(tweak.getHighWord())).AsUint8x32()
+	load := func(round int) archsimd.Uint32x8 { return archsimd.LoadUint32x8Slice(p.roundKeys[round][:]) }
+	k0, k1, k2, k3, k4, k5 := load(0).AsUint8x32(), load(1), load(2), load(3), load(4), load(5)
+	k6, k7, k8, k9, k10 := load(6), load(7), load(8), load(9), load(10)
+	output = output[:len(input)]
+	for part := range uint(quarterCount) {
+		tweaks := archsimd.LoadUint64x4Slice(laneIndexes[4*part:]).AsUint8x32().And(mask).Xor(base)
+		for i := range input {
+			z := loadQuarter(&input[i], part).AsUint8x32().Xor(tweaks)
+			storeQuarter(&output[i], part, z.Xor(k0).AESEncryptOneRound(k1).AESEncryptOneRound(k2).AESEncryptOneRound(k3).
+				AESEncryptOneRound(k4).AESEncryptOneRound(k5).AESEncryptOneRound(k6).AESEncryptOneRound(k7).
+				AESEncryptOneRound(k8).AESEncryptOneRound(k9).AESEncryptLastRound(k10).Xor(z.And(mask)).AsUint64x4())
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
 func (p *Permutation) encryptAVX2(output, input []Vector, tweak Tweak, hashMask uint64) {
 	mask := archsimd.BroadcastUint64x2(hashMask).AsUint8x16()
 	base := archsimd.BroadcastUint64x2(tweak.Sequence).SetElem(1, tweak.getHighWord()).AsUint8x16()

@@ -19,5 +19,4 @@ func addLeavesAVX512(*[LeafCount]Vector, *[Depth]Vector, *Sums, *Sums) { panic(n
 func transposeAVX2(*Matrix)                                            { panic(noVectorCode) }
 func hashColumnsVector([]Vector, *[ColumnLength][]Vector, Block)       { panic(noVectorCode) }
 func (*roundKeys) expandKeyAVX2(*Block)                                { panic(noVectorCode) }
-func (*Permutation) encryptAVX2(_, _ []Vector, _ Tweak, _ uint64)      { panic(noVectorCode) }
-func (*Permutation) encryptAVX512(_, _ []Vector, _ Tweak, _ uint64)    { panic(noVectorCode) }
+func (*Permutation) encryptVectors(_, _ []Vector, _ Tweak, _ uint64)   { panic(noVectorCode) }
