@@ -7,7 +7,7 @@ import "sync"
 // Sizes from MinSize to maxSize are pooled, rounded up to a multiple of MinSize.
 const (
 	// MinSize is the smallest size that is pooled.
-	MinSize = 32 << 10
+	MinSize = 16 << 10
 	maxSize = 256 << 10
 )
 

@@ -71,11 +71,14 @@ func NewReceiver(context [32]byte) (*Receiver, []byte) {
 	var selected curve.SEC1Point
 	var multiple curve.Point
 	for instance := range points {
+		r.keys[instance].SetRandom(curve.Secp256k1)
+	}
+	curve.MultiplyBases(points[:], r.keys[:])
+	for instance := range points {
 		selectEntry(selected[:], table, r.getDigit(instance))
 		if err := multiple.DecodeSEC1(&selected); err != nil {
 			panic(err) // The table holds only valid encodings.
 		}
-		points[instance].MultiplyBase(r.keys[instance].SetRandom(curve.Secp256k1))
 		points[instance].Add(&points[instance], &multiple)
 	}
 	selected, multiple = curve.SEC1Point{}, curve.Point{}

@@ -174,14 +174,17 @@ func (p *Pool) addEffectLocked(effect func()) { p.effects = append(p.effects, ef
 
 func (p *Pool) getPeers() seat.Set { return seat.Full.Without(p.host.Seat) }
 
-func buildPairHeader(kind byte, id wire.SetupID) []byte { return append([]byte{kind}, id[:]...) }
+// messagePrefix precedes each pairwise payload.
+var messagePrefix = (&wire.Message{Kind: wire.KindPairwise, Scheme: keyid.ECDSA}).Encode()
 
-func (p *Pool) sendPairPayload(to seat.Index, payload []byte) bool {
-	return p.host.Send(to, &wire.Message{Kind: wire.KindPairwise, Scheme: keyid.ECDSA, Payload: payload})
+// startMessage returns the headers of an encoded message, with the capacity for bodySize more bytes.
+func startMessage(kind byte, id wire.SetupID, bodySize int) []byte {
+	message := bufferpool.Get(len(messagePrefix) + pairHeaderSize + bodySize)[:0]
+	return append(append(append(message, messagePrefix...), kind), id[:]...)
 }
 
 func (p *Pool) sendDiscardLocked(to seat.Index, id wire.SetupID) {
-	p.addEffectLocked(func() { p.sendPairPayload(to, buildPairHeader(pairDiscard, id)) })
+	p.addEffectLocked(func() { p.host.SendEncoded(to, startMessage(pairDiscard, id, 0)) })
 }
 
 // ReceivePairwise implements signer.PairwiseProtocol.

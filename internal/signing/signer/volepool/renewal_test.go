@@ -21,6 +21,8 @@ var testPair = seat.NewSet(targetSeat, corruptSeat)
 
 const plainResponseSize = pairHeaderSize + requestEchoSize + softspoken.SetupResponseSize
 
+func buildPairHeader(kind byte, id wire.SetupID) []byte { return append([]byte{kind}, id[:]...) }
+
 func isPairMessage(e *signingtest.Envelope, kind byte) bool {
 	return e.Kind == wire.KindPairwise && e.Scheme == keyid.ECDSA && e.Payload[0] == kind
 }

@@ -142,9 +142,9 @@ func (p *Pool) sendSetupMessageLocked(setup *pairSetup) {
 		return
 	}
 	setup.progressTime = p.host.Scheduler.Now()
-	payload := append(buildPairHeader(kind, setup.id), setup.lastMessage...)
+	message := append(startMessage(kind, setup.id, len(setup.lastMessage)), setup.lastMessage...)
 	p.addEffectLocked(func() {
-		if !p.sendPairPayload(setup.peer, payload) && setup.isReceiver {
+		if !p.host.SendEncoded(setup.peer, message) && setup.isReceiver {
 			p.updateState(func() {
 				if setup.state == setupInvited {
 					p.removeSetupLocked(setup)

@@ -7,10 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
@@ -62,28 +60,23 @@ func (p *Pool) refillSetupLocked(setup *pairSetup) {
 		return
 	}
 	for range missingCount / batchSize {
-		setup.requestedCount += uint64(batchSize)
-		p.submitTaskLocked(setup, func() []byte { return setup.requestVOLEs(batchSize) })
+		p.requestVOLEsLocked(setup, batchSize)
 	}
 }
 
-// startVOLEMessage returns the headers of an encoded message, with the capacity for bodySize more bytes.
-func startVOLEMessage(kind byte, id wire.SetupID, bodySize int) []byte {
-	m := wire.Message{Kind: wire.KindPairwise, Scheme: keyid.ECDSA, Payload: buildPairHeader(kind, id)}
-	headers := m.Encode()
-	return append(bufferpool.Get(len(headers) + bodySize)[:0], headers...)
-}
-
-func (s *pairSetup) requestVOLEs(count int) []byte {
-	message := startVOLEMessage(pairVOLERequest, s.id, count*vole.RequestSize)
-	for range count {
-		pending, extended, err := vole.Start(message, s.receiver)
-		if err != nil {
-			return nil // The setup is destroyed.
+func (p *Pool) requestVOLEsLocked(setup *pairSetup, count int) {
+	setup.requestedCount += uint64(count)
+	p.submitTaskLocked(setup, func() []byte {
+		message := startMessage(pairVOLERequest, setup.id, count*vole.RequestSize)
+		for range count {
+			pending, extended, err := vole.Start(message, setup.receiver)
+			if err != nil {
+				return nil // The setup is destroyed.
+			}
+			setup.pending, message = append(setup.pending, pending), extended
 		}
-		s.pending, message = append(s.pending, pending), extended
-	}
-	return message
+		return message
+	})
 }
 
 func (p *Pool) answerVOLERequests(setup *pairSetup, body []byte) (answer []byte) {
@@ -91,7 +84,7 @@ func (p *Pool) answerVOLERequests(setup *pairSetup, body []byte) (answer []byte)
 		p.FailPeer(setup.peer, errBatchSize)
 		return nil
 	}
-	message := startVOLEMessage(pairVOLEResponse, setup.id, len(body)/vole.RequestSize*(sequenceSize+vole.ResponseSize))
+	message := startMessage(pairVOLEResponse, setup.id, len(body)/vole.RequestSize*(sequenceSize+vole.ResponseSize))
 	for request := range slices.Chunk(body, vole.RequestSize) {
 		// A request begins with its sequence number. An old one is a duplicate or was overtaken.
 		fields := wire.Reader{Data: request}
