@@ -189,7 +189,7 @@ class Execution<Response> {
   /** Stops counting on an attempt, which starts the next one, if the budget allows it. */
   #hedgeAttempt(node: NodeConnection, attempt: Attempt, silenceMs: number): void {
     if (this.#attempts.get(node.seat) !== attempt) return;
-    const isLost = silenceMs >= FAILOVER_DELAY_MS;
+    const isLost = this.#checkLost(node, attempt, silenceMs);
     const { budget } = this.router.pacer;
     attempt.isLate = isLost
       ? !this.call.throttle?.isCongested() && budget.takeFailover()
@@ -203,6 +203,15 @@ class Execution<Response> {
     // For a write the whole group is as slow as its log, so a probe tests this member.
     node.recordMiss(this.call.callClass === "write" ? 0 : PROBE_INTERVAL_MS);
     this.#startAttempts();
+  }
+
+  /** The handshakes of many clients would halve what an overloaded group signs, so its member must also ignore a ping. */
+  #checkLost(node: NodeConnection, attempt: Attempt, silenceMs: number): boolean {
+    if (silenceMs < FAILOVER_DELAY_MS) return false;
+    if (this.#queue[0]?.isConnected() !== false || !this.call.throttle?.expectsQueueing()) return true;
+    if (node.hasRespondedSince(attempt.startMs)) return false;
+    node.sendPing();
+    return silenceMs >= 2 * FAILOVER_DELAY_MS;
   }
 
   /** In a congested group a hedge would only be queued, and a handshake costs both sides more than a signature. */
@@ -251,7 +260,7 @@ class Execution<Response> {
         this.#isExtra =
           failure.code === "overloaded" &&
           failureCount < MAX_OVERLOADED_COUNT &&
-          (!this.call.throttle?.hasSignatureWithin(this.#timeoutMs) || this.#canHedge()) &&
+          (!this.call.throttle?.hasRecentSignature() || this.#canHedge()) &&
           pacer.budget.takeHedge();
         if (!this.#isExtra) {
           // An attempt in flight, which was already admitted, may still succeed.

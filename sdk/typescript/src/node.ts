@@ -93,6 +93,10 @@ export class NodeConnection {
     return this.#sessionManager.hasReadSince(sinceMs);
   }
 
+  sendPing(): void {
+    this.#sessionManager.sendPing();
+  }
+
   recordSuccess(): void {
     this.successCount++;
     this.#probeAtMs = undefined;

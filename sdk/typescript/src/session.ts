@@ -14,6 +14,7 @@ export class SessionManager {
   readonly #streamCounts = new Map<ClientHttp2Session, number>();
   #current: ClientHttp2Session | undefined;
   #lastReadMs = 0;
+  #isPinging = false;
   #isClosed = false;
 
   constructor(
@@ -66,6 +67,16 @@ export class SessionManager {
   /** Reports whether a session is open or opening. */
   hasSession(): boolean {
     return this.#streamCounts.size > 0;
+  }
+
+  /** Sends an HTTP/2 ping unless one is in flight. Its acknowledgement counts as a response. */
+  sendPing(): void {
+    if (this.#isPinging || !this.#current || this.#current.destroyed) return;
+    this.#isPinging = true;
+    this.#current.ping((error) => {
+      this.#isPinging = false;
+      if (!error) this.#lastReadMs = performance.now();
+    });
   }
 
   hasReadSince(sinceMs: number): boolean {

@@ -7,6 +7,8 @@ const CALL_SIZE = 10;
 const SPARE_CALL_COUNT = 3;
 /** How long a group counts as congested after a refusal. It also bounds the pause that a member can impose. */
 const REFUSAL_LIFETIME_MS = 1750;
+/** In an overloaded group, a light client may get no signature, or no refusal, for several seconds. */
+export const OVERLOAD_HISTORY_MS = 10_000;
 
 /** What the throttles of one group share. */
 export interface GroupActivity {
@@ -48,8 +50,13 @@ export class Throttle {
     return performance.now() - this.group.answerMs < durationMs;
   }
 
-  hasSignatureWithin(durationMs: number): boolean {
-    return performance.now() - this.#signatureMs < durationMs;
+  hasRecentSignature(): boolean {
+    return performance.now() - this.#signatureMs < OVERLOAD_HISTORY_MS;
+  }
+
+  /** Reports whether the group has recently both refused and signed, so that a request may wait in a member's queue. */
+  expectsQueueing(): boolean {
+    return this.hasRecentSignature() && performance.now() - this.#refusalMs < OVERLOAD_HISTORY_MS;
   }
 
   /** See SignQueue.runSignature. */

@@ -164,6 +164,18 @@ test("a probe replaces a connection that has gone silent", async (context) => {
   assert.equal(sockets.length, 2);
 });
 
+test("the acknowledgement of a ping counts as a response", async (context) => {
+  const server = createNodeServer(() => {});
+  const { node } = await connectToServer(context, server);
+  node.sendPing(); // Without a session it has no effect.
+  const startMs = performance.now();
+  node.cluster.probe({}).catch(() => undefined);
+  await once(server, "stream");
+  assert.equal(node.hasRespondedSince(startMs), false);
+  node.sendPing();
+  await waitUntil(async () => assert.ok(node.hasRespondedSince(startMs)));
+});
+
 test("close ends the requests in flight, and no later request connects", async (context) => {
   const server = createNodeServer(() => {});
   const { node, sockets } = await connectToServer(context, server);

@@ -7,7 +7,8 @@ import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
 import { ErrorDetailSchema } from "../src/generated/dilmun/v1/keys_pb.js";
 import { MAX_BATCH_SIZE, loadProfile } from "../src/index.js";
 import { Router } from "../src/router.js";
-import { assertRefusal, startCluster, waitUntil } from "./cluster.js";
+import { OVERLOAD_HISTORY_MS } from "../src/throttle.js";
+import { assertRefusal, startCluster } from "./cluster.js";
 
 const cluster = await startCluster();
 const client = await cluster.openClient();
@@ -74,7 +75,7 @@ test("overloaded keeps its delay, for which the client pauses after 4 refusals",
   assert.equal(attemptCount, 4 + 3);
 });
 
-test("a client opens no connection at a refusal, but leaves a member that gives it no signatures", async () => {
+test("a client opens no connection at a refusal, but leaves a member that gives it no signatures", async (context) => {
   const urls: string[] = [];
   const refuseAtFirstMember: Interceptor = (next) => async (request) => {
     if (urls.push(request.url) === 1 || request.url !== urls[0]) return next(request);
@@ -88,7 +89,9 @@ test("a client opens no connection at a refusal, but leaves a member that gives 
     await assertRefusal(caller.sign(key.id, randomBytes(32)), "overloaded");
     assert.deepEqual(urls, [urls[0], urls[0]]);
   }
-  await waitUntil(() => caller.sign(key.id, randomBytes(32)));
+  const getTimeMs = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => getTimeMs() + OVERLOAD_HISTORY_MS);
+  await caller.sign(key.id, randomBytes(32));
 });
 
 test("a client prefers its one connection until it has had 64 successes", async () => {

@@ -9,6 +9,7 @@ import { getErrorCode } from "../src/errors.js";
 import { ErrorDetailSchema } from "../src/generated/dilmun/v1/keys_pb.js";
 import { Pacer } from "../src/pacing.js";
 import type { Router } from "../src/router.js";
+import type { Throttle } from "../src/throttle.js";
 import { SEAT_COUNT, THRESHOLD } from "../src/topology.js";
 import { PACKAGE_DIRECTORY } from "./cluster.js";
 
@@ -26,11 +27,13 @@ const { scenarios } = JSON.parse(await readFile(tablePath, "utf8")) as { scenari
 assert.ok(scenarios.length > 0);
 
 /** Returns a router without sockets, whose first connectedCount members count as connected. */
-function createRouter(connectedCount = SEAT_COUNT): Router {
+function createRouter(connectedCount = SEAT_COUNT, answersPings = false): Router {
+  let hasResponded = false;
   const members = Array.from({ length: SEAT_COUNT }, (_, seat) => ({
     seat,
     isConnected: () => seat < connectedCount,
-    hasRespondedSince: () => false,
+    hasRespondedSince: () => hasResponded,
+    sendPing: () => (hasResponded = answersPings),
     recordMiss() {},
     recordSuccess() {},
   }));
@@ -101,5 +104,30 @@ for (const { name, connectedCount, tickMs, expectedMs } of [
     }
     assert.deepEqual(attemptTimes, [0, expectedMs]);
     await call;
+  });
+}
+
+for (const { name, connectedCount, answersPings, expectedTimes } of [
+  { name: "waits for a member that answers a ping", connectedCount: 1, answersPings: true, expectedTimes: [0] },
+  { name: "leaves a member that ignores a ping", connectedCount: 1, answersPings: false, expectedTimes: [0, 800] },
+  { name: "still hedges on an open connection", connectedCount: 2, answersPings: true, expectedTimes: [0, 300] },
+]) {
+  test(`after a refusal, a client that gets signatures ${name}`, async (context) => {
+    let nowMs = 0;
+    context.mock.timers.enable({ apis: ["setTimeout"] });
+    context.mock.method(performance, "now", () => nowMs);
+    const attemptTimes: number[] = [];
+    const call = runCall(createRouter(connectedCount, answersPings), {
+      group: 0,
+      callClass: "schnorr",
+      throttle: { isCongested: () => false, expectsQueueing: () => true } as Throttle,
+      send: () => new Promise((resolve) => setTimeout(resolve, attemptTimes.push(nowMs) > 1 ? 1 : 1500)),
+    });
+    for (; nowMs < 1500; await setImmediate()) {
+      nowMs += 50;
+      context.mock.timers.tick(50);
+    }
+    await call;
+    assert.deepEqual(attemptTimes, expectedTimes);
   });
 }
