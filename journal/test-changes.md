@@ -141,3 +141,15 @@ the race detector. No limit, workload or assertion has changed. The client's tes
 
 The new test of concurrent bulk creations had 60 of them. Under the race detector one got no batch for 20 s, which is the SDK's documented limit.
 It now has 12, and still fails without the fix.
+
+## 7 attempts instead of 6 in the TypeScript SDK
+
+eeadec1 changed the attempts of 4 refused calls in `overload.test.ts` from 3 + 3 to 4 + 3. A model that did not write it reviewed the change.
+
+**The number is right.** That commit lets a client without a signature ask other members while its budget lasts, so that it can leave a corrupt
+member. The initial budget is 3, so the calls make 3, 2, 1 and 1 attempts.
+
+**The test was weaker, and is restored.** The 6 showed that a congested client asks no second member. That rule still holds for a client with
+signatures, but no test checked it: without it, all tests of `overload.test.ts` and `retry.test.ts` passed. The sum of 7 also holds if 4 members, not 3,
+stand for the group, which only the shared scenarios noticed. `retry.test.ts` now asserts the count of each call, with and without a
+signature and open connections, and fails on both mutations.

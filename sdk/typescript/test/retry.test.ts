@@ -9,7 +9,7 @@ import { getErrorCode } from "../src/errors.js";
 import { ErrorDetailSchema } from "../src/generated/dilmun/v1/keys_pb.js";
 import { Pacer } from "../src/pacing.js";
 import type { Router } from "../src/router.js";
-import type { Throttle } from "../src/throttle.js";
+import { Throttle } from "../src/throttle.js";
 import { SEAT_COUNT, THRESHOLD } from "../src/topology.js";
 import { PACKAGE_DIRECTORY } from "./cluster.js";
 
@@ -129,5 +129,39 @@ for (const { name, connectedCount, answersPings, expectedTimes } of [
     }
     await call;
     assert.deepEqual(attemptTimes, expectedTimes);
+  });
+}
+
+for (const { name, connectedCount, hasSignature, expectedCounts } of [
+  {
+    name: "asks other members only after its first refusal",
+    connectedCount: 7,
+    hasSignature: true,
+    expectedCounts: [3, 1, 1, 1],
+  },
+  { name: "opens no connection after a refusal", connectedCount: 1, hasSignature: true, expectedCounts: [1, 1, 1, 1] },
+  {
+    name: "asks other members while its budget lasts",
+    connectedCount: 1,
+    hasSignature: false,
+    expectedCounts: [3, 2, 1, 1],
+  },
+]) {
+  test(`a client ${hasSignature ? "with" : "without"} a signature ${name}`, async (context) => {
+    context.mock.timers.enable({ apis: ["setTimeout"] });
+    context.mock.method(performance, "now", () => 0);
+    const router = createRouter(connectedCount);
+    const throttle = new Throttle(32, { answerMs: -Infinity }, router.timeoutMs, () => true);
+    const runSignature = (send: () => Promise<void>) =>
+      throttle.runSignature("key", undefined, () => runCall(router, { group: 0, callClass: "ecdsa", throttle, send }));
+    if (hasSignature) await runSignature(async () => {});
+    for (const expectedCount of expectedCounts) {
+      const refuseAttempt = context.mock.fn(async () => {
+        const value = { code: "overloaded", retryAfterMs: 500 };
+        throw new ConnectError("scripted", Code.ResourceExhausted, {}, [{ desc: ErrorDetailSchema, value }]);
+      });
+      await assert.rejects(runSignature(refuseAttempt), { code: "overloaded" });
+      assert.equal(refuseAttempt.mock.callCount(), expectedCount);
+    }
   });
 }
