@@ -131,8 +131,6 @@ func (n *node) newSigningService() *signing.Service {
 		Seat: n.seat, Ring: n.ring, Logger: n.logger, Registerer: n.registry,
 		GetTopology: func() *topology.Topology { return n.topology.Load().Topology },
 		Send:        n.sendSigningPayload,
-
-		RecyclesPayloads: true,
 	}
 	if settings := n.config.Audit; !settings.Disabled {
 		n.audit = audit.Open(audit.Config{

@@ -22,14 +22,10 @@ type Config struct {
 	// GetTopology returns the current topology. It is called for every request.
 	GetTopology func() *topology.Topology
 	// Send queues a payload for another member and must not block. It returns
-	// false if that member is not connected or its queue is full. The Service
-	// does not modify the payload afterwards.
+	// false if that member is not connected or its queue is full. It must keep no
+	// reference to the payload, whose memory the Service then recycles.
 	Send func(to seat.Index, payload []byte) bool
 
-	// RecyclesPayloads promises that Send keeps no reference to its payload, and
-	// the caller of Receive none to its own. The Service then returns large
-	// payloads to package bufferpool, in spite of the rule for Send.
-	RecyclesPayloads bool
 	// Logger defaults to a logger that discards its records.
 	Logger *slog.Logger
 	// Registerer receives the metrics, unless it is nil.

@@ -66,7 +66,7 @@ func (s *Service) Sign(ctx context.Context, request *auth.Request) (*Result, err
 }
 
 // Receive handles a payload from an authenticated and authorized member, and
-// takes ownership of it. It does not block.
+// may recycle its memory, so the caller must keep no reference to it. It does not block.
 func (s *Service) Receive(from seat.Index, payload []byte) {
 	var m wire.Message
 	if !from.IsValid() || from == s.config.Seat || !m.Decode(payload) {
@@ -75,7 +75,7 @@ func (s *Service) Receive(from seat.Index, payload []byte) {
 	}
 	s.handleMessage(from, &m, len(payload))
 	if m.Kind == wire.KindPairwise {
-		s.recyclePayload(payload)
+		bufferpool.Put(payload)
 	}
 }
 
@@ -99,17 +99,11 @@ func (s *Service) sendMessage(to seat.Index, m *wire.Message) bool {
 
 func (s *Service) sendEncoded(to seat.Index, payload []byte) bool {
 	isSent := s.config.Send(to, payload)
-	s.recyclePayload(payload)
+	bufferpool.Put(payload)
 	if !isSent {
 		s.Coordinator.RecordSendFailure(to)
 	}
 	return isSent
-}
-
-func (s *Service) recyclePayload(payload []byte) {
-	if s.config.RecyclesPayloads && len(payload) >= bufferpool.MinSize {
-		bufferpool.Put(payload)
-	}
 }
 
 // Close fails the running requests, erases the secrets and stops the workers.

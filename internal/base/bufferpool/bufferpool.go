@@ -29,6 +29,6 @@ func Get(size int) []byte {
 // Put recycles buffer, to which no other reference may remain. It does not zero it.
 func Put(buffer []byte) {
 	if size := cap(buffer); size >= MinSize && size <= maxSize {
-		pools[size/MinSize].Put(&buffer)
+		pools[size/MinSize].Put(new(buffer))
 	}
 }

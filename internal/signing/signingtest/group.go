@@ -118,8 +118,6 @@ type Group struct {
 	Shards        map[keyid.Scheme]*Shard
 	Rings         [seat.Count]*keyring.Ring
 	Services      [seat.Count]*signing.Service
-	// configure, if set, edits the Config of a member that starts.
-	Configure func(*signing.Config)
 	// Protocols run on the members that start. The default omits ECDSA, whose
 	// pairwise setups would dominate the run time of the other tests.
 	Protocols []func(*signer.Signer)
@@ -194,7 +192,7 @@ func (g *Group) CreateService(index seat.Index) {
 	config := signing.Config{
 		Seat: index, Ring: g.Rings[index], Registerer: prometheus.NewRegistry(),
 		GetTopology: func() *topology.Topology { return g.Topology },
-		Send:        func(to seat.Index, payload []byte) bool { return g.RoutePayload(index, to, payload) },
+		Send:        func(to seat.Index, payload []byte) bool { return g.RoutePayload(index, to, slices.Clone(payload)) },
 		Audit: func(record signer.AuditRecord) {
 			g.Mutex.Lock()
 			defer g.Mutex.Unlock()
@@ -203,9 +201,6 @@ func (g *Group) CreateService(index seat.Index) {
 	}
 	if g.EventQueue != nil {
 		config.Scheduler = g.EventQueue
-	}
-	if g.Configure != nil {
-		g.Configure(&config)
 	}
 	g.Services[index] = signing.New(config, g.Protocols...)
 }
@@ -270,7 +265,7 @@ func (g *Group) RoutePayload(from, to seat.Index, payload []byte) bool {
 }
 
 func (g *Group) DeliverPayload(from, to seat.Index, payload []byte, delay time.Duration) {
-	g.network.AfterFunc(delay, func() { g.Services[to].Receive(from, payload) })
+	g.network.AfterFunc(delay, func() { g.Services[to].Receive(from, slices.Clone(payload)) })
 }
 
 func (g *Group) GetKey(scheme keyid.Scheme, slot int) keyring.Key {

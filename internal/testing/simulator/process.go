@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
@@ -70,5 +71,5 @@ func (p *process) Send(to seat.Index, payload []byte) {
 }
 
 func (p *process) sendSigning(to seat.Index, payload []byte) bool {
-	return p.isAlive() && p.node.group.sendPayload(p.node, to, true, payload)
+	return p.isAlive() && p.node.group.sendPayload(p.node, to, true, slices.Clone(payload))
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -186,13 +185,7 @@ func TestECDSAPoolKeepsNoReferenceToAPayload(t *testing.T) {
 }
 
 func TestECDSASignsWithRecycledPayloads(t *testing.T) {
-	g := signingtest.NewECDSAGroup(t, 1, signingtest.FirstSigners, RegisterECDSA, func(g *signingtest.Group) {
-		g.Configure = func(config *signing.Config) {
-			send := config.Send
-			config.RecyclesPayloads = true
-			config.Send = func(to seat.Index, payload []byte) bool { return send(to, slices.Clone(payload)) }
-		}
-	})
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	for range 4 * voleBatchSize {
 		require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
 	}
