@@ -13,9 +13,10 @@ import (
 
 const (
 	// maxDegradedCount is the number of lost disks that P5 tolerates.
-	maxDegradedCount       = seat.Count - seat.Threshold
-	maxSlowFlushDelay      = 400 * time.Millisecond
-	backlogRefreshCount    = 80
+	maxDegradedCount  = seat.Count - seat.Threshold
+	maxSlowFlushDelay = 400 * time.Millisecond
+	// backlogSize is the size of the retained log at which a backlog ends: one and a half catch-up pages.
+	backlogSize            = 384 << 10
 	backlogRefreshInterval = 60 * time.Millisecond
 )
 
@@ -153,11 +154,18 @@ func (r *run) buildBacklog(target seat.Index) {
 	r.Logf("FAULT backlog, seat %d", target)
 	r.CountMark("fault: backlog")
 	r.Nodes[target].CutPower()
-	for i := range backlogRefreshCount {
-		r.scheduleStep(time.Duration(i)*backlogRefreshInterval, func() { r.sendRefresh(seat.Full.Without(target)) })
+	r.extendBacklog(target)
+}
+
+// extendBacklog measures the log, because concurrent requests share their entries, and other faults delay them.
+func (r *run) extendBacklog(target seat.Index) {
+	if leader := r.GetLeader(); leader != nil && leader.GetStatus().RetainedBytes >= backlogSize {
+		r.armed[triggerRecovery] = 1 + r.Random.IntN(8)
+		return
 	}
-	r.seats[target].downUntil = r.now + backlogRefreshCount*backlogRefreshInterval
-	r.scheduleStep(backlogRefreshCount*backlogRefreshInterval, func() { r.armed[triggerRecovery] = 1 + r.Random.IntN(8) })
+	r.sendRefresh(seat.Full.Without(target))
+	r.seats[target].downUntil = r.now + 2*backlogRefreshInterval
+	r.scheduleStep(backlogRefreshInterval, func() { r.extendBacklog(target) })
 }
 
 // exceedAbsence keeps a node down for about the maximum absence, or longer.

@@ -96,6 +96,7 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 		})
 	}
 	if seed%backlogSeedPeriod == backlogSeedPeriod/2 {
+		duration += 15 * time.Second
 		r.scheduleStep(2*time.Second, func() { r.buildBacklog(r.drawSeat()) })
 	}
 	if seed%swapSeedPeriod == 1 {
