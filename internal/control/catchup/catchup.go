@@ -17,6 +17,8 @@ const (
 	fetchTimeout = 500 * time.Millisecond
 	// maxFailureCount is the number of failed fetches after which a peer's claim of a longer log is ignored.
 	maxFailureCount = 4
+	// pauseTimeout is the time between two calls of Advance that shows a pause, and in which heartbeats arrive after one.
+	pauseTimeout = time.Second
 )
 
 // Logs holds this member's certified index, and the unverified claims in its peers' heartbeats.
@@ -48,6 +50,9 @@ type Fetcher struct {
 	// failureCounts counts the fetches that did not confirm a peer's certified index.
 	failureCounts [seat.Count]int
 	hasCaughtUp   bool
+	// isResuming is true from resumedAt, the end of the last pause, until this member has caught up again.
+	isResuming            bool
+	advancedAt, resumedAt time.Duration
 	// lagIndex is the certified index at which this member has been behind since lagSince.
 	lagIndex uint64
 	lagSince time.Duration
@@ -68,6 +73,11 @@ func (f *Fetcher) ResetFailures(peer seat.Index) { f.failureCounts[peer] = 0 }
 
 // HasCaughtUp reports whether this member has at some time had the certified index of every reachable peer.
 func (f *Fetcher) HasCaughtUp() bool { return f.hasCaughtUp }
+
+// IsUpToDate reports whether this member has caught up since its last start or pause.
+func (f *Fetcher) IsUpToDate(now time.Duration) bool {
+	return f.hasCaughtUp && !f.isResuming && now-f.advancedAt <= pauseTimeout
+}
 
 // IsFetchingBacklog reports whether more pages are expected. Shares wait for
 // them, so that each shard is rewritten once and not once per epoch.
@@ -104,7 +114,13 @@ func (f *Fetcher) Advance(logs Logs, conditions Conditions, now time.Duration) (
 		f.failureCounts[f.source]++
 	}
 	ahead, lag := logs.GetPeersAhead(), f.GetLag(logs)
-	f.hasCaughtUp = f.hasCaughtUp || conditions.HasAllHeartbeats && lag == 0 && !conditions.HasCandidate
+	if f.hasCaughtUp && now-f.advancedAt > pauseTimeout {
+		f.isResuming, f.resumedAt = true, now
+	}
+	if f.advancedAt = now; lag == 0 && !conditions.HasCandidate {
+		f.hasCaughtUp = f.hasCaughtUp || conditions.HasAllHeartbeats
+		f.isResuming = f.isResuming && now-f.resumedAt < pauseTimeout
+	}
 	if ahead == 0 || f.lagIndex != logs.OwnIndex {
 		f.lagIndex, f.lagSince = logs.OwnIndex, now
 	}

@@ -105,7 +105,7 @@ const (
 	StateExpired State = "expired"
 	// StateFrozen had its member key used by two machines and needs to be replaced.
 	StateFrozen State = "frozen"
-	// StateUnreachable has sent no recent heartbeat.
+	// StateUnreachable has sent no recent heartbeat, or is refused by a member that has yet to catch up.
 	StateUnreachable State = "unreachable"
 	// StateStorageFailed had a storage error, and must reopen its stores.
 	StateStorageFailed State = "storage_failed"

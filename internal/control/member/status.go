@@ -80,9 +80,15 @@ func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 	status := SeatStatus{State: StateUnreachable}
 	if m.replica != nil {
 		heldIndex := m.getReportedHeldIndex(index)
-		status.PendingUpdates, status.Absence = m.state.Seats[index].MissedEpochs, m.getAbsence(index, heldIndex, m.getPeerClockMS(index))
+		// The entries that this member missed may have ended the peer's absence. Until it has them, it refuses the peer without flagging it.
+		isUpToDate := m.fetcher.IsUpToDate(m.getUptime())
+		if status.PendingUpdates = m.state.Seats[index].MissedEpochs; isUpToDate {
+			status.Absence = m.getAbsence(index, heldIndex, m.getPeerClockMS(index))
+		}
 		if exclusion := m.computeExclusion(index, heldIndex); exclusion != "" {
-			status.State = exclusion
+			if exclusion != StateExpired || isUpToDate {
+				status.State = exclusion
+			}
 			return status
 		}
 	}
@@ -147,7 +153,7 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return m.explainRestartCheck()
 	case !m.hasQuorum():
 		// An expired member that 3 equally outdated peers accept does not ask for the order itself.
-		for expired := range m.getReachablePeers().Filter(func(i seat.Index) bool { return m.getExclusion(i) == StateExpired }).All() {
+		for expired := range m.getReachablePeers().Filter(func(i seat.Index) bool { return m.getPeerStatus(i).State == StateExpired }).All() {
 			startPeers = formatExpiryRemedy(topology.GetNodeNumber(m.config.Group, expired))
 		}
 		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers

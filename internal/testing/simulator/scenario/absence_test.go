@@ -139,3 +139,27 @@ func TestStatusAfterAFailedReadReportsOnlyTheStorageFailure(t *testing.T) {
 	require.Equal(t, member.StateUnreachable, status.Seats[absent.Seat].State)
 	require.Empty(t, status.Alerts)
 }
+
+// Each pause is within the maximum absence of 60 s. A resumed member last saw the first 3 as absent, and both pauses together exceed it.
+func TestResumedMemberDoesNotFlagPeersThatReturnedDuringItsPause(t *testing.T) {
+	c := startCluster(t, simulatorSettings)
+	followers := c.listFollowers()
+	first, second := followers[:3], followers[3:]
+	for _, node := range first {
+		node.Pause()
+	}
+	c.AdvanceTime(40 * time.Second)
+	for i := range first {
+		second[i].Pause()
+		first[i].Resume()
+	}
+	c.AdvanceTime(40 * time.Second)
+	for _, node := range second {
+		node.Resume()
+	}
+	isFlagged := c.RunUntil(3*time.Second, func() bool {
+		return slices.ContainsFunc(second, func(node *simulator.Node) bool { return hasAlert(node, member.AlertMemberExpired) })
+	})
+	require.False(t, isFlagged, c.FormatStatus())
+	c.requireRecovery()
+}
