@@ -73,6 +73,13 @@ func (d *Driver) AbortIfParticipating(seats seat.Set) {
 	}
 }
 
+// ObserveRestart fails an unfinished attempt of which a participant has lost its seeds or the pending request.
+func (d *Driver) ObserveRestart(member seat.Index) {
+	if d.Record == nil && d.plan.Participants.Has(member) {
+		d.Failure = &Failure{Silent: seat.NewSet(member), Cause: fmt.Errorf("seat %d restarted in round %d", member, d.round)}
+	}
+}
+
 func (d *Driver) startRound(round Round) {
 	for member := range d.plan.Participants.All() {
 		request := &Request{Round: round, Attempt: d.plan.Attempt, KeyVector: d.keyVector}

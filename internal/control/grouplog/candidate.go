@@ -62,16 +62,21 @@ func (l *Log) setCandidate(next *candidate) {
 }
 
 func (l *Log) getAwaitedPeers() seat.Set {
-	awaited := l.conflictingPeers
-	if l.Host.GetUptime()-l.candidate.createdAt < checkTimeout {
-		awaited |= l.Host.GetReachable()
+	awaited, now := l.conflictingPeers, l.Host.GetUptime()
+	if now-l.candidate.createdAt < checkTimeout {
+		// A peer in a crash loop stays reachable, and would otherwise delay every entry by checkTimeout.
+		awaited |= l.Host.GetReachable() &^ l.unansweredPeers.Filter(func(i seat.Index) bool { return now-l.askedAt[i] >= checkTimeout })
 	}
 	return awaited &^ l.candidate.agreeing
 }
 
 func (l *Log) sendChecks() {
-	l.candidate.nextCheckAt = l.Host.GetUptime() + resendInterval
-	l.multicastMessage(l.getAwaitedPeers(), &Message{Check: &l.candidate.getCertificate().Position})
+	now, asked := l.Host.GetUptime(), (l.conflictingPeers|l.Host.GetReachable())&^l.candidate.agreeing
+	for peer := range (asked &^ l.unansweredPeers).All() {
+		l.askedAt[peer] = now
+	}
+	l.candidate.nextCheckAt, l.unansweredPeers = now+resendInterval, l.unansweredPeers|asked
+	l.multicastMessage(asked, &Message{Check: &l.candidate.getCertificate().Position})
 }
 
 // ContradictsHash reports whether the certified log has another hash at index.

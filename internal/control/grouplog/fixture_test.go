@@ -79,6 +79,8 @@ type network struct {
 	packets []packet
 	// live holds the seats that run and reach each other.
 	live seat.Set
+	// unresponsive holds the seats that count as reachable, and receive nothing.
+	unresponsive seat.Set
 }
 
 // testNode implements Host.
@@ -103,8 +105,11 @@ func newNetwork(t testing.TB, live seat.Set) *network {
 	return n
 }
 
-func (h *testNode) GetUptime() time.Duration       { return h.network.uptime }
-func (h *testNode) GetReachable() seat.Set         { return h.network.live.Without(h.Seat) }
+func (h *testNode) GetUptime() time.Duration { return h.network.uptime }
+func (h *testNode) GetUnstable() seat.Set    { return 0 }
+func (h *testNode) GetReachable() seat.Set {
+	return h.network.live.Without(h.Seat) | h.network.unresponsive
+}
 func (h *testNode) GetBootIDs() [seat.Count]uint64 { return h.bootIDs }
 
 func (h *testNode) SendLogMessage(to seat.Index, message *Message) {

@@ -39,6 +39,8 @@ type Host interface {
 	AdvanceRoster(before roster.Roster, data []byte) roster.Roster
 	// GetReachable returns the authorized peers that sent a heartbeat recently.
 	GetReachable() seat.Set
+	// GetUnstable returns the peers that should not lead, because they have just returned and a quorum has not.
+	GetUnstable() seat.Set
 	// GetBootIDs returns the last known boot ID of each seat, or 0.
 	GetBootIDs() [seat.Count]uint64
 }
@@ -82,9 +84,12 @@ func (l *Log) Tick(isHeartbeatDue bool) {
 
 // Receive handles a message of an authorized peer.
 func (l *Log) Receive(from seat.Index, message *Message) {
-	switch {
-	case message.Raft != nil:
+	if message.Raft != nil {
 		l.receiveRaft(from, message.Raft)
+		return
+	}
+	l.unansweredPeers = l.unansweredPeers.Without(from)
+	switch {
 	case message.Vote != nil:
 		l.recordVote(from, *message.Vote)
 	case message.Check != nil:

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -34,6 +35,28 @@ func TestFourMembersCertifyAcrossAChangeOfRoster(t *testing.T) {
 	n.runTicks(2 * int(stallTimeout/tickInterval))
 	require.EqualValues(t, 4, leader.Store.GetCertifiedIndex())
 	require.False(t, leader.IsLeader())
+}
+
+func TestPeerThatIgnoresChecksDelaysOneEntryUntilItAnswersAgain(t *testing.T) {
+	const peer = 6
+	n := newNetwork(t, seat.NewSet(0, 1, 2, 3))
+	leader := n.electLeader(1)
+	measureDelay := func() time.Duration {
+		start := n.uptime
+		leader.ProposeEntry([]byte("entry"))
+		leader.flushLog()
+		for n.deliverAll(); !leader.CanPropose(); {
+			n.runTicks(1)
+		}
+		return n.uptime - start
+	}
+	n.unresponsive = seat.NewSet(peer)
+	require.GreaterOrEqual(t, measureDelay(), checkTimeout)
+	n.runTicks(int(resendInterval / tickInterval))
+	require.Zero(t, measureDelay())
+
+	n.deliverPacket(packet{peer, leader.Seat, &Message{Check: &roster.Position{}}})
+	require.GreaterOrEqual(t, measureDelay(), checkTimeout)
 }
 
 // forkAttack is a corrupt leader in seat 6. It commits one log on seats 0 to 2 and

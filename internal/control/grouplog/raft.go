@@ -183,7 +183,7 @@ func (l *Log) receiveRaft(from seat.Index, m *RaftMessage) {
 			return
 		}
 	case raftpb.MsgPreVote:
-		if l.IsLeader() || l.Host.GetUptime() < l.leaseEnd {
+		if l.IsLeader() || l.Host.GetUptime() < l.leaseEnd || l.Host.GetUnstable().Has(from) {
 			return
 		}
 	case raftpb.MsgVoteResp:

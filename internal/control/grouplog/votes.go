@@ -40,6 +40,10 @@ type certification struct {
 	certifiedAt time.Duration
 	// conflictingPeers have reported a conflicting certificate and not withdrawn the report.
 	conflictingPeers seat.Set
+	// unansweredPeers were sent a check at askedAt, and have sent no vote, check or reply since. A peer
+	// that holds a conflicting candidate is not among them once it has asked this member.
+	unansweredPeers seat.Set
+	askedAt         [seat.Count]time.Duration
 }
 
 // getPosition returns the position at an index from the certified index to the frontier.
@@ -103,7 +107,7 @@ func (l *Log) collectVotes() {
 			}
 			l.setCandidate(next)
 			// While a fifth vote can still arrive, the checks wait for the next tick.
-			if !next.isConclusive() && l.Host.GetReachable()&^certificate.Signatures.GetSigners() == 0 {
+			if !next.isConclusive() && l.getAwaitedPeers()&^certificate.Signatures.GetSigners() == 0 {
 				l.sendChecks()
 			}
 		}

@@ -12,7 +12,7 @@ import (
 func (m *Member) buildRefreshView() *refresh.View {
 	return &refresh.View{
 		State: m.state, Settings: m.topology.Settings, Now: m.getUptime(), GroupTimeMS: m.estimateGroupTimeMS(),
-		Live: m.getLiveSeats(), FilterHolders: m.filterHolders,
+		Live: m.getLiveSeats(), Unstable: m.getUnstablePeers(), FilterHolders: m.filterHolders,
 		IsRepairRunning: m.getReachablePeers().Filter(func(i seat.Index) bool { return len(m.peers[i].Missing) > 0 }) != 0,
 	}
 }

@@ -20,6 +20,7 @@ func (h host) GetUptime() time.Duration    { return h.m.getUptime() }
 func (h host) GetClockMS() int64           { return h.m.getClockMS() }
 func (h host) GetState() *groupstate.State { return h.m.state }
 func (h host) GetReachable() seat.Set      { return h.m.getIntactPeers() }
+func (h host) GetUnstable() seat.Set       { return h.m.getUnstablePeers() }
 func (h host) GetLiveSeats() seat.Set      { return h.m.getLiveSeats() }
 
 func (h host) ShouldWaitForSetups() bool {

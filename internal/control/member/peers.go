@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -47,6 +48,8 @@ type peer struct {
 	receivedAt time.Duration
 	// connectedAt is when the first heartbeat arrived after the peer's last restart or silence.
 	connectedAt time.Duration
+	// unstableUntil is refresh.ExclusionTime after the peer last returned from a restart or silence.
+	unstableUntil time.Duration
 	// intactAt is when an authorized process with an intact disk last answered for the seat.
 	intactAt       time.Duration
 	bootID         uint64
@@ -101,6 +104,12 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 	if !m.isReachable(from) {
 		m.fetcher.ResetFailures(from)
 	}
+	if isNew && p.BootID != 0 {
+		p.unstableUntil = now + refresh.ExclusionTime
+	}
+	if heartbeat.BootID != p.BootID && isAuthorized && m.leadership != nil && m.leadership.driver != nil {
+		m.leadership.driver.ObserveRestart(from)
+	}
 	p.Heartbeat, p.provenKeys, p.receivedAt = *heartbeat, envelope.ProvenKeys, now
 	m.verifyHeldIndex(from)
 	if m.isPeerAuthorized(from) {
@@ -138,6 +147,16 @@ func (m *Member) getLiveSeats() seat.Set {
 		live = live.With(m.config.Seat)
 	}
 	return live
+}
+
+// getUnstablePeers returns the peers that have just returned from a restart or silence, or none if fewer
+// than 4 other members are live. Such a peer may fail again, which the others detect only after reachableTimeout.
+func (m *Member) getUnstablePeers() seat.Set {
+	unstable := m.getPeerSet().Filter(func(i seat.Index) bool { return m.getUptime() < m.peers[i].unstableUntil })
+	if (m.getLiveSeats() &^ unstable).GetSize() < seat.Threshold {
+		return 0
+	}
+	return unstable
 }
 
 // filterHolders returns the seats that do not report the shard as missing.

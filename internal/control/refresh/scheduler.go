@@ -45,6 +45,8 @@ type View struct {
 	GroupTimeMS int64
 	// Live holds the members that can take part, the leader included.
 	Live seat.Set
+	// Unstable holds the peers that have just returned from a restart or silence.
+	Unstable seat.Set
 	// FilterHolders returns the seats that do not report the shard as missing.
 	FilterHolders func(seats seat.Set, shard uint32) seat.Set
 	// IsRepairRunning is true while a reachable peer reports a missing shard.
@@ -64,8 +66,17 @@ func (v *View) getEvenGap() time.Duration {
 // CanDelayExchange reports whether more than half of the oldest shard's slack is left.
 // One exchange runs at a time, so an optional wait in any of them delays every shard.
 func (v *View) CanDelayExchange() bool {
-	limitMS := v.GroupTimeMS - ((v.getCycleTime() + v.Settings.GetRefreshInterval()) / 2).Milliseconds()
-	return !slices.ContainsFunc(v.State.Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS <= limitMS })
+	return !v.hasShardOfAge((v.getCycleTime() + v.Settings.GetRefreshInterval()) / 2)
+}
+
+func (v *View) hasShardOfAge(age time.Duration) bool {
+	limitMS := v.GroupTimeMS - age.Milliseconds()
+	return slices.ContainsFunc(v.State.Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS <= limitMS })
+}
+
+// getOverdueAge returns the age from which a shard is behind the even pace.
+func (v *View) getOverdueAge() time.Duration {
+	return v.getCycleTime() + v.Settings.GetRefreshInterval()/20
 }
 
 // Scheduler is the state of one term of leadership. One exchange runs at a time.
@@ -91,6 +102,11 @@ func NewScheduler(leader seat.Index, tickInterval time.Duration) *Scheduler {
 // ChooseExchange returns the exchange that is due, if any, and counts it as started.
 // While both kinds are due, key generation and refresh alternate.
 func (s *Scheduler) ChooseExchange(view *View) (subject groupstate.Subject, invited seat.Set, isDue bool) {
+	// The failure of one participant stalls the exchange, and so all shards.
+	if view.Unstable != 0 && view.hasShardOfAge(view.getOverdueAge()) {
+		view = new(*view)
+		view.Live &^= view.Unstable
+	}
 	keygen, needsKeygen := s.chooseKeygen(view)
 	number, needsRefresh := s.chooseRefresh(view)
 	if needsKeygen && (!needsRefresh || !s.wasKeygen) {
@@ -149,7 +165,7 @@ func (s *Scheduler) chooseRefresh(view *View) (uint32, bool) {
 	}
 	evenGap := view.getEvenGap()
 	backlogGap, sincePaced := min(evenGap/backlogSpeedup, maxBacklogGap), view.Now-s.pacedAt
-	overdueBeforeMS := view.GroupTimeMS - (view.getCycleTime() + view.Settings.GetRefreshInterval()/20).Milliseconds()
+	overdueBeforeMS := view.GroupTimeMS - view.getOverdueAge().Milliseconds()
 	getPriority := func(number uint32, shard *groupstate.Shard) priority {
 		switch {
 		case shard.RefreshedAtMS < overdueBeforeMS && sincePaced >= backlogGap:

@@ -141,6 +141,20 @@ func TestFailuresExcludeSuspectsThatAQuorumCanSpare(t *testing.T) {
 	}
 }
 
+func TestUnstableMembersAreInvitedOnlyWhileNoShardIsOverdue(t *testing.T) {
+	s, view := NewScheduler(0, 0), newView()
+	view.Unstable = seat.NewSet(5, 6)
+	advanceTime(view, evenGap)
+	_, invited, _ := s.ChooseExchange(view)
+	require.Equal(t, seat.Full, invited)
+
+	advanceTime(view, 13*time.Minute)
+	s.ExhaustedCurve = curve.Ed25519
+	subject, invited, _ := s.ChooseExchange(view)
+	require.False(t, subject.IsKeygen())
+	require.Equal(t, seat.Full&^view.Unstable, invited)
+}
+
 func TestShardInBackoffDoesNotBlockTheOthers(t *testing.T) {
 	s, view := NewScheduler(0, 0), newView()
 	require.Equal(t, noExchange, chooseShard(s, view))

@@ -1,12 +1,16 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
@@ -23,5 +27,41 @@ func TestRefreshKeepsItsIntervalWhileSetupsAreNeverReady(t *testing.T) {
 	for range 3 * interval / time.Second {
 		c.AdvanceTime(time.Second)
 		require.Less(t, c.GetLeader().GetStatus().OldestShareAge, interval)
+	}
+}
+
+// Clients request refreshes meanwhile, which invite every live member.
+func TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop(t *testing.T) {
+	const interval, downtime = 10 * time.Second, 400 * time.Millisecond
+	// Each function selects the message at which its sender is killed.
+	for name, isFatal := range map[string]func(*member.Message) bool{
+		"at the first vote": func(m *member.Message) bool { return m.Heartbeat != nil && m.Heartbeat.IsVoting },
+		"at each offer":     func(m *member.Message) bool { return m.ExchangeResponse != nil },
+		"as the leader":     func(m *member.Message) bool { return isRaftType(m, raftpb.MsgApp) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, topology.Settings{RefreshIntervalMS: interval.Milliseconds(), SpareShards: 2})
+			followers := c.listFollowers()
+			restarting, restartCount := getSeats(c.GetLeader(), followers[0], followers[1]), 0
+			var scheduled seat.Set
+			c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+				if node := p.From; (restarting &^ scheduled).Has(node.Seat) && isFatal(message) {
+					scheduled, restartCount = scheduled.With(node.Seat), restartCount+1
+					c.ScheduleTask(0, node.Kill)
+					c.ScheduleTask(downtime, func() { scheduled = scheduled.Without(node.Seat); node.Start() })
+				}
+				return true
+			})
+			for range 5 {
+				followers[5].StartCall(c.newRefreshRequest())
+				isOverdue := c.RunUntil(3*time.Second, func() bool {
+					limitMS := c.GetWallTime().Add(-interval).UnixMilli()
+					return slices.ContainsFunc(c.GetCertifiedState().Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS < limitMS })
+				})
+				require.False(t, isOverdue, "a shard is older than the refresh interval after %d restarts", restartCount)
+			}
+			require.Positive(t, restartCount)
+			c.requireRecovery()
+		})
 	}
 }
