@@ -58,6 +58,16 @@ func (a *attempt) isQueued() bool { return a.queued == a.signers && a.accepted =
 // getAge returns the time since the signers should have begun the attempt.
 func (a *attempt) getAge(now time.Time) time.Duration { return now.Sub(a.startTime) - a.queueTime }
 
+// getTimeUntilLate returns the time until the attempt may need a hedge. A StatusAccepted needs no
+// round and little work, so one that is missing while others have arrived is late at half of hedgeDelay.
+func (a *attempt) getTimeUntilLate(now time.Time, hedgeDelay time.Duration) time.Duration {
+	age, halfDelay := a.getAge(now), max(hedgeDelay/2, a.parent.owner.limits.minHedgeDelay)
+	if a.parent.hasRounds() && a.queued == 0 && a.accepted != a.signers && (a.accepted != 0 || age < halfDelay) {
+		return halfDelay - age
+	}
+	return hedgeDelay - age
+}
+
 // runTask runs task in turn with the request's other tasks, unless the attempt
 // is over by then. It may be called from any goroutine.
 func (a *attempt) runTask(task func()) {

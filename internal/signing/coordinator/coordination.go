@@ -129,8 +129,8 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 		if a.isQueued() {
 			return c.deadline.Sub(now)
 		}
-		if age := a.getAge(now); age < timing.HedgeDelay {
-			return timing.HedgeDelay - age
+		if delay := a.getTimeUntilLate(now, timing.HedgeDelay); delay > 0 {
+			return delay
 		}
 		c.recordMiss(a, now)
 		running = a
@@ -167,7 +167,7 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 	}
 	owner.Counters.Attempts[reason].Add(1)
 	c.startAttempt(choice, now, running != nil)
-	return timing.HedgeDelay
+	return c.attempts[len(c.attempts)-1].getTimeUntilLate(now, timing.HedgeDelay)
 }
 
 func (c *coordination) recordMiss(a *attempt, now time.Time) {
@@ -257,6 +257,10 @@ func (c *coordination) handleReply(a *attempt, from seat.Index, reply *wire.Mess
 		a.queued = a.queued.With(from)
 		return
 	case reply.Status == wire.StatusAccepted:
+		// Signers that choose different epochs have no common setup, so any later attempt pins one.
+		if a.allowsLaterEpoch {
+			c.candidates[from].epoch, c.candidates[from].hasEpoch = reply.Epoch, true
+		}
 		if a.accepted = a.accepted.With(from); wasRunning && wasQueued {
 			a.startTime = now
 			c.advanceRequest()
@@ -315,11 +319,6 @@ func (c *coordination) recordDecline(a *attempt, from seat.Index, reply *wire.Me
 		c.overloaded |= sender
 	case wire.StatusAhead, wire.StatusBehind:
 		member.epoch, member.hasEpoch = reply.Epoch, true
-	case wire.StatusRetry:
-		// Signers that chose different epochs have no common setup. The next attempt pins the epoch.
-		if a.allowsLaterEpoch && c.hasRounds() {
-			member.epoch, member.hasEpoch = reply.Epoch, true
-		}
 	}
 	if reply.Status == wire.StatusAhead || reply.Status == wire.StatusRetry {
 		if member.retryCount++; member.retryCount <= immediateRetryCount {

@@ -102,10 +102,9 @@ func (clientRole) readLocalEpoch(c *coordination) uint64 { return c.signedEpoch 
 
 func (clientRole) getActiveGeneration() uint64 { return 0 }
 
-// A client has no log, so its epoch is a lower bound until members have disagreed.
-// Signers that have rounds show that by an abort.
+// A client has no log, so its epoch is a lower bound until a member has claimed one.
 func (clientRole) allowsLaterEpoch(c *coordination) bool {
-	return (!c.hasRounds() || c.lastSetFailureTime.IsZero()) && !slices.ContainsFunc(c.candidates[:], func(member candidate) bool { return member.hasEpoch })
+	return !slices.ContainsFunc(c.candidates[:], func(member candidate) bool { return member.hasEpoch })
 }
 
 // A client keeps its Schnorr signers for a second, so that their caches stay warm

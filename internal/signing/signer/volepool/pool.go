@@ -270,7 +270,11 @@ func (p *Pool) runTask(setup *pairSetup, task func() (message []byte)) {
 		erase.CallFrequent(func() { message = task() })
 	}
 	if message != nil && !p.host.SendEncoded(setup.peer, message) {
-		p.updateState(func() { p.revokeWaitingLeasesLocked(setup.peer) })
+		p.updateState(func() {
+			// The next session repeats a request at once, and so is served or aborted without a timeout.
+			setup.progressTime = time.Time{}
+			p.revokeWaitingLeasesLocked(setup.peer)
+		})
 	}
 }
 

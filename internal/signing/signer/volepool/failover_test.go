@@ -1,0 +1,73 @@
+package volepool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// Three members have prepared a refresh and never apply it, as with hung disks. They refuse the
+// others' new setups, so each mixed attempt ends with StatusRetry, before any check could abort it.
+func TestECDSANewClientSignsWhileThreeStaleMembersServe(t *testing.T) {
+	g, current := newECDSAGroup(t, 1, seat.Full), seat.NewSet(0, 2, 4, 6)
+	g.PrepareShard(signingtest.ECDSAShard, seat.Full)
+	g.AdvanceTime(time.Second)
+	epoch := g.RefreshShard(keyid.ECDSA, current)
+	g.AdvanceTime(time.Second)
+	guessingAttempts := map[uint64]bool{}
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if e.Kind == wire.KindStart && e.AllowsLaterEpoch {
+			guessingAttempts[e.AttemptID] = true
+		}
+		return true
+	}
+	outcome := connectClient(g).RequireSignature(keyid.ECDSA)
+	require.Equal(t, epoch, outcome.Epoch)
+	require.Equal(t, current, outcome.Signers)
+	require.Len(t, guessingAttempts, 1, "the first StatusAccepted must pin the epoch")
+	require.Zero(t, g.CountFaults())
+}
+
+// An attempt takes 3 message delays of 10 ms, so its hedge delay is 45 ms.
+func TestECDSAMissingAcceptanceIsHedgedAtHalfTheDelay(t *testing.T) {
+	const messageDelay = 10 * time.Millisecond
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners.With(4))
+	var isFaultDue bool
+	var silent seat.Set
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if isFaultDue && e.Kind == wire.KindStart {
+			isFaultDue, silent = false, seat.NewSet(e.To)
+		}
+		if !silent.Has(e.To) {
+			g.DeliverPayload(e.From, e.To, e.Encode(), messageDelay)
+		}
+		return false
+	}
+	for range 30 {
+		require.LessOrEqual(t, g.RequireECDSA(0).Latency, 4*messageDelay)
+	}
+	require.Zero(t, g.Services[0].Coordinator.Counters.Attempts[retry.Hedge].Load())
+	// The hedge has no tickets, and takes 4 message delays.
+	isFaultDue = true
+	require.InDelta(t, 45*time.Millisecond/2+4*messageDelay, g.RequireECDSA(0).Latency, float64(2*time.Millisecond))
+}
+
+// The connection for precomputation fails for longer than the pool lasts, while that for signing stays up.
+func TestECDSARefillResumesWithItsConnection(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	g.IsDisconnected = func(_, _ seat.Index, payload []byte) bool { return wire.IsPrecomputation(payload) }
+	outcome := &signingtest.Outcome{IsDone: true}
+	for outcome.IsDone {
+		outcome = g.StartRequest(0, g.NewRequest(keyid.ECDSA, 0))
+		g.AdvanceTime(10 * time.Millisecond)
+	}
+	g.IsDisconnected = nil
+	require.Less(t, g.AwaitECDSA(outcome).Latency, repeatInterval/2)
+}
