@@ -116,7 +116,7 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 	})
 	c.rosters = routing.NewRosterFollower(c.router, c.follower)
 	c.direct = dialer.NewPool(dialer.Config{
-		Budget: &c.router.Budget, Roots: roots, Dialer: options.Dialer, CredentialID: c.credentialID, CredentialKey: c.credentialKey, GetTopology: c.topology.Load,
+		GetBudget: c.router.GetBudget, Roots: roots, Dialer: options.Dialer, CredentialID: c.credentialID, CredentialKey: c.credentialKey, GetTopology: c.topology.Load,
 		OnTopologyVersion: func(node int, version uint64) { c.follower.ObserveVersion(c.router.GetNode(node), version) },
 	})
 	if err := c.loadTopology(ctx, profile); err != nil {

@@ -99,10 +99,10 @@ func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*S
 		if isFree {
 			defer c.hasFreeFallback.Store(false)
 		}
-		if isFree || c.router.Budget.TakeFailover() {
+		if budget := c.router.GetBudget(request.KeyID.Group); isFree || budget.TakeFailover() {
 			signature, err := c.signThroughMember(ctx, *request, timeout)
 			if err == nil && !isFree {
-				c.router.Budget.RecordSuccess(true)
+				budget.RecordSuccess(true)
 			}
 			return signature, err
 		}

@@ -89,7 +89,7 @@ func (h handler[Response]) routeWithinTimeout(ctx context.Context, s *Server, re
 	defer cancel()
 	response, err := h.routeRequest(ctx, s, request, start)
 	if err != nil && ctx.Err() != nil && apiwire.DecodeError(err).Code == apierror.Unavailable {
-		err = apierror.New(apierror.NoQuorum, "group %d gave no signature within %v; retry, and check `dilmun status`", request.GetGroup(), signTimeout)
+		err = s.router.ExplainTimeout(request.GetGroup(), signTimeout)
 	}
 	return response, err
 }
@@ -170,6 +170,8 @@ func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) 
 		return key, nil
 	}
 	switch {
+	case err != nil && (ctx.Err() != nil || apierror.GetCode(err) == apierror.Overloaded):
+		return key, err
 	case err != nil:
 		return key, apierror.New(apierror.NoQuorum, "only %d members of group %d confirm that key %v does not exist, and none has it; "+
 			"run 'dilmun status' and bring at least 4 members back", lacking.GetSize(), s.group, id)

@@ -24,7 +24,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// slowBackend fails Sign with code after delay, or like signing.Service with Unavailable when ctx ends.
+// slowBackend fails Sign with code after delay, or like the coordinator at the deadline of ctx.
 type slowBackend struct {
 	laggingBackend
 	delay time.Duration
@@ -42,9 +42,7 @@ func (b slowBackend) GetTopology() *topology.Signed {
 func (slowBackend) CheckCapacity(*auth.Request) error { return nil }
 
 func (b slowBackend) Sign(ctx context.Context, _ *auth.Request) (*signing.Result, error) {
-	if wait.Sleep(ctx, b.delay) != nil {
-		return nil, apierror.New(apierror.Unavailable, "the request was cancelled")
-	}
+	_ = wait.Sleep(ctx, b.delay)
 	return nil, apierror.New(b.code, "no signature after %v", b.delay)
 }
 
@@ -58,11 +56,13 @@ func TestCredentialWaitCountsAgainstTheSignTimeout(t *testing.T) {
 	for name, test := range map[string]struct {
 		backend slowBackend
 		keyID   keyid.ID
+		code    apierror.Code
 	}{
-		"signing timeout": {slowBackend{delay: 1650 * time.Millisecond, code: apierror.NoQuorum}, shard.GetKey(0).ID},
-		"late forward":    {slowBackend{delay: 1500 * time.Millisecond, code: apierror.Unavailable}, shard.GetKey(0).ID},
-		"short forward":   {slowBackend{delay: 1400 * time.Millisecond, code: apierror.Unavailable}, shard.GetKey(0).ID},
-		"key lookup":      {keyID: keyid.New(0, 9, 0, keyid.Ed25519, nil)},
+		"signing timeout": {slowBackend{delay: 1650 * time.Millisecond, code: apierror.NoQuorum}, shard.GetKey(0).ID, apierror.NoQuorum},
+		// A forward of at most 50 ms cannot show that a member is missing.
+		"late forward":  {slowBackend{delay: 1500 * time.Millisecond, code: apierror.Unavailable}, shard.GetKey(0).ID, apierror.Overloaded},
+		"short forward": {slowBackend{delay: 1400 * time.Millisecond, code: apierror.Unavailable}, shard.GetKey(0).ID, apierror.Overloaded},
+		"key lookup":    {keyID: keyid.New(0, 9, 0, keyid.Ed25519, nil), code: apierror.NoQuorum},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testenv.RunInBubble(t, func(t *testing.T) {
@@ -75,7 +75,7 @@ func TestCredentialWaitCountsAgainstTheSignTimeout(t *testing.T) {
 				request.Sign("", "new", newCredentialKey)
 				_, err := keyService{server}.Sign(t.Context(), &dilmunv1.SignRequest{Authorization: apiwire.EncodeAuthorization(request), KeyId: test.keyID.String()})
 				require.Less(t, time.Since(start), routing.DefaultQuorumTimeout)
-				require.Equal(t, apierror.NoQuorum, apiwire.DecodeError(err).Code, "error: %v", err)
+				require.Equal(t, test.code, apiwire.DecodeError(err).Code, "error: %v", err)
 			})
 		})
 	}

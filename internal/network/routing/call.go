@@ -64,6 +64,7 @@ type attemptResult[Response any] struct {
 type execution[Response any] struct {
 	Call[Response]
 	router *Router
+	hedger *retry.Hedger
 	ctx    context.Context
 	// queue holds the members that this round has yet to ask.
 	queue []*Node
@@ -110,7 +111,7 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	e := &execution[Response]{
-		Call: call, router: router, ctx: attemptCtx, width: 1,
+		Call: call, router: router, hedger: &router.getGroup(call.Group).hedgers[call.Class], ctx: attemptCtx, width: 1,
 		results: make(chan attemptResult[Response], seat.Count), hedgeTimer: time.NewTimer(failoverDelay),
 	}
 	defer e.hedgeTimer.Stop()
@@ -118,12 +119,11 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 		return none, apierror.New(apierror.InvalidArgument, "group %d is not in the topology", call.Group)
 	}
 
-	var quorumLost <-chan error
-	if call.Class == Write {
-		quorumLost = e.watchQuorum()
-	}
+	// Probes tell a slow group from one that is down.
+	probeTicker := time.NewTicker(max(call.QuorumTimeout/2, 1))
+	defer probeTicker.Stop()
 	var nextRound <-chan time.Time
-	for roundCount := 1; ; {
+	for roundCount, tickCount := 1, 0; ; {
 		select {
 		case result := <-e.results:
 			if result.err != nil && attemptCtx.Err() != nil {
@@ -142,8 +142,14 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 		case <-nextRound:
 			nextRound = nil
 			e.startRound()
-		case err := <-quorumLost:
-			return none, err
+		case <-probeTicker.C:
+			if tickCount++; tickCount == 1 && !e.throttle.isCongested() {
+				e.probeMembers()
+			} else if tickCount == 2 && call.Class == Write {
+				if err := e.checkQuorum(); err != nil {
+					return none, err
+				}
+			}
 		case <-attemptCtx.Done():
 			return none, cmp.Or(ctx.Err(), e.selectError())
 		case <-router.lifetime.Done():
@@ -156,13 +162,15 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 	}
 }
 
-func (e *execution[Response]) startRound() {
+func (e *execution[Response]) listMembers() []*Node {
 	if e.OnlyNode != nil {
-		e.queue = []*Node{e.OnlyNode}
-	} else {
-		e.queue = e.router.ListMembers(e.Group)
+		return []*Node{e.OnlyNode}
 	}
-	e.queue = slices.DeleteFunc(e.queue, func(node *Node) bool {
+	return e.router.ListMembers(e.Group)
+}
+
+func (e *execution[Response]) startRound() {
+	e.queue = slices.DeleteFunc(e.listMembers(), func(node *Node) bool {
 		failure := e.failures[node.GetSeat()]
 		return e.running.Has(node.GetSeat()) || failure != nil && !failure.Code.IsRetryable()
 	})
@@ -184,7 +192,7 @@ func (e *execution[Response]) startAttempts() {
 		if e.isExtra {
 			e.isExtra, e.extra = false, e.extra.With(index)
 		}
-		e.hedgeTimer.Reset(e.router.hedgers[e.Class].GetTiming().HedgeDelay)
+		e.hedgeTimer.Reset(e.hedger.GetTiming().HedgeDelay)
 		go func() {
 			response, err := e.Send(e.ctx, node)
 			e.results <- attemptResult[Response]{node, response, err}
@@ -198,7 +206,7 @@ func (e *execution[Response]) markLateAttempts() {
 	isCongested := e.throttle.isCongested()
 	for index := range (e.running &^ e.late).All() {
 		remaining := failoverDelay - time.Since(e.startTimes[index])
-		if _, isAllowed := e.router.hedgers[e.Class].TakeAttempt(retry.LateAttempt{IsUnresponsive: remaining <= 0 && !isCongested, IsCongested: isCongested}); isAllowed {
+		if _, isAllowed := e.hedger.TakeAttempt(retry.LateAttempt{IsUnresponsive: remaining <= 0 && !isCongested, IsCongested: isCongested}); isAllowed {
 			e.late, e.isExtra = e.late.With(index), true
 		} else if remaining > 0 {
 			e.hedgeTimer.Reset(remaining)
@@ -223,7 +231,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 		e.failures[index] = nil
 		e.responseCount++
 		node.recordSuccess()
-		e.router.hedgers[e.Class].RecordSuccess(time.Since(e.startTimes[index]), e.extra.Has(index))
+		e.hedger.RecordSuccess(time.Since(e.startTimes[index]), e.extra.Has(index))
 		if e.Collect == nil {
 			return true, nil
 		}
@@ -237,14 +245,14 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 	}
 	e.failures[index] = failure
 	e.hasUnknownOutcome = e.hasUnknownOutcome || failure.Code != apierror.Overloaded && failure.Code != apierror.RateLimited
+	node.silentSince.Store(nil)
 	switch failure.Code {
 	case apierror.Unavailable, apierror.NoQuorum:
-		if e.ctx.Err() == nil {
-			node.recordMiss(probeInterval)
-		}
+		node.recordMiss(probeInterval)
+		node.silentSince.Store(new(time.Time))
 		// A member that reports NoQuorum has done work, unlike one that is down.
 		if failure.Code == apierror.NoQuorum && e.Class != Write {
-			if e.isExtra = e.router.Budget.TakeFailover(); !e.isExtra {
+			if e.isExtra = e.hedger.Budget.TakeFailover(); !e.isExtra {
 				return false, failure
 			}
 		}
@@ -255,7 +263,8 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 			return false, failure
 		} else if e.Class == Write {
 			e.queue = nil // Back off before the next attempt.
-		} else if e.isExtra = failure.Code == apierror.Overloaded && e.countFailures(failure.Code) < maxOverloadedCount && !e.throttle.isCongested() && e.router.Budget.TakeHedge(); !e.isExtra {
+		} else if e.isExtra = failure.Code == apierror.Overloaded && e.OnlyNode == nil &&
+			e.countFailures(failure.Code) < maxOverloadedCount && !e.throttle.isCongested() && e.hedger.Budget.TakeHedge(); !e.isExtra {
 			// One member may be corrupt, so the budget pays for asking another. An attempt in flight may still succeed.
 			if e.queue = nil; e.running == 0 {
 				return false, failure

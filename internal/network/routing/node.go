@@ -45,6 +45,8 @@ type Node struct {
 	transport *http.Transport
 	// probeTime is nil for a healthy node. For an avoided one it is the time of the next probe.
 	probeTime atomic.Pointer[time.Time]
+	// silentSince is nil unless the node has answered nothing since a probe at that time, or since a failure, whose time is zero.
+	silentSince atomic.Pointer[time.Time]
 }
 
 func newNode(router *Router, number int, address string) *Node {
@@ -112,25 +114,36 @@ func (n *Node) recordMiss(probeDelay time.Duration) {
 	n.probeTime.CompareAndSwap(nil, new(time.Now().Add(probeDelay)))
 }
 
-func (n *Node) recordSuccess() { n.probeTime.Store(nil) }
+func (n *Node) recordSuccess() {
+	n.probeTime.Store(nil)
+	n.silentSince.Store(nil)
+}
 
 // checkAvoided reports whether the node missed a request and has not answered
 // since. It starts a probe when one is due, so that no request waits for the test.
 func (n *Node) checkAvoided() bool {
 	due := n.probeTime.Load()
-	if due == nil || time.Until(*due) > 0 {
-		return due != nil
+	if due != nil && time.Until(*due) <= 0 && n.probeTime.CompareAndSwap(due, new(time.Now().Add(connectTimeout))) {
+		n.silentSince.CompareAndSwap(nil, new(time.Now()))
+		go n.runProbe()
 	}
-	if probeDeadline := new(time.Now().Add(connectTimeout)); n.probeTime.CompareAndSwap(due, probeDeadline) {
-		go func() {
-			ctx, cancel := context.WithDeadline(context.Background(), *probeDeadline)
-			defer cancel()
-			if response, err := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{}); err == nil && response.GetIsServing() {
-				n.recordSuccess()
-			} else {
-				n.probeTime.CompareAndSwap(probeDeadline, new(time.Now().Add(probeInterval)))
-			}
-		}()
+	return due != nil
+}
+
+func (n *Node) runProbe() {
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	defer cancel()
+	response, err := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{})
+	if err == nil {
+		n.recordSuccess()
 	}
-	return true
+	if !response.GetIsServing() {
+		n.probeTime.Store(new(time.Now().Add(probeInterval)))
+	}
+}
+
+// isMissing reports whether the node has failed, or has ignored a probe for a third of timeout, and has answered nothing since.
+func (n *Node) isMissing(timeout time.Duration) bool {
+	since := n.silentSince.Load()
+	return since != nil && time.Since(*since) >= timeout/3
 }

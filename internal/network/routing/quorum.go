@@ -1,15 +1,14 @@
 package routing
 
 import (
-	"context"
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
-	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
 func (e *execution[Response]) countFailures(code apierror.Code) int {
@@ -54,19 +53,17 @@ func (e *execution[Response]) selectError() error {
 			selected, highestScore = failure, score
 		}
 	}
+	// A member that was asked late has had no time to notice that others are missing.
+	if (selected == nil || selected.Code == apierror.Overloaded) && e.OnlyNode == nil && e.responseCount < seat.Threshold && !e.isQuorumDenied() {
+		selected = e.router.ExplainTimeout(e.Group, e.QuorumTimeout)
+	}
 	switch {
 	case selected != nil && selected.Code == apierror.Overloaded && e.Class == Write && e.mayBeAdmitted():
 		return apierror.New(apierror.Unavailable, "group %d did not confirm the request in time, and may still apply it; repeat it with the same request ID", e.Group)
 	case selected != nil:
 		return selected
-	case e.OnlyNode != nil && unavailable != nil:
-		return unavailable
 	case e.OnlyNode != nil:
-		return e.describeSilence(0)
-	}
-	// A group that serves other calls, or of which too few members were asked, is merely slow.
-	if e.throttle.hasAnswerSince(time.Now().Add(-e.QuorumTimeout/2)) || e.throttle != nil && e.countFailures(apierror.Unavailable)+e.running.GetSize() < seat.Threshold && e.router.HasQuorum(e.Group) {
-		return newOverloadError(e.Group)
+		return cmp.Or(unavailable, e.OnlyNode.buildTimeoutError())
 	}
 	cause := fmt.Sprintf("%d of its %d members failed and %d did not answer", e.countFailures(apierror.Unavailable), seat.Count, e.running.GetSize())
 	if e.responseCount > 0 {
@@ -81,52 +78,37 @@ func (e *execution[Response]) selectError() error {
 
 const quorumRemedy = "run 'dilmun status' and bring at least 4 members back"
 
-// watchQuorum tells a slow Write from a group that is down. After a quarter of
-// the quorum timeout it probes every member, and it reports an error if fewer
-// than 4 have answered when the timeout ends.
-func (e *execution[Response]) watchQuorum() <-chan error {
-	quorumLost := make(chan error, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(e.ctx, e.QuorumTimeout)
-		defer cancel()
-		if wait.Sleep(ctx, e.QuorumTimeout/4) != nil {
-			return
+// probeMembers leaves out those that have refused the call, or have yet to answer an earlier probe.
+func (e *execution[Response]) probeMembers() {
+	for _, node := range e.listMembers() {
+		failure := e.failures[node.GetSeat()]
+		if (failure == nil || failure.Code == apierror.Unavailable) && node.silentSince.CompareAndSwap(nil, new(time.Now())) {
+			go node.runProbe()
 		}
-		members, requiredCount := e.router.ListMembers(e.Group), seat.Threshold
-		if e.OnlyNode != nil {
-			members, requiredCount = []*Node{e.OnlyNode}, 1
-		}
-		answers := make(chan struct{}, len(members))
-		for _, node := range members {
-			go func() {
-				for {
-					if _, err := node.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{}); err == nil {
-						answers <- struct{}{}
-						return
-					}
-					if wait.Sleep(ctx, retry.MaxBackoff) != nil {
-						return
-					}
-				}
-			}()
-		}
-		for answerCount := range requiredCount {
-			select {
-			case <-answers:
-			case <-ctx.Done():
-				if e.ctx.Err() == nil {
-					quorumLost <- e.describeSilence(answerCount)
-				}
-				return
-			}
-		}
-	}()
-	return quorumLost
+	}
 }
 
-func (c *Call[Response]) describeSilence(answerCount int) error {
-	if c.OnlyNode != nil {
-		return apierror.New(apierror.Unavailable, "node %d at %s did not answer in time", c.OnlyNode.Number, c.OnlyNode.Address)
+// checkQuorum returns an error if the members that the call needs are missing.
+func (e *execution[Response]) checkQuorum() error {
+	if e.OnlyNode != nil && e.OnlyNode.isMissing(e.QuorumTimeout) {
+		return e.OnlyNode.buildTimeoutError()
 	}
-	return apierror.New(apierror.NoQuorum, "%d of the %d members of group %d are reachable; %s", answerCount, seat.Count, c.Group, quorumRemedy)
+	if err := e.router.ExplainTimeout(e.Group, e.QuorumTimeout); e.OnlyNode == nil && err.Code == apierror.NoQuorum {
+		return err
+	}
+	return nil
+}
+
+// ExplainTimeout returns the error of a call that had no result within timeout. It is NoQuorum only
+// if 4 members are missing. A member that is merely late, or was never asked, is not.
+func (r *Router) ExplainTimeout(group uint16, timeout time.Duration) *apierror.Error {
+	present := slices.DeleteFunc(r.ListMembers(group), func(node *Node) bool { return node.isMissing(timeout) })
+	if len(present) < seat.Threshold {
+		return apierror.New(apierror.NoQuorum, "%d of the %d members of group %d are reachable; %s", len(present), seat.Count, group, quorumRemedy)
+	}
+	return apierror.NewOverloaded(admission.RetryAfter, "group %d cannot answer all requests of this client in time", group)
+}
+
+func (n *Node) buildTimeoutError() *apierror.Error {
+	return apierror.New(apierror.Unavailable, "node %d at %s did not answer in time", n.Number, n.Address)
 }

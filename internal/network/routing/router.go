@@ -43,21 +43,24 @@ type Config struct {
 
 // Router is safe for concurrent use.
 type Router struct {
-	// Budget pays for all extra attempts of the client.
-	Budget retry.Budget
-
 	config Config
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	hedgers     [classCount]retry.Hedger
 
 	mutex sync.Mutex
 	// nodes grows only with the addresses that the operator has signed. A node
 	// closes the connection to its former address when that is idle.
-	nodes map[endpoint]*Node
+	nodes  map[endpoint]*Node
+	groups map[uint16]*groupState
 	// throttles grows only with the groups and credentials that the operator has signed.
 	throttles map[admission.Flow]*throttle
+}
+
+// groupState is separate for each group, so that the outage of one costs no other its failovers.
+type groupState struct {
+	budget  retry.Budget
+	hedgers [classCount]retry.Hedger
 }
 
 type endpoint struct {
@@ -67,13 +70,26 @@ type endpoint struct {
 
 // NewRouter returns a router that connects to each node on first use.
 func NewRouter(config Config) *Router {
-	r := &Router{config: config, nodes: map[endpoint]*Node{}, throttles: map[admission.Flow]*throttle{}}
-	for class, minDelay := range minHedgeDelays {
-		// A new client's first attempt includes a handshake, and a hedge would add another.
-		r.hedgers[class] = retry.Hedger{Budget: &r.Budget, InitialDelay: retry.MaxHedgeDelay, MinDelay: minDelay}
-	}
+	r := &Router{config: config, nodes: map[endpoint]*Node{}, groups: map[uint16]*groupState{}, throttles: map[admission.Flow]*throttle{}}
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
 	return r
+}
+
+// GetBudget returns the budget for all extra attempts of the client on a group.
+func (r *Router) GetBudget(group uint16) *retry.Budget { return &r.getGroup(group).budget }
+
+func (r *Router) getGroup(group uint16) *groupState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.groups[group] == nil {
+		g := &groupState{}
+		for class, minDelay := range minHedgeDelays {
+			// A new client's first attempt includes a handshake, and a hedge would add another.
+			g.hedgers[class] = retry.Hedger{Budget: &g.budget, InitialDelay: retry.MaxHedgeDelay, MinDelay: minDelay}
+		}
+		r.groups[group] = g
+	}
+	return r.groups[group]
 }
 
 // GetNode returns the node with the given number, which must be in the topology.

@@ -27,9 +27,9 @@ type throttle struct {
 
 	mutex  sync.Mutex
 	window int
-	// refusalTime is when the group last ended a call with Overloaded, and answerTime with that or a signature.
-	refusalTime, answerTime time.Time
-	isPaused                bool
+	// refusalTime is when the group last ended a call with Overloaded.
+	refusalTime time.Time
+	isPaused    bool
 }
 
 func (r *Router) getThrottle(request *auth.Request) *throttle {
@@ -53,16 +53,6 @@ func (t *throttle) updateWindow(change func(*throttle)) {
 	}
 }
 
-// hasAnswerSince reports whether the group has shown since the given time that it has a quorum. t may be nil.
-func (t *throttle) hasAnswerSince(since time.Time) bool {
-	if t == nil {
-		return false
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.answerTime.After(since)
-}
-
 // isCongested reports whether the group has recently refused a call. t may be nil.
 func (t *throttle) isCongested() bool {
 	if t == nil {
@@ -78,7 +68,7 @@ func (t *throttle) recordResult(err error) {
 	if refusal, isCoded := errors.AsType[*apierror.Error](err); isCoded && refusal.RetryAfter > 0 {
 		t.queue.StartShedding()
 		t.updateWindow(func(t *throttle) {
-			t.refusalTime, t.answerTime = time.Now(), time.Now()
+			t.refusalTime = time.Now()
 			if t.window -= callSize; t.window < callSize && !t.isPaused {
 				t.isPaused = true
 				time.AfterFunc(min(refusal.RetryAfter, DefaultQuorumTimeout), func() { t.updateWindow(func(t *throttle) { t.isPaused = false }) })
@@ -87,7 +77,6 @@ func (t *throttle) recordResult(err error) {
 		})
 	} else if err == nil {
 		t.updateWindow(func(t *throttle) {
-			t.answerTime = time.Now()
 			if t.window++; time.Since(t.refusalTime) >= DefaultQuorumTimeout {
 				t.window += callSize - 1
 			}
@@ -109,18 +98,11 @@ func runThrottled[Response any](ctx context.Context, router *Router, call Call[R
 	case <-ctx.Done():
 		return response, ctx.Err()
 	}
-	switch {
-	case isAdmitted:
-		call.throttle, call.QuorumTimeout = t, call.QuorumTimeout-time.Since(startTime)
-		response, err = Run(ctx, router, call)
-		t.recordResult(err)
-		return response, err
-	case t.hasAnswerSince(startTime.Add(-admission.RetryAfter)) || router.HasQuorum(call.Group):
-		return response, newOverloadError(call.Group)
+	if !isAdmitted {
+		return response, router.ExplainTimeout(call.Group, call.QuorumTimeout)
 	}
-	return response, apierror.New(apierror.NoQuorum, "fewer than 4 members of group %d answer; %s", call.Group, quorumRemedy)
-}
-
-func newOverloadError(group uint16) error {
-	return apierror.NewOverloaded(admission.RetryAfter, "group %d cannot sign all requests of this client in time", group)
+	call.throttle, call.QuorumTimeout = t, call.QuorumTimeout-time.Since(startTime)
+	response, err = Run(ctx, router, call)
+	t.recordResult(err)
+	return response, err
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
@@ -31,8 +32,10 @@ func (s *Coordinator) Sign(ctx context.Context, request *auth.Request, timeout t
 			}
 			task()
 		case <-done:
-			done = nil
-			cancel()
+			// At the deadline, the request's own timer gives a refusal that names the cause.
+			if done = nil; errors.Is(ctx.Err(), context.Canceled) {
+				cancel()
+			}
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 )
@@ -41,6 +42,7 @@ var errRefused = errors.New("the node refused the connection")
 type link struct {
 	pool        *Pool
 	coordinator *coordinator.Coordinator
+	budget      *retry.Budget
 	node        int
 	seat        seat.Index
 	// hasDialed is closed when the first dial has succeeded or failed.
@@ -65,7 +67,7 @@ func (l *link) maintainConnection() {
 			interval = minDialInterval
 		case errors.Is(err, errRefused):
 			interval = min(2*interval, maxRefusedDialInterval)
-		case 2*interval < maxDialInterval && l.pool.config.Budget.TakeHedge():
+		case 2*interval < maxDialInterval && l.budget.TakeHedge():
 			interval *= 2
 		default:
 			interval = maxDialInterval

@@ -25,8 +25,8 @@ type Config struct {
 	Dialer        *net.Dialer
 	CredentialID  string
 	CredentialKey ed25519.PrivateKey
-	// Budget pays for extra attempts and for early dials after a failure.
-	Budget *retry.Budget
+	// GetBudget returns a group's budget for extra attempts and for early dials after a failure.
+	GetBudget func(group uint16) *retry.Budget
 	// GetTopology returns the newest topology without blocking.
 	GetTopology func() *topology.Signed
 	// OnTopologyVersion receives the unverified version that a node reports. It must not block.
@@ -67,11 +67,12 @@ func (p *Pool) getGroup(number uint16) *group {
 	defer p.mutex.Unlock()
 	if p.groups[number] == nil {
 		g := &group{}
-		g.coordinator = coordinator.NewForClient(coordinator.Config{Send: g.sendMessage, Budget: p.config.Budget, HasFallback: true})
+		g.coordinator = coordinator.NewForClient(coordinator.Config{Send: g.sendMessage, Budget: p.config.GetBudget(number), HasFallback: true})
 		context.AfterFunc(p.ctx, g.coordinator.Close)
 		for index := range seat.Full.All() {
 			g.links[index] = &link{
-				pool: p, coordinator: g.coordinator, node: topology.GetNodeNumber(number, index), seat: index, hasDialed: make(chan struct{}),
+				pool: p, coordinator: g.coordinator, budget: p.config.GetBudget(number),
+				node: topology.GetNodeNumber(number, index), seat: index, hasDialed: make(chan struct{}),
 			}
 		}
 		g.startDialing = sync.OnceFunc(func() {

@@ -133,7 +133,8 @@ func (g *testGroup) changeTopology(change func(*topology.Topology)) {
 
 func (g *testGroup) connectPool() *dialer.Pool {
 	pool := dialer.NewPool(dialer.Config{
-		Budget: new(retry.Budget), Roots: g.roots, CredentialID: testCredentialID, CredentialKey: g.credentialKey, GetTopology: g.topology.Load, OnTopologyVersion: func(int, uint64) {},
+		GetBudget: func(uint16) *retry.Budget { return new(retry.Budget) },
+		Roots:     g.roots, CredentialID: testCredentialID, CredentialKey: g.credentialKey, GetTopology: g.topology.Load, OnTopologyVersion: func(int, uint64) {},
 	})
 	g.t.Cleanup(pool.Close)
 	pool.Connect(g.t.Context())

@@ -1,0 +1,36 @@
+package coordinator_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
+)
+
+// The signers answer probes and nothing else. The API server would take Unavailable for a reason to forward the request.
+func TestRefusalAtTheCallersDeadlineNamesItsCause(t *testing.T) {
+	request := signingtest.NewGroup(t, 1).NewRequest(keyid.Ed25519, 0)
+	testenv.RunInBubble(t, func(t *testing.T) {
+		var c *coordinator.Coordinator
+		c = coordinator.NewForClient(coordinator.Config{Send: func(to seat.Index, _ *wire.Message) bool {
+			c.HandleMessage(to, &wire.Message{Kind: wire.KindProbeReply})
+			return true
+		}})
+		for range 10 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			request.ExpiresAtMS = time.Now().Add(time.Minute).UnixMilli()
+			_, err := c.Sign(ctx, request, coordinator.RequestTimeout)
+			cancel()
+			require.Equal(t, apierror.Overloaded, apierror.GetCode(err), err)
+		}
+	})
+}
