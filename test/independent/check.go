@@ -11,42 +11,45 @@ import (
 
 // The rules. journal/independent-check.md maps each to the promise that it checks.
 const (
-	ruleSignature    = "P1 signature"
-	ruleNonce        = "P1 nonce"
-	ruleLatency      = "P1 latency"
-	ruleEpoch        = "P2 epoch"
-	ruleStored       = "P2 stored"
-	ruleErased       = "P3 erased"
-	ruleCatchUp      = "P4 catch-up"
-	ruleExpiry       = "P4 expiry"
-	ruleKeyLoss      = "P5 key loss"
-	ruleRecovery     = "P5 recovery"
-	ruleSigners      = "P6 signers"
-	ruleAvailability = "P6 availability"
-	ruleRefreshAge   = "P7 age"
-	ruleShareChange  = "P7 share change"
-	ruleUnproven     = "P6 unproven"
-	ruleCreation     = "P8 creation"
-	ruleFinalError   = "P8 final error"
-	ruleOnce         = "P8 applied once"
-	ruleOrder        = "P8 order"
-	ruleOverload     = "P9 overload"
-	rulePlacement    = "placement"
-	ruleKeyState     = "key state"
-	ruleOwner        = "owner"
-	ruleDeletion     = "deletion"
-	ruleDeletionTime = "deletion time"
-	ruleTopologyWait = "topology wait"
-	ruleRevocation   = "revocation"
-	ruleRefusal      = "invalid request"
-	ruleErrorCode    = "error code"
-	ruleRateLimit    = "rate limit"
-	ruleBatch        = "batch"
-	ruleAudit        = "audit log"
-	ruleDrain        = "drain"
-	ruleReplace      = "replace"
-	ruleProcess      = "process"
-	ruleHarness      = "harness"
+	ruleSignature     = "P1 signature"
+	ruleNonce         = "P1 nonce"
+	ruleLatency       = "P1 latency"
+	ruleEpoch         = "P2 epoch"
+	ruleStored        = "P2 stored"
+	ruleErased        = "P3 erased"
+	ruleCatchUp       = "P4 catch-up"
+	ruleExpiry        = "P4 expiry"
+	ruleKeyLoss       = "P5 key loss"
+	ruleRecovery      = "P5 recovery"
+	ruleSigners       = "P6 signers"
+	ruleAvailability  = "P6 availability"
+	ruleRefreshAge    = "P7 age"
+	ruleShareChange   = "P7 share change"
+	ruleUnproven      = "P6 unproven"
+	ruleCreation      = "P8 creation"
+	ruleFinalError    = "P8 final error"
+	ruleOnce          = "P8 applied once"
+	ruleOrder         = "P8 order"
+	ruleOverload      = "P9 overload"
+	rulePlacement     = "placement"
+	ruleKeyState      = "key state"
+	ruleOwner         = "owner"
+	ruleOwnerRecovery = "owner recovery"
+	ruleOperators     = "operators"
+	ruleCA            = "CA replacement"
+	ruleDeletion      = "deletion"
+	ruleDeletionTime  = "deletion time"
+	ruleTopologyWait  = "topology wait"
+	ruleRevocation    = "revocation"
+	ruleRefusal       = "invalid request"
+	ruleErrorCode     = "error code"
+	ruleRateLimit     = "rate limit"
+	ruleBatch         = "batch"
+	ruleAudit         = "audit log"
+	ruleDrain         = "drain"
+	ruleReplace       = "replace"
+	ruleProcess       = "process"
+	ruleHarness       = "harness"
 )
 
 const (
@@ -102,7 +105,7 @@ func checkHistory(events []event) *checker {
 	c := &checker{timeline: buildTimeline(events), events: events, keys: map[string]keyRecord{}, checkCounts: map[string]int{}, noteCounts: map[string]int{}}
 	for _, check := range []func(){c.checkCreations, c.checkSignatures, c.checkTiming, c.checkEpochs, c.checkObservations,
 		c.checkErrors, c.checkLifecycles, c.checkDeletionTimes, c.checkCredentials, c.checkTopologyWaits, c.checkAuditLog, c.checkFinalSignatures,
-		c.checkFinalErrors, c.checkAppliedChanges, c.checkOrders, c.checkUnprovenMembers, c.checkZeroShares} {
+		c.checkFinalErrors, c.checkAppliedChanges, c.checkOrders, c.checkPushedTopologies, c.checkUnprovenMembers, c.checkZeroShares} {
 		check()
 	}
 	return c
@@ -326,7 +329,7 @@ func (c *checker) checkErrors() {
 				c.noteCounts["invalid request with a retryable error"]++
 			}
 		}
-		if e.Code == "" || e.Code == codeTransport {
+		if e.Code == "" || e.Code == codeTransport || e.Op == "push_topology" {
 			continue
 		}
 		documented, isDocumented := documentedErrors[e.Code]
@@ -408,6 +411,9 @@ func (c *checker) checkTopologyWaits() {
 }
 
 func (c *checker) checkAuditLog() {
+	if c.isExternal {
+		return
+	}
 	type requestKey struct{ credential, keyID, messageHash string }
 	requests := map[requestKey]event{}
 	for _, e := range c.selectEvents("sign") {
@@ -438,15 +444,16 @@ func (c *checker) checkAuditLog() {
 
 // checkFinalSignatures accepts key_deleted, whose justification checkLifecycles checks.
 func (c *checker) checkFinalSignatures() {
-	isAnswered := map[[2]string]bool{}
-	for _, e := range c.selectEvents("sign") {
-		if e.Code == "" || e.Code == "key_deleted" {
-			isAnswered[[2]string{e.KeyID, e.Label}] = true
+	signatures := c.selectEvents("sign")
+	for _, phase := range finalPhases {
+		isAnswered := map[string]bool{}
+		for _, e := range signatures {
+			if e.Label == phase.label && (e.Code == "" || e.Code == "key_deleted") && !slices.ContainsFunc(e.Signers, phase.excludesNode) {
+				isAnswered[e.KeyID] = true
+			}
 		}
-	}
-	for keyID := range c.keys {
-		for _, phase := range finalPhases {
-			c.require(ruleKeyLoss, isAnswered[[2]string{keyID, phase}], event{KeyID: keyID}, "no signature in the phase %q", phase)
+		for keyID := range c.keys {
+			c.require(ruleKeyLoss, isAnswered[keyID], event{KeyID: keyID}, "no signature in the phase %q", phase.label)
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// rejectionSet holds the latest rejected expiry of each change over JSON, by getChangeIdentity.
+// rejectionSet holds the latest rejected expiry of each change whose expiry is known, by getChangeIdentity.
 type rejectionSet map[string]int64
 
 // getChangeIdentity is equal for two requests that differ only in their expiry.
@@ -89,6 +89,15 @@ func (c *checker) checkOrders() {
 			c.require(ruleOrder, !hasOutage, e, "succeeded while a group had fewer than 4 proven members")
 		} else if hasQuorums {
 			c.require(ruleOrder, e.Observed == "success", e, "failed while 4 members of every group voted")
+		}
+	}
+}
+
+// checkPushedTopologies requires that no node accepts a document without the approvals of a quorum.
+func (c *checker) checkPushedTopologies() {
+	for _, e := range c.selectEvents("push_topology") {
+		if e.Code != codeTransport {
+			c.require(ruleOperators, e.Code != "", e, "the node accepted a topology with %s", e.Label)
 		}
 	}
 }

@@ -26,9 +26,11 @@ type write struct {
 	interval
 	first    event
 	deleteAt time.Duration // from the acknowledgement, or 0
+	// pendingOwner is set if the write starts a recovery.
+	pendingOwner []byte
 }
 
-// register holds the writes to a key's state or to its owner.
+// register holds the writes to a key's state, its owner or its pending recovery.
 type register []*write
 
 // hasCandidate reports whether a write that satisfies the predicate can be the latest at some time during e.
@@ -42,9 +44,10 @@ func (r register) hasCandidate(e event, predicate func(*write) bool) bool {
 }
 
 type keyModel struct {
-	state, owner register
-	byRequestID  map[string]*write
-	deletedAt    time.Duration // the end of the first answer that reported the deletion as final
+	state, owner, recovery register
+	confirmedReads         []event
+	byRequestID            map[string]*write
+	deletedAt              time.Duration // the end of the first answer that reported the deletion as final
 }
 
 func (m *keyModel) addAttempt(e event) {
@@ -54,7 +57,13 @@ func (m *keyModel) addAttempt(e event) {
 		if e.RequestID != "" {
 			m.byRequestID[e.RequestID] = w
 		}
-		if e.Op != "set_owner" {
+		if e.Op == "start_recovery" {
+			w.pendingOwner = m.getPendingOwner(e)
+		}
+		if slices.Contains(recoveryOperations, e.Op) {
+			m.recovery = append(m.recovery, w)
+		}
+		if stateAfterOperation[e.Op] != "" {
 			m.state = append(m.state, w)
 		}
 		if e.Op == "set_owner" || e.Op == "create_keys" {
@@ -70,7 +79,7 @@ func (m *keyModel) addAttempt(e event) {
 }
 
 func isKeyChange(op string) bool {
-	return op == "set_owner" || (op != "create_keys" && stateAfterOperation[op] != "")
+	return op != "create_keys" && (stateAfterOperation[op] != "" || slices.Contains(recoveryOperations, op))
 }
 
 func (c *checker) checkLifecycles() {
@@ -95,6 +104,12 @@ func (c *checker) checkLifecycles() {
 		if e.Code == "key_deleted" || (len(e.Keys) == 1 && e.Keys[0].State == "deleted") {
 			model.deletedAt = min(model.deletedAt, e.End)
 		}
+		if e.Op == "get_key" && e.IsConfirmed {
+			model.confirmedReads = append(model.confirmedReads, e)
+		}
+	}
+	for _, model := range models {
+		c.addCompletions(model)
 	}
 	for _, e := range requests {
 		// The copy of a rejected request gets the first one's code, whatever the key's present state.
@@ -137,9 +152,9 @@ func (c *checker) checkUnconfirmedRecord(m *keyModel, e event) {
 	c.require(ruleOwner, hasOwner, e, "the owner was never set")
 }
 
-// isDeletionDue reports whether the group must have logged a tick between deleteAt and the start of e.
-func (c *checker) isDeletionDue(e event, deleteAt time.Duration) bool {
-	return e.Start >= deleteAt+deletionGrace && c.canRefresh(getShardID(e.KeyID).group, e.Start-deletionGrace, e.Start)
+// isTickDue reports whether the group must have logged a tick between dueTime and the start of e.
+func (c *checker) isTickDue(e event, dueTime time.Duration) bool {
+	return e.Start >= dueTime+deletionGrace && c.canRefresh(getShardID(e.KeyID).group, e.Start-deletionGrace, e.Start)
 }
 
 // checkZeroShares requires that a share is 0 only if the delay of a deletion of its key has passed.
@@ -166,9 +181,16 @@ func (c *checker) checkKeyAnswer(m *keyModel, e event) {
 		return m.state.hasCandidate(e, func(w *write) bool { return w.first.Delay > 0 && w.start+w.first.Delay <= e.End+time.Millisecond })
 	}
 	isAuthorizedBy := func(w *write) bool {
-		return len(w.first.NewOwner) == 0 || bytes.Equal(w.first.NewOwner, e.SigningOwner)
+		set := decodeOwner(w.first.NewOwner)
+		if e.Op == "start_recovery" {
+			return set.hasRecoveryOwner() && bytes.Equal(set.recoveryOwner, e.SigningOwner)
+		}
+		return len(set.owners) == 0 || set.hasOwner(e.SigningOwner)
 	}
-	needsOwner := e.Op == "sign" || e.Op == "set_owner" || e.Op == "schedule_deletion"
+	mayHaveRecovery := func(isPending bool) bool {
+		return m.recovery.hasCandidate(e, func(w *write) bool { return (w.pendingOwner != nil) == isPending })
+	}
+	needsOwner := e.Op == "sign" || slices.Contains(recoveryOperations, e.Op)
 	earlier := m.byRequestID[e.RequestID]
 	isRepetition := isKeyChange(e.Op) && earlier != nil && earlier.start < e.Start
 
@@ -179,6 +201,8 @@ func (c *checker) checkKeyAnswer(m *keyModel, e event) {
 		c.require(ruleKeyState, mayBeIn("disabled", "pending_deletion"), e, "an enabled key was refused as disabled")
 	case e.Code == "key_deleted":
 		c.require(ruleDeletion, mayBeDeleted(), e, "reported as deleted before any deletion delay had passed")
+	case e.Code == "conflict" && e.Op == "cancel_recovery":
+		c.require(ruleOwnerRecovery, mayBeIn("pending_deletion") || mayHaveRecovery(false), e, "a pending recovery could not be cancelled")
 	case e.Code == "conflict":
 		c.require(ruleKeyState, mayBeIn("pending_deletion") || (e.Op == "cancel_deletion" && mayBeIn("enabled", "disabled")), e, "the key's state allows this change")
 	case e.Code == "permission_denied":
@@ -192,21 +216,27 @@ func (c *checker) checkKeyAnswer(m *keyModel, e event) {
 			c.require(ruleKeyState, mayBeIn(key[0].State) || (key[0].State == "deleted" && mayBeDeleted()), e, "the state %s is outdated or was never set", key[0].State)
 			if key[0].State == "pending_deletion" {
 				deleteAt := time.Duration(key[0].DeleteAtMs) * time.Millisecond
-				c.require(ruleDeletion, !c.isDeletionDue(e, deleteAt), e, "still pending %v after delete_at", e.Start-deleteAt)
+				c.require(ruleDeletion, !c.isTickDue(e, deleteAt), e, "still pending %v after delete_at", e.Start-deleteAt)
 			}
 			c.require(ruleOwner, m.owner.hasCandidate(e, func(w *write) bool { return bytes.Equal(w.first.NewOwner, key[0].Owner) }), e, "the owner is outdated or was never set")
+			c.checkPendingRecovery(m, e)
 		}
 	case e.Op == "sign" || isKeyChange(e.Op):
 		c.require(ruleDeletion, e.Start < m.deletedAt, e, "succeeded after the deletion was reported as final")
 		if needsOwner {
-			c.require(ruleOwner, m.owner.hasCandidate(e, isAuthorizedBy), e, "succeeded without the current owner's signature")
+			c.require(ruleOwner, m.owner.hasCandidate(e, isAuthorizedBy), e, "succeeded without the signature of the owner that the operation needs")
+		}
+		if e.Op == "start_recovery" && len(e.Keys) == 1 {
+			c.checkRecoveryTime(e)
+		} else if e.Op == "cancel_recovery" {
+			c.require(ruleOwnerRecovery, mayHaveRecovery(true), e, "cancelled a recovery that was not pending")
 		}
 		switch e.Op {
 		case "sign":
 			c.require(ruleKeyState, mayBeIn("enabled"), e, "signed after the key was disabled")
 		case "cancel_deletion":
 			isCancellable := func(w *write) bool {
-				return w.deleteAt == 0 || !c.isDeletionDue(e, w.deleteAt)
+				return w.deleteAt == 0 || !c.isTickDue(e, w.deleteAt)
 			}
 			c.require(ruleDeletion, m.state.hasCandidate(e, isCancellable), e, "cancelled after the first tick that follows delete_at")
 		default:

@@ -41,9 +41,13 @@ func (f *fixture) addStatus(node int, state string) {
 
 // addSignature adds the 4 audit records and a valid signature in epoch 2.
 func (f *fixture) addSignature(keyIndex int, credentialID string) *event {
+	return f.addSignatureBy(keyIndex, credentialID, []int{0, 1, 2, 3})
+}
+
+func (f *fixture) addSignatureBy(keyIndex int, credentialID string, signers []int) *event {
 	key := f.keys[keyIndex]
 	e := event{Op: "sign", Route: routeSDK, Credential: credentialID, KeyID: key.KeyID, PublicKey: key.PublicKey, Epoch: 2,
-		Signers: []int{0, 1, 2, 3}, SigningOwner: firstOwner, Message: []byte(hashMessage([]byte(f.now.String())))[:32]}
+		Signers: signers, SigningOwner: firstOwner, Message: []byte(hashMessage([]byte(f.now.String())))[:32]}
 	privateKey, _ := btcec.PrivKeyFromBytes(privateBytes)
 	switch key.Scheme {
 	case "ed25519":
@@ -131,7 +135,9 @@ func (f *fixture) addLabelSearch(resultIndex int) {
 	f.addEvent(event{Op: "find_key", Route: routeSDK, Scheme: f.keys[0].Scheme, KeyLabel: "l", Keys: f.keys[resultIndex:][:1]})
 }
 
-func (f *fixture) addOrder(result string) { f.addEvent(event{Op: "order", Count: 1, Observed: result}) }
+func (f *fixture) addOrder(result string) {
+	f.addEvent(event{Op: "order", Label: "fleet push", Count: 1, Observed: result})
+}
 
 // addInterval adds an event of node 0 that the next events overlap.
 func (f *fixture) addInterval(op string, duration time.Duration) {
@@ -155,7 +161,7 @@ func newFixture() *fixture {
 		f.keys = append(f.keys, key)
 		f.addCreation(strconv.Itoa(index), key)
 		for _, phase := range finalPhases {
-			f.addSignature(index, "").Label = phase
+			f.addSignatureBy(index, "", phase.seats).Label = phase.label
 		}
 	}
 	f.addRequest("refresh_key", "")
@@ -296,6 +302,19 @@ var plantedViolations = []plantedViolation{
 		f.now += 2*time.Second + deletionGrace
 		f.addEvent(event{Op: "get_key", Route: routeSDK, KeyID: pending.KeyID, Keys: []keyRecord{pending}, IsConfirmed: true})
 	}},
+	{ruleKeyLoss, "final signature of other seats", func(f *fixture) {
+		f.events[len(f.events)-2].Label = ""
+		f.addSignatureBy(2, "", finalPhases[0].seats).Label = finalPhases[1].label
+	}},
+	{ruleOperators, "node accepts one approval", func(f *fixture) { f.addEvent(event{Op: "push_topology", Label: "one approval"}) }},
+	{ruleAvailability, "refused by the agent", func(f *fixture) { f.addRequest("sign", "no_quorum").Route = routeAgent }},
+	{ruleAvailability, "refused beside 3 inferred outages", func(f *fixture) { f.addInferredOutages(3); f.addRequest("sign", "no_quorum") }},
+	{ruleAvailability, "refused after the inferred outages", func(f *fixture) {
+		f.addInferredOutages(4)
+		f.addStatus(3, "current")
+		f.now += settleTime
+		f.addRequest("sign", "no_quorum")
+	}},
 	{ruleAudit, "missing record", func(f *fixture) { f.addSignature(0, "").Signers[3] = 4 }},
 	{ruleAudit, "no request", func(f *fixture) { f.addEvent(event{Op: "audit", Observed: "signed"}) }},
 }
@@ -307,6 +326,18 @@ func (f *fixture) killNodes(count int) {
 	}
 }
 
+// addInferredOutages makes the history one of a fleet, in which the last count members do not answer or reach no peer.
+func (f *fixture) addInferredOutages(count int) {
+	f.events = append(f.events, event{Op: "external"})
+	for index := range count {
+		e := f.addEvent(event{Op: "get_status", Route: routeJSON, Node: groupSize - 1 - index, Code: codeTransport, IsRetryable: true})
+		if index%2 == 1 {
+			e.Code, e.IsRetryable, e.SeatStates = "", false, slices.Repeat([]string{"unreachable"}, groupSize)
+			e.SeatStates[e.Node] = "current"
+		}
+	}
+}
+
 // setAuditEpoch changes the audit records of the last signature.
 func (f *fixture) setAuditEpoch(epoch uint64) {
 	for index := range quorumSize {
@@ -315,9 +346,9 @@ func (f *fixture) setAuditEpoch(epoch uint64) {
 }
 
 func TestCheckerCatchesPlantedViolations(t *testing.T) {
-	violations := slices.Clone(plantedViolations)
+	violations := slices.Concat(plantedViolations, plantedOwnerViolations)
 	// The scenarios record these rules as an expected and an observed value.
-	for _, rule := range []string{ruleCatchUp, ruleExpiry, ruleRecovery, ruleBatch, ruleDrain, ruleReplace, rulePlacement, ruleProcess, ruleHarness} {
+	for _, rule := range []string{ruleCatchUp, ruleExpiry, ruleRecovery, ruleBatch, ruleDrain, ruleReplace, rulePlacement, ruleOperators, ruleCA, ruleProcess, ruleHarness} {
 		violations = append(violations, plantedViolation{rule, "other outcome", func(f *fixture) {
 			f.addEvent(event{Op: "expectation", Rule: rule, Expected: "success", Observed: "failure"})
 		}})
@@ -349,8 +380,9 @@ func TestCheckerAcceptsAllowedHistories(t *testing.T) {
 			f.addAttempt("", 2)
 			f.addChangeRecord("disable_key", "r", 5)
 		},
-		"order fails with 3":         func(f *fixture) { f.killNodes(4); f.addOrder("failure") },
-		"refusal during an overload": func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "overloaded") },
+		"refusal beside 4 inferred outages": func(f *fixture) { f.addInferredOutages(4); f.addRequest("sign", "no_quorum") },
+		"order fails with 3":                func(f *fixture) { f.killNodes(4); f.addOrder("failure") },
+		"refusal during an overload":        func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "overloaded") },
 		"newer topology ends the wait": func(f *fixture) {
 			f.addOrder("success")
 			f.addCredentialRefusal(probeMissingRole, "permission_denied", time.Millisecond)

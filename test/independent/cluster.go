@@ -18,10 +18,14 @@ import (
 type cluster struct {
 	*recorder
 	binary, directory string
+	// isExternal means that the nodes run elsewhere, and that directory is only the operator directory.
+	isExternal bool
+	agents     sync.Map // the running agents, as keys
 
 	// orderMutex serializes operator orders. A group's outage must end without waiting for it,
 	// because an order is repeated until 4 members of every group have applied it.
 	orderMutex sync.Mutex
+	approvers  []string // the key files of a quorum, once there are several operators
 
 	stateMutex sync.Mutex
 	isRunning  [nodeCount]bool
@@ -32,12 +36,17 @@ type cluster struct {
 	auditLines    [nodeCount]map[string]bool
 }
 
+func (c *cluster) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, c.binary, arguments...)
+	command.Env = append(os.Environ(), "GOMAXPROCS=4", "DILMUN_PROFILE="+filepath.Join(c.directory, "profile.json"))
+	return command
+}
+
 // runCommand runs the binary with the admin profile, and returns its standard output.
 func (c *cluster) runCommand(arguments ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
-	command := exec.CommandContext(ctx, c.binary, arguments...)
-	command.Env = append(os.Environ(), "GOMAXPROCS=4", "DILMUN_PROFILE="+filepath.Join(c.directory, "profile.json"))
+	command := c.newCommand(ctx, arguments...)
 	var standardError bytes.Buffer
 	command.Stderr = &standardError
 	output, err := command.Output()
@@ -61,9 +70,10 @@ func (c *cluster) expectCommand(rule, expected string, arguments ...string) bool
 // The caller holds orderMutex.
 func (c *cluster) runOrder(rule string, arguments ...string) bool {
 	result := event{Op: "expectation", Rule: rule, Start: getTime(), Label: strings.Join(arguments, " "), Expected: "success"}
+	attemptOrder := c.newOrder(arguments...)
 	for attemptCount := 1; result.Observed != "success" && getTime() < result.Start+recoveryTimeout; attemptCount++ {
 		attempt := event{Op: "order", Start: getTime(), Label: result.Label, Count: attemptCount, Observed: "success"}
-		if _, err := c.runCommand(arguments...); err != nil {
+		if err := attemptOrder(); err != nil {
 			attempt.Observed, attempt.Detail = "failure", err.Error()
 		}
 		c.addEvent(attempt)
@@ -77,16 +87,22 @@ func (c *cluster) runOrder(rule string, arguments ...string) bool {
 
 // startCluster creates the cluster with the first groups, or adds the others to it.
 func (c *cluster) startCluster(groups int) error {
-	_, err := c.runCommand("cluster", "up", "--dir", c.directory, "--nodes", strconv.Itoa(groups*groupSize), "--shard-size", "64",
-		"--spare-shards", "4", "--refresh-interval", refreshInterval.String(), "--max-absence", maxAbsence.String())
+	err := c.newOrder("cluster", "up", "--dir", c.directory, "--nodes", strconv.Itoa(groups*groupSize), "--shard-size", "64",
+		"--spare-shards", "4", "--refresh-interval", refreshInterval.String(), "--max-absence", maxAbsence.String())()
 	for node := range groups * groupSize {
 		c.setRunning(node, true)
 	}
 	return err
 }
 
-// killCluster kills every node, also a paused one. It may run after any failure.
+// killCluster kills the agents and every node that this program started, also a paused one. It may run after any failure.
 func (c *cluster) killCluster() {
+	for running := range c.agents.Range {
+		c.stopAgent(running.(*agent))
+	}
+	if c.isExternal {
+		return
+	}
 	for node := range nodeCount {
 		c.signalNode(node, syscall.SIGKILL)
 	}

@@ -15,15 +15,21 @@ import (
 	"time"
 )
 
-// writeOldProfile writes a profile of the admin credential whose topology file is never updated.
+// writeOldProfile writes a profile of the admin credential whose topology and CA certificate are never updated.
 func (w *workload) writeOldProfile() error {
-	profile, profileError := os.ReadFile(w.admin.profilePath)
-	topology, topologyError := os.ReadFile(filepath.Join(w.directory, "topology.json"))
-	return errors.Join(profileError, topologyError, os.WriteFile(filepath.Join(w.directory, "old-topology.json"), topology, 0o600),
-		os.WriteFile(w.getOldProfilePath(), bytes.Replace(profile, []byte("topology.json"), []byte("old-topology.json"), 1), 0o600))
+	profile, err := os.ReadFile(w.admin.profilePath)
+	directory := filepath.Dir(w.admin.profilePath)
+	for _, name := range []string{"topology.json", "ca.crt"} {
+		content, readError := os.ReadFile(filepath.Join(directory, name))
+		err = errors.Join(err, readError, os.WriteFile(filepath.Join(directory, "old-"+name), content, 0o600))
+		profile = bytes.Replace(profile, []byte(name), []byte("old-"+name), 1)
+	}
+	return errors.Join(err, os.WriteFile(w.getOldProfilePath(), profile, 0o600))
 }
 
-func (w *workload) getOldProfilePath() string { return filepath.Join(w.directory, "old-profile.json") }
+func (w *workload) getOldProfilePath() string {
+	return filepath.Join(filepath.Dir(w.admin.profilePath), "old-profile.json")
+}
 
 // sendWithOldProfile sends a request from a new client, which knows only the first groups.
 func (w *workload) sendWithOldProfile(request event) event {

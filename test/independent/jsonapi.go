@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -9,8 +10,10 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -24,6 +27,7 @@ import (
 type jsonClient struct {
 	clusterID string
 	addresses atomic.Pointer[[]string] // of the nodes that have been added so far
+	roots     atomic.Pointer[x509.CertPool]
 	clients   [nodeCount]*http.Client
 }
 
@@ -32,22 +36,31 @@ var methodNames = map[string]string{
 	"refresh_key": "KeyService/RefreshKey", "disable_key": "KeyService/DisableKey", "enable_key": "KeyService/EnableKey",
 	"schedule_deletion": "KeyService/ScheduleDeletion", "cancel_deletion": "KeyService/CancelDeletion",
 	"set_owner": "KeyService/SetOwner", "find_key": "KeyService/CreateKeys", "get_status": "ClusterService/GetStatus",
+	"start_recovery": "KeyService/StartRecovery", "cancel_recovery": "KeyService/CancelRecovery",
 }
 
-func newJSONClient(directory string) (*jsonClient, error) {
-	certificate, err := os.ReadFile(filepath.Join(directory, "ca.crt"))
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(certificate)
-	j := &jsonClient{}
+func newJSONClient(directory string) (j *jsonClient, err error) {
+	j = &jsonClient{}
 	for node := range nodeCount {
-		config := &tls.Config{RootCAs: roots, ServerName: fmt.Sprintf("node-%d.dilmun", node)}
-		j.clients[node] = &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}}
+		j.clients[node] = &http.Client{Transport: &http.Transport{ForceAttemptHTTP2: true,
+			DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				// A dial outlives its request, so without a timeout those of a partition would accumulate.
+				dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: getJSONTimeout("sign")},
+					Config: &tls.Config{RootCAs: j.roots.Load(), ServerName: fmt.Sprintf("node-%d.dilmun", node), NextProtos: []string{"h2"}}}
+				return dialer.DialContext(ctx, network, address)
+			}}}
 	}
 	j.clusterID, err = j.loadAddresses(directory)
-	return j, err
+	return j, errors.Join(err, j.loadCertificates(directory))
+}
+
+// loadCertificates makes new connections trust only the present CAs of the operator directory.
+func (j *jsonClient) loadCertificates(directory string) error {
+	certificates, err := os.ReadFile(filepath.Join(directory, "ca.crt"))
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificates)
+	j.roots.Store(roots)
+	return err
 }
 
 func (j *jsonClient) getNodeCount() int { return len(*j.addresses.Load()) }
@@ -64,11 +77,7 @@ func (j *jsonClient) loadAddresses(directory string) (clusterID string, err erro
 			}
 		}
 	}
-	content, err := os.ReadFile(filepath.Join(directory, "topology.json"))
-	if err != nil {
-		return "", err
-	}
-	if err := json.Unmarshal(content, &document); err != nil {
+	if err := readJSONFile(filepath.Join(directory, "topology.json"), &document); err != nil {
 		return "", err
 	}
 	var addresses []string
@@ -94,7 +103,7 @@ func (j *jsonClient) buildBody(e *event, identity *credential, owner *ownerKey) 
 	if e.Label == probeExpired {
 		e.ExpiresAtMs = time.Now().Add(-time.Minute).UnixMilli()
 	} else if e.ExpiresAtMs == 0 {
-		e.ExpiresAtMs = time.Now().Add(time.Minute).UnixMilli()
+		e.ExpiresAtMs = time.Now().Add(cmp.Or(e.lifetime, time.Minute)).UnixMilli()
 	}
 	operation := e.Op
 	if e.Op == "find_key" {
@@ -122,7 +131,7 @@ func (j *jsonClient) buildBody(e *event, identity *credential, owner *ownerKey) 
 	addField(e.KeyLabel != "", "label", e.KeyLabel, "label", e.KeyLabel)
 	addField(e.Op == "find_key", "find_only", true, "findOnly", true)
 	addField(e.NewOwner != nil, "owner", hex.EncodeToString(e.NewOwner), "owner", e.NewOwner)
-	addField(e.NewOwner != nil, "owner_type", e.newOwner.getType(), "ownerType", e.newOwner.getType())
+	addField(e.NewOwner != nil, "owner_type", getOwnerType(e.NewOwner), "ownerType", getOwnerType(e.NewOwner))
 	addField(e.Delay != 0, "deletion_delay_ms", e.Delay.Milliseconds(), "deletionDelayMs", e.Delay.Milliseconds())
 	addField(e.Op == "sign", "message_sha256", hashMessage(e.Message), "message", e.Message)
 	addField(e.Taproot, "taproot", true, "taproot", true)
@@ -134,10 +143,20 @@ func (j *jsonClient) buildBody(e *event, identity *credential, owner *ownerKey) 
 	authorization := map[string]any{"credentialId": e.Credential, "requestId": e.RequestID,
 		"expiresAtMs": e.ExpiresAtMs, "signature": ed25519.Sign(identity.privateKey, statement)}
 	if owner != nil {
-		authorization["ownerSignature"] = owner.signStatement(statement)
+		authorization["ownerSignature"] = owner.signStatement(statement, e.Label)
 	}
-	if e.Op == "set_owner" {
-		authorization["newOwnerSignatures"] = [][]byte{e.newOwner.signStatement(statement)}
+	var newOwnerSignatures [][]byte
+	for _, newOwner := range e.newOwners {
+		newOwnerSignatures = append(newOwnerSignatures, newOwner.signStatement(statement, ""))
+	}
+	if len(newOwnerSignatures) > 0 && e.Op != "create_keys" && e.Label != probeUnprovenOwner {
+		authorization["newOwnerSignatures"] = newOwnerSignatures
+	}
+	if e.Route == routeAgent {
+		delete(authorization, "signature")
+		if owner == nil && (e.NewOwner == nil || e.Op == "create_keys") { // only an owner's signature needs a known statement
+			authorization, e.ExpiresAtMs = map[string]any{"requestId": e.RequestID}, 0
+		}
 	}
 	body["authorization"] = authorization
 	return body
@@ -174,8 +193,12 @@ type jsonResponse struct {
 	}
 }
 
-// postRequest returns a failure without an error detail as codeTransport.
-func (j *jsonClient) postRequest(node int, method string, body any, timeout time.Duration) (response jsonResponse) {
+func (j *jsonClient) postRequest(node int, method string, body any, timeout time.Duration) jsonResponse {
+	return postJSON(j.clients[node], "https://"+(*j.addresses.Load())[node]+"/dilmun.v1."+method, body, timeout)
+}
+
+// postJSON returns a failure without an error detail as codeTransport.
+func postJSON(httpClient *http.Client, url string, body any, timeout time.Duration) (response jsonResponse) {
 	err := func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
@@ -183,12 +206,12 @@ func (j *jsonClient) postRequest(node int, method string, body any, timeout time
 		if err != nil {
 			return err
 		}
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+(*j.addresses.Load())[node]+"/dilmun.v1."+method, bytes.NewReader(content))
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(content))
 		if err != nil {
 			return err
 		}
 		request.Header.Set("Content-Type", "application/json")
-		reply, err := j.clients[node].Do(request)
+		reply, err := httpClient.Do(request)
 		if err != nil {
 			return err
 		}

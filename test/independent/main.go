@@ -4,11 +4,14 @@
 //
 //	go run ./test/independent --binary ./dilmun --seed 1 --duration 6m
 //
+// With --fleet it uses nodes that run elsewhere, and injects no fault.
+//
 // The exit code is 0 without findings, 1 after a violation, 2 if the run failed, and 3 if the only findings
 // coincide with stalls of this process.
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -28,10 +31,12 @@ import (
 )
 
 type options struct {
-	binary, outputDirectory string
-	seed                    uint64
-	duration                time.Duration
-	ratePerSecond           int
+	binary, outputDirectory         string
+	seed                            uint64
+	duration                        time.Duration
+	ratePerSecond                   int
+	scenarioNames, operatorKeyPaths []string
+	fleetDirectory                  string
 }
 
 func main() {
@@ -39,8 +44,20 @@ func main() {
 	flag.StringVar(&o.binary, "binary", "", "path of the dilmun binary")
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the fault schedule and the workload")
 	flag.DurationVar(&o.duration, "duration", 6*time.Minute, "minimum duration of the faults; every scenario runs at least once")
-	flag.IntVar(&o.ratePerSecond, "rate", 100, "sign calls per second in the open loop")
+	flag.IntVar(&o.ratePerSecond, "rate", 120, "sign calls per second in the open loop")
 	flag.StringVar(&o.outputDirectory, "output-directory", "", "new directory for the cluster and history.jsonl (default: a temporary one)")
+	flag.Func("scenario", "run only this scenario, without the growth and the overload; repeatable", func(name string) error {
+		if !slices.ContainsFunc(scenarios, func(s scenario) bool { return s.name == name }) {
+			return errors.New("no scenario has this name")
+		}
+		o.scenarioNames = append(o.scenarioNames, name)
+		return nil
+	})
+	flag.StringVar(&o.fleetDirectory, "fleet", "", "operator directory of a running test fleet, whose faults are injected from outside during --duration")
+	flag.Func("operator-key", "with --fleet, the key file of an operator; repeat it for a quorum", func(path string) error {
+		o.operatorKeyPaths = append(o.operatorKeyPaths, path)
+		return nil
+	})
 	historyPath := flag.String("history", "", "check this history.jsonl instead of running a cluster")
 	flag.Parse()
 	log.SetFlags(log.Ltime | log.LUTC)
@@ -71,12 +88,13 @@ func recordHistory(o options) (events []event, err error) {
 	if err != nil {
 		return nil, err
 	}
-	directory, err := filepath.Abs(filepath.Join(o.outputDirectory, "cluster"))
+	directory, err := filepath.Abs(cmp.Or(o.fleetDirectory, filepath.Join(o.outputDirectory, "cluster")))
 	if err != nil {
 		return nil, err
 	}
 	log.Printf("seed %d, output in %s", o.seed, o.outputDirectory)
-	c := &cluster{recorder: &recorder{}, binary: o.binary, directory: directory, shardVersions: map[shardLocation]map[uint64]shardVersion{}}
+	c := &cluster{recorder: &recorder{}, binary: o.binary, directory: directory, isExternal: o.fleetDirectory != "", approvers: o.operatorKeyPaths,
+		shardVersions: map[shardLocation]map[uint64]shardVersion{}}
 	defer c.killCluster()
 	interrupts := make(chan os.Signal, 1)
 	signal.Notify(interrupts, os.Interrupt, syscall.SIGTERM)
@@ -85,26 +103,34 @@ func recordHistory(o options) (events []event, err error) {
 		c.killCluster()
 		os.Exit(2)
 	}()
-	if err := c.startCluster(initialGroupCount); err != nil {
+	if c.isExternal {
+		c.addEvent(event{Op: "external"})
+		err = checkFleetSettings(directory)
+	} else {
+		err = c.startCluster(initialGroupCount)
+	}
+	if err != nil {
 		return nil, err
 	}
 	w, err := newWorkload(c)
 	if err != nil {
 		return nil, err
 	}
-	defer w.removeWitnesses()
+	if !c.isExternal {
+		defer w.removeWitnesses()
+	}
 	w.runPhases(o)
 	events = c.copyEvents()
 	return events, writeHistory(filepath.Join(o.outputDirectory, "history.jsonl"), events)
 }
 
-// newWorkload loads the credentials, and creates the owners and the first keys.
+// newWorkload adds the credentials, and creates the owners and the first keys.
 func newWorkload(c *cluster) (w *workload, err error) {
 	w = &workload{sender: &sender{cluster: c}}
 	if w.api, err = newJSONClient(c.directory); err != nil {
 		return nil, err
 	}
-	if w.admin, err = loadCredential(filepath.Join(c.directory, "profile.json")); err != nil {
+	if w.admin, err = w.addCredential("checker", "create,sign,read,operate"); err != nil {
 		return nil, err
 	}
 	if w.reader, err = w.addCredential("reader", "read"); err != nil {
@@ -116,13 +142,14 @@ func newWorkload(c *cluster) (w *workload, err error) {
 	if err := w.writeOldProfile(); err != nil {
 		return nil, err
 	}
-	for index := range 4 {
-		owner, err := newOwnerKey(c.directory, index)
+	for index, ownerType := range []string{ownerEd25519, ownerP256, ownerEd25519, ownerP256, ownerPasskey, ownerPasskey, ownerEd25519, ownerP256, ownerPasskey} {
+		owner, err := newOwnerKey(c.directory, index, ownerType)
 		if err != nil {
 			return nil, err
 		}
 		w.owners = append(w.owners, owner)
 	}
+	w.owners, w.recoveryOwners = w.owners[:6], w.owners[6:]
 	for _, owner := range [][]byte{nil, w.owners[1].publicKey} {
 		for group := range initialGroupCount {
 			for _, scheme := range schemes {
@@ -153,6 +180,8 @@ func (w *workload) runPhases(o options) {
 	}
 	order := slices.Clone(scenarios)
 	newRandom().Shuffle(len(order), func(a, b int) { order[a], order[b] = order[b], order[a] })
+	isComplete := len(o.scenarioNames) == 0
+	order = slices.DeleteFunc(order, func(s scenario) bool { return !isComplete && !slices.Contains(o.scenarioNames, s.name) })
 	// Each group starts at another part of the order, so together they run all scenarios.
 	partSize := (len(order) + groupCount - 1) / groupCount
 	var injectors []*injector
@@ -166,6 +195,9 @@ func (w *workload) runPhases(o options) {
 		for range 4 {
 			startClient(func(random *rand.Rand) { w.runLifecycle(ctx, random, group) })
 		}
+		for _, ending := range recoveryEndings {
+			startClient(func(random *rand.Rand) { w.runRecovery(ctx, random, group, ending) })
+		}
 		injectors = append(injectors, &injector{workload: w, random: newRandom(), group: group,
 			schedule: slices.Concat(order[group*partSize:], order[:group*partSize])})
 	}
@@ -173,13 +205,23 @@ func (w *workload) runPhases(o options) {
 	w.exceedRateLimit(newRandom())
 	startClient(func(random *rand.Rand) { w.runSigning(ctx, random, o.ratePerSecond) })
 	startClient(func(random *rand.Rand) { w.runRevocation(ctx, random) })
+	startClient(func(random *rand.Rand) { w.runOwnerProbes(ctx, random) })
+	if !w.isExternal {
+		startClient(func(random *rand.Rand) { w.runOperatorChanges(ctx, random) })
+	}
 	for group := range initialGroupCount {
 		startGroup(group)
 	}
 	time.Sleep(5 * time.Second)
 	deadline := time.Now().Add(o.duration)
-	isHealthy := runInjectors(injectors, 2, time.Now().Add(o.duration/5)) && w.addGroups(newRandom())
-	if isHealthy {
+	var isHealthy bool
+	if w.isExternal {
+		log.Printf("recording; end all faults by %s", deadline.UTC().Format(time.TimeOnly))
+		time.Sleep(o.duration)
+		isHealthy = w.expectCurrent(w.listNodes()...)
+	} else if !isComplete {
+		isHealthy = runInjectors(injectors, len(order), deadline)
+	} else if isHealthy = runInjectors(injectors, 2, time.Now().Add(o.duration/5)) && w.addGroups(newRandom()); isHealthy {
 		for group := initialGroupCount; group < groupCount; group++ {
 			startGroup(group)
 		}
@@ -196,6 +238,9 @@ func (w *workload) runPhases(o options) {
 	}
 	stopObservers()
 	observers.Wait()
+	if w.isExternal {
+		return
+	}
 	for _, groupInjector := range injectors {
 		w.stopNodes(listMembers(groupInjector.group)...)
 	}

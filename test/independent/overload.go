@@ -9,10 +9,10 @@ import (
 	"time"
 )
 
-// overloadGroup has 600 callers request ECDSA signatures of one group for 4 s: with 7 members, and then with 4.
+// overloadGroup has 720 callers request ECDSA signatures of one group for 4 s: with 7 members, and then with 4.
 // The other clients continue. It reports whether the group recovered.
 func (w *workload) overloadGroup(random *rand.Rand) bool {
-	const callerCount, retryDelay = 600, 100 * time.Millisecond
+	const callerCount, retryDelay = 720, 100 * time.Millisecond
 	group := random.IntN(initialGroupCount)
 	members := listMembers(group)
 	log.Printf("group %d: overload", group)
@@ -20,7 +20,7 @@ func (w *workload) overloadGroup(random *rand.Rand) bool {
 	if w.requireSuccess(err); err != nil {
 		return false
 	}
-	defer identity.closeClients()
+	defer w.closeCredential(identity)
 	w.keyMutex.Lock()
 	keys := slices.DeleteFunc(slices.Clone(w.stableKeys), func(key keyRecord) bool {
 		return key.Scheme != "ecdsa-secp256k1" || getShardID(key.KeyID).group != group

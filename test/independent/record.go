@@ -29,6 +29,7 @@ const (
 	routeSDKMember = "sdk_member" // the SDK with DisableDirectSigning
 	routeJSON      = "json"
 	routeCLI       = "cli"
+	routeAgent     = "agent" // JSON to the socket of `dilmun agent`
 )
 
 // codeTransport marks a failure without an error detail, such as a lost connection.
@@ -44,15 +45,17 @@ var schemes = []string{"ed25519", "bip340", "ecdsa-secp256k1"}
 
 // keyRecord is a key as the API returns it.
 type keyRecord struct {
-	KeyID      string `json:"keyId"`
-	Scheme     string `json:"scheme"`
-	PublicKey  []byte `json:"publicKey"`
-	Epoch      uint64 `json:"epoch,string"`
-	State      string `json:"state"`
-	DeleteAtMs int64  `json:"deleteAtMs,string,omitempty"`
-	Owner      []byte `json:"owner,omitempty"`
-	ChainCode  []byte `json:"chainCode,omitempty"`
-	HasOddY    bool   `json:"hasOddY,omitempty"`
+	KeyID        string `json:"keyId"`
+	Scheme       string `json:"scheme"`
+	PublicKey    []byte `json:"publicKey"`
+	Epoch        uint64 `json:"epoch,string"`
+	State        string `json:"state"`
+	DeleteAtMs   int64  `json:"deleteAtMs,string,omitempty"`
+	Owner        []byte `json:"owner,omitempty"`
+	PendingOwner []byte `json:"pendingOwner,omitempty"`
+	RecoverAtMs  int64  `json:"recoverAtMs,string,omitempty"`
+	ChainCode    []byte `json:"chainCode,omitempty"`
+	HasOddY      bool   `json:"hasOddY,omitempty"`
 }
 
 // event is one line of the history: a request with its result, a fault, or an observation.
@@ -65,24 +68,25 @@ type event struct {
 	Group int           `json:"group,omitempty"`
 	Label string        `json:"label,omitempty"` // the scenario, fault action, probe or final phase
 
-	Credential   string   `json:"credential,omitempty"`
-	RequestID    string   `json:"request_id,omitempty"`
-	KeyID        string   `json:"key_id,omitempty"`
-	Scheme       string   `json:"scheme,omitempty"`
-	Count        int      `json:"count,omitempty"`
-	IsPlaced     bool     `json:"is_placed,omitempty"` // the creation names no group
-	HomeGroup    *int     `json:"home_group,omitempty"`
-	KeyLabel     string   `json:"key_label,omitempty"`
-	Message      []byte   `json:"message,omitempty"`
-	Path         []uint32 `json:"path,omitempty"`
-	Taproot      bool     `json:"taproot,omitempty"`
-	MerkleRoot   []byte   `json:"merkle_root,omitempty"`
-	SigningOwner []byte   `json:"signing_owner,omitempty"` // the owner key that signed the request
-	NewOwner     []byte   `json:"new_owner,omitempty"`
-	newOwner     *ownerKey
+	Credential   string        `json:"credential,omitempty"`
+	RequestID    string        `json:"request_id,omitempty"`
+	KeyID        string        `json:"key_id,omitempty"`
+	Scheme       string        `json:"scheme,omitempty"`
+	Count        int           `json:"count,omitempty"`
+	IsPlaced     bool          `json:"is_placed,omitempty"` // the creation names no group
+	HomeGroup    *int          `json:"home_group,omitempty"`
+	KeyLabel     string        `json:"key_label,omitempty"`
+	Message      []byte        `json:"message,omitempty"`
+	Path         []uint32      `json:"path,omitempty"`
+	Taproot      bool          `json:"taproot,omitempty"`
+	MerkleRoot   []byte        `json:"merkle_root,omitempty"`
+	SigningOwner []byte        `json:"signing_owner,omitempty"` // the owner key that signed the request
+	NewOwner     []byte        `json:"new_owner,omitempty"`
+	newOwners    []*ownerKey   // the keys of the elements of NewOwner
+	lifetime     time.Duration // replaces the default time until a JSON request expires
 	timeout      time.Duration // replaces the default timeout of a JSON request
 	Delay        time.Duration `json:"delay_ns,omitempty"`
-	ExpiresAtMs  int64         `json:"expires_at_ms,omitempty"` // known only for a JSON request
+	ExpiresAtMs  int64         `json:"expires_at_ms,omitempty"` // known only if this program built the statement
 	IsBatched    bool          `json:"is_batched,omitempty"`
 	ExpectedCode string        `json:"expected_code,omitempty"` // set if the request is invalid on purpose
 
@@ -175,3 +179,6 @@ func readHistory(path string) ([]event, error) {
 
 // isChange reports whether an error of the operation has an outcome.
 func isChange(op string) bool { return op == "create_keys" || op == "refresh_key" || isKeyChange(op) }
+
+// isRawJSON reports whether this program builds the body of the request, and so can repeat it with its request ID.
+func (e *event) isRawJSON() bool { return e.Route == routeJSON || e.Route == routeAgent }

@@ -14,6 +14,11 @@ const maxPrintedFindings = 5
 // printReport prints the counts and the first findings of each rule, and returns the exit code.
 func (c *checker) printReport(output io.Writer) (exitCode int) {
 	c.printTraffic(output)
+	for node := range c.nodes {
+		for _, outage := range c.nodes[node].outages {
+			fmt.Fprintf(output, "inferred outage of node %d: %s to %s\n", node, formatTime(outage.start), formatTime(outage.end))
+		}
+	}
 	fmt.Fprintln(output, "\nnotes:")
 	printCounts(output, c.noteCounts)
 	fmt.Fprintf(output, "\n%-18s %8s %10s %12s\n", "rule", "checks", "violations", "inconclusive")
@@ -46,6 +51,8 @@ func (c *checker) printReport(output io.Writer) (exitCode int) {
 	return 0
 }
 
+func formatTime(at time.Duration) string { return time.Unix(0, int64(at)).UTC().Format("15:04:05.000") }
+
 func (c *checker) printFinding(output io.Writer, f finding) {
 	e := f.event
 	var active []string
@@ -55,7 +62,7 @@ func (c *checker) printFinding(output io.Writer, f finding) {
 		}
 	}
 	fmt.Fprintf(output, "    %s\n      %s +%v %s %s route=%s node=%d group=%d key=%s request_id=%s label=%q code=%s %q; during %q\n", f.description,
-		time.Unix(0, int64(e.Start)).UTC().Format("15:04:05.000"), (e.End - e.Start).Round(time.Millisecond), e.Op, e.Scheme, e.Route, e.Node,
+		formatTime(e.Start), (e.End - e.Start).Round(time.Millisecond), e.Op, e.Scheme, e.Route, e.Node,
 		getShardID(e.KeyID).group, e.KeyID, e.RequestID, e.Label, e.Code, e.Detail, active)
 }
 
@@ -67,7 +74,7 @@ func (c *checker) printTraffic(output io.Writer) {
 		case e.Op == "fault" || e.Op == "scenario":
 			counts[e.Op+" "+e.Label]++
 		case e.Op == "order":
-			counts["order "+e.Observed]++
+			counts["order "+strings.Join(strings.Fields(e.Label)[:2], " ")+": "+e.Observed]++
 		case e.Op == "stall":
 			latencies["own stalls of 20 ms or more"] = append(latencies["own stalls of 20 ms or more"], e.End-e.Start)
 		case e.Route == "" || e.Op == "get_status":

@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"crypto/ecdsa"
 	"crypto/ed25519"
-	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/json"
@@ -16,8 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,6 +27,7 @@ type credential struct {
 	id, profilePath string
 	privateKey      ed25519.PrivateKey
 	sdkClients      map[string]*client.Client
+	agent           *agent // nil unless startAgent has run
 }
 
 func loadCredential(profilePath string) (*credential, error) {
@@ -50,7 +48,7 @@ func loadCredential(profilePath string) (*credential, error) {
 	if !isEd25519 {
 		return nil, errors.Join(fmt.Errorf("%s has no Ed25519 key", profile.CredentialKeyFile), err)
 	}
-	identity := &credential{profile.CredentialID, profilePath, privateKey, map[string]*client.Client{}}
+	identity := &credential{profile.CredentialID, profilePath, privateKey, map[string]*client.Client{}, nil}
 	for _, route := range []string{routeSDK, routeSDKMember} {
 		identity.sdkClients[route], err = client.New(context.Background(), profile, client.Options{DisableDirectSigning: route == routeSDKMember})
 		if err != nil {
@@ -66,65 +64,17 @@ func (c *credential) closeClients() {
 	}
 }
 
-// ownerKey is an Ed25519 or P-256 owner, with its PEM file for the CLI.
-type ownerKey struct {
-	signer    crypto.Signer
-	publicKey []byte
-	ownerType string
-	path      string
-}
-
-func newOwnerKey(directory string, index int) (*ownerKey, error) {
-	publicKey, privateKey, _ := ed25519.GenerateKey(rand.Reader) // rand.Reader never fails
-	owner := &ownerKey{privateKey, publicKey, "ed25519", filepath.Join(directory, fmt.Sprintf("owner-%d.key", index))}
-	if index%2 == 1 {
-		p256Key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-		point, err := p256Key.PublicKey.Bytes()
-		if err != nil {
-			return nil, err
-		}
-		owner.signer, owner.publicKey, owner.ownerType = p256Key, append([]byte{2 + point[64]&1}, point[1:33]...), "p256"
-	}
-	encoded, err := x509.MarshalPKCS8PrivateKey(owner.signer)
-	if err != nil {
-		return nil, err
-	}
-	return owner, os.WriteFile(owner.path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
-}
-
-func (o *ownerKey) signStatement(statement []byte) []byte {
-	if privateKey, isEd25519 := o.signer.(ed25519.PrivateKey); isEd25519 {
-		return ed25519.Sign(privateKey, statement)
-	}
-	digest := sha256.Sum256(statement)
-	signature, _ := o.signer.Sign(rand.Reader, digest[:], crypto.SHA256)
-	return signature
-}
-
-func (o *ownerKey) getSigner() crypto.Signer {
-	if o == nil {
-		return nil
-	}
-	return o.signer
-}
-
-func (o *ownerKey) getType() string {
-	if o == nil {
-		return ""
-	}
-	return o.ownerType
-}
-
 // sender sends requests over every route, and records each with its result.
 type sender struct {
 	*cluster
-	api    *jsonClient
-	admin  *credential
-	owners []*ownerKey
+	api   *jsonClient
+	admin *credential
+	// No key is in both lists.
+	owners, recoveryOwners []*ownerKey
 }
 
 func (s *sender) findOwner(publicKey []byte) *ownerKey {
-	for _, owner := range s.owners {
+	for _, owner := range slices.Concat(s.owners, s.recoveryOwners) {
 		if string(owner.publicKey) == string(publicKey) {
 			return owner
 		}
@@ -136,16 +86,27 @@ func (s *sender) sendRequest(e event) event { return s.sendRequestAs(s.admin, e)
 
 func (s *sender) sendRequestAs(identity *credential, e event) event {
 	e.Credential, e.Node = identity.id, e.Node%s.api.getNodeCount()
+	owner := s.findOwner(e.SigningOwner)
+	e.newOwners = nil
+	hasPasskey := getOwnerType(e.SigningOwner) == ownerPasskey
+	for _, element := range decodeOwner(e.NewOwner).listElements() {
+		e.newOwners, hasPasskey = append(e.newOwners, s.findOwner(element)), hasPasskey || getOwnerType(element) == ownerPasskey
+	}
+	// The CLI reads assertions interactively.
+	if e.Route == routeCLI && hasPasskey || e.Route == routeAgent && identity.agent == nil {
+		e.Route = routeSDK
+	}
 	// The SDK and the CLI choose the request IDs of the other operations themselves.
-	if e.RequestID == "" && (e.Route == routeJSON || e.Op == "create_keys" || (e.Op == "sign" && e.Route != routeCLI)) {
+	if e.RequestID == "" && (e.isRawJSON() || e.Op == "create_keys" || (e.Op == "sign" && e.Route != routeCLI)) {
 		e.RequestID = rand.Text()
 	}
-	owner := s.findOwner(e.SigningOwner)
-	e.newOwner = s.findOwner(e.NewOwner)
 	e.Start = getTime()
-	switch e.Route {
+	switch timeout := cmp.Or(e.timeout, getJSONTimeout(e.Op)); e.Route {
 	case routeJSON:
-		s.api.postRequest(e.Node, methodNames[e.Op], s.api.buildBody(&e, identity, owner), cmp.Or(e.timeout, getJSONTimeout(e.Op))).copyResult(&e)
+		s.api.postRequest(e.Node, methodNames[e.Op], s.api.buildBody(&e, identity, owner), timeout).copyResult(&e)
+	case routeAgent:
+		identity.agent.postRequest(methodNames[e.Op], s.api.buildBody(&e, identity, owner), timeout).copyResult(&e)
+		e.IsConfirmed = e.Code == "" && e.Op == "get_key"
 	case routeCLI:
 		s.callCLI(&e, identity, owner)
 	default:
@@ -170,8 +131,13 @@ func (s *sender) sendBatch(requests []event) {
 	}
 	start := getTime()
 	var resultCount int
-	if route == routeJSON {
-		response := s.api.postRequest(node, "KeyService/SignBatch", map[string]any{"requests": bodies}, getJSONTimeout("sign"))
+	if requests[0].isRawJSON() {
+		var response jsonResponse
+		if body := map[string]any{"requests": bodies}; route == routeAgent {
+			response = s.admin.agent.postRequest("KeyService/SignBatch", body, getJSONTimeout("sign"))
+		} else {
+			response = s.api.postRequest(node, "KeyService/SignBatch", body, getJSONTimeout("sign"))
+		}
 		resultCount = len(response.Results)
 		for index := range requests {
 			if e := &requests[index]; len(response.Details) > 0 {
@@ -229,6 +195,9 @@ func convertSDKKey(key client.Key) keyRecord {
 	if !key.DeleteAt.IsZero() {
 		record.DeleteAtMs = key.DeleteAt.UnixMilli()
 	}
+	if key.Recovery != nil {
+		record.PendingOwner, record.RecoverAtMs = key.Recovery.Owner, key.Recovery.RecoverAt.UnixMilli()
+	}
 	return record
 }
 
@@ -237,13 +206,17 @@ func callSDK(e *event, sdk *client.Client, owner *ownerKey) {
 	var key *client.Key
 	var err error
 	scheme, _ := client.ParseScheme(e.Scheme) // the calls that use it refuse an unknown scheme
+	var newSigners []crypto.Signer
+	for _, newOwner := range e.newOwners {
+		newSigners = append(newSigners, newOwner.getSigner())
+	}
 	switch e.Op {
 	case "sign":
 		signature, err := sdk.Sign(ctx, e.KeyID, e.Message, buildSignOptions(e, owner))
 		copySDKSignature(e, signature, err)
 	case "create_keys":
 		var keys []client.Key
-		options := client.CreateOptions{RequestID: e.RequestID, Label: e.KeyLabel, Owner: e.NewOwner, OwnerType: client.OwnerType(e.newOwner.getType())}
+		options := client.CreateOptions{RequestID: e.RequestID, Label: e.KeyLabel, Owner: e.NewOwner, OwnerType: client.OwnerType(getOwnerType(e.NewOwner))}
 		if !e.IsPlaced {
 			options.Group = &e.Group
 		}
@@ -266,7 +239,15 @@ func callSDK(e *event, sdk *client.Client, owner *ownerKey) {
 	case "cancel_deletion":
 		key, err = sdk.CancelDeletion(ctx, e.KeyID)
 	case "set_owner":
-		key, err = sdk.SetOwner(ctx, e.KeyID, e.newOwner.getSigner(), owner.getSigner())
+		if set := decodeOwner(e.NewOwner); getOwnerType(e.NewOwner) == ownerTypeSet {
+			key, err = sdk.SetOwners(ctx, e.KeyID, client.OwnerSet{Owners: set.owners, RecoveryOwner: set.recoveryOwner, RecoveryDelay: set.recoveryDelay}, owner.getSigner(), newSigners...)
+		} else {
+			key, err = sdk.SetOwner(ctx, e.KeyID, newSigners[0], owner.getSigner())
+		}
+	case "start_recovery":
+		key, err = sdk.StartRecovery(ctx, e.KeyID, owner.getSigner(), newSigners...)
+	case "cancel_recovery":
+		key, err = sdk.CancelRecovery(ctx, e.KeyID, owner.getSigner())
 	}
 	copySDKError(e, err)
 	if key != nil {
@@ -298,6 +279,8 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 		"schedule_deletion": {"key", "delete", e.KeyID, "--delay", e.Delay.String()},
 		"cancel_deletion":   {"key", "cancel-deletion", e.KeyID},
 		"set_owner":         {"key", "set-owner", e.KeyID},
+		"start_recovery":    {"key", "recover", e.KeyID},
+		"cancel_recovery":   {"key", "cancel-recovery", e.KeyID},
 	}[e.Op]
 	addFlag := func(isPresent bool, flag string) {
 		if isPresent {
@@ -306,15 +289,21 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 	}
 	addFlag(e.Op == "create_keys" && !e.IsPlaced, "--group="+strconv.Itoa(e.Group))
 	addFlag(e.KeyLabel != "", "--label="+e.KeyLabel)
-	addFlag(e.NewOwner != nil, "--owner="+hex.EncodeToString(e.NewOwner))
-	addFlag(e.NewOwner != nil && e.Op == "create_keys", "--owner-type="+e.newOwner.getType())
-	if e.Op == "set_owner" {
-		arguments = append(arguments, "--new-owner-key", e.newOwner.path)
+	isSingleOwner, set := len(e.newOwners) == 1 && e.Op != "start_recovery", decodeOwner(e.NewOwner)
+	addFlag(isSingleOwner, "--owner="+hex.EncodeToString(e.NewOwner))
+	addFlag(isSingleOwner && e.Op == "create_keys", "--owner-type="+getOwnerType(e.NewOwner))
+	for index, newOwner := range e.newOwners {
+		addFlag(!isSingleOwner && e.Op != "start_recovery" && index < len(set.owners), "--owner="+newOwner.path+".pub")
+		addFlag(index == len(set.owners), "--recovery-owner="+newOwner.path+".pub")
+		addFlag(e.Op != "create_keys", "--new-owner-key="+newOwner.path)
 	}
+	addFlag(set.hasRecoveryOwner(), "--recovery-delay="+set.recoveryDelay.String())
 	addFlag(e.Path != nil, "--path="+formatPath(e.Path))
 	addFlag(e.Taproot, "--taproot")
 	addFlag(e.MerkleRoot != nil, "--merkle-root="+hex.EncodeToString(e.MerkleRoot))
-	if owner != nil {
+	if owner != nil && e.Op == "start_recovery" {
+		arguments = append(arguments, "--recovery-key", owner.path)
+	} else if owner != nil {
 		arguments = append(arguments, "--owner-key", owner.path)
 	}
 	output, err := s.runCommand(append(arguments, "--json", "--profile", identity.profilePath)...)
@@ -332,10 +321,12 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 	}
 	for line := range strings.Lines(string(output)) {
 		var result struct {
-			KeyID            string    `json:"key_id"`
-			PublicKey        hexBytes  `json:"public_key"`
-			RecoveryID       int       `json:"recovery_id"`
-			DeleteAt         time.Time `json:"delete_at"`
+			KeyID            string     `json:"key_id"`
+			PublicKey        hexBytes   `json:"public_key"`
+			RecoveryID       int        `json:"recovery_id"`
+			DeleteAt         time.Time  `json:"delete_at"`
+			RecoverAt        time.Time  `json:"recover_at"`
+			PendingOwners    []hexBytes `json:"pending_owners"`
 			Scheme, State    string
 			Owner, Signature hexBytes
 			Epoch            uint64
@@ -346,7 +337,14 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 			e.Signature, e.RecoveryID, e.PublicKey, e.Epoch, e.Signers = result.Signature, result.RecoveryID, result.PublicKey, result.Epoch, result.Signers
 			continue
 		}
-		e.Keys = append(e.Keys, keyRecord{KeyID: result.KeyID, Scheme: result.Scheme, PublicKey: result.PublicKey, Epoch: result.Epoch,
-			State: result.State, Owner: result.Owner, DeleteAtMs: max(0, result.DeleteAt.UnixMilli())})
+		key := keyRecord{KeyID: result.KeyID, Scheme: result.Scheme, PublicKey: result.PublicKey, Epoch: result.Epoch,
+			State: result.State, Owner: result.Owner, DeleteAtMs: max(0, result.DeleteAt.UnixMilli()), RecoverAtMs: max(0, result.RecoverAt.UnixMilli())}
+		pending := decodeOwner(key.Owner)
+		pending.owners = nil
+		for _, pendingOwner := range result.PendingOwners {
+			pending.owners = append(pending.owners, pendingOwner)
+			key.PendingOwner = pending.encodeValue()
+		}
+		e.Keys = append(e.Keys, key)
 	}
 }

@@ -331,8 +331,15 @@ func (i *injector) restartWithDrain() {
 	}
 }
 
-// finalPhases are the labels of the two passes over all keys. Their quorums share one member.
-var finalPhases = []string{"final, seats 3-6", "final, seats 0-3"}
+// finalPhases are the two passes over all keys. Their quorums share one member.
+var finalPhases = []finalPhase{{"final, seats 3-6", []int{3, 4, 5, 6}}, {"final, seats 0-3", []int{0, 1, 2, 3}}}
+
+type finalPhase struct {
+	label string
+	seats []int
+}
+
+func (p finalPhase) excludesNode(node int) bool { return !slices.Contains(p.seats, node%groupSize) }
 
 // signWithAllKeys enables every key that is not deleted, and signs with it under each of two quorums.
 func (w *workload) signWithAllKeys(random *rand.Rand) {
@@ -341,7 +348,12 @@ func (w *workload) signWithAllKeys(random *rand.Rand) {
 		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 		defer cancel()
 		keyID := keys[index].KeyID
-		result := w.sendUntilDefinite(ctx, random, event{Op: "get_key", Route: routeSDK, KeyID: keyID})
+		read := event{Op: "get_key", Route: routeSDK, KeyID: keyID}
+		result := w.sendUntilDefinite(ctx, random, read)
+		if len(result.Keys) == 1 && result.Keys[0].PendingOwner != nil { // the owner must not change during the passes
+			w.sendUntilDefinite(ctx, random, event{Op: "cancel_recovery", Route: routeJSON, KeyID: keyID, SigningOwner: pickSigner(random, result.Keys[0].Owner)})
+			result = w.sendUntilDefinite(ctx, random, read)
+		}
 		for _, step := range [][2]string{{"pending_deletion", "cancel_deletion"}, {"disabled", "enable_key"}} {
 			if len(result.Keys) == 1 && result.Keys[0].State == step[0] {
 				result = w.sendUntilDefinite(ctx, random, event{Op: step[1], Route: routeJSON, KeyID: keyID})
@@ -351,22 +363,41 @@ func (w *workload) signWithAllKeys(random *rand.Rand) {
 			keys[index].Owner = result.Keys[0].Owner
 		}
 	})
-	for phase, firstSeat := range []int{0, quorumSize} {
-		var targets []int
-		for group := range groupCount {
-			targets = append(targets, listMembers(group)[firstSeat:][:groupSize-quorumSize]...)
+	for _, phase := range finalPhases {
+		excluded := slices.DeleteFunc(w.listNodes(), func(node int) bool { return !phase.excludesNode(node) })
+		if !w.isExternal {
+			w.killNodes(excluded...)
+			w.signInPhase(random, w.admin, phase, keys)
+			w.startNodes(excluded...)
+			w.expectCurrent(excluded...)
+		} else if identity, err := w.connectWithout(excluded); err != nil {
+			w.requireSuccess(err)
+		} else {
+			w.signInPhase(random, identity, phase, keys)
+			identity.closeClients()
 		}
-		w.killNodes(targets...)
-		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
-		runWorkers(random, len(keys), func(random *rand.Rand, index int) {
-			request := newSignRequest(random, keys[index], 0)
-			request.Route, request.Label = routeSDK, finalPhases[phase]
-			w.sendUntilDefinite(ctx, random, request)
-		})
-		cancel()
-		w.startNodes(targets...)
-		w.expectCurrent(targets...)
 	}
+}
+
+// signInPhase repeats a request after a retryable error, and if a coordinator has chosen other signers than the phase's.
+func (w *workload) signInPhase(random *rand.Rand, identity *credential, phase finalPhase, keys []keyRecord) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	runWorkers(random, len(keys), func(random *rand.Rand, index int) {
+		for isPending := true; isPending; {
+			request := newSignRequest(random, keys[index], 0)
+			request.Route, request.Label = routeSDK, phase.label
+			result := w.sendRequestAs(identity, request)
+			isPending = (result.IsRetryable || slices.ContainsFunc(result.Signers, phase.excludesNode)) && sleepFor(ctx, 200*time.Millisecond)
+		}
+	})
+}
+
+func (w *workload) listNodes() (nodes []int) {
+	for node := range w.api.getNodeCount() {
+		nodes = append(nodes, node)
+	}
+	return nodes
 }
 
 // runWorkers calls run for each index below count on 4 goroutines, each with its own generator.

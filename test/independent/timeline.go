@@ -48,6 +48,9 @@ type nodeTimeline struct {
 	unproven    intervalSet // certainly without a proof that its disk was not restored
 	crashes     intervalSet
 	diskChanges intervalSet
+	// The fields below are for a fleet whose faults the history does not record.
+	outages     intervalSet   // does not answer, or reaches fewer than 3 peers
+	lastHealthy time.Duration // the start of the last status request outside an outage
 }
 
 type timeline struct {
@@ -56,6 +59,32 @@ type timeline struct {
 	overloads intervalSet
 	// growthStart is when the command that adds groups started, or endOfTime.
 	growthStart time.Duration
+	// isExternal means that only the status answers show the faults.
+	isExternal bool
+}
+
+// peerTimeout bounds the time after which a member reports a silent peer as unreachable: 1 s and a heartbeat.
+const peerTimeout = 1500 * time.Millisecond
+
+// inferOutage treats a node as faulty from its last healthy status answer until the next one, and reports whether e shows a fault.
+func (n *nodeTimeline) inferOutage(e event) (isFaulty bool) {
+	since := n.lastHealthy
+	if e.Code == codeTransport {
+		n.disturbed.setState(true, since)
+	} else {
+		n.disturbed.setState(false, e.Start-1)
+		since -= peerTimeout
+	}
+	reachable := slices.DeleteFunc(slices.Clone(e.SeatStates), func(state string) bool { return state == "unreachable" })
+	if isFaulty = len(reachable) < quorumSize; isFaulty {
+		n.outages.setState(true, since)
+		n.current.setState(false, since)
+		n.voting.setState(false, since)
+	} else {
+		n.outages.setState(false, e.End)
+		n.lastHealthy = e.Start
+	}
+	return isFaulty
 }
 
 // buildTimeline needs events in the order of their start.
@@ -64,6 +93,9 @@ func buildTimeline(events []event) *timeline {
 	for _, e := range events {
 		node := &t.nodes[e.Node]
 		switch {
+		case e.Op == "external":
+			t.isExternal = true
+		case e.Op == "get_status" && t.isExternal && node.inferOutage(e):
 		case e.Op == "stall":
 			t.stalls = append(t.stalls, interval{e.Start, e.End})
 		case e.Op == "overload":

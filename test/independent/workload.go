@@ -62,7 +62,7 @@ func generateBytes(count int) []byte {
 
 // newRequest chooses the route and the node. The CLI has one request in cliPeriod, or none if that is 0.
 func newRequest(random *rand.Rand, op string, cliPeriod int) event {
-	e := event{Op: op, Route: pickItem(random, routeSDK, routeSDK, routeSDKMember, routeJSON, routeJSON), Node: random.IntN(nodeCount)}
+	e := event{Op: op, Route: pickItem(random, routeSDK, routeSDK, routeSDKMember, routeJSON, routeJSON, routeAgent), Node: random.IntN(nodeCount)}
 	if cliPeriod > 0 && random.IntN(cliPeriod) == 0 {
 		e.Route = routeCLI
 	}
@@ -71,7 +71,7 @@ func newRequest(random *rand.Rand, op string, cliPeriod int) event {
 
 func newSignRequest(random *rand.Rand, key keyRecord, cliPeriod int) event {
 	e := newRequest(random, "sign", cliPeriod)
-	e.KeyID, e.Scheme, e.SigningOwner, e.Message = key.KeyID, key.Scheme, key.Owner, generateBytes(32)
+	e.KeyID, e.Scheme, e.SigningOwner, e.Message = key.KeyID, key.Scheme, pickSigner(random, key.Owner), generateBytes(32)
 	if key.Scheme == "ed25519" {
 		e.Message = generateBytes(16 + random.IntN(300))
 	}
@@ -132,7 +132,7 @@ func (w *workload) newCreateRequest(random *rand.Rand, group int) event {
 	e := newRequest(random, "create_keys", 10)
 	e.Group, e.Scheme, e.Count, e.RequestID = group, pickItem(random, schemes...), 1+random.IntN(3), cryptorand.Text()
 	if random.IntN(3) == 0 {
-		e.NewOwner = pickItem(random, w.owners...).publicKey
+		e.NewOwner = w.pickOwnerValue(random)
 	}
 	return e
 }
@@ -192,13 +192,17 @@ func (w *workload) newProbe(random *rand.Rand) (*credential, event) {
 
 // refreshKey refreshes a shard, inspects the disks as soon as that is acknowledged, and signs.
 func (w *workload) refreshKey(random *rand.Rand, request event, key keyRecord) event {
-	w.inspectDisks(key.KeyID, 0) // copies the files of the epoch before the refresh
+	if !w.isExternal {
+		w.inspectDisks(key.KeyID, 0) // copies the files of the epoch before the refresh
+	}
 	request.KeyID = key.KeyID
 	result := w.sendRequest(request)
 	if result.Code == "" && len(result.Keys) == 1 {
-		inspection := w.inspectDisks(key.KeyID, result.Keys[0].Epoch)
-		inspection.Start = result.Start
-		w.addEvent(inspection)
+		if !w.isExternal {
+			inspection := w.inspectDisks(key.KeyID, result.Keys[0].Epoch)
+			inspection.Start = result.Start
+			w.addEvent(inspection)
+		}
 		w.sendRequest(newSignRequest(random, key, 0))
 	}
 	return result
@@ -236,18 +240,30 @@ func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyReco
 		case "pending_deletion":
 			op = pickItem(random, "cancel_deletion", "cancel_deletion", "enable_key")
 		}
+		set, owner := decodeOwner(key.Owner), pickSigner(random, key.Owner)
+		if set.hasRecoveryOwner() && random.IntN(3) == 0 {
+			op = pickItem(random, "start_recovery", "cancel_recovery")
+		}
 		request := newRequest(random, op, 10)
 		request.KeyID = key.KeyID
 		switch op {
 		case "set_owner":
-			request.NewOwner = pickItem(random, w.owners...).publicKey
-			request.SigningOwner = pickItem(random, key.Owner, key.Owner, key.Owner, request.NewOwner)
+			request.NewOwner = w.pickOwnerValue(random)
+			request.SigningOwner = pickItem(random, owner, owner, owner, pickSigner(random, request.NewOwner))
 		case "schedule_deletion":
 			request.Delay = pickItem(random, minDeletionDelay, time.Hour)
-			request.SigningOwner = pickItem(random, key.Owner, key.Owner, key.Owner, nil)
+			request.SigningOwner = pickItem(random, owner, owner, owner, nil)
+		case "start_recovery":
+			request.NewOwner = ownerSet{owners: w.pickOwners(random, 1+random.IntN(2))}.encodeValue()
+			request.SigningOwner = pickItem(random, set.recoveryOwner, set.recoveryOwner, set.recoveryOwner, owner)
+		case "cancel_recovery":
+			request.SigningOwner = pickItem(random, owner, owner, owner, pickItem(random, w.owners...).publicKey)
+		}
+		if request.SigningOwner != nil && set.hasRecoveryOwner() && random.IntN(5) == 0 {
+			request.SigningOwner = set.recoveryOwner
 		}
 		var result event
-		if request.Route == routeJSON {
+		if request.isRawJSON() {
 			request.RequestID = cryptorand.Text()
 			result = w.sendUntilDefinite(ctx, random, request)
 		} else {
@@ -259,14 +275,14 @@ func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyReco
 		if len(rejected) > 0 && random.IntN(2) == 0 {
 			w.sendRequest(copyRejectedRequest(pickItem(random, rejected...), random.IntN(nodeCount)))
 		}
-		if request.Route == routeJSON && result.Outcome == outcomeRejected {
+		if result.ExpiresAtMs != 0 && result.Outcome == outcomeRejected {
 			rejected = append(rejected, result)
 		}
 		previous := key
 		if len(result.Keys) == 1 {
 			key.State, key.Owner = result.Keys[0].State, result.Keys[0].Owner
 			w.storeKeys(result.Keys, false)
-			if request.Route == routeJSON {
+			if request.isRawJSON() {
 				repeatable = append(repeatable, request)
 			}
 		}
@@ -276,7 +292,7 @@ func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyReco
 		for _, record := range []keyRecord{key, previous, key} {
 			w.sendRequest(newSignRequest(random, record, 0))
 		}
-		w.sendRequest(event{Op: "get_key", Route: routeSDK, KeyID: key.KeyID})
+		w.sendRequest(event{Op: "get_key", Route: pickItem(random, routeSDK, routeSDK, routeAgent), KeyID: key.KeyID})
 		// The signing workload goes on using a key that is left here, before, around and after its deletion.
 		isLeftForDeletion := request.Delay == minDeletionDelay && key.State == "pending_deletion" && random.IntN(3) > 0
 		if isLeftForDeletion || !sleepFor(ctx, 500*time.Millisecond) {
@@ -285,9 +301,9 @@ func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyReco
 	}
 }
 
-// copyRejectedRequest returns a request to node with the same signed statement as a rejected change over JSON.
+// copyRejectedRequest returns a request to node with the same signed statement as a rejected change.
 func copyRejectedRequest(rejected event, node int) event {
-	rejected.Node, rejected.Label = node, probeRejectedCopy
+	rejected.Route, rejected.Node, rejected.Label = routeJSON, node, probeRejectedCopy
 	rejected.Code, rejected.Status, rejected.Outcome, rejected.Detail, rejected.IsRetryable = "", "", "", "", false
 	return rejected
 }
@@ -302,7 +318,7 @@ func (w *workload) runDeletion(ctx context.Context, random *rand.Rand, group int
 	}
 	w.storeKeys(created, false)
 	key := created[0]
-	w.sendRequest(event{Op: "schedule_deletion", Route: routeJSON, KeyID: key.KeyID, SigningOwner: key.Owner,
+	w.sendRequest(event{Op: "schedule_deletion", Route: routeJSON, KeyID: key.KeyID, SigningOwner: pickSigner(random, key.Owner),
 		Delay: minDeletionDelay, ExpiresAtMs: time.Now().Add(15 * time.Second).UnixMilli()})
 	for key.State != "deleted" {
 		if !sleepFor(ctx, time.Second) {
@@ -314,6 +330,9 @@ func (w *workload) runDeletion(ctx context.Context, random *rand.Rand, group int
 		}
 	}
 	w.sendRequest(event{Op: "cancel_deletion", Route: routeJSON, KeyID: key.KeyID})
+	if w.isExternal {
+		return
+	}
 	w.expectWithin(ruleDeletion, "4 disks hold 0 as the share of "+key.KeyID, recoveryTimeout, func() bool {
 		zeroSlots := w.inspectDisks(key.KeyID, 0).ZeroSlots
 		return len(slices.DeleteFunc(zeroSlots, func(slot int) bool { return slot != getSlot(key.KeyID) })) >= quorumSize
@@ -327,7 +346,16 @@ func (w *workload) addCredential(id, roles string, flags ...string) (*credential
 	if !w.runOrder(ruleOrder, append([]string{"credential", "add", id, "--role", roles, "--out", directory}, flags...)...) {
 		return nil, fmt.Errorf("the order that adds credential %s failed", id)
 	}
-	return loadCredential(filepath.Join(directory, "profile.json"))
+	identity, err := loadCredential(filepath.Join(directory, "profile.json"))
+	if err != nil {
+		return nil, err
+	}
+	return identity, w.startAgent(identity)
+}
+
+func (w *workload) closeCredential(identity *credential) {
+	identity.closeClients()
+	w.stopAgent(identity.agent)
 }
 
 // runRevocation adds a credential, signs with it, revokes it, and keeps signing over the same connections.
@@ -345,12 +373,16 @@ func (w *workload) runRevocation(ctx context.Context, random *rand.Rand) {
 		signFor(4 * time.Second)
 		w.orderMutex.Lock()
 		start := getTime()
-		if w.runOrder(ruleOrder, "credential", "revoke", identity.id) {
+		arguments := []string{"credential", "revoke", identity.id}
+		if len(w.approvers) > 0 && index%2 == 1 {
+			arguments = append(arguments, "--operator-key", pickItem(random, w.approvers...), "--profile", w.getOldProfilePath())
+		}
+		if w.runOrder(ruleOrder, arguments...) {
 			w.addEvent(event{Op: "revoke_credential", Credential: identity.id, Start: start})
 		}
 		w.orderMutex.Unlock()
 		signFor(8 * time.Second)
-		identity.closeClients()
+		w.closeCredential(identity)
 	}
 }
 
@@ -360,7 +392,7 @@ func (w *workload) exceedRateLimit(random *rand.Rand) {
 	if w.requireSuccess(err); err != nil {
 		return
 	}
-	defer identity.closeClients()
+	defer w.closeCredential(identity)
 	key := w.pickKey(random, true)
 	for range 8 * rateLimit {
 		request := newSignRequest(random, key, 0)

@@ -1,0 +1,233 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// exitCodeProposed is the exit code of a command whose order awaits approvals.
+const exitCodeProposed = 3
+
+func getExitCode(err error) int {
+	if exitError, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+		return exitError.ExitCode()
+	} else if err != nil {
+		return -1
+	}
+	return 0
+}
+
+func (c *cluster) getProposalPath() string { return filepath.Join(c.directory, "proposal.json") }
+
+// approveProposal returns the paths of the approvals with the given operator keys.
+func (c *cluster) approveProposal(keyPaths ...string) (paths []string, err error) {
+	for _, keyPath := range keyPaths {
+		path := filepath.Join(c.directory, "approval-"+filepath.Base(keyPath)+".json")
+		if _, err := c.runCommand("operator", "approve", c.getProposalPath(), "--key", keyPath, "--out", path, "--yes"); err != nil {
+			return nil, err
+		}
+		paths = append(paths, path)
+	}
+	return paths, nil
+}
+
+// newOrder returns a function that makes one attempt at an order, as docs/operations.md describes it.
+// The caller holds orderMutex.
+func (c *cluster) newOrder(arguments ...string) (attemptOrder func() error) {
+	isSaved := false
+	return func() (err error) {
+		if isSaved {
+			_, err = c.runCommand("fleet", "push")
+		} else if _, err = c.runCommand(arguments...); getExitCode(err) != exitCodeProposed {
+			return err
+		} else if approvals, approvalError := c.approveProposal(c.approvers...); approvalError != nil {
+			return approvalError
+		} else {
+			_, err = c.runCommand(append([]string{"fleet", "submit"}, approvals...)...)
+			_, statError := os.Stat(c.getProposalPath())
+			isSaved = statError != nil
+		}
+		// On a local cluster, the repetition of these commands installs the new nodes.
+		if err == nil && (arguments[0] == "cluster" || arguments[1] == "replace") {
+			_, err = c.runCommand(arguments...)
+		}
+		return err
+	}
+}
+
+type operator struct{ name, keyPath, publicKey string }
+
+// runOperatorChanges replaces the single operator by 2 of 3, and then keeps replacing one of those and the CA.
+func (w *workload) runOperatorChanges(ctx context.Context, random *rand.Rand) {
+	const stepInterval = 20 * time.Second // exceeds the longest pause of a node, which loads a new certificate only when it runs
+	var operators []operator
+	steps := []func(){
+		func() { operators = w.replaceOperator(operators) },
+		func() { w.sendMinorityOrders(random, operators) },
+		w.replaceCA,
+		w.retireCA,
+	}
+	for index := 0; sleepFor(ctx, stepInterval); index++ {
+		steps[index%len(steps)]()
+	}
+}
+
+// replaceOperator returns all operators so far. The last 3 are the present ones.
+func (w *workload) replaceOperator(operators []operator) []operator {
+	for count := max(3, len(operators)+1); len(operators) < count; {
+		name := fmt.Sprintf("operator-%d", len(operators))
+		var key struct {
+			PublicKey string `json:"public_key"`
+		}
+		keyPath := filepath.Join(w.directory, name+".key")
+		output, err := w.runCommand("operator", "keygen", "--json", "--out", keyPath)
+		w.requireSuccess(errors.Join(err, json.Unmarshal(output, &key)))
+		operators = append(operators, operator{name, keyPath, key.PublicKey})
+	}
+	present := operators[len(operators)-3:]
+	arguments := []string{"fleet", "set-operators"}
+	for _, o := range present {
+		arguments = append(arguments, "--operator", o.name+"="+o.publicKey)
+	}
+	w.orderMutex.Lock()
+	defer w.orderMutex.Unlock()
+	log.Printf("replacing the operators")
+	// The two that stay are a quorum of both sets. Afterwards no order succeeds without the new one.
+	w.approvers = []string{present[0].keyPath, present[1].keyPath}
+	w.runOrder(ruleOperators, arguments...)
+	w.approvers = []string{present[2].keyPath, present[1].keyPath}
+	return operators
+}
+
+// topologyDocument is format 2 of docs/formats.md.
+type topologyDocument struct {
+	Format    int             `json:"format"`
+	Topology  json.RawMessage `json:"topology"`
+	Handovers json.RawMessage `json:"handovers"`
+	Approvals []approval      `json:"approvals"`
+}
+
+type approval struct {
+	PublicKey string `json:"public_key"`
+	Signature string `json:"signature"`
+}
+
+func readJSONFile(path string, value any) error {
+	content, err := os.ReadFile(path)
+	return errors.Join(err, json.Unmarshal(content, value))
+}
+
+// sendMinorityOrders proposes a credential, and tries to put it into effect with one operator's approval, through the
+// command and with documents that it pushes to the nodes itself. With a second approval the same document must be the valid one.
+func (w *workload) sendMinorityOrders(random *rand.Rand, operators []operator) {
+	w.orderMutex.Lock()
+	defer w.orderMutex.Unlock()
+	formerKeyPath := filepath.Join(w.directory, "operator.key")
+	if len(operators) > 3 {
+		formerKeyPath = operators[len(operators)-4].keyPath
+	}
+	w.expectCommand(ruleOperators, "failure", "credential", "revoke", w.creator.id, "--operator-key", formerKeyPath)
+
+	id := fmt.Sprintf("minority-%d", len(operators))
+	directory := filepath.Join(w.directory, "credential-"+id)
+	arguments := []string{"credential", "add", id, "--role", "sign", "--out", directory}
+	_, err := w.runCommand(arguments...)
+	w.addEvent(event{Op: "expectation", Rule: ruleOperators, Label: "exit code of an order without approvals", Detail: fmt.Sprint(err),
+		Expected: strconv.Itoa(exitCodeProposed), Observed: strconv.Itoa(getExitCode(err))})
+	var proposal struct {
+		Base  topologyDocument
+		Draft json.RawMessage
+	}
+	paths, err := w.approveProposal(w.approvers...)
+	err = errors.Join(err, readJSONFile(w.getProposalPath(), &proposal))
+	var valid []approval
+	for _, path := range paths {
+		var file struct {
+			PublicKey string `json:"public_key"`
+			Signature string `json:"topology_signature"`
+		}
+		err = errors.Join(err, readJSONFile(path, &file))
+		valid = append(valid, approval(file))
+	}
+	identity, credentialError := loadCredential(filepath.Join(directory, "profile.json"))
+	if w.requireSuccess(errors.Join(err, credentialError)); err != nil || credentialError != nil {
+		return
+	}
+	defer identity.closeClients()
+	buildDocument := func(approvals ...approval) []byte {
+		content, _ := json.Marshal(topologyDocument{2, proposal.Draft, proposal.Base.Handovers, approvals})
+		return content
+	}
+
+	w.expectCommand(ruleOperators, "failure", "fleet", "submit", paths[0])
+	w.expectCommand(ruleOperators, "failure", "fleet", "submit", paths[0], paths[0])
+	for label, approvals := range map[string][]approval{
+		"no approval":                     nil,
+		"one approval":                    {valid[0]},
+		"one approval twice":              {valid[0], valid[0]},
+		"one approval under two names":    {valid[0], {valid[1].PublicKey, valid[0].Signature}},
+		"approvals of the previous order": proposal.Base.Approvals,
+	} {
+		w.pushUnapprovedTopology(random.IntN(w.api.getNodeCount()), label, buildDocument(approvals...))
+	}
+	for range 3 {
+		request := newSignRequest(random, w.pickKey(random, true), 0)
+		request.Label, request.ExpectedCode = "credential with one approval", "unauthenticated"
+		w.sendRequestAs(identity, request)
+	}
+
+	var submitted topologyDocument
+	if w.runOrder(ruleOperators, arguments...) {
+		w.requireSuccess(readJSONFile(filepath.Join(w.directory, "topology.json"), &submitted))
+		content, _ := json.Marshal(submitted)
+		isEqual := bytes.Equal(content, buildDocument(valid...))
+		slices.Reverse(valid)
+		w.addEvent(event{Op: "expectation", Rule: ruleHarness, Label: "the document with both approvals is the submitted one",
+			Expected: "true", Observed: strconv.FormatBool(isEqual || bytes.Equal(content, buildDocument(valid...)))})
+		w.sendRequestAs(identity, newSignRequest(random, w.pickKey(random, true), 0))
+	}
+}
+
+// pushUnapprovedTopology records a node's answer to a document that it must refuse.
+func (w *workload) pushUnapprovedTopology(node int, label string, document []byte) {
+	e := event{Op: "push_topology", Node: node, Label: label, Start: getTime()}
+	w.api.postRequest(node, "ClusterService/PushTopology", map[string]any{"document": document}, time.Second).copyResult(&e)
+	w.addEvent(e)
+}
+
+func (w *workload) replaceCA() {
+	log.Printf("replacing the CA")
+	w.orderMutex.Lock()
+	w.runOrder(ruleCA, "fleet", "replace-ca")
+	_, err := w.runCommand("fleet", "retire-ca")
+	w.orderMutex.Unlock()
+	w.addEvent(event{Op: "expectation", Rule: ruleCA, Label: "exit code of retire-ca while nodes have old certificates", Detail: fmt.Sprint(err),
+		Expected: "1", Observed: strconv.Itoa(getExitCode(err))})
+	w.requireSuccess(w.api.loadCertificates(w.directory))
+	// The command fails while a scenario has removed a node's keystore.
+	w.expectWithin(ruleCA, "node install succeeds", recoveryTimeout, func() bool {
+		w.orderMutex.Lock()
+		defer w.orderMutex.Unlock()
+		_, err := w.runCommand("node", "install", "--dir", w.directory, "--manifest", filepath.Join(w.directory, "manifest.json"))
+		return err == nil
+	})
+}
+
+// retireCA leaves the JSON client with only the new CA for its further connections.
+func (w *workload) retireCA() {
+	w.orderMutex.Lock()
+	defer w.orderMutex.Unlock()
+	w.runOrder(ruleCA, "fleet", "retire-ca")
+	w.requireSuccess(w.api.loadCertificates(w.directory))
+}
