@@ -91,7 +91,7 @@ harness in `signingtest`. 92 keep their names, and all but the following differ 
 | The test of full signers first fills the nonce pools. | **Weaker, open.** A full signer drops a request for nonces, so a coordinator without any is refused at its timeout and not in 4 round trips. A new test requires `overloaded` for that case. |
 | A decoded message no longer had to encode to the same bytes. | **Weaker, restored** for every kind and field but a start's request, which is now CBOR and has several encodings. |
 | "7 silent members are asked once each" accepted any number of attempts. | **Weaker, restored** as an exact count in both SDKs. It is 6 by design: a new client has 3 hedges, and then fails over every 400 ms. |
-| `TestClientCoordinatesECDSA` expects `overloaded`, not `no_quorum`, from signers that got different requests. | It follows the rule that `no_quorum` needs missing members; these all answer probes. New tests cover both codes. The reviewer made this change, so it is unchecked. |
+| `TestClientCoordinatesECDSA` expects `overloaded`, not `no_quorum`, from signers that got different requests. | It follows the rule that `no_quorum` needs missing members; these all answer probes. New tests cover both codes. Another model checked it: the code is still exact, and so are the assertions that matter here, no fault and no leftover session. |
 | The API server's `checkBacklog` had no test. | Added: the threshold, the delay to retry after, and the end of the backlog. |
 | Four tests of shedding are gone. | Obsolete. Those of silent coordinators and of one member's flood have successors for the admission queue. |
 | ECDSA's latency must be at most 4 message delays, not exactly 4. | As strict: tickets give 3, which a new test requires. |
@@ -153,3 +153,16 @@ member. The initial budget is 3, so the calls make 3, 2, 1 and 1 attempts.
 signatures, but no test checked it: without it, all tests of `overload.test.ts` and `retry.test.ts` passed. The sum of 7 also holds if 4 members, not 3,
 stand for the group, which only the shared scenarios noticed. `retry.test.ts` now asserts the count of each call, with and without a
 signature and open connections, and fails on both mutations.
+
+## Second review of the last changes before 8cd1a26
+
+A model that wrote none of them read these diffs, and ran the experiments in the last column.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 7d86368 | A seat stays degraded until a rotation that it had requested has taken effect. | **The model was wrong, and is now slightly more lenient than needed.** A restore that removes the new key costs the seat its key, so it counts against the 3 lost disks. The rule also applies to a lost data directory, which loses no key, and a degraded seat may rejoin or repair unchallenged. Seeds 1 to 200 pass with and without it, with 368 and 369 times 3 seats degraded at once in the same number of seeds, so the faults are as frequent. The run must still end with no degraded seat. The test that went with it covered only the reverted rule. |
+| 7840f76 | The simulator's member path verifies the credential before it coordinates. | The harness was wrong: `Service.Sign` requires that of its caller, and the API server does it. Fewer revoked requests now reach the signers in the simulator. With the signers' own check removed, `TestSignersRefuseAlteredRequest`, `TestSignersCheckRoleAndExpiry` and `TestECDSASignersCheckThePath` fail. |
+| 22d3f2d | 4 cores per cluster under the race detector, instead of 2. | No assertion, limit or workload changed, and with up to 5 cores nothing did. On larger machines it halves the contention between clusters, which no test specifies but which exposed a defect once (0c895f6). The 4 failures were attributed to the load average and not traced one by one. The runs without the race detector keep their density. |
+| 7b88e55 | The bulk creation test went from 60 creations to 12. | **Weaker, restored** without the race detector, where 60 passed 3 of 3 runs in 10 s each. Under it the count stays 12, which fails 3 of 3 runs without the fix (run without the race detector). |
+| 1556244 | `fleet_test.go` gives each order with 2 of 3 operators, and signs with a separate credential. | As strict: the same steps, and still no refused request. The checkpoint must now be proposed and take effect, in place of a printed count. |
+| 6f38eb3, b94d042, 0cffdd2 | The dashboard tests drive a browser tab, and expect new texts and rates. | Stricter overall: the same counts of escaped fields, no image element, and the patched page equal to a reloaded one. An outage must now keep the charts and the key count, as intended. **Weaker in one respect, restored:** a failed update was only a closed connection, and no longer an HTTP 404. |

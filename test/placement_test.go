@@ -23,6 +23,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func listKeyIDs(keys []client.Key) (ids []string) {
@@ -270,7 +271,11 @@ func TestCreationOverloadIsRefusedAndTakesNoUnclaimedKey(t *testing.T) {
 
 // The later creations start while the members refuse further requests.
 func TestConcurrentBulkCreationsWaitForEachOther(t *testing.T) {
-	const creationCount, keyCount = 12, 2 * testShardSize
+	const keyCount = 2 * testShardSize
+	creationCount := 60
+	if testenv.HasRaceDetector() {
+		creationCount = 12 // Key generation is too slow to give each of 60 creations a batch within the SDK's 20 s.
+	}
 	c := startCluster(t, localcluster.Options{})
 	var creations errgroup.Group
 	for range creationCount {

@@ -77,6 +77,13 @@ func TestChromiumMarksThePageWhenUpdatesFail(t *testing.T) {
 	b.waitForText("All 7 nodes are current")
 }
 
+func TestChromiumMarksThePageAfterAnErrorStatus(t *testing.T) {
+	b := openBrowser(t, newDashboard(t, newFleet(7), nil), 1440)
+	b.evaluateScript(`history.replaceState(null, "", "/missing")`)
+	b.waitForText("The dashboard process does not answer")
+	b.waitForText("All 7 nodes are current")
+}
+
 func TestChromiumKeepsFocusSelectionAndScrollPosition(t *testing.T) {
 	fleet := newFleet(280)
 	markUnreachable(fleet, 1, 8, 15, 22, 29, 36)
