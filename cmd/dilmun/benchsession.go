@@ -31,10 +31,13 @@ type benchSession struct {
 
 func (c *benchCommand) runBenchmark(ctx context.Context, app *application) (result *loadgen.Result, err error) {
 	reduceCollections()
+	options := client.Options{SkipSignatureVerification: true, DisableDirectSigning: c.Interface != "direct", Protocol: benchProtocols[c.Interface]}
+	if c.NaiveAttempts > 0 {
+		// A generated client has no timeout per attempt.
+		options.Timeout = 2 * loadgen.NaiveTimeout
+	}
 	clients := &loadgen.ClientSet{NaiveAttemptCount: int(c.NaiveAttempts), OpenClient: func(ctx context.Context) (*client.Client, error) {
-		return app.openClientWith(ctx, client.Options{
-			SkipSignatureVerification: true, DisableDirectSigning: c.Interface != "direct", Protocol: benchProtocols[c.Interface],
-		})
+		return app.openClientWith(ctx, options)
 	}}
 	sdk, err := clients.OpenClient(ctx)
 	if err != nil {

@@ -128,7 +128,7 @@ func (s clusterService) ProveRoster(ctx context.Context, message *dilmunv1.Prove
 	return &dilmunv1.ProveRosterResponse{Part: codec.Marshal(part)}, nil
 }
 
-func (s clusterService) Probe(_ context.Context, message *dilmunv1.ProbeRequest) (*dilmunv1.ProbeResponse, error) {
+func (s clusterService) Probe(ctx context.Context, message *dilmunv1.ProbeRequest) (*dilmunv1.ProbeResponse, error) {
 	// The order matters: a member that starts serving in between has loaded its keys.
 	response := &dilmunv1.ProbeResponse{IsServing: s.config.Ring.IsServing()}
 	if message.GetKeyId() != "" {
@@ -138,6 +138,10 @@ func (s clusterService) Probe(_ context.Context, message *dilmunv1.ProbeRequest)
 		}
 		_, err = s.config.Ring.FindKey(id)
 		response.HasKey = err == nil
+	} else if status, err := s.config.Backend.GetStatus(ctx); err == nil {
+		// The SDKs must keep avoiding a member on the smaller side of a partition.
+		reachable := seat.Full.Filter(func(index seat.Index) bool { return status.Seats[index].State != member.StateUnreachable })
+		response.IsServing = response.IsServing && reachable.GetSize() >= seat.Threshold
 	}
 	return response, nil
 }

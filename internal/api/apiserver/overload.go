@@ -13,28 +13,29 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 )
 
-// Beyond a burst, a client without an SDK gets refusalsPerSignature prompt refusals per signature of the node.
+// A node holds its refusals of clients without an SDK while they exceed refusalsPerSignature by more than refusalBurst.
 const (
 	refusalsPerSignature = 2
 	refusalBurst         = 512
+	// maxHoldTime is the time within which every request gets an answer.
+	maxHoldTime = 2 * time.Second
 )
 
-// paceRefusal holds a further refusal as long as a queued request would have waited. A refusal costs a tenth of a
-// signature, so a client that retries without a delay or a limit would otherwise take all the CPU, for good.
+// paceRefusal delays a refusal until its request can be retried no more, or for as long as a queued request would have
+// waited. A refusal costs a tenth of a signature, so retries without a delay would otherwise take most of the CPU.
 func (s *Server) paceRefusal(ctx context.Context, start time.Time, err error) {
 	switch surplus := &s.limiter.refusalSurplus; {
 	case err == nil && surplus.Load() > 0:
 		surplus.Add(-refusalsPerSignature)
-	case apierror.GetCode(err) != apierror.Overloaded || isDirect(ctx):
-	case surplus.Load() < refusalBurst:
-		surplus.Add(1)
-	default:
-		delay := coordinator.RequestTimeout - time.Since(start)
-		// A request with little time left is a last retry, and is held until its deadline.
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && deadline.Sub(start) > 2*minForwardTimeout {
-			delay = min(delay, time.Until(deadline)-minForwardTimeout)
+	case apierror.GetCode(err) == apierror.Overloaded && !isDirect(ctx):
+		if surplus.Load() < 2*refusalBurst && surplus.Add(1) <= refusalBurst {
+			return
 		}
-		_ = wait.Sleep(ctx, delay) // recordOutcome checks ctx.
+		deadline, hasDeadline := ctx.Deadline()
+		if !hasDeadline || deadline.Sub(start) > maxHoldTime {
+			deadline = start.Add(coordinator.RequestTimeout)
+		}
+		_ = wait.Sleep(ctx, time.Until(deadline)) // recordOutcome checks ctx.
 	}
 }
 

@@ -252,7 +252,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 		node.silentSince.Store(new(time.Time))
 		// A member that reports NoQuorum has done work, unlike one that is down.
 		if failure.Code == apierror.NoQuorum && e.Class != Write {
-			if e.isExtra = e.hedger.Budget.TakeFailover(); !e.isExtra {
+			if e.isExtra = e.hedger.Budget.TakeFailover(); !e.isExtra && e.running == 0 {
 				return false, failure
 			}
 		}

@@ -16,7 +16,6 @@ const (
 	callSize = 10
 	// A window has at most spareCallCount more calls than twice the demand, so that those of many clients do not add up to a flood.
 	spareCallCount = 3
-	maxCallCount   = 1024
 )
 
 // throttle bounds the signatures that one credential has in flight through the members of a
@@ -37,7 +36,7 @@ func (r *Router) getThrottle(request *auth.Request) *throttle {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.throttles[flow] == nil {
-		r.throttles[flow] = &throttle{queue: admission.Queue{MaxWaitingCount: 2 * maxCallCount}}
+		r.throttles[flow] = &throttle{queue: admission.Queue{MaxWaitingCount: admission.GetMaxBurst(flow.Scheme)}}
 		r.throttles[flow].updateWindow(func(t *throttle) { t.window = (1 + spareCallCount) * callSize })
 	}
 	return r.throttles[flow]
@@ -80,7 +79,7 @@ func (t *throttle) recordResult(err error) {
 			if t.window++; time.Since(t.refusalTime) >= DefaultQuorumTimeout {
 				t.window += callSize - 1
 			}
-			t.window = min(t.window, min(2*(runningCount+waitingCount)+spareCallCount, maxCallCount)*callSize)
+			t.window = min(t.window, min(2*(runningCount+waitingCount)+spareCallCount, t.queue.MaxWaitingCount/2)*callSize)
 		})
 	}
 }

@@ -23,6 +23,8 @@ const (
 	ecdsaCost = 8
 	// memberCost covers the API call and the 4 verifications of a Schnorr request that a member coordinates.
 	memberCost = 4
+	// burstFactor windows of requests may wait, which a slow group signs in about the timeout of a request.
+	burstFactor = 8
 	// demandLifetime is how long a Ledger keeps a grant that no request renews. If a slow request could outlast it, delay would raise the grants.
 	demandLifetime = 2 * time.Second
 	// Equal shares in flight give unequal rates if latencies differ. So a credential that has been served
@@ -47,6 +49,9 @@ func (f Flow) getCost() int {
 func GetMaxCredits(scheme keyid.Scheme) int {
 	return windowCost / Flow{Coordinator: seat.Count, Scheme: scheme}.getCost()
 }
+
+// GetMaxBurst returns the number of a flow's requests that may wait for credits.
+func GetMaxBurst(scheme keyid.Scheme) int { return burstFactor * GetMaxCredits(scheme) }
 
 // Flow is the requests of one credential and scheme that one coordinator sends.
 type Flow struct {

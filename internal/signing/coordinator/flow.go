@@ -12,9 +12,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
-// burstFactor windows of requests may wait, which a slow group signs in about the timeout of a request.
-const burstFactor = 8
-
 // initialCredits apply until a signer has replied, so that many new clients do not flood a group.
 const initialCredits = 4
 
@@ -41,7 +38,7 @@ func (s *Coordinator) getFlow(request *auth.Request) *flow {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.flows[id] == nil {
-		f := &flow{queue: admission.Queue{MaxWaitingCount: burstFactor * admission.GetMaxCredits(id.scheme)}}
+		f := &flow{queue: admission.Queue{MaxWaitingCount: admission.GetMaxBurst(id.scheme)}}
 		// A member's callers retry, so its backlog must be short enough to drain within 2 s at 80% load.
 		if f.maxBacklogTime = RequestTimeout; s.ownSeat != 0 {
 			f.maxBacklogTime /= 4

@@ -14,8 +14,8 @@ import (
 // CodeDeadlineExceeded means that a naive client gave up.
 const CodeDeadlineExceeded apierror.Code = "deadline_exceeded"
 
-// naiveTimeout is the deadline of all attempts of a naive client together, as in a gRPC retry policy.
-const naiveTimeout = 2 * time.Second
+// NaiveTimeout is the deadline of all attempts of a naive client together, as in a gRPC retry policy.
+const NaiveTimeout = 2 * time.Second
 
 // ClientSet is a Service that spreads its signatures over several clients.
 type ClientSet struct {
@@ -42,7 +42,7 @@ func (s *ClientSet) Sign(ctx context.Context, key *Key, message []byte) (signatu
 	if s.NaiveAttemptCount == 0 {
 		return SDKService{sender}.Sign(ctx, key, message)
 	}
-	ctx, cancel := context.WithTimeout(routing.AllowForwarding(ctx), naiveTimeout)
+	ctx, cancel := context.WithTimeout(routing.AllowForwarding(ctx), NaiveTimeout)
 	defer cancel()
 	for range s.NaiveAttemptCount {
 		if signature, err = (SDKService{sender.WithNode(rand.N(sender.GetNodeCount()))}).Sign(ctx, key, message); err == nil || ctx.Err() != nil {
@@ -50,7 +50,7 @@ func (s *ClientSet) Sign(ctx context.Context, key *Key, message []byte) (signatu
 		}
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		err = apierror.New(CodeDeadlineExceeded, "no answer within %v", naiveTimeout)
+		err = apierror.New(CodeDeadlineExceeded, "no answer within %v", NaiveTimeout)
 	}
 	return signature, err
 }
