@@ -26,8 +26,8 @@ func (s *State) verifySeatSignature(members *roster.Roster, signer seat.Index, d
 	return fmt.Errorf("invalid signature of seat %d under roster version %d", signer, members.Version)
 }
 
-// VerifyAhead verifies in parallel the members' signatures in the untrusted entries that follow s.Index, so
-// that AdvanceRoster and ApplyEntry need not. It discards the results of the previous call. It assumes
+// VerifyAhead verifies in parallel the members' signatures in the entries that follow s.Index, so
+// that ApplyEntry need not. It discards the results of the previous call. It assumes
 // that each rotation is valid; where that is wrong, a signature is merely verified again under the right key.
 func (s *State) VerifyAhead(entries [][]byte) {
 	s.validSignatures = nil

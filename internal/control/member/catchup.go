@@ -35,16 +35,16 @@ func (m *Member) servePage(to seat.Index, afterIndex uint64) {
 }
 
 func (m *Member) receivePage(from seat.Index, page *grouplog.Page) {
+	if err := m.log.ReceivePage(page); err != nil {
+		m.rejectMessage(from, err)
+		return
+	}
 	if start := page.Start.Index; start <= m.state.Index && m.state.Index-start < uint64(len(page.Entries)) {
 		var entries [][]byte
 		for _, entry := range page.Entries[m.state.Index-start:] {
 			entries = append(entries, entry.Data)
 		}
 		m.state.VerifyAhead(entries)
-	}
-	if err := m.log.ReceivePage(page); err != nil {
-		m.rejectMessage(from, err)
-		return
 	}
 	m.fetcher.RecordPage(from, page.Start.Index+uint64(len(page.Entries)), page.IsFull(), m.describeLogs(), m.getUptime())
 }

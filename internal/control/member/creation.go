@@ -8,14 +8,14 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 )
 
-// A member refuses further creations while maxPendingCreations wait for the log, or while
-// minPendingCreations do and one has waited for maxCreationDelay, or while they need
-// maxAwaitedShards shards beyond the spare keys. See journal/key-placement.md.
+// The backlog is the weighted sum of the creations that wait for the log. See journal/key-placement.md.
 const (
-	minPendingCreations, maxPendingCreations = 16, 256
-	maxCreationDelay                         = 200 * time.Millisecond
-	// maxAwaitedShards keeps the key generation that a whole group has admitted within requestTimeout.
-	maxAwaitedShards = 3
+	maxCreationBacklog = 256
+	// A creation weighs 1, or delayedWeight once it has waited for maxCreationDelay.
+	delayedWeight    = 16
+	maxCreationDelay = 200 * time.Millisecond
+	// shardWeight is added per shard that must first be generated. It keeps what a whole group has admitted within requestTimeout.
+	shardWeight = 86
 )
 
 // exceedsCreationLimit reports whether a request must be refused before it reaches the log. One
@@ -24,7 +24,7 @@ func (m *Member) exceedsCreationLimit(request *auth.Request) bool {
 	if request.Operation != auth.CreateKey {
 		return false
 	}
-	limit, signatures, awaitedKeyCount := maxPendingCreations, map[string]bool{}, 0
+	backlog, awaitedKeyCount, signatures := 0, 0, map[string]bool{}
 	for _, pending := range m.requests {
 		other := pending.request
 		if other.Operation != auth.CreateKey || signatures[string(other.Signature)] {
@@ -32,20 +32,18 @@ func (m *Member) exceedsCreationLimit(request *auth.Request) bool {
 		}
 		signatures[string(other.Signature)] = true
 		if m.getUptime()-pending.submittedAt > maxCreationDelay {
-			limit = minPendingCreations
+			backlog += delayedWeight
+		} else {
+			backlog++
 		}
 		if route := other.GetRoute(); pending.awaitedIndex == 0 && !other.FindOnly && route.NextGroup == m.scope.Group && other.Scheme.GetCurve() == request.Scheme.GetCurve() {
 			awaitedKeyCount += other.CountBatchKeys(route.BatchIndex, route.BatchSize)
 		}
 	}
-	if signatures[string(request.Signature)] {
-		return false
+	if missingCount := awaitedKeyCount - m.state.CountFreeSlots(request.Scheme.GetCurve()); missingCount > 0 && m.state.CountRequiredSlots(request) > 0 {
+		backlog += missingCount * shardWeight / m.topology.Settings.ShardSize
 	}
-	excessKeyCount := awaitedKeyCount - maxAwaitedShards*m.topology.Settings.ShardSize
-	if excessKeyCount >= 0 && excessKeyCount >= m.state.CountFreeSlots(request.Scheme.GetCurve()) && m.state.CountRequiredSlots(request) > 0 {
-		return true
-	}
-	return len(signatures) >= limit && m.state.FindDecision(request) == nil
+	return backlog >= maxCreationBacklog && !signatures[string(request.Signature)] && m.state.FindDecision(request) == nil
 }
 
 // ListFormat1Creations returns the final list of the group's creations of log format 1, in any order.
