@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
@@ -12,7 +13,6 @@ import (
 )
 
 const (
-	resendInterval = 250 * time.Millisecond
 	// inviteTimeout is how long a refresh waits for more offers than a quorum.
 	inviteTimeout = time.Second
 	// refreshTimeout and keygenTimeout bound one round.
@@ -145,7 +145,7 @@ func (d *Driver) Advance() {
 		d.Failure = &Failure{Silent: silent, Cause: fmt.Errorf("seats %v did not answer round %d", silent, d.round)}
 	case silent == 0:
 		d.Failure = &Failure{Cause: fmt.Errorf("seats %v refused round %d", d.plan.Participants&^accepted, d.round)}
-	case now-d.sentAt >= resendInterval:
+	case now-d.sentAt >= deadline.ResendInterval:
 		d.sendRequests()
 	}
 }

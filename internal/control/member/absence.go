@@ -21,84 +21,76 @@ func computeLogProof(holder seat.Index, index uint64, data []byte) LogProof {
 }
 
 // buildLogProof returns zero unless the log counts this member as behind, because peers otherwise measure no absence.
-func (m *Member) buildLogProof() LogProof {
-	index := m.state.GetLastTimedIndex()
-	if m.state.Seats[m.config.Seat].BehindIndex == 0 || index <= m.store.GetBaseIndex() {
+func (a *authority) buildLogProof() LogProof {
+	index := a.state.GetLastTimedIndex()
+	if a.state.Seats[a.self].BehindIndex == 0 || index <= a.log.GetBaseIndex() {
 		return LogProof{}
 	}
-	return computeLogProof(m.config.Seat, index, m.store.GetEntry(index).Data)
+	return computeLogProof(a.self, index, a.log.GetEntry(index).Data)
 }
 
-// verifyHeldIndex sets a peer's heldIndex from its last heartbeat, once this member has the peer's certified log.
-func (m *Member) verifyHeldIndex(index seat.Index) {
-	p := &m.peers[index]
-	if m.replica == nil || p.LogProof == p.verifiedProof ||
-		max(p.Certified.Index, p.LogProof.Index) > m.store.GetCertifiedIndex() || !m.state.Roster.Keys[index].IsProvenBy(p.provenKeys) {
+// verifyHeldIndex sets a peer's held index from its last heartbeat, once this member has the peer's certified log.
+func (a *authority) verifyHeldIndex(index seat.Index) {
+	p := &a.peers.rows[index]
+	if a.state == nil || p.LogProof == a.verifiedProofs[index] ||
+		max(p.Certified.Index, p.LogProof.Index) > a.log.GetCertifiedIndex() || !a.state.Roster.Keys[index].IsProvenBy(p.provenKeys) {
 		return
 	}
-	if p.verifiedProof, p.heldIndex = p.LogProof, 0; p.LogProof.Index <= m.store.GetBaseIndex() {
+	if a.verifiedProofs[index], a.heldIndexes[index] = p.LogProof, 0; p.LogProof.Index <= a.log.GetBaseIndex() {
 		return
 	}
-	data := m.store.GetEntry(p.LogProof.Index).Data
+	data := a.log.GetEntry(p.LogProof.Index).Data
 	if entry, err := groupstate.DecodeEntry(data); err == nil && entry.IsTimed() && p.LogProof == computeLogProof(index, p.LogProof.Index, data) {
-		p.heldIndex = p.LogProof.Index
+		a.heldIndexes[index] = p.LogProof.Index
 	}
 }
 
 // getAbsence returns the age of the oldest entry that a seat has missed. The present time is the
 // later of the estimated group time and the lower of this member's clock and peerClockMS,
 // so one wrong wall clock cannot increase the result.
-func (m *Member) getAbsence(index seat.Index, heldIndex uint64, peerClockMS int64) time.Duration {
-	startMS, isAbsent := m.state.GetAbsenceStart(index, heldIndex)
-	if !isAbsent || index == m.config.Seat {
+func (a *authority) getAbsence(index seat.Index, heldIndex uint64, peerClockMS int64) time.Duration {
+	startMS, isAbsent := a.state.GetAbsenceStart(index, heldIndex)
+	if !isAbsent || index == a.self {
 		return 0
 	}
-	nowMS := max(m.estimateGroupTimeMS(), min(m.getClockMS(), peerClockMS))
+	nowMS := max(a.groupClock.EstimateTimeMS(a.clock.GetUptime()), min(a.clock.GetWallTime().UnixMilli(), peerClockMS))
 	return time.Duration(max(0, nowMS-startMS)) * time.Millisecond
-}
-
-// getPeerClockMS returns 0 for an unreachable peer.
-func (m *Member) getPeerClockMS(index seat.Index) int64 {
-	if !m.isReachable(index) {
-		return 0
-	}
-	return m.peers[index].ClockMS
 }
 
 // isExpired reports whether a peer that holds the log through heldIndex is refused for its absence.
 // It needs no quorum. It exempts the signers of the last certificate, so that 4 members remain.
 // It is false for this member, which learns of its own expiry only from its peers' heartbeats.
-func (m *Member) isExpired(index seat.Index, heldIndex uint64) bool {
-	member := &m.state.Seats[index]
+func (a *authority) isExpired(index seat.Index, heldIndex uint64) bool {
+	member := &a.state.Seats[index]
 	switch {
-	case index == m.config.Seat:
+	case index == a.self:
 		return false
 	case member.IsExpired && heldIndex < member.BehindIndex:
 		return true
-	case m.getAbsence(index, heldIndex, m.getPeerClockMS(index)) <= m.topology.Settings.GetMaxAbsence():
+	case a.getAbsence(index, heldIndex, a.peers.getClockMS(index)) <= a.topology.Settings.GetMaxAbsence():
 		return false
 	}
-	certificate := m.store.GetCertificate(m.store.GetCertifiedIndex())
+	certificate := a.log.GetCertificate(a.log.GetCertifiedIndex())
 	return certificate == nil || !certificate.Signatures.GetSigners().Has(index)
 }
 
 // mayReceiveLog reports whether entries may be sent to a peer. An unreachable peer gets none:
 // a paused process would read them from its socket later, and so appear not to have been absent.
-func (m *Member) mayReceiveLog(index seat.Index) bool {
-	if !m.isReachable(index) || m.getExclusion(index) != "" {
+func (a *authority) mayReceiveLog(index seat.Index, hasCaughtUp bool) bool {
+	if !a.peers.isReachable(index) || a.getExclusion(index) != "" {
 		return false
 	}
 	// Until this member has caught up, its group time may be stale, so its wall clock decides.
-	return m.fetcher.HasCaughtUp() || m.getAbsence(index, m.peers[index].heldIndex, m.getClockMS()) <= m.topology.Settings.GetMaxAbsence()
+	return hasCaughtUp || a.getAbsence(index, a.heldIndexes[index], a.clock.GetWallTime().UnixMilli()) <= a.topology.Settings.GetMaxAbsence()
 }
 
 // getReportedHeldIndex includes what other members have verified of an unreachable
 // seat, so that the status does not flag it too early. No decision depends on it.
-func (m *Member) getReportedHeldIndex(index seat.Index) uint64 {
-	heldIndex := m.peers[index].heldIndex
-	if !m.isReachable(index) {
-		for i := range m.getIntactPeers().All() {
-			heldIndex = max(heldIndex, m.peers[i].HeldIndexes[index])
+func (a *authority) getReportedHeldIndex(index seat.Index) uint64 {
+	heldIndex := a.heldIndexes[index]
+	if !a.peers.isReachable(index) {
+		for i := range a.getIntactPeers().All() {
+			heldIndex = max(heldIndex, a.peers.rows[i].HeldIndexes[index])
 		}
 	}
 	return heldIndex

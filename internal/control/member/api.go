@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -76,15 +77,7 @@ type Envelope struct {
 }
 
 // Reply is the outcome of a submitted request.
-type Reply struct {
-	// Keys holds the created keys, or the one key that the request names.
-	Keys []keyring.Key
-	// BatchSize is that of a creation's request ID. A step of a creation that gives no Keys continues at NextGroup.
-	BatchSize uint32
-	NextGroup uint16
-	// Err is an *apierror.Error.
-	Err error
-}
+type Reply = requests.Reply
 
 // State summarizes whether a member can do its work.
 type State string

@@ -1,46 +1,9 @@
 package member
 
 import (
-	"fmt"
-
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 )
-
-const (
-	// maxReplayCost bounds the work that a restart repeats. A unit is about 100 µs.
-	maxReplayCost = 3000
-	// minCompactedCount is the least number of entries for which a snapshot is saved.
-	minCompactedCount = 8
-)
-
-// snapshotPolicy tracks the stored snapshot, from which a restart replays the log.
-type snapshotPolicy struct {
-	index      uint64
-	replayCost int
-}
-
-func (m *Member) loadSnapshot() (*groupstate.State, error) {
-	state, err := groupstate.DecodeSnapshot(m.store.GetRow(grouplog.TableLocal, rowSnapshot), m.config.OperatorKey)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
-	}
-	if state.Index < m.store.GetBaseIndex() || state.Index > m.store.GetCertifiedIndex() {
-		return nil, fmt.Errorf("%w: the snapshot at index %d is outside the certified log", kv.ErrCorrupt, state.Index)
-	}
-	for number, shard := range state.Shards {
-		if err := shard.SetPublicKeys(m.store.GetRow(grouplog.TablePublicKeys, uint64(number))); err != nil {
-			return nil, fmt.Errorf("%w: shard %d: %w", kv.ErrCorrupt, number, err)
-		}
-	}
-	return state, nil
-}
-
-func (m *Member) saveSnapshot() {
-	m.store.PutRow(grouplog.TableLocal, rowSnapshot, m.state.EncodeSnapshot())
-	m.snapshots = snapshotPolicy{index: m.state.Index}
-}
 
 // applyToState applies the next certified entry to the public state.
 func (m *Member) applyToState(isReplay bool) groupstate.Effects {
@@ -71,17 +34,7 @@ func (m *Member) applyEntries() {
 	if m.state.GetTopologyVersion() > m.topology.Version {
 		m.rejectMessage(m.config.Seat, m.AdoptTopology(m.state.TopologyDocument))
 	}
-	if m.fetcher.IsFetchingBacklog(m.getUptime()) && m.snapshots.replayCost < 4*maxReplayCost {
-		return
-	}
-	target := min(m.state.GetCompactionIndex(), m.settledIndex)
-	canCompact := target >= m.store.GetBaseIndex()+minCompactedCount
-	if m.snapshots.replayCost > maxReplayCost || canCompact && target > m.snapshots.index {
-		m.saveSnapshot()
-	}
-	if canCompact {
-		m.store.CompactEntries(target)
-	}
+	m.snapshots.compactLog(m.store, m.state, m.settledIndex, m.fetcher.IsFetchingBacklog(m.getUptime()))
 }
 
 func (m *Member) handleEffects(effects groupstate.Effects) {
@@ -102,7 +55,7 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		}
 	}
 	if effects.HasTick {
-		m.groupClock.tickAt = m.getUptime()
+		m.groupClock.ObserveTick(m.getUptime())
 		m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
 	}
 	// A participant that has rejoined has lost the update key that it offered, and could not open the record.
@@ -110,7 +63,7 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		l.driver.AbortIfParticipating(effects.Rejoined)
 	}
 	for index := range effects.Rejoined.Without(m.config.Seat).All() {
-		if m.isReachable(index) && !m.peers[index].IsIntact {
+		if m.peers.isReachable(index) && !m.peers.rows[index].IsIntact {
 			m.sendMessage(index, &Message{SnapshotOffer: m.rejoinServer.MakeOffer(index, m.signAsMember, m.getUptime())})
 		}
 	}

@@ -7,9 +7,9 @@ import (
 )
 
 func (m *Member) describeLogs() catchup.Logs {
-	logs := catchup.Logs{OwnIndex: m.store.GetCertifiedIndex(), Reachable: m.getReachablePeers()}
-	for i := range m.peers {
-		logs.CertifiedIndexes[i], logs.BaseIndexes[i] = m.peers[i].Certified.Index, m.peers[i].BaseIndex
+	logs := catchup.Logs{OwnIndex: m.store.GetCertifiedIndex(), Reachable: m.peers.getReachable()}
+	for i := range seat.Count {
+		logs.CertifiedIndexes[i], logs.BaseIndexes[i] = m.peers.rows[i].Certified.Index, m.peers.rows[i].BaseIndex
 	}
 	return logs
 }
@@ -17,7 +17,7 @@ func (m *Member) describeLogs() catchup.Logs {
 func (m *Member) advanceCatchUp() {
 	logs, now := m.describeLogs(), m.getUptime()
 	source, isDue := m.fetcher.Advance(logs, catchup.Conditions{
-		HasAllHeartbeats: logs.Reachable == m.getPeerSet() || now-m.openedAt >= reachableTimeout,
+		HasAllHeartbeats: logs.Reachable == m.peers.seats || now-m.openedAt >= reachableTimeout,
 		IsVoting:         m.log.IsVoting(), HasCandidate: m.log.HasCandidate(), HasConflicts: m.log.GetConflicts() != 0,
 	}, now)
 	if isDue {
@@ -26,7 +26,7 @@ func (m *Member) advanceCatchUp() {
 }
 
 func (m *Member) servePage(to seat.Index, afterIndex uint64) {
-	if !m.mayReceiveLog(to) {
+	if !m.authority.mayReceiveLog(to, m.fetcher.HasCaughtUp()) {
 		return
 	}
 	if page := m.store.ReadPageAfter(afterIndex); page != nil {

@@ -11,9 +11,9 @@ import (
 
 func (m *Member) buildRefreshView() *refresh.View {
 	return &refresh.View{
-		State: m.state, Settings: m.topology.Settings, Now: m.getUptime(), GroupTimeMS: m.estimateGroupTimeMS(),
-		Live: m.getLiveSeats(), Unstable: m.getUnstablePeers(), FilterHolders: m.filterHolders,
-		IsRepairRunning: m.getReachablePeers().Filter(func(i seat.Index) bool { return len(m.peers[i].Missing) > 0 }) != 0,
+		State: m.state, Settings: m.topology.Settings, Now: m.getUptime(), GroupTimeMS: m.groupClock.EstimateTimeMS(m.getUptime()),
+		Live: m.getLiveSeats(), Unstable: m.peers.getUnstable(m.getLiveSeats()), FilterHolders: m.filterHolders,
+		IsRepairRunning: m.peers.getReachable().Filter(func(i seat.Index) bool { return len(m.peers.rows[i].Missing) > 0 }) != 0,
 	}
 }
 

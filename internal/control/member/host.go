@@ -19,8 +19,8 @@ type host struct{ m *Member }
 func (h host) GetUptime() time.Duration    { return h.m.getUptime() }
 func (h host) GetClockMS() int64           { return h.m.getClockMS() }
 func (h host) GetState() *groupstate.State { return h.m.state }
-func (h host) GetReachable() seat.Set      { return h.m.getIntactPeers() }
-func (h host) GetUnstable() seat.Set       { return h.m.getUnstablePeers() }
+func (h host) GetReachable() seat.Set      { return h.m.authority.getIntactPeers() }
+func (h host) GetUnstable() seat.Set       { return h.m.peers.getUnstable(h.m.getLiveSeats()) }
 func (h host) GetLiveSeats() seat.Set      { return h.m.getLiveSeats() }
 
 func (h host) ShouldWaitForSetups() bool {
@@ -29,14 +29,14 @@ func (h host) ShouldWaitForSetups() bool {
 
 func (h host) GetBootIDs() (bootIDs [seat.Count]uint64) {
 	for i := range bootIDs {
-		bootIDs[i] = h.m.peers[i].bootID
+		bootIDs[i] = h.m.peers.rows[i].bootID
 	}
 	bootIDs[h.m.config.Seat] = h.m.bootID
 	return bootIDs
 }
 
 func (h host) SignWith(key roster.Key, digest [32]byte) []byte {
-	return h.m.keys.signDigest(key, digest)
+	return h.m.keys.SignDigest(key, digest)
 }
 func (h host) SignAsMember(digest [32]byte) []byte { return h.m.signAsMember(digest) }
 
@@ -53,7 +53,7 @@ func (h host) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error) {
 }
 
 func (h host) SendLogMessage(to seat.Index, message *grouplog.Message) {
-	if h.m.mayReceiveLog(to) {
+	if h.m.authority.mayReceiveLog(to, h.m.fetcher.HasCaughtUp()) {
 		h.m.sendMessage(to, &Message{Log: message})
 	}
 }

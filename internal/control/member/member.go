@@ -21,20 +21,19 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/catchup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/memberkey"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
+	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/supervision"
 	"github.com/dilmun-keyvault/dilmun/internal/control/vault"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
-
-// resendInterval separates repetitions of a message that has had no effect.
-const resendInterval = 250 * time.Millisecond
 
 // The rows of grouplog.TableLocal.
 const (
@@ -48,13 +47,14 @@ type Member struct {
 	config   Config
 	scope    roster.Scope
 	store    *grouplog.Store
-	topology *topology.Signed
-	keys     memberKeys
+	topology *topologyStore
+	keys     *memberkey.Keys
 	jitter   *mathrand.Rand
 	bootID   uint64
 	openedAt time.Duration
 
-	peers         [seat.Count]peer
+	peers         *peerTable
+	authority     *authority
 	heartbeatAt   time.Duration
 	lastHeartbeat uint64
 	outbox        []outgoing
@@ -76,7 +76,7 @@ type replica struct {
 	settledIndex uint64
 
 	snapshots    snapshotPolicy
-	groupClock   groupClock
+	groupClock   *groupclock.Clock
 	restartCheck *startup.Check
 	supervisor   supervision.Supervisor
 	supersession supersession
@@ -85,7 +85,7 @@ type replica struct {
 	deferredInvite *exchange.Request
 	repairs        repairs
 	rejoinServer   rejoin.Server
-	requests       []*pendingRequest
+	requests       requests.Tracker
 	// leadership is nil unless this member is the Raft leader.
 	leadership *leadership
 }
@@ -98,7 +98,7 @@ func Open(config Config) (*Member, error) {
 	var bootID [8]byte
 	_, _ = rand.Read(bootID[:]) // It never fails.
 	m := &Member{
-		config: config, topology: config.Topology, scope: roster.Scope{ClusterID: config.Topology.ClusterID, Group: config.Group},
+		config: config, scope: roster.Scope{ClusterID: config.Topology.ClusterID, Group: config.Group},
 		jitter: mathrand.New(mathrand.NewPCG(config.JitterSeed, uint64(config.Seat))),
 		bootID: binary.BigEndian.Uint64(bootID[:]) | 1<<63, openedAt: config.Clock.GetUptime(),
 	}
@@ -107,10 +107,14 @@ func Open(config Config) (*Member, error) {
 	if m.store, err = grouplog.OpenStore(config.Store, config.Keystore, codec.ComputeDigest("identity", m.scope, config.Seat)); err != nil {
 		return nil, err
 	}
-	m.loadMemberKeys()
-	if err := m.loadTopology(); err != nil {
+	m.keys = memberkey.Load(memberkey.Config{Keystore: config.Keystore, GetUptime: config.Clock.GetUptime, OnChange: config.OnMemberKeys})
+	m.topology = &topologyStore{Signed: config.Topology, scope: m.scope, operatorKey: config.OperatorKey, store: m.store}
+	if err := m.topology.loadTopology(); err != nil {
 		return nil, err
 	}
+	config.OnTopology(m.topology.Signed)
+	m.peers = &peerTable{clock: config.Clock, seats: seat.Full.Without(config.Seat)}
+	m.authority = &authority{self: config.Seat, clock: config.Clock, log: m.store, topology: m.topology, peers: m.peers}
 	if err := m.openReplica(); err != nil {
 		return nil, err
 	}
@@ -124,7 +128,7 @@ func Open(config Config) (*Member, error) {
 func (m *Member) openReplica() error {
 	group := &m.topology.Groups[m.config.Group]
 	isNewGroup := m.store.IsUnused() && group.Checkpoint.Version == 0 &&
-		m.keys.hasKey(group.Checkpoint.Keys[m.config.Seat]) && group.Members[m.config.Seat].Replacement.Serial == 0
+		m.keys.HasKey(group.Checkpoint.Keys[m.config.Seat]) && group.Members[m.config.Seat].Replacement.Serial == 0
 	if isNewGroup {
 		m.store.SetIntact(true)
 		m.store.PutRow(grouplog.TableLocal, rowSnapshot, groupstate.New(m.scope, group.Checkpoint, m.config.OperatorKey).EncodeSnapshot())
@@ -133,7 +137,7 @@ func (m *Member) openReplica() error {
 		m.startRejoin("the data directory is empty, or does not match the keystore's write counter")
 		return nil
 	}
-	state, err := m.loadSnapshot()
+	state, err := loadSnapshot(m.store, m.config.OperatorKey)
 	if err != nil {
 		return errors.Join(m.store.Sync(), err)
 	}
@@ -161,7 +165,8 @@ func (m *Member) startReplica(state *groupstate.State) {
 	m.participant = exchange.Participant{Seat: m.config.Seat, Host: host{m}}
 	m.repairs.helper = repair.Helper{Seat: m.config.Seat, Host: host{m}}
 	m.rejoinServer = rejoin.Server{State: state, Store: m.store}
-	m.loadGroupClock()
+	m.groupClock = groupclock.Load(state, m.store, rowUptime, m.getUptime())
+	m.authority.state, m.authority.groupClock = state, m.groupClock
 }
 
 // stopReplica fails the pending requests and zeroes all shares and seeds.
@@ -171,24 +176,24 @@ func (m *Member) stopReplica() {
 	if m.replica == nil {
 		return
 	}
-	for _, pending := range m.requests {
-		pending.done(Reply{Err: apierror.New(apierror.Unavailable, "the node is restarting; the request may still take effect")})
-	}
+	m.requests.FailAll(apierror.New(apierror.Unavailable, "the node is restarting; the request may still take effect"))
 	m.restartCheck.Close()
 	m.participant.Erase()
 	m.repairs.erase()
 	m.vault.Close()
 	m.counters.AppliedEpochs += m.vault.AppliedEpochs
-	m.replica = nil
+	m.replica, m.authority.state, m.authority.groupClock = nil, nil, nil
 }
 
 // Close fails the pending requests and zeroes the member's secrets in memory.
 func (m *Member) Close() {
 	m.stopReplica()
-	m.keys.erase()
+	m.keys.Erase()
 }
 
 func (m *Member) getUptime() time.Duration { return m.config.Clock.GetUptime() }
+
+func (m *Member) getClockMS() int64 { return m.config.Clock.GetWallTime().UnixMilli() }
 
 // isDue reports whether the uptime has reached dueAt, and if so sets it to interval from now.
 func (m *Member) isDue(dueAt *time.Duration, interval time.Duration) bool {
@@ -199,8 +204,8 @@ func (m *Member) isDue(dueAt *time.Duration, interval time.Duration) bool {
 // are most of an idle node's CPU time.
 func (m *Member) IsIdle() bool {
 	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && !m.vault.HasMissing() &&
-		m.keys.pending == nil && !m.state.NeedsNewMemberKey(m.config.Seat) &&
-		len(m.requests) == 0 && (m.leadership == nil || m.leadership.driver == nil && m.leadership.collection == nil)
+		!m.keys.IsRotating() && !m.state.NeedsNewMemberKey(m.config.Seat) &&
+		m.requests.IsEmpty() && (m.leadership == nil || m.leadership.driver == nil && !m.leadership.collector.IsRunning())
 }
 
 // Tick advances the timers. Call it TickInterval after the last call, or
@@ -215,7 +220,7 @@ func (m *Member) Tick() {
 		return
 	}
 	m.log.Tick(isHeartbeatDue)
-	m.saveGroupClock()
+	m.groupClock.Save(m.topology.Settings.GetTickPeriod(), m.getUptime())
 	m.endorseGroupKey()
 	m.rotateMemberKey()
 	m.superviseLeader()
@@ -259,12 +264,14 @@ func (m *Member) Flush() (hasMore bool, err error) {
 		m.sendHeartbeats()
 	}
 	m.retryInvite()
-	m.advanceRequests()
+	if !m.requests.IsEmpty() {
+		m.requests.Advance(m.buildRequestView())
+	}
 	m.advanceLeadership()
 	m.log.Advance()
 	if err := m.releaseOutbox(); err != nil {
 		return false, err
 	}
-	return len(m.outbox) > 0 || m.hasLeaderWork() || m.state.Index < m.store.GetCertifiedIndex() ||
+	return len(m.outbox) > 0 || m.leadership != nil && m.leadership.hasInput || m.state.Index < m.store.GetCertifiedIndex() ||
 		!m.vault.IsSettled() && !m.fetcher.IsFetchingBacklog(m.getUptime()), nil
 }

@@ -65,8 +65,6 @@ func (m *Member) multicastMessage(to seat.Set, message *Message) {
 	m.outbox = append(m.outbox, outgoing{to: to, message: message})
 }
 
-func (m *Member) getPeerSet() seat.Set { return seat.Full.Without(m.config.Seat) }
-
 // releaseOutbox syncs the store and sends the queued messages. Those to this
 // member are handled last, so that the peers work in parallel.
 func (m *Member) releaseOutbox() error {
@@ -77,7 +75,7 @@ func (m *Member) releaseOutbox() error {
 	m.outbox = nil
 	for _, item := range outbox {
 		item.message.Format, item.message.TopologyVersion, item.message.TopologyDigest = WireFormat, m.topology.Version, m.topology.ID.Digest
-		if peers := item.to & m.getPeerSet(); peers != 0 {
+		if peers := item.to & m.peers.seats; peers != 0 {
 			payload := codec.Marshal(item.message)
 			for to := range peers.All() {
 				m.config.Network.Send(to, payload)
@@ -96,7 +94,7 @@ func (m *Member) releaseOutbox() error {
 func (m *Member) Receive(envelope Envelope) {
 	var message Message
 	err := codec.Unmarshal(envelope.Payload, &message)
-	if err == nil && (message.Format != WireFormat || !m.getPeerSet().Has(envelope.From)) {
+	if err == nil && (message.Format != WireFormat || !m.peers.seats.Has(envelope.From)) {
 		err = fmt.Errorf("wire format %d from seat %d, expected format %d from a peer", message.Format, envelope.From, WireFormat)
 	}
 	if err != nil {
@@ -117,7 +115,7 @@ func (m *Member) Receive(envelope Envelope) {
 	case !m.topology.Includes(topology.ID{Version: message.TopologyVersion, Digest: message.TopologyDigest}):
 	case message.RestartAnswer != nil:
 		m.receiveRestartAnswer(from, envelope.ProvenKeys, message.RestartAnswer)
-	case m.isAuthorized(from, envelope.ProvenKeys):
+	case m.authority.isAuthorized(from, envelope.ProvenKeys):
 		m.dispatchAuthorized(from, &message)
 	}
 }

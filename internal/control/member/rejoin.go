@@ -27,10 +27,10 @@ func (m *Member) startRejoin(reason string) {
 }
 
 func (m *Member) advanceRejoin() {
-	now, order := m.getUptime(), m.getOrders(m.config.Seat).Adoption
+	now, order := m.getUptime(), m.topology.getOrders(m.config.Seat).Adoption
 	switch {
 	case !m.rejoin.IsQueryDue(now):
-	case m.getPeersWithLog().GetSize() >= seat.Threshold:
+	case m.peers.getWithLog().GetSize() >= seat.Threshold:
 		m.sendRejoinCommands()
 	case m.isDeclaredIntact() && m.resumeStoredLog():
 		return
@@ -38,7 +38,7 @@ func (m *Member) advanceRejoin() {
 		m.config.Logger.Warn("adopting a surviving state by the operator's order", "state", order.State)
 		m.store.RecordError(m.config.Witness.StoreTag(0))
 	default:
-		m.multicastMessage(m.getPeersWithLog(), &Message{TransferRequest: &rejoin.TransferRequest{Kind: rejoin.TransferSurvivingState}})
+		m.multicastMessage(m.peers.getWithLog(), &Message{TransferRequest: &rejoin.TransferRequest{Kind: rejoin.TransferSurvivingState}})
 	}
 	switch progress := m.rejoin.Advance(now); {
 	case progress == rejoin.Complete:
@@ -57,24 +57,19 @@ func (m *Member) advanceRejoin() {
 func (m *Member) sendRejoinCommands() {
 	// A proven member would take this rejoin for that of a second machine, and freeze the seat.
 	m.store.RecordError(m.config.Witness.StoreTag(0))
-	for i := range m.getReachablePeers().All() {
-		p := &m.peers[i]
+	for i := range m.peers.getReachable().All() {
+		p := &m.peers.rows[i]
 		command := &groupstate.Rejoin{Seat: m.config.Seat, Incarnation: p.ReceiverIncarnation, Nonce: m.rejoin.Nonce}
-		if command.Signature = m.keys.signDigest(p.ReceiverKey, command.ComputeDigest(m.scope)); command.Signature != nil {
+		if command.Signature = m.keys.SignDigest(p.ReceiverKey, command.ComputeDigest(m.scope)); command.Signature != nil {
 			m.sendMessage(i, &Message{Command: &groupstate.Command{Rejoin: command}})
 		}
 	}
 }
 
-// getPeersWithLog returns the reachable peers that claim an intact log.
-func (m *Member) getPeersWithLog() seat.Set {
-	return m.getReachablePeers().Filter(func(i seat.Index) bool { return m.peers[i].IsIntact })
-}
-
 // resumeStoredLog continues with a log that does not match the keystore, if it
 // is whole. It is the operator's remedy when too few members remain to certify a rejoin.
 func (m *Member) resumeStoredLog() bool {
-	state, err := m.loadSnapshot()
+	state, err := loadSnapshot(m.store, m.config.OperatorKey)
 	if err != nil {
 		return false
 	}
@@ -87,10 +82,10 @@ func (m *Member) resumeStoredLog() bool {
 // explainMissingLogs is the remedy for a member that finds too few peers with a log.
 func (m *Member) explainMissingLogs() string {
 	var remedies []string
-	if unreachable := m.getPeerSet() &^ m.getReachablePeers(); unreachable != 0 {
+	if unreachable := m.peers.seats &^ m.peers.getReachable(); unreachable != 0 {
 		remedies = append(remedies, fmt.Sprintf("start or reconnect nodes %v", m.listNodes(unreachable)))
 	}
-	withoutLog := m.getReachablePeers() &^ m.getPeersWithLog()
+	withoutLog := m.peers.getReachable() &^ m.peers.getWithLog()
 	if m.replica == nil {
 		withoutLog = withoutLog.With(m.config.Seat)
 	}
@@ -103,7 +98,7 @@ func (m *Member) explainMissingLogs() string {
 	if m.store.GetCertifiedIndex() > 0 {
 		remedies = append(remedies, "accept the loss of this node's later changes with "+m.formatIntactOrder())
 	}
-	if id, holders := m.rejoin.FindSurvivingState(m.getPeersWithLog()); holders != 0 {
+	if id, holders := m.rejoin.FindSurvivingState(m.peers.getWithLog()); holders != 0 {
 		remedies = append(remedies, fmt.Sprintf(
 			"adopt the state of nodes %v, and accept the loss of every change that they lack, with `dilmun node adopt-state %s %d:%s`",
 			m.listNodes(holders), id, topology.GetNodeNumber(m.config.Group, m.config.Seat), topology.BootID(m.bootID)))

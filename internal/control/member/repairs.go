@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/catchup"
+	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -44,7 +45,7 @@ func (m *Member) advanceRepair() {
 	if r.recipient == nil && m.getUptime() >= r.retryAt && m.fetcher.HasCaughtUp() && m.fetcher.GetLag(m.describeLogs()) <= catchup.UsualLag {
 		m.startRepair()
 	}
-	if m.isDue(&r.registerAt, resendInterval) {
+	if m.isDue(&r.registerAt, deadline.ResendInterval) {
 		unregistered := m.vault.ListUnregistered()
 		for _, number := range unregistered[:min(len(unregistered), maxRegistrationCount)] {
 			m.registerRepair(number)
@@ -59,12 +60,12 @@ func (m *Member) startRepair() {
 	if len(missing) == 0 {
 		return
 	}
-	intact, first := m.getIntactPeers(), m.jitter.IntN(len(missing))
+	intact, first := m.authority.getIntactPeers(), m.jitter.IntN(len(missing))
 	for offset := range missing {
 		number := missing[(first+offset)%len(missing)]
 		holders := m.filterHolders(intact, number)
 		// Peers that still apply their own backlog may lack this epoch.
-		helpers := holders.Filter(func(i seat.Index) bool { return m.peers[i].SettledIndex >= m.state.Shards[number].RecordIndex })
+		helpers := holders.Filter(func(i seat.Index) bool { return m.peers.rows[i].SettledIndex >= m.state.Shards[number].RecordIndex })
 		if helpers.GetSize() < seat.Threshold {
 			continue
 		}
@@ -89,7 +90,7 @@ func (m *Member) finishRepair() {
 		secrets.Erase()
 		m.counters.RepairedShards++
 		m.registerRepair(number)
-		if m.filterHolders(m.getIntactPeers(), number).GetSize() > seat.Threshold {
+		if m.filterHolders(m.authority.getIntactPeers(), number).GetSize() > seat.Threshold {
 			m.repairs.retryAt = m.getUptime() + repairPause
 		}
 	default:

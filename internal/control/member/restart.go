@@ -30,12 +30,12 @@ func (m *Member) newRestartCheck() *startup.Check {
 }
 
 func (m *Member) isDeclaredIntact() bool {
-	return m.getOrders(m.config.Seat).IntactBootID == topology.BootID(m.bootID)
+	return m.topology.getOrders(m.config.Seat).IntactBootID == topology.BootID(m.bootID)
 }
 
 func (m *Member) answerRestartQuery(from seat.Index, bootID uint64) {
 	answer := &startup.Answer{BootID: bootID}
-	m.peers[from].bootID = bootID
+	m.peers.rows[from].bootID = bootID
 	if m.replica != nil {
 		answer.IsComplete, answer.Tail = m.restartCheck.IsComplete(), m.log.GetTail()
 	} else if m.store.IsIntact() {
@@ -48,7 +48,7 @@ func (m *Member) answerRestartQuery(from seat.Index, bootID uint64) {
 // receiveRestartAnswer also accepts a new machine whose replace order the log
 // lacks, because no member may be voting that could append the order.
 func (m *Member) receiveRestartAnswer(from seat.Index, provenKeys []roster.Key, answer *startup.Answer) {
-	if m.isBeingReplaced(from) && m.getOrders(from).Replacement.MemberKey.IsProvenBy(provenKeys) || m.isAuthorized(from, provenKeys) {
+	if m.authority.isBeingReplaced(from) && m.topology.getOrders(from).Replacement.MemberKey.IsProvenBy(provenKeys) || m.authority.isAuthorized(from, provenKeys) {
 		m.restartCheck.ReceiveAnswer(from, answer, m.getUptime())
 	}
 }
@@ -58,7 +58,7 @@ func (m *Member) advanceRestartCheck() {
 		return
 	}
 	queried := m.restartCheck.Advance(m.getUptime(), m.isDeclaredIntact() && m.fetcher.HasCaughtUp())
-	m.multicastMessage(queried&m.getReachablePeers(), &Message{RestartQuery: &m.bootID})
+	m.multicastMessage(queried&m.peers.getReachable(), &Message{RestartQuery: &m.bootID})
 	if m.restartCheck.IsProven() {
 		m.publishAuthority()
 		m.sendHeartbeats()

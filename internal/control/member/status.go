@@ -29,7 +29,7 @@ func (m *Member) GetStatus() Status {
 
 func (m *Member) buildStatus() Status {
 	status := Status{Leader: -1, TopologyVersion: m.topology.Version, BootID: topology.BootID(m.bootID), Counters: m.counters}
-	for i := range m.getPeerSet().All() {
+	for i := range m.peers.seats.All() {
 		status.Seats[i] = m.getPeerStatus(i)
 	}
 	status.Seats[m.config.Seat] = m.getOwnStatus()
@@ -79,22 +79,22 @@ func (m *Member) getOwnStatus() SeatStatus {
 func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 	status := SeatStatus{State: StateUnreachable}
 	if m.replica != nil {
-		heldIndex := m.getReportedHeldIndex(index)
+		heldIndex := m.authority.getReportedHeldIndex(index)
 		// The entries that this member missed may have ended the peer's absence. Until it has them, it refuses the peer without flagging it.
 		isUpToDate := m.fetcher.IsUpToDate(m.getUptime())
 		if status.PendingUpdates = m.state.Seats[index].MissedEpochs; isUpToDate {
-			status.Absence = m.getAbsence(index, heldIndex, m.getPeerClockMS(index))
+			status.Absence = m.authority.getAbsence(index, heldIndex, m.peers.getClockMS(index))
 		}
-		if exclusion := m.computeExclusion(index, heldIndex); exclusion != "" {
+		if exclusion := m.authority.computeExclusion(index, heldIndex); exclusion != "" {
 			if exclusion != StateExpired || isUpToDate {
 				status.State = exclusion
 			}
 			return status
 		}
 	}
-	switch p := &m.peers[index]; p.State {
+	switch p := &m.peers.rows[index]; p.State {
 	case StateCurrent, StateCatchingUp, StateUnproven, StateRejoining, StateRepairing, StateExpired, StateFrozen:
-		if m.isReachable(index) {
+		if m.peers.isReachable(index) {
 			status.State, status.PendingUpdates = p.State, p.PendingUpdates
 		}
 	}
@@ -127,20 +127,20 @@ func formatExpiryRemedy(node int) string {
 
 // explainState says what this member waits for, and what the operator can do.
 func (m *Member) explainState(state State) (waitingFor, remedy string) {
-	node, unreachable := topology.GetNodeNumber(m.config.Group, m.config.Seat), m.listNodes(m.getPeerSet()&^m.getReachablePeers())
+	node, unreachable := topology.GetNodeNumber(m.config.Group, m.config.Seat), m.listNodes(m.peers.seats&^m.peers.getReachable())
 	replace, startPeers := fmt.Sprintf("run `dilmun node replace %d`", node), fmt.Sprintf("start or reconnect nodes %v", unreachable)
 	if len(unreachable) == 0 {
 		startPeers = "follow the remedies of the members that do not vote"
 	}
-	reachableIntact := m.getPeersWithLog()
+	reachableIntact := m.peers.getWithLog()
 	switch {
-	case m.getOrders(m.config.Seat).Lost:
+	case m.topology.getOrders(m.config.Seat).Lost:
 		return "an operator order: the node was declared lost", replace + fmt.Sprintf(", or `dilmun node readmit %d` if the machine stayed in safe custody", node)
 	case state == StateExpired:
 		return "an operator order: the node was absent for longer than the limit", formatExpiryRemedy(node)
 	case state == StateFrozen:
 		return "an operator order: the group no longer accepts this node's member key", replace
-	case state == StateRejoining && reachableIntact != 0 && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.hasKey(m.peers[i].ReceiverKey) }) == 0:
+	case state == StateRejoining && reachableIntact != 0 && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.HasKey(m.peers.rows[i].ReceiverKey) }) == 0:
 		return "the group to enroll this node's member key", replace + ", unless that order has been given"
 	case (state == StateRejoining || state == StateRepairing) && reachableIntact.GetSize() < seat.Threshold:
 		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), m.explainMissingLogs()
@@ -153,7 +153,7 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return m.explainRestartCheck()
 	case !m.hasQuorum():
 		// An expired member that 3 equally outdated peers accept does not ask for the order itself.
-		for expired := range m.getReachablePeers().Filter(func(i seat.Index) bool { return m.getPeerStatus(i).State == StateExpired }).All() {
+		for expired := range m.peers.getReachable().Filter(func(i seat.Index) bool { return m.getPeerStatus(i).State == StateExpired }).All() {
 			startPeers = formatExpiryRemedy(topology.GetNodeNumber(m.config.Group, expired))
 		}
 		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers
@@ -179,8 +179,8 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 		return alerts
 	}
 	raise(AlertMemberOmitted, m.supervisor.GetOmittedSeats(m.getUptime()), "nodes %v are live, and the leader repeatedly leaves them out")
-	forked := m.getIntactPeers().Filter(func(i seat.Index) bool {
-		return m.log.ContradictsHash(m.peers[i].Certified.Index, m.peers[i].Certified.Hash)
+	forked := m.authority.getIntactPeers().Filter(func(i seat.Index) bool {
+		return m.log.ContradictsHash(m.peers.rows[i].Certified.Index, m.peers.rows[i].Certified.Hash)
 	})
 	raise(AlertLogConflict, forked|m.log.GetConflicts(), "nodes %v report a certified log that conflicts with this node's")
 	if !m.restartCheck.IsComplete() && m.getRefusal() == "" && m.getUptime()-m.openedAt > restartAlertDelay {

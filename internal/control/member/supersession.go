@@ -3,6 +3,7 @@ package member
 import (
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -19,16 +20,16 @@ type supersession struct {
 // rotated it or has rejoined. The proof names the superseding key, so a peer
 // that forges one obtains nothing that the log accepts.
 func (m *Member) reportSupersession() {
-	if !m.isDue(&m.supersession.reportAt, 4*resendInterval) || m.state.Seats[m.config.Seat].IsFrozen {
+	if !m.isDue(&m.supersession.reportAt, 4*deadline.ResendInterval) || m.state.Seats[m.config.Seat].IsFrozen {
 		return
 	}
 	ownKey := m.state.Roster.Keys[m.config.Seat]
-	if m.supersession.hasOtherIncarnation && m.keys.hasKey(ownKey) {
-		m.sendFreeze(m.getReachablePeers(), ownKey, ownKey)
+	if m.supersession.hasOtherIncarnation && m.keys.HasKey(ownKey) {
+		m.sendFreeze(m.peers.getReachable(), ownKey, ownKey)
 	}
-	ownCurrentKey := roster.GetPublicKey(m.keys.current)
-	for i := range m.getReachablePeers().All() {
-		if p := &m.peers[i]; p.IsIntact && p.Certified.Index >= m.store.GetCertifiedIndex() && !m.keys.hasKey(p.ReceiverKey) {
+	ownCurrentKey := m.keys.GetCurrentKey()
+	for i := range m.peers.getReachable().All() {
+		if p := &m.peers.rows[i]; p.IsIntact && p.Certified.Index >= m.store.GetCertifiedIndex() && !m.keys.HasKey(p.ReceiverKey) {
 			m.sendFreeze(seat.NewSet(i), ownCurrentKey, p.ReceiverKey)
 		}
 	}
@@ -36,6 +37,6 @@ func (m *Member) reportSupersession() {
 
 func (m *Member) sendFreeze(to seat.Set, key, supersedingKey roster.Key) {
 	freeze := &groupstate.Freeze{Seat: m.config.Seat, Key: key, SupersedingKey: supersedingKey}
-	freeze.Signature = m.keys.signDigest(key, freeze.ComputeDigest(m.scope))
+	freeze.Signature = m.keys.SignDigest(key, freeze.ComputeDigest(m.scope))
 	m.multicastMessage(to, &Message{Freeze: freeze})
 }

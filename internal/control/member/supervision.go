@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/catchup"
+	"github.com/dilmun-keyvault/dilmun/internal/control/memberkey"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/control/supervision"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -16,7 +17,7 @@ const minConnectedTime = refresh.ExclusionTime + 5*time.Second
 // last. It is empty while this member lags, because the members that are live now may have been down then.
 func (m *Member) getCurrentSeats() seat.Set {
 	connected := m.getLiveSeats().Filter(func(i seat.Index) bool {
-		return i == m.config.Seat || m.getUptime()-m.peers[i].connectedAt > minConnectedTime
+		return i == m.config.Seat || m.getUptime()-m.peers.rows[i].connectedAt > minConnectedTime
 	})
 	if m.fetcher.GetLag(m.describeLogs()) > catchup.UsualLag || m.state.Index < m.store.GetCertifiedIndex() || connected.GetSize() < seat.Threshold {
 		return 0
@@ -25,13 +26,13 @@ func (m *Member) getCurrentSeats() seat.Set {
 		if i == m.config.Seat {
 			return !m.vault.HasMissing() && m.vault.CountPendingEpochs() <= 1
 		}
-		return m.peers[i].State == StateCurrent
+		return m.peers.rows[i].State == StateCurrent
 	})
 }
 
 func (m *Member) superviseLeader() {
 	conditions := supervision.Conditions{
-		DueRotations:   m.getCurrentSeats().Filter(func(i seat.Index) bool { return m.getKeyAge(&m.state.Seats[i]) > m.getKeyLifetime() }),
+		DueRotations:   m.getCurrentSeats() & m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings)),
 		ExpectsRefresh: m.hasQuorum() && m.isRefreshOverdue(),
 		IsFollower:     m.log.IsVoting() && !m.log.IsLeader(),
 	}

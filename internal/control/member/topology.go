@@ -5,58 +5,78 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
+// topologyStore holds a member's newest topology, and keeps it in the log store.
+type topologyStore struct {
+	*topology.Signed
+	scope       roster.Scope
+	operatorKey roster.Key
+	store       *grouplog.Store
+}
+
 // loadTopology takes the configured topology if it includes the stored one.
-func (m *Member) loadTopology() error {
-	stored := m.store.GetRow(grouplog.TableLocal, rowTopology)
+func (t *topologyStore) loadTopology() error {
+	stored := t.store.GetRow(grouplog.TableLocal, rowTopology)
 	var storedVersion uint64
 	if stored != nil {
-		signed, err := topology.Parse(stored, m.config.OperatorKey)
+		signed, err := topology.Parse(stored, t.operatorKey)
 		if err != nil {
 			return fmt.Errorf("the stored topology: %w", err)
 		}
-		if storedVersion = signed.Version; !m.topology.Includes(signed.ID) || m.topology.CheckAuthority(signed.Authority) != nil {
-			m.topology = signed
+		if storedVersion = signed.Version; !t.Includes(signed.ID) || t.CheckAuthority(signed.Authority) != nil {
+			t.Signed = signed
 		}
 	}
-	if stored == nil || storedVersion < m.topology.Version {
-		m.store.PutRow(grouplog.TableLocal, rowTopology, m.topology.Document)
+	if stored == nil || storedVersion < t.Version {
+		t.store.PutRow(grouplog.TableLocal, rowTopology, t.Document)
 	}
-	m.config.OnTopology(m.topology)
 	return nil
+}
+
+// adoptDocument reports whether the document has replaced the present topology.
+func (t *topologyStore) adoptDocument(document []byte) (isNew bool, err error) {
+	signed, err := topology.Parse(document, t.operatorKey)
+	if err != nil {
+		return false, err
+	}
+	if signed.ClusterID != t.scope.ClusterID || len(signed.Groups) <= int(t.scope.Group) {
+		return false, fmt.Errorf("the topology is for cluster %q with %d groups, expected cluster %q with group %d",
+			signed.ClusterID, len(signed.Groups), t.scope.ClusterID, t.scope.Group)
+	}
+	if t.Includes(signed.ID) {
+		return false, nil
+	}
+	if err := signed.CheckAuthority(t.Authority); err != nil {
+		return false, apierror.New(apierror.PermissionDenied, "%v", err)
+	}
+	if !signed.Includes(t.ID) {
+		return false, apierror.New(apierror.Conflict, "topology version %d was signed without knowledge of this node's version %d; `dilmun fleet push` resolves the conflict",
+			signed.Version, t.Version)
+	}
+	t.Signed = signed
+	t.store.PutRow(grouplog.TableLocal, rowTopology, document)
+	t.store.CompactRosterLinks(signed.Groups[t.scope.Group].Checkpoint.Version)
+	return true, nil
+}
+
+func (t *topologyStore) getOrders(index seat.Index) *topology.Member {
+	return &t.Groups[t.scope.Group].Members[index]
 }
 
 // AdoptTopology verifies a signed document, and adopts it if it includes the present one. It is
 // durable after the next Flush.
 func (m *Member) AdoptTopology(document []byte) error {
-	signed, err := topology.Parse(document, m.config.OperatorKey)
-	if err != nil {
+	if isNew, err := m.topology.adoptDocument(document); !isNew {
 		return err
 	}
-	if signed.ClusterID != m.scope.ClusterID || len(signed.Groups) <= int(m.config.Group) {
-		return fmt.Errorf("the topology is for cluster %q with %d groups, expected cluster %q with group %d",
-			signed.ClusterID, len(signed.Groups), m.scope.ClusterID, m.config.Group)
-	}
-	if m.topology.Includes(signed.ID) {
-		return nil
-	}
-	if err := signed.CheckAuthority(m.topology.Authority); err != nil {
-		return apierror.New(apierror.PermissionDenied, "%v", err)
-	}
-	if !signed.Includes(m.topology.ID) {
-		return apierror.New(apierror.Conflict, "topology version %d was signed without knowledge of this node's version %d; `dilmun fleet push` resolves the conflict",
-			signed.Version, m.topology.Version)
-	}
-	m.topology = signed
-	m.store.PutRow(grouplog.TableLocal, rowTopology, document)
-	m.store.CompactRosterLinks(signed.Groups[m.config.Group].Checkpoint.Version)
-	m.config.Logger.Info("adopted a topology", "version", signed.Version)
-	m.config.OnTopology(signed)
+	m.config.Logger.Info("adopted a topology", "version", m.topology.Version)
+	m.config.OnTopology(m.topology.Signed)
 	// Peers act on none of this member's messages until they have the document too.
-	m.multicastMessage(m.getReachablePeers(), &Message{Topology: document})
+	m.multicastMessage(m.peers.getReachable(), &Message{Topology: document})
 	return nil
 }
 
@@ -74,13 +94,13 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 // seats that the topology replaces. Until then the leader keeps the topology out
 // of the log, where the replacement would make the old shares unusable for good.
 func (m *Member) canSpareReplacedSeats() bool {
-	replaced := seat.Full.Filter(m.isBeingReplaced)
-	if replaced.Filter(func(i seat.Index) bool { return !m.getOrders(i).Replacement.SkipsShareCheck }) == 0 {
+	replaced := seat.Full.Filter(m.authority.isBeingReplaced)
+	if replaced.Filter(func(i seat.Index) bool { return !m.topology.getOrders(i).Replacement.SkipsShareCheck }) == 0 {
 		return true
 	}
 	// A member that is catching up may lack shares that it does not yet report.
 	settled := (m.getLiveSeats() &^ replaced).Filter(func(i seat.Index) bool {
-		state := m.peers[i].State
+		state := m.peers.rows[i].State
 		if i == m.config.Seat {
 			state = m.getOwnStatus().State
 		}

@@ -1,0 +1,99 @@
+package member
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+const testPeer = 1
+
+// fixture is the clock and the log of seat 0.
+type fixture struct {
+	certifiedLog
+	*authority
+	uptime      time.Duration
+	certificate roster.Certificate
+}
+
+func (f *fixture) GetUptime() time.Duration                  { return f.uptime }
+func (f *fixture) GetWallTime() time.Time                    { return time.UnixMilli(0).Add(f.uptime) }
+func (f *fixture) GetCertifiedIndex() uint64                 { return 1 }
+func (f *fixture) GetCertificate(uint64) *roster.Certificate { return &f.certificate }
+func (f *fixture) LoadRow(grouplog.Table, uint64, any) bool  { return false }
+func (f *fixture) PutRow(grouplog.Table, uint64, []byte)     {}
+
+func newFixture(t *testing.T) *fixture {
+	f, state := &fixture{}, exchangetest.NewGroup(t, roster.Scope{}).State
+	f.authority = &authority{
+		clock: f, log: f, state: state, groupClock: groupclock.Load(state, f, 0, 0), peers: &peerTable{clock: f, seats: seat.Full.Without(0)},
+		topology: &topologyStore{Signed: &topology.Signed{Topology: &topology.Topology{Settings: topology.NewSettings(), Groups: make([]topology.Group, 1)}}},
+	}
+	return f
+}
+
+func TestAuthorityRefusesPeersByOrderLogAndAbsence(t *testing.T) {
+	missEntry := func(f *fixture) { f.state.Seats[testPeer].BehindIndex, f.uptime = 1, topology.DefaultMaxAbsence }
+	waitLonger := func(f *fixture) { f.uptime += time.Millisecond }
+	readmit := func(f *fixture) { f.topology.getOrders(testPeer).ReadmitSerial = 1 }
+	freeze := func(f *fixture) { f.state.Seats[testPeer].IsFrozen = true }
+	type changes []func(*fixture)
+	for name, test := range map[string]struct {
+		changes      changes
+		isAuthorized bool
+		expected     State
+	}{
+		"current":               {isAuthorized: true},
+		"absent for the limit":  {changes: changes{missEntry}, isAuthorized: true},
+		"absent for longer":     {changes: changes{missEntry, waitLonger}, expected: StateExpired},
+		"readmitted":            {changes: changes{missEntry, waitLonger, readmit}, isAuthorized: true},
+		"caught up":             {changes: changes{missEntry, waitLonger, func(f *fixture) { f.heldIndexes[testPeer] = 1 }}, isAuthorized: true},
+		"signed the last entry": {changes: changes{missEntry, waitLonger, func(f *fixture) { f.certificate.Signatures[testPeer] = []byte{1} }}, isAuthorized: true},
+		"frozen and readmitted": {changes: changes{freeze, readmit}, expected: StateFrozen},
+		"declared lost":         {changes: changes{func(f *fixture) { f.topology.getOrders(testPeer).Lost = true }}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			for _, change := range test.changes {
+				change(f)
+			}
+			require.Equal(t, test.expected, f.getExclusion(testPeer))
+			require.Equal(t, test.isAuthorized, f.isAuthorized(testPeer, f.state.Roster.Keys[testPeer:][:1]))
+			require.False(t, f.isAuthorized(testPeer, f.state.Roster.Keys[testPeer+1:]))
+		})
+	}
+}
+
+func TestPeerTableRecordsNewerHeartbeatsAndReturns(t *testing.T) {
+	for name, test := range map[string]struct {
+		bootID, sequence                       uint64
+		silence                                time.Duration
+		hasReplacedKey, isRecorded, isUnstable bool
+	}{
+		"the next one":        {bootID: 1, sequence: 6, isRecorded: true},
+		"an earlier one":      {bootID: 1, sequence: 4},
+		"after a restart":     {bootID: 2, sequence: 1, isRecorded: true, isUnstable: true},
+		"after a silence":     {bootID: 1, sequence: 6, silence: reachableTimeout, isRecorded: true, isUnstable: true},
+		"with a replaced key": {bootID: 1, sequence: 6, hasReplacedKey: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, envelope := newFixture(t), Envelope{From: testPeer}
+			require.True(t, f.peers.recordHeartbeat(envelope, &Heartbeat{BootID: 1, Sequence: 5}, false, true))
+			f.uptime += test.silence
+			require.Equal(t, test.isRecorded, f.peers.recordHeartbeat(envelope, &Heartbeat{BootID: test.bootID, Sequence: test.sequence}, true, !test.hasReplacedKey))
+			require.Equal(t, test.isUnstable, f.peers.getUnstable(seat.Full).Has(testPeer))
+			require.Zero(t, f.peers.getUnstable(seat.NewSet(0, 1, 2, 3)), "a quorum needs the peer")
+			f.uptime += refresh.ExclusionTime
+			require.Zero(t, f.peers.getUnstable(seat.Full))
+		})
+	}
+}

@@ -1,0 +1,51 @@
+package member
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// getRefusal returns the reason for which the group refuses this member, or "".
+// A peer's report counts only while no quorum accepts this member, so that one
+// corrupt peer cannot silence it.
+func (m *Member) getRefusal() State {
+	self := m.config.Seat
+	var certifiedIndex uint64
+	if m.replica != nil {
+		certifiedIndex = m.store.GetCertifiedIndex()
+		if exclusion := m.authority.getExclusion(self); exclusion != "" {
+			return exclusion
+		}
+		if m.supersession.hasOtherIncarnation || !m.keys.HasKey(m.authority.getAuthorizedKey(self)) {
+			return StateFrozen
+		}
+	}
+	var refusal State
+	acceptingCount := 0
+	for i := range m.peers.getReachable().All() {
+		switch p := &m.peers.rows[i]; {
+		case !p.IsIntact:
+		case p.Certified.Index > certifiedIndex && (p.ReceiverState == StateExpired || p.ReceiverState == StateFrozen):
+			refusal = p.ReceiverState
+		case p.Certified.Index > certifiedIndex && m.replica != nil && !m.keys.HasKey(p.ReceiverKey):
+			refusal = StateFrozen
+		default:
+			acceptingCount++
+		}
+	}
+	if acceptingCount >= seat.Threshold-1 {
+		return ""
+	}
+	return refusal
+}
+
+// publishAuthority tells the signing path whether it may sign, and with whom.
+func (m *Member) publishAuthority() {
+	var keys [seat.Count]roster.Key
+	for i := range seat.Full.All() {
+		m.authority.verifyHeldIndex(i)
+		keys[i] = m.authority.getAuthorizedKey(i)
+	}
+	m.config.Ring.SetPeerKeys(keys)
+	m.config.Ring.SetServing(m.fetcher.HasCaughtUp() && m.IsProven() && m.getRefusal() == "")
+}

@@ -1,0 +1,38 @@
+package member
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+func (m *Member) sendReport(leader seat.Index, tickIndex uint64) {
+	if tickIndex != m.state.TickIndex {
+		return
+	}
+	report := &groupstate.Report{Seat: m.config.Seat, TickIndex: tickIndex, SettledIndex: m.settledIndex, ClockMS: m.getClockMS()}
+	report.Signature = m.signAsMember(report.ComputeDigest(m.scope))
+	m.sendMessage(leader, &Message{Report: report})
+}
+
+func (m *Member) receiveReport(from seat.Index, report *groupstate.Report) {
+	if m.leadership == nil || !m.leadership.collector.IsRunning() || report.Seat != from {
+		return
+	}
+	if err := m.state.CheckReport(report); err != nil {
+		m.rejectMessage(from, err)
+		return
+	}
+	m.leadership.collector.AddReport(report)
+	m.leadership.hasInput = true
+}
+
+// collectTick requests reports when a tick is due, and returns them once they are complete.
+func (m *Member) collectTick() []groupstate.Report {
+	l, now := m.leadership, m.getUptime()
+	isDue := m.state.TickIndex < l.firstIndex || m.groupClock.GetTimeSinceTick(now) >= m.topology.Settings.GetTickPeriod()
+	reports, asked := l.collector.Advance(m.state.TickIndex, isDue, m.authority.getIntactPeers().With(m.config.Seat), now)
+	if asked != 0 {
+		m.multicastMessage(asked, &Message{ReportRequest: new(m.state.TickIndex)})
+	}
+	return reports
+}

@@ -1,0 +1,163 @@
+// Package memberkey holds a member's private keys, and replaces them through the
+// log: once per lifetime, and after a refresh request. Start with Keys. It is passive.
+package memberkey
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+const (
+	// keyOverlap is the time for which both keys of a rotation are proven before
+	// and after it, so that no peer's connection loses its authority in between.
+	keyOverlap = 500 * time.Millisecond
+	// minKeyLifetime keeps a very short refresh interval from filling the log with rotations.
+	minKeyLifetime = 3 * time.Second
+)
+
+// GetLifetime leaves slack for the rotation within the refresh interval.
+func GetLifetime(settings topology.Settings) time.Duration {
+	return max(settings.GetRefreshInterval()/100*refresh.CyclePercent, minKeyLifetime)
+}
+
+// Keystore is the part of keystore.Keystore that holds the member keys.
+type Keystore interface {
+	GetMemberKeys() (current, pending ed25519.PrivateKey)
+	SetMemberKeys(current, pending ed25519.PrivateKey) error
+}
+
+// Config holds the parameters of Load.
+type Config struct {
+	Keystore  Keystore
+	GetUptime func() time.Duration
+	// OnChange is called during Load, and after each change of the keystore.
+	OnChange func()
+}
+
+// Keys is the keystore's member key and, during a rotation, its successor.
+type Keys struct {
+	config           Config
+	current, pending ed25519.PrivateKey
+	// stepAt is the earliest time for the rotation's next step.
+	stepAt      time.Duration
+	isCertified bool
+	origin      keyOrigin
+}
+
+// keyOrigin describes the last member key that this process generated.
+type keyOrigin struct {
+	key roster.Key
+	// requestIndex is the last refresh request that had been applied by then.
+	requestIndex uint64
+	sendAt       time.Duration
+}
+
+// Load reads the keys from the keystore.
+func Load(config Config) *Keys {
+	k := &Keys{config: config}
+	k.reloadKeys()
+	return k
+}
+
+func (k *Keys) reloadKeys() {
+	k.Erase()
+	k.current, k.pending = k.config.Keystore.GetMemberKeys()
+	k.stepAt = k.config.GetUptime() + keyOverlap
+	k.config.OnChange()
+}
+
+func (k *Keys) storeKeys(current, pending ed25519.PrivateKey) error {
+	err := k.config.Keystore.SetMemberKeys(current, pending)
+	if err == nil {
+		k.reloadKeys()
+	}
+	return err
+}
+
+// Erase zeroes the keys in memory.
+func (k *Keys) Erase() {
+	clear(k.current)
+	clear(k.pending)
+	*k = Keys{config: k.config, origin: k.origin}
+}
+
+func (k *Keys) findKey(key roster.Key) ed25519.PrivateKey {
+	for _, candidate := range []ed25519.PrivateKey{k.current, k.pending} {
+		if candidate != nil && roster.GetPublicKey(candidate) == key {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// HasKey reports whether the keystore has the private half of key.
+func (k *Keys) HasKey(key roster.Key) bool { return k.findKey(key) != nil }
+
+// GetCurrentKey returns the older key during a rotation.
+func (k *Keys) GetCurrentKey() roster.Key { return roster.GetPublicKey(k.current) }
+
+// IsRotating reports whether the keystore has two keys.
+func (k *Keys) IsRotating() bool { return k.pending != nil }
+
+// SignDigest returns nil if the keystore lacks the key.
+func (k *Keys) SignDigest(key roster.Key, digest [32]byte) []byte {
+	if privateKey := k.findKey(key); privateKey != nil {
+		return ed25519.Sign(privateKey, digest[:])
+	}
+	return nil
+}
+
+// Conditions is the input of Advance besides the state.
+type Conditions struct {
+	IsVoting, HasQuorum bool
+	// IsOld is true if the seat's key in the roster has exceeded its lifetime.
+	IsOld bool
+}
+
+// Advance stores a new key, has the log certify it, reports its origin, and erases the old one.
+// It returns the commands to send to the leader, and any error of the keystore.
+func (k *Keys) Advance(state *groupstate.State, self seat.Index, conditions Conditions) (commands []*groupstate.Command, err error) {
+	rosterKey, now := state.Roster.Keys[self], k.config.GetUptime()
+	hasUnreportedOrigin := k.origin.key == rosterKey && k.origin.requestIndex > state.Seats[self].KeyOriginIndex
+	if hasUnreportedOrigin && deadline.AdvanceIfDue(&k.origin.sendAt, now, deadline.ResendInterval) {
+		origin := &groupstate.KeyOrigin{Seat: self, Index: k.origin.requestIndex}
+		origin.Signature = k.SignDigest(rosterKey, origin.ComputeDigest(state.Scope))
+		commands = append(commands, &groupstate.Command{KeyOrigin: origin})
+	}
+	switch {
+	case k.pending != nil && roster.GetPublicKey(k.pending) == rosterKey:
+		if !k.isCertified {
+			k.isCertified, k.stepAt = true, now+keyOverlap
+		} else if now >= k.stepAt {
+			err = k.storeKeys(k.pending, nil)
+		}
+	case !conditions.IsVoting || state.TickIndex == 0 || !k.HasKey(rosterKey):
+	case k.pending != nil:
+		if deadline.AdvanceIfDue(&k.stepAt, now, deadline.ResendInterval) {
+			rotation := &groupstate.Rotation{Seat: self, NewKey: roster.GetPublicKey(k.pending)}
+			rotation.Signature = k.SignDigest(rosterKey, rotation.ComputeDigest(state.Scope))
+			commands = append(commands, &groupstate.Command{Rotation: rotation})
+		}
+	// Without a quorum the new key would stay pending, and a copy of the keystore would hold both keys.
+	case (state.NeedsNewMemberKey(self) && !hasUnreportedOrigin || conditions.IsOld) && conditions.HasQuorum:
+		err = k.generateKey(state.RefreshRequestIndex)
+	}
+	return commands, err
+}
+
+func (k *Keys) generateKey(requestIndex uint64) error {
+	_, pending, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	defer clear(pending)
+	k.origin = keyOrigin{key: roster.GetPublicKey(pending), requestIndex: requestIndex}
+	return k.storeKeys(k.current, pending)
+}

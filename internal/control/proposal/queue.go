@@ -1,0 +1,120 @@
+// Package proposal holds the commands that wait at the leader, and selects those of
+// the next log entry. Start with Queue. It is passive.
+package proposal
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
+	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const (
+	maxQueuedPerMember = requests.MaxPendingCount
+	// maxCommandSize bounds a queued command, so that a full entry fits grouplog.MaxEntrySize.
+	// It holds the largest valid request: an owner set with the assertions of all its passkeys.
+	maxCommandSize = 7 << 10
+	// queueTimeout drops a command that its sender no longer repeats.
+	queueTimeout = 8 * deadline.ResendInterval
+)
+
+// Queue holds each command once, in order of arrival. Its zero value is ready for use.
+type Queue struct {
+	items    []*queuedCommand
+	byDigest map[[32]byte]*queuedCommand
+	counts   [seat.Count]int
+}
+
+type queuedCommand struct {
+	command *groupstate.Command
+	digest  [32]byte
+	from    seat.Index
+	// receivedAt is the time of the command's last repetition.
+	receivedAt time.Duration
+}
+
+// View is the leader's knowledge of its group at one time.
+type View struct {
+	State *groupstate.State
+	// Scheduler learns from TakeCommands which curve needs a new shard.
+	Scheduler *refresh.Scheduler
+	Now       time.Duration
+	Live      seat.Set
+	// OldKeys holds the seats whose member key may be replaced without a refresh request.
+	OldKeys           seat.Set
+	IsExchangeRunning bool
+}
+
+// AddCommand reports whether the command is new and within the limits. A repetition keeps it in the queue.
+func (q *Queue) AddCommand(from seat.Index, command *groupstate.Command, now time.Duration) bool {
+	if len(codec.Marshal(command)) > maxCommandSize {
+		return false
+	}
+	digest := codec.ComputeDigest("command", command)
+	if item := q.byDigest[digest]; item != nil {
+		item.receivedAt = now
+		return false
+	}
+	if q.counts[from] >= maxQueuedPerMember {
+		return false
+	}
+	if q.byDigest == nil {
+		q.byDigest = map[[32]byte]*queuedCommand{}
+	}
+	item := &queuedCommand{command: command, digest: digest, from: from, receivedAt: now}
+	q.items, q.byDigest[digest] = append(q.items, item), item
+	q.counts[from]++
+	return true
+}
+
+// TakeCommands moves the valid commands from the queue to the end of commands.
+func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groupstate.Command {
+	view.Scheduler.ExhaustedCurve = 0
+	if len(q.items) == 0 {
+		return commands
+	}
+	freeSlots := map[curve.ID]int{}
+	for _, c := range curve.IDs {
+		freeSlots[c] = view.State.CountFreeSlots(c)
+	}
+	canGenerate := view.Scheduler.CanGenerate(view.State, view.Live)
+	q.items = slices.DeleteFunc(q.items, func(item *queuedCommand) bool {
+		command := item.command
+		isFresh := view.Now-item.receivedAt < queueTimeout
+		if isFresh && (len(commands) == groupstate.MaxCommandCount || command.IsVoidingExchanges() && view.IsExchangeRunning) {
+			return false
+		}
+		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey && request.Scheme.IsValid() {
+			keyCurve, slotCount := request.Scheme.GetCurve(), view.State.CountRequiredSlots(request)
+			if canGenerate && freeSlots[keyCurve] < slotCount {
+				view.Scheduler.ExhaustedCurve = cmp.Or(view.Scheduler.ExhaustedCurve, keyCurve)
+				return false
+			}
+			freeSlots[keyCurve] = max(freeSlots[keyCurve]-slotCount, 0)
+		}
+		if isFresh && view.admitCommand(command) {
+			commands = append(commands, *command)
+		}
+		delete(q.byDigest, item.digest)
+		q.counts[item.from]--
+		return true
+	})
+	return commands
+}
+
+// admitCommand checks a command against the state.
+func (v *View) admitCommand(command *groupstate.Command) bool {
+	err := v.State.CheckCommand(command)
+	if rotation := command.Rotation; err == nil && rotation != nil && rotation.Seat.IsValid() {
+		return v.OldKeys.Has(rotation.Seat) || v.Scheduler.AdmitEarlyRotation(v.State, rotation.Seat)
+	}
+	return err == nil
+}
