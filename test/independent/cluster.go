@@ -56,14 +56,15 @@ func (c *cluster) runCommand(arguments ...string) ([]byte, error) {
 	return output, nil
 }
 
-// expectCommand runs an operator command, and records its outcome: "success" or "failure".
-func (c *cluster) expectCommand(rule, expected string, arguments ...string) bool {
-	e := event{Op: "expectation", Rule: rule, Start: getTime(), Label: strings.Join(arguments, " "), Expected: expected, Observed: "success"}
-	if _, err := c.runCommand(arguments...); err != nil {
-		e.Observed, e.Detail = "failure", err.Error()
+// expectExitCode runs an operator command, and records its exit code.
+func (c *cluster) expectExitCode(rule string, expected int, arguments ...string) bool {
+	e := event{Op: "expectation", Rule: rule, Start: getTime(), Label: "exit code of " + strings.Join(arguments, " "), Expected: strconv.Itoa(expected)}
+	_, err := c.runCommand(arguments...)
+	if e.Observed = strconv.Itoa(getExitCode(err)); err != nil {
+		e.Detail = err.Error()
 	}
 	c.addEvent(e)
-	return e.Observed == expected
+	return e.Observed == e.Expected
 }
 
 // runOrder repeats an order until it succeeds, as the docs require, and records each attempt and the result.
@@ -175,7 +176,7 @@ func (c *cluster) stopNodes(nodes ...int) { c.endNodes("stop", syscall.SIGTERM, 
 func (c *cluster) startNodes(nodes ...int) {
 	for _, node := range nodes {
 		start := getTime()
-		c.expectCommand(ruleProcess, "success", "cluster", "start-node", "--dir", c.directory, strconv.Itoa(node))
+		c.expectExitCode(ruleProcess, 0, "cluster", "start-node", "--dir", c.directory, strconv.Itoa(node))
 		c.setRunning(node, true)
 		c.addFault("start", node, start)
 	}

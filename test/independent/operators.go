@@ -16,8 +16,11 @@ import (
 	"time"
 )
 
-// exitCodeProposed is the exit code of a command whose order awaits approvals.
-const exitCodeProposed = 3
+// The exit codes of docs/cli.md.
+const (
+	exitCodeFailure  = 1
+	exitCodeProposed = 3 // the order awaits approvals
+)
 
 func getExitCode(err error) int {
 	if exitError, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
@@ -68,7 +71,7 @@ func (c *cluster) newOrder(arguments ...string) (attemptOrder func() error) {
 
 type operator struct{ name, keyPath, publicKey string }
 
-// runOperatorChanges replaces the single operator by 2 of 3, and then keeps replacing one of those and the CA.
+// runOperatorChanges replaces the single operator by 2 of 3, and then keeps replacing one of those, the CA and the roster checkpoints.
 func (w *workload) runOperatorChanges(ctx context.Context, random *rand.Rand) {
 	const stepInterval = 20 * time.Second // exceeds the longest pause of a node, which loads a new certificate only when it runs
 	var operators []operator
@@ -77,6 +80,7 @@ func (w *workload) runOperatorChanges(ctx context.Context, random *rand.Rand) {
 		func() { w.sendMinorityOrders(random, operators) },
 		w.replaceCA,
 		w.retireCA,
+		w.moveCheckpoints,
 	}
 	for index := 0; sleepFor(ctx, stepInterval); index++ {
 		steps[index%len(steps)]()
@@ -137,14 +141,12 @@ func (w *workload) sendMinorityOrders(random *rand.Rand, operators []operator) {
 	if len(operators) > 3 {
 		formerKeyPath = operators[len(operators)-4].keyPath
 	}
-	w.expectCommand(ruleOperators, "failure", "credential", "revoke", w.creator.id, "--operator-key", formerKeyPath)
+	w.expectExitCode(ruleOperators, exitCodeFailure, "credential", "revoke", w.creator.id, "--operator-key", formerKeyPath)
 
 	id := fmt.Sprintf("minority-%d", len(operators))
 	directory := filepath.Join(w.directory, "credential-"+id)
 	arguments := []string{"credential", "add", id, "--role", "sign", "--out", directory}
-	_, err := w.runCommand(arguments...)
-	w.addEvent(event{Op: "expectation", Rule: ruleOperators, Label: "exit code of an order without approvals", Detail: fmt.Sprint(err),
-		Expected: strconv.Itoa(exitCodeProposed), Observed: strconv.Itoa(getExitCode(err))})
+	w.expectExitCode(ruleOperators, exitCodeProposed, arguments...)
 	var proposal struct {
 		Base  topologyDocument
 		Draft json.RawMessage
@@ -170,8 +172,8 @@ func (w *workload) sendMinorityOrders(random *rand.Rand, operators []operator) {
 		return content
 	}
 
-	w.expectCommand(ruleOperators, "failure", "fleet", "submit", paths[0])
-	w.expectCommand(ruleOperators, "failure", "fleet", "submit", paths[0], paths[0])
+	w.expectExitCode(ruleOperators, exitCodeFailure, "fleet", "submit", paths[0])
+	w.expectExitCode(ruleOperators, exitCodeFailure, "fleet", "submit", paths[0], paths[0])
 	for label, approvals := range map[string][]approval{
 		"no approval":                     nil,
 		"one approval":                    {valid[0]},
@@ -210,10 +212,8 @@ func (w *workload) replaceCA() {
 	log.Printf("replacing the CA")
 	w.orderMutex.Lock()
 	w.runOrder(ruleCA, "fleet", "replace-ca")
-	_, err := w.runCommand("fleet", "retire-ca")
+	w.expectExitCode(ruleCA, exitCodeFailure, "fleet", "retire-ca") // the nodes have the old certificates
 	w.orderMutex.Unlock()
-	w.addEvent(event{Op: "expectation", Rule: ruleCA, Label: "exit code of retire-ca while nodes have old certificates", Detail: fmt.Sprint(err),
-		Expected: "1", Observed: strconv.Itoa(getExitCode(err))})
 	w.requireSuccess(w.api.loadCertificates(w.directory))
 	// The command fails while a scenario has removed a node's keystore.
 	w.expectWithin(ruleCA, "node install succeeds", recoveryTimeout, func() bool {
@@ -230,4 +230,11 @@ func (w *workload) retireCA() {
 	defer w.orderMutex.Unlock()
 	w.runOrder(ruleCA, "fleet", "retire-ca")
 	w.requireSuccess(w.api.loadCertificates(w.directory))
+}
+
+// moveCheckpoints lets the nodes discard roster links, without which clients with the old profile must still confirm keys.
+func (w *workload) moveCheckpoints() {
+	w.orderMutex.Lock()
+	defer w.orderMutex.Unlock()
+	w.runOrder(ruleOrder, "fleet", "checkpoint")
 }

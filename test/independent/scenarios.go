@@ -50,6 +50,7 @@ var scenarios = []scenario{
 	{"empty_directories", (*injector).startWithEmptyDirectories},
 	{"catch_up_from_one_peer", (*injector).catchUpFromOnePeer},
 	{"expire", (*injector).expireAndReadmit},
+	{"declare_lost", (*injector).declareLostAndReadmit},
 	{"replace", (*injector).replaceDestroyedNodes},
 	{"rolling_restart", (*injector).restartWithDrain},
 }
@@ -206,13 +207,13 @@ func (i *injector) runWithFourMembers() {
 	i.orderMutex.Lock()
 	i.killNodes(i.members[:2]...)
 	live := strconv.Itoa(i.members[6])
-	i.expectCommand(ruleDrain, "failure", "node", "drain", live, "--timeout", "2s")
+	i.expectExitCode(ruleDrain, exitCodeFailure, "node", "drain", live, "--timeout", "2s")
 	i.killNodes(i.members[2])
 	i.createAndRefresh(i.members[3])
 	var commands sync.WaitGroup
 	commands.Go(func() {
 		defer i.orderMutex.Unlock()
-		i.expectCommand(ruleReplace, "failure", "node", "replace", live)
+		i.expectExitCode(ruleReplace, exitCodeFailure, "node", "replace", live)
 	})
 	time.Sleep(refreshInterval * 3 / 2)
 	commands.Wait()
@@ -293,12 +294,32 @@ func (i *injector) expireAndReadmit() {
 	i.killNodes(node)
 	key := i.createAndRefresh(observer)
 	i.expectState(ruleExpiry, observer, node, "expired", maxAbsence+10*time.Second)
+	i.startRefusedNode(node, key)
+	i.expectState(ruleExpiry, node, node, "expired", 2*time.Second)
+	i.readmitNode(node)
+}
+
+func (i *injector) declareLostAndReadmit() {
+	node := i.members[0]
+	i.orderMutex.Lock()
+	i.expectExitCode(ruleReplace, exitCodeFailure, "node", "declare-lost", strconv.Itoa(node)) // the node is running
+	i.killNodes(node)
+	i.runOrder(ruleOrder, "node", "declare-lost", strconv.Itoa(node))
+	i.orderMutex.Unlock()
+	i.startRefusedNode(node, i.createAndRefresh(i.members[6]))
+	i.readmitNode(node)
+}
+
+// startRefusedNode expects that node receives no epoch of a key whose refresh it has missed.
+func (i *injector) startRefusedNode(node int, key keyRecord) {
 	storedEpoch := i.readStoredEpoch(node, key.KeyID)
 	i.startNodes(node)
 	time.Sleep(4 * time.Second)
-	i.expectState(ruleExpiry, node, node, "expired", 2*time.Second)
-	i.addEvent(event{Op: "expectation", Rule: ruleExpiry, Node: node, Label: "epoch on the disk of an expired member",
+	i.addEvent(event{Op: "expectation", Rule: ruleExpiry, Node: node, Label: "epoch on the disk of a refused member",
 		Expected: strconv.FormatUint(storedEpoch, 10), Observed: strconv.FormatUint(i.readStoredEpoch(node, key.KeyID), 10)})
+}
+
+func (i *injector) readmitNode(node int) {
 	i.orderMutex.Lock()
 	defer i.orderMutex.Unlock()
 	i.runOrder(ruleExpiry, "node", "readmit", strconv.Itoa(node))
@@ -323,7 +344,7 @@ func (i *injector) replaceDestroyedNodes() {
 
 func (i *injector) restartWithDrain() {
 	for _, node := range i.members {
-		if i.expectCommand(ruleDrain, "success", "node", "drain", strconv.Itoa(node), "--timeout", "30s") {
+		if i.expectExitCode(ruleDrain, 0, "node", "drain", strconv.Itoa(node), "--timeout", "30s") {
 			i.stopNodes(node)
 			i.startNodes(node)
 		}
