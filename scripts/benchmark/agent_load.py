@@ -1,6 +1,6 @@
 """Sends open-loop load through the Python example's client, and prints p50 and p99 in ms.
 
-usage: agent_load.py SOCKET KEY_FILE SCHEME MESSAGE_BYTES RATE SECONDS
+usage: agent_load.py SOCKET KEY_FILE SCHEME MESSAGE_BYTES RATE SECONDS START_UNIX_TIME
 
 Worker processes take the requests of one Poisson process in turn, as those of a web
 server do. A latency counts from the time at which its request was due.
@@ -33,11 +33,11 @@ def measure_latencies(socket_path, key_ids, message_size, due_times):
     return latencies
 
 
-def run_load(socket_path, key_file, scheme, message_size, rate, duration_s):
+def run_load(socket_path, key_file, scheme, message_size, rate, duration_s, start_unix_time):
     with open(key_file) as lines:
         keys = [json.loads(line) for line in lines]
     key_ids = [key["key_id"] for key in keys if key["scheme"] == scheme]
-    start_time = time.monotonic() + 0.5
+    start_time = time.monotonic() + int(start_unix_time) - time.time() - WARMUP_S
     gaps = (random.expovariate(int(rate)) for _ in range(int(rate) * (WARMUP_S + int(duration_s))))
     due_times = list(itertools.accumulate(gaps, initial=start_time))
     tasks = [(socket_path, key_ids, int(message_size), due_times[i::WORKER_COUNT]) for i in range(WORKER_COUNT)]

@@ -10,7 +10,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { parseArgs, promisify } from "node:util";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
-import { DilmunClient, DilmunError } from "../src/index.js";
+import { DilmunClient, DilmunError, MAX_BATCH_SIZE } from "../src/index.js";
 import { parseKeyId } from "../src/key-id.js";
 
 const MAX_BURST_SIZE = 256;
@@ -39,6 +39,8 @@ const { values: flags } = parseArgs({
     /** Steps of the form TIME:RATE, in which a rate holds until the next time. */
     schedule: { type: "string" },
     warmup: { type: "string", default: "0s" },
+    /** The number of signatures before the warmup, with which V8 optimizes the client as in a long-running backend. */
+    "compile-count": { type: "string", default: "0" },
     scheme: { type: "string" },
     "hot-key-rate": { type: "string", default: "0" },
     "message-bytes": { type: "string", default: "200" },
@@ -83,12 +85,12 @@ async function waitUntilTime(timeMs: number): Promise<void> {
 }
 
 async function sendLoad(startUnixMs: number): Promise<Sample[]> {
-  const keys = readFileSync(flags["key-file"], "utf8")
+  const allKeys = readFileSync(flags["key-file"], "utf8")
     .trim()
     .split("\n")
     .map((line) => JSON.parse(line).key_id as string)
-    .map((id) => ({ id, scheme: parseKeyId(id).scheme }))
-    .filter(({ scheme }) => scheme === (flags.scheme ?? scheme));
+    .map((id) => ({ id, scheme: parseKeyId(id).scheme }));
+  const keys = allKeys.filter(({ scheme }) => scheme === (flags.scheme ?? scheme));
   const openClient = () => (flags.agent ? DilmunClient.openAgent(flags.agent) : DilmunClient.open(flags.profile));
   const clients = await Promise.all(Array.from({ length: Math.ceil(Number(flags.clients) / threadCount) }, openClient));
   const selectRandom = <Item>(items: Item[]) => items[Math.floor(Math.random() * items.length)]!;
@@ -98,6 +100,9 @@ async function sendLoad(startUnixMs: number): Promise<Sample[]> {
     client.sign(id, scheme === "ed25519" ? message : message.subarray(0, 32));
   // Real clients do not share a thread. These connect in turn, so that none mistakes the others' handshakes for a silent member.
   for (const client of clients) await signMessage(client, selectRandom(keys)).catch(() => undefined);
+  const input = { keyId: allKeys.find(({ scheme }) => scheme !== "ecdsa-secp256k1")?.id!, message: new Uint8Array(32) };
+  for (let count = 0; count < Number(flags["compile-count"]); count += MAX_BATCH_SIZE)
+    await clients[0]!.signBatch(Array(MAX_BATCH_SIZE).fill(input));
   const samples: Sample[] = [];
   let overdueCount = 0;
   const calls = new Set<Promise<unknown>>();
