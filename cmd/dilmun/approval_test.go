@@ -228,4 +228,9 @@ func TestSingleOperatorMigratesWithOneOrderAndAnyOperatorRevokes(t *testing.T) {
 	s.runOrder("fleet configure --spare-shards 3")
 	first.requireFailure("revoked or never added", "sign %s --message-hex 00", key.KeyID)
 	second.signAndVerify(key, key.PublicKey, "")
+
+	// An order of `cluster up` also builds on a revocation that the directory has not seen.
+	second.runCommand("credential revoke second --operator-key carol.key")
+	s.runOrder("cluster up --dir cluster --spare-shards 4")
+	second.requireFailure("revoked or never added", "sign %s --message-hex 00", key.KeyID)
 }

@@ -73,6 +73,13 @@ func (c *clusterUpCommand) Run(ctx context.Context, app *application) (err error
 	if options.Settings, err = c.getOverrides(); err != nil {
 		return err
 	}
+	// Added groups and changed settings are orders, which must follow the nodes' newest topology.
+	if existing, err := localcluster.Open(c.Directory, ""); err == nil {
+		app.Profile = existing.GetProfilePath()
+		if err := app.runAsOperator(ctx, func(*operatorSession) error { return nil }); err != nil {
+			return err
+		}
+	}
 	cluster, err := localcluster.StartCluster(ctx, options)
 	if err != nil && cluster != nil {
 		return fmt.Errorf("%w\nThe nodes that started keep running; `dilmun cluster down --dir %s` stops them", err, c.Directory)
