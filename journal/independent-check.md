@@ -7,7 +7,8 @@ request signing, key ID decoding, BIP-32 and BIP-341 derivation and shard file r
 `crypto/ed25519` and btcec. [docs/testing.md](../docs/testing.md#independent-check) has the command.
 
 A second model, which had written none of the product either, brought it up to the behaviour after release 51e2c67 and added P8 and P9.
-It wrote the rules from the same sources, and read product code only afterwards, to explain findings. This is a model-written
+It wrote the rules from the same sources, and read product code only afterwards, to explain findings. A third, which had also written
+none of it, added owner sets, passkeys, recovery, several operators, the CA, the agent and fleets on other machines in the same way. This is a model-written
 check, and no audit.
 
 ## What the documents promise
@@ -27,7 +28,13 @@ check, and no audit.
 | api, security | A deletion is final at the first tick after `delete_at_ms`, and the next refresh sets the key's shares to 0. | yes, on disk |
 | configuration | Each member logs each change that it applies, with its log index. A rejected or repeated request has no line. | the second sentence, and equal indexes |
 | security | `key refresh` replaces the member keys, so a node restored from before needs `node replace`. | only that the group recovers |
-| api, operations, agent | Owner sets, passkeys, recovery, several operators, CA replacement, `adopt-state`, `declare-lost`, the agent, fairness among credentials, connection limits, upgrades | no |
+| api | Any one owner of a set signs. Each added owner must sign its addition. Every signer checks a passkey's challenge, origin, relying party, frame and user verification. | yes, with a software authenticator |
+| api | The recovery owner can only start a recovery. That completes at the first tick after its delay and never earlier, unless any owner cancels it or sets the owners, and a second start restarts the delay. | yes |
+| operations, security | An order needs a quorum of operators. One of them revokes a credential with any profile, and a former one cannot. | yes, with 2 of 3 |
+| operations | The operators and the CA are replaced without downtime. Old profiles and wiped nodes follow, also past moved checkpoints. `retire-ca` is refused while a node has an old certificate. | yes |
+| operations | `declare-lost` refuses a running node, and the peers refuse a lost one until `readmit`. | yes |
+| agent | The agent returns verified signatures and confirmed records, with the errors, outcomes and request IDs of the SDK. | yes, under every rule; not its socket's permissions, its restart or `BuildStatement` |
+| api, operations | `adopt-state`, `replace --force` and `--withdraw`, `set-address`, `configure`, `renew`, conflicting operator directories, fairness among credentials, connection limits, upgrades | no |
 
 ## Promises and rules
 
@@ -50,6 +57,9 @@ A member counts as current from its own status report until the next fault or an
 | P9 overload | During an overload the only refusal is `overloaded`, within 2 s. From 2 s after it, the P6 rule applies again. |
 | placement | One of 60 keys that new clients with the first topology create is in the added group. |
 | key state, owner | Each is a register. Every signature, change, refusal and confirmed read must be explained by a write that no acknowledged write has superseded. A change without a definite answer may take effect at any later time. A repeated request ID is no new write. |
+| owner recovery | The pending owner is a third register, which the start sets, and a cancellation, a new owner or a scheduled deletion clears. A recovery that may be pending when its delay ends is a write of the owner from then on, which the first confirmed read of that owner acknowledges. It is not pending one tick and 5 s after `recover_at_ms`, which is `expires_at_ms` plus the delay over JSON. |
+| operators | With one approval, `fleet submit` fails, the proposed credential does not sign, and nodes refuse the document: with no approval, one, one twice, one under two names, or those of the previous order. As a control, the same document with both approvals equals the one that `fleet submit` then writes. |
+| CA replacement | Both orders and `node install` succeed, and an early `retire-ca` fails. The JSON client then trusts only the new CA, the old profile only the first, and all other rules apply. |
 | deletion | Not final before the delay. Not cancellable one tick and 5 s after `delete_at`. Not pending by then either. Nothing succeeds once it was reported as final, and 4 disks then hold 0 as the share within 60 s. No other share is 0. |
 | deletion time | With a delay of 5 minutes or more, `delete_at_ms` is `expires_at_ms` plus the delay over JSON, and at least the request's start plus the delay through the SDK and the CLI. Through the CLI it is at most 3 minutes after any delay. |
 | topology wait | Over JSON, `unauthenticated` and a missing role take at least 300 ms, unless the topology changed or the node was not current in the last 2 s. In the final burst at least 64 requests wait, and at most 64 at a time. |
@@ -62,13 +72,16 @@ A member counts as current from its own status report until the next fault or an
 
 ## Method
 
-Two groups, and later three, run with a refresh interval of 10 s, `max_absence` 40 s and shards of 64 keys. The load is 100 sign
+Two groups, and later three, run with a refresh interval of 10 s, `max_absence` 40 s and shards of 64 keys. The load is 120 sign
 calls per second in an open loop, on all three schemes with uneven key popularity, through the default SDK, the SDK
-with a member as coordinator, JSON to a random node of either group, and the CLI. Closed loops add creations,
+with a member as coordinator, JSON to a random node of either group, the agent and the CLI. The agent took the place of no request: the rate was 100 without it. Closed loops add creations,
 refreshes, lifecycle changes, handovers and revocations, for 200 to 300 requests per second. At the end one node gets 128
 concurrent requests with mismatched signatures, and a valid one while they wait.
 
-The seed shuffles 21 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
+Every 20 s the operators take one step: the first migrates to 2 of 3, and the others replace an operator, try an order with one approval, replace
+and retire the CA, or move the checkpoints. In each group 4 keys start a recovery of 5 minutes, of which one completes.
+
+The seed shuffles 22 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
 added under load, and one group is overloaded.
 
 | fault | scenarios |
@@ -79,8 +92,8 @@ added under load, and one group is overloaded.
 | disk | 3 wiped; 3 wiped of exactly 4 that acknowledged a key; 3 data directories rolled back; 4 to 7 started with empty directories, which are then put back |
 | restore | 1 to 3 whole nodes, from before a refresh; 3 of exactly 4 that acknowledged changes, started beside the 3 that missed them while the fourth is down, with or without their witnesses |
 | reboot | 3; all 7, of which 6 return first; one while 3 are down, with `declare-intact` |
-| overload | 600 closed-loop callers of ECDSA for 4 s, with 7 members and with 4 |
-| operator | expiry and `readmit`; 1 to 3 destroyed and replaced; a rolling restart with `drain` |
+| overload | 720 closed-loop callers of ECDSA for 4 s, with 7 members and with 4 |
+| operator | expiry or `declare-lost`, and `readmit`; 1 to 3 destroyed and replaced; a rolling restart with `drain` |
 
 A goroutine records each time that it wakes 20 ms late. A late answer is inconclusive only if those stalls
 cover the excess, and a refusal only if they total 500 ms. Inconclusive findings are printed and fail the run
@@ -90,12 +103,26 @@ with their own exit code. Skipped timing checks and allowed refusals are counted
 and no other to fire. For catch-up, recovery, batch size, drain, replace, placement and process, the scenario records an
 expected and an observed value, and the self-test covers only their comparison.
 
+### A fleet on other machines
+
+With `--fleet` the check injects no fault, and knows none. Two designs were considered.
+
+| option | result |
+| --- | --- |
+| A file of faults with their times. | Not built. It is exact, but each run needs one, and a partition needs its sides and the client's. |
+| Infer them: a node is faulty from its last healthy status answer until its next, if it does not answer or reaches fewer than 3 peers. | Chosen. In a rehearsal with packet filters, the inferred outages started 0 to 0.9 s before the faults. A node that fails by itself lowers what the rules demand, so the report lists the outages. |
+
+The first run on separate machines showed outages that ended up to 7.6 s after the partition. The SDKs and the agent had signed again after 0.6 s at most: the check's own
+connections waited for TCP's retransmission. They now have pings, and a dial timeout of 1 s. In the two final passes the SDK's dialer refuses 3 seats, and the rule requires the other 4 as signers.
+Disks and audit logs are not read, so P3, the stored epochs of P2, P4's catch-up and `P8 applied once` are checked only on one machine.
+
 ## What it cannot see
 
 - Secrecy: that no process holds a whole key (P6), that stolen state becomes useless (P7), and that retained
   updates rebuild nothing (P3). It reads files, not free blocks or memory.
-- Durability under power loss. `SIGKILL` keeps the page cache, so a missing `fsync` passes.
-- Partitions between running nodes, clock errors, full disks and corrupt members.
+- On one machine, durability under power loss. `SIGKILL` keeps the page cache, so a missing `fsync` passes.
+- On one machine, partitions between running nodes. Anywhere, clock errors, full disks and corrupt members.
+- A real authenticator, passkeys through the CLI, and a topology that a quorum of former operators has signed.
 - The even pace of P7, attestations other than through the SDK, `ListKeys`, gRPC and the TypeScript SDK.
 - A node's bound of 1.72 s for `Sign`, which starts when it has received the body. The rule is the client's 2 s.
 - The limits on requests in progress (8,192, and 4 for `PushTopology`), and the 10 s for a body.
@@ -211,7 +238,7 @@ latency, and none of P9 or of another rule. The checker was stalled for up to 40
 One epoch signed for 51 s: two outages were followed by 28 s in which the members replaced a slow leader and two exchanges timed out. Starvation is the
 likely cause, but was not isolated.
 
-**Open: runs on dedicated machines of 8 cores are not clean.** The check alone raises their load average to 30 and more, so "8 idle cores" was too few.
+**Runs on dedicated machines of 8 cores were not clean.** The check alone raises their load average to 30 and more, so "8 idle cores" was too few.
 No rule about signatures, keys, disks or final errors was broken.
 
 | commit | `--rate` | seed | age | availability | overload | latency |
@@ -225,7 +252,7 @@ starvation: a member that keeps restarting delays refresh. The overload sample i
 **Planted bugs in the real binary.** A build of 7840f76 with the simulator's patches `trust-missing-witness` and `apply-rejected-change` (seed 3, `--rate 30`)
 broke `P6 unproven` 136 times, `P8 final error` 14 times and `key state` 18 times. No run of the product broke those rules.
 
-**Open: a resumed member can flag current peers as expired.** That run also broke `P4 expiry` 24 times, apparently for a reason that is unrelated to the patches.
+**A resumed member could flag current peers as expired.** That run also broke `P4 expiry` 24 times, apparently for a reason that is unrelated to the patches.
 Three members were paused for 31 s, and returned and caught up as three others were paused for 16 s. When those resumed, they added their own pause to the
 absence that they last knew, showed the first three as `expired` and raised `member_expired`. That ended by itself after 1.1 s, with no order; the alert rule waits for a minute.
-It needs two pauses that together exceed `max_absence`. It is not fixed, and the rule is unchanged.
+It needs two pauses that together exceed `max_absence`. 70db791 fixes it, and the rule is unchanged.

@@ -39,13 +39,18 @@ var methodNames = map[string]string{
 	"start_recovery": "KeyService/StartRecovery", "cancel_recovery": "KeyService/CancelRecovery",
 }
 
-func newJSONClient(directory string) (j *jsonClient, err error) {
+func newJSONClient(directory string, isExternal bool) (j *jsonClient, err error) {
 	j = &jsonClient{}
+	dialTimeout, pings := getJSONTimeout("sign"), http.HTTP2Config{}
+	if isExternal {
+		// After a partition, the retransmission backoff of an old connection would extend the inferred outage by seconds.
+		dialTimeout = getJSONTimeout("get_status")
+		pings = http.HTTP2Config{SendPingTimeout: dialTimeout / 2, PingTimeout: dialTimeout}
+	}
 	for node := range nodeCount {
-		j.clients[node] = &http.Client{Transport: &http.Transport{ForceAttemptHTTP2: true,
+		j.clients[node] = &http.Client{Transport: &http.Transport{ForceAttemptHTTP2: true, HTTP2: &pings,
 			DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-				// A dial outlives its request, so without a timeout those of a partition would accumulate.
-				dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: getJSONTimeout("sign")},
+				dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout},
 					Config: &tls.Config{RootCAs: j.roots.Load(), ServerName: fmt.Sprintf("node-%d.dilmun", node), NextProtos: []string{"h2"}}}
 				return dialer.DialContext(ctx, network, address)
 			}}}

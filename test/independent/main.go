@@ -127,7 +127,7 @@ func recordHistory(o options) (events []event, err error) {
 // newWorkload adds the credentials, and creates the owners and the first keys.
 func newWorkload(c *cluster) (w *workload, err error) {
 	w = &workload{sender: &sender{cluster: c}}
-	if w.api, err = newJSONClient(c.directory); err != nil {
+	if w.api, err = newJSONClient(c.directory, c.isExternal); err != nil {
 		return nil, err
 	}
 	if w.admin, err = w.addCredential("checker", "create,sign,read,operate"); err != nil {
