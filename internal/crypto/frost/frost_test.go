@@ -86,7 +86,7 @@ func TestBatchOfCommitmentsEqualsSingleOnes(t *testing.T) {
 	for _, c := range curve.IDs {
 		var nonces []*SecretNonce
 		var expected []byte
-		for range 4 {
+		for range 2*maxBatchSize + 2 {
 			require.Equal(t, expected, AppendCommitments(nil, nonces...))
 			nonce := GenerateNonce(c)
 			for i := range nonce.scalars {

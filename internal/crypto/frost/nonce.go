@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/binary"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 )
@@ -11,6 +12,9 @@ import (
 // CommitmentSize is the length of an encoded commitment: two uncompressed
 // points, which the receiver decodes without square roots.
 const CommitmentSize = 2 * curve.UncompressedPointSize
+
+// maxBatchSize lets AppendCommitments keep its points on the stack.
+const maxBatchSize = 8
 
 // SecretNonce is the pair (k1, k2). Two partial signatures with one nonce leak
 // the share, so it must not be copied or stored; Session.Sign erases it.
@@ -54,18 +58,22 @@ func deriveNonce(c curve.ID, random *[32]byte, inputs nonceInputs) *SecretNonce 
 }
 
 // AppendCommitments appends the encoding of (k1 * G, k2 * G) of each nonce to output,
-// with one shared inversion. The nonces must be on one curve, and not erased.
+// with one inversion per maxBatchSize. The nonces must be on one curve, and not erased.
 func AppendCommitments(output []byte, nonces ...*SecretNonce) []byte {
-	points, scalars := make([]curve.Point, 2*len(nonces)), make([]curve.Scalar, 0, 2*len(nonces))
-	for _, nonce := range nonces {
-		scalars = append(scalars, nonce.scalars[:]...)
-	}
-	curve.MultiplyBases(points, scalars)
-	clear(scalars)
-	// Normalization also overwrites the projective coordinates, which depend on the secret.
-	curve.NormalizePoints(points)
-	for i := range points {
-		output = points[i].AppendUncompressed(output)
+	var pointBuffer [2 * maxBatchSize]curve.Point
+	var scalarBuffer [2 * maxBatchSize]curve.Scalar
+	defer clear(scalarBuffer[:])
+	for batch := range slices.Chunk(nonces, maxBatchSize) {
+		points, scalars := pointBuffer[:2*len(batch)], scalarBuffer[:0]
+		for _, nonce := range batch {
+			scalars = append(scalars, nonce.scalars[:]...)
+		}
+		curve.MultiplyBases(points, scalars)
+		// Normalization also overwrites the projective coordinates, which depend on the secret.
+		curve.NormalizePoints(points)
+		for i := range points {
+			output = points[i].AppendUncompressed(output)
+		}
 	}
 	return output
 }

@@ -107,8 +107,8 @@ func (s *socket) readNonBlocking(buffer []byte) (int, error) {
 	err := s.raw.Read(func(descriptor uintptr) bool {
 		for {
 			size, readError = readDescriptor(descriptor, buffer[:min(len(buffer), maxTransferSize)])
-			if !errors.Is(readError, syscall.EINTR) {
-				return !errors.Is(readError, syscall.EAGAIN)
+			if readError != syscall.EINTR { //nolint:errorlint // The error is never wrapped, and errors.Is takes a microsecond with cold caches.
+				return readError != syscall.EAGAIN //nolint:errorlint
 			}
 		}
 	})

@@ -19,8 +19,9 @@ type Stream struct {
 	maxUnsentSize int
 	holdCount     atomic.Int32
 
-	writeMutex sync.Mutex
-	writer     frameWriter
+	writeMutex   sync.Mutex
+	writer       frameWriter
+	encodeBuffer []byte
 }
 
 // DialStream connects and completes the TLS handshake within ctx. Send fails
@@ -90,8 +91,23 @@ func (s *Stream) CheckReceived() bool { return s.socket.hasRead.Swap(false) }
 
 // Send writes or queues a copy of payload, never waits, and reports whether it succeeded.
 func (s *Stream) Send(payload []byte) bool {
+	return s.sendFrame(func() []byte { return payload })
+}
+
+// SendEncoding is Send for a payload that appendPayload writes to a reused buffer.
+func (s *Stream) SendEncoding(appendPayload func(buffer []byte) []byte) bool {
+	return s.sendFrame(func() []byte {
+		payload := appendPayload(s.encodeBuffer[:0])
+		if cap(payload) <= maxRecordSize {
+			s.encodeBuffer = payload
+		}
+		return payload
+	})
+}
+
+func (s *Stream) sendFrame(getPayload func() []byte) bool {
 	s.writeMutex.Lock()
-	isQueued := s.socket.getUnsentSize() < s.maxUnsentSize && s.writer.writeFrame(payload) == nil
+	isQueued := s.socket.getUnsentSize() < s.maxUnsentSize && s.writer.writeFrame(getPayload()) == nil
 	s.writeMutex.Unlock()
 	if s.holdCount.Load() == 0 {
 		s.socket.flush()

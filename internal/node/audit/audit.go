@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -79,6 +80,9 @@ type Log struct {
 	file         io.WriteCloser
 	storedCursor cursor
 	errorLog     rate.Sometimes
+	// Each flush reuses the memory of spareQueue and buffer.
+	spareQueue []signRecord
+	buffer     bytes.Buffer
 	// hasFile is true if the last flush left a file.
 	hasFile bool
 	// hasPartialLine is true after a failed write that ended inside a line.
@@ -159,12 +163,15 @@ func (l *Log) Flush() {
 	defer l.fileMutex.Unlock()
 	l.queueMutex.Lock()
 	records, lines, next := l.queue, l.changeLines, l.cursor
-	l.queue, l.changeLines, l.isFlushScheduled = nil, nil, false
+	l.queue, l.changeLines, l.isFlushScheduled = l.spareQueue, nil, false
 	l.queueMutex.Unlock()
 
+	lines = slices.Grow(lines, len(records))
 	for i := range records {
 		lines = append(lines, newSignLine(&records[i]))
 	}
+	clear(records)
+	l.spareQueue = records[:0]
 	if len(lines) > 0 {
 		l.appendToFile(lines)
 	}
@@ -179,8 +186,8 @@ func (l *Log) appendToFile(lines []any) {
 		l.logger.Warn("the audit file was removed or renamed; starting a new one", "path", path)
 		l.hasFile, l.hasPartialLine = false, false
 	}
-	var buffer bytes.Buffer
-	encoder := json.NewEncoder(&buffer)
+	buffer := &l.buffer
+	encoder := json.NewEncoder(buffer)
 	bufferedCount := uint64(0)
 	for i, line := range lines {
 		// Encoding strings and numbers into memory cannot fail.

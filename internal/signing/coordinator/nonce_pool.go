@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
@@ -59,7 +60,8 @@ func (p *noncePool) takeOffer(a *attempt, switchGeneration uint64) (offer nonceO
 		queue = &p.prepared
 	}
 	for len(*queue) > 0 && !isFound {
-		offer, *queue = (*queue)[0], (*queue)[1:]
+		offer = (*queue)[0]
+		*queue = slices.Delete(*queue, 0, 1)
 		isFound = p.lastID-offer.id < wire.NonceWindow-maxPoolSize
 	}
 	if !isFound {

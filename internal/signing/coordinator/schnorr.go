@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
@@ -19,13 +20,12 @@ type frostProtocol struct {
 	pools [seat.Count]noncePool
 }
 
-// frostAttempt is the coordinator's state. Its arrays are in order of seat.
+// frostAttempt is the coordinator's state. Its arrays are in order of seat. Commitments stay encoded, in a quarter of the memory.
 type frostAttempt struct {
-	offers      [seat.Threshold]nonceOffer
-	commitments [seat.Threshold]frost.Commitment
-	aggregate   frost.Commitment
-	partials    [seat.Threshold]frost.Partial
-	key         frost.Key
+	offers    [seat.Threshold]nonceOffer
+	aggregate [frost.CommitmentSize]byte
+	partials  [seat.Threshold]frost.Partial
+	key       frost.Key
 }
 
 func newFrostProtocol(owner *Coordinator, scheme keyid.Scheme) *frostProtocol {
@@ -78,20 +78,21 @@ func (p *frostProtocol) resumeAttempt(a *attempt, signer seat.Index, offer nonce
 }
 
 func (p *frostProtocol) startSigners(a *attempt, state *frostAttempt) {
+	var commitments [seat.Threshold]frost.Commitment
 	faultySigners := a.signers.Filter(func(signer seat.Index) bool {
 		position := a.signers.GetPosition(signer)
-		return state.commitments[position].Decode(p.curve, state.offers[position].commitment[:]) != nil
+		return commitments[position].Decode(p.curve, state.offers[position].commitment[:]) != nil
 	})
 	if faultySigners != 0 {
 		p.owner.FlagSigners(faultySigners, "invalid nonce commitment")
 		a.excludeSigners(faultySigners)
 		return
 	}
-	state.aggregate = frost.AggregateCommitments(state.commitments[:])
+	aggregate := frost.AggregateCommitments(commitments[:])
+	aggregate.AppendEncoding(state.aggregate[:0])
 	a.sendStarts(func(signer seat.Index) []byte {
 		offer := &state.offers[a.signers.GetPosition(signer)]
-		payload := wire.AppendUint64s(make([]byte, 0, 16+frost.CommitmentSize), offer.bootID, offer.id)
-		return state.aggregate.AppendEncoding(payload)
+		return append(wire.AppendUint64s(make([]byte, 0, 16+frost.CommitmentSize), offer.bootID, offer.id), state.aggregate[:]...)
 	})
 }
 
@@ -131,8 +132,11 @@ func (p *frostProtocol) combineOutputs(a *attempt, derived *wire.DerivedKey) (*R
 
 // buildFrostSession repeats the signers' computation for a combined attempt.
 func buildFrostSession(a *attempt) (frost.Session, error) {
-	state := a.state.(*frostAttempt)
-	return frost.NewSession(&state.key, a.signers, &state.aggregate, a.request.Message)
+	state, aggregate := a.state.(*frostAttempt), new(frost.Commitment)
+	if err := aggregate.Decode(a.request.KeyID.Scheme.GetCurve(), state.aggregate[:]); err != nil {
+		return frost.Session{}, err
+	}
+	return frost.NewSession(&state.key, a.signers, aggregate, a.request.Message)
 }
 
 // identifyFaultySigners needs no stored public shares: the partials of the valid
@@ -157,12 +161,12 @@ func (p *frostProtocol) identifyFaultySigners(invalid, valid *attempt) seat.Set 
 }
 
 func recoverPublicShare(a *attempt, signer seat.Index) (curve.Point, error) {
-	state, position := a.state.(*frostAttempt), a.signers.GetPosition(signer)
+	state, position, commitment := a.state.(*frostAttempt), a.signers.GetPosition(signer), new(frost.Commitment)
 	session, err := buildFrostSession(a)
-	if err != nil {
+	if err = cmp.Or(err, commitment.Decode(a.request.KeyID.Scheme.GetCurve(), state.offers[position].commitment[:])); err != nil {
 		return curve.Point{}, err
 	}
-	return session.RecoverPublicShare(signer, &state.commitments[position], &state.partials[position])
+	return session.RecoverPublicShare(signer, commitment, &state.partials[position])
 }
 
 func (p *frostProtocol) receiveOffer(from seat.Index, payload []byte) (isValid bool) {

@@ -21,6 +21,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -151,12 +152,15 @@ func (m *Message) encodeFlags() (flags byte) {
 }
 
 // Encode returns the message in a new buffer.
-func (m *Message) Encode() []byte {
+func (m *Message) Encode() []byte { return m.AppendEncoding(nil) }
+
+// AppendEncoding appends the message to data.
+func (m *Message) AppendEncoding(data []byte) []byte {
 	size := 48 + len(m.Payload) + len(m.KeyRecord) + len(m.Trailer)
 	if m.Kind == KindStart {
 		size += 192 + len(m.Request.Message)
 	}
-	data := append(make([]byte, 0, size), Version, byte(m.Kind), byte(m.Scheme))
+	data = append(slices.Grow(data, size), Version, byte(m.Kind), byte(m.Scheme))
 	switch m.Kind {
 	case KindStart:
 		data = AppendUint64s(data, m.AttemptID, m.Epoch)

@@ -87,7 +87,7 @@ func (p *Pool) getGroup(number uint16) *group {
 
 func (g *group) sendMessage(to seat.Index, m *wire.Message) bool {
 	stream := g.links[to].stream.Load()
-	return stream != nil && stream.Send(m.Encode())
+	return stream != nil && stream.SendEncoding(m.AppendEncoding)
 }
 
 // Connect returns when one dial of every node has succeeded or failed, or ctx has ended.
