@@ -112,7 +112,7 @@ With `--fleet` the check injects no fault, and knows none. Two designs were cons
 | A file of faults with their times. | Not built. It is exact, but each run needs one, and a partition needs its sides and the client's. |
 | Infer them: a node is faulty from its last healthy status answer until its next, if it does not answer or reaches fewer than 3 peers. | Chosen. In a rehearsal with packet filters, the inferred outages started 0 to 0.9 s before the faults. A node that fails by itself lowers what the rules demand, so the report lists the outages. |
 
-The first run on separate machines showed outages that ended up to 7.6 s after the partition. The SDKs and the agent had signed again after 0.6 s at most: the check's own
+The first run on separate machines showed outages that ended up to 7.6 s after the partition. The SDKs and the agent had signed again within 0.7 s: the check's own
 connections waited for TCP's retransmission. They now have pings, and a dial timeout of 1 s. In the two final passes the SDK's dialer refuses 3 seats, and the rule requires the other 4 as signers.
 Disks and audit logs are not read, so P3, the stored epochs of P2, P4's catch-up and `P8 applied once` are checked only on one machine.
 
