@@ -100,8 +100,6 @@ func (s *Server) chargeRateLimit(credential *topology.Credential) error {
 type rateLimiter struct {
 	mutex   sync.Mutex
 	buckets map[string]*rate.Limiter
-	// refusalSurplus is the recent refusals of signatures beyond refusalsPerSignature per success.
-	refusalSurplus atomic.Int64
 }
 
 func (l *rateLimiter) allowRequest(credential *topology.Credential) bool {

@@ -10,32 +10,20 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 )
 
-// A node holds its refusals of clients without an SDK while they exceed refusalsPerSignature by more than refusalBurst.
-const (
-	refusalsPerSignature = 2
-	refusalBurst         = 512
-	// maxHoldTime is the time within which every request gets an answer.
-	maxHoldTime = 2 * time.Second
-)
-
-// paceRefusal delays a refusal until its request can be retried no more, or for as long as a queued request would have
-// waited. A refusal costs a tenth of a signature, so retries without a delay would otherwise take most of the CPU.
+// paceRefusal takes the result of a signature that arrived at start, and waits if that is a refusal to hold.
 func (s *Server) paceRefusal(ctx context.Context, start time.Time, err error) {
-	switch surplus := &s.limiter.refusalSurplus; {
-	case err == nil && surplus.Load() > 0:
-		surplus.Add(-refusalsPerSignature)
-	case apierror.GetCode(err) == apierror.Overloaded && !isDirect(ctx):
-		if surplus.Load() < 2*refusalBurst && surplus.Add(1) <= refusalBurst {
-			return
+	if err == nil {
+		s.pacer.RecordSignature()
+	} else if apierror.GetCode(err) == apierror.Overloaded && !isDirect(ctx) {
+		var timeout time.Duration
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			timeout = deadline.Sub(start)
 		}
-		deadline, hasDeadline := ctx.Deadline()
-		if !hasDeadline || deadline.Sub(start) > maxHoldTime {
-			deadline = start.Add(coordinator.RequestTimeout)
+		if holdTime := s.pacer.RecordRefusal(timeout); holdTime > 0 {
+			_ = wait.Sleep(ctx, holdTime-time.Since(start)) // recordOutcome checks ctx.
 		}
-		_ = wait.Sleep(ctx, time.Until(deadline)) // recordOutcome checks ctx.
 	}
 }
 

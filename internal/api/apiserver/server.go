@@ -61,6 +61,7 @@ type Server struct {
 	follower  *routing.TopologyFollower
 	placement *placement.Service
 	limiter   rateLimiter
+	pacer     admission.Pacer
 	metrics   *metrics
 	// oldestResults is nil until the process has run for resultSampleCount samples.
 	oldestResults atomic.Pointer[wire.Outcomes]

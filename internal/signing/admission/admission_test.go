@@ -154,3 +154,14 @@ func TestManyFlowsWaitOnlyWhileAnotherCredentialStarves(t *testing.T) {
 	require.Zero(t, ledger.GetDelay("wallet", now))
 	require.Zero(t, ledger.GetDelay("other", now.Add(2*sweepInterval)))
 }
+
+func TestDemandGrowsWhileABacklogDoesNotDrain(t *testing.T) {
+	q := newTestQueue(1, 0, "a", "b", "c")
+	require.Equal(t, 3, q.GetDemand())
+	q.RemoveEntry(q.entries["a"], false)
+	q.addEntries("d")
+	require.Equal(t, 4, q.GetDemand(), "c has left the backlog, but b has not")
+	q.RemoveEntry(q.entries["c"], false)
+	q.RemoveEntry(q.entries["d"], false)
+	require.Equal(t, 1, q.GetDemand())
+}

@@ -40,6 +40,8 @@ type Queue struct {
 	// waiting is in order of priority, with the next entry to start at the end.
 	waiting   []*Entry
 	keyCounts map[keyid.ID]int
+	// backlogCount counts the requests that have waited since waiting was last empty.
+	backlogCount int
 }
 
 // GetLoad returns the numbers of running and of waiting requests.
@@ -47,6 +49,14 @@ func (q *Queue) GetLoad() (runningCount, waitingCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.runningCount, len(q.waiting)
+}
+
+// GetDemand returns the running requests plus the backlog. That includes the requests that have
+// left it, so a backlog that does not drain counts as a long one.
+func (q *Queue) GetDemand() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.runningCount + q.backlogCount
 }
 
 // IsCongested reports whether the running requests use all credits.
@@ -90,6 +100,7 @@ func (q *Queue) AddEntry(e *Entry) {
 		q.keyCounts[e.Key]++
 		index := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].rank < e.rank })
 		q.waiting = slices.Insert(q.waiting, index, e)
+		q.backlogCount++
 	})
 }
 
@@ -134,7 +145,10 @@ func (q *Queue) updateState(change func()) {
 		admitted = append(admitted, q.waiting[last])
 		q.waiting = slices.Delete(q.waiting, last, last+1)
 	}
-	q.isShedding = len(q.waiting) > 0 && (q.isShedding || len(q.waiting) > q.getCapacity())
+	if len(q.waiting) == 0 {
+		q.isShedding, q.backlogCount = false, 0
+	}
+	q.isShedding = q.isShedding || len(q.waiting) > q.getCapacity()
 	refused := slices.Clone(q.waiting[:max(len(q.waiting)-q.getCapacity(), 0)])
 	q.waiting = slices.Delete(q.waiting, 0, len(refused))
 	q.mutex.Unlock()

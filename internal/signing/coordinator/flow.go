@@ -74,8 +74,3 @@ func (f *flow) updateCredits(change func()) (credits int) {
 	f.queue.SetCredits(credits, isSuspended)
 	return credits
 }
-
-func (f *flow) getDemand() uint16 {
-	runningCount, waitingCount := f.queue.GetLoad()
-	return uint16(runningCount + waitingCount)
-}

@@ -28,6 +28,8 @@ type Call struct {
 	Request *auth.Request
 	// OnDone, unless it is nil, runs when IsDone becomes true.
 	OnDone func()
+	// Timeout, unless it is 0, is the time that a Sign request states as left until its deadline.
+	Timeout time.Duration
 
 	IsDone bool
 	Err    error
@@ -93,7 +95,7 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 	p.AfterFunc(0, func() {
 		switch {
 		case request.Operation == auth.Sign:
-			p.serveSignRequest(request, func(result *signing.Result, err error) { answer(nil, result, err) })
+			p.serveSignRequest(request, call.Timeout, func(result *signing.Result, err error) { answer(nil, result, err) })
 		case n.Member == nil:
 			answer(nil, nil, errConnectionLost)
 		default:
@@ -104,10 +106,22 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 	return call
 }
 
-// serveSignRequest follows the API server, which checks the capacity before the credential.
-func (p *process) serveSignRequest(request *auth.Request, done func(*signing.Result, error)) {
+// serveSignRequest follows the API server, which checks the capacity before the credential and paces its refusals.
+func (p *process) serveSignRequest(request *auth.Request, timeout time.Duration, answer func(*signing.Result, error)) {
 	service := p.node.Signing
 	p.runWork(new(workQueue), apiRequestCost, func() {
+		readAt := p.node.group.now
+		done := func(result *signing.Result, err error) {
+			if err == nil {
+				p.pacer.RecordSignature()
+			} else if apierror.GetCode(err) == apierror.Overloaded {
+				if delay := readAt + p.pacer.RecordRefusal(timeout) - p.node.group.now; delay > 0 {
+					p.AfterFunc(delay, func() { answer(nil, err) })
+					return
+				}
+			}
+			answer(result, err)
+		}
 		if err := service.Coordinator.CheckCapacity(request); err != nil {
 			done(nil, err)
 			return

@@ -27,6 +27,8 @@ const (
 	// A client without an SDK repeats a failed request on any member after naiveRetryDelay, whatever the error.
 	naiveRetryCount = 2
 	naiveRetryDelay = 50 * time.Millisecond
+	// NaiveTimeout is the deadline of `dilmun bench --naive-attempts`.
+	NaiveTimeout = 2 * time.Second
 )
 
 // LoadFault is the cause of the outage in a load test.
@@ -52,6 +54,9 @@ type LoadScenario struct {
 	Fault            LoadFault
 	Seats            seat.Set
 	Duration         time.Duration
+	// Timeout, unless it is 0, ends the retries of a request to the members. Without one, every request
+	// of a pause gets all its attempts afterwards, so the time to recover grows with the pause.
+	Timeout time.Duration
 }
 
 // loadResult is the end of one request, with all its retries.
@@ -98,11 +103,13 @@ func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 	return g
 }
 
-// drawLoadScenario omits members as coordinators, which miss normalLatency in about 1 scenario of 10 (journal/simulator-load.md).
 func drawLoadScenario(random *rand.Rand) LoadScenario {
 	scenario := LoadScenario{
-		CoordinatorCount: []int{1, 20}[random.IntN(2)], Fault: LoadFaults[random.IntN(len(LoadFaults))],
+		CoordinatorCount: []int{0, 1, 20}[random.IntN(3)], Fault: LoadFaults[random.IntN(len(LoadFaults))],
 		Duration: 100*time.Millisecond + time.Duration(random.Int64N(int64(3*time.Second))),
+	}
+	if scenario.CoordinatorCount == 0 {
+		scenario.Timeout = NaiveTimeout
 	}
 	for _, index := range random.Perm(seat.Count)[random.IntN(seat.Count):] {
 		scenario.Seats = scenario.Seats.With(seat.Index(index))
@@ -152,7 +159,7 @@ func (l *load) sendLoadRequest() {
 		l.results = append(l.results, loadResult{startedAt: startedAt, latency: l.now - startedAt, err: err})
 	}
 	if len(l.clients) == 0 {
-		l.sendToMembers(request, naiveRetryCount, finish)
+		l.sendToMembers(request, startedAt, naiveRetryCount, finish)
 		return
 	}
 	call := drawElement(l.run, l.clients).startCall(request)
@@ -160,20 +167,23 @@ func (l *load) sendLoadRequest() {
 		// As in the SDK, the coordinator's Unavailable sends the request to a member.
 		if apierror.GetCode(call.Err) == apierror.Unavailable {
 			l.CountMark("fallback to a member")
-			l.sendToMembers(request, 0, finish)
+			l.sendToMembers(request, startedAt, 0, finish)
 		} else {
 			finish(call.Err)
 		}
 	}
 }
 
-func (l *load) sendToMembers(request *auth.Request, retryCount int, finish func(error)) {
+func (l *load) sendToMembers(request *auth.Request, startedAt time.Duration, retryCount int, finish func(error)) {
 	call := l.Nodes[l.drawSeat()].StartCall(request)
+	if l.Timeout > 0 {
+		call.Timeout = startedAt + l.Timeout - l.now
+	}
 	call.OnDone = func() {
-		if call.Err == nil || retryCount == 0 {
+		if call.Err == nil || retryCount == 0 || l.Timeout > 0 && l.now+naiveRetryDelay >= startedAt+l.Timeout {
 			finish(call.Err)
 		} else {
-			l.ScheduleTask(naiveRetryDelay, func() { l.sendToMembers(request, retryCount-1, finish) })
+			l.ScheduleTask(naiveRetryDelay, func() { l.sendToMembers(request, startedAt, retryCount-1, finish) })
 		}
 	}
 }

@@ -32,16 +32,16 @@ func TestOneCoordinatingClientRecoversUnderLoad(t *testing.T) {
 }
 
 func TestManyCoordinatingClientsRecoverUnderLoad(t *testing.T) {
-	requireRecoveryUnderLoad(t, 20, simulator.LoadPause, simulator.LoadKill)
+	requireRecoveryUnderLoad(t, 100, simulator.LoadPause)
+	requireRecoveryUnderLoad(t, 20, simulator.LoadKill)
 }
 
 func TestCoordinatingClientsRecoverFromASurge(t *testing.T) {
 	requireRecoveryUnderLoad(t, 20, simulator.LoadSurge)
 }
 
-// After LoadPause these clients miss the latency bound, so that case is omitted (journal/simulator-load.md).
 func TestNaiveClientsRecoverUnderLoad(t *testing.T) {
-	requireRecoveryUnderLoad(t, 0, simulator.LoadKill, simulator.LoadPartition, simulator.LoadSurge)
+	requireRecoveryUnderLoad(t, 0, simulator.LoadFaults...)
 }
 
 // The 4 remaining members are overloaded, so every client records high latencies for them. 80% load needs 6 members afterwards.
@@ -50,4 +50,18 @@ func TestClientsUseAllMembersAgainAfterThreeRestartUnderLoad(t *testing.T) {
 	simulator.RunLoadScenario(t, 42301, simulator.LoadScenario{
 		CoordinatorCount: 20, Fault: simulator.LoadKill, Seats: seat.NewSet(0, 2, 6), Duration: 1500 * time.Millisecond,
 	})
+}
+
+// The requests of the pause all arrive at its end, and the members must end their retries by holding the refusals.
+func TestNaiveClientsWithADeadlineRecoverFromALongPause(t *testing.T) {
+	skipLoadTestIfSlow(t)
+	simulator.RunLoadScenario(t, 1, simulator.LoadScenario{
+		Fault: simulator.LoadPause, Seats: seat.Full, Duration: 3 * time.Second, Timeout: simulator.NaiveTimeout,
+	})
+}
+
+// The 4 remaining members leave a backlog that is too short to shed at once, and would take over 2 s to drain.
+func TestMembersShedABacklogThatDoesNotDrain(t *testing.T) {
+	skipLoadTestIfSlow(t)
+	simulator.RunLoadScenario(t, 10, simulator.LoadScenario{Fault: simulator.LoadPartition, Seats: seat.NewSet(0, 1, 3), Duration: 670580779 * time.Nanosecond})
 }
