@@ -88,7 +88,7 @@ harness in `signingtest`. 92 keep their names, and all but the following differ 
 | The number of hedges had to equal their budget. Now hedges and failovers together may not exceed the requests. | **Weaker, restored.** `TestHedgesStopAtTheBudget` requires the exact number again. That failovers are free is obsolete. |
 | A client's requests for nonces no longer have to stay within a burst. | **Weaker, restored** in the product and the test, at 4,096 per second and credential as before. The excess is now dropped without a reply. |
 | A credential over its budget on one of only 4 signers gets `overloaded`, not `unavailable`. | It follows the credits. Another client must still sign. |
-| The test of full signers first fills the nonce pools. | **Weaker, open.** A full signer drops a request for nonces, so a coordinator without any is refused at its timeout and not in 4 round trips. A new test requires `overloaded` for that case. |
+| The test of full signers first fills the nonce pools. | **Weaker, restored** in the product and the test. A full signer dropped a request for nonces, so a coordinator without any was refused only at its timeout. It now answers that request, and refuses the start. |
 | A decoded message no longer had to encode to the same bytes. | **Weaker, restored** for every kind and field but a start's request, which is now CBOR and has several encodings. |
 | "7 silent members are asked once each" accepted any number of attempts. | **Weaker, restored** as an exact count in both SDKs. It is 6 by design: a new client has 3 hedges, and then fails over every 400 ms. |
 | `TestClientCoordinatesECDSA` expects `overloaded`, not `no_quorum`, from signers that got different requests. | It follows the rule that `no_quorum` needs missing members; these all answer probes. New tests cover both codes. Another model checked it: the code is still exact, and so are the assertions that matter here, no fault and no leftover session. |

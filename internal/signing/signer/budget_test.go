@@ -78,11 +78,6 @@ func TestUnauthorizedStartIsNotAudited(t *testing.T) {
 
 func TestFullSignersRefuseAtOnce(t *testing.T) {
 	g := signingtest.NewGroup(t, 1)
-	// A burst fills the nonce pools, because a full signer also drops requests for nonces.
-	for range 20 {
-		g.StartRequest(0, g.NewRequest(keyid.Ed25519, 0))
-	}
-	g.AdvanceTime(time.Second)
 	for index := range seat.NewSet(1, 2, 3).All() {
 		g.Services[index].Signer.ChargeMemory(0, signer.PeerMemoryBudget-admission.MessageOverhead)
 	}
@@ -92,12 +87,4 @@ func TestFullSignersRefuseAtOnce(t *testing.T) {
 	require.LessOrEqual(t, outcome.Latency, 4*signingtest.RoundTripTime)
 	// The budget is per coordinator.
 	g.RequireSignature(5, g.NewRequest(keyid.Ed25519, 0))
-}
-
-func TestFullSignersThatDropNonceRequestsAreOverloaded(t *testing.T) {
-	g := signingtest.NewGroup(t, 1)
-	for index := range seat.NewSet(1, 2, 3, 4).All() {
-		g.Services[index].Signer.ChargeMemory(0, signer.PeerMemoryBudget-admission.MessageOverhead)
-	}
-	g.RequireRefusal(0, g.NewRequest(keyid.Ed25519, 0), apierror.Overloaded)
 }

@@ -67,8 +67,10 @@ func (r *requester) handleMessage(m *wire.Message, size int) (isValid bool) {
 			r.submitTask(&target.serializer, m.Scheme, 0, func() { target.handleControl(kind) })
 		}
 	case m.Kind == wire.KindOfferRequest && isIssuer:
-		count := int(m.Payload[0])
-		r.submitTask(new(scheduler.Serializer), m.Scheme, 0, func() { issuer.SendOffers(r.id, count) })
+		// This is not queued, so it needs no memory budget. A full signer can then refuse the start.
+		if !r.owner.IsClosed() {
+			issuer.SendOffers(r.id, int(m.Payload[0]))
+		}
 	default:
 		return false
 	}
