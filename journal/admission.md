@@ -123,6 +123,7 @@ Untried: a coordinator could keep the tickets of a refused attempt, and the firs
 | 9f669a8 | 10,370 | 171 |
 
 Both were meant to fall. **Lines did not**, and this work removed only 3 constants in the end.
+[signing-plane-size.md](signing-plane-size.md) has the later removals and counts.
 
 ## Changed tests
 
