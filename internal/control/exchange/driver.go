@@ -27,7 +27,7 @@ type DriverHost interface {
 	GetUptime() time.Duration
 	// GetLiveSeats returns the members that can take part, this one included.
 	GetLiveSeats() seat.Set
-	// ShouldWaitForSetups reports whether signing still builds the setups for the next epoch, and no shard is near its age limit.
+	// ShouldWaitForSetups reports whether signing still builds the setups for the next epoch, and no shard is overdue.
 	ShouldWaitForSetups() bool
 	// SendExchangeRequest also delivers to this member, but not within the call.
 	SendExchangeRequest(to seat.Index, request *Request)

@@ -17,13 +17,15 @@ func (m *Member) buildRefreshView() *refresh.View {
 	}
 }
 
-func (m *Member) startExchange() {
+func (m *Member) startExchange(proposed *groupstate.Record) {
 	l := m.leadership
 	// Shard ages are measured in group time, which may be stale before this leader's first tick.
 	if m.state.TickIndex < l.firstIndex {
 		return
 	}
-	if subject, invited, isDue := l.scheduler.ChooseExchange(m.buildRefreshView()); isDue {
+	view := m.buildRefreshView()
+	view.Proposed = proposed
+	if subject, invited, isDue := l.scheduler.ChooseExchange(view); isDue {
 		l.driver = exchange.StartDriver(host{m}, subject, invited)
 	}
 }

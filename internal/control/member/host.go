@@ -24,7 +24,7 @@ func (h host) GetUnstable() seat.Set       { return h.m.peers.getUnstable(h.m.ge
 func (h host) GetLiveSeats() seat.Set      { return h.m.getLiveSeats() }
 
 func (h host) ShouldWaitForSetups() bool {
-	return h.m.config.Ring.IsPreparing() && h.m.buildRefreshView().CanDelayExchange()
+	return h.m.config.Ring.IsPreparing() && !h.m.buildRefreshView().HasOverdueShard()
 }
 
 func (h host) GetBootIDs() (bootIDs [seat.Count]uint64) {

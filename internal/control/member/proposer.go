@@ -79,7 +79,7 @@ func (m *Member) advanceLeadership() {
 	if record != nil || len(commands) > 0 {
 		m.log.ProposeEntry(groupstate.EncodeEntry(record, commands))
 	}
-	if record == nil && l.driver == nil && !slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges) {
-		m.startExchange()
+	if l.driver == nil && !slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges) {
+		m.startExchange(record)
 	}
 }

@@ -51,6 +51,8 @@ type View struct {
 	FilterHolders func(seats seat.Set, shard uint32) seat.Set
 	// IsRepairRunning is true while a reachable peer reports a missing shard.
 	IsRepairRunning bool
+	// Proposed is the record that has just been proposed, or nil. State does not include it yet.
+	Proposed *groupstate.Record
 }
 
 func (v *View) getCycleTime() time.Duration {
@@ -63,20 +65,16 @@ func (v *View) getEvenGap() time.Duration {
 	return v.getCycleTime() / time.Duration(len(v.State.Shards))
 }
 
-// CanDelayExchange reports whether more than half of the oldest shard's slack is left.
-// One exchange runs at a time, so an optional wait in any of them delays every shard.
-func (v *View) CanDelayExchange() bool {
-	return !v.hasShardOfAge((v.getCycleTime() + v.Settings.GetRefreshInterval()) / 2)
+// getOverdueBeforeMS returns the time of refresh before which a shard is behind the even pace.
+func (v *View) getOverdueBeforeMS() int64 {
+	return v.GroupTimeMS - (v.getCycleTime() + v.Settings.GetRefreshInterval()/20).Milliseconds()
 }
 
-func (v *View) hasShardOfAge(age time.Duration) bool {
-	limitMS := v.GroupTimeMS - age.Milliseconds()
-	return slices.ContainsFunc(v.State.Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS <= limitMS })
-}
-
-// getOverdueAge returns the age from which a shard is behind the even pace.
-func (v *View) getOverdueAge() time.Duration {
-	return v.getCycleTime() + v.Settings.GetRefreshInterval()/20
+// HasOverdueShard reports whether the slack is in use. It is reserved for faults: one
+// exchange runs at a time, so an optional wait in any of them delays every shard.
+func (v *View) HasOverdueShard() bool {
+	limitMS := v.getOverdueBeforeMS()
+	return slices.ContainsFunc(v.State.Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS < limitMS })
 }
 
 // Scheduler is the state of one term of leadership. One exchange runs at a time.
@@ -102,8 +100,12 @@ func NewScheduler(leader seat.Index, tickInterval time.Duration) *Scheduler {
 // ChooseExchange returns the exchange that is due, if any, and counts it as started.
 // While both kinds are due, key generation and refresh alternate.
 func (s *Scheduler) ChooseExchange(view *View) (subject groupstate.Subject, invited seat.Set, isDue bool) {
+	// An overlap with the log raises the rate by 60%, but voids the ECDSA setups that were prepared for the proposed record.
+	if view.Proposed != nil && !view.HasOverdueShard() {
+		return groupstate.Subject{}, 0, false
+	}
 	// The failure of one participant stalls the exchange, and so all shards.
-	if view.Unstable != 0 && view.hasShardOfAge(view.getOverdueAge()) {
+	if view.Unstable != 0 && view.HasOverdueShard() {
 		view = new(*view)
 		view.Live &^= view.Unstable
 	}
@@ -136,6 +138,11 @@ func (s *Scheduler) CanGenerate(state *groupstate.State, live seat.Set) bool {
 	return live == seat.Full && next < groupstate.MaxShardCount && s.backoffs[uint32(next)].failureCount < maxKeygenFailureCount
 }
 
+// isAvailable reports false for a shard that is in backoff, or whose record is in flight.
+func (s *Scheduler) isAvailable(view *View, number uint32) bool {
+	return view.Now >= s.backoffs[number].retryAt && (view.Proposed == nil || view.Proposed.Plan.Subject.Shard != number)
+}
+
 // chooseKeygen returns a new shard on the curve with the fewest spare keys.
 func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 	settings, next := view.Settings, uint32(len(view.State.Shards))
@@ -148,7 +155,7 @@ func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 	c := slices.MinFunc(curve.IDs, func(a, b curve.ID) int { return getSpareCount(a) - getSpareCount(b) })
 	isNeeded := getSpareCount(c) <= (settings.SpareShards-1)*settings.ShardSize
 	return groupstate.Subject{Shard: next, Curve: c, SlotCount: view.State.GetNewShardSize(c, settings.ShardSize)},
-		isNeeded && next < groupstate.MaxShardCount && view.Now >= s.backoffs[next].retryAt && view.Live == seat.Full
+		isNeeded && next < groupstate.MaxShardCount && s.isAvailable(view, next) && view.Live == seat.Full
 }
 
 // chooseRefresh returns the shard that is due, if any: a requested one at once,
@@ -165,7 +172,7 @@ func (s *Scheduler) chooseRefresh(view *View) (uint32, bool) {
 	}
 	evenGap := view.getEvenGap()
 	backlogGap, sincePaced := min(evenGap/backlogSpeedup, maxBacklogGap), view.Now-s.pacedAt
-	overdueBeforeMS := view.GroupTimeMS - view.getOverdueAge().Milliseconds()
+	overdueBeforeMS := view.getOverdueBeforeMS()
 	getPriority := func(number uint32, shard *groupstate.Shard) priority {
 		switch {
 		case shard.RefreshedAtMS < overdueBeforeMS && sincePaced >= backlogGap:
@@ -185,7 +192,7 @@ func (s *Scheduler) chooseRefresh(view *View) (uint32, bool) {
 	for i, shard := range shards {
 		number, p := uint32(i), getPriority(uint32(i), shard)
 		isBetter := p > bestPriority || p > priorityNone && p == bestPriority && shard.RefreshedAtMS < shards[best].RefreshedAtMS
-		if isBetter && view.Now >= s.backoffs[number].retryAt && view.FilterHolders(view.Live, number).GetSize() >= seat.Threshold {
+		if isBetter && s.isAvailable(view, number) && view.FilterHolders(view.Live, number).GetSize() >= seat.Threshold {
 			best, bestPriority = number, p
 		}
 	}

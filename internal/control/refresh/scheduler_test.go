@@ -46,12 +46,12 @@ func chooseShard(s *Scheduler, view *View) int {
 	return noExchange
 }
 
-func TestExchangeIsNotDelayedOnceHalfOfTheSlackIsUsed(t *testing.T) {
+func TestShardIsOverdueOnceItFallsBehindThePace(t *testing.T) {
 	view := newView()
-	advanceTime(view, 90*time.Minute-time.Millisecond) // The oldest shard is then 1 ms short of 3.5 hours.
-	require.True(t, view.CanDelayExchange())
+	advanceTime(view, 72*time.Minute) // The oldest shard is then 3 hours and 5% of the interval old.
+	require.False(t, view.HasOverdueShard())
 	advanceTime(view, time.Millisecond)
-	require.False(t, view.CanDelayExchange())
+	require.True(t, view.HasOverdueShard())
 }
 
 func TestSchedulerChoosesByPriority(t *testing.T) {
@@ -59,6 +59,7 @@ func TestSchedulerChoosesByPriority(t *testing.T) {
 	markRepaired := func(_ *Scheduler, v *View) { v.State.Shards[1].Urgency = groupstate.UrgencyRepaired }
 	exhaustCurve := func(s *Scheduler, _ *View) { s.ExhaustedCurve = curve.Ed25519 }
 	stopMember := func(_ *Scheduler, v *View) { v.Live = v.Live.Without(6) }
+	proposeOldest := func(_ *Scheduler, v *View) { v.Proposed = &groupstate.Record{} }
 	type changes []func(*Scheduler, *View)
 	for name, test := range map[string]struct {
 		elapsed  time.Duration
@@ -78,6 +79,8 @@ func TestSchedulerChoosesByPriority(t *testing.T) {
 		"repaired at the backlog gap":   {elapsed: maxBacklogGap, changes: changes{markRepaired}, expected: 1},
 		"repaired before that gap":      {elapsed: maxBacklogGap / 2, changes: changes{markRepaired}, expected: noExchange},
 		"repaired during other repairs": {elapsed: time.Minute, changes: changes{markRepaired, func(_ *Scheduler, v *View) { v.IsRepairRunning = true }}, expected: noExchange},
+		"a record is in flight":         {elapsed: evenGap, changes: changes{proposeOldest}, expected: noExchange},
+		"an overdue one is in flight":   {elapsed: 2 * evenGap, changes: changes{proposeOldest}, expected: 1},
 		"3 live holders":                {elapsed: evenGap, changes: changes{func(_ *Scheduler, v *View) { v.Live = seat.NewSet(0, 1, 2) }}, expected: noExchange},
 		"no spare keys":                 {elapsed: evenGap, changes: changes{exhaustCurve}, expected: keygen},
 		"no spare keys, 6 live members": {changes: changes{exhaustCurve, stopMember}, expected: noExchange},

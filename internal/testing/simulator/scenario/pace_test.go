@@ -65,3 +65,14 @@ func TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop(t *testing.T) {
 		})
 	}
 }
+
+// One exchange and its log entry together take more than a 24th of the interval.
+func TestRefreshKeepsItsIntervalWithManyShardsAndSlowRoundTrips(t *testing.T) {
+	const interval = 10 * time.Second
+	c := startCluster(t, topology.Settings{RefreshIntervalMS: interval.Milliseconds(), SpareShards: 12})
+	c.Latency = 40 * time.Millisecond
+	for range 16 {
+		c.AdvanceTime(time.Second)
+		require.Less(t, c.GetLeader().GetStatus().OldestShareAge, interval)
+	}
+}
