@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/node"
@@ -30,16 +29,11 @@ type nodeRunCommand struct {
 	Config string `required:"" type:"path" placeholder:"FILE" help:"The node's configuration."`
 }
 
-// heapReserveSize is never written, but counts as live heap. It lets that much more garbage accumulate between
-// collections, at a constant cost in memory, whereas GOGC would multiply a large heap (journal/schnorr-cost.md).
-const heapReserveSize = 16 << 20
-
 func (c *nodeRunCommand) Run(ctx context.Context) error {
 	config, err := node.LoadConfig(c.Config)
 	if err != nil {
 		return err
 	}
-	defer runtime.KeepAlive(make([]byte, heapReserveSize))
 	return node.Run(ctx, config)
 }
 
