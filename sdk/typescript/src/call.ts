@@ -16,6 +16,8 @@ const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 250;
 /** The number of overloaded members that stand for their group. */
 const MAX_OVERLOADED_COUNT = 3;
+/** The share with which a success in an overloaded group counts toward a further connection. */
+const OVERLOAD_SUCCESS_WEIGHT = 1 / 8;
 /** The number of responses after which members that still disagree are not merely lagging. */
 const MAX_RESPONSE_COUNT = 5 * SEAT_COUNT;
 
@@ -191,9 +193,10 @@ class Execution<Response> {
     if (this.#attempts.get(node.seat) !== attempt) return;
     const isLost = this.#checkLost(node, attempt, silenceMs);
     const { budget } = this.router.pacer;
+    const { throttle } = this.call;
     attempt.isLate = isLost
-      ? !this.call.throttle?.isCongested() && budget.takeFailover()
-      : this.#canHedge() && budget.takeHedge();
+      ? !throttle?.isCongested() && budget.takeFailover()
+      : !throttle?.expectsQueueing() && this.#canHedge() && budget.takeHedge();
     this.#isExtra ||= attempt.isLate;
     if (!attempt.isLate) {
       this.#watchAttempt(node, attempt, silenceMs, SILENCE_STEP_MS - (silenceMs % SILENCE_STEP_MS));
@@ -205,7 +208,7 @@ class Execution<Response> {
     this.#startAttempts();
   }
 
-  /** The handshakes of many clients would halve what an overloaded group signs, so its member must also ignore a ping. */
+  /** The handshakes of many clients take the CPU of an overloaded group, so there a member must also ignore a ping. */
   #checkLost(node: NodeConnection, attempt: Attempt, silenceMs: number): boolean {
     if (silenceMs < FAILOVER_DELAY_MS) return false;
     if (this.#queue[0]?.isConnected() !== false || !this.call.throttle?.expectsQueueing()) return true;
@@ -223,7 +226,7 @@ class Execution<Response> {
     this.#attempts.delete(node.seat);
     this.#failures.delete(node.seat);
     this.#responseCount++;
-    node.recordSuccess();
+    node.recordSuccess(this.call.throttle?.expectsQueueing() ? OVERLOAD_SUCCESS_WEIGHT : 1);
     this.#hedger.recordSuccess(performance.now() - attempt.startMs, attempt.isExtra);
     this.#width = this.call.collect?.(node, response) ?? 0;
     if (this.#width <= 0) this.#resolve(response);

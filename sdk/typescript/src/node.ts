@@ -97,8 +97,8 @@ export class NodeConnection {
     this.#sessionManager.sendPing();
   }
 
-  recordSuccess(): void {
-    this.successCount++;
+  recordSuccess(weight = 1): void {
+    this.successCount += weight;
     this.#probeAtMs = undefined;
   }
 

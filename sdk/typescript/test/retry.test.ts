@@ -110,7 +110,7 @@ for (const { name, connectedCount, tickMs, expectedMs } of [
 for (const { name, connectedCount, answersPings, expectedTimes } of [
   { name: "waits for a member that answers a ping", connectedCount: 1, answersPings: true, expectedTimes: [0] },
   { name: "leaves a member that ignores a ping", connectedCount: 1, answersPings: false, expectedTimes: [0, 800] },
-  { name: "still hedges on an open connection", connectedCount: 2, answersPings: true, expectedTimes: [0, 300] },
+  { name: "fails over but does not hedge", connectedCount: 2, answersPings: true, expectedTimes: [0, 400] },
 ]) {
   test(`after a refusal, a client that gets signatures ${name}`, async (context) => {
     let nowMs = 0;
@@ -165,3 +165,16 @@ for (const { name, connectedCount, hasSignature, expectedCounts } of [
     }
   });
 }
+
+test("in an overloaded group, 8 successes count as one toward a further connection", async (context) => {
+  const router = createRouter();
+  const recordSuccess = context.mock.method(router.listMembers(0)[0]!, "recordSuccess");
+  for (const expectsQueueing of [false, true]) {
+    const throttle = { expectsQueueing: () => expectsQueueing } as Throttle;
+    await runCall(router, { group: 0, callClass: "schnorr", throttle, send: async () => {} });
+  }
+  assert.deepEqual(
+    recordSuccess.mock.calls.map((call) => call.arguments),
+    [[1], [1 / 8]],
+  );
+});
