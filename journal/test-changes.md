@@ -166,3 +166,20 @@ A model that wrote none of them read these diffs, and ran the experiments in the
 | 7b88e55 | The bulk creation test went from 60 creations to 12. | **Weaker, restored** without the race detector, where 60 passed 3 of 3 runs in 10 s each. Under it the count stays 12, which fails 3 of 3 runs without the fix (run without the race detector). |
 | 1556244 | `fleet_test.go` gives each order with 2 of 3 operators, and signs with a separate credential. | As strict: the same steps, and still no refused request. The checkpoint must now be proposed and take effect, in place of a printed count. |
 | 6f38eb3, b94d042, 0cffdd2 | The dashboard tests drive a browser tab, and expect new texts and rates. | Stricter overall: the same counts of escaped fields, no image element, and the patched page equal to a reloaded one. An outage must now keep the charts and the key count, as intended. **Weaker in one respect, restored:** a failed update was only a closed connection, and no longer an HTTP 404. |
+
+## Since 8cd1a26
+
+A model that wrote none of them read every modified or deleted test, harness and planted patch up to 4e6729d. Renames, changed signatures and additions are left out.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 70db791 | The simulator checks neither admission nor expiry of a peer that is shown as `unreachable`. | **Weaker, narrowed** to a receiver that shows no absence, which it does until it has caught up. Seeds 1 to 300 pass. An early refusal by such a receiver stays unchecked, and ends with its catch-up. |
+| 5e354c6 | Under the race detector, the stale member returns without load, and a signature may be repeated. | **Weaker, under the race detector only.** Without it the load runs and no request may be refused, as before. |
+| b7ce10d | The tests of the pool's depth by sessions and of the setup job's slices are deleted. | Obsolete with those mechanisms; new tests cover the depth by demand. **Weaker:** no test had the cap `maxPoolDepth` afterwards. The burst of 48, the 32 signatures and the wait of 500 ms have new names and the same values. |
+| bf3c6c9 | Bubbles run on one thread under the race detector. | As strict: the detector compares synchronization and not timing, and the runs without it keep their threads. |
+| 7b94227 | A forward of at most 50 ms ends with `overloaded`, not `no_quorum`. | It follows the rule that `no_quorum` needs missing members. Each case has an exact code and the same time limit. |
+| a9751d8 | Held refusals count against the share. | It follows the design, with exact delays for more cases. |
+| 9fc49da | A start cannot encode another operation or scheme, so it is no longer refused as malformed. | Stricter: every accepted message encodes to its own bytes again, and a changed scheme is denied. |
+| 8cdf467 | A backlog ends by the size of the log, and its seeds last 15 s longer. | Stricter: the backlog exceeds one page whatever the requests share. |
+| fe83ef6 | A TypeScript test advances the clock instead of retrying. | Stricter: the first call must succeed. |
+| 7f6c6e4 | The vector tests follow unsigned limbs and smaller factors. | Stricter: they also run with AVX2, and at the largest limbs. |

@@ -86,8 +86,8 @@ func (c *checker) observeDelivery(packet *Packet) {
 		return
 	}
 	switch status := packet.To.GetStatus(); {
-	case status.Seats[from].State == member.StateUnreachable:
-		// The receiver refuses the sender, but flags it only after its own catch-up.
+	case status.Seats[from].State == member.StateUnreachable && status.Seats[from].Absence == 0:
+		// The receiver refuses the sender, but shows its absence and flags it only after its own catch-up.
 	case status.Seats[from].State != member.StateExpired:
 		c.checkAdmission(packet, &status)
 	case sent.State != member.StateExpired && status.Roster.Keys[from].IsProvenBy(packet.ProvenKeys):
