@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,24 +24,23 @@ func TestStaleMemberReturnsIntoSigningSet(t *testing.T) {
 			c := startCluster(t, localcluster.Options{})
 			keys := c.createKeys(2)
 			c.waitForEpochs(keys, allNodes...)
-			stopLoad := sync.OnceFunc(c.startLoad(slices.Clone(keys)))
+			var catchUp outage
+			stopLoad := c.startLoadWithOutage(slices.Clone(keys), &catchUp)
 			c.applyFault(history.ActionKill, stale)
 			c.refreshKeys(keys, missedEpochCount)
-			// The load allows no refusal, but with the race detector the catch-up can outlast a request's timeout.
-			isRefusalAllowed := testenv.HasRaceDetector()
-			if isRefusalAllowed {
-				stopLoad()
-			}
 
 			// As soon as the stale member listens, no request can succeed without it.
 			c.applyFault(history.ActionStart, stale)
+			catchUp.start = time.Now()
 			c.applyFault(history.ActionPause, 0, 1, 2)
 			for _, key := range keys {
 				// As a coordinator it may refuse, but must not use its earlier epoch.
 				_, _ = c.trySign(c.sdk.WithNode(stale), key)
-				if isRefusalAllowed {
-					c.waitUntil(func() error { _, err := c.trySign(c.sdk, key); return err })
-				}
+			}
+			// With the race detector the catch-up can outlast a request's timeout.
+			if testenv.HasRaceDetector() {
+				c.waitForState(client.NodeCurrent, stale)
+				catchUp.end = time.Now()
 			}
 			c.requireSignatures(keys, 3, 4, 5, stale)
 			stopLoad()
