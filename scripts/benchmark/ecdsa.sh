@@ -22,7 +22,7 @@ print_p99_series() {
 
 # return_under_load starts 3 members in the second second of a run.
 return_under_load() {
-  local start_at=$(($(date +%s) + 3)) node
+  local start_at=$(($(date +%s) + 4)) node
   print_p99_series "$1" --warmup 1s --start-at "$start_at" &
   while (($(date +%s) <= start_at)); do sleep 0.05; done
   for node in 4 5 6; do "$DILMUN" cluster start-node --dir "$cluster" "$node" >/dev/null & done
