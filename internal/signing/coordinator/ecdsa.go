@@ -24,9 +24,12 @@ func (p *ecdsaProtocol) prepareAttempt(a *attempt) {
 		return
 	}
 	a.state = starts
-	// Members that have just returned lack setups. One attempt per member that can be spared may look for a set without them.
-	spareCount := seat.Count - seat.Threshold - a.parent.owner.health.getSilentPeers(a.startTime, 0).GetSize()
-	hasAlternative := len(a.parent.attempts) <= spareCount && p.pool.hasOffer.Load()
+	// Members that have just returned lack setups. One attempt per member that can be spared may abort for that reason.
+	spareCount := seat.Count - seat.Threshold - a.parent.owner.health.getSilentPeers(a.startTime, probeInterval).GetSize()
+	for _, failureCount := range a.parent.setFailureCounts {
+		spareCount -= int(failureCount)
+	}
+	hasAlternative := spareCount > 0 && p.pool.hasOffer.Load()
 	a.sendStarts(func(signer seat.Index) []byte {
 		start := &starts[a.signers.GetPosition(signer)]
 		start.HasAlternative = hasAlternative

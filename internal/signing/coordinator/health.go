@@ -121,6 +121,15 @@ func (h *healthTracker) recordBrokenLinks(reporter seat.Index, missing seat.Set,
 	})
 }
 
+// clearBrokenLinks follows a session among signers, whose rounds may have been reported while they were only slow.
+func (h *healthTracker) clearBrokenLinks(signers seat.Set) {
+	h.updatePeers(signers, func(p *peerHealth) {
+		for peer := range signers.All() {
+			p.brokenUntil[peer] = time.Time{}
+		}
+	})
+}
+
 // getBrokenLinks returns, for each member, the peers that it has recently reported as missing.
 func (h *healthTracker) getBrokenLinks(now time.Time) (broken [seat.Count]seat.Set) {
 	h.mutex.Lock()

@@ -61,6 +61,9 @@ func (c *coordination) completeAttempt(a *attempt) {
 func (c *coordination) recordSuccess(valid *attempt, now time.Time) {
 	owner := c.owner
 	c.hedger.RecordSuccess(now.Sub(valid.startTime), valid.isExtra)
+	if c.hasRounds() {
+		owner.health.clearBrokenLinks(valid.signers)
+	}
 	if !valid.hasMissed {
 		owner.health.recordTimelyOutputs(valid.signers)
 	}

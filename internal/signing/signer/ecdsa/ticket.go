@@ -7,16 +7,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-const (
-	// maxTicketCount bounds the unused tickets of all coordinators together. Beyond it the oldest is erased.
-	maxTicketCount = 4096
-	// The nonces of one batch share a vector pass and an inversion.
-	nonceBatchSize = 8
-)
+// maxTicketCount bounds the unused tickets of all coordinators together. Beyond it the oldest is erased.
+const maxTicketCount = 4096
 
 // ticket is a nonce whose commitment a coordinator holds. The commitment is also
 // its name, which no other coordinator can guess.
@@ -31,7 +28,7 @@ type ticketStore struct {
 	seat seat.Index
 
 	mutex sync.Mutex
-	// stock holds nonces of stockGeneration whose commitments have not been sent.
+	// stock holds nonces of stockGeneration whose commitments have not been sent. They share a vector pass and an inversion.
 	stock           []*dkls.Nonce
 	stockGeneration uint64
 	// issued holds a ticket per element, oldest first.
@@ -45,7 +42,7 @@ func (t *ticketStore) drawNonce(group *[32]byte, generation uint64) *dkls.Nonce 
 	defer t.mutex.Unlock()
 	if len(t.stock) == 0 || t.stockGeneration != generation {
 		t.eraseStockLocked()
-		erase.CallFrequent(func() { t.stock, t.stockGeneration = dkls.GenerateNonces(group, t.seat, nonceBatchSize), generation })
+		erase.CallFrequent(func() { t.stock, t.stockGeneration = dkls.GenerateNonces(group, t.seat, field.LaneCount), generation })
 	}
 	nonce := t.stock[0]
 	t.stock = t.stock[1:]

@@ -71,3 +71,45 @@ func TestECDSARefillResumesWithItsConnection(t *testing.T) {
 	g.IsDisconnected = nil
 	require.Less(t, g.AwaitECDSA(outcome).Latency, repeatInterval/2)
 }
+
+// Three members return without setups, and each declines one attempt for another reason first.
+func TestECDSAAvoidsMembersWithoutSetupsAfterAnyNumberOfAttempts(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	client := connectWarmClient(g)
+	g.Killed = 0
+	var declined seat.Set
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if e.Kind == wire.KindReply && !(signingtest.FirstSigners | declined).Has(e.From) {
+			e.Status, declined = wire.StatusRetry, declined.With(e.From)
+		}
+		return e.Kind != wire.KindPairwise || signingtest.FirstSigners.Has(e.From) && signingtest.FirstSigners.Has(e.To)
+	}
+	for range 20 {
+		client.RequireSignature(keyid.ECDSA)
+		g.AdvanceTime(50 * time.Millisecond)
+	}
+	require.NotZero(t, declined)
+	for index := range seat.Full.All() {
+		require.Zero(t, readCounter(getPool(g, index).voleWaits))
+	}
+}
+
+// Seat 1 reports seat 2, as for a round that is only slow, and both then sign together.
+func TestECDSASignatureClearsAStallReport(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners.With(4))
+	report := wire.Message{Kind: wire.KindStallReport, Scheme: keyid.ECDSA, Payload: []byte{byte(seat.NewSet(2))}}
+	g.Services[0].Receive(1, report.Encode())
+	countUses := func() (useCount int) {
+		for range 2 * seat.Count {
+			if signers := g.RequireECDSA(0).Signers; signers.Has(1) && signers.Has(2) {
+				useCount++
+			}
+			g.AdvanceTime(20 * time.Millisecond)
+		}
+		return useCount
+	}
+	require.Zero(t, countUses())
+	g.Services[0].Coordinator.RecordSendFailure(4)
+	require.Equal(t, signingtest.FirstSigners, g.RequireECDSA(0).Signers)
+	require.Positive(t, countUses())
+}

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// preparationInterval is the period at which a preparation invites and reports.
-	preparationInterval = 20 * time.Millisecond
-	// After preparationTimeout the missing setups are made on demand.
-	preparationTimeout = 500 * time.Millisecond
+	// A renewal invites one peer per invitationInterval, so that its setups leave CPU time for signing.
+	invitationInterval = 20 * time.Millisecond
+	// After maxRenewalStepCount intervals the missing setups are made on demand.
+	maxRenewalStepCount = 25
 	// warmUpDelay lets a burst of activations, at start-up or catch-up, end first.
 	warmUpDelay = 200 * time.Millisecond
 	// idleTimeout is the time without a session after which renewals may stop.
@@ -28,8 +28,9 @@ type generationState struct {
 	// shardGenerations holds the generation of each shard's current epoch.
 	shardGenerations map[uint32]uint64
 	// requiredGeneration is the highest of those among shards with ECDSA keys.
-	requiredGeneration            uint64
-	preparationTimer, warmUpTimer scheduler.Timer
+	requiredGeneration uint64
+	// renewalTimer is nil unless a renewal is scheduled or running.
+	renewalTimer scheduler.Timer
 	// hasUnusedRenewal means that no session has begun since the last preparation invited the peers.
 	hasUnusedRenewal bool
 	lastSessionTime  time.Time
@@ -59,11 +60,9 @@ func (p *Pool) ChangeGeneration(prepared, active uint64) {
 			p.destroySetupsLocked(peer, func(setup *pairSetup) bool { return setup.scope.isPrepared })
 			p.supplyLeasesLocked(peer)
 		}
-		p.stopPreparingLocked()
 		p.prepared = setupScope{generation: prepared, isPrepared: true, shard: shard}
-		if ring.HasKeys(shard, keyid.ECDSA) && !p.isIdleLocked() {
-			ring.SetPreparing(true)
-			p.schedulePreparationLocked(p.prepared, p.host.Scheduler.Now())
+		if ring.SetPreparing(ring.HasKeys(shard, keyid.ECDSA) && !p.isIdleLocked()); ring.IsPreparing() {
+			p.scheduleRenewalLocked(invitationInterval, 0)
 		}
 	})
 }
@@ -76,7 +75,7 @@ func (p *Pool) activateGenerationLocked(shard uint32, generation uint64) {
 	}
 	p.activeGeneration, p.shardGenerations[shard], p.prepared = generation, generation, setupScope{}
 	p.requireShardLocked(shard)
-	p.stopPreparingLocked()
+	p.host.Ring.SetPreparing(false)
 	p.revokeLeasesLocked(0, func(lease *Lease) bool { return lease.Shard == shard })
 	for peer := range p.getPeers().All() {
 		p.destroySetupsLocked(peer, func(setup *pairSetup) bool { return setup.servedShards[shard] })
@@ -100,7 +99,9 @@ func (p *Pool) ObserveKeys(shard uint32) {
 		p.scheduleWarmUpLocked()
 		// The group's first ECDSA key may sign at once, so its setups do not wait for the warm-up.
 		if isFirst {
-			p.ensureSetupsLocked()
+			for peer := range p.getPeers().All() {
+				p.ensureSetupLocked(peer, p.getActiveScopeLocked())
+			}
 		}
 	})
 }
@@ -117,13 +118,9 @@ func (p *Pool) requireShardLocked(shard uint32) bool {
 
 // scheduleWarmUpLocked creates, before any request, the setups that the ECDSA keys need.
 func (p *Pool) scheduleWarmUpLocked() {
-	if p.requiredGeneration == 0 || p.isIdleLocked() {
-		return
+	if p.requiredGeneration != 0 && !p.isIdleLocked() {
+		p.scheduleRenewalLocked(warmUpDelay, 0)
 	}
-	if p.warmUpTimer != nil {
-		p.warmUpTimer.Stop()
-	}
-	p.warmUpTimer = p.host.Scheduler.AfterFunc(warmUpDelay, func() { p.updateState(p.ensureSetupsLocked) })
 }
 
 // retireSetupsLocked destroys the receiver's setups that a newer, ready one replaces.
@@ -138,43 +135,30 @@ func (p *Pool) retireSetupsLocked(peer seat.Index) {
 	}
 }
 
-func (p *Pool) schedulePreparationLocked(scope setupScope, startTime time.Time) {
-	p.preparationTimer = p.host.Scheduler.AfterFunc(preparationInterval, func() {
-		p.updateState(func() {
-			if p.prepared == scope {
-				p.ensureScopeLocked(scope)
-				p.hasUnusedRenewal = true
-			}
-		})
-		// The invitations to disconnected peers have been withdrawn by now.
-		p.updateState(func() {
-			if p.prepared != scope || p.isClosed {
-				return
-			}
-			isIncomplete := func(setup *pairSetup) bool { return setup.scope.isPrepared && setup.state != setupReady }
-			isRunning := slices.ContainsFunc(p.links[:], func(link pairLink) bool { return slices.ContainsFunc(link.setups, isIncomplete) })
-			if isRunning && p.host.Scheduler.Now().Sub(startTime) < preparationTimeout {
-				p.schedulePreparationLocked(scope, startTime)
-			} else {
-				p.stopPreparingLocked()
-			}
-		})
-	})
+// scheduleRenewalLocked replaces any running renewal. A renewal builds the setups of the prepared generation while the
+// ring waits for them, and otherwise the missing ones of the active generation.
+func (p *Pool) scheduleRenewalLocked(delay time.Duration, step int) {
+	if p.renewalTimer != nil {
+		p.renewalTimer.Stop()
+	}
+	p.renewalTimer = p.host.Scheduler.AfterFunc(delay, func() { p.updateState(func() { p.runRenewalStepLocked(step) }) })
 }
 
-func (p *Pool) stopPreparingLocked() {
-	if p.preparationTimer != nil {
-		p.preparationTimer.Stop()
+func (p *Pool) runRenewalStepLocked(step int) {
+	// An invitation to a disconnected peer has been withdrawn, and does not count.
+	isIncomplete := func(setup *pairSetup) bool { return setup.scope.isPrepared && setup.state != setupReady }
+	isRunning := slices.ContainsFunc(p.links[:], func(link pairLink) bool { return slices.ContainsFunc(link.setups, isIncomplete) })
+	if p.isClosed || step == maxRenewalStepCount || step >= seat.Count-1 && !isRunning {
+		p.renewalTimer = nil
+		p.host.Ring.SetPreparing(false)
+		return
 	}
-	p.host.Ring.SetPreparing(false)
-}
-
-func (p *Pool) ensureSetupsLocked() { p.ensureScopeLocked(p.getActiveScopeLocked()) }
-
-func (p *Pool) ensureScopeLocked(scope setupScope) {
-	for peer := range p.getPeers().All() {
-		p.ensureSetupLocked(peer, scope)
+	scope := p.getActiveScopeLocked()
+	if p.host.Ring.IsPreparing() {
+		scope, p.hasUnusedRenewal = p.prepared, true
 	}
+	p.ensureSetupLocked((p.host.Seat+seat.Index(1+step%(seat.Count-1)))%seat.Count, scope)
+	p.scheduleRenewalLocked(invitationInterval, step+1)
 }
 
 // ensureSetupLocked invites a peer, unless this member is the

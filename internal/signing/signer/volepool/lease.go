@@ -77,9 +77,12 @@ func (p *Pool) openLeaseLocked(lease *Lease) {
 	p.requiredGeneration = max(p.requiredGeneration, lease.MinGeneration)
 	p.leases = append(p.leases, lease)
 	p.lastSessionTime, p.hasUnusedRenewal = p.host.Scheduler.Now(), false
-	if unready := p.findUnreadyPeersLocked(lease); lease.HasAlternative && unready != 0 {
+	unready := p.findUnreadyPeersLocked(lease)
+	if unready != 0 && p.renewalTimer == nil {
+		p.scheduleRenewalLocked(0, 0)
+	}
+	if unready != 0 && lease.HasAlternative {
 		lease.status.IsRevoked, lease.status.Suspects = true, unready
-		p.ensureSetupsLocked()
 		return
 	}
 	for peer := range lease.Peers.All() {
@@ -89,7 +92,6 @@ func (p *Pool) openLeaseLocked(lease *Lease) {
 	}
 	if lease.isOpen = true; lease.status.Supplied != lease.Peers {
 		p.voleWaits.Inc()
-		p.ensureSetupsLocked()
 	}
 }
 

@@ -305,24 +305,24 @@ func (p *Pool) addSetupLocked(setup *pairSetup) {
 	link := &p.links[setup.peer]
 	sameRole := slices.DeleteFunc(slices.Clone(link.setups), func(other *pairSetup) bool { return other.isReceiver != setup.isReceiver })
 	if len(sameRole) == maxSetupCount {
-		p.destroySetupsLocked(setup.peer, func(other *pairSetup) bool { return other == sameRole[0] })
+		p.destroySetupLocked(sameRole[0])
 	}
 	setup.servedShards = map[uint32]bool{}
 	link.setups = append(link.setups, setup)
 }
 
-// destroySetupsLocked removes the selected setups and tells the peer.
+// destroySetupLocked removes a setup and tells the peer.
+func (p *Pool) destroySetupLocked(setup *pairSetup) {
+	p.removeSetupLocked(setup)
+	p.sendDiscardLocked(setup.peer, setup.id)
+}
+
 func (p *Pool) destroySetupsLocked(peer seat.Index, isSelected func(*pairSetup) bool) {
 	for _, setup := range slices.Clone(p.links[peer].setups) {
 		if isSelected(setup) {
-			p.removeSetupLocked(setup)
-			p.sendDiscardLocked(peer, setup.id)
+			p.destroySetupLocked(setup)
 		}
 	}
-}
-
-func (p *Pool) destroySetupLocked(setup *pairSetup) {
-	p.destroySetupsLocked(setup.peer, func(other *pairSetup) bool { return other == setup })
 }
 
 // removeSetupLocked erases a setup and its unused VOLEs. A task that is using
@@ -387,7 +387,7 @@ func (p *Pool) isBlockedLocked(peer seat.Index) bool {
 func (p *Pool) EraseSecrets() {
 	p.updateState(func() {
 		p.isClosed = true
-		p.stopPreparingLocked()
+		p.host.Ring.SetPreparing(false)
 		for peer := range p.getPeers().All() {
 			for link := &p.links[peer]; len(link.setups) > 0; {
 				p.removeSetupLocked(link.setups[0])

@@ -308,7 +308,7 @@ func TestECDSAPreparationDoesNotWaitForSilentPeer(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	g.Killed, g.Silent = 0, seat.Full&^signingtest.FirstSigners
 	g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
-	g.AdvanceTime(preparationTimeout + 2*preparationInterval)
+	g.AdvanceTime((maxRenewalStepCount + 2) * invitationInterval)
 	require.False(t, g.Rings[0].IsPreparing())
 }
 
@@ -455,6 +455,8 @@ func TestPoolOutlastsASlowRefill(t *testing.T) {
 		return !isDelayed
 	}
 	require.Equal(t, waitCount, countWaits())
+
+	require.Equal(t, maxPoolDepth, new(pairLink).addDemand(10*maxPoolDepth, g.Now()))
 
 	// The demand decays, so a refresh of an idle group erases few VOLEs.
 	g.AdvanceTime(10 * demandPeriod)
