@@ -25,11 +25,21 @@ therefore 0.3 to 1.7 s two seconds after each kind of fault at 5dbdea8. A smalle
 passed all, as did a cost of 4 for a request that a member coordinates. The product now has that cost, which the planted bug
 `weigh-member-as-client` removes, and a member sheds a backlog of more than 0.4 s.
 
-**Open.** With members as coordinators and naive clients, 7 of 80 random scenarios still miss the bound. No request fails after 2 s,
-but p99 is 108 to 725 ms instead of at most 100 ms. Five are pauses of 4 or 7 members for over 2 s, whose waiting API requests all arrive
-at once and are then retried. One is a surge of 3 s, and one a partition of 135 ms, which was not traced. The scripted pause of 4 members for
-1.5 s misses it narrowly too. Shedding at 0.1 s instead fixed 2 of the 7. Neither the random seeds nor the scripted tests include
-these cases; `CoordinatorCount: 0` in `drawLoadScenario` reproduces them.
+With members as coordinators, 5 of 90 random scenarios still missed the bound, with a p99 of 117 to 159 ms and no failed request. There were two causes.
+
+| cause | what was tried | result |
+| --- | --- | --- |
+| A partition of 3 members left a backlog just below the 0.4 s at which a member sheds. Retries kept it alive for over 2 s. | **Kept:** a backlog counts every request that has waited since the queue was last empty. | A timer with the same effect gave a normal p99 after 0.8 s instead of 2.1 s. The count passes that seed too, and sheds nothing more during an outage. |
+| After a pause of 2 to 3 s, all its requests arrive at once and get 3 attempts each. That is 1.6 s of CPU, and grows with the pause. | Shedding at 0.2 or 0.1 s, at most 64 waiting requests, shedding until the queue is idle, and the API server's rule for a connection's backlog. | Each still failed 5 or 6 of 6 pauses of 3.1 s. |
+| | A window of 32 for members. | 1 of 6 failed. Dropped, because it halves what a group with long round trips serves. |
+| | **Kept:** the simulator runs the API server's `admission.Pacer`, and the random scenarios' clients have the 2 s deadline of `dilmun bench --naive-attempts`. | 0 of 6, normal after 1.2 s. 0 of 100 random scenarios fail. |
+
+A client without a deadline cannot meet the bound after a long pause on any server, since every request of the pause still needs its answers.
+The scripted tests keep such clients, for faults of 1.5 s, and now include the pause. Running the pacer there showed a fault of the product: a held request
+without a deadline returns as a retry, and 6 to 11% of the requests still failed 2 s after the pause. Holding for 0.5 s failed 12 of 24 scripted cases.
+Such a request is now held only beyond 2,048 refusals instead of 512, and 0 of 24 fail.
+
+The planted bug `fall-back-when-slow` had become marginal with 20 clients, so its pause now has 100.
 
 The window is a count and not a time, so a group that is slower than about 2 CPUs needs longer than 2 s.
 

@@ -37,7 +37,7 @@ measure_capacity() {
 measure_surge() {
   local low=$(($1 / 2)) high=$(($1 * $2)) end_s=$((2 + surge_s))
   run_bench main --warmup 1s --schedule "0s:$low,2s:$low,2s:$high,${end_s}s:$high,${end_s}s:$low,$((end_s + 4))s:$low" "${@:3}"
-  query_seconds "\"  worst 2 s window: \([range(2; $end_s - 1) as \$s | .[\$s].count + .[\$s + 1].count] | min * 50 / $1 | round)% of capacity;\" +
+  query_seconds "\"  worst 2 s window: \([range(2; $end_s - 1) as \$s | .[\$s].count + .[\$s + 1].count] | min * 50 / $1 | round)% of capacity, mean \(.[2:$end_s] | map(.count) | add * 100 / $surge_s / $1 | round)%;\" +
     \" p99 before \(.[1].p99) ms, 2 s after the end \(.[$end_s + 2].p99) ms\""
   print_seconds
 }
