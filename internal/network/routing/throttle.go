@@ -63,7 +63,7 @@ func (t *throttle) isCongested() bool {
 }
 
 func (t *throttle) recordResult(err error) {
-	runningCount, waitingCount := t.queue.GetLoad()
+	load := t.queue.GetLoad()
 	if refusal, isCoded := errors.AsType[*apierror.Error](err); isCoded && refusal.RetryAfter > 0 {
 		t.queue.StartShedding()
 		t.updateWindow(func(t *throttle) {
@@ -79,7 +79,7 @@ func (t *throttle) recordResult(err error) {
 			if t.window++; time.Since(t.refusalTime) >= DefaultQuorumTimeout {
 				t.window += callSize - 1
 			}
-			t.window = min(t.window, min(2*(runningCount+waitingCount)+spareCallCount, t.queue.MaxWaitingCount/2)*callSize)
+			t.window = min(t.window, min(2*(load.RunningCount+load.WaitingCount)+spareCallCount, t.queue.MaxWaitingCount/2)*callSize)
 		})
 	}
 }

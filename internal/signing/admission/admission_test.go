@@ -114,8 +114,8 @@ func TestSuspendedQueueRunsOneRequest(t *testing.T) {
 	q.SetCredits(8, true)
 	q.ForceEntry(q.entries["a"])
 	require.Equal(t, []string{"+c"}, q.decisions)
-	runningCount, waitingCount := q.GetLoad()
-	require.Equal(t, []int{2, 1}, []int{runningCount, waitingCount})
+	load := q.GetLoad()
+	require.Equal(t, []int{2, 1}, []int{load.RunningCount, load.WaitingCount})
 }
 
 func TestBatchKeepsOneWindowInFlightAndStopsAtARefusal(t *testing.T) {
@@ -157,11 +157,11 @@ func TestManyFlowsWaitOnlyWhileAnotherCredentialStarves(t *testing.T) {
 
 func TestDemandGrowsWhileABacklogDoesNotDrain(t *testing.T) {
 	q := newTestQueue(1, 0, "a", "b", "c")
-	require.Equal(t, 3, q.GetDemand())
+	require.Equal(t, 3, q.GetLoad().Demand)
 	q.RemoveEntry(q.entries["a"], false)
 	q.addEntries("d")
-	require.Equal(t, 4, q.GetDemand(), "c has left the backlog, but b has not")
+	require.Equal(t, 4, q.GetLoad().Demand, "c has left the backlog, but b has not")
 	q.RemoveEntry(q.entries["c"], false)
 	q.RemoveEntry(q.entries["d"], false)
-	require.Equal(t, 1, q.GetDemand())
+	require.Equal(t, 1, q.GetLoad().Demand)
 }

@@ -44,26 +44,18 @@ type Queue struct {
 	backlogCount int
 }
 
-// GetLoad returns the numbers of running and of waiting requests.
-func (q *Queue) GetLoad() (runningCount, waitingCount int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.runningCount, len(q.waiting)
-}
-
-// GetDemand returns the running requests plus the backlog. That includes the requests that have
-// left it, so a backlog that does not drain counts as a long one.
-func (q *Queue) GetDemand() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.runningCount + q.backlogCount
-}
+// Load is the state of a Queue. Demand is the running requests plus the backlog, which
+// includes those that have left it, so that a backlog that does not drain counts as a long one.
+type Load struct{ Credits, RunningCount, WaitingCount, Demand int }
 
 // IsCongested reports whether the running requests use all credits.
-func (q *Queue) IsCongested() bool {
+func (l Load) IsCongested() bool { return l.RunningCount >= l.Credits }
+
+// GetLoad returns the current Load.
+func (q *Queue) GetLoad() Load {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.runningCount >= q.credits
+	return Load{q.credits, q.runningCount, len(q.waiting), q.runningCount + q.backlogCount}
 }
 
 // IsFull reports whether a request for key could wait only in place of one with at least its priority.

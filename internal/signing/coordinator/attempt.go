@@ -83,7 +83,7 @@ func (a *attempt) runTask(task func()) {
 // payload for a signer; it may be nil if there is none.
 func (a *attempt) sendStarts(buildPayload func(signer seat.Index) []byte) {
 	owner := a.parent.owner
-	a.isStarted, a.awaited, a.startTime, a.demand = true, 0, owner.config.Scheduler.Now(), uint16(min(a.parent.flow.queue.GetDemand(), math.MaxUint16))
+	a.isStarted, a.awaited, a.startTime, a.demand = true, 0, owner.config.Scheduler.Now(), uint16(min(a.parent.flow.queue.GetLoad().Demand, math.MaxUint16))
 	start := wire.Message{
 		Kind: wire.KindStart, Scheme: a.request.KeyID.Scheme, AttemptID: a.id, Epoch: a.epoch,
 		Signers: a.signers, NeedsKey: a.parent.local.PublicKey == nil, AllowsLaterEpoch: a.allowsLaterEpoch, Request: a.request,

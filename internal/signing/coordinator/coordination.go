@@ -159,7 +159,7 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 			return pollInterval
 		}
 		blockers, _ := running.getBlockers()
-		late := retry.LateAttempt{Age: running.getAge(now), IsUnresponsive: blockers&unresponsive != 0, IsCongested: c.flow.queue.IsCongested()}
+		late := retry.LateAttempt{Age: running.getAge(now), IsUnresponsive: blockers&unresponsive != 0, IsCongested: c.flow.queue.GetLoad().IsCongested()}
 		var isAllowed bool
 		if reason, isAllowed = c.hedger.TakeAttempt(late); !isAllowed {
 			return pollInterval

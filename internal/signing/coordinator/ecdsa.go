@@ -13,7 +13,8 @@ type ecdsaProtocol struct{ pool ticketPool }
 
 func (p *ecdsaProtocol) prepareAttempt(a *attempt) {
 	var starts *[seat.Threshold]wire.ECDSAStart
-	if first := a.parent.attempts[0]; a == first {
+	// With one credit the signers are congested. They replace no ticket then, and a refill of all clients would prolong the overload.
+	if first := a.parent.attempts[0]; a == first && a.parent.flow.queue.GetLoad().Credits > 1 {
 		starts = p.pool.takeStarts(a.signers, a.parent.owner.role.getActiveGeneration(), a.startTime)
 	} else if first.state != nil {
 		// A refresh invalidates the tickets of all signers at once, so a later attempt only asks for new ones.

@@ -155,3 +155,29 @@ func TestHedgesStopAtTheBudget(t *testing.T) {
 	}
 	c.RequireIdle()
 }
+
+func TestClientKeepsItsTicketsWhileItHasOneCredit(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	c := g.ConnectClient()
+	var isCongested, hasTicket bool
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if e.Kind == wire.KindReply && isCongested {
+			e.Credits, e.Trailer = 1, nil
+		} else if e.Kind == wire.KindStart {
+			var start wire.ECDSAStart
+			hasTicket = wire.DecodeFixed(e.Payload, &start) && start.Signers[0].Ticket != wire.ECDSAOffer{}.Ticket
+		}
+		return true
+	}
+	// Two concurrent requests bank two tickets, and the first congested request spends one.
+	g.AwaitECDSA(c.StartRequest(keyid.ECDSA))
+	for _, outcome := range []*signingtest.Outcome{c.StartRequest(keyid.ECDSA), c.StartRequest(keyid.ECDSA)} {
+		g.AwaitECDSA(outcome)
+	}
+	var ticketUses []bool
+	for _, isCongested = range []bool{true, true, true, false, false} {
+		g.AwaitECDSA(c.StartRequest(keyid.ECDSA))
+		ticketUses = append(ticketUses, hasTicket)
+	}
+	require.Equal(t, []bool{true, false, false, false, true}, ticketUses)
+}

@@ -56,7 +56,7 @@ type selection struct {
 func (c *coordination) selectSigners(now time.Time) (best selection) {
 	owner := c.owner
 	rotation, freeLoad := owner.role.getRotation(c, now)
-	costs, probed := owner.health.computeCosts(now, freeLoad, c.flow.queue.IsCongested())
+	costs, probed := owner.health.computeCosts(now, freeLoad, c.flow.queue.GetLoad().IsCongested())
 	// A disconnected member is probed at every selection, which costs no I/O.
 	// An attempt with it would only waste the other signers' nonces.
 	disconnected := probed.Filter(func(peer seat.Index) bool { return !owner.sendMessage(peer, &wire.Message{Kind: wire.KindProbe}) })

@@ -72,12 +72,12 @@ func (s *Session) getFlow(coordinator uint64) admission.Flow {
 // updateSlots sets the number of sessions that the queue may run, with addedCount more in it. While sessions
 // wait, only one that has run changes it: in proportion if its runTime left little margin to minRunTime.
 func (s *Session) updateSlots(addedCount int, runTime time.Duration) {
-	runningCount, waitingCount := s.queue.GetLoad()
-	slotCount := s.owner.slots.GrantCredits(s.getFlow(uint64(s.id.origin)), runningCount+waitingCount+addedCount, s.owner.Scheduler.Now())
-	if waitingCount == 0 {
+	load := s.queue.GetLoad()
+	slotCount := s.owner.slots.GrantCredits(s.getFlow(uint64(s.id.origin)), load.RunningCount+load.WaitingCount+addedCount, s.owner.Scheduler.Now())
+	if load.WaitingCount == 0 {
 		s.queue.SetCredits(slotCount, false)
 	} else if runTime > 0 {
-		s.queue.SetCredits(min(slotCount, int(time.Duration(runningCount)*minRunTime/2/runTime)+1), false)
+		s.queue.SetCredits(min(slotCount, int(time.Duration(load.RunningCount)*minRunTime/2/runTime)+1), false)
 	}
 }
 
