@@ -195,24 +195,25 @@ func (n *Store) issueNonces(coordinator signer.CoordinatorID, generation uint64,
 	return batch.Encode()
 }
 
-// IssueFromStock returns a batch with one nonce of the active generation. If a burst has
-// emptied the stock, it restores it, because a nonce costs several times as much outside a batch.
+// IssueFromStock returns a batch with one nonce of the active generation.
 func (n *Store) IssueFromStock(coordinator signer.CoordinatorID) []byte {
-	for {
-		var nonce stockedNonce
-		n.mutex.Lock()
-		if last := len(n.stock) - 1; last >= 0 {
-			nonce, n.stock = n.stock[last], n.stock[:last]
-		}
-		n.mutex.Unlock()
-		if nonce.secret == nil {
-			n.RestoreStock()
-		} else if nonce.generation == n.activeGeneration.Load() {
-			return n.issueNonces(coordinator, nonce.generation, nonce)
+	generation := n.activeGeneration.Load()
+	var nonce stockedNonce
+	n.mutex.Lock()
+	for len(n.stock) > 0 && nonce.secret == nil {
+		last := n.stock[len(n.stock)-1]
+		n.stock = n.stock[:len(n.stock)-1]
+		if last.generation == generation {
+			nonce = last
 		} else {
-			nonce.secret.Erase()
+			last.secret.Erase()
 		}
 	}
+	n.mutex.Unlock()
+	if nonce.secret == nil {
+		nonce = n.generateNonces(generation, 1)[0]
+	}
+	return n.issueNonces(coordinator, generation, nonce)
 }
 
 // RestoreStock refills the stock if it is below minStockSize. Concurrent calls may add one batch each.
