@@ -105,6 +105,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // Serve accepts TLS connections on a plain listener until ctx ends, and then
 // gives the running requests time to finish. It closes listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.GetConfigForClient = connlimit.RefuseAbandonedHello
 	server := &http.Server{
 		Handler: connlimit.LimitHandler(s, requestMemorySize), TLSConfig: tlsConfig, MaxHeaderBytes: maxHeaderSize,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout,
