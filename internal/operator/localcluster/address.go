@@ -11,11 +11,11 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
-// The ports are below the ephemeral ranges of Linux (32768) and macOS (49152),
-// so that no outgoing connection takes the port of a stopped node.
+// The ports are below the ephemeral range, so that no outgoing connection takes the port of a
+// stopped node. That range starts at 32768 on Linux, and near 16000 in some containers and virtual machines.
 const (
-	minPort            = 10000
-	maxPort            = 32767
+	minPort            = 9000
+	maxPort            = 16000
 	maxAllocationCount = 100
 )
 

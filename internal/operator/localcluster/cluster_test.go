@@ -71,7 +71,7 @@ func TestAddressesAreDistinctAndBelowTheEphemeralRange(t *testing.T) {
 	require.NoError(t, err)
 	addresses, hosts := map[string]bool{}, map[string]bool{}
 	for _, placement := range placements {
-		require.Less(t, placement.Port+2, 32768)
+		require.Less(t, placement.Port+2, 16000)
 		listeners := placement.GetAddresses()
 		addresses[listeners.Peer], addresses[listeners.API], addresses[listeners.Metrics], hosts[listeners.Host] = true, true, true, true
 	}
