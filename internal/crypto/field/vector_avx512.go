@@ -33,32 +33,24 @@ func (v *VectorField) multiplyAllLanes(z, x, y *Vector) {
 
 	// Each upper column shrinks to 34 bits, and wraps around to two lower columns.
 	mask, width, low, high := v.mask.ExtendToUint64(), v.width.ExtendToUint64(), v.wrapLow.ExtendToUint64(), v.wrapHigh.ExtendToUint64()
-	var carry, wrapped archsimd.Uint64x8
+	var carry, wrapped, lowerCarry archsimd.Uint64x8
 	for i := range limbCount - 1 {
 		upper := c[limbCount+i].And(mask).Add(carry)
-		c[i] = c[i].Add(upper.Mul(low)).Add(wrapped)
+		column := c[i].Add(upper.Mul(low)).Add(wrapped)
 		carry, wrapped = c[limbCount+i].ShiftRight(width), upper.Mul(high)
+		c[i], lowerCarry = column.And(mask).Add(lowerCarry), column.ShiftRight(width)
 	}
-	c[8], wrapped = c[8].Add(carry.Mul(low)).Add(wrapped), carry.Mul(high)
-	v.carryWideColumns(wrapped, mask, width, low, high)
-	// Limb 0 is now below 2^53, limb 1 below 2^46, and the others below 2^34.
-	v.carryWideColumns(archsimd.Uint64x8{}, mask, width, low, high)
-	z[0], z[1], z[2] = c[0].TruncateToUint32(), c[1].TruncateToUint32(), c[2].TruncateToUint32()
-	z[3], z[4], z[5] = c[3].TruncateToUint32(), c[4].TruncateToUint32(), c[5].TruncateToUint32()
-	z[6], z[7], z[8] = c[6].TruncateToUint32(), c[7].TruncateToUint32(), c[8].TruncateToUint32()
-}
-
-// carryWideColumns moves the upper bits of columns 0 to 8 into the next ones, and wraps c9 around.
-func (v *VectorField) carryWideColumns(c9, mask, width, low, high archsimd.Uint64x8) {
-	c := &v.wideColumns
-	c9 = c9.Add(c[8].ShiftRight(width))
-	c[8] = c[8].And(mask).Add(c[7].ShiftRight(width))
-	c[7] = c[7].And(mask).Add(c[6].ShiftRight(width))
-	c[6] = c[6].And(mask).Add(c[5].ShiftRight(width))
-	c[5] = c[5].And(mask).Add(c[4].ShiftRight(width))
-	c[4] = c[4].And(mask).Add(c[3].ShiftRight(width))
-	c[3] = c[3].And(mask).Add(c[2].ShiftRight(width))
-	c[2] = c[2].And(mask).Add(c[1].ShiftRight(width))
-	c[1] = c[1].And(mask).Add(c[0].ShiftRight(width)).Add(c9.Mul(high))
-	c[0] = c[0].And(mask).Add(c9.Mul(low))
+	c8 := c[8].Add(carry.Mul(low)).Add(wrapped).Add(lowerCarry)
+	c9 := carry.Mul(high).Add(c8.ShiftRight(width))
+	// Column 0 is then below 2^54, column 1 below 2^47, column 8 below 2^29, and the others below 2^34.
+	c0, c1 := c[0].Add(c9.Mul(low)), c[1].Add(c9.Mul(high))
+	z[0] = c0.And(mask).TruncateToUint32()
+	z[1] = c1.And(mask).Add(c0.ShiftRight(width)).TruncateToUint32()
+	z[2] = c[2].And(mask).Add(c1.ShiftRight(width)).TruncateToUint32()
+	z[3] = c[3].And(mask).Add(c[2].ShiftRight(width)).TruncateToUint32()
+	z[4] = c[4].And(mask).Add(c[3].ShiftRight(width)).TruncateToUint32()
+	z[5] = c[5].And(mask).Add(c[4].ShiftRight(width)).TruncateToUint32()
+	z[6] = c[6].And(mask).Add(c[5].ShiftRight(width)).TruncateToUint32()
+	z[7] = c[7].And(mask).Add(c[6].ShiftRight(width)).TruncateToUint32()
+	z[8] = c8.And(mask).Add(c[7].ShiftRight(width)).TruncateToUint32()
 }
