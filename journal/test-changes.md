@@ -174,7 +174,7 @@ A model that wrote none of them read every modified or deleted test, harness and
 | commit | change | verdict |
 | --- | --- | --- |
 | 70db791 | The simulator checks neither admission nor expiry of a peer that is shown as `unreachable`. | **Weaker, narrowed** to a receiver that shows no absence, which it does until it has caught up. Seeds 1 to 300 pass. An early refusal by such a receiver stays unchecked, and ends with its catch-up. |
-| 5e354c6 | Under the race detector, the stale member returns without load, and a signature may be repeated. | **Weaker, under the race detector only.** Without it the load runs and no request may be refused, as before. |
+| 5e354c6 | Under the race detector, the stale member returns without load, and a signature may be repeated. | **Weaker, and replaced.** The load runs again. Under the race detector only, it allows a `no_quorum` within 2 s, from the pause until the stale member is current, which P6 allows. Without it no request may be refused, as before. |
 | b7ce10d | The tests of the pool's depth by sessions and of the setup job's slices are deleted. | Obsolete with those mechanisms; new tests cover the depth by demand. **Weaker:** no test had the cap `maxPoolDepth` afterwards. The burst of 48, the 32 signatures and the wait of 500 ms have new names and the same values. |
 | bf3c6c9 | Bubbles run on one thread under the race detector. | As strict: the detector compares synchronization and not timing, and the runs without it keep their threads. |
 | 7b94227 | A forward of at most 50 ms ends with `overloaded`, not `no_quorum`. | It follows the rule that `no_quorum` needs missing members. Each case has an exact code and the same time limit. |
@@ -183,3 +183,5 @@ A model that wrote none of them read every modified or deleted test, harness and
 | 8cdf467 | A backlog ends by the size of the log, and its seeds last 15 s longer. | Stricter: the backlog exceeds one page whatever the requests share. |
 | fe83ef6 | A TypeScript test advances the clock instead of retrying. | Stricter: the first call must succeed. |
 | 7f6c6e4 | The vector tests follow unsigned limbs and smaller factors. | Stricter: they also run with AVX2, and at the largest limbs. |
+| several | `TestConnectionsAreBounded`, `TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection`, `TestRecentResultsForgetRefusalsAfterAMinute` and `TestErrorKeepsCodeOutcomeAndRetryDelay` use the merged counters and the one interceptor. | As strict: the same refusals, durations and exact counts. |
+| eec9412 | `TestECDSASignsWithRecycledPayloads` no longer turns recycling on. | As strict: it is always on, the harness copies each payload as the test did, and the count is still 32. |

@@ -315,6 +315,7 @@ var plantedViolations = []plantedViolation{
 		f.now += settleTime
 		f.addRequest("sign", "no_quorum")
 	}},
+	{ruleLatency, "late after an inferred outage", func(f *fixture) { f.addResumedNodeRequest(0) }},
 	{ruleAudit, "missing record", func(f *fixture) { f.addSignature(0, "").Signers[3] = 4 }},
 	{ruleAudit, "no request", func(f *fixture) { f.addEvent(event{Op: "audit", Observed: "signed"}) }},
 }
@@ -336,6 +337,15 @@ func (f *fixture) addInferredOutages(count int) {
 			e.SeatStates[e.Node] = "current"
 		}
 	}
+}
+
+// addResumedNodeRequest adds a late signature from a node whose first status answer after an outage takes statusDelay.
+func (f *fixture) addResumedNodeRequest(statusDelay time.Duration) {
+	f.addInferredOutages(1)
+	f.addStatus(groupSize-1, "current")
+	f.events[len(f.events)-1].End += statusDelay
+	e := f.addLateSignature()
+	e.Route, e.Node = routeJSON, groupSize-1
 }
 
 // setAuditEpoch changes the audit records of the last signature.
@@ -381,6 +391,7 @@ func TestCheckerAcceptsAllowedHistories(t *testing.T) {
 			f.addChangeRecord("disable_key", "r", 5)
 		},
 		"refusal beside 4 inferred outages": func(f *fixture) { f.addInferredOutages(4); f.addRequest("sign", "no_quorum") },
+		"request during an inferred pause":  func(f *fixture) { f.addResumedNodeRequest(time.Second) },
 		"order fails with 3":                func(f *fixture) { f.killNodes(4); f.addOrder("failure") },
 		"refusal during an overload":        func(f *fixture) { f.addInterval("overload", time.Second); f.addRequest("sign", "overloaded") },
 		"newer topology ends the wait": func(f *fixture) {

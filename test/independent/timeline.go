@@ -72,7 +72,7 @@ func (n *nodeTimeline) inferOutage(e event) (isFaulty bool) {
 	if e.Code == codeTransport {
 		n.disturbed.setState(true, since)
 	} else {
-		n.disturbed.setState(false, e.Start-1)
+		n.disturbed.setState(false, e.End) // a paused node answers a request that was sent during its pause
 		since -= peerTimeout
 	}
 	reachable := slices.DeleteFunc(slices.Clone(e.SeatStates), func(state string) bool { return state == "unreachable" })
@@ -119,7 +119,7 @@ func buildTimeline(events []event) *timeline {
 			if e.Label == "kill" {
 				node.crashes = append(node.crashes, interval{e.Start, e.End})
 			}
-		case e.Op == "get_status" && len(e.SeatStates) == groupSize && !node.disturbed.overlapsRange(e.Start, e.Start):
+		case e.Op == "get_status" && len(e.SeatStates) == groupSize && (t.isExternal || !node.disturbed.overlapsRange(e.Start, e.Start)):
 			isCurrent := e.SeatStates[e.Node%groupSize] == "current"
 			node.current.setState(isCurrent, e.End)
 			node.voting.setState(isCurrent && !e.IsWaiting, e.End)
