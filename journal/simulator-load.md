@@ -32,12 +32,16 @@ With members as coordinators, 5 of 90 random scenarios still missed the bound, w
 | A partition of 3 members left a backlog just below the 0.4 s at which a member sheds. Retries kept it alive for over 2 s. | **Kept:** a backlog counts every request that has waited since the queue was last empty. | A timer with the same effect gave a normal p99 after 0.8 s instead of 2.1 s. The count passes that seed too, and sheds nothing more during an outage. |
 | After a pause of 2 to 3 s, all its requests arrive at once and get 3 attempts each. That is 1.6 s of CPU, and grows with the pause. | Shedding at 0.2 or 0.1 s, at most 64 waiting requests, shedding until the queue is idle, and the API server's rule for a connection's backlog. | Each still failed 5 or 6 of 6 pauses of 3.1 s. |
 | | A window of 32 for members. | 1 of 6 failed. Dropped, because it halves what a group with long round trips serves. |
-| | **Kept:** the simulator runs the API server's `admission.Pacer`, and the random scenarios' clients have the 2 s deadline of `dilmun bench --naive-attempts`. | 0 of 6, normal after 1.2 s. 0 of 100 random scenarios fail. |
+| | **Kept:** the simulator runs the API server's `admission.Pacer`, and the random scenarios' clients have the 2 s deadline of `dilmun bench --naive-attempts`. | 0 of 6, normal after 1.2 s. 1 of 300 random scenarios fails, as described below. |
 
 A client without a deadline cannot meet the bound after a long pause on any server, since every request of the pause still needs its answers.
 The scripted tests keep such clients, for faults of 1.5 s, and now include the pause. Running the pacer there showed a fault of the product: a held request
 without a deadline returns as a retry, and 6 to 11% of the requests still failed 2 s after the pause. Holding for 0.5 s failed 12 of 24 scripted cases.
 Such a request is now held only beyond 2,048 refusals instead of 512, and 0 of 24 fail.
+
+**Open.** That one scenario, a surge of 2.1 s, is normal after 0.6 s, but has a p99 of 122 ms in the checked second. Without a fault, the highest p99 of 186 seconds was 75 ms.
+The probable cause is the [outdated latencies](signer-selection.md#outdated-latencies-after-an-overload) by which members choose signers: the highest p99 after 36 surges
+was 87 ms with them, 60 ms without them, and 69 ms without the samples of a congested flow. That gain is too uncertain to change the selection.
 
 The planted bug `fall-back-when-slow` had become marginal with 20 clients, so its pause now has 100.
 
