@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
@@ -59,14 +60,14 @@ func (a *attempt) isQueued() bool { return a.queued == a.signers && a.accepted =
 // getAge returns the time since the signers should have begun the attempt.
 func (a *attempt) getAge(now time.Time) time.Duration { return now.Sub(a.startTime) - a.queueTime }
 
-// getTimeUntilLate returns the time until the attempt may need a hedge. A StatusAccepted needs no
-// round and little work, so one that is missing while others have arrived is late at half of hedgeDelay.
-func (a *attempt) getTimeUntilLate(now time.Time, hedgeDelay time.Duration) time.Duration {
-	age, halfDelay := a.getAge(now), max(hedgeDelay/2, a.parent.owner.limits.minHedgeDelay)
-	if a.parent.hasRounds() && a.queued == 0 && a.accepted != a.signers && (a.accepted != 0 || age < halfDelay) {
-		return halfDelay - age
+// getTimeUntilLate returns the time until the attempt may need a hedge. A StatusAccepted needs no round, so one that is
+// missing while others have arrived is late at half of the hedge delay, but not before a whole attempt's mean latency.
+func (a *attempt) getTimeUntilLate(now time.Time, timing retry.Timing) time.Duration {
+	age, earlyDelay := a.getAge(now), max(timing.HedgeDelay/2, timing.MeanLatency, a.parent.hedger.MinDelay)
+	if a.parent.hasRounds() && a.queued == 0 && a.accepted != a.signers && (a.accepted != 0 || age < earlyDelay) {
+		return min(earlyDelay, timing.HedgeDelay) - age
 	}
-	return hedgeDelay - age
+	return timing.HedgeDelay - age
 }
 
 // runTask runs task in turn with the request's other tasks, unless the attempt

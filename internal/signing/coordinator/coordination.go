@@ -129,7 +129,7 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 		if a.isQueued() {
 			return c.deadline.Sub(now)
 		}
-		if delay := a.getTimeUntilLate(now, timing.HedgeDelay); delay > 0 {
+		if delay := a.getTimeUntilLate(now, timing); delay > 0 {
 			return delay
 		}
 		c.recordMiss(a, now)
@@ -167,7 +167,7 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 	}
 	owner.Counters.Attempts[reason].Add(1)
 	c.startAttempt(choice, now, running != nil)
-	return c.attempts[len(c.attempts)-1].getTimeUntilLate(now, timing.HedgeDelay)
+	return c.attempts[len(c.attempts)-1].getTimeUntilLate(now, timing)
 }
 
 func (c *coordination) recordMiss(a *attempt, now time.Time) {

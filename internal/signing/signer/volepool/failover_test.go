@@ -36,7 +36,7 @@ func TestECDSANewClientSignsWhileThreeStaleMembersServe(t *testing.T) {
 }
 
 // An attempt takes 3 message delays of 10 ms, so its hedge delay is 45 ms.
-func TestECDSAMissingAcceptanceIsHedgedAtHalfTheDelay(t *testing.T) {
+func TestECDSAMissingAcceptanceIsHedgedEarly(t *testing.T) {
 	const messageDelay = 10 * time.Millisecond
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners.With(4))
 	var isFaultDue bool
@@ -54,9 +54,9 @@ func TestECDSAMissingAcceptanceIsHedgedAtHalfTheDelay(t *testing.T) {
 		require.LessOrEqual(t, g.RequireECDSA(0).Latency, 4*messageDelay)
 	}
 	require.Zero(t, g.Services[0].Coordinator.Counters.Attempts[retry.Hedge].Load())
-	// The hedge has no tickets, and takes 4 message delays.
+	// The hedge starts at the mean latency, has no tickets, and takes 4 message delays.
 	isFaultDue = true
-	require.InDelta(t, 45*time.Millisecond/2+4*messageDelay, g.RequireECDSA(0).Latency, float64(2*time.Millisecond))
+	require.InDelta(t, 3*messageDelay+4*messageDelay, g.RequireECDSA(0).Latency, float64(2*time.Millisecond))
 }
 
 // The connection for precomputation fails for longer than the pool lasts, while that for signing stays up.
