@@ -256,3 +256,46 @@ broke `P6 unproven` 136 times, `P8 final error` 14 times and `key state` 18 time
 Three members were paused for 31 s, and returned and caught up as three others were paused for 16 s. When those resumed, they added their own pause to the
 absence that they last knew, showed the first three as `expired` and raised `member_expired`. That ended by itself after 1.1 s, with no order; the alert rule waits for a minute.
 It needs two pauses that together exceed `max_absence`. 70db791 fixes it, and the rule is unchanged.
+
+### With owners, recovery, operators and the agent
+
+Release builds with `--duration 6m`, on 10 cores that nothing else used, of a host whose other cores were busy. Seed 31 used the check before these additions.
+
+| commit | seed | signatures | with exactly 4 members | keys | completed recoveries | violations | inconclusive |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8cd1a26 | 31 | 51,903 | 17,376 | 2,016 | - | 2 | 0 |
+| 640f07e | 33 | 56,022 | 19,973 | 1,846 | 3 | 0 | 0 |
+| 4e6729d | 37 | 58,226 | 19,829 | 2,038 | 4 | 0 | 28 |
+
+Seed 33 ran twice. The first run ended at the growth, and the second had a `fleet push` before it, to get past that finding.
+
+With `--fleet`, a rehearsal ran 14 nodes in one network namespace on 8 cores for 130 s. Packet filters made 6 partitions, one of them one-way, and 3 and then all 7 hosts were
+cut off, killed and rebooted. The runs on 7 machines lasted 6 minutes, and also had real power loss.
+
+| commit | where | spare shards | signatures | violations | inconclusive |
+| --- | --- | --- | --- | --- | --- |
+| 8cd1a26 | rehearsal, which its script ended early | 16 | 14,243 | 4 of P6 | 0 |
+| 7a568ff | 7 machines | 32 | 51,253 | 1,859 of P7 | 0 |
+| a0bdbe8 | rehearsal | 16 | 18,128 | 0 | 0 |
+| 56179b2 | 7 machines | 32 | 51,191 | 0; 2 before the check was corrected | 2 |
+| f7f1b17 | rehearsal | 32 | 17,940 | 3 of P6 | 0 |
+
+| finding | evidence | resolution |
+| --- | --- | --- |
+| P7 failed in a restart loop. | An epoch of 10.46 s in seed 31. | Fixed in 640f07e. |
+| One group's outage cost another its failovers. | `overloaded` after 1.75 s through a member, beside 3 paused members and a group without a quorum. The cause was inferred from the code. | 7b94227 gives each group its own budget. |
+| The smaller side of a partition held requests, and its `no_quorum` ended the call. | 4 refusals through a member, while the other 4 signed. | Fixed in a9751d8. |
+| `cluster up` ignored a revocation by one operator. | `fleet submit` refused the order that adds groups. | Fixed in 67add06. |
+| P7 failed with 66 shards on separate machines, also without a fault. | Epochs of 10.1 to 11.3 s, and the nodes' own alerts. | Fixed in 56179b2. |
+| Direct ECDSA answered `no_quorum` with 4 current members. | Twice in a partition of which the client reached both sides, as another shard changed its epoch. Once for a revoked credential, beside 3 silent members. | Open. |
+| Answers took up to 3 s, with the check itself stalled. | The stalls of 266 ms and 1.3 s came when the slice of events grew, the first at exactly its capacity of 45,968. | The check was wrong. It stores pointers. |
+| A resumed node answered after 2.2 s. | The requests were sent 0.3 s before its machine resumed. | The check was wrong: it ended an inferred pause when the first answered status request started. It now ends at the answer, which drops 27 of 65,010 latency checks. |
+
+**Planted bugs in the real binary.** A build of 810cd21 had 4 at once, and ran for 45 s.
+
+| bug | rule | violations |
+| --- | --- | --- |
+| The recovery owner counts as an owner. | owner | 86 |
+| A cancellation keeps the recovery. | owner recovery | 44 |
+| A passkey needs no user verification. | invalid request, with the signatures of the credential below | 17 |
+| An approval's signature is not verified. | operators | 2 |

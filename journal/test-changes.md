@@ -185,3 +185,11 @@ A model that wrote none of them read every modified or deleted test, harness and
 | 7f6c6e4 | The vector tests follow unsigned limbs and smaller factors. | Stricter: they also run with AVX2, and at the largest limbs. |
 | several | `TestConnectionsAreBounded`, `TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection`, `TestRecentResultsForgetRefusalsAfterAMinute` and `TestErrorKeepsCodeOutcomeAndRetryDelay` use the merged counters and the one interceptor. | As strict: the same refusals, durations and exact counts. |
 | eec9412 | `TestECDSASignsWithRecycledPayloads` no longer turns recycling on. | As strict: it is always on, the harness copies each payload as the test did, and the count is still 32. |
+
+It then read those up to 8476b60. The cap `maxPoolDepth` has an assertion again.
+
+| change | verdict |
+| --- | --- |
+| `TestFullSignersThatDropNonceRequestsAreOverloaded` is deleted, and `TestFullSignersRefuseAtOnce` no longer fills the nonce pools. | Stricter: a full signer now answers such a request, so the refusal must come at once in both cases. |
+| The pause under load has 100 coordinating clients instead of 20. | The drawn scenarios keep 20, and a third of them now go through members, with a deadline of 2 s. The naive clients also get the pause. Stricter overall. |
+| An exchange stops waiting for setups once a shard is behind the pace; a missing acceptance is hedged after 30 ms, not 22.5 ms; a refusal without a near deadline is held later. | They follow the design, with exact values as before. |
