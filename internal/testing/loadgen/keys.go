@@ -112,33 +112,33 @@ func createKey(ctx context.Context, service Service, scheme keyid.Scheme) (Key, 
 	return keys[0], nil
 }
 
-// RefreshShards refreshes up to shardCount distinct shards that hold the keys,
-// one at a time in each group.
+// maxConcurrentRefreshes lets many requests share one replacement of the member keys, which takes about a second.
+const maxConcurrentRefreshes = 128
+
+// RefreshShards refreshes up to shardCount distinct shards that hold the keys.
 func RefreshShards(ctx context.Context, service Service, keys KeySet, shardCount int) error {
-	selected := map[uint16]map[uint32]*Key{}
-	selectedCount := 0
-	for _, schemeKeys := range keys {
-		for i := 0; i < len(schemeKeys) && selectedCount < shardCount; i++ {
-			id := schemeKeys[i].ID
-			if selected[id.Group] == nil {
-				selected[id.Group] = map[uint32]*Key{}
-			}
-			if selected[id.Group][id.Shard] == nil {
-				selected[id.Group][id.Shard] = &schemeKeys[i]
-				selectedCount++
-			}
-		}
+	type shardID struct {
+		group uint16
+		shard uint32
 	}
+	isSelected := map[shardID]bool{}
 	tasks, ctx := errgroup.WithContext(ctx)
-	for _, shards := range selected {
-		tasks.Go(func() error {
-			for _, key := range shards {
+	tasks.SetLimit(maxConcurrentRefreshes)
+	for _, schemeKeys := range keys {
+		for i := 0; i < len(schemeKeys) && len(isSelected) < shardCount; i++ {
+			key := &schemeKeys[i]
+			shard := shardID{key.ID.Group, key.ID.Shard}
+			if isSelected[shard] {
+				continue
+			}
+			isSelected[shard] = true
+			tasks.Go(func() error {
 				if _, err := service.RefreshKey(ctx, key); err != nil {
 					return fmt.Errorf("refresh key %s: %w", key.ID, err)
 				}
-			}
-			return nil
-		})
+				return nil
+			})
+		}
 	}
 	return tasks.Wait()
 }
