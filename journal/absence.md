@@ -72,3 +72,12 @@ The three histories are tests on real processes, and all three fail on 51e2c67. 
 true time, with one rule for each direction; the planted bugs `add-up-absences` and `expire-only-with-quorum` break one each.
 A planted bug that only sent entries to paused members again was not caught in 600 seeds, and was dropped: the old fault
 also needed the exemption, which is gone.
+
+## After a pause
+
+A resumed member added its own pause to the absence that it last knew, and flagged current peers as expired for about 1 s. It must still refuse them
+until it has the entries that ended their absence, because it cannot verify their claims earlier. So only the status changed: until its own
+catch-up after a start or a pause, it shows such a peer as `unreachable`. Showing the peer's own state was tried first, and the simulator rightly took that for an admission.
+
+A corrupt member can still pass the log to an expired one. The others cannot tell that from a timely catch-up by one honest peer, which P4 promises,
+without a trusted clock. Requiring an order after every catch-up that no quorum saw would break that promise.

@@ -36,3 +36,7 @@ the log would let one corrupt member cause refreshes without end.
 simulator reported it as diverging snapshots. Go draws random bytes from a generator in the process (`vgetrandom`), which
 the kernel reseeds about once a minute, so a copy of memory may predict keys until then. This comes from reading the
 runtime and was not reproduced; `docs/security.md` lists it.
+
+**The two overlaps stay.** The first lets every connection prove the new key before the log requires it; heartbeats could confirm that only for the control channel.
+The second could end once all reachable peers report the new key. By the figures above that would shorten requests in sequence from 0.9 to 0.6 s, and a single one not at all.
+It would also allow half as many rotations again under continuous requests, each with new connections and roster links. It was not built.

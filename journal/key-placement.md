@@ -115,3 +115,13 @@ On 26 CPUs the group served all 10,000, at 25 / 104 ms.
 
 With a member down and 1,023 spare keys, one run each: the release answered 8,957 requests with `no_quorum` and 20 with
 `no_capacity` after 20 s. Now 4,460 got `no_capacity` at 431 / 1,522 ms, and 4,517 `overloaded` at 39 / 465 ms.
+
+### One backlog
+
+The three limits (256 creations, 16 once one is delayed, 3 shards) are now weights in one sum with the limit 256: a creation counts 1, or 16 once it has
+waited 200 ms, and each shard beyond the spare keys counts 86. Each extreme admits what it did before, and a mixture is now limited by its total.
+Two purer measures were rejected on paper. The sum of the waiting times is 0 for a burst of any size, and an expected wait needs an estimate of the group's rate.
+
+One group on 2 CPUs of a busy machine, at 723afb7 with either rule: `key create --count 30000` took 7.2, 7.0, 6.9, 6.8 and 6.8 s with the three limits, and
+7.8, 7.8, 6.0, 5.8 and 6.3 s with the backlog, in alternating runs. Shortly before that commit, three runs of `bench --create-rate 3000` for 8 s with the backlog used 2,384, 3,036 and 2,607 keys,
+equal to the acknowledged ones. Every refusal was `overloaded`, and node 0 saw no election. That overload was not run with the three limits on the same commit.

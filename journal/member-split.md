@@ -34,3 +34,20 @@ authority (`peers.go`, `absence.go`, `authority.go`) are the next candidate.
 
 One detail would have changed behaviour unnoticed. The counts of failed fetches were in the peer table, and so outlived an abandoned
 rejoin. `Fetcher` therefore belongs to the member and not to its replica, and `ResetProgress` keeps them.
+
+## Second split
+
+`Member` had 129 methods, and now has 89. No new type points back to it.
+
+| type | state that it owns |
+| --- | --- |
+| `requests.Tracker` | Clients' pending changes, their admission and their healing |
+| `proposal.Queue` | The commands that wait at the leader |
+| `memberkey.Keys` | The private member keys and the steps of a rotation |
+| `groupclock.Clock`, `Collector` | The uptime since the last tick, and the reports for the next |
+| `peerTable`, `authority` | The peers' heartbeats; the proofs of the entries that they hold |
+| `topologyStore`, `snapshotPolicy` | The newest topology; the cost of a replay |
+
+The last four stay in `member`, because they share its message and status types. The simulator's checksum of all packets and their times was equal before and
+after for seeds 1 to 300. One difference was found by reading, before that run: an error without a log index would have been answered without a quorum, because
+an absent member's index of 0 counted as an acknowledgement.
