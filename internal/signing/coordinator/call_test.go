@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -32,5 +33,25 @@ func TestRefusalAtTheCallersDeadlineNamesItsCause(t *testing.T) {
 			cancel()
 			require.Equal(t, apierror.Overloaded, apierror.GetCode(err), err)
 		}
+	})
+}
+
+// 3 signers deny the request, 3 are silent, and one has closed its connection. Redials have used all hedges.
+func TestUnconfirmedDenialFallsBackToAMember(t *testing.T) {
+	request := signingtest.NewGroup(t, 1).NewRequest(keyid.ECDSA, 0)
+	testenv.RunInBubble(t, func(t *testing.T) {
+		var c *coordinator.Coordinator
+		budget := new(retry.Budget)
+		for budget.TakeHedge() {
+		}
+		c = coordinator.NewForClient(coordinator.Config{Budget: budget, HasFallback: true, Send: func(to seat.Index, m *wire.Message) bool {
+			if to < 3 {
+				go c.HandleMessage(to, &wire.Message{Kind: wire.KindReply, Scheme: m.Scheme, AttemptID: m.AttemptID, Status: wire.StatusDenied, Payload: []byte("unauthenticated revoked")})
+			}
+			return to != 3
+		}})
+		request.ExpiresAtMS = time.Now().Add(time.Minute).UnixMilli()
+		_, err := c.Sign(t.Context(), request, coordinator.RequestTimeout)
+		require.Equal(t, apierror.Unavailable, apierror.GetCode(err), err)
 	})
 }

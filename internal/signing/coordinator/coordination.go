@@ -142,7 +142,7 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 	case choice.signers == 0 && c.overloaded != 0 && running == nil:
 		c.finishRequest(nil, c.buildRefusal())
 		return 0
-	case isBlocked && owner.config.HasFallback && now.Sub(c.startTime) > c.deadline.Sub(now) && owner.config.Budget.TakeHedge():
+	case isBlocked && owner.config.HasFallback && now.Sub(c.startTime) > c.deadline.Sub(now) && c.takeFallback():
 		c.finishRequest(nil, apierror.New(apierror.Unavailable, "seats %v of group %d do not answer this client", unresponsive, c.request.KeyID.Group))
 		return 0
 	case choice.signers == 0,
@@ -168,6 +168,15 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 	owner.Counters.Attempts[reason].Add(1)
 	c.startAttempt(choice, now, running != nil)
 	return c.attempts[len(c.attempts)-1].getTimeUntilLate(now, timing)
+}
+
+// takeFallback charges the budget for asking a member. After a denial that is the only way left to
+// confirm it, since signers close the connections of a revoked credential.
+func (c *coordination) takeFallback() bool {
+	if c.denials != [seat.Count]*apierror.Error{} {
+		return c.owner.config.Budget.TakeFailover()
+	}
+	return c.owner.config.Budget.TakeHedge()
 }
 
 func (c *coordination) recordMiss(a *attempt, now time.Time) {

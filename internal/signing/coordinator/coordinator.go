@@ -99,6 +99,8 @@ type Coordinator struct {
 	// lastID numbers requests and attempts. It starts at random, so that a reply
 	// to an earlier boot matches no attempt.
 	lastID atomic.Uint64
+	// lastSigners is the seat.Set of the last signature that had rounds.
+	lastSigners atomic.Uint32
 
 	// mutex is never held while a message is sent or a task runs.
 	mutex    sync.Mutex

@@ -63,6 +63,7 @@ func (c *coordination) recordSuccess(valid *attempt, now time.Time) {
 	c.hedger.RecordSuccess(now.Sub(valid.startTime), valid.isExtra)
 	if c.hasRounds() {
 		owner.health.clearBrokenLinks(valid.signers)
+		owner.lastSigners.Store(uint32(valid.signers))
 	}
 	if !valid.hasMissed {
 		owner.health.recordTimelyOutputs(valid.signers)

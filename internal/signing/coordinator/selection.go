@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
@@ -96,12 +97,16 @@ func (c *coordination) selectSetForEpoch(epoch uint64, costs [seat.Count]int, un
 		}
 	}
 	var brokenLinks [seat.Count]seat.Set
+	var proven seat.Set
 	if c.hasRounds() {
-		brokenLinks = c.owner.health.getBrokenLinks(now)
+		brokenLinks, proven = c.owner.health.getBrokenLinks(now), c.findProvenSet(now)
 	}
 	for _, signers := range signerSets {
 		if signers&unusable != 0 {
 			continue
+		}
+		if signers == proven && signers.Filter(func(index seat.Index) bool { return costs[index] >= costSilent }) == 0 {
+			return signers, 0
 		}
 		cost := int(c.setFailureCounts[signers]) * costPerSetFailure
 		for index := range signers.All() {
@@ -115,4 +120,22 @@ func (c *coordination) selectSetForEpoch(epoch uint64, costs [seat.Count]int, un
 		}
 	}
 	return best, bestCost
+}
+
+// findProvenSet returns the signers of the coordinator's last signature, if their attempts for this request have
+// ended and another set has stalled. In a partition no other set works, and each would take a hedge delay to fail.
+func (c *coordination) findProvenSet(now time.Time) seat.Set {
+	signers := seat.Set(c.owner.lastSigners.Load())
+	var hasEnded, hasOtherStalled bool
+	for _, a := range c.attempts {
+		if a.signers == signers {
+			hasEnded = a.isOver.Load()
+		} else if a.hasMissed && !a.isOver.Load() {
+			hasOtherStalled = true
+		}
+	}
+	if !hasEnded || !hasOtherStalled || now.Sub(c.lastSetFailureTime) < retry.ComputeBackoff(int(c.setFailureCounts[signers])) {
+		return 0
+	}
+	return signers
 }
