@@ -209,7 +209,7 @@ A share below is 4 signers' saving over the service's cost with the library in t
 | the same on secp256k1, against our comb | 95 | 20% | Stays. |
 | `b*R2` in parallel lanes, Ed25519 | 85 | 18% | Stays. |
 | the same on secp256k1, against our portable code | 30 | 7% | Deleted; commit 2c25811 has it. |
-| portable Edwards points | 0 in the release build with AVX-512; about 100 without | 0, or about 15% | Deleted. Without AVX-512, Ed25519 now uses only the library. |
+| portable Edwards points | 0 in the release build with AVX-512; about 100 without | 0, or about 15% | Deleted. Without AVX-512, Ed25519 then used only the library, until the [lanes with AVX2](#lanes-with-avx2). |
 | `edverify` | 180, only through a member | 9% | Deleted. Authorization is also the worst place for a fault. |
 | ristretto255 | | under 1% | Deleted with the base OT that used it. |
 
@@ -234,6 +234,28 @@ The nonces' lanes now hold 8 scalars instead of the 4 offsets of 2. That needs a
 add the lanes. Base multiplications went from 12.4% to 10.7% of a node's profile.
 
 Intel's 64-bit vector multiplication takes 3 µops, so there the parallel doublings may gain nothing. That was not measured.
+
+### Lanes with AVX2
+
+Without AVX-512, Schnorr had become more expensive than in 51e2c67 ([schnorr-cost.md](schnorr-cost.md#the-gap-on-280-nodes)). The 8 lanes now have unsigned limbs of 32 bits
+in 256-bit vectors, so that sums, selections and table lookups need only AVX2, and both kinds of CPU share them and the point formulas. Only the product has two versions. AVX2
+multiplies the even and the odd lanes in turn, which pays from 5 scalars on.
+
+| 16 base multiplications on a busy Zen 5, µs | Ed25519 | secp256k1 |
+| --- | --- | --- |
+| one at a time: the library, and our comb | 206 to 322 | 256 to 304 |
+| AVX2, first version | 91 to 126 | 132 to 176 |
+| AVX-512 with 64-bit limbs, as before; best of 14 | 44 | 58 |
+| AVX-512 with 32-bit limbs, carries through memory (7f6c6e4) | 56 | 77 |
+| **the same with carries in registers** (ee83dc7) | 50 | 64 |
+
+So a CPU with AVX-512 pays 6 µs per 16, or 3 µs per signature. Using the AVX2 product there too would have cost about 30 µs per signature, and keeping the old limbs for it a second copy of every operation.
+A sequential carry chain was a wrong guess for AVX-512: it took 60% of the product's time.
+
+Against the library, the AVX2 lanes save about 80 µs of an Ed25519 signature that would cost about 550 near saturation. That is **at the limit of the 15% rule**, and computed, not measured with a build of each variant.
+On secp256k1 they save about 60 µs against our comb, and about 185 against the library, or 28%. In the service, with both schemes on nodes that sleep, the measured gain is 6%.
+
+The timing test of `MultiplyBases` gave |t| of at most 1.9 for both curves and both products, after 213,000 to 415,000 samples.
 
 ### Timing
 

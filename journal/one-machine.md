@@ -46,3 +46,5 @@ would also make the first build slower. `SCHED_BATCH` for the nodes saved about 
 
 On b8edd0e, p99 was 6.0, 5.4 and 37 ms with 14 generator threads, and 7.7, 5.7 and 17 ms by default: within 10 ms in 4 of 6 runs. On f924786, with the same Schnorr
 code and the same CPU per signature, it was so in 2 of 8. With 25 of 32 cores busy, the target needs a host that takes almost no CPU time.
+
+A later trace showed that most of the remaining tail is the generator's garbage collection: see [schnorr-cost.md](schnorr-cost.md#what-each-miss-consists-of).
