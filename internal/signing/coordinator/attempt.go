@@ -57,6 +57,14 @@ type attempt struct {
 // isQueued reports whether the attempt waits for admission on all its signers.
 func (a *attempt) isQueued() bool { return a.queued == a.signers && a.accepted == 0 }
 
+// isSplit reports whether some signers seem cut off from the others: one still waits for admission although a round of
+// another would start it, or two have reported each other as missing. One report alone is common among slow signers.
+func (a *attempt) isSplit(brokenLinks [seat.Count]seat.Set) bool {
+	return a.accepted != 0 && a.queued&^a.accepted != 0 || a.accepted.Filter(func(signer seat.Index) bool {
+		return (brokenLinks[signer] & a.accepted).Filter(func(peer seat.Index) bool { return brokenLinks[peer].Has(signer) }) != 0
+	}) != 0
+}
+
 // getAge returns the time since the signers should have begun the attempt.
 func (a *attempt) getAge(now time.Time) time.Duration { return now.Sub(a.startTime) - a.queueTime }
 

@@ -122,18 +122,26 @@ func (c *coordination) advanceRequest() {
 func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time.Duration {
 	owner, pollInterval := c.owner, min(max(timing.HedgeDelay, now.Sub(c.startTime)/4), retry.MinBackoff)
 	var running *attempt
+	var isSplit bool
 	for _, a := range c.attempts {
 		if a.isOver.Load() {
 			continue
 		}
-		if a.isQueued() {
+		if isSplit {
+			// The sessions of that attempt hold slots, for which its successor and other requests may wait.
+			running.endAttempt()
+			running = nil
+		}
+		if a.isQueued() && running == nil {
 			return c.deadline.Sub(now)
+		} else if a.isQueued() {
+			return pollInterval
 		}
 		if delay := a.getTimeUntilLate(now, timing); delay > 0 {
 			return delay
 		}
 		c.recordMiss(a, now)
-		running = a
+		running, isSplit = a, a.getAge(now) >= max(probeInterval, timing.HedgeDelay) && a.isSplit(owner.health.getBrokenLinks(now))
 	}
 	choice := c.selectSigners(now)
 	unresponsive := owner.health.getSilentPeers(now, max(probeInterval, timing.HedgeDelay))
@@ -159,7 +167,7 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 			return pollInterval
 		}
 		blockers, _ := running.getBlockers()
-		late := retry.LateAttempt{Age: running.getAge(now), IsUnresponsive: blockers&unresponsive != 0, IsCongested: c.flow.queue.GetLoad().IsCongested()}
+		late := retry.LateAttempt{Age: running.getAge(now), IsUnresponsive: isSplit || blockers&unresponsive != 0, IsCongested: c.flow.queue.GetLoad().IsCongested()}
 		var isAllowed bool
 		if reason, isAllowed = c.hedger.TakeAttempt(late); !isAllowed {
 			return pollInterval
@@ -191,6 +199,9 @@ func (c *coordination) recordMiss(a *attempt, now time.Time) {
 		c.owner.health.recordLatency(blockers, a.getAge(now), now)
 		c.addCost(blockers, costPerMiss)
 		c.flow.recordMiss(blockers)
+		for signer := range (blockers & a.queued).All() {
+			c.owner.health.recordBrokenLinks(signer, a.accepted, now)
+		}
 	} else {
 		c.addCost(blockers, costPerSuspicion)
 		for signer := range blockers.All() {
@@ -274,6 +285,8 @@ func (c *coordination) handleReply(a *attempt, from seat.Index, reply *wire.Mess
 			a.startTime = now
 			c.advanceRequest()
 		}
+		// If the attempt stalls after its last admission, its signers must still be asked for the cause.
+		a.hasMissed = a.hasMissed && (a.accepted != a.signers || a.queued == 0)
 		return
 	case reply.Status == wire.StatusOverloaded && wasRunning && wasQueued:
 		c.overloaded |= a.signers

@@ -41,3 +41,41 @@ func TestClientReturnsToTheOnlyWorkingSetAfterAnAbort(t *testing.T) {
 		}
 	}
 }
+
+// A congested flow has no hedges, and the signers that are cut off from each other still answer the client's probes.
+func TestCongestedClientLeavesSignersThatCannotReachEachOther(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	for name, test := range map[string]struct {
+		clientCount  int
+		hasOneCredit bool
+	}{"one credit": {1, true}, "stalled sessions fill the signers' slots": {80, false}} {
+		for _, majority := range []seat.Set{seat.NewSet(0, 1, 4, 5), seat.NewSet(3, 4, 5, 6)} {
+			t.Run(fmt.Sprint(name, majority), func(t *testing.T) {
+				g.Intercept = nil
+				g.AdvanceTime(3 * time.Second)
+				var clients []*signingtest.Client
+				for range test.clientCount {
+					clients = append(clients, g.ConnectClient())
+					g.AwaitECDSA(clients[len(clients)-1].StartRequest(keyid.ECDSA))
+				}
+				g.Intercept = func(e *signingtest.Envelope) bool {
+					if e.Kind == wire.KindReply && test.hasOneCredit {
+						e.Credits = 1
+					}
+					return e.From == signingtest.ClientSeat || e.To == signingtest.ClientSeat || majority.Has(e.From) == majority.Has(e.To)
+				}
+				var outcomes []*signingtest.Outcome
+				// The load lasts beyond brokenLinkPeriod.
+				for range max(60/test.clientCount, 1) {
+					for _, c := range clients {
+						outcomes = append(outcomes, c.StartRequest(keyid.ECDSA))
+					}
+					g.AdvanceTime(50 * time.Millisecond)
+				}
+				for _, outcome := range outcomes {
+					require.Less(t, g.AwaitECDSA(outcome).Latency, time.Second)
+				}
+			})
+		}
+	}
+}
