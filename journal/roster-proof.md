@@ -55,6 +55,28 @@ it adds is probably its round trip and its connections to all 7 members; asking 
 
 A wrong guess: one `key refresh` makes 7 links. Rotations share log entries, so it makes 2 to 4.
 
+## TypeScript, measured again
+
+A local cluster after 750 calls of `key refresh`, on 4 reserved CPUs of a busy virtual machine. Each figure is from 7 alternating runs, in ms: the
+median, and the range. It covers opening the client and its first key, but not Node.js's start or the 0.3 s that it takes to import the SDK.
+
+| client | in a new process | the process's next new client |
+| --- | --- | --- |
+| Go | 21 (16 to 23) | |
+| TypeScript at 8cd1a26 | 145 (133 to 182) | 93 (73 to 106) |
+| without Connect's transport, whose `Headers` load the implementation of `fetch` (31787c3) | 126 (96 to 140) | 78 (45 to 89) |
+| and with the key and the proof from the same 4 members at once, not from 1 and then 7 (c93d30f) | 103 (73 to 106) | 57 (44 to 67) |
+| of that, `getKey` alone | 83 (58 to 89) | 48 (37 to 56) |
+| no SDK: 4 HTTP/2 connections with one empty request each | 46 (43 to 59) | 26 (22 to 35) |
+
+**A new process still misses 50 ms, and a later client is at the limit.** The history is no longer the cause: the proof has a fixed size, and takes about 10 ms to check. Node.js
+alone needs nearly the whole target to reach 4 members, and a confirmed key needs 4. The host's OpenSSL configuration prefers P-384, which
+[costs 3.5 ms more](typescript-overload.md#the-handshake-storm) per connection than the default; the SDK does not override it.
+
+The profile of a new process is flat, and nearly all of it is code that runs for the first time. Its shares: opening 4 sessions 15%, of which Node.js's
+regular expression for IPv6 addresses is 6%; the rest of the handshakes and waiting up to 24%; reading the profile and the topology 10%; the proof 8%; protobuf 4%.
+Signatures already use `node:crypto`, and are 4% with their keys, so WebCrypto has nothing to gain. A client of [the agent](agent.md) makes no handshake.
+
 ## Review
 
 A model that did not write the code read the argument, the member, and both verifiers at 0a6f011. It is a model's review, not an audit, and found no fault.
