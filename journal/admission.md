@@ -109,6 +109,80 @@ Alternating runs did not confirm that, so it is reverted. Each cell has the wors
 The noise exceeds every difference, so no gain in goodput is shown for the kept change either. A quiet machine may still favor the rule for recovery.
 Untried: a coordinator could keep the tickets of a refused attempt, and the first hedges could cost more for ECDSA.
 
+## All interfaces on exclusive CPUs
+
+Commit 7804d54; the two later changes of the coordinator concern partitions. One group on 2 CPUs, clients on 4 others for Ed25519 and on 2 otherwise; one run per cell.
+Surges last 30 s. No signature was invalid. The mix is 30% ECDSA. A naive client makes 3 immediate attempts within one deadline of 2 s.
+
+**The CPUs were exclusive, but not their speed.** A fixed computation on one of them took 1.45 to 2.04 ms, by the means of 2 s over 90 s. Two runs of nearly the same load gave a worst window of
+66 and 90%. A worst window is therefore mostly the host's slowest moment, divided by a capacity that was measured earlier. The single SDK's cells show that noise by itself.
+
+A fault affects 4 members at 80% load: a pause of 6 s, and a kill (k) or isolation (i) of 3 s. Its cells have the refusals from 2 s after its end, and p99 in ms in that second.
+A surge's cells have the worst 2 s window and the mean, in percent of the capacity, and p99 in ms 2 s after its end. "Fair" has the refusals of a credential
+that sends a fifth of the capacity while another sends twice the capacity.
+
+| scheme | interface | capacity | pause | kill, isolation | 2 times, 1 client | 2 times, 400 | 10 times, 400 | fair |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Ed25519 | Go SDK | 6,509 | 0; 56 | k 36; 1,516 | 87, 96; 9 | 64, 71; 37 | 54, 71; 62 | 0 of 13,010 |
+| | Go SDK through a member | 2,027 | 0; 309 | | | 61, 76; 23 | 39, 72; 46 | 0 of 4,050 |
+| | naive gRPC | 1,552 | 0; 328 | i 0; 133 | | 38, 57; 27 | | 0 of 3,100 |
+| | naive JSON | 1,615 | 0; 183 | k 0; 104 | 80, 96; 21 | | | 0 of 3,230 |
+| ECDSA | Go SDK | 592 | 100 | k 42 | 60, 87; 75 | 64, 84; 37 | 60, 74; 71 | 0 of 1,180 |
+| | Go SDK through a member | 326 | 0; 155 | | | 64, 97; 75 | 68, 101; 54 | 0 of 650 |
+| | naive gRPC | 415 | 6 | i 10 | | 59, 74; 126 | | 0 of 830 |
+| | naive JSON | 334 | 33 | k 151 | 56, 68; 72 | | | 0 of 660 |
+| mix | Go SDK | 1,368 | 0; 274 | k 0; 225 | 154, 163; 108 | 149, 156; 67 | 60, 262; 36 | 0 of 2,730 |
+| | Go SDK through a member | 827 | 0; 383 | | | 101, 136; 30 | **0, 2; no recovery** | 0 of 1,650 |
+| | naive gRPC | 885 | 12 | i 0; 598 | | 74, 109; 33 | | **111 of 1,770** |
+| | naive JSON | 761 | 104 | k 367 | 84, 104; 121 | | | **47 of 1,520** |
+
+The mix exceeds 100% because ECDSA is refused first. Empty cells were not run. With the capacity measured directly before, naive JSON had 12 refusals after a pause and
+none after a kill for ECDSA, and 8 after a pause for the mix, all in the third second (e761782).
+
+### Each change's gain
+
+These runs had surges of 5 to 10 s, on builds with switches.
+
+| finding | change | effect |
+| --- | --- | --- |
+| A refusal that was held for 1.65 s came back as a retry, and held refusals did not count against the 2 per signature. The naive benchmark client also had the SDK's timeout of 1.75 s per attempt. | A refusal is held until its deadline, and counts. The client has only its deadline. Measured together. | Ed25519 over JSON: 1,140 refusals from 2 s after a pause of 6 s, then 0. Worst window at twice the capacity: 28 and 35%, then 59 and 80%. Without any holding, 45%. |
+| A request without a deadline still comes back. A backlog just below 0.4 s did not drain. | It is held only beyond 2,048 refusals. A backlog counts all that have waited in it. | [simulator-load.md](simulator-load.md) |
+| Refused ECDSA requests spent their tickets, and the refill doubled the VOLEs per signature after a surge. | A flow with one credit keeps its tickets. | 400 clients after 8 s of warm-up, p99 2 s after the surge: 848 and 688 ms without, 80 ms with it, and 37 ms in the table. |
+| The throttle, the quorum watch and the API server each took late attempts for missing members. | One rule: 4 members have failed or ignored a probe. | `TestLateCallIsNoQuorumOnlyIfFourMembersAreMissing` |
+| An outage of one group used the failovers of all. A member on the smaller side of a partition answered probes as usable. | One budget per group. Such a member reports that it does not sign. | The independent check's two findings did not recur. |
+| In a partition, one abort of the only working ECDSA set made a request try the 34 others. | It returns to the last working set once another has stalled. | In virtual time, 24 of 27 cases failed before, and none after. |
+| Sessions that stalled in a partition made the flow congested, so nothing replaced them. | Signers that miss each other's rounds for 100 ms count as unresponsive, and their attempt is cancelled. | 54 of 60 requests failed with one credit, and 69 to 80 of 80 clients; then none. The mean goodput of 400 clients was 93 and 91% before, and 93 and 86% after. |
+
+Together these add 102 lines and no constant to the signing plane; 56 of the lines are for partitions.
+
+Tried and dropped:
+
+| idea | result |
+| --- | --- |
+| Refusing before decoding, and growing the handler's stack once | They save about 25 and 5 µs of 150. A held request whose body is unread would block its connection's flow control. |
+| Holding after 128 refusals | No gain in the worst window, and 435 of 11,500 refusals of a client without retries became timeouts. |
+| No hedge while all 4 signers are silent | Ed25519 from 400 clients: means of 86 and 79%, against 87 and 80%. |
+| At least 2, 3 or 4 credits per client, so that replies share writes | The arithmetic's share of the CPU did not rise, and with 3 or 4 the latency caused up to 1,500 failovers per second. |
+| One ECDSA set per client, or returning the tickets of a refused attempt | No gain beyond the noise. |
+| New tokens only while at most 2 sessions run | p99 96 ms after the surge, and a quicker warm-up. It needs a constant, and keeping the tickets gave as much. |
+| An ECDSA hedge costs 8 attempts of the budget | A new client then needs 114 ms instead of under 30 to leave a stopped signer. |
+| The SDK's window shrinks, or pauses, after `no_quorum` | The collapse below remained. |
+
+### What is still missed
+
+The profiles compare the share of the nodes' CPU time that the arithmetic has, which does not depend on the host's speed.
+
+| miss | cause |
+| --- | --- |
+| Ed25519 from 400 SDKs | FROST's session has 27 to 33% of the CPU, against 42% with one client. A connection with one request in flight needs a read and a write per signer, so system calls rise from 13 to 17 to 25%. The first second also has 600 to 900 failovers, because each client still has 3 credits. |
+| ECDSA from 400 SDKs | 52 to 55% against 65%, so at most 85% of the capacity. A signature comes with 7 `queued` replies, 3 refusals, 4 cancellations and round 1. |
+| Naive clients, Ed25519 | A refusal costs 150 to 200 µs of a signature's 1,200. About half is Go's HTTP/2 server, and a sixth is decoding. Two per signature leave 75 to 80%, and even one attempt per request leaves under 90%. Most failed requests end with their deadline instead of `overloaded`. A client without retries got `overloaded` every time, and 104% (a9751d8). |
+| Naive clients, ECDSA | 45% against 49%, so the mechanism allows 92%. A run with a fresh capacity had a mean of 91%; the table's lower figures are probably the host. |
+| Refusals after a fault, for ECDSA and the mix | Without batches, 80% of the saturated rate takes nearly all of the CPU, so a slower host overloads the group. The SDK's ECDSA capacity was measured at 3.6 ms per signature, and its faults ran at 4.7 to 5.0. |
+| The mix through a member from 400 SDKs at 10 times | 3 schemes with an initial window of 4 are 4,800 calls, each of which fails over every 400 ms. A generator on 2 CPUs falls 10 s behind and reports `no_quorum`, at 8cd1a26 too. With 6 CPUs the group served almost nothing for 3 s, and then recovered. |
+| `no_quorum` with all members up | Also 459 of 303,000 refusals of the direct mix at 10 times, whose generator was 0.5 s late. A stalled client cannot tell its own delay from silence. |
+| Fair shares of a naive mix | Only ECDSA requests failed. A share is divided equally among 21 flows whatever their cost, which leaves each member 2 ECDSA credits at a latency of 0.4 s. This follows from the ledger and was not traced. |
+
 ## Size
 
 `scripts/benchmark/count-signing-plane.sh COMMIT` counts `signing`, `direct`, `retry`, `routing`, `apiserver` and the SDK's signing path.
