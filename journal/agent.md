@@ -49,3 +49,30 @@ Two changes followed.
 
 The CPU falls by a third; the change in latency is within the noise. Not tried: a protobuf body from Python, which
 avoids base64 and JSON for large messages but needs a library.
+
+## On reserved CPUs
+
+Sequential runs met different noise, so since 42ad9ea the three clients send at once, 70 requests per second each. V8 first optimizes the
+TypeScript client with 5,000 signatures. Run 1 had 8 reserved CPUs and 2,100 samples per cell, at 7a568ff; runs 2 and 3 had 6 CPUs and 1,400 samples, at c00830b.
+The virtual machine was busy. Cells are p50, and then p99 of each run, in ms.
+
+| workload | Go SDK | TypeScript | Python | gap in p99: TypeScript; Python |
+| --- | --- | --- | --- | --- |
+| Ed25519, 200 B | 1.0; 2.0, 2.2, 2.5 | 2.2; 4.0, 3.8, 3.8 | 2.1; 3.5, 3.9, 4.0 | 1.3 to 2.0; 1.5 to 1.7 |
+| Ed25519, 64 KiB | 2.1; 3.9, 5.6, 6.4 | 3.6; 6.1, 8.0, 8.5 | 4.3; 6.8, 8.4, 9.0 | 2.1 to 2.5; 2.6 to 2.9 |
+| ECDSA | 2.8; 7.3, 10.9, 17.4 | 4.4; 9.2, 15.9, 18.0 | 4.1; 8.6, 14.4, 22.4 | 0.6 to 5.1; 1.3 to 5.0 |
+
+**The target of 1 ms is missed**, and no change to the agent or its clients was made: the medians alone differ by 1.1 to 2.2 ms. ECDSA's p99 in runs 2 and 3 is mostly
+queueing on 6 CPUs. The gap is a sum of library costs in processes that have just woken up. Medians of sequential calls, 2 to 3 ms apart:
+
+| part | ms | how it was measured |
+| --- | --- | --- |
+| Two wake-ups | 0.16 | An echo on a socket pair. |
+| `net/http` and Connect in the agent | 0.41 to 0.46 | `GetIdentity` on a raw socket, less the echo. |
+| Python's `http.client` and JSON | 0.36 to 0.64 | The example's client against a raw socket. |
+| `node:http` | 0.36, or 0.69 before V8 optimizes it | Against a raw socket. `node:http2` takes 0.26 more. |
+| The TypeScript SDK's checks, queue and protobuf | 0.30, or 0.55 | Against `node:http`. |
+
+The profiles are flat. In the agent, switching and waking threads is about half of the samples. `GOMAXPROCS=1` saved 0.1 to 0.2 ms in one run, but would
+limit the agent to one core. With 64 KiB the agent still collects once per 50 requests, for about 2 ms, which probably sets that row's p99.
+To reach 1 ms, both sides would need a protocol of the project's own on the raw socket, written again for each language. That defeats the agent's purpose, and was not built.

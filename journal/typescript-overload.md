@@ -116,3 +116,74 @@ The members sign at their capacity from the first second after the pause. But re
 | members shed at 0.1 s, and a request with less than half of its timeout left waits behind the others | 36, 69 | 0, 0 |
 
 None meets the bound of 2 s, so none was kept. The last one ran on a quieter host.
+
+## On reserved CPUs
+
+The group has 2 reserved CPUs of a virtual machine, and the generator 6 unless stated. The host was still busy: the capacity for Ed25519 measured
+1,120 to 1,840/s, and moved by 30% within one run of 8 s. So a worst window is good to about 15 points. Each share is of a capacity that 6 or 8 clients measured just before.
+
+### Cause
+
+Counts of attempts per second, and profiles of all 7 nodes, show that almost no signing work is lost. The nodes' CPU time went to handshakes, 2.3 ms each with P-384:
+
+- A client without a signature in the last 1.9 s took each refusal to a new member. A light client often has none. This made 150 to 350 connections per second as an ECDSA surge began.
+- A request that waited 400 ms in a member's queue made its client avoid the member or fail over: 30 to 120 connections per second.
+- From about 15 s on, the clients reached 64 successes, opened 25 connections per second, and hedged on them 50 times per second.
+
+At 10 times the generator was also 3.7 s late, because the SDK signed each request before its own queue refused it.
+
+### Each change
+
+Worst 2 s window from 400 clients, in surges of 10 s; one run per cell. Each row includes those above it.
+
+| change | Ed25519, twice | 10 times | ECDSA, twice | 10 times | other gain |
+| --- | --- | --- | --- | --- | --- |
+| 8cd1a26 | 66% | 56% | 74% | | |
+| `node:http2` without Connect's transport; the credential signs only what the window admits (a24e110) | 79%; 73% (*) | 70% (*) | 69%; 54% (*) | 31% (*) | The client's CPU time per signature: Ed25519 1.60 to 1.22 ms, ECDSA 5.8 to 4.6 (medians of 3). The generator is 1.2 s late (*). |
+| For 10 s after a refusal, a client with signatures keeps a member that answers a ping (fe83ef6) | 81% | 80% | 93% | 101% | At most 15 connections per second after the first 2 s. The generator is at most 0.3 s late. |
+| In that time it does not hedge, and connects 8 times more slowly (c93d30f) | | | | | In seconds 20 to 30 of a surge, the fixed work per signature is 89% instead of 83% of its share of the profile at capacity. The rates, 72% after and 80% before, show only the host's drift. |
+
+(*) The generator had 4 CPUs, and was saturated at times.
+
+The price of the last two: for 10 s after a refusal, a client leaves a stopped member after 400 ms, or 800 ms if it needs a connection, instead of at the hedge delay. And a corrupt
+member can refuse a client with one connection for 10 s after each signature that it gives, instead of 1.9 s.
+
+**Dropped:** no hedge if the member has answered other calls since. At 80% load the clients hedge up to 16% of their requests, which looked like the cause of
+refusals there. The rule did not help. Refusals in 3 alternating runs of 6 s, with and without it: Ed25519 78, 0, 212 against 249, 139, 0; ECDSA 63, 89, 55 against 80, 25, 0.
+These runs had no fault, so **80% of a capacity that was measured a minute earlier is at times above the capacity**. That also explains the earlier ECDSA fault run.
+
+### Results
+
+At c93d30f, one run per cell, with surges of 30 s. Cells with (d) are from c00830b with the dropped rule, 4 CPUs for the generator, and, apart from the mix from 400 clients, 8 or 10 s.
+The mix's capacity is computed from the two others; members shed ECDSA first, so its count can exceed 100%.
+
+| scenario | target | Ed25519 | ECDSA | mix |
+| --- | --- | --- | --- | --- |
+| twice, 400 clients: worst window, mean | 90% | **81%**, 91% | **78%**, 90% | 132%, 150% (d) |
+| 10 times, 400 clients | 75% | 88%, 100% | **73%**, 91% | not valid: the generator was 7 s late (d) |
+| p99 before and 2 s after these surges, in ms | equal | 28, 25; 33, 39 | 104, 48; 69, 69 | 40, 26 (d) |
+| twice, 1 client (42ad9ea; ECDSA for 10 s) | 90% | **78%** | **60%** | **49%** (d) |
+| 10 times, 1 client | 75% | not valid: 7 s late (d) | **42%**, and 1.3 s late (42ad9ea) | not measured |
+| 80%, 4 paused for 1.5 s: refusals from 2 s after the end | 0 | **28** of 3,490 | 0 | 0 (d) |
+| 80%, 4 killed for 3 s | 0 | **31** of 3,566 | 0, but p99 was 1.1 s | **10** of 1,411 (d) |
+| 80%, 3 isolated for 3 s | 0 | 0 | **5** of 783 | 0 (d) |
+| a credential at a quarter beside 99 clients at twice, refused (d) | 0 | **100** of 3,761, all in its first 2 s | **2** of 688 | 0 of 1,440 |
+| other keys at a quarter beside a hot key at twice (d) | served | p99 357 ms | 557 of about 550 expected were served, but over 1% were refused | not measured |
+
+No surge had a `no_quorum`. The remaining misses:
+
+- **400 clients at twice the capacity** get about 90% on average, so the worst window is below it. The rest is HTTP/2: reading and writing frames takes 17% of the nodes' time
+  instead of 11%, because 400 connections share no system call, and members refuse about 400 requests per second. A client with 2 to 8 requests per second has no window to shrink.
+- **One client is bound by its thread**, which was 100% busy while no member refused anything. It verifies a secp256k1 signature in 2.5 ms with `@noble/curves`, and Node.js has
+  neither key recovery nor BIP-340. Its limit is about 1,400/s for Ed25519 and 330/s for ECDSA. The agent has no such limit.
+- **The refusals after faults** are as frequent as those without a fault, in the runs above.
+
+### 400 clients after a long fault
+
+This is not met. With 400 ECDSA clients at 80%, service is normal 3 to 4 s after a pause of 4 members for 3 s, and not yet 5 s after a kill; in both runs the generator had 4 CPUs and was saturated.
+During the fault every client tries every member, since a failover may overdraw the budget by 256 attempts, which is no limit for a light client. It abandons each handshake after 3 s and
+starts another. A paused node's kernel accepts them all, and the resumed node did the key exchange for each.
+
+Since c00830b a node skips the key exchange if the client has closed the connection. After a pause of 15 s, 21% and 15% of the requests of the fifth second were refused with that, and 89% without it (one run).
+What remains is one live handshake per client and resumed member: an estimated 1,400, or 3 s of CPU time. Not tried: a light client could neither probe nor fail over to an avoided member without a connection.
+It would then need another way to leave a corrupt member that answers probes.
