@@ -266,6 +266,7 @@ Release builds with `--duration 6m`, on 10 cores that nothing else used, of a ho
 | 8cd1a26 | 31 | 51,903 | 17,376 | 2,016 | - | 2 | 0 |
 | 640f07e | 33 | 56,022 | 19,973 | 1,846 | 3 | 0 | 0 |
 | 4e6729d | 37 | 58,226 | 19,829 | 2,038 | 4 | 0 | 28 |
+| 9c19dd3 | 38 | 61,433 | 17,981 | 1,968 | 5 | 0 | 0 |
 
 Seed 33 ran twice. The first run ended at the growth, and the second had a `fleet push` before it, to get past that finding.
 
@@ -279,6 +280,10 @@ cut off, killed and rebooted. The runs on 7 machines lasted 6 minutes, and also 
 | a0bdbe8 | rehearsal | 16 | 18,128 | 0 | 0 |
 | 56179b2 | 7 machines | 32 | 51,191 | 0; 2 before the check was corrected | 2 |
 | f7f1b17 | rehearsal | 32 | 17,940 | 3 of P6 | 0 |
+| e761782 | rehearsal | 32 | 18,109 | 20 of P6 | 0 |
+| e761782 | 10 partitions in 130 s | 32 | 17,978 | 3 of P6 | 0 |
+| 1270b7a | rehearsal, seeds 41 and 45 | 32 | 17,747 and 17,976 | 0 | 0 |
+| 1270b7a | 10 partitions in 130 s, seeds 42 and 46 | 32 | 18,196 and 17,630 | 1 of P6 in seed 42 | 0 |
 
 | finding | evidence | resolution |
 | --- | --- | --- |
@@ -287,7 +292,8 @@ cut off, killed and rebooted. The runs on 7 machines lasted 6 minutes, and also 
 | The smaller side of a partition held requests, and its `no_quorum` ended the call. | 4 refusals through a member, while the other 4 signed. | Fixed in a9751d8. |
 | `cluster up` ignored a revocation by one operator. | `fleet submit` refused the order that adds groups. | Fixed in 67add06. |
 | P7 failed with 66 shards on separate machines, also without a fault. | Epochs of 10.1 to 11.3 s, and the nodes' own alerts. | Fixed in 56179b2. |
-| Direct ECDSA answered `no_quorum` with 4 current members. | Twice in a partition of which the client reached both sides, as another shard changed its epoch. Once for a revoked credential, beside 3 silent members. | Open. |
+| Direct ECDSA answered `no_quorum` with 4 current members. | Twice in a partition of which the client reached both sides, as another shard changed its epoch. Once for a revoked credential, beside 3 silent members. | e761782 followed two guesses, an abort at the refresh and an empty budget, and the partition then gave 23 refusals. A third guess, inflated latency estimates, was wrong too. A trace of the attempts showed the cause: stalled sessions made the flow congested, and a congested flow replaced no attempt whose signers answered probes. Fixed in 1270b7a. The fault is intermittent: two shorter runs on e761782 were clean. |
+| A node of another group answered a Schnorr request with `overloaded` after 1.7 s. | Once in 68,547 availability checks on 1270b7a, 0.6 s into a partition that cut it off from 3 members. Two forwarded copies reached such members only after the partition, and were signed then. | **Open**, and not traced. Three failovers of 400 ms may leave the fourth member too little time. |
 | Answers took up to 3 s, with the check itself stalled. | The stalls of 266 ms and 1.3 s came when the slice of events grew, the first at exactly its capacity of 45,968. | The check was wrong. It stores pointers. |
 | A resumed node answered after 2.2 s. | The requests were sent 0.3 s before its machine resumed. | The check was wrong: it ended an inferred pause when the first answered status request started. It now ends at the answer, which drops 27 of 65,010 latency checks. |
 

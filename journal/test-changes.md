@@ -186,7 +186,7 @@ A model that wrote none of them read every modified or deleted test, harness and
 | several | `TestConnectionsAreBounded`, `TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection`, `TestRecentResultsForgetRefusalsAfterAMinute` and `TestErrorKeepsCodeOutcomeAndRetryDelay` use the merged counters and the one interceptor. | As strict: the same refusals, durations and exact counts. |
 | eec9412 | `TestECDSASignsWithRecycledPayloads` no longer turns recycling on. | As strict: it is always on, the harness copies each payload as the test did, and the count is still 32. |
 
-It then read those up to 8476b60. The cap `maxPoolDepth` has an assertion again.
+It then read those up to 6db52b9. The cap `maxPoolDepth` has an assertion again.
 
 | change | verdict |
 | --- | --- |
