@@ -293,7 +293,7 @@ cut off, killed and rebooted. The runs on 7 machines lasted 6 minutes, and also 
 | `cluster up` ignored a revocation by one operator. | `fleet submit` refused the order that adds groups. | Fixed in 67add06. |
 | P7 failed with 66 shards on separate machines, also without a fault. | Epochs of 10.1 to 11.3 s, and the nodes' own alerts. | Fixed in 56179b2. |
 | Direct ECDSA answered `no_quorum` with 4 current members. | Twice in a partition of which the client reached both sides, as another shard changed its epoch. Once for a revoked credential, beside 3 silent members. | e761782 followed two guesses, an abort at the refresh and an empty budget, and the partition then gave 23 refusals. A third guess, inflated latency estimates, was wrong too. A trace of the attempts showed the cause: stalled sessions made the flow congested, and a congested flow replaced no attempt whose signers answered probes. Fixed in 1270b7a. The fault is intermittent: two shorter runs on e761782 were clean. |
-| A node of another group answered a Schnorr request with `overloaded` after 1.7 s. | Once in 68,547 availability checks on 1270b7a, 0.6 s into a partition that cut it off from 3 members. Two forwarded copies reached such members only after the partition, and were signed then. | **Open**, and not traced. Three failovers of 400 ms may leave the fourth member too little time. |
+| A node of another group answered a Schnorr request with `overloaded` after 1.7 s. | Once in 68,547 availability checks on 1270b7a, 0.6 s into a partition that cut it off from 3 members. Two forwarded copies reached such members only after the partition, and were signed then. | Not traced, but a scripted test gives the same symptom: three failovers of 400 ms leave the fourth member 0.5 s. Probes now start after a third of the timeout, and a failover prefers a member that has answered, which leaves it 0.9 s. Probing after 200 ms would leave 1.3 s, but each slow call of a new client would open 6 connections. |
 | Answers took up to 3 s, with the check itself stalled. | The stalls of 266 ms and 1.3 s came when the slice of events grew, the first at exactly its capacity of 45,968. | The check was wrong. It stores pointers. |
 | A resumed node answered after 2.2 s. | The requests were sent 0.3 s before its machine resumed. | The check was wrong: it ended an inferred pause when the first answered status request started. It now ends at the answer, which drops 27 of 65,010 latency checks. |
 

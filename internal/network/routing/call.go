@@ -119,11 +119,14 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 		return none, apierror.New(apierror.InvalidArgument, "group %d is not in the topology", call.Group)
 	}
 
-	// Probes tell a slow group from one that is down.
-	probeTicker := time.NewTicker(max(call.QuorumTimeout/2, 1))
-	defer probeTicker.Stop()
-	var nextRound <-chan time.Time
-	for roundCount, tickCount := 1, 0; ; {
+	// Probes tell a slow group from one that is down, and show the second failover a member that answers.
+	// Earlier ones would add the handshakes of many clients to the start of an overload.
+	probeTime := time.After(call.QuorumTimeout / 3)
+	var nextRound, quorumCheckTime <-chan time.Time
+	if call.Class == Write {
+		quorumCheckTime = time.After(call.QuorumTimeout)
+	}
+	for roundCount := 1; ; {
 		select {
 		case result := <-e.results:
 			if result.err != nil && attemptCtx.Err() != nil {
@@ -142,13 +145,13 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 		case <-nextRound:
 			nextRound = nil
 			e.startRound()
-		case <-probeTicker.C:
-			if tickCount++; tickCount == 1 && !e.throttle.isCongested() {
+		case <-probeTime:
+			if !e.throttle.isCongested() {
 				e.probeMembers()
-			} else if tickCount == 2 && call.Class == Write {
-				if err := e.checkQuorum(); err != nil {
-					return none, err
-				}
+			}
+		case <-quorumCheckTime:
+			if err := e.checkQuorum(); err != nil {
+				return none, err
 			}
 		case <-attemptCtx.Done():
 			return none, cmp.Or(ctx.Err(), e.selectError())
@@ -186,9 +189,12 @@ func (e *execution[Response]) mayBeAdmitted() bool {
 
 func (e *execution[Response]) startAttempts() {
 	for len(e.queue) > 0 && e.needsAttempt() {
-		node := e.queue[0]
+		// A member that owes the answer to a probe is asked last.
+		position := max(0, slices.IndexFunc(e.queue, func(node *Node) bool { return node.silentSince.Load() == nil }))
+		node := e.queue[position]
 		index := node.GetSeat()
-		e.queue, e.running, e.nodes[index], e.startTimes[index] = e.queue[1:], e.running.With(index), node, time.Now()
+		e.queue = slices.Delete(e.queue, position, position+1)
+		e.running, e.nodes[index], e.startTimes[index] = e.running.With(index), node, time.Now()
 		if e.isExtra {
 			e.isExtra, e.extra = false, e.extra.With(index)
 		}

@@ -47,6 +47,8 @@ type Node struct {
 	probeTime atomic.Pointer[time.Time]
 	// silentSince is nil unless the node has answered nothing since a probe at that time, or since a failure, whose time is zero.
 	silentSince atomic.Pointer[time.Time]
+	// isOutOfService means that the node's last answer was that to a probe, and said that it cannot sign.
+	isOutOfService atomic.Bool
 }
 
 func newNode(router *Router, number int, address string) *Node {
@@ -117,6 +119,7 @@ func (n *Node) recordMiss(probeDelay time.Duration) {
 func (n *Node) recordSuccess() {
 	n.probeTime.Store(nil)
 	n.silentSince.Store(nil)
+	n.isOutOfService.Store(false)
 }
 
 // checkAvoided reports whether the node missed a request and has not answered
@@ -136,6 +139,7 @@ func (n *Node) runProbe() {
 	response, err := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{})
 	if err == nil {
 		n.recordSuccess()
+		n.isOutOfService.Store(!response.GetIsServing())
 	}
 	if !response.GetIsServing() {
 		n.probeTime.Store(new(time.Now().Add(probeInterval)))

@@ -88,23 +88,23 @@ func (e *execution[Response]) probeMembers() {
 	}
 }
 
-// checkQuorum returns an error if the members that the call needs are missing.
+// checkQuorum returns an error if the members that the call needs are missing. It waits for those that are only out of service.
 func (e *execution[Response]) checkQuorum() error {
-	if e.OnlyNode != nil && e.OnlyNode.isMissing(e.QuorumTimeout) {
+	present := slices.DeleteFunc(e.listMembers(), func(node *Node) bool { return node.isMissing(e.QuorumTimeout) })
+	if e.OnlyNode != nil && len(present) == 0 {
 		return e.OnlyNode.buildTimeoutError()
-	}
-	if err := e.router.ExplainTimeout(e.Group, e.QuorumTimeout); e.OnlyNode == nil && err.Code == apierror.NoQuorum {
-		return err
+	} else if e.OnlyNode == nil && len(present) < seat.Threshold {
+		return e.router.ExplainTimeout(e.Group, e.QuorumTimeout)
 	}
 	return nil
 }
 
 // ExplainTimeout returns the error of a call that had no result within timeout. It is NoQuorum only
-// if 4 members are missing. A member that is merely late, or was never asked, is not.
+// if 4 members are missing or out of service. A member that is merely late, or was never asked, is not.
 func (r *Router) ExplainTimeout(group uint16, timeout time.Duration) *apierror.Error {
-	present := slices.DeleteFunc(r.ListMembers(group), func(node *Node) bool { return node.isMissing(timeout) })
+	present := slices.DeleteFunc(r.ListMembers(group), func(node *Node) bool { return node.isMissing(timeout) || node.isOutOfService.Load() })
 	if len(present) < seat.Threshold {
-		return apierror.New(apierror.NoQuorum, "%d of the %d members of group %d are reachable; %s", len(present), seat.Count, group, quorumRemedy)
+		return apierror.New(apierror.NoQuorum, "%d of the %d members of group %d are reachable and in service; %s", len(present), seat.Count, group, quorumRemedy)
 	}
 	return apierror.NewOverloaded(admission.RetryAfter, "group %d cannot answer all requests of this client in time", group)
 }

@@ -25,14 +25,15 @@ import (
 // delayedProbe answers Probe after delay.
 type delayedProbe struct {
 	dilmunv1connect.ClusterServiceClient
-	delay time.Duration
+	delay          time.Duration
+	isOutOfService bool
 }
 
 func (p delayedProbe) Probe(ctx context.Context, _ *dilmunv1.ProbeRequest) (*dilmunv1.ProbeResponse, error) {
 	if err := wait.Sleep(ctx, p.delay); err != nil {
 		return nil, err
 	}
-	return &dilmunv1.ProbeResponse{IsServing: true}, nil
+	return &dilmunv1.ProbeResponse{IsServing: !p.isOutOfService}, nil
 }
 
 // newProbedRouter returns a router for 2 groups. The first pausedCount members of each answer no probe, and the others after probeDelay.
@@ -92,6 +93,36 @@ func TestLateCallIsNoQuorumOnlyIfFourMembersAreMissing(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestMemberOutOfServiceCompletesNoQuorum(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
+		router := newProbedRouter(t, 3, 0)
+		router.GetNode(6).Cluster = delayedProbe{isOutOfService: true}
+		_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{Class: routing.SchnorrSign, Send: sendWithoutAnswer})
+		require.Equal(t, apierror.NoQuorum, apierror.GetCode(err))
+	})
+}
+
+// Three members are cut off, and the others need 800 ms to sign without them. Each router has used up its hedges.
+func TestFailoverAsksAMemberThatAnswersItsProbe(t *testing.T) {
+	for range 100 {
+		testenv.RunInBubble(t, func(t *testing.T) {
+			router := newProbedRouter(t, 3, 0)
+			for router.GetBudget(0).TakeHedge() {
+			}
+			_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{
+				Class: routing.SchnorrSign,
+				Send: func(ctx context.Context, node *routing.Node) (struct{}, error) {
+					if node.GetSeat() < 3 {
+						return sendWithoutAnswer(ctx, node)
+					}
+					return struct{}{}, wait.Sleep(ctx, 800*time.Millisecond)
+				},
+			})
+			require.NoError(t, err)
+		})
 	}
 }
 
