@@ -47,3 +47,28 @@ about 30 ms each, so one shard took 120 to 170 ms. Waits for ECDSA setups were a
 
 The same workload and faults on the same machines then had no violation of P7 (56179b2), after 1,859 before. `refresh_overdue` appeared in 903 status
 answers instead of 5,031; that run includes outages without a quorum.
+
+## Commands between records
+
+A second run on those machines (6db52b9) had 10 violations, with ages of up to 10.5 s. The epochs in its signatures show cycles of 8 to 10 s
+throughout the last two minutes, in both groups. So a shard was always overdue: the overlap was on, waits for ECDSA setups were off,
+and the backlog gap of 9 ms was no limit. One shard still took about 135 ms. Each group also logged about 12 client commands per second, with a latency
+of 36 ms at the 10th percentile and 90 ms at the median. That suggests a log that always had an entry in flight, for which each finished record waited.
+The logs have no timings of single exchanges, so this cause is inferred.
+
+Now, while a shard is overdue, commands wait for the running exchange and share the entry of its record. They stop waiting when the
+exchange is 250 ms old, or when a tick needs an entry anyway.
+
+Simulator, one seed, 66 shards, an interval of 10 s, a command every 80 ms for 21 s. Each cell is before / after:
+
+| one-way latency, flush delay | oldest share at the end, s | its maximum, s | median command, ms |
+| --- | --- | --- | --- |
+| 20 ms, up to 1 ms | 11.0 / 8.7 | 12.7 / 11.0 | 158 / 175 |
+| 10 ms, up to 16 ms | 9.4 / 8.0 | 11.1 / 10.3 | 124 / 140 |
+| 1 ms, up to 32 ms | 8.3 / 7.7 | 9.9 / 9.8 | 94 / 121 |
+
+The delays begin at once, and the maximum probably comes from the first cycle, which has no overlap until a shard is overdue. The simulator does not charge
+CPU or disk time per entry, so it omits the gain from fewer entries. The run on separate machines was not repeated for this record.
+
+The cycle is now bounded by the 3 rounds of one exchange per shard. Not built: two exchanges at once. One record per entry would limit its
+gain to a third, and each participant would hold the seeds of two attempts.

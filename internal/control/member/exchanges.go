@@ -26,7 +26,7 @@ func (m *Member) startExchange(proposed *groupstate.Record) {
 	view := m.buildRefreshView()
 	view.Proposed = proposed
 	if subject, invited, isDue := l.scheduler.ChooseExchange(view); isDue {
-		l.driver = exchange.StartDriver(host{m}, subject, invited)
+		l.driver, l.exchangeStartedAt = exchange.StartDriver(host{m}, subject, invited), view.Now
 	}
 }
 

@@ -3,6 +3,7 @@ package member
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
@@ -13,8 +14,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// takeoverDelay is the silence of a seat's intact process before another may rejoin in it.
-const takeoverDelay = reachableTimeout
+const (
+	// takeoverDelay is the silence of a seat's intact process before another may rejoin in it.
+	takeoverDelay = reachableTimeout
+	// maxCommandDeferral is the age of an exchange at which commands stop waiting for its record.
+	maxCommandDeferral = 250 * time.Millisecond
+)
 
 // leadership is the state of the Raft leader. None of it outlives the role.
 type leadership struct {
@@ -27,6 +32,8 @@ type leadership struct {
 	scheduler *refresh.Scheduler
 	// driver is nil unless an exchange runs.
 	driver *exchange.Driver
+	// exchangeStartedAt is the uptime at which driver was started.
+	exchangeStartedAt time.Duration
 }
 
 func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
@@ -47,6 +54,13 @@ func (m *Member) queueCommand(from seat.Index, command *groupstate.Command) {
 	if l := m.leadership; l != nil && l.queue.AddCommand(from, command, m.getUptime()) {
 		l.hasInput = true
 	}
+}
+
+// shouldDeferCommands reports whether queued commands wait for the entry of the running exchange. One entry
+// is in flight at a time, so an entry of their own would delay that record, and thus every overdue shard.
+func (m *Member) shouldDeferCommands() bool {
+	l := m.leadership
+	return l.driver != nil && m.getUptime()-l.exchangeStartedAt < maxCommandDeferral && m.buildRefreshView().HasOverdueShard()
 }
 
 func (m *Member) advanceLeadership() {
@@ -71,6 +85,9 @@ func (m *Member) advanceLeadership() {
 	var commands []groupstate.Command
 	if reports := m.collectTick(); reports != nil {
 		commands = append(commands, groupstate.Command{Tick: reports})
+	}
+	if len(commands) == 0 && m.shouldDeferCommands() {
+		return
 	}
 	commands = l.queue.TakeCommands(commands, &proposal.View{
 		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getLiveSeats(), IsExchangeRunning: l.driver != nil,

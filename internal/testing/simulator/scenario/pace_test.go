@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -74,5 +75,28 @@ func TestRefreshKeepsItsIntervalWithManyShardsAndSlowRoundTrips(t *testing.T) {
 	for range 16 {
 		c.AdvanceTime(time.Second)
 		require.Less(t, c.GetLeader().GetStatus().OldestShareAge, interval)
+	}
+}
+
+// An exchange takes about 160 ms and a log entry 105 ms. If commands had entries of their own, each record would wait for the second one.
+func TestCommandsDoNotDelayOverdueShards(t *testing.T) {
+	const interval, commandGap = 5 * time.Second, 50 * time.Millisecond
+	c := startCluster(t, topology.Settings{RefreshIntervalMS: interval.Milliseconds(), SpareShards: 12})
+	c.Latency = 25 * time.Millisecond
+	for range 2 * interval / commandGap {
+		c.Nodes[0].StartCall(c.AuthorizeRequest(auth.Request{Operation: auth.EnableKey, KeyID: c.keyID}))
+		c.AdvanceTime(commandGap)
+	}
+	require.Less(t, c.GetLeader().GetStatus().OldestShareAge, interval*9/10)
+}
+
+func TestStalledExchangeOfAnOverdueShardDoesNotBlockCommands(t *testing.T) {
+	c := startCluster(t, topology.Settings{RefreshIntervalMS: 10_000})
+	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool { return message.ExchangeResponse == nil })
+	c.WaitUntil(recoveryTimeout, "an overdue shard", func() bool { return c.Nodes[0].GetStatus().OldestShareAge > 6*time.Second })
+	for range 10 {
+		call := c.Nodes[0].RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.DisableKey, KeyID: c.keyID}))
+		require.Less(t, call.Latency, 400*time.Millisecond)
+		c.AdvanceTime(200 * time.Millisecond)
 	}
 }
