@@ -183,6 +183,26 @@ The profiles compare the share of the nodes' CPU time that the arithmetic has, w
 | `no_quorum` with all members up | Also 459 of 303,000 refusals of the direct mix at 10 times, whose generator was 0.5 s late. A stalled client cannot tell its own delay from silence. |
 | Fair shares of a naive mix | Only ECDSA requests failed. A share is divided equally among 21 flows whatever their cost, which leaves each member 2 ECDSA credits at a latency of 0.4 s. This follows from the ledger and was not traced. |
 
+## Lost attempts that hold all credits
+
+Simulator seed 89501 failed P9 on 6db52b9: p99 was 271 ms from 2 s after a partition of 366 ms. The first guesses, a backlog
+that drains too slowly or a concentrated choice of signers, were wrong. The partition dropped the attempts of all 9 credits of seat 6,
+and left no set for a failover. Afterwards the signers answered probes, so the attempts counted as queued, and a flow without a free
+credit does not fail over from those. Seat 6 signed nothing for 1.3 s more, until their deadline, and then released 200 requests at once.
+
+| option | result |
+| --- | --- |
+| Remember that a signer was unresponsive during the attempt | Not built: it misses a partition that is shorter than the probe interval. |
+| Fail over if the flow has had no reply for the failover timeout | 89501 passed. It also fired after a member's own pause, when the replies were only unread. |
+| The same, counted from the time at which the attempt was found late (kept) | p99 per half second of the checked time is 32 and 39 ms in 89501. No new constant. |
+
+The rule covers only members' Schnorr flows. For one of 400 clients, or for ECDSA, a long gap between replies is normal in overload, and
+failovers there were not measured. Their lost attempts still hold the credits until the deadline. Overload on real processes was not measured again.
+
+With the second option, seed 24301 failed with a p99 of 125 ms. The group had recovered for over a second, and then 511 requests arrived in
+500 ms, against a mean of 455. Arrivals share the simulation's random stream, so any change of timing draws others, and
+the check can fail on such a burst alone. That was 1 of 84 seeds of that run. With the kept rule all 500 load seeds of 1 to 100,000 pass.
+
 ## Size
 
 `scripts/benchmark/count-signing-plane.sh COMMIT` counts `signing`, `direct`, `retry`, `routing`, `apiserver` and the SDK's signing path.

@@ -36,6 +36,8 @@ type attempt struct {
 
 	// startTime is that of sendStarts, and until then that of creation.
 	startTime time.Time
+	// missTime is when the coordinator found the attempt late.
+	missTime time.Time
 	// queueTime is the expected wait behind this coordinator's earlier attempts.
 	queueTime time.Duration
 	// demand is what the starts reported.

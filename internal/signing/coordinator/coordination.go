@@ -167,7 +167,8 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 			return pollInterval
 		}
 		blockers, _ := running.getBlockers()
-		late := retry.LateAttempt{Age: running.getAge(now), IsUnresponsive: isSplit || blockers&unresponsive != 0, IsCongested: c.flow.queue.GetLoad().IsCongested()}
+		isUnresponsive := isSplit || blockers&unresponsive != 0 || c.isFlowStalled(running, now, timing)
+		late := retry.LateAttempt{Age: running.getAge(now), IsUnresponsive: isUnresponsive, IsCongested: c.flow.queue.GetLoad().IsCongested()}
 		var isAllowed bool
 		if reason, isAllowed = c.hedger.TakeAttempt(late); !isAllowed {
 			return pollInterval
@@ -176,6 +177,14 @@ func (c *coordination) startNextAttempt(now time.Time, timing retry.Timing) time
 	owner.Counters.Attempts[reason].Add(1)
 	c.startAttempt(choice, now, running != nil)
 	return c.attempts[len(c.attempts)-1].getTimeUntilLate(now, timing)
+}
+
+// isFlowStalled reports whether the flow has had no reply for a failover timeout while a was late. Attempts that a
+// partition has dropped then hold the credits, although their signers answer probes again. The time before missTime
+// does not count, because this process may have been paused with unread replies. For one of hundreds of
+// clients, and for sessions with rounds, such a gap is normal in overload.
+func (c *coordination) isFlowStalled(a *attempt, now time.Time, timing retry.Timing) bool {
+	return c.owner.ownSeat != 0 && !c.hasRounds() && min(now.Sub(a.missTime), c.flow.getTimeSinceReply(now)) >= timing.FailoverTimeout
 }
 
 // takeFallback charges the budget for asking a member. After a denial that is the only way left to
@@ -191,7 +200,7 @@ func (c *coordination) recordMiss(a *attempt, now time.Time) {
 	if a.hasMissed {
 		return
 	}
-	a.hasMissed = true
+	a.hasMissed, a.missTime = true, now
 	blockers, isCertain := a.getBlockers()
 	c.owner.health.recordSilence(blockers, now)
 	if isCertain {
@@ -266,7 +275,7 @@ func (c *coordination) handleReply(a *attempt, from seat.Index, reply *wire.Mess
 		return
 	}
 	now := c.owner.config.Scheduler.Now()
-	c.flow.recordGrant(from, int(reply.Credits), a.demand, min(now.Sub(a.startTime), retry.MaxHedgeDelay))
+	c.flow.recordGrant(from, int(reply.Credits), a.demand, min(now.Sub(a.startTime), retry.MaxHedgeDelay), now)
 	// The output of a protocol with rounds waits for all signers, so it says nothing about its sender.
 	if !a.hasMissed && (reply.Status == wire.StatusAccepted || reply.Status == wire.StatusSigned && !c.hasRounds()) {
 		c.owner.health.recordLatency(seat.NewSet(from), now.Sub(a.startTime), now)

@@ -31,6 +31,8 @@ type flow struct {
 	// late holds the signers that have missed an attempt and not replied since. With 4 of them the
 	// queue is suspended, so that a coordinator stops at once when its whole group falls behind.
 	late seat.Set
+	// replyTime is when any signer last replied to an attempt.
+	replyTime time.Time
 }
 
 func (s *Coordinator) getFlow(request *auth.Request) *flow {
@@ -53,12 +55,20 @@ func (s *Coordinator) getFlow(request *auth.Request) *flow {
 }
 
 // recordGrant takes a signer's answer, after latency, to the given demand.
-func (f *flow) recordGrant(signer seat.Index, granted int, demand uint16, latency time.Duration) {
-	credits := f.updateCredits(func() { f.grants[signer], f.late = cmp.Or(granted, f.grants[signer]), f.late.Without(signer) })
+func (f *flow) recordGrant(signer seat.Index, granted int, demand uint16, latency time.Duration, now time.Time) {
+	credits := f.updateCredits(func() {
+		f.grants[signer], f.late, f.replyTime = cmp.Or(granted, f.grants[signer]), f.late.Without(signer), now
+	})
 	credits = max(credits, granted)
 	if waitingCount := int(demand) - credits; latency*time.Duration(waitingCount) > f.maxBacklogTime*time.Duration(credits) {
 		f.queue.StartShedding()
 	}
+}
+
+func (f *flow) getTimeSinceReply(now time.Time) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return now.Sub(f.replyTime)
 }
 
 func (f *flow) recordMiss(late seat.Set) { f.updateCredits(func() { f.late |= late }) }

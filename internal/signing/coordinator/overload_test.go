@@ -181,3 +181,25 @@ func TestClientKeepsItsTicketsWhileItHasOneCredit(t *testing.T) {
 	}
 	require.Equal(t, []bool{true, false, false, false, true}, ticketUses)
 }
+
+// The partition drops the attempts of all credits, and leaves no set for a failover. Afterwards every member answers probes.
+func TestMemberReplacesLostAttemptsThatHoldAllCredits(t *testing.T) {
+	for _, scheme := range signingtest.SchnorrSchemes {
+		for _, partitionTime := range []time.Duration{10 * time.Millisecond, 400 * time.Millisecond} {
+			g := signingtest.NewGroup(t, 1)
+			g.RequireSignature(0, g.NewRequest(scheme, 0))
+			g.Silent = seat.Full.Without(0)
+			var outcomes []*signingtest.Outcome
+			// A member has a quarter of the credits of a client, so half of these requests wait.
+			for range admission.GetMaxCredits(scheme) / 2 {
+				outcomes = append(outcomes, g.StartRequest(0, g.NewRequest(scheme, 0)))
+			}
+			g.AdvanceTime(partitionTime)
+			g.Silent = 0
+			for _, outcome := range outcomes {
+				require.Less(t, g.AwaitSignature(outcome).Latency, partitionTime+3*retry.MinFailoverTimeout)
+			}
+			g.RequireIdle()
+		}
+	}
+}

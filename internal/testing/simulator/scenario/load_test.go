@@ -65,3 +65,11 @@ func TestMembersShedABacklogThatDoesNotDrain(t *testing.T) {
 	skipLoadTestIfSlow(t)
 	simulator.RunLoadScenario(t, 10, simulator.LoadScenario{Fault: simulator.LoadPartition, Seats: seat.NewSet(0, 1, 3), Duration: 670580779 * time.Nanosecond})
 }
+
+// Attempts that the partition has dropped hold all credits of seat 6, which would otherwise sign nothing until their deadline.
+func TestMemberSignsAgainAfterAPartitionDropsAllItsAttempts(t *testing.T) {
+	skipLoadTestIfSlow(t)
+	simulator.RunLoadScenario(t, 89501, simulator.LoadScenario{
+		Fault: simulator.LoadPartition, Seats: seat.NewSet(0, 4, 6), Duration: 366046601 * time.Nanosecond, Timeout: simulator.NaiveTimeout,
+	})
+}
