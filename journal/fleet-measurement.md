@@ -86,3 +86,23 @@ The runs of 7840f76 in `docs/performance.md` took 28 minutes on 540 cores. A reh
   fault (285 and 176 ms), the partition's end and the restart. No profile covers those seconds. The likely cause is the tickets and reserved VOLEs that a client loses with its signers.
 - **A node's profile at peak is flat**, at 0.3 cores: system calls 18%, VOLEs 10%, field multiplication 10%, the scheduler 7%.
 - A result of 15 minutes was too large to copy from each generator, so one generator merged them.
+
+The figures of 7840f76, as p50 / p99 / p99.9 in ms. The nodes used 69 cores and sent 11.5 Gbit/s.
+
+| run at 20,000/s | floor | Schnorr | ECDSA | refused |
+| --- | --- | --- | --- | --- |
+| 15 minutes, 30% ECDSA, 14 nodes down | 16.1 | 4.0 / 15.0 / 31 | 7.2 / 22 / 43 | 3 of 18 million |
+| 3 minutes: each zone restarts, and a node is restored from a copy | 17.7 | 4.3 / 18.2 / 42 | 7.7 / 27 / 53 | 0 |
+| 50% ECDSA: a zone and 12 more nodes paused, then killed | 21.4 | 4.8 / 26 / 92 | 8.8 / 71 / 214 | 0 |
+| 50% ECDSA, 14 nodes down: a zone cut off, then without power | 17.6 | 4.4 / 23 / 48 | 8.1 / 68 / 194 | 0 |
+| a hot key and creations | 14.4 | 4.4 / 15.3 / 29 | 8.4 / 29 / 72 | 0 |
+
+## The same fleet on 6db52b9
+
+`docs/performance.md` has the figures. The runs took 252 core-hours, and two mistakes cost the main result.
+
+- **19 of 40 generators missed the start of the 15 minutes**, so that run had 10,500/s. The start time was probably fixed before they had copied the key file, which on a tenth of the fleet takes a second. Fix it after the copy.
+- **The merged result of the 3 minutes that followed was lost**, because the merging machine's files could not be copied and the fleet had been released. Print a result before releasing the machines.
+- One slow generator had 1/21 or 1/40 of the requests, and so sets the merged p99 and p99.9. Whether the changes to ECDSA's tail under faults help on the fleet therefore stays unknown:
+  its p99.9 was 198 ms at a floor of 30 ms, after 194 ms at 18 ms. On a tenth of the fleet it was 39 ms at 1522fb6 and 34 ms at 9ea0f02.
+- Bulk creation from one client made all 3 million keys, at 64,600/s. Its retry with 40 concurrent clients has still not run on the fleet.

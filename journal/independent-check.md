@@ -305,3 +305,23 @@ cut off, killed and rebooted. The runs on 7 machines lasted 6 minutes, and also 
 | A cancellation keeps the recovery. | owner recovery | 44 |
 | A passkey needs no user verification. | invalid request, with the signatures of the credential below | 17 |
 | An approval's signature is not verified. | operators | 2 |
+
+## Four runs on separate machines
+
+7 machines of 2 cores had 2 nodes each, and an eighth ran the check for 6 minutes with seed 1. Each run had the same 12 faults: partitions of 3 from 4 members
+with the client on one side or both, a one-way partition, a pause of 3 machines, and power losses with reboots of 1, 3 and all 7. Each returned about 51,000 signatures.
+
+| commit | violations | then |
+| --- | --- | --- |
+| 7a568ff | P7: 1,859 | [Exchanges overlap with the log](refresh-under-faults.md#many-shards). |
+| 56179b2 | None, after two corrections of the check; 2 inconclusive | |
+| 6db52b9 | P7: 10, up to 10.5 s | Commands wait for an overdue shard's record, which gained 7 to 21% in the simulator. |
+| 9ea0f02 | P7: 176, with examples of up to 11.1 s. P6: 6 | **Both are open.** |
+
+No run had a wrong signature, a lost key, a stale epoch or a wrong final error.
+
+**P7.** A cycle over 66 shards takes 8 to 10 s on these machines, so the result follows their speed, and each run had other machines. The last change therefore shows
+no gain here, and a loss is not excluded. A group runs one exchange at a time; real margin needs concurrent exchanges or several records per entry. The workload was not reduced to get a pass.
+
+**P6.** The three examples that the check printed are ECDSA requests of the Go SDK or the agent, sent within about 2 s of the start of a partition of 3 from 4 members of which the client reached both sides.
+They ended after 1.65 s, one as `overloaded` and two as `no_quorum`. They are not traced. It is the situation that 1270b7a improved, and that 6db52b9 passed with the same faults.

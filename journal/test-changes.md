@@ -193,3 +193,14 @@ It then read those up to 6db52b9. The cap `maxPoolDepth` has an assertion again.
 | `TestFullSignersThatDropNonceRequestsAreOverloaded` is deleted, and `TestFullSignersRefuseAtOnce` no longer fills the nonce pools. | Stricter: a full signer now answers such a request, so the refusal must come at once in both cases. |
 | The pause under load has 100 coordinating clients instead of 20. | The drawn scenarios keep 20, and a third of them now go through members, with a deadline of 2 s. The naive clients also get the pause. Stricter overall. |
 | An exchange stops waiting for setups once a shard is behind the pace; a missing acceptance is hedged after 30 ms, not 22.5 ms; a refusal without a near deadline is held later. | They follow the design, with exact values as before. |
+
+## The race detector in a synctest bubble
+
+A CI run aborted with `ThreadSanitizer: CHECK failed` in `internal/signing`. In Go 1.26 the timers of a bubble share one context of the race detector, and one without a delay
+fires on the thread that sets it (go.dev/issue/78156). 16 goroutines that call `time.After(0)` reproduced it in 3 of 3 runs. `testenv.RunInBubble` uses one thread under the
+race detector, and 50 runs pass. Giving every timer a delay was the alternative; it would change the product for a test, and miss the next such timer.
+
+## `overloaded` without a quorum
+
+After one rule had replaced three for `no_quorum`, three tests got `overloaded`: an expired, wiped or rolled-back member answers probes, and counted as present.
+The tests were right, and are unchanged. A member that says that it does not sign now counts as missing.
