@@ -318,7 +318,7 @@ with the client on one side or both, a one-way partition, a pause of 3 machines,
 | 6db52b9 | P7: 10, up to 10.5 s | Commands wait for an overdue shard's record, which gained 7 to 21% in the simulator. |
 | 9ea0f02 | P7: 176, with examples of up to 11.1 s. P6: 6 | **Both are open.** |
 
-No run had a wrong signature, a lost key, a stale epoch or a wrong final error.
+No run had a wrong signature, a lost key, a stale epoch or a wrong final error. On one machine of 32 cores, 9ea0f02 had no violation and nothing inconclusive (seed 39, 66,292 signatures).
 
 **P7.** A cycle over 66 shards takes 8 to 10 s on these machines, so the result follows their speed, and each run had other machines. The last change therefore shows
 no gain here, and a loss is not excluded. A group runs one exchange at a time; real margin needs concurrent exchanges or several records per entry. The workload was not reduced to get a pass.
