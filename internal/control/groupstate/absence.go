@@ -43,7 +43,7 @@ func (e *Entry) IsTimed() bool {
 
 // recordEntryTime runs for each tick and record, before it marks any seat as behind.
 func (s *State) recordEntryTime(timeMS int64) {
-	if s.isFormat1Entry || s.topology == nil {
+	if s.isEntryBefore(2) || s.topology == nil {
 		return
 	}
 	maxAbsenceMS, times := s.topology.Settings.MaxAbsenceMS, s.getEntryTimes()

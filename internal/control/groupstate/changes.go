@@ -19,7 +19,7 @@ type KeyChange struct {
 // Effects.KeyChanges if it has taken effect between the two calls.
 func (s *State) observeRequest(request *auth.Request) func() {
 	findOutcome := func() *Outcome {
-		if request.Operation == auth.CreateKey && !s.isFormat1Entry {
+		if request.Operation == auth.CreateKey && !s.isEntryBefore(2) {
 			return s.FindOutcome(request)
 		}
 		return s.Outcomes[GetRequestKey(request)]

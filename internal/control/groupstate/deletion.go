@@ -23,7 +23,7 @@ type RecentDeletion struct {
 // sent after its signed expiry.
 func (s *State) getDelayStartMS(request *auth.Request) int64 {
 	startMS := request.ExpiresAtMS
-	if s.isFormat1Entry && request.DeletionDelayMS < auth.MinDeletionDelay.Milliseconds() {
+	if s.isEntryBefore(2) && request.DeletionDelayMS < auth.MinDeletionDelay.Milliseconds() {
 		startMS -= auth.MaxLifetime.Milliseconds()
 	}
 	return max(startMS, s.TimeMS+s.topology.Settings.GetTickPeriod().Milliseconds())
@@ -31,7 +31,7 @@ func (s *State) getDelayStartMS(request *auth.Request) int64 {
 
 // trackDeletion records an applied request if it schedules a deletion.
 func (s *State) trackDeletion(request *auth.Request) {
-	if request.Operation != auth.ScheduleDeletion || s.isFormat1Entry {
+	if request.Operation != auth.ScheduleDeletion || s.isEntryBefore(2) {
 		return
 	}
 	if s.RecentDeletions == nil {

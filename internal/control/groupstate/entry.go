@@ -67,7 +67,7 @@ func (s *State) ApplyEntry(data []byte) Effects {
 	entry, err := DecodeEntry(data)
 	run(func() {}, err)
 	s.Format = max(s.Format, entry.Format)
-	s.isFormat1Entry = s.Format == firstFormatVersion
+	s.entryFormat = s.Format
 	if entry.Record != nil {
 		run(s.prepareRecord(entry.Record))
 	}
@@ -77,9 +77,13 @@ func (s *State) ApplyEntry(data []byte) Effects {
 		recordChange()
 	}
 	s.applyRoster(s.advanceRoster(s.Roster, entry))
-	s.isFormat1Entry = false
+	s.entryFormat = 0
 	return s.effects
 }
+
+// isEntryBefore reports whether ApplyEntry is applying an entry of an earlier format. Some
+// members applied it with that format's rules, so the others must as well.
+func (s *State) isEntryBefore(format int) bool { return s.entryFormat != 0 && s.entryFormat < format }
 
 // CheckCommand returns the error that ApplyEntry would report for a command, and changes nothing.
 func (s *State) CheckCommand(command *Command) error {

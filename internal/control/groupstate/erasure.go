@@ -22,7 +22,7 @@ func (shard *Shard) ListErasedSlots(epoch uint64) (slots []int) {
 // scheduleErasures makes the next record of each shard erase its deleted keys,
 // including those that an entry of format 1 deleted.
 func (s *State) scheduleErasures() {
-	if s.isFormat1Entry {
+	if s.isEntryBefore(2) {
 		return
 	}
 	for number, shard := range s.Shards {

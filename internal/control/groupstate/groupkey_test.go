@@ -16,7 +16,7 @@ import (
 
 func TestGroupKeyTakesOneFreeEd25519SlotThatNoRequestGets(t *testing.T) {
 	lastKey := bytes.Repeat([]byte{1}, 32)
-	s := &State{isFormat1Entry: true, Shards: []*Shard{
+	s := &State{entryFormat: 1, Shards: []*Shard{
 		{Curve: curve.Secp256k1, SlotCount: 2},
 		{Curve: curve.Ed25519, SlotCount: 2, Slots: make([]keyring.Slot, 2)},
 		{Curve: curve.Ed25519, SlotCount: 2, PublicKeys: slices.Concat(make([]byte, 32), lastKey)},
@@ -27,7 +27,7 @@ func TestGroupKeyTakesOneFreeEd25519SlotThatNoRequestGets(t *testing.T) {
 			s.reserveGroupKey(shard)
 		}
 		require.Equal(t, expectedCount, s.CountFreeSlots(curve.Ed25519))
-		s.isFormat1Entry = false
+		s.entryFormat = 0
 	}
 	key, _ := s.FindGroupKey()
 	require.Equal(t, GroupKey{Shard: 2, Slot: 1, PublicKey: roster.Key(lastKey)}, key)

@@ -39,7 +39,7 @@ func (s *State) NeedsNewMemberKey(index seat.Index) bool {
 }
 
 func (s *State) requestRefresh(shard *Shard) {
-	if !s.isFormat1Entry {
+	if !s.isEntryBefore(2) {
 		s.RefreshRequestIndex = s.Index
 		if shard.Urgency != UrgencyRequested {
 			shard.RequestIndex = s.Index

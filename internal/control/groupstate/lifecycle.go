@@ -21,7 +21,7 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if err := ownership.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
 		return nil, err
 	}
-	if !s.isFormat1Entry {
+	if !s.isEntryBefore(2) {
 		if err := ownership.VerifyNewOwner(request, s.topology, key.Owner); err != nil {
 			return nil, err
 		}

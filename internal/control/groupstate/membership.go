@@ -171,7 +171,7 @@ func (s *State) applyRoster(after roster.Roster) {
 			if len(member.RetiredKeys) == 2*maxRetiredKeyCount {
 				member.RetiredKeys = slices.Delete(member.RetiredKeys, maxRetiredKeyCount, maxRetiredKeyCount+1)
 			}
-			if len(member.RetiredKeys) < maxRetiredKeyCount || !s.isFormat1Entry {
+			if len(member.RetiredKeys) < maxRetiredKeyCount || !s.isEntryBefore(2) {
 				member.RetiredKeys = append(member.RetiredKeys, RetiredKey{Key: s.Roster.Keys[i], RetiredAtMS: s.TimeMS})
 			}
 			member.KeySetAtMS = s.TimeMS

@@ -58,7 +58,7 @@ func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 // prepareRequest returns an error only for a request that the log cannot decide.
 // It records the refusal of any other, so that no copy of it takes effect later.
 func (s *State) prepareRequest(request *auth.Request) (func(), error) {
-	if s.isFormat1Entry {
+	if s.isEntryBefore(2) {
 		return s.prepareFormat1Request(request)
 	}
 	if err := s.checkGroup(request); err != nil {
@@ -113,7 +113,7 @@ func (s *State) checkAttempt(request *auth.Request) error {
 	if err := request.CheckRole(s.topology); err != nil {
 		return err
 	}
-	if err := request.CheckOwnerType(); err != nil && !s.isFormat1Entry {
+	if err := request.CheckOwnerType(); err != nil && !s.isEntryBefore(2) {
 		return err
 	}
 	if request.ExpiresAtMS < s.TimeMS {

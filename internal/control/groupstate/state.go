@@ -23,7 +23,7 @@ import (
 
 const (
 	// formatVersion covers entries, snapshots and the rules of ApplyEntry.
-	formatVersion = 2
+	formatVersion = 3
 	// firstFormatVersion is the oldest format that a stored log may hold.
 	firstFormatVersion = 1
 	// MaxShardCount bounds the shards of one group.
@@ -167,9 +167,8 @@ type State struct {
 	effects  Effects
 	// validSignatures holds the result of VerifyAhead. It changes no outcome.
 	validSignatures map[signatureCheck]bool
-	// isFormat1Entry is true while ApplyEntry applies an entry of format 1. Some
-	// members applied it with that format's rules, so the others must as well.
-	isFormat1Entry bool
+	// entryFormat is Format while ApplyEntry runs, and otherwise 0.
+	entryFormat int
 }
 
 // Effects tells the caller of ApplyEntry what changed.

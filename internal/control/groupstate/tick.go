@@ -68,7 +68,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 			if report.SettledIndex >= s.TickIndex {
 				member.BehindIndex, member.MissedEpochs, behind = 0, 0, behind.Without(report.Seat)
 				// The leader accepts the report of an expired seat only after a proof that it caught up in time.
-				member.IsExpired = member.IsExpired && s.isFormat1Entry
+				member.IsExpired = member.IsExpired && s.isEntryBefore(2)
 			}
 		}
 		for i := range behind.All() {
