@@ -124,14 +124,14 @@ func TestTaprootParities(t *testing.T) {
 		internalKey := signingtest.DeriveKey(t, g, slot, path)
 		outputKey := computeTaprootKey(t, internalKey, merkleRoot)
 		require.Equal(t, outputKey[1:], outcome.PublicKey)
-		nonce := computeNoncePoint(t, &start, outputKey[1:])
+		nonce := computeNoncePoint(t, &start, outputKey[1:], internalKey[0]^outputKey[0])
 		require.Equal(t, nonce[1:], outcome.Signature[:32])
 		seen[[4]byte{internalKey[0], outputKey[0], nonce[0], byte(len(merkleRoot))}] = true
 	}
 }
 
 // computeNoncePoint returns R1 + b * R2 for the start of a BIP-340 session.
-func computeNoncePoint(t *testing.T, start *wire.Message, publicKey []byte) []byte {
+func computeNoncePoint(t *testing.T, start *wire.Message, publicKey []byte, shareNegated byte) []byte {
 	aggregate, tag := start.Payload[16:], sha256.Sum256([]byte("BIP0445/noncecoef"))
 	input := slices.Concat(tag[:], tag[:], []byte{0, 0, 0, 4})
 	for signer := range start.Signers.All() {
@@ -141,7 +141,7 @@ func computeNoncePoint(t *testing.T, start *wire.Message, publicKey []byte) []by
 	var first, second curve.Point
 	require.NoError(t, first.DecodeUncompressed(curve.Secp256k1, aggregate[:64]))
 	require.NoError(t, second.DecodeUncompressed(curve.Secp256k1, aggregate[64:]))
-	digest := sha256.Sum256(slices.Concat(input, first.Encode(), second.Encode(), publicKey, start.Request.Message))
+	digest := sha256.Sum256(slices.Concat(input, first.Encode(), second.Encode(), publicKey, []byte{shareNegated}, start.Request.Message))
 	require.NoError(t, binding.Decode(curve.Secp256k1, digest[:]))
 	return first.Add(&first, second.Multiply(&binding, &second)).Encode()
 }

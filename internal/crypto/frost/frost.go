@@ -1,7 +1,7 @@
 // Package frost implements FROST3 threshold Schnorr signatures for BIP-340 and
 // Ed25519. It does no I/O.
 //
-// On secp256k1 it is BIP-445, with the binding factor of draft 0.8.0 and later.
+// On secp256k1 it is draft 0.14.1 of BIP-445.
 // The comments use its symbols, and a seat index is its identifier. Ed25519 differs
 // in three ways: hashes are SHA-512, no point is normalized to an even y, and the nonce
 // is multiplied by the cofactor, which replaces a subgroup check of each commitment.
@@ -50,9 +50,8 @@ func newHashTag(secp256k1Tag, ed25519Tag string) *hashTag {
 }
 
 var (
-	auxiliaryTag = newHashTag("BIP0445/aux", "")
-	nonceTag     = newHashTag("BIP0445/nonce", "dilmun/frost-ed25519/nonce")
-	bindingTag   = newHashTag("BIP0445/noncecoef", "dilmun/frost-ed25519/noncecoef")
+	nonceTag   = newHashTag("BIP0445/nonce", "dilmun/frost-ed25519/nonce")
+	bindingTag = newHashTag("BIP0445/noncecoef", "dilmun/frost-ed25519/noncecoef")
 	// The challenge of RFC 8032 has no prefix.
 	challengeTag = newHashTag("BIP0340/challenge", "")
 	taprootTag   = newHashTag("TapTweak", "")

@@ -2,8 +2,6 @@ package frost
 
 import (
 	"crypto/rand"
-	"crypto/subtle"
-	"encoding/binary"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
@@ -22,37 +20,22 @@ type SecretNonce struct {
 	scalars [2]curve.Scalar
 }
 
-// nonceInputs are the optional arguments of NonceGen in BIP-445. A nonce that is
-// made ahead of its request knows none of them. A nil message is absent.
-type nonceInputs struct {
-	share, publicShare, publicKey, message, extra []byte
-}
+// absentInputs encodes the optional arguments of NonceGen in BIP-445. A nonce that is made ahead of its request knows none of them.
+var absentInputs [8]byte
 
 // GenerateNonce returns a new nonce on c from crypto/rand.
 func GenerateNonce(c curve.ID) *SecretNonce {
 	var random [32]byte
 	defer clear(random[:])
 	rand.Read(random[:])
-	return deriveNonce(c, &random, nonceInputs{})
+	return deriveNonce(c, &random, absentInputs[:])
 }
 
-// deriveNonce is NonceGen of BIP-445. It may overwrite random.
-func deriveNonce(c curve.ID, random *[32]byte, inputs nonceInputs) *SecretNonce {
-	if inputs.share != nil {
-		mask := computeTaggedHash(auxiliaryTag, random[:])
-		subtle.XORBytes(random[:], inputs.share, mask[:])
-	}
-	context := append(append(make([]byte, 0, 16), byte(len(inputs.publicShare))), inputs.publicShare...)
-	context = append(append(context, byte(len(inputs.publicKey))), inputs.publicKey...)
-	if inputs.message == nil {
-		context = append(context, 0)
-	} else {
-		context = append(binary.BigEndian.AppendUint64(append(context, 1), uint64(len(inputs.message))), inputs.message...)
-	}
-	context = append(binary.BigEndian.AppendUint32(context, uint32(len(inputs.extra))), inputs.extra...)
+// deriveNonce is NonceGen of BIP-445.
+func deriveNonce(c curve.ID, random *[32]byte, inputs []byte) *SecretNonce {
 	nonce := &SecretNonce{}
 	for i := range nonce.scalars {
-		hashToScalar(&nonce.scalars[i], c, nonceTag, random[:], context, []byte{byte(i)})
+		hashToScalar(&nonce.scalars[i], c, nonceTag, random[:], inputs, []byte{byte(i)})
 	}
 	return nonce
 }

@@ -35,36 +35,32 @@ func NewSession(key *Key, signers seat.Set, aggregate *Commitment, message []byt
 	if c == 0 || aggregate.points[0].GetCurve() != c {
 		return Session{}, ErrInvalidCommitment
 	}
-	var binding curve.Scalar
 	input := binary.BigEndian.AppendUint32(make([]byte, 0, 4+4*seat.Count+2*curve.MaxPointSize), uint32(signers.GetSize()))
-	hashToScalar(&binding, c, bindingTag, aggregate.appendCompressed(appendIdentifiers(input, signers)), key.point.getXOnly(), message)
-	return newBoundSession(key, signers, aggregate, message, &binding), nil
-}
-
-// appendIdentifiers is SerializeIds of BIP-445.
-func appendIdentifiers(output []byte, signers seat.Set) []byte {
 	for signer := range signers.All() {
-		output = binary.BigEndian.AppendUint32(output, uint32(signer))
+		input = binary.BigEndian.AppendUint32(input, uint32(signer))
 	}
-	return output
-}
-
-// newBoundSession derives R and e from the binding factor b.
-func newBoundSession(key *Key, signers seat.Set, aggregate *Commitment, message []byte, binding *curve.Scalar) Session {
-	s := Session{key: *key, signers: signers, binding: *binding}
+	var shareNegated [1]byte
+	if key.negatesShares() {
+		shareNegated[0] = 1
+	}
+	s := Session{key: *key, signers: signers}
+	hashToScalar(&s.binding, c, bindingTag, aggregate.appendCompressed(input), key.point.getXOnly(), shareNegated[:], message)
 	var nonce curve.Point
-	if aggregate.bindPoints(&nonce, binding).IsIdentity() {
+	if aggregate.bindPoints(&nonce, &s.binding).IsIdentity() {
 		nonce.SetGenerator(key.curve)
 	}
 	s.nonce = encodePoint(&nonce)
 	key.computeChallenge(&s.challenge, s.nonce.getXOnly(), message)
-	return s
+	return s, nil
 }
+
+// negatesShares reports whether g * gacc is -1. The x-only key does not show that, so the binding factor includes it.
+func (k *Key) negatesShares() bool { return k.isNegated != k.point.needsNegation() }
 
 // computeShareFactor sets result to e * lambda * g * gacc, the factor of a signer's share.
 func (s *Session) computeShareFactor(result *curve.Scalar, signer seat.Index) *curve.Scalar {
 	result.Multiply(result.SetLagrange(s.key.curve, s.signers, signer), &s.challenge)
-	if s.key.isNegated != s.key.point.needsNegation() {
+	if s.key.negatesShares() {
 		result.Negate(result)
 	}
 	return result

@@ -2,6 +2,8 @@ package frost
 
 import (
 	"bytes"
+	"crypto/subtle"
+	"encoding/binary"
 	"encoding/csv"
 	"encoding/hex"
 	"encoding/json"
@@ -10,7 +12,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
@@ -31,7 +32,7 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 // vectorCase has the fields of every BIP-445 test case but those of nonce_gen.json.
 type vectorCase struct {
 	ID                 int          `json:"tc_id"`
-	Signer             seat.Index   `json:"my_id"`
+	Signer             seat.Index   `json:"signer_id"`
 	Signers            []int        `json:"ids"`
 	SignerPosition     int          `json:"signer_index"`
 	PublicShareIndexes []int        `json:"pubshare_indices"`
@@ -77,14 +78,13 @@ var errArguments = errors.New("the argument lists are inconsistent")
 func (e *vectorError) getExpectedError() error {
 	if expected, isKnown := map[string]error{
 		"pubnonce": ErrInvalidCommitment, "aggnonce": ErrInvalidCommitment, "psig": ErrInvalidPartial,
-		"The signer's id must be present in the participant identifier list.": ErrInvalidSigners,
-		"first secnonce value is out of range.":                               ErrSpentNonce,
-		"second secnonce value is out of range.":                              ErrSpentNonce,
-		"The signer's secret share value is out of range.":                    ErrInvalidShare,
+		"The signer's id is missing from the ids list.":                       ErrInvalidSigners,
+		"The first half of secnonce is out of range.":                         ErrSpentNonce,
+		"The second half of secnonce is out of range.":                        ErrSpentNonce,
+		"The secshare is out of range.":                                       ErrInvalidShare,
 		"The tweak value is out of range.":                                    ErrInvalidTweak,
-		"The result of tweaking cannot be infinity.":                          ErrInvalidTweak,
-		"The tweak must be a 32-byte array.":                                  ErrInvalidTweak,
-		"The psigs and ids arrays must have the same length.":                 ErrInvalidPartial,
+		"The tweaked threshold public key must not be the point at infinity.": ErrInvalidTweak,
+		"The psigs and ids lists must have the same length.":                  ErrInvalidPartial,
 	}[e.Contribution+e.Message]; isKnown {
 		return expected
 	}
@@ -104,7 +104,7 @@ func readVectorGroups(t *testing.T, name string) []vectorGroup {
 	var file struct {
 		Groups []vectorGroup `json:"test_groups"`
 	}
-	require.NoError(t, json.Unmarshal(testenv.ReadVectors(t, "bip445/"+name), &file))
+	require.NoError(t, json.Unmarshal(testenv.ReadVectors(t, "bip445-0.14.1/"+name), &file))
 	require.NotEmpty(t, file.Groups)
 	return file.Groups
 }
@@ -116,6 +116,12 @@ func (g *vectorGroup) convertSigners(c *vectorCase) (signers seat.Set, err error
 		}
 		signers = signers.With(seat.Index(id))
 	}
+	if signers.GetSize() < g.Threshold || g.MemberCount > 128 || len(c.TweakIndexes) != len(c.IsXOnly) || !slices.ContainsFunc(g.PublicKey, func(b byte) bool { return b != 0 }) {
+		return 0, errArguments
+	}
+	if c.PublicShareIndexes == nil {
+		return signers, nil
+	}
 	sum := new(curve.Point).SetIdentity(secp)
 	for position, id := range c.Signers {
 		var share curve.Point
@@ -124,7 +130,7 @@ func (g *vectorGroup) convertSigners(c *vectorCase) (signers seat.Set, err error
 		}
 		sum.Add(sum, share.Multiply(new(curve.Scalar).SetLagrange(secp, signers, seat.Index(id)), &share))
 	}
-	if signers.GetSize() < g.Threshold || !bytes.Equal(sum.Encode(), g.PublicKey) || len(c.TweakIndexes) != len(c.IsXOnly) {
+	if !bytes.Equal(sum.Encode(), g.PublicKey) {
 		return 0, errArguments
 	}
 	return signers, nil
@@ -149,6 +155,9 @@ func (m *Commitment) decodeCompressed(compressed []byte) error {
 }
 
 func (g *vectorGroup) aggregateCommitments(c *vectorCase) (Commitment, error) {
+	if len(c.CommitmentIndexes) == 0 {
+		return Commitment{}, errArguments
+	}
 	commitments := make([]Commitment, len(c.CommitmentIndexes))
 	for position, index := range c.CommitmentIndexes {
 		if err := commitments[position].decodeCompressed(g.Commitments[index]); err != nil {
@@ -180,25 +189,7 @@ func (g *vectorGroup) buildSession(c *vectorCase) (Session, error) {
 	if err != nil {
 		return Session{}, err
 	}
-	// The vectors are those of draft 0.6.0, whose binding factor lacks the count of signers.
-	var binding curve.Scalar
-	hashToScalar(&binding, secp, bindingTag, aggregate.appendCompressed(appendIdentifiers(nil, signers)), key.point.getXOnly(), c.Message)
-	return newBoundSession(&key, signers, &aggregate, c.Message, &binding), nil
-}
-
-// The binding factor is the tagged hash of bytes(4, u) || ser_ids || aggnonce || xbytes(Q) || m.
-func TestBindingFactorHashesTheSignerCount(t *testing.T) {
-	g := readVectorGroups(t, "sig_agg.json")[0]
-	c := g.Valid[0]
-	key, err := NewKey(secp, g.PublicKey)
-	require.NoError(t, err)
-	aggregate, err := decompressCommitment(c.Aggregate)
-	require.NoError(t, err)
-	session, err := NewSession(&key, seat.NewSet(6, 0, 3, 2), &aggregate, c.Message)
-	require.NoError(t, err)
-	countAndIdentifiers := []byte{0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0, 6}
-	expected := chainhash.TaggedHash([]byte("BIP0445/noncecoef"), countAndIdentifiers, c.Aggregate, g.PublicKey[1:], c.Message)
-	require.Equal(t, [curve.ScalarSize]byte(*expected), session.binding.Encode())
+	return NewSession(&key, signers, &aggregate, c.Message)
 }
 
 func (g *vectorGroup) signCase(c *vectorCase) ([]byte, error) {
@@ -212,7 +203,7 @@ func (g *vectorGroup) signCase(c *vectorCase) ([]byte, error) {
 		return nil, err
 	}
 	partial, err := session.Sign(c.Signer, (*[32]byte)(g.Shares[c.ShareIndex]), &nonce)
-	if err == nil && !slices.Contains(c.PublicShareIndexes, c.ShareIndex) {
+	if err == nil && c.PublicShareIndexes != nil && c.PublicShareIndexes[slices.Index(c.Signers, int(c.Signer))] != c.ShareIndex {
 		err = errArguments
 	}
 	return partial[:], err
@@ -234,19 +225,39 @@ func (g *vectorGroup) verifyPartial(c *vectorCase, position int, partial []byte)
 func TestBIP445NonceGeneration(t *testing.T) {
 	var file struct {
 		Cases []struct {
-			Random      hexBytes   `json:"rand_"`
+			Random      hexBytes   `json:"rand"`
+			Signer      *uint32    `json:"signer_id"`
 			Share       hexBytes   `json:"secshare"`
 			PublicShare hexBytes   `json:"pubshare"`
-			PublicKey   hexBytes   `json:"thresh_pk"`
+			PublicKey   hexBytes   `json:"thresh_pk_xonly"`
 			Message     hexBytes   `json:"msg"`
 			Extra       hexBytes   `json:"extra_in"`
 			Expected    []hexBytes `json:"expected"`
 		} `json:"valid_tests"`
 	}
-	require.NoError(t, json.Unmarshal(testenv.ReadVectors(t, "bip445/nonce_gen.json"), &file))
+	require.NoError(t, json.Unmarshal(testenv.ReadVectors(t, "bip445-0.14.1/nonce_gen.json"), &file))
 	require.NotEmpty(t, file.Cases)
 	for _, c := range file.Cases {
-		nonce := deriveNonce(secp, (*[32]byte)(c.Random), nonceInputs{c.Share, c.PublicShare, c.PublicKey, c.Message, c.Extra})
+		var signer, inputs []byte
+		if c.Signer != nil {
+			signer = binary.BigEndian.AppendUint32(nil, *c.Signer)
+		}
+		for _, input := range [][]byte{signer, c.PublicShare, c.PublicKey} {
+			inputs = append(append(inputs, byte(len(input))), input...)
+		}
+		if c.Message == nil {
+			inputs = append(inputs, 0)
+		} else {
+			inputs = append(binary.BigEndian.AppendUint64(append(inputs, 1), uint64(len(c.Message))), c.Message...)
+		}
+		inputs = append(binary.BigEndian.AppendUint32(inputs, uint32(len(c.Extra))), c.Extra...)
+		if c.Share == nil {
+			require.Equal(t, absentInputs[:], inputs)
+		} else {
+			mask := computeTaggedHash(newHashTag("BIP0445/aux", ""), c.Random)
+			subtle.XORBytes(c.Random, c.Share, mask[:])
+		}
+		nonce := deriveNonce(secp, (*[32]byte)(c.Random), inputs)
 		first, second := nonce.scalars[0].Encode(), nonce.scalars[1].Encode()
 		var commitment Commitment
 		require.NoError(t, commitment.Decode(secp, AppendCommitments(nil, nonce)))
@@ -256,7 +267,7 @@ func TestBIP445NonceGeneration(t *testing.T) {
 
 func TestBIP445NonceAggregation(t *testing.T) {
 	var g vectorGroup
-	require.NoError(t, json.Unmarshal(testenv.ReadVectors(t, "bip445/nonce_agg.json"), &g))
+	require.NoError(t, json.Unmarshal(testenv.ReadVectors(t, "bip445-0.14.1/nonce_agg.json"), &g))
 	require.NotEmpty(t, g.Errors)
 	for _, c := range slices.Concat(g.Valid, g.Errors) {
 		aggregate, err := g.aggregateCommitments(&c)
@@ -270,12 +281,15 @@ func TestBIP445NonceAggregation(t *testing.T) {
 
 func TestBIP445SignAndVerify(t *testing.T) {
 	for _, g := range slices.Concat(readVectorGroups(t, "sign_verify.json"), readVectorGroups(t, "tweak.json")) {
-		require.NotEmpty(t, g.Valid)
+		require.NotZero(t, len(g.Valid)+len(g.SignErrors))
 		for _, c := range slices.Concat(g.Valid, g.Errors, g.SignErrors) {
 			partial, err := g.signCase(&c)
 			c.requireOutcome(t, partial, err)
 		}
 		for _, c := range g.Valid {
+			if c.PublicShareIndexes == nil {
+				continue
+			}
 			isValid, err := g.verifyPartial(&c, slices.Index(c.Signers, int(c.Signer)), c.Expected)
 			require.NoError(t, err)
 			require.True(t, isValid, "case %d", c.ID)
@@ -290,10 +304,13 @@ func TestBIP445SignAndVerify(t *testing.T) {
 
 func TestBIP445SignatureAggregation(t *testing.T) {
 	for _, g := range readVectorGroups(t, "sig_agg.json") {
-		require.NotEmpty(t, g.Valid)
+		require.NotZero(t, len(g.Valid)+len(g.Errors))
 		for _, c := range slices.Concat(g.Valid, g.Errors) {
 			session, err := g.buildSession(&c)
-			require.NoError(t, err)
+			if err != nil {
+				c.requireOutcome(t, nil, err)
+				continue
+			}
 			var partials []Partial
 			for _, partial := range c.Partials {
 				partials = append(partials, Partial(partial))

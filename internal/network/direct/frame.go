@@ -46,6 +46,8 @@ type Hello struct {
 	CredentialID string `cbor:"1,keyasint"`
 	// Signature proves an auth.ConnectionClaim.
 	Signature []byte `cbor:"2,keyasint"`
+	// SigningVersion is the client's wire.Version.
+	SigningVersion int `cbor:"3,keyasint"`
 }
 
 // Status answers a Hello or a ping.
@@ -56,6 +58,8 @@ type Status struct {
 	MustRenew bool `cbor:"2,keyasint,omitempty"`
 	// Refusal is the reason for which the server closes the connection.
 	Refusal string `cbor:"3,keyasint,omitempty"`
+	// SigningVersion is the node's wire.Version. A client of another version signs through a member.
+	SigningVersion int `cbor:"4,keyasint"`
 }
 
 // IsControlFrame reports whether frame is not a signing message.

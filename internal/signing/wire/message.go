@@ -29,7 +29,7 @@ import (
 )
 
 // Version is the first byte of every message.
-const Version = 3
+const Version = 4
 
 // MaxPayloadSize bounds every encoded message.
 const MaxPayloadSize = 1 << 20

@@ -18,6 +18,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
@@ -114,9 +115,9 @@ func (l *link) proveCredential(stream *transport.Stream) (status direct.Status, 
 	if err != nil {
 		return status, err
 	}
-	stream.Send(direct.EncodeControlFrame(&direct.Hello{CredentialID: config.CredentialID, Signature: claim.Sign(config.CredentialKey)}))
+	stream.Send(direct.EncodeControlFrame(&direct.Hello{CredentialID: config.CredentialID, Signature: claim.Sign(config.CredentialKey), SigningVersion: wire.Version}))
 	frame, err := stream.Receive(direct.MaxFrameSize)
-	if err == nil && (direct.DecodeControlFrame(frame, &status) != nil || status.Refusal != "") {
+	if err == nil && (direct.DecodeControlFrame(frame, &status) != nil || status.Refusal != "" || status.SigningVersion != wire.Version) {
 		err = fmt.Errorf("%w: %q", errRefused, status.Refusal)
 	}
 	return status, err

@@ -20,6 +20,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
@@ -135,7 +136,7 @@ func (s *Server) SetMemberKeys(current, pending roster.Key) {
 }
 
 func (s *Server) sendStatus(stream *transport.Stream, reply direct.Status) {
-	reply.TopologyVersion = s.config.GetTopology().Version
+	reply.TopologyVersion, reply.SigningVersion = s.config.GetTopology().Version, wire.Version
 	stream.Send(direct.EncodeControlFrame(&reply))
 }
 
@@ -180,6 +181,9 @@ func (s *Server) admitConnection(stream *transport.Stream) (*serverConnection, e
 	var clientHello direct.Hello
 	if err := direct.DecodeControlFrame(frame, &clientHello); err != nil {
 		return nil, fmt.Errorf("the hello is malformed: %w", err)
+	}
+	if clientHello.SigningVersion != wire.Version {
+		return nil, fmt.Errorf("the client's signing messages have version %d, expected %d", clientHello.SigningVersion, wire.Version)
 	}
 	current := s.config.GetTopology()
 	claim, err := direct.NewClaim(stream, current.ClusterID, s.config.Node, clientHello.CredentialID)

@@ -36,6 +36,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
@@ -175,7 +176,7 @@ func (g *testGroup) buildHello(stream *transport.Stream, key ed25519.PrivateKey,
 	claim, err := direct.NewClaim(stream, testClusterID, 0, testCredentialID)
 	require.NoError(g.t, err)
 	edit(&claim)
-	return direct.EncodeControlFrame(&direct.Hello{CredentialID: claim.CredentialID, Signature: claim.Sign(key)})
+	return direct.EncodeControlFrame(&direct.Hello{CredentialID: claim.CredentialID, Signature: claim.Sign(key), SigningVersion: wire.Version})
 }
 
 // receiveStatus skips signing messages, and returns their number.
@@ -228,9 +229,15 @@ func TestInvalidProofIsRefusedBeforeAnyNonce(t *testing.T) {
 		"another cluster":    editClaim(func(claim *auth.ConnectionClaim) { claim.ClusterID = "other" }),
 		"unknown credential": editClaim(func(claim *auth.ConnectionClaim) { claim.CredentialID = "unknown" }),
 		"no sign role":       editClaim(func(claim *auth.ConnectionClaim) { claim.CredentialID = "reader" }),
-		"ping":               func(*transport.Stream) []byte { return direct.PingFrame },
-		"empty":              func(*transport.Stream) []byte { return nil },
-		"signing message":    func(*transport.Stream) []byte { return []byte{1, 5, 1, 1, 32} },
+		"another signing version": func(stream *transport.Stream) []byte {
+			var hello direct.Hello
+			require.NoError(t, direct.DecodeControlFrame(g.buildHello(stream, g.credentialKey, keepClaim), &hello))
+			hello.SigningVersion--
+			return direct.EncodeControlFrame(&hello)
+		},
+		"ping":            func(*transport.Stream) []byte { return direct.PingFrame },
+		"empty":           func(*transport.Stream) []byte { return nil },
+		"signing message": func(*transport.Stream) []byte { return []byte{1, 5, 1, 1, 32} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			stream := g.dialNode(0)
