@@ -60,6 +60,8 @@ type Member struct {
 	outbox        []outgoing
 	counters      Counters
 	fetcher       catchup.Fetcher
+	// shardEpochs caches getShardEpochs.
+	shardEpochs map[uint32]uint64
 
 	// Exactly one of rejoin and replica is set.
 	rejoin *rejoin.Attempt

@@ -47,5 +47,5 @@ func (m *Member) publishAuthority() {
 		keys[i] = m.authority.getAuthorizedKey(i)
 	}
 	m.config.Ring.SetPeerKeys(keys)
-	m.config.Ring.SetServing(m.fetcher.HasCaughtUp() && m.IsProven() && m.getRefusal() == "")
+	m.config.Ring.SetServing(m.fetcher.HasCaughtUp() && m.maySign() && m.getRefusal() == "")
 }

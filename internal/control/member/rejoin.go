@@ -105,3 +105,5 @@ func (m *Member) explainMissingLogs() string {
 	}
 	return strings.Join(remedies, ", or ")
 }
+
+func (m *Member) needsAdoption() bool { return m.peers.getWithLog().GetSize() < seat.Threshold }

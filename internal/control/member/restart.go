@@ -82,3 +82,5 @@ func (m *Member) explainRestartCheck() (waitingFor, remedy string) {
 	}
 	return waitingFor, remedy + "; if they cannot return and this node's disk was not restored, run " + m.formatIntactOrder()
 }
+
+func (m *Member) maySign() bool { return m.IsProven() }

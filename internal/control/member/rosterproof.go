@@ -29,7 +29,7 @@ func (m *Member) endorseGroupKey() {
 // ProveRoster returns this member's part of a proof, for a verifier that trusts memberKey for this seat.
 func (m *Member) ProveRoster(memberKey roster.Key) (*rosterproof.Part, error) {
 	endorsement := m.store.GetRow(grouplog.TableEndorsements, getEndorsementRow(memberKey))
-	if endorsement == nil || !m.IsProven() {
+	if endorsement == nil || !m.maySign() {
 		return nil, apierror.New(apierror.Unavailable, "the node is unproven, or has no endorsement by member key %x; use ListRosterLinks", memberKey[:])
 	}
 	groupKey, exists := m.state.FindGroupKey()

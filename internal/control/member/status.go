@@ -142,7 +142,7 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return "an operator order: the group no longer accepts this node's member key", replace
 	case state == StateRejoining && reachableIntact != 0 && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.HasKey(m.peers.rows[i].ReceiverKey) }) == 0:
 		return "the group to enroll this node's member key", replace + ", unless that order has been given"
-	case (state == StateRejoining || state == StateRepairing) && reachableIntact.GetSize() < seat.Threshold:
+	case (state == StateRejoining || state == StateRepairing) && m.needsAdoption():
 		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), m.explainMissingLogs()
 	case state == StateRejoining:
 		return "the other members to certify its rejoin", "stop any other process that runs in this seat"
@@ -185,7 +185,7 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 	raise(AlertLogConflict, forked|m.log.GetConflicts(), "nodes %v report a certified log that conflicts with this node's")
 	if !m.restartCheck.IsComplete() && m.getRefusal() == "" && m.getUptime()-m.openedAt > restartAlertDelay {
 		raise(AlertRestartCheck, m.restartCheck.GetSilentPeers(m.getUptime()),
-			"this node neither votes nor signs until nodes %v answer its restart check, or until "+m.formatIntactOrder())
+			"this node does not vote until nodes %v answer its restart check")
 	}
 	if m.isRefreshOverdue() {
 		alerts = append(alerts, Alert{Name: AlertRefreshOverdue, Message: fmt.Sprintf("the oldest share was refreshed %s ago", m.getOldestShareAge().Round(time.Second))})
