@@ -18,13 +18,16 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv/memkv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // The layout of a shard file, from docs/storage.md.
 const (
-	shardHeaderSize = 44
-	sharesOffset    = 72
+	shardHeaderSize  = 44
+	updateKeyOffset  = 8
+	offeredKeyOffset = 40
+	sharesOffset     = 72
 )
 
 // snapshotRowKey is the key of the state snapshot in the log store.
@@ -133,6 +136,11 @@ func (c *checker) observeShardFile(node *Node, shard uint32, file []byte) {
 		if plaintext, err := aead.Open(nil, nil, file[shardHeaderSize:], additionalData); err == nil {
 			id := epochID{shard: shard, epoch: binary.BigEndian.Uint64(plaintext)}
 			c.checkShares(node.Seat, id, plaintext[sharesOffset:])
+			if c.onShardFile != nil {
+				c.onShardFile(node, shard, &shardstore.Shard{
+					Epoch: id.epoch, UpdateKey: [32]byte(plaintext[updateKeyOffset:]), OfferedKey: [32]byte(plaintext[offeredKeyOffset:]), Shares: plaintext[sharesOffset:],
+				})
+			}
 			if id.epoch > 0 {
 				node.audit.versions = append(node.audit.versions, shardVersion{epochID: id, key: key})
 			}

@@ -45,8 +45,10 @@ type checker struct {
 	isEnabled bool
 	// mayLackData reports whether a fault explains a rejoin or a repair of the seat.
 	mayLackData func(seat.Index) bool
-	// lastPayload lets observeMessage decode a multicast once.
+	observer
+	// lastPayload lets observeMessage decode a multicast once, into lastMessage.
 	lastPayload  []byte
+	lastMessage  *member.Message
 	hasCompacted bool
 
 	leaders   map[uint64]seat.Index
@@ -102,8 +104,8 @@ func (c *checker) observeMessage(sender *Node, payload []byte) {
 	if len(c.lastPayload) > 0 && &payload[0] == &c.lastPayload[0] {
 		return
 	}
-	c.lastPayload = payload
 	var message member.Message
+	c.lastPayload, c.lastMessage = payload, &message
 	if err := codec.Unmarshal(payload, &message); err != nil || len(payload) > member.MaxMessageSize {
 		c.reportViolation("message: seat %d sent %d bytes that no peer accepts: %v", sender.Seat, len(payload), err)
 	}
@@ -190,7 +192,7 @@ func (c *checker) observeCertified(sender seat.Index, anchor grouplog.Anchor) {
 
 func (c *checker) applyEntry(id entryID) {
 	before := c.state.Seats
-	effects := c.state.ApplyEntry(c.proposals[id].data)
+	effects := c.applyObservedEntry(c.proposals[id].data)
 	shards := slices.Clone(c.history[id.index-1].shards)
 	for _, number := range effects.ChangedShards {
 		if int(number) == len(shards) {

@@ -68,6 +68,9 @@ func (p *process) AfterFunc(delay time.Duration, task func()) scheduler.Timer {
 func (p *process) Send(to seat.Index, payload []byte) {
 	if g := p.node.group; p.isAlive() {
 		g.checker.observeMessage(p.node, payload)
+		if g.checker.onMessage != nil {
+			g.checker.onMessage(p.node, to, g.checker.lastMessage)
+		}
 		g.sendPayload(p.node, to, false, payload)
 	}
 }

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"testing"
 	"time"
 
@@ -12,8 +11,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/adversary"
 )
 
 // interceptResponses passes each exchange response of a corrupt member to alter, with its plan.
@@ -35,16 +34,6 @@ func (c *cluster) interceptResponses(corrupt *simulator.Node, alter func(*groups
 	})
 }
 
-// sealRandomSeeds returns a well-formed ciphertext with the wrong seeds.
-func (c *cluster) sealRandomSeeds(purpose string, plan *groupstate.Plan, sender, recipient seat.Index) []byte {
-	plaintext := make([]byte, 32*len(plan.Subject.ListSharedSeeds(sender, recipient)))
-	_, _ = rand.Read(plaintext) // It never fails.
-	key := c.GetCertifiedState().GetRecipientKey(plan, recipient)
-	sealed, err := upke.Seal(key, buildContext(purpose, c.GetScope(), plan, sender, recipient), plaintext)
-	require.NoError(c.t, err)
-	return sealed
-}
-
 func TestCorruptDealingIsNeverAcknowledged(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	leader, followers := c.GetLeader(), c.listFollowers()
@@ -62,7 +51,7 @@ func TestCorruptDealingIsNeverAcknowledged(t *testing.T) {
 		if dealCount++; dealCount%2 == 0 {
 			response.Deals[target][upke.Overhead] ^= 1
 		} else {
-			response.Deals[target] = c.sealRandomSeeds(purposeDeal, plan, corrupt.Seat, target)
+			response.Deals[target] = c.SealRandomSeeds(adversary.PurposeDeal, plan, corrupt.Seat, target)
 		}
 	})
 	for range 18 {
@@ -91,7 +80,7 @@ func TestOneParticipantCannotCorruptAbsentMembers(t *testing.T) {
 			return
 		}
 		for _, node := range absent {
-			response.Seal.Ciphertexts[node.Seat] = c.sealRandomSeeds(purposeSeeds, plan, corrupt.Seat, node.Seat)
+			response.Seal.Ciphertexts[node.Seat] = c.SealRandomSeeds(adversary.PurposeSeeds, plan, corrupt.Seat, node.Seat)
 		}
 		digest := response.Seal.ComputeDigest(plan.ComputeDigest(c.GetScope()), corrupt.Seat, response.Commitments, nil)
 		response.Seal.Signature = ed25519.Sign(getMemberKey(corrupt), digest[:])

@@ -14,12 +14,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/adversary"
 )
 
 // searchDisk gives an adversary each version of the shard's file that was ever
 // written to disk and that its keystore still opens.
-func searchDisk(t *testing.T, recorded *transcript, reader *simulator.Node, disk *memfs.FS, shard uint32) *adversary {
-	found, path := newAdversary(t, recorded), filepath.Join(simulator.ShardDirectory, shardstore.GetFileName(shard))
+func searchDisk(t *testing.T, recorded *adversary.Transcript, reader *simulator.Node, disk *memfs.FS, shard uint32) *adversary.Adversary {
+	found, path := newAdversary(recorded), filepath.Join(simulator.ShardDirectory, shardstore.GetFileName(shard))
 	for _, write := range disk.GetWriteHistory() {
 		if !strings.HasPrefix(write.Path, strings.TrimSuffix(path, filepath.Ext(path))) {
 			continue
@@ -31,10 +32,10 @@ func searchDisk(t *testing.T, recorded *transcript, reader *simulator.Node, disk
 		_, err = file.WriteAt(write.Data, write.Offset)
 		require.NoError(t, err)
 		if stored, err := reader.ReadShard(shard); err == nil {
-			found.addShard(reader.Seat, shard, stored)
+			found.AddShard(reader.Seat, shard, stored)
 		}
 	}
-	found.deriveSecrets()
+	found.DeriveSecrets()
 	return found
 }
 
@@ -76,11 +77,11 @@ func TestAcknowledgedMemberCanDeriveNoEarlierShare(t *testing.T) {
 	var allShares [][]byte
 	for epoch, disk := range disks {
 		found := searchDisk(t, recorded, reader, disk, c.keyID.Shard)
-		require.Equal(t, epoch, found.listEpochs(node.Seat, c.keyID.Shard)[0], "the earliest derived epoch")
-		for id := range found.opened {
-			require.Greater(t, id.epoch, epoch, "the keys of epoch %d open an earlier record or deal", epoch)
+		require.Equal(t, epoch, found.ListEpochs(node.Seat, c.keyID.Shard)[0], "the earliest derived epoch")
+		for id := range found.Opened {
+			require.Greater(t, id.Epoch, epoch, "the keys of epoch %d open an earlier record or deal", epoch)
 		}
-		allShares = append(allShares, found.shares[epochID{c.keyID.Shard, epoch}][node.Seat])
+		allShares = append(allShares, found.GetShares(adversary.EpochID{Shard: c.keyID.Shard, Epoch: epoch}, node.Seat))
 	}
 	for _, write := range node.Disk.GetWriteHistory() {
 		for share := range slices.Chunk(slices.Concat(allShares...), keyring.ShareSize) {
@@ -93,7 +94,7 @@ func TestAcknowledgedMemberCanDeriveNoEarlierShare(t *testing.T) {
 	earlier, err := reader.ReadShard(c.keyID.Shard)
 	require.NoError(t, err)
 	found := searchDisk(t, recorded, reader, disks[9], c.keyID.Shard)
-	found.addShard(node.Seat, c.keyID.Shard, &shardstore.Shard{UpdateKey: earlier.UpdateKey})
-	found.deriveSecrets()
-	require.Subset(t, found.listEpochs(node.Seat, c.keyID.Shard), []uint64{4, 5, 6, 7, 8, 9})
+	found.AddShard(node.Seat, c.keyID.Shard, &shardstore.Shard{UpdateKey: earlier.UpdateKey})
+	found.DeriveSecrets()
+	require.Subset(t, found.ListEpochs(node.Seat, c.keyID.Shard), []uint64{4, 5, 6, 7, 8, 9})
 }

@@ -40,7 +40,7 @@ func (h *theft) requireCopiesAreUseless(epoch uint64) {
 	h.t.Helper()
 	for _, stolen := range h.copies {
 		holder := stolen.machine.Seat
-		require.Less(h.t, slices.Max(h.deriveSecrets(stolen).listEpochs(holder, h.keyID.Shard)), epoch, "the last epoch that the copy of seat %d derives", holder)
+		require.Less(h.t, slices.Max(h.deriveSecrets(stolen).ListEpochs(holder, h.keyID.Shard)), epoch, "the last epoch that the copy of seat %d derives", holder)
 	}
 	for _, stolen := range h.copies {
 		for _, key := range stolen.memberKeys {

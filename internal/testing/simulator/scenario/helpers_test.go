@@ -167,10 +167,7 @@ func (c *cluster) interceptMessages(intercept func(*simulator.Packet, *member.Me
 
 // forgeMessage delivers a message in the name of sender, from a holder of memberKey.
 func (c *cluster) forgeMessage(sender, receiver *simulator.Node, memberKey ed25519.PrivateKey, message member.Message) {
-	message.Format, message.TopologyVersion, message.TopologyDigest = member.WireFormat, c.Topology.Version, c.Topology.ID.Digest
-	packet := simulator.Packet{From: sender, To: receiver, ProvenKeys: []roster.Key{roster.GetPublicKey(memberKey)}}
-	packet.SetMessage(&message)
-	c.DeliverPacket(packet)
+	c.ForgeMessage(sender, receiver, memberKey, message)
 }
 
 // getMemberKey returns the private key that the roster lists for a running node.

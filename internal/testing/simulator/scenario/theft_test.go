@@ -18,6 +18,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/adversary"
 )
 
 // stolenCopy is a member's disks and keystore. They contain the shares, update
@@ -31,7 +32,7 @@ type stolenCopy struct {
 // theft is a group on its own refresh schedule, and a thief who records all traffic.
 type theft struct {
 	*cluster
-	recorded *transcript
+	recorded *adversary.Transcript
 	copies   []stolenCopy
 	// observe, unless it is nil, sees each control message.
 	observe func(*simulator.Packet, *member.Message)
@@ -82,22 +83,22 @@ func (h *theft) waitForOffer(node *simulator.Node) {
 	h.observe = nil
 }
 
-func (h *theft) deriveSecrets(copies ...stolenCopy) *adversary {
-	thief := newAdversary(h.t, h.recorded)
+func (h *theft) deriveSecrets(copies ...stolenCopy) *adversary.Adversary {
+	thief := newAdversary(h.recorded)
 	for _, stolen := range copies {
 		for number, stored := range stolen.shards {
-			thief.addShard(stolen.machine.Seat, uint32(number), stored)
+			thief.AddShard(stolen.machine.Seat, uint32(number), stored)
 		}
 	}
-	thief.deriveSecrets()
+	thief.DeriveSecrets()
 	return thief
 }
 
 // countRebuiltKeys counts the private keys, assigned or spare, that all copies and the transcript give.
 func (h *theft) countRebuiltKeys() (count int) {
 	thief := h.deriveSecrets(h.copies...)
-	for number, shard := range h.GetCertifiedState().Shards {
-		count += thief.countRebuiltKeys(uint32(number), shard)
+	for number := range h.GetCertifiedState().Shards {
+		count += thief.CountRebuiltKeys(uint32(number))
 	}
 	return count
 }
@@ -144,11 +145,11 @@ func TestTheftOfOneMemberPerEpochRebuildsNoKey(t *testing.T) {
 			require.Zero(t, h.countRebuiltKeys())
 
 			for _, stolen := range h.copies {
-				expected := map[epochID]bool{}
+				expected := map[adversary.EpochID]bool{}
 				if isAfterOffer {
-					expected[epochID{h.keyID.Shard, stolen.shards[h.keyID.Shard].Epoch + 1}] = true
+					expected[adversary.EpochID{Shard: h.keyID.Shard, Epoch: stolen.shards[h.keyID.Shard].Epoch + 1}] = true
 				}
-				require.Equal(t, expected, h.deriveSecrets(stolen).opened, "updates that the copy of seat %d opens", stolen.machine.Seat)
+				require.Equal(t, expected, h.deriveSecrets(stolen).Opened, "updates that the copy of seat %d opens", stolen.machine.Seat)
 				for _, key := range stolen.memberKeys {
 					require.NotContains(t, h.GetCertifiedState().Roster.Keys, roster.GetPublicKey(key))
 					require.Zero(t, h.countRepairResponses(stolen.machine, key))
@@ -213,5 +214,5 @@ func TestCopyOfAnAbsentMemberOpensItsUpdatesUntilItReturns(t *testing.T) {
 	h.WaitForConvergence(recoveryTimeout)
 	h.waitForNextEpoch()
 	h.waitForNextEpoch()
-	require.Equal(t, []uint64{firstEpoch, firstEpoch + 1, firstEpoch + 2, firstEpoch + 3}, h.deriveSecrets(h.copies...).listEpochs(absent.Seat, h.keyID.Shard))
+	require.Equal(t, []uint64{firstEpoch, firstEpoch + 1, firstEpoch + 2, firstEpoch + 3}, h.deriveSecrets(h.copies...).ListEpochs(absent.Seat, h.keyID.Shard))
 }
