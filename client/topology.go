@@ -75,7 +75,7 @@ func (c *Client) adoptTopology(_ context.Context, document []byte) error {
 			return nil
 		}
 		if current != nil {
-			if err := next.CheckAuthority(current.Authority); err != nil {
+			if err := next.CheckSuccessor(current.Authority, current.ListRevocations()); err != nil {
 				return apierror.New(apierror.InvalidArgument, "%v", err)
 			}
 		}

@@ -85,7 +85,7 @@ func (operatorListCommand) Run(ctx context.Context, app *application) error {
 		return err
 	}
 	defer sdk.Close()
-	operators := signed.Operators
+	operators := signed.Operators.RemoveBinding()
 	text := fmt.Sprintf("An order needs %d of these operators:", operators.Threshold)
 	for _, member := range operators.Members {
 		text += fmt.Sprintf("\n%-16s %x", member.Name, member.PublicKey[:])

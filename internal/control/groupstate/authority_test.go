@@ -24,8 +24,9 @@ func setOperators(draft *topology.Topology) {
 
 // approveChange returns the changed successor of base, with the approvals of all its operators.
 func (f *fixture) approveChange(base *topology.Signed, change func(*topology.Topology)) *topology.Signed {
-	proposal := topology.Proposal{RootKey: roster.GetPublicKey(f.OperatorKey), Base: base.Document, Draft: base.DraftSuccessor()}
-	change(proposal.Draft)
+	draft := base.DraftSuccessor()
+	change(draft)
+	proposal := topology.NewProposal(roster.GetPublicKey(f.OperatorKey), base, draft)
 	review, err := proposal.Verify()
 	require.NoError(f.t, err)
 	var keys []ed25519.PrivateKey

@@ -100,6 +100,9 @@ func (s *State) parseTopology(document []byte, authority roster.Authority) (*top
 
 func (s *State) prepareTopology(document []byte) (func(), error) {
 	next, err := s.parseTopology(document, s.Authority)
+	if err == nil {
+		err = next.CheckSuccessor(s.Authority, s.RevokedCredentials)
+	}
 	if err != nil {
 		return nil, err
 	}

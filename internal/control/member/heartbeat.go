@@ -8,6 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 const (
@@ -25,6 +26,7 @@ type Heartbeat struct {
 	PendingUpdates   int
 	IsIntact         bool
 	IsVoting         bool
+	TopologyID       topology.ID
 
 	Certified grouplog.Anchor
 	LogProof  LogProof
@@ -46,7 +48,7 @@ func (m *Member) sendHeartbeats() { m.sendHeartbeatsTo(m.peers.seats) }
 func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 	m.lastHeartbeat++
 	own := m.getOwnStatus()
-	common := Heartbeat{BootID: m.bootID, Sequence: m.lastHeartbeat, ClockMS: m.getClockMS(), State: own.State, PendingUpdates: own.PendingUpdates}
+	common := Heartbeat{BootID: m.bootID, Sequence: m.lastHeartbeat, ClockMS: m.getClockMS(), State: own.State, PendingUpdates: own.PendingUpdates, TopologyID: m.topology.ID}
 	if m.replica != nil {
 		common.IsIntact, common.IsVoting = true, m.log.IsVoting()
 		common.Certified = m.store.GetAnchor(m.store.GetCertifiedIndex())
@@ -69,7 +71,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 	from, heartbeat, now := envelope.From, message.Heartbeat, m.getUptime()
 	p := &m.peers.rows[from]
-	if message.TopologyVersion < m.topology.Version && m.isDue(&p.topologyPushAt, 2*deadline.ResendInterval) {
+	if heartbeat.TopologyID != m.topology.ID && m.isDue(&p.topologyPushAt, 2*deadline.ResendInterval) {
 		m.sendMessage(from, &Message{Topology: m.topology.Document})
 	}
 	isAuthorized, wasReachable, hasRestarted := m.authority.isAuthorized(from, envelope.ProvenKeys), m.peers.isReachable(from), heartbeat.BootID != p.BootID

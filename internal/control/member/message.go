@@ -21,8 +21,8 @@ const WireFormat = 3
 // Message is the payload of an Envelope. One field is set besides the format and the topology.
 type Message struct {
 	Format int `cbor:"1,keyasint"`
-	// TopologyVersion is the sender's. A member acts on no message from a newer or conflicting
-	// topology, so whoever holds a replace order in its log also refuses the old machine.
+	// TopologyVersion is that of the sender's last approved order. A member acts on no message from a newer or
+	// conflicting one, so whoever holds a replace order in its log also refuses the old machine.
 	TopologyVersion uint64 `cbor:"2,keyasint"`
 	TopologyDigest  string `cbor:"31,keyasint,omitempty"`
 
@@ -74,7 +74,7 @@ func (m *Member) releaseOutbox() error {
 	outbox := m.outbox
 	m.outbox = nil
 	for _, item := range outbox {
-		item.message.Format, item.message.TopologyVersion, item.message.TopologyDigest = WireFormat, m.topology.Version, m.topology.ID.Digest
+		item.message.Format, item.message.TopologyVersion, item.message.TopologyDigest = WireFormat, m.topology.ApprovedID.Version, m.topology.ApprovedID.Digest
 		if peers := item.to & m.peers.seats; peers != 0 {
 			payload := codec.Marshal(item.message)
 			for to := range peers.All() {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
@@ -20,25 +21,25 @@ type topologyStore struct {
 
 // loadTopology takes the configured topology if it includes the stored one.
 func (t *topologyStore) loadTopology() error {
-	stored := t.store.GetRow(grouplog.TableLocal, rowTopology)
-	var storedVersion uint64
-	if stored != nil {
+	if stored := t.store.GetRow(grouplog.TableLocal, rowTopology); stored != nil {
 		signed, err := topology.Parse(stored, t.operatorKey)
 		if err != nil {
 			return fmt.Errorf("the stored topology: %w", err)
 		}
-		if storedVersion = signed.Version; !t.Includes(signed.ID) || t.CheckAuthority(signed.Authority) != nil {
+		configured := t.Signed
+		if t.Signed, err = signed.MergeSuccessor(configured); err != nil {
 			t.Signed = signed
 		}
+		if t.Signed == signed {
+			return nil
+		}
 	}
-	if stored == nil || storedVersion < t.Version {
-		t.store.PutRow(grouplog.TableLocal, rowTopology, t.Document)
-	}
+	t.store.PutRow(grouplog.TableLocal, rowTopology, t.Document)
 	return nil
 }
 
-// adoptDocument reports whether the document has replaced the present topology.
-func (t *topologyStore) adoptDocument(document []byte) (isNew bool, err error) {
+// adoptDocument reports whether the document has replaced the present topology. logged and loggedRevocations are from the certified log.
+func (t *topologyStore) adoptDocument(document []byte, logged roster.Authority, loggedRevocations []string) (isNew bool, err error) {
 	signed, err := topology.Parse(document, t.operatorKey)
 	if err != nil {
 		return false, err
@@ -47,18 +48,18 @@ func (t *topologyStore) adoptDocument(document []byte) (isNew bool, err error) {
 		return false, fmt.Errorf("the topology is for cluster %q with %d groups, expected cluster %q with group %d",
 			signed.ClusterID, len(signed.Groups), t.scope.ClusterID, t.scope.Group)
 	}
-	if t.Includes(signed.ID) {
+	if signed, err = t.MergeSuccessor(signed, loggedRevocations...); signed == t.Signed {
 		return false, nil
+	} else if errors.Is(err, topology.ErrConflict) {
+		return false, apierror.New(apierror.Conflict, "%v", err)
+	} else if err == nil {
+		err = signed.CheckHandoverBinding(t.Authority, logged)
 	}
-	if err := signed.CheckAuthority(t.Authority); err != nil {
+	if err != nil {
 		return false, apierror.New(apierror.PermissionDenied, "%v", err)
 	}
-	if !signed.Includes(t.ID) {
-		return false, apierror.New(apierror.Conflict, "topology version %d was signed without knowledge of this node's version %d; `dilmun fleet push` resolves the conflict",
-			signed.Version, t.Version)
-	}
 	t.Signed = signed
-	t.store.PutRow(grouplog.TableLocal, rowTopology, document)
+	t.store.PutRow(grouplog.TableLocal, rowTopology, t.Document)
 	t.store.CompactRosterLinks(signed.Groups[t.scope.Group].Checkpoint.Version)
 	return true, nil
 }
@@ -70,13 +71,18 @@ func (t *topologyStore) getOrders(index seat.Index) *topology.Member {
 // AdoptTopology verifies a signed document, and adopts it if it includes the present one. It is
 // durable after the next Flush.
 func (m *Member) AdoptTopology(document []byte) error {
-	if isNew, err := m.topology.adoptDocument(document); !isNew {
+	var logged roster.Authority
+	var loggedRevocations []string
+	if m.replica != nil {
+		logged, loggedRevocations = m.state.Authority, m.state.RevokedCredentials
+	}
+	if isNew, err := m.topology.adoptDocument(document, logged, loggedRevocations); !isNew {
 		return err
 	}
 	m.config.Logger.Info("adopted a topology", "version", m.topology.Version)
 	m.config.OnTopology(m.topology.Signed)
 	// Peers act on none of this member's messages until they have the document too.
-	m.multicastMessage(m.peers.getReachable(), &Message{Topology: document})
+	m.multicastMessage(m.peers.getReachable(), &Message{Topology: m.topology.Document})
 	return nil
 }
 
@@ -88,6 +94,13 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 		receipt.IsLogged = m.state.GetTopologyVersion() == m.topology.Version
 	}
 	return receipt, m.store.Sync()
+}
+
+// canLogTopology reports whether the leader should propose its topology. The log
+// refuses one with a revocation that arrived after its operator was replaced.
+func (m *Member) canLogTopology() bool {
+	return m.state.GetTopologyVersion() < m.topology.Version &&
+		m.topology.CheckSuccessor(m.state.Authority, m.state.RevokedCredentials) == nil && m.canSpareReplacedSeats()
 }
 
 // canSpareReplacedSeats reports whether 4 members hold every shard without the

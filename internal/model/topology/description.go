@@ -29,6 +29,9 @@ func (r *Review) DescribeChanges() (sentences []string) {
 	for _, id := range r.Discarded {
 		sentences = append(sentences, escapeText(fmt.Sprintf("DISCARD the conflicting topology version %d (%s), whose orders this proposal does not show.", id.Version, id.Digest)))
 	}
+	if len(r.revokedIDs) > 0 {
+		sentences = append(sentences, escapeText(fmt.Sprintf("Confirm the revocations of %q, each by one operator.", r.revokedIDs)))
+	}
 	for _, difference := range ListDifferences(r.Base, r.Draft) {
 		sentence := r.describeDifference(difference)
 		if sentence == "" {
@@ -48,8 +51,10 @@ func (r *Review) describeDifference(difference Difference) string {
 	number, field, _ := strings.Cut(rest, ".")
 	index, _ := strconv.Atoi(number)
 	switch {
+	case section == "operators" && next.Operators.IsEqual(previous.Operators.BindToCluster(next.ClusterID)):
+		return "Bind the present operators to this cluster, so that no handover of another cluster applies to it."
 	case section == "operators":
-		return describeOperators(next.Operators)
+		return describeOperators(next.Operators.RemoveBinding())
 	case section == "ca_certificates":
 		return describeAuthorities(next.CACertificates)
 	case section == "credentials" && difference.Old == nil && isObject(difference.New):

@@ -14,7 +14,8 @@ import (
 
 const (
 	minOperatorThreshold = 2
-	maxOperatorCount     = 32
+	// maxMemberCount includes the binding.
+	maxMemberCount = 32
 )
 
 var operatorNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
@@ -48,17 +49,15 @@ func (s OperatorSet) HasKey(key roster.Key) bool {
 
 // Validate checks that no single key can give an order, and that none is needed for one.
 func (s OperatorSet) Validate() error {
-	if count := len(s.Members); s.Threshold < minOperatorThreshold || s.Threshold >= count || count > maxOperatorCount {
+	if count := len(s.RemoveBinding().Members); s.Threshold < minOperatorThreshold || s.Threshold >= count || len(s.Members) > maxMemberCount {
 		return fmt.Errorf("the threshold is %d of %d operators, expected %d to %d operators and a threshold from %d to one less than their number",
-			s.Threshold, count, minOperatorThreshold+1, maxOperatorCount, minOperatorThreshold)
+			s.Threshold, count, minOperatorThreshold+1, maxMemberCount-1, minOperatorThreshold)
 	}
 	for index, member := range s.Members {
 		if !operatorNamePattern.MatchString(member.Name) {
 			return fmt.Errorf("the operator name %q does not match %s", member.Name, operatorNamePattern)
 		}
-		// Anyone can sign under a point of small order.
-		point, err := new(edwards25519.Point).SetBytes(member.PublicKey[:])
-		if err != nil || point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		if !isValidPublicKey(member.PublicKey) {
 			return fmt.Errorf("the key of operator %s is not a valid Ed25519 public key", member.Name)
 		}
 		for _, other := range s.Members[:index] {
@@ -68,6 +67,12 @@ func (s OperatorSet) Validate() error {
 		}
 	}
 	return nil
+}
+
+// isValidPublicKey refuses a point of small order, under which anyone can sign.
+func isValidPublicKey(key roster.Key) bool {
+	point, err := new(edwards25519.Point).SetBytes(key[:])
+	return err == nil && point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 0
 }
 
 // ComputeRootKey returns the root key of a cluster that starts with these
@@ -99,6 +104,7 @@ type Signature struct {
 // verifyQuorum verifies at most one signature per member.
 func (s OperatorSet) verifyQuorum(digest [32]byte, signatures []Signature) error {
 	var missing []string
+	s = s.RemoveBinding()
 	for _, member := range s.Members {
 		index := slices.IndexFunc(signatures, func(signature Signature) bool { return signature.PublicKey == member.PublicKey })
 		if index < 0 || !member.PublicKey.Verify(digest, signatures[index].Bytes) {
@@ -123,6 +129,10 @@ type handover struct {
 
 // chain lists handovers, oldest first.
 type chain []handover
+
+func (c chain) hasKey(key roster.Key) bool {
+	return slices.ContainsFunc(c, func(link handover) bool { return link.Operators.HasKey(key) })
+}
 
 // listDigests returns the digest of each prefix of c, from the empty one, whose digest is zero.
 func (c chain) listDigests(rootKey roster.Key) []roster.Key {
@@ -151,7 +161,7 @@ func (c chain) verifyLinks(rootKey roster.Key) (operators OperatorSet, err error
 
 // CheckAuthority returns an error unless the operators of s are those of present,
 // or were appointed by them. Operators who were replaced can still sign a document
-// that Parse accepts, so whoever holds a topology calls this before it adopts another.
+// that Parse accepts, so whoever holds a topology calls this, or CheckSuccessor, before it adopts another.
 func (s *Signed) CheckAuthority(present roster.Authority) error {
 	index := slices.Index(s.chainDigests, present.ChainDigest)
 	if index < 0 {

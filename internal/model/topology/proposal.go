@@ -21,6 +21,27 @@ type Proposal struct {
 	Draft *Topology       `json:"draft"`
 }
 
+// NewProposal proposes a copy of draft, the successor of base. If base is not nil, it binds the operators to the cluster.
+func NewProposal(rootKey roster.Key, base *Signed, draft *Topology) Proposal {
+	proposal := Proposal{RootKey: rootKey, Draft: draft.Clone()}
+	if base != nil {
+		proposal.Base, proposal.Draft.Operators = base.Document, draft.Operators.BindToCluster(draft.ClusterID)
+		proposal.Draft.Version += countRemovedCredentials(base.Topology, draft)
+	}
+	return proposal
+}
+
+// countRemovedCredentials returns the number of versions that draft skips. A concurrent
+// revocation of such a credential takes a version, and cannot be merged into draft.
+func countRemovedCredentials(base, draft *Topology) (count uint64) {
+	for _, credential := range base.Credentials {
+		if draft.FindCredential(credential.ID) == nil {
+			count++
+		}
+	}
+	return count
+}
+
 // Approval is one operator's consent to a proposal.
 type Approval struct {
 	PublicKey roster.Key `json:"public_key"`
@@ -40,6 +61,7 @@ type Review struct {
 	// authority is that of Base, or the cluster's first.
 	authority                   roster.Authority
 	rootKey                     roster.Key
+	revokedIDs                  []string
 	envelope                    envelope
 	chainDigest, approvalDigest [32]byte
 }
@@ -50,7 +72,7 @@ func (p *Proposal) Verify() (*Review, error) {
 		return nil, errors.New("the proposal has no draft")
 	}
 	outer, bodyDigest, err := newEnvelope(quorumFormat, p.Draft)
-	if err = errors.Join(err, p.Draft.Validate(), p.Draft.Operators.Validate()); err != nil {
+	if err = errors.Join(err, p.Draft.Validate(), p.Draft.Operators.Validate(), p.Draft.Operators.checkBinding(p.Draft.ClusterID)); err != nil {
 		return nil, fmt.Errorf("invalid draft: %w", err)
 	}
 	base := &Signed{Topology: &Topology{}}
@@ -58,16 +80,19 @@ func (p *Proposal) Verify() (*Review, error) {
 		if base, err = Parse(p.Base, p.RootKey); err != nil {
 			return nil, fmt.Errorf("invalid base: %w", err)
 		}
+		if p.Draft.ClusterID != base.ClusterID || !p.Draft.Operators.IsBound() {
+			return nil, fmt.Errorf("the draft is not bound to cluster %q of its base; repeat the order's command with the current binary", base.ClusterID)
+		}
 	} else if p.Draft.Operators.ComputeRootKey() != p.RootKey {
 		return nil, errors.New("the proposal has no base, and its operators are not the cluster's first")
 	}
-	r := &Review{Base: base.Topology, Draft: p.Draft, Discarded: slices.DeleteFunc(slices.Clone(p.Draft.Ancestors), base.Includes), rootKey: p.RootKey}
+	r := &Review{Base: base.Topology, Draft: p.Draft, Discarded: slices.DeleteFunc(slices.Clone(p.Draft.Ancestors), base.Includes), rootKey: p.RootKey, revokedIDs: base.ListRevocations()}
 	expected := &Topology{Version: 1}
 	if r.authority = p.Draft.Operators.ComputeFirstAuthority(); len(p.Base) > 0 {
 		expected, r.authority = base.draftSuccessorDiscarding(r.Discarded), base.Authority
 	}
 	// A draft includes every version below its ancestors, so one that omits any could supersede documents unseen.
-	if p.Draft.Version != expected.Version || !slices.Equal(p.Draft.Ancestors, expected.Ancestors) {
+	if p.Draft.Version != expected.Version+countRemovedCredentials(base.Topology, p.Draft) || !slices.Equal(p.Draft.Ancestors, expected.Ancestors) {
 		return nil, fmt.Errorf("the draft of version %d does not follow its base of version %d", p.Draft.Version, base.Version)
 	}
 	if p.Draft.CACertificates != base.CACertificates && !isCanonicalPEM(p.Draft.CACertificates) {

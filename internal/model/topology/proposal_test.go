@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"crypto/ed25519"
 	"encoding/pem"
 	"fmt"
 	"strings"
@@ -19,12 +20,12 @@ func buildRevocationBranch(t *testing.T, count int) (approved, branch *Signed) {
 			next.Credentials = append(next.Credentials, Credential{ID: fmt.Sprint("spare", index)})
 		}
 	}, "a", "b")
-	key, outer, signer := getKey("a"), approved.envelope, *approved
-	for index := range count {
-		order := signer.signRevocation(fmt.Sprint("spare", index), key)
-		outer.Revocations, signer.digest = append(outer.Revocations, order), signer.digestRevocation(order.CredentialID)
+	var orders []revocation
+	for _, credential := range approved.Credentials[len(approved.Credentials)-count:] {
+		key, digest := getKey("a"), approved.digestRevocation(&credential)
+		orders = append(orders, revocation{credential.ID, Signature{roster.GetPublicKey(key), ed25519.Sign(key, digest[:])}})
 	}
-	branch, err := outer.encodeAndParse(approved.rootKey)
+	branch, err := approved.addRevocations(orders...)
 	require.NoError(t, err)
 	return approved, branch
 }

@@ -36,6 +36,7 @@ type Signed struct {
 	digest       [32]byte
 	envelope     envelope
 	chainDigests []roster.Key
+	revoked      []Credential
 }
 
 // envelope is the JSON of a document. Under a single operator it has Signature, and otherwise the fields after that.
@@ -46,7 +47,9 @@ type envelope struct {
 
 	Chain       chain        `json:"handovers,omitempty"`
 	Approvals   []Signature  `json:"approvals,omitempty"`
-	Revocations []revocation `json:"revocations,omitempty"`
+	Revocations []revocation `json:"revoked_credentials,omitempty"`
+	// ChainedRevocations are those of release 5de5922. Each signs the document before it.
+	ChainedRevocations []revocation `json:"revocations,omitempty"`
 }
 
 // digestBody ignores white space, so that a change of line ends or indentation
@@ -113,6 +116,11 @@ func Parse(data []byte, rootKey roster.Key) (*Signed, error) {
 	}
 	if !s.Operators.IsEqual(operators) {
 		return nil, errors.New("invalid topology: it names other operators than those who signed it")
+	}
+	for _, link := range s.envelope.Chain {
+		if err := link.Operators.checkBinding(s.ClusterID); err != nil {
+			return nil, fmt.Errorf("invalid topology: %w", err)
+		}
 	}
 	if !operators.IsZero() {
 		s.Authority = roster.Authority{ChainDigest: s.chainDigests[len(s.envelope.Chain)], Version: s.Version}

@@ -144,6 +144,8 @@ type Credential struct {
 	Roles     []Role     `json:"roles"`
 	// RateLimit is the number of requests per second that each node accepts; 0 is unlimited.
 	RateLimit int `json:"rate_limit,omitempty"`
+	// AddedVersion is the version that added the credential. A revocation signs it, and so spares a later credential with the same ID.
+	AddedVersion uint64 `json:"added_version,omitempty"`
 }
 
 // GetNodeNumber returns the number of the node in a seat of a group.

@@ -44,8 +44,11 @@ type pendingOrder struct {
 
 func hashToHex(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
+// computeDigest omits the topology, which a revocation may change while a proposal waits.
 func (m *Manifest) computeDigest() string {
-	data, _ := json.Marshal(m) // The manifest was decoded from JSON.
+	rest := *m
+	rest.Topology = nil
+	data, _ := json.Marshal(rest) // The manifest was decoded from JSON.
 	return hashToHex(data)
 }
 
@@ -77,10 +80,7 @@ func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology) 
 }
 
 func (o *Operator) proposeTopology(base *topology.Signed, next *topology.Topology) error {
-	proposal := proposalFile{formatVersion, topology.Proposal{RootKey: o.Manifest.OperatorKey, Draft: next}}
-	if base != nil {
-		proposal.Base = base.Document
-	}
+	proposal := proposalFile{formatVersion, topology.NewProposal(o.Manifest.OperatorKey, base, next)}
 	review, err := proposal.Verify()
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func (o *Operator) proposeTopology(base *topology.Signed, next *topology.Topolog
 		return err
 	}
 	approvers := fmt.Sprintf("%d operators", next.Operators.Threshold)
-	if review.IsHandover() {
+	if review.IsHandover() && !review.Base.Operators.RemoveBinding().IsEqual(next.Operators.RemoveBinding()) {
 		approvers = fmt.Sprintf("%d of the new operators", next.Operators.Threshold)
 		if threshold := base.Operators.Threshold; threshold > 0 {
 			approvers += fmt.Sprintf(" and %d of the present ones", threshold)
@@ -159,8 +159,12 @@ func (o *Operator) SubmitApprovals(paths []string, held []*topology.Signed) (*to
 	if err != nil {
 		return nil, fmt.Errorf("%w; an approval counts only for the proposal that it was given for", err)
 	}
+	held = append(slices.Clone(held), o.Topology)
+	if signed, err = signed.MergeRevocations(held...); err != nil {
+		return nil, err
+	}
 	if pending.Manifest == nil || pending.BaseDigest != o.manifestDigest ||
-		slices.ContainsFunc(held, func(other *topology.Signed) bool { return other != nil && !signed.Includes(other.ID) }) {
+		slices.ContainsFunc(held, func(other *topology.Signed) bool { return other != nil && !signed.Supersedes(other) }) {
 		return nil, errors.New("the fleet or its manifest has changed since the proposal; repeat the order's command, and have the new proposal approved")
 	}
 	o.Manifest = pending.Manifest
@@ -198,7 +202,7 @@ func (o *Operator) loadApprovals(review *topology.Review, paths []string) ([]top
 // SetOperators orders that the given operators approve all later orders.
 func (o *Operator) SetOperators(operators topology.OperatorSet) error {
 	return o.updateTopology(func(t *topology.Topology) error {
-		t.Operators = operators
-		return operators.Validate()
+		t.Operators = operators.BindToCluster(t.ClusterID)
+		return t.Operators.Validate()
 	})
 }

@@ -57,7 +57,9 @@ func GetProfilePath(directory string) string { return filepath.Join(directory, p
 // CreateOperator makes the keys of a new cluster with the given first nodes.
 // For the zero operators, the directory gets the key of a single operator. It never overwrites a cluster.
 func CreateOperator(directory string, operators topology.OperatorSet, settings topology.Settings, placements []Placement) (*Operator, error) {
-	manifest := &Manifest{Format: formatVersion, ClusterID: strings.ToLower(rand.Text()[:16]), InitialSettings: settings, InitialOperators: operators}
+	clusterID := strings.ToLower(rand.Text()[:16])
+	operators = operators.BindToCluster(clusterID)
+	manifest := &Manifest{Format: formatVersion, ClusterID: clusterID, InitialSettings: settings, InitialOperators: operators}
 	if err := operators.Validate(); err != nil && !operators.IsZero() {
 		return nil, err
 	}

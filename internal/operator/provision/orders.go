@@ -91,6 +91,8 @@ func (o *Operator) UpdateSettings(overrides topology.Settings) error {
 // ignores a roster that is not newer, and returns the number of the others.
 func (o *Operator) AdvanceCheckpoints(rosters []roster.Roster) (movedCount int, err error) {
 	err = o.updateTopology(func(t *topology.Topology) error {
+		// The upgrade from 5de5922 relies on this order, even if no roster has changed.
+		t.Operators = t.Operators.BindToCluster(t.ClusterID)
 		for group, next := range rosters {
 			if next.Version > t.Groups[group].Checkpoint.Version {
 				t.Groups[group].Checkpoint = next

@@ -111,8 +111,9 @@ func (o *Operator) isRepeatedCredential(credential *topology.Credential, directo
 func (o *Operator) authorizeCredential(credential topology.Credential) error {
 	return o.updateTopology(func(t *topology.Topology) error {
 		if existing := t.FindCredential(credential.ID); existing == nil {
+			credential.AddedVersion = t.Version
 			t.Credentials = append(t.Credentials, credential)
-		} else if !reflect.DeepEqual(*existing, credential) {
+		} else if credential.AddedVersion = existing.AddedVersion; !reflect.DeepEqual(*existing, credential) {
 			return fmt.Errorf("credential %q exists with another key, roles or rate limit; choose another ID", credential.ID)
 		}
 		o.Manifest.RevokedCredentials = slices.DeleteFunc(o.Manifest.RevokedCredentials, func(id string) bool { return id == credential.ID })

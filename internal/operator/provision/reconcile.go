@@ -21,8 +21,8 @@ var ErrUndecidedConflict = errors.New("two copies of the operator directory sign
 func (o *Operator) Reconcile(held []*topology.Signed, isProven []bool) (isOwnDiscarded bool, err error) {
 	heads := []*topology.Signed{o.Topology}
 	for _, signed := range held {
-		if signed != nil && !slices.ContainsFunc(heads, func(head *topology.Signed) bool { return head.Includes(signed.ID) }) {
-			heads = append(slices.DeleteFunc(heads, func(head *topology.Signed) bool { return signed.Includes(head.ID) }), signed)
+		if signed != nil && !slices.ContainsFunc(heads, func(head *topology.Signed) bool { return head.Supersedes(signed) }) {
+			heads = append(slices.DeleteFunc(heads, func(head *topology.Signed) bool { return signed.Supersedes(head) }), signed)
 		}
 	}
 	index := slices.IndexFunc(heads, func(candidate *topology.Signed) bool {
@@ -31,17 +31,18 @@ func (o *Operator) Reconcile(held []*topology.Signed, isProven []bool) (isOwnDis
 	if index < 0 {
 		return false, ErrUndecidedConflict
 	}
-	kept := heads[index]
-	isOwnDiscarded = !kept.Includes(o.Topology.ID)
-	if len(heads) == 1 {
+	kept, err := heads[index].MergeRevocations(heads...)
+	if err != nil {
+		return false, err
+	}
+	isOwnDiscarded = !kept.Supersedes(o.Topology)
+	if heads = slices.DeleteFunc(heads, kept.Supersedes); len(heads) == 0 {
 		return isOwnDiscarded, o.adoptTopology(kept)
 	}
 	next := kept.DraftSuccessor(heads...)
 	for _, rival := range heads {
 		keepAppliedOrders(next, rival.Topology)
-		if rival != kept {
-			next.RemoveCredentials(rival.ListRevocations()...)
-		}
+		next.RemoveCredentials(rival.ListRevocations()...)
 	}
 	if err := o.signTopology(kept, next); err != nil {
 		return false, fmt.Errorf("the nodes hold conflicting topologies, which an order must resolve first: %w", err)
