@@ -210,3 +210,11 @@ The tests were right, and are unchanged. A member that says that it does not sig
 An attempt to restore the strict `TestStaleMemberReturnsIntoSigningSet` failed. In `go test -race ./...` on 32 cores, its case of 42 epochs had 4 refusals with `no_quorum`
 and 1 with `overloaded` while the stale member caught up. The strict test passed there on 8cd1a26, so either it was marginal, or catch-up has become slower in a race build; this is not traced.
 The weaker form therefore stays. It allows no `overloaded`, so it would have failed that run too. It passed one whole run of the race tests, and passes alone.
+
+## Revocations that merge with orders
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestSingleOperatorMigratesWithOneOrderAndAnyOperatorRevokes` | It expected that a revocation voids an approved order. It now expects both to take effect, and at most 31 operators. | The specified behaviour changed. The revoked credential is still checked. |
+| `TestOneOperatorCanOnlyRevoke` | It compares with `Supersedes`, not `Includes`, and the credential that is added again has its `added_version`. | As strict: revocations are a set, no longer a chain. |
+| `TestQuorumVectorIsCurrent` | Replaced by `TestReleasedDocumentsOpenAndTakeOrders`, on the same unchanged file. | The file now is a fixture of 5de5922, which no current writer produces. |

@@ -194,7 +194,7 @@ func TestSingleOperatorMigratesWithOneOrderAndAnyOperatorRevokes(t *testing.T) {
 	}
 	require.Contains(t, s.runCommand("status"), "single operator")
 	s.requireFailure("threshold is 2 of 2", "fleet set-operators %s", s.createOperators("alice", "bob"))
-	s.requireFailure("expected 3 to 32 operators", "fleet set-operators")
+	s.requireFailure("expected 3 to 31 operators", "fleet set-operators")
 	s.proposeOrder("fleet set-operators %s", s.createOperators("alice", "bob", "dave"))
 	s.requireFailure("omits these changes of it:\n- Give CONTROL", "fleet set-operators %s", s.createOperators("alice", "bob", "carol"))
 	_, err := s.tryCommand("fleet set-operators %s", s.createOperators("alice", "bob", "carol"))
@@ -217,15 +217,16 @@ func TestSingleOperatorMigratesWithOneOrderAndAnyOperatorRevokes(t *testing.T) {
 	require.NoError(t, err)
 	s.requireRefusedByNodes("have been replaced", forged.Document)
 
-	// The revocation overtakes a proposal, which would bring the credential back.
+	// The revocation overtakes a proposal, which must not bring the credential back.
 	first, second := s.useProfile("first/profile.json"), s.useProfile("second/profile.json")
 	first.signAndVerify(key, key.PublicKey, "")
 	s.proposeOrder("fleet configure --spare-shards 3")
 	approvals := s.approveProposal("alice", "bob")
 	second.requireFailure("not signed by one of this cluster's operators", "credential revoke first --operator-key cluster/operator.key")
 	second.runCommand("credential revoke first --operator-key carol.key")
-	s.requireFailure("has changed since the proposal", "fleet submit %s", approvals)
-	s.runOrder("fleet configure --spare-shards 3")
+	s.runCommand("fleet submit %s", approvals)
+	_, configured := s.loadTopology()
+	require.Equal(t, 3, configured.Settings.SpareShards)
 	first.requireFailure("revoked or never added", "sign %s --message-hex 00", key.KeyID)
 	second.signAndVerify(key, key.PublicKey, "")
 
@@ -233,4 +234,46 @@ func TestSingleOperatorMigratesWithOneOrderAndAnyOperatorRevokes(t *testing.T) {
 	second.runCommand("credential revoke second --operator-key carol.key")
 	s.runOrder("cluster up --dir cluster --spare-shards 4")
 	second.requireFailure("revoked or never added", "sign %s --message-hex 00", key.KeyID)
+}
+
+func TestOperatorCannotVoidHerRemovalByRevoking(t *testing.T) {
+	f := startFleet(t)
+	key := f.backend.createKey("ed25519")
+	for _, name := range []string{"first", "second", "third"} {
+		f.runOrder("credential add %s --role sign,read --out %[1]s", name)
+	}
+	f.proposeOrder("fleet set-operators %s", f.createOperators("bob", "carol", "dave"))
+	approvals := f.approveProposal("bob", "carol")
+
+	t.Log("alice gives different revocations to two nodes, which merge them")
+	_, base := f.loadTopology()
+	for node, id := range []string{"first", "second"} {
+		revoked, err := base.RevokeCredential(id, f.loadKey("alice.key"))
+		require.NoError(t, err)
+		profile, err := client.LoadProfile(f.getPath(f.profile))
+		require.NoError(t, err)
+		sdk, err := client.New(t.Context(), profile, client.Options{})
+		require.NoError(t, err)
+		_, err = sdk.PushNodeTopology(t.Context(), node, revoked.Document)
+		sdk.Close()
+		require.NoError(t, err)
+	}
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		for _, node := range f.getStatus().Nodes {
+			require.Equal(collect, base.Version+2, node.TopologyVersion)
+		}
+	}, waitTimeout, pollInterval)
+	f.runCommand("fleet submit %s", approvals)
+	require.NotContains(t, f.runCommand("operator list"), "alice")
+	for _, id := range []string{"first", "second"} {
+		f.useProfile(id+"/profile.json").requireFailure("revoked or never added", "sign %s --message-hex 00", key.KeyID)
+	}
+
+	_, removed := f.loadTopology()
+	late, err := base.RevokeCredential("third", f.loadKey("alice.key"))
+	require.NoError(t, err)
+	forged, err := removed.MergeRevocations(late)
+	require.NoError(t, err)
+	f.requireRefusedByNodes("an operator who has been replaced", forged.Document)
+	f.useProfile("third/profile.json").signAndVerify(key, key.PublicKey, "")
 }
