@@ -181,10 +181,10 @@ func (s *Signer) Finish(openings *[seat.Count]transcript.Opening, pairs *[seat.C
 		s.Erase()
 	}()
 	// The views come first, so that a third party cannot make an honest peer fail a pairwise check.
-	for _, peer := range peers {
-		if openings[peer].View != s.bindView(&pairs[peer].ReceivedKey, &pairs[peer].SentKey) {
-			return nil, fmt.Errorf("%w: seat %d has another statement, nonce commitment or VOLE", transcript.ErrInconsistent, peer)
-		}
+	if differing := s.getPeers().Filter(func(peer seat.Index) bool {
+		return openings[peer].View != s.bindView(&pairs[peer].ReceivedKey, &pairs[peer].SentKey)
+	}); differing != 0 {
+		return nil, &transcript.ViewError{Peers: differing}
 	}
 	// mask becomes phi_i plus every psi.
 	mask := secp256k1.NewScalarFrom(&s.phi)

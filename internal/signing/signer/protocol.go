@@ -33,6 +33,8 @@ type RoundHandler interface {
 	// ReceiveRound handles an untrusted message from another signer of the
 	// attempt. Messages may be repeated and reordered.
 	ReceiveRound(from seat.Index, payload []byte)
+	// DescribeRound returns the earliest incomplete round, and the peers whose part of it is missing.
+	DescribeRound() (round byte, missing seat.Set)
 	// EraseSecrets is called once, when the session ends for any reason.
 	EraseSecrets()
 }

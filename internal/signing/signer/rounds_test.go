@@ -46,6 +46,10 @@ func (p barrierProtocol) StartSession(s *signer.Session, _ []byte) {
 
 func (b *barrierSession) EraseSecrets() { *b.openSessionCount-- }
 
+func (b *barrierSession) DescribeRound() (byte, seat.Set) {
+	return byte(b.round), b.session.Signers.Without(b.seat) &^ b.senders[b.round]
+}
+
 func (b *barrierSession) broadcastRound() {
 	for peer := range b.session.Signers.Without(b.seat).All() {
 		b.session.SendRound(peer, []byte{byte(b.round)})

@@ -74,9 +74,8 @@ type Session struct {
 	entry     admission.Entry
 	isWaiting bool
 	// earlyRounds arrived before Handler was set.
-	earlyRounds  []bufferedRound
-	roundSenders seat.Set
-	isEnded      bool
+	earlyRounds []bufferedRound
+	isEnded     bool
 }
 
 // GetCoordinatorID returns the owner of the offers that the session may use.
@@ -101,8 +100,8 @@ func (s *Session) handleControl(kind wire.Kind) {
 	if kind == wire.KindCancel {
 		s.endSession()
 	} else if s.Handler != nil {
-		missing := s.Signers.Without(s.owner.Seat) &^ s.roundSenders
-		s.requester.link.sendMessage(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, Payload: []byte{byte(missing)}})
+		round, missing := s.Handler.DescribeRound()
+		s.requester.link.sendMessage(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(missing), round}})
 	}
 }
 
@@ -212,7 +211,6 @@ func (s *Session) deliverRound(round bufferedRound) {
 		return
 	}
 	if !s.isEnded && s.Signers.Has(round.from) {
-		s.roundSenders = s.roundSenders.With(round.from)
 		s.Handler.ReceiveRound(round.from, round.payload)
 	}
 }

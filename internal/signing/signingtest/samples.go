@@ -26,7 +26,7 @@ func ListSampleMessages() []wire.Message {
 		{Kind: wire.KindRound, Scheme: keyid.ECDSA, AttemptID: 1, Origin: 6, Payload: []byte("round")},
 		{Kind: wire.KindRound, Scheme: keyid.ECDSA, AttemptID: 1, Origin: wire.OriginClient, Binding: wire.SessionBinding{1}, Payload: []byte("round")},
 		{Kind: wire.KindStallQuery, Scheme: keyid.ECDSA, AttemptID: 1},
-		{Kind: wire.KindStallReport, Scheme: keyid.ECDSA, Payload: []byte{0xff}},
+		{Kind: wire.KindStallReport, Scheme: keyid.ECDSA, Payload: []byte{0xff, 2}},
 		{Kind: wire.KindCancel, Scheme: keyid.ECDSA, AttemptID: 1},
 		{Kind: wire.KindOfferRequest, Scheme: keyid.Ed25519, Payload: []byte{1}},
 		{Kind: wire.KindOffer, Scheme: keyid.Ed25519, Payload: []byte("offer")},

@@ -10,7 +10,7 @@
 //	reply                   | attempt 8 | epoch 8 | status 1 | credits 2 | time 8 | key record * | payload * | trailer ... |
 //	round                   | attempt 8 | origin 1 | binding 32, if the origin is a client | payload ... |
 //	cancel, stall query     | attempt 8 |
-//	stall report            | missing peers 1 |
+//	stall report            | attempt 8 | missing peers 1 | round 1 |
 //	report                  | Outcomes |
 //	offer request           | count 1 |
 //	offer, pairwise         | payload ... |
@@ -64,7 +64,7 @@ const (
 	KindProbe
 	KindProbeReply
 	// KindStallQuery asks a signer of a late attempt for a KindStallReport, which
-	// names the signers from which its session has had no round.
+	// names its session's current round, and the signers whose message of that round is missing.
 	KindStallQuery
 	KindStallReport
 )
@@ -175,7 +175,7 @@ func (m *Message) AppendEncoding(data []byte) []byte {
 		if m.Origin == OriginClient {
 			data = append(data, m.Binding[:]...)
 		}
-	case KindCancel, KindStallQuery:
+	case KindCancel, KindStallQuery, KindStallReport:
 		data = AppendUint64s(data, m.AttemptID)
 	}
 	return append(data, m.Payload...)
@@ -215,7 +215,7 @@ func (m *Message) Decode(data []byte) bool {
 		m.Payload = r.ReadBytes(1)
 		r.requireTrue(len(m.Payload) == 1 && m.Payload[0] >= 1 && m.Payload[0] <= MaxOfferCount)
 	case KindStallReport:
-		m.Payload = r.ReadBytes(1)
+		m.AttemptID, m.Payload = r.ReadUint64(), r.ReadBytes(2)
 	case KindPairwise, KindOffer, KindReport:
 		m.Payload = r.ReadRest()
 	case KindProbe, KindProbeReply:

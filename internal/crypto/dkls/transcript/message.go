@@ -69,6 +69,17 @@ type Partial struct {
 // signers' messages, and so identify nobody.
 var ErrInconsistent = errors.New("the signers' messages are inconsistent")
 
+// ViewError is an ErrInconsistent that names the peers with another view. A third party may have caused it.
+type ViewError struct{ Peers seat.Set }
+
+// Error implements error.
+func (e *ViewError) Error() string {
+	return fmt.Sprintf("%v: seats %v have another statement, nonce commitment or VOLE", ErrInconsistent, e.Peers)
+}
+
+// Unwrap returns ErrInconsistent.
+func (e *ViewError) Unwrap() error { return ErrInconsistent }
+
 // PeerError is a failed check that covers only one peer's messages.
 type PeerError struct {
 	Peer   seat.Index

@@ -21,6 +21,8 @@ type session struct {
 	signer  *dkls.Signer
 	// needsOffer means that the coordinator has asked for a ticket and tokens, and hasTicket that it has used one.
 	needsOffer, hasTicket bool
+	// hasAllTickets means that the coordinator has relayed all 4 commitments, so no signer could give its peers different ones.
+	hasAllTickets bool
 
 	commitments [seat.Count]transcript.Commitment
 	openings    [seat.Count]transcript.Opening
@@ -42,6 +44,7 @@ func (e *session) openLease(start *wire.ECDSAStart) {
 	}
 	e.owner.OpenLease(lease)
 	erase.CallFrequent(func() { e.acceptStart(start) })
+	e.hasAllTickets = e.hasTicket && e.committedBy == lease.Peers
 }
 
 func (e *session) acceptStart(start *wire.ECDSAStart) {
@@ -123,6 +126,14 @@ func (e *session) advanceRounds() {
 	}
 }
 
+// DescribeRound implements signer.RoundHandler.
+func (e *session) DescribeRound() (round byte, missing seat.Set) {
+	if e.hasOpened {
+		return wire.RoundOpening, e.lease.Peers &^ e.openedBy
+	}
+	return wire.RoundCommitment, e.lease.Peers &^ (e.owner.GetLeaseStatus(&e.lease).Supplied & e.committedBy & e.namedBy)
+}
+
 // checkLease ends the session if its lease is revoked.
 func (e *session) checkLease() (supplied seat.Set, isValid bool) {
 	status := e.owner.GetLeaseStatus(&e.lease)
@@ -178,6 +189,9 @@ func (e *session) abortSession(err error) {
 	if fault, isFault := errors.AsType[*transcript.PeerError](err); isFault {
 		suspects = seat.NewSet(fault.Peer)
 		e.owner.FailPeer(fault.Peer, err)
+	} else if mismatch, isMismatch := errors.AsType[*transcript.ViewError](err); isMismatch && e.hasAllTickets {
+		// Only the coordinator or these peers can be the cause, so the coordinator may believe it.
+		suspects = mismatch.Peers
 	}
 	e.session.AbortAttempt(suspects)
 }

@@ -97,7 +97,7 @@ func TestECDSAAvoidsMembersWithoutSetupsAfterAnyNumberOfAttempts(t *testing.T) {
 // Seat 1 reports seat 2, as for a round that is only slow, and both then sign together.
 func TestECDSASignatureClearsAStallReport(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners.With(4))
-	report := wire.Message{Kind: wire.KindStallReport, Scheme: keyid.ECDSA, Payload: []byte{byte(seat.NewSet(2))}}
+	report := wire.Message{Kind: wire.KindStallReport, Scheme: keyid.ECDSA, Payload: []byte{byte(seat.NewSet(2)), wire.RoundOpening}}
 	g.Services[0].Receive(1, report.Encode())
 	countUses := func() (useCount int) {
 		for range 2 * seat.Count {
