@@ -66,13 +66,6 @@ func StartDriver(host DriverHost, subject groupstate.Subject, invited seat.Set) 
 // GetSubject returns the subject of the attempt.
 func (d *Driver) GetSubject() groupstate.Subject { return d.plan.Subject }
 
-// AbortIfParticipating fails the attempt, also a finished one, if one of the seats takes part.
-func (d *Driver) AbortIfParticipating(seats seat.Set) {
-	if lost := d.plan.Participants & seats; lost != 0 {
-		d.Record, d.Failure = nil, &Failure{Silent: lost, Cause: fmt.Errorf("seats %v lost the update keys that they offered", lost)}
-	}
-}
-
 // ObserveRestart fails an unfinished attempt of which a participant has lost its seeds or the pending request.
 func (d *Driver) ObserveRestart(member seat.Index) {
 	if d.Record == nil && d.plan.Participants.Has(member) {
@@ -81,6 +74,7 @@ func (d *Driver) ObserveRestart(member seat.Index) {
 }
 
 func (d *Driver) startRound(round Round) {
+	var dealDigests [seat.Count][32]byte
 	for member := range d.plan.Participants.All() {
 		request := &Request{Round: round, Attempt: d.plan.Attempt, KeyVector: d.keyVector}
 		switch d.round {
@@ -93,8 +87,12 @@ func (d *Driver) startRound(round Round) {
 			for dealer := range d.plan.Participants.All() {
 				request.Deals[dealer] = d.responses[dealer].Deals[member]
 			}
+			dealDigests[member] = computeDealDigest(request.Deals)
 		}
 		d.requests[member] = request
+	}
+	for member := range d.plan.Participants.All() {
+		d.requests[member].DealDigests = dealDigests
 	}
 	d.round, d.responses, d.roundStart = round, [seat.Count]*Response{}, d.host.GetUptime()
 	d.sendRequests()

@@ -39,6 +39,8 @@ type Request struct {
 	Plan    *groupstate.Plan    `cbor:"4,keyasint,omitempty"`
 	// Deals holds the ciphertexts for the receiver by dealer, in the round after RoundDeal.
 	Deals *[seat.Count][]byte `cbor:"5,keyasint,omitempty"`
+	// DealDigests accompanies Deals, and holds the digest of each recipient's Deals.
+	DealDigests [seat.Count][32]byte `cbor:"7,keyasint,omitzero"`
 	// KeyVector is set in RoundSeal of a key generation.
 	KeyVector []byte `cbor:"6,keyasint,omitempty"`
 }
@@ -56,6 +58,10 @@ type Response struct {
 	// Commitments covers the seeds that the sender holds.
 	Commitments []upke.Commitment `cbor:"7,keyasint,omitempty"`
 	Seal        groupstate.Seal   `cbor:"8,keyasint,omitzero"`
+}
+
+func computeDealDigest(deals *[seat.Count][]byte) [32]byte {
+	return codec.ComputeDigest("deals", deals)
 }
 
 // buildContext binds a ciphertext to its purpose, plan, sender and recipient.

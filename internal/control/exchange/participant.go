@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
@@ -27,6 +28,8 @@ type ParticipantHost interface {
 	OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error)
 	// LoadShard returns a copy of the shard's secrets at the subject's epoch.
 	LoadShard(subject groupstate.Subject) (*shardstore.Shard, error)
+	// GetStableHolders returns the live members that hold the shard and have not just returned.
+	GetStableHolders(shard uint32) seat.Set
 	// SignAsMember signs with the member key in the state's roster.
 	SignAsMember(digest [32]byte) []byte
 	GetClockMS() int64
@@ -105,7 +108,7 @@ func (p *Participant) runRound(request *Request, response *Response) error {
 	if request.Round > RoundSeal || p.seeds == nil {
 		return errors.New("the attempt has ended")
 	}
-	if err := p.Host.GetState().CheckPlan(p.plan); err != nil {
+	if err := p.checkPlan(p.plan); err != nil {
 		return err
 	}
 	secrets, err := p.Host.LoadShard(p.subject)
@@ -114,7 +117,7 @@ func (p *Participant) runRound(request *Request, response *Response) error {
 	}
 	defer secrets.Erase()
 	if p.last.Round == RoundDeal {
-		if err := p.combineDeals(request.Deals, secrets.OfferedKey); err != nil {
+		if err := p.combineDeals(request.Deals, request.DealDigests, secrets.OfferedKey); err != nil {
 			return err
 		}
 	}
@@ -133,12 +136,25 @@ func (p *Participant) runRound(request *Request, response *Response) error {
 	return p.buildSeal(shares, request.KeyVector, response)
 }
 
+// HasEnoughParticipants requires 5 participants, unless they include every stable holder. With 5, each seed has
+// an honest holder despite 2 corrupt members, and 4 honest members hold the new epoch despite 1.
+func HasEnoughParticipants(participants, stableHolders seat.Set) bool {
+	return participants.GetSize() > seat.Threshold || participants.GetSize() == seat.Threshold && stableHolders&^participants == 0
+}
+
+func (p *Participant) checkPlan(plan *groupstate.Plan) error {
+	if holders := p.Host.GetStableHolders(plan.Subject.Shard); !HasEnoughParticipants(plan.Participants, holders) {
+		return fmt.Errorf("the plan has only seats %v, and seats %v are live", plan.Participants, holders)
+	}
+	return p.Host.GetState().CheckPlan(plan)
+}
+
 func (p *Participant) dealSeeds(plan *groupstate.Plan, response *Response) (err error) {
 	if plan == nil || plan.Subject != p.subject || plan.Attempt != p.last.Attempt {
 		return errors.New("the plan differs from the invitation")
 	}
 	state := p.Host.GetState()
-	if err := state.CheckPlan(plan); err != nil {
+	if err := p.checkPlan(plan); err != nil {
 		return err
 	}
 	if !plan.Participants.Has(p.Seat) || state.GetRecipientKey(plan, p.Seat) != p.last.Offer {
@@ -162,13 +178,16 @@ func (p *Participant) sealSeedsTo(purpose string, recipient seat.Index) ([]byte,
 		buildContext(purpose, p.planDigest, p.Seat, recipient), p.seeds, p.subject.ListSharedSeeds(p.Seat, recipient))
 }
 
-// combineDeals replaces each contribution with the seed: the hash of the plan,
-// the seed's number and the contributions of its holders, by seat.
-func (p *Participant) combineDeals(deals *[seat.Count][]byte, key upke.PrivateKey) error {
+// combineDeals replaces each contribution with the seed: the hash of the plan and all deals,
+// the seed's number and the contributions of its holders, by seat. All participants must agree on the
+// deals to agree on commitments, so the seeds that this member lacks are fixed before it publishes a share.
+func (p *Participant) combineDeals(deals *[seat.Count][]byte, digests [seat.Count][32]byte, key upke.PrivateKey) error {
 	if deals == nil {
 		return errors.New("the request has no deals")
 	}
-	const headerSize = len(p.planDigest) + 1
+	digests[p.Seat] = computeDealDigest(deals)
+	transcriptDigest := codec.ComputeDigest("transcript", p.planDigest, digests)
+	const headerSize = len(transcriptDigest) + 1
 	inputs := make([][headerSize + seat.Count*seedSize]byte, len(p.seeds))
 	defer clear(inputs)
 	for dealer := range p.plan.Participants.Without(p.Seat).All() {
@@ -182,7 +201,7 @@ func (p *Participant) combineDeals(deals *[seat.Count][]byte, key upke.PrivateKe
 	}
 	for _, number := range p.subject.ListSharedSeeds(p.Seat, p.Seat) {
 		input := inputs[number][:]
-		input[copy(input, p.planDigest[:])] = byte(number)
+		input[copy(input, transcriptDigest[:])] = byte(number)
 		copy(input[headerSize+int(p.Seat)*seedSize:], p.seeds[number][:])
 		p.seeds[number] = sha256.Sum256(input)
 	}

@@ -86,5 +86,8 @@ func ApplyRecord(
 		return nil, upke.PrivateKey{}, errors.Join(fmt.Errorf("opened %d of %d seeds", len(held), expectedCount), failures)
 	}
 	shares, err := computeShares(state, plan.Subject, self, seeds, shares)
+	if record.ScalesUpdateKey(self) {
+		key = upke.ScalePrivateKey(key, record.ListCommitments(self))
+	}
 	return shares, upke.AdvancePrivateKey(key, held), err
 }

@@ -105,8 +105,9 @@ func newNetwork(t testing.TB, live seat.Set) *network {
 	return n
 }
 
-func (h *testNode) GetUptime() time.Duration { return h.network.uptime }
-func (h *testNode) GetUnstable() seat.Set    { return 0 }
+func (h *testNode) GetUptime() time.Duration        { return h.network.uptime }
+func (h *testNode) EndsInEarlierFormat(uint64) bool { return false }
+func (h *testNode) GetUnstable() seat.Set           { return 0 }
 func (h *testNode) GetReachable() seat.Set {
 	return h.network.live.Without(h.Seat) | h.network.unresponsive
 }

@@ -37,6 +37,9 @@ type Host interface {
 	SignWith(key roster.Key, digest [32]byte) []byte
 	// AdvanceRoster returns the roster after an entry. It depends on nothing else.
 	AdvanceRoster(before roster.Roster, data []byte) roster.Roster
+	// EndsInEarlierFormat reports whether the uncertified entries through index leave the rules of an
+	// earlier format in effect. This member then signs nothing, so that no leader can go on using those rules.
+	EndsInEarlierFormat(index uint64) bool
 	// GetReachable returns the authorized peers that sent a heartbeat recently.
 	GetReachable() seat.Set
 	// GetUnstable returns the peers that should not lead, because they have just returned and a quorum has not.

@@ -61,7 +61,7 @@ func (l *Log) castVote() {
 		l.frontier, l.frontierRoster = l.Store.header.Certified, l.Roster
 	}
 	previous := l.frontier
-	for l.IsVoting() && l.frontier < l.Store.header.Commit && l.frontierRoster == l.Roster {
+	for l.IsVoting() && l.frontier < l.Store.header.Commit && l.frontierRoster == l.Roster && !l.Host.EndsInEarlierFormat(l.Store.header.Commit) {
 		l.frontier++
 		l.frontierRoster = l.Host.AdvanceRoster(l.Roster, l.Store.GetEntry(l.frontier).Data)
 	}

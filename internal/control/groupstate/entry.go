@@ -50,8 +50,20 @@ func DecodeEntry(data []byte) (Entry, error) {
 		return Entry{}, fmt.Errorf("log entry has format %d and %d commands, expected format %d to %d and at most %d",
 			entry.Format, len(entry.Commands), firstFormatVersion, formatVersion, MaxCommandCount)
 	}
+	if entry.Record != nil {
+		entry.Record.isLegacy = entry.Format < 3
+	}
 	return entry, nil
 }
+
+// HasCurrentFormat reports whether data is an entry that ends the rules of all earlier formats.
+func HasCurrentFormat(data []byte) bool {
+	entry, _ := DecodeEntry(data) // A malformed entry is empty.
+	return entry.Format == formatVersion
+}
+
+// HasCurrentFormat reports whether the rules of all earlier formats have ended.
+func (s *State) HasCurrentFormat() bool { return s.Format == formatVersion }
 
 // ApplyEntry applies the entry at s.Index+1.
 func (s *State) ApplyEntry(data []byte) Effects {

@@ -66,7 +66,7 @@ func (s *State) prepareKeyOrigin(origin *KeyOrigin) (func(), error) {
 	}, nil
 }
 
-// recordHealing skips a key generation, which stays at revision 0 and so may use older offers.
+// recordHealing skips a key generation, which in format 2 stays at revision 0 and so may use older offers.
 func (s *State) recordHealing(shard *Shard, plan *Plan) {
 	if plan.Subject.IsKeygen() {
 		return

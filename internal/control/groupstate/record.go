@@ -94,6 +94,14 @@ type Record struct {
 	KeyVector []byte
 	// Seals holds each participant's seal, in order of seat.
 	Seals []Seal
+	// isLegacy is set by DecodeEntry for an entry of format 1 or 2.
+	isLegacy bool
+}
+
+// ScalesUpdateKey reports whether a seat's update key is scaled before it is advanced.
+// A participant signs its own commitments, but those of an absent member may all be signed by corrupt ones.
+func (r *Record) ScalesUpdateKey(holder seat.Index) bool {
+	return !r.isLegacy && !r.Plan.Participants.Has(holder)
 }
 
 // ListCommitments returns the commitments of the seeds that a seat holds.
@@ -116,12 +124,30 @@ func (r *Record) GetChecksums() (checksums [seat.Count][]byte) {
 // DeriveWeightSeed returns the seed of a shard's checksum weights.
 func DeriveWeightSeed(keyVector []byte) [32]byte { return codec.ComputeDigest("weights", keyVector) }
 
+// getGroupRevision is the part of Subject.Revision that all shards share. It grows with each rotation and
+// rejoin, so that neither an offered update key nor a sealed record outlives a member key or a data directory.
+func (s *State) getGroupRevision() uint64 {
+	if s.isEntryBefore(3) {
+		return 0
+	}
+	revision := s.Roster.Version
+	for i := range s.Seats {
+		revision += s.Seats[i].Incarnation
+	}
+	return revision
+}
+
+// GetKeygenSubject returns the subject of the next new shard.
+func (s *State) GetKeygenSubject(c curve.ID, slotCount int) Subject {
+	return Subject{Shard: uint32(len(s.Shards)), Curve: c, SlotCount: slotCount, Revision: s.getGroupRevision()}
+}
+
 // GetSubject returns the subject of an existing shard's next refresh.
 func (s *State) GetSubject(number uint32) Subject {
 	shard := s.Shards[number]
 	return Subject{
 		Shard: number, Curve: shard.Curve, SlotCount: shard.SlotCount,
-		Epoch: shard.Epoch, Revision: shard.Revision, ParentIndex: shard.RecordIndex,
+		Epoch: shard.Epoch, Revision: shard.Revision + s.getGroupRevision(), ParentIndex: shard.RecordIndex,
 	}
 }
 
@@ -133,9 +159,9 @@ func (s *State) CheckSubject(subject Subject) error {
 		}
 		return nil
 	}
-	expected := Subject{Shard: uint32(len(s.Shards)), Curve: subject.Curve, SlotCount: subject.SlotCount}
+	expected := s.GetKeygenSubject(subject.Curve, subject.SlotCount)
 	if subject != expected || subject.Shard >= MaxShardCount || subject.SlotCount < 1 || subject.SlotCount > s.getMaxShardSize(subject.Curve) {
-		return fmt.Errorf("shard %d with %d slots cannot be the next new shard", subject.Shard, subject.SlotCount)
+		return fmt.Errorf("shard %d with %d slots at revision %d cannot be the next new shard", subject.Shard, subject.SlotCount, subject.Revision)
 	}
 	return subject.Curve.Validate()
 }
@@ -233,7 +259,11 @@ func (s *State) advanceUpdateKeys(record *Record) (keys [seat.Count]upke.PublicK
 		if key == (upke.PublicKey{}) && !record.Plan.Participants.Has(member) {
 			continue
 		}
-		if keys[member], err = upke.AdvancePublicKey(key, record.ListCommitments(member)); err != nil {
+		commitments := record.ListCommitments(member)
+		if record.ScalesUpdateKey(member) {
+			key = upke.ScalePublicKey(key, commitments)
+		}
+		if keys[member], err = upke.AdvancePublicKey(key, commitments); err != nil {
 			return keys, fmt.Errorf("update key of seat %d: %w", member, err)
 		}
 	}
@@ -241,6 +271,9 @@ func (s *State) advanceUpdateKeys(record *Record) (keys [seat.Count]upke.PublicK
 }
 
 func (s *State) prepareRecord(record *Record) (func(), error) {
+	if record.isLegacy && !s.isEntryBefore(3) {
+		return nil, fmt.Errorf("the record has a format before 3, and the log has format %d", s.Format)
+	}
 	if err := s.CheckPlan(&record.Plan); err != nil {
 		return nil, err
 	}

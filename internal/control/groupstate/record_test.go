@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
@@ -100,4 +101,23 @@ func TestNothingIsSealedToAReplacedMachine(t *testing.T) {
 	}
 	require.Error(t, f.requireNoEffect(nil, f.buildRejoin(6)))
 	require.Error(t, f.requireNoEffect(nil, f.buildRepaired(6)))
+}
+
+// A leader could otherwise withhold a record until its participants have lost the keys that they offered.
+func TestRotationOrRejoinVoidsEverySealedRecord(t *testing.T) {
+	f := newFixture(t, testScope)
+	for _, change := range []func(){func() { f.rotateKey(5) }, func() { f.requireCommands(f.buildRejoin(0)) }} {
+		refresh, keygenSubject := f.RequireRecord(f.State.GetSubject(0), quorum), f.GetKeygenSubject(curve.Ed25519)
+		change()
+		require.ErrorContains(t, f.requireNoEffect(refresh), "revision")
+		require.Error(t, f.State.CheckSubject(keygenSubject))
+	}
+}
+
+// An absent member takes the rule for its update key from the entry's own format.
+func TestRecordOfAnEarlierFormatHasNoEffectAfterTheUpgrade(t *testing.T) {
+	f := newFixture(t, testScope)
+	data := codec.Marshal(groupstate.Entry{Format: 2, Record: f.RequireRecord(f.State.GetSubject(0), quorum)})
+	require.Len(t, f.State.ApplyEntry(data).Errors, 1)
+	require.EqualValues(t, 1, f.State.Shards[0].Epoch)
 }

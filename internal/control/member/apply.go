@@ -58,10 +58,6 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		m.groupClock.ObserveTick(m.getUptime())
 		m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
 	}
-	// A participant that has rejoined has lost the update key that it offered, and could not open the record.
-	if l := m.leadership; l != nil && l.driver != nil {
-		l.driver.AbortIfParticipating(effects.Rejoined)
-	}
 	for index := range effects.Rejoined.Without(m.config.Seat).All() {
 		if m.peers.isReachable(index) && !m.peers.rows[index].IsIntact {
 			m.sendMessage(index, &Message{SnapshotOffer: m.rejoinServer.MakeOffer(index, m.signAsMember, m.getUptime())})

@@ -13,6 +13,7 @@ func (m *Member) buildRefreshView() *refresh.View {
 	return &refresh.View{
 		State: m.state, Settings: m.topology.Settings, Now: m.getUptime(), GroupTimeMS: m.groupClock.EstimateTimeMS(m.getUptime()),
 		Live: m.getLiveSeats(), Unstable: m.peers.getUnstable(m.getLiveSeats()), FilterHolders: m.filterHolders,
+		Omitted:         m.supervisor.GetDueOmissions(m.getUptime()),
 		IsRepairRunning: m.peers.getReachable().Filter(func(i seat.Index) bool { return len(m.peers.rows[i].Missing) > 0 }) != 0,
 	}
 }
@@ -69,7 +70,8 @@ func (m *Member) recordFailure(failure *exchange.Failure) {
 }
 
 func (m *Member) answerExchangeRequest(from seat.Index, request *exchange.Request) {
-	if leader, ok := m.log.GetLeader(); !ok || leader != from {
+	// A seal could otherwise enter the log under the rules of an earlier format.
+	if leader, ok := m.log.GetLeader(); !ok || leader != from || !m.state.HasCurrentFormat() {
 		return
 	}
 	m.deferredInvite = nil

@@ -27,6 +27,20 @@ func (h host) ShouldWaitForSetups() bool {
 	return h.m.config.Ring.IsPreparing() && !h.m.buildRefreshView().HasOverdueShard()
 }
 
+func (h host) GetStableHolders(shard uint32) seat.Set {
+	return h.m.filterHolders(h.GetLiveSeats()&^h.GetUnstable(), shard)
+}
+
+func (h host) EndsInEarlierFormat(index uint64) bool {
+	for ; !h.m.state.HasCurrentFormat() && index > h.m.state.Index; index-- {
+		// Each election adds an empty entry.
+		if data := h.m.store.GetEntry(index).Data; len(data) > 0 {
+			return !groupstate.HasCurrentFormat(data)
+		}
+	}
+	return false
+}
+
 func (h host) GetBootIDs() (bootIDs [seat.Count]uint64) {
 	for i := range bootIDs {
 		bootIDs[i] = h.m.peers.rows[i].bootID

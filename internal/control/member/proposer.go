@@ -70,6 +70,10 @@ func (m *Member) advanceLeadership() {
 	}
 	if m.leadership == nil {
 		m.leadership = &leadership{firstIndex: m.store.GetLastIndex(), scheduler: refresh.NewScheduler(m.config.Seat, IdleTickInterval)}
+		// The members certify an entry of an earlier format only once a current one follows it.
+		if (host{m}).EndsInEarlierFormat(m.store.GetLastIndex()) {
+			m.log.ProposeEntry(groupstate.EncodeEntry(nil, nil))
+		}
 	}
 	l := m.leadership
 	l.hasInput = false

@@ -34,6 +34,7 @@ func (m *Member) superviseLeader() {
 	conditions := supervision.Conditions{
 		DueRotations:   m.getCurrentSeats() & m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings)),
 		ExpectsRefresh: m.hasQuorum() && m.isRefreshOverdue(),
+		Current:        m.getCurrentSeats(),
 		IsFollower:     m.log.IsVoting() && !m.log.IsLeader(),
 	}
 	if m.supervisor.ShouldReplaceLeader(conditions, m.getUptime()) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -60,10 +61,10 @@ func (s *Scheduler) RecordFailure(view *View, subject groupstate.Subject, silent
 	}
 }
 
-// excludeSuspects removes suspects from holders while more than a quorum remains.
-func (f *failures) excludeSuspects(holders seat.Set, now time.Duration) seat.Set {
+// excludeSuspects removes suspects from holders while the participants would accept the rest.
+func (f *failures) excludeSuspects(holders, stableHolders seat.Set, now time.Duration) seat.Set {
 	for i := range holders.All() {
-		if holders.GetSize() > seat.Threshold && now < f.excludedUntil[i] {
+		if exchange.HasEnoughParticipants(holders.Without(i), stableHolders) && now < f.excludedUntil[i] {
 			holders = holders.Without(i)
 		}
 	}

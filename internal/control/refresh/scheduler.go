@@ -51,6 +51,8 @@ type View struct {
 	FilterHolders func(seats seat.Set, shard uint32) seat.Set
 	// IsRepairRunning is true while a reachable peer reports a missing shard.
 	IsRepairRunning bool
+	// Omitted holds, by shard, the members that its last refresh omitted although they were current.
+	Omitted map[uint32]seat.Set
 	// Proposed is the record that has just been proposed, or nil. State does not include it yet.
 	Proposed *groupstate.Record
 }
@@ -119,7 +121,7 @@ func (s *Scheduler) ChooseExchange(view *View) (subject groupstate.Subject, invi
 		return groupstate.Subject{}, 0, false
 	}
 	shard, holders := view.State.Shards[number], view.FilterHolders(view.Live, number)
-	invited, s.wasKeygen = s.excludeSuspects(holders, view.Now), false
+	invited, s.wasKeygen = s.excludeSuspects(holders, holders&^view.Unstable, view.Now), false
 	switch hasDemand := s.takeDemands(Demand{Shard: number, Epoch: shard.Epoch}); {
 	case shard.Urgency == groupstate.UrgencyRequested:
 	case hasDemand:
@@ -154,7 +156,7 @@ func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 	}
 	c := slices.MinFunc(curve.IDs, func(a, b curve.ID) int { return getSpareCount(a) - getSpareCount(b) })
 	isNeeded := getSpareCount(c) <= (settings.SpareShards-1)*settings.ShardSize
-	return groupstate.Subject{Shard: next, Curve: c, SlotCount: view.State.GetNewShardSize(c, settings.ShardSize)},
+	return view.State.GetKeygenSubject(c, view.State.GetNewShardSize(c, settings.ShardSize)),
 		isNeeded && next < groupstate.MaxShardCount && s.isAvailable(view, next) && view.Live == seat.Full
 }
 
@@ -183,6 +185,9 @@ func (s *Scheduler) chooseRefresh(view *View) (uint32, bool) {
 			return priorityScheduled
 		// An early refresh would invalidate the running repairs of the same shard.
 		case shard.Urgency == groupstate.UrgencyRepaired && !view.IsRepairRunning && sincePaced >= backlogGap:
+			return priorityRepaired
+		// A copy of an omitted member has opened the last record with the standing update key.
+		case view.FilterHolders(view.Omitted[number]&view.Live, number) != 0 && sincePaced >= backlogGap:
 			return priorityRepaired
 		}
 		return priorityNone

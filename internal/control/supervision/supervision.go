@@ -12,6 +12,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -24,6 +25,8 @@ const (
 	progressTimeout = distrustInterval / 2
 	// rotationTimeout is the time for which a member's due rotation may be missing from the log.
 	rotationTimeout = 10 * time.Second
+	// repeatDelay is the age at which a refresh that omitted a member is repeated, and repeatTimeout that at which it must have been.
+	repeatDelay, repeatTimeout = refresh.ExclusionTime, 3 * refresh.ExclusionTime
 	// maxCheckInterval is the longest time between two calls of ShouldReplaceLeader in a running process.
 	maxCheckInterval = 250 * time.Millisecond
 	// minPause is the time between two calls that shows that this process was paused.
@@ -33,14 +36,19 @@ const (
 // Supervisor watches the entries that the leader proposes. Its zero value is ready for use.
 type Supervisor struct {
 	refreshOmissionCounts, tickOmissionCounts [seat.Count]int
-	// lastOmitted holds, by shard, the current members that its last refresh omitted.
-	lastOmitted map[uint32]seat.Set
+	// omissions holds the shards whose last refresh omitted a current member.
+	omissions map[uint32]omission
 	// A seat counts as omitted until omittedUntil. Its rotation is expected by rotationDeadlines.
 	omittedUntil, rotationDeadlines [seat.Count]time.Duration
 	// oldestRefreshMS is the earliest refresh time among the shards.
 	oldestRefreshMS int64
 	// progressAt is the last time at which oldestRefreshMS changed, or no refresh was expected.
 	progressAt, checkedAt, distrustAt time.Duration
+}
+
+type omission struct {
+	seats      seat.Set
+	observedAt time.Duration
 }
 
 func countOmissions(counts *[seat.Count]int, omitted seat.Set) {
@@ -56,17 +64,30 @@ func (s *Supervisor) ObserveRefresh(state *groupstate.State, plan *groupstate.Pl
 	omitted := current &^ plan.Participants
 	countOmissions(&s.refreshOmissionCounts, omitted)
 	// A leader could include a member in the refreshes of all shards but one.
-	for i := range (omitted & s.lastOmitted[plan.Subject.Shard]).All() {
+	for i := range (omitted & s.omissions[plan.Subject.Shard].seats).All() {
 		s.omittedUntil[i] = now + distrustInterval
 	}
-	if s.lastOmitted == nil {
-		s.lastOmitted = map[uint32]seat.Set{}
+	if s.omissions == nil {
+		s.omissions = map[uint32]omission{}
 	}
-	s.lastOmitted[plan.Subject.Shard] = omitted
+	if s.omissions[plan.Subject.Shard] = (omission{omitted, now}); omitted == 0 {
+		delete(s.omissions, plan.Subject.Shard)
+	}
 	oldest := slices.MinFunc(state.Shards, func(a, b *groupstate.Shard) int { return cmp.Compare(a.RefreshedAtMS, b.RefreshedAtMS) })
 	if oldest.RefreshedAtMS != s.oldestRefreshMS {
 		s.oldestRefreshMS, s.progressAt = oldest.RefreshedAtMS, now
 	}
+}
+
+// GetDueOmissions returns, by shard, the omitted members for which its refresh should be repeated now.
+func (s *Supervisor) GetDueOmissions(now time.Duration) map[uint32]seat.Set {
+	due := map[uint32]seat.Set{}
+	for shard, omitted := range s.omissions {
+		if now-omitted.observedAt > repeatDelay {
+			due[shard] = omitted.seats
+		}
+	}
+	return due
 }
 
 // ObserveTick records the members whose reports are missing from the tick that state has just applied.
@@ -83,6 +104,8 @@ func (s *Supervisor) GetOmittedSeats(now time.Duration) seat.Set {
 
 // Conditions is the input of ShouldReplaceLeader.
 type Conditions struct {
+	// Current holds the members that have no reason to miss a refresh.
+	Current seat.Set
 	// DueRotations holds the current members whose member key has exceeded its lifetime.
 	DueRotations seat.Set
 	// ExpectsRefresh is true while a shard is overdue and a quorum is live.
@@ -100,11 +123,17 @@ func (s *Supervisor) ShouldReplaceLeader(conditions Conditions, now time.Duratio
 	if s.checkedAt = now; !conditions.ExpectsRefresh {
 		s.progressAt = now
 	}
+	var neglected seat.Set
+	for _, omitted := range s.omissions {
+		if now-omitted.observedAt > repeatTimeout {
+			neglected |= omitted.seats & conditions.Current
+		}
+	}
 	for i := range seat.Full.All() {
-		switch {
-		case !conditions.DueRotations.Has(i) || s.rotationDeadlines[i] == 0:
+		if !conditions.DueRotations.Has(i) || s.rotationDeadlines[i] == 0 {
 			s.rotationDeadlines[i] = now + rotationTimeout
-		case now > s.rotationDeadlines[i]:
+		}
+		if now > s.rotationDeadlines[i] || neglected.Has(i) {
 			s.omittedUntil[i] = max(s.omittedUntil[i], now+maxCheckInterval)
 		}
 	}

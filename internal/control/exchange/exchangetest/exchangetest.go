@@ -31,6 +31,8 @@ type Group struct {
 	Members     [seat.Count]*Member
 	OperatorKey ed25519.PrivateKey
 	ClockMS     int64
+	// StableHolders is what every member reports as live. With the empty set, any quorum suffices.
+	StableHolders seat.Set
 	// AlterRequest and AlterResponse, unless they are nil, may modify each message of an exchange.
 	AlterRequest  func(to seat.Index, request *exchange.Request)
 	AlterResponse func(from seat.Index, response *exchange.Response)
@@ -73,6 +75,9 @@ func (m *Member) GetState() *groupstate.State { return m.group.State }
 
 // GetClockMS returns the group's ClockMS.
 func (m *Member) GetClockMS() int64 { return m.group.ClockMS }
+
+// GetStableHolders returns the group's StableHolders.
+func (m *Member) GetStableHolders(uint32) seat.Set { return m.group.StableHolders }
 
 // SignAsMember signs with Key.
 func (m *Member) SignAsMember(digest [32]byte) []byte { return ed25519.Sign(m.Key, digest[:]) }
@@ -182,7 +187,7 @@ func (g *Group) CommitRecord(record *groupstate.Record) {
 
 // GetKeygenSubject returns the subject of the next new shard.
 func (g *Group) GetKeygenSubject(c curve.ID) groupstate.Subject {
-	return groupstate.Subject{Shard: uint32(len(g.State.Shards)), Curve: c, SlotCount: SlotCount}
+	return g.State.GetKeygenSubject(c, SlotCount)
 }
 
 // AddShard generates and commits a shard.
