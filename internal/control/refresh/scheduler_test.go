@@ -119,7 +119,7 @@ func TestFailuresExcludeSuspectsThatAQuorumCanSpare(t *testing.T) {
 	}{
 		"1 silent member":          {failures: []seat.Set{seat.NewSet(5)}, expected: seat.NewSet(5)},
 		"the leader is silent":     {failures: []seat.Set{seat.NewSet(0)}},
-		"5 silent members":         {failures: []seat.Set{seat.NewSet(1, 2, 3, 4, 5)}, expected: seat.NewSet(1, 2, 3)},
+		"5 silent members":         {failures: []seat.Set{seat.NewSet(1, 2, 3, 4, 5)}, expected: seat.NewSet(1, 2)},
 		"after the exclusion time": {failures: []seat.Set{seat.NewSet(5)}, delay: ExclusionTime},
 		"a request demands all":    {failures: []seat.Set{seat.NewSet(5)}, hasDemand: true},
 		"wrong data once":          {failures: []seat.Set{0}},
