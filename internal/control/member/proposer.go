@@ -81,7 +81,7 @@ func (m *Member) advanceLeadership() {
 	if !m.log.CanPropose() || m.state.Index != m.store.GetLastIndex() {
 		return
 	}
-	if m.state.GetTopologyVersion() < m.topology.Version && m.canSpareReplacedSeats() {
+	if m.canLogTopology() {
 		m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: m.topology.Document}}))
 		return
 	}

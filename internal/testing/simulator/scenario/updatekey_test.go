@@ -34,14 +34,14 @@ func (h *theft) copyAndHealMember(node *simulator.Node, nextShard uint32) {
 	for _, key := range stolen.memberKeys {
 		require.NotContains(h.t, h.GetCertifiedState().Roster.Keys, roster.GetPublicKey(key))
 	}
-	require.Less(h.t, slices.Max(h.deriveSecrets(*stolen).listEpochs(node.Seat, h.keyID.Shard)), h.getEpoch())
+	require.Less(h.t, slices.Max(h.deriveSecrets(*stolen).ListEpochs(node.Seat, h.keyID.Shard)), h.getEpoch())
 }
 
 func (h *theft) requireShardIsSecret(number uint32) {
 	h.WaitUntil(recoveryTimeout, "the new shard", func() bool { return len(h.GetCertifiedState().Shards) > int(number) })
 	h.WaitForConvergence(recoveryTimeout)
 	shard := h.GetCertifiedState().Shards[number]
-	require.Zero(h.t, h.deriveSecrets(h.copies...).countRebuiltKeys(number, shard), "private keys rebuilt, of %d in shard %d", shard.SlotCount, number)
+	require.Zero(h.t, h.deriveSecrets(h.copies...).CountRebuiltKeys(number), "private keys rebuilt, of %d in shard %d", shard.SlotCount, number)
 }
 
 func TestOffersOfAFailedKeyGenerationHeal(t *testing.T) {
