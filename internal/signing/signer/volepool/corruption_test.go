@@ -130,6 +130,7 @@ func preferSigners(g *signingtest.Group) {
 
 func TestECDSAEachAlteredSessionField(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners.With(4))
+	g.AdvanceTime(maxFailureBurst * failureInterval)
 	alterations := listSessionAlterations()
 	require.Len(t, alterations, 20)
 	for _, a := range alterations {
@@ -170,6 +171,7 @@ func TestECDSAEachAlteredSessionField(t *testing.T) {
 func TestECDSAEachAlteredPairwiseField(t *testing.T) {
 	members := signingtest.FirstSigners.With(4)
 	g := newECDSAGroup(t, 1, members)
+	g.AdvanceTime(maxFailureBurst * failureInterval)
 	pool := getPool(g, targetSeat)
 	for _, a := range listPairAlterations() {
 		var affected []*pairSetup

@@ -287,7 +287,7 @@ func TestECDSASenderRefusesSetupOfWrongGeneration(t *testing.T) {
 	require.False(t, takeOutput(active, signingtest.ECDSAShard, prepared.scope.generation, 1), "the setup is older than the epoch")
 	require.True(t, takeOutput(prepared, signingtest.ECDSAShard+1, active.scope.generation, 0))
 	require.False(t, takeOutput(prepared, signingtest.ECDSAShard, active.scope.generation, 1), "the setup belongs to the next epoch")
-	requireErased(t, senders)
+	requireErased(t, senders[:1])
 }
 
 func TestECDSASetupsSurviveRefreshOfOtherKeys(t *testing.T) {

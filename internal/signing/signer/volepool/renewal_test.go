@@ -141,6 +141,7 @@ func TestECDSAOversizedVOLERequestIsAFault(t *testing.T) {
 // The corrupt seat alters every setup response, so that check 1 fails, and invites again.
 func TestECDSASetupsAfterFailedChecksAreRateLimited(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	g.AdvanceTime(maxFailureBurst * failureInterval)
 	change := alteration{"Proof", wire.KindPairwise, pairSetupResponse, -32, true}
 	pool := getPool(g, corruptSeat)
 	failChecks := func(count int) int {
