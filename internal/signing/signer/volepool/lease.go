@@ -177,9 +177,9 @@ func (p *Pool) TakeSenderOutput(lease *Lease, peer seat.Index, id *wire.VOLEID) 
 		case lease.status.IsRevoked:
 		case setup == nil:
 			p.sendDiscardLocked(peer, id.Setup)
-		case !setup.scope.mayServe(lease):
+		case setup.scope.generation < lease.MinGeneration:
 			p.destroySetupLocked(setup)
-		default:
+		case setup.scope.mayServe(lease):
 			return setup
 		}
 		return nil

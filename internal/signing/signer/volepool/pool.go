@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
@@ -48,10 +49,16 @@ const pairHeaderSize = 1 + len(wire.SetupID{})
 const maxSetupCount = 4
 
 // Each failed check may be a wrong guess at bits of a new delta, so a peer gets
-// no setup beyond maxFailureBurst failures and one more per failureInterval.
+// no setup beyond one failure per failureInterval of this member's uptime, and maxFailureBurst at once.
 const (
 	maxFailureBurst = 64
 	failureInterval = 10 * time.Minute
+)
+
+// A setup costs 3 ms, so a peer may start setupBurst of them at once and one more per setupInterval.
+const (
+	setupBurst    = 64
+	setupInterval = 20 * time.Millisecond
 )
 
 type setupState uint8
@@ -123,6 +130,7 @@ type pairLink struct {
 	demandTime time.Time
 	// failuresExpireAt is when the failed checks are forgotten, at one per failureInterval.
 	failuresExpireAt time.Time
+	setupLimiter     *rate.Limiter
 }
 
 // Pool owns the pairwise OT setups and the VOLEs that are precomputed on
@@ -146,7 +154,7 @@ type Pool struct {
 // New returns a Pool without setups.
 func New(host *signer.Signer) *Pool {
 	factory := promauto.With(host.Registerer)
-	return &Pool{
+	p := &Pool{
 		host: host, bootID: wire.GenerateID(),
 		generationState: generationState{shardGenerations: map[uint32]uint64{}},
 		setups: factory.NewCounter(prometheus.CounterOpts{
@@ -156,6 +164,11 @@ func New(host *signer.Signer) *Pool {
 			Name: "dilmun_signing_ecdsa_waits_total", Help: "ECDSA sessions that waited for a VOLE or an OT setup.",
 		}),
 	}
+	for peer := range p.links {
+		p.links[peer].failuresExpireAt = host.Scheduler.Now().Add((maxFailureBurst - 1) * failureInterval)
+		p.links[peer].setupLimiter = rate.NewLimiter(rate.Every(setupInterval), setupBurst)
+	}
+	return p
 }
 
 // updateState runs change under the mutex, and then the effects that it has added.
@@ -200,7 +213,7 @@ func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
 		case p.isClosed:
 		case setup != nil:
 			p.dispatchPayloadLocked(setup, kind, body)
-		case kind == pairInvitation && p.isBlockedLocked(from):
+		case kind == pairInvitation && (p.isBlockedLocked(from) || !p.links[from].setupLimiter.AllowN(p.host.Scheduler.Now(), 1)):
 			// A discard would make the peer invite again at once.
 		case kind == pairInvitation:
 			p.acceptInvitationLocked(from, id, body)
@@ -379,8 +392,7 @@ func (p *Pool) failPeerLocked(peer seat.Index, cause error) {
 
 // isBlockedLocked reports whether a peer has failed too many checks to get a new setup.
 func (p *Pool) isBlockedLocked(peer seat.Index) bool {
-	expiryTime := p.links[peer].failuresExpireAt
-	return !expiryTime.IsZero() && expiryTime.Sub(p.host.Scheduler.Now()) > (maxFailureBurst-1)*failureInterval
+	return p.links[peer].failuresExpireAt.Sub(p.host.Scheduler.Now()) > (maxFailureBurst-1)*failureInterval
 }
 
 // EraseSecrets erases all setups and VOLEs, and ends the pool.
