@@ -218,3 +218,9 @@ The weaker form therefore stays. It allows no `overloaded`, so it would have fai
 | `TestSingleOperatorMigratesWithOneOrderAndAnyOperatorRevokes` | It expected that a revocation voids an approved order. It now expects both to take effect, and at most 31 operators. | The specified behaviour changed. The revoked credential is still checked. |
 | `TestOneOperatorCanOnlyRevoke` | It compares with `Supersedes`, not `Includes`, and the credential that is added again has its `added_version`. | As strict: revocations are a set, no longer a chain. |
 | `TestQuorumVectorIsCurrent` | Replaced by `TestReleasedDocumentsOpenAndTakeOrders`, on the same unchanged file. | The file now is a fixture of 5de5922, which no current writer produces. |
+
+## Five participants
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestFailuresExcludeSuspectsThatAQuorumCanSpare` | With 5 silent members of 7, the leader excludes 2 instead of 3. | It follows the rule that a plan of 4 omits no live member, and still requires the exact set. |
