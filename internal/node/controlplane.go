@@ -76,7 +76,7 @@ func (m *storedMember) open() error {
 		Group: n.group, Seat: n.seat, OperatorKey: n.config.OperatorPublicKey, Topology: current,
 		Keystore: m.keystore, Shards: shards, Store: m.store, Witness: n.witness, Ring: n.ring,
 		Clock: systemClock{}, Network: controlNetwork{n.transport}, Logger: n.logger, JitterSeed: rand.Uint64(),
-		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges,
+		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges, GetRenewalTime: n.direct.GetRenewalTime,
 	})
 	return err
 }

@@ -103,6 +103,7 @@ func (w metricWriter) writeStatus(status *member.Status, self seat.Index) {
 	w.writeCounter("refreshed_keys_total", "Shares refreshed.", counters.RefreshedKeys)
 	w.writeCounter("generated_keys_total", "Keys generated.", counters.GeneratedKeys)
 	w.writeCounter("repaired_shards_total", "Shards repaired.", counters.RepairedShards)
+	w.writeCounter("served_repairs_total", "Parts of a shard that this node sent to a member under repair.", counters.ServedRepairs)
 	w.writeCounter("failed_exchanges_total", "Refresh and key generation attempts that failed.", counters.FailedExchanges)
 	w.writeCounter("rejected_messages_total", "Control messages that were invalid.", counters.RejectedMessages)
 }

@@ -62,6 +62,8 @@ type Config struct {
 	// OnMemberKeys is called during Open and whenever the keystore's member
 	// keys change. The transport must then prove the new keys on new connections.
 	OnMemberKeys func()
+	// GetRenewalTime returns the time that clients need, after OnMemberKeys, to replace their connections.
+	GetRenewalTime func() time.Duration
 	// OnKeyChanges may be nil. It is called with each entry that changes keys.
 	// With isReplay, an earlier process may have reported that entry already.
 	OnKeyChanges func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)
@@ -140,7 +142,7 @@ type SeatStatus struct {
 
 // Counters count events since Open.
 type Counters struct {
-	AppliedEpochs, RefreshedKeys, GeneratedKeys, RepairedShards, FailedExchanges, RejectedMessages uint64
+	AppliedEpochs, RefreshedKeys, GeneratedKeys, RepairedShards, ServedRepairs, FailedExchanges, RejectedMessages uint64
 }
 
 // Status is a snapshot of a member. It needs no quorum.

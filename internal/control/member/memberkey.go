@@ -15,9 +15,10 @@ func (m *Member) signAsMember(digest [32]byte) []byte {
 }
 
 func (m *Member) rotateMemberKey() {
-	self := m.config.Seat
+	self, renewalTime := m.config.Seat, m.config.GetRenewalTime()
 	commands, err := m.keys.Advance(m.state, self, memberkey.Conditions{
-		IsVoting: m.log.IsVoting(), HasQuorum: m.hasQuorum(), IsOld: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings)).Has(self),
+		IsVoting: m.log.IsVoting(), HasQuorum: m.hasQuorum(), RenewalTime: renewalTime,
+		IsOld: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) - renewalTime).Has(self),
 	})
 	m.store.RecordError(err)
 	for _, command := range commands {
@@ -26,10 +27,7 @@ func (m *Member) rotateMemberKey() {
 }
 
 func (m *Member) filterKeysOlderThan(age time.Duration) seat.Set {
-	groupTimeMS := m.groupClock.EstimateTimeMS(m.getUptime())
-	return seat.Full.Filter(func(i seat.Index) bool {
-		return time.Duration(groupTimeMS-m.state.Seats[i].KeySetAtMS)*time.Millisecond > age
-	})
+	return m.keys.FilterOlderThan(age, m.state, m.groupClock.EstimateTimeMS(m.getUptime()))
 }
 
 // Attest signs a digest of key records with the member key of the returned roster version.

@@ -107,3 +107,9 @@ func (m *Member) registerRepair(number uint32) {
 	repaired.Signature = m.signAsMember(repaired.ComputeDigest(m.scope))
 	m.sendCommand(&groupstate.Command{Repaired: repaired})
 }
+
+// RecordServedRepair leaves a trace, because a stolen member key can ask for repair as well.
+func (h host) RecordServedRepair(session repair.Session) {
+	h.m.counters.ServedRepairs++
+	h.m.config.Logger.Info("served a repair", "recipient_seat", session.Recipient, "helper_seats", session.Helpers, "shard", session.Shard, "epoch", session.Epoch)
+}

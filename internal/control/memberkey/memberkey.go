@@ -18,13 +18,36 @@ const (
 	// keyOverlap is the time for which both keys of a rotation are proven before
 	// and after it, so that no peer's connection loses its authority in between.
 	keyOverlap = 500 * time.Millisecond
+	// lifetimesPerInterval gives keys of 20 minutes at a refresh interval of 4 hours.
+	lifetimesPerInterval = 12
+	// minWindowInterval is the shortest refresh interval in which a cycle and two rotations fit. Shorter ones are for tests.
+	minWindowInterval = 90 * time.Second
 	// minKeyLifetime keeps a very short refresh interval from filling the log with rotations.
 	minKeyLifetime = 3 * time.Second
+	// maxExcessLifetime covers the renewal of client connections before a rotation, and the delay at which a missing one raises an alert.
+	maxExcessLifetime = 25 * time.Second
+	// MinHealingInterval is the shortest refresh interval in which GetMaxShareAge leaves room for a refresh cycle.
+	MinHealingInterval = 30 * time.Minute
 )
 
-// GetLifetime leaves slack for the rotation within the refresh interval.
+// GetLifetime returns the age at which a member key is replaced.
 func GetLifetime(settings topology.Settings) time.Duration {
-	return max(settings.GetRefreshInterval()/100*refresh.CyclePercent, minKeyLifetime)
+	interval := settings.GetRefreshInterval()
+	if interval < minWindowInterval {
+		return max(interval/100*refresh.CyclePercent, minKeyLifetime)
+	}
+	return interval / lifetimesPerInterval
+}
+
+// GetMaxShareAge returns the age of an epoch up to which all copies that give its shares lie in one refresh interval.
+// A copied member key obtains a share by repair: during the epoch if it was copied before it, and afterwards from
+// a member that was cut off in the epoch. So the copies span the epoch and one key lifetime on each side.
+func GetMaxShareAge(settings topology.Settings) time.Duration {
+	interval := settings.GetRefreshInterval()
+	if interval < MinHealingInterval {
+		return interval
+	}
+	return interval - 2*(GetLifetime(settings)+maxExcessLifetime)
 }
 
 // Keystore is the part of keystore.Keystore that holds the member keys.
@@ -49,6 +72,9 @@ type Keys struct {
 	stepAt      time.Duration
 	isCertified bool
 	origin      keyOrigin
+	// seenKeys holds the roster's keys, and seenAt the uptime at which this process first saw each.
+	seenKeys [seat.Count]roster.Key
+	seenAt   [seat.Count]time.Duration
 }
 
 // keyOrigin describes the last member key that this process generated.
@@ -85,7 +111,7 @@ func (k *Keys) storeKeys(current, pending ed25519.PrivateKey) error {
 func (k *Keys) Erase() {
 	clear(k.current)
 	clear(k.pending)
-	*k = Keys{config: k.config, origin: k.origin}
+	k.current, k.pending, k.isCertified = nil, nil, false
 }
 
 func (k *Keys) findKey(key roster.Key) ed25519.PrivateKey {
@@ -114,11 +140,25 @@ func (k *Keys) SignDigest(key roster.Key, digest [32]byte) []byte {
 	return nil
 }
 
+// FilterOlderThan returns the seats whose key in the roster is older than age by the group's time,
+// or by this process's uptime, because two corrupt members can hold back the group's time.
+func (k *Keys) FilterOlderThan(age time.Duration, state *groupstate.State, groupTimeMS int64) seat.Set {
+	now := k.config.GetUptime()
+	return seat.Full.Filter(func(i seat.Index) bool {
+		if k.seenKeys[i] != state.Roster.Keys[i] {
+			k.seenKeys[i], k.seenAt[i] = state.Roster.Keys[i], now
+		}
+		return max(time.Duration(groupTimeMS-state.Seats[i].KeySetAtMS)*time.Millisecond, now-k.seenAt[i]) > age
+	})
+}
+
 // Conditions is the input of Advance besides the state.
 type Conditions struct {
 	IsVoting, HasQuorum bool
-	// IsOld is true if the seat's key in the roster has exceeded its lifetime.
+	// IsOld is true if the seat's key in the roster reaches its lifetime within RenewalTime.
 	IsOld bool
+	// RenewalTime is the time that clients need to replace their connections, which end with the key.
+	RenewalTime time.Duration
 }
 
 // Advance stores a new key, has the log certify it, reports its origin, and erases the old one.
@@ -148,6 +188,7 @@ func (k *Keys) Advance(state *groupstate.State, self seat.Index, conditions Cond
 	// Without a quorum the new key would stay pending, and a copy of the keystore would hold both keys.
 	case (state.NeedsNewMemberKey(self) && !hasUnreportedOrigin || conditions.IsOld) && conditions.HasQuorum:
 		err = k.generateKey(state.RefreshRequestIndex)
+		k.stepAt += conditions.RenewalTime
 	}
 	return commands, err
 }

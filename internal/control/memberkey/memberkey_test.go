@@ -10,7 +10,10 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // fixture is seat 0 of a group, and its keystore.
@@ -86,4 +89,30 @@ func TestBothKeysOverlapBeforeAndAfterTheRotation(t *testing.T) {
 	require.False(t, f.HasKey(oldKey))
 	require.Equal(t, rotation.NewKey, roster.GetPublicKey(f.storedCurrent))
 	require.Nil(t, f.storedNext)
+}
+
+func TestRotationWaitsForTheRenewalOfConnections(t *testing.T) {
+	f := newFixture(t)
+	conditions := Conditions{IsVoting: true, HasQuorum: true, IsOld: true, RenewalTime: 4 * time.Second}
+	for _, f.uptime = range []time.Duration{0, keyOverlap + conditions.RenewalTime - 1, keyOverlap + conditions.RenewalTime} {
+		commands, err := f.Advance(f.state, 0, conditions)
+		require.NoError(t, err)
+		require.Equal(t, f.uptime == keyOverlap+conditions.RenewalTime, len(commands) > 0)
+	}
+}
+
+func TestKeysAgeWhileTheGroupTimeStandsStill(t *testing.T) {
+	f := newFixture(t)
+	require.Zero(t, f.FilterOlderThan(time.Minute, f.state, 0))
+	f.uptime += time.Minute + 1
+	f.state.Roster.Keys[2][0]++
+	require.Equal(t, seat.Full.Without(2), f.FilterOlderThan(time.Minute, f.state, 0))
+}
+
+func TestShareAgeAlertKeepsTheWindowWithinTheInterval(t *testing.T) {
+	for _, interval := range []time.Duration{MinHealingInterval, time.Hour, 4 * time.Hour, 24 * time.Hour} {
+		settings := topology.Settings{RefreshIntervalMS: interval.Milliseconds()}
+		require.Less(t, GetMaxShareAge(settings)+2*GetLifetime(settings), interval)
+		require.Greater(t, GetMaxShareAge(settings), interval/100*(refresh.CyclePercent+5), "the age at which the leader hurries")
+	}
 }

@@ -39,7 +39,9 @@ func (h *Helper) HandleRequest(from seat.Index, request *Request) (*Response, er
 	if erase.Call(func() { err = h.runRound(from, request, &response) }); err != nil {
 		return &Response{Round: request.Round, Session: request.Session, IsRefusal: true}, err
 	}
-	attempt.last = response
+	if attempt.last = response; request.Round == RoundParts {
+		h.Host.RecordServedRepair(request.Session)
+	}
 	return &response, nil
 }
 

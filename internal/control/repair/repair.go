@@ -82,4 +82,6 @@ type Host interface {
 	// SignAsMember signs with the member key in the state's roster.
 	SignAsMember(digest [32]byte) []byte
 	SendRepairRequest(to seat.Index, request *Request)
+	// RecordServedRepair is called once for each part that a helper sends.
+	RecordServedRepair(Session)
 }

@@ -273,3 +273,5 @@ func TestEveryMutatedFieldFailsOrGivesTheRightShares(t *testing.T) {
 		}
 	}
 }
+
+func (host) RecordServedRepair(Session) {}

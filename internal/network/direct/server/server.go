@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -30,10 +29,9 @@ const (
 	maxServerUnsentSize         = 128 << 10
 	// maxHeldFrameCount bounds the requests whose replies wait for one write.
 	maxHeldFrameCount = 16
-	// A connection is renewed after 1 to 2 times renewalInterval, and closed
-	// 1 to 2 times checkInterval after that if the client ignores the request.
-	renewalInterval = 10 * time.Minute
-	// checkInterval is also the silence after which a connection is closed.
+	// renewalGap separates two requests to renew a connection, so that handshakes take a small part of one core.
+	renewalGap = 10 * time.Millisecond
+	// checkInterval is the silence after which a connection is closed.
 	checkInterval = 10 * time.Second
 )
 
@@ -53,8 +51,8 @@ type Server struct {
 	config Config
 
 	mutex sync.Mutex
-	// connections holds the time at which each open connection must be renewed.
-	connections      map[*serverConnection]time.Time
+	// connections holds whether each open connection must be renewed.
+	connections      map[*serverConnection]bool
 	current, pending memberKey
 }
 
@@ -71,7 +69,7 @@ type serverConnection struct {
 
 // New returns a Server that serves nothing until RegisterProtocol.
 func New(config Config) *Server {
-	s := &Server{config: config, connections: map[*serverConnection]time.Time{}}
+	s := &Server{config: config, connections: map[*serverConnection]bool{}}
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "dilmun_direct_connections", Help: "Open connections of clients that coordinate for themselves.",
 	}, func() float64 {
@@ -108,8 +106,8 @@ func (s *Server) RegisterProtocol(ctx context.Context, httpServer *http.Server, 
 //
 // A copy of the node's memory contains the traffic keys, with which a thief
 // could send requests in a client's name. That must end when the copy's member
-// key does. So clients renew their connections when a new key is pending, and
-// those that are older than the current key are closed.
+// key does. So clients renew their connections one after another when a new key
+// is pending, and those that are older than the current key are closed.
 func (s *Server) SetMemberKeys(current, pending roster.Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -125,13 +123,30 @@ func (s *Server) SetMemberKeys(current, pending roster.Key) {
 	if isPendingNew {
 		s.pending = memberKey{pending, now}
 	}
+	var delay time.Duration
 	for c := range s.connections {
 		if c.GetStartTime().Before(s.current.startTime) {
 			c.Close()
 		} else if isPendingNew {
-			s.connections[c] = now
-			s.sendStatus(c.Stream, direct.Status{MustRenew: true})
+			time.AfterFunc(delay, func() { s.requestRenewal(c) })
+			delay += renewalGap
 		}
+	}
+}
+
+// GetRenewalTime returns the time in which SetMemberKeys asks all clients to renew their connections.
+func (s *Server) GetRenewalTime() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Duration(len(s.connections)) * renewalGap
+}
+
+func (s *Server) requestRenewal(c *serverConnection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isOpen := s.connections[c]; isOpen {
+		s.connections[c] = true
+		s.sendStatus(c.Stream, direct.Status{MustRenew: true})
 	}
 }
 
@@ -148,7 +163,7 @@ func (s *Server) serveStream(stream *transport.Stream, chargeRateLimit func(*top
 	}
 	defer s.removeConnection(c)
 	stream.HoldWrites()
-	s.answerPing(c)
+	s.sendStatus(c.Stream, direct.Status{})
 	client := s.config.Signer.AttachClient(signer.ClientConfig{
 		CredentialID: c.credential.GetID(),
 		Authorize: func(request *auth.Request) error {
@@ -202,22 +217,22 @@ func (s *Server) admitConnection(stream *transport.Stream) (*serverConnection, e
 func (s *Server) addConnection(c *serverConnection) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	credentialCount := 0
-	for other := range s.connections {
-		if other.credential == c.credential {
-			credentialCount++
+	// A connection that must be renewed does not count, or it would keep out its own successor.
+	totalCount, credentialCount := 0, 0
+	for other, mustRenew := range s.connections {
+		if !mustRenew {
+			if totalCount++; other.credential == c.credential {
+				credentialCount++
+			}
 		}
 	}
 	switch {
-	case len(s.connections) >= maxConnectionCount || credentialCount >= maxConnectionsPerCredential:
+	case totalCount >= maxConnectionCount || credentialCount >= maxConnectionsPerCredential:
 		return fmt.Errorf("node %d accepts %d direct connections, and %d per credential", s.config.Node, maxConnectionCount, maxConnectionsPerCredential)
-	case c.GetStartTime().Before(s.current.startTime):
+	case c.GetStartTime().Before(s.current.startTime) || c.GetStartTime().Before(s.pending.startTime):
 		return fmt.Errorf("the connection is older than the member key of node %d; connect again", s.config.Node)
-	case c.GetStartTime().Before(s.pending.startTime):
-		s.connections[c] = time.Now()
-	default:
-		s.connections[c] = time.Now().Add(renewalInterval + rand.N(renewalInterval))
 	}
+	s.connections[c] = false
 	return nil
 }
 
@@ -227,22 +242,10 @@ func (s *Server) removeConnection(c *serverConnection) {
 	delete(s.connections, c)
 }
 
-// getOverdueTime returns the time since the connection's renewal was due, which may be negative. A removed connection is long overdue.
-func (s *Server) getOverdueTime(c *serverConnection) time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return time.Since(s.connections[c])
-}
-
-func (s *Server) answerPing(c *serverConnection) {
-	s.sendStatus(c.Stream, direct.Status{MustRenew: s.getOverdueTime(c) >= 0})
-}
-
-// scheduleCheck closes the connection once it is silent, overdue or revoked.
+// scheduleCheck closes the connection once it is silent or revoked.
 func (s *Server) scheduleCheck(c *serverConnection) {
 	time.AfterFunc(checkInterval, func() {
-		_, err := c.credential.FindCredential(s.config.GetTopology().Topology)
-		if err == nil && s.getOverdueTime(c) < checkInterval && c.CheckReceived() {
+		if _, err := c.credential.FindCredential(s.config.GetTopology().Topology); err == nil && c.CheckReceived() {
 			s.scheduleCheck(c)
 		} else {
 			c.Close()
@@ -274,7 +277,7 @@ func (s *Server) receiveFrames(c *serverConnection, client *signer.Client) {
 			c.HoldWrites()
 		}
 		if direct.IsControlFrame(frame) && len(frame) == len(direct.PingFrame) {
-			s.answerPing(c)
+			s.sendStatus(c.Stream, direct.Status{})
 		} else if !client.Receive(frame) {
 			return
 		}

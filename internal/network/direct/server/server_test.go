@@ -323,7 +323,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 	var placeholders []*serverConnection
 	for open := slices.Collect(maps.Keys(server.connections))[0]; len(server.connections) < maxConnectionsPerCredential; {
 		placeholder := &serverConnection{credential: open.credential}
-		placeholders, server.connections[placeholder] = append(placeholders, placeholder), time.Time{}
+		placeholders, server.connections[placeholder] = append(placeholders, placeholder), false
 	}
 	server.mutex.Unlock()
 	refused := g.dialNode(0)
