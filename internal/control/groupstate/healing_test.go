@@ -44,14 +44,14 @@ func TestSeatHealsInARecordThatFollowsItsKeyOrigin(t *testing.T) {
 func TestRecentMemberKeyProvesAConflictAfterManyRotations(t *testing.T) {
 	f := newFixture(t, testScope)
 	var keys []ed25519.PrivateKey
-	for range 300 {
+	for range 2100 {
 		keys = append(keys, f.Members[0].Key)
 		f.rotateKey(0)
 	}
-	for _, rotationIndex := range []int{0, 127, 172, 299} {
+	for _, rotationIndex := range []int{0, 504, 1023, 1076, 2099} {
 		f.Members[0].Key = keys[rotationIndex]
 		freeze := f.buildFreeze(0, f.State.Roster.Keys[0])
 		require.NoError(t, f.State.CheckCommand(&freeze), "the key that rotation %d replaced", rotationIndex)
 	}
-	require.Len(t, f.State.Seats[0].RetiredKeys, 256)
+	require.Len(t, f.State.Seats[0].RetiredKeys, 2048)
 }

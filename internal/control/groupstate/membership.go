@@ -14,7 +14,8 @@ import (
 
 // Seat.RetiredKeys keeps the maxRetiredKeyCount oldest keys, which a thief cannot rotate out
 // of the list, and as many of the newest, because each refresh request retires a key.
-const maxRetiredKeyCount = 128
+// By default 504 keys are retired within the absence limit.
+const maxRetiredKeyCount = 1024
 
 // Rotation replaces a member key. It is signed with the key that it replaces.
 type Rotation struct {
@@ -171,10 +172,14 @@ func (s *State) applyRoster(after roster.Roster) {
 				shard.setUpdateKey(i, upke.PublicKey{})
 			}
 		case after.Keys[i] != s.Roster.Keys[i]:
-			if len(member.RetiredKeys) == 2*maxRetiredKeyCount {
-				member.RetiredKeys = slices.Delete(member.RetiredKeys, maxRetiredKeyCount, maxRetiredKeyCount+1)
+			limit := maxRetiredKeyCount
+			if s.isEntryBefore(3) {
+				limit = 128
 			}
-			if len(member.RetiredKeys) < maxRetiredKeyCount || !s.isEntryBefore(2) {
+			if len(member.RetiredKeys) == 2*limit {
+				member.RetiredKeys = slices.Delete(member.RetiredKeys, limit, limit+1)
+			}
+			if len(member.RetiredKeys) < limit || !s.isEntryBefore(2) {
 				member.RetiredKeys = append(member.RetiredKeys, RetiredKey{Key: s.Roster.Keys[i], RetiredAtMS: s.TimeMS})
 			}
 			member.KeySetAtMS = s.TimeMS

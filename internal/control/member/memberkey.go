@@ -32,7 +32,7 @@ func (m *Member) filterKeysOlderThan(age time.Duration) seat.Set {
 
 // Attest signs a digest of key records with the member key of the returned roster version.
 func (m *Member) Attest(digest [32]byte) (rosterVersion uint64, signature []byte, err error) {
-	if m.IsProven() {
+	if m.maySign() {
 		if signature := m.signAsMember(digest); signature != nil {
 			return m.state.Roster.Version, signature, nil
 		}

@@ -108,6 +108,8 @@ func (m *Member) registerRepair(number uint32) {
 	m.sendCommand(&groupstate.Command{Repaired: repaired})
 }
 
+func (h host) IsProven() bool { return h.m.IsProven() }
+
 // RecordServedRepair leaves a trace, because a stolen member key can ask for repair as well.
 func (h host) RecordServedRepair(session repair.Session) {
 	h.m.counters.ServedRepairs++

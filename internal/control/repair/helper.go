@@ -51,6 +51,9 @@ func (h *Helper) runRound(from seat.Index, request *Request, response *Response)
 	if shard == nil || shard.Epoch != session.Epoch || session.Recipient != from {
 		return fmt.Errorf("shard %d is not at epoch %d, or the sender is not the recipient", session.Shard, session.Epoch)
 	}
+	if !h.Host.IsProven() {
+		return errors.New("the helper is unproven")
+	}
 	secrets, err := h.Host.LoadShard(state.GetSubject(session.Shard))
 	if err != nil {
 		return err

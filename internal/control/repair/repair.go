@@ -82,6 +82,8 @@ type Host interface {
 	// SignAsMember signs with the member key in the state's roster.
 	SignAsMember(digest [32]byte) []byte
 	SendRepairRequest(to seat.Index, request *Request)
+	// IsProven is false while the disk may have been restored, with a roster from any earlier time.
+	IsProven() bool
 	// RecordServedRepair is called once for each part that a helper sends.
 	RecordServedRepair(Session)
 }

@@ -275,3 +275,5 @@ func TestEveryMutatedFieldFailsOrGivesTheRightShares(t *testing.T) {
 }
 
 func (host) RecordServedRepair(Session) {}
+
+func (host) IsProven() bool { return true }
