@@ -13,10 +13,26 @@ import (
 // Agent answers the messages of dilmun.v1.KeyService and AgentService through a Client,
 // which authorizes each with its credential. `dilmun agent` serves it, and
 // docs/agent.md describes it. Its errors are those of the Client.
-type Agent struct{ client *Client }
+type Agent struct {
+	client         *Client
+	maxCreateCount uint32
+}
 
-// NewAgent returns an Agent that works until c is closed.
-func (c *Client) NewAgent() *Agent { return &Agent{c} }
+// NewAgent returns an Agent that works until c is closed, and creates up to maxCreateCount keys per call.
+func (c *Client) NewAgent(maxCreateCount uint32) *Agent { return &Agent{c, maxCreateCount} }
+
+// CheckReady returns nil if a node answers, and the newest topology has the client's credential.
+func (a *Agent) CheckReady(ctx context.Context) error {
+	c := a.client
+	if _, err := c.FetchTopology(ctx); err != nil {
+		return err
+	}
+	request := &auth.Request{Operation: auth.GetStatus}
+	if err := c.authorizeRequest(request, nil); err != nil {
+		return err
+	}
+	return request.Authenticate(c.topology.Load().Topology)
+}
 
 // decodeRequest returns a valid request that lacks only the credential's signature. It keeps the
 // caller's request ID and expiry, because an owner's signature covers them.
@@ -32,7 +48,7 @@ func (a *Agent) decodeRequest(ctx context.Context, operation auth.Operation, mes
 	case len(request.OwnerSignature)+len(request.NewOwnerSignatures) > 0 && (request.RequestID == "" || request.ExpiresAtMS == 0):
 		err = apierror.New(apierror.InvalidArgument, "an owner's signature needs the request_id and expires_at_ms of the statement that it signs; BuildStatement returns both")
 	case operation == auth.CreateKey:
-		err = prepareCreation(request)
+		err = a.prepareCreation(request)
 	}
 	if err == nil {
 		err = cmp.Or(c.completeRequest(request, nil), request.Validate())

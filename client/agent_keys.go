@@ -10,14 +10,11 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 )
 
-// maxAgentCreateCount keeps a response below the 4 MiB that gRPC clients accept by default.
-const maxAgentCreateCount = 16_384
-
 // prepareCreation refuses the fields that the Client sets for each batch, and lets request pass validation with any count.
-func prepareCreation(request *auth.Request) error {
+func (a *Agent) prepareCreation(request *auth.Request) error {
 	switch {
-	case request.Count > maxAgentCreateCount:
-		return apierror.New(apierror.InvalidArgument, "count is %d, expected 1 to %d through the agent", request.Count, maxAgentCreateCount)
+	case request.Count > a.maxCreateCount:
+		return apierror.New(apierror.InvalidArgument, "count is %d, expected 1 to %d through the agent", request.Count, a.maxCreateCount)
 	case request.BatchSize != 0 || request.BatchIndex != 0 || request.HomeGroup != nil || request.KnownGroupCount != 0 || request.AllowRedirect || request.ExpiresAtMS != 0:
 		return apierror.New(apierror.InvalidArgument,
 			"the agent sets batch_size, batch_index, home_group, known_group_count, allow_redirect and expires_at_ms of a creation itself; omit them")
@@ -80,19 +77,47 @@ func (a *Agent) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequ
 	return &dilmunv1.CreateKeysResponse{Keys: encodeKeys(keys...)}, nil
 }
 
-// GetKey implements dilmunv1connect.KeyServiceHandler. It never returns an unconfirmed record.
-func (a *Agent) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.GetKeyResponse, error) {
+// FindKey implements dilmunv1connect.AgentServiceHandler.
+func (a *Agent) FindKey(ctx context.Context, message *dilmunv1.FindKeyRequest) (*dilmunv1.GetKeyResponse, error) {
+	scheme, err := ParseScheme(message.GetScheme())
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	key, err := a.client.FindKey(ctx, scheme, message.GetLabel())
+	if err != nil {
+		return nil, err
+	}
+	response := &dilmunv1.GetKeyResponse{Key: encodeKeys(*key)[0]}
+	return response, apiwire.AddAddresses(response, message.GetBitcoinPrefix())
+}
+
+// fetchKey has the results of fetchConfirmedKeys.
+func (a *Agent) fetchKey(ctx context.Context, message *dilmunv1.GetKeyRequest) ([]Key, error) {
 	request, err := a.decodeRequest(ctx, auth.GetKey, message)
 	if err != nil {
 		return nil, err
 	}
 	a.client.signRequest(request)
-	keys, err := a.client.fetchKey(ctx, request)
+	return a.client.fetchKey(ctx, request)
+}
+
+// GetKey implements dilmunv1connect.KeyServiceHandler. It never returns an unconfirmed record.
+func (a *Agent) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.GetKeyResponse, error) {
+	keys, err := a.fetchKey(ctx, message)
 	if err != nil {
 		return nil, err
 	}
 	response := &dilmunv1.GetKeyResponse{Key: encodeKeys(keys...)[0]}
 	return response, apiwire.AddAddresses(response, message.GetBitcoinPrefix())
+}
+
+// ReadKey implements dilmunv1connect.AgentServiceHandler.
+func (a *Agent) ReadKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.ReadKeyResponse, error) {
+	keys, err := a.fetchKey(ctx, message)
+	if err != nil && (len(keys) == 0 || apierror.GetCode(err) != apierror.NoQuorum) {
+		return nil, err
+	}
+	return &dilmunv1.ReadKeyResponse{Key: encodeKeys(keys...)[0], IsConfirmed: err == nil}, nil
 }
 
 // ListKeys implements dilmunv1connect.KeyServiceHandler.

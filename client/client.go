@@ -15,12 +15,12 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -54,6 +54,9 @@ type Options struct {
 	Protocol Protocol
 	// Dialer opens the connections. It may be nil.
 	Dialer *net.Dialer
+	// OnTopology, unless it is nil, receives the topology with which the client starts, and each newer one in order. Store
+	// the document for Profile.LastTopology, so that a restart trusts no retired operator or CA again.
+	OnTopology func(document []byte)
 }
 
 // Protocol is the protocol and the encoding of API requests.
@@ -86,12 +89,13 @@ type session struct {
 	// hasFreeFallback is set while a signature goes through a member without a charge to the budget.
 	hasFreeFallback atomic.Bool
 	topology        atomic.Pointer[topology.Signed]
+	adoptionMutex   sync.Mutex
 	follower        *routing.TopologyFollower
 	rosters         *routing.RosterFollower
 }
 
 // New returns a client for the cluster in profile. It uses the network only if
-// the profile has no topology file.
+// the profile has no topology.
 func New(ctx context.Context, profile *Profile, options Options) (*Client, error) {
 	if err := validateConfiguration(profile, options); err != nil {
 		return nil, err
@@ -101,11 +105,11 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 	if err := c.operatorKey.UnmarshalText([]byte(profile.OperatorPublicKey)); err != nil {
 		return nil, fmt.Errorf("operator_public_key in the profile: %w", err)
 	}
-	roots, err := pki.LoadRoots(profile.CACertificateFile)
+	roots, err := profile.loadRoots()
 	if err != nil {
 		return nil, fmt.Errorf("ca_certificate_file in the profile: %w", err)
 	}
-	if c.credentialKey, err = inputfile.LoadEd25519Key(profile.CredentialKeyFile); err != nil {
+	if c.credentialKey, err = profile.loadCredentialKey(); err != nil {
 		return nil, fmt.Errorf("credential_key_file in the profile: %w", err)
 	}
 	c.roots, roots.OnUnknownAuthority = roots, c.fetchAuthorities

@@ -1,18 +1,20 @@
 package client
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"path/filepath"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
 
 // ProfileFormat is the value of Profile.Format that this version reads.
 const ProfileFormat = 1
 
 // Profile tells a client how to find a cluster, what to trust, and who it is.
-// It needs TopologyFile, Seeds or both.
+// It needs a topology, Seeds or both.
 type Profile struct {
 	Format int `json:"format"`
 	// CACertificateFile holds the cluster's CA certificate in PEM.
@@ -29,6 +31,15 @@ type Profile struct {
 	// CredentialKeyFile holds the credential's Ed25519 private key in PKCS #8,
 	// as "openssl genpkey -algorithm ed25519" writes it.
 	CredentialKeyFile string `json:"credential_key_file"`
+
+	// CACertificate, TopologyDocument and CredentialKey replace the respective file, for a program that
+	// gets them from a secret manager.
+	CACertificate    string             `json:"-"`
+	TopologyDocument []byte             `json:"-"`
+	CredentialKey    ed25519.PrivateKey `json:"-"`
+	// LastTopology is a document that Options.OnTopology received in an earlier process. The
+	// client adopts it as it would a node's, and so ignores an older or an invalid one.
+	LastTopology []byte `json:"-"`
 }
 
 // Seed is the API address of one node.
@@ -60,4 +71,21 @@ func LoadProfile(path string) (*Profile, error) {
 		}
 	}
 	return profile, nil
+}
+
+func (p *Profile) loadRoots() (*pki.Roots, error) {
+	if p.CACertificate != "" {
+		return pki.ParseRoots([]byte(p.CACertificate))
+	}
+	return pki.LoadRoots(p.CACertificateFile)
+}
+
+func (p *Profile) loadCredentialKey() (ed25519.PrivateKey, error) {
+	switch len(p.CredentialKey) {
+	case 0:
+		return inputfile.LoadEd25519Key(p.CredentialKeyFile)
+	case ed25519.PrivateKeySize:
+		return p.CredentialKey, nil
+	}
+	return nil, fmt.Errorf("CredentialKey has %d bytes, expected %d; expand a seed with ed25519.NewKeyFromSeed", len(p.CredentialKey), ed25519.PrivateKeySize)
 }

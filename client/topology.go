@@ -32,22 +32,27 @@ func (c *Client) GetGroupCount() int { return len(c.topology.Load().Groups) }
 // GetNodeCount returns the number of nodes in the newest topology that the client knows.
 func (c *Client) GetNodeCount() int { return c.topology.Load().GetNodeCount() }
 
-func (c *Client) loadTopology(ctx context.Context, profile *Profile) error {
-	if profile.TopologyFile == "" {
-		if len(profile.Seeds) == 0 {
-			return errors.New("the profile needs topology_file or seeds")
-		}
-		_, err := c.FetchTopology(ctx)
-		return err
+func (c *Client) loadTopology(ctx context.Context, profile *Profile) (err error) {
+	document := profile.TopologyDocument
+	if len(document) == 0 && profile.TopologyFile != "" {
+		document, err = inputfile.ReadText(profile.TopologyFile, topology.MaxDocumentSize)
+	} else if len(document) == 0 && len(profile.Seeds) == 0 {
+		return errors.New("the profile needs topology_file or seeds")
 	}
-	document, err := inputfile.ReadText(profile.TopologyFile, topology.MaxDocumentSize)
-	if err == nil {
-		err = c.adoptTopology(ctx, document)
+	if err == nil && (len(document) > 0 || profile.TopologyFile != "") {
+		err = c.replaceTopology(document, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("topology_file in the profile: %w", err)
 	}
-	return nil
+	// The nodes supply a damaged document again.
+	_ = c.replaceTopology(profile.LastTopology, nil)
+	if current := c.topology.Load(); current == nil {
+		_, err = c.FetchTopology(ctx)
+	} else if c.options.OnTopology != nil {
+		c.options.OnTopology(current.Document)
+	}
+	return err
 }
 
 func (c *Client) getTopologyVersion() uint64 {
@@ -57,33 +62,37 @@ func (c *Client) getTopologyVersion() uint64 {
 	return 0
 }
 
-// adoptTopology verifies document and uses it if it is newer.
 func (c *Client) adoptTopology(_ context.Context, document []byte) error {
+	return c.replaceTopology(document, c.options.OnTopology)
+}
+
+// replaceTopology verifies document and uses it if it is newer. onChange may be nil.
+func (c *Client) replaceTopology(document []byte, onChange func(document []byte)) error {
 	next, err := topology.Parse(document, c.operatorKey)
 	if err != nil {
 		return apierror.New(apierror.InvalidArgument, "%v", err)
 	}
-	for {
-		current := c.topology.Load()
-		if current != nil && next.ClusterID != current.ClusterID {
-			return apierror.New(apierror.InvalidArgument, "the topology is of cluster %q, expected %q", next.ClusterID, current.ClusterID)
-		}
-		if current != nil && next.Version > current.Version && len(next.Groups) < len(current.Groups) {
-			return apierror.New(apierror.InvalidArgument, "the topology has %d groups, expected at least %d", len(next.Groups), len(current.Groups))
-		}
-		if current != nil && next.Version <= current.Version {
-			return nil
-		}
-		if current != nil {
-			if err := next.CheckSuccessor(current.Authority, current.ListRevocations()); err != nil {
-				return apierror.New(apierror.InvalidArgument, "%v", err)
-			}
-		}
-		if c.topology.CompareAndSwap(current, next) {
-			c.roots.ReplaceCertificates(next.CACertificates)
-			return nil
+	c.adoptionMutex.Lock()
+	defer c.adoptionMutex.Unlock()
+	switch current := c.topology.Load(); {
+	case current == nil:
+	case next.ClusterID != current.ClusterID:
+		return apierror.New(apierror.InvalidArgument, "the topology is of cluster %q, expected %q", next.ClusterID, current.ClusterID)
+	case next.Version <= current.Version:
+		return nil
+	case len(next.Groups) < len(current.Groups):
+		return apierror.New(apierror.InvalidArgument, "the topology has %d groups, expected at least %d", len(next.Groups), len(current.Groups))
+	default:
+		if err := next.CheckSuccessor(current.Authority, current.ListRevocations()); err != nil {
+			return apierror.New(apierror.InvalidArgument, "%v", err)
 		}
 	}
+	c.topology.Store(next)
+	c.roots.ReplaceCertificates(next.CACertificates)
+	if onChange != nil {
+		onChange(next.Document)
+	}
+	return nil
 }
 
 // fetchAuthorities asks a node whose certificate has an unknown CA for the topology that names that CA.

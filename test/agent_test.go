@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bufio"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
@@ -32,17 +31,21 @@ import (
 type agentProcess struct {
 	dilmunv1connect.KeyServiceClient
 	dilmunv1connect.AgentServiceClient
-	socketPath string
+	socketPath, adminAddress string
+	httpClient               *http.Client
+	pid                      int
+	// stop may be called repeatedly.
+	stop func()
 }
 
 // startAgent returns when the agent serves. After the test, it checks that SIGTERM ends the agent cleanly.
-func (c *cluster) startAgent() *agentProcess {
+func (c *cluster) startAgent(flags ...string) *agentProcess {
 	// The path of t.TempDir can be too long for a socket.
 	directory, err := os.MkdirTemp("", "agent")
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { os.RemoveAll(directory) })
 	path := filepath.Join(directory, "socket")
-	command := exec.CommandContext(c.ctx, executable, "agent", "--profile", c.GetProfilePath(), "--socket", path)
+	command := exec.CommandContext(c.ctx, executable, append([]string{"agent", "--json", "--profile", c.GetProfilePath(), "--socket", path}, flags...)...)
 	command.Stderr = os.Stderr
 	output, err := command.StdoutPipe()
 	require.NoError(c.t, err)
@@ -51,18 +54,20 @@ func (c *cluster) startAgent() *agentProcess {
 		return new(net.Dialer).DialContext(ctx, "unix", path)
 	}}
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	c.t.Cleanup(func() {
+	stop := sync.OnceFunc(func() {
 		transport.CloseIdleConnections()
 		require.NoError(c.t, command.Process.Signal(syscall.SIGTERM))
 		require.NoError(c.t, command.Wait())
 		require.NoFileExists(c.t, path)
 	})
-	_, err = bufio.NewReader(output).ReadString('\n')
-	require.NoError(c.t, err)
+	c.t.Cleanup(stop)
+	var result map[string]string
+	require.NoError(c.t, json.NewDecoder(output).Decode(&result))
 	httpClient := &http.Client{Transport: transport}
 	return &agentProcess{
 		dilmunv1connect.NewKeyServiceClient(httpClient, "http://agent", connect.WithGRPC()),
-		dilmunv1connect.NewAgentServiceClient(httpClient, "http://agent", connect.WithGRPC()), path,
+		dilmunv1connect.NewAgentServiceClient(httpClient, "http://agent", connect.WithGRPC()),
+		path, result["admin_address"], httpClient, command.Process.Pid, stop,
 	}
 }
 
@@ -148,13 +153,18 @@ func TestAgentPassesOwnerSignatures(t *testing.T) {
 func TestAgentReturnsOnlyConfirmedKeysAndKeepsErrors(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	agent := c.startAgent()
-	key, err := c.sdk.CreateKey(c.ctx, client.BIP340, client.CreateOptions{})
+	key, err := c.sdk.CreateKey(c.ctx, client.BIP340, client.CreateOptions{Label: "user"})
 	require.NoError(t, err)
 	expectedXpub, err := key.FormatXpub(nil)
 	require.NoError(t, err)
 	record, err := agent.GetKey(c.ctx, &dilmunv1.GetKeyRequest{KeyId: key.ID})
 	require.NoError(t, err)
 	require.Equal(t, expectedXpub, record.Xpub)
+	found, err := agent.FindKey(c.ctx, &dilmunv1.FindKeyRequest{Scheme: "bip340", Label: "user"})
+	require.NoError(t, err)
+	require.Equal(t, []any{key.ID, expectedXpub}, []any{found.Key.KeyId, found.Xpub})
+	_, err = agent.FindKey(c.ctx, &dilmunv1.FindKeyRequest{Scheme: "bip340", Label: "other"})
+	require.Equal(t, apierror.KeyNotFound, apiwire.DecodeError(err).Code)
 	c.waitForEpochs([]client.Key{*key}, allNodes...)
 	page, err := agent.ListKeys(c.ctx, &dilmunv1.ListKeysRequest{})
 	require.NoError(t, err)

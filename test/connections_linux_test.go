@@ -130,7 +130,7 @@ func startProbe(b *testing.B, name string, interval time.Duration, operation fun
 }
 
 // readMemoryMB returns a field of /proc/PID/status.
-func readMemoryMB(b *testing.B, statusFile *os.File, field string) float64 {
+func readMemoryMB(b testing.TB, statusFile *os.File, field string) float64 {
 	status, err := io.ReadAll(io.NewSectionReader(statusFile, 0, 1<<20))
 	require.NoError(b, err)
 	sizeKiB, err := strconv.Atoi(string(regexp.MustCompile(field + `:\s*(\d+) kB`).FindSubmatch(status)[1]))

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
+	"net"
 	"os/user"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -15,6 +19,9 @@ type agentCommand struct {
 	Socket      string        `required:"" env:"DILMUN_AGENT_SOCKET" placeholder:"PATH" help:"The Unix socket to create. Other users must not be able to write to its directory."`
 	SocketGroup string        `placeholder:"NAME|ID" help:"Let this group's members use the socket too, and with it the credential."`
 	Timeout     time.Duration `help:"Bounds a signature or a read, retries included (default: 1.75s)."`
+	// systemd sets STATE_DIRECTORY for a unit with StateDirectory=.
+	StateDirectory string `env:"STATE_DIRECTORY" placeholder:"DIR" help:"Where to keep the newest topology across restarts (default: the socket's directory)."`
+	AdminListen    string `placeholder:"HOST:PORT" help:"Serve /metrics, /healthz and /readyz on this TCP address too."`
 }
 
 func (c *agentCommand) getGroupID() (int, error) {
@@ -40,21 +47,36 @@ func (c *agentCommand) Run(ctx context.Context, app *application) error {
 	if err != nil {
 		return err
 	}
-	reduceCollections()
-	sdk, err := app.openClientWith(ctx, client.Options{Timeout: c.Timeout})
+	profile, err := app.loadProfile()
 	if err != nil {
 		return err
 	}
-	defer sdk.Close()
 	listener, err := agent.Listen(c.Socket, groupID)
 	if err != nil {
 		return fmt.Errorf("--socket: %w", err)
 	}
 	defer listener.Close()
-	// A node that is down must not delay the start.
-	go sdk.Connect(ctx)
-	if err := app.printResult(object{"socket": listener.Addr().String()}, "The agent serves %s", listener.Addr()); err != nil {
+	var adminListener net.Listener
+	if c.AdminListen != "" {
+		if adminListener, err = net.Listen("tcp", c.AdminListen); err != nil {
+			return fmt.Errorf("--admin-listen: %w", err)
+		}
+		defer adminListener.Close()
+	}
+	stateDirectory := cmp.Or(c.StateDirectory, filepath.Dir(listener.Addr().String()))
+	sdk, err := agent.OpenClient(ctx, *profile, client.Options{Timeout: c.Timeout}, stateDirectory, slog.Default())
+	if err != nil {
 		return err
 	}
-	return agent.Serve(ctx, listener, sdk.NewAgent())
+	defer sdk.Close()
+	result := object{"socket": listener.Addr().String()}
+	if adminListener != nil {
+		result["admin_address"] = adminListener.Addr().String()
+	}
+	// A node that is down must not delay the start.
+	go sdk.Connect(ctx)
+	if err := app.printResult(result, "The agent serves %s", listener.Addr()); err != nil {
+		return err
+	}
+	return agent.Serve(ctx, sdk, listener, adminListener, slog.Default())
 }

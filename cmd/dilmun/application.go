@@ -45,16 +45,22 @@ func (a *application) openClient(ctx context.Context) (*client.Client, error) {
 }
 
 func (a *application) openClientWith(ctx context.Context, options client.Options) (*client.Client, error) {
+	profile, err := a.loadProfile()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(ctx, profile, options)
+}
+
+func (a *application) loadProfile() (*client.Profile, error) {
 	if _, err := a.getProfileDirectory(); err != nil {
 		return nil, err
 	}
 	profile, err := client.LoadProfile(a.Profile)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w; check --profile or DILMUN_PROFILE (`dilmun cluster up`, `fleet enroll` and `credential add` write profiles)", err)
-	} else if err != nil {
-		return nil, err
 	}
-	return client.New(ctx, profile, options)
+	return profile, err
 }
 
 // reduceCollections makes garbage collections rare, unless GOGC is set. A client's heap is

@@ -301,6 +301,120 @@ func (x *BuildStatementResponse) GetAuthorization() *Authorization {
 	return nil
 }
 
+type FindKeyRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Scheme string                 `protobuf:"bytes,1,opt,name=scheme,proto3" json:"scheme,omitempty"`
+	Label  string                 `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	// As in GetKeyRequest.
+	BitcoinPrefix string `protobuf:"bytes,3,opt,name=bitcoin_prefix,json=bitcoinPrefix,proto3" json:"bitcoin_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindKeyRequest) Reset() {
+	*x = FindKeyRequest{}
+	mi := &file_dilmun_v1_agent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindKeyRequest) ProtoMessage() {}
+
+func (x *FindKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_agent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindKeyRequest.ProtoReflect.Descriptor instead.
+func (*FindKeyRequest) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_agent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FindKeyRequest) GetScheme() string {
+	if x != nil {
+		return x.Scheme
+	}
+	return ""
+}
+
+func (x *FindKeyRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *FindKeyRequest) GetBitcoinPrefix() string {
+	if x != nil {
+		return x.BitcoinPrefix
+	}
+	return ""
+}
+
+type ReadKeyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Whether 4 members have attested the record.
+	IsConfirmed   bool `protobuf:"varint,2,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadKeyResponse) Reset() {
+	*x = ReadKeyResponse{}
+	mi := &file_dilmun_v1_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadKeyResponse) ProtoMessage() {}
+
+func (x *ReadKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadKeyResponse.ProtoReflect.Descriptor instead.
+func (*ReadKeyResponse) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadKeyResponse) GetKey() *Key {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ReadKeyResponse) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
 var File_dilmun_v1_agent_proto protoreflect.FileDescriptor
 
 const file_dilmun_v1_agent_proto_rawDesc = "" +
@@ -322,10 +436,19 @@ const file_dilmun_v1_agent_proto_rawDesc = "" +
 	"\arequest\"v\n" +
 	"\x16BuildStatementResponse\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\tR\tstatement\x12>\n" +
-	"\rauthorization\x18\x02 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization2\xb3\x01\n" +
+	"\rauthorization\x18\x02 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\"e\n" +
+	"\x0eFindKeyRequest\x12\x16\n" +
+	"\x06scheme\x18\x01 \x01(\tR\x06scheme\x12\x14\n" +
+	"\x05label\x18\x02 \x01(\tR\x05label\x12%\n" +
+	"\x0ebitcoin_prefix\x18\x03 \x01(\tR\rbitcoinPrefix\"V\n" +
+	"\x0fReadKeyResponse\x12 \n" +
+	"\x03key\x18\x01 \x01(\v2\x0e.dilmun.v1.KeyR\x03key\x12!\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed2\xb5\x02\n" +
 	"\fAgentService\x12L\n" +
 	"\vGetIdentity\x12\x1d.dilmun.v1.GetIdentityRequest\x1a\x1e.dilmun.v1.GetIdentityResponse\x12U\n" +
-	"\x0eBuildStatement\x12 .dilmun.v1.BuildStatementRequest\x1a!.dilmun.v1.BuildStatementResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
+	"\x0eBuildStatement\x12 .dilmun.v1.BuildStatementRequest\x1a!.dilmun.v1.BuildStatementResponse\x12?\n" +
+	"\aFindKey\x12\x19.dilmun.v1.FindKeyRequest\x1a\x19.dilmun.v1.GetKeyResponse\x12?\n" +
+	"\aReadKey\x12\x18.dilmun.v1.GetKeyRequest\x1a\x1a.dilmun.v1.ReadKeyResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
 
 var (
 	file_dilmun_v1_agent_proto_rawDescOnce sync.Once
@@ -339,32 +462,42 @@ func file_dilmun_v1_agent_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_agent_proto_rawDescData
 }
 
-var file_dilmun_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_dilmun_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_dilmun_v1_agent_proto_goTypes = []any{
 	(*GetIdentityRequest)(nil),     // 0: dilmun.v1.GetIdentityRequest
 	(*GetIdentityResponse)(nil),    // 1: dilmun.v1.GetIdentityResponse
 	(*BuildStatementRequest)(nil),  // 2: dilmun.v1.BuildStatementRequest
 	(*BuildStatementResponse)(nil), // 3: dilmun.v1.BuildStatementResponse
-	(*SignRequest)(nil),            // 4: dilmun.v1.SignRequest
-	(*UpdateKeyRequest)(nil),       // 5: dilmun.v1.UpdateKeyRequest
-	(*Authorization)(nil),          // 6: dilmun.v1.Authorization
+	(*FindKeyRequest)(nil),         // 4: dilmun.v1.FindKeyRequest
+	(*ReadKeyResponse)(nil),        // 5: dilmun.v1.ReadKeyResponse
+	(*SignRequest)(nil),            // 6: dilmun.v1.SignRequest
+	(*UpdateKeyRequest)(nil),       // 7: dilmun.v1.UpdateKeyRequest
+	(*Authorization)(nil),          // 8: dilmun.v1.Authorization
+	(*Key)(nil),                    // 9: dilmun.v1.Key
+	(*GetKeyRequest)(nil),          // 10: dilmun.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),         // 11: dilmun.v1.GetKeyResponse
 }
 var file_dilmun_v1_agent_proto_depIdxs = []int32{
-	4, // 0: dilmun.v1.BuildStatementRequest.sign:type_name -> dilmun.v1.SignRequest
-	5, // 1: dilmun.v1.BuildStatementRequest.schedule_deletion:type_name -> dilmun.v1.UpdateKeyRequest
-	5, // 2: dilmun.v1.BuildStatementRequest.set_owner:type_name -> dilmun.v1.UpdateKeyRequest
-	5, // 3: dilmun.v1.BuildStatementRequest.start_recovery:type_name -> dilmun.v1.UpdateKeyRequest
-	5, // 4: dilmun.v1.BuildStatementRequest.cancel_recovery:type_name -> dilmun.v1.UpdateKeyRequest
-	6, // 5: dilmun.v1.BuildStatementResponse.authorization:type_name -> dilmun.v1.Authorization
-	0, // 6: dilmun.v1.AgentService.GetIdentity:input_type -> dilmun.v1.GetIdentityRequest
-	2, // 7: dilmun.v1.AgentService.BuildStatement:input_type -> dilmun.v1.BuildStatementRequest
-	1, // 8: dilmun.v1.AgentService.GetIdentity:output_type -> dilmun.v1.GetIdentityResponse
-	3, // 9: dilmun.v1.AgentService.BuildStatement:output_type -> dilmun.v1.BuildStatementResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6,  // 0: dilmun.v1.BuildStatementRequest.sign:type_name -> dilmun.v1.SignRequest
+	7,  // 1: dilmun.v1.BuildStatementRequest.schedule_deletion:type_name -> dilmun.v1.UpdateKeyRequest
+	7,  // 2: dilmun.v1.BuildStatementRequest.set_owner:type_name -> dilmun.v1.UpdateKeyRequest
+	7,  // 3: dilmun.v1.BuildStatementRequest.start_recovery:type_name -> dilmun.v1.UpdateKeyRequest
+	7,  // 4: dilmun.v1.BuildStatementRequest.cancel_recovery:type_name -> dilmun.v1.UpdateKeyRequest
+	8,  // 5: dilmun.v1.BuildStatementResponse.authorization:type_name -> dilmun.v1.Authorization
+	9,  // 6: dilmun.v1.ReadKeyResponse.key:type_name -> dilmun.v1.Key
+	0,  // 7: dilmun.v1.AgentService.GetIdentity:input_type -> dilmun.v1.GetIdentityRequest
+	2,  // 8: dilmun.v1.AgentService.BuildStatement:input_type -> dilmun.v1.BuildStatementRequest
+	4,  // 9: dilmun.v1.AgentService.FindKey:input_type -> dilmun.v1.FindKeyRequest
+	10, // 10: dilmun.v1.AgentService.ReadKey:input_type -> dilmun.v1.GetKeyRequest
+	1,  // 11: dilmun.v1.AgentService.GetIdentity:output_type -> dilmun.v1.GetIdentityResponse
+	3,  // 12: dilmun.v1.AgentService.BuildStatement:output_type -> dilmun.v1.BuildStatementResponse
+	11, // 13: dilmun.v1.AgentService.FindKey:output_type -> dilmun.v1.GetKeyResponse
+	5,  // 14: dilmun.v1.AgentService.ReadKey:output_type -> dilmun.v1.ReadKeyResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_agent_proto_init() }
@@ -386,7 +519,7 @@ func file_dilmun_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_agent_proto_rawDesc), len(file_dilmun_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,7 +1,7 @@
 package apiserver
 
 import (
-	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apihandler"
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
@@ -31,7 +32,7 @@ func TestConnectionWithABacklogIsRefusedUntilItIsDrained(t *testing.T) {
 	require.NoError(t, err)
 
 	testenv.RunInBubble(t, func(t *testing.T) {
-		s, ctx := &Server{}, context.WithValue(t.Context(), connectionKey{}, receiver)
+		s, ctx := &Server{}, apihandler.AttachConnection(t.Context(), tls.Server(receiver, nil))
 		readAndCheck := func(bufferSize int, delay time.Duration) error {
 			size, err := receiver.Read(make([]byte, bufferSize))
 			require.NoError(t, err)

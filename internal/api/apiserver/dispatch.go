@@ -10,6 +10,7 @@ import (
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apihandler"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -54,26 +55,23 @@ func (s *Server) beginRequest(ctx context.Context, operation auth.Operation, mes
 	request, err := s.admitRequest(ctx, operation, message, start)
 	// GetStatus needs no slot, so that an overloaded node answers it.
 	if err == nil && operation != auth.GetStatus {
-		err = s.acquireSlot(ctx)
+		err = apihandler.AcquireSlots(ctx, 1)
 	}
 	return request, err
 }
 
 // recordOutcome returns err as the client receives it.
 func (s *Server) recordOutcome(ctx context.Context, operation auth.Operation, start time.Time, err error) error {
-	switch {
-	case err == nil:
-		s.metrics.recordRequest(operation, outcomeOK, time.Since(start))
+	s.metrics.RecordRequest(ctx, operation.String(), start, err)
+	if err == nil {
 		return nil
-	case ctx.Err() != nil:
-		s.metrics.recordRequest(operation, outcomeCanceled, 0)
+	} else if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	failure := apiwire.DecodeError(err)
 	if operation.IsChange() && failure.Outcome != apierror.OutcomeRejected {
 		failure = failure.WithOutcome(apierror.OutcomeUnknown)
 	}
-	s.metrics.recordRequest(operation, string(failure.Code), 0)
 	if failure.Code == apierror.Internal {
 		s.config.Logger.Error("API request failed", "operation", operation.String(), "error", err)
 	}

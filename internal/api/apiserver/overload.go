@@ -2,10 +2,10 @@ package apiserver
 
 import (
 	"context"
-	"net"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apihandler"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
@@ -30,8 +30,7 @@ func (s *Server) paceRefusal(ctx context.Context, start time.Time, err error) {
 // checkBacklog refuses the signatures of a connection until the node has caught up with it. A request's timeout
 // counts from when it is read, so the node would otherwise sign only for callers that have left.
 func (s *Server) checkBacklog(ctx context.Context) error {
-	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
-	if transport.GetBacklogAge(connection) < retry.MaxHedgeDelay {
+	if transport.GetBacklogAge(apihandler.GetConnection(ctx)) < retry.MaxHedgeDelay {
 		return nil
 	}
 	return apierror.NewOverloaded(admission.RetryAfter, "node %d cannot read the requests of this connection in time", s.config.Node)

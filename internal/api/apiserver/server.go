@@ -6,8 +6,6 @@ package apiserver
 import (
 	"context"
 	"crypto/tls"
-	"errors"
-	"log/slog"
 	"net"
 	"net/http"
 	"strconv"
@@ -16,6 +14,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apihandler"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/api/placement"
@@ -31,22 +30,15 @@ const (
 	// The limits on a request body allow for base64 in JSON.
 	maxRequestSize = 2 * auth.MaxMessageSize
 	maxPushSize    = topology.MaxDocumentSize * 3 / 2
-	maxHeaderSize  = 16 << 10
-	// maxRequestCount bounds the authenticated requests in progress, and likewise the pending ones, and with it their memory.
-	maxRequestCount = 8192
-	// maxPendingPushes is the capacity of the pendingPool of PushTopology, whose requests are large.
-	maxPendingPushes = 4
-	maxStreamCount   = 4096
-	// maxFrameSize is the least that HTTP/2 allows. A frame's header alone allocates its whole buffer.
-	maxFrameSize = 16 << 10
-	// requestMemorySize estimates the memory of a request without its header and body.
-	requestMemorySize = 16 << 10
+	// maxRequestMemory bounds the pending requests, and likewise the running ones.
+	maxRequestMemory = 8192 * apihandler.SlotSize
+	// maxPushMemory admits one PushTopology of the largest size beside smaller ones.
+	maxPushMemory = 3 * maxPushSize
 	// responseCopyCount allows for a response's encodings, and for base64 in JSON.
 	responseCopyCount = 4
 	// maxLinksSize bounds the links of one ListRosterLinks response.
 	maxLinksSize = 1 << 20
 
-	readTimeout     = 10 * time.Second
 	writeTimeout    = 60 * time.Second
 	idleTimeout     = 10 * time.Minute
 	shutdownTimeout = 2 * time.Second
@@ -62,18 +54,16 @@ type Server struct {
 	placement *placement.Service
 	limiter   rateLimiter
 	pacer     admission.Pacer
-	metrics   *metrics
+	metrics   *apihandler.Metrics
 	// oldestResults is nil until the process has run for resultSampleCount samples.
 	oldestResults atomic.Pointer[wire.Outcomes]
 	// credentialWaitCount counts the calls of verifyCredential that wait.
 	credentialWaitCount atomic.Int64
-	// running counts the authenticated requests of the key service that are in progress.
-	running admission.Account
 }
 
 // New returns a server that is ready to handle requests.
 func New(config Config) *Server {
-	s := &Server{config: config, mux: http.NewServeMux(), metrics: newMetrics(config.Registerer)}
+	s := &Server{config: config, mux: http.NewServeMux(), metrics: apihandler.NewMetrics(config.Registerer, "dilmun_api")}
 	s.group, _ = topology.LocateNode(config.Node)
 	s.follower = routing.NewTopologyFollower(func() uint64 { return config.Backend.GetTopology().Version }, config.Backend.AdoptTopology)
 	s.router = routing.NewRouter(routing.Config{
@@ -84,15 +74,13 @@ func New(config Config) *Server {
 		IsServing: config.Ring.IsServing, Attest: s.attestDigest,
 	})
 
-	pending, options := &pendingPool{capacity: maxRequestCount}, BuildHandlerOptions(maxRequestSize)
-	addService := func(path string, handler http.Handler) {
-		s.mux.Handle(path, s.limitRequests(handler, maxRequestSize, pending))
-	}
+	limiter, options := &apihandler.Limiter{MaxBodySize: maxRequestSize, MaxSize: maxRequestMemory}, apihandler.BuildHandlerOptions(maxRequestSize)
+	addService := func(path string, handler http.Handler) { s.mux.Handle(path, limiter.LimitHandler(handler)) }
 	addService(dilmunv1connect.NewKeyServiceHandler(keyService{s}, options))
 	addService(dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options))
 	addService(dilmunv1connect.NewPlacementServiceHandler(placementService{s}, options))
-	_, handler := dilmunv1connect.NewClusterServiceHandler(clusterService{s}, BuildHandlerOptions(maxPushSize))
-	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, s.limitRequests(handler, maxPushSize, &pendingPool{capacity: maxPendingPushes}))
+	_, handler := dilmunv1connect.NewClusterServiceHandler(clusterService{s}, apihandler.BuildHandlerOptions(maxPushSize))
+	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, (&apihandler.Limiter{MaxBodySize: maxPushSize, MaxSize: maxPushMemory}).LimitHandler(handler))
 	return s
 }
 
@@ -107,19 +95,10 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	tlsConfig = tlsConfig.Clone()
 	tlsConfig.GetConfigForClient = connlimit.RefuseAbandonedHello
-	server := &http.Server{
-		Handler: connlimit.LimitHandler(s, requestMemorySize), TLSConfig: tlsConfig, MaxHeaderBytes: maxHeaderSize,
-		ReadTimeout: readTimeout, WriteTimeout: writeTimeout,
-		// Go 1.26 restarts its own idle timer when an HTTP/2 connection closes with open
-		// streams, and the timer then keeps the connection's memory for the whole timeout.
-		IdleTimeout: -1, ConnState: newIdleCloser(),
-		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: maxFrameSize},
-		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
-		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			// Closing the TLS connection would wait to write an alert.
-			return context.WithValue(connlimit.AttachConn(ctx, connection), connectionKey{}, connection.(*tls.Conn).NetConn())
-		},
-	}
+	server := apihandler.NewServer(s, s.config.Logger)
+	// Go 1.26 restarts its own idle timer when an HTTP/2 connection closes with open
+	// streams, and the timer then keeps the connection's memory for the whole timeout.
+	server.TLSConfig, server.WriteTimeout, server.ConnState = tlsConfig, writeTimeout, newIdleCloser()
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	if s.config.Direct != nil {
@@ -128,21 +107,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	tasks.Go(func() { s.pollTopology(ctx) })
 	tasks.Go(func() { s.sampleResults(ctx) })
 	tasks.Go(func() { s.placement.LoadFormat1Lists(ctx) })
-	tasks.Go(func() {
-		<-ctx.Done()
-		shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-		defer cancel()
-		if server.Shutdown(shutdownCtx) != nil {
-			server.Close()
-		}
-	})
-	err := server.ServeTLS(listener, "", "")
+	err := apihandler.RunServer(ctx, server, shutdownTimeout, func() error { return server.ServeTLS(listener, "", "") })
 	cancel()
 	tasks.Wait()
 	s.router.Close()
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
 	return err
 }
 
@@ -160,7 +128,7 @@ func (s *Server) pollTopology(ctx context.Context) {
 		}
 		if group := uint16((int(s.group) + distance) % groupCount); group != s.group {
 			node := s.router.GetNode(topology.GetNodeNumber(group, index))
-			if err := s.follower.PollTopology(ctx, []*routing.Node{node}, readTimeout); err != nil {
+			if err := s.follower.PollTopology(ctx, []*routing.Node{node}, apihandler.IOTimeout); err != nil {
 				s.config.Logger.Debug("topology poll failed", "error", err)
 			}
 		}

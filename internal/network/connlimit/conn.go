@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -35,10 +36,17 @@ const (
 	maxDecodingTime = 100 * time.Millisecond
 )
 
+// socket is a TCP or Unix connection.
+type socket interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
 // Conn is an accepted connection. Until MarkAuthenticated, its reads wait for
 // CPU time, and the Limiter may close it.
 type Conn struct {
-	*net.TCPConn
+	socket
 	listener        *listener
 	acceptTime      time.Time
 	isAuthenticated atomic.Bool
@@ -90,9 +98,9 @@ func (c *Conn) MarkAuthenticated() {
 func (c *Conn) Read(buffer []byte) (int, error) {
 	c.finishDecoding()
 	if !c.IsLimited() {
-		return c.TCPConn.Read(buffer)
+		return c.socket.Read(buffer)
 	}
-	size, err := c.TCPConn.Read(buffer[:min(len(buffer), maxRecordSize)])
+	size, err := c.socket.Read(buffer[:min(len(buffer), maxRecordSize)])
 	if size == 0 {
 		return 0, err
 	}
@@ -129,7 +137,7 @@ func (c *Conn) finishDecoding() {
 
 // Write implements net.Conn. The first write follows the costly part of a TLS handshake.
 func (c *Conn) Write(data []byte) (int, error) {
-	if !c.isAnswered.Swap(true) {
+	if !c.isAnswered.Swap(true) && c.IsLimited() {
 		l := c.listener
 		l.chargeTime(handshakeTime)
 		l.limiter.mutex.Lock()
@@ -139,7 +147,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 		l.limiter.mutex.Unlock()
 		c.addSize(answerSize)
 	}
-	return c.TCPConn.Write(data)
+	return c.socket.Write(data)
 }
 
 // Close implements net.Conn.
@@ -153,7 +161,7 @@ func (c *Conn) Close() error {
 	}
 	c.isClosed = true
 	c.listener.limiter.mutex.Unlock()
-	return c.TCPConn.Close()
+	return c.socket.Close()
 }
 
 // charge accounts for work before it is done, and reports whether c is still open when its turn has come.

@@ -67,7 +67,7 @@ type listener struct {
 	authenticatedCount int
 }
 
-// LimitListener returns a listener whose connections are *Conn values. inner must be a TCP listener.
+// LimitListener returns a listener whose connections are *Conn values. inner must be a TCP or Unix listener.
 func (l *Limiter) LimitListener(inner net.Listener) net.Listener {
 	tokensPerSecond := cpuShare * float64(runtime.GOMAXPROCS(0)) * float64(time.Second.Microseconds())
 	limited := &listener{
@@ -95,6 +95,11 @@ func (l *Limiter) getDescriptorLimit() int {
 	if l.GetDescriptorLimit != nil {
 		return l.GetDescriptorLimit()
 	}
+	return GetProcessDescriptorLimit()
+}
+
+// GetProcessDescriptorLimit returns RLIMIT_NOFILE.
+func GetProcessDescriptorLimit() int {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
 	return int(min(limit.Cur, math.MaxInt32))
@@ -140,7 +145,7 @@ func (l *Limiter) evictConnections(acceptor *listener, maxCount int) {
 		case isSpared:
 			time.Sleep(time.Millisecond)
 		default:
-			victim.TCPConn.Close()
+			victim.socket.Close()
 		}
 	}
 }
@@ -152,7 +157,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	time.Sleep(l.chargeTime(systemCallTime))
-	c := &Conn{TCPConn: inner.(*net.TCPConn), listener: l, acceptTime: time.Now(), size: acceptedSize}
+	c := &Conn{socket: inner.(socket), listener: l, acceptTime: time.Now(), size: acceptedSize}
 	c.queued, c.endQueued = context.WithCancel(context.Background())
 	l.limiter.mutex.Lock()
 	c.joinQueue(&l.accepted)

@@ -39,6 +39,10 @@ const (
 	// AgentServiceBuildStatementProcedure is the fully-qualified name of the AgentService's
 	// BuildStatement RPC.
 	AgentServiceBuildStatementProcedure = "/dilmun.v1.AgentService/BuildStatement"
+	// AgentServiceFindKeyProcedure is the fully-qualified name of the AgentService's FindKey RPC.
+	AgentServiceFindKeyProcedure = "/dilmun.v1.AgentService/FindKey"
+	// AgentServiceReadKeyProcedure is the fully-qualified name of the AgentService's ReadKey RPC.
+	AgentServiceReadKeyProcedure = "/dilmun.v1.AgentService/ReadKey"
 )
 
 // AgentServiceClient is a client for the dilmun.v1.AgentService service.
@@ -47,6 +51,10 @@ type AgentServiceClient interface {
 	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error)
 	// BuildStatement returns the text that an owner must sign for a request.
 	BuildStatement(context.Context, *v1.BuildStatementRequest) (*v1.BuildStatementResponse, error)
+	// FindKey returns the confirmed record of the key that was created with a label, or "key_not_found".
+	FindKey(context.Context, *v1.FindKeyRequest) (*v1.GetKeyResponse, error)
+	// ReadKey is GetKey, but without a quorum it returns one member's record, which has no chain code.
+	ReadKey(context.Context, *v1.GetKeyRequest) (*v1.ReadKeyResponse, error)
 }
 
 // NewAgentServiceClient constructs a client for the dilmun.v1.AgentService service. By default, it
@@ -72,6 +80,18 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("BuildStatement")),
 			connect.WithClientOptions(opts...),
 		),
+		findKey: connect.NewClient[v1.FindKeyRequest, v1.GetKeyResponse](
+			httpClient,
+			baseURL+AgentServiceFindKeyProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("FindKey")),
+			connect.WithClientOptions(opts...),
+		),
+		readKey: connect.NewClient[v1.GetKeyRequest, v1.ReadKeyResponse](
+			httpClient,
+			baseURL+AgentServiceReadKeyProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ReadKey")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -79,6 +99,8 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 type agentServiceClient struct {
 	getIdentity    *connect.Client[v1.GetIdentityRequest, v1.GetIdentityResponse]
 	buildStatement *connect.Client[v1.BuildStatementRequest, v1.BuildStatementResponse]
+	findKey        *connect.Client[v1.FindKeyRequest, v1.GetKeyResponse]
+	readKey        *connect.Client[v1.GetKeyRequest, v1.ReadKeyResponse]
 }
 
 // GetIdentity calls dilmun.v1.AgentService.GetIdentity.
@@ -99,12 +121,34 @@ func (c *agentServiceClient) BuildStatement(ctx context.Context, req *v1.BuildSt
 	return nil, err
 }
 
+// FindKey calls dilmun.v1.AgentService.FindKey.
+func (c *agentServiceClient) FindKey(ctx context.Context, req *v1.FindKeyRequest) (*v1.GetKeyResponse, error) {
+	response, err := c.findKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadKey calls dilmun.v1.AgentService.ReadKey.
+func (c *agentServiceClient) ReadKey(ctx context.Context, req *v1.GetKeyRequest) (*v1.ReadKeyResponse, error) {
+	response, err := c.readKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AgentServiceHandler is an implementation of the dilmun.v1.AgentService service.
 type AgentServiceHandler interface {
 	// GetIdentity returns the values that the agent puts into every statement.
 	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error)
 	// BuildStatement returns the text that an owner must sign for a request.
 	BuildStatement(context.Context, *v1.BuildStatementRequest) (*v1.BuildStatementResponse, error)
+	// FindKey returns the confirmed record of the key that was created with a label, or "key_not_found".
+	FindKey(context.Context, *v1.FindKeyRequest) (*v1.GetKeyResponse, error)
+	// ReadKey is GetKey, but without a quorum it returns one member's record, which has no chain code.
+	ReadKey(context.Context, *v1.GetKeyRequest) (*v1.ReadKeyResponse, error)
 }
 
 // NewAgentServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -126,12 +170,28 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("BuildStatement")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceFindKeyHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceFindKeyProcedure,
+		svc.FindKey,
+		connect.WithSchema(agentServiceMethods.ByName("FindKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceReadKeyHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceReadKeyProcedure,
+		svc.ReadKey,
+		connect.WithSchema(agentServiceMethods.ByName("ReadKey")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/dilmun.v1.AgentService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AgentServiceGetIdentityProcedure:
 			agentServiceGetIdentityHandler.ServeHTTP(w, r)
 		case AgentServiceBuildStatementProcedure:
 			agentServiceBuildStatementHandler.ServeHTTP(w, r)
+		case AgentServiceFindKeyProcedure:
+			agentServiceFindKeyHandler.ServeHTTP(w, r)
+		case AgentServiceReadKeyProcedure:
+			agentServiceReadKeyHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -147,4 +207,12 @@ func (UnimplementedAgentServiceHandler) GetIdentity(context.Context, *v1.GetIden
 
 func (UnimplementedAgentServiceHandler) BuildStatement(context.Context, *v1.BuildStatementRequest) (*v1.BuildStatementResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.AgentService.BuildStatement is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) FindKey(context.Context, *v1.FindKeyRequest) (*v1.GetKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.AgentService.FindKey is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ReadKey(context.Context, *v1.GetKeyRequest) (*v1.ReadKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.AgentService.ReadKey is not implemented"))
 }
