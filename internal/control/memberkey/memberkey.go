@@ -24,10 +24,11 @@ const (
 	minWindowInterval = 90 * time.Second
 	// minKeyLifetime keeps a very short refresh interval from filling the log with rotations.
 	minKeyLifetime = 3 * time.Second
-	// maxExcessLifetime covers the renewal of client connections before a rotation, and the delay at which a missing one raises an alert.
-	maxExcessLifetime = 25 * time.Second
+	// windowMargin covers, for each of two keys, the renewal of client connections and the delay at which a missing
+	// rotation raises an alert. It also covers the minute in which a copy of the random generator predicts the first.
+	windowMargin = 110 * time.Second
 	// MinHealingInterval is the shortest refresh interval in which GetMaxShareAge leaves room for a refresh cycle.
-	MinHealingInterval = 30 * time.Minute
+	MinHealingInterval = time.Hour
 )
 
 // GetLifetime returns the age at which a member key is replaced.
@@ -47,7 +48,7 @@ func GetMaxShareAge(settings topology.Settings) time.Duration {
 	if interval < MinHealingInterval {
 		return interval
 	}
-	return interval - 2*(GetLifetime(settings)+maxExcessLifetime)
+	return interval - 2*GetLifetime(settings) - windowMargin
 }
 
 // Keystore is the part of keystore.Keystore that holds the member keys.
