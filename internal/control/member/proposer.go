@@ -81,6 +81,10 @@ func (m *Member) advanceLeadership() {
 	if !m.log.CanPropose() || m.state.Index != m.store.GetLastIndex() {
 		return
 	}
+	if m.hasUnloggedAdoption() {
+		m.proposeAdoption()
+		return
+	}
 	if m.canLogTopology() {
 		m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: m.topology.Document}}))
 		return
