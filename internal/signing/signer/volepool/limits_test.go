@@ -13,7 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-func TestRestartAllowsOnlyOneMoreFailedCheck(t *testing.T) {
+func TestRestartAllowsOnlyFourMoreFailedChecks(t *testing.T) {
 	g := newECDSAGroup(t, 1, testPair)
 	change, pool := alteration{"Proof", wire.KindPairwise, pairSetupResponse, -32, true}, getPool(g, corruptSeat)
 	g.Intercept = func(e *signingtest.Envelope) bool { change.alterMessage(e); return true }
@@ -22,9 +22,18 @@ func TestRestartAllowsOnlyOneMoreFailedCheck(t *testing.T) {
 			pool.updateState(func() { pool.invitePeerLocked(targetSeat, pool.getActiveScopeLocked()) })
 			g.AdvanceTime(50 * time.Millisecond)
 		}
-		require.EqualValues(t, 1, g.Services[targetSeat].Coordinator.Counters.Faults[corruptSeat].Load())
+		require.EqualValues(t, 4, g.Services[targetSeat].Coordinator.Counters.Faults[corruptSeat].Load())
 		g.RestartMember(targetSeat)
 	}
+}
+
+func TestStartedMemberRecoversFromOneFailedCheck(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	g.RestartMember(targetSeat)
+	change, isAltered := alteration{"Proof", wire.KindPairwise, pairSetupResponse, -32, true}, false
+	g.Intercept = func(e *signingtest.Envelope) bool { isAltered = isAltered || change.alterMessage(e); return true }
+	g.RequireECDSA(targetSeat)
+	require.Equal(t, 1, g.CountFaults())
 }
 
 func TestInvitationsAreRateLimited(t *testing.T) {

@@ -49,10 +49,11 @@ const pairHeaderSize = 1 + len(wire.SetupID{})
 const maxSetupCount = 4
 
 // Each failed check may be a wrong guess at bits of a new delta, so a peer gets
-// no setup beyond one failure per failureInterval of this member's uptime, and maxFailureBurst at once.
+// no setup beyond one failure per failureInterval of this member's uptime. It starts with initialFailureBurst, and saves up to maxFailureBurst.
 const (
-	maxFailureBurst = 64
-	failureInterval = 10 * time.Minute
+	initialFailureBurst = 4
+	maxFailureBurst     = 64
+	failureInterval     = 10 * time.Minute
 )
 
 // A setup costs 3 ms, so a peer may start setupBurst of them at once and one more per setupInterval.
@@ -165,7 +166,7 @@ func New(host *signer.Signer) *Pool {
 		}),
 	}
 	for peer := range p.links {
-		p.links[peer].failuresExpireAt = host.Scheduler.Now().Add((maxFailureBurst - 1) * failureInterval)
+		p.links[peer].failuresExpireAt = host.Scheduler.Now().Add((maxFailureBurst - initialFailureBurst) * failureInterval)
 		p.links[peer].setupLimiter = rate.NewLimiter(rate.Every(setupInterval), setupBurst)
 	}
 	return p
