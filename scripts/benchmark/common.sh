@@ -38,6 +38,8 @@ wait_until_ready() {
   done
 }
 
+get_loopback_bytes() { awk '$1 == "lo:" { print $2 }' /proc/net/dev; }
+
 # get_node_cpu_ms prints the user and system CPU time of all nodes.
 get_node_cpu_ms() {
   for pid in $(cat "$cluster"/nodes/*/node.pid); do cat "/proc/$pid/stat"; done |

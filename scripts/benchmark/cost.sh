@@ -6,8 +6,6 @@ source "$(dirname "$0")/common.sh"
 readonly ecdsa=(--scheme ecdsa-secp256k1)
 readonly ecdsa_rate=${1:-1200}
 
-get_loopback_bytes() { awk '$1 == "lo:" { print $2 }' /proc/net/dev; }
-
 # measure_load LABEL RATE FLAGS... The bytes are all packets of the machine, with TLS and TCP.
 measure_load() {
   local start_bytes result

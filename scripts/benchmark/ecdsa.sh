@@ -1,17 +1,48 @@
 #!/usr/bin/env bash
-# Measures ECDSA in one group. Usage: ecdsa.sh cost|recovery [RATE]
-#   cost      CPU per signature at RATE, which should be near saturation: with 7 members, with 400 clients, and with 4 members
+# Measures ECDSA in one group. Usage: ecdsa.sh cost|members|absence|recovery [RATE] [SECONDS]
+#   cost      CPU and bytes per signature at RATE, from CLIENTS clients (default 40), after WARMUP seconds (default 4)
+#   members   the same with 4 members, whose reserves are empty
+#   absence   the same for SECONDS with 75,000 keys, then for SECONDS more without a member; OT's share, and the resident size
 #   recovery  p99 of each second at RATE: in a new group, and while 3 members catch up or are repaired
+# DILMUN names the binary of any checkout, NODE_CPUS pins the nodes, and SCHEME selects another scheme. Bytes are those
+# of the loopback interface, with TLS, TCP and the clients. On a machine with other traffic, use a network namespace:
+#   unshare -rn sh -c 'ip link set lo up && scripts/benchmark/ecdsa.sh cost 150'
 source "$(dirname "$0")/common.sh"
-readonly scheme=ecdsa-secp256k1
+readonly scheme=${SCHEME:-ecdsa-secp256k1}
+
+# count_ot_voles prints the number of VOLEs from OT that the given nodes have used as receivers.
+count_ot_voles() {
+  for node in "$@"; do curl -fsS "$(get_admin_url "$node")/metrics"; done |
+    awk '/^dilmun_signing_ecdsa_voles_total.*"ot"/ { sum += $2 } END { printf "%.0f\n", sum }'
+}
+
+# print_cost prints the figures of a run of $2 seconds at the rate $1.
+print_cost() {
+  local warmup=${WARMUP:-4} start_bytes result
+  start_bytes=$(get_loopback_bytes)
+  result=$(run_load --scheme "$scheme" --rate "$1" --duration "$2s" --warmup "${warmup}s" --clients "${CLIENTS:-40}")
+  jq -c --argjson bytes $((($(get_loopback_bytes) - start_bytes) / ($1 * ($2 + warmup)))) '{kb: ($bytes / 1000)} + .' <<<"$result"
+}
 
 measure_cost() {
-  local load=(--scheme "$scheme" --rate "${1:-950}" --duration 6s --warmup 2s)
   create_keys --keys 4000 --scheme "$scheme" >/dev/null
-  echo "7 members: $(run_load "${load[@]}")"
-  echo "400 clients: $(run_load "${load[@]}" --clients 400), highest resident size $(get_max_resident_mb) MB"
+  print_cost "${1:-150}" "${2:-10}"
+}
+
+measure_members() {
+  create_keys --keys 4000 --scheme "$scheme" >/dev/null
   stop_nodes 4 5 6
-  echo "4 members: $(run_load "${load[@]}")"
+  print_cost "${1:-150}" "${2:-10}"
+}
+
+measure_absence() {
+  local rate=${1:-150} seconds=${2:-300} start_count
+  create_keys --keys 75000 --scheme "$scheme" >/dev/null
+  echo "7 members: $(print_cost "$rate" "$seconds")"
+  stop_nodes 1
+  start_count=$(count_ot_voles 0 2 3 4 5 6)
+  echo "6 members: $(print_cost "$rate" "$seconds")"
+  echo "VOLEs from OT: $(($(count_ot_voles 0 2 3 4 5 6) - start_count)) of $((12 * rate * seconds)); highest resident size $(get_max_resident_mb) MB"
 }
 
 # print_p99_series prints a label and the p99 of each second, in ms. Further arguments go to dilmun bench.
@@ -44,5 +75,8 @@ measure_recovery() {
   return_under_load repair
 }
 
-start_cluster
-"measure_${1:?expected cost or recovery}" "${@:2}"
+(
+  [[ -z "${NODE_CPUS:-}" ]] || taskset -pc "$NODE_CPUS" "$BASHPID" >/dev/null
+  start_cluster
+)
+"measure_${1:?expected cost, members, absence or recovery}" "${@:2}"
