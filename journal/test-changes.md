@@ -224,3 +224,10 @@ The weaker form therefore stays. It allows no `overloaded`, so it would have fai
 | test | change | verdict |
 | --- | --- | --- |
 | `TestFailuresExcludeSuspectsThatAQuorumCanSpare` | With 5 silent members of 7, the leader excludes 2 instead of 3. | It follows the rule that a plan of 4 omits no live member, and still requires the exact set. |
+
+## The limit on failed ECDSA checks
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestECDSASetupsAfterFailedChecksAreRateLimited`, `TestECDSAEachAlteredSessionField`, `TestECDSAEachAlteredPairwiseField` | They first let the uptime pass that earns 64 failures. | The specified behaviour changed: a start allows 4. `TestStartedMemberRecoversFromOneFailedCheck` shows that a started member still signs the same request after one. |
+| `TestECDSASenderRefusesSetupOfWrongGeneration` | A prepared setup that is named too early is no longer erased. | That erasure was the fault. The setup must still not serve. |
