@@ -257,6 +257,19 @@ On secp256k1 they save about 60 µs against our comb, and about 185 against the 
 
 The timing test of `MultiplyBases` gave |t| of at most 1.9 for both curves and both products, after 213,000 to 415,000 samples.
 
+### The product with AVX2 is deleted
+
+It was then measured with a build of each variant: 5de5922 under `cpu.avx512f=off` on a busy Zen 5, at 4,000/s from 4 clients. Cells are the nodes' ms per signature.
+
+| runs | with the AVX2 lanes | without | gain |
+| --- | --- | --- | --- |
+| Ed25519, alternately on 6 cores | 0.87, 0.85, 0.83 | 0.95, 1.02, 1.07 | 8, 16, 23% |
+| Ed25519, both groups at once on 8 saturated cores | 0.79, 0.80, 0.80, 0.75, 0.74 | 0.92, 0.94, 0.92, 0.87, 0.92 | 14, 15, 13, 15, 20% |
+| BIP-340, alternately | 0.78, 0.77, 0.84 | 0.82, 0.77, 0.79 | 5, 0, -7% |
+
+BIP-340 misses the rule. Ed25519's median of 14.8% misses it by less than the noise, so this is a close decision: a CPU without AVX-512 now pays about 17% more per Ed25519
+signature, and 65 lines that handle nonces are gone. Commit 5de5922 has them. The other parts were not measured again.
+
 ### Timing
 
 `internal/testing/timing` follows dudect. Samples count relative to the quantiles of their own batch of 256, because the machine's load changes the

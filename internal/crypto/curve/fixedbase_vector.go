@@ -57,7 +57,7 @@ func buildLaneTable(c ID) *laneTable {
 	return table
 }
 
-// multiplyBasesInLanes is MultiplyBases for 1 to field.LaneCount scalars. It requires AVX2.
+// multiplyBasesInLanes is MultiplyBases for 1 to field.LaneCount scalars. It requires AVX-512.
 func multiplyBasesInLanes(points []Point, scalars []Scalar) {
 	c, sum := scalars[0].id, vectorPoints.Get().(*vectorPoint)
 	for lane := range scalars {

@@ -14,7 +14,7 @@ var hasQuadPath = archsimd.X86.AVX512()
 
 // isFasterInLanes reports whether this CPU has vectors, and computes count base multiplications faster in them.
 func isFasterInLanes(count int) bool {
-	return archsimd.X86.AVX512() && count > 1 || archsimd.X86.AVX2() && count > field.LaneCount/2
+	return archsimd.X86.AVX512() && count > 1
 }
 
 // Ed25519 is -x^2 + y^2 = 1 + d x^2 y^2. The vector paths use the formulas of Hisil,

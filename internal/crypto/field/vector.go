@@ -13,7 +13,7 @@ const (
 )
 
 // Vector holds LaneCount elements as limbs of limbWidth bits. Each limb is below 2^29 + 2^25,
-// so a column of a product stays below 2^62. Using a Vector requires archsimd.X86.AVX2.
+// so a column of a product stays below 2^62. Using a Vector requires archsimd.X86.AVX512.
 type Vector [limbCount]archsimd.Uint32x8
 
 // VectorTable is Table with the limbs of a Vector.
@@ -30,21 +30,16 @@ func (t *VectorTable) Set(index int, x *Element) {
 
 // VectorField is Field for vectors. It holds secrets after a multiplication, and is not safe for concurrent use.
 type VectorField struct {
-	// wideColumns and wideY belong to multiplyAllLanes.
+	// wideColumns and wideY belong to Multiply.
 	wideColumns [2*limbCount - 1]archsimd.Uint64x8
 	wideY       [limbCount]archsimd.Uint64x8
-	// limbs are those of a product before its reduction. Storing them keeps the compiler from spilling registers.
-	limbs [2 * limbCount]archsimd.Uint32x8
-	// A product of AVX2 reads only the even lanes, so the odd ones take a second pass.
-	even, oddX, oddY Vector
 	// bias is a multiple of p whose limbs exceed those of any Vector.
 	bias Vector
 	// 2^261 mod p is wrapLow + wrapHigh * 2^29. They are below 2^15 and 2^9.
 	wrapLow, wrapHigh archsimd.Uint32x8
 	// Shift counts are vectors, because the compiler loads a scalar count with SSE, which is slow between AVX instructions.
-	mask, width                        archsimd.Uint32x8
-	columnMask, columnWidth, laneWidth archsimd.Uint64x4
-	field                              Field
+	mask, width archsimd.Uint32x8
+	field       Field
 }
 
 // SetField initializes v.
@@ -53,7 +48,6 @@ func (v *VectorField) SetField(f Field) {
 	v.field = f
 	v.wrapLow, v.wrapHigh = archsimd.BroadcastUint32x8(uint32(wrap&limbMask)), archsimd.BroadcastUint32x8(uint32(wrap>>limbWidth))
 	v.mask, v.width = archsimd.BroadcastUint32x8(limbMask), archsimd.BroadcastUint32x8(limbWidth)
-	v.columnMask, v.columnWidth, v.laneWidth = archsimd.BroadcastUint64x4(limbMask), archsimd.BroadcastUint64x4(limbWidth), archsimd.BroadcastUint64x4(32)
 	for i := range v.bias {
 		// The bias is 2 * (2^261 - wrap), and no limb of wrap - 1 exceeds limbMask.
 		v.bias[i] = archsimd.BroadcastUint32x8(2 * uint32(limbMask-(wrap-1)>>(i*limbWidth)&limbMask))
@@ -138,68 +132,51 @@ func (v *VectorField) carry(z *Vector, c0, c1, c2, c3, c4, c5, c6, c7, c8 archsi
 
 // Multiply sets z = x * y.
 func (v *VectorField) Multiply(z, x, y *Vector) {
-	if archsimd.X86.AVX512() {
-		v.multiplyAllLanes(z, x, y)
-		return
+	c, wideY := &v.wideColumns, &v.wideY
+	wideY[0], wideY[1], wideY[2] = y[0].ExtendToUint64(), y[1].ExtendToUint64(), y[2].ExtendToUint64()
+	wideY[3], wideY[4], wideY[5] = y[3].ExtendToUint64(), y[4].ExtendToUint64(), y[5].ExtendToUint64()
+	wideY[6], wideY[7], wideY[8] = y[6].ExtendToUint64(), y[7].ExtendToUint64(), y[8].ExtendToUint64()
+	x0, x1, x2 := x[0].ExtendToUint64(), x[1].ExtendToUint64(), x[2].ExtendToUint64()
+	x3, x4, x5 := x[3].ExtendToUint64(), x[4].ExtendToUint64(), x[5].ExtendToUint64()
+	x6, x7, x8 := x[6].ExtendToUint64(), x[7].ExtendToUint64(), x[8].ExtendToUint64()
+	c[0] = x0.Mul(wideY[0])
+	c[1] = x0.Mul(wideY[1]).Add(x1.Mul(wideY[0]))
+	c[2] = x0.Mul(wideY[2]).Add(x1.Mul(wideY[1])).Add(x2.Mul(wideY[0]))
+	c[3] = x0.Mul(wideY[3]).Add(x1.Mul(wideY[2])).Add(x2.Mul(wideY[1])).Add(x3.Mul(wideY[0]))
+	c[4] = x0.Mul(wideY[4]).Add(x1.Mul(wideY[3])).Add(x2.Mul(wideY[2])).Add(x3.Mul(wideY[1])).Add(x4.Mul(wideY[0]))
+	c[5] = x0.Mul(wideY[5]).Add(x1.Mul(wideY[4])).Add(x2.Mul(wideY[3])).Add(x3.Mul(wideY[2])).Add(x4.Mul(wideY[1])).Add(x5.Mul(wideY[0]))
+	c[6] = x0.Mul(wideY[6]).Add(x1.Mul(wideY[5])).Add(x2.Mul(wideY[4])).Add(x3.Mul(wideY[3])).Add(x4.Mul(wideY[2])).Add(x5.Mul(wideY[1])).Add(x6.Mul(wideY[0]))
+	c[7] = x0.Mul(wideY[7]).Add(x1.Mul(wideY[6])).Add(x2.Mul(wideY[5])).Add(x3.Mul(wideY[4])).Add(x4.Mul(wideY[3])).Add(x5.Mul(wideY[2])).Add(x6.Mul(wideY[1])).Add(x7.Mul(wideY[0]))
+	c[8] = x0.Mul(wideY[8]).Add(x1.Mul(wideY[7])).Add(x2.Mul(wideY[6])).Add(x3.Mul(wideY[5])).Add(x4.Mul(wideY[4])).Add(x5.Mul(wideY[3])).Add(x6.Mul(wideY[2])).Add(x7.Mul(wideY[1])).Add(x8.Mul(wideY[0]))
+	c[9] = x1.Mul(wideY[8]).Add(x2.Mul(wideY[7])).Add(x3.Mul(wideY[6])).Add(x4.Mul(wideY[5])).Add(x5.Mul(wideY[4])).Add(x6.Mul(wideY[3])).Add(x7.Mul(wideY[2])).Add(x8.Mul(wideY[1]))
+	c[10] = x2.Mul(wideY[8]).Add(x3.Mul(wideY[7])).Add(x4.Mul(wideY[6])).Add(x5.Mul(wideY[5])).Add(x6.Mul(wideY[4])).Add(x7.Mul(wideY[3])).Add(x8.Mul(wideY[2]))
+	c[11] = x3.Mul(wideY[8]).Add(x4.Mul(wideY[7])).Add(x5.Mul(wideY[6])).Add(x6.Mul(wideY[5])).Add(x7.Mul(wideY[4])).Add(x8.Mul(wideY[3]))
+	c[12] = x4.Mul(wideY[8]).Add(x5.Mul(wideY[7])).Add(x6.Mul(wideY[6])).Add(x7.Mul(wideY[5])).Add(x8.Mul(wideY[4]))
+	c[13] = x5.Mul(wideY[8]).Add(x6.Mul(wideY[7])).Add(x7.Mul(wideY[6])).Add(x8.Mul(wideY[5]))
+	c[14] = x6.Mul(wideY[8]).Add(x7.Mul(wideY[7])).Add(x8.Mul(wideY[6]))
+	c[15] = x7.Mul(wideY[8]).Add(x8.Mul(wideY[7]))
+	c[16] = x8.Mul(wideY[8])
+
+	// Each upper column shrinks to 34 bits, and wraps around to two lower columns.
+	mask, width, low, high := v.mask.ExtendToUint64(), v.width.ExtendToUint64(), v.wrapLow.ExtendToUint64(), v.wrapHigh.ExtendToUint64()
+	var carry, wrapped, lowerCarry archsimd.Uint64x8
+	for i := range limbCount - 1 {
+		upper := c[limbCount+i].And(mask).Add(carry)
+		column := c[i].Add(upper.Mul(low)).Add(wrapped)
+		carry, wrapped = c[limbCount+i].ShiftRight(width), upper.Mul(high)
+		c[i], lowerCarry = column.And(mask).Add(lowerCarry), column.ShiftRight(width)
 	}
-	v.multiplyEvenLanes(&v.even, x, y)
-	v.moveOddLanes(&v.oddX, x)
-	v.moveOddLanes(&v.oddY, y)
-	v.multiplyEvenLanes(z, &v.oddX, &v.oddY)
-	width := v.laneWidth
-	for i := range z {
-		z[i] = z[i].AsUint64x4().ShiftLeft(width).AsUint32x8().Or(v.even[i])
-	}
-}
-
-// moveOddLanes sets the even lanes of z to the odd lanes of x.
-func (v *VectorField) moveOddLanes(z, x *Vector) {
-	width := v.laneWidth
-	for i := range z {
-		z[i] = x[i].AsUint64x4().ShiftRight(width).AsUint32x8()
-	}
-}
-
-// storeLimb sets z to the lower bits of column, and returns the others.
-func (v *VectorField) storeLimb(z *archsimd.Uint32x8, column archsimd.Uint64x4) archsimd.Uint64x4 {
-	*z = column.And(v.columnMask).AsUint32x8()
-	return column.ShiftRight(v.columnWidth)
-}
-
-// wrapLimbs returns what the limbs at index - 1 and index of a product add to its column index - limbCount.
-func (v *VectorField) wrapLimbs(index int) archsimd.Uint64x4 {
-	return v.limbs[index].MulEvenWiden(v.wrapLow).Add(v.limbs[index-1].MulEvenWiden(v.wrapHigh))
-}
-
-// multiplyEvenLanes sets the even lanes of z, which must not alias y, to those of x * y, and its odd lanes
-// to 0. It begins with the upper columns, so that each carry runs in parallel with the next column's products.
-func (v *VectorField) multiplyEvenLanes(z, x, y *Vector) {
-	x0, x1, x2, x3, x4, x5, x6, x7, x8 := x[0], x[1], x[2], x[3], x[4], x[5], x[6], x[7], x[8]
-	limbs := &v.limbs
-	carry := v.storeLimb(&limbs[7], x0.MulEvenWiden(y[7]).Add(x1.MulEvenWiden(y[6])).Add(x2.MulEvenWiden(y[5])).Add(x3.MulEvenWiden(y[4])).Add(x4.MulEvenWiden(y[3])).Add(x5.MulEvenWiden(y[2])).Add(x6.MulEvenWiden(y[1])).Add(x7.MulEvenWiden(y[0])))
-	carry = v.storeLimb(&limbs[8], x0.MulEvenWiden(y[8]).Add(x1.MulEvenWiden(y[7])).Add(x2.MulEvenWiden(y[6])).Add(x3.MulEvenWiden(y[5])).Add(x4.MulEvenWiden(y[4])).Add(x5.MulEvenWiden(y[3])).Add(x6.MulEvenWiden(y[2])).Add(x7.MulEvenWiden(y[1])).Add(x8.MulEvenWiden(y[0])).Add(carry))
-	carry = v.storeLimb(&limbs[9], x1.MulEvenWiden(y[8]).Add(x2.MulEvenWiden(y[7])).Add(x3.MulEvenWiden(y[6])).Add(x4.MulEvenWiden(y[5])).Add(x5.MulEvenWiden(y[4])).Add(x6.MulEvenWiden(y[3])).Add(x7.MulEvenWiden(y[2])).Add(x8.MulEvenWiden(y[1])).Add(carry))
-	carry = v.storeLimb(&limbs[10], x2.MulEvenWiden(y[8]).Add(x3.MulEvenWiden(y[7])).Add(x4.MulEvenWiden(y[6])).Add(x5.MulEvenWiden(y[5])).Add(x6.MulEvenWiden(y[4])).Add(x7.MulEvenWiden(y[3])).Add(x8.MulEvenWiden(y[2])).Add(carry))
-	carry = v.storeLimb(&limbs[11], x3.MulEvenWiden(y[8]).Add(x4.MulEvenWiden(y[7])).Add(x5.MulEvenWiden(y[6])).Add(x6.MulEvenWiden(y[5])).Add(x7.MulEvenWiden(y[4])).Add(x8.MulEvenWiden(y[3])).Add(carry))
-	carry = v.storeLimb(&limbs[12], x4.MulEvenWiden(y[8]).Add(x5.MulEvenWiden(y[7])).Add(x6.MulEvenWiden(y[6])).Add(x7.MulEvenWiden(y[5])).Add(x8.MulEvenWiden(y[4])).Add(carry))
-	carry = v.storeLimb(&limbs[13], x5.MulEvenWiden(y[8]).Add(x6.MulEvenWiden(y[7])).Add(x7.MulEvenWiden(y[6])).Add(x8.MulEvenWiden(y[5])).Add(carry))
-	carry = v.storeLimb(&limbs[14], x6.MulEvenWiden(y[8]).Add(x7.MulEvenWiden(y[7])).Add(x8.MulEvenWiden(y[6])).Add(carry))
-	carry = v.storeLimb(&limbs[15], x7.MulEvenWiden(y[8]).Add(x8.MulEvenWiden(y[7])).Add(carry))
-	carry = v.storeLimb(&limbs[16], x8.MulEvenWiden(y[8]).Add(carry))
-
-	// Limb 17 is below 2^30. It wraps around to column 8, and to column 9, which is below 2^39.
-	limbs[17] = carry.AsUint32x8()
-	carry = v.storeLimb(&limbs[8], v.wrapLimbs(17).Add(limbs[8].AsUint64x4()))
-	carry = v.storeLimb(&limbs[9], limbs[17].MulEvenWiden(v.wrapHigh).Add(limbs[9].AsUint64x4()).Add(carry))
-	limbs[10] = limbs[10].Add(carry.AsUint32x8())
-
-	carry = v.storeLimb(&z[0], x0.MulEvenWiden(y[0]).Add(limbs[9].MulEvenWiden(v.wrapLow)))
-	carry = v.storeLimb(&z[1], x0.MulEvenWiden(y[1]).Add(x1.MulEvenWiden(y[0])).Add(v.wrapLimbs(10)).Add(carry))
-	carry = v.storeLimb(&z[2], x0.MulEvenWiden(y[2]).Add(x1.MulEvenWiden(y[1])).Add(x2.MulEvenWiden(y[0])).Add(v.wrapLimbs(11)).Add(carry))
-	carry = v.storeLimb(&z[3], x0.MulEvenWiden(y[3]).Add(x1.MulEvenWiden(y[2])).Add(x2.MulEvenWiden(y[1])).Add(x3.MulEvenWiden(y[0])).Add(v.wrapLimbs(12)).Add(carry))
-	carry = v.storeLimb(&z[4], x0.MulEvenWiden(y[4]).Add(x1.MulEvenWiden(y[3])).Add(x2.MulEvenWiden(y[2])).Add(x3.MulEvenWiden(y[1])).Add(x4.MulEvenWiden(y[0])).Add(v.wrapLimbs(13)).Add(carry))
-	carry = v.storeLimb(&z[5], x0.MulEvenWiden(y[5]).Add(x1.MulEvenWiden(y[4])).Add(x2.MulEvenWiden(y[3])).Add(x3.MulEvenWiden(y[2])).Add(x4.MulEvenWiden(y[1])).Add(x5.MulEvenWiden(y[0])).Add(v.wrapLimbs(14)).Add(carry))
-	carry = v.storeLimb(&z[6], x0.MulEvenWiden(y[6]).Add(x1.MulEvenWiden(y[5])).Add(x2.MulEvenWiden(y[4])).Add(x3.MulEvenWiden(y[3])).Add(x4.MulEvenWiden(y[2])).Add(x5.MulEvenWiden(y[1])).Add(x6.MulEvenWiden(y[0])).Add(v.wrapLimbs(15)).Add(carry))
-	carry = v.storeLimb(&z[7], v.wrapLimbs(16).Add(limbs[7].AsUint64x4()).Add(carry))
-	z[8] = limbs[8].Add(carry.AsUint32x8())
+	c8 := c[8].Add(carry.Mul(low)).Add(wrapped).Add(lowerCarry)
+	c9 := carry.Mul(high).Add(c8.ShiftRight(width))
+	// Column 0 is then below 2^54, column 1 below 2^47, column 8 below 2^29, and the others below 2^34.
+	c0, c1 := c[0].Add(c9.Mul(low)), c[1].Add(c9.Mul(high))
+	z[0] = c0.And(mask).TruncateToUint32()
+	z[1] = c1.And(mask).Add(c0.ShiftRight(width)).TruncateToUint32()
+	z[2] = c[2].And(mask).Add(c1.ShiftRight(width)).TruncateToUint32()
+	z[3] = c[3].And(mask).Add(c[2].ShiftRight(width)).TruncateToUint32()
+	z[4] = c[4].And(mask).Add(c[3].ShiftRight(width)).TruncateToUint32()
+	z[5] = c[5].And(mask).Add(c[4].ShiftRight(width)).TruncateToUint32()
+	z[6] = c[6].And(mask).Add(c[5].ShiftRight(width)).TruncateToUint32()
+	z[7] = c[7].And(mask).Add(c[6].ShiftRight(width)).TruncateToUint32()
+	z[8] = c8.And(mask).Add(c[7].ShiftRight(width)).TruncateToUint32()
 }

@@ -16,8 +16,8 @@ import (
 // TestVectorsMatchElements applies random operations to two vectors and to their
 // lanes, and checks the bounds of the limbs.
 func TestVectorsMatchElements(t *testing.T) {
-	if !archsimd.X86.AVX2() {
-		t.Skip("the CPU lacks AVX2")
+	if !archsimd.X86.AVX512() {
+		t.Skip("the CPU lacks AVX-512")
 	}
 	for f := range primes {
 		random := rand.New(rand.NewPCG(4, uint64(f)))
@@ -62,8 +62,8 @@ func TestVectorsMatchElements(t *testing.T) {
 }
 
 func TestVectorsAcceptTheLargestLimbs(t *testing.T) {
-	if !archsimd.X86.AVX2() {
-		t.Skip("the CPU lacks AVX2")
+	if !archsimd.X86.AVX512() {
+		t.Skip("the CPU lacks AVX-512")
 	}
 	for f := range primes {
 		var v field.VectorField
