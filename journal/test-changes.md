@@ -231,3 +231,16 @@ The weaker form therefore stays. It allows no `overloaded`, so it would have fai
 | --- | --- | --- |
 | `TestECDSASetupsAfterFailedChecksAreRateLimited`, `TestECDSAEachAlteredSessionField`, `TestECDSAEachAlteredPairwiseField` | They first let the uptime pass that earns 64 failures. | The specified behaviour changed: a start allows 4. `TestStartedMemberRecoversFromOneFailedCheck` shows that a started member still signs the same request after one. |
 | `TestECDSASenderRefusesSetupOfWrongGeneration` | A prepared setup that is named too early is no longer erased. | That erasure was the fault. The setup must still not serve. |
+
+## `declare-intact` permits only signing
+
+The order's specified behaviour changed, so each test that expected it to end the restart check now expects the opposite.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestRebootedFourthMemberWaitsForAnOrderForItsPresentStart`, `TestRebootedMembersWaitForAnOrderThatNamesTheirStart` | After the order they require a signature and a refused refresh, where they required both. | The simulator's test now forbids votes after the order too. |
+| `TestCatchUpSurvivesPowerLossAtEveryWrite` | After the order it waits until the member signs, not until it is `current`. | It compares the same shard file. |
+| `TestOrderRecoversAGroupWithFourOldDataDirectories` | It gives `adopt-state`, not `declare-intact`. | The same recovery is required. |
+| `TestRebootedMembersEnrollThreeNewMachinesWithoutAnOrder` | Replaced by `TestAnswersOfNewMachinesProveNoMember`. | It required the fault: 3 replacements and a restored disk gave a key twice. |
+| `TestAnswersProveAMember`, `TestEveryWeakerRuleLosesAnAcknowledgedChange` | The case of an order became 4 cases of abandoned and postponed peers. The weakening "an order outlives a restore" became "an order proves". | The model no longer assumes that orders are true. |
+| The simulator's operator and checker | The operator follows a random order of each remedy, also a false one. A stale signature is allowed only if a signer's restored disk was declared intact. An adoption may withdraw a creation that no client has received. | Stricter: it gave only true orders, and never `adopt-state`. The two exceptions are the specified ones, and a new check forbids forgetting an acknowledged creation. |

@@ -242,9 +242,9 @@ func TestRebootedMembersWaitForAnOrderThatNamesTheirStart(t *testing.T) {
 	for range 2 {
 		c.requireCommand(nil, append([]string{"node", "declare-intact"}, starts...)...)
 	}
-	c.waitForQuorum(0, 1, 2, 3)
-	c.refreshKeys(keys, 1)
 	c.requireSignatures(keys, 0, 1, 2, 3)
+	_, err = c.sdk.RefreshKey(c.ctx, keys[0].ID)
+	require.Error(t, err)
 
 	// The order is still in the topology, and does not cover the next boot.
 	c.rebootMachines(3)
@@ -285,7 +285,9 @@ func TestStartWithUnmountedVolumesLosesNothing(t *testing.T) {
 			mount = unmount(c.GetDataDirectory)
 			for range 2 {
 				c.applyFault(history.ActionStart, nodes...)
-				c.waitForRemedy(0, "^"+regexp.QuoteMeta(fmt.Sprintf("stop nodes %v and mount", nodes)))
+				remedy := c.waitForRemedy(0, "^"+regexp.QuoteMeta(fmt.Sprintf("stop nodes %v and mount", nodes)))
+				time.Sleep(time.Second)
+				require.Equal(t, remedy, c.waitForRemedy(0, "keystores$"))
 				c.applyFault(history.ActionKill, nodes...)
 			}
 			mount()

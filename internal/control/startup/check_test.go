@@ -67,7 +67,7 @@ func TestWitnessProvesOnlyTheStateThatItNames(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newCheckFixture(test.witnessedTag)
-			require.Equal(t, test.isProven, f.Advance(0, false) == 0)
+			require.Equal(t, test.isProven, f.Advance(0, 0, 0) == 0)
 			require.Equal(t, test.isProven, f.IsProven())
 			require.Equal(t, test.isProven, f.store.observer != nil)
 			require.Equal(t, test.isRolledBack, f.IsRolledBack())
@@ -82,10 +82,10 @@ func TestAnswersProveAMember(t *testing.T) {
 	fourPeers, complete, unproven := seat.NewSet(1, 2, 3, 4), Answer{BootID: testBootID, IsComplete: true}, Answer{BootID: testBootID}
 	longerLog := Answer{BootID: testBootID, IsComplete: true, Tail: grouplog.Tail{Certified: grouplog.Anchor{Index: 6}}}
 	for name, test := range map[string]struct {
-		answers  map[seat.Set]Answer
-		now      time.Duration
-		hasOrder bool
-		expected []Proof
+		answers              map[seat.Set]Answer
+		now                  time.Duration
+		abandoned, postponed seat.Set
+		expected             []Proof
 	}{
 		"4 complete":                     {answers: map[seat.Set]Answer{fourPeers: complete}, now: time.Hour, expected: []Proof{ProofPeers}},
 		"3 complete":                     {answers: map[seat.Set]Answer{seat.NewSet(1, 2, 3): complete}},
@@ -94,15 +94,18 @@ func TestAnswersProveAMember(t *testing.T) {
 		"all unproven, long ago":         {answers: map[seat.Set]Answer{seat.Full.Without(0): unproven}, now: unprovenAnswerLifetime},
 		"answers to an earlier start":    {answers: map[seat.Set]Answer{fourPeers: {BootID: testBootID - 1, IsComplete: true}}},
 		"a certified log not yet copied": {answers: map[seat.Set]Answer{seat.NewSet(1, 2, 3): complete, seat.NewSet(4): longerLog}},
-		"order":                          {hasOrder: true, expected: []Proof{ProofOrder}},
+		"all silent peers abandoned":     {answers: map[seat.Set]Answer{seat.NewSet(1, 2, 3): complete}, abandoned: seat.NewSet(4, 5, 6), expected: []Proof{ProofAbandonment}},
+		"2 of 3 silent peers abandoned":  {answers: map[seat.Set]Answer{seat.NewSet(1, 2, 3): complete}, abandoned: seat.NewSet(4, 5)},
+		"4 peers abandoned":              {answers: map[seat.Set]Answer{seat.NewSet(1, 2): complete}, abandoned: seat.NewSet(3, 4, 5, 6)},
+		"all unproven, one postponed":    {answers: map[seat.Set]Answer{seat.Full.Without(0): unproven}, postponed: seat.NewSet(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newCheckFixture(0)
 			for peers, answer := range test.answers {
 				f.receiveAnswers(peers, answer)
 			}
-			queried := f.Advance(test.now, test.hasOrder)
-			require.Zero(t, f.Advance(test.now, test.hasOrder), "a second query within queryInterval")
+			queried := f.Advance(test.now, test.abandoned, test.postponed)
+			require.Zero(t, f.Advance(test.now, test.abandoned, test.postponed), "a second query within queryInterval")
 			require.Equal(t, test.expected, f.proofs)
 			require.Equal(t, test.expected != nil, f.IsProven())
 			require.Equal(t, f.IsProven(), queried == 0)
@@ -116,16 +119,16 @@ func TestAdoptedEntriesDelayTheProofUntilTheyAreCertifiedOrReplaced(t *testing.T
 		f := newCheckFixture(99)
 		tail := grouplog.Tail{Certified: grouplog.Anchor{Index: 5}, Entries: make([]grouplog.Entry, 2)}
 		f.receiveAnswers(seat.NewSet(1, 2, 3, 4), Answer{BootID: testBootID, IsComplete: true, Tail: tail})
-		f.Advance(0, false)
+		f.Advance(0, 0, 0)
 		require.True(t, f.IsComplete())
 		require.False(t, f.IsProven())
 		require.Zero(t, f.witness.tag)
 
 		f.store.certifiedIndex, f.store.lastIndex, f.store.err = decidedIndex, decidedIndex, syscall.EIO
-		f.Advance(0, false)
+		f.Advance(0, 0, 0)
 		require.False(t, f.IsProven())
 		f.store.err = nil
-		f.Advance(0, false)
+		f.Advance(0, 0, 0)
 		require.True(t, f.IsProven())
 	}
 }

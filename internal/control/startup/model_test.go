@@ -47,8 +47,9 @@ func (s modelState) filterMembers(flag modelMember) seat.Set {
 type modelRules struct {
 	hasEnoughAnswers func(silentCount, unprovenCount int) bool
 	isWitnessed      func(modelMember) bool
-	acceptsOrder     func(modelMember) bool
-	adoptsAnswers    bool
+	// isOrderProof lets a declare-intact order, which can be wrong, prove a member.
+	isOrderProof  bool
+	adoptsAnswers bool
 	// confirmsUnproven counts unproven members towards an acknowledgement.
 	confirmsUnproven bool
 	maxRestoredCount int
@@ -57,8 +58,7 @@ type modelRules struct {
 func newModelRules() modelRules {
 	return modelRules{
 		hasEnoughAnswers: HasEnoughAnswers, adoptsAnswers: true, maxRestoredCount: maxLostDisks,
-		isWitnessed:  func(m modelMember) bool { return m.has(hasWitness) && m.has(witnessHasChange) == m.has(hasChange) },
-		acceptsOrder: func(m modelMember) bool { return !m.has(isRestored) },
+		isWitnessed: func(m modelMember) bool { return m.has(hasWitness) && m.has(witnessHasChange) == m.has(hasChange) },
 	}
 }
 
@@ -97,7 +97,7 @@ func (r modelRules) visitSuccessors(s modelState, visit func(step string, next m
 		if r.isWitnessed(m) {
 			change("witness", m.prove())
 		}
-		if r.acceptsOrder(m) {
+		if r.isOrderProof {
 			change("order", m.prove())
 		}
 		// Each set of answering members is one side of a partition.
@@ -163,12 +163,12 @@ func TestEveryMemberPassesOnceAllOrFourProvenOnesAnswer(t *testing.T) {
 
 func TestEveryWeakerRuleLosesAnAcknowledgedChange(t *testing.T) {
 	weakenings := map[string]func(*modelRules){
-		"a missing witness proves":    func(r *modelRules) { r.isWitnessed = func(m modelMember) bool { return !m.has(hasWitness) } },
-		"any witness proves":          func(r *modelRules) { r.isWitnessed = func(m modelMember) bool { return m.has(hasWitness) } },
-		"an order outlives a restore": func(r *modelRules) { r.acceptsOrder = func(modelMember) bool { return true } },
-		"answers are not adopted":     func(r *modelRules) { r.adoptsAnswers = false },
-		"unproven members confirm":    func(r *modelRules) { r.confirmsUnproven = true },
-		"a fourth disk is restored":   func(r *modelRules) { r.maxRestoredCount++ },
+		"a missing witness proves":  func(r *modelRules) { r.isWitnessed = func(m modelMember) bool { return !m.has(hasWitness) } },
+		"any witness proves":        func(r *modelRules) { r.isWitnessed = func(m modelMember) bool { return m.has(hasWitness) } },
+		"an order proves":           func(r *modelRules) { r.isOrderProof = true },
+		"answers are not adopted":   func(r *modelRules) { r.adoptsAnswers = false },
+		"unproven members confirm":  func(r *modelRules) { r.confirmsUnproven = true },
+		"a fourth disk is restored": func(r *modelRules) { r.maxRestoredCount++ },
 	}
 	// The rule is tight: it cannot accept one more pair of counts.
 	for silentCount := range seat.Count {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
@@ -28,6 +29,13 @@ type changeAudit struct {
 	topologyVersions [seat.Count]uint64
 	// revocations holds the topology version that removed each credential.
 	revocations map[string]uint64
+	// staleUntil holds, by seat, the end of the time in which a restored disk signed by a declare-intact order.
+	staleUntil [seat.Count]time.Duration
+}
+
+// hasStaleSigner reports the one exception to P2 and P8: a signer whose restored disk was declared intact.
+func (c *checker) hasStaleSigner(call *Call) bool {
+	return call.Request.Operation == auth.Sign && call.Result.Signers.Filter(func(i seat.Index) bool { return c.changes.staleUntil[i] > call.startedAt }) != 0
 }
 
 func (c *checker) findChange(request *auth.Request) *changeRecord {
@@ -71,15 +79,29 @@ func (c *checker) checkChange(record *changeRecord) {
 	}
 }
 
-// checkChanges runs after each entry that holds a request.
+// checkChanges runs after each entry.
 func (c *checker) checkChanges(data []byte) {
 	entry, _ := groupstate.DecodeEntry(data) // A malformed entry is empty.
 	for _, command := range entry.Commands {
+		if command.Topology != nil {
+			c.checkForgottenCreations()
+		}
 		if command.Request == nil {
 			continue
 		}
 		if record := c.findChange(command.Request); record != nil {
 			c.checkChange(record)
+		}
+	}
+}
+
+// checkForgottenCreations lets the entry of an adoption withdraw only creations that no client has received.
+func (c *checker) checkForgottenCreations() {
+	for _, record := range c.changes.records {
+		if request := record.request; request.Operation == auth.CreateKey && record.outcome != nil && c.state.FindOutcome(request) == nil {
+			if record.outcome = nil; c.createdKeys[request.RequestID] != nil {
+				c.reportViolation("P8: the log forgot the acknowledged creation %s at index %d", request.RequestID, c.state.Index)
+			}
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package simulator
 
 import (
-	"fmt"
+	"math"
+	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,6 +21,9 @@ const (
 	// before it counts as healed. Earlier ones may be sealed to a key that it has lost.
 	healingEntryCount = 3
 )
+
+// orderPattern matches the command and the arguments of an order in a remedy.
+var orderPattern = regexp.MustCompile("`dilmun node ([a-z-]+) ([^`]+)`")
 
 // seatRecord is what the random test knows of one seat.
 type seatRecord struct {
@@ -77,34 +82,90 @@ func (r *run) pushOrders() {
 	r.PushTopology(targets.Filter(func(i seat.Index) bool { return r.Nodes[i].GetStatus().TopologyVersion < r.Topology.Version }))
 }
 
-// superviseSeat gives the order that the node's status asks for. It replaces only
-// machines that have lost data, so a healthy node that asks for it fails to converge.
+// superviseSeat gives one of the orders in the node's remedy, at random and whether or not its condition holds.
 func (r *run) superviseSeat(index seat.Index) {
-	record, status, orders := &r.seats[index], r.Nodes[index].GetStatus(), r.Topology.GetMember(int(index))
+	record, node, orders := &r.seats[index], r.Nodes[index], r.Topology.GetMember(int(index))
+	status := node.GetStatus()
 	if status.Remedy != record.remedy {
 		record.remedy, record.remedySince = status.Remedy, r.now
 	}
-	asksFor := func(order string) bool {
-		return r.now-record.remedySince > orderDelay && strings.HasPrefix(record.remedy, "run `dilmun node "+order)
+	if staleUntil := &r.checker.changes.staleUntil[index]; status.BootID != orders.IntactBootID || node.Member != nil && node.Member.IsProven() {
+		*staleUntil = min(*staleUntil, r.now)
 	}
-	switch {
-	case record.isLost && r.now >= record.downUntil, asksFor("replace") && record.isDegraded && !r.isReplacementRunning(index):
-		r.issueOrder("replace", index, func(seat.Index) { r.ReplaceMachine(index).Kill() })
-		r.installMachine(index)
+	switch printed := orderPattern.FindAllStringSubmatch(record.remedy, -1); {
+	case record.isLost && r.now >= record.downUntil:
+		r.replaceSeat(index)
 	case record.isLost && !orders.Lost && r.drawChance(0.2):
 		r.issueOrder("declare-lost", index, r.DeclareLost)
-	case asksFor("readmit") && status.TopologyVersion == r.Topology.Version:
-		// A member without a quorum may ask for the readmission of another.
-		var expired seat.Index
-		_, err := fmt.Sscanf(record.remedy, "run `dilmun node readmit %d`", &expired)
-		r.requireNoError(err)
-		r.issueOrder("readmit", index, func(seat.Index) { r.ReadmitSeat(expired) })
-	case r.now-record.remedySince > orderDelay && strings.Contains(record.remedy, "declare-intact") && !record.isDegraded && orders.IntactBootID != status.BootID:
-		r.issueOrder("declare-intact", index, r.DeclareIntact)
+	case len(printed) > 0 && r.now-record.remedySince > orderDelay:
+		chosen := drawElement(r, printed)
+		r.followRemedy(index, &status, chosen[1], strings.Fields(chosen[2]))
 	case record.isDegraded && r.isHealed(index, &status):
 		r.Logf("seat %d: healed", index)
 		record.isDegraded = false
 	}
+}
+
+// followRemedy gives an order that the node in seat index has printed, unless it has been given.
+func (r *run) followRemedy(index seat.Index, status *member.Status, command string, arguments []string) {
+	record, orders := &r.seats[index], r.Topology.GetMember(int(index))
+	switch {
+	case command == "readmit" && status.TopologyVersion == r.Topology.Version:
+		for _, argument := range arguments {
+			r.issueOrder(command, index, func(seat.Index) { r.ReadmitSeat(r.parseSeat(argument)) })
+		}
+	case command == "declare-intact" && orders.IntactBootID != status.BootID:
+		if record.isDegraded {
+			r.CountMark("declare-intact for a restored disk")
+			r.checker.changes.staleUntil[index] = math.MaxInt64
+		}
+		r.issueOrder(command, index, r.DeclareIntact)
+	case command == "adopt-state":
+		adoption := topology.Adoption{BootID: status.BootID}
+		r.requireNoError(adoption.State.UnmarshalText([]byte(arguments[0])))
+		if orders.Adoption != adoption {
+			r.issueOrder(command, index, func(seat.Index) { r.AdoptState(adoption.State, seat.NewSet(index)) })
+		}
+	case command == "replace" && r.parseSeat(arguments[0]) != index:
+		r.replaceAwaitedSeats(record.remedy)
+	// A node that asks for its own replacement without a loss of data fails to converge.
+	case command == "replace" && record.isDegraded && !r.isReplacementRunning(index):
+		r.replaceSeat(index)
+	}
+}
+
+func (r *run) parseSeat(text string) seat.Index {
+	number, err := strconv.Atoi(text)
+	r.requireNoError(err)
+	return seat.Index(number)
+}
+
+// replaceAwaitedSeats also replaces machines that are only cut off or stopped. Each counts as a lost disk.
+func (r *run) replaceAwaitedSeats(remedy string) {
+	var awaited seat.Set
+	for _, order := range orderPattern.FindAllStringSubmatch(remedy, -1) {
+		if order[1] == "replace" {
+			awaited = awaited.With(r.parseSeat(order[2]))
+		}
+	}
+	// A remedy from before the end of the faults may name a seat that requireCoreRecovers needs.
+	if (awaited|r.getDegradedSeats()).GetSize() > maxDegradedCount || !r.isInjecting && r.now < r.faultsEndAt+orderDelay {
+		return
+	}
+	for index := range awaited.All() {
+		switch orders := r.Topology.GetMember(int(index)); {
+		case !orders.Replacement.IsPending(r.checker.state.Roster.Serials[index]):
+			r.degradeSeat(index)
+			r.replaceSeat(index)
+		case !orders.IsLogAbandoned():
+			r.issueOrder("replace", index, r.AbandonAwaitedLog)
+		}
+	}
+}
+
+func (r *run) replaceSeat(index seat.Index) {
+	r.issueOrder("replace", index, func(seat.Index) { r.ReplaceMachine(index).Kill() })
+	r.installMachine(index)
 }
 
 // isReplacementRunning reports whether the machine of the last replace order has yet to rejoin.

@@ -1,6 +1,10 @@
 package simulator
 
 import (
+	"fmt"
+	"strings"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -42,8 +46,25 @@ func (g *Group) ReplaceMachine(index seat.Index) (previous *Node) {
 	g.UpdateTopology(func(next *topology.Topology) {
 		orders := next.GetMember(int(index))
 		orders.Replacement, orders.Lost = topology.Replacement{Serial: orders.Replacement.Serial + 1, MemberKey: key}, false
+		g.abandonAwaitedLog(next, index)
 	})
 	return previous
+}
+
+// AbandonAwaitedLog repeats the replace order of a seat, for which a restart check now waits.
+func (g *Group) AbandonAwaitedLog(index seat.Index) {
+	g.UpdateTopology(func(next *topology.Topology) { g.abandonAwaitedLog(next, index) })
+}
+
+// abandonAwaitedLog follows the command `node replace`.
+func (g *Group) abandonAwaitedLog(next *topology.Topology, index seat.Index) {
+	for _, node := range g.Nodes {
+		if status := node.GetStatus(); node.GetState() == member.StateUnproven && strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", index)) {
+			g.CountMark("log abandoned")
+			next.GetMember(int(index)).AbandonLog(status.CertifiedIndex)
+			return
+		}
+	}
 }
 
 // ReadmitSeat signs a readmit order.

@@ -34,7 +34,7 @@ func (c *checker) observeReply(call *Call) {
 		c.group.CountMark("request of a revoked credential")
 	}
 	switch operation := call.Request.Operation; {
-	case call.Err == nil && call.wasRevoked:
+	case call.Err == nil && call.wasRevoked && !c.hasStaleSigner(call):
 		c.reportViolation("P8: seat %d served %v %s after 4 members had confirmed the revocation of its credential", call.seat, operation, call.Request.RequestID)
 	case operation.IsChange() && apierror.IsRejected(call.Err):
 		c.observeRejection(call)
@@ -82,6 +82,8 @@ func (c *checker) checkSignature(call *Call) {
 
 	isStale, isForbidden := result.Epoch < call.savedEpoch, !c.wasPermittedDuring(call)
 	switch {
+	case (isStale || isForbidden) && c.hasStaleSigner(call):
+		c.group.CountMark("stale signature after a wrong declare-intact")
 	case isStale:
 		c.reportViolation("P2: seats %07b signed %s with epoch %d after epoch %d was saved", result.Signers, request.RequestID, result.Epoch, call.savedEpoch)
 	case isForbidden:

@@ -61,7 +61,7 @@ func exploreCatchUp(t *testing.T, seedCount uint64, scheduleFault func(disk *mem
 				require.Positive(t, c.Marks["power loss during a write"])
 				c.DeclareIntact(node.Seat)
 				c.PushTopology(getSeats(node))
-				c.WaitUntil(recoveryTimeout, "the order", isCurrent)
+				c.WaitUntil(recoveryTimeout, "the order", node.Ring.IsServing)
 			}
 			stored, err := node.ReadShard(c.keyID.Shard)
 			require.NoError(t, err)

@@ -68,11 +68,12 @@ func TestRebootedFourthMemberWaitsForAnOrderForItsPresentStart(t *testing.T) {
 	}
 	requireUnprovenStart()
 
-	c.Intercept = nil
+	// The member still must not vote.
 	c.DeclareIntact(rebooted.Seat)
 	c.PushTopology(getSeats(leader))
-	c.waitForLeader(leader, followers[0], followers[1], followers[2]).RefreshKey(c.keyID)
+	c.AdvanceTime(5 * time.Second)
 	require.True(t, rebooted.RequireSignature(c.keyID).Signers.Has(rebooted.Seat))
+	require.Error(t, leader.RunCall(c.newRefreshRequest()).Err)
 	requireUnprovenStart()
 
 	for _, node := range followers[3:] {

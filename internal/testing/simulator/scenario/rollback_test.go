@@ -161,17 +161,6 @@ func TestRestoredMemberSignsOnlyAfterItsAdoptedEntriesAreCertified(t *testing.T)
 	c.requireRecovery()
 }
 
-func TestRebootedMembersEnrollThreeNewMachinesWithoutAnOrder(t *testing.T) {
-	c := startCluster(t, onDemandSettings)
-	for _, node := range c.Nodes {
-		node.CutPower()
-	}
-	for _, node := range c.Nodes[4:] {
-		c.ReplaceMachine(node.Seat)
-	}
-	c.requireRecovery()
-}
-
 func TestStartWithAnOldKeystoreOrDirectoryLeavesTheRightOneValid(t *testing.T) {
 	for _, directory := range []string{simulator.DataDirectory, simulator.KeystoreDirectory} {
 		t.Run(directory[1:], func(t *testing.T) {
@@ -208,9 +197,6 @@ func TestOrderRecoversAGroupWithFourOldDataDirectories(t *testing.T) {
 	}
 	startNodes(nodes...)
 	c.AdvanceTime(10 * time.Second)
-	status := nodes[0].GetStatus()
-	require.Contains(t, status.Remedy, fmt.Sprintf("declare-intact 0:%s", status.BootID))
-	c.DeclareIntact(0)
-	c.PushTopology(getSeats(nodes[0]))
+	c.orderAdoption(c.requireAdoptionRemedy(nodes...), nodes[0])
 	c.requireRecovery()
 }
