@@ -63,8 +63,10 @@ func (c *nodeDeclareIntactCommand) Run(ctx context.Context, app *application) er
 		if err != nil {
 			return nil, "", err
 		}
-		nodes := slices.Sorted(maps.Keys(bootIDs))
-		return object{"nodes": nodes}, fmt.Sprintf("The disks of nodes %v are declared intact for their present start.", nodes), session.DeclareIntact(bootIDs)
+		session.confirmingNodes = slices.Sorted(maps.Keys(bootIDs))
+		text := fmt.Sprintf("Nodes %v sign during their present start, and do not vote. If one of their disks was restored, they can sign against a change "+
+			"that they missed, until a member that has it returns.", session.confirmingNodes)
+		return object{"nodes": session.confirmingNodes}, text, session.DeclareIntact(bootIDs)
 	})
 }
 

@@ -20,7 +20,7 @@ type nodeCommand struct {
 	Replace       nodeReplaceCommand       `cmd:"" group:"For the operator" help:"Enroll a new machine in a node's seat."`
 	Readmit       nodeReadmitCommand       `cmd:"" group:"For the operator" help:"Admit a member that has expired or was declared lost."`
 	DeclareLost   nodeDeclareLostCommand   `cmd:"" group:"For the operator" help:"Make the peers refuse a node that is down, until it is replaced or readmitted."`
-	DeclareIntact nodeDeclareIntactCommand `cmd:"" group:"For the operator" help:"Declare that the disks of unproven nodes were not restored, so that they stop waiting for their peers."`
+	DeclareIntact nodeDeclareIntactCommand `cmd:"" group:"For the operator" help:"Let unproven nodes sign, but not vote. If a disk was restored, they can sign against a change that they missed."`
 	AdoptState    nodeAdoptStateCommand    `cmd:"" group:"For the operator" help:"Let nodes without a log adopt a peer's state, when fewer than 4 members have one."`
 	SetAddress    nodeSetAddressCommand    `cmd:"" group:"For the operator" help:"Change a node's host or ports."`
 }

@@ -20,6 +20,8 @@ type operatorSession struct {
 	isOwnOrderDiscarded bool
 	// afterConfirmation, if set, completes an order once every group has applied it.
 	afterConfirmation func() error
+	// confirmingNodes, if set, confirm an order that no quorum can apply yet, by storing it.
+	confirmingNodes []int
 }
 
 // runAsOperator calls run with the directory of the profile open. It first
@@ -115,7 +117,15 @@ func (a *application) issueOrder(ctx context.Context, change func(*operatorSessi
 		if err != nil {
 			return err
 		}
-		return a.pushOrder(ctx, session, result, text)
+		if session.confirmingNodes == nil {
+			return a.pushOrder(ctx, session, result, text)
+		}
+		for _, node := range session.confirmingNodes {
+			if _, err := session.sdk.PushNodeTopology(ctx, node, session.Topology.Document); err != nil {
+				return fmt.Errorf("node %d has not stored the order; repeat the command: %w", node, err)
+			}
+		}
+		return a.printOrderResult(session.Topology, len(session.confirmingNodes), result, text)
 	})
 }
 

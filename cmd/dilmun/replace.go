@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
@@ -43,15 +46,38 @@ func (c *nodeReplaceCommand) Run(ctx context.Context, app *application) error {
 		case err == nil:
 			request, err = cluster.StageReplacement(session.Manifest, c.Node)
 			text = fmt.Sprintf("Node %d is replaced. To start it: dilmun cluster start-node --dir %s %[1]d", c.Node, cluster.GetDirectory())
-			session.afterConfirmation = func() error { return cluster.InstallReplacement(ctx, session.Manifest, c.Node) }
+			session.afterConfirmation = c.planLocalInstallation(ctx, session, cluster)
 		case errors.Is(err, localcluster.ErrNotFound):
 			request, err = c.loadRequest()
 		}
 		if err != nil {
 			return nil, "", err
 		}
-		return object{"node": c.Node}, text, c.signOrder(ctx, session, request)
+		waiting, err := c.signOrder(ctx, session, request)
+		if len(waiting.otherNodes) > 0 {
+			session.confirmingNodes = []int{waiting.node}
+			text = fmt.Sprintf("The replacement of node %d is stored. It takes effect when nodes %v have returned or are replaced too.", c.Node, waiting.otherNodes)
+		}
+		return object{"node": c.Node}, text, err
 	})
+}
+
+// planLocalInstallation includes the earlier replacements that this order's confirmation completes.
+func (c *nodeReplaceCommand) planLocalInstallation(ctx context.Context, session *operatorSession, cluster *localcluster.Cluster) func() error {
+	nodes := []int{c.Node}
+	for node, entry := range session.Manifest.Nodes {
+		if entry.Replaced != nil && node != c.Node {
+			nodes = append(nodes, node)
+		}
+	}
+	return func() error {
+		for _, node := range nodes {
+			if err := cluster.StopNode(ctx, node); err != nil {
+				return err
+			}
+		}
+		return cluster.InstallReplacement(ctx, session.Manifest, c.Node)
+	}
 }
 
 func (c *nodeReplaceCommand) loadRequest() (provision.Request, error) {
@@ -68,17 +94,49 @@ func (c *nodeReplaceCommand) loadRequest() (provision.Request, error) {
 	return requests[0], nil
 }
 
-func (c *nodeReplaceCommand) signOrder(ctx context.Context, session *operatorSession, request provision.Request) error {
+func (c *nodeReplaceCommand) signOrder(ctx context.Context, session *operatorSession, request provision.Request) (waiting waitingMember, err error) {
 	placement, err := c.applyTo(session.Manifest.Nodes[c.Node].Placement)
-	if err != nil {
-		return err
+	if err == nil && !c.Force && !session.Manifest.IsEnrolled(request) {
+		err = c.checkShares(ctx, session)
 	}
-	if !c.Force && !session.Manifest.IsEnrolled(request) {
-		if err := c.checkShares(ctx, session); err != nil {
-			return err
+	if err == nil {
+		waiting, err = c.findWaitingMember(ctx, session)
+	}
+	if err != nil {
+		return waiting, err
+	}
+	return waiting, session.ReplaceNode(request, placement, c.Force, waiting.certifiedIndex)
+}
+
+// waitingMember is a member whose restart check only replacements can end. certifiedIndex is nil if there is none.
+type waitingMember struct {
+	node           int
+	certifiedIndex *uint64
+	// otherNodes must be replaced too.
+	otherNodes []int
+}
+
+func (c *nodeReplaceCommand) findWaitingMember(ctx context.Context, session *operatorSession) (waiting waitingMember, err error) {
+	fleet, err := session.sdk.GetStatus(ctx)
+	if err != nil {
+		return waiting, err
+	}
+	members := fleet.Nodes[c.Node-c.Node%seat.Count:][:seat.Count]
+	for _, status := range members {
+		isNamed := func(node int) bool {
+			return strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", node))
+		}
+		if status.State != client.NodeUnproven || status.Node == c.Node || !isNamed(c.Node) {
+			continue
+		}
+		waiting = waitingMember{node: status.Node, certifiedIndex: &status.CertifiedIndex}
+		for _, other := range members {
+			if other.Node != c.Node && isNamed(other.Node) && !session.Topology.GetMember(other.Node).IsLogAbandoned() {
+				waiting.otherNodes = append(waiting.otherNodes, other.Node)
+			}
 		}
 	}
-	return session.ReplaceNode(request, placement, c.Force)
+	return waiting, nil
 }
 
 // checkShares spares the group an order that would stop it. The group's leader protects the shares themselves.

@@ -136,6 +136,7 @@ func (s clusterService) Probe(ctx context.Context, message *dilmunv1.ProbeReques
 		if err != nil {
 			return nil, err
 		}
+		response.IsServing = s.config.Ring.HasAllKeys()
 		_, err = s.config.Ring.FindKey(id)
 		response.HasKey = err == nil
 	} else if status, err := s.config.Backend.GetStatus(ctx); err == nil {

@@ -136,7 +136,7 @@ func mayBeStale(err error) bool { return apiwire.DecodeError(err).Code == apierr
 // if one of them has the key, and KeyNotFound only if 4 serving members lack
 // it: an acknowledged key is on 4 of the 7, and a member that lost its disk does not serve.
 func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) {
-	isServing := s.config.Ring.IsServing()
+	hasAllKeys := s.config.Ring.HasAllKeys()
 	key, err := s.config.Ring.FindKey(id)
 	if err == nil {
 		return key, nil
@@ -146,7 +146,7 @@ func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) 
 		return key, notFound
 	}
 	var lacking seat.Set
-	if isServing {
+	if hasAllKeys {
 		lacking = seat.NewSet(s.router.GetNode(s.config.Node).GetSeat())
 	}
 	response, err := routing.Run(ctx, s.router, routing.Call[*dilmunv1.ProbeResponse]{

@@ -74,8 +74,8 @@ func (s keyService) ListKeys(ctx context.Context, message *dilmunv1.ListKeysRequ
 }
 
 func (s *Server) serveListKeys(_ context.Context, request *auth.Request) (*dilmunv1.ListKeysResponse, error) {
-	if !s.config.Ring.IsServing() {
-		return nil, apierror.New(apierror.Unavailable, "this member is not serving, so its list of keys may be incomplete")
+	if !s.config.Ring.HasAllKeys() {
+		return nil, apierror.New(apierror.Unavailable, "this member is unproven or not serving, so its list of keys may be incomplete")
 	}
 	firstSlot, pageSize := 0, int(cmp.Or(request.Count, auth.MaxPageSize))
 	if !request.KeyID.IsZero() {

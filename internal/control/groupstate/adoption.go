@@ -32,6 +32,12 @@ func (s *State) applyAdoptions(next *topology.Topology) {
 	for _, shard := range s.Shards {
 		shard.IsClosed = true
 	}
+	// A member settles no entry while it holds the order, so those that it has settled precede the order's use.
+	if !s.isEntryBefore(3) {
+		for _, member := range s.Seats {
+			index = max(index, member.SettledIndex)
+		}
+	}
 	// A later entry was uncertified on the survivors. A lost log may have had another entry
 	// in its place, so its request ID no longer names the slots. They stay assigned, because
 	// the lost logs may also have had this entry, and have acknowledged it.

@@ -3,7 +3,7 @@ package member
 import "github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 
 // hasUnloggedAdoption reports whether the topology has an order that may abandon entries. Until it is logged, the
-// member acknowledges no further entry, so its settled index covers only entries from before any use of the order.
+// member reports only entries from before any use of the order as settled.
 func (m *Member) hasUnloggedAdoption() bool {
 	_, isFound := m.state.FindUnloggedAdoption(m.topology.Topology)
 	return isFound

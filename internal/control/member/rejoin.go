@@ -1,13 +1,17 @@
 package member
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 )
 
 // startRejoin stops voting and signing. An intact store stays intact until a quorum has
@@ -15,6 +19,7 @@ import (
 func (m *Member) startRejoin(reason string) {
 	if m.rejoin == nil {
 		m.config.Logger.Warn("rejoining the group as a new incarnation", "reason", reason)
+		m.shardEpochs = nil
 	}
 	m.stopReplica()
 	m.rejoin = rejoin.StartAttempt(rejoin.Config{
@@ -28,13 +33,14 @@ func (m *Member) startRejoin(reason string) {
 
 func (m *Member) advanceRejoin() {
 	now, order := m.getUptime(), m.topology.getOrders(m.config.Seat).Adoption
+	isOrdered := order.BootID == topology.BootID(m.bootID) && m.hasShardFiles()
 	switch {
 	case !m.rejoin.IsQueryDue(now):
+	case isOrdered && m.needsAdoption() && order.State == m.getStoredState() && m.resumeStoredLog():
+		return
 	case m.peers.getWithLog().GetSize() >= seat.Threshold:
 		m.sendRejoinCommands()
-	case m.isDeclaredIntact() && m.resumeStoredLog():
-		return
-	case order.BootID == topology.BootID(m.bootID) && m.rejoin.AdoptSurvivingState(order.State, now):
+	case isOrdered && order.State.Index >= m.store.GetCertifiedIndex() && m.rejoin.AdoptSurvivingState(order.State, now):
 		m.config.Logger.Warn("adopting a surviving state by the operator's order", "state", order.State)
 		m.store.RecordError(m.config.Witness.StoreTag(0))
 	default:
@@ -74,10 +80,50 @@ func (m *Member) resumeStoredLog() bool {
 		return false
 	}
 	m.config.Logger.Warn("continuing with the stored log by the operator's order", "certified_index", m.store.GetCertifiedIndex())
+	m.store.RecordError(m.config.Witness.StoreTag(0))
 	m.store.SetIntact(true)
 	m.startReplica(state)
 	return true
 }
+
+// getStoredState names the log in the store for an order.
+func (m *Member) getStoredState() topology.StateID {
+	return rejoin.Summary{Anchor: m.store.GetAnchor(m.store.GetCertifiedIndex())}.GetStateID(m.scope)
+}
+
+// needsAdoption reports whether too few peers have a log to certify a rejoin, or fewer than 4 vote and all are behind its stored log.
+func (m *Member) needsAdoption() bool {
+	withLog := m.peers.getWithLog()
+	return withLog.GetSize() < seat.Threshold || m.replica == nil &&
+		withLog.Filter(func(i seat.Index) bool { return m.peers.rows[i].IsVoting }).GetSize() < seat.Threshold &&
+		withLog.Filter(func(i seat.Index) bool { return m.peers.rows[i].Certified.Index >= m.store.GetCertifiedIndex() }) == 0
+}
+
+// getShardEpochs returns the epochs that the shard files had at the first call since the log was lost.
+func (m *Member) getShardEpochs() map[uint32]uint64 {
+	if m.shardEpochs == nil {
+		m.shardEpochs = map[uint32]uint64{}
+		erase.Call(func() {
+			for number := range uint32(keystore.MaxShardCount) {
+				keys := m.config.Keystore.GetSealingKeys(number)
+				if clear(keys); len(keys) == 0 {
+					continue
+				}
+				if shard, err := m.config.Shards.Load(number); err == nil {
+					m.shardEpochs[number] = shard.Epoch
+					shard.Erase()
+				} else if !errors.Is(err, shardstore.ErrNotFound) && !errors.Is(err, shardstore.ErrCorrupt) {
+					m.store.RecordError(err)
+				}
+			}
+		})
+	}
+	return m.shardEpochs
+}
+
+// hasShardFiles is false for an unmounted volume. If such a member adopted a state, it would
+// store new shards under the mount point, and they would be gone once the volume is mounted.
+func (m *Member) hasShardFiles() bool { return len(m.getShardEpochs()) > 0 }
 
 // explainMissingLogs is the remedy for a member that finds too few peers with a log.
 func (m *Member) explainMissingLogs() string {
@@ -92,18 +138,16 @@ func (m *Member) explainMissingLogs() string {
 	if withoutLog != 0 {
 		remedies = append(remedies, fmt.Sprintf("stop nodes %v and mount or put back their latest data directories and keystores", m.listNodes(withoutLog)))
 	}
-	if m.replica != nil {
+	if m.replica != nil || !m.hasShardFiles() {
 		return strings.Join(remedies, ", or ")
 	}
-	if m.store.GetCertifiedIndex() > 0 {
-		remedies = append(remedies, "accept the loss of this node's later changes with "+m.formatIntactOrder())
+	id, holders := m.rejoin.FindSurvivingState(m.peers.getWithLog())
+	if stored := m.getStoredState(); stored.Index > id.Index {
+		id, holders = stored, seat.NewSet(m.config.Seat)
 	}
-	if id, holders := m.rejoin.FindSurvivingState(m.peers.getWithLog()); holders != 0 {
+	if holders != 0 {
 		remedies = append(remedies, fmt.Sprintf(
-			"adopt the state of nodes %v, and accept the loss of every change that they lack, with `dilmun node adopt-state %s %d:%s`",
-			m.listNodes(holders), id, topology.GetNodeNumber(m.config.Group, m.config.Seat), topology.BootID(m.bootID)))
+			"adopt the state of nodes %v, and accept the loss of every change that they lack, with `dilmun node adopt-state %s %s`", m.listNodes(holders), id, m.formatStart()))
 	}
 	return strings.Join(remedies, ", or ")
 }
-
-func (m *Member) needsAdoption() bool { return m.peers.getWithLog().GetSize() < seat.Threshold }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
@@ -11,8 +12,13 @@ import (
 )
 
 // IsProven reports whether this member is known to hold everything that it has
-// acknowledged. Otherwise it neither signs nor attests, and confirms no record or order.
+// acknowledged. Otherwise it confirms no record or order.
 func (m *Member) IsProven() bool { return m.replica != nil && m.restartCheck.IsProven() }
+
+// maySign reports whether this member signs and attests. The order permits nothing that writes to the log, so it cannot fork it.
+func (m *Member) maySign() bool {
+	return m.IsProven() || m.replica != nil && m.fetcher.HasCaughtUp() && m.isDeclaredIntact()
+}
 
 func (m *Member) newRestartCheck() *startup.Check {
 	check := startup.NewCheck(startup.Config{
@@ -23,6 +29,7 @@ func (m *Member) newRestartCheck() *startup.Check {
 			m.sendHeartbeats()
 		},
 	})
+	m.config.Ring.SetUnproven(!check.IsProven())
 	if check.IsRolledBack() {
 		m.config.Logger.Warn("the data directory is not the one that this node last used on this machine")
 	}
@@ -33,54 +40,109 @@ func (m *Member) isDeclaredIntact() bool {
 	return m.topology.getOrders(m.config.Seat).IntactBootID == topology.BootID(m.bootID)
 }
 
-func (m *Member) answerRestartQuery(from seat.Index, bootID uint64) {
-	answer := &startup.Answer{BootID: bootID}
-	m.peers.rows[from].bootID = bootID
-	if m.replica != nil {
+func (m *Member) buildRestartAnswer() *startup.Answer {
+	answer := &startup.Answer{}
+	switch {
+	case m.replica != nil:
 		answer.IsComplete, answer.Tail = m.restartCheck.IsComplete(), m.log.GetTail()
-	} else if m.store.IsIntact() {
-		// The rejoin may be abandoned, and this log then votes again.
+	case m.store.IsIntact():
+		// The rejoin may time out, and this log then votes again.
 		answer.Tail = m.store.ReadTail()
+	default:
+		answer.Evidence.CertifiedIndex = m.store.GetCertifiedIndex()
 	}
+	if m.replica == nil || m.hasUnloggedAdoption() {
+		answer.Evidence.Epochs = m.getShardEpochs()
+	}
+	return answer
+}
+
+func (m *Member) answerRestartQuery(from seat.Index, bootID uint64) {
+	answer := m.buildRestartAnswer()
+	answer.BootID, m.peers.rows[from].bootID = bootID, bootID
 	m.sendMessage(from, &Message{RestartAnswer: answer})
 }
 
-// receiveRestartAnswer also accepts a new machine whose replace order the log
-// lacks, because no member may be voting that could append the order.
-func (m *Member) receiveRestartAnswer(from seat.Index, provenKeys []roster.Key, answer *startup.Answer) {
-	if m.authority.isBeingReplaced(from) && m.topology.getOrders(from).Replacement.MemberKey.IsProvenBy(provenKeys) || m.authority.isAuthorized(from, provenKeys) {
-		m.restartCheck.ReceiveAnswer(from, answer, m.getUptime())
+func (m *Member) findLaterStates() (withLaterLog, withLaterShard seat.Set) {
+	answers := m.restartCheck.GetAnswers()
+	answers[m.config.Seat] = m.buildRestartAnswer()
+	return startup.FindLaterStates(m.state, answers)
+}
+
+func (m *Member) getAbandonedSeats() seat.Set {
+	return m.peers.seats.Filter(func(i seat.Index) bool {
+		return m.authority.isBeingReplaced(i) && m.topology.getOrders(i).IsLogAbandoned()
+	})
+}
+
+// weighOrders returns the arguments of startup.Check.Advance. A later stored log can be adopted,
+// so it postpones every order. A later shard file shows only that an abandoned machine has a later log.
+func (m *Member) weighOrders() (abandoned, postponed seat.Set) {
+	if abandoned = m.getAbandonedSeats(); m.restartCheck.IsComplete() || abandoned == 0 && !m.hasUnloggedAdoption() {
+		return 0, 0
 	}
+	withLaterLog, withLaterShard := m.findLaterStates()
+	if withLaterShard != 0 {
+		abandoned = 0
+	}
+	return abandoned, withLaterLog
 }
 
 func (m *Member) advanceRestartCheck() {
 	if m.restartCheck.IsProven() && m.log.IsVoting() || m.getRefusal() != "" {
 		return
 	}
-	queried := m.restartCheck.Advance(m.getUptime(), m.isDeclaredIntact() && m.fetcher.HasCaughtUp())
+	abandoned, postponed := m.weighOrders()
+	queried := m.restartCheck.Advance(m.getUptime(), abandoned, postponed)
 	m.multicastMessage(queried&m.peers.getReachable(), &Message{RestartQuery: &m.bootID})
 	if m.restartCheck.IsProven() {
+		m.config.Ring.SetUnproven(false)
 		m.publishAuthority()
 		m.sendHeartbeats()
 	}
 }
 
-func (m *Member) formatIntactOrder() string {
-	return fmt.Sprintf("`dilmun node declare-intact %d:%s`", topology.GetNodeNumber(m.config.Group, m.config.Seat), topology.BootID(m.bootID))
+// formatStart returns the NODE:BOOT_ID that an order for this start of the member names.
+func (m *Member) formatStart() string {
+	return fmt.Sprintf("%d:%s", topology.GetNodeNumber(m.config.Group, m.config.Seat), topology.BootID(m.bootID))
 }
 
-// explainRestartCheck says what a member without a proof waits for.
+// explainRestartCheck says what a member without a proof waits for. The remedies ascend by what they can lose.
 func (m *Member) explainRestartCheck() (waitingFor, remedy string) {
-	silent := m.listNodes(m.restartCheck.GetSilentPeers(m.getUptime()))
-	if len(silent) == 0 {
+	silent := m.restartCheck.GetSilentPeers(m.getUptime())
+	withLaterLog, withLaterShard := m.findLaterStates()
+	switch {
+	case silent == 0 && withLaterLog != 0:
+		return fmt.Sprintf("the later logs of nodes %v", m.listNodes(withLaterLog)), "follow the remedies of those nodes"
+	case silent == 0:
 		return "the end of its restart check", ""
 	}
-	waitingFor, remedy = fmt.Sprintf("answers to the restart check from nodes %v", silent), fmt.Sprintf("start, reconnect or readmit nodes %v", silent)
-	if m.restartCheck.IsRolledBack() {
-		return waitingFor + ", because its data directory was restored", remedy + ", or put this node's latest data directory and keystore back; " +
-			"to accept the loss of later changes, run " + m.formatIntactOrder()
+	waitingFor = fmt.Sprintf("answers to the restart check from nodes %v", m.listNodes(silent))
+	remedy = fmt.Sprintf("start, reconnect or readmit nodes %v", m.listNodes(silent))
+	switch {
+	case m.restartCheck.IsRolledBack():
+		waitingFor, remedy = waitingFor+", because its data directory was restored", remedy+", or put this node's latest data directory and keystore back"
+	case m.isDeclaredIntact():
+		waitingFor += "; it signs by order, but does not vote"
+	default:
+		remedy += "; to sign until then, if this node's disk was not restored, run `dilmun node declare-intact " + m.formatStart() + "`"
 	}
-	return waitingFor, remedy + "; if they cannot return and this node's disk was not restored, run " + m.formatIntactOrder()
+	var orders []string
+	for _, node := range m.listNodes(silent &^ m.getAbandonedSeats()) {
+		orders = append(orders, fmt.Sprintf("`dilmun node replace %d`", node))
+	}
+	switch later := withLaterLog | withLaterShard; {
+	case later != 0:
+		remedy += fmt.Sprintf("; no replacement ends the wait, because the disks of nodes %v show a later state than any answering log", m.listNodes(later))
+	case len(orders) > 0 && silent.GetSize() < seat.Threshold && silent.Filter(m.authority.isPeerAuthorized) == 0:
+		remedy += "; if those machines cannot return, give up what only they hold with " + strings.Join(orders, " and ")
+	}
+	return waitingFor, remedy
 }
 
-func (m *Member) maySign() bool { return m.IsProven() }
+// receiveRestartAnswer ignores a new machine until the log has enrolled it: its answer says nothing of the former one's log.
+func (m *Member) receiveRestartAnswer(from seat.Index, provenKeys []roster.Key, answer *startup.Answer) {
+	if m.authority.isAuthorized(from, provenKeys) {
+		m.restartCheck.ReceiveAnswer(from, answer, m.getUptime())
+	}
+}

@@ -22,6 +22,7 @@ type Answer struct {
 	// IsComplete is false if the sender may itself have forgotten something.
 	IsComplete bool
 	Tail       grouplog.Tail
+	Evidence   Evidence
 }
 
 // Proof is the reason for which a member's log is known to be complete.
@@ -31,7 +32,8 @@ type Proof string
 const (
 	ProofWitness Proof = "witness"
 	ProofPeers   Proof = "peers"
-	ProofOrder   Proof = "order"
+	// ProofAbandonment shows nothing. The order's log entry closes the slots that the abandoned logs may have assigned.
+	ProofAbandonment Proof = "abandonment"
 )
 
 // Store is the part of grouplog.Store that a Check uses.
@@ -128,19 +130,21 @@ func (c *Check) GetSilentPeers(now time.Duration) seat.Set {
 
 func (c *Check) getPeers() seat.Set { return seat.Full.Without(c.config.Seat) }
 
-// Advance returns the peers to send a query to. hasOrder is true if the operator
-// has declared the disk intact for Config.BootID.
-func (c *Check) Advance(now time.Duration, hasOrder bool) (queried seat.Set) {
+// GetAnswers returns the last answer of each peer, or nil.
+func (c *Check) GetAnswers() [seat.Count]*Answer { return c.answers }
+
+// Advance returns the peers to send a query to. It does not wait for the abandoned peers, and ignores the answers of the postponed ones.
+func (c *Check) Advance(now time.Duration, abandoned, postponed seat.Set) (queried seat.Set) {
 	if !c.isVoting {
-		silent := c.GetSilentPeers(now)
+		silent := c.GetSilentPeers(now) | postponed
 		answered := c.getPeers() &^ silent
 		complete := answered.Filter(func(i seat.Index) bool { return c.answers[i].IsComplete })
 		switch {
 		case c.IsComplete():
 		case HasEnoughAnswers(silent.GetSize(), 1+(answered&^complete).GetSize()):
 			c.proof = ProofPeers
-		case hasOrder:
-			c.proof = ProofOrder
+		case silent&^abandoned == 0 && silent.GetSize() <= maxLostDisks:
+			c.proof = ProofAbandonment
 		case now < c.queryAt:
 			return 0
 		default:

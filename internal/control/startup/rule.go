@@ -1,8 +1,8 @@
 // Package startup decides when a member that has started may act on its disk.
 //
 // A restored disk looks like an intact one, so a member is unproven until its
-// Witness, enough peers or an operator's order shows that it holds everything
-// that it has acknowledged. Start with Check. Like the rest of the control
+// Witness or enough peers show that it holds everything that it has acknowledged,
+// or until an operator abandons the logs of all silent peers. Start with Check. Like the rest of the control
 // plane it is passive, and is given the time.
 package startup
 

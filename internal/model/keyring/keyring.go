@@ -68,6 +68,7 @@ type Ring struct {
 	keys             map[uint32]*ShardKeys
 	shares           map[uint32]shardShares
 	isServing        bool
+	isUnproven       bool
 	activeGeneration uint64
 
 	// The fields below belong to the writer.
@@ -157,6 +158,16 @@ func (r *Ring) IsServing() bool {
 	defer r.mutex.RUnlock()
 	return r.isServing
 }
+
+// HasAllKeys reports whether this member may say that a key does not exist. One that signs by an operator's order may not.
+func (r *Ring) HasAllKeys() bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.isServing && !r.isUnproven
+}
+
+// SetUnproven publishes whether the member's disk may have been restored.
+func (r *Ring) SetUnproven(isUnproven bool) { r.applyChange(func() { r.isUnproven = isUnproven }) }
 
 // IsPeerAuthorized reports whether one of provenKeys is the current member key
 // of a seat that is neither expired, frozen, lost nor being replaced.

@@ -4,13 +4,28 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
-// Adoption lets a member without a log take a peer's state that no quorum has signed.
+// Adoption lets a group continue from a state that may lack acknowledged changes. Its log entry closes all free slots.
 type Adoption struct {
-	// BootID limits the order to one start of the member.
+	// BootID names the start of a member without a log that takes State, which no quorum has signed.
 	BootID BootID  `json:"boot_id"`
 	State  StateID `json:"state"`
+	// AbandonedSerial names a replacement whose former machine the restart check no longer waits for.
+	AbandonedSerial uint64 `json:"abandoned_serial,omitempty"`
+}
+
+// AbandonLog gives up whatever the machine of the last replace order holds after certifiedIndex.
+func (m *Member) AbandonLog(certifiedIndex uint64) {
+	if !m.IsLogAbandoned() {
+		m.Adoption = Adoption{State: StateID{Index: certifiedIndex, Digest: strings.Repeat("0", 64)}, AbandonedSerial: m.Replacement.Serial}
+	}
+}
+
+// IsLogAbandoned reports whether AbandonLog has followed the last replace order.
+func (m *Member) IsLogAbandoned() bool {
+	return m.Adoption.AbandonedSerial != 0 && m.Adoption.AbandonedSerial == m.Replacement.Serial
 }
 
 // StateID names a group's public state. Its text form is INDEX:DIGEST.

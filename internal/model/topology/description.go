@@ -20,7 +20,7 @@ var memberSentences = map[string]string{
 	"api_address":    "Set the API address of node %s to %s.",
 	"adoption":       "Let node %s take a state that no quorum has signed: %s. Changes that only the lost logs held are undone.",
 	"readmit_serial": "Readmit node %s, however long it was absent (serial %s).",
-	"intact_boot_id": "Trust that the disk of node %s was not restored before its start %s. If it was, the group can undo acknowledged changes.",
+	"intact_boot_id": "Let node %s sign, but not vote, during its start %s. If its disk was restored, it can sign against a change that it missed, until a member that has the change returns.",
 }
 
 // DescribeChanges returns one sentence for each difference, in printable ASCII.
@@ -116,6 +116,9 @@ func describeMember(node, field string, member *Member, difference Difference) s
 			sentence += " This happens even if fewer than 4 other members hold a shard, whose keys are then lost."
 		}
 		return sentence
+	case strings.HasPrefix(field, "adoption") && member.IsLogAbandoned():
+		return fmt.Sprintf("Stop waiting for the former node %s, and discard the group's spare keys. Changes after index %d that only it holds are undone; a member's unverified status gave that index.",
+			node, member.Adoption.State.Index)
 	case field == "lost" && member.Lost:
 		return fmt.Sprintf("Declare node %s lost: its peers refuse it.", node)
 	case field == "lost":

@@ -94,6 +94,6 @@ func (r *Report) CheckDrain(node int) error {
 // show. With countsCatchingUp, the result only tells whether waiting can help.
 func (r *Report) CheckReplace(node int, countsCatchingUp bool) error {
 	return r.checkCount(r.Nodes[node].Group, node, seat.Threshold, "other members that hold shares", func(other Node) bool {
-		return isCurrent(other) || countsCatchingUp && other.State == client.NodeCatchingUp
+		return isCurrent(other) || other.State == client.NodeUnproven && other.PendingUpdates == 0 || countsCatchingUp && other.State == client.NodeCatchingUp
 	})
 }

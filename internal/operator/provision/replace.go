@@ -13,12 +13,16 @@ func (m *Manifest) IsEnrolled(request Request) bool {
 
 // ReplaceNode orders that the machine which made request takes its seat, at placement.
 // Repeating it changes nothing. isForced lets the group skip its own check of the
-// remaining shares, but only for a node that was declared lost.
-func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bool) error {
+// remaining shares, but only for a node that was declared lost. abandonedAfter, unless it
+// is nil, is the certified index of the members whose restart check waits for the node.
+func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bool, abandonedAfter *uint64) error {
 	if err := o.validateRequest(request); err != nil {
 		return err
 	}
 	return o.updateMember(request.Node, func(member *topology.Member) error {
+		if abandonedAfter != nil {
+			defer member.AbandonLog(*abandonedAfter)
+		}
 		entry := &o.Manifest.Nodes[request.Node]
 		switch isEnrolled := o.Manifest.IsEnrolled(request); {
 		case isEnrolled && member.Replacement.MemberKey == request.MemberKey && entry.Placement == placement:
