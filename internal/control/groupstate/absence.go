@@ -3,6 +3,7 @@ package groupstate
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -46,6 +47,7 @@ func (s *State) recordEntryTime(timeMS int64) {
 	if s.isEntryBefore(2) || s.topology == nil {
 		return
 	}
+	timeMS = s.getAbsenceTime(timeMS)
 	maxAbsenceMS, times := s.topology.Settings.MaxAbsenceMS, s.getEntryTimes()
 	if last := len(times) - 1; times[last].Index == s.Index {
 		times = times[:last]
@@ -91,4 +93,48 @@ func (s *State) GetAbsenceStart(index seat.Index, heldIndex uint64) (timeMS int6
 		return 0, false
 	}
 	return max(member.BehindSinceMS, times[next].TimeMS), true
+}
+
+// getAbsenceTime returns the time that an entry with the median clock clockMS has for absences.
+func (s *State) getAbsenceTime(clockMS int64) int64 {
+	if s.isEntryBefore(3) {
+		return clockMS
+	}
+	return s.TimeMS
+}
+
+// moveAbsences precedes a change of the group time to timeMS. A change that exceeds the time between two ticks is
+// an outage or a jump of the clocks, and the start of each absence moves with it. Package absence measures outages.
+func (s *State) moveAbsences(timeMS int64) {
+	offsetMS := timeMS - s.TimeMS
+	if s.isEntryBefore(3) {
+		if offsetMS > s.topology.Settings.MaxAbsenceMS/4 {
+			s.ResumedAtMS = timeMS
+		}
+		s.ResumedAtMS = min(s.ResumedAtMS, timeMS)
+	}
+	if s.isEntryBefore(3) || max(offsetMS, -offsetMS) <= (2*s.topology.Settings.GetTickPeriod()+time.Second).Milliseconds() {
+		offsetMS = 0
+	}
+	for i := range s.EntryTimes {
+		s.EntryTimes[i].TimeMS = min(s.EntryTimes[i].TimeMS+offsetMS, timeMS)
+	}
+	for i := range s.Seats {
+		s.Seats[i].BehindSinceMS = min(s.Seats[i].BehindSinceMS+offsetMS, timeMS)
+	}
+}
+
+func (s *State) markBehind(index seat.Index, timeMS int64) {
+	if member := &s.Seats[index]; member.BehindIndex == 0 && !member.IsVacant {
+		member.BehindIndex, member.BehindSinceMS = s.Index, s.getAbsenceTime(timeMS)
+	}
+}
+
+func (s *State) expireIfOverdue(member *Seat) {
+	maxAbsenceMS := s.topology.Settings.MaxAbsenceMS
+	// Formats 1 and 2 expired nobody just after an outage, and left 4 members.
+	if s.isEntryBefore(3) && (s.TimeMS-s.ResumedAtMS <= maxAbsenceMS/10 || !member.IsFrozen && !s.canExclude()) {
+		return
+	}
+	member.IsExpired = member.IsExpired || member.BehindIndex != 0 && s.TimeMS-member.BehindSinceMS > maxAbsenceMS
 }

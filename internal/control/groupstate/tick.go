@@ -90,44 +90,22 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 
 func (s *State) setTime(timeMS int64) {
 	maxAbsenceMS := s.topology.Settings.MaxAbsenceMS
-	if timeMS-s.TimeMS > maxAbsenceMS/4 {
-		s.ResumedAtMS = timeMS
-	}
+	s.moveAbsences(timeMS)
 	// Group time follows the clocks backwards too; otherwise one jump into
 	// the future would suspend refresh and rotation until that date.
-	s.TimeMS, s.ResumedAtMS = timeMS, min(s.ResumedAtMS, timeMS)
+	s.TimeMS = timeMS
 	for _, shard := range s.Shards {
 		shard.RefreshedAtMS = min(shard.RefreshedAtMS, timeMS)
-	}
-	for i := range s.EntryTimes {
-		s.EntryTimes[i].TimeMS = min(s.EntryTimes[i].TimeMS, timeMS)
 	}
 	for i := range s.Seats {
 		member := &s.Seats[i]
 		if s.TickIndex == 0 || member.KeySetAtMS > timeMS {
 			member.KeySetAtMS = timeMS
 		}
-		member.BehindSinceMS = min(member.BehindSinceMS, timeMS)
 		// The holder of an older key has expired, and needs an operator order anyway.
 		member.RetiredKeys = slices.DeleteFunc(member.RetiredKeys, func(retired RetiredKey) bool {
 			return timeMS-retired.RetiredAtMS > maxAbsenceMS
 		})
-	}
-}
-
-func (s *State) markBehind(index seat.Index, timeMS int64) {
-	if member := &s.Seats[index]; member.BehindIndex == 0 && !member.IsVacant {
-		member.BehindIndex, member.BehindSinceMS = s.Index, timeMS
-	}
-}
-
-// expireIfOverdue expires nobody just after an outage of the whole group: a
-// member that restarts a little later may hold the entry in its own log.
-func (s *State) expireIfOverdue(member *Seat) {
-	maxAbsenceMS := s.topology.Settings.MaxAbsenceMS
-	if member.BehindIndex != 0 && s.TimeMS-member.BehindSinceMS > maxAbsenceMS &&
-		s.TimeMS-s.ResumedAtMS > maxAbsenceMS/10 && (member.IsFrozen || s.canExclude()) {
-		member.IsExpired = true
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/absence"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -45,43 +47,121 @@ func (a *authority) verifyHeldIndex(index seat.Index) {
 	}
 }
 
-// getAbsence returns the age of the oldest entry that a seat has missed. The present time is the
-// later of the estimated group time and the lower of this member's clock and peerClockMS,
-// so one wrong wall clock cannot increase the result.
-func (a *authority) getAbsence(index seat.Index, heldIndex uint64, peerClockMS int64) time.Duration {
-	startMS, isAbsent := a.state.GetAbsenceStart(index, heldIndex)
-	if !isAbsent || index == a.self {
-		return 0
+// getAbsence returns the time for which a peer that holds the log through heldIndex has lacked an entry,
+// or has been silent. No wall clock contributes to it.
+func (a *authority) getAbsence(index seat.Index, heldIndex uint64) time.Duration {
+	silence := a.absences.GetAbsence(index, heldIndex)
+	if startMS, isAbsent := a.state.GetAbsenceStart(index, heldIndex); isAbsent && !a.isBeingReadmitted(index) {
+		return max(silence, time.Duration(a.groupClock.EstimateTimeMS(a.clock.GetUptime())-startMS)*time.Millisecond)
 	}
-	nowMS := max(a.groupClock.EstimateTimeMS(a.clock.GetUptime()), min(a.clock.GetWallTime().UnixMilli(), peerClockMS))
-	return time.Duration(max(0, nowMS-startMS)) * time.Millisecond
+	return silence
 }
 
-// isExpired reports whether a peer that holds the log through heldIndex is refused for its absence.
-// It needs no quorum. It exempts the signers of the last certificate, so that 4 members remain.
-// It is false for this member, which learns of its own expiry only from its peers' heartbeats.
+// isBeingReadmitted reports whether the topology has a readmit order that the log lacks.
+func (a *authority) isBeingReadmitted(index seat.Index) bool {
+	return a.topology.getOrders(index).ReadmitSerial > a.state.Seats[index].ReadmitSerial
+}
+
+// isExpired reports whether a seat that holds the log through heldIndex is refused for its absence. It needs no quorum.
 func (a *authority) isExpired(index seat.Index, heldIndex uint64) bool {
 	member := &a.state.Seats[index]
-	switch {
-	case index == a.self:
-		return false
-	case member.IsExpired && heldIndex < member.BehindIndex:
-		return true
-	case a.getAbsence(index, heldIndex, a.peers.getClockMS(index)) <= a.topology.Settings.GetMaxAbsence():
-		return false
+	return a.absences.IsUnseen(index) || index != a.self &&
+		(member.IsExpired && heldIndex < member.BehindIndex && !a.isBeingReadmitted(index) || a.getAbsence(index, heldIndex) > a.topology.Settings.GetMaxAbsence())
+}
+
+// getExpiredPeers returns the peers that this member refuses for their absence.
+func (a *authority) getExpiredPeers() seat.Set {
+	return a.peers.seats.Filter(func(i seat.Index) bool { return a.getExclusion(i) == StateExpired })
+}
+
+// isExpiredBy reports whether a peer's refusal of this member prevails. After a partition without a quorum
+// each side refuses the other. The longer log decides then, or else the side that refuses fewer members.
+func (a *authority) isExpiredBy(index seat.Index) bool {
+	p, certifiedIndex := &a.peers.rows[index], a.log.GetCertifiedIndex()
+	if p.ReceiverState != StateExpired || p.Certified.Index != certifiedIndex || a.state == nil {
+		return p.ReceiverState == StateExpired && (a.state == nil || p.Certified.Index > certifiedIndex)
 	}
-	certificate := a.log.GetCertificate(a.log.GetCertifiedIndex())
-	return certificate == nil || !certificate.Signatures.GetSigners().Has(index)
+	expired := a.getExpiredPeers()
+	return !expired.Has(index) || p.Expired.GetSize() <= expired.GetSize()
+}
+
+// getAdmittedByLargestSide returns the seats that the peers which refuse the fewest have seen and admit, other than themselves.
+func (t *peerTable) getAdmittedByLargestSide() (admitted seat.Set) {
+	fewest := seat.Count
+	for i := range t.getWithLog().All() {
+		p := &t.rows[i]
+		if !p.IsAway && p.Expired.GetSize() < fewest {
+			admitted, fewest = 0, p.Expired.GetSize()
+		}
+		if p.Expired.GetSize() == fewest {
+			admitted |= p.Seen.Without(i) &^ p.Expired
+		}
+	}
+	return admitted
+}
+
+func (m *Member) loadAbsences() *absence.Tracker {
+	var stored absence.Record
+	m.store.LoadRow(grouplog.TableLocal, rowAbsence, &stored)
+	return absence.NewTracker(m.config.Seat, stored, m.topology.Settings, m.getUptime(), m.getClockMS())
+}
+
+// isAway reports whether this member was stopped or paused for too long. It then handles only heartbeats and topologies.
+func (m *Member) isAway() bool { return m.replica != nil && m.authority.absences.IsAway() }
+
+// observeUptime precedes all input.
+func (m *Member) observeUptime() {
+	if m.replica != nil {
+		m.authority.absences.AdvanceClock(m.getUptime(), m.topology.Settings.GetMaxAbsence())
+	}
+}
+
+// observeAbsence records the last heartbeat of a peer.
+func (m *Member) observeAbsence(from seat.Index) {
+	if m.replica == nil {
+		return
+	}
+	p, tracker := &m.peers.rows[from], m.authority.absences
+	isAdmitted := m.authority.isPeerAuthorized(from) && !p.IsAway
+	tracker.ObserveHeartbeat(from, p.Seen, isAdmitted)
+	if isAdmitted {
+		tracker.ObservePresence(from, m.store.GetCertifiedIndex())
+	}
+	// At most 3 clocks are wrong, so one of 4 members would have overruled a wrong one.
+	if p.ReceiverState == StateExpired || 1+m.peers.getWithLog().GetSize() >= seat.Threshold {
+		tracker.ConfirmDowntime()
+	}
+}
+
+// advanceAbsences passes the orders and the last tick to the tracker, and stores its record.
+func (m *Member) advanceAbsences() {
+	tracker, certifiedIndex := m.authority.absences, m.store.GetCertifiedIndex()
+	for i := range seat.Full.All() {
+		tracker.ObserveOrderSerial(i, m.topology.getOrders(i).ReadmitSerial+m.state.Roster.Serials[i], certifiedIndex)
+		if member := &m.state.Seats[i]; member.IsVacant || member.BehindIndex == 0 && m.state.TickIndex != m.observedTickIndex {
+			tracker.ObservePresence(i, certifiedIndex)
+		}
+	}
+	if doubted := tracker.GetDoubtedPeers(); doubted != 0 {
+		for i := range (doubted & m.peers.getAdmittedByLargestSide()).All() {
+			tracker.ObservePresence(i, certifiedIndex)
+		}
+	}
+	m.observedTickIndex = m.state.TickIndex
+	if record := tracker.TakeRecord(m.topology.Settings.GetTickPeriod(), m.getClockMS()); record != nil {
+		m.store.PutRow(grouplog.TableLocal, rowAbsence, record)
+	}
 }
 
 // mayReceiveLog reports whether entries may be sent to a peer. An unreachable peer gets none:
 // a paused process would read them from its socket later, and so appear not to have been absent.
 func (a *authority) mayReceiveLog(index seat.Index, hasCaughtUp bool) bool {
-	if !a.peers.isReachable(index) || a.getExclusion(index) != "" {
+	if !a.peers.isReachable(index) || a.getExclusion(index) != "" || a.absences.IsAway() {
 		return false
 	}
 	// Until this member has caught up, its group time may be stale, so its wall clock decides.
-	return hasCaughtUp || a.getAbsence(index, a.heldIndexes[index], a.clock.GetWallTime().UnixMilli()) <= a.topology.Settings.GetMaxAbsence()
+	startMS, isAbsent := a.state.GetAbsenceStart(index, a.heldIndexes[index])
+	return hasCaughtUp || !isAbsent || a.isBeingReadmitted(index) || a.clock.GetWallTime().UnixMilli()-startMS <= a.topology.Settings.MaxAbsenceMS
 }
 
 // getReportedHeldIndex includes what other members have verified of an unreachable

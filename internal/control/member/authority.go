@@ -1,6 +1,7 @@
 package member
 
 import (
+	"github.com/dilmun-keyvault/dilmun/internal/control/absence"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -13,7 +14,6 @@ type certifiedLog interface {
 	GetBaseIndex() uint64
 	GetCertifiedIndex() uint64
 	GetEntry(index uint64) grouplog.Entry
-	GetCertificate(index uint64) *roster.Certificate
 }
 
 // authority decides which peers a member accepts: by their member keys, the operators' orders and their absence.
@@ -24,9 +24,10 @@ type authority struct {
 	log      certifiedLog
 	topology *topologyStore
 	peers    *peerTable
-	// state and groupClock are nil while the member rejoins. No peer is authorized then.
+	// state, groupClock and absences are nil while the member rejoins. No peer is authorized then.
 	state      *groupstate.State
 	groupClock *groupclock.Clock
+	absences   *absence.Tracker
 
 	// heldIndexes holds the index of each peer's last verified proof, or 0 if that proof is invalid.
 	heldIndexes    [seat.Count]uint64
@@ -56,14 +57,11 @@ func (a *authority) getExclusion(index seat.Index) State {
 }
 
 func (a *authority) computeExclusion(index seat.Index, heldIndex uint64) State {
-	member := &a.state.Seats[index]
 	switch {
 	case a.isBeingReplaced(index):
 		return ""
-	case member.IsFrozen:
+	case a.state.Seats[index].IsFrozen:
 		return StateFrozen
-	case a.topology.getOrders(index).ReadmitSerial > member.ReadmitSerial:
-		return ""
 	case a.isExpired(index, heldIndex):
 		return StateExpired
 	}

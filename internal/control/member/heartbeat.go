@@ -33,6 +33,9 @@ type Heartbeat struct {
 	BaseIndex uint64
 	// HeldIndexes holds the sender's authority.heldIndexes.
 	HeldIndexes [seat.Count]uint64
+	// IsAway, Seen and Expired are from the sender's absence.Tracker and authority.getExpiredPeers.
+	IsAway        bool
+	Seen, Expired seat.Set
 	// SettledIndex acknowledges every entry up to it, except for the shards in Missing.
 	SettledIndex uint64
 	Missing      []uint32
@@ -50,7 +53,9 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 	own := m.getOwnStatus()
 	common := Heartbeat{BootID: m.bootID, Sequence: m.lastHeartbeat, ClockMS: m.getClockMS(), State: own.State, PendingUpdates: own.PendingUpdates, TopologyID: m.topology.ID}
 	if m.replica != nil {
-		common.IsIntact, common.IsVoting = true, m.log.IsVoting()
+		common.IsIntact, common.IsVoting = true, m.log.IsVoting() && !m.isAway()
+		common.IsAway, common.Expired = m.isAway(), m.authority.getExpiredPeers()
+		common.Seen = m.authority.absences.GetSeenSeats(m.topology.Settings.GetMaxAbsence())
 		common.Certified = m.store.GetAnchor(m.store.GetCertifiedIndex())
 		common.LogProof, common.BaseIndex = m.authority.buildLogProof(), m.store.GetBaseIndex()
 		common.HeldIndexes = m.authority.heldIndexes
@@ -86,6 +91,7 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 		m.leadership.driver.ObserveRestart(from)
 	}
 	m.authority.verifyHeldIndex(from)
+	m.observeAbsence(from)
 	if m.authority.isPeerAuthorized(from) {
 		p.bootID = heartbeat.BootID
 		if heartbeat.IsIntact {

@@ -40,6 +40,7 @@ const (
 	rowSnapshot uint64 = iota
 	rowTopology
 	rowUptime
+	rowAbsence
 )
 
 // Member is the control plane of one seat.
@@ -76,6 +77,8 @@ type replica struct {
 	// settledIndex is the index through which every applicable record is durably
 	// applied. It is an acknowledgement, so it stays 0 until the member is proven.
 	settledIndex uint64
+	// observedTickIndex is the last tick that advanceAbsences has seen.
+	observedTickIndex uint64
 
 	snapshots    snapshotPolicy
 	groupClock   *groupclock.Clock
@@ -168,7 +171,8 @@ func (m *Member) startReplica(state *groupstate.State) {
 	m.repairs.helper = repair.Helper{Seat: m.config.Seat, Host: host{m}}
 	m.rejoinServer = rejoin.Server{State: state, Store: m.store}
 	m.groupClock = groupclock.Load(state, m.store, rowUptime, m.getUptime())
-	m.authority.state, m.authority.groupClock = state, m.groupClock
+	m.authority.state, m.authority.groupClock, m.authority.absences = state, m.groupClock, m.loadAbsences()
+	m.observedTickIndex = state.TickIndex
 }
 
 // stopReplica fails the pending requests and zeroes all shares and seeds.
@@ -184,7 +188,7 @@ func (m *Member) stopReplica() {
 	m.repairs.erase()
 	m.vault.Close()
 	m.counters.AppliedEpochs += m.vault.AppliedEpochs
-	m.replica, m.authority.state, m.authority.groupClock = nil, nil, nil
+	m.replica, m.authority.state, m.authority.groupClock, m.authority.absences = nil, nil, nil, nil
 }
 
 // Close fails the pending requests and zeroes the member's secrets in memory.
@@ -213,6 +217,7 @@ func (m *Member) IsIdle() bool {
 // Tick advances the timers. Call it TickInterval after the last call, or
 // IdleTickInterval after it if IsIdle has held after every Flush since.
 func (m *Member) Tick() {
+	m.observeUptime()
 	// The member's and Raft's heartbeats are sent in one tick, so that a peer wakes up once.
 	isHeartbeatDue := m.isDue(&m.heartbeatAt, heartbeatInterval)
 	if isHeartbeatDue {
@@ -237,6 +242,7 @@ func (m *Member) Tick() {
 // hasMore is true, call it again without waiting for input. After an error, call
 // Close, reopen the stores and call Open.
 func (m *Member) Flush() (hasMore bool, err error) {
+	m.observeUptime()
 	if m.rejoin != nil {
 		m.advanceRejoin()
 	}
@@ -250,6 +256,7 @@ func (m *Member) Flush() (hasMore bool, err error) {
 	if m.replica == nil {
 		return false, m.releaseOutbox()
 	}
+	m.advanceAbsences()
 	m.advanceCatchUp()
 	m.publishAuthority()
 	if !m.fetcher.IsFetchingBacklog(m.getUptime()) {

@@ -101,11 +101,13 @@ func (m *Member) Receive(envelope Envelope) {
 		m.rejectMessage(envelope.From, err)
 		return
 	}
+	m.observeUptime()
 	switch from := envelope.From; {
 	case message.Heartbeat != nil:
 		m.receiveHeartbeat(envelope, &message)
 	case len(message.Topology) > 0:
 		m.rejectMessage(from, m.AdoptTopology(message.Topology))
+	case m.isAway():
 	case m.rejoin != nil:
 		m.dispatchWhileRejoining(from, &message)
 	case message.Page != nil:

@@ -71,11 +71,3 @@ func (t *peerTable) getUnstable(live seat.Set) seat.Set {
 	}
 	return unstable
 }
-
-// getClockMS returns 0 for an unreachable peer.
-func (t *peerTable) getClockMS(index seat.Index) int64 {
-	if !t.isReachable(index) {
-		return 0
-	}
-	return t.rows[index].ClockMS
-}

@@ -16,6 +16,9 @@ func (m *Member) getRefusal() State {
 		if exclusion := m.authority.getExclusion(self); exclusion != "" {
 			return exclusion
 		}
+		if m.isAway() {
+			return StateUnproven
+		}
 		if m.supersession.hasOtherIncarnation || !m.keys.HasKey(m.authority.getAuthorizedKey(self)) {
 			return StateFrozen
 		}
@@ -25,7 +28,7 @@ func (m *Member) getRefusal() State {
 	for i := range m.peers.getReachable().All() {
 		switch p := &m.peers.rows[i]; {
 		case !p.IsIntact:
-		case p.Certified.Index > certifiedIndex && (p.ReceiverState == StateExpired || p.ReceiverState == StateFrozen):
+		case m.authority.isExpiredBy(i), p.Certified.Index > certifiedIndex && p.ReceiverState == StateFrozen:
 			refusal = p.ReceiverState
 		case p.Certified.Index > certifiedIndex && m.replica != nil && !m.keys.HasKey(p.ReceiverKey):
 			refusal = StateFrozen

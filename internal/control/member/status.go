@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/memberkey"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -83,10 +84,11 @@ func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 		// The entries that this member missed may have ended the peer's absence. Until it has them, it refuses the peer without flagging it.
 		isUpToDate := m.fetcher.IsUpToDate(m.getUptime())
 		if status.PendingUpdates = m.state.Seats[index].MissedEpochs; isUpToDate {
-			status.Absence = m.authority.getAbsence(index, heldIndex, m.peers.getClockMS(index))
+			status.Absence = m.authority.getAbsence(index, heldIndex)
 		}
 		if exclusion := m.authority.computeExclusion(index, heldIndex); exclusion != "" {
-			if exclusion != StateExpired || isUpToDate {
+			// A peer whose refusal of this member prevails was silent because this member was cut off.
+			if exclusion != StateExpired || isUpToDate && !(m.peers.isReachable(index) && m.authority.isExpiredBy(index)) {
 				status.State = exclusion
 			}
 			return status
@@ -110,7 +112,7 @@ func (m *Member) getOldestShareAge() time.Duration {
 }
 
 func (m *Member) isRefreshOverdue() bool {
-	return m.getOldestShareAge() > m.topology.Settings.GetRefreshInterval()
+	return m.getOldestShareAge() > memberkey.GetMaxShareAge(m.topology.Settings)
 }
 
 func (m *Member) listNodes(seats seat.Set) []int {
@@ -138,6 +140,8 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return "an operator order: the node was declared lost", replace + fmt.Sprintf(", or `dilmun node readmit %d` if the machine stayed in safe custody", node)
 	case state == StateExpired:
 		return "an operator order: the node was absent for longer than the limit", formatExpiryRemedy(node)
+	case m.isAway():
+		return "peers that confirm or overrule its clock, by which it was stopped for longer than the limit", startPeers + ", or " + formatExpiryRemedy(node)
 	case state == StateFrozen:
 		return "an operator order: the group no longer accepts this node's member key", replace
 	case state == StateRejoining && reachableIntact != 0 && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.HasKey(m.peers.rows[i].ReceiverKey) }) == 0:

@@ -1,0 +1,193 @@
+// Package absence measures the absences that the log cannot: those during which a
+// member misses no entry, because its group has no quorum. Start with Tracker. It is passive.
+//
+// A member measures the silence of a peer with its monotonic clock, while it runs itself. The
+// wall clock measures only its own downtime, and any peer that has heard it since overrules that.
+package absence
+
+import (
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+const (
+	// pauseTimeout is the time between two calls of AdvanceClock that shows a pause. For as
+	// long after a pause, heartbeats do not count, because they may have waited in a socket.
+	pauseTimeout = time.Second
+	// unknownAge exceeds every maximum absence, and leaves room for additions.
+	unknownAge = 100 * 365 * 24 * time.Hour
+)
+
+// Record is the durable part of a Tracker.
+type Record struct {
+	// ClockMS is the wall clock when the record was stored.
+	ClockMS int64                  `cbor:"1,keyasint"`
+	Seats   [seat.Count]seatRecord `cbor:"2,keyasint"`
+	// Unseen holds the seats, this one included, that no member has reported as seen since this
+	// member was last stopped or paused for longer than the limit. An order removes a peer.
+	Unseen seat.Set `cbor:"3,keyasint"`
+	// Evidence is what shows that stop, until an order or a peer admits this member.
+	Evidence evidence `cbor:"4,keyasint"`
+	// Doubted holds the peers whose silence began before this member's last order, and so may be its own absence.
+	Doubted seat.Set `cbor:"5,keyasint"`
+}
+
+type evidence int
+
+const (
+	evidenceNone evidence = iota
+	evidenceOwnClock
+	evidencePeers
+	// evidencePause is from the monotonic clock, so no peer overrules it.
+	evidencePause
+)
+
+type seatRecord struct {
+	_ struct{} `cbor:",toarray"`
+	// OrderSerial changes with each order that admits the seat.
+	OrderSerial uint64
+	// Silence is this member's running time since the seat was last present or admitted,
+	// and LogIndex this member's certified index at that time.
+	Silence  time.Duration
+	LogIndex uint64
+	// HeartbeatAge also includes this member's pauses and downtime, and no order resets it.
+	HeartbeatAge time.Duration
+}
+
+// Tracker is one member's measurement of its own absence and of its peers' silence.
+type Tracker struct {
+	record Record
+	self   seat.Index
+	// isUrgent is true while the record has a change that must not wait for the next period.
+	isUrgent                       bool
+	advancedAt, savedAt, trustedAt time.Duration
+}
+
+// NewTracker continues a stored record, which is zero at the first start.
+func NewTracker(self seat.Index, stored Record, settings topology.Settings, uptime time.Duration, clockMS int64) *Tracker {
+	t := &Tracker{record: stored, self: self, advancedAt: uptime, isUrgent: true}
+	if stored.ClockMS == 0 || clockMS < stored.ClockMS {
+		t.addHeartbeatAge(unknownAge)
+		return t
+	}
+	downtime := time.Duration(min(clockMS-stored.ClockMS, unknownAge.Milliseconds())) * time.Millisecond
+	t.addHeartbeatAge(downtime)
+	// The member may have run for a tick period after it stored the record.
+	if downtime-settings.GetTickPeriod() > settings.GetMaxAbsence() {
+		t.record.Unseen, t.record.Evidence = seat.Full, max(stored.Evidence, evidenceOwnClock)
+	}
+	return t
+}
+
+func (t *Tracker) addHeartbeatAge(elapsed time.Duration) {
+	for i := range t.record.Seats {
+		t.record.Seats[i].HeartbeatAge = min(t.record.Seats[i].HeartbeatAge+elapsed, unknownAge)
+	}
+}
+
+// AdvanceClock must precede all input, so that a member notices its pause before it acts.
+func (t *Tracker) AdvanceClock(uptime, maxAbsence time.Duration) {
+	elapsed := uptime - t.advancedAt
+	t.advancedAt = uptime
+	t.addHeartbeatAge(elapsed)
+	if elapsed > pauseTimeout {
+		t.trustedAt = uptime + pauseTimeout
+		if elapsed > maxAbsence {
+			t.record.Unseen, t.record.Evidence, t.isUrgent = seat.Full, evidencePause, true
+		}
+		return
+	}
+	for i := range seat.Full.Without(t.self).All() {
+		t.record.Seats[i].Silence += elapsed
+	}
+}
+
+// ObserveHeartbeat records the sender's GetSeenSeats. isAdmitted is true if this member admits the sender, and that is not away.
+func (t *Tracker) ObserveHeartbeat(from seat.Index, seen seat.Set, isAdmitted bool) {
+	if t.advancedAt < t.trustedAt {
+		return
+	}
+	if seen.Has(from) || isAdmitted {
+		t.record.Seats[from].HeartbeatAge = 0
+	}
+	if t.record.Evidence == evidencePause {
+		seen = seen.Without(t.self)
+	} else if seen.Has(t.self) && t.IsAway() {
+		// The clock was wrong, or the disk was restored.
+		seen, t.record.Evidence = seat.Full, evidenceNone
+	}
+	t.isUrgent = t.isUrgent || t.record.Unseen&seen != 0
+	t.record.Unseen &^= seen
+}
+
+// ObservePresence ends the silence of an admitted seat. logIndex is this member's certified index.
+func (t *Tracker) ObservePresence(index seat.Index, logIndex uint64) {
+	r := &t.record.Seats[index]
+	t.isUrgent = t.isUrgent || r.Silence > 2*pauseTimeout
+	r.Silence, r.LogIndex, t.record.Doubted = 0, logIndex, t.record.Doubted.Without(index)
+}
+
+// ObserveOrderSerial starts the seat's absence anew if the serial has changed.
+func (t *Tracker) ObserveOrderSerial(index seat.Index, serial, logIndex uint64) {
+	if t.record.Seats[index].OrderSerial == serial {
+		return
+	}
+	t.record.Seats[index].OrderSerial, t.isUrgent = serial, true
+	if index != t.self {
+		t.record.Unseen = t.record.Unseen.Without(index)
+		t.ObservePresence(index, logIndex)
+		return
+	}
+	// This member stays unseen, so a peer that has been away since the same order requires another.
+	t.record.Evidence, t.record.Doubted = evidenceNone, seat.Full.Without(t.self)
+}
+
+// GetDoubtedPeers returns the peers for whose presence this member accepts another member's word.
+func (t *Tracker) GetDoubtedPeers() seat.Set { return t.record.Doubted }
+
+// ConfirmDowntime reports that the peers agree with this member's wall clock.
+func (t *Tracker) ConfirmDowntime() {
+	if t.record.Evidence == evidenceOwnClock {
+		t.record.Evidence = evidencePeers
+	}
+}
+
+// IsAway reports whether this member was stopped or paused for longer than the limit, as far as it knows.
+func (t *Tracker) IsAway() bool { return t.record.Evidence != evidenceNone }
+
+// GetSeenSeats returns the peers with a heartbeat within the limit, and this member unless it is unseen.
+func (t *Tracker) GetSeenSeats(maxAbsence time.Duration) seat.Set {
+	return seat.Full.Filter(func(i seat.Index) bool {
+		if i == t.self {
+			return !t.record.Unseen.Has(i)
+		}
+		return t.record.Seats[i].HeartbeatAge <= maxAbsence
+	})
+}
+
+// GetAbsence returns the absence of a seat that holds the log through heldIndex.
+// A seat with an entry that this member cannot have sent has been present elsewhere.
+func (t *Tracker) GetAbsence(index seat.Index, heldIndex uint64) time.Duration {
+	if r := &t.record.Seats[index]; heldIndex <= r.LogIndex {
+		return r.Silence
+	}
+	return 0
+}
+
+// IsUnseen reports whether a seat has been absent throughout a confirmed stop of this member beyond the limit.
+func (t *Tracker) IsUnseen(index seat.Index) bool {
+	return t.record.Unseen.Has(index) && t.record.Evidence != evidenceOwnClock && (index != t.self || t.IsAway())
+}
+
+// TakeRecord returns the encoded record if it must be stored: once per period, and at once after a jump of the wall clock.
+func (t *Tracker) TakeRecord(period time.Duration, clockMS int64) []byte {
+	clockChangeMS := clockMS - t.record.ClockMS
+	if !t.isUrgent && t.advancedAt-t.savedAt < period && clockChangeMS >= 0 && clockChangeMS < period.Milliseconds() {
+		return nil
+	}
+	t.record.ClockMS, t.savedAt, t.isUrgent = clockMS, t.advancedAt, false
+	return codec.Marshal(t.record)
+}
