@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -86,12 +87,16 @@ func hasMarker(directory string) bool {
 }
 
 // StartCluster creates or restarts a cluster, and returns when it can create keys and
-// sign. After an error, the nodes that have started keep running; if any may
-// have, StartCluster also returns the cluster.
+// sign. It readmits the nodes if all were stopped for longer than the maximum absence. After an error,
+// the nodes that have started keep running; if any may have, StartCluster also returns the cluster.
 func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 	cluster, err := CreateCluster(options)
 	if err != nil {
 		return nil, err
+	}
+	wasStopped := true
+	for node := range cluster.GetNodeCount() {
+		wasStopped = wasStopped && !cluster.IsRunning(node)
 	}
 	err = provision.RunInParallel(cluster.GetNodeCount(), func(node int) error {
 		if err := cluster.StartNode(ctx, node); !errors.Is(err, ErrRunning) {
@@ -102,7 +107,39 @@ func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return cluster, err
 	}
-	return cluster, cluster.WaitUntilReady(ctx)
+	return cluster, cluster.waitUntilReady(ctx, wasStopped)
+}
+
+// readmitExpiredGroups readmits each group in which expiry leaves no quorum, except for the members that are declared lost.
+// A group with a quorum was not stopped for too long, so its expired members had expired before.
+func (c *Cluster) readmitExpiredGroups(ctx context.Context, sdk *client.Client, report *fleetstatus.Report, isReadmitted map[int]bool) error {
+	expiredCounts := map[int]int{}
+	for _, node := range report.Nodes {
+		if node.State == client.NodeExpired && !isReadmitted[node.Node/seat.Count] {
+			expiredCounts[node.Node/seat.Count]++
+		}
+	}
+	maps.DeleteFunc(expiredCounts, func(_, count int) bool { return count < seat.Threshold })
+	if len(expiredCounts) == 0 {
+		return nil
+	}
+	operator, err := provision.OpenOperator(c.host.Directory)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	var nodes []int
+	for node := range c.GetNodeCount() {
+		if expiredCounts[node/seat.Count] > 0 && !operator.Topology.GetMember(node).Lost {
+			nodes, isReadmitted[node/seat.Count] = append(nodes, node), true
+		}
+	}
+	if err := operator.ReadmitNode(nodes...); err != nil {
+		return fmt.Errorf("readmit nodes %v, which were stopped for longer than the maximum absence: %w", nodes, err)
+	}
+	// A node acts on the order without a confirmation, and the caller's wait shows the result.
+	_, _ = sdk.PushTopology(ctx, operator.Topology.Document)
+	return nil
 }
 
 // StopNodes stops all nodes and keeps their data.
@@ -128,16 +165,24 @@ func (c *Cluster) OpenClient(ctx context.Context, options client.Options) (*clie
 // once if a node that this needs has exited. It then waits for a limited time
 // until all members are current and all spare keys exist, because a group that
 // loses a member generates no more.
-func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+func (c *Cluster) WaitUntilReady(ctx context.Context) error { return c.waitUntilReady(ctx, false) }
+
+func (c *Cluster) waitUntilReady(ctx context.Context, mayReadmit bool) error {
 	sdk, err := c.OpenClient(ctx, client.Options{})
 	if err != nil {
 		return err
 	}
 	defer sdk.Close()
 	var exitErr error
+	isReadmitted := map[int]bool{}
 	timeout := startTimeout + time.Duration(c.GetNodeCount())*time.Second/2
 	err = fleetstatus.WaitUntil(ctx, sdk, timeout, func(report *fleetstatus.Report) error {
 		readyErr := report.CheckReady()
+		if readyErr != nil && mayReadmit {
+			if exitErr = c.readmitExpiredGroups(ctx, sdk, report, isReadmitted); exitErr != nil {
+				return nil
+			}
+		}
 		for _, node := range report.Nodes[:c.GetNodeCount()] {
 			if readyErr != nil && !node.IsReachable && !c.IsRunning(node.Node) {
 				exitErr = c.describeExit(node.Node)

@@ -61,10 +61,16 @@ func (o *Operator) moveMember(node int, member *topology.Member, placement Place
 	return o.issueCertificate(node, pki.DefaultValidity)
 }
 
-// ReadmitNode orders that an expired member is admitted once, and withdraws DeclareLost.
-func (o *Operator) ReadmitNode(node int) error {
-	return o.updateMember(node, func(member *topology.Member) error {
-		member.ReadmitSerial, member.Lost = member.ReadmitSerial+1, false
+// ReadmitNode ends the present absence of each of the nodes with one order, and withdraws DeclareLost.
+func (o *Operator) ReadmitNode(nodes ...int) error {
+	return o.updateTopology(func(t *topology.Topology) error {
+		for _, node := range nodes {
+			if err := o.ValidateMember(node); err != nil {
+				return err
+			}
+			member := t.GetMember(node)
+			member.ReadmitSerial, member.Lost = o.Topology.GetMember(node).ReadmitSerial+1, false
+		}
 		return nil
 	})
 }
