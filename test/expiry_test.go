@@ -102,26 +102,73 @@ func TestExpiryWithoutQuorum(t *testing.T) {
 	c.requireRefusedReturn(absent, keys[0])
 	c.waitForExpiry(peer, absent)
 
-	// Without a quorum the order is not acknowledged, but it reaches both nodes and takes effect.
-	_, stderr, err := c.runCommand("node", "readmit", strconv.Itoa(absent))
-	require.Error(t, err)
-	require.Contains(t, stderr, "may still take effect")
+	c.requireCommand(nil, "node", "readmit", strconv.Itoa(absent))
 	c.waitForEpochs(keys, absent)
 	c.applyFault(history.ActionStart, 1, 2)
+	c.waitForState(client.NodeExpired, 1, 2)
+	c.requireCommand(nil, "node", "readmit", "1", "2")
 	c.waitForEpochs(keys, 1, 2)
 	c.requireSignatures(keys, peer, 1, 2, absent)
 }
 
-func TestOutageOfWholeGroupExpiresNobody(t *testing.T) {
+// requireExpiredInStatus requires that `dilmun status` flags exactly the given nodes.
+func (c *cluster) requireExpiredInStatus(expected ...int) {
+	c.t.Helper()
+	var report struct{ Nodes []struct{ State string } }
+	c.requireCommand(&report, "status")
+	require.Equal(c.t, expected, slices.DeleteFunc(slices.Clone(allNodes), func(node int) bool { return report.Nodes[node].State != "expired" }))
+}
+
+func TestOutageOfWholeGroupExpiresEveryMember(t *testing.T) {
 	c, keys := startClusterWithExpiry(t)
-	c.refreshKeys(keys, 1)
-	c.waitForEpochs(keys, allNodes...)
 	c.applyFault(history.ActionKill, allNodes...)
 	time.Sleep(maxAbsence + time.Second)
-	c.applyFault(history.ActionStart, allNodes...)
-	c.waitForRecovery()
+	c.applyFault(history.ActionStart, 1, 2, 3, 4, 5)
+	c.waitForState(client.NodeExpired, 1, 2, 3, 4, 5)
+	c.requireRefusal(keys[0])
+	c.requireCommand(nil, "node", "readmit", "1", "2", "3", "4", "5")
 	c.refreshKeys(keys, 1)
+	c.requireRefusedReturn(0, keys[0])
+	c.requireExpiredInStatus(0, 6)
+
+	c.requireCommand(nil, "node", "readmit", "0", "6")
+	c.applyFault(history.ActionStart, 6)
+	c.waitForRecovery()
+	c.forceSigners(keys, 0, 1, 2, 6)
+}
+
+func TestFourMembersBeyondTheLimitAreAllRefused(t *testing.T) {
+	c, keys := startClusterWithExpiry(t)
+	c.applyFault(history.ActionKill, 0, 1, 2, 3)
+	c.waitForExpiry(4, 0, 1, 2, 3)
+	time.Sleep(time.Second)
+	c.applyFault(history.ActionStart, 0, 1, 2, 3)
+	c.waitForState(client.NodeExpired, 0, 1, 2, 3)
+	c.requireRefusal(keys[0])
+	c.requireExpiredInStatus(0, 1, 2, 3)
+
+	c.requireCommand(nil, "node", "readmit", "0")
+	c.refreshKeys(keys, 1)
+	c.requireSignatures(keys, 0, 4, 5, 6)
+	c.requireExpiredInStatus(1, 2, 3)
+	c.requireCommand(nil, "node", "readmit", "1", "2", "3")
+	c.waitForRecovery()
+}
+
+func TestClusterUpReadmitsAfterAStopOfTheWholeCluster(t *testing.T) {
+	c, keys := startClusterWithExpiry(t)
+	c.requireCommand(nil, "cluster", "down", "--dir", c.GetDirectory())
+	time.Sleep(maxAbsence + time.Second)
+	c.requireCommand(nil, "cluster", "up", "--dir", c.GetDirectory())
+	c.waitForRecovery()
 	c.requireSignatures(keys)
+
+	// A short stop ends no expiry.
+	c.applyFault(history.ActionKill, 6)
+	c.waitForExpiry(0, 6)
+	c.requireCommand(nil, "cluster", "down", "--dir", c.GetDirectory())
+	c.requireCommand(nil, "cluster", "up", "--dir", c.GetDirectory())
+	c.requireExpiredInStatus(6)
 }
 
 // returnWithoutQuorum stops node 6 for absence, stops nodes 1 to 5, and lets node 6 catch up from node 0.
@@ -158,6 +205,7 @@ func TestPresenceWithoutQuorumIsNoAbsence(t *testing.T) {
 	time.Sleep(maxAbsence)
 	c.applyFault(history.ActionKill, 6)
 	c.applyFault(history.ActionStart, 1, 2, 3, 4, 5)
+	c.requireCommand(nil, "node", "readmit", "1", "2", "3", "4", "5")
 	time.Sleep(maxAbsence / 2)
 	c.applyFault(history.ActionStart, 6)
 	c.waitForRecovery()

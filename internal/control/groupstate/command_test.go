@@ -35,10 +35,10 @@ func TestTickNeedsFourSeatsAndIgnoresOneClock(t *testing.T) {
 }
 
 func TestExpiredSeatKeepsItsUpdatesUntilAnOrder(t *testing.T) {
-	f := newFixture(t, testScope)
-	f.runTicks(7*day, quorum)
+	f := newShortAbsenceFixture(t)
+	f.runPeriodicTicks(shortMaxAbsence, quorum)
 	require.False(t, f.State.Seats[6].IsExpired)
-	f.runTicks(day, quorum)
+	f.runPeriodicTicks(shortMaxAbsence/7, quorum)
 	require.True(t, f.State.Seats[6].IsExpired)
 	require.Less(t, f.State.GetCompactionIndex(), f.State.Shards[0].RecordIndex)
 	require.NotEmpty(t, f.RequireRecord(f.State.GetSubject(0), quorum).Seals[0].Ciphertexts[6])

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/absence"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
@@ -21,21 +22,20 @@ const testPeer = 1
 type fixture struct {
 	certifiedLog
 	*authority
-	uptime      time.Duration
-	certificate roster.Certificate
+	uptime time.Duration
 }
 
-func (f *fixture) GetUptime() time.Duration                  { return f.uptime }
-func (f *fixture) GetWallTime() time.Time                    { return time.UnixMilli(0).Add(f.uptime) }
-func (f *fixture) GetCertifiedIndex() uint64                 { return 1 }
-func (f *fixture) GetCertificate(uint64) *roster.Certificate { return &f.certificate }
-func (f *fixture) LoadRow(grouplog.Table, uint64, any) bool  { return false }
-func (f *fixture) PutRow(grouplog.Table, uint64, []byte)     {}
+func (f *fixture) GetUptime() time.Duration                 { return f.uptime }
+func (f *fixture) GetWallTime() time.Time                   { return time.UnixMilli(0).Add(f.uptime) }
+func (f *fixture) GetCertifiedIndex() uint64                { return 1 }
+func (f *fixture) LoadRow(grouplog.Table, uint64, any) bool { return false }
+func (f *fixture) PutRow(grouplog.Table, uint64, []byte)    {}
 
 func newFixture(t *testing.T) *fixture {
 	f, state := &fixture{}, exchangetest.NewGroup(t, roster.Scope{}).State
 	f.authority = &authority{
 		clock: f, log: f, state: state, groupClock: groupclock.Load(state, f, 0, 0), peers: &peerTable{clock: f, seats: seat.Full.Without(0)},
+		absences: absence.NewTracker(0, absence.Record{}, topology.NewSettings(), 0, 0),
 		topology: &topologyStore{Signed: &topology.Signed{Topology: &topology.Topology{Settings: topology.NewSettings(), Groups: make([]topology.Group, 1)}}},
 	}
 	return f
@@ -57,7 +57,6 @@ func TestAuthorityRefusesPeersByOrderLogAndAbsence(t *testing.T) {
 		"absent for longer":     {changes: changes{missEntry, waitLonger}, expected: StateExpired},
 		"readmitted":            {changes: changes{missEntry, waitLonger, readmit}, isAuthorized: true},
 		"caught up":             {changes: changes{missEntry, waitLonger, func(f *fixture) { f.heldIndexes[testPeer] = 1 }}, isAuthorized: true},
-		"signed the last entry": {changes: changes{missEntry, waitLonger, func(f *fixture) { f.certificate.Signatures[testPeer] = []byte{1} }}, isAuthorized: true},
 		"frozen and readmitted": {changes: changes{freeze, readmit}, expected: StateFrozen},
 		"declared lost":         {changes: changes{func(f *fixture) { f.topology.getOrders(testPeer).Lost = true }}},
 	} {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/catchup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -38,14 +39,42 @@ type absenceAudit struct {
 	heardSerial [seat.Count]uint64
 	// overdue is set when a seat returns too late.
 	overdue [seat.Count]*overdueReturn
-	// wrongClocks holds the seats that ever ran with a clock error. Two wrong clocks may move the group's time.
+	// wrongClocks holds the seats that ever ran with a clock error. They may admit a seat, and must expire none.
 	wrongClocks seat.Set
+	activities  [seat.Count]activity
+	// links is indexed by sender and receiver.
+	links [seat.Count][seat.Count]linkAudit
 }
 
-// overdueReturn obliges every member that holds the entry at index to refuse the seat, until an order for it.
+// activity is what a seat's own heartbeats show.
+type activity struct {
+	sentAt time.Duration
+	// heartbeat is the last one, and topologyVersion the operator's at that time, or 0 if the seat lacked it.
+	heartbeat       *member.Heartbeat
+	topologyVersion uint64
+	// currentSince is the end of the seat's last stop, pause or lag, or the time of the last order.
+	currentSince time.Duration
+	// hasLongStop is true from a stop of about the limit until the seat is no longer away.
+	hasLongStop bool
+	// awaitsOrder is true after a stop that is clearly beyond the limit, while the orders for the seat have awaitedSerial.
+	awaitsOrder   bool
+	awaitedSerial uint64
+}
+
+type linkAudit struct {
+	deliveredAt time.Duration
+	// hasLongSilence is true from a silence of about the limit until the receiver admits the sender.
+	hasLongSilence bool
+}
+
+// overdueReturn obliges members to refuse the seat, until an order for it.
 type overdueReturn struct {
+	// index, unless it is 0, obliges every member that holds that entry.
 	index  uint64
 	serial uint64
+	// observers were current throughout the silence. They are obliged while the log ends at lastIndex.
+	observers seat.Set
+	lastIndex uint64
 }
 
 func (c *checker) getOrderSerial(index seat.Index) uint64 {
@@ -66,6 +95,36 @@ func (c *checker) listTimedEntries(first, last uint64) (indexes []uint64) {
 func (c *checker) observeSend(from, to seat.Index, payload []byte) {
 	if audit := &c.absences; audit.decoded.hasPayload(payload) {
 		audit.lastSent[from][to] = audit.decoded
+		c.checkOwnAbsence(from, audit.decoded.Heartbeat)
+	}
+}
+
+// checkOwnAbsence requires that a member is away after a stop or pause beyond the limit, and not expired for any other.
+func (c *checker) checkOwnAbsence(index seat.Index, heartbeat *member.Heartbeat) {
+	audit, g := &c.absences, c.group
+	own, settings := &audit.activities[index], g.Topology.Settings
+	if own.heartbeat == heartbeat {
+		return
+	}
+	stopTime, tolerance := g.now-own.sentAt, absenceTolerance+2*settings.GetTickPeriod()
+	if stopTime > silenceTimeout/2 || !heartbeat.IsVoting || heartbeat.Certified.Index+catchup.UsualLag < c.state.Index || own.topologyVersion != g.Topology.Version {
+		own.currentSince = g.now
+	}
+	if own.heartbeat != nil && own.heartbeat.IsIntact && own.topologyVersion == g.Topology.Version && stopTime > settings.GetMaxAbsence()+tolerance {
+		g.CountMark("stop beyond the maximum absence")
+		own.awaitsOrder, own.awaitedSerial = true, c.getOrderSerial(index)
+	}
+	own.hasLongStop = own.hasLongStop && heartbeat.IsAway || stopTime > settings.GetMaxAbsence()-tolerance
+	if own.sentAt, own.heartbeat = g.now, heartbeat; own.topologyVersion != g.Topology.Version && g.Nodes[index].topology.Version == g.Topology.Version {
+		own.topologyVersion = g.Topology.Version
+	}
+	switch {
+	case c.mayLackData(index) || len(g.machines[index]) > 1:
+		own.awaitsOrder, own.hasLongStop = false, true
+	case heartbeat.IsAway && heartbeat.State == member.StateExpired && !own.hasLongStop && heartbeat.Seen.Without(index).GetSize() >= seat.Threshold-1:
+		c.reportViolation("P4: seat %d shows itself as expired without a long stop", index)
+	case own.awaitsOrder && own.awaitedSerial == c.getOrderSerial(index) && audit.wrongClocks == 0 && heartbeat.IsIntact && !heartbeat.IsAway:
+		c.reportViolation("P4: seat %d admits itself after a stop beyond the maximum absence", index)
 	}
 }
 
@@ -82,55 +141,73 @@ func (c *checker) observeDelivery(packet *Packet) {
 	if !sent.hasPayload(packet.Payload) || !sent.IsIntact || packet.To.Member == nil || len(c.group.machines[from]) > 1 {
 		return
 	}
-	if audit.overdue[from] == nil && sent.Certified.Index+missedEntryCount > c.state.Index && c.state.Seats[from].BehindIndex == 0 {
+	link, g := &audit.links[from][packet.To.Seat], c.group
+	link.hasLongSilence = link.hasLongSilence || g.now-link.deliveredAt > g.Topology.Settings.GetMaxAbsence()-2*absenceTolerance
+	if !sent.IsAway && packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys) {
+		link.deliveredAt, link.hasLongSilence = g.now, false
+	}
+	if audit.overdue[from] == nil && link.deliveredAt == g.now {
 		return
 	}
 	switch status := packet.To.GetStatus(); {
-	case status.Seats[from].State == member.StateUnreachable && status.Seats[from].Absence == 0:
-		// The receiver refuses the sender, but shows its absence and flags it only after its own catch-up.
-	case status.Seats[from].State != member.StateExpired:
-		c.checkAdmission(packet, &status)
-	case sent.State != member.StateExpired && status.Roster.Keys[from].IsProvenBy(packet.ProvenKeys):
+	case status.Seats[from].State == member.StateUnreachable:
+		// The receiver refuses the sender, but flags it only after its own catch-up, and not if it was cut off itself.
+	case status.Seats[from].State != member.StateExpired || sent.State == member.StateExpired && link.deliveredAt == g.now:
+		c.checkAdmission(packet, sent.Heartbeat, &status)
+	case sent.State != member.StateExpired && !link.hasLongSilence && status.Roster.Keys[from].IsProvenBy(packet.ProvenKeys):
 		c.checkExpiry(packet, sent.Certified.Index, status.CertifiedIndex)
 	}
 }
 
-// recordContact notices the end of a silence during which an entry became older than the maximum absence.
+// recordContact notices the end of a silence beyond the maximum absence.
 func (c *checker) recordContact(index seat.Index) {
 	audit, g := &c.absences, c.group
 	silentSince, maxAbsence := audit.heardAt[index], g.Topology.Settings.GetMaxAbsence()
 	hasNewOrders := audit.heardSerial[index] != c.getOrderSerial(index)
 	audit.heardAt[index], audit.heardSerial[index] = g.now, c.state.Seats[index].ReadmitSerial+c.state.Roster.Serials[index]
-	if g.now-silentSince <= maxAbsence || hasNewOrders {
+	if g.now-silentSince <= maxAbsence+silenceTimeout+absenceTolerance || hasNewOrders || c.state.Seats[index].IsVacant {
 		return
 	}
+	g.CountMark("return after the maximum absence")
+	overdue := &overdueReturn{serial: c.getOrderSerial(index), lastIndex: c.state.Index, observers: seat.Full.Filter(func(i seat.Index) bool {
+		return audit.activities[i].currentSince < silentSince && g.now-audit.activities[i].sentAt < silenceTimeout/2
+	})}
+	audit.overdue[index] = overdue
 	first := slices.IndexFunc(c.history, func(entry certifiedEntry) bool { return entry.certifiedAt > silentSince+silenceTimeout })
 	if first < 0 {
 		return
 	}
-	missed := c.listTimedEntries(uint64(first), c.state.Index)
-	if len(missed) >= missedEntryCount && g.now-c.history[missed[missedEntryCount-1]].certifiedAt > maxAbsence+absenceTolerance {
-		g.CountMark("return after the maximum absence")
-		audit.overdue[index] = &overdueReturn{index: missed[missedEntryCount-1], serial: c.getOrderSerial(index)}
+	// The log counts the time between ticks, except for outages.
+	missed, quorumTime := c.listTimedEntries(uint64(first), c.state.Index), time.Duration(0)
+	for i := missedEntryCount; i < len(missed) && overdue.index == 0; i++ {
+		if gap := c.history[missed[i]].certifiedAt - c.history[missed[i-1]].certifiedAt; gap <= 2*g.Topology.Settings.GetTickPeriod() {
+			if quorumTime += gap; quorumTime > maxAbsence+absenceTolerance {
+				overdue.index = missed[i]
+			}
+		}
 	}
 }
 
 // checkAdmission requires that a member which does not show the sender as expired has no reason to.
-func (c *checker) checkAdmission(packet *Packet, status *member.Status) {
+func (c *checker) checkAdmission(packet *Packet, sent *member.Heartbeat, status *member.Status) {
 	from := packet.From.Seat
-	overdue := c.absences.overdue[from]
-	if overdue != nil && overdue.serial != c.getOrderSerial(from) {
+	switch overdue := c.absences.overdue[from]; {
+	case overdue == nil || status.Seats[from].State == member.StateFrozen:
+	case overdue.serial != c.getOrderSerial(from):
 		c.absences.overdue[from] = nil
-	} else if overdue != nil && c.absences.wrongClocks == 0 && status.CertifiedIndex >= overdue.index && status.Seats[from].State != member.StateFrozen {
-		c.reportViolation("P4: seat %d admits seat %d, which was silent until entry %d was older than the maximum absence", packet.To.Seat, from, overdue.index)
+	case overdue.observers.Has(packet.To.Seat) && c.state.Index == overdue.lastIndex && sent.LogProof.Index == 0 &&
+		c.absences.activities[packet.To.Seat].currentSince < c.group.now-c.group.Topology.Settings.GetMaxAbsence():
+		c.reportViolation("P4: seat %d admits seat %d, whose silence beyond the maximum absence it has observed", packet.To.Seat, from)
+	case overdue.index != 0 && c.absences.wrongClocks == 0 && status.CertifiedIndex >= overdue.index && sent.Certified.Index < overdue.index:
+		c.reportViolation("P4: seat %d admits seat %d, which was silent for the maximum absence before entry %d", packet.To.Seat, from, overdue.index)
 	}
 }
 
-// checkExpiry requires that an expired seat lacks an entry that is older than the maximum absence.
+// checkExpiry requires that an expired seat that the receiver has heard lacks an entry that is older than the maximum absence.
 func (c *checker) checkExpiry(packet *Packet, heldIndex, receiverIndex uint64) {
 	from, missed := packet.From.Seat, c.listTimedEntries(heldIndex+1, receiverIndex)
 	// A receiver cannot verify a later index than its own, and knows when its last entry was proposed, but not when it was certified.
-	if heldIndex > receiverIndex || receiverIndex > c.state.Index || len(missed) == 1 || c.mayLackData(from) || c.absences.wrongClocks.GetSize() > 1 {
+	if heldIndex > receiverIndex || receiverIndex > c.state.Index || len(missed) == 1 || c.mayLackData(from) {
 		return
 	}
 	var absence time.Duration

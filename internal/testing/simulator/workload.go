@@ -175,6 +175,8 @@ func (r *run) scheduleDueDeletion() {
 	r.WaitForConvergence(convergenceTimeout)
 	for _, node := range r.Nodes {
 		node.Kill()
+		// The stop exceeds the maximum absence.
+		r.ReadmitSeat(node.Seat)
 	}
 	r.AdvanceTime(deleteAt.Sub(r.GetWallTime()) - r.DrawDuration(0, 5*time.Second))
 }

@@ -46,6 +46,7 @@ func TestPresenceWithoutAQuorumIsNoAbsence(t *testing.T) {
 	absent, _, others := c.returnWithoutQuorum(maxAbsence / 8)
 	c.AdvanceTime(maxAbsence + time.Second)
 	absent.Kill()
+	c.readmitNodes(others...)
 	startNodes(others...)
 	c.AdvanceTime(maxAbsence / 2)
 	require.False(t, slices.ContainsFunc(others, func(node *simulator.Node) bool { return hasAlert(node, member.AlertMemberExpired) }))
@@ -122,18 +123,27 @@ func TestOnlyCurrentMemberNamesTheMembersToReadmit(t *testing.T) {
 	require.Contains(t, leader.GetStatus().Remedy, fmt.Sprintf("run `dilmun node readmit %d`", expired[2].Seat))
 }
 
-// The read of the last certificate fails, and that certificate decides whether the absent seat is expired.
+// The read of an entry that a peer fetches fails, and a status must not be computed from its zero value.
 func TestStatusAfterAFailedReadReportsOnlyTheStorageFailure(t *testing.T) {
 	c := startCluster(t, expirySettings)
 	peer, followers := c.GetLeader(), c.listFollowers()
 	absent := followers[0]
 	absent.Kill()
 	c.AdvanceTime(maxAbsence / 4)
-	killNodes(followers[1:]...)
+	killNodes(followers[2:]...)
 	c.AdvanceTime(maxAbsence)
 	require.Equal(t, member.StateExpired, peer.GetStatus().Seats[absent.Seat].State)
 
+	var fetch *simulator.Packet
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		if p.To == peer && message.Heartbeat != nil {
+			fetch, message.Heartbeat, message.FetchAfter = p, nil, new(peer.GetStatus().CertifiedIndex-1)
+		}
+		return fetch == nil
+	})
+	c.WaitUntil(time.Second, "a message", func() bool { return fetch != nil })
 	peer.Disk.ScheduleError(0, syscall.EIO)
+	peer.Member.Receive(member.Envelope{From: fetch.From.Seat, ProvenKeys: fetch.ProvenKeys, Payload: fetch.Payload})
 	status := peer.GetStatus()
 	require.Equal(t, member.StateStorageFailed, status.Seats[peer.Seat].State)
 	require.Equal(t, member.StateUnreachable, status.Seats[absent.Seat].State)

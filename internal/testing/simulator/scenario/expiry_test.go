@@ -96,7 +96,7 @@ func TestMemberThatAnswersAndNeverAppliesExpires(t *testing.T) {
 	c.requireRefusal(node, c.GetLeader())
 }
 
-func TestOutageOfEightDaysExpiresNobody(t *testing.T) {
+func TestOutageOfEightDaysExpiresEveryMemberUntilOneOrder(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	// The power fails in the middle of a refresh, so the members stop at different entries.
 	for delay := time.Duration(0); delay < 30*time.Millisecond; delay += 2 * faultStride * time.Millisecond {
@@ -110,12 +110,14 @@ func TestOutageOfEightDaysExpiresNobody(t *testing.T) {
 			c.Nodes[index].Start()
 			c.AdvanceTime(time.Second)
 		}
+		c.requireExpired(c.Nodes[:]...)
+		c.readmitNodes(c.Nodes[:]...)
 		c.requireRecovery()
 	}
 	require.Zero(t, c.Marks[markExpiry])
 }
 
-func TestExpiryLeavesFourMembers(t *testing.T) {
+func TestFourthAbsentMemberExpiresToo(t *testing.T) {
 	c := startCluster(t, expirySettings)
 	leader, followers := c.GetLeader(), c.listFollowers()
 	killNodes(followers[3:]...)
@@ -124,6 +126,8 @@ func TestExpiryLeavesFourMembers(t *testing.T) {
 	followers[0].Kill()
 	c.AdvanceTime(2 * maxAbsence)
 	followers[0].Start()
+	c.requireExpired(followers[0])
+	c.readmitNodes(followers[0])
 	c.waitForLeader(leader, followers[0], followers[1], followers[2]).RefreshKey(c.keyID)
 	c.requireSignatureBy(seat.Full&^getSeats(followers[3:]...), c.keyID)
 }
@@ -156,6 +160,7 @@ func TestOutageDoesNotShortenADeletionDelay(t *testing.T) {
 	killNodes(c.Nodes[:]...)
 	c.AdvanceTime(outageTime)
 	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool { return message.Report == nil })
+	c.readmitNodes(c.Nodes[:]...)
 	startNodes(c.Nodes[:]...)
 	const delay = 7 * 24 * time.Hour
 	c.waitForLeader(c.Nodes[:]...).RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: c.keyID, DeletionDelayMS: delay.Milliseconds()}))

@@ -45,6 +45,7 @@ func TestRecoveryOwnerReplacesOwnersOnlyAfterTheDelay(t *testing.T) {
 	killNodes(c.Nodes[:]...)
 	c.AdvanceTime(outageTime)
 	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool { return message.Report == nil })
+	c.readmitNodes(c.Nodes[:]...)
 	startNodes(c.Nodes[:]...)
 	leader := c.waitForLeader(c.Nodes[:]...)
 	start := buildRequest(auth.Request{Operation: auth.StartRecovery, Owner: getOwner(tablet)}, backup)
