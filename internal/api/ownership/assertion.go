@@ -21,6 +21,7 @@ var errMalformedAssertion = errors.New("a passkey's signature must be the JSON o
 // signature counter: signers keep no state per signature, and synchronized passkeys report 0.
 //
 // The log applies this function, so a change of what the library accepts is a change of the log's format.
+// testdata/verdicts.jsonl holds its verdicts in release 5de5922.
 func verifyAssertion(owner auth.Owner, statement, assertion []byte) error {
 	passkey, err := owner.DecodePasskey()
 	if err != nil {
