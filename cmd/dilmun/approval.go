@@ -46,11 +46,11 @@ type operatorApproveCommand struct {
 }
 
 func (c *operatorApproveCommand) Run(app *application) error {
-	review, err := provision.LoadProposal(c.Proposal)
+	review, err := readUntilSignal(func() (*topology.Review, error) { return provision.LoadProposal(c.Proposal) })
 	if err != nil {
 		return err
 	}
-	key, err := inputfile.LoadEd25519Key(c.Key)
+	key, err := readUntilSignal(func() (ed25519.PrivateKey, error) { return inputfile.LoadEd25519Key(c.Key) })
 	if err != nil {
 		return err
 	}
@@ -66,8 +66,9 @@ func (c *operatorApproveCommand) Run(app *application) error {
 	fmt.Fprintf(os.Stderr, "Cluster %+q, topology version %d:\n- %s\n", review.Draft.ClusterID, review.Draft.Version, strings.Join(changes, "\n- "))
 	if !c.Yes {
 		fmt.Fprint(os.Stderr, "Compare each key above with its holder, not with the proposal's author. Type yes to approve: ")
-		// Without input, the answer is empty.
-		if answer, _ := bufio.NewReader(os.Stdin).ReadString('\n'); !strings.EqualFold(strings.TrimSpace(answer), "yes") {
+		// Without input or after a signal, the answer is empty.
+		answer, _ := readUntilSignal(func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
+		if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
 			return errors.New("the order is not approved; answer yes, or pass --yes")
 		}
 	}

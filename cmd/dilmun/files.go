@@ -18,7 +18,7 @@ func readFileWith[T any](path string, decode func(io.Reader) (T, error)) (value 
 		return value, err
 	}
 	defer file.Close()
-	if value, err = decode(transform.NewReader(file, inputfile.NewDecoder())); err != nil {
+	if value, err = readUntilSignal(func() (T, error) { return decode(transform.NewReader(file, inputfile.NewDecoder())) }); err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
 	return value, err

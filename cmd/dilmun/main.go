@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -62,6 +63,23 @@ func expandAliases(arguments []string) []string {
 	return arguments
 }
 
+// checkEmptyValues refuses an empty argument, which an unset shell variable gives, and which would otherwise count as an omitted flag.
+func checkEmptyValues(arguments []string) error {
+	for index, argument := range arguments {
+		name, value, hasValue := strings.Cut(argument, "=")
+		if !hasValue || !strings.HasPrefix(name, "--") {
+			name, value = fmt.Sprintf("argument %d", index+1), argument
+			if index > 0 && strings.HasPrefix(arguments[index-1], "--") {
+				name = arguments[index-1]
+			}
+		}
+		if strings.TrimSpace(value) == "" && name != "--message-hex" && name != "--page-token" {
+			return fmt.Errorf("%s is empty; give it a value, or omit it", name)
+		}
+	}
+	return nil
+}
+
 func main() {
 	var line commandLine
 	parser := kong.Must(&line,
@@ -74,13 +92,18 @@ func main() {
 	)
 	command, err := parser.Parse(expandAliases(os.Args[1:]))
 	if invalid, ok := errors.AsType[*kong.ParseError](err); ok {
-		selected := cmp.Or(invalid.Context.Selected(), parser.Model.Node)
+		command = invalid.Context
+	} else {
+		parser.FatalIfErrorf(err)
+	}
+	if err = cmp.Or(checkEmptyValues(command.Args), err); err != nil {
+		selected := cmp.Or(command.Selected(), parser.Model.Node)
 		fmt.Fprintf(os.Stderr, "dilmun: error: %v\nRun `%s --help` for usage.\n", err, selected.FullPath())
 		os.Exit(usageExitCode)
 	}
-	parser.FatalIfErrorf(err)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	signalCtx = ctx
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stop)
 	command.BindTo(ctx, (*context.Context)(nil))

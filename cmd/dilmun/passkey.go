@@ -23,6 +23,13 @@ const passkeyPrefix = "passkey:"
 // assertionLines serves all passkeys of a command, because it reads ahead.
 var assertionLines = bufio.NewScanner(os.Stdin)
 
+func readAssertion() ([]byte, error) {
+	if !assertionLines.Scan() {
+		return nil, fmt.Errorf("read the assertion from standard input: %w", cmp.Or(assertionLines.Err(), io.EOF))
+	}
+	return bytes.Clone(assertionLines.Bytes()), nil
+}
+
 // loadPasskey returns a signer that prints each challenge and reads its assertion from standard input.
 func loadPasskey(path string) (signer client.PasskeySigner, err error) {
 	text, err := inputfile.ReadText(path, inputfile.MaxSize)
@@ -44,10 +51,7 @@ func loadPasskey(path string) (signer client.PasskeySigner, err error) {
 	signer.GetAssertion = func(statement []byte) ([]byte, error) {
 		challenge := sha256.Sum256(statement)
 		fmt.Fprintf(os.Stderr, "%s\nEnter the assertion of %s as one line of JSON, for this challenge:\n%s\n", statement, path, base64.RawURLEncoding.EncodeToString(challenge[:]))
-		if !assertionLines.Scan() {
-			return nil, fmt.Errorf("read the assertion from standard input: %w", cmp.Or(assertionLines.Err(), io.EOF))
-		}
-		return bytes.Clone(assertionLines.Bytes()), nil
+		return readUntilSignal(readAssertion)
 	}
 	return signer, nil
 }

@@ -72,7 +72,7 @@ func (c *signCommand) readMessage() (message []byte, err error) {
 }
 
 func (c *signCommand) Run(ctx context.Context, app *application) error {
-	message, err := c.readMessage()
+	message, err := readUntilSignal(c.readMessage)
 	if err != nil {
 		return err
 	}

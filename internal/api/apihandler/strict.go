@@ -2,6 +2,8 @@ package apihandler
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -9,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 )
@@ -50,7 +53,27 @@ func (strictJSONCodec) Marshal(message any) ([]byte, error) {
 }
 
 func (strictJSONCodec) Unmarshal(data []byte, message any) error {
-	return protojson.Unmarshal(data, message.(proto.Message))
+	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
+		return err
+	}
+	if _, isCreation := message.(*dilmunv1.CreateKeysRequest); isCreation {
+		return findEmptyName(data)
+	}
+	return nil
+}
+
+// findEmptyName refuses a creation whose JSON has an empty name, which the decoded message cannot tell from an omitted one.
+func findEmptyName(data []byte) error {
+	var fields, authorization map[string]json.RawMessage
+	// data is a valid message, in which authorization is optional.
+	_ = json.Unmarshal(data, &fields)
+	_ = json.Unmarshal(fields["authorization"], &authorization)
+	for _, name := range []string{"label", "owner", "requestId", "request_id"} {
+		if string(fields[name]) == `""` || string(authorization[name]) == `""` {
+			return fmt.Errorf("%s is empty; give it a value, or omit it", name)
+		}
+	}
+	return nil
 }
 
 // findUnknownField returns an error for the first unknown field in a decoded binary message, at any depth.
