@@ -40,6 +40,7 @@ type CreateOptions struct {
 	RequestID string
 	// Label, such as a user ID, names one key of the scheme for good, whatever the credential:
 	// FindKey and a repetition return that key. A repetition with another owner gets CodeConflict.
+	// If RequestID names a key already, that key gets the label. Once the key is deleted, a repetition gets CodeKeyDeleted.
 	Label string
 	// Owner is the result of EncodeOwner. Signing then needs the owner's signature too.
 	Owner []byte
@@ -156,7 +157,7 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 	request.BatchIndex, request.BatchSize, request.CredentialID = batchIndex, batchSize, c.client.credentialID
 	homes := []*uint16{nil}
 	if request.Label != "" {
-		request.RequestID = cmp.Or(request.RequestID, rand.Text())
+		request.RequestID = cmp.Or(request.RequestID, auth.GeneratedIDPrefix+rand.Text())
 	} else if request.RequestID == "" {
 		request.RequestID, request.Count, request.BatchIndex = rand.Text(), uint32(request.CountBatchKeys(batchIndex, batchSize)), 0
 		homes, request.KnownGroupCount = c.listHomeGroups(int(batchIndex)), uint16(c.client.GetGroupCount())

@@ -120,6 +120,14 @@ func (k *Key) checkDerivable(usesChainCode bool) error {
 	return nil
 }
 
+// checkReceivable is checkDerivable for a result to which funds may be sent.
+func (k *Key) checkReceivable(usesChainCode bool) error {
+	if k != nil && k.State == KeyDeleted {
+		return apierror.New(apierror.KeyDeleted, "key %s is deleted, so funds at its addresses cannot be spent; create a key with a new label", k.ID)
+	}
+	return k.checkDerivable(usesChainCode)
+}
+
 // DerivePublicKey returns the public key under which Sign signs with derivation.
 func (k *Key) DerivePublicKey(derivation Derivation) ([]byte, error) {
 	if err := k.checkDerivable(len(derivation.Path) > 0); err != nil {
@@ -136,7 +144,7 @@ func (k *Key) FormatXpub(path []uint32) (string, error) {
 // DeriveXpub returns the extended public key of a BIP340 or ECDSA key at
 // options.Path, which may be empty. For a test network it starts with "tpub".
 func (k *Key) DeriveXpub(options AddressOptions) (string, error) {
-	if err := k.checkDerivable(true); err != nil {
+	if err := k.checkReceivable(true); err != nil {
 		return "", err
 	}
 	return k.root.DeriveXpub(walletkey.AddressOptions(options))
@@ -162,9 +170,9 @@ type AddressOptions struct {
 	BitcoinPrefix string
 }
 
-// DeriveAddresses returns the key's addresses.
+// DeriveAddresses returns the key's addresses, or CodeKeyDeleted.
 func (k *Key) DeriveAddresses(options AddressOptions) (Addresses, error) {
-	if err := k.checkDerivable(len(options.Path) > 0); err != nil {
+	if err := k.checkReceivable(len(options.Path) > 0); err != nil {
 		return Addresses{}, err
 	}
 	addresses, err := k.root.DeriveAddresses(walletkey.AddressOptions(options))

@@ -29,8 +29,8 @@ const (
 // an *ecdsa.PublicKey, and the RelyingPartyID and Origin to which assertions are bound.
 type Passkey = auth.Passkey
 
-// OwnerSet has the fields Owners, of which any one signs, RecoveryOwner and RecoveryDelay. Each
-// element is a result of EncodeOwner. Its method Encode returns the value for CreateOptions.Owner.
+// OwnerSet has the fields Owners, of which any one signs, RecoveryOwner, RecoveryDelay and RemoveRecoveryOwner.
+// Each element is a result of EncodeOwner. Its method Encode returns the value for CreateOptions.Owner.
 type OwnerSet = auth.OwnerSet
 
 // DecodeOwnerSet returns an owner of any type, such as Key.Owner, as a set.
@@ -71,8 +71,8 @@ type Recovery struct {
 	RecoverAt time.Time
 }
 
-// SetOwner makes newOwner the only owner of a key, without a recovery owner. newOwner signs
-// the request to prove that it has its private key. currentOwner is nil for a key without
+// SetOwner makes newOwner the only owner of a key. It fails for a key with a recovery owner: use SetOwners.
+// newOwner signs the request to prove that it has its private key. currentOwner is nil for a key without
 // an owner; the credential then needs the operate role as well as the sign role.
 func (c *Client) SetOwner(ctx context.Context, keyID string, newOwner, currentOwner crypto.Signer) (*Key, error) {
 	return c.changeOwners(ctx, auth.SetOwner, keyID, nil, currentOwner, []crypto.Signer{newOwner})
@@ -80,6 +80,7 @@ func (c *Client) SetOwner(ctx context.Context, keyID string, newOwner, currentOw
 
 // SetOwners is SetOwner for a set. newOwners holds a signer for each element that the
 // key does not have yet, and for one of set.Owners unless currentOwner is among them.
+// If the key has a recovery owner, set needs RecoveryOwner or RemoveRecoveryOwner.
 func (c *Client) SetOwners(ctx context.Context, keyID string, set OwnerSet, currentOwner crypto.Signer, newOwners ...crypto.Signer) (*Key, error) {
 	return c.changeOwners(ctx, auth.SetOwner, keyID, &set, currentOwner, newOwners)
 }
@@ -116,7 +117,7 @@ func encodeNewOwner(set *OwnerSet, signers []crypto.Signer) (auth.Owner, error) 
 
 func (c *Client) changeOwners(ctx context.Context, operation auth.Operation, keyID string, set *OwnerSet, approver crypto.Signer, newOwners []crypto.Signer) (*Key, error) {
 	owner, err := encodeNewOwner(set, newOwners)
-	request := &auth.Request{Operation: operation, Owner: owner, OwnerType: owner.GetType()}
+	request := &auth.Request{Operation: operation, Owner: owner, OwnerType: owner.GetType(), RemoveRecoveryOwner: set != nil && set.RemoveRecoveryOwner}
 	if err == nil {
 		err = c.authorizeForKey(ctx, keyID, request, approver)
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 )
 
@@ -41,7 +42,7 @@ func TestLabelNamesOneKeyForEveryCredentialAndTopology(t *testing.T) {
 		var tasks errgroup.Group
 		for i, sdk := range []*client.Client{first, c.sdk} {
 			tasks.Go(func() (err error) {
-				keys[i], err = sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{Label: fmt.Sprint("user-", index)})
+				keys[i], err = sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{RequestID: []string{"", fmt.Sprint("request-", index)}[index%2], Label: fmt.Sprint("user-", index)})
 				return err
 			})
 		}
@@ -78,4 +79,47 @@ func TestLabelNamesOneKeyForEveryCredentialAndTopology(t *testing.T) {
 	}
 	_, err = c.sdk.CreateKeys(c.ctx, client.Ed25519, 2, client.CreateOptions{Label: "many"})
 	require.ErrorContains(t, err, "a label names 1 key")
+}
+
+// requireLabelled gives the key of a request ID a label, and checks each name.
+func (c *cluster) requireLabelled(requestID, expectedID string) {
+	c.t.Helper()
+	label := "label-of-" + requestID
+	for _, options := range []client.CreateOptions{{RequestID: requestID, Label: label}, {RequestID: requestID}, {Label: label}, {RequestID: "other-" + requestID, Label: label}} {
+		key, err := c.sdk.CreateKey(c.ctx, client.Ed25519, options)
+		require.NoError(c.t, err, "%+v", options)
+		require.Equal(c.t, expectedID, key.ID, "%+v", options)
+	}
+	found, err := c.sdk.FindKey(c.ctx, client.Ed25519, label)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expectedID, found.ID)
+}
+
+// The cluster has 2 home groups and a later group, so the routes of the two names differ in every way.
+func TestLabelAndRequestIDNameOneKey(t *testing.T) {
+	c := startCluster(t, localcluster.Options{NodeCount: 2 * seat.Count})
+	c.addGroup()
+	_, owner := generateOwner(t)
+	var ids []string
+	createKey := func(scheme client.Scheme, requestID, label string) {
+		key, err := c.sdk.CreateKey(c.ctx, scheme, client.CreateOptions{RequestID: requestID, Label: label})
+		require.NoError(t, err)
+		require.NotContains(t, ids, key.ID)
+		ids = append(ids, key.ID)
+	}
+	for index := range 12 {
+		earlier, later := fmt.Sprint("earlier-", index), fmt.Sprint("later-", index)
+		createKey(client.Ed25519, earlier, "")
+		c.requireCreationConflict(client.Ed25519, 1, client.CreateOptions{RequestID: earlier, Label: "label-of-" + earlier, Owner: owner, OwnerType: client.OwnerP256})
+		c.requireLabelled(earlier, ids[len(ids)-1])
+		createKey(client.Ed25519, later, "label-of-"+later)
+		c.requireLabelled(later, ids[len(ids)-1])
+
+		// A second label and a second scheme each get a key of their own.
+		createKey(client.Ed25519, earlier, "second-"+earlier)
+		createKey(client.BIP340, earlier, "label-of-"+earlier)
+		c.requireLabelled(earlier, ids[len(ids)-4])
+	}
+	require.Len(t, countKeysByGroup(t, ids), 3)
+	c.waitForKeyCount(len(ids))
 }

@@ -93,12 +93,37 @@ func TestAnyOwnerSignsAndCancelsARecovery(t *testing.T) {
 	requireSigners(laptopKey, tabletKey)
 }
 
+func TestSetOwnerRemovesARecoveryOwnerOnlyOnRequest(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	phoneKey, phone := generateOwner(t)
+	_, backup := generateOwner(t)
+	tabletKey, tablet := generateOwner(t)
+	owner, err := client.OwnerSet{Owners: [][]byte{phone}, RecoveryOwner: backup, RecoveryDelay: time.Hour}.Encode()
+	require.NoError(t, err)
+	key, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{Owner: owner})
+	require.NoError(t, err)
+
+	_, err = c.sdk.SetOwner(c.ctx, key.ID, tabletKey, phoneKey)
+	require.ErrorContains(t, err, fmt.Sprintf("has the recovery owner %x", backup))
+	require.True(t, client.IsRejected(err), err)
+	changed, err := c.sdk.SetOwners(c.ctx, key.ID, client.OwnerSet{Owners: [][]byte{tablet}, RemoveRecoveryOwner: true}, phoneKey, tabletKey)
+	require.NoError(t, err)
+	require.Equal(t, tablet, changed.Owner)
+}
+
+func TestNodesRefuseAPasskeyForWhichNoBrowserSigns(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	_, point := generateOwner(t)
+	_, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{Owner: slices.Concat([]byte{1}, point, []byte("com https://example.com"))})
+	require.ErrorContains(t, err, "public suffix")
+}
+
 func TestLogDecidesTheLargestOwnerChange(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	var passkeys [][]byte
 	for range auth.MaxOwnerCount + 1 {
 		key, _ := generateOwner(t)
-		passkey, err := client.EncodeOwner(client.Passkey{PublicKey: &key.PublicKey, RelyingPartyID: "b", Origin: "https://" + strings.Repeat("a", 154) + ".b"})
+		passkey, err := client.EncodeOwner(client.Passkey{PublicKey: &key.PublicKey, RelyingPartyID: "b.c", Origin: "https://" + strings.Repeat("a", 150) + ".b.c"})
 		require.NoError(t, err)
 		require.Len(t, passkey, 200)
 		passkeys = append(passkeys, passkey)

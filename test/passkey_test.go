@@ -133,6 +133,26 @@ func TestPasskeyExampleCreatesSignsAndStartsARecovery(t *testing.T) {
 	require.Equal(t, created, phone.pressButton("cancel"))
 }
 
+func TestPasskeyExampleKeepsTheRecoveryCodeOfALostResponse(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	origin := c.startPasskeyExample()
+	phone := openPasskeyBrowser(t, origin)
+	phone.evaluateScript(`const send = fetch; window.fetch = async (url, options) => {
+		const response = await send(url, options);
+		if (!url.endsWith("create")) return response;
+		await response.text();
+		throw new Error("the response is lost");
+	}; ""`)
+	require.Equal(t, "the response is lost", phone.pressButton("create")["error"])
+	code := phone.evaluateScript(`getElement("code").value`)
+	require.NotEmpty(t, code)
+
+	require.NoError(t, chromedp.Do(phone.ctx, chromedp.Navigate(origin)))
+	require.Contains(t, phone.pressButton("create"), "address")
+	require.Equal(t, code, phone.evaluateScript(`getElement("code").value`))
+	require.Contains(t, phone.pressButton("recover"), "recoverAt")
+}
+
 func TestSignersRefuseAlteredAssertions(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	servePage := func() string {

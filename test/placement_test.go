@@ -324,6 +324,7 @@ func TestRequestIDsOfFormat1NameTheSameKeys(t *testing.T) {
 		for _, prefix := range []string{"single-", "named-", "redirected-"} {
 			requireStoredKeys(fmt.Sprint(prefix, i))
 		}
+		c.requireLabelled(fmt.Sprint("single-", i), c.readStoredKeyIDs(fmt.Sprint("single-", i))[0])
 		// The release gave some of these request IDs a key in each of 2 groups.
 		requestID := fmt.Sprint("twice-", i)
 		stored := [][]string{c.readStoredKeyIDs(requestID), c.readStoredKeyIDs(requestID + ".repeated")}

@@ -20,7 +20,7 @@ type keyCommand struct {
 	Enable         keyEnableCommand         `cmd:"" help:"Let a disabled key sign again."`
 	Delete         keyDeleteCommand         `cmd:"" help:"Disable a key now, and delete it after a delay."`
 	CancelDeletion keyCancelDeletionCommand `cmd:"" aliases:"cancel" help:"Cancel a pending deletion. The key stays disabled."`
-	SetOwner       keySetOwnerCommand       `cmd:"" help:"Give a key an owner, or replace all its owners and its recovery owner."`
+	SetOwner       keySetOwnerCommand       `cmd:"" help:"Give a key an owner, or replace all its owners."`
 	Recover        keyRecoverCommand        `cmd:"" help:"As the recovery owner, replace a key's owners after its recovery delay."`
 	CancelRecovery keyCancelRecoveryCommand `cmd:"" help:"As an owner, cancel a pending recovery."`
 }
@@ -40,7 +40,7 @@ type keyCreateCommand struct {
 	ownerSetFlags
 	OwnerType string `placeholder:"T" help:"ed25519 or p256: the type of an --owner in hex."`
 	Label     string `placeholder:"TEXT" help:"A permanent name for one key, such as a user ID, by which any credential finds it."`
-	RequestID string `placeholder:"ID" help:"Makes the command idempotent: a repetition prints the same keys."`
+	RequestID string `placeholder:"ID" help:"Makes the command idempotent: a repetition prints the same keys. With --label, it labels the key that it names."`
 	Group     *int   `placeholder:"G" help:"Put all keys into this group."`
 }
 

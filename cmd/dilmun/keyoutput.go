@@ -90,7 +90,9 @@ func newKeyResult(key *client.Key) (result keyResult, err error) {
 	if result.ownerSetResult, err = newOwnerSetResult(key); err != nil {
 		return result, err
 	}
-	result.Addresses, err = key.DeriveAddresses(client.AddressOptions{})
+	if key.State != client.KeyDeleted {
+		result.Addresses, err = key.DeriveAddresses(client.AddressOptions{})
+	}
 	return result, err
 }
 

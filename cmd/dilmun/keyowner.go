@@ -6,6 +6,7 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -72,11 +73,15 @@ type keySetOwnerCommand struct {
 	keyArgument
 	newOwnerKeyFlags
 	ownerSetFlags
+	RemoveRecoveryOwner bool `help:"Leave the key without a recovery owner. A key that has one needs this flag or --recovery-owner."`
 	ownerKeyFlags
 }
 
 func (c *keySetOwnerCommand) Run(ctx context.Context, app *application) error {
 	set := c.buildSet()
+	if set.RemoveRecoveryOwner = c.RemoveRecoveryOwner; c.RemoveRecoveryOwner && len(set.RecoveryOwner) > 0 {
+		return errors.New("--recovery-owner and --remove-recovery-owner cannot be used together")
+	}
 	if len(c.NewOwnerKey) == 0 && !auth.ContainsOwner(set.Owners, c.OwnerKey.encoded) {
 		return errNoNewOwnerKey
 	}
@@ -90,7 +95,11 @@ func (c *keySetOwnerCommand) Run(ctx context.Context, app *application) error {
 		}
 	}
 	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
-		return sdk.SetOwners(ctx, keyID, set, c.OwnerKey.signer, c.listSigners()...)
+		key, err := sdk.SetOwners(ctx, keyID, set, c.OwnerKey.signer, c.listSigners()...)
+		if err != nil && strings.Contains(err.Error(), "remove_recovery_owner") {
+			err = fmt.Errorf("%w\nKeep it with --recovery-owner and --recovery-delay, or pass --remove-recovery-owner.", err) //nolint:staticcheck // The second line is a sentence.
+		}
+		return key, err
 	})
 }
 

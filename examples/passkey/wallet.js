@@ -50,20 +50,31 @@ async function callBackend(operation, fields, signers) {
   throw new Error("the backend ended its response without a result");
 }
 
+async function prepareCreation() {
+  const existing = await callBackend("show").catch((error) => {
+    if (!error.message.startsWith("key_not_found")) throw error;
+  });
+  if (existing) throw new Error(`this user already has the wallet ${existing.address}`);
+  const passkey = await createPasskey();
+  const { publicKey, privateKey } = await crypto.subtle.generateKey("Ed25519", true, ["sign", "verify"]);
+  return {
+    newPasskey: encodeBase64(passkey.response.getPublicKey()),
+    recoveryKey: encodeBase64(await crypto.subtle.exportKey("raw", publicKey)),
+    code: encodeBase64(await crypto.subtle.exportKey("pkcs8", privateKey)),
+  };
+}
+
 // An operation checks its input before createPasskey, because the device keeps offering a passkey that the backend refused.
 const operations = {
+  // A creation may succeed although its response is lost. The page therefore shows and stores
+  // the recovery code first, and repeats the same creation until it has a response.
   async create() {
-    const existing = await callBackend("show").catch((error) => {
-      if (!error.message.startsWith("key_not_found")) throw error;
-    });
-    if (existing) throw new Error(`this user already has the wallet ${existing.address}`);
-    const passkey = await createPasskey();
-    const { publicKey, privateKey } = await crypto.subtle.generateKey("Ed25519", true, ["sign", "verify"]);
-    const wallet = await callBackend("create", {
-      newPasskey: encodeBase64(passkey.response.getPublicKey()),
-      recoveryKey: encodeBase64(await crypto.subtle.exportKey("raw", publicKey)),
-    });
-    getElement("code").value = encodeBase64(await crypto.subtle.exportKey("pkcs8", privateKey));
+    const storageKey = `creation:${getElement("user").value}`;
+    if (!localStorage.getItem(storageKey)) localStorage.setItem(storageKey, JSON.stringify(await prepareCreation()));
+    const { code, ...fields } = JSON.parse(localStorage.getItem(storageKey));
+    getElement("code").value = code;
+    const wallet = await callBackend("create", fields);
+    localStorage.removeItem(storageKey);
     return wallet;
   },
   show: () => callBackend("show"),

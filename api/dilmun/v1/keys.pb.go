@@ -427,7 +427,8 @@ type CreateKeysRequest struct {
 	HomeGroup *uint32 `protobuf:"varint,10,opt,name=home_group,json=homeGroup,proto3,oneof" json:"home_group,omitempty"`
 	// The number of groups among which the client chose home_group. It is not signed.
 	KnownGroupCount uint32 `protobuf:"varint,11,opt,name=known_group_count,json=knownGroupCount,proto3" json:"known_group_count,omitempty"`
-	// Names the one key of this scheme for good, for every credential, in place of the request ID. It needs count 1.
+	// Names the one key of this scheme for good, for every credential. It needs count 1.
+	// If the label is unused and the request ID names a key, that key gets the label.
 	Label string `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`
 	// Returns the key with the label, or "key_not_found", and creates none. It needs the role "read", and not "create".
 	FindOnly      bool `protobuf:"varint,21,opt,name=find_only,json=findOnly,proto3" json:"find_only,omitempty"`
@@ -1219,9 +1220,11 @@ type UpdateKeyRequest struct {
 	// ScheduleDeletion only: 5 minutes to 365 days.
 	DeletionDelayMs int64 `protobuf:"varint,4,opt,name=deletion_delay_ms,json=deletionDelayMs,proto3" json:"deletion_delay_ms,omitempty"`
 	// The type of owner, as in Key. It is optional, because the new owner's signature proves the type.
-	OwnerType     string `protobuf:"bytes,5,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnerType string `protobuf:"bytes,5,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
+	// SetOwner only: required if the key has a recovery owner and owner has none.
+	RemoveRecoveryOwner bool `protobuf:"varint,6,opt,name=remove_recovery_owner,json=removeRecoveryOwner,proto3" json:"remove_recovery_owner,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UpdateKeyRequest) Reset() {
@@ -1287,6 +1290,13 @@ func (x *UpdateKeyRequest) GetOwnerType() string {
 		return x.OwnerType
 	}
 	return ""
+}
+
+func (x *UpdateKeyRequest) GetRemoveRecoveryOwner() bool {
+	if x != nil {
+		return x.RemoveRecoveryOwner
+	}
+	return false
 }
 
 type UpdateKeyResponse struct {
@@ -1454,14 +1464,15 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"SignResult\x123\n" +
 	"\bresponse\x18\x01 \x01(\v2\x17.dilmun.v1.SignResponseR\bresponse\x12,\n" +
 	"\x05error\x18\x02 \x01(\v2\x16.dilmun.v1.ErrorDetailR\x05error\x12#\n" +
-	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xca\x01\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xfe\x01\n" +
 	"\x10UpdateKeyRequest\x12>\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\fR\x05owner\x12*\n" +
 	"\x11deletion_delay_ms\x18\x04 \x01(\x03R\x0fdeletionDelayMs\x12\x1d\n" +
 	"\n" +
-	"owner_type\x18\x05 \x01(\tR\townerType\"o\n" +
+	"owner_type\x18\x05 \x01(\tR\townerType\x122\n" +
+	"\x15remove_recovery_owner\x18\x06 \x01(\bR\x13removeRecoveryOwner\"o\n" +
 	"\x11UpdateKeyResponse\x12 \n" +
 	"\x03key\x18\x01 \x01(\v2\x0e.dilmun.v1.KeyR\x03key\x128\n" +
 	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\xb2\a\n" +

@@ -5,14 +5,15 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
 )
 
-// AddAddresses sets the addresses and the xpub of the key in response.
+// AddAddresses sets the addresses and the xpub of the key in response, unless it is deleted.
 func AddAddresses(response *dilmunv1.GetKeyResponse, bitcoinPrefix string) error {
 	options := walletkey.AddressOptions{BitcoinPrefix: bitcoinPrefix}
 	id, publicKey, err := DecodePublicKey(response.GetKey())
-	if err != nil {
+	if err != nil || response.GetKey().GetState() == stateNames[keyring.KeyDeleted] {
 		return err
 	}
 	root := walletkey.Root{Scheme: id.Scheme, PublicKey: publicKey, ChainCode: response.GetKey().GetChainCode()}

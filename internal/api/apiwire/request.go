@@ -61,6 +61,7 @@ func DecodeUnsignedRequest(operation auth.Operation, message AuthorizedMessage) 
 		keyID, request.Message, request.Taproot, request.MerkleRoot, request.Path = m.KeyId, m.Message, m.Taproot, m.MerkleRoot, m.Path
 	case *dilmunv1.UpdateKeyRequest:
 		keyID, request.Owner, request.OwnerType, request.DeletionDelayMS = m.KeyId, m.Owner, auth.OwnerType(m.OwnerType), m.DeletionDelayMs
+		request.RemoveRecoveryOwner = m.RemoveRecoveryOwner
 	}
 	if max(group, homeGroup) > math.MaxUint16 {
 		return nil, apierror.New(apierror.InvalidArgument, "group is %d, expected at most %d", max(group, homeGroup), math.MaxUint16)
@@ -132,6 +133,7 @@ func SendSign(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.
 func SendUpdateKey(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.Request) (*dilmunv1.UpdateKeyResponse, error) {
 	message := &dilmunv1.UpdateKeyRequest{
 		Authorization: EncodeAuthorization(r), KeyId: formatKeyID(r.KeyID), Owner: r.Owner, OwnerType: string(r.OwnerType), DeletionDelayMs: r.DeletionDelayMS,
+		RemoveRecoveryOwner: r.RemoveRecoveryOwner,
 	}
 	switch r.Operation {
 	case auth.RefreshKey:

@@ -77,6 +77,16 @@ func (r *Request) CheckOwnerType() error {
 	return nil
 }
 
+// CheckRecoveryOwner refuses a valid SetOwner that would remove the recovery owner of current without saying so.
+func (r *Request) CheckRecoveryOwner(current Owner) error {
+	before, _ := current.DecodeSet()
+	if after, _ := r.Owner.DecodeSet(); len(before.RecoveryOwner) == 0 || len(after.RecoveryOwner) > 0 || r.RemoveRecoveryOwner {
+		return nil
+	}
+	return newInvalidArgument("key %v has the recovery owner %x with a delay of %v, and owner has none; include a recovery owner, or set remove_recovery_owner",
+		r.KeyID, before.RecoveryOwner, before.RecoveryDelay)
+}
+
 // SignAsNewOwner adds to NewOwnerSignatures. The statement must be final.
 func (r *Request) SignAsNewOwner(clusterID string, owner crypto.Signer) error {
 	signature, err := signStatement(owner, r.BuildStatement(clusterID))

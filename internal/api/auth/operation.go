@@ -47,6 +47,7 @@ const (
 	fieldHomeGroup
 	fieldLabel
 	fieldFindOnly
+	fieldRemoveRecoveryOwner
 )
 
 type operationRule struct {
@@ -66,7 +67,7 @@ var operationRules = [...]operationRule{
 	EnableKey:        {"enable_key", topology.RoleOperate, fieldKeyID, 0},
 	ScheduleDeletion: {"schedule_deletion", topology.RoleOperate, fieldKeyID | fieldDeletionDelay, 0},
 	CancelDeletion:   {"cancel_deletion", topology.RoleOperate, fieldKeyID, 0},
-	SetOwner:         {"set_owner", topology.RoleSign, fieldKeyID | fieldOwner, fieldOwnerType},
+	SetOwner:         {"set_owner", topology.RoleSign, fieldKeyID | fieldOwner, fieldOwnerType | fieldRemoveRecoveryOwner},
 	GetStatus:        {"get_status", topology.RoleRead, 0, 0},
 	StartRecovery:    {"start_recovery", topology.RoleSign, fieldKeyID | fieldOwner, fieldOwnerType},
 	CancelRecovery:   {"cancel_recovery", topology.RoleSign, fieldKeyID, 0},

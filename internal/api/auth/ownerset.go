@@ -26,6 +26,8 @@ type OwnerSet struct {
 	RecoveryOwner []byte
 	// RecoveryDelay is the time in which any owner can cancel that: 5 minutes to 365 days, or 0 without a recovery owner.
 	RecoveryDelay time.Duration
+	// RemoveRecoveryOwner lets a set without a recovery owner replace one that has it. It is no part of the encoding.
+	RemoveRecoveryOwner bool
 }
 
 // ListSigners returns the owners and any recovery owner.

@@ -1,18 +1,25 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/ecdsa"
+	"encoding/base64"
 	"net/url"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+
+	"golang.org/x/net/publicsuffix"
 )
 
 // maxPasskeySize lets an OwnerSet hold its greatest number of passkeys in MaxOwnerSize.
 const maxPasskeySize = 200
 
 var (
-	domainPattern        = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
+	domainPattern = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
+	// numericHostPattern matches what the URL standard parses as an IPv4 address.
+	numericHostPattern   = regexp.MustCompile(`(^|\.)([0-9]+|0x[0-9a-f]*)$`)
 	androidOriginPattern = regexp.MustCompile(`^android:apk-key-hash:[A-Za-z0-9_-]{43}$`)
 )
 
@@ -32,13 +39,14 @@ func (p Passkey) encodeOwner() (Owner, error) {
 	if err != nil {
 		return nil, newInvalidArgument("the passkey's public key is not on P-256; create the credential with the algorithm ES256 (-7)")
 	}
-	if err := p.validateNames(); err != nil {
+	if err := cmp.Or(p.validateNames(), p.checkBrowserRules()); err != nil {
 		return nil, err
 	}
 	return slices.Concat(Owner{passkeyTag}, point, Owner(p.RelyingPartyID+" "+p.Origin)), nil
 }
 
 // validateNames refuses names that no client would put into an assertion, because they would lock the key.
+// It is a rule of the log, so new cases go into checkBrowserRules.
 func (p Passkey) validateNames() error {
 	const maxNamesSize = maxPasskeySize - p256OwnerSize - 2
 	if size := len(p.RelyingPartyID) + len(p.Origin); size > maxNamesSize {
@@ -59,6 +67,40 @@ func (p Passkey) validateNames() error {
 		return newInvalidArgument("the passkey's origin %q is not in the domain of its relying party ID %q", p.Origin, p.RelyingPartyID)
 	}
 	return nil
+}
+
+// checkBrowserRules refuses further names for which no client signs (WebAuthn Level 3, section 5.1.3). The
+// list of public suffixes changes with its library, so the log does not apply this function.
+func (p Passkey) checkBrowserRules() error {
+	host := p.RelyingPartyID
+	if hash, isAndroid := strings.CutPrefix(p.Origin, "android:apk-key-hash:"); isAndroid {
+		if _, err := base64.RawURLEncoding.Strict().DecodeString(hash); err != nil {
+			return newInvalidArgument("the passkey's origin is %q, whose hash is not 32 bytes in base64url", p.Origin)
+		}
+	} else if origin, err := url.Parse(p.Origin); err == nil {
+		host = origin.Hostname()
+		if port, _ := strconv.ParseUint(origin.Port(), 10, 64); origin.Host != host && (port < 1 || port > 65535 || origin.Port()[0] == '0') {
+			return newInvalidArgument("the passkey's origin is %q, expected a port from 1 to 65535 without a leading 0, or none", p.Origin)
+		}
+	}
+	if numericHostPattern.MatchString(host) {
+		return newInvalidArgument("the passkey's relying party ID %q is an IP address, expected a domain", p.RelyingPartyID)
+	}
+	if suffix, isICANN := publicsuffix.PublicSuffix(host); len(p.RelyingPartyID) <= len(suffix) && (isICANN || host != p.RelyingPartyID) && suffix != "localhost" {
+		return newInvalidArgument("the passkey's relying party ID %q is a public suffix, expected a domain below %q", p.RelyingPartyID, suffix)
+	}
+	return nil
+}
+
+// CheckPasskeys applies checkBrowserRules to each passkey in a valid owner.
+func (o Owner) CheckPasskeys() error {
+	set, err := o.DecodeSet()
+	for _, signer := range set.ListSigners() {
+		if passkey, decodeErr := Owner(signer).DecodePasskey(); decodeErr == nil {
+			err = cmp.Or(err, passkey.checkBrowserRules())
+		}
+	}
+	return err
 }
 
 // DecodePasskey decodes an owner of the type OwnerPasskey. Validate checks its names.

@@ -70,10 +70,12 @@ type Request struct {
 	BatchIndex uint32 `cbor:"21,keyasint,omitempty"`
 	// HomeGroup replaces the home group of RequestID, and is then part of that ID.
 	HomeGroup *uint16 `cbor:"22,keyasint,omitempty"`
-	// Label, with Scheme, names the one key of a creation in place of CredentialID and RequestID.
+	// Label, with Scheme, names the one key of a creation for every credential. See also RemoveLabel.
 	Label string `cbor:"40,keyasint,omitempty"`
 	// FindOnly makes a creation with a Label fail unless its key exists.
 	FindOnly bool `cbor:"41,keyasint,omitempty"`
+	// RemoveRecoveryOwner permits a SetOwner whose Owner lacks the recovery owner that the key has.
+	RemoveRecoveryOwner bool `cbor:"42,keyasint,omitempty"`
 	// Route, HasGroup and KnownGroupCount are not signed. They affect where new keys go, never which keys an ID names.
 	Route *Route `cbor:"23,keyasint,omitempty"`
 	// HasGroup tells a Group of 0 from none.
@@ -96,7 +98,7 @@ func (r *Request) GetGroup() uint16 {
 // fieldNames is indexed by bit position in a fieldSet.
 var fieldNames = [...]string{
 	"key_id", "group", "scheme", "count", "allow_redirect", "owner", "deletion_delay_ms", "message", "taproot", "merkle_root", "path", "owner_type",
-	"batch_size", "batch_index", "home_group", "label", "find_only",
+	"batch_size", "batch_index", "home_group", "label", "find_only", "remove_recovery_owner",
 }
 
 func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(s))] }
@@ -106,7 +108,7 @@ func (r *Request) getPresentFields() fieldSet {
 	for position, isPresent := range [len(fieldNames)]bool{
 		!r.KeyID.IsZero(), r.Group != 0, r.Scheme != 0, r.Count != 0, r.AllowRedirect, len(r.Owner) > 0,
 		r.DeletionDelayMS != 0, len(r.Message) > 0, r.Taproot, len(r.MerkleRoot) > 0, len(r.Path) > 0, r.OwnerType != "",
-		r.BatchSize != 0, r.BatchIndex != 0, r.HomeGroup != nil, r.Label != "", r.FindOnly,
+		r.BatchSize != 0, r.BatchIndex != 0, r.HomeGroup != nil, r.Label != "", r.FindOnly, r.RemoveRecoveryOwner,
 	} {
 		if isPresent {
 			present |= 1 << position

@@ -83,6 +83,9 @@ func (r *Request) appendBody(body []byte) []byte {
 	if r.OwnerType != "" {
 		body = appendText(body, "owner_type", string(r.OwnerType))
 	}
+	if r.RemoveRecoveryOwner {
+		body = appendText(body, "remove_recovery_owner", "true")
+	}
 	if r.DeletionDelayMS != 0 {
 		body = appendNumber(body, "deletion_delay_ms", r.DeletionDelayMS)
 	}

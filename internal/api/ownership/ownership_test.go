@@ -129,6 +129,21 @@ func TestOwnerThatCouldNeverSignIsRefused(t *testing.T) {
 	}
 }
 
+func TestPasskeyForWhichNoBrowserSignsIsRefused(t *testing.T) {
+	key := &generateKey(t).PublicKey
+	for names, isValid := range map[string]bool{
+		"com https://example.com": false, "co.uk https://example.co.uk": false, "uk https://example.co.uk": false, "github.io https://a.github.io": false,
+		"192.0.2.1 https://192.0.2.1": false, "2.1 https://192.0.2.1": false, "com android:apk-key-hash:" + strings.Repeat("A", 43): false,
+		"example.com https://example.com:": false, "example.com https://example.com:99999": false, "example.com https://example.com:0": false,
+		"example.com https://example.com:08443": false, "example.com android:apk-key-hash:" + strings.Repeat("B", 43): false,
+		"example.co.uk https://a.example.co.uk": true, "a.github.io https://a.github.io": true, "localhost http://localhost:8080": true, "intranet https://intranet": true,
+	} {
+		relyingPartyID, origin, _ := strings.Cut(names, " ")
+		_, err := auth.NewOwner(auth.Passkey{PublicKey: key, RelyingPartyID: relyingPartyID, Origin: origin})
+		require.Equal(t, isValid, err == nil, "%s: %v", names, err)
+	}
+}
+
 // FuzzVerifyOwner requires that no owner or signature causes a panic, or verifies for another cluster.
 func FuzzVerifyOwner(f *testing.F) {
 	request, assertion, owner := newAssertion(f)

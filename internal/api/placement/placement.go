@@ -69,6 +69,9 @@ func (s *Service) CreateKeys(ctx context.Context, request *auth.Request, isDirec
 	if int(max(home, request.Group)) >= len(current.Groups) {
 		return nil, apierror.New(apierror.InvalidArgument, "group is %d, expected 0 to %d", max(home, request.Group), len(current.Groups)-1)
 	}
+	if err := request.Owner.CheckPasskeys(); err != nil {
+		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
+	}
 	// Such a client accepts keys of no group but the one that it addresses.
 	isBound := isDirect && request.BatchSize == 0
 	request.HasGroup = request.HasGroup || isBound

@@ -9,6 +9,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
 
@@ -36,17 +38,65 @@ func (s *Service) decideStep(ctx context.Context, request *auth.Request, route a
 		}
 	}
 	if !route.IsFormat1 && !request.FindOnly && route.Step < auth.MaxRouteStep {
-		route.NextGroup = s.selectGroup(ctx, request, route)
+		var err error
+		if route.NextGroup, err = s.proposeNextGroup(ctx, request.WithRoute(route), current); err != nil {
+			return nil, err
+		}
 	}
 	reply, err := s.config.Backend.Submit(ctx, request.WithRoute(route))
 	if err != nil {
 		return nil, err
+	}
+	if len(reply.Keys) == 1 && request.Count == 1 && !request.FindOnly {
+		if err := checkUndeleted(request, reply.Keys[0]); err != nil {
+			return nil, err.WithOutcome(apierror.OutcomeRejected)
+		}
 	}
 	route.BatchSize, route.NextGroup = reply.BatchSize, 0
 	if len(reply.Keys) == 0 {
 		route.Group, route.Step = reply.NextGroup, route.Step+1
 	}
 	return &decision{route: route, hasKeys: len(reply.Keys) > 0, keys: apiwire.EncodeKeys(reply.Keys...)}, nil
+}
+
+// checkUndeleted keeps a repeated creation from handing out the address of a key that will never sign again.
+func checkUndeleted(request *auth.Request, key keyring.Key) *apierror.Error {
+	name := "request ID"
+	if request.Label != "" {
+		name = "label"
+	}
+	switch key.State {
+	case keyring.KeyDeleted:
+		return apierror.New(apierror.KeyDeleted, "%s names the deleted key %v; use a new %s", request.DescribeID(), key.ID, name)
+	case keyring.KeyPendingDeletion:
+		return apierror.New(apierror.KeyDisabled, "%s names key %v, which is scheduled for deletion; cancel that, or use a new %s", request.DescribeID(), key.ID, name)
+	}
+	return nil
+}
+
+// proposeNextGroup leads a labelled creation to the key that its request ID got in log format 1, and otherwise selects a group.
+func (s *Service) proposeNextGroup(ctx context.Context, request *auth.Request, current *topology.Topology) (uint16, error) {
+	unlabelled, isAtOtherHome := request.RemoveLabel(current)
+	if unlabelled == nil || isAtOtherHome {
+		return s.selectGroup(ctx, request, request.GetRoute()), nil
+	}
+	if unlabelled.GetRoute().Step == 0 && current.HasFormat1Groups() {
+		creation, err := s.findFormat1Creation(ctx, unlabelled, 0)
+		if err != nil {
+			return 0, err
+		}
+		if creation != nil {
+			isSameKey, err := unlabelled.CheckEarlierCreation(func(other *auth.Request) bool {
+				return creation.MatchesRequest(other.BuildFormat1Batch(0, creation.Group, 1))
+			})
+			if err != nil {
+				return 0, apierror.SetOutcome(err, apierror.OutcomeRejected)
+			} else if isSameKey {
+				return creation.Group, nil
+			}
+		}
+	}
+	return s.selectGroup(ctx, unlabelled, unlabelled.GetRoute()), nil
 }
 
 // DecideStep answers a node of another group. request is the authenticated content of message.

@@ -12,7 +12,8 @@ import (
 )
 
 // Placement is a group's permanent decision on a batch of a creation: the keys in
-// Outcome.Slots, or else the next group. Outcome.BodyDigest covers the scheme, the count and the owner.
+// Outcome.Slots, or else the next group. Outcome.BodyDigest covers the scheme, the count and the owner,
+// unless it is zero.
 //
 // A batch starts at its home group and follows NextGroup, so its keys are those
 // at the end of that route, whichever topology, client or node took part.
@@ -46,10 +47,10 @@ func (s *State) findPlacement(request *auth.Request, batchIndex, step uint32) *P
 }
 
 func (p *Placement) checkRequest(request *auth.Request) *apierror.Error {
-	if p.Outcome.BodyDigest != digestParameters(request) && !request.FindOnly {
+	if p.Outcome.BodyDigest != digestParameters(request) && p.Outcome.BodyDigest != [16]byte{} && !request.FindOnly {
 		return apierror.New(apierror.Conflict, "%s was used with another scheme, count or owner", request.DescribeID())
 	}
-	if route := request.GetRoute(); !route.IsRoot() && route.BatchSize != p.BatchSize {
+	if route := request.GetRoute(); !route.IsRoot() && route.BatchSize != p.BatchSize && request.Label == "" {
 		return apierror.New(apierror.Conflict, "batch_size is %d, but request ID %q has batches of %d keys", route.BatchSize, request.RequestID, p.BatchSize)
 	}
 	return nil
@@ -114,6 +115,9 @@ func (s *State) CountRequiredSlots(request *auth.Request) int {
 		request.ValidateBody() != nil || s.FindDecision(request) != nil || s.checkPlacement(request) != nil {
 		return 0
 	}
+	if link, err := s.findLabelLink(request); err != nil || link.source != nil {
+		return 0
+	}
 	return request.CountBatchKeys(route.BatchIndex, route.BatchSize)
 }
 
@@ -121,23 +125,34 @@ func (s *State) preparePlacement(request *auth.Request) (func(), error) {
 	if err := s.checkPlacement(request); err != nil {
 		return nil, err
 	}
-	route := request.GetRoute()
-	placement := &Placement{Outcome: Outcome{BodyDigest: digestParameters(request), Index: s.Index}, BatchSize: route.BatchSize, NextGroup: route.NextGroup}
-	step, assignSlots := route.Step, func() {}
-	if route.NextGroup == s.Scope.Group {
-		var err error
-		if assignSlots, err = s.prepareSlots(request, request.CountBatchKeys(route.BatchIndex, route.BatchSize), &placement.Outcome); err != nil {
-			return nil, err
-		}
-		step = finalStep
+	link, err := s.findLabelLink(request)
+	if err != nil {
+		return nil, err
+	}
+	route, assignSlots := request.GetRoute(), func() {}
+	placement := Placement{Outcome: Outcome{BodyDigest: digestParameters(request)}, BatchSize: route.BatchSize, NextGroup: route.NextGroup}
+	if link.source != nil {
+		placement = *link.source
+	} else if route.NextGroup == s.Scope.Group {
+		assignSlots, err = s.prepareSlots(request, request.CountBatchKeys(route.BatchIndex, route.BatchSize), &placement.Outcome)
 	}
 	return func() {
 		assignSlots()
-		if s.Placements == nil {
-			s.Placements = map[RequestKey]*Placement{}
-		}
-		s.Placements[getPlacementKey(request, route.BatchIndex, step)] = placement
-	}, nil
+		placement.Outcome.Index = s.Index
+		s.recordPlacement(request, &placement)
+		s.recordLabelLink(link, request.Label, &placement)
+	}, err
+}
+
+func (s *State) recordPlacement(request *auth.Request, placement *Placement) {
+	route := request.GetRoute()
+	if placement.NextGroup == s.Scope.Group {
+		route.Step = finalStep
+	}
+	if s.Placements == nil {
+		s.Placements = map[RequestKey]*Placement{}
+	}
+	s.Placements[getPlacementKey(request, route.BatchIndex, route.Step)] = placement
 }
 
 // prepareFormat1Creation leaves the outcome without slots if the request is redirected.

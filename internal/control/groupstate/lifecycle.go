@@ -58,6 +58,9 @@ func (s *State) changeSlot(slot keyring.Slot, request *auth.Request) (keyring.Sl
 	case auth.EnableKey:
 		slot.State = keyring.KeyEnabled
 	case auth.SetOwner:
+		if err := request.CheckRecoveryOwner(slot.Owner); err != nil && !s.isEntryBefore(3) {
+			return slot, err
+		}
 		slot.Owner = request.Owner
 	case auth.ScheduleDeletion:
 		slot.State, slot.DeleteAtMS = keyring.KeyPendingDeletion, s.getDelayStartMS(request)+request.DeletionDelayMS

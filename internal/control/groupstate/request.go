@@ -58,6 +58,10 @@ func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 // prepareRequest returns an error only for a request that the log cannot decide.
 // It records the refusal of any other, so that no copy of it takes effect later.
 func (s *State) prepareRequest(request *auth.Request) (func(), error) {
+	if s.isEntryBefore(3) {
+		// The decoders of the earlier formats ignored this field.
+		request.RemoveRecoveryOwner = false
+	}
 	if s.isEntryBefore(2) {
 		return s.prepareFormat1Request(request)
 	}

@@ -68,6 +68,20 @@ func (g *Group) CountKeys() int {
 	return len(g.shards[curve.Ed25519].Slots) + len(g.shards[curve.Secp256k1].Slots)
 }
 
+// CompleteDeletions ends the delay of every pending deletion.
+func (g *Group) CompleteDeletions() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, shard := range g.shards {
+		for index, slot := range shard.Slots {
+			if slot.State == keyring.KeyPendingDeletion {
+				shard.Slots[index].State = keyring.KeyDeleted
+			}
+		}
+	}
+	g.publishKeys()
+}
+
 // RotateMemberKey gives a seat a new member key, and returns the replaced one.
 func (g *Group) RotateMemberKey(index seat.Index) ed25519.PrivateKey {
 	g.mutex.Lock()
