@@ -244,3 +244,11 @@ The order's specified behaviour changed, so each test that expected it to end th
 | `TestRebootedMembersEnrollThreeNewMachinesWithoutAnOrder` | Replaced by `TestAnswersOfNewMachinesProveNoMember`. | It required the fault: 3 replacements and a restored disk gave a key twice. |
 | `TestAnswersProveAMember`, `TestEveryWeakerRuleLosesAnAcknowledgedChange` | The case of an order became 4 cases of abandoned and postponed peers. The weakening "an order outlives a restore" became "an order proves". | The model no longer assumes that orders are true. |
 | The simulator's operator and checker | The operator follows a random order of each remedy, also a false one. A stale signature is allowed only if a signer's restored disk was declared intact. An adoption may withdraw a creation that no client has received. | Stricter: it gave only true orders, and never `adopt-state`. The two exceptions are the specified ones, and a new check forbids forgetting an acknowledged creation. |
+
+## Rules for wallets
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestOwnerChangesNeedTheirSignatures`, and the clients of `test/independent` | A `SetOwner` without a recovery owner sets `remove_recovery_owner`. The test also requires the rejection without it. | The specified behaviour changed. |
+| `TestLogDecidesTheLargestOwnerChange` | The relying party is `b.c`, not `b`, which is a public suffix. | As strict: each passkey still has 200 bytes. |
+| `TestLabelNamesOneKeyForEveryCredentialAndTopology` | Half of the races have a caller's request ID. | Stricter. |

@@ -34,8 +34,12 @@ func (f *fixture) encodeOwners(recoveryName string, names ...string) []byte {
 // buildOwnerRequest signs with the key approverName as the owner, and with the others as new owners.
 func (f *fixture) buildOwnerRequest(operation auth.Operation, owner []byte, approverName string, newOwnerNames ...string) groupstate.Command {
 	command := f.buildKeyRequest(operation)
+	command.Request.Owner = owner
+	return f.signOwnerRequest(command, approverName, newOwnerNames...)
+}
+
+func (f *fixture) signOwnerRequest(command groupstate.Command, approverName string, newOwnerNames ...string) groupstate.Command {
 	request := command.Request
-	request.Owner = owner
 	request.Sign(testScope.ClusterID, "client", credentialKey)
 	require.NoError(f.t, request.SignAsOwner(testScope.ClusterID, exchangetest.DeriveKey(approverName)))
 	for _, name := range newOwnerNames {
@@ -136,7 +140,14 @@ func TestOwnerChangesNeedTheirSignatures(t *testing.T) {
 	f.requireCommands(f.buildRecoveryRequest("tablet"))
 	require.ErrorIs(t, f.requireNoEffect(nil, early), groupstate.ErrAlreadyDecided)
 
-	f.requireCommands(f.buildOwnerRequest(auth.SetOwner, f.encodeOwners("", "phone", "tablet"), "phone", "tablet"))
+	removal := f.buildOwnerRequest(auth.SetOwner, f.encodeOwners("", "phone", "tablet"), "phone", "tablet")
+	stored := f.cloneState(t)
+	stored.Format = 2
+	stored.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 2, Commands: []groupstate.Command{removal}}))
+	require.Equal(t, f.encodeOwners("", "phone", "tablet"), stored.GetShardKeys(0).GetKey(0).Owner, "an entry of format 2 needs no remove_recovery_owner")
+	f.requireRejection(apierror.InvalidArgument, removal)
+	removal.Request.RemoveRecoveryOwner, removal.Request.NewOwnerSignatures = true, nil
+	f.requireCommands(f.signOwnerRequest(removal, "phone", "tablet"))
 	require.Equal(t, f.encodeOwners("", "phone", "tablet"), f.getKey().Owner)
 	f.requireRejection(apierror.PermissionDenied, f.buildRecoveryRequest("watch"))
 	ownerless := newFixture(t, testScope)
