@@ -30,7 +30,9 @@ const (
 	// maxHeldFrameCount bounds the requests whose replies wait for one write.
 	maxHeldFrameCount = 16
 	// renewalGap separates two requests to renew a connection, so that handshakes take a small part of one core.
-	renewalGap = 10 * time.Millisecond
+	// With many connections it is shorter, so that two rotations fit in the timeout of a refresh request.
+	renewalGap     = 20 * time.Millisecond
+	maxRenewalTime = 10 * time.Second
 	// checkInterval is the silence after which a connection is closed.
 	checkInterval = 10 * time.Second
 )
@@ -129,7 +131,7 @@ func (s *Server) SetMemberKeys(current, pending roster.Key) {
 			c.Close()
 		} else if isPendingNew {
 			time.AfterFunc(delay, func() { s.requestRenewal(c) })
-			delay += renewalGap
+			delay += s.getRenewalTimeLocked() / time.Duration(len(s.connections))
 		}
 	}
 }
@@ -138,7 +140,11 @@ func (s *Server) SetMemberKeys(current, pending roster.Key) {
 func (s *Server) GetRenewalTime() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Duration(len(s.connections)) * renewalGap
+	return s.getRenewalTimeLocked()
+}
+
+func (s *Server) getRenewalTimeLocked() time.Duration {
+	return min(time.Duration(len(s.connections))*renewalGap, maxRenewalTime)
 }
 
 func (s *Server) requestRenewal(c *serverConnection) {
