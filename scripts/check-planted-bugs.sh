@@ -2,6 +2,7 @@
 # Builds the simulator with each planted bug and requires the expected violation.
 # A patch goes into a build overlay, so the working tree is not modified.
 # A patch with a "Scenario:" line runs that scripted test instead of the seeds.
+# A "Flags:" line adds flags of TestSeedRange.
 #
 # Usage: scripts/check-planted-bugs.sh [PATCH...]
 # SEEDS (default 1-3000) bounds the search; PROCESSES defaults to the CPU count.
@@ -34,6 +35,7 @@ for patch_file in "$@"; do
 	name=$(basename "$patch_file" .patch)
 	expected=$(sed -n 's/^Expected: //p' "$patch_file")
 	arguments=(-test.run '^TestSeedRange$' -seeds "${SEEDS:-1-3000}" -processes "$processes" -stop-at "$expected")
+	arguments+=($(sed -n 's/^Flags: //p' "$patch_file"))
 	if scenario=$(grep '^Scenario: ' "$patch_file"); then
 		arguments=(-test.run "^${scenario#* }\$" -test.failfast)
 	fi

@@ -10,7 +10,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/adversary"
 )
 
@@ -65,4 +67,10 @@ func (g *Group) SealRandomSeeds(purpose string, plan *groupstate.Plan, sender, r
 	sealed, err := upke.Seal(g.checker.state.GetRecipientKey(plan, recipient), adversary.BuildContext(purpose, g.GetScope(), plan, sender, recipient), plaintext)
 	g.requireNoError(err)
 	return sealed
+}
+
+func (n *Node) openKeystore(disk *memfs.FS) keystore.Keystore {
+	keys, err := keystore.Open(disk, KeystoreDirectory, keystore.Options{})
+	n.group.requireNoError(err)
+	return keys
 }

@@ -26,6 +26,7 @@ var (
 	seedRange    = flag.String("seeds", "", "the seeds of TestSeedRange: N, or FIRST-LAST")
 	processCount = flag.Int("processes", runtime.NumCPU(), "the number of processes that TestSeedRange runs at once")
 	isReplayed   = flag.Bool("replay", false, "run each seed of TestSeedRange twice, and require the same packets")
+	hasThief     = flag.Bool("thief", false, "run only the seeds of the range that have a thief")
 	maxFailures  = flag.Int("max-failures", 100, "the number of failed seeds after which TestSeedRange starts no more")
 	stopPattern  = flag.String("stop-at", "", "a regular expression; TestSeedRange ends all seeds at the first violation that matches it")
 )
@@ -74,9 +75,13 @@ func TestSeedRange(t *testing.T) {
 	first, err := strconv.ParseUint(firstText, 10, 64)
 	require.NoError(t, err, "-seeds")
 	if !isRange {
-		g := RunSeed(t, first)
+		runSeed := RunSeed
+		if *hasThief {
+			runSeed = RunThiefSeed
+		}
+		g := runSeed(t, first)
 		if *isReplayed {
-			if replayed := RunSeed(t, first); replayed.GetTraceChecksum() != g.GetTraceChecksum() {
+			if replayed := runSeed(t, first); replayed.GetTraceChecksum() != g.GetTraceChecksum() {
 				replayed.Failf("replay: the trace checksum is %08x, expected %08x", replayed.GetTraceChecksum(), g.GetTraceChecksum())
 			}
 		}
@@ -95,12 +100,14 @@ func TestSeedRange(t *testing.T) {
 	var children errgroup.Group
 	children.SetLimit(max(*processCount, 1))
 	for seed := first; seed <= last && ctx.Err() == nil && totals.getFailureCount() < *maxFailures; seed++ {
-		children.Go(func() error { return totals.runChild(ctx, seed) })
+		if !*hasThief || isThiefSeed(seed) {
+			children.Go(func() error { return totals.runChild(ctx, seed) })
+		}
 	}
 	require.NoError(t, children.Wait())
 	totals.printSummary()
 	require.Empty(t, totals.failedSeeds, "replay one with %s=1 and -seeds N", logVariable)
-	if totals.passedCount >= minCoverageSeedCount {
+	if totals.passedCount >= minCoverageSeedCount && !*hasThief {
 		for _, name := range rareMarks {
 			assert.Positive(t, totals.seedCounts[name], "no seed reached %q", name)
 		}
@@ -119,7 +126,7 @@ func (s *seedTotals) runChild(ctx context.Context, seed uint64) error {
 		return err
 	}
 	child := exec.CommandContext(ctx, executable, "-test.run=^TestSeedRange$", "-test.timeout="+seedTimeout.String(),
-		fmt.Sprint("-seeds=", seed), fmt.Sprint("-replay=", *isReplayed))
+		fmt.Sprint("-seeds=", seed), fmt.Sprint("-replay=", *isReplayed), fmt.Sprint("-thief=", *hasThief))
 	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=800", logVariable+"=")
 	output, err := child.CombinedOutput()
 	if ctx.Err() != nil {
