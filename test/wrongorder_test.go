@@ -1,6 +1,7 @@
 package test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
@@ -76,6 +78,48 @@ func TestWrongDeclareIntactSignsAndGivesNoKeyTwice(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEqual(t, first.ID, second.ID)
 	c.forceSigners([]client.Key{first, *second}, 0, 1, 2, 3)
+}
+
+func TestKeyOfAForkedLogIsImportedWithItsOwnerAndRequestID(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	keys := c.createKeys(1)
+	c.waitForEpochs(keys, allNodes...)
+	_, owner, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	encodedOwner, err := client.EncodeOwner(owner.Public())
+	require.NoError(t, err)
+	options := client.CreateOptions{RequestID: "first", Owner: encodedOwner, OwnerType: client.OwnerEd25519}
+	first := c.restoreBesideStaleNodes(options)
+	c.replaceAwaitedNodes(3, 4, 5, 6)
+	second, err := c.sdk.CreateKey(c.ctx, keyid.Ed25519, client.CreateOptions{RequestID: "second"})
+	require.NoError(t, err)
+	require.NotEqual(t, first.PublicKey, second.PublicKey)
+	c.refreshKeys(keys[:1], 1)
+	_, err = c.sdk.GetKey(c.ctx, first.ID)
+	require.Equal(t, client.CodeKeyNotFound, client.GetErrorCode(err))
+
+	findArchive := func(directory, name string) string {
+		paths, err := filepath.Glob(filepath.Join(directory, provision.ArchivePrefix+"*", name))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		return paths[0]
+	}
+	findArchive(c.GetKeystoreDirectory(4), keystore.FileName)
+	logPath := findArchive(c.GetDataDirectory(4), "log.db")
+	_, stderr, err := c.runCommand("node", "import-keys", "5", logPath)
+	require.Error(t, err)
+	require.Contains(t, stderr, "is not a whole log store of node 5")
+	for range 2 {
+		c.requireCommand(nil, "node", "import-keys", "4", logPath)
+	}
+	repeated, err := c.sdk.CreateKey(c.ctx, keyid.Ed25519, options)
+	require.NoError(t, err)
+	require.Equal(t, first.ID, repeated.ID)
+	_, err = c.signAndVerify(c.sdk, first)
+	require.Error(t, err, "the key has lost its owner")
+	_, err = c.signWithOptions(c.sdk, first, client.SignOptions{Owner: owner})
+	require.NoError(t, err)
+	c.requireSignatures(append(keys, *second))
 }
 
 func TestAdoptionAndDeclareIntactKeepTheShardOfAnAbsentLog(t *testing.T) {

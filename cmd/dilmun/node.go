@@ -22,6 +22,7 @@ type nodeCommand struct {
 	DeclareLost   nodeDeclareLostCommand   `cmd:"" group:"For the operator" help:"Make the peers refuse a node that is down, until it is replaced or readmitted."`
 	DeclareIntact nodeDeclareIntactCommand `cmd:"" group:"For the operator" help:"Let unproven nodes sign, but not vote. If a disk was restored, they can sign against a change that they missed."`
 	AdoptState    nodeAdoptStateCommand    `cmd:"" group:"For the operator" help:"Let nodes without a log adopt a peer's state, when fewer than 4 members have one."`
+	ImportKeys    nodeImportKeysCommand    `cmd:"" group:"For the operator" help:"Recover the keys that only a discarded branch of the log has."`
 	SetAddress    nodeSetAddressCommand    `cmd:"" group:"For the operator" help:"Change a node's host or ports."`
 }
 

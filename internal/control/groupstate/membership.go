@@ -112,6 +112,7 @@ func (s *State) prepareTopology(document []byte) (func(), error) {
 	}
 	return func() {
 		s.applyAdoptions(next.Topology)
+		s.importKeys(next.Groups[s.Scope.Group].KeyImport)
 		// One operator can make a newer document that omits another's revocation.
 		if next.Authority != s.Authority {
 			s.RevokedCredentials = nil

@@ -1,6 +1,13 @@
 package member
 
-import "github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+)
 
 // hasUnloggedAdoption reports whether the topology has an order that may abandon entries. Until it is logged, the
 // member reports only entries from before any use of the order as settled.
@@ -15,4 +22,28 @@ func (m *Member) proposeAdoption() {
 	if reports := m.collectTick(); reports != nil && m.canLogTopology() {
 		m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Tick: reports}, {Topology: m.topology.Document}}))
 	}
+}
+
+// detachedCounter stands for the keystore of a log store that is only read.
+type detachedCounter struct{ grouplog.Counter }
+
+func (detachedCounter) GetCounter() uint64 { return 0 }
+
+// ReadCertifiedState returns the state in the log store of a stopped member of the group. It writes nothing, and needs no secret.
+func ReadCertifiedState(rows kv.Store, scope roster.Scope, index seat.Index, operatorKey roster.Key) (*groupstate.State, error) {
+	store, err := grouplog.OpenStore(rows, detachedCounter{}, codec.ComputeDigest("identity", scope, index))
+	if err != nil {
+		return nil, err
+	}
+	state, err := loadSnapshot(store, operatorKey)
+	if err != nil {
+		return nil, err
+	}
+	for state.Index < store.GetCertifiedIndex() {
+		state.ApplyEntry(store.GetEntry(state.Index + 1).Data)
+	}
+	if store.HasFailed() {
+		return nil, store.Sync()
+	}
+	return state, nil
 }

@@ -28,6 +28,15 @@ func (m *Member) IsLogAbandoned() bool {
 	return m.Adoption.AbandonedSerial != 0 && m.Adoption.AbandonedSerial == m.Replacement.Serial
 }
 
+// KeyImport gives a group the keys that only a discarded branch of its log has assigned.
+type KeyImport struct {
+	// Index and TimeMS are those of the branch's end. Like KeyCount they only inform the approvers.
+	Index    uint64 `json:"index"`
+	TimeMS   int64  `json:"time_ms"`
+	KeyCount int    `json:"key_count"`
+	Data     []byte `json:"data"`
+}
+
 // StateID names a group's public state. Its text form is INDEX:DIGEST.
 type StateID struct {
 	Index uint64

@@ -50,6 +50,9 @@ func (s *Signed) draftSuccessorDiscarding(discarded []ID) *Topology {
 	ancestors = slices.Compact(ancestors)
 	approvedCount := slices.Index(ancestors, s.ApprovedID) + 1
 	next.Version, next.Ancestors = ancestors[len(ancestors)-1].Version+1, ancestors[max(0, approvedCount-maxAncestorCount):]
+	for i := range next.Groups {
+		next.Groups[i].KeyImport = nil
+	}
 	return next
 }
 

@@ -71,6 +71,12 @@ func (r *Review) describeDifference(difference Difference) string {
 		checkpoint := next.Groups[index].Checkpoint
 		return fmt.Sprintf("Make clients trust these member keys of group %d, as roster version %d: %s.", index, checkpoint.Version, r.listMemberKeys(index)) +
 			r.describeCheckpointDetails(index)
+	case section == "groups" && strings.HasPrefix(field, "key_import") && next.Groups[index].KeyImport == nil:
+		return fmt.Sprintf("Drop the data of the last key import of group %d.", index)
+	case section == "groups" && strings.HasPrefix(field, "key_import"):
+		order := next.Groups[index].KeyImport
+		return fmt.Sprintf("IMPORT keys, with their owners and request IDs, into unassigned slots of group %d. The proposer states %d keys, as of index %d and %s. The data has the SHA-256 digest %x.",
+			index, order.KeyCount, order.Index, time.UnixMilli(order.TimeMS).UTC().Format(time.RFC3339), sha256.Sum256(order.Data))
 	case section == "groups" && difference.Old == nil && field == "":
 		group := &next.Groups[index]
 		return fmt.Sprintf("Add group %d. The machines with these member keys will hold the shares of its keys: %s. It has generation %d and roster version %d.",

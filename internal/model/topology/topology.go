@@ -87,6 +87,8 @@ type Group struct {
 	// Generation numbers the enrollment that added the group, from 1. It is 0 for a group
 	// that may hold creations of format 1. It never changes, because request IDs depend on it.
 	Generation int `json:"generation,omitempty"`
+	// KeyImport is in one version only, and is never modified.
+	KeyImport *KeyImport `json:"key_import,omitempty"`
 }
 
 // Member is the machine in one seat, and the operator's orders for that seat.

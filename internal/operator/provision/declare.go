@@ -34,6 +34,14 @@ func (o *Operator) AdoptState(state topology.StateID, bootIDs map[int]topology.B
 	})
 }
 
+// ImportKeys gives a group the keys of a discarded branch of its log.
+func (o *Operator) ImportKeys(group uint16, order topology.KeyImport) error {
+	return o.updateTopology(func(t *topology.Topology) error {
+		t.Groups[group].KeyImport = &order
+		return nil
+	})
+}
+
 func (o *Operator) updateStarts(bootIDs map[int]topology.BootID, update func(*topology.Member, topology.BootID)) error {
 	return o.updateTopology(func(t *topology.Topology) error {
 		for node, bootID := range bootIDs {

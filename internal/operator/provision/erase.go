@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/node"
@@ -72,7 +74,14 @@ func (h Host) activateReplacement(manifest *Manifest, number int) (isPending boo
 		if manifest.Nodes[number].Replaced != nil && (hasFile(h.getNodePath(number, dataName)) || hasFile(filepath.Join(directory, keystore.FileName))) {
 			return true, nil
 		}
-		if err := h.eraseNode(number, directory, cmp.Or(present.KeystoreDirectory, directory)); err != nil {
+		keystoreDirectories := []string{directory, cmp.Or(present.KeystoreDirectory, directory)}
+		if manifest.Nodes[number].KeepsFormerDisks {
+			err = h.archiveNode(number, fmt.Sprintf("%s%x", ArchivePrefix, request.MemberKey[:4]), keystoreDirectories)
+		}
+		if err == nil {
+			err = h.eraseNode(number, keystoreDirectories...)
+		}
+		if err != nil {
 			return false, err
 		}
 	}
@@ -91,6 +100,33 @@ func (h Host) activateReplacement(manifest *Manifest, number int) (isPending boo
 	return false, errors.Join(os.RemoveAll(h.getNodePath(number, stagingName)), os.Remove(staging))
 }
 
+// ArchivePrefix starts the names of the subdirectories that keep a former machine's keystore and data. No command erases them.
+const ArchivePrefix = "abandoned-"
+
+// archiveNode moves a stopped node's keystores and data into subdirectories, each on its own volume.
+func (h Host) archiveNode(number int, name string, keystoreDirectories []string) error {
+	for _, directory := range append(slices.Compact(keystoreDirectories), h.GetDataDirectory(number)) {
+		if !hasFile(directory) {
+			continue
+		}
+		lock, err := vfs.OS{}.Lock(directory)
+		if err != nil {
+			return fmt.Errorf("node %d may be running; stop it first: %w", number, err)
+		}
+		entries, err := os.ReadDir(directory)
+		err = errors.Join(err, lock.Close(), vfs.OS{}.MakeDirectory(filepath.Join(directory, name)))
+		for _, entry := range entries {
+			if entry.Name() == keystore.FileName || directory == h.GetDataDirectory(number) && !strings.HasPrefix(entry.Name(), ArchivePrefix) {
+				err = errors.Join(err, os.Rename(filepath.Join(directory, entry.Name()), filepath.Join(directory, name, entry.Name())))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // eraseNode destroys a stopped node's keystores, certificate and data.
 func (h Host) eraseNode(number int, keystoreDirectories ...string) error {
 	for _, directory := range keystoreDirectories {
@@ -106,7 +142,9 @@ func (h Host) eraseNode(number int, keystoreDirectories ...string) error {
 	}
 	entries, err := os.ReadDir(h.GetDataDirectory(number))
 	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(h.getNodePath(number, dataName, entry.Name())))
+		if !strings.HasPrefix(entry.Name(), ArchivePrefix) {
+			err = errors.Join(err, os.RemoveAll(h.getNodePath(number, dataName, entry.Name())))
+		}
 	}
 	return errors.Join(err, os.RemoveAll(h.getNodePath(number, certificateName)))
 }

@@ -132,6 +132,8 @@ type ManifestNode struct {
 	Certificate string  `json:"certificate,omitempty"`
 	// Replaced is the seat's former machine, until the group has applied its replacement.
 	Replaced *ManifestNode `json:"replaced,omitempty"`
+	// KeepsFormerDisks is set if the former machine's log was abandoned. It may hold keys that the group lacks.
+	KeepsFormerDisks bool `json:"keeps_former_disks,omitempty"`
 }
 
 // Manifest is all public state of a cluster. The operator keeps it in one file

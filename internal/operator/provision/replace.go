@@ -20,12 +20,16 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bo
 		return err
 	}
 	return o.updateMember(request.Node, func(member *topology.Member) error {
-		if abandonedAfter != nil {
-			defer member.AbandonLog(*abandonedAfter)
-		}
 		entry := &o.Manifest.Nodes[request.Node]
+		abandonLog := func() {
+			if abandonedAfter != nil {
+				member.AbandonLog(*abandonedAfter)
+			}
+			entry.KeepsFormerDisks = member.IsLogAbandoned()
+		}
 		switch isEnrolled := o.Manifest.IsEnrolled(request); {
 		case isEnrolled && member.Replacement.MemberKey == request.MemberKey && entry.Placement == placement:
+			abandonLog()
 			return nil
 		case isEnrolled:
 			return fmt.Errorf("node %d is already enrolled with this request; for another replacement, run `dilmun node init --replace %[1]d` on the new machine", request.Node)
@@ -36,6 +40,7 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bo
 		entry.Request, entry.Replaced = request, &replaced
 		member.Replacement = topology.Replacement{Serial: member.Replacement.Serial + 1, MemberKey: request.MemberKey, SkipsShareCheck: isForced && member.Lost}
 		member.Lost = false
+		abandonLog()
 		return o.moveMember(request.Node, member, placement)
 	})
 }

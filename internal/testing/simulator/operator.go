@@ -127,7 +127,7 @@ func (r *run) followRemedy(index seat.Index, status *member.Status, command stri
 			r.issueOrder(command, index, func(seat.Index) { r.AdoptState(adoption.State, seat.NewSet(index)) })
 		}
 	case command == "replace" && r.parseSeat(arguments[0]) != index:
-		r.replaceAwaitedSeats(record.remedy)
+		r.replaceAwaitedSeats(index)
 	// A node that asks for its own replacement without a loss of data fails to converge.
 	case command == "replace" && record.isDegraded && !r.isReplacementRunning(index):
 		r.replaceSeat(index)
@@ -141,15 +141,16 @@ func (r *run) parseSeat(text string) seat.Index {
 }
 
 // replaceAwaitedSeats also replaces machines that are only cut off or stopped. Each counts as a lost disk.
-func (r *run) replaceAwaitedSeats(remedy string) {
+func (r *run) replaceAwaitedSeats(waiting seat.Index) {
 	var awaited seat.Set
-	for _, order := range orderPattern.FindAllStringSubmatch(remedy, -1) {
+	for _, order := range orderPattern.FindAllStringSubmatch(r.seats[waiting].remedy, -1) {
 		if order[1] == "replace" {
 			awaited = awaited.With(r.parseSeat(order[2]))
 		}
 	}
-	// A remedy from before the end of the faults may name a seat that requireCoreRecovers needs.
-	if (awaited|r.getDegradedSeats()).GetSize() > maxDegradedCount || !r.isInjecting && r.now < r.faultsEndAt+orderDelay {
+	// The remedy of a silenced seat, or one from before the end of the faults, may name the quorum that requireCoreRecovers needs.
+	namesCore := !r.isInjecting && (r.Blocked[waiting].GetSize() >= seat.Threshold || r.now < r.faultsEndAt+orderDelay)
+	if namesCore || (awaited|r.getDegradedSeats()).GetSize() > maxDegradedCount {
 		return
 	}
 	for index := range awaited.All() {

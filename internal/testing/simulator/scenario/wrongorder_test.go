@@ -10,8 +10,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv/memkv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
@@ -61,16 +63,34 @@ func TestWrongDeclareIntactGivesNoKeyTwice(t *testing.T) {
 	require.NotEqual(t, first.ID, c.Nodes[0].RequireCall(c.AuthorizeRequest(*second)).Keys[0].ID)
 }
 
-func TestWrongReplacementsGiveNoKeyTwice(t *testing.T) {
+func TestWrongReplacementsGiveNoKeyTwiceAndLoseNone(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	first := c.restoreBesideStaleMembers()
 	// The orders undo an acknowledged change, which the checker would report.
 	c.DisableChecker()
-	c.replaceAwaitedMachines(c.Nodes[3], 4, 5, 6)
+	former := c.replaceAwaitedMachines(c.Nodes[3], 4, 5, 6)
 	startNodes(c.Nodes[:]...)
 	c.waitForLeader(c.Nodes[:]...)
 	require.NotEqual(t, first.ID.Shard, c.Nodes[0].CreateKeys(keyid.Ed25519, 1)[0].ID.Shard)
-	c.Nodes[0].RequireSignature(c.keyID)
+	c.Nodes[0].RefreshKey(c.keyID)
+
+	// The former machines return with the other branch, and have no effect.
+	startNodes(former...)
+	c.AdvanceTime(5 * time.Second)
+	c.Nodes[0].RefreshKey(c.keyID)
+	killNodes(former...)
+	require.Error(t, c.Nodes[0].RunCall(c.NewSignRequest(first.ID)).Err)
+	rows, err := memkv.Open(former[0].Disk, simulator.LogStorePath)
+	require.NoError(t, err)
+	branch, err := member.ReadCertifiedState(rows, c.GetScope(), former[0].Seat, roster.GetPublicKey(c.OperatorKey))
+	require.NoError(t, err)
+	order, _ := branch.ExportKeys(0)
+	c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].KeyImport = &order })
+	c.PushTopology(seat.Full)
+	c.AdvanceTime(5 * time.Second)
+	for _, id := range []keyid.ID{c.keyID, first.ID} {
+		c.requireSignatureBy(getSeats(c.Nodes[3:]...), id)
+	}
 }
 
 func TestAnswersOfNewMachinesProveNoMember(t *testing.T) {

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+)
+
+type nodeImportKeysCommand struct {
+	nodeArgument
+	LogFile string  `arg:"" type:"existingfile" help:"The log.db that the node had on the discarded branch of the log. It holds no secret."`
+	After   *uint64 `placeholder:"INDEX" help:"An index that both branches share. The default is the lowest one in the group's adopt-state and replace orders."`
+}
+
+func (c *nodeImportKeysCommand) Run(ctx context.Context, app *application) error {
+	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
+		if err := session.ValidateMember(c.Node); err != nil {
+			return nil, "", err
+		}
+		rows, err := kv.OpenBolt(c.LogFile)
+		if err != nil {
+			return nil, "", err
+		}
+		defer rows.Close()
+		group, index := topology.LocateNode(c.Node)
+		state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: session.Topology.ClusterID, Group: group}, index, session.Manifest.OperatorKey)
+		if err != nil {
+			return nil, "", fmt.Errorf("%s is not a whole log store of node %d: %w", c.LogFile, c.Node, err)
+		}
+		order, keys := state.ExportKeys(c.findSharedIndex(&session.Topology.Groups[group]))
+		ids := []string{}
+		for _, key := range keys {
+			ids = append(ids, key.ID.String())
+		}
+		session.afterConfirmation = func() (failures error) {
+			for _, id := range ids {
+				if _, err := session.sdk.GetKey(ctx, id); client.GetErrorCode(err) == client.CodeKeyNotFound {
+					failures = errors.Join(failures, fmt.Errorf("key %s was not imported: the group lacks its shard, or --after is too high", id))
+				}
+			}
+			return failures
+		}
+		text := fmt.Sprintf("The log ends at index %d. The group has its last %d keys, and has kept its own record of any that it knew:\n%s", order.Index, len(ids), strings.Join(ids, "\n"))
+		return object{"key_ids": ids}, text, session.ImportKeys(group, order)
+	})
+}
+
+func (c *nodeImportKeysCommand) findSharedIndex(group *topology.Group) (index uint64) {
+	if c.After != nil {
+		return *c.After
+	}
+	for _, orders := range group.Members {
+		if adopted := orders.Adoption.State.Index; adopted != 0 && (index == 0 || adopted < index) {
+			index = adopted
+		}
+	}
+	return index
+}
