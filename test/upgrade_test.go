@@ -22,10 +22,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
-const releaseCommit = "51e2c67"
-
-// buildRelease builds the last release from the repository's history.
-func buildRelease(t *testing.T) string {
+// buildRelease builds a release from the repository's history.
+func buildRelease(t *testing.T, releaseCommit string) string {
 	source, err := exec.Command("git", "-C", "..", "archive", releaseCommit).Output()
 	if err != nil {
 		require.Empty(t, os.Getenv("CI"), "git archive %s: %v", releaseCommit, err)
@@ -41,12 +39,16 @@ func buildRelease(t *testing.T) string {
 	return filepath.Join(directory, "dilmun")
 }
 
+func TestUpgradeFromTheReleaseUnderLoad(t *testing.T) { upgradeUnderLoad(t, "51e2c67") }
+
+func TestUpgradeFromTheSecondReleaseUnderLoad(t *testing.T) { upgradeUnderLoad(t, "5de5922") }
+
 // The release's binary makes the cluster and its keys, and is the client throughout.
-func TestUpgradeFromTheReleaseUnderLoad(t *testing.T) {
+func upgradeUnderLoad(t *testing.T, releaseCommit string) {
 	if testing.Short() {
 		t.Skip("-short skips the tests on real processes")
 	}
-	release, directory := buildRelease(t), t.TempDir()
+	release, directory := buildRelease(t, releaseCommit), t.TempDir()
 	newReleaseCommand := func(format string, args ...any) *exec.Cmd {
 		command := exec.CommandContext(suiteContext, release, strings.Fields(fmt.Sprintf(format, args...))...)
 		command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), "DILMUN_PROFILE=cluster/profile.json"), os.Stderr
@@ -112,7 +114,7 @@ func TestUpgradeFromTheReleaseUnderLoad(t *testing.T) {
 		require.NotContains(t, c.readLog(node), "rejoin", "node %d", node)
 	}
 
-	// The released client cannot read the topology of several operators, and keeps its own.
+	// The first release cannot read the topology of several operators, and keeps its own.
 	c.requireCommand(nil, "credential", "add", "released", "--role", "sign,read", "--out", filepath.Join(directory, "released"))
 	c.migrateOperators()
 	for _, key := range []client.Key{keys[0], keys[len(keys)-1]} {
