@@ -48,7 +48,7 @@ type Config struct {
 	// WitnessDirectory is on tmpfs. It defaults to startup.GetDefaultWitnessDirectory.
 	WitnessDirectory string `toml:"witness_directory,omitempty"`
 	// AllowCopyOnWrite accepts a keystore on a file system that keeps overwritten
-	// blocks, where old shares are not erased. Turn it on only for test clusters.
+	// blocks or is in memory, and a machine that can hibernate. Turn it on only for test clusters.
 	AllowCopyOnWrite bool `toml:"allow_copy_on_write,omitempty"`
 
 	// OperatorPublicKey verifies every topology.

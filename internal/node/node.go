@@ -67,6 +67,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	level, _ := config.parseLogLevel()
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", config.Node)
+	if !config.AllowCopyOnWrite {
+		if err := checkMachine(&config, os.DirFS("/")); err != nil {
+			return err
+		}
+	}
 	if err := hardenProcess(logger); err != nil {
 		return err
 	}
