@@ -8,6 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/api/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -125,7 +126,11 @@ func (c *checker) wasPermittedDuring(call *Call) bool {
 			return true
 		}
 	}
-	// The signers may have applied an entry that no heartbeat has announced yet.
+	return c.isChangeProposed(call.Request.KeyID, auth.EnableKey, auth.SetOwner)
+}
+
+// isChangeProposed reports whether members may have applied one of the operations in an entry that no heartbeat has announced yet.
+func (c *checker) isChangeProposed(keyID keyid.ID, operations ...auth.Operation) bool {
 	for id, proposed := range c.proposals {
 		if id.index <= c.state.Index {
 			continue
@@ -133,7 +138,7 @@ func (c *checker) wasPermittedDuring(call *Call) bool {
 		entry, _ := groupstate.DecodeEntry(proposed.data) // A malformed entry is empty.
 		if slices.ContainsFunc(entry.Commands, func(command groupstate.Command) bool {
 			request := command.Request
-			return request != nil && request.KeyID == call.Request.KeyID && (request.Operation == auth.EnableKey || request.Operation == auth.SetOwner)
+			return request != nil && request.KeyID == keyID && slices.Contains(operations, request.Operation)
 		}) {
 			return true
 		}

@@ -24,7 +24,7 @@ const (
 	// backlogSeedPeriod selects the seeds with a catch-up of several pages.
 	backlogSeedPeriod = 50
 	// loadSeedPeriod selects the seeds that run a LoadScenario instead, which costs about 10 other seeds.
-	loadSeedPeriod = 200
+	loadSeedPeriod = 100
 	// swapSeedPeriod selects the seeds that swap the quorum in addition to their other faults.
 	swapSeedPeriod = 5
 	// deletionSeedPeriod selects the seeds in which a deletion becomes final.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/ownership"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -70,9 +72,30 @@ func (r *run) trackCall(call *Call) {
 		switch code := apierror.GetCode(call.Err); {
 		case call.Err == nil && request.Operation != auth.Sign:
 			r.fireTrigger(triggerAcknowledgement, index)
-		case call.Err != nil && r.isFaultFree && code != apierror.KeyDisabled && code != apierror.KeyDeleted && code != apierror.Conflict &&
-			code != apierror.PermissionDenied && request.CredentialID != revocableCredentialID:
+		case call.Err != nil && r.isFaultFree && code != apierror.KeyDisabled && code != apierror.KeyDeleted && code != apierror.Conflict && !r.mayLackAuthorization(request, code):
 			r.Failf("refusal: seat %d refused %v without a fault: %v", index, request.Operation, call.Err)
+		}
+	}
+}
+
+// mayLackAuthorization reports whether a refusal has its cause: the credential is revoked, or the
+// key has had an owner that the request does not satisfy, or is about to, since the request was signed.
+func (r *run) mayLackAuthorization(request *auth.Request, code apierror.Code) bool {
+	if r.Topology.FindCredential(request.CredentialID) == nil {
+		return code == apierror.Unauthenticated || code == apierror.PermissionDenied
+	}
+	c := r.checker
+	if code != apierror.PermissionDenied || !request.Operation.RequiresOwner() {
+		return false
+	}
+	// A member may lag behind the certified log by a heartbeat.
+	firstAt := r.now - r.GetWallTime().Sub(time.UnixMilli(request.ExpiresAtMS).Add(-requestLifetime)) - member.IdleTickInterval
+	for index := c.state.Index; ; index-- {
+		if key, err := c.findKey(request, index); err == nil && ownership.VerifyOwner(request, ClusterID, key.Owner) != nil {
+			return true
+		}
+		if index == 0 || c.history[index].certifiedAt < firstAt {
+			return c.isChangeProposed(request.KeyID, auth.SetOwner)
 		}
 	}
 }

@@ -31,6 +31,14 @@ func TestOneCoordinatingClientRecoversUnderLoad(t *testing.T) {
 	requireRecoveryUnderLoad(t, 1, simulator.LoadPause, simulator.LoadPartition)
 }
 
+func TestOneCoordinatingClientRecoversFromKillsAndASurge(t *testing.T) {
+	requireRecoveryUnderLoad(t, 1, simulator.LoadKill, simulator.LoadSurge)
+}
+
+func TestManyCoordinatingClientsRecoverFromAPauseAndAPartition(t *testing.T) {
+	requireRecoveryUnderLoad(t, 20, simulator.LoadPause, simulator.LoadPartition)
+}
+
 func TestManyCoordinatingClientsRecoverUnderLoad(t *testing.T) {
 	requireRecoveryUnderLoad(t, 100, simulator.LoadPause)
 	requireRecoveryUnderLoad(t, 20, simulator.LoadKill)
