@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/memberkey"
@@ -135,6 +136,7 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		startPeers = "follow the remedies of the members that do not vote"
 	}
 	reachableIntact := m.peers.getWithLog()
+	expired := m.peers.getReachable().Filter(func(i seat.Index) bool { return m.getPeerStatus(i).State == StateExpired })
 	switch {
 	case m.topology.getOrders(m.config.Seat).Lost:
 		return "an operator order: the node was declared lost", replace + fmt.Sprintf(", or `dilmun node readmit %d` if the machine stayed in safe custody", node)
@@ -153,13 +155,14 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 	case m.log.GetConflicts() != 0:
 		return fmt.Sprintf("a fifth signature: nodes %v report a conflicting log", m.listNodes(m.log.GetConflicts())),
 			"start every member of the group, and replace the one that signed both logs"
+	// An expired member that 3 peers accept does not ask for the order itself.
+	case expired != 0 && (!m.log.IsVoting() || !m.hasQuorum()):
+		nodes := m.listNodes(expired)
+		return fmt.Sprintf("an operator order for nodes %v, which it needs and refuses for their absence", nodes),
+			fmt.Sprintf("run `dilmun node readmit %s`, without any machine that left safe custody", strings.Trim(fmt.Sprint(nodes), "[]"))
 	case !m.log.IsVoting():
 		return m.explainRestartCheck()
 	case !m.hasQuorum():
-		// An expired member that 3 equally outdated peers accept does not ask for the order itself.
-		for expired := range m.peers.getReachable().Filter(func(i seat.Index) bool { return m.getPeerStatus(i).State == StateExpired }).All() {
-			startPeers = formatExpiryRemedy(topology.GetNodeNumber(m.config.Group, expired))
-		}
 		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers
 	case !m.IsProven():
 		return "the certification of the log's last entries", ""

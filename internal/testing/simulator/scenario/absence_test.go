@@ -120,7 +120,7 @@ func TestOnlyCurrentMemberNamesTheMembersToReadmit(t *testing.T) {
 	}
 	startNodes(followers...)
 	c.AdvanceTime(5 * time.Second)
-	require.Contains(t, leader.GetStatus().Remedy, fmt.Sprintf("run `dilmun node readmit %d`", expired[2].Seat))
+	require.Contains(t, leader.GetStatus().Remedy, fmt.Sprintf("run `dilmun node readmit %d %d %d`", expired[0].Seat, expired[1].Seat, expired[2].Seat))
 }
 
 // The read of an entry that a peer fetches fails, and a status must not be computed from its zero value.
