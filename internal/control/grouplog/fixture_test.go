@@ -86,8 +86,9 @@ type network struct {
 // testNode implements Host.
 type testNode struct {
 	*Log
-	network *network
-	bootIDs [seat.Count]uint64
+	network       *network
+	bootIDs       [seat.Count]uint64
+	holdsHandover bool
 }
 
 func newNetwork(t testing.TB, live seat.Set) *network {
@@ -107,6 +108,7 @@ func newNetwork(t testing.TB, live seat.Set) *network {
 
 func (h *testNode) GetUptime() time.Duration        { return h.network.uptime }
 func (h *testNode) EndsInEarlierFormat(uint64) bool { return false }
+func (h *testNode) HasUnboundHandover([]byte) bool  { return !h.holdsHandover }
 func (h *testNode) GetUnstable() seat.Set           { return 0 }
 func (h *testNode) GetReachable() seat.Set {
 	return h.network.live.Without(h.Seat) | h.network.unresponsive
@@ -130,6 +132,10 @@ func (h *testNode) AdvanceRoster(before roster.Roster, data []byte) roster.Roste
 	if slices.Equal(data, rotationData) {
 		before.Version++
 		before.Keys[0] = roster.GetPublicKey(privateKeys[seat.Count])
+	}
+	if string(data) == "handover" {
+		before.Version++
+		before.Authority.Version++
 	}
 	return before
 }

@@ -37,6 +37,19 @@ func TestFourMembersCertifyAcrossAChangeOfRoster(t *testing.T) {
 	require.False(t, leader.IsLeader())
 }
 
+func TestMembersCertifyOnlyAnUnboundHandoverThatTheyHold(t *testing.T) {
+	n := newNetwork(t, quorum)
+	leader := n.electLeader(1)
+	leader.ProposeEntry([]byte("handover"))
+	for i := range quorum.All() {
+		n.runTicks(2)
+		require.Zero(t, leader.Roster.Authority)
+		n.nodes[i].holdsHandover = true
+	}
+	n.runTicks(2)
+	require.NotZero(t, leader.Roster.Authority)
+}
+
 func TestPeerThatIgnoresChecksDelaysOneEntryUntilItAnswersAgain(t *testing.T) {
 	const peer = 6
 	n := newNetwork(t, seat.NewSet(0, 1, 2, 3))

@@ -62,8 +62,12 @@ func (l *Log) castVote() {
 	}
 	previous := l.frontier
 	for l.IsVoting() && l.frontier < l.Store.header.Commit && l.frontierRoster == l.Roster && !l.Host.EndsInEarlierFormat(l.Store.header.Commit) {
-		l.frontier++
-		l.frontierRoster = l.Host.AdvanceRoster(l.Roster, l.Store.GetEntry(l.frontier).Data)
+		data := l.Store.GetEntry(l.frontier + 1).Data
+		after := l.Host.AdvanceRoster(l.Roster, data)
+		if after.Authority != l.Roster.Authority && l.Host.HasUnboundHandover(data) {
+			break
+		}
+		l.frontier, l.frontierRoster = l.frontier+1, after
 	}
 	if l.frontier == previous {
 		return

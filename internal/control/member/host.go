@@ -1,6 +1,7 @@
 package member
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
@@ -10,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 )
 
@@ -39,6 +41,14 @@ func (h host) EndsInEarlierFormat(index uint64) bool {
 		}
 	}
 	return false
+}
+
+func (h host) HasUnboundHandover(data []byte) bool {
+	entry, _ := groupstate.DecodeEntry(data) // A malformed entry is empty.
+	return slices.ContainsFunc(entry.Commands, func(command groupstate.Command) bool {
+		signed, err := topology.Parse(command.Topology, h.m.config.OperatorKey)
+		return err == nil && signed.CheckHandoverBinding(h.m.topology.Authority) != nil
+	})
 }
 
 func (h host) GetBootIDs() (bootIDs [seat.Count]uint64) {
