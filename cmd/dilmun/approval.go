@@ -19,7 +19,7 @@ import (
 
 type operatorCommand struct {
 	Keygen  operatorKeygenCommand  `cmd:"" help:"Make an operator's key, on that operator's own machine."`
-	Approve operatorApproveCommand `cmd:"" help:"Show what a proposed order changes, and approve it. Needs no network."`
+	Approve operatorApproveCommand `cmd:"" help:"Show what a proposed order changes, and approve it. Only a checkpoint needs the network."`
 	List    operatorListCommand    `cmd:"" help:"List the operators."`
 }
 
@@ -39,13 +39,14 @@ func (c *operatorKeygenCommand) Run(app *application) error {
 }
 
 type operatorApproveCommand struct {
-	Proposal   string `arg:"" type:"path" help:"The proposal.json that an order wrote."`
-	Key        string `required:"" type:"path" placeholder:"FILE" help:"Your operator key."`
-	OutputPath string `name:"out" required:"" type:"path" placeholder:"FILE" help:"The file for the approval, which goes to 'dilmun fleet submit'."`
-	Yes        bool   `help:"Approve without asking."`
+	Proposal        string `arg:"" type:"path" help:"The proposal.json that an order wrote."`
+	Key             string `required:"" type:"path" placeholder:"FILE" help:"Your operator key."`
+	OutputPath      string `name:"out" required:"" type:"path" placeholder:"FILE" help:"The file for the approval, which goes to 'dilmun fleet submit'."`
+	Yes             bool   `help:"Approve without asking."`
+	SkipRosterCheck bool   `help:"Do not ask the nodes whether a proposed checkpoint follows from the present one."`
 }
 
-func (c *operatorApproveCommand) Run(app *application) error {
+func (c *operatorApproveCommand) Run(ctx context.Context, app *application) error {
 	review, err := readUntilSignal(func() (*topology.Review, error) { return provision.LoadProposal(c.Proposal) })
 	if err != nil {
 		return err
@@ -64,8 +65,17 @@ func (c *operatorApproveCommand) Run(app *application) error {
 	}
 	changes := review.DescribeChanges()
 	fmt.Fprintf(os.Stderr, "Cluster %+q, topology version %d:\n- %s\n", review.Draft.ClusterID, review.Draft.Version, strings.Join(changes, "\n- "))
+	advice := "Compare each key above with its holder, not with the proposal's author."
+	if !c.SkipRosterCheck {
+		if movedCount, err := verifyCheckpoints(ctx, review); err != nil {
+			return fmt.Errorf("%w\nRun the command where it reaches the nodes. Pass --skip-roster-check only if another approver has verified this proposal", err)
+		} else if movedCount > 0 {
+			fmt.Fprintln(os.Stderr, "The roster chain is verified from each present checkpoint to the proposed one.")
+			advice = strings.Replace(advice, "each key", "any other key", 1)
+		}
+	}
 	if !c.Yes {
-		fmt.Fprint(os.Stderr, "Compare each key above with its holder, not with the proposal's author. Type yes to approve: ")
+		fmt.Fprint(os.Stderr, advice, " Type yes to approve: ")
 		// Without input or after a signal, the answer is empty.
 		answer, _ := readUntilSignal(func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
 		if !strings.EqualFold(strings.TrimSpace(answer), "yes") {

@@ -277,3 +277,50 @@ func TestOperatorCannotVoidHerRemovalByRevoking(t *testing.T) {
 	f.requireRefusedByNodes("an operator who has been replaced", forged.Document)
 	f.useProfile("third/profile.json").signAndVerify(key, key.PublicKey, "")
 }
+
+func TestApproverVerifiesTheRosterChainOfACheckpoint(t *testing.T) {
+	s, cluster := startLocalCluster(t, "")
+	s.proposeOrder("fleet set-operators %s", s.createOperators("alice", "bob", "carol"))
+	s.submitProposal("alice", "bob")
+	s.runCommand("key refresh %s", s.createKey("ed25519").KeyID)
+	s.proposeOrder("fleet checkpoint")
+	approver, genuine := s.useProfile(""), readTestFile(t, s.getPath("cluster/proposal.json"))
+	for expected, change := range map[string]func(*roster.Roster){
+		"is NOT roster version": func(checkpoint *roster.Roster) { checkpoint.Keys[3] = roster.GetPublicKey(s.loadKey("carol.key")) },
+		"roster chain ends at":  func(checkpoint *roster.Roster) { checkpoint.Version += 1000 },
+	} {
+		var forged struct {
+			Format int `json:"format"`
+			topology.Proposal
+		}
+		require.NoError(t, json.Unmarshal(genuine, &forged))
+		change(&forged.Draft.Groups[0].Checkpoint)
+		require.NoError(t, os.WriteFile(s.getPath("forged.json"), encodeJSON(t, forged), 0o600))
+		approver.requireFailure(expected, "operator approve forged.json --key alice.key --out refused.json --yes")
+	}
+	killNodes(t, cluster, 0, 1, 2)
+	s.approveProposal("alice")
+	killNodes(t, cluster, 3)
+	approver.requireFailure("3 members confirm", "operator approve cluster/proposal.json --key bob.key --out refused.json --yes")
+	require.NoFileExists(t, s.getPath("refused.json"))
+	approver.runCommand("operator approve cluster/proposal.json --key bob.key --out bob.json --yes --skip-roster-check")
+}
+
+func TestOperatorDirectoryWorksAfterAdminIsRevoked(t *testing.T) {
+	f := startFleet(t)
+	key := f.backend.createKey("ed25519")
+	f.runCommand("credential revoke admin --operator-key alice.key")
+	f.requireFailure("revoked or never added", "key get %s", key.KeyID)
+	f.runCommand("status")
+	f.runCommand("node drain 6")
+	f.stopNode(6)
+	f.initHost(7, "--replace 6 --out replacement")
+	f.runOrder("node replace 6 --request replacement/request-6.json")
+
+	t.Log("a new admin.key takes effect with the next order")
+	require.NoError(t, os.Remove(f.getPath("operator/admin.key")))
+	f.runCommand("operator keygen --out operator/admin.key")
+	f.requireFailure("does not match", "status")
+	f.runOrder("fleet configure --spare-shards 3")
+	f.runCommand("status")
+}

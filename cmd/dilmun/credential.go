@@ -88,7 +88,8 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) err
 		if err != nil {
 			return nil, "", err
 		}
-		if profile.CredentialID == c.ID {
+		// Several operators need `admin` only for the status, which its key can read without it.
+		if profile.CredentialID == c.ID && (c.ID != topology.AdminCredentialID || session.Topology.Operators.IsZero()) {
 			return nil, "", fmt.Errorf("%s uses credential %s; add another credential and name it in that profile first", app.Profile, c.ID)
 		}
 		result, text := object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID)

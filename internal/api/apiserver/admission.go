@@ -52,7 +52,8 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 		return nil, err
 	}
 	connlimit.GetConn(ctx).MarkAuthenticated()
-	if err := s.chargeRateLimit(current.FindCredential(request.CredentialID)); err != nil {
+	credential, _ := request.FindCredential(current.Topology) // verifyCredential has found it.
+	if err := s.chargeRateLimit(credential); err != nil {
 		return nil, err
 	}
 	return request, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -137,7 +138,7 @@ func (r *Request) Authenticate(t *topology.Topology) error {
 }
 
 func (r *Request) verifySignature(t *topology.Topology) error {
-	credential, err := findCredential(t, r.CredentialID)
+	credential, err := r.FindCredential(t)
 	if err != nil {
 		return err
 	}
@@ -150,7 +151,7 @@ func (r *Request) verifySignature(t *topology.Topology) error {
 
 // CheckRole checks that the credential of a valid request has the role for its operation.
 func (r *Request) CheckRole(t *topology.Topology) error {
-	credential, err := findCredential(t, r.CredentialID)
+	credential, err := r.FindCredential(t)
 	if err != nil {
 		return err
 	}
@@ -158,6 +159,15 @@ func (r *Request) CheckRole(t *topology.Topology) error {
 		return checkRole(credential, GetKey)
 	}
 	return checkRole(credential, r.Operation)
+}
+
+// FindCredential returns the request's credential, which for GetStatus may be the topology's status key.
+func (r *Request) FindCredential(t *topology.Topology) (*topology.Credential, error) {
+	credential, err := findCredential(t, r.CredentialID)
+	if err != nil && r.Operation == GetStatus && r.CredentialID == topology.AdminCredentialID && t.StatusKey != (roster.Key{}) {
+		return &topology.Credential{ID: r.CredentialID, PublicKey: t.StatusKey, Roles: []topology.Role{topology.RoleRead}}, nil
+	}
+	return credential, err
 }
 
 func findCredential(t *topology.Topology, id string) (*topology.Credential, error) {

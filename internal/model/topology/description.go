@@ -55,6 +55,8 @@ func (r *Review) describeDifference(difference Difference) string {
 		return "Bind the present operators to this cluster, so that no handover of another cluster applies to it."
 	case section == "operators":
 		return describeOperators(next.Operators.RemoveBinding())
+	case section == "status_key":
+		return fmt.Sprintf("Let the operator directory's key %x read the status of the nodes, and nothing else, if credential %q is revoked.", next.StatusKey[:], AdminCredentialID)
 	case section == "ca_certificates":
 		return describeAuthorities(next.CACertificates)
 	case section == "credentials" && difference.Old == nil && isObject(difference.New):

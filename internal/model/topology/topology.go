@@ -32,6 +32,9 @@ type Topology struct {
 	Settings    Settings     `json:"settings"`
 	Groups      []Group      `json:"groups"`
 	Credentials []Credential `json:"credentials"`
+	// StatusKey is the operator directory's key. It may read the status as AdminCredentialID
+	// after that credential is revoked, because orders depend on the status.
+	StatusKey roster.Key `json:"status_key,omitzero"`
 	// Operators approve this and later topologies.
 	Operators OperatorSet `json:"operators,omitzero"`
 	// CACertificates is PEM. If it is set, it replaces the CA files of nodes and clients.
@@ -138,6 +141,9 @@ const (
 
 // AllRoles lists every role.
 var AllRoles = []Role{RoleCreate, RoleSign, RoleRead, RoleOperate}
+
+// AdminCredentialID is the credential of the operator directory.
+const AdminCredentialID = "admin"
 
 // Credential is a client's public key. Removing it from the topology revokes it.
 type Credential struct {

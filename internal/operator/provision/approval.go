@@ -64,6 +64,11 @@ func (o *Operator) loadSingleKey() (ed25519.PrivateKey, error) {
 // signTopology is the one path to a new topology. It signs next, the successor of base,
 // with the key of a single operator. For several it writes a proposal and returns ErrNeedsApproval.
 func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology) error {
+	// Without a readable key file, the topology keeps its status key.
+	if key, err := inputfile.LoadEd25519Key(filepath.Join(o.directory, adminKeyName)); err == nil {
+		next.StatusKey = roster.GetPublicKey(key)
+		clear(key)
+	}
 	if !next.Operators.IsZero() {
 		return o.proposeTopology(base, next)
 	}

@@ -28,7 +28,7 @@ const (
 
 // AdminCredentialID is the credential of the operator's own profile. Under
 // a single operator it has every role. A cluster that starts with several gives it only `read`.
-const AdminCredentialID = "admin"
+const AdminCredentialID = topology.AdminCredentialID
 
 // ErrNoOperator reports a directory without a manifest.
 var ErrNoOperator = errors.New("not an operator directory")

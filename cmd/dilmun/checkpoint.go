@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+)
+
+const rosterLinksTimeout = 5 * time.Second
+
+// verifyCheckpoints checks that the roster chain leads from each checkpoint of the base to that of the draft, and
+// returns the number that differ. It needs no profile: the operators signed the base's addresses, and the members the links.
+func verifyCheckpoints(ctx context.Context, review *topology.Review) (movedCount int, err error) {
+	var moved []uint16
+	for group := range min(len(review.Base.Groups), len(review.Draft.Groups)) {
+		if review.Base.Groups[group].Checkpoint != review.Draft.Groups[group].Checkpoint {
+			moved = append(moved, uint16(group))
+		}
+	}
+	base := &topology.Signed{Topology: review.Base}
+	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, GetTopology: func() *topology.Signed { return base }})
+	defer router.Close()
+	return len(moved), provision.RunInParallel(len(moved), func(index int) error {
+		group := moved[index]
+		scope, trusted, proposed := roster.Scope{ClusterID: base.ClusterID, Group: group}, base.Groups[group].Checkpoint, review.Draft.Groups[group].Checkpoint
+		var confirmedCount int
+		var causes []error
+		// Retired member keys can sign a second chain, so 4 members must have the last link.
+		for _, node := range router.ListMembers(group) {
+			previous, err := followRosterChain(ctx, node, scope, trusted, proposed)
+			if err != nil {
+				causes = append(causes, fmt.Errorf("node %d: %w", node.Number, err))
+			} else if trusted, confirmedCount = previous, confirmedCount+1; confirmedCount == seat.Threshold {
+				return nil
+			}
+		}
+		return fmt.Errorf("%d members confirm the proposed checkpoint of group %d, expected %d:\n%w", confirmedCount, group, seat.Threshold, errors.Join(causes...))
+	})
+}
+
+// followRosterChain verifies the node's links from trusted to expected, and returns the roster before expected.
+func followRosterChain(ctx context.Context, node *routing.Node, scope roster.Scope, trusted, expected roster.Roster) (previous roster.Roster, err error) {
+	for trusted.Version < expected.Version {
+		callCtx, cancel := context.WithTimeout(ctx, rosterLinksTimeout)
+		response, err := node.Cluster.ListRosterLinks(callCtx, &dilmunv1.ListRosterLinksRequest{AfterVersion: trusted.Version})
+		if cancel(); err != nil {
+			return previous, err
+		}
+		links := response.GetLinks()
+		if len(links) == 0 {
+			return previous, fmt.Errorf("its roster chain ends at version %d, before version %d", trusted.Version, expected.Version)
+		}
+		for _, data := range links[:min(uint64(len(links)), expected.Version-trusted.Version)] {
+			var link roster.Link
+			if err := codec.Unmarshal(data, &link); err != nil {
+				return previous, err
+			}
+			previous = trusted
+			if trusted, err = trusted.FollowChain(scope, []roster.Link{link}); err != nil {
+				return previous, err
+			}
+		}
+	}
+	if trusted != expected {
+		return previous, fmt.Errorf("the proposed checkpoint is NOT roster version %d of the chain", trusted.Version)
+	}
+	return previous, nil
+}
