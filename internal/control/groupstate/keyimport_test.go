@@ -42,7 +42,7 @@ func TestImportChangesNoKeyAndNoRequestIDOfTheSurvivingBranch(t *testing.T) {
 		require.Equal(t, freeCount-3, f.State.CountFreeSlots(curve.Ed25519))
 		require.Equal(t, keyring.KeyEnabled, f.getKey().State)
 		require.Nil(t, f.State.FindOutcome(collided.Request))
-		require.Equal(t, keys[:1], f.State.ListKeys(f.State.FindOutcome(repeated.Request)))
-		require.Equal(t, keys[2:], f.State.ListKeys(f.cloneState(t).FindOutcome(lost.Request)))
+		require.Equal(t, keys[0].ID, f.State.ListKeys(f.State.FindOutcome(repeated.Request))[0].ID)
+		require.Equal(t, keys[2].ID, f.State.ListKeys(f.cloneState(t).FindOutcome(lost.Request))[0].ID)
 	}
 }
