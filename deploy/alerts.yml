@@ -67,11 +67,11 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} has a quorum, but refuses {{ $value | humanizePercentage }} of its signing requests."
 
-      # Share age. At the normal pace it stays below 75% of the refresh interval.
+      # Share age. At the normal pace it stays below 75% of the refresh interval. Above 82%, stolen copies count for longer than the interval.
       - alert: DilmunShareAgeHigh
         expr: |
           max by (job, group) (dilmun_oldest_share_age_seconds / dilmun_refresh_interval_seconds
-          and on (job, instance) instance:dilmun_certified_index:group_max) > 0.9 <= 1
+          and on (job, instance) instance:dilmun_certified_index:group_max) > 0.82 <= 1
         for: 5m
         labels: {severity: warning}
         annotations:
