@@ -50,7 +50,7 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		if subject.IsKeygen() {
 			m.counters.GeneratedKeys += uint64(subject.SlotCount)
 		} else {
-			m.supervisor.ObserveRefresh(m.state, &record.Plan, m.getCurrentSeats(), m.getUptime())
+			m.supervisor.ObserveRefresh(m.state, &record.Plan, m.getSeatsConnectedAt(m.state.Shards[subject.Shard].RefreshedAtMS), m.getCurrentSeats(), m.getUptime())
 			m.counters.RefreshedKeys += uint64(subject.SlotCount)
 		}
 	}

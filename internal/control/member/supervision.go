@@ -13,20 +13,31 @@ import (
 // minConnectedTime outlasts the exchange and the exclusion that a restart or silence may cause.
 const minConnectedTime = refresh.ExclusionTime + 5*time.Second
 
+// getSeatsConnectedAt returns the members that have been live since minConnectedTime before timeMS, or none if they are no quorum.
+func (m *Member) getSeatsConnectedAt(timeMS int64) seat.Set {
+	age := time.Duration(max(0, m.getClockMS()-timeMS)) * time.Millisecond
+	connected := m.getLiveSeats().Filter(func(i seat.Index) bool {
+		return i == m.config.Seat || m.getUptime()-m.peers.rows[i].connectedAt-minConnectedTime > age
+	})
+	if connected.GetSize() < seat.Threshold {
+		return 0
+	}
+	return connected
+}
+
 // getCurrentSeats returns the live members that have no reason to miss the entry that was applied
 // last. It is empty while this member lags, because the members that are live now may have been down then.
 func (m *Member) getCurrentSeats() seat.Set {
-	connected := m.getLiveSeats().Filter(func(i seat.Index) bool {
-		return i == m.config.Seat || m.getUptime()-m.peers.rows[i].connectedAt > minConnectedTime
-	})
-	if m.fetcher.GetLag(m.describeLogs()) > catchup.UsualLag || m.state.Index < m.store.GetCertifiedIndex() || connected.GetSize() < seat.Threshold {
+	if m.fetcher.GetLag(m.describeLogs()) > catchup.UsualLag || m.state.Index < m.store.GetCertifiedIndex() {
 		return 0
 	}
-	return connected.Filter(func(i seat.Index) bool {
+	return m.getSeatsConnectedAt(m.getClockMS()).Filter(func(i seat.Index) bool {
 		if i == m.config.Seat {
 			return !m.vault.HasMissing() && m.vault.CountPendingEpochs() <= 1
 		}
-		return m.peers.rows[i].State == StateCurrent
+		// A repaired member stays in StateRepairing for as long as the leader ignores its update key.
+		peer := &m.peers.rows[i]
+		return peer.State == StateCurrent || peer.State == StateRepairing && len(peer.Missing) == 0
 	})
 }
 

@@ -36,7 +36,7 @@ const (
 // Supervisor watches the entries that the leader proposes. Its zero value is ready for use.
 type Supervisor struct {
 	refreshOmissionCounts, tickOmissionCounts [seat.Count]int
-	// omissions holds the shards whose last refresh omitted a current member.
+	// omissions holds the shards whose last refresh omitted a connected member.
 	omissions map[uint32]omission
 	// A seat counts as omitted until omittedUntil. Its rotation is expected by rotationDeadlines.
 	omittedUntil, rotationDeadlines [seat.Count]time.Duration
@@ -47,8 +47,9 @@ type Supervisor struct {
 }
 
 type omission struct {
-	seats      seat.Set
-	observedAt time.Duration
+	seats seat.Set
+	// firstAt and lastAt are the times of the first and the last of consecutive refreshes that omitted one of the seats.
+	firstAt, lastAt time.Duration
 }
 
 func countOmissions(counts *[seat.Count]int, omitted seat.Set) {
@@ -59,18 +60,23 @@ func countOmissions(counts *[seat.Count]int, omitted seat.Set) {
 	}
 }
 
-// ObserveRefresh records the plan of a refresh that state has just applied.
-func (s *Supervisor) ObserveRefresh(state *groupstate.State, plan *groupstate.Plan, current seat.Set, now time.Duration) {
-	omitted := current &^ plan.Participants
+// ObserveRefresh records the plan of a refresh that state has just applied. connected holds the members that were
+// live at its time. Unlike current, it does not depend on the lag of any member, which a leader can cause.
+func (s *Supervisor) ObserveRefresh(state *groupstate.State, plan *groupstate.Plan, connected, current seat.Set, now time.Duration) {
+	omitted, previous := current&^plan.Participants, s.omissions[plan.Subject.Shard]
 	countOmissions(&s.refreshOmissionCounts, omitted)
 	// A leader could include a member in the refreshes of all shards but one.
-	for i := range (omitted & s.omissions[plan.Subject.Shard].seats).All() {
+	for i := range (omitted & previous.seats).All() {
 		s.omittedUntil[i] = now + distrustInterval
 	}
 	if s.omissions == nil {
 		s.omissions = map[uint32]omission{}
 	}
-	if s.omissions[plan.Subject.Shard] = (omission{omitted, now}); omitted == 0 {
+	next := omission{seats: connected &^ plan.Participants, firstAt: now, lastAt: now}
+	if next.seats&previous.seats != 0 {
+		next.firstAt = previous.firstAt
+	}
+	if s.omissions[plan.Subject.Shard] = next; next.seats == 0 {
 		delete(s.omissions, plan.Subject.Shard)
 	}
 	oldest := slices.MinFunc(state.Shards, func(a, b *groupstate.Shard) int { return cmp.Compare(a.RefreshedAtMS, b.RefreshedAtMS) })
@@ -83,7 +89,7 @@ func (s *Supervisor) ObserveRefresh(state *groupstate.State, plan *groupstate.Pl
 func (s *Supervisor) GetDueOmissions(now time.Duration) map[uint32]seat.Set {
 	due := map[uint32]seat.Set{}
 	for shard, omitted := range s.omissions {
-		if now-omitted.observedAt > repeatDelay {
+		if now-omitted.lastAt > repeatDelay {
 			due[shard] = omitted.seats
 		}
 	}
@@ -125,7 +131,7 @@ func (s *Supervisor) ShouldReplaceLeader(conditions Conditions, now time.Duratio
 	}
 	var neglected seat.Set
 	for _, omitted := range s.omissions {
-		if now-omitted.observedAt > repeatTimeout {
+		if now-omitted.firstAt > repeatTimeout {
 			neglected |= omitted.seats & conditions.Current
 		}
 	}

@@ -35,7 +35,7 @@ func TestMemberCountsAsOmittedAfterRepeatedOmissions(t *testing.T) {
 			}
 			for _, r := range test.refreshes {
 				plan := &groupstate.Plan{Subject: groupstate.Subject{Shard: r.shard}, Participants: getSeats(r.isOmitted)}
-				s.ObserveRefresh(&groupstate.State{Shards: []*groupstate.Shard{{}}}, plan, getSeats(test.isLagging), 0)
+				s.ObserveRefresh(&groupstate.State{Shards: []*groupstate.Shard{{}}}, plan, seat.Full, getSeats(test.isLagging), 0)
 			}
 			require.Equal(t, test.expected, s.GetOmittedSeats(time.Second))
 		})
@@ -74,4 +74,16 @@ func TestFollowerReplacesAFailingLeaderOncePerInterval(t *testing.T) {
 			require.Equal(t, test.expectedSeconds, seconds)
 		})
 	}
+}
+
+// A leader can make every member lag at the moment of a record, by sending another entry with it.
+func TestOmissionCountsAlthoughNoMemberWasCurrent(t *testing.T) {
+	var s Supervisor
+	state, plan := &groupstate.State{Shards: []*groupstate.Shard{{}}}, &groupstate.Plan{Participants: seat.Full.Without(target)}
+	s.ObserveRefresh(state, plan, seat.Full, 0, 0)
+	require.Empty(t, s.GetDueOmissions(repeatDelay))
+	require.Equal(t, map[uint32]seat.Set{0: seat.NewSet(target)}, s.GetDueOmissions(repeatDelay+1))
+
+	s.ObserveRefresh(state, plan, seat.Full, 0, repeatTimeout)
+	require.True(t, s.ShouldReplaceLeader(Conditions{Current: seat.Full, IsFollower: true}, repeatTimeout+1), "a second omission does not restart the timeout")
 }
