@@ -147,7 +147,7 @@ func runGrindingLeader(t *testing.T, trialCount int, updatesDigests bool) error 
 	for range trialCount {
 		var contribution sharing.Seed
 		_, _ = rand.Read(contribution[:]) // It never fails.
-		participants[leader] = participants[leader].CloneWithContribution(number, contribution)
+		participants[leader].SetContribution(number, contribution)
 		for index := leader + 1; index < seat.Count; index++ {
 			var err error
 			deals[index][leader], err = participants[leader].SealDeal(index)

@@ -19,6 +19,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
+// MaxConcurrency bounds the attempts that a leader runs at once; see journal/refresh-under-faults.md.
+const MaxConcurrency = 8
+
 // Round numbers the steps of an attempt.
 type Round uint8
 

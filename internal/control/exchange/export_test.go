@@ -1,23 +1,18 @@
 package exchange
 
 import (
-	"slices"
-
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// CloneWithContribution returns a copy of p, after RoundDeal, with another contribution to seed number.
-func (p *Participant) CloneWithContribution(number int, contribution sharing.Seed) *Participant {
-	clone := *p
-	clone.seeds = slices.Clone(p.seeds)
-	clone.seeds[number] = contribution
-	return &clone
+// SetContribution replaces, after RoundDeal, p's contribution to seed number.
+func (p *Participant) SetContribution(number int, contribution sharing.Seed) {
+	p.attempts[0].seeds[number] = contribution
 }
 
 // SealDeal encrypts p's contributions to recipient.
 func (p *Participant) SealDeal(recipient seat.Index) ([]byte, error) {
-	return p.sealSeedsTo(purposeDeal, recipient)
+	return p.attempts[0].sealSeedsTo(purposeDeal, recipient)
 }
 
 // ComputeDealDigest exports computeDealDigest.

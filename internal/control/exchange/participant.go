@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
@@ -35,11 +36,21 @@ type ParticipantHost interface {
 	GetClockMS() int64
 }
 
-// Participant answers the requests of one attempt at a time.
+// Participant answers the requests of the leader's latest attempts.
 type Participant struct {
 	Seat seat.Index
 	Host ParticipantHost
 
+	// attempts holds up to maxAttemptCount, oldest first.
+	attempts []*attempt
+}
+
+// maxAttemptCount lets one attempt wait for a repeated request while later ones finish.
+const maxAttemptCount = 4 * MaxConcurrency
+
+// attempt is a participant's state of one attempt.
+type attempt struct {
+	*Participant
 	subject    groupstate.Subject
 	plan       *groupstate.Plan
 	planDigest [32]byte
@@ -49,8 +60,14 @@ type Participant struct {
 	last Response
 }
 
-// Erase zeroes the secrets of the running attempt.
+// Erase zeroes the secrets of all attempts.
 func (p *Participant) Erase() {
+	for _, running := range p.attempts {
+		running.eraseSeeds()
+	}
+}
+
+func (p *attempt) eraseSeeds() {
 	clear(p.seeds)
 	p.seeds = nil
 }
@@ -62,36 +79,49 @@ func (p *Participant) HandleRequest(request *Request) (*Response, error) {
 }
 
 func (p *Participant) answerRequest(request *Request) (*Response, error) {
-	isSameAttempt := request.Attempt == p.last.Attempt
-	if isSameAttempt && request.Round == p.last.Round {
-		return new(p.last), nil
-	}
 	response := Response{Round: request.Round, Attempt: request.Attempt}
+	var current *attempt
+	if index := slices.IndexFunc(p.attempts, func(a *attempt) bool { return a.last.Attempt == request.Attempt }); index >= 0 {
+		current = p.attempts[index]
+	}
 	var err error
 	switch {
-	case !isSameAttempt && request.Round == RoundInvite && request.Subject != nil:
+	case current == nil && request.Round == RoundInvite && request.Subject != nil:
 		if response.Offer, err = p.Host.OfferUpdateKey(*request.Subject); errors.Is(err, ErrNotReady) {
 			return nil, err
 		}
-		p.Erase()
-		p.subject = *request.Subject
-	case !isSameAttempt:
+		current = p.addAttempt(*request.Subject)
+	case current == nil:
 		// The member has restarted since its offer. The driver need not wait for its timeout.
 		response.IsRefusal = true
 		return &response, nil
-	case p.last.IsRefusal || request.Round != getNextRound(p.subject, p.last.Round):
+	case request.Round == current.last.Round:
+		return new(current.last), nil
+	case current.last.IsRefusal || request.Round != getNextRound(current.subject, current.last.Round):
 		return nil, nil
 	default:
-		err = p.runRound(request, &response)
+		err = current.runRound(request, &response)
 	}
 	if err != nil {
 		response = Response{Round: request.Round, Attempt: request.Attempt, IsRefusal: true}
 	}
 	if err != nil || request.Round == RoundSeal {
-		p.Erase()
+		current.eraseSeeds()
 	}
-	p.last = response
+	current.last = response
 	return &response, err
+}
+
+// addAttempt ends the earlier attempt for the same shard, and the oldest one if there are too many.
+func (p *Participant) addAttempt(subject groupstate.Subject) *attempt {
+	index := slices.IndexFunc(p.attempts, func(a *attempt) bool { return a.subject.Shard == subject.Shard })
+	if index >= 0 || len(p.attempts) == maxAttemptCount {
+		index = max(index, 0)
+		p.attempts[index].eraseSeeds()
+		p.attempts = slices.Delete(p.attempts, index, index+1)
+	}
+	p.attempts = append(p.attempts, &attempt{Participant: p, subject: subject})
+	return p.attempts[len(p.attempts)-1]
 }
 
 func getNextRound(subject groupstate.Subject, round Round) Round {
@@ -101,7 +131,7 @@ func getNextRound(subject groupstate.Subject, round Round) Round {
 	return round + 1
 }
 
-func (p *Participant) runRound(request *Request, response *Response) error {
+func (p *attempt) runRound(request *Request, response *Response) error {
 	if request.Round == RoundDeal {
 		return p.dealSeeds(request.Plan, response)
 	}
@@ -142,14 +172,14 @@ func HasEnoughParticipants(participants, stableHolders seat.Set) bool {
 	return participants.GetSize() > seat.Threshold || participants.GetSize() == seat.Threshold && stableHolders&^participants == 0
 }
 
-func (p *Participant) checkPlan(plan *groupstate.Plan) error {
+func (p *attempt) checkPlan(plan *groupstate.Plan) error {
 	if holders := p.Host.GetStableHolders(plan.Subject.Shard); !HasEnoughParticipants(plan.Participants, holders) {
 		return fmt.Errorf("the plan has only seats %v, and seats %v are live", plan.Participants, holders)
 	}
 	return p.Host.GetState().CheckPlan(plan)
 }
 
-func (p *Participant) dealSeeds(plan *groupstate.Plan, response *Response) (err error) {
+func (p *attempt) dealSeeds(plan *groupstate.Plan, response *Response) (err error) {
 	if plan == nil || plan.Subject != p.subject || plan.Attempt != p.last.Attempt {
 		return errors.New("the plan differs from the invitation")
 	}
@@ -173,7 +203,7 @@ func (p *Participant) dealSeeds(plan *groupstate.Plan, response *Response) (err 
 	return nil
 }
 
-func (p *Participant) sealSeedsTo(purpose string, recipient seat.Index) ([]byte, error) {
+func (p *attempt) sealSeedsTo(purpose string, recipient seat.Index) ([]byte, error) {
 	return sealSeeds(p.Host.GetState().GetRecipientKey(p.plan, recipient),
 		buildContext(purpose, p.planDigest, p.Seat, recipient), p.seeds, p.subject.ListSharedSeeds(p.Seat, recipient))
 }
@@ -181,7 +211,7 @@ func (p *Participant) sealSeedsTo(purpose string, recipient seat.Index) ([]byte,
 // combineDeals replaces each contribution with the seed: the hash of the plan and all deals,
 // the seed's number and the contributions of its holders, by seat. All participants must agree on the
 // deals to agree on commitments, so the seeds that this member lacks are fixed before it publishes a share.
-func (p *Participant) combineDeals(deals *[seat.Count][]byte, digests [seat.Count][32]byte, key upke.PrivateKey) error {
+func (p *attempt) combineDeals(deals *[seat.Count][]byte, digests [seat.Count][32]byte, key upke.PrivateKey) error {
 	if deals == nil {
 		return errors.New("the request has no deals")
 	}
@@ -208,7 +238,7 @@ func (p *Participant) combineDeals(deals *[seat.Count][]byte, digests [seat.Coun
 	return nil
 }
 
-func (p *Participant) buildSeal(shares, keyVector []byte, response *Response) (err error) {
+func (p *attempt) buildSeal(shares, keyVector []byte, response *Response) (err error) {
 	state, seal := p.Host.GetState(), &response.Seal
 	weightSeed := groupstate.DeriveWeightSeed(keyVector)
 	if !p.subject.IsKeygen() {

@@ -87,8 +87,10 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 	if !wasReachable {
 		m.fetcher.ResetFailures(from)
 	}
-	if hasRestarted && isAuthorized && m.leadership != nil && m.leadership.driver != nil {
-		m.leadership.driver.ObserveRestart(from)
+	if hasRestarted && isAuthorized {
+		for _, driver := range m.listDrivers() {
+			driver.ObserveRestart(from)
+		}
 	}
 	m.authority.verifyHeldIndex(from)
 	m.observeAbsence(from)

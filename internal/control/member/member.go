@@ -80,17 +80,16 @@ type replica struct {
 	// observedTickIndex is the last tick that advanceAbsences has seen.
 	observedTickIndex uint64
 
-	snapshots    snapshotPolicy
-	groupClock   *groupclock.Clock
-	restartCheck *startup.Check
-	supervisor   supervision.Supervisor
-	supersession supersession
-	participant  exchange.Participant
-	// deferredInvite waits until this member has applied the epoch that it starts from.
-	deferredInvite *exchange.Request
-	repairs        repairs
-	rejoinServer   rejoin.Server
-	requests       requests.Tracker
+	snapshots       snapshotPolicy
+	groupClock      *groupclock.Clock
+	restartCheck    *startup.Check
+	supervisor      supervision.Supervisor
+	supersession    supersession
+	participant     exchange.Participant
+	deferredInvites []deferredInvite
+	repairs         repairs
+	rejoinServer    rejoin.Server
+	requests        requests.Tracker
 	// leadership is nil unless this member is the Raft leader.
 	leadership *leadership
 }
@@ -211,7 +210,7 @@ func (m *Member) isDue(dueAt *time.Duration, interval time.Duration) bool {
 func (m *Member) IsIdle() bool {
 	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && !m.vault.HasMissing() &&
 		!m.keys.IsRotating() && !m.state.NeedsNewMemberKey(m.config.Seat) &&
-		m.requests.IsEmpty() && (m.leadership == nil || m.leadership.driver == nil && !m.leadership.collector.IsRunning())
+		m.requests.IsEmpty() && (m.leadership == nil || len(m.leadership.drivers) == 0 && !m.leadership.collector.IsRunning())
 }
 
 // Tick advances the timers. Call it TickInterval after the last call, or
@@ -272,7 +271,7 @@ func (m *Member) Flush() (hasMore bool, err error) {
 		m.settledIndex = m.state.Index
 		m.sendHeartbeats()
 	}
-	m.retryInvite()
+	m.retryInvites()
 	if !m.requests.IsEmpty() {
 		m.requests.Advance(m.buildRequestView())
 	}

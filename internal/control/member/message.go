@@ -156,10 +156,10 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 	case message.Report != nil:
 		m.receiveReport(from, message.Report)
 	case message.ExchangeRequest != nil:
-		m.answerExchangeRequest(from, message.ExchangeRequest)
+		m.receiveExchangeRequest(from, message.ExchangeRequest)
 	case message.ExchangeResponse != nil:
-		if m.leadership != nil && m.leadership.driver != nil {
-			m.leadership.driver.Receive(from, message.ExchangeResponse)
+		for _, driver := range m.listDrivers() {
+			driver.Receive(from, message.ExchangeResponse)
 			m.leadership.hasInput = true
 		}
 	case message.RefreshDemand != nil:

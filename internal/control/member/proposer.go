@@ -3,7 +3,6 @@ package member
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
@@ -14,12 +13,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-const (
-	// takeoverDelay is the silence of a seat's intact process before another may rejoin in it.
-	takeoverDelay = reachableTimeout
-	// maxCommandDeferral is the age of an exchange at which commands stop waiting for its record.
-	maxCommandDeferral = 250 * time.Millisecond
-)
+// takeoverDelay is the silence of a seat's intact process before another may rejoin in it.
+const takeoverDelay = reachableTimeout
 
 // leadership is the state of the Raft leader. None of it outlives the role.
 type leadership struct {
@@ -30,10 +25,11 @@ type leadership struct {
 	// hasInput is set by input that arrived after the last advanceLeadership.
 	hasInput  bool
 	scheduler *refresh.Scheduler
-	// driver is nil unless an exchange runs.
-	driver *exchange.Driver
-	// exchangeStartedAt is the uptime at which driver was started.
-	exchangeStartedAt time.Duration
+	// drivers holds the exchanges that run, or whose records wait for the log.
+	drivers []*exchange.Driver
+	// proposed holds the subjects of the records in flight, and isVoiding is true if a command in flight voids every exchange.
+	proposed  []groupstate.Subject
+	isVoiding bool
 }
 
 func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
@@ -56,13 +52,6 @@ func (m *Member) queueCommand(from seat.Index, command *groupstate.Command) {
 	}
 }
 
-// shouldDeferCommands reports whether queued commands wait for the entry of the running exchange. One entry
-// is in flight at a time, so an entry of their own would delay that record, and thus every overdue shard.
-func (m *Member) shouldDeferCommands() bool {
-	l := m.leadership
-	return l.driver != nil && m.getUptime()-l.exchangeStartedAt < maxCommandDeferral && m.buildRefreshView().HasOverdueShard()
-}
-
 func (m *Member) advanceLeadership() {
 	if !m.log.IsLeader() {
 		m.leadership = nil
@@ -77,10 +66,18 @@ func (m *Member) advanceLeadership() {
 	}
 	l := m.leadership
 	l.hasInput = false
-	m.advanceExchange()
-	if !m.log.CanPropose() || m.state.Index != m.store.GetLastIndex() {
-		return
+	m.advanceExchanges()
+	if m.log.CanPropose() && m.state.Index == m.store.GetLastIndex() {
+		m.proposeEntries()
 	}
+	m.startExchanges()
+}
+
+// proposeEntries proposes one entry per finished record. The last one also holds the commands.
+func (m *Member) proposeEntries() {
+	l := m.leadership
+	// A topology or an adoption may change the roster or the shards.
+	l.proposed, l.isVoiding = nil, true
 	if m.hasUnloggedAdoption() {
 		m.proposeAdoption()
 		return
@@ -89,22 +86,24 @@ func (m *Member) advanceLeadership() {
 		m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: m.topology.Document}}))
 		return
 	}
-	record := m.takeRecord()
+	records := m.takeRecords()
 	var commands []groupstate.Command
 	if reports := m.collectTick(); reports != nil {
 		commands = append(commands, groupstate.Command{Tick: reports})
 	}
-	if len(commands) == 0 && m.shouldDeferCommands() {
-		return
-	}
 	commands = l.queue.TakeCommands(commands, &proposal.View{
-		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getLiveSeats(), IsExchangeRunning: l.driver != nil,
+		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getLiveSeats(), IsExchangeRunning: len(l.drivers) > 0,
 		OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4),
 	})
-	if record != nil || len(commands) > 0 {
-		m.log.ProposeEntry(groupstate.EncodeEntry(record, commands))
+	l.isVoiding = slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges)
+	var last *groupstate.Record
+	for _, record := range records {
+		if last != nil {
+			m.log.ProposeEntry(groupstate.EncodeEntry(last, nil))
+		}
+		last, l.proposed = record, append(l.proposed, record.Plan.Subject)
 	}
-	if l.driver == nil && !slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges) {
-		m.startExchange(record)
+	if last != nil || len(commands) > 0 {
+		m.log.ProposeEntry(groupstate.EncodeEntry(last, commands))
 	}
 }

@@ -31,6 +31,8 @@ type Queue struct {
 	items    []*queuedCommand
 	byDigest map[[32]byte]*queuedCommand
 	counts   [seat.Count]int
+	// AwaitsExchanges is true if TakeCommands has kept a command that would void a running exchange.
+	AwaitsExchanges bool
 }
 
 type queuedCommand struct {
@@ -77,7 +79,7 @@ func (q *Queue) AddCommand(from seat.Index, command *groupstate.Command, now tim
 
 // TakeCommands moves the valid commands from the queue to the end of commands.
 func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groupstate.Command {
-	view.Scheduler.ExhaustedCurve = 0
+	view.Scheduler.ExhaustedCurve, q.AwaitsExchanges = 0, false
 	if len(q.items) == 0 {
 		return commands
 	}
@@ -89,7 +91,9 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 	q.items = slices.DeleteFunc(q.items, func(item *queuedCommand) bool {
 		command := item.command
 		isFresh := view.Now-item.receivedAt < queueTimeout
-		if isFresh && (len(commands) == groupstate.MaxCommandCount || command.IsVoidingExchanges() && view.IsExchangeRunning) {
+		isBlocked := command.IsVoidingExchanges() && view.IsExchangeRunning
+		if isFresh && (len(commands) == groupstate.MaxCommandCount || isBlocked) {
+			q.AwaitsExchanges = q.AwaitsExchanges || isBlocked
 			return false
 		}
 		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey && request.Scheme.IsValid() {

@@ -53,8 +53,8 @@ type View struct {
 	IsRepairRunning bool
 	// Omitted holds, by shard, the members that its last refresh omitted although they were current.
 	Omitted map[uint32]seat.Set
-	// Proposed is the record that has just been proposed, or nil. State does not include it yet.
-	Proposed *groupstate.Record
+	// Unapplied holds the subjects of the running exchanges, and of the proposed records that State does not include yet.
+	Unapplied []groupstate.Subject
 }
 
 func (v *View) getCycleTime() time.Duration {
@@ -72,14 +72,14 @@ func (v *View) getOverdueBeforeMS() int64 {
 	return v.GroupTimeMS - (v.getCycleTime() + v.Settings.GetRefreshInterval()/20).Milliseconds()
 }
 
-// HasOverdueShard reports whether the slack is in use. It is reserved for faults: one
-// exchange runs at a time, so an optional wait in any of them delays every shard.
+// HasOverdueShard reports whether the slack is in use. It is reserved for faults, so
+// exchanges then run concurrently and without optional waits.
 func (v *View) HasOverdueShard() bool {
 	limitMS := v.getOverdueBeforeMS()
 	return slices.ContainsFunc(v.State.Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS < limitMS })
 }
 
-// Scheduler is the state of one term of leadership. One exchange runs at a time.
+// Scheduler is the state of one term of leadership.
 type Scheduler struct {
 	// ExhaustedCurve is the curve of the oldest create request that waits for free slots, or 0.
 	ExhaustedCurve curve.ID
@@ -102,11 +102,11 @@ func NewScheduler(leader seat.Index, tickInterval time.Duration) *Scheduler {
 // ChooseExchange returns the exchange that is due, if any, and counts it as started.
 // While both kinds are due, key generation and refresh alternate.
 func (s *Scheduler) ChooseExchange(view *View) (subject groupstate.Subject, invited seat.Set, isDue bool) {
-	// An overlap with the log raises the rate by 60%, but voids the ECDSA setups that were prepared for the proposed record.
-	if view.Proposed != nil && !view.HasOverdueShard() {
+	// An offer for a second shard voids the ECDSA setups that were prepared for the first.
+	if len(view.Unapplied) > 0 && !view.HasOverdueShard() {
 		return groupstate.Subject{}, 0, false
 	}
-	// The failure of one participant stalls the exchange, and so all shards.
+	// The failure of one participant stalls every exchange.
 	if view.Unstable != 0 && view.HasOverdueShard() {
 		view = new(*view)
 		view.Live &^= view.Unstable
@@ -140,9 +140,9 @@ func (s *Scheduler) CanGenerate(state *groupstate.State, live seat.Set) bool {
 	return live == seat.Full && next < groupstate.MaxShardCount && s.backoffs[uint32(next)].failureCount < maxKeygenFailureCount
 }
 
-// isAvailable reports false for a shard that is in backoff, or whose record is in flight.
+// isAvailable reports false for a shard that is in backoff, or whose last exchange is not yet applied.
 func (s *Scheduler) isAvailable(view *View, number uint32) bool {
-	return view.Now >= s.backoffs[number].retryAt && (view.Proposed == nil || view.Proposed.Plan.Subject.Shard != number)
+	return view.Now >= s.backoffs[number].retryAt && !slices.ContainsFunc(view.Unapplied, func(subject groupstate.Subject) bool { return subject.Shard == number })
 }
 
 // chooseKeygen returns a new shard on the curve with the fewest spare keys.
@@ -157,7 +157,8 @@ func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 	c := slices.MinFunc(curve.IDs, func(a, b curve.ID) int { return getSpareCount(a) - getSpareCount(b) })
 	isNeeded := getSpareCount(c) <= (settings.SpareShards-1)*settings.ShardSize
 	return view.State.GetKeygenSubject(c, view.State.GetNewShardSize(c, settings.ShardSize)),
-		isNeeded && next < groupstate.MaxShardCount && s.isAvailable(view, next) && view.Live == seat.Full
+		isNeeded && next < groupstate.MaxShardCount && s.isAvailable(view, next) && view.Live == seat.Full &&
+			!slices.ContainsFunc(view.Unapplied, groupstate.Subject.IsKeygen)
 }
 
 // chooseRefresh returns the shard that is due, if any: a requested one at once,

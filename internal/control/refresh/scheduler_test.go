@@ -59,7 +59,7 @@ func TestSchedulerChoosesByPriority(t *testing.T) {
 	markRepaired := func(_ *Scheduler, v *View) { v.State.Shards[1].Urgency = groupstate.UrgencyRepaired }
 	exhaustCurve := func(s *Scheduler, _ *View) { s.ExhaustedCurve = curve.Ed25519 }
 	stopMember := func(_ *Scheduler, v *View) { v.Live = v.Live.Without(6) }
-	proposeOldest := func(_ *Scheduler, v *View) { v.Proposed = &groupstate.Record{} }
+	proposeOldest := func(_ *Scheduler, v *View) { v.Unapplied = []groupstate.Subject{v.State.GetSubject(0)} }
 	type changes []func(*Scheduler, *View)
 	for name, test := range map[string]struct {
 		elapsed  time.Duration

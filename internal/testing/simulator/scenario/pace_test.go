@@ -100,3 +100,22 @@ func TestStalledExchangeOfAnOverdueShardDoesNotBlockCommands(t *testing.T) {
 		c.AdvanceTime(200 * time.Millisecond)
 	}
 }
+
+// Each flush stands for a sync of a network disk. One exchange at a time takes more than a 66th of the interval.
+func TestRefreshKeepsItsIntervalWith66ShardsAndCommands(t *testing.T) {
+	const interval, commandGap = 10 * time.Second, 80 * time.Millisecond
+	c := startCluster(t, topology.Settings{RefreshIntervalMS: interval.Milliseconds(), SpareShards: 33})
+	c.WaitUntil(recoveryTimeout, "66 shards", func() bool { return len(c.GetCertifiedState().Shards) >= 66 })
+	c.Latency = 20 * time.Millisecond
+	for _, node := range c.Nodes {
+		node.MaxFlushDelay = 16 * time.Millisecond
+	}
+	var maxAge time.Duration
+	for range 2 * interval / commandGap {
+		c.Nodes[0].StartCall(c.AuthorizeRequest(auth.Request{Operation: auth.EnableKey, KeyID: c.keyID}))
+		c.AdvanceTime(commandGap)
+		maxAge = max(maxAge, c.GetLeader().GetStatus().OldestShareAge)
+	}
+	t.Logf("the oldest share reached %v", maxAge)
+	require.Less(t, maxAge, interval)
+}
