@@ -38,7 +38,7 @@ func TestAnyOwnerSignsAndCancelsARecovery(t *testing.T) {
 	set := client.OwnerSet{Owners: [][]byte{phone, laptop}, RecoveryOwner: backup, RecoveryDelay: time.Hour}
 	owner, err := set.Encode()
 	require.NoError(t, err)
-	key, err := c.sdk.CreateKey(c.ctx, client.BIP340, client.CreateOptions{Owner: owner})
+	key, err := c.sdk.CreateKey(c.ctx, client.ECDSA, client.CreateOptions{Owner: owner})
 	require.NoError(t, err)
 	requireSigners := func(expected ...*ecdsa.PrivateKey) {
 		t.Helper()

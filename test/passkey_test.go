@@ -15,7 +15,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -180,7 +179,7 @@ func TestSignersRefuseAlteredAssertions(t *testing.T) {
 	}
 	// The last key is one of Ed25519, which signs the longest messages.
 	var key *client.Key
-	for _, scheme := range slices.Backward(schemes) {
+	for _, scheme := range []client.Scheme{client.ECDSA, client.BIP340, client.Ed25519} {
 		key, err = c.sdk.CreateKey(c.ctx, scheme, client.CreateOptions{Owner: owner})
 		require.NoError(t, err)
 		require.Equal(t, client.OwnerPasskey, key.OwnerType)
