@@ -16,7 +16,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -201,11 +200,11 @@ func checkFixture(t *testing.T, path string) {
 	})
 
 	// Every keystore is a copy, so the restart check needs all members. In a
-	// fixture that is older than the maximum absence, the lagging one has expired.
+	// fixture that is older than the maximum absence, members may have expired.
 	c.applyFault(history.ActionStart, listOtherNodes(laggingNode)...)
 	c.waitForStatus([]int{laggingNode}, func(status *client.NodeStatus) error {
 		if status.State == client.NodeExpired {
-			c.requireCommand(nil, "node", "readmit", strconv.Itoa(laggingNode))
+			c.requireCommand(nil, "node", "readmit", "0", "1", "2", "3", "4", "5", "6")
 		}
 		if status.State != client.NodeCurrent || status.Leader < 0 {
 			return fmt.Errorf("the state is %s and the leader is %d; waiting for %q", status.State, status.Leader, status.WaitingFor)

@@ -33,6 +33,8 @@ type Record struct {
 	Evidence evidence `cbor:"4,keyasint"`
 	// Doubted holds the peers whose silence began before this member's last order, and so may be its own absence.
 	Doubted seat.Set `cbor:"5,keyasint"`
+	// StopIndex is the last tick or record before that stop, and so is older than the limit.
+	StopIndex uint64 `cbor:"6,keyasint"`
 }
 
 type evidence int
@@ -117,7 +119,7 @@ func (t *Tracker) ObserveHeartbeat(from seat.Index, seen seat.Set, isAdmitted bo
 		seen = seen.Without(t.self)
 	} else if seen.Has(t.self) && t.IsAway() {
 		// The clock was wrong, or the disk was restored.
-		seen, t.record.Evidence = seat.Full, evidenceNone
+		seen, t.record.Evidence, t.record.StopIndex = seat.Full, evidenceNone, 0
 	}
 	t.isUrgent = t.isUrgent || t.record.Unseen&seen != 0
 	t.record.Unseen &^= seen
@@ -147,6 +149,21 @@ func (t *Tracker) ObserveOrderSerial(index seat.Index, serial, logIndex uint64) 
 
 // GetDoubtedPeers returns the peers for whose presence this member accepts another member's word.
 func (t *Tracker) GetDoubtedPeers() seat.Set { return t.record.Doubted }
+
+// ObserveLog records the index of the last tick or record. The log does not grow while this member is away.
+func (t *Tracker) ObserveLog(timedIndex uint64) {
+	if t.IsAway() {
+		t.record.StopIndex = timedIndex
+	}
+}
+
+// GetStopIndex returns an entry that is older than the limit by a confirmed stop of this member, or 0.
+func (t *Tracker) GetStopIndex() uint64 {
+	if t.record.Evidence == evidenceOwnClock {
+		return 0
+	}
+	return t.record.StopIndex
+}
 
 // ConfirmDowntime reports that the peers agree with this member's wall clock.
 func (t *Tracker) ConfirmDowntime() {

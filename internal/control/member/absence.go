@@ -64,9 +64,12 @@ func (a *authority) isBeingReadmitted(index seat.Index) bool {
 
 // isExpired reports whether a seat that holds the log through heldIndex is refused for its absence. It needs no quorum.
 func (a *authority) isExpired(index seat.Index, heldIndex uint64) bool {
-	member := &a.state.Seats[index]
-	return a.absences.IsUnseen(index) || index != a.self &&
-		(member.IsExpired && heldIndex < member.BehindIndex && !a.isBeingReadmitted(index) || a.getAbsence(index, heldIndex) > a.topology.Settings.GetMaxAbsence())
+	if isUnseen := a.absences.IsUnseen(index); isUnseen || index == a.self {
+		return isUnseen
+	}
+	member, stopIndex := &a.state.Seats[index], a.absences.GetStopIndex()
+	lacksOldEntry := member.IsExpired && heldIndex < member.BehindIndex || member.BehindIndex != 0 && member.BehindIndex <= stopIndex && heldIndex < stopIndex
+	return lacksOldEntry && !a.isBeingReadmitted(index) || a.getAbsence(index, heldIndex) > a.topology.Settings.GetMaxAbsence()
 }
 
 // getExpiredPeers returns the peers that this member refuses for their absence.
@@ -136,6 +139,7 @@ func (m *Member) observeAbsence(from seat.Index) {
 // advanceAbsences passes the orders and the last tick to the tracker, and stores its record.
 func (m *Member) advanceAbsences() {
 	tracker, certifiedIndex := m.authority.absences, m.store.GetCertifiedIndex()
+	tracker.ObserveLog(m.state.GetLastTimedIndex())
 	for i := range seat.Full.All() {
 		tracker.ObserveOrderSerial(i, m.topology.getOrders(i).ReadmitSerial+m.state.Roster.Serials[i], certifiedIndex)
 		if member := &m.state.Seats[i]; member.IsVacant || member.BehindIndex == 0 && m.state.TickIndex != m.observedTickIndex {

@@ -150,7 +150,7 @@ func (c *checker) observeDelivery(packet *Packet) {
 		return
 	}
 	switch status := packet.To.GetStatus(); {
-	case status.Seats[from].State == member.StateUnreachable:
+	case status.Seats[from].State == member.StateUnreachable && (status.Seats[from].Absence == 0 || sent.ReceiverState == member.StateExpired):
 		// The receiver refuses the sender, but flags it only after its own catch-up, and not if it was cut off itself.
 	case status.Seats[from].State != member.StateExpired || sent.State == member.StateExpired && link.deliveredAt == g.now:
 		c.checkAdmission(packet, sent.Heartbeat, &status)

@@ -147,6 +147,20 @@ func TestOutageAddsToAnEarlierAbsence(t *testing.T) {
 	c.waitForLeader(c.Nodes[1:]...).RefreshKey(c.keyID)
 }
 
+// The member's clock hides its downtime, as a thief would.
+func TestMemberThatLacksAnEntryFromBeforeAnOutageIsRefusedWhateverItClaims(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	absent, others := c.Nodes[0], c.Nodes[1:]
+	absent.Kill()
+	c.AdvanceTime(maxAbsence / 4)
+	killNodes(others...)
+	c.AdvanceTime(longAbsence)
+	c.readmitNodes(others...)
+	absent.ClockOffset = -2 * longAbsence
+	startNodes(c.Nodes[:]...)
+	c.requireExpired(absent)
+}
+
 func TestResetClockAdmitsNoOtherMemberAfterAnOutage(t *testing.T) {
 	c := startCluster(t, expirySettings)
 	killNodes(c.Nodes[:]...)
