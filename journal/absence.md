@@ -81,3 +81,50 @@ catch-up after a start or a pause, it shows such a peer as `unreachable`. Showin
 
 A corrupt member can still pass the log to an expired one. The others cannot tell that from a timely catch-up by one honest peer, which P4 promises,
 without a trusted clock. Requiring an order after every catch-up that no quorum saw would break that promise.
+
+## Without a quorum
+
+Release 5de5922 defined absence by missed entries, and a group without a quorum writes none. With a limit of 40 s, a member was admitted
+after 65 s if all had been stopped. With 4 members away, the signers of the last certificate were exempt, so status and admission disagreed.
+The owner withdrew the exception, and asked that neither a clock jump nor 3 wrong clocks expire anybody. On 5de5922 both could: a jump of all clocks, and 3 clocks that were set back.
+
+One principle replaces the exemptions (`ResumedAtMS`, `canExclude`, the last certificate) and the lower of two wall clocks: absence is measured on
+monotonic clocks by whoever runs, and a wall clock measures only a member's own downtime. The aim was one measurement and less code. **That was missed:** there are
+three, the log's, each peer's and the member's own, and about 330 more lines. Each has a history that the others cannot see, and the old rules must stay for replay.
+
+| option | verdict |
+| --- | --- |
+| Only the log, with outages counted | A jump of all clocks looks like an outage. And a member that ran through the outage of 6 others would expire. |
+| Only ages that members pass on, taking the lowest | Not built. Each hop loses its latency, so ages grow too slowly, and one clock that is set back admits everybody. The evidence of a catch-up is lost with the peer that saw it. |
+| Only each peer's own count | A peer that was down counts too little, and passes the log on. Nobody counts while all 7 are down. |
+| Only the member's own downtime | A thief denies it, and a partition is none. |
+| A tick adds at most 2 tick periods | Built first. With short periods a tick waits 600 ms for a report, so the log counted 10% too little. A median that moves between two clocks would also add the cap each time. |
+| A tick adds its change of time if that is within 2 periods and 1 s, in either direction, and otherwise nothing | **Chosen.** Small clock errors cancel. |
+
+A model review of the design, before it was built, found five points:
+
+| finding | answer |
+| --- | --- |
+| A peer that overrules a downtime must count its own. | `HeartbeatAge` does (`TestOutageAddsToAnEarlierAbsence`). |
+| One reset clock would overrule the whole group. | A member whose clock went back reports nobody as seen. |
+| An order from before a long outage would still admit its member. | A readmitted member does not report itself as seen, so peers that were away since need a new order. |
+| The monotonic clock omits a suspend. | Not changed: it looks like a clock jump, and only the peers count it. It is in the known limits. |
+| False claims of 3 members must not stop the others. | `TestThreeMembersThatClaimExpiriesDoNotStopTheOthers`. |
+
+Wrong guesses:
+
+- A member's own order first reset its count of all peers, since it was the one cut off. Of 4 members that were each cut off, the first to be
+  readmitted then served the log to the others. It now forgives only the peers that the largest side admits.
+- A peer's word that it had been running first sufficed after an outage. That admitted a copy that lacked entries from before the outage, which 5de5922 refused. `StopIndex` refuses it again.
+- In 6 of about 160 random seeds the group did not recover. In at least 4, a member in its restart check refused peers that showed no expiry themselves, and no remedy named them. Its remedy now does.
+
+The limit that one corrupt member can readmit an expired one stays. In `TestTwoAbsencesDoNotAddUp`, only node 0 sees node 6 return in time, and P4 requires its admission.
+The other 5 receive the same messages if node 0 is corrupt and serves a copy later. No rule admits the first and refuses the second.
+
+The record of `control/absence` is one row of the log store, written once per tick period (30 s by default). Its cost was not measured.
+
+## Machines that lose or leak shares
+
+tmpfs overwrites in place, so the keystore's check accepted it. A node now refuses both directories there, because one power failure of the group would erase every key.
+It also refuses a kernel that offers hibernation while swap on a disk is active. An open `memfd_secret` would make the kernel refuse hibernation instead, but a
+system call filter of an installed unit may end the process for that call, so it was not tried. A memory snapshot restores the boot ID and the witness alike, so the docs state it.
