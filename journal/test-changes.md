@@ -252,3 +252,30 @@ The order's specified behaviour changed, so each test that expected it to end th
 | `TestOwnerChangesNeedTheirSignatures`, and the clients of `test/independent` | A `SetOwner` without a recovery owner sets `remove_recovery_owner`. The test also requires the rejection without it. | The specified behaviour changed. |
 | `TestLogDecidesTheLargestOwnerChange` | The relying party is `b.c`, not `b`, which is a public suffix. | As strict: each passkey still has 200 bytes. |
 | `TestLabelNamesOneKeyForEveryCredentialAndTopology` | Half of the races have a caller's request ID. | Stricter. |
+
+## The TypeScript SDK runs on the agent
+
+Its own routing, topology and verification are deleted, and with them their tests. The other TypeScript tests now reach the Go code.
+
+| deleted TypeScript test | covered by |
+| --- | --- |
+| `verification`: "no altered signature is returned" | `TestInvalidSignatureIsNeverReturned`, and the new `TestSignatureWithHighSIsNeverReturned` and `TestSignatureUnderAnotherKeyIsRefused` |
+| "3 members cannot alter a key record, and 4 altered records confirm nothing", "the attested answer to another creation is not accepted" | `TestCreationRejectsTheKeyOfThreeCorruptMembers`, `TestEachKeyFieldIsAttestedOrBound` |
+| "3 members cannot make a refusal final", and `retry`: each scenario of `retry-scenarios.json` | `TestRetryAndDenialScenarios`, on the same file |
+| "only 4 attestations make the refusal of a change final" | `TestRejectionIsFinalOnlyWithFourAttestations` |
+| "the client follows rotated member keys, and accepts only certified links" | `TestClientFollowsTheRosterChain`, `TestInvalidChainIsRefused` |
+| "4 valid parts of a roster proof replace the links" | `TestProofNeedsFourPartsOfOneEpochRosterAndGroupKey`, `TestFourRestartedMembersProveTheRosterWithoutLinks` |
+| "attestations under member keys of different rosters do not add up" | `TestReplacedMemberKeyDoesNotAttest` |
+| `operators`: "a client follows the chain of operators, and refuses those who were replaced", "each signature of a document is needed", "one operator cannot raise the version without removing a credential" | `TestHandoverNeedsBothQuorumsAndEndsTheOldOne`, `TestNoAlteredByteChangesAQuorumDocument`, `TestOneOperatorCanOnlyRevoke` |
+| `creation`: "a bulk creation returns to a group that regains its quorum", "a batch with a request ID never leaves a group without a quorum" | `TestBulkCreationReturnsToAGroupThatRegainsItsQuorum`, `TestCreationAvoidsGroupsWithoutSpareKeysOrQuorum` |
+| `queue`: "the queue starts the newest signature, but that of a hot key last", "512 signatures wait, and after a refusal one window until the queue is empty", "a batch stops at overloaded for that group only", "a new budget has 3 hedges and 256 failovers, and 10 successes pay for another" | `TestQueueStartsColdKeysAndThenTheNewest`, `TestQueueHoldsABurstAndShedsLastingOverload`, `TestBatchKeepsOneWindowInFlightAndStopsAtARefusal`, `TestBudgetStartsSmallAndOnlySuccessesRefillIt` |
+| "an abort or no_quorum ends a waiting signature, which is never sent", "the surplus for a group whose members do not answer gets no_quorum" | `TestGroupWithoutQuorumGetsNoQuorum`, and in TypeScript "errors name a missing agent or quorum, and an abort or close ends a call" |
+| `overload`: "each attempt carries the remaining time, and a late one is cancelled", "overloaded keeps its delay, for which the client pauses after 4 refusals" | `TestLateAttemptGetsASuccessor`, `TestRetriesAfterOverloadAreBounded`, and in TypeScript "a flood gets signatures or overloaded with its delay, and the next call succeeds" |
+| `connection`, all 9 and their variants: faults of `node:http2` sessions, size limit, abort, interceptors, handshake timeout, probes, pings, close | Nothing: that transport is gone, and Go's is `net/http`. `TestCallsSucceedWithThreeMembersDown` and "every signature succeeds during a rolling restart" use it under faults. |
+| Rules that only TypeScript had: "a signature that has waited for half of the timeout is refused when another arrives", "a throttle starts with 4 calls, grows with successes, and shrinks with refusals to a pause", "a client opens no connection at a refusal, but leaves a member that gives it no signatures", "a client prefers its one connection until it has had 64 successes", "in an overloaded group, 8 successes count as one toward a further connection", "a read and its roster proof start at the same 4 members, and the proof continues past a silent one", and the 9 cases of `retry` about opening connections | Nothing: the rules are gone. "a blocked event loop fails no call that the agent has answered" replaces the case of a blocked event loop. |
+
+| changed test | change | verdict |
+| --- | --- | --- |
+| "each method and adapter refuses a value of the wrong type before it sends a request" | It counts frames, not calls of an interceptor. | As strict, with 4 more values. |
+| "null, undefined and empty values mean that an option is absent", "any owner of a set signs, and cancels a recovery" | A creation must refuse empty values, and dropping a recovery owner needs its option. | The specified behaviour changed. |
+| `TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection` | It moved to `apihandler`, whose limit is in bytes. | The same steps and assertions. |

@@ -1,60 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Authorizer, RequestFields } from "../src/authorization.js";
-import type { KeyConfirmer } from "../src/confirmation.js";
-import { type CreateOptions, Creation } from "../src/creation.js";
-import { DilmunError } from "../src/errors.js";
 import { type Key, type Profile, loadProfile } from "../src/index.js";
 import { parseKeyId } from "../src/key-id.js";
-import type { Router } from "../src/router.js";
 import { SHARD_SIZE, assertRefusal, startCluster } from "./cluster.js";
 
 const cluster = await startCluster();
 const listIds = (keys: Key[]) => keys.map((key) => key.id);
-
-/** Creates batches of one key on mock groups, which fail with the code that getFailure returns. */
-function createKeys(
-  groupCount: number,
-  count: number,
-  options: CreateOptions,
-  getFailure: (group: number) => DilmunError["code"] | undefined,
-) {
-  const topology = { groups: Array.from({ length: groupCount }), homeGroupCount: groupCount, shardSize: 1 };
-  const authorizer = {
-    authorizeRequest: async (_: string, fields: RequestFields, { requestId }: CreateOptions) => ({
-      body: { ...fields, authorization: { credentialId: "backend", requestId } },
-    }),
-  };
-  const confirmer = {
-    fetchKeys: async ({ group }: { group: number }) => {
-      const code = getFailure(group);
-      if (code) throw new DilmunError(code, `group ${group}`);
-      return [{}];
-    },
-  };
-  return new Creation(
-    { topology, hasQuorum: () => true } as unknown as Router,
-    authorizer as unknown as Authorizer,
-    confirmer as unknown as KeyConfirmer,
-    "ed25519",
-    options,
-  ).createKeys(count);
-}
-
-test("a batch with a request ID never leaves a group without a quorum", async () => {
-  const groups: number[] = [];
-  const creation = createKeys(8, 1, { requestId: "order-1" }, (group) =>
-    groups.push(group) === 1 ? "no_quorum" : undefined,
-  );
-  await assert.rejects(creation, { code: "no_quorum" });
-  assert.equal(groups.length, 1);
-});
-
-test("a bulk creation returns to a group that regains its quorum", async () => {
-  let attemptCount = 0;
-  const keys = await createKeys(2, 20, {}, (group) => (group === 0 || ++attemptCount === 10 ? "no_quorum" : undefined));
-  assert.equal(keys.length, 20);
-});
 
 test("a request ID names the same keys after groups are added, with an old profile and in the Go SDK", async () => {
   const profile = cluster.profilePath;
