@@ -54,12 +54,15 @@ func (c *cluster) startAgent(flags ...string) *agentProcess {
 		return new(net.Dialer).DialContext(ctx, "unix", path)
 	}}
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	stop := sync.OnceFunc(func() {
+	stop := func() {
+		if command.ProcessState != nil {
+			return
+		}
 		transport.CloseIdleConnections()
 		require.NoError(c.t, command.Process.Signal(syscall.SIGTERM))
 		require.NoError(c.t, command.Wait())
 		require.NoFileExists(c.t, path)
-	})
+	}
 	c.t.Cleanup(stop)
 	var result map[string]string
 	require.NoError(c.t, json.NewDecoder(output).Decode(&result))

@@ -78,7 +78,10 @@ const OPTION_READERS = {
   bitcoinPrefix: readOptionalString,
   group: readPrimitive("number"),
   interceptors: (name: string, value: unknown) =>
-    readArray(name, value as unknown[]).map((item, index) => readFunction(`${name}[${index}]`, item)),
+    checkArgument(
+      readArray(name, value as unknown[]).length === 0,
+      "interceptors is not supported, because an agent makes the attempts; wrap the client's methods instead",
+    ),
   label: readOptionalString,
   merkleRoot: readOptionalBytes,
   newOwnerSigner: (name: string, value: unknown) => [value].flat().map((signer) => readFunction(name, signer)),
@@ -87,6 +90,7 @@ const OPTION_READERS = {
   ownerType: readOptionalString,
   pageSize: readPrimitive("number"),
   path: (name: string, value: unknown) => readArray(name, value as unknown[]),
+  removeRecoveryOwner: readPrimitive("boolean"),
   requestId: readOptionalString,
   signal: readSignal,
   taproot: readPrimitive("boolean"),

@@ -1,20 +1,17 @@
-import type { Interceptor } from "@connectrpc/connect";
-import { AgentBackend } from "./agent.js";
+import { Agent, type ChangeMethod, MAX_BATCH_SIZE, type SignTask } from "./agent.js";
 import { checkType, readArray, readBytes, readObject, readOptions, readString } from "./arguments.js";
-import type { RequestFields } from "./authorization.js";
-import type { Backend, KeyMethod } from "./backend.js";
-import { MAX_BATCH_SIZE, runBatch } from "./batch.js";
-import { ClusterBackend } from "./cluster.js";
-import type { CreateOptions } from "./creation.js";
+import { type RequestFields, checkRequestId } from "./authorization.js";
+import { Channel } from "./channel.js";
 import { DIGEST_SIZE, type Derivation, validateDerivation } from "./derivation.js";
 import { DilmunError, checkArgument, checkRange, getErrorMessage } from "./errors.js";
 import { type Scheme, checkSchemeName, parseKeyId } from "./key-id.js";
 import type { Key } from "./key.js";
 import { MAX_DELAY_MS, MIN_DELAY_MS } from "./owner-set.js";
-import type { OwnerSigner } from "./owner.js";
+import type { OwnerSigner, OwnerType } from "./owner.js";
+import { PrivateAgent } from "./private-agent.js";
 import { type Profile, loadProfile, readProfile } from "./profile.js";
-import { WINDOW_SIZES } from "./queue.js";
 import type { Signature } from "./signature.js";
+import { SocketAgent } from "./socket-agent.js";
 
 const DEFAULT_TIMEOUT_MS = 1900;
 /** A request expires after 150 s. */
@@ -26,15 +23,31 @@ export interface ClientOptions {
   /**
    * Bounds a signature or a read, retries included, and the time for which a change
    * waits for a quorum. With a quorum, a change may take 35 s. The default is 1,900.
-   * For a signature that waits behind a burst of others, it counts from the end of that wait.
    */
   timeoutMs?: number;
-  /** Connect interceptors that see every attempt, for example for tracing. */
-  interceptors?: Interceptor[];
 }
 
 export interface CallOptions {
   signal?: AbortSignal;
+}
+
+export interface CreateOptions extends CallOptions {
+  /**
+   * Names the keys for good: a repetition with the same credential returns
+   * the same keys, or "conflict" if its scheme, count or owner differs.
+   */
+  requestId?: string;
+  /**
+   * Names one key of the scheme for good, whatever the credential: findKey and a repetition
+   * return that key. A repetition with another owner gets "conflict". If requestId names a key already, that key gets the label.
+   */
+  label?: string;
+  /** A result of encodeOwner. Signing then needs the owner's signature too. */
+  owner?: Uint8Array;
+  /** The type of owner. Without it, an owner that could be a secp256k1 key is refused. */
+  ownerType?: OwnerType;
+  /** Puts all keys into one group. By default they are spread over all groups. */
+  group?: number;
 }
 
 export interface OwnerCallOptions extends CallOptions {
@@ -45,6 +58,8 @@ export interface OwnerCallOptions extends CallOptions {
 export interface SetOwnerOptions extends OwnerCallOptions {
   /** One signer for each owner that the key does not have yet, which proves that it has its private key. */
   newOwnerSigner: OwnerSigner | readonly OwnerSigner[];
+  /** setOwner needs it if the key has a recovery owner and owner has none. */
+  removeRecoveryOwner?: boolean;
 }
 
 export interface SignOptions extends Derivation, OwnerCallOptions {
@@ -66,40 +81,49 @@ export interface ListOptions extends CallOptions {
 }
 
 /**
- * A client of one cluster; one is enough for a process. It sends each request directly
- * to a member of the key's group, and hedges, fails over and retries by itself. It trusts no
- * single server: it verifies every signature against the key ID, and has 4 members confirm every key.
- * A client from openAgent leaves all of that to the agent.
+ * A client of one cluster; one is enough for a process. An agent, which is the Go SDK in another process, does its routing,
+ * hedging and failover. That trusts no single server: it verifies every signature against the key ID, and has 4 members confirm every key.
  */
 export class DilmunClient {
-  readonly #backend: Backend;
+  readonly #agent: Agent;
 
-  private constructor(backend: Backend) {
-    this.#backend = backend;
-  }
-
-  /** Takes a profile or the path of one. It uses the network only if the profile has no topology. */
-  static async open(source: Profile | string, options?: ClientOptions): Promise<DilmunClient> {
-    const { timeoutMs, interceptors } = readClientOptions(options);
-    checkArgument(Boolean(source), "the profile is missing; pass the path of profile.json");
-    const profile = readProfile(typeof source === "string" ? await loadProfile(source) : source);
-    return new DilmunClient(await ClusterBackend.open(profile, timeoutMs, interceptors));
+  private constructor(agent: Agent) {
+    this.#agent = agent;
   }
 
   /**
-   * Takes the socket of `dilmun agent`, which holds the credential and does this client's routing and
-   * verification at a fraction of the cost. A call waits up to timeoutMs for an agent that starts or restarts.
+   * Takes a profile or the path of one, and starts a private agent, which it restarts if it dies.
+   * The agent ends with close or with this process. It uses the network only if the profile has no topology.
    */
-  static async openAgent(socketPath: string, options?: Pick<ClientOptions, "timeoutMs">): Promise<DilmunClient> {
-    const { timeoutMs, interceptors } = readClientOptions(options);
-    checkArgument(interceptors.length === 0, "options has interceptors, which a client of the agent does not run");
-    checkArgument(readString("socketPath", socketPath) !== "", "socketPath is empty; pass the agent's --socket");
-    return new DilmunClient(await AgentBackend.open(socketPath, timeoutMs));
+  static async open(source: Profile | string, options?: ClientOptions): Promise<DilmunClient> {
+    const timeoutMs = readTimeout(options);
+    checkArgument(Boolean(source), "the profile is missing; pass the path of profile.json");
+    const profile = readProfile(typeof source === "string" ? await loadProfile(source) : source);
+    const channel = new Channel(new PrivateAgent(profile, timeoutMs), timeoutMs);
+    await channel.connect().catch((cause: unknown) => {
+      throw cause instanceof DilmunError ? cause : channel.wrapFailure(cause);
+    });
+    return new DilmunClient(new Agent(channel, true));
   }
 
-  /** Closes the connections. Calls in flight fail. */
+  /**
+   * Takes the socket of `dilmun agent`, which holds the credential and may serve several
+   * processes. A call waits up to timeoutMs for an agent that starts or restarts.
+   */
+  static async openAgent(socketPath: string, options?: ClientOptions): Promise<DilmunClient> {
+    const timeoutMs = readTimeout(options);
+    checkArgument(readString("socketPath", socketPath) !== "", "socketPath is empty; pass the agent's --socket");
+    const agent = new Agent(new Channel(new SocketAgent(socketPath), timeoutMs), false);
+    await agent.getIdentity().catch((error: unknown) => {
+      agent.channel.close();
+      throw error;
+    });
+    return new DilmunClient(agent);
+  }
+
+  /** Ends a private agent, or the connection to another. Calls in flight fail. */
   close(): void {
-    this.#backend.close();
+    this.#agent.channel.close();
   }
 
   /** Creates one key. See createKeys. */
@@ -111,9 +135,7 @@ export class DilmunClient {
   /** Returns the confirmed record of the key that was created with a label, or fails with "key_not_found". */
   async findKey(scheme: Scheme, label: string, options?: { signal?: AbortSignal }): Promise<Key> {
     checkSchemeName(scheme);
-    const fields = { label: readOptions({ label }).label, signal: readOptions(options).signal, findOnly: true };
-    const [key] = await this.#backend.createKeys(scheme, 1, fields);
-    return key!;
+    return this.#agent.findKey(scheme, { label: readOptions({ label }).label, signal: readOptions(options).signal });
   }
 
   /**
@@ -122,7 +144,15 @@ export class DilmunClient {
    */
   async createKeys(scheme: Scheme, count: number, options?: CreateOptions): Promise<Key[]> {
     checkSchemeName(scheme);
-    return this.#backend.createKeys(scheme, count, readOptions(options));
+    const fields = readOptions(options);
+    for (const name of ["label", "requestId", "owner"] as const) {
+      // An unset variable would otherwise give a key that cannot be found again, or that has no owner.
+      checkArgument(
+        options?.[name] == null || fields[name] !== undefined,
+        `${name} is empty; omit it, or give it a value`,
+      );
+    }
+    return this.#agent.createKeys(scheme, count, fields);
   }
 
   /**
@@ -130,7 +160,8 @@ export class DilmunClient {
    * The signature has been verified under the public key to which keyId is bound.
    */
   async sign(keyId: string, message: Uint8Array, options?: SignOptions): Promise<Signature> {
-    return this.#signInput(readSignInput(keyId, message, options));
+    const task = readSignInput(keyId, message, options);
+    return this.#agent.signMessage(task, task.options.signal);
   }
 
   /**
@@ -145,21 +176,21 @@ export class DilmunClient {
     const tasks = inputs.map((fields, index) => {
       try {
         const { keyId, message, ...inputOptions } = readObject("the input", fields);
-        const input = readSignInput(keyId, message, inputOptions);
-        return { group: input.id.group, run: (shared: AbortSignal) => this.#signInput(input, shared) };
+        return readSignInput(keyId, message, inputOptions);
       } catch (cause) {
         throw new DilmunError("invalid_argument", `inputs[${index}]: ${getErrorMessage(cause)}`, { cause });
       }
     });
-    return runBatch(tasks, WINDOW_SIZES.ecdsa, signal);
+    return this.#agent.signBatch(tasks, signal);
   }
 
   /**
    * Returns the record on which 4 members agree, which includes every acknowledged change. If the
-   * group has no quorum, it returns one member's record after the timeout, with isConfirmed false; the agent fails instead.
+   * group has no quorum, it returns one member's record after the timeout, with isConfirmed false, or after openAgent fails.
    */
-  getKey(keyId: string, options?: CallOptions): Promise<Key> {
-    return this.#fetchKey("getKey", keyId, {}, options);
+  async getKey(keyId: string, options?: CallOptions): Promise<Key> {
+    parseKeyId(keyId);
+    return this.#agent.getKey(keyId, readOptions(options).signal);
   }
 
   /**
@@ -171,37 +202,37 @@ export class DilmunClient {
     checkRange("pageSize", pageSize, 1, MAX_PAGE_SIZE);
     let group = afterKeyId === undefined ? 0 : parseKeyId(afterKeyId).group;
     do {
-      const { keys, hasMore } = await this.#backend.fetchPage({ group, keyId: afterKeyId, count: pageSize }, signal);
+      const { keys, hasMore } = await this.#agent.listKeys({ group, keyId: afterKeyId, count: pageSize }, signal);
       yield* keys;
       afterKeyId = hasMore ? keys.at(-1)?.id : undefined;
       if (!hasMore) group++;
-    } while (afterKeyId !== undefined || group < (await this.#backend.getGroupCount(signal)));
+    } while (afterKeyId !== undefined || group < (await this.#agent.getIdentity(signal)).groupCount);
   }
 
   /** Refreshes the shard of a key with new keys of every live member, and returns when 4 members have stored the new epoch. */
   refreshKey(keyId: string, options?: CallOptions): Promise<Key> {
-    return this.#fetchKey("refreshKey", keyId, {}, options);
+    return this.#changeKey("refreshKey", keyId, {}, options);
   }
 
   /** Stops a key from signing. */
   disableKey(keyId: string, options?: CallOptions): Promise<Key> {
-    return this.#fetchKey("disableKey", keyId, {}, options);
+    return this.#changeKey("disableKey", keyId, {}, options);
   }
 
   /** Lets a disabled key sign again. */
   enableKey(keyId: string, options?: CallOptions): Promise<Key> {
-    return this.#fetchKey("enableKey", keyId, {}, options);
+    return this.#changeKey("enableKey", keyId, {}, options);
   }
 
   /** Disables a key now, and deletes it after delayMs, which is between 5 minutes and 365 days. */
   async scheduleDeletion(keyId: string, delayMs: number, options?: OwnerCallOptions): Promise<Key> {
     checkRange("delayMs", delayMs, MIN_DELAY_MS, MAX_DELAY_MS);
-    return this.#fetchKey("scheduleDeletion", keyId, { deletionDelayMs: BigInt(delayMs) }, options);
+    return this.#changeKey("scheduleDeletion", keyId, { deletionDelayMs: BigInt(delayMs) }, options);
   }
 
   /** Cancels a pending deletion. The key stays disabled. */
   cancelDeletion(keyId: string, options?: CallOptions): Promise<Key> {
-    return this.#fetchKey("cancelDeletion", keyId, {}, options);
+    return this.#changeKey("cancelDeletion", keyId, {}, options);
   }
 
   /**
@@ -222,56 +253,48 @@ export class DilmunClient {
 
   /** Ends a pending recovery. ownerSigner signs as any current owner. */
   cancelRecovery(keyId: string, options: OwnerCallOptions): Promise<Key> {
-    return this.#fetchKey("cancelRecovery", keyId, {}, options);
+    return this.#changeKey("cancelRecovery", keyId, {}, options);
   }
 
-  async #changeOwners(method: KeyMethod, keyId: string, owner: Uint8Array, options: SetOwnerOptions): Promise<Key> {
-    const fields = { owner: readBytes("owner", owner) };
-    const { newOwnerSigner } = readOptions(options);
+  async #changeOwners(method: ChangeMethod, keyId: string, owner: Uint8Array, options: SetOwnerOptions): Promise<Key> {
+    const { newOwnerSigner, removeRecoveryOwner } = readOptions(options);
+    const fields = { owner: readBytes("owner", owner), removeRecoveryOwner };
     checkArgument(
       newOwnerSigner !== undefined,
       "options.newOwnerSigner is missing; the new owner must sign the request",
     );
-    return this.#fetchKey(method, keyId, fields, options, [newOwnerSigner].flat());
+    return this.#changeKey(method, keyId, fields, options, [newOwnerSigner].flat());
   }
 
-  async #signInput(
-    { id, fields, options }: ReturnType<typeof readSignInput>,
-    signal = options.signal,
-  ): Promise<Signature> {
-    signal?.throwIfAborted();
-    return this.#backend.signMessage(id, fields, {
-      ownerSigner: options.ownerSigner,
-      requestId: options.requestId,
-      signal,
-    });
-  }
-
-  async #fetchKey(
-    method: KeyMethod,
+  async #changeKey(
+    method: ChangeMethod,
     keyId: string,
-    fields: RequestFields,
+    fields: Omit<RequestFields, "keyId">,
     options?: OwnerCallOptions,
     newOwnerSigners?: OwnerSigner[],
   ): Promise<Key> {
     const { ownerSigner, signal } = readOptions(options);
     parseKeyId(keyId);
-    return this.#backend.fetchKey(method, { ...fields, keyId }, { ownerSigner, newOwnerSigners, signal });
+    return this.#agent.changeKey(method, { ...fields, keyId }, { ownerSigner, newOwnerSigners }, signal);
   }
 }
 
-function readClientOptions(options: ClientOptions | undefined): Required<ClientOptions> {
-  const { timeoutMs = DEFAULT_TIMEOUT_MS, interceptors = [] } = readOptions(options);
+function readTimeout(options: ClientOptions | undefined): number {
+  const { timeoutMs = DEFAULT_TIMEOUT_MS } = readOptions(options);
   checkRange("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS);
-  return { timeoutMs, interceptors };
+  return timeoutMs;
 }
 
 /** Returns validated copies, which let the caller reuse its buffers as soon as its call returns a promise. */
-function readSignInput(keyId: string, message: Uint8Array, options: SignOptions | undefined) {
+function readSignInput(
+  keyId: string,
+  message: Uint8Array,
+  options: SignOptions | undefined,
+): SignTask & { options: SignOptions } {
   message = readBytes("message", message);
   options = readOptions(options);
-  const id = parseKeyId(keyId);
-  const { scheme } = id;
+  checkRequestId(options.requestId);
+  const { scheme } = parseKeyId(keyId);
   checkArgument(
     message.length <= MAX_MESSAGE_SIZE,
     `message has ${message.length} bytes, expected at most ${MAX_MESSAGE_SIZE}`,
@@ -282,7 +305,7 @@ function readSignInput(keyId: string, message: Uint8Array, options: SignOptions 
   );
   validateDerivation(scheme, options);
   const { path = [], taproot, merkleRoot } = options;
-  return { id, fields: { keyId, message, path: [...path], taproot, merkleRoot }, options };
+  return { scheme, fields: { keyId, message, path: [...path], taproot, merkleRoot }, options };
 }
 
 export function checkClient(client: DilmunClient): void {

@@ -1,4 +1,4 @@
-import { ConnectError } from "@connectrpc/connect";
+import { fromBinary } from "@bufbuild/protobuf";
 import { type ErrorDetail, ErrorDetailSchema } from "./generated/dilmun/v1/keys_pb.js";
 
 const RETRYABLE_CODES = ["no_capacity", "no_quorum", "overloaded", "rate_limited", "unavailable"] as const;
@@ -23,7 +23,6 @@ export type ErrorCode =
  */
 export type Outcome = "rejected" | "unknown";
 
-export const QUORUM_REMEDY = "run 'dilmun status' and bring at least 4 members back";
 const UNKNOWN_OUTCOME_NOTE = " (the outcome is unknown: the change may have taken effect, or may still do so)";
 
 /** A failure with a stable code. An aborted call rejects with the reason of its signal instead. */
@@ -49,22 +48,17 @@ export class DilmunError extends Error {
   }
 }
 
-/** Sets the outcome of a DilmunError, and returns error. */
-export function setOutcome<Failure>(error: Failure, outcome: Outcome): Failure {
-  if (error instanceof DilmunError) {
-    error.outcome = outcome;
-    error.message = error.message.replaceAll(UNKNOWN_OUTCOME_NOTE, "");
-    if (outcome === "unknown") error.message += UNKNOWN_OUTCOME_NOTE;
+/** Rethrows the error of a change, with the outcome "unknown" unless the agent has given it one. */
+export function markOutcomeUnknown(error: unknown): never {
+  if (error instanceof DilmunError && !error.outcome) {
+    error.outcome = "unknown";
+    error.message += UNKNOWN_OUTCOME_NOTE;
   }
-  return error;
-}
-
-export function getErrorCode(error: unknown): ErrorCode | undefined {
-  return error instanceof DilmunError ? error.code : undefined;
+  throw error;
 }
 
 export function getErrorMessage(error: unknown): string {
-  return ConnectError.from(error).rawMessage;
+  return error instanceof Error ? error.message : String(error);
 }
 
 /** Throws invalid_argument unless isValid. */
@@ -84,15 +78,26 @@ export function checkRange(name: string, value: number, minimum: number, maximum
   checkArgument(isValid, `${name} is ${describeValue(value)}, expected an integer from ${minimum} to ${maximum}`);
 }
 
-/**
- * Returns the error that a node reported. Any other failure of an attempt, such
- * as a lost connection or an invalid response, makes that node unavailable.
- */
-export function decodeError(error: unknown): DilmunError {
-  const { code, retryAfterMs } = findErrorDetail(error) ?? {};
-  return new DilmunError((code || "unavailable") as ErrorCode, getErrorMessage(error), { retryAfterMs });
+/** The agent reports "rejected" only with the attestations of 4 members, or for a malformed request. */
+export function decodeErrorDetail(detail: ErrorDetail | undefined, message: string): DilmunError {
+  const error = new DilmunError((detail?.code || "unavailable") as ErrorCode, message, {
+    retryAfterMs: detail?.retryAfterMs,
+  });
+  error.outcome = (detail?.outcome as Outcome) || undefined;
+  return error;
 }
 
-export function findErrorDetail(error: unknown): ErrorDetail | undefined {
-  return error instanceof ConnectError ? error.findDetails(ErrorDetailSchema)[0] : undefined;
+/** Decodes the body of an error in the Connect protocol. */
+export function decodeErrorBody(status: number, body: Buffer): DilmunError {
+  let error: { message?: string; details?: { type: string; value: string }[] } = {};
+  try {
+    error = JSON.parse(body.toString());
+  } catch {
+    // The status says that the agent lacks the method.
+  }
+  const detail = error.details?.find(({ type }) => type === ErrorDetailSchema.typeName);
+  return decodeErrorDetail(
+    detail && fromBinary(ErrorDetailSchema, Buffer.from(detail.value, "base64")),
+    error.message ?? `the agent answered with HTTP status ${status}`,
+  );
 }

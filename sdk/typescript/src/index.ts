@@ -5,18 +5,18 @@
  * @module
  */
 export type { Addresses, BitcoinPrefix } from "./address.js";
-export { MAX_BATCH_SIZE } from "./batch.js";
+export { MAX_BATCH_SIZE } from "./agent.js";
 export { DilmunClient } from "./client.js";
 export type {
   CallOptions,
   ClientOptions,
+  CreateOptions,
   ListOptions,
   OwnerCallOptions,
   SetOwnerOptions,
   SignInput,
   SignOptions,
 } from "./client.js";
-export type { CreateOptions } from "./creation.js";
 export type { Derivation } from "./derivation.js";
 export { DilmunError, type ErrorCode, type Outcome } from "./errors.js";
 export type { Scheme } from "./key-id.js";

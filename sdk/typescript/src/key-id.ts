@@ -1,7 +1,7 @@
 import { crc32 } from "node:zlib";
 import { base32nopad } from "@scure/base";
 import { describeName, readString } from "./arguments.js";
-import { areBytesEqual, computeSha256 } from "./crypto.js";
+import { computeSha256 } from "./crypto.js";
 import { checkArgument } from "./errors.js";
 
 /** The schemes, in the order of their numbers in a key ID. */
@@ -48,7 +48,7 @@ export function parseKeyId(text: string): KeyId {
     group: data.readUInt16BE(2),
     matchesPublicKey(compressedPublicKey) {
       const digest = computeSha256("dilmun/v1/key-id", data.subarray(0, BINDING_OFFSET), compressedPublicKey);
-      return areBytesEqual(digest.subarray(0, binding.length), binding);
+      return binding.equals(digest.subarray(0, binding.length));
     },
   };
 }

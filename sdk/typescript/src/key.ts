@@ -66,6 +66,7 @@ export class Key {
   /** Returns the key's addresses. That of a "bip340" key is spent by signing with taproot. */
   deriveAddresses(options?: AddressOptions): Addresses {
     const { path, merkleRoot, bitcoinPrefix } = readOptions(options);
+    this.#checkNotDeleted();
     const publicKey = this.derivePublicKey({ path, merkleRoot, taproot: this.scheme === "bip340" });
     return formatAddresses(this.scheme, publicKey, bitcoinPrefix);
   }
@@ -73,8 +74,18 @@ export class Key {
   /** Returns the extended public key at path of a secp256k1 key: an xpub on mainnet, otherwise a tpub. */
   formatXpub(path?: readonly number[], options?: Pick<AddressOptions, "bitcoinPrefix">): string {
     const { bitcoinPrefix } = readOptions(options);
+    this.#checkNotDeleted();
     this.#checkChainCode();
     return deriveChild(this.#root, readArray("path", path ?? []), bitcoinPrefix).publicExtendedKey;
+  }
+
+  #checkNotDeleted(): void {
+    if (this.state !== "deleted") return;
+    const remedy = "create a key with a new label";
+    throw new DilmunError(
+      "key_deleted",
+      `key ${this.id} is deleted, so funds at its addresses cannot be spent; ${remedy}`,
+    );
   }
 
   /** Nobody could sign for an address that derives from a chain code that one server chose. */
@@ -97,14 +108,6 @@ function decodeRootKey(message: KeyMessage): RootKey {
     throw new Error(`the public key in the record does not match key ID ${message.keyId}`);
   }
   return { scheme: id.scheme, compressedPublicKey, chainCode: message.chainCode };
-}
-
-/** Returns the unconfirmed keys in one member's response. */
-export function decodeKeys(group: number, messages: KeyMessage[]): Key[] {
-  return messages.map((message) => {
-    if (parseKeyId(message.keyId).group !== group) throw new Error(`key ${message.keyId} is not in group ${group}`);
-    return new Key(message, false);
-  });
 }
 
 export function checkScheme(key: Key, purpose: string, ...schemes: Scheme[]): void {

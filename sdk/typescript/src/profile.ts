@@ -5,11 +5,11 @@ import { hex } from "@scure/base";
 import { checkType, describeName, readArray, readBytes, readObject, readString } from "./arguments.js";
 import { DilmunError, checkArgument, checkRange, describeValue, getErrorMessage } from "./errors.js";
 import { decodeCertificates, decodePrivateKey, decodeText, readBoundedFile } from "./files.js";
-import { MAX_TOPOLOGY_SIZE } from "./topology.js";
 
 const PROFILE_FORMAT = 1;
 /** Bounds a profile, a key file and a certificate file. */
 const MAX_FILE_SIZE = 1 << 20;
+const MAX_TOPOLOGY_SIZE = 8 << 20;
 
 /** The API address of one node. */
 export interface Seed {
@@ -98,7 +98,7 @@ export function readProfile(profile: Profile): Profile {
   const document = readContent("profile.topologyDocument", profile.topologyDocument ?? "");
   const seeds = readArray("profile.seeds", profile.seeds ?? []).map(readSeed);
   checkArgument(document.length > 0 || seeds.length > 0, "the profile needs a topology or seeds");
-  const topologyDocument = document.length > 0 ? document : undefined;
+  const topologyDocument = document.length > 0 ? Buffer.from(decodeText(document)) : undefined;
   const caCertificate = readCertificates(readContent("profile.caCertificate", profile.caCertificate));
   return { caCertificate, credentialId, credentialKey, operatorPublicKey, topologyDocument, seeds };
 }

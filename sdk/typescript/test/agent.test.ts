@@ -75,6 +75,20 @@ test("a call waits for an agent that was killed and restarts", async () => {
   assert.ok(ed25519.verify((await calls)[0].bytes, digest, edKey!.publicKey));
 });
 
+test("a live client follows an agent that restarts with another credential", async () => {
+  const directory = join(cluster.root, "second");
+  await cluster.runCommand("credential", "add", "second", "--role=create,sign,read,operate", "--out", directory);
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  const caller = await DilmunClient.openAgent(`unix://${socketPath}`, { timeoutMs: 30_000 });
+  const { id } = await caller.createKey("ed25519", { owner: encodeOwner(publicKey), ownerType: "ed25519" });
+  agent.kill();
+  assert.deepEqual(await once(agent, "exit"), [0, null]);
+  agent = await cluster.startAgent(`unix://${socketPath}`, "--profile", join(directory, "profile.json"));
+  await caller.sign(id, digest, { ownerSigner: createOwnerSigner(privateKey) });
+  assert.equal((await caller.disableKey(id)).state, "disabled");
+  assert.equal((await caller.getKey(id)).state, "disabled");
+});
+
 test("errors name a missing agent or quorum, and an abort or close ends a call", async (context) => {
   const absentPath = join(cluster.root, "absent");
   await assertRefusal(DilmunClient.openAgent(absentPath, { timeoutMs: 100 }), "unavailable", /ENOENT.*dilmun agent/);

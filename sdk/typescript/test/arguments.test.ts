@@ -2,11 +2,15 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 import { runInNewContext } from "node:vm";
+import { create } from "@bufbuild/protobuf";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import * as viem from "viem";
 import { HDKey } from "viem/accounts";
 import { createBitcoinSigner } from "../src/bitcoin.js";
-import { verifyEd25519 } from "../src/crypto.js";
+import { FrameStream } from "../src/frames.js";
+import { KeySchema } from "../src/generated/dilmun/v1/keys_pb.js";
 import { DilmunClient, encodeDer, loadProfile } from "../src/index.js";
+import { Key } from "../src/key.js";
 import { createSolanaSigner } from "../src/solana.js";
 import { createViemAccount } from "../src/viem.js";
 import { assertRefusal, startCluster } from "./cluster.js";
@@ -15,15 +19,7 @@ import { assertRefusal, startCluster } from "./cluster.js";
 type Untyped = any;
 
 const cluster = await startCluster();
-let requestCount = 0;
-const client: Untyped = await cluster.openClient({
-  interceptors: [
-    (next) => (request) => {
-      requestCount += Number(request.service.name === "KeyService");
-      return next(request);
-    },
-  ],
-});
+const client: Untyped = await cluster.openClient();
 const profile: Untyped = await loadProfile(cluster.profilePath);
 const ed25519Key = await client.createKey("ed25519");
 const bip340Key = await client.createKey("bip340");
@@ -76,9 +72,10 @@ const CASES: [call: (value: Untyped) => unknown, values: unknown[]][] = [
   [(value) => client.createKey(value), [...NOT_STRINGS, ...ABSENT]],
   [(value) => client.createKey("ed25519", value), NOT_OPTIONS],
   [(value) => client.createKeys("ed25519", value), [...NOT_INTEGERS, ...ABSENT]],
-  [(owner) => client.createKey("ed25519", { owner }), NOT_BYTES],
+  [(owner) => client.createKey("ed25519", { owner }), [...NOT_BYTES, new Uint8Array()]],
+  [(label) => client.createKey("ed25519", { label }), [...NOT_STRINGS, ""]],
   [(group) => client.createKey("ed25519", { group }), NOT_INTEGERS],
-  [(requestId) => client.createKey("ed25519", { requestId }), NOT_STRINGS],
+  [(requestId) => client.createKey("ed25519", { requestId }), [...NOT_STRINGS, ""]],
   [(value) => client.getKey(value), [...NOT_STRINGS, ...ABSENT]],
   [(value) => client.disableKey(ed25519Key.id, value), NOT_OPTIONS],
   [(value) => client.scheduleDeletion(ed25519Key.id, value), [...NOT_INTEGERS, ...ABSENT]],
@@ -93,7 +90,7 @@ const CASES: [call: (value: Untyped) => unknown, values: unknown[]][] = [
   [(value) => encodeDer(value), [...ABSENT, digest, { scheme: "ecdsa-secp256k1", bytes: digest }]],
   [(value) => DilmunClient.open(value), [...OTHER_VALUES, ...ABSENT, {}, 1]],
   [(timeoutMs) => DilmunClient.open(profile, { timeoutMs }), NOT_INTEGERS],
-  [(interceptors) => DilmunClient.open(profile, { interceptors }), [() => {}, [null]]],
+  [(interceptors) => DilmunClient.open(profile, { interceptors } as Untyped), [() => {}, [null], [() => {}]]],
   [(caCertificate) => DilmunClient.open({ ...profile, caCertificate }), [...ABSENT, "", "ca.pem"]],
   [(credentialId) => DilmunClient.open({ ...profile, credentialId }), [...NOT_STRINGS, ...ABSENT, "", "a\nb"]],
   [(operatorPublicKey) => DilmunClient.open({ ...profile, operatorPublicKey }), [...NOT_BYTES, ...ABSENT]],
@@ -123,8 +120,8 @@ const CASES: [call: (value: Untyped) => unknown, values: unknown[]][] = [
   [(chainId) => account.signTypedData(buildTypedData("bool", true, { chainId })), ["1"]],
 ];
 
-test("each method and adapter refuses a value of the wrong type before it sends a request", async () => {
-  const initialCount = requestCount;
+test("each method and adapter refuses a value of the wrong type before it sends a request", async (context) => {
+  const writeFrame = context.mock.method(FrameStream.prototype, "writeFrame");
   for (const [call, values] of CASES) {
     for (const [index, value] of values.entries()) {
       await assertRefusal((async () => call(value))(), "invalid_argument").catch((cause) => {
@@ -132,7 +129,9 @@ test("each method and adapter refuses a value of the wrong type before it sends 
       });
     }
   }
-  assert.equal(requestCount, initialCount);
+  assert.equal(writeFrame.mock.callCount(), 0);
+  await client.sign(ed25519Key.id, digest);
+  assert.equal(writeFrame.mock.callCount(), 1);
 });
 
 test("the Solana signer signs the bytes of an ArrayBuffer, a view and an array of another realm", async () => {
@@ -140,7 +139,7 @@ test("the Solana signer signs the bytes of an ArrayBuffer, a view and an array o
   const forms = [expected.buffer, Buffer.from([0, 1, 2, 3]).subarray(1), runInNewContext("Uint8Array.of(1, 2, 3)")];
   for (const content of forms) {
     const [signatures] = await solana.signMessages([{ content }], { abortSignal: null });
-    assert.ok(verifyEd25519(ed25519Key.publicKey, expected, signatures[solana.address]));
+    assert.ok(ed25519.verify(signatures[solana.address], expected, ed25519Key.publicKey));
   }
   assert.deepEqual(await solana.signTransactions([], null), []);
 });
@@ -166,8 +165,8 @@ test("null, undefined and empty values mean that an option is absent", async () 
   ];
   const fillOptions = (value: unknown) => Object.fromEntries(names.map((name) => [name, value]));
   for (const options of [null, fillOptions(null), fillOptions(undefined), empty] as Untyped[]) {
-    const other = await cluster.openClient(options, { ...profile, seeds: null });
-    assert.equal((await other.createKey("ed25519", options)).owner, undefined);
+    const other: Untyped = await cluster.openClient(options, { ...profile, seeds: null });
+    assert.equal((await other.createKey("ed25519", options === empty ? { path: [] } : options)).owner, undefined);
     assert.equal((await other.getKey(bip340Key.id, options)).id, bip340Key.id);
     assert.deepEqual((await other.sign(bip340Key.id, digest, options)).publicKey, bip340Key.publicKey);
     assert.ok((await other.listKeys(options).next()).value);
@@ -205,4 +204,11 @@ test("the network selects the version of an extended public key", () => {
     const child = HDKey.fromExtendedKey(tpub, testnetVersions).deriveChild(2);
     assert.deepEqual(child.publicKey, ecdsaKey.derivePublicKey({ path: [1, 2] }));
   }
+});
+
+test("a deleted key has no addresses and no xpub", () => {
+  const { id: keyId, publicKey } = ecdsaKey;
+  const deleted = new Key(create(KeySchema, { keyId, publicKey, chainCode: digest, state: "deleted" }), true);
+  assert.throws(() => deleted.deriveAddresses(), { code: "key_deleted" });
+  assert.throws(() => deleted.formatXpub(), { code: "key_deleted" });
 });

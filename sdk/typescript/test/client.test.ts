@@ -203,5 +203,8 @@ test("a label names the same key in the SDK and the command line", async () => {
   assert.equal((await client.createKey("bip340", { label: "user-1" })).id, key.id);
   assert.equal((await client.findKey("bip340", "user-1")).id, key.id);
   assert.match(await cluster.runCommand("key", "find", "--scheme=bip340", "--label=user-1"), new RegExp(key.id));
+  const existing = await client.createKey("bip340", { requestId: "before-labels" });
+  await client.createKey("bip340", { requestId: "before-labels", label: "user-2" });
+  assert.equal((await client.findKey("bip340", "user-2")).id, existing.id);
   await assertRefusal(client.findKey("bip340", ""), "invalid_argument", /label must be/);
 });

@@ -46,8 +46,11 @@ export async function startCluster(...flags: string[]) {
       return client;
     },
     /** Returns the process of an agent that serves socketPath. The caller ends it. */
-    async startAgent(socketPath: string) {
-      const agent = spawn(binary, ["agent", "--socket", socketPath], { env, stdio: ["ignore", "pipe", "inherit"] });
+    async startAgent(socketPath: string, ...flags: string[]) {
+      const agent = spawn(binary, ["agent", "--socket", socketPath, ...flags], {
+        env,
+        stdio: ["ignore", "pipe", "inherit"],
+      });
       await once(agent.stdout, "readable");
       return agent;
     },

@@ -7,7 +7,6 @@ import { test } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { connect as connectTls } from "node:tls";
 import { loadProfile } from "../src/index.js";
-import { parseTopology } from "../src/topology.js";
 import { SCHEMES, assertRefusal, startCluster, waitUntil } from "./cluster.js";
 
 const cluster = await startCluster();
@@ -24,10 +23,8 @@ async function assertSigners(expected: number[]): Promise<void> {
 }
 
 test("a resumed member skips the key exchange for a client that has left", async (context) => {
-  const { topologyDocument, operatorPublicKey } = await loadProfile(cluster.profilePath);
-  const { hostname, port } = new URL(
-    `https://${parseTopology(topologyDocument!, operatorPublicKey).groups[0]!.addresses[0]}`,
-  );
+  const { topology } = JSON.parse(Buffer.from((await loadProfile(cluster.profilePath)).topologyDocument!).toString());
+  const { hostname, port } = new URL(`https://${topology.groups[0].members[0].api_address}`);
   const hello = await new Promise<Buffer>((write) => connectTls({ socket: new Duplex({ read() {}, write }) }));
   const abandoned = new Socket();
   context.after(() => cluster.signalNodes("SIGCONT", [0]));

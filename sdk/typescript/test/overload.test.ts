@@ -1,14 +1,10 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { secp256k1 } from "@noble/curves/secp256k1.js";
-import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
-import { ErrorDetailSchema } from "../src/generated/dilmun/v1/keys_pb.js";
-import { MAX_BATCH_SIZE, loadProfile } from "../src/index.js";
-import { Router } from "../src/router.js";
-import { OVERLOAD_HISTORY_MS } from "../src/throttle.js";
-import { assertRefusal, startCluster } from "./cluster.js";
+import { type DilmunError, MAX_BATCH_SIZE } from "../src/index.js";
+import { assertRefusal, startCluster, waitUntil } from "./cluster.js";
 
 const cluster = await startCluster();
 const client = await cluster.openClient();
@@ -44,66 +40,26 @@ test("an input fails by itself, but an invalid one or an abort ends the batch", 
   });
 });
 
-test("each attempt carries the remaining time, and a late one is cancelled", async () => {
-  const attempts: { timeoutMs: number; signal: AbortSignal }[] = [];
-  const stallFirstAttempt: Interceptor = (next) => async (request) => {
-    const { header, signal } = request;
-    if (attempts.push({ timeoutMs: Number(header.get("Connect-Timeout-Ms")), signal }) === 1)
-      await sleep(60_000, undefined, { signal });
-    return next(request);
-  };
-  const caller = await cluster.openClient({ timeoutMs: 10_000, interceptors: [stallFirstAttempt] });
-  await caller.sign(key.id, randomBytes(32));
-  const [first, second] = attempts;
-  assert.ok(first!.timeoutMs <= 10_000 && 0 < second!.timeoutMs && second!.timeoutMs < first!.timeoutMs - 200);
-  assert.ok(first!.signal.aborted);
-});
-
-test("overloaded keeps its delay, for which the client pauses after 4 refusals", async () => {
-  let attemptCount = 0;
-  const refuseAttempt: Interceptor = () => async () => {
-    attemptCount++;
-    const value = { code: "overloaded", retryAfterMs: 1500 };
-    throw new ConnectError("scripted", Code.ResourceExhausted, {}, [{ desc: ErrorDetailSchema, value }]);
-  };
-  const caller = await cluster.openClient({ interceptors: [refuseAttempt] });
-  for (let i = 0; i < 4; i++)
-    await assert.rejects(caller.sign(key.id, randomBytes(32)), { code: "overloaded", retryAfterMs: 1500 });
-  const pausedCall = caller.sign(key.id, randomBytes(32), { signal: AbortSignal.timeout(50) });
-  await assert.rejects(pausedCall, { name: "TimeoutError" });
-  // The initial budget pays for 3 further attempts.
-  assert.equal(attemptCount, 4 + 3);
-});
-
-test("a client opens no connection at a refusal, but leaves a member that gives it no signatures", async (context) => {
-  const urls: string[] = [];
-  const refuseAtFirstMember: Interceptor = (next) => async (request) => {
-    if (urls.push(request.url) === 1 || request.url !== urls[0]) return next(request);
-    const value = { code: "overloaded", retryAfterMs: 100 };
-    throw new ConnectError("scripted", Code.ResourceExhausted, {}, [{ desc: ErrorDetailSchema, value }]);
-  };
-  const caller = await cluster.openClient({ interceptors: [refuseAtFirstMember] });
-  // On a busy machine the first call may fail over, and so open a second connection.
-  await caller.sign(key.id, randomBytes(32));
-  if (urls.length === 1) {
-    await assertRefusal(caller.sign(key.id, randomBytes(32)), "overloaded");
-    assert.deepEqual(urls, [urls[0], urls[0]]);
+test("a batch of the largest messages succeeds, and a failing ownerSigner fails its input only", async () => {
+  const { id, publicKey } = await client.createKey("ed25519");
+  const failure = new Error("the phone is off");
+  const inputs = Array.from({ length: 100 }, (_, index) => ({
+    keyId: id,
+    message: randomBytes(64 << 10),
+    ownerSigner: index === 1 ? () => Promise.reject(failure) : undefined,
+  }));
+  for (const [index, result] of (await client.signBatch(inputs)).entries()) {
+    if (result.status === "fulfilled") assert.ok(ed25519.verify(result.value.bytes, inputs[index]!.message, publicKey));
+    assert.equal(result.status === "rejected" && result.reason, index === 1 && failure);
   }
-  const getTimeMs = performance.now.bind(performance);
-  context.mock.method(performance, "now", () => getTimeMs() + OVERLOAD_HISTORY_MS);
-  await caller.sign(key.id, randomBytes(32));
 });
 
-test("a client prefers its one connection until it has had 64 successes", async () => {
-  const profile = await loadProfile(cluster.profilePath);
-  const router = new Router(profile, 1900, []);
-  router.adoptTopology(profile.topologyDocument!);
-  const countFirstMembers = () => new Set(Array.from({ length: 500 }, () => router.listMembers(0)[0])).size;
-  const [connected] = router.listMembers(0);
-  await connected!.cluster.probe({});
-  for (let i = 0; i < 63; i++) connected!.recordSuccess();
-  const lightCount = countFirstMembers();
-  connected!.recordSuccess();
-  assert.deepEqual([lightCount, countFirstMembers()], [1, 7]);
-  router.close();
+test("a flood gets signatures or overloaded with its delay, and the next call succeeds", async () => {
+  const caller = await cluster.openClient();
+  await Promise.all(createInputs(10).map(({ keyId, message }) => caller.sign(keyId, message)));
+  const results = await Promise.allSettled(createInputs(5000).map(({ keyId, message }) => caller.sign(keyId, message)));
+  const refusals = results.flatMap((result) => (result.status === "rejected" ? [result.reason as DilmunError] : []));
+  assert.ok(refusals.length < results.length && refusals.every((error) => error.isRetryable));
+  assert.ok(refusals.some(({ code, retryAfterMs }) => code === "overloaded" && retryAfterMs! > 0));
+  await waitUntil(() => caller.sign(key.id, randomBytes(32)));
 });

@@ -69,7 +69,9 @@ async function checkOwnerSet(vault: DilmunClient) {
   const newOwnerSigner = [paper.ownerSigner, tablet.ownerSigner];
   const changed = await vault.setOwner(id, encodeOwnerSet(set), { ownerSigner, newOwnerSigner });
   assert.deepEqual(decodeOwnerSet(changed.owner!), set);
-  assert.equal((await vault.setOwner(id, phone.owner, { ownerSigner, newOwnerSigner: [] })).ownerType, "passkey");
+  const options = { ownerSigner, newOwnerSigner: [] };
+  await assert.rejects(vault.setOwner(id, phone.owner, options), { outcome: "rejected", message: /recovery/ });
+  assert.equal((await vault.setOwner(id, phone.owner, { ...options, removeRecoveryOwner: true })).ownerType, "passkey");
 }
 
 test("any owner of a set signs, and cancels a recovery", async () => checkOwnerSet(await cluster.openClient()));

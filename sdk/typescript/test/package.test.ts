@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
-import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { mkdir, readFile, readdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { PACKAGE_DIRECTORY, runProgram, startCluster } from "./cluster.js";
@@ -19,14 +19,14 @@ for (const scheme of ["ed25519", "bip340", "ecdsa-secp256k1"] as const) {
 }
 `;
 
-test("the packed SDK compiles and signs in an empty project, without its optional peers", async () => {
-  const project = join(cluster.root, "project");
+/** getSource returns the argument of npm install. */
+async function checkInstallation(name: string, getSource: (project: string) => Promise<string>): Promise<string[]> {
+  const project = join(cluster.root, name);
   const runInProject = (program: string, ...args: string[]) =>
-    runProgram(program, args, { cwd: project, timeout: 120_000 });
+    runProgram(program, args, { cwd: project, timeout: 600_000 });
   await mkdir(project);
-  const { stdout } = await runInProject("npm", "pack", "--silent", PACKAGE_DIRECTORY);
   await writeFile(join(project, "package.json"), '{"type": "module"}');
-  await runInProject("npm", "install", "--prefer-offline", "--engine-strict", `./${stdout.trim()}`);
+  await runInProject("npm", "install", "--prefer-offline", "--engine-strict", await getSource(project));
   for (const peer of ["viem", "@solana/kit", "bitcoinjs-lib"])
     assert.ok(!existsSync(join(project, "node_modules", peer)), peer);
 
@@ -41,6 +41,26 @@ test("the packed SDK compiles and signs in an empty project, without its optiona
     "main.ts",
   );
   assert.equal((await runInProject(process.execPath, "main.js")).stdout, "ed25519 64\nbip340 64\necdsa-secp256k1 64\n");
+  return readdir(join(project, "node_modules/@dilmun-keyvault/sdk/bin"));
+}
+
+test("the packed SDK compiles and signs in an empty project, without its optional peers", async () => {
+  const binaries = await checkInstallation("packed", async (cwd) => {
+    const { stdout } = await runProgram("npm", ["pack", "--silent", PACKAGE_DIRECTORY], { cwd });
+    return `./${stdout.trim()}`;
+  });
+  const platforms = ["darwin-arm64", "darwin-x64", "linux-arm64", "linux-x64"];
+  assert.deepEqual(
+    binaries.sort(),
+    platforms.map((platform) => `dilmun-agent-${platform}`),
+  );
+});
+
+test("the SDK of the commit HEAD installs from a git URL, and signs", async () => {
+  await checkInstallation("cloned", async () => {
+    const commit = (await runProgram("git", ["rev-parse", "HEAD"], { cwd: PACKAGE_DIRECTORY })).stdout.trim();
+    return `git+file://${join(PACKAGE_DIRECTORY, "../..")}#${commit}::path:sdk/typescript`;
+  });
 });
 
 test("the lock file names no registry", async () => {

@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Authorization, SignRequest, UpdateKeyRequest } from "./keys_pb.js";
+import type { Authorization, GetKeyRequestSchema, GetKeyResponseSchema, Key, SignRequest, UpdateKeyRequest } from "./keys_pb.js";
 import { file_dilmun_v1_keys } from "./keys_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/agent.proto.
  */
 export const file_dilmun_v1_agent: GenFile = /*@__PURE__*/
-  fileDesc("ChVkaWxtdW4vdjEvYWdlbnQucHJvdG8SCWRpbG11bi52MSIUChJHZXRJZGVudGl0eVJlcXVlc3QiVQoTR2V0SWRlbnRpdHlSZXNwb25zZRISCgpjbHVzdGVyX2lkGAEgASgJEhUKDWNyZWRlbnRpYWxfaWQYAiABKAkSEwoLZ3JvdXBfY291bnQYAyABKA0ipQIKFUJ1aWxkU3RhdGVtZW50UmVxdWVzdBImCgRzaWduGAEgASgLMhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0SAASOAoRc2NoZWR1bGVfZGVsZXRpb24YAiABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjAKCXNldF9vd25lchgDIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASNQoOc3RhcnRfcmVjb3ZlcnkYBCABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjYKD2NhbmNlbF9yZWNvdmVyeRgFIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SABCCQoHcmVxdWVzdCJcChZCdWlsZFN0YXRlbWVudFJlc3BvbnNlEhEKCXN0YXRlbWVudBgBIAEoCRIvCg1hdXRob3JpemF0aW9uGAIgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24yswEKDEFnZW50U2VydmljZRJMCgtHZXRJZGVudGl0eRIdLmRpbG11bi52MS5HZXRJZGVudGl0eVJlcXVlc3QaHi5kaWxtdW4udjEuR2V0SWRlbnRpdHlSZXNwb25zZRJVCg5CdWlsZFN0YXRlbWVudBIgLmRpbG11bi52MS5CdWlsZFN0YXRlbWVudFJlcXVlc3QaIS5kaWxtdW4udjEuQnVpbGRTdGF0ZW1lbnRSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z", [file_dilmun_v1_keys]);
+  fileDesc("ChVkaWxtdW4vdjEvYWdlbnQucHJvdG8SCWRpbG11bi52MSIUChJHZXRJZGVudGl0eVJlcXVlc3QiVQoTR2V0SWRlbnRpdHlSZXNwb25zZRISCgpjbHVzdGVyX2lkGAEgASgJEhUKDWNyZWRlbnRpYWxfaWQYAiABKAkSEwoLZ3JvdXBfY291bnQYAyABKA0ipQIKFUJ1aWxkU3RhdGVtZW50UmVxdWVzdBImCgRzaWduGAEgASgLMhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0SAASOAoRc2NoZWR1bGVfZGVsZXRpb24YAiABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjAKCXNldF9vd25lchgDIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASNQoOc3RhcnRfcmVjb3ZlcnkYBCABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjYKD2NhbmNlbF9yZWNvdmVyeRgFIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SABCCQoHcmVxdWVzdCJcChZCdWlsZFN0YXRlbWVudFJlc3BvbnNlEhEKCXN0YXRlbWVudBgBIAEoCRIvCg1hdXRob3JpemF0aW9uGAIgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24iRwoORmluZEtleVJlcXVlc3QSDgoGc2NoZW1lGAEgASgJEg0KBWxhYmVsGAIgASgJEhYKDmJpdGNvaW5fcHJlZml4GAMgASgJIkQKD1JlYWRLZXlSZXNwb25zZRIbCgNrZXkYASABKAsyDi5kaWxtdW4udjEuS2V5EhQKDGlzX2NvbmZpcm1lZBgCIAEoCDK1AgoMQWdlbnRTZXJ2aWNlEkwKC0dldElkZW50aXR5Eh0uZGlsbXVuLnYxLkdldElkZW50aXR5UmVxdWVzdBoeLmRpbG11bi52MS5HZXRJZGVudGl0eVJlc3BvbnNlElUKDkJ1aWxkU3RhdGVtZW50EiAuZGlsbXVuLnYxLkJ1aWxkU3RhdGVtZW50UmVxdWVzdBohLmRpbG11bi52MS5CdWlsZFN0YXRlbWVudFJlc3BvbnNlEj8KB0ZpbmRLZXkSGS5kaWxtdW4udjEuRmluZEtleVJlcXVlc3QaGS5kaWxtdW4udjEuR2V0S2V5UmVzcG9uc2USPwoHUmVhZEtleRIYLmRpbG11bi52MS5HZXRLZXlSZXF1ZXN0GhouZGlsbXVuLnYxLlJlYWRLZXlSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z", [file_dilmun_v1_keys]);
 
 /**
  * @generated from message dilmun.v1.GetIdentityRequest
@@ -128,8 +128,61 @@ export const BuildStatementResponseSchema: GenMessage<BuildStatementResponse> = 
   messageDesc(file_dilmun_v1_agent, 3);
 
 /**
+ * @generated from message dilmun.v1.FindKeyRequest
+ */
+export type FindKeyRequest = Message<"dilmun.v1.FindKeyRequest"> & {
+  /**
+   * @generated from field: string scheme = 1;
+   */
+  scheme: string;
+
+  /**
+   * @generated from field: string label = 2;
+   */
+  label: string;
+
+  /**
+   * As in GetKeyRequest.
+   *
+   * @generated from field: string bitcoin_prefix = 3;
+   */
+  bitcoinPrefix: string;
+};
+
+/**
+ * Describes the message dilmun.v1.FindKeyRequest.
+ * Use `create(FindKeyRequestSchema)` to create a new message.
+ */
+export const FindKeyRequestSchema: GenMessage<FindKeyRequest> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_agent, 4);
+
+/**
+ * @generated from message dilmun.v1.ReadKeyResponse
+ */
+export type ReadKeyResponse = Message<"dilmun.v1.ReadKeyResponse"> & {
+  /**
+   * @generated from field: dilmun.v1.Key key = 1;
+   */
+  key?: Key | undefined;
+
+  /**
+   * Whether 4 members have attested the record.
+   *
+   * @generated from field: bool is_confirmed = 2;
+   */
+  isConfirmed: boolean;
+};
+
+/**
+ * Describes the message dilmun.v1.ReadKeyResponse.
+ * Use `create(ReadKeyResponseSchema)` to create a new message.
+ */
+export const ReadKeyResponseSchema: GenMessage<ReadKeyResponse> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_agent, 5);
+
+/**
  * AgentService is served only by `dilmun agent`, beside KeyService. docs/agent.md
- * describes both. No method uses the network.
+ * describes both.
  *
  * @generated from service dilmun.v1.AgentService
  */
@@ -153,6 +206,26 @@ export const AgentService: GenService<{
     methodKind: "unary";
     input: typeof BuildStatementRequestSchema;
     output: typeof BuildStatementResponseSchema;
+  },
+  /**
+   * FindKey returns the confirmed record of the key that was created with a label, or "key_not_found".
+   *
+   * @generated from rpc dilmun.v1.AgentService.FindKey
+   */
+  findKey: {
+    methodKind: "unary";
+    input: typeof FindKeyRequestSchema;
+    output: typeof GetKeyResponseSchema;
+  },
+  /**
+   * ReadKey is GetKey, but without a quorum it returns one member's record, which has no chain code.
+   *
+   * @generated from rpc dilmun.v1.AgentService.ReadKey
+   */
+  readKey: {
+    methodKind: "unary";
+    input: typeof GetKeyRequestSchema;
+    output: typeof ReadKeyResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_dilmun_v1_agent, 0);

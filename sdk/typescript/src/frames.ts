@@ -1,0 +1,70 @@
+/** The frames that carry calls to an agent. internal/api/agent/frames.go has their layout. @module */
+import type { Socket } from "node:net";
+
+export const FRAMES_PROTOCOL = "dilmun-frames/1";
+export const STATUS_OK = 200;
+const HEADER_SIZE = 10;
+
+export interface Frame {
+  id: number;
+  status: number;
+  body: Buffer;
+}
+
+/** One connection to an agent. It does not keep the process alive. */
+export class FrameStream {
+  /** Receives the frames with the ID 0. */
+  onNotice = (_: Frame) => {};
+  onResponse = (_: Frame) => {};
+  onClose = (_: Error) => {};
+  #chunks: Buffer[] = [];
+  #bufferedSize = 0;
+  /** The size that #chunks must reach before the next frame can be complete. */
+  #requiredSize = HEADER_SIZE;
+
+  constructor(
+    input: Socket,
+    private readonly output: Socket,
+    readonly close: () => void,
+  ) {
+    input.on("data", (chunk: Buffer) => this.#readFrames(chunk));
+    // The connector calls onClose, which follows each error.
+    for (const socket of [input, output]) socket.on("error", () => {}).unref();
+  }
+
+  get unsentSize(): number {
+    return this.output.writableLength;
+  }
+
+  /** The frames of one turn of the event loop share a system call. A frame without a path cancels a call. */
+  writeFrame(id: number, path = "", body: Uint8Array = new Uint8Array()): void {
+    const frame = Buffer.allocUnsafe(HEADER_SIZE + path.length + body.length);
+    frame.writeUInt32BE(body.length, 0);
+    frame.writeUInt32BE(id, 4);
+    frame.writeUInt16BE(path.length, 8);
+    frame.write(path, HEADER_SIZE, "latin1");
+    frame.set(body, HEADER_SIZE + path.length);
+    if (!this.output.writableCorked) {
+      this.output.cork();
+      process.nextTick(() => this.output.uncork());
+    }
+    this.output.write(frame);
+  }
+
+  #readFrames(chunk: Buffer): void {
+    this.#chunks.push(chunk);
+    this.#bufferedSize += chunk.length;
+    if (this.#bufferedSize < this.#requiredSize) return;
+    let data = this.#chunks.length === 1 ? chunk : Buffer.concat(this.#chunks);
+    for (;;) {
+      const size = (this.#requiredSize = HEADER_SIZE + (data.length < HEADER_SIZE ? 0 : data.readUInt32BE(0)));
+      if (data.length < size) break;
+      const frame = { id: data.readUInt32BE(4), status: data.readUInt16BE(8), body: data.subarray(HEADER_SIZE, size) };
+      if (frame.id === 0) this.onNotice(frame);
+      else this.onResponse(frame);
+      data = data.subarray(size);
+    }
+    this.#chunks = data.length > 0 ? [data] : [];
+    this.#bufferedSize = data.length;
+  }
+}

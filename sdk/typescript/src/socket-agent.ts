@@ -1,0 +1,35 @@
+import { request } from "node:http";
+import type { Socket } from "node:net";
+import type { Connector } from "./channel.js";
+import { DilmunError } from "./errors.js";
+import { FRAMES_PROTOCOL, FrameStream } from "./frames.js";
+
+/** Reaches `dilmun agent` at a path, or at a gRPC target such as unix:///PATH. */
+export class SocketAgent implements Connector {
+  constructor(private readonly address: string) {}
+
+  openStream(signal: AbortSignal): Promise<FrameStream> {
+    const socketPath = this.address.replace(/^unix:/, "");
+    const headers = { connection: "Upgrade", upgrade: FRAMES_PROTOCOL };
+    return new Promise((resolve, reject) => {
+      request({ socketPath, path: "/frames", headers, agent: false, signal })
+        .on("socket", (socket) => socket.unref())
+        .on("error", reject)
+        .on("response", (response) => {
+          response.destroy();
+          reject(new DilmunError("unavailable", `it does not serve ${FRAMES_PROTOCOL}, so upgrade it to this release`));
+        })
+        .on("upgrade", (_, socket: Socket) => {
+          const stream = new FrameStream(socket, socket, () => socket.destroy());
+          socket.on("close", () => stream.onClose(new Error("it closed the connection")));
+          resolve(stream);
+        })
+        .end();
+    });
+  }
+
+  describeFailure(problem: string): string {
+    const remedy = "check that 'dilmun agent' runs, and that this user may open its socket";
+    return `the agent at ${this.address} failed: ${problem}; ${remedy}`;
+  }
+}
