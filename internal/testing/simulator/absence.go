@@ -143,7 +143,9 @@ func (c *checker) observeDelivery(packet *Packet) {
 	}
 	link, g := &audit.links[from][packet.To.Seat], c.group
 	link.hasLongSilence = link.hasLongSilence || g.now-link.deliveredAt > g.Topology.Settings.GetMaxAbsence()-2*absenceTolerance
-	if !sent.IsAway && packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys) {
+	// The key ring is as old as the last flush, and the limit may have passed since.
+	if !sent.IsAway && packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys) &&
+		(!link.hasLongSilence || packet.To.GetStatus().Seats[from].State != member.StateExpired) {
 		link.deliveredAt, link.hasLongSilence = g.now, false
 	}
 	if audit.overdue[from] == nil && link.deliveredAt == g.now {
