@@ -89,7 +89,8 @@ func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 		}
 		if exclusion := m.authority.computeExclusion(index, heldIndex); exclusion != "" {
 			// A peer whose refusal of this member prevails was silent because this member was cut off.
-			if exclusion != StateExpired || isUpToDate && !(m.peers.isReachable(index) && m.authority.isExpiredBy(index)) {
+			isOverruled := m.peers.isReachable(index) && m.authority.isExpiredBy(index)
+			if exclusion != StateExpired || isUpToDate && !isOverruled {
 				status.State = exclusion
 			}
 			return status

@@ -179,15 +179,17 @@ func (c *Cluster) waitUntilReady(ctx context.Context, mayReadmit bool) error {
 	err = fleetstatus.WaitUntil(ctx, sdk, timeout, func(report *fleetstatus.Report) error {
 		readyErr := report.CheckReady()
 		if readyErr != nil && mayReadmit {
-			if exitErr = c.readmitExpiredGroups(ctx, sdk, report, isReadmitted); exitErr != nil {
-				return nil
-			}
+			exitErr = c.readmitExpiredGroups(ctx, sdk, report, isReadmitted)
 		}
 		for _, node := range report.Nodes[:c.GetNodeCount()] {
 			if readyErr != nil && !node.IsReachable && !c.IsRunning(node.Node) {
 				exitErr = c.describeExit(node.Node)
-				return nil
+				break
 			}
+		}
+		if exitErr != nil {
+			// This ends the wait.
+			readyErr = nil
 		}
 		return readyErr
 	})
