@@ -121,6 +121,15 @@ func upgradeUnderLoad(t *testing.T, releaseCommit string) {
 		runRelease("--profile released/profile.json sign %s --message-hex %064d", key.ID, 0)
 		require.Contains(t, runRelease("--profile released/profile.json key get %s", key.ID), key.ID)
 	}
+	if releaseCommit == "5de5922" {
+		// This release verifies a topology that is bound to its cluster and has a revocation, also as its first one.
+		c.requireCommand(nil, "credential", "revoke", "released", "--operator-key", filepath.Join(c.GetDirectory(), "alice.key"))
+		c.requireCommand(nil, "fleet", "push")
+		require.Contains(t, string(c.readFile(c.loadProfile().TopologyFile)), "revoked_credentials")
+		runRelease("sign %s --message-hex %064d", keys[0].ID, 0)
+		c.runOrder("fleet", "configure", "--spare-shards", "7")
+		require.Contains(t, runRelease("--profile released/profile.json operator list"), "alice")
+	}
 }
 
 // migrateOperators replaces the single operator by 2 of 3, whose keys are in the cluster's directory.

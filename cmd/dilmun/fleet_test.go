@@ -73,7 +73,15 @@ func (f *testFleet) stopNode(node int) {
 
 // addGroup puts one more node on each of 7 machines. planCommand is init or add-groups.
 func (f *testFleet) addGroup(planCommand string) {
+	f.planGroup(planCommand)
+	f.enrollGroup()
+}
+
+func (f *testFleet) planGroup(planCommand string) {
 	f.runCommand("fleet %s --dir operator --hosts hosts.csv --port %d", planCommand, fleetPort)
+}
+
+func (f *testFleet) enrollGroup() {
 	for machine := range 7 {
 		f.initHost(machine, fmt.Sprintf("--host %s --out requests/%[1]s", f.getHost(machine)))
 	}
@@ -85,7 +93,7 @@ func (f *testFleet) addGroup(planCommand string) {
 	f.runCommand("fleet push")
 }
 
-func startFleet(t *testing.T) *testFleet {
+func planFleet(t *testing.T) *testFleet {
 	if runtime.GOOS != "linux" {
 		t.Skip("the test needs all of 127.0.0.0/8 on the loopback interface")
 	}
@@ -108,7 +116,13 @@ func startFleet(t *testing.T) *testFleet {
 		fmt.Fprintf(&hosts, "%s,zone-%d\r\n", f.getHost(machine), machine)
 	}
 	require.NoError(t, os.WriteFile(f.getPath("hosts.csv"), []byte(hosts.String()), 0o600))
-	f.addGroup("init --refresh-interval 10s " + smallShards + f.createOperators("alice", "bob", "carol"))
+	f.planGroup("init --refresh-interval 10s " + smallShards + f.createOperators("alice", "bob", "carol"))
+	return f
+}
+
+func startFleet(t *testing.T) *testFleet {
+	f := planFleet(t)
+	f.enrollGroup()
 	f.runOrder("credential add backend --role create,sign,read,operate --out backend")
 	f.backend = f.useProfile("backend/profile.json")
 	return f
