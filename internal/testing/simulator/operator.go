@@ -140,7 +140,7 @@ func (r *run) parseSeat(text string) seat.Index {
 	return seat.Index(number)
 }
 
-// replaceAwaitedSeats also replaces machines that are only cut off or stopped. Each counts as a lost disk.
+// replaceAwaitedSeats also replaces machines that are only cut off or stopped. Each counts as a lost disk; fork.go has no such limit.
 func (r *run) replaceAwaitedSeats(waiting seat.Index) {
 	var awaited seat.Set
 	for _, order := range orderPattern.FindAllStringSubmatch(r.seats[waiting].remedy, -1) {
@@ -148,9 +148,12 @@ func (r *run) replaceAwaitedSeats(waiting seat.Index) {
 			awaited = awaited.With(r.parseSeat(order[2]))
 		}
 	}
-	// The remedy of a silenced seat, or one from before the end of the faults, may name the quorum that requireCoreRecovers needs.
-	namesCore := !r.isInjecting && (r.Blocked[waiting].GetSize() >= seat.Threshold || r.now < r.faultsEndAt+orderDelay)
-	if namesCore || (awaited|r.getDegradedSeats()).GetSize() > maxDegradedCount {
+	unavailable := awaited | r.getDegradedSeats()
+	// requireCoreRecovers needs every seat that it has not silenced, and a remedy from before it may name one of those.
+	if !r.isInjecting {
+		unavailable |= r.Blocked[waiting]
+	}
+	if unavailable.GetSize() > maxDegradedCount || !r.isInjecting && r.now < r.faultsEndAt+orderDelay {
 		return
 	}
 	for index := range awaited.All() {

@@ -46,6 +46,7 @@ var rareMarks = []string{
 	"member key rotated", "rejoin certified", "repeated creation answered", "seat expired", "seat readmitted",
 	"seat replaced", "seat frozen", "full catch-up page served", "order: declare-lost", "refusal: key_disabled", "final error: no_capacity",
 	"refusal: key_deleted", "refusal: permission_denied", "final error: conflict", "acknowledged: set_owner", "request of a revoked credential",
+	"declare-intact for a restored disk", "order: adopt-state", "log abandoned", "key of a discarded branch imported",
 	"undetectable restore", "several restored seats beside 3 stale ones", "order: declare-intact", "return after the maximum absence",
 	"signature coordinated by the client", "signature: ed25519", "signature: bip340", "signature: ecdsa-secp256k1",
 	"log: a repair attempt failed", "log: an exchange failed",

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"maps"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -27,6 +28,8 @@ const (
 	loadSeedPeriod = 100
 	// swapSeedPeriod selects the seeds that swap the quorum in addition to their other faults.
 	swapSeedPeriod = 5
+	// forkSeedPeriod selects the seeds that begin with RunForkSeed, on a group of its own.
+	forkSeedPeriod = 10
 	// deletionSeedPeriod selects the seeds in which a deletion becomes final.
 	deletionSeedPeriod = 10
 	// convergenceTimeout starts when the last fault has ended.
@@ -55,6 +58,10 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 	if seed%loadSeedPeriod == loadSeedPeriod/2+1 {
 		return RunLoadScenario(t, seed, drawLoadScenario(random))
 	}
+	var forkMarks map[string]int
+	if seed%forkSeedPeriod == forkSeedPeriod-3 {
+		forkMarks = RunForkSeed(t, seed).Marks
+	}
 	settings := topology.Settings{
 		RefreshIntervalMS: 12_000 + random.Int64N(18_000), MaxAbsenceMS: 60_000, SpareShards: 1, ShardSize: 4,
 	}
@@ -66,6 +73,7 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 		Group: NewGroup(t, Options{Seed: seed, Settings: settings}), schemes: []keyid.Scheme{keyid.Ed25519, keyid.BIP340},
 		isFaultFree: seed%faultFreeSeedPeriod == 0, isInjecting: true,
 	}
+	maps.Copy(r.Marks, forkMarks)
 	r.checker.mayLackData = func(index seat.Index) bool { return r.seats[index].isDegraded }
 	defer func() {
 		if cause := recover(); cause != nil {
