@@ -35,7 +35,7 @@ A revocation was the next version of the document that it signed, so an order dr
 the document cannot exclude her; each holder refuses a new one instead. The review found that two members with different revocations ignored
 each other's messages, so that one operator could stop a log. Messages now name the approved order only, and any difference starts a push.
 If she races her removal, some nodes can hold a revocation that others refuse, until the next order. Released SDKs ignore the new field, and so
-fetch the topology again in the background, at their usual least interval, while a revocation is unconfirmed.
+fetch the topology again in the background, at most every 200 ms, until the next order confirms the revocation.
 
 ## Checkpoints and `admin`
 
