@@ -52,7 +52,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Node {{ $labels.node }} neither signs nor votes until more members answer its restart check; `dilmun status` names them."
+          summary: "Node {{ $labels.node }} does not vote, and signs only by order, until more members answer its restart check; `dilmun status` names them."
 
       # Refusals. A request counts on one member of its group; dilmun_serving only supplies the label.
       - record: instance:dilmun_signing_requests:rate5m

@@ -10,7 +10,7 @@ import (
 )
 
 // hasUnloggedAdoption reports whether the topology has an order that may abandon entries. Until it is logged, the
-// member reports only entries from before any use of the order as settled.
+// member acknowledges no further entry, so its settled index covers only entries from before any use of the order.
 func (m *Member) hasUnloggedAdoption() bool {
 	_, isFound := m.state.FindUnloggedAdoption(m.topology.Topology)
 	return isFound

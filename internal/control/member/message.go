@@ -115,8 +115,6 @@ func (m *Member) Receive(envelope Envelope) {
 	case message.Freeze != nil:
 		m.queueCommand(from, &groupstate.Command{Freeze: message.Freeze})
 	case !m.topology.Includes(topology.ID{Version: message.TopologyVersion, Digest: message.TopologyDigest}):
-	case message.RestartAnswer != nil:
-		m.receiveRestartAnswer(from, envelope.ProvenKeys, message.RestartAnswer)
 	case m.authority.isAuthorized(from, envelope.ProvenKeys):
 		m.dispatchAuthorized(from, &message)
 	}
@@ -149,6 +147,8 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 		m.servePage(from, *message.FetchAfter)
 	case message.RestartQuery != nil:
 		m.answerRestartQuery(from, *message.RestartQuery)
+	case message.RestartAnswer != nil:
+		m.restartCheck.ReceiveAnswer(from, message.RestartAnswer, m.getUptime())
 	case message.Command != nil:
 		m.receiveCommand(from, message.Command)
 	case message.ReportRequest != nil:

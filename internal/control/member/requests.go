@@ -29,7 +29,10 @@ func (m *Member) buildRequestView() *requests.View {
 		SendDemand: func(demand *refresh.Demand) { m.sendMessage(leader, &Message{RefreshDemand: demand}) },
 	}
 	for i := range view.Intact.All() {
-		view.SettledIndexes[i] = m.peers.rows[i].SettledIndex
+		// A newer topology may have an adoption that has withdrawn a creation.
+		if p := &m.peers.rows[i]; p.TopologyID.Version <= m.topology.Version {
+			view.SettledIndexes[i] = p.SettledIndex
+		}
 	}
 	view.SettledIndexes[m.config.Seat] = m.settledIndex
 	return view

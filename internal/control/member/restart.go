@@ -6,7 +6,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -138,11 +137,4 @@ func (m *Member) explainRestartCheck() (waitingFor, remedy string) {
 		remedy += "; if those machines cannot return, give up what only they hold with " + strings.Join(orders, " and ")
 	}
 	return waitingFor, remedy
-}
-
-// receiveRestartAnswer ignores a new machine until the log has enrolled it: its answer says nothing of the former one's log.
-func (m *Member) receiveRestartAnswer(from seat.Index, provenKeys []roster.Key, answer *startup.Answer) {
-	if m.authority.isAuthorized(from, provenKeys) {
-		m.restartCheck.ReceiveAnswer(from, answer, m.getUptime())
-	}
 }

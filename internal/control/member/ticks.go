@@ -10,9 +10,6 @@ func (m *Member) sendReport(leader seat.Index, tickIndex uint64) {
 		return
 	}
 	report := &groupstate.Report{Seat: m.config.Seat, TickIndex: tickIndex, SettledIndex: m.settledIndex, ClockMS: m.getClockMS()}
-	if m.hasUnloggedAdoption() {
-		report.SettledIndex = min(report.SettledIndex, m.topology.indexBeforeAdoption)
-	}
 	report.Signature = m.signAsMember(report.ComputeDigest(m.scope))
 	m.sendMessage(leader, &Message{Report: report})
 }

@@ -17,8 +17,6 @@ type topologyStore struct {
 	scope       roster.Scope
 	operatorKey roster.Key
 	store       *grouplog.Store
-	// indexBeforeAdoption is the log index at which this process received the unlogged adoption, or 0.
-	indexBeforeAdoption uint64
 }
 
 // loadTopology takes the configured topology if it includes the stored one.
@@ -73,9 +71,6 @@ func (t *topologyStore) getOrders(index seat.Index) *topology.Member {
 // AdoptTopology verifies a signed document, and adopts it if it includes the present one. It is
 // durable after the next Flush.
 func (m *Member) AdoptTopology(document []byte) error {
-	if m.replica != nil && !m.hasUnloggedAdoption() {
-		m.topology.indexBeforeAdoption = m.state.Index
-	}
 	var logged roster.Authority
 	var loggedRevocations []string
 	if m.replica != nil {

@@ -34,6 +34,8 @@ type pendingRequest struct {
 	awaitedIndex uint64
 	// reply is fixed together with awaitedIndex, so it shows nothing unacknowledged.
 	reply Reply
+	// topologyVersion is that of the log when the reply of a creation was fixed.
+	topologyVersion uint64
 	// slots holds the keys whose shares an acknowledger must hold.
 	slots []groupstate.SlotRange
 	// unhealed holds the live members that a refresh request waits for.
@@ -123,11 +125,16 @@ func (t *Tracker) Advance(view *View) {
 
 // advanceReply reports whether pending.reply can be sent.
 func (pending *pendingRequest) advanceReply(view *View) bool {
-	if pending.awaitedIndex == 0 {
-		// The order's entry withdraws the spare keys, and the creations since the adopted state.
-		if _, isAdopting := view.State.FindUnloggedAdoption(view.Topology); isAdopting && pending.request.Operation == auth.CreateKey {
+	// An adoption's entry withdraws the creations that no member had acknowledged, even if their reply is prepared.
+	if pending.request.Operation == auth.CreateKey {
+		if _, isAdopting := view.State.FindUnloggedAdoption(view.Topology); isAdopting {
 			return false
 		}
+		if version := view.State.GetTopologyVersion(); version != pending.topologyVersion {
+			pending.topologyVersion, pending.awaitedIndex, pending.reply, pending.slots = version, 0, Reply{}, nil
+		}
+	}
+	if pending.awaitedIndex == 0 {
 		switch decision := view.State.FindDecision(pending.request); {
 		case decision == nil:
 			// The log cannot decide a request whose credential has been revoked since.

@@ -240,3 +240,27 @@ func TestLateAdoptionOrderForgetsNoAcknowledgedCreation(t *testing.T) {
 	c.requireRecovery()
 	require.Equal(t, created.ID, c.Nodes[1].RequireCall(c.AuthorizeRequest(*request)).Keys[0].ID)
 }
+
+// One member applies a creation, and is cut off before it learns of the order that withdraws it.
+func TestNoMemberAnswersWithACreationThatAnAdoptionHasWithdrawn(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	responder, index := c.listFollowers()[0], c.GetLeader().GetStatus().CertifiedIndex
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		return p.To == responder || message.Page == nil && (message.Log == nil || message.Log.Vote == nil)
+	})
+	request := c.newCreateRequest(keyid.Ed25519, 1)
+	call := responder.StartCall(request)
+	c.WaitUntil(time.Second, "the certificate", func() bool { return responder.GetStatus().CertifiedIndex > index })
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		return p.From != responder && (p.To != responder || message.Heartbeat != nil)
+	})
+	c.AdoptState(topology.StateID{Index: index, Digest: fmt.Sprintf("%064x", 1)}, getSeats(responder))
+	c.PushTopology(seat.Full.Without(responder.Seat))
+	c.AdvanceTime(3 * time.Second)
+	require.Nil(t, c.GetCertifiedState().FindOutcome(request))
+	c.requireRecovery()
+	c.AdvanceTime(recoveryTimeout)
+	for _, key := range append(call.Keys, responder.RequireCall(c.AuthorizeRequest(*request)).Keys...) {
+		require.NotEqual(t, c.keyID.Shard, key.ID.Shard)
+	}
+}
