@@ -52,7 +52,7 @@ func (g *Group) ConnectClient() *Client {
 	for index := range seat.Full.All() {
 		c.OpenConnection(index)
 	}
-	g.AdvanceTime(RoundTripTime)
+	g.AdvanceTime(2 * g.GetDelay(0, ClientSeat))
 	return c
 }
 
@@ -79,7 +79,7 @@ func (c *Client) routePayload(from, to seat.Index, payload []byte, deliver func(
 	sent := Envelope{From: from, To: to}
 	require.True(g.T, sent.Decode(slices.Clone(payload)))
 	if (g.Intercept == nil || g.Intercept(&sent)) && ends&g.Silent == 0 {
-		g.AfterFunc(LinkDelay, func() { deliver(sent.Encode()) })
+		g.AfterFunc(g.GetDelay(from, to), func() { deliver(sent.Encode()) })
 	}
 	return true
 }

@@ -125,6 +125,9 @@ type Group struct {
 	// IsDisconnected, if set, makes the sending of single payloads fail.
 	IsDisconnected func(from, to seat.Index, payload []byte) bool
 
+	// GetDelay returns the one-way delay of a link. The default is LinkDelay.
+	GetDelay func(from, to seat.Index) time.Duration
+
 	Mutex sync.Mutex
 	// Sending to a killed member fails. Messages of a silent member are lost.
 	Killed, Silent seat.Set
@@ -146,6 +149,7 @@ func NewGroup(t *testing.T, seed uint64, options ...func(*Group)) *Group {
 // StartGroup uses the default Scheduler if queue is nil.
 func StartGroup(t testing.TB, queue *EventQueue, network scheduler.Scheduler, options ...func(*Group)) *Group {
 	g := &Group{EventQueue: queue, T: t, network: network, Protocols: []func(*signer.Signer){schnorr.Register}, Shards: map[keyid.Scheme]*Shard{}}
+	g.SetDelay(LinkDelay)
 	_, g.CredentialKey, _ = ed25519.GenerateKey(nil)
 	g.Topology = &topology.Topology{ClusterID: ClusterID, Credentials: []topology.Credential{
 		{ID: CredentialID, PublicKey: roster.GetPublicKey(g.CredentialKey), Roles: topology.AllRoles},
@@ -181,6 +185,11 @@ func StartGroup(t testing.TB, queue *EventQueue, network scheduler.Scheduler, op
 		}
 	})
 	return g
+}
+
+// SetDelay gives all links the same one-way delay.
+func (g *Group) SetDelay(delay time.Duration) {
+	g.GetDelay = func(_, _ seat.Index) time.Duration { return delay }
 }
 
 // CreateService replaces a member by one with an empty ring that is not serving.
@@ -259,7 +268,7 @@ func (g *Group) RoutePayload(from, to seat.Index, payload []byte) bool {
 		from, to, payload = sent.From, sent.To, sent.Encode()
 	}
 	if ends&silent == 0 {
-		g.DeliverPayload(from, to, payload, LinkDelay)
+		g.DeliverPayload(from, to, payload, g.GetDelay(from, to))
 	}
 	return true
 }

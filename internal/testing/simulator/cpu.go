@@ -20,6 +20,13 @@ const (
 
 	directSignatureCost = seat.Threshold * (messageCost + shareCost)
 	memberSignatureCost = apiRequestCost + apiResponseCost + seat.Threshold*(credentialCost+shareCost) + 2*(seat.Threshold-1)*messageCost
+
+	// An ECDSA signature costs a group about 4 ms, of which the precomputation is half. Its 44 or more messages cost messageCost each.
+	ecdsaStartCost     = 400 * time.Microsecond
+	ecdsaOpeningCost   = 120 * time.Microsecond
+	ecdsaSignatureCost = seat.Threshold*(ecdsaStartCost+shareCost+(seat.Threshold-1)*ecdsaOpeningCost) + 44*messageCost
+	// handshakeCost is the server's part of TLS 1.3, the credential's proof and the first nonces.
+	handshakeCost = time.Millisecond
 )
 
 const timeSlice = 10 * time.Millisecond
@@ -51,6 +58,16 @@ func (p *process) chargeShare(record signing.AuditRecord) {
 	p.chargeCPU(shareCost)
 	if record.Coordinator != wire.OriginClient && record.Coordinator != wire.GetMemberOrigin(p.node.Seat) {
 		p.chargeCPU(credentialCost)
+	}
+}
+
+// chargeMessage charges the work that precedes a message of ECDSA, so that an attempt without an output costs time too.
+func (p *process) chargeMessage(m *wire.Message) {
+	switch {
+	case m.Kind == wire.KindReply && m.Status == wire.StatusAccepted:
+		p.chargeCPU(ecdsaStartCost)
+	case m.Kind == wire.KindRound && m.Payload[0] == wire.RoundOpening:
+		p.chargeCPU(ecdsaOpeningCost)
 	}
 }
 

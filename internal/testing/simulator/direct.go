@@ -17,6 +17,9 @@ import (
 // clientSeat is the address of the client in traces and calls.
 const clientSeat = seat.Index(wire.OriginClient)
 
+// redialInterval is that of the SDK after a failed dial.
+const redialInterval = 500 * time.Millisecond
+
 // clientScheduler is the scheduler.Scheduler of the client, which never fails.
 type clientScheduler struct{ group *Group }
 
@@ -32,6 +35,12 @@ type directClient struct {
 	group       *Group
 	coordinator *coordinator.Coordinator
 	connections [seat.Count]*clientConnection
+	// hasHandshakes makes a connection cost round trips and CPU time, as in a load test. Without it, connecting takes no time.
+	hasHandshakes bool
+	// delays are added to the latency of each seat's connection, in both directions.
+	delays [seat.Count]time.Duration
+	// alterPayload, unless it is nil, replaces a signer's payload. It returns nil to drop it.
+	alterPayload func(from seat.Index, payload []byte) []byte
 }
 
 // clientConnection ends with its process.
@@ -58,7 +67,9 @@ func (g *Group) StartDirectCall(request *auth.Request) *Call {
 
 func (c *directClient) startCall(request *auth.Request) *Call {
 	for _, node := range c.group.Nodes {
-		c.connectNode(node)
+		if !c.hasHandshakes {
+			c.connectNode(node)
+		}
 	}
 	call := c.group.newCall(clientSeat, request)
 	c.coordinator.StartSign(request, func(result *signing.Result, err error) {
@@ -76,6 +87,17 @@ func (c *directClient) getConnection(index seat.Index) *clientConnection {
 	return nil
 }
 
+// maintainConnection dials a node whenever the client has no connection to its process. A handshake takes 3 round trips.
+func (c *directClient) maintainConnection(n *Node) {
+	g, delay := c.group, redialInterval
+	if p := n.process; p != nil && c.getConnection(n.Seat) == nil && !g.BlockedFromClients.Has(n.Seat) {
+		handshakeTime := 6 * (g.Latency + c.delays[n.Seat])
+		delay += handshakeTime
+		p.AfterFunc(handshakeTime, func() { p.runWork(new(workQueue), handshakeCost, func() { c.connectNode(n) }) })
+	}
+	g.ScheduleTask(delay, func() { c.maintainConnection(n) })
+}
+
 func (c *directClient) connectNode(n *Node) {
 	p, g := n.process, n.group
 	if p == nil || p.isPaused || g.BlockedFromClients.Has(n.Seat) || c.getConnection(n.Seat) != nil {
@@ -87,8 +109,11 @@ func (c *directClient) connectNode(n *Node) {
 			return cmp.Or(request.Validate(), request.CheckRole(n.topology.Topology))
 		},
 		Send: func(payload []byte) {
-			if p.isAlive() {
-				g.routeClientPayload(n.Seat, clientSeat, payload, func(payload []byte) { c.coordinator.Receive(n.Seat, payload) })
+			if c.alterPayload != nil {
+				payload = c.alterPayload(n.Seat, payload)
+			}
+			if payload != nil && p.isAlive() {
+				c.routePayload(n.Seat, clientSeat, payload, func(payload []byte) { c.coordinator.Receive(n.Seat, payload) })
 			}
 		},
 	})}
@@ -96,7 +121,7 @@ func (c *directClient) connectNode(n *Node) {
 
 func (c *directClient) sendMessage(to seat.Index, m *wire.Message) bool {
 	connection := c.getConnection(to)
-	return connection != nil && c.group.routeClientPayload(clientSeat, to, m.Encode(), func(payload []byte) {
+	return connection != nil && c.routePayload(clientSeat, to, m.Encode(), func(payload []byte) {
 		connection.process.runTask(func() {
 			connection.process.runWork(&connection.queue, messageCost, func() {
 				connection.signer.Receive(payload)
@@ -106,13 +131,14 @@ func (c *directClient) sendMessage(to seat.Index, m *wire.Message) bool {
 	})
 }
 
-func (g *Group) routeClientPayload(from, to seat.Index, payload []byte, deliver func([]byte)) bool {
-	member := from
+func (c *directClient) routePayload(from, to seat.Index, payload []byte, deliver func([]byte)) bool {
+	g, member := c.group, from
 	if from == clientSeat {
 		member = to
 	}
 	if g.tracePayload(from, to, payload); !g.BlockedFromClients.Has(member) && !g.drawChance(g.LossRate) {
-		g.ScheduleTask(g.DrawDuration(g.Latency, g.Latency+g.Jitter), func() { deliver(slices.Clone(payload)) })
+		latency := g.Latency + c.delays[member]
+		g.ScheduleTask(g.DrawDuration(latency, latency+g.Jitter), func() { deliver(slices.Clone(payload)) })
 	}
 	return true
 }

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
@@ -41,9 +44,12 @@ const (
 	LoadPartition LoadFault = "partition"
 	// LoadSurge offers twice the capacity.
 	LoadSurge LoadFault = "surge"
+	// LoadCorruption makes LoadScenario.Seats corrupt, and does not end.
+	LoadCorruption LoadFault = "corruption"
+	LoadNoFault    LoadFault = "none"
 )
 
-// LoadFaults lists every LoadFault.
+// LoadFaults lists the faults that end.
 var LoadFaults = []LoadFault{LoadPause, LoadKill, LoadPartition, LoadSurge}
 
 // LoadScenario is one fault of a group that signs at 80% of its capacity.
@@ -57,7 +63,32 @@ type LoadScenario struct {
 	// Timeout, unless it is 0, ends the retries of a request to the members. Without one, every request
 	// of a pause gets all its attempts afterwards, so the time to recover grows with the pause.
 	Timeout time.Duration
+
+	// The zero values of the following fields select Ed25519 on one network, with loadCPUCount, usualLoad and normalLatency.
+
+	Scheme keyid.Scheme
+	// Capacity slows the CPUs to that many signatures per second.
+	Capacity float64
+	// Load is the offered fraction of the capacity.
+	Load       float64
+	MaxLatency time.Duration
+	// ExtraRecoveryTime is for the answers to requests that have no deadline, and arrive together after a pause.
+	ExtraRecoveryTime time.Duration
+	// HasRegions puts the seats into the regions of regionDelays, and the clients into the first.
+	HasRegions bool
+	// HasHandshakes makes each connection of a client cost round trips and CPU time.
+	HasHandshakes bool
+	// Deviation is what Seats do during LoadCorruption.
+	Deviation signingtest.Deviation
 }
+
+var (
+	seatRegions = [seat.Count]int{0, 0, 0, 1, 1, 2, 2}
+	// regionDelays are one-way, for round trips of 14, 66 and 54 ms.
+	regionDelays = [3][3]time.Duration{
+		{0, 7 * time.Millisecond, 33 * time.Millisecond}, {7 * time.Millisecond, 0, 27 * time.Millisecond}, {33 * time.Millisecond, 27 * time.Millisecond, 0},
+	}
+)
 
 // loadResult is the end of one request, with all its retries.
 type loadResult struct {
@@ -73,20 +104,29 @@ type load struct {
 	// offeredLoad is a multiple of capacity, which is in signatures per second.
 	offeredLoad, capacity float64
 	results               []loadResult
+	corruptSeats          seat.Set
 }
 
 // RunLoadScenario requires normal service within recoveryTime of the fault's end, in a simulation that charges CPU time.
 func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 	g := StartGroup(t, Options{Seed: seed, Settings: topology.Settings{ShardSize: 16}})
 	g.Logf("scenario %+v", scenario)
-	g.Nodes[0].CreateKeys(keyid.Ed25519, 8)
+	scenario.Scheme, scenario.Load = cmp.Or(scenario.Scheme, keyid.Ed25519), cmp.Or(scenario.Load, usualLoad)
+	g.Nodes[0].CreateKeys(scenario.Scheme, 8)
 	g.WaitForConvergence(convergenceTimeout)
-	l := &load{run: &run{Group: g}, LoadScenario: scenario, offeredLoad: usualLoad}
-	signatureCost := memberSignatureCost
-	for range scenario.CoordinatorCount {
-		l.clients, signatureCost = append(l.clients, g.newDirectClient(true)), directSignatureCost
+	l := &load{run: &run{Group: g}, LoadScenario: scenario, offeredLoad: scenario.Load}
+	l.connectClients()
+	signatureCost := directSignatureCost
+	if scenario.Scheme == keyid.ECDSA {
+		signatureCost = ecdsaSignatureCost
+	}
+	if scenario.CoordinatorCount == 0 {
+		signatureCost += memberSignatureCost - directSignatureCost
 	}
 	g.CPUSlowdown, l.capacity = float64(seat.Count)/loadCPUCount, loadCPUCount/signatureCost.Seconds()
+	if scenario.Capacity > 0 {
+		g.CPUSlowdown, l.capacity = g.CPUSlowdown*l.capacity/scenario.Capacity, scenario.Capacity
+	}
 	l.scheduleRequest()
 	g.AdvanceTime(warmUpTime)
 
@@ -94,13 +134,55 @@ func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 	g.AdvanceTime(scenario.Duration)
 	undo()
 	g.Logf("the fault ends")
-	checkAt := g.now + recoveryTime
-	g.AdvanceTime(recoveryTime + recoveryCheckTime)
+	checkAt := g.now + recoveryTime + scenario.ExtraRecoveryTime
+	g.AdvanceTime(checkAt - g.now + recoveryCheckTime)
 	l.offeredLoad = 0
 	g.WaitUntil(callTimeout, "answers to all requests", func() bool { return l.openCallCount == 0 })
 	l.requireNormalService(checkAt)
 	g.CountMark("recovery under load: " + string(scenario.Fault))
 	return g
+}
+
+// connectClients creates the clients, and applies the scenario's regions and corruption to all messages.
+func (l *load) connectClients() {
+	l.Intercept = func(p *Packet) bool {
+		if l.HasRegions {
+			p.Delay += regionDelays[seatRegions[p.From.Seat]][seatRegions[p.To.Seat]]
+		}
+		if p.IsSigning {
+			p.Payload = l.alterPayload(p.From.Seat, p.Payload)
+		}
+		return p.Payload != nil
+	}
+	for range l.CoordinatorCount {
+		c := l.newDirectClient(true)
+		l.clients, c.hasHandshakes, c.alterPayload = append(l.clients, c), l.HasHandshakes, l.alterPayload
+		for index, node := range l.Nodes {
+			if l.HasRegions {
+				c.delays[index] = regionDelays[0][seatRegions[index]]
+			}
+			if l.HasHandshakes {
+				l.ScheduleTask(l.DrawDuration(0, redialInterval), func() { c.maintainConnection(node) })
+			}
+		}
+	}
+	if l.HasHandshakes {
+		l.AdvanceTime(2 * redialInterval)
+	}
+}
+
+// alterPayload charges the sender of an ECDSA message, and applies the deviation of a corrupt one.
+func (l *load) alterPayload(from seat.Index, payload []byte) []byte {
+	var m wire.Message
+	if l.Scheme != keyid.ECDSA || !l.Nodes[from].IsRunning() || wire.IsPrecomputation(payload) || !m.Decode(slices.Clone(payload)) {
+		return payload
+	}
+	if l.Nodes[from].process.chargeMessage(&m); l.corruptSeats.Has(from) {
+		if _, isSent := l.Deviation.AlterMessage(&m); !isSent {
+			return nil
+		}
+	}
+	return m.Encode()
 }
 
 func drawLoadScenario(random *rand.Rand) LoadScenario {
@@ -134,10 +216,12 @@ func (l *load) injectLoadFault() (undo func()) {
 		l.IsolateSeats(l.Seats)
 		l.BlockedFromClients = l.Seats
 		return l.HealPartitions
-	default:
+	case LoadSurge:
 		l.offeredLoad = surgeLoad
-		return func() { l.offeredLoad = usualLoad }
+	case LoadCorruption:
+		l.corruptSeats = l.Seats
 	}
+	return func() { l.offeredLoad = l.Load }
 }
 
 func (l *load) scheduleRequest() {
@@ -211,8 +295,12 @@ func (l *load) requireNormalService(checkAt time.Duration) {
 		count, errs, p99 := l.summarizeResults(from, from+warmUpTime)
 		l.Logf("load from %s: %d requests, %d failed, p99 %s", from.Round(time.Millisecond), count, len(errs), p99)
 	}
-	if count, errs, p99 := l.summarizeResults(checkAt, l.now); len(errs) > 0 || p99 > normalLatency {
+	maxLatency := cmp.Or(l.MaxLatency, normalLatency)
+	count, errs, p99 := l.summarizeResults(checkAt, l.now)
+	totalCount, allErrs, _ := l.summarizeResults(0, l.now)
+	l.t.Logf("%d of all %d requests failed; after the recovery time %d of %d, with a p99 of %s", len(allErrs), totalCount, len(errs), count, p99)
+	if len(errs) > 0 || p99 > maxLatency {
 		l.Failf("P9: %s after %+v, %d of %d requests failed and the p99 latency is %s, expected 0 and at most %s: %v",
-			recoveryTime, l.LoadScenario, len(errs), count, p99, normalLatency, errs[:min(len(errs), 1)])
+			recoveryTime, l.LoadScenario, len(errs), count, p99, maxLatency, errs[:min(len(errs), 1)])
 	}
 }
