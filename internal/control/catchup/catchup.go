@@ -48,8 +48,8 @@ type Fetcher struct {
 	Jitter *rand.Rand
 
 	// failureCounts counts the fetches that did not confirm a peer's certified index.
-	failureCounts [seat.Count]int
-	hasCaughtUp   bool
+	failureCounts                 [seat.Count]int
+	hasCaughtUp, hasReachedQuorum bool
 	// isResuming is true from resumedAt, the end of the last pause, until this member has caught up again.
 	isResuming            bool
 	advancedAt, resumedAt time.Duration
@@ -73,6 +73,10 @@ func (f *Fetcher) ResetFailures(peer seat.Index) { f.failureCounts[peer] = 0 }
 
 // HasCaughtUp reports whether this member has at some time had the certified index of every reachable peer.
 func (f *Fetcher) HasCaughtUp() bool { return f.hasCaughtUp }
+
+// MayServe is HasCaughtUp without the wait for a silent peer, once 3 others have been reachable. With this member
+// they include one of any 4 that have acknowledged an entry. No promise rests on it: each signer checks its own state.
+func (f *Fetcher) MayServe() bool { return f.hasCaughtUp || f.hasReachedQuorum }
 
 // IsUpToDate reports whether this member has caught up since its last start or pause.
 func (f *Fetcher) IsUpToDate(now time.Duration) bool {
@@ -119,6 +123,7 @@ func (f *Fetcher) Advance(logs Logs, conditions Conditions, now time.Duration) (
 	}
 	if f.advancedAt = now; lag == 0 && !conditions.HasCandidate {
 		f.hasCaughtUp = f.hasCaughtUp || conditions.HasAllHeartbeats
+		f.hasReachedQuorum = f.hasReachedQuorum || logs.Reachable.GetSize() >= seat.Threshold-1
 		f.isResuming = f.isResuming && now-f.resumedAt < pauseTimeout
 	}
 	if ahead == 0 || f.lagIndex != logs.OwnIndex {

@@ -50,5 +50,5 @@ func (m *Member) publishAuthority() {
 		keys[i] = m.authority.getAuthorizedKey(i)
 	}
 	m.config.Ring.SetPeerKeys(keys)
-	m.config.Ring.SetServing(m.fetcher.HasCaughtUp() && m.maySign() && m.getRefusal() == "")
+	m.config.Ring.SetServing(m.fetcher.MayServe() && m.maySign() && m.getRefusal() == "")
 }
