@@ -1,7 +1,8 @@
 // Package signing is the signing plane of one member. Its subpackages hold the roles:
 //
 //   - wire defines the messages.
-//   - coordinator picks 4 signers and combines their outputs. It has no secrets, and the Go SDK runs it too.
+//   - policy decides which 4 signers to ask, and when.
+//   - coordinator executes those decisions and combines the outputs. It has no secrets, and the Go SDK runs it too.
 //   - signer checks each request and uses the shares, through signer/schnorr and signer/ecdsa.
 //   - admission decides which work starts.
 //   - scheduler supplies time and concurrency.
@@ -123,8 +124,8 @@ func (l localSigner) DescribeKey(request *auth.Request) coordinator.LocalKey {
 	if err != nil {
 		return coordinator.LocalKey{}
 	}
-	share, err := ring.DescribeShare(key.ID)
-	local := coordinator.LocalKey{PublicKey: key.PublicKey, KeyEpoch: key.Epoch, ShareEpoch: share.Epoch, HasShare: err == nil}
+	share, _ := ring.DescribeShare(key.ID) // A member without a share coordinates too.
+	local := coordinator.LocalKey{PublicKey: key.PublicKey, Epoch: max(key.Epoch, share.Epoch)}
 	if len(request.Path) > 0 {
 		local.ChainCode = key.GetChainCode()
 	}

@@ -46,9 +46,9 @@ func (t *throttle) updateWindow(change func(*throttle)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if change(t); t.isPaused {
-		t.queue.SetCredits(0, false)
+		t.queue.SetCredits(0)
 	} else {
-		t.queue.SetCredits(t.window/callSize, false)
+		t.queue.SetCredits(t.window/callSize)
 	}
 }
 

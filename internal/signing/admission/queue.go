@@ -31,12 +31,12 @@ type Entry struct {
 // the newest, so that the backlog of a fault or a surge delays no later request. It is safe for concurrent use.
 type Queue struct {
 	// MaxWaitingCount, unless it is 0, bounds the waiting requests. From a refusal until the queue is empty, the
-	// credits bound them instead. So a burst waits, but lasting overload is refused at once.
-	MaxWaitingCount int
+	// credits, divided by SheddingDivisor if that is set, bound them instead. So a burst waits, but lasting overload is refused at once.
+	MaxWaitingCount, SheddingDivisor int
 
-	mutex                   sync.Mutex
-	credits, runningCount   int
-	isShedding, isSuspended bool
+	mutex                 sync.Mutex
+	credits, runningCount int
+	isShedding            bool
 	// waiting is in order of priority, with the next entry to start at the end.
 	waiting   []*Entry
 	keyCounts map[keyid.ID]int
@@ -69,7 +69,7 @@ func (q *Queue) getRank(key keyid.ID) int { return bits.Len(uint(q.keyCounts[key
 
 func (q *Queue) getCapacity() int {
 	if q.isShedding && q.MaxWaitingCount > 0 {
-		return q.credits
+		return max(q.credits/cmp.Or(q.SheddingDivisor, 1), 1)
 	}
 	return cmp.Or(q.MaxWaitingCount, math.MaxInt)
 }
@@ -77,10 +77,8 @@ func (q *Queue) getCapacity() int {
 // StartShedding declares that the waiting requests cannot all start in time.
 func (q *Queue) StartShedding() { q.updateState(func() { q.isShedding = true }) }
 
-// SetCredits sets the number of requests that may run. A suspended queue starts one only if none runs.
-func (q *Queue) SetCredits(credits int, isSuspended bool) {
-	q.updateState(func() { q.credits, q.isSuspended = credits, isSuspended })
-}
+// SetCredits sets the number of requests that may run.
+func (q *Queue) SetCredits(credits int) { q.updateState(func() { q.credits = credits }) }
 
 // AddEntry queues a request. The caller must remove it when it ends, even if it was refused.
 func (q *Queue) AddEntry(e *Entry) {
@@ -132,7 +130,7 @@ func (q *Queue) updateState(change func()) {
 	q.mutex.Lock()
 	change()
 	admitted := make([]*Entry, 0, 1)
-	for last := len(q.waiting) - 1; last >= 0 && q.runningCount < q.credits && (!q.isSuspended || q.runningCount == 0); last-- {
+	for last := len(q.waiting) - 1; last >= 0 && q.runningCount < q.credits; last-- {
 		q.waiting[last].isRunning, q.runningCount = true, q.runningCount+1
 		admitted = append(admitted, q.waiting[last])
 		q.waiting = slices.Delete(q.waiting, last, last+1)

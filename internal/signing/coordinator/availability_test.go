@@ -12,7 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -29,7 +29,7 @@ func TestEverySetOfThreeSilentMembers(t *testing.T) {
 		g.Silent = silent
 		first := g.RequireSignature(member, g.NewRequest(scheme, 0))
 		require.Equal(t, seat.Full&^silent, first.Signers)
-		require.LessOrEqual(t, first.Latency, 3*coordinator.MinHedgeDelay+4*signingtest.RoundTripTime)
+		require.LessOrEqual(t, first.Latency, 3*policy.MinMemberHedgeDelay+4*signingtest.RoundTripTime)
 		// Each silent member costs one miss, and is then avoided for as long as it is silent.
 		for range 3 {
 			g.RequireSignature(member, g.NewRequest(scheme, 0))
@@ -80,7 +80,7 @@ func TestSignerFailsAtEachMessage(t *testing.T) {
 					for iteration := 0; *fault == 0; iteration++ {
 						require.Less(t, iteration, 20)
 						outcome := g.RequireSignature(0, g.NewRequest(scheme, 0))
-						require.LessOrEqual(t, outcome.Latency, coordinator.InitialHedgeDelay+3*signingtest.RoundTripTime)
+						require.LessOrEqual(t, outcome.Latency, policy.InitialHedgeDelay+3*signingtest.RoundTripTime)
 						require.False(t, *fault != 0 && outcome.Signers.Has(target))
 					}
 				}
@@ -135,15 +135,15 @@ func TestSlowSignerIsAvoidedAndRecovers(t *testing.T) {
 	delayedCount := 0
 	for range 200 {
 		latency := g.RequireSignature(0, g.NewRequest(keyid.Ed25519, 0)).Latency
-		require.LessOrEqual(t, latency, coordinator.MinHedgeDelay+2*signingtest.RoundTripTime)
-		if latency > coordinator.MinHedgeDelay {
+		require.LessOrEqual(t, latency, policy.MinMemberHedgeDelay+2*signingtest.RoundTripTime)
+		if latency > policy.MinMemberHedgeDelay {
 			delayedCount++
 		}
 		g.AdvanceTime(10 * time.Millisecond)
 	}
 	require.LessOrEqual(t, delayedCount, 5)
 	g.Intercept = nil
-	g.AdvanceTime(coordinator.MaxPenalty)
+	g.AdvanceTime(policy.MaxFailurePeriod)
 	var used seat.Set
 	for range 20 {
 		used |= g.RequireSignature(0, g.NewRequest(keyid.Ed25519, 0)).Signers

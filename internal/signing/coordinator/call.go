@@ -1,12 +1,35 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 )
+
+// call is one request on its coordinator.
+type call struct {
+	request   *auth.Request
+	startTime time.Time
+	done      func(*Result, error)
+	// steps, unless it is nil, carries a task to the goroutine that waits for the result.
+	steps chan func()
+	// attempts is in order of creation, and guarded by Coordinator.mutex.
+	attempts []*attempt
+}
+
+func (c *call) runLastStep(step func()) {
+	select {
+	case c.steps <- step:
+	default:
+		step()
+	}
+}
 
 // Sign returns a verified signature, or an *apierror.Error by timeout or by the deadline of ctx. That is
 // Unavailable if ctx is cancelled. The caller must not modify request afterwards. The signers
@@ -17,25 +40,88 @@ func (s *Coordinator) Sign(ctx context.Context, request *auth.Request, timeout t
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline))
 	}
-	// tasks carries the request's last step, and then nil when it has finished.
-	// The request's serializer admits one step at a time, so no send blocks.
-	tasks := make(chan func(), 2)
-	cancel := s.startRequest(request, timeout, func(finalResult *Result, finalErr error) {
+	finished := make(chan struct{})
+	c := &call{request: request, steps: make(chan func(), 1), done: func(finalResult *Result, finalErr error) {
 		result, err = finalResult, finalErr
-		tasks <- nil
-	}, func(task func()) { tasks <- task })
-	for done := ctx.Done(); ; {
+		close(finished)
+	}}
+	for cancel, done := s.startCall(c, timeout), ctx.Done(); ; {
 		select {
-		case task := <-tasks:
-			if task == nil {
-				return result, err
-			}
-			task()
+		case step := <-c.steps:
+			step()
+		case <-finished:
+			return result, err
 		case <-done:
-			// At the deadline, the request's own timer gives a refusal that names the cause.
+			// At the deadline, the policy gives a refusal that names the cause.
 			if done = nil; errors.Is(ctx.Err(), context.Canceled) {
 				cancel()
 			}
 		}
 	}
+}
+
+// StartSign is Sign with RequestTimeout and a callback. It calls done exactly once, possibly
+// before it returns; done must not block. After cancel the error is Unavailable.
+func (s *Coordinator) StartSign(request *auth.Request, done func(*Result, error)) (cancel func()) {
+	return s.startCall(&call{request: request, done: done}, RequestTimeout)
+}
+
+func (s *Coordinator) startCall(c *call, timeout time.Duration) (cancel func()) {
+	request, id := c.request, uint64(0)
+	c.startTime = s.config.Scheduler.Now()
+	err := cmp.Or(request.Validate(), request.CheckExpiry(c.startTime))
+	if err == nil && request.Operation != auth.Sign {
+		err = apierror.New(apierror.InvalidArgument, "the operation is %v, expected %v", request.Operation, auth.Sign)
+	}
+	s.updateState(func() {
+		if err == nil && s.isClosed {
+			err = apierror.New(apierror.Unavailable, "the coordinator is closed; use another member of the group")
+		}
+		if err != nil {
+			s.addTaskLocked(func() { s.reportResult(c, nil, err) })
+			return
+		}
+		s.lastCallID++
+		id, s.calls[s.lastCallID] = s.lastCallID, c
+		s.handleEventLocked(policy.Request{ID: id, CredentialID: request.CredentialID, Key: request.KeyID, Deadline: c.startTime.Add(timeout)})
+	})
+	return func() { s.handleEvent(policy.Cancellation{RequestID: id}) }
+}
+
+// CheckCapacity returns the refusal of a request whose queue is full. It lets a server refuse
+// before it verifies the credential's signature, so request may be forged.
+func (s *Coordinator) CheckCapacity(request *auth.Request) error {
+	s.mutex.Lock()
+	err := s.machine.CheckCapacity(s.config.Scheduler.Now(), policy.Request{CredentialID: request.CredentialID, Key: request.KeyID})
+	s.mutex.Unlock()
+	if err == nil {
+		return nil
+	}
+	s.config.OnResult(request.KeyID.Scheme, 0, err)
+	return err
+}
+
+func (s *Coordinator) finishCallLocked(action policy.Finish) {
+	c, valid := s.calls[action.RequestID], s.attempts[action.AttemptID]
+	delete(s.calls, action.RequestID)
+	for _, a := range c.attempts {
+		delete(s.attempts, a.id)
+	}
+	if valid == nil {
+		s.addTaskLocked(func() { s.reportResult(c, nil, action.Err) })
+		return
+	}
+	if shard := c.request.KeyID.Shard; valid.epoch > max(s.signedEpochs[shard], valid.local.Epoch) {
+		s.signedEpochs[shard] = valid.epoch
+	}
+	invalidAttempts := slices.DeleteFunc(slices.Clone(c.attempts), func(a *attempt) bool { return !a.isInvalid || a.epoch != valid.epoch })
+	s.addTaskLocked(func() {
+		s.identifyFaults(valid, invalidAttempts)
+		s.reportResult(c, valid.result, nil)
+	})
+}
+
+func (s *Coordinator) reportResult(c *call, result *Result, err error) {
+	s.config.OnResult(c.request.KeyID.Scheme, s.config.Scheduler.Now().Sub(c.startTime), err)
+	c.done(result, err)
 }

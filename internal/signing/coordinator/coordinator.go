@@ -2,7 +2,8 @@
 // signature. An attempt pins an epoch and 4 signers. A coordinator holds no secret
 // and is not trusted, so a client (NewForClient) and a member (NewForMember) run the same code.
 //
-// The package does no I/O and never blocks. Messages may be lost, repeated and reordered.
+// Package policy makes all decisions. This one holds the nonce commitments and tickets, encodes
+// the messages and combines the outputs. It does no I/O and never blocks.
 package coordinator
 
 import (
@@ -14,21 +15,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-const (
-	// RequestTimeout is the default, and leaves a refusal time to reach the client within 2 s.
-	RequestTimeout    = 1650 * time.Millisecond
-	initialHedgeDelay = 50 * time.Millisecond
-)
+// RequestTimeout is the default timeout of a request.
+const RequestTimeout = policy.RequestTimeout
 
 // Config connects a Coordinator to the members of one group. It needs Send, and on a member OnResult.
 type Config struct {
@@ -42,8 +39,7 @@ type Config struct {
 	OnResult func(scheme keyid.Scheme, duration time.Duration, err error)
 	// Budget pays for extra attempts. It defaults to a new one.
 	Budget *retry.Budget
-	// HasFallback lets a request for which no 4 members respond end early with Unavailable, at the cost
-	// of a hedge, because the caller can ask a member that may reach them.
+	// HasFallback is policy.Config.HasFallback.
 	HasFallback bool
 }
 
@@ -67,20 +63,23 @@ type Counters struct {
 	InvalidSignatures, InvalidMessages, NonceWaits atomic.Uint64
 }
 
-// protocol is the coordinator's part of one scheme. Calls for one attempt are
-// serialized; all others are concurrent. No method may block, or hold a mutex while it sends.
-type protocol interface {
-	// prepareAttempt calls a.sendStarts, now or from a later a.runTask. Until
-	// then a.awaited names the signers that delay it.
-	prepareAttempt(a *attempt)
-	// combineOutputs returns the verified signature with its RecoveryID and
-	// PublicKey, or nil and the signers, if any, that are provably at fault.
-	combineOutputs(a *attempt, key *wire.DerivedKey) (result *Result, faultySigners seat.Set)
-	// identifyFaultySigners compares an attempt that combineOutputs refused with a
-	// later one, of the same request and epoch, that it accepted.
-	identifyFaultySigners(invalid, valid *attempt) seat.Set
-	// receiveOffer handles the untrusted payload of a wire.KindOffer, or the trailer of a reply.
-	receiveOffer(from seat.Index, payload []byte) (isValid bool)
+// LocalKey is the public part of what a member knows about a key.
+type LocalKey struct {
+	// PublicKey is nil if the member does not know the key.
+	PublicKey []byte
+	// ChainCode is set only for a request with a path.
+	ChainCode [32]byte
+	// Epoch is the higher of the epochs in the log and of the member's share.
+	Epoch uint64
+	// SwitchGeneration is the member's active generation if the key's shard
+	// started it, and otherwise 0. Signers may still be about to follow.
+	SwitchGeneration uint64
+}
+
+// LocalSigner is the signer on the member that coordinates.
+type LocalSigner interface {
+	DescribeKey(request *auth.Request) LocalKey
+	GetActiveGeneration() uint64
 }
 
 // Coordinator obtains signatures from one group. It is safe for concurrent use, and needs no goroutine.
@@ -88,107 +87,122 @@ type Coordinator struct {
 	Counters Counters
 
 	config Config
-	role   role
-	limits limits
-	// ownSeat is empty on a client.
-	ownSeat seat.Set
-	health  healthTracker
-	// protocols and hedgers are indexed by scheme.
+	// local is nil on a client.
+	local LocalSigner
+	// protocols is indexed by scheme.
 	protocols [keyid.ECDSA + 1]protocol
-	hedgers   [keyid.ECDSA + 1]retry.Hedger
-	// lastID numbers requests and attempts. It starts at random, so that a reply
-	// to an earlier boot matches no attempt.
-	lastID atomic.Uint64
-	// lastSigners is the seat.Set of the last signature that had rounds.
-	lastSigners atomic.Uint32
 
-	// mutex is never held while a message is sent or a task runs.
-	mutex    sync.Mutex
-	isClosed bool
-	requests map[uint64]*coordination
-	// flows grows only with the credentials that the operator has signed.
-	flows    map[flowID]*flow
-	attempts map[uint64]*attempt
+	// mutex guards the fields below, and the pools of protocols. It is never held while a message is sent or a point is computed.
+	mutex   sync.Mutex
+	machine *policy.Machine
+	// now and tasks belong to the running call of updateState.
+	now   time.Time
+	tasks []func()
+	// timer is nil, or fires at timerDeadline.
+	timer         scheduler.Timer
+	timerDeadline time.Time
+	isClosed      bool
+	lastCallID    uint64
+	calls         map[uint64]*call
+	attempts      map[uint64]*attempt
 	// signedEpochs holds, for shards on which this coordinator lags or has no
 	// share, the last epoch that gave a valid signature.
 	signedEpochs map[uint32]uint64
+	clocks       [seat.Count]peerClock
+	// logTimes holds when each member's invalid data was last logged.
+	logTimes [seat.Count]time.Time
 }
 
-func newCoordinator(config Config, role role, limits limits, ownSeat seat.Set) *Coordinator {
-	config.Budget = cmp.Or(config.Budget, new(retry.Budget))
+// NewForMember returns the Coordinator of the member in ownSeat. It needs neither a share nor the key's record.
+func NewForMember(config Config, ownSeat seat.Index, local LocalSigner) *Coordinator {
+	return newCoordinator(config, seat.NewSet(ownSeat), local)
+}
+
+// NewForClient returns a Coordinator that learns keys and epochs from the signers, and reports its results to them.
+func NewForClient(config Config) *Coordinator {
+	s := newCoordinator(config, 0, nil)
+	s.config.OnResult = (&reporter{owner: s}).recordResult
+	return s
+}
+
+func newCoordinator(config Config, ownSeat seat.Set, local LocalSigner) *Coordinator {
 	config.Scheduler = cmp.Or[scheduler.Scheduler](config.Scheduler, scheduler.System{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Coordinator{
-		config: config, role: role, limits: limits, ownSeat: ownSeat,
-		requests: map[uint64]*coordination{}, attempts: map[uint64]*attempt{}, signedEpochs: map[uint32]uint64{}, flows: map[flowID]*flow{},
+		config: config, local: local, calls: map[uint64]*call{}, attempts: map[uint64]*attempt{}, signedEpochs: map[uint32]uint64{},
+		machine: policy.NewMachine(policy.Config{
+			OwnSeat: ownSeat, Seed: wire.GenerateID(), Budget: cmp.Or(config.Budget, new(retry.Budget)), HasFallback: config.HasFallback,
+		}),
 	}
 	s.protocols = [...]protocol{
 		keyid.Ed25519: newFrostProtocol(s, keyid.Ed25519),
 		keyid.BIP340:  newFrostProtocol(s, keyid.BIP340),
-		keyid.ECDSA:   &ecdsaProtocol{},
+		keyid.ECDSA:   &ecdsaProtocol{owner: s},
 	}
-	for _, scheme := range keyid.Schemes {
-		s.hedgers[scheme] = retry.Hedger{Budget: config.Budget, InitialDelay: initialHedgeDelay, MinDelay: limits.minHedgeDelay}
-	}
-	s.lastID.Store(wire.GenerateID() >> 1)
 	return s
 }
 
-// StartSign is Sign with RequestTimeout and a callback. It calls done exactly once, possibly
-// before it returns; done must not block. After cancel the error is Unavailable.
-func (s *Coordinator) StartSign(request *auth.Request, done func(*Result, error)) (cancel func()) {
-	return s.startRequest(request, RequestTimeout, done, nil)
+// updateState runs change under the mutex, and then the tasks that it has added.
+func (s *Coordinator) updateState(change func()) {
+	s.mutex.Lock()
+	s.now = s.config.Scheduler.Now()
+	change()
+	s.updateTimerLocked()
+	tasks := s.tasks
+	s.tasks = nil
+	s.mutex.Unlock()
+	for _, task := range tasks {
+		task()
+	}
 }
 
-// startRequest passes the last step to runOnCaller, unless that is nil.
-func (s *Coordinator) startRequest(request *auth.Request, timeout time.Duration, done func(*Result, error), runOnCaller func(task func())) (cancel func()) {
-	now := s.config.Scheduler.Now()
-	c := &coordination{owner: s, id: s.lastID.Add(1), request: request, done: done, runOnCaller: runOnCaller, startTime: now, deadline: now.Add(timeout)}
-	c.runTask(func() {
-		if err := s.addRequest(c); err != nil {
-			c.finishRequest(nil, err)
-			return
-		}
-		c.protocol, c.hedger, c.flow = s.protocols[request.KeyID.Scheme], &s.hedgers[request.KeyID.Scheme], s.getFlow(request)
-		c.entry = admission.Entry{Key: request.KeyID, OnDecision: c.handleDecision}
-		c.flow.queue.AddEntry(&c.entry)
-		c.runTask(func() {
-			if !c.isAdmitted {
-				c.advanceRequest()
+func (s *Coordinator) addTaskLocked(task func()) { s.tasks = append(s.tasks, task) }
+
+// updateTimerLocked leaves a timer that is early, because a busy coordinator's deadline moves with every request.
+func (s *Coordinator) updateTimerLocked() {
+	deadline := s.machine.GetNextDeadline()
+	if s.timer != nil && deadline.Before(s.timerDeadline) {
+		s.timer.Stop()
+		s.timer = nil
+	}
+	if s.timer != nil || deadline.IsZero() {
+		return
+	}
+	s.timerDeadline, s.timer = deadline, s.config.Scheduler.AfterFunc(deadline.Sub(s.now), func() {
+		s.updateState(func() {
+			if s.timerDeadline.Equal(deadline) {
+				s.timer = nil
 			}
+			s.handleEventLocked(policy.Tick{})
 		})
 	})
-	return c.cancelRequest
 }
 
-func (s *Coordinator) addRequest(c *coordination) error {
-	if err := cmp.Or(c.request.Validate(), c.request.CheckExpiry(c.startTime)); err != nil {
-		return err
-	}
-	if c.request.Operation != auth.Sign {
-		return apierror.New(apierror.InvalidArgument, "the operation is %v, expected %v", c.request.Operation, auth.Sign)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isClosed {
-		return apierror.New(apierror.Unavailable, "the coordinator is closed; use another member of the group")
-	}
-	s.requests[c.id], c.signedEpoch = c, s.signedEpochs[c.request.KeyID.Shard]
-	return nil
+func (s *Coordinator) handleEvent(event policy.Event) {
+	s.updateState(func() { s.handleEventLocked(event) })
 }
 
-// CheckCapacity returns the refusal of a request whose queue is full. It lets a server refuse
-// before it verifies the credential's signature, so request may be forged.
-func (s *Coordinator) CheckCapacity(request *auth.Request) error {
-	s.mutex.Lock()
-	f := s.flows[flowID{request.CredentialID, request.KeyID.Scheme}]
-	s.mutex.Unlock()
-	if f == nil || !f.queue.IsFull(request.KeyID) {
-		return nil
+func (s *Coordinator) handleEventLocked(event policy.Event) {
+	for _, action := range s.machine.HandleEvent(s.now, event) {
+		switch action := action.(type) {
+		case policy.Prepare:
+			s.prepareAttemptLocked(action)
+		case policy.Start:
+			s.startAttemptLocked(action)
+		case policy.Send:
+			s.addTaskLocked(func() {
+				for to := range action.To.All() {
+					s.sendMessage(to, &wire.Message{Kind: action.Kind, Scheme: action.Scheme, AttemptID: action.AttemptID}, 0)
+				}
+			})
+		case policy.Combine:
+			a := s.attempts[action.AttemptID]
+			a.epoch = action.Epoch
+			s.addTaskLocked(func() { a.call.runLastStep(func() { s.combineAttempt(a) }) })
+		case policy.Finish:
+			s.finishCallLocked(action)
+		}
 	}
-	err := (&coordination{owner: s, request: request, hedger: &s.hedgers[request.KeyID.Scheme]}).buildRefusal()
-	s.config.OnResult(request.KeyID.Scheme, 0, err)
-	return err
 }
 
 // Receive handles an untrusted payload from a member, and takes ownership of it. It does not block.
@@ -205,60 +219,72 @@ func (s *Coordinator) Receive(from seat.Index, payload []byte) {
 // shows that its sender is alive. The last reply for StartSign costs one
 // signature verification on the caller's goroutine.
 func (s *Coordinator) HandleMessage(from seat.Index, m *wire.Message) {
-	s.health.recordMessage(from)
-	switch m.Kind {
-	case wire.KindReply:
-		s.health.recordClock(from, m.TimeUS, s.config.Scheduler.Now())
-		if len(m.Trailer) > 0 {
-			s.receiveOffer(from, m.Scheme, m.Trailer)
+	s.updateState(func() {
+		offer := m.Payload
+		if m.Kind == wire.KindReply {
+			offer, s.clocks[from] = m.Trailer, peerClock{m.TimeUS, s.now}
+			s.attempts[m.AttemptID].recordOutput(from, m)
 		}
-		s.receiveReply(from, m)
-	case wire.KindOffer:
-		s.receiveOffer(from, m.Scheme, m.Payload)
-	case wire.KindStallReport:
-		s.health.recordBrokenLinks(from, seat.Set(m.Payload[0]), s.config.Scheduler.Now())
-	}
+		if (m.Kind == wire.KindOffer || m.Kind == wire.KindReply && len(offer) > 0) && !s.protocols[m.Scheme].receiveOfferLocked(from, offer) {
+			s.Counters.InvalidMessages.Add(1)
+		}
+		s.handleEventLocked(policy.Message{From: from, Message: m})
+	})
 }
 
-func (s *Coordinator) receiveOffer(from seat.Index, scheme keyid.Scheme, payload []byte) {
-	if !s.protocols[scheme].receiveOffer(from, payload) {
-		s.Counters.InvalidMessages.Add(1)
-	}
-}
-
-// sendMessage reports whether the message was queued. The caller must hold no mutex.
-func (s *Coordinator) sendMessage(to seat.Index, m *wire.Message) bool {
+// sendMessage reports whether the message was queued. If not, it ends the attempt, unless attemptID is 0. The caller must hold no mutex.
+func (s *Coordinator) sendMessage(to seat.Index, m *wire.Message, attemptID uint64) bool {
 	isSent := s.config.Send(to, m)
 	if !isSent {
-		s.RecordSendFailure(to)
+		s.handleEvent(policy.Disconnection{AttemptID: attemptID, Member: to})
 	}
 	return isSent
 }
 
 // RecordSendFailure avoids a member until it sends a message.
 func (s *Coordinator) RecordSendFailure(to seat.Index) {
-	s.health.recordSendFailure(to, s.config.Scheduler.Now())
+	s.handleEvent(policy.Disconnection{Member: to})
 }
 
-// Usage is what a Coordinator holds for its requests. It is zero when none is in progress.
-type Usage struct{ RequestCount, AttemptCount, PendingReplyCount int }
+// FlagSigners avoids and reports members that sent provably invalid data.
+func (s *Coordinator) FlagSigners(faultySigners seat.Set, cause string) {
+	s.flagSigners(faultySigners, cause, 0)
+}
 
-// GetUsage returns the current Usage.
-func (s *Coordinator) GetUsage() (usage Usage) {
-	s.health.updatePeers(seat.Full, func(p *peerHealth) { usage.PendingReplyCount += p.load })
+// flagSigners also ends the attempt, unless attemptID is 0.
+func (s *Coordinator) flagSigners(faultySigners seat.Set, cause string, attemptID uint64) {
+	if faultySigners == 0 {
+		return
+	}
+	s.updateState(func() {
+		for signer := range faultySigners.All() {
+			if s.Counters.Faults[signer].Add(1); s.now.Sub(s.logTimes[signer]) >= policy.FlagPeriod {
+				s.logTimes[signer] = s.now
+				s.addTaskLocked(func() {
+					s.config.Logger.Error("a signer sent invalid data and is avoided; inspect that node, and replace it if this repeats", "signer_seat", int(signer), "cause", cause)
+				})
+			}
+		}
+		s.handleEventLocked(policy.Fault{AttemptID: attemptID, Members: faultySigners})
+	})
+}
+
+// GetUsage returns what the Coordinator holds for its requests.
+func (s *Coordinator) GetUsage() policy.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	usage.RequestCount, usage.AttemptCount = len(s.requests), len(s.attempts)
+	usage := s.machine.GetUsage()
+	usage.RequestCount, usage.AttemptCount = max(usage.RequestCount, len(s.calls)), max(usage.AttemptCount, len(s.attempts))
 	return usage
 }
 
 // Close fails the running requests and all later ones.
 func (s *Coordinator) Close() {
-	s.mutex.Lock()
-	s.isClosed = true
-	requests := maps.Clone(s.requests)
-	s.mutex.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(requests)) {
-		requests[id].cancelRequest()
-	}
+	s.updateState(func() {
+		s.isClosed = true
+		// The newest requests wait, and must not start when the older ones release their credits.
+		for _, id := range slices.Backward(slices.Sorted(maps.Keys(s.calls))) {
+			s.handleEventLocked(policy.Cancellation{RequestID: id})
+		}
+	})
 }

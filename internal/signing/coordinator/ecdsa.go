@@ -5,37 +5,43 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 // ecdsaProtocol signs with DKLs23 in 3 message delays, or in 4 without tickets. docs/ecdsa.md describes it.
-type ecdsaProtocol struct{ pool ticketPool }
+type ecdsaProtocol struct {
+	owner *Coordinator
+	pool  ticketPool
+}
 
-func (p *ecdsaProtocol) prepareAttempt(a *attempt) {
-	var starts *[seat.Threshold]wire.ECDSAStart
+// ecdsaStarts holds the signers' payloads in order of seat.
+type ecdsaStarts = [seat.Threshold]wire.ECDSAStart
+
+func (p *ecdsaProtocol) prepareLocked(a *attempt, action policy.Prepare) {
+	var starts *ecdsaStarts
 	// With one credit the signers are congested. They replace no ticket then, and a refill of all clients would prolong the overload.
-	if first := a.parent.attempts[0]; a == first && a.parent.flow.queue.GetLoad().Credits > 1 {
-		starts = p.pool.takeStarts(a.signers, a.parent.owner.role.getActiveGeneration(), a.startTime)
+	if first := a.call.attempts[0]; a == first && action.Credits > 1 {
+		starts = p.pool.takeStarts(a.signers, p.owner.getActiveGeneration(), p.owner.now)
 	} else if first.state != nil {
 		// A refresh invalidates the tickets of all signers at once, so a later attempt only asks for new ones.
-		starts = new([seat.Threshold]wire.ECDSAStart)
+		starts = new(ecdsaStarts)
 	}
-	if starts == nil {
-		a.sendStarts(nil)
-		return
+	if starts != nil {
+		a.state = starts
+		for position := range starts {
+			starts[position].HasAlternative = action.HasAlternative && p.pool.hasOffer
+		}
 	}
-	a.state = starts
-	// Members that have just returned lack setups. One attempt per member that can be spared may abort for that reason.
-	spareCount := seat.Count - seat.Threshold - a.parent.owner.health.getSilentPeers(a.startTime, probeInterval).GetSize()
-	for _, failureCount := range a.parent.setFailureCounts {
-		spareCount -= int(failureCount)
+}
+
+func (p *ecdsaProtocol) buildPayloads(a *attempt) (payloads [seat.Count][]byte, _ seat.Set) {
+	if starts, hasStarts := a.state.(*ecdsaStarts); hasStarts {
+		for signer := range a.signers.All() {
+			payloads[signer] = wire.AppendFixed(nil, &starts[a.signers.GetPosition(signer)])
+		}
 	}
-	hasAlternative := spareCount > 0 && p.pool.hasOffer.Load()
-	a.sendStarts(func(signer seat.Index) []byte {
-		start := &starts[a.signers.GetPosition(signer)]
-		start.HasAlternative = hasAlternative
-		return wire.AppendFixed(nil, start)
-	})
+	return payloads, 0
 }
 
 func (p *ecdsaProtocol) combineOutputs(a *attempt, key *wire.DerivedKey) (*Result, seat.Set) {
@@ -56,7 +62,7 @@ func (p *ecdsaProtocol) combineOutputs(a *attempt, key *wire.DerivedKey) (*Resul
 // identifyFaultySigners finds no signer: a partial of DKLs23 cannot be verified alone.
 func (p *ecdsaProtocol) identifyFaultySigners(_, _ *attempt) seat.Set { return 0 }
 
-func (p *ecdsaProtocol) receiveOffer(from seat.Index, payload []byte) (isValid bool) {
+func (p *ecdsaProtocol) receiveOfferLocked(from seat.Index, payload []byte) (isValid bool) {
 	var offer wire.ECDSAOffer
 	if isValid = wire.DecodeFixed(payload, &offer); isValid {
 		p.pool.addOffer(from, &offer)

@@ -1,8 +1,8 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
-	"sync"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -13,6 +13,8 @@ const (
 	maxPoolSize = 256
 	// refillBatchSize is requested when the last commitment of a pool is taken.
 	refillBatchSize = 2
+	// One client may send all of a group's requests, so its bursts exceed a member's.
+	minClientPoolSize = 6
 )
 
 // nonceOffer is a signer's commitment, not yet decoded, with the name of its secret nonce.
@@ -32,12 +34,12 @@ type servedWaiter struct {
 // Each output brings one commitment back and each shortage adds some, so the
 // pool grows to the number of concurrent attempts.
 type noncePool struct {
-	limits *limits
+	isClient  bool
+	isRunning func(attemptID uint64) bool
 
-	mutex sync.Mutex
-	// On a client, BootID names the connection, and formerBootID the one that it replaced.
-	bootID, formerBootID uint64
-	lastID               uint64
+	// On a client, bootID names the connection, and grows with each one to the same boot.
+	bootID uint64
+	lastID uint64
 	// active and prepared hold the offers of the signer's generations, oldest first.
 	activeGeneration, preparedGeneration uint64
 	active, prepared                     []nonceOffer
@@ -53,8 +55,6 @@ type noncePool struct {
 // switchGeneration, it is probably about to apply the same refresh, and will
 // then accept only the prepared generation.
 func (p *noncePool) takeOffer(a *attempt, switchGeneration uint64) (offer nonceOffer, isFound bool, requestCount byte) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	queue := &p.active
 	if len(p.prepared) > 0 && p.preparedAt < switchGeneration {
 		queue = &p.prepared
@@ -65,7 +65,7 @@ func (p *noncePool) takeOffer(a *attempt, switchGeneration uint64) (offer nonceO
 		isFound = p.lastID-offer.id < wire.NonceWindow-maxPoolSize
 	}
 	if !isFound {
-		for len(p.waiters) > 0 && p.waiters[0].isOver.Load() {
+		for len(p.waiters) > 0 && !p.isRunning(p.waiters[0].id) {
 			p.waiters[0], p.waiters = nil, p.waiters[1:]
 		}
 		if p.waiters = append(p.waiters, a); len(p.waiters) == 1 {
@@ -73,7 +73,7 @@ func (p *noncePool) takeOffer(a *attempt, switchGeneration uint64) (offer nonceO
 		}
 		return nonceOffer{}, false, requestCount + 1
 	}
-	if len(p.active) < p.limits.minPoolSize {
+	if len(p.active) == 0 || p.isClient && len(p.active) < minClientPoolSize {
 		requestCount = refillBatchSize
 	}
 	return offer, true, requestCount
@@ -81,13 +81,11 @@ func (p *noncePool) takeOffer(a *attempt, switchGeneration uint64) (offer nonceO
 
 // addBatch returns the waiting attempts that it could serve.
 func (p *noncePool) addBatch(batch *wire.NonceBatch, localGeneration uint64) (served []servedWaiter) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if batch.BootID != p.bootID {
-		if p.limits.hasRenewedConnections && batch.BootID == p.formerBootID {
+		// A replaced connection may still deliver offers.
+		if p.bootID-batch.BootID <= math.MaxUint32 {
 			return nil
 		}
-		p.formerBootID = p.bootID
 		p.bootID, p.lastID, p.activeGeneration, p.preparedGeneration = batch.BootID, 0, 0, 0
 		p.active, p.prepared = nil, nil
 	}
@@ -110,7 +108,7 @@ func (p *noncePool) addBatch(batch *wire.NonceBatch, localGeneration uint64) (se
 		p.appendOffers(&p.prepared, batch)
 	}
 	for len(p.waiters) > 0 && len(p.active) > 0 {
-		if waiter := p.waiters[0]; !waiter.isOver.Load() {
+		if waiter := p.waiters[0]; p.isRunning(waiter.id) {
 			served = append(served, servedWaiter{waiter, p.active[0]})
 			p.active = p.active[1:]
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -75,7 +76,7 @@ func TestBurstWaitsWithoutRefusalOrHedge(t *testing.T) {
 	g := signingtest.NewGroup(t, 1)
 	c := g.ConnectClient()
 	c.RequireSignature(keyid.Ed25519)
-	limitSigners(c, coordinator.QueueTimePerLoad/2)
+	limitSigners(c, policy.QueueTimePerLoad/2)
 	for _, outcome := range sendLoad(c, 3*admission.GetMaxCredits(keyid.Ed25519), 0) {
 		g.AwaitSignature(outcome)
 	}

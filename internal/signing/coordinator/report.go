@@ -44,11 +44,12 @@ func (r *reporter) sendReports() {
 	outcomes := r.outcomes
 	r.outcomes, r.isScheduled = [len(outcomes)]wire.Outcomes{}, false
 	r.mutex.Unlock()
-	responsive := seat.Full &^ r.owner.health.getSilentPeers(r.owner.config.Scheduler.Now(), probeInterval)
+	var responsive seat.Set
+	r.owner.updateState(func() { responsive = seat.Full &^ r.owner.machine.GetSilentMembers(0) })
 	for scheme, counts := range outcomes {
 		report := &wire.Message{Kind: wire.KindReport, Scheme: keyid.Scheme(scheme), Payload: wire.AppendFixed(nil, counts)}
 		for member := range responsive.All() {
-			if counts == (wire.Outcomes{}) || r.owner.sendMessage(member, report) {
+			if counts == (wire.Outcomes{}) || r.owner.sendMessage(member, report, 0) {
 				break
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
@@ -31,69 +32,53 @@ type frostAttempt struct {
 func newFrostProtocol(owner *Coordinator, scheme keyid.Scheme) *frostProtocol {
 	p := &frostProtocol{owner: owner, scheme: scheme, curve: scheme.GetCurve()}
 	for signer := range p.pools {
-		p.pools[signer].limits = &owner.limits
+		p.pools[signer] = noncePool{isClient: owner.local == nil, isRunning: owner.machine.IsRunning}
 	}
 	return p
 }
 
-func (p *frostProtocol) prepareAttempt(a *attempt) {
+func (p *frostProtocol) prepareLocked(a *attempt, _ policy.Prepare) {
 	state := &frostAttempt{}
 	a.state = state
 	// A guess that the signers are about to switch epochs is made only once.
 	var switchGeneration uint64
-	if len(a.parent.attempts) == 1 {
-		switchGeneration = a.parent.local.SwitchGeneration
+	if len(a.call.attempts) == 1 {
+		switchGeneration = a.local.SwitchGeneration
 	}
-	var unreachable seat.Set
 	for signer := range a.signers.All() {
 		offer, isFound, requestCount := p.pools[signer].takeOffer(a, switchGeneration)
 		state.offers[a.signers.GetPosition(signer)] = offer
 		if !isFound {
 			a.awaited = a.awaited.With(signer)
 		}
-		if requestCount > 0 && !p.owner.sendMessage(signer, &wire.Message{Kind: wire.KindOfferRequest, Scheme: p.scheme, Payload: []byte{requestCount}}) {
-			unreachable = unreachable.With(signer)
-			break
+		if requestCount > 0 {
+			p.owner.addTaskLocked(func() {
+				p.owner.sendMessage(signer, &wire.Message{Kind: wire.KindOfferRequest, Scheme: p.scheme, Payload: []byte{requestCount}}, a.id)
+			})
 		}
 	}
-	switch {
-	case unreachable != 0:
-		a.excludeSigners(unreachable)
-	case a.awaited != 0:
+	if a.awaited != 0 {
 		p.owner.Counters.NonceWaits.Add(1)
-	default:
-		p.startSigners(a, state)
 	}
 }
 
-// resumeAttempt gives a waiting attempt the commitment of one signer.
-func (p *frostProtocol) resumeAttempt(a *attempt, signer seat.Index, offer nonceOffer) {
-	a.runTask(func() {
-		state := a.state.(*frostAttempt)
-		state.offers[a.signers.GetPosition(signer)] = offer
-		if a.awaited = a.awaited.Without(signer); a.awaited == 0 {
-			p.startSigners(a, state)
-		}
-	})
-}
-
-func (p *frostProtocol) startSigners(a *attempt, state *frostAttempt) {
+func (p *frostProtocol) buildPayloads(a *attempt) (payloads [seat.Count][]byte, faultySigners seat.Set) {
+	state := a.state.(*frostAttempt)
 	var commitments [seat.Threshold]frost.Commitment
-	faultySigners := a.signers.Filter(func(signer seat.Index) bool {
+	faultySigners = a.signers.Filter(func(signer seat.Index) bool {
 		position := a.signers.GetPosition(signer)
 		return commitments[position].Decode(p.curve, state.offers[position].commitment[:]) != nil
 	})
 	if faultySigners != 0 {
-		p.owner.FlagSigners(faultySigners, "invalid nonce commitment")
-		a.excludeSigners(faultySigners)
-		return
+		return payloads, faultySigners
 	}
 	aggregate := frost.AggregateCommitments(commitments[:])
 	aggregate.AppendEncoding(state.aggregate[:0])
-	a.sendStarts(func(signer seat.Index) []byte {
+	for signer := range a.signers.All() {
 		offer := &state.offers[a.signers.GetPosition(signer)]
-		return append(wire.AppendUint64s(make([]byte, 0, 16+frost.CommitmentSize), offer.bootID, offer.id), state.aggregate[:]...)
-	})
+		payloads[signer] = append(wire.AppendUint64s(make([]byte, 0, 16+frost.CommitmentSize), offer.bootID, offer.id), state.aggregate[:]...)
+	}
+	return payloads, 0
 }
 
 func (p *frostProtocol) combineOutputs(a *attempt, derived *wire.DerivedKey) (*Result, seat.Set) {
@@ -169,13 +154,15 @@ func recoverPublicShare(a *attempt, signer seat.Index) (curve.Point, error) {
 	return session.RecoverPublicShare(signer, commitment, &state.partials[position])
 }
 
-func (p *frostProtocol) receiveOffer(from seat.Index, payload []byte) (isValid bool) {
+func (p *frostProtocol) receiveOfferLocked(from seat.Index, payload []byte) (isValid bool) {
 	var batch wire.NonceBatch
 	if !batch.Decode(payload) {
 		return false
 	}
-	for _, served := range p.pools[from].addBatch(&batch, p.owner.role.getActiveGeneration()) {
-		p.resumeAttempt(served.waiter, from, served.offer)
+	for _, served := range p.pools[from].addBatch(&batch, p.owner.getActiveGeneration()) {
+		a := served.waiter
+		a.state.(*frostAttempt).offers[a.signers.GetPosition(from)], a.awaited = served.offer, a.awaited.Without(from)
+		p.owner.reportPreparationLocked(a)
 	}
 	return true
 }

@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
@@ -16,12 +14,12 @@ import (
 const ticketLifetime = time.Minute
 
 // offerStack holds the values of one signer's latest series. The newest is used first.
-type offerStack[Series comparable, Value any] struct {
-	series Series
+type offerStack[Value any] struct {
+	series uint64
 	values []Value
 }
 
-func (s *offerStack[Series, Value]) pushValue(series Series, value Value) {
+func (s *offerStack[Value]) pushValue(series uint64, value Value) {
 	if series != s.series {
 		s.series, s.values = series, s.values[:0]
 	}
@@ -32,7 +30,7 @@ func (s *offerStack[Series, Value]) pushValue(series Series, value Value) {
 }
 
 // popValue returns the zero value if s is empty.
-func (s *offerStack[Series, Value]) popValue() (value Value) {
+func (s *offerStack[Value]) popValue() (value Value) {
 	if last := len(s.values) - 1; last >= 0 {
 		value, s.values = s.values[last], s.values[:last]
 	}
@@ -43,31 +41,28 @@ func (s *offerStack[Series, Value]) popValue() (value Value) {
 // depends on it. Each output brings back what its attempt has used or lacked, so the pool
 // grows to the number of concurrent attempts.
 type ticketPool struct {
-	mutex           sync.Mutex
 	lastRequestTime time.Time
 	// generation is the coordinator's own at its last request.
 	generation uint64
 	// hasOffer shows that some signers have their OT setups.
-	hasOffer atomic.Bool
-	tickets  [seat.Count]offerStack[uint64, transcript.Commitment]
+	hasOffer bool
+	tickets  [seat.Count]offerStack[transcript.Commitment]
 	// tokens is indexed by the receiver and the sender of the VOLE.
-	tokens [seat.Count][seat.Count]offerStack[wire.SetupID, wire.VOLEToken]
+	tokens [seat.Count][seat.Count]offerStack[wire.VOLEToken]
 }
 
 // takeStarts returns the signers' payloads in order of seat, or nil if the coordinator was idle.
-func (p *ticketPool) takeStarts(signers seat.Set, generation uint64, now time.Time) *[seat.Threshold]wire.ECDSAStart {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+func (p *ticketPool) takeStarts(signers seat.Set, generation uint64, now time.Time) *ecdsaStarts {
 	wasIdle := now.Sub(p.lastRequestTime) > ticketLifetime
 	if wasIdle || generation != p.generation {
 		clear(p.tickets[:])
 	}
 	if p.lastRequestTime, p.generation = now, generation; wasIdle {
 		clear(p.tokens[:])
-		p.hasOffer.Store(false)
+		p.hasOffer = false
 		return nil
 	}
-	starts := new([seat.Threshold]wire.ECDSAStart)
+	starts := new(ecdsaStarts)
 	for receiver := range signers.All() {
 		i, ticket := signers.GetPosition(receiver), p.tickets[receiver].popValue()
 		for sender := range signers.All() {
@@ -79,13 +74,11 @@ func (p *ticketPool) takeStarts(signers seat.Set, generation uint64, now time.Ti
 }
 
 func (p *ticketPool) addOffer(from seat.Index, offer *wire.ECDSAOffer) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.hasOffer.Store(true)
+	p.hasOffer = true
 	p.tickets[from].pushValue(offer.Series, offer.Ticket)
 	for _, offered := range offer.Tokens {
 		if offered.Sender.IsValid() && offered.Sender != from && offered.Token != (wire.VOLEToken{}) {
-			p.tokens[from][offered.Sender].pushValue(offered.Token.ID.Setup, offered.Token)
+			p.tokens[from][offered.Sender].pushValue(offer.Series, offered.Token)
 		}
 	}
 }

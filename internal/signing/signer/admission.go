@@ -75,9 +75,9 @@ func (s *Session) updateSlots(addedCount int, runTime time.Duration) {
 	load := s.queue.GetLoad()
 	slotCount := s.owner.slots.GrantCredits(s.getFlow(uint64(s.id.origin)), load.RunningCount+load.WaitingCount+addedCount, s.owner.Scheduler.Now())
 	if load.WaitingCount == 0 {
-		s.queue.SetCredits(slotCount, false)
+		s.queue.SetCredits(slotCount)
 	} else if runTime > 0 {
-		s.queue.SetCredits(min(slotCount, int(time.Duration(load.RunningCount)*minRunTime/2/runTime)+1), false)
+		s.queue.SetCredits(min(slotCount, int(time.Duration(load.RunningCount)*minRunTime/2/runTime)+1))
 	}
 }
 

@@ -54,7 +54,7 @@ func (r *requester) handleMessage(m *wire.Message, size int) (isValid bool) {
 	issuer, isIssuer := protocol.(Issuer)
 	switch {
 	case m.Kind == wire.KindProbe:
-		r.link.sendMessage(&wire.Message{Kind: wire.KindProbeReply})
+		r.link.sendMessage(&wire.Message{Kind: wire.KindProbeReply, AttemptID: m.AttemptID})
 	case protocol == nil:
 		return false
 	case m.Kind == wire.KindStart && m.Signers.Has(r.owner.Seat):

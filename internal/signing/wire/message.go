@@ -10,12 +10,13 @@
 //	reply                   | attempt 8 | epoch 8 | status 1 | credits 2 | time 8 | key record * | payload * | trailer ... |
 //	round                   | attempt 8 | origin 1 | binding 32, if the origin is a client | payload ... |
 //	cancel, stall query     | attempt 8 |
+//	probe, probe reply      | probe ID 8 |
 //	stall report            | attempt 8 | missing peers 1 | round 1 |
 //	report                  | Outcomes |
 //	offer request           | count 1 |
 //	offer, pairwise         | payload ... |
 //
-// The other kinds have only the header. No message names its sender: that comes
+// No message names its sender: that comes
 // from the authenticated connection.
 package wire
 
@@ -60,7 +61,7 @@ const (
 	KindOffer
 	// KindReport tells a member how the requests that a client coordinated have ended.
 	KindReport
-	// KindProbe asks a silent member for a KindProbeReply.
+	// KindProbe asks for a KindProbeReply with the same AttemptID, which shows that a member is alive, and its round trip.
 	KindProbe
 	KindProbeReply
 	// KindStallQuery asks a signer of a late attempt for a KindStallReport, which
@@ -175,7 +176,7 @@ func (m *Message) AppendEncoding(data []byte) []byte {
 		if m.Origin == OriginClient {
 			data = append(data, m.Binding[:]...)
 		}
-	case KindCancel, KindStallQuery, KindStallReport:
+	case KindCancel, KindStallQuery, KindStallReport, KindProbe, KindProbeReply:
 		data = AppendUint64s(data, m.AttemptID)
 	}
 	return append(data, m.Payload...)
@@ -219,6 +220,7 @@ func (m *Message) Decode(data []byte) bool {
 	case KindPairwise, KindOffer, KindReport:
 		m.Payload = r.ReadRest()
 	case KindProbe, KindProbeReply:
+		m.AttemptID = r.ReadUint64()
 		return r.IsComplete()
 	default:
 		return false

@@ -1,10 +1,14 @@
 package scenario
 
 import (
+	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
@@ -79,5 +83,67 @@ func TestMemberSignsAgainAfterAPartitionDropsAllItsAttempts(t *testing.T) {
 	skipLoadTestIfSlow(t)
 	simulator.RunLoadScenario(t, 89501, simulator.LoadScenario{
 		Fault: simulator.LoadPartition, Seats: seat.NewSet(0, 4, 6), Duration: 366046601 * time.Nanosecond, Timeout: simulator.NaiveTimeout,
+	})
+}
+
+// runLoadScenarios defaults each scenario to a fault of 1.5 s on 4 seats.
+func runLoadScenarios(t *testing.T, scenarios map[string]simulator.LoadScenario) {
+	skipLoadTestIfSlow(t)
+	for name, scenario := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			scenario.Seats, scenario.Duration = cmp.Or(scenario.Seats, seat.NewSet(0, 1, 2, 3)), cmp.Or(scenario.Duration, 1500*time.Millisecond)
+			simulator.RunLoadScenario(t, 1, scenario)
+		})
+	}
+}
+
+// A window of 256 requests is a quarter of a second for this group.
+func TestSlowGroupRecoversUnderLoad(t *testing.T) {
+	scenarios := map[string]simulator.LoadScenario{}
+	for _, coordinatorCount := range []int{0, 1, 20} {
+		for _, fault := range simulator.LoadFaults {
+			scenarios[fmt.Sprint(coordinatorCount, "-", fault)] = simulator.LoadScenario{CoordinatorCount: coordinatorCount, Fault: fault, Capacity: 1000}
+		}
+	}
+	runLoadScenarios(t, scenarios)
+}
+
+// The 3 attempts of the 2,700 requests of the pause cost 0.8 s of both CPUs even if all are refused.
+func TestNaiveClientsWithoutADeadlineRecoverFromALongPause(t *testing.T) {
+	runLoadScenarios(t, map[string]simulator.LoadScenario{
+		"pause": {Fault: simulator.LoadPause, Seats: seat.Full, Duration: 3100 * time.Millisecond, ExtraRecoveryTime: 800 * time.Millisecond},
+	})
+}
+
+func TestHundredsOfClientsRecoverUnderLoad(t *testing.T) {
+	runLoadScenarios(t, map[string]simulator.LoadScenario{
+		"kill":  {CoordinatorCount: 120, HasHandshakes: true, Load: 0.6, Fault: simulator.LoadKill},
+		"surge": {CoordinatorCount: 400, HasHandshakes: true, Load: 0.6, Fault: simulator.LoadSurge},
+	})
+}
+
+func TestECDSARecoversUnderLoad(t *testing.T) {
+	runLoadScenarios(t, map[string]simulator.LoadScenario{
+		"1-pause":     {Scheme: keyid.ECDSA, CoordinatorCount: 1, Load: 0.6, Fault: simulator.LoadPause},
+		"0-partition": {Scheme: keyid.ECDSA, Load: 0.6, Fault: simulator.LoadPartition, Timeout: simulator.NaiveTimeout},
+		"400-surge":   {Scheme: keyid.ECDSA, CoordinatorCount: 400, HasHandshakes: true, Load: 0.6, Fault: simulator.LoadSurge},
+	})
+}
+
+// The simulator adds 1 to 2 ms to each round trip. An ECDSA request needs 1.5 round trips, and a client's first two need 2.
+func TestClientsUseTheNearestRegions(t *testing.T) {
+	const schnorrLatency, ecdsaLatency = 20 * time.Millisecond, 45 * time.Millisecond
+	runLoadScenarios(t, map[string]simulator.LoadScenario{
+		"busy":      {HasRegions: true, CoordinatorCount: 1, Load: 0.06, Fault: simulator.LoadNoFault, MaxLatency: schnorrLatency},
+		"light":     {HasRegions: true, CoordinatorCount: 400, HasHandshakes: true, Load: 0.09, Fault: simulator.LoadNoFault, MaxLatency: schnorrLatency},
+		"partition": {HasRegions: true, CoordinatorCount: 20, Load: 0.06, Fault: simulator.LoadPartition, Seats: seat.NewSet(3, 4), MaxLatency: schnorrLatency},
+		"ECDSA":     {HasRegions: true, Scheme: keyid.ECDSA, CoordinatorCount: 20, HasHandshakes: true, Load: 0.1, Fault: simulator.LoadNoFault, MaxLatency: ecdsaLatency},
+	})
+}
+
+func TestCorruptSignersCauseNoRefusalUnderLoad(t *testing.T) {
+	runLoadScenarios(t, map[string]simulator.LoadScenario{
+		"1 omits round 2": {Scheme: keyid.ECDSA, CoordinatorCount: 20, Load: 0.3, Fault: simulator.LoadCorruption, Seats: seat.NewSet(1), Deviation: signingtest.OmitOpening},
+		"3 alter psi":     {Scheme: keyid.ECDSA, CoordinatorCount: 1, Load: 0.15, Fault: simulator.LoadCorruption, Seats: seat.NewSet(1, 3, 5), Deviation: signingtest.AlterPsi},
 	})
 }

@@ -1,0 +1,101 @@
+package policy
+
+import (
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// Event is an input of a Machine.
+type Event interface{ applyTo(m *Machine) }
+
+// The events. Members may lose, repeat, reorder and falsify what they send.
+type (
+	// Request asks for one signature. Exactly one Finish answers it.
+	Request struct {
+		ID           uint64
+		CredentialID string
+		Key          keyid.ID
+		Deadline     time.Time
+	}
+	// Cancellation finishes a request with Unavailable.
+	Cancellation struct{ RequestID uint64 }
+	// Tick is due at GetNextDeadline.
+	Tick struct{}
+	// Prepared answers Prepare, and is repeated until Awaited is empty.
+	Prepared struct {
+		AttemptID uint64
+		// Awaited holds the signers whose nonce commitments are missing.
+		Awaited seat.Set
+		// Epoch is the highest that the coordinator knows without a signer's claim.
+		Epoch uint64
+	}
+	// Message is any message from a member.
+	Message struct {
+		From seat.Index
+		*wire.Message
+	}
+	// Combined answers Combine.
+	Combined struct {
+		AttemptID uint64
+		IsValid   bool
+	}
+	// Fault names members that have sent provably invalid data, and Disconnection one to which a message could not be sent.
+	// Both end the attempt, unless AttemptID is 0.
+	Fault struct {
+		AttemptID uint64
+		Members   seat.Set
+	}
+	Disconnection struct {
+		AttemptID uint64
+		Member    seat.Index
+	}
+)
+
+// Action is an output of a Machine.
+type Action interface{ isAction() }
+
+// The actions.
+type (
+	// Prepare asks for the nonce commitments or tickets of a new attempt.
+	Prepare struct {
+		RequestID, AttemptID uint64
+		Signers              seat.Set
+		Reason               retry.Reason
+		// Credits is the number of requests that the flow may run.
+		Credits int
+		// HasAlternative means that another set is likely to work if this one aborts.
+		HasAlternative bool
+	}
+	// Start sends a prepared attempt to its signers. The fields are those of wire.Message.
+	Start struct {
+		AttemptID, Epoch uint64
+		AllowsLaterEpoch bool
+		Demand           uint16
+		Deadline         time.Time
+	}
+	// Send sends a message that has no payload.
+	Send struct {
+		To        seat.Set
+		Kind      wire.Kind
+		Scheme    keyid.Scheme
+		AttemptID uint64
+	}
+	// Combine asks whether the 4 outputs of an attempt, which all claim Epoch, give a valid signature.
+	Combine struct{ AttemptID, Epoch uint64 }
+	// Finish ends a request and all its attempts, with either Err or the attempt that was valid.
+	Finish struct {
+		RequestID, AttemptID uint64
+		Err                  *apierror.Error
+	}
+)
+
+func (Prepare) isAction() {}
+func (Start) isAction()   {}
+func (Send) isAction()    {}
+func (Combine) isAction() {}
+func (Finish) isAction()  {}

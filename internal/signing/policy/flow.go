@@ -1,0 +1,74 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+)
+
+const (
+	// initialCredits apply until a signer has replied, so that many new clients do not flood a group.
+	initialCredits = 4
+	// A client that sheds keeps as few waiting requests as a member does, whose window is smaller by this factor.
+	// At 80% load a backlog takes 5 times its own duration to drain.
+	clientSheddingDivisor = 4
+)
+
+type flowID struct {
+	credentialID string
+	scheme       keyid.Scheme
+}
+
+// flow holds the requests of one credential and scheme, and the credits that the signers have granted them.
+type flow struct {
+	queue  admission.Queue
+	grants [seat.Count]int
+}
+
+func (m *Machine) getFlow(id flowID) *flow {
+	if m.flows[id] == nil {
+		f := &flow{queue: admission.Queue{MaxWaitingCount: admission.GetMaxBurst(id.scheme)}}
+		if m.isClient() {
+			f.queue.SheddingDivisor = clientSheddingDivisor
+		}
+		for signer := range f.grants {
+			f.grants[signer] = initialCredits
+		}
+		f.queue.SetCredits(initialCredits)
+		m.flows[id] = f
+	}
+	return m.flows[id]
+}
+
+// CheckCapacity returns the refusal that a request would get because its queue is full. It changes no state.
+func (m *Machine) CheckCapacity(now time.Time, e Request) *apierror.Error {
+	if f := m.flows[flowID{e.CredentialID, e.Key.Scheme}]; f == nil || !f.queue.IsFull(e.Key) {
+		return nil
+	}
+	m.now = now
+	return m.buildRefusal(&request{Request: e})
+}
+
+// recordGrant takes a signer's answer to the demand of a. The queue sheds a backlog that would outlast the timeout.
+func (m *Machine) recordGrant(a *attempt, signer seat.Index, granted int) {
+	f := a.request.flow
+	f.grants[signer] = cmp.Or(granted, f.grants[signer])
+	// 3 corrupt or stopped signers can neither raise the fourth highest grant nor lower it.
+	grants := f.grants
+	slices.Sort(grants[:])
+	f.queue.SetCredits(grants[seat.Count-seat.Threshold])
+	credits, maxBacklogTime := max(grants[seat.Count-seat.Threshold], granted), RequestTimeout
+	if !m.isClient() {
+		// A member's callers retry, so its backlog must be short enough to drain within 2 s at 80% load.
+		maxBacklogTime /= 4
+	}
+	if min(m.now.Sub(a.startTime), retry.MaxHedgeDelay)*time.Duration(a.demand-credits) > maxBacklogTime*time.Duration(credits) {
+		f.queue.StartShedding()
+	}
+}

@@ -1,0 +1,71 @@
+package policy
+
+import (
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// sampleInterval is the age of a member's last round trip at which a request probes it.
+const sampleInterval = time.Second
+
+// peer is what a coordinator has observed of one member.
+type peer struct {
+	// silentSince is zero unless the member has sent nothing since it missed an attempt or was disconnected.
+	silentSince time.Time
+	// probeID names the last probe, which left at probeTime.
+	probeID   uint64
+	probeTime time.Time
+	// load counts this coordinator's attempts that the member has not answered.
+	load    int
+	latency latency
+}
+
+func (p *peer) recordMiss(now time.Time) {
+	if p.silentSince.IsZero() {
+		p.silentSince, p.probeTime = now, time.Time{}
+	}
+}
+
+// recordDisconnection leaves a probe due, because one that cannot be sent costs no I/O.
+func (p *peer) recordDisconnection(now time.Time) {
+	p.silentSince, p.probeTime = now.Add(-RequestTimeout), time.Time{}
+}
+
+// GetSilentMembers returns the members that have sent nothing for minSilence, in spite of probes.
+func (m *Machine) GetSilentMembers(minSilence time.Duration) seat.Set {
+	return seat.Full.Filter(func(index seat.Index) bool {
+		since := m.peers[index].silentSince
+		return !since.IsZero() && m.now.Sub(since) >= minSilence
+	})
+}
+
+// sendProbes asks those of members that are silent or have no recent round trip.
+func (m *Machine) sendProbes(members seat.Set) {
+	due := members.Filter(func(index seat.Index) bool {
+		p := &m.peers[index]
+		return (!p.silentSince.IsZero() || m.now.Sub(p.latency.sampleTime) >= sampleInterval) && m.now.Sub(p.probeTime) >= retry.MinFailoverTimeout
+	})
+	if due == 0 {
+		return
+	}
+	id := m.generateID()
+	for index := range due.All() {
+		m.peers[index].probeID, m.peers[index].probeTime = id, m.now
+	}
+	m.addAction(Send{To: due, Kind: wire.KindProbe, AttemptID: id})
+}
+
+// recordMessage ends a member's silence. The first message of a connection also starts the measurement of its round trip.
+func (m *Machine) recordMessage(from seat.Index, message *wire.Message) {
+	p := &m.peers[from]
+	if message.Kind == wire.KindProbeReply && message.AttemptID == p.probeID && !p.probeTime.IsZero() {
+		p.probeID = 0
+		p.latency.addRoundTrip(m.now.Sub(p.probeTime), m.now)
+	}
+	if p.silentSince = (time.Time{}); p.latency.sampleTime.IsZero() {
+		m.sendProbes(seat.NewSet(from))
+	}
+}

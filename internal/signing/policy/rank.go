@@ -1,0 +1,129 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const (
+	// Members within the fourth lowest latency, and this fraction of it, are equal. That keeps the load spread.
+	toleranceDivisor = 4
+	// ClientFreeLoad lets a client's Schnorr request wait behind 4 others, or about 0.4 ms, on a preferred signer.
+	ClientFreeLoad = 4
+)
+
+var signerSets = seat.ListSets(seat.Threshold)
+
+// rank is compared in order of its elements. The lowest is the best.
+type rank [8]int64
+
+// selection is the choice for one attempt. It is empty if signers is zero.
+type selection struct {
+	epoch   uint64
+	signers seat.Set
+}
+
+// selectSigners returns the best set that has no silent member, that r has not excluded, and that
+// contains none of the avoided sets.
+//
+// It considers r.epoch and each epoch that a member has claimed, so a false claim costs an attempt but cannot
+// block the request. Using an older epoch is safe: once a refresh is saved, no 4 members hold that epoch.
+func (m *Machine) selectSigners(r *request, avoided []seat.Set) (best selection) {
+	epochs := append(make([]uint64, 0, seat.Count+1), r.epoch)
+	for index := range r.claimants.All() {
+		if !slices.Contains(epochs, r.claims[index]) {
+			epochs = append(epochs, r.claims[index])
+		}
+	}
+	excluded := m.GetSilentMembers(0) | r.overloaded | r.declined.Filter(func(index seat.Index) bool { return r.isExcluded(seat.NewSet(index), m.now) })
+	latencies, order, proven := m.getExpectedLatencies(r), m.getTieOrder(r), m.getProvenSet(r)
+	var bestRank rank
+	for _, epoch := range epochs {
+		ahead := r.claimants.Filter(func(index seat.Index) bool { return r.claims[index] > epoch })
+		behind := r.claimants.Filter(func(index seat.Index) bool { return r.claims[index] < epoch })
+		for _, signers := range signerSets {
+			if signers&(excluded|ahead) != 0 || r.isExcluded(signers, m.now) || slices.ContainsFunc(avoided, func(set seat.Set) bool { return set&^signers == 0 }) {
+				continue
+			}
+			var delayCount, latency, position int64
+			for index := range signers.All() {
+				delayCount, latency, position = delayCount+int64(r.delayCounts[index]), latency+int64(latencies[index]), position+order[index]
+			}
+			if signers == m.lastSigners && r.hasRounds() {
+				position = 0
+			}
+			current := rank{
+				int64((signers & behind).GetSize()),
+				countTrue(signers != proven) * m.failures.getRecency(signers, m.now),
+				countTrue(epoch < slices.Max(epochs)),
+				countTrue(signers != proven),
+				countTrue(r.setFailureCount > 0) * m.failures.failures[signers].sequence,
+				delayCount,
+				latency,
+				position,
+			}
+			if best.signers == 0 || slices.Compare(current[:], bestRank[:]) < 0 {
+				best, bestRank = selection{epoch, signers}, current
+			}
+		}
+	}
+	return best
+}
+
+func countTrue(condition bool) int64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// getProvenSet returns the last successful ECDSA set if another has just failed r. In a partition, or beside 3 corrupt
+// members, no other set works. So it is tried next whatever its failures, unless a round of it was missing for r itself.
+func (m *Machine) getProvenSet(r *request) seat.Set {
+	if !r.hasRounds() || len(r.attempts) == 0 || r.attempts[len(r.attempts)-1].signers == m.lastSigners ||
+		slices.ContainsFunc(r.attempts, func(a *attempt) bool { return a.signers == m.lastSigners && a.hasMissingRound() }) {
+		return 0
+	}
+	return m.lastSigners
+}
+
+// getExpectedLatencies ignores the excess while the flow is congested. The credits then cap the load, which could never
+// outweigh an excess from an earlier overload, so a member would stay idle while requests wait for its capacity.
+func (m *Machine) getExpectedLatencies(r *request) (latencies [seat.Count]time.Duration) {
+	isCongested, freeLoad := r.flow.queue.GetLoad().IsCongested(), 0
+	if m.isClient() && !r.hasRounds() {
+		freeLoad = ClientFreeLoad
+	}
+	for index := range latencies {
+		switch l := &m.peers[index].latency; {
+		case l.sampleTime.IsZero():
+			latencies[index] = RequestTimeout
+		case isCongested:
+			latencies[index] = l.getRoundTrip()
+		default:
+			latencies[index] = l.getRoundTrip() + l.getExcess(m.now)
+		}
+	}
+	sorted := latencies
+	slices.Sort(sorted[:])
+	floor := sorted[seat.Threshold-1] + sorted[seat.Threshold-1]/toleranceDivisor
+	for index := range latencies {
+		latencies[index] = max(latencies[index]-floor, 0).Truncate(QueueTimePerLoad) + time.Duration(max(m.peers[index].load-freeLoad, 0))*QueueTimePerLoad
+	}
+	return latencies
+}
+
+// getTieOrder rotates the members, after the coordinator's own seat. A client keeps its order for
+// a second, so that the signers' caches stay warm and their replies share writes (journal/one-machine.md).
+func (m *Machine) getTieOrder(r *request) (order [seat.Count]int64) {
+	rotation := m.config.Seed>>1 + r.ID
+	if m.isClient() && !r.hasRounds() {
+		rotation = m.config.Seed>>1 + uint64(m.now.Unix())
+	}
+	for index := range (seat.Full &^ m.config.OwnSeat).All() {
+		order[index] = 1 + int64((uint64(index)+rotation)%seat.Count)
+	}
+	return order
+}

@@ -1,0 +1,77 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+)
+
+const maxDenialLength = 512
+
+// denialCodes are the errors that a signer may report about a request.
+var denialCodes = []apierror.Code{
+	apierror.InvalidArgument, apierror.Unauthenticated, apierror.PermissionDenied, apierror.RequestExpired,
+	apierror.KeyNotFound, apierror.KeyDisabled, apierror.KeyDeleted, apierror.RateLimited,
+}
+
+// decodeDenial returns nil unless payload has one of denialCodes.
+func decodeDenial(payload []byte) *apierror.Error {
+	code, text, _ := strings.Cut(string(payload[:min(len(payload), maxDenialLength)]), " ")
+	if !slices.Contains(denialCodes, apierror.Code(code)) {
+		return nil
+	}
+	return &apierror.Error{Code: apierror.Code(code), Message: strings.ToValidUTF8(text, "")}
+}
+
+// findDenial returns a denial whose code 4 members have given. Fewer may all be
+// lagging: a change of a key is acknowledged by 4.
+func (m *Machine) findDenial(r *request) *apierror.Error {
+	for _, denial := range r.denials {
+		agreeing := seat.Full.Filter(func(i seat.Index) bool {
+			return denial != nil && r.denials[i] != nil && r.denials[i].Code == denial.Code
+		})
+		if agreeing.GetSize() < seat.Threshold {
+			continue
+		}
+		// The coordinator's own text cannot come from a corrupt peer.
+		for self := range (agreeing & m.config.OwnSeat).All() {
+			return r.denials[self]
+		}
+		return denial
+	}
+	return nil
+}
+
+// getMissingMembers needs a longer silence than any queue on an overloaded member causes.
+func (m *Machine) getMissingMembers(r *request) seat.Set {
+	missing := r.declined&^r.overloaded | m.GetSilentMembers(RequestTimeout/2)
+	for _, suspects := range r.suspects {
+		missing |= suspects
+	}
+	return missing
+}
+
+// hasQuorum reports whether some set has no missing member, and has not failed r.
+func (m *Machine) hasQuorum(r *request) bool {
+	missing := m.getMissingMembers(r)
+	return slices.ContainsFunc(signerSets, func(signers seat.Set) bool { return signers&missing == 0 && r.exclusions[signers].count == 0 })
+}
+
+// buildRefusal explains why a request got no signature in time.
+func (m *Machine) buildRefusal(r *request) *apierror.Error {
+	if m.hasQuorum(r) {
+		return apierror.NewOverloaded(admission.RetryAfter, "group %d cannot sign all %v requests of credential %q in time", r.Key.Group, r.Key.Scheme, r.CredentialID)
+	}
+	detail := ""
+	for index, denial := range r.denials {
+		if denial != nil {
+			detail = fmt.Sprintf(", and seat %d reported %s", index, denial.Code)
+		}
+	}
+	return apierror.New(apierror.NoQuorum, "no %d members of group %d gave a valid signature in time (seats %v are silent or declined%s); retry, and check `dilmun status`",
+		seat.Threshold, r.Key.Group, m.getMissingMembers(r), detail)
+}

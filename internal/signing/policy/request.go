@@ -1,0 +1,222 @@
+package policy
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// exclusion delays the next attempt with a member that has declined a request, or a set that has failed it.
+type exclusion struct {
+	count   int
+	endTime time.Time
+}
+
+type request struct {
+	Request
+	startTime time.Time
+	flow      *flow
+	entry     admission.Entry
+	// isBlocked means that the request needs an attempt, and no set is available.
+	isAdmitted, isShed, isBlocked bool
+	wakeTime                      time.Time
+	heapIndex                     int
+	// attempts is in order of creation.
+	attempts []*attempt
+	// timeoutCount counts the attempts that timed out without a report of a missing round.
+	timeoutCount int
+	// setFailureCount counts those that aborted or gave an invalid signature.
+	setFailureCount int
+
+	// epoch is the highest Prepared.Epoch, and claims holds the epoch that each of claimants has reported.
+	epoch     uint64
+	claims    [seat.Count]uint64
+	claimants seat.Set
+	denials   [seat.Count]*apierror.Error
+	// suspects holds the signers that each member has named in an abort.
+	suspects [seat.Count]seat.Set
+	// declined members have an exclusion, and overloaded ones are not asked again.
+	declined, overloaded seat.Set
+	exclusions           map[seat.Set]exclusion
+	// delayCounts counts the attempts that each member may have delayed, and retryCounts its requests for another one.
+	delayCounts, retryCounts [seat.Count]int
+}
+
+func (r *request) hasRounds() bool { return wire.HasRounds(r.Key.Scheme) }
+
+func (r *request) isExcluded(members seat.Set, now time.Time) bool {
+	return len(r.exclusions) > 0 && now.Before(r.exclusions[members].endTime)
+}
+
+func (r *request) addExclusion(members seat.Set, now time.Time) {
+	if r.exclusions == nil {
+		r.exclusions = map[seat.Set]exclusion{}
+	}
+	if count := r.exclusions[members].count + 1; !r.isExcluded(members, now) {
+		r.exclusions[members] = exclusion{count, now.Add(retry.ComputeBackoff(count))}
+	}
+	r.addDelay(members)
+}
+
+func (r *request) excludeMembers(members seat.Set, now time.Time) {
+	r.declined |= members
+	for member := range members.All() {
+		r.addExclusion(seat.NewSet(member), now)
+	}
+}
+
+func (r *request) addDelay(members seat.Set) {
+	for member := range members.All() {
+		r.delayCounts[member]++
+	}
+}
+
+func (r *request) addClaim(member seat.Index, epoch uint64) {
+	r.claims[member], r.claimants = epoch, r.claimants.With(member)
+}
+
+func (e Request) applyTo(m *Machine) {
+	r := &request{Request: e, startTime: m.now, wakeTime: m.now, flow: m.getFlow(flowID{e.CredentialID, e.Key.Scheme})}
+	r.entry = admission.Entry{Key: e.Key, OnDecision: func(isAdmitted bool) {
+		r.isAdmitted, r.isShed = isAdmitted, !isAdmitted
+		m.wakeRequest(r, m.now)
+	}}
+	m.requests[e.ID] = r
+	heap.Push(&m.schedule, r)
+	r.flow.queue.AddEntry(&r.entry)
+}
+
+// getStartDeadline returns the time after which a new attempt would finish too late.
+// The bound keeps an outdated estimate from preventing the attempts that would correct it.
+func (m *Machine) getStartDeadline(r *request) time.Time {
+	e := &m.estimates[r.Key.Scheme]
+	return r.Deadline.Add(-min((e.roundTrip+e.mean)*3/2, r.Deadline.Sub(r.startTime)/2))
+}
+
+// advanceRequest finishes r, or moves its wakeTime into the future.
+func (m *Machine) advanceRequest(r *request) {
+	wakeTime := m.getStartDeadline(r)
+	r.isBlocked = false
+	switch {
+	case r.isShed, !m.now.Before(r.Deadline), !m.now.Before(wakeTime) && len(r.attempts) == 0:
+		m.finishRequest(r, 0, m.buildRefusal(r))
+		return
+	case !m.now.Before(wakeTime):
+		wakeTime = r.Deadline
+	case r.isAdmitted:
+		wakeTime = m.now.Add(min(m.advanceAttempts(r), wakeTime.Sub(m.now)))
+		m.sendProbes(seat.Full)
+	}
+	if r.isBlocked {
+		if err := m.checkBlockedRequest(r); err != nil {
+			m.finishRequest(r, 0, err)
+			return
+		}
+	}
+	m.wakeRequest(r, wakeTime)
+}
+
+// advanceAttempts starts an attempt if one is due, and returns the time until it must run again.
+func (m *Machine) advanceAttempts(r *request) time.Duration {
+	running, delay, isLate := m.superviseAttempts(r)
+	reason, avoided := retry.Failover, []seat.Set(nil)
+	switch {
+	case len(r.attempts) == 0:
+		reason = retry.First
+	case len(running) == 0 || delay <= 0:
+	case !isLate:
+		return delay
+	default:
+		if !r.attempts[len(r.attempts)-1].isOver {
+			if reason = retry.Hedge; r.flow.queue.GetLoad().IsCongested() {
+				return delay
+			}
+		}
+		// A set that waits for the same signers would be as late.
+		for _, a := range running {
+			avoided = append(avoided, a.getBlockers())
+		}
+	}
+	choice := m.selectSigners(r, avoided)
+	if r.isBlocked = choice.signers == 0; r.isBlocked || reason == retry.Hedge && !m.config.Budget.TakeHedge() {
+		// Without a quorum the timeout starts again, so that paused members can answer the attempts that they hold when they resume.
+		for _, a := range running {
+			if m.GetSilentMembers(0).GetSize() > seat.Count-seat.Threshold {
+				a.progressTime = m.now
+			}
+		}
+		return min(max(m.now.Sub(r.startTime)/4, MinClientHedgeDelay), retry.MinBackoff)
+	}
+	if len(running) > 0 && delay <= 0 {
+		m.expireAttempt(running[0])
+	}
+	a := m.startAttempt(r, choice, reason)
+	return m.getHedgeTime(a).Sub(m.now)
+}
+
+// superviseAttempts records misses, and ends each attempt that has timed out and has a successor. It returns the others,
+// whether all of them are late, and the time until one becomes late or times out.
+func (m *Machine) superviseAttempts(r *request) (running []*attempt, delay time.Duration, isLate bool) {
+	delay, isLate = r.Deadline.Sub(m.now), true
+	for _, a := range r.attempts {
+		if a.isOver {
+			continue
+		}
+		if delay <= 0 {
+			m.expireAttempt(running[0])
+			running, delay = nil, r.Deadline.Sub(m.now)
+		}
+		running = append(running, a)
+		if a.isQueued() || a.pending == 0 {
+			isLate = false
+			continue
+		}
+		if !a.hasMissed {
+			if remaining := m.getHedgeTime(a).Sub(m.now); remaining > 0 {
+				delay, isLate = min(delay, remaining), false
+				continue
+			}
+			m.recordMiss(a)
+		}
+		remaining := a.progressTime.Add(m.getTimeout(a)).Sub(m.now)
+		if remaining <= 0 && len(running) > 1 {
+			m.expireAttempt(a)
+			running = running[:len(running)-1]
+			continue
+		}
+		delay = min(delay, remaining)
+	}
+	return running, delay, isLate
+}
+
+// checkBlockedRequest returns an error if r should not wait for a set to become available.
+func (m *Machine) checkBlockedRequest(r *request) *apierror.Error {
+	if r.overloaded != 0 && (r.overloaded|m.GetSilentMembers(retry.MinFailoverTimeout)).GetSize() > seat.Count-seat.Threshold {
+		return m.buildRefusal(r)
+	}
+	if !m.config.HasFallback || m.now.Sub(r.startTime) <= r.Deadline.Sub(m.now) || m.hasQuorum(r) {
+		return nil
+	}
+	// After a denial a member is the only way left to confirm it, since signers close the connections of a revoked credential.
+	if m.config.Budget.TakeHedge() || slices.ContainsFunc(r.denials[:], func(denial *apierror.Error) bool { return denial != nil }) && m.config.Budget.TakeFailover() {
+		return apierror.New(apierror.Unavailable, "seats %v of group %d do not answer this client", m.getMissingMembers(r), r.Key.Group)
+	}
+	return nil
+}
+
+func (m *Machine) finishRequest(r *request, validAttemptID uint64, err *apierror.Error) {
+	for _, a := range r.attempts {
+		m.endAttempt(a)
+		delete(m.attempts, a.id)
+	}
+	delete(m.requests, r.ID)
+	heap.Remove(&m.schedule, r.heapIndex)
+	m.addAction(Finish{RequestID: r.ID, AttemptID: validAttemptID, Err: err})
+	r.flow.queue.RemoveEntry(&r.entry, err != nil && (err.Code == apierror.Overloaded || err.Code == apierror.NoQuorum))
+}
