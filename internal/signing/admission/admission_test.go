@@ -68,7 +68,7 @@ type testQueue struct {
 
 func newTestQueue(credits, maxWaitingCount int, names ...string) *testQueue {
 	q := &testQueue{Queue: Queue{MaxWaitingCount: maxWaitingCount}, entries: map[string]*Entry{}}
-	q.SetCredits(credits, false)
+	q.SetCredits(credits)
 	q.addEntries(names...)
 	return q
 }
@@ -84,7 +84,7 @@ func (q *testQueue) addEntries(names ...string) {
 
 func TestQueueStartsColdKeysAndThenTheNewest(t *testing.T) {
 	q := newTestQueue(1, 0, "h1", "h2", "a", "h3", "b", "h4")
-	q.SetCredits(6, false)
+	q.SetCredits(6)
 	require.Equal(t, []string{"+h1", "+b", "+a", "+h2", "+h4", "+h3"}, q.decisions)
 }
 
@@ -109,9 +109,9 @@ func TestFullQueueRefusesTheHotKey(t *testing.T) {
 	require.Equal(t, []string{"+h1", "-h2", "-h3"}, q.decisions)
 }
 
-func TestSuspendedQueueRunsOneRequest(t *testing.T) {
+func TestForcedEntryRunsWithoutACredit(t *testing.T) {
 	q := newTestQueue(0, 0, "a", "b", "c")
-	q.SetCredits(8, true)
+	q.SetCredits(1)
 	q.ForceEntry(q.entries["a"])
 	require.Equal(t, []string{"+c"}, q.decisions)
 	load := q.GetLoad()

@@ -12,7 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/ecdsa"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -53,11 +53,12 @@ func TestClientKeepsItsSignersForASecondUnlessTheyAreLoaded(t *testing.T) {
 		require.Equal(t, seat.Full, usedSigners)
 
 		preferred := c.RequireSignature(scheme).Signers
-		c.AddLoad(preferred, coordinator.ClientFreeLoad)
-		require.Equal(t, preferred, c.RequireSignature(scheme).Signers)
-		c.AddLoad(preferred, 1)
-		require.Equal(t, seat.Full, preferred|c.RequireSignature(scheme).Signers)
-		c.AddLoad(preferred, -coordinator.ClientFreeLoad-1)
+		var outcomes []*signingtest.Outcome
+		for range policy.ClientFreeLoad + 2 {
+			outcomes = append(outcomes, c.StartRequest(scheme))
+		}
+		require.Equal(t, preferred, g.AwaitSignature(outcomes[policy.ClientFreeLoad]).Signers)
+		require.Equal(t, seat.Full, preferred|g.AwaitSignature(outcomes[policy.ClientFreeLoad+1]).Signers)
 	})
 }
 
@@ -162,7 +163,7 @@ func TestClientFindsTheMajoritySideOfAPartition(t *testing.T) {
 		return e.From == signingtest.ClientSeat || e.To == signingtest.ClientSeat || majority.Has(e.From) == majority.Has(e.To)
 	}
 	var outcomes []*signingtest.Outcome
-	// The load lasts beyond brokenLinkPeriod.
+	// The load lasts beyond the period of a failure.
 	for range 300 {
 		outcomes = append(outcomes, c.StartRequest(keyid.ECDSA))
 		g.AdvanceTime(10 * time.Millisecond)
@@ -176,10 +177,10 @@ func TestClientFindsTheMajoritySideOfAPartition(t *testing.T) {
 	require.Less(t, slices.Max(latencies), 150*time.Millisecond)
 
 	g.Intercept = nil
-	g.AdvanceTime(coordinator.MaxPenalty)
+	g.AdvanceTime(policy.MaxFailurePeriod)
 	var used seat.Set
-	for range 14 {
-		used |= g.AwaitECDSA(c.StartRequest(keyid.ECDSA)).Signers
+	for _, outcome := range []*signingtest.Outcome{c.StartRequest(keyid.ECDSA), c.StartRequest(keyid.ECDSA)} {
+		used |= g.AwaitECDSA(outcome).Signers
 	}
 	require.NotZero(t, used&^majority)
 }

@@ -127,6 +127,8 @@ func TestSignerFailsInEachRound(t *testing.T) {
 					require.NoError(t, outcome.Err)
 					require.Less(t, outcome.Latency, 30*time.Millisecond)
 					require.False(t, *fault != 0 && outcome.Signers.Has(target))
+					// The coordinator keeps a successful set until one of its signers fails.
+					g.Services[0].Coordinator.RecordSendFailure(signingtest.GetFirstSeat(outcome.Signers.Without(0)))
 				}
 				// The coordinator cancels the sessions of all reachable signers.
 				g.AdvanceTime(2 * signingtest.RoundTripTime)

@@ -85,7 +85,10 @@ func TestECDSAAvoidsMembersWithoutSetupsAfterAnyNumberOfAttempts(t *testing.T) {
 		return e.Kind != wire.KindPairwise || signingtest.FirstSigners.Has(e.From) && signingtest.FirstSigners.Has(e.To)
 	}
 	for range 20 {
-		client.RequireSignature(keyid.ECDSA)
+		// The second request leaves the loaded signers of the first.
+		for _, outcome := range []*signingtest.Outcome{client.StartRequest(keyid.ECDSA), client.StartRequest(keyid.ECDSA)} {
+			g.AwaitSignature(outcome)
+		}
 		g.AdvanceTime(50 * time.Millisecond)
 	}
 	require.NotZero(t, declined)

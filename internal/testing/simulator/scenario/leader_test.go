@@ -107,16 +107,17 @@ func TestLeaderThatOmitsALiveMemberIsReplaced(t *testing.T) {
 			})
 
 			// A participant's next update key does not follow from its standing key.
-			epoch, hasOffered := c.getEpoch(), false
+			epoch, hasRecord, hasOffered := c.getEpoch(), false, false
 			c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
 				for _, entry := range listEntries(message) {
 					if record := entry.Record; record != nil && record.Plan.Subject.Shard == c.keyID.Shard {
+						hasRecord = true
 						hasOffered = record.Plan.Participants.Has(target.Seat) && record.Plan.Offers[record.Plan.GetRank(target.Seat)] != upke.PublicKey{}
 					}
 				}
 				return true
 			})
-			c.WaitUntil(2*pacedCycle, "the next epoch", func() bool { return c.getEpoch() > epoch })
+			c.WaitUntil(2*pacedCycle, "the next epoch", func() bool { return hasRecord && c.getEpoch() > epoch })
 			require.True(t, hasOffered)
 		})
 	}
