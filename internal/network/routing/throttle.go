@@ -48,7 +48,7 @@ func (t *throttle) updateWindow(change func(*throttle)) {
 	if change(t); t.isPaused {
 		t.queue.SetCredits(0)
 	} else {
-		t.queue.SetCredits(t.window/callSize)
+		t.queue.SetCredits(t.window / callSize)
 	}
 }
 
