@@ -286,3 +286,26 @@ Its own routing, topology and verification are deleted, and with them their test
 | "each method and adapter refuses a value of the wrong type before it sends a request" | It counts frames, not calls of an interceptor. | As strict, with 4 more values. |
 | "null, undefined and empty values mean that an option is absent", "any owner of a set signs, and cancels a recovery" | A creation must refuse empty values, and dropping a recovery owner needs its option. | The specified behaviour changed. |
 | `TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection` | It moved to `apihandler`, whose limit is in bytes. | The same steps and assertions. |
+
+## Four commits that weakened tests without saying so
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 63e025f | Under the title of dividing them, it deleted the failing `TestNaiveClientsRecoverUnderLoad`, the random load seeds, and 3 cases: 1 coordinator with kills and with a surge, and 20 with a partition. | **Weaker, restored.** The first two had come back. The 3 cases are in `load_test.go` again, with the pause of 20 coordinators, which had become one of 100. All pass unchanged. |
+| 66f736f | One seed in 200 ran a load scenario instead of one in 100. | **Weaker, restored.** |
+| cd7e03c | A seed without faults accepted any `permission_denied`, and any error for the revocable credential. | **Weaker, restored.** The credential must be revoked, or the key must have had an owner that the request does not satisfy. |
+| 7ea3a07 | `TestAnyOwnerSignsAndCancelsARecovery` used BIP-340 instead of ECDSA, and `TestSignersRefuseAlteredAssertions` left out ECDSA below 16 cores. | **Weaker, restored.** Both pass on 4 cores (3 runs) and under the race detector. |
+
+## Expiry without exceptions
+
+The specified behaviour has changed: a member that was away too long expires, even if its group had no quorum.
+
+| test | change |
+| --- | --- |
+| `TestOutageOfEightDaysExpiresNobody`, `TestOutageOfWholeGroupExpiresNobody`, `TestExpiryLeavesFourMembers` | Replaced by their opposites: `TestOutageOfEightDaysExpiresEveryMemberUntilOneOrder`, `TestOutageOfWholeGroupExpiresEveryMember`, `TestFourthAbsentMemberExpiresToo`. The faults are the same, and recovery is required after the order. |
+| `TestPresenceWithoutAQuorumIsNoAbsence`, `TestPresenceWithoutQuorumIsNoAbsence`, `TestExpiryWithoutQuorum`, `TestOutageDoesNotShortenADeletionDelay`, `TestRecoveryOwnerReplacesOwnersOnlyAfterTheDelay`, `TestFixtures...`, the seeds with a due deletion | They readmit the members that they stop beyond the limit. `node readmit` without a quorum must now succeed. |
+| `TestAuthorityRefusesPeersByOrderLogAndAbsence` | The case "signed the last entry" is deleted with that exemption. |
+| `TestExpiredSeatKeepsItsUpdatesUntilAnOrder` | Ticks come once per period, with a limit of 35 minutes, because longer gaps no longer count. The 3 tests in `groupstate/absence_test.go` keep their gaps and replay format 2; 2 new ones cover format 3. |
+| `TestStatusAfterAFailedReadReportsOnlyTheStorageFailure` | The status no longer reads the disk, so the read that fails is a peer's fetch. The assertions are the same. |
+| `TestOnlyCurrentMemberNamesTheMembersToReadmit` | It expects all 3 nodes in one order. |
+| The simulator's check of P4 | **Stricter:** a stop beyond the limit must refuse the member, a peer that ran throughout a silence must refuse it without a missed entry, and no number of wrong clocks excuses an expiry (2 did). **More lenient:** a long silence justifies an expiry, and a peer that did not run throughout must refuse only after the limit in time with a quorum. Seed 741 failed on this new check because it read a key ring from before the limit had passed; it now asks the status. |
