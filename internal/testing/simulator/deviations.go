@@ -55,6 +55,8 @@ type corruption struct {
 	// rogueRecords holds, by seat, by shard, each record that it cannot apply, with the true commitments.
 	// A map exists once its seat has signed a rogue commitment.
 	rogueRecords [seat.Count]map[uint32]*groupstate.Record
+	// rogueVictims holds, by shard, the target of its last rogue commitment.
+	rogueVictims map[uint32]seat.Set
 	// connectedSince is when a member was last down, paused or cut off.
 	connectedSince time.Duration
 }
@@ -71,7 +73,7 @@ type attempt struct {
 }
 
 func (t *thief) startCorruption() {
-	t.attempts = map[[16]byte]*attempt{}
+	t.attempts, t.rogueVictims = map[[16]byte]*attempt{}, map[uint32]seat.Set{}
 	t.deviations = slices.DeleteFunc(slices.Clone(allDeviations), func(d deviation) bool { return !t.drawChance(d.chance) })
 	t.Intercept = t.interceptCorruptPacket
 	t.checker.mayLackData = func(index seat.Index) bool { return t.seats[index].isDegraded || t.rogueRecords[index] != nil }
@@ -215,7 +217,8 @@ func (t *thief) withholdSeal(_ *Packet, message *member.Message) bool {
 // alterCiphertexts seals wrong seeds to the absent members. That must not harm them while each seed has an honest holder.
 func (t *thief) alterCiphertexts(packet *Packet, message *member.Message) bool {
 	response, plan := t.findResponse(message, exchange.RoundSeal)
-	if response == nil || len(t.listCorruptSeeds(plan, t.everCorrupt)) > 0 && (t.drawChance(0.7) || !t.degradeAbsentMembers(plan)) {
+	// The thief needs the true seeds for an update key that it has taken over.
+	if response == nil || t.rogueVictims[plan.Subject.Shard] != 0 || len(t.listCorruptSeeds(plan, t.everCorrupt)) > 0 && !t.degradeAbsentMembers(plan) {
 		return true
 	}
 	sender := packet.From.Seat

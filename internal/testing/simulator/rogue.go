@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -18,6 +19,7 @@ import (
 // rogueCommitment replaces the commitment of a seed that only corrupt participants sign.
 type rogueCommitment struct {
 	number     int
+	victim     seat.Index
 	commitment upke.Commitment
 }
 
@@ -32,8 +34,8 @@ func (t *thief) chooseRogueCommitment(packet *Packet, message *member.Message) b
 	a, sender, numbers := t.getAttempt(plan.Attempt), packet.From.Seat, t.listCorruptSeeds(plan, t.getCorruptSeats().Without(packet.To.Seat))
 	victims := t.checker.state.GetRecipients(plan, sender).Without(sender)
 	if a.rogue == nil {
-		t.secrets.DeriveSecrets()
-		if len(numbers) == 0 || victims.Filter(func(i seat.Index) bool { return !t.secrets.HasKey(t.checker.state.GetRecipientKey(plan, i)) }) == 0 {
+		// Another rogue commitment would undo the takeover.
+		if len(numbers) == 0 || victims == 0 || victims&t.rogueVictims[plan.Subject.Shard] != 0 {
 			return true
 		}
 		if len(a.commitments) < len(plan.Subject.ListSeedSets()) {
@@ -43,7 +45,7 @@ func (t *thief) chooseRogueCommitment(packet *Packet, message *member.Message) b
 			return true
 		}
 		// The takeover lasts as long as the absence.
-		victim := slices.MaxFunc(slices.Collect(victims.All()), func(x, y seat.Index) int { return int(t.seats[x].downUntil - t.seats[y].downUntil) })
+		victim := slices.MaxFunc(slices.Collect(victims.All()), func(x, y seat.Index) int { return cmp.Compare(t.removedUntil[x], t.removedUntil[y]) })
 		a.rogue = t.computeRogueCommitment(plan, a, numbers[0], victim)
 	}
 	if position := slices.Index(plan.Subject.ListSharedSeeds(sender, sender), a.rogue.number); position >= 0 {
@@ -70,7 +72,7 @@ func (t *thief) computeRogueCommitment(plan *groupstate.Plan, a *attempt, number
 	subtrahend, decodeErr := nistec.NewP256Point().SetBytes(sum[:])
 	point, keyErr := nistec.NewP256Point().ScalarBaseMult(key[:])
 	t.requireNoError(errors.Join(err, decodeErr, keyErr))
-	return &rogueCommitment{number: number, commitment: upke.Commitment(point.Add(point, subtrahend.Negate(subtrahend)).Bytes())}
+	return &rogueCommitment{number: number, victim: victim, commitment: upke.Commitment(point.Add(point, subtrahend.Negate(subtrahend)).Bytes())}
 }
 
 // observeForCorruption collects the true commitments, and notices a member that cannot apply its own rogue commitment.
@@ -94,6 +96,7 @@ func (t *thief) observeRogueRecord(record *groupstate.Record) {
 		return
 	}
 	t.CountMark("record with a rogue commitment")
+	t.rogueVictims[record.Plan.Subject.Shard] = seat.NewSet(a.rogue.victim)
 	trueRecord := *record
 	trueRecord.Commitments = slices.Clone(record.Commitments)
 	trueRecord.Commitments[a.rogue.number] = a.commitments[a.rogue.number]

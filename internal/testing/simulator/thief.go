@@ -36,6 +36,8 @@ type thief struct {
 	memberKeys map[roster.Key]ed25519.PrivateKey
 	// visited holds the seats that were ever copied.
 	visited seat.Set
+	// removedUntil holds the end of each member's last absence.
+	removedUntil [seat.Count]time.Duration
 	// exchangeTask, unless it is nil, runs at the next invitation or plan.
 	exchangeTask func()
 }
@@ -57,8 +59,8 @@ var (
 	wholeRun   = []time.Duration{10 * thiefRefreshInterval}
 	strategies = []strategy{
 		{firstFaults: []func(*thief){nil, (*thief).removeMembers, (*thief).interruptKeygen}},
-		{corruptCount: 1, leaderChance: 1, corruptionTimes: wholeRun, firstFaults: []func(*thief){nil, nil, (*thief).loseData}},
-		{corruptCount: 2, corruptionTimes: wholeRun, firstFaults: []func(*thief){(*thief).removeMembers}, copiesAfterRefresh: true},
+		{corruptCount: 1, leaderChance: 1, corruptionTimes: wholeRun, firstFaults: []func(*thief){nil, (*thief).loseData}},
+		{corruptCount: 2, corruptionTimes: wholeRun, firstFaults: []func(*thief){(*thief).leaveFourMembers}, copiesAfterRefresh: true},
 		{corruptCount: seat.Count, leaderChance: 0.5, corruptionTimes: []time.Duration{time.Second, 10 * time.Second, thiefRefreshInterval / 2}, firstFaults: []func(*thief){nil, (*thief).removeMembers, (*thief).loseData}},
 	}
 )
@@ -149,8 +151,11 @@ func (t *thief) planCopy() {
 func (t *thief) copyOrCorruptMember() {
 	t.updateWindow()
 	candidates := (seat.Full &^ t.getExposed()).Filter(t.canExpose)
-	if unvisited := candidates &^ t.visited; unvisited != 0 && t.drawChance(0.8) {
-		candidates = unvisited
+	// The copy of an absent member counts for long.
+	for _, avoided := range []seat.Set{t.visited, t.getAbsent()} {
+		if candidates&^avoided != 0 && t.drawChance(0.85) {
+			candidates &^= avoided
+		}
 	}
 	switch leader := t.GetLeader(); {
 	case candidates == 0:

@@ -84,9 +84,9 @@ func (t *thief) exhaustSpareKeys() {
 	t.sendRequest(seat.Full, t.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.BIP340, Count: thiefShardSize}))
 }
 
-// drawHonestSeats returns 1 or 3 honest seats, and fewer if that would leave no quorum.
-func (t *thief) drawHonestSeats() (seats seat.Set) {
-	absent, count := t.getAbsent(), drawElement(t.run, []int{1, maxDegradedCount, maxDegradedCount, maxDegradedCount})
+// drawHonestSeats returns count honest seats, or fewer if that would leave no quorum.
+func (t *thief) drawHonestSeats(count int) (seats seat.Set) {
+	absent := t.getAbsent()
 	candidates := seat.Full &^ absent &^ t.getCorruptSeats()
 	// The absence of a copied member extends its copy.
 	if t.drawChance(0.7) {
@@ -98,14 +98,20 @@ func (t *thief) drawHonestSeats() (seats seat.Set) {
 	return seats
 }
 
-// removeMembers stops, pauses or cuts off some members, each for its own time.
 func (t *thief) removeMembers() {
-	limit := drawElement(t.run, []time.Duration{10 * time.Second, 2 * thiefRefreshInterval, 5 * thiefRefreshInterval, 5 * thiefRefreshInterval})
-	for index := range t.drawHonestSeats().All() {
+	t.removeMembersFor(1+t.Random.IntN(maxDegradedCount), drawElement(t.run, []time.Duration{10 * time.Second, thiefRefreshInterval, 4 * thiefRefreshInterval}))
+}
+
+func (t *thief) leaveFourMembers() { t.removeMembersFor(maxDegradedCount, 4*thiefRefreshInterval) }
+
+// removeMembersFor stops or cuts off count members, each for its own time of up to limit.
+func (t *thief) removeMembersFor(count int, limit time.Duration) {
+	for index := range t.drawHonestSeats(count).All() {
 		duration := t.DrawDuration(limit/10, limit)
 		kind := drawElement(t.run, []string{"kill", "kill", "power loss", "partition", "partition"})
 		t.Logf("FAULT %s, seat %d, for %s", kind, index, duration)
 		t.CountMark("fault: " + kind)
+		t.removedUntil[index] = t.now + duration
 		switch kind {
 		case "partition":
 			t.scheduleStep(duration, t.isolateSide(seat.NewSet(index)))
@@ -120,7 +126,7 @@ func (t *thief) removeMembers() {
 }
 
 func (t *thief) loseData() {
-	for index := range t.drawHonestSeats().All() {
+	for index := range t.drawHonestSeats(drawElement(t.run, []int{1, maxDegradedCount, maxDegradedCount, maxDegradedCount})).All() {
 		t.Logf("FAULT lost data, seat %d", index)
 		t.CountMark("fault: lost data")
 		drawElement(t.run, []func(seat.Index){t.wipeDataDirectory, t.wipeDataDirectory, t.wipeDataDirectory, t.loseMachine})(index)
