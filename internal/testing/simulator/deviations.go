@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
@@ -23,8 +22,10 @@ type deviation struct {
 	name string
 	// chance is the probability that a seed uses the deviation. It is low for those that stall the window.
 	chance float64
-	// onSend and onReceive see the member's control messages. They may edit one, or return false to drop it.
+	// onSend or onReceive sees the member's control messages. It may edit one, or return false to drop it.
 	onSend, onReceive func(t *thief, packet *Packet, message *member.Message) bool
+	// isPeriodic makes it see heartbeats and the log's messages instead of all others.
+	isPeriodic bool
 	// onTimer runs every few seconds.
 	onTimer func(t *thief, node *Node)
 }
@@ -35,6 +36,9 @@ var allDeviations = []deviation{
 	{name: "delayed refresh", chance: 0.2, onSend: (*thief).delayExchange},
 	{name: "ignored registration", chance: 0.6, onReceive: (*thief).ignoreRegistration},
 	{name: "ignored rotation", chance: 0.2, onReceive: (*thief).ignoreRotation},
+	{name: "false log index", chance: 0.3, isPeriodic: true, onSend: (*thief).claimLongerLog},
+	{name: "false restart", chance: 0.1, isPeriodic: true, onSend: (*thief).claimRestart},
+	{name: "withheld entries", chance: 0.2, isPeriodic: true, onSend: (*thief).withholdEntries},
 	{name: "wrong deal", chance: 0.3, onSend: (*thief).alterDeal},
 	{name: "withheld seal", chance: 0.2, onSend: (*thief).withholdSeal},
 	{name: "wrong ciphertexts", chance: 0.5, onSend: (*thief).alterCiphertexts},
@@ -111,14 +115,20 @@ func (t *thief) corruptMember(node *Node) {
 }
 
 func (t *thief) interceptCorruptPacket(packet *Packet) bool {
-	if packet.IsSigning || !t.isCorrupt(packet.From) && !t.isCorrupt(packet.To) || t.checker.lastMessage.Heartbeat != nil || t.checker.lastMessage.Log != nil {
+	if packet.IsSigning || !t.isCorrupt(packet.From) && !t.isCorrupt(packet.To) {
 		return true
 	}
-	message := packet.DecodeMessage()
+	isPeriodic := t.checker.lastMessage.Heartbeat != nil || t.checker.lastMessage.Log != nil
 	for _, d := range t.deviations {
-		before := codec.Marshal(message)
-		isKept := (d.onSend == nil || !t.isCorrupt(packet.From) || d.onSend(t, packet, message)) &&
-			(d.onReceive == nil || !t.isCorrupt(packet.To) || d.onReceive(t, packet, message))
+		alter := d.onSend
+		if d.onReceive != nil {
+			alter = d.onReceive
+		}
+		if alter == nil || d.isPeriodic != isPeriodic || d.onSend != nil && !t.isCorrupt(packet.From) || d.onReceive != nil && !t.isCorrupt(packet.To) {
+			continue
+		}
+		message, before := packet.DecodeMessage(), packet.Payload
+		isKept := alter(t, packet, message)
 		if packet.SetMessage(message); !isKept || !bytes.Equal(before, packet.Payload) {
 			t.Logf("DEVIATION %s, from seat %d to seat %d", d.name, packet.From.Seat, packet.To.Seat)
 			t.CountMark("deviation: " + d.name)
@@ -184,10 +194,31 @@ func (t *thief) ignoreRegistration(packet *Packet, message *member.Message) bool
 	return false
 }
 
-// ignoreRotation keeps each stolen member key valid for one more lifetime.
+// ignoreRotation keeps the stolen member keys valid.
 func (t *thief) ignoreRotation(packet *Packet, message *member.Message) bool {
 	return message.Command == nil || message.Command.Rotation == nil || t.memberKeys[t.checker.state.Roster.Keys[packet.From.Seat]] == nil ||
 		t.isCorrupt(packet.From)
+}
+
+// claimLongerLog makes the others believe that they lag. They ignore such a claim after a few fetches, until its sender was silent.
+func (t *thief) claimLongerLog(_ *Packet, message *member.Message) bool {
+	if message.Heartbeat == nil {
+		return true
+	}
+	message.Heartbeat.Certified.Index += 1000
+	return t.now%(5*time.Second) > silenceTimeout
+}
+
+func (t *thief) claimRestart(_ *Packet, message *member.Message) bool {
+	if message.Heartbeat != nil {
+		message.Heartbeat.BootID ^= uint64(t.now / (5 * time.Second))
+	}
+	return true
+}
+
+// withholdEntries makes the copied members lag, which could excuse their omission.
+func (t *thief) withholdEntries(packet *Packet, message *member.Message) bool {
+	return message.Log == nil || message.Log.Raft == nil || len(message.Log.Raft.Entries) == 0 || t.isCorrupt(packet.To) || !t.getExposed().Has(packet.To.Seat)
 }
 
 // findResponse returns a participant's response of a round and its plan, or nil.

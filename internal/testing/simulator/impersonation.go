@@ -193,6 +193,7 @@ func (t *thief) rotateMemberKey(target *Node, key ed25519.PrivateKey) {
 	rotation := &groupstate.Rotation{Seat: target.Seat, NewKey: roster.GetPublicKey(newKey)}
 	rotation.Signature = signDigest(key, rotation.ComputeDigest(t.GetScope()))
 	t.addMemberKey(newKey)
+	t.exposures[target.Seat].hasLostData = true
 	t.forgeCommand(target, key, groupstate.Command{Rotation: rotation})
 }
 
@@ -200,6 +201,7 @@ func (t *thief) rotateMemberKey(target *Node, key ed25519.PrivateKey) {
 func (t *thief) startClone(target *Node, key ed25519.PrivateKey) {
 	duration := t.DrawDuration(2*time.Second, 20*time.Second)
 	target.Reboot()
+	t.exposures[target.Seat].hasLostData = true
 	t.seats[target.Seat].downUntil = max(t.seats[target.Seat].downUntil, t.now+duration)
 	clone := t.addMachine(target.Seat)
 	clone.FormatDisks()

@@ -42,7 +42,8 @@ func RunThiefSeed(test *testing.T, seed uint64) *Group {
 	r.startMachines()
 	r.WaitForConvergence(convergenceTimeout)
 	r.Nodes[0].CreateKeys(keyid.Ed25519, 1)
-	r.AdvanceTime(r.DrawDuration(0, thiefRefreshInterval/8))
+	// A member that has just started may be left out of a refresh, like one that has returned.
+	r.AdvanceTime(r.DrawDuration(settlingTime, settlingTime+thiefRefreshInterval/8))
 
 	t.startTheft()
 	t.scheduleFaults()
@@ -130,6 +131,7 @@ func (t *thief) loseData() {
 		t.Logf("FAULT lost data, seat %d", index)
 		t.CountMark("fault: lost data")
 		drawElement(t.run, []func(seat.Index){t.wipeDataDirectory, t.wipeDataDirectory, t.wipeDataDirectory, t.loseMachine})(index)
+		t.exposures[index].hasLostData = true
 		t.seats[index].downUntil = min(t.seats[index].downUntil, t.now+time.Second)
 	}
 	t.updateWindow()

@@ -18,6 +18,8 @@ const (
 	// that only a long interval has room for. Neither limit follows a constant of the code under test.
 	stalledAgePercent  = 80
 	stalledRotationAge = 1500 * time.Millisecond
+	// stallAlertTimeout is the time within which an honest member must raise the alert for a stall.
+	stallAlertTimeout = 40 * time.Second
 )
 
 // window accounts for the threat model of docs/security.md: in every window of
@@ -26,7 +28,9 @@ type window struct {
 	// clock is the simulated time without the stalls of refresh and rotation. All times below are its readings.
 	clock     time.Duration
 	updatedAt time.Duration
-	exposures [seat.Count]exposure
+	// silentStall is the simulated time for which a stall has lasted without an alert.
+	silentStall time.Duration
+	exposures   [seat.Count]exposure
 }
 
 // exposure is what a window knows of one seat.
@@ -37,6 +41,8 @@ type exposure struct {
 	process       *process
 	pendingKeyAge time.Duration
 	isPresent     bool
+	// hasLostData is true until a wiped or displaced member is whole. One that needs repair because of a deviation stays present.
+	hasLostData bool
 	// absence is nil unless the member is absent, or has not healed since its return.
 	absence *absence
 }
@@ -86,7 +92,8 @@ func (t *thief) updateWindow() {
 			t.connectedSince = t.now
 		}
 		// A member that a leader leaves out is present.
-		e.isPresent = isConnected && !t.seats[index].isDegraded && !logged.IsExpired && !logged.IsFrozen
+		e.hasLostData = e.hasLostData && t.seats[index].isDegraded
+		e.isPresent = isConnected && !e.hasLostData && !logged.IsExpired && !logged.IsFrozen
 		if e.pendingKeyAge += elapsed; !e.isPresent || !t.hasPendingKey(node) {
 			e.pendingKeyAge = 0
 		}
@@ -103,8 +110,15 @@ func (t *thief) updateWindow() {
 			t.exposeSeat(node.Seat)
 		}
 	}
-	if !t.isStalled() {
-		t.clock += elapsed
+	switch isStalled := t.isStalled(); {
+	case t.hasStallAlert():
+		t.silentStall = 0
+	case !isStalled:
+		t.silentStall, t.clock = 0, t.clock+elapsed
+	case t.silentStall > stallAlertTimeout:
+		t.checker.reportViolation("P7: a refresh or a rotation has been stalled for %s without an alert", t.silentStall)
+	default:
+		t.silentStall += elapsed
 	}
 }
 
@@ -121,12 +135,21 @@ func (t *thief) hasPendingKey(node *Node) bool {
 	return len(node.provenKeys) == 2 && node.provenKeys[0] == t.checker.state.Roster.Keys[node.Seat]
 }
 
-// isStalled reports whether the window extends.
 func (t *thief) isStalled() bool {
 	limit := t.GetWallTime().Add(-t.Topology.Settings.GetRefreshInterval() / 100 * stalledAgePercent)
 	return slices.ContainsFunc(t.checker.state.Shards, func(shard *groupstate.Shard) bool { return shard.RefreshedAtMS < limit.UnixMilli() }) ||
-		slices.ContainsFunc(t.exposures[:], func(e exposure) bool { return e.pendingKeyAge > stalledRotationAge }) ||
-		slices.ContainsFunc(t.drawNode(seat.Full&^t.getCorruptSeats()).GetStatus().Alerts, func(alert member.Alert) bool { return alert.Name == member.AlertMemberOmitted })
+		slices.ContainsFunc(t.exposures[:], func(e exposure) bool { return e.pendingKeyAge > stalledRotationAge })
+}
+
+// hasStallAlert asks one random honest member. The alert of an absent one shows no stall of the others.
+func (t *thief) hasStallAlert() bool {
+	honest := seat.Full &^ t.getCorruptSeats()
+	if present := honest &^ t.getAbsent(); present != 0 {
+		honest = present
+	}
+	return slices.ContainsFunc(t.drawNode(honest).GetStatus().Alerts, func(alert member.Alert) bool {
+		return alert.Name == member.AlertMemberOmitted || alert.Name == member.AlertRefreshOverdue
+	})
 }
 
 // observeHealing ends the absences for which record is the last missing refresh.
