@@ -58,9 +58,12 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 	if seed%loadSeedPeriod == loadSeedPeriod/2+1 {
 		return RunLoadScenario(t, seed, drawLoadScenario(random))
 	}
-	var forkMarks map[string]int
+	// These runs precede the seed's usual one, and do not change it.
+	var earlierMarks map[string]int
 	if seed%forkSeedPeriod == forkSeedPeriod-3 {
-		forkMarks = RunForkSeed(t, seed).Marks
+		earlierMarks = RunForkSeed(t, seed).Marks
+	} else if isThiefSeed(seed) {
+		earlierMarks = RunThiefSeed(t, seed).Marks
 	}
 	settings := topology.Settings{
 		RefreshIntervalMS: 12_000 + random.Int64N(18_000), MaxAbsenceMS: 60_000, SpareShards: 1, ShardSize: 4,
@@ -73,7 +76,7 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 		Group: NewGroup(t, Options{Seed: seed, Settings: settings}), schemes: []keyid.Scheme{keyid.Ed25519, keyid.BIP340},
 		isFaultFree: seed%faultFreeSeedPeriod == 0, isInjecting: true,
 	}
-	maps.Copy(r.Marks, forkMarks)
+	maps.Copy(r.Marks, earlierMarks)
 	r.checker.mayLackData = func(index seat.Index) bool { return r.seats[index].isDegraded }
 	defer func() {
 		if cause := recover(); cause != nil {
