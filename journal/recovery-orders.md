@@ -22,7 +22,7 @@ A fifth was found by reading: 3 replacements beside a restored disk passed the r
 | Who decides that a replacement ends the wait | The member that uses it could send a command, but then one corrupt member could close slots and forget request IDs. | The order says so, and its entry closes the slots even if the replacement is withdrawn. A routine replacement closes none. |
 | How it is stored | A field of its own needs its own rules for merging and for an overwritten order. | As an adoption, whose rules exist. |
 | Evidence of a later state | Refusing `adopt-state` for a later shard file stops all shards although all 7 machines have answered and no later log exists. | A shard file blocks only an abandonment. A later stored log blocks both, because it can be adopted. |
-| Unmounted volumes | Requiring every shard file would strand a group of 4 old directories. | A member adopts only if at least one file opens. A group that has lost all its shares can no longer be restarted. |
+| Unmounted volumes | Requiring every shard file would strand a group of 4 old directories. | A member adopts only if at least one file opens. The first version had no exception, so a group that had really lost 4 volumes blocked every order of the fleet. A flag that no remedy prints now covers that. |
 | A forked log | Replaying the other branch needs the state at the fork and both roster chains. | An order appends its slots and request IDs, read from its `log.db`. It never overwrites. |
 
 ## A late order
@@ -35,6 +35,14 @@ Instead a member settles nothing while it holds an unlogged order, and the leade
 The settled index is in memory, so a creation of the last tick period is still forgotten if all of its acknowledgers that report restart before the order is logged.
 
 Seed 277 then failed for the operator's own mistake: it followed the remedy of a member that the test had silenced, and replaced 3 of the 4 that were to recover alone.
+
+## Random runs
+
+In the usual seeds a replaced machine counts as one of the 3 lost disks, so the log never forks and the whole checker applies. One seed in 10 first runs `RunForkSeed`, whose operator
+replaces intact machines without that limit. Of 300 such runs, 294 abandoned a log, 113 had an `adopt-state`, and 73 lost a key's assignment and imported it.
+Two earlier runs failed in the harness: one restored a fourth disk beside 3 machines that were not yet repaired, and one never replaced a frozen new machine. With the closing of slots removed, seed 107 gives a key twice.
+
+A member that had not seen the order could still answer with a creation that it withdrew. Acknowledgements from a newer topology no longer count, and the reply is rebuilt after each order.
 
 ## Model review
 

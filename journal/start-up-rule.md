@@ -1,5 +1,7 @@
 # When a started member may act on its disk
 
+[recovery-orders.md](recovery-orders.md) has since replaced the order as a proof, and the answers of new machines.
+
 ## Problem
 
 Release 51e2c67 let a member sign as soon as it had caught up with its reachable peers, and vote once 4 peers that believed

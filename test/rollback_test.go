@@ -285,9 +285,9 @@ func TestStartWithUnmountedVolumesLosesNothing(t *testing.T) {
 			mount = unmount(c.GetDataDirectory)
 			for range 2 {
 				c.applyFault(history.ActionStart, nodes...)
-				remedy := c.waitForRemedy(0, "^"+regexp.QuoteMeta(fmt.Sprintf("stop nodes %v and mount", nodes)))
+				c.waitForRemedy(0, "^"+regexp.QuoteMeta(fmt.Sprintf("stop nodes %v and mount", nodes)))
 				time.Sleep(time.Second)
-				require.Equal(t, remedy, c.waitForRemedy(0, "keystores$"))
+				require.NotContains(t, c.waitForRemedy(0, "mount"), "adopt-state")
 				c.applyFault(history.ActionKill, nodes...)
 			}
 			mount()

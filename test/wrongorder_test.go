@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -191,4 +192,22 @@ func TestReplacementsEndTheWaitForThreeRestoredKeystores(t *testing.T) {
 	c.applyFault(history.ActionStart, 0, 1, 2, 3)
 	c.replaceAwaitedNodes(3, 0, 1, 2)
 	c.forceSigners(keys, 0, 1, 2, 3)
+}
+
+func TestGroupThatLostFourVolumesResumesOnlyByAnExplicitOrder(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	c.waitForEpochs(c.createKeys(1), allNodes...)
+	c.applyFault(history.ActionKill, 0, 1, 2, 3)
+	c.applyFault(history.ActionWipeDisk, 0, 1, 2, 3)
+	c.applyFault(history.ActionStart, 0, 1, 2, 3)
+	_, arguments, _ := strings.Cut(c.waitForRemedy(0, "the arguments "), "the arguments ")
+	order := append([]string{"node", "adopt-state"}, strings.Fields(arguments)...)
+	_, stderr, err := c.runCommand(order...)
+	require.Error(t, err)
+	require.Contains(t, stderr, "does not wait for an order")
+	c.requireCommand(nil, append(order, "--allow-no-shares")...)
+	c.waitUntil(func() error {
+		_, err := c.sdk.CreateKey(c.ctx, keyid.Ed25519, client.CreateOptions{})
+		return err
+	})
 }

@@ -73,19 +73,25 @@ func (c *nodeDeclareIntactCommand) Run(ctx context.Context, app *application) er
 type nodeAdoptStateCommand struct {
 	State  topology.StateID `arg:"" name:"index:digest" help:"The surviving state, as 'dilmun status' shows it. Every change that it lacks is lost."`
 	Starts []nodeStart      `arg:"" name:"node:boot-id" help:"Each rejoining node with its present boot ID, as 'dilmun status' shows them."`
+
+	AllowNoShares bool `help:"Accept nodes without shard files. Keys with fewer than 4 shares are lost; do not mount the former volumes afterwards."`
 }
 
 func (c *nodeAdoptStateCommand) Run(ctx context.Context, app *application) error {
 	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, "adopt-state "+c.State.String(), func(member *topology.Member, bootID topology.BootID) bool {
-			return member.Adoption == topology.Adoption{BootID: bootID, State: c.State}
+		order := c.State.String()
+		if !c.AllowNoShares {
+			order = "adopt-state " + order
+		}
+		bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, order, func(member *topology.Member, bootID topology.BootID) bool {
+			return member.Adoption == topology.Adoption{BootID: bootID, State: c.State, AllowsNoShares: c.AllowNoShares}
 		})
 		if err != nil {
 			return nil, "", err
 		}
 		nodes := slices.Sorted(maps.Keys(bootIDs))
 		text := fmt.Sprintf("Nodes %v adopt the state at index %d. The group discards its spare keys, and generates new ones once all 7 members run.", nodes, c.State.Index)
-		return object{"nodes": nodes, "state": c.State}, text, session.AdoptState(c.State, bootIDs)
+		return object{"nodes": nodes, "state": c.State}, text, session.AdoptState(c.State, bootIDs, c.AllowNoShares)
 	})
 }
 

@@ -33,7 +33,7 @@ func (m *Member) startRejoin(reason string) {
 
 func (m *Member) advanceRejoin() {
 	now, order := m.getUptime(), m.topology.getOrders(m.config.Seat).Adoption
-	isOrdered := order.BootID == topology.BootID(m.bootID) && m.hasShardFiles()
+	isOrdered := order.BootID == topology.BootID(m.bootID) && (m.hasShardFiles() || order.AllowsNoShares)
 	switch {
 	case !m.rejoin.IsQueryDue(now):
 	case isOrdered && m.needsAdoption() && order.State == m.getStoredState() && m.resumeStoredLog():
@@ -138,14 +138,19 @@ func (m *Member) explainMissingLogs() string {
 	if withoutLog != 0 {
 		remedies = append(remedies, fmt.Sprintf("stop nodes %v and mount or put back their latest data directories and keystores", m.listNodes(withoutLog)))
 	}
-	if m.replica != nil || !m.hasShardFiles() {
+	if m.replica != nil {
 		return strings.Join(remedies, ", or ")
 	}
 	id, holders := m.rejoin.FindSurvivingState(m.peers.getWithLog())
 	if stored := m.getStoredState(); stored.Index > id.Index {
 		id, holders = stored, seat.NewSet(m.config.Seat)
 	}
-	if holders != 0 {
+	switch {
+	case holders == 0:
+	case !m.hasShardFiles():
+		// No command is printed, because an operator who overlooks a volume would follow it.
+		return strings.Join(remedies, ", or ") + fmt.Sprintf("; if they are lost for good, the runbook's order needs the arguments %s %s", id, m.formatStart())
+	default:
 		remedies = append(remedies, fmt.Sprintf(
 			"adopt the state of nodes %v, and accept the loss of every change that they lack, with `dilmun node adopt-state %s %s`", m.listNodes(holders), id, m.formatStart()))
 	}

@@ -12,6 +12,8 @@ type Adoption struct {
 	// BootID names the start of a member without a log that takes State, which no quorum has signed.
 	BootID BootID  `json:"boot_id"`
 	State  StateID `json:"state"`
+	// AllowsNoShares confirms that a member without shard files has no volume left to mount.
+	AllowsNoShares bool `json:"allow_no_shares,omitempty"`
 	// AbandonedSerial names a replacement whose former machine the restart check no longer waits for.
 	AbandonedSerial uint64 `json:"abandoned_serial,omitempty"`
 }

@@ -28,9 +28,9 @@ func (o *Operator) DeclareIntact(bootIDs map[int]topology.BootID) error {
 }
 
 // AdoptState lets each node, during the start with the given boot ID, adopt a state that no quorum has signed.
-func (o *Operator) AdoptState(state topology.StateID, bootIDs map[int]topology.BootID) error {
+func (o *Operator) AdoptState(state topology.StateID, bootIDs map[int]topology.BootID, allowsNoShares bool) error {
 	return o.updateStarts(bootIDs, func(member *topology.Member, bootID topology.BootID) {
-		member.Adoption = topology.Adoption{BootID: bootID, State: state}
+		member.Adoption = topology.Adoption{BootID: bootID, State: state, AllowsNoShares: allowsNoShares}
 	})
 }
 
