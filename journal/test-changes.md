@@ -309,3 +309,10 @@ The specified behaviour has changed: a member that was away too long expires, ev
 | `TestStatusAfterAFailedReadReportsOnlyTheStorageFailure` | The status no longer reads the disk, so the read that fails is a peer's fetch. The assertions are the same. |
 | `TestOnlyCurrentMemberNamesTheMembersToReadmit` | It expects all 3 nodes in one order. |
 | The simulator's check of P4 | **Stricter:** a stop beyond the limit must refuse the member, a peer that ran throughout a silence must refuse it without a missed entry, and no number of wrong clocks excuses an expiry (2 did). **More lenient:** a long silence justifies an expiry, and a peer that did not run throughout must refuse only after the limit in time with a quorum. Seed 741 failed on this new check because it read a key ring from before the limit had passed; it now asks the status. |
+
+## Connections that have waited too long
+
+| deleted test | reason | replacement |
+| --- | --- | --- |
+| `TestHelloIsRefusedOnlyIfItsClientHasClosed`, and in TypeScript "a resumed member skips the key exchange for a client that has left" | The rule is gone: it did not end the outage. A busy listener now drops every connection that has waited 300 ms. | `TestConnectionThatHasWaitedTooLongIsDroppedOnlyByABusyListener`, `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` |
+| `TestRefusalsBeyondTheirShareAreHeld` | The specified behaviour changed: a refusal is prompt. A held one closes an HTTP/1.1 connection. | The second test above requires prompt answers. |

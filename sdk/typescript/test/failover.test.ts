@@ -1,12 +1,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { once } from "node:events";
-import { Socket } from "node:net";
-import { Duplex } from "node:stream";
 import { test } from "node:test";
-import { setImmediate, setTimeout as sleep } from "node:timers/promises";
-import { connect as connectTls } from "node:tls";
-import { loadProfile } from "../src/index.js";
+import { setImmediate } from "node:timers/promises";
 import { SCHEMES, assertRefusal, startCluster, waitUntil } from "./cluster.js";
 
 const cluster = await startCluster();
@@ -21,27 +16,6 @@ async function assertSigners(expected: number[]): Promise<void> {
     assert.ok((await caller.getKey(keys[0]!.id)).isConfirmed);
   }
 }
-
-test("a resumed member skips the key exchange for a client that has left", async (context) => {
-  const { topology } = JSON.parse(Buffer.from((await loadProfile(cluster.profilePath)).topologyDocument!).toString());
-  const { hostname, port } = new URL(`https://${topology.groups[0].members[0].api_address}`);
-  const hello = await new Promise<Buffer>((write) => connectTls({ socket: new Duplex({ read() {}, write }) }));
-  const abandoned = new Socket();
-  context.after(() => cluster.signalNodes("SIGCONT", [0]));
-  await cluster.signalNodes("SIGSTOP", [0]);
-  await sleep(100); // The signal is asynchronous.
-  await once(abandoned.connect(Number(port), hostname).end(hello), "finish");
-  await cluster.signalNodes("SIGCONT", [0]);
-  const waiting = new Socket().connect(Number(port), hostname);
-  context.after(() => waiting.destroy());
-  waiting.write(hello);
-  const replies = await Promise.all([abandoned, waiting].map((socket) => once(socket, "data")));
-  // The content types of TLS are 21 for an alert, and 22 for a handshake message.
-  assert.deepEqual(
-    replies.map(([data]) => data[0]),
-    [21, 22],
-  );
-});
 
 test("calls hedge around 3 paused members, and are refused with 4", async (context) => {
   context.after(() => cluster.signalNodes("SIGCONT", [0, 1, 2, 3]));
