@@ -34,7 +34,8 @@ type benchCommand struct {
 	HotKeyRate     float64                  `group:"Load" placeholder:"R" help:"Additional signatures per second for one key."`
 	CreateRate     float64                  `group:"Load" placeholder:"R" help:"Keys to create per second during the run, one per request."`
 	MessageBytes   int                      `default:"200" group:"Load" help:"Size of an Ed25519 message."`
-	Interface      string                   `default:"direct" enum:"direct,member,grpc,json" group:"Load" help:"direct: the SDK asks 4 signers. member, grpc, json: a member coordinates, and is asked with Connect, gRPC or JSON."`
+	Interface      string                   `default:"direct" enum:"direct,member,grpc,json,http1" group:"Load" help:"direct: the SDK asks 4 signers. member, grpc, json: a member coordinates, and is asked with Connect, gRPC or JSON. http1: JSON over HTTP/1.1, without an SDK."`
+	Agent          string                   `group:"Load" placeholder:"SOCKET" help:"Send the signatures to this agent, without an SDK, with the interface grpc, json or http1."`
 	Clients        int                      `default:"1" group:"Load" help:"Number of SDK clients that share the signatures. With 0, each signature opens and closes its own."`
 	NaiveAttempts  uint                     `group:"Load" placeholder:"N" help:"Act as a client without an SDK: send each signature to a random node, up to N times without a delay."`
 	Seed           uint64                   `default:"1" group:"Load" help:"Seed of arrivals and key choices."`

@@ -29,6 +29,27 @@ type benchSession struct {
 	creation loadgen.Cost
 }
 
+// addSenders gives clients the connections that no SDK can make.
+func (c *benchCommand) addSenders(app *application, clients *loadgen.ClientSet) error {
+	if c.Agent != "" {
+		for range max(c.Clients, 1) {
+			clients.Senders = append(clients.Senders, loadgen.NewAgentSender(c.Interface, c.Agent))
+		}
+	} else if c.Interface == "http1" {
+		profile, err := app.loadProfile()
+		if err != nil {
+			return err
+		}
+		if clients.Senders, err = loadgen.NewNodeSenders(c.Interface, profile); err != nil {
+			return err
+		}
+	}
+	if clients.Senders != nil {
+		clients.NaiveAttemptCount = max(clients.NaiveAttemptCount, 1)
+	}
+	return nil
+}
+
 func (c *benchCommand) runBenchmark(ctx context.Context, app *application) (result *loadgen.Result, err error) {
 	reduceCollections()
 	options := client.Options{SkipSignatureVerification: true, DisableDirectSigning: c.Interface != "direct", Protocol: benchProtocols[c.Interface]}
@@ -50,7 +71,10 @@ func (c *benchCommand) runBenchmark(ctx context.Context, app *application) (resu
 	if c.Clients > 0 {
 		clients.Clients = append(clients.Clients, sdk)
 	}
-	for len(clients.Clients) < c.Clients {
+	if err := c.addSenders(app, clients); err != nil {
+		return nil, err
+	}
+	for len(clients.Clients) < c.Clients && clients.Senders == nil {
 		other, err := clients.OpenClient(ctx)
 		if err != nil {
 			return nil, err

@@ -2,10 +2,10 @@
 # Overloads or disturbs one group that has 2 CPUs, from clients on other CPUs. Runs one scenario per line of its input:
 #   capacity RATE [FLAGS]              signatures per second while RATE, a little above the capacity, is offered; sets $capacity
 #   surge CAPACITY FACTOR [FLAGS]      half of CAPACITY, then FACTOR times it for SURGE_S seconds, then half again
-#   fault CAPACITY ACTION NODES SECONDS [FLAGS]   80% of CAPACITY while NODES suffer kill, pause or isolate
+#   fault CAPACITY ACTION NODES SECONDS [FLAGS]   FAULT_LOAD_PERCENT (60) of CAPACITY while NODES suffer kill, pause or isolate
 #   fair RATE "OTHER_FLAGS" [FLAGS]    RATE from one credential, while a second one sends with OTHER_FLAGS
 #   load [FLAGS]                       any other load
-# FLAGS go to `dilmun bench`, such as --scheme, --interface, --clients and --naive-attempts.
+# FLAGS go to `dilmun bench`, such as --scheme, --interface, --clients and --naive-attempts. --agent $socket selects an agent on the clients' CPUs.
 # With GENERATOR=typescript they go to sdk/typescript/benchmark/load.ts, which `npm run build` compiles.
 # SERVER_CPUS and CLIENT_CPUS are lists for taskset. journal/admission.md has scenarios and results.
 source "$(dirname "$0")/common.sh"
@@ -55,7 +55,7 @@ measure_fault() {
   pin_nodes &
   pinning_pid=$!
   end_s=$(jq -n "2 + $4 | ceil")
-  run_bench main --warmup 1s --rate $(($1 * 8 / 10)) --duration $((end_s + 5))s \
+  run_bench main --warmup 1s --rate $(($1 * ${FAULT_LOAD_PERCENT:-60} / 100)) --duration $((end_s + 5))s \
     --fault "$2" --kill "$3" --kill-at "$(jq -n "$end_s - $4")s" --fault-duration "$4s" "${@:5}"
   query_seconds "\"  from 2 s after the end: \(.[$end_s + 2:] | map(.refused) | add) refused, p99 \(.[$end_s + 2].p99) ms; p99 before \(.[1].p99) ms\""
   print_seconds
@@ -68,7 +68,7 @@ measure_fair() {
   echo "  other: $(run_bench other --profile "$work_directory/other-credential/profile.json" --generator-index 0 --start-at $start_at --duration 10s $2)" &
   run_bench main --start-at $start_at --duration 10s --rate "$1" "${@:3}"
   print_seconds
-  wait
+  wait $!
 }
 
 measure_load() { run_bench main "$@" && print_seconds; }
@@ -76,6 +76,10 @@ measure_load() { run_bench main "$@" && print_seconds; }
 taskset -c "$server_cpus" "$DILMUN" cluster up --dir "$cluster" >/dev/null
 create_keys --keys 3000 >/dev/null
 "$DILMUN" credential add other --role sign,read --out "$work_directory/other-credential" >/dev/null
+socket=$work_directory/agent/socket
+taskset -c "$client_cpus" "$DILMUN" agent --socket "$socket" >/dev/null &
+agent_pid=$!
+trap 'kill $agent_pid; remove_cluster' EXIT
 while read -r scenario; do
   echo "== $scenario"
   eval "measure_$scenario" </dev/null

@@ -26,6 +26,8 @@ type ClientSet struct {
 	// NaiveAttemptCount, unless it is 0, replaces the SDK's hedging, budget and backoff as a generated
 	// client would: each attempt goes to a random node, and any error is followed at once by the next.
 	NaiveAttemptCount int
+	// Senders, unless there are none, make those attempts in place of Clients.
+	Senders []Sender
 }
 
 // Sign implements Service.
@@ -45,7 +47,11 @@ func (s *ClientSet) Sign(ctx context.Context, key *Key, message []byte) (signatu
 	ctx, cancel := context.WithTimeout(routing.AllowForwarding(ctx), NaiveTimeout)
 	defer cancel()
 	for range s.NaiveAttemptCount {
-		if signature, err = (SDKService{sender.WithNode(rand.N(sender.GetNodeCount()))}).Sign(ctx, key, message); err == nil || ctx.Err() != nil {
+		send := Sender(SDKService{sender.WithNode(rand.N(sender.GetNodeCount()))}.Sign)
+		if len(s.Senders) > 0 {
+			send = s.Senders[rand.N(len(s.Senders))]
+		}
+		if signature, err = send(ctx, key, message); err == nil || ctx.Err() != nil {
 			break
 		}
 	}
