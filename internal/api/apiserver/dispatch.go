@@ -44,9 +44,6 @@ func handleRequest[Response any](ctx context.Context, s *Server, operation auth.
 	if err == nil {
 		response, err = h.routeWithinTimeout(ctx, s, request, start)
 	}
-	if operation == auth.Sign {
-		s.paceRefusal(ctx, start, err)
-	}
 	return response, s.recordOutcome(ctx, operation, start, err)
 }
 

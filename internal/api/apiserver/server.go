@@ -20,9 +20,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/placement"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
@@ -53,7 +51,6 @@ type Server struct {
 	follower  *routing.TopologyFollower
 	placement *placement.Service
 	limiter   rateLimiter
-	pacer     admission.Pacer
 	metrics   *apihandler.Metrics
 	// oldestResults is nil until the process has run for resultSampleCount samples.
 	oldestResults atomic.Pointer[wire.Outcomes]
@@ -93,12 +90,10 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // Serve accepts TLS connections on a plain listener until ctx ends, and then
 // gives the running requests time to finish. It closes listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
-	tlsConfig = tlsConfig.Clone()
-	tlsConfig.GetConfigForClient = connlimit.RefuseAbandonedHello
 	server := apihandler.NewServer(s, s.config.Logger)
 	// Go 1.26 restarts its own idle timer when an HTTP/2 connection closes with open
 	// streams, and the timer then keeps the connection's memory for the whole timeout.
-	server.TLSConfig, server.WriteTimeout, server.ConnState = tlsConfig, writeTimeout, newIdleCloser()
+	server.TLSConfig, server.WriteTimeout, server.ConnState = tlsConfig.Clone(), writeTimeout, newIdleCloser()
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	if s.config.Direct != nil {

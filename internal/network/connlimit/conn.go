@@ -105,6 +105,10 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	if !c.isAnswered.Load() {
+		if c.hasWaitedTooLong() {
+			c.evict()
+			return 0, net.ErrClosed
+		}
 		c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size*sizePerReadByte)*timePerReservedByte)
 	} else if c.charge(size*sizePerReadByte, systemCallTime+time.Duration(size)*timePerReadByte) {
 		c.startDecoding(size)
@@ -113,6 +117,22 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return size, err
+}
+
+// hasWaitedTooLong reports whether the bytes just read get their turn more than maxWaitTime after they arrived, on a
+// listener that is short of CPU time. A queue that is served oldest first would otherwise grow until each
+// handshake ends just as its client leaves, and then no connection is reused, so it never drains.
+func (c *Conn) hasWaitedTooLong() bool {
+	budget := c.listener.cpuBudget
+	tokens := budget.Tokens()
+	if tokens > float64(budget.Burst())/2 {
+		return false
+	}
+	waitTime := time.Duration(max(-tokens, 0) / float64(budget.Limit()) * float64(time.Second))
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { waitTime += getDataAge(descriptor) }) // It fails only after Close.
+	}
+	return waitTime > maxWaitTime
 }
 
 // startDecoding waits until few other bytes are being decoded. One TLS record can start 1,000 HTTP/2
@@ -162,6 +182,21 @@ func (c *Conn) Close() error {
 	c.isClosed = true
 	c.listener.limiter.mutex.Unlock()
 	return c.socket.Close()
+}
+
+// evict closes c, unless it has authenticated or is closed.
+func (c *Conn) evict() {
+	limiter := c.listener.limiter
+	limiter.mutex.Lock()
+	isQueued := c.queue != nil
+	if isQueued {
+		c.leaveQueue()
+		limiter.evictedCount++
+	}
+	limiter.mutex.Unlock()
+	if isQueued {
+		c.socket.Close()
+	}
 }
 
 // charge accounts for work before it is done, and reports whether c is still open when its turn has come.

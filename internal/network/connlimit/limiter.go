@@ -1,5 +1,5 @@
 // Package connlimit bounds the descriptors, memory and CPU time that accepted
-// connections use before they authenticate. A node has one Limiter for all its
+// connections use before they authenticate. A node or an agent has one Limiter for all its
 // listeners. journal/connection-limits.md has the reasons and the measurements.
 //
 // The Limiter evicts instead of refusing, so a client that authenticates
@@ -33,6 +33,8 @@ const (
 	cpuShare = 0.2
 	// maxBurstTime is the CPU time that an idle listener may use at once.
 	maxBurstTime = 50 * time.Millisecond
+	// maxWaitTime leaves a client with a timeout of 1 s the time for its handshake and its request.
+	maxWaitTime = 300 * time.Millisecond
 )
 
 // Limiter is safe for concurrent use. Its zero value is ready to use.
@@ -134,10 +136,6 @@ func (l *Limiter) evictConnections(acceptor *listener, maxCount int) {
 		l.mutex.Lock()
 		victim := l.findVictim(maxCount)
 		isSpared := victim != nil && victim.listener == acceptor && time.Since(victim.acceptTime) < victim.queue.minLifetime
-		if victim != nil && !isSpared {
-			victim.leaveQueue()
-			l.evictedCount++
-		}
 		l.mutex.Unlock()
 		switch {
 		case victim == nil:
@@ -145,7 +143,7 @@ func (l *Limiter) evictConnections(acceptor *listener, maxCount int) {
 		case isSpared:
 			time.Sleep(time.Millisecond)
 		default:
-			victim.socket.Close()
+			victim.evict()
 		}
 	}
 }
