@@ -67,7 +67,7 @@ func (l *Log) GetLeader() (seat.Index, bool) {
 func (l *Log) IsLeader() bool { return l.leaderID == getRaftID(l.Seat) }
 
 // CanPropose reports whether this member leads and its whole log is certified.
-// With one entry in flight, proposals are checked against the state that they will be applied to.
+// Proposals are then checked against the state that they will be applied to.
 func (l *Log) CanPropose() bool {
 	return l.IsLeader() && !l.node.HasReady() && l.Store.GetCertifiedIndex() == l.Store.GetLastIndex()
 }

@@ -43,10 +43,12 @@ func (m *Member) getCurrentSeats() seat.Set {
 
 func (m *Member) superviseLeader() {
 	conditions := supervision.Conditions{
-		DueRotations:   m.getCurrentSeats() & m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings)),
 		ExpectsRefresh: m.hasQuorum() && m.isRefreshOverdue(),
 		Current:        m.getCurrentSeats(),
 		IsFollower:     m.log.IsVoting() && !m.log.IsLeader(),
+	}
+	if !m.fetcher.IsFetchingBacklog(m.getUptime()) {
+		conditions.DueRotations = m.getSeatsConnectedAt(m.getClockMS()) & m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings))
 	}
 	if m.supervisor.ShouldReplaceLeader(conditions, m.getUptime()) {
 		m.config.Logger.Warn("replacing the leader: it omits a live member or an overdue shard")

@@ -112,7 +112,7 @@ func (s *Supervisor) GetOmittedSeats(now time.Duration) seat.Set {
 type Conditions struct {
 	// Current holds the members that have no reason to miss a refresh.
 	Current seat.Set
-	// DueRotations holds the current members whose member key has exceeded its lifetime.
+	// DueRotations holds the connected members whose member key has exceeded its lifetime.
 	DueRotations seat.Set
 	// ExpectsRefresh is true while a shard is overdue and a quorum is live.
 	ExpectsRefresh bool

@@ -151,3 +151,33 @@ func TestRefreshThatOmitsALiveMemberIsRepeated(t *testing.T) {
 		})
 	}
 }
+
+// A repaired member is not current until the log has its update key, which the leader decides.
+func TestLeaderThatKeepsAMemberUnregisteredAndOmitsItIsReplaced(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	leader, target := c.GetLeader(), c.listFollowers()[0]
+	c.dropMessages(func(p *simulator.Packet, message *member.Message) bool {
+		return p.To == leader && message.Command != nil && message.Command.Repaired != nil || p.From == leader && p.To == target && message.ExchangeRequest != nil
+	})
+	target.WipeDataDirectory()
+	target.Start()
+	c.AdvanceTime(recoveryTimeout)
+	require.Equal(t, member.StateRepairing, target.GetState())
+	demand := &refresh.Demand{Shard: c.keyID.Shard, Epoch: c.getEpoch()}
+	c.forgeMessage(target, leader, getMemberKey(target), member.Message{RefreshDemand: demand})
+	c.WaitUntil(supervisionTimeout, "another leader", func() bool { return c.GetLeader() != nil && c.GetLeader() != leader })
+	c.waitForState(target, member.StateCurrent)
+}
+
+// A leader can make a member report StateCatchingUp again and again, by the timing of its entries.
+func TestLeaderThatDropsRotationsOfALaggingMemberIsReplaced(t *testing.T) {
+	c := startCluster(t, pacedSettings)
+	leader, target := c.GetLeader(), c.listFollowers()[0]
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		if p.From == target && message.Heartbeat != nil {
+			message.Heartbeat.State = member.StateCatchingUp
+		}
+		return p.From != target || p.To != leader || message.Command == nil || message.Command.Rotation == nil
+	})
+	c.WaitUntil(supervisionTimeout, "another leader", func() bool { return c.GetLeader() != nil && c.GetLeader() != leader })
+}
