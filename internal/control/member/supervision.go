@@ -35,20 +35,25 @@ func (m *Member) getCurrentSeats() seat.Set {
 		if i == m.config.Seat {
 			return !m.vault.HasMissing() && m.vault.CountPendingEpochs() <= 1
 		}
-		// A repaired member stays in StateRepairing for as long as the leader ignores its update key.
-		peer := &m.peers.rows[i]
-		return peer.State == StateCurrent || peer.State == StateRepairing && len(peer.Missing) == 0
+		return m.peers.rows[i].State == StateCurrent
 	})
 }
 
 func (m *Member) superviseLeader() {
 	conditions := supervision.Conditions{
 		ExpectsRefresh: m.hasQuorum() && m.isRefreshOverdue(),
-		Current:        m.getCurrentSeats(),
 		IsFollower:     m.log.IsVoting() && !m.log.IsLeader(),
 	}
 	if !m.fetcher.IsFetchingBacklog(m.getUptime()) {
-		conditions.DueRotations = m.getSeatsConnectedAt(m.getClockMS()) & m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings))
+		connected, oldKeys := m.getSeatsConnectedAt(m.getClockMS()), m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings))
+		conditions.DueRotations, conditions.OwnDueRotation = connected&oldKeys, seat.NewSet(m.config.Seat)&oldKeys
+		// Each member's word counts only for itself here. Its State also depends on what a corrupt peer claims.
+		conditions.Current = connected.Filter(func(i seat.Index) bool {
+			if i == m.config.Seat {
+				return !m.vault.HasMissing() && m.settledIndex >= m.state.TickIndex
+			}
+			return len(m.peers.rows[i].Missing) == 0 && m.peers.rows[i].SettledIndex >= m.state.TickIndex
+		})
 	}
 	if m.supervisor.ShouldReplaceLeader(conditions, m.getUptime()) {
 		m.config.Logger.Warn("replacing the leader: it omits a live member or an overdue shard")

@@ -40,6 +40,9 @@ type Supervisor struct {
 	omissions map[uint32]omission
 	// A seat counts as omitted until omittedUntil. Its rotation is expected by rotationDeadlines.
 	omittedUntil, rotationDeadlines [seat.Count]time.Duration
+	// ownOverdue holds this member if its rotation has been due since before ownRotationDeadline.
+	ownOverdue          seat.Set
+	ownRotationDeadline time.Duration
 	// oldestRefreshMS is the earliest refresh time among the shards.
 	oldestRefreshMS int64
 	// progressAt is the last time at which oldestRefreshMS changed, or no refresh was expected.
@@ -101,8 +104,12 @@ func (s *Supervisor) ObserveTick(state *groupstate.State, current seat.Set) {
 	countOmissions(&s.tickOmissionCounts, current.Filter(func(i seat.Index) bool { return state.Seats[i].BehindIndex != 0 }))
 }
 
-// GetOmittedSeats returns the members that the leader repeatedly omits.
+// GetOmittedSeats returns the members that the leader repeatedly omits, and this member if its rotation is stalled.
 func (s *Supervisor) GetOmittedSeats(now time.Duration) seat.Set {
+	return s.getSeatsOmittedByLeader(now) | s.ownOverdue
+}
+
+func (s *Supervisor) getSeatsOmittedByLeader(now time.Duration) seat.Set {
 	return seat.Full.Filter(func(i seat.Index) bool {
 		return max(s.refreshOmissionCounts[i], s.tickOmissionCounts[i]) >= maxOmissionCount || now < s.omittedUntil[i]
 	})
@@ -114,6 +121,8 @@ type Conditions struct {
 	Current seat.Set
 	// DueRotations holds the connected members whose member key has exceeded its lifetime.
 	DueRotations seat.Set
+	// OwnDueRotation holds this member if its key has, with or without a quorum. It causes an alert, but no election.
+	OwnDueRotation seat.Set
 	// ExpectsRefresh is true while a shard is overdue and a quorum is live.
 	ExpectsRefresh bool
 	// IsFollower is true if this member votes and does not lead.
@@ -124,10 +133,15 @@ type Conditions struct {
 func (s *Supervisor) ShouldReplaceLeader(conditions Conditions, now time.Duration) bool {
 	// The time in which this member was paused does not count against the leader.
 	if now-s.checkedAt > minPause {
-		s.progressAt, s.rotationDeadlines = now, [seat.Count]time.Duration{}
+		s.progressAt, s.rotationDeadlines, s.ownRotationDeadline = now, [seat.Count]time.Duration{}, 0
 	}
 	if s.checkedAt = now; !conditions.ExpectsRefresh {
 		s.progressAt = now
+	}
+	if s.ownOverdue = 0; conditions.OwnDueRotation == 0 || s.ownRotationDeadline == 0 {
+		s.ownRotationDeadline = now + rotationTimeout
+	} else if now > s.ownRotationDeadline {
+		s.ownOverdue = conditions.OwnDueRotation
 	}
 	var neglected seat.Set
 	for _, omitted := range s.omissions {
@@ -143,6 +157,6 @@ func (s *Supervisor) ShouldReplaceLeader(conditions Conditions, now time.Duratio
 			s.omittedUntil[i] = max(s.omittedUntil[i], now+maxCheckInterval)
 		}
 	}
-	isFailing := s.GetOmittedSeats(now) != 0 || now-s.progressAt > progressTimeout
+	isFailing := s.getSeatsOmittedByLeader(now) != 0 || now-s.progressAt > progressTimeout
 	return isFailing && conditions.IsFollower && deadline.AdvanceIfDue(&s.distrustAt, now, distrustInterval)
 }

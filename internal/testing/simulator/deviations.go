@@ -36,6 +36,8 @@ var allDeviations = []deviation{
 	{name: "delayed refresh", chance: 0.2, onSend: (*thief).delayExchange},
 	{name: "ignored registration", chance: 0.6, onReceive: (*thief).ignoreRegistration},
 	{name: "ignored rotation", chance: 0.2, onReceive: (*thief).ignoreRotation},
+	{name: "false log index", chance: 0.3, isPeriodic: true, onSend: (*thief).claimLongerLog},
+	{name: "false restart", chance: 0.1, isPeriodic: true, onSend: (*thief).claimRestart},
 	{name: "withheld entries", chance: 0.2, isPeriodic: true, onSend: (*thief).withholdEntries},
 	{name: "wrong deal", chance: 0.3, onSend: (*thief).alterDeal},
 	{name: "withheld seal", chance: 0.2, onSend: (*thief).withholdSeal},

@@ -181,3 +181,11 @@ func TestLeaderThatDropsRotationsOfALaggingMemberIsReplaced(t *testing.T) {
 	})
 	c.WaitUntil(supervisionTimeout, "another leader", func() bool { return c.GetLeader() != nil && c.GetLeader() != leader })
 }
+
+func TestStalledRotationRaisesAnAlertWithoutAQuorum(t *testing.T) {
+	c := startCluster(t, pacedSettings)
+	killNodes(c.Nodes[3:]...)
+	c.WaitUntil(supervisionTimeout, "the alert", func() bool { return hasAlert(c.Nodes[0], member.AlertMemberOmitted) })
+	c.requireRecovery()
+	require.False(t, hasAlert(c.Nodes[0], member.AlertMemberOmitted))
+}
