@@ -22,6 +22,10 @@ their offers. That replaced the leader's own check for this case.
 Such a refresh is now repeated after 10 s, when the exclusion of a suspect has ended. After 30 s the followers raise `member_omitted` and elect another leader.
 Recording the participants in the state was the alternative. It would also repeat every refresh that a returning member missed, at 8 times the even pace.
 
+The first version observed only members that were `current`, while the observer did not lag. A leader controls both: it sends a second entry with the record, ignores a `Repaired`, or claims
+a longer log in its heartbeats. The simulator's thief found the last of these, and that a member with changing boot IDs could stop all rotations in a group of 4 without an alert. Now the supervision
+of omissions and rotations uses only the time of connection and what each member says of itself. A member also raises the alert for its own old key, with or without a quorum.
+
 ## A rogue commitment
 
 An absent member's next update key was `K + sum(C)`. With 4 participants, 2 of them alone sign one `C`, and chose `A - K - the others`.

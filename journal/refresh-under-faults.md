@@ -70,5 +70,35 @@ Simulator, one seed, 66 shards, an interval of 10 s, a command every 80 ms for 2
 The delays begin at once, and the maximum probably comes from the first cycle, which has no overlap until a shard is overdue. The simulator does not charge
 CPU or disk time per entry, so it omits the gain from fewer entries. The run on separate machines was not repeated for this record.
 
-The cycle is now bounded by the 3 rounds of one exchange per shard. Not built: two exchanges at once. One record per entry would limit its
-gain to a third, and each participant would hold the seeds of two attempts.
+The cycle was then bounded by the 3 rounds of one exchange per shard, and a third run on those machines still had ages above 11 s.
+
+## Concurrent exchanges
+
+While a shard is overdue, the leader now runs up to 8 exchanges, and starts them whatever the log has in flight. The deferral of commands is removed.
+
+| option | result |
+| --- | --- |
+| Several records per entry | Not built: it changes the log format and every reader of a record. |
+| One entry per record, proposed together | Chosen. Records of different shards are independent, and one certificate covers a run of entries. |
+| Concurrency at all times | Not built: an offer for a second shard voids the ECDSA setups of the first. |
+
+A waiting rotation stops new exchanges until the running ones have ended, so neither starves the other. One failure ends all exchanges,
+because concurrent failures would each advance the search for a suspect, and could step over the culprit for good.
+
+Simulator, one seed (`TestRefreshKeepsItsIntervalWith66ShardsAndCommands`): a one-way latency of 20 ms, flushes of up to 16 ms, and a command every 80 ms.
+
+| exchanges at once | 5de5922 | 1 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- | --- |
+| oldest share, s | 14.3 | 16.2 | 11.1 | 8.5 | 7.2 |
+
+Real processes: 7 nodes of the release build, each pinned to one core, 66 shards and an interval of 10 s. A user-space delay line held each packet for 20 ms.
+`dilmun bench --rate 60 --create-rate 12 --duration 35s` ran alternately on both. Other jobs kept the machine's 32 cores at a load of 50 to 100.
+
+| | oldest share, s | Ed25519 p99, ms | ECDSA p99, ms | creation p50, ms |
+| --- | --- | --- | --- | --- |
+| 5de5922 | 14.4, 15.1, 14.2 | 86, 88, 86 | 522, 528, 414 | 358, 365, 352 |
+| 8616dd8 | 6.4, 6.4, 6.3 | 132, 150, 141 | 614, 643, 578 | 356, 362, 387 |
+
+No request was refused or answered wrongly. The tails are longer, probably because the one core now refreshes more than twice as many shards; that was not isolated.
+Without the delay and at a load of 145, one run with 4 exchanges at once reached 14.8 s: concurrency hides round trips, not a lack of CPU or disk time.
+The independent check on separate machines was not repeated for this record.
