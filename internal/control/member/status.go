@@ -186,7 +186,7 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 	if m.replica == nil {
 		return alerts
 	}
-	raise(AlertMemberOmitted, m.supervisor.GetOmittedSeats(m.getUptime()), "nodes %v are live, and the leader repeatedly leaves them out")
+	raise(AlertMemberOmitted, m.supervisor.GetOmittedSeats(m.getUptime()), "nodes %v are live, but their key rotation is stalled or the leader leaves them out")
 	forked := m.authority.getIntactPeers().Filter(func(i seat.Index) bool {
 		return m.log.ContradictsHash(m.peers.rows[i].Certified.Index, m.peers.rows[i].Certified.Hash)
 	})
