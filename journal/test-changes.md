@@ -250,6 +250,7 @@ The order's specified behaviour changed, so each test that expected it to end th
 | `TestOrderRecoversAGroupWithFourOldDataDirectories` | It gives `adopt-state`, not `declare-intact`. | The same recovery is required. |
 | `TestRebootedMembersEnrollThreeNewMachinesWithoutAnOrder` | Replaced by `TestAnswersOfNewMachinesProveNoMember`. | It required the fault: 3 replacements and a restored disk gave a key twice. |
 | `TestAnswersProveAMember`, `TestEveryWeakerRuleLosesAnAcknowledgedChange` | The case of an order became 4 cases of abandoned and postponed peers. The weakening "an order outlives a restore" became "an order proves". | The model no longer assumes that orders are true. |
+| `TestRestoredMembersWaitForAnAcknowledgerThatWasNotRestored` | All running members must follow one leader, and a stale one creates the key. | It was wrong: it failed when the informed member won the election. It now waits for more members. |
 | The simulator's operator and checker | The operator follows a random order of each remedy, also a false one. A stale signature is allowed only if a signer's restored disk was declared intact. An adoption may withdraw a creation that no client has received. | Stricter: it gave only true orders, and never `adopt-state`. The two exceptions are the specified ones, and a new check forbids forgetting an acknowledged creation. |
 
 ## Rules for wallets

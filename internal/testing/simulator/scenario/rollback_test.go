@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,7 +54,8 @@ func TestRestoredMembersWaitForAnAcknowledgerThatWasNotRestored(t *testing.T) {
 				require.Error(t, stale[0].RunCall(c.NewSignRequest(c.keyID)).Err)
 
 				informed[0].Start()
-				second := c.waitForLeader(append(stale, restored...)[:4]...).CreateKeys(keyid.Ed25519, 1)[0]
+				c.waitForLeader(slices.Concat(stale, restored, informed[:1])...)
+				second := stale[0].CreateKeys(keyid.Ed25519, 1)[0]
 				require.NotEqual(t, first.ID, second.ID)
 				c.requireRecovery()
 			})
