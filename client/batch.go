@@ -48,7 +48,11 @@ func (c *Client) signRequests(ctx context.Context, count int, newRequest func(in
 			results[i].Err = err
 		}
 	}
-	admission.RunBatch(requests, func(i int, refusal error) error {
+	var announce func(*auth.Request, int)
+	if c.isDirect() {
+		announce = c.direct.AnnounceBatch
+	}
+	admission.RunBatch(requests, announce, func(i int, refusal error) error {
 		if results[i].Err = cmp.Or(ctx.Err(), refusal); results[i].Err == nil {
 			results[i].Signature, results[i].Err = c.obtainSignature(ctx, requests[i])
 		}

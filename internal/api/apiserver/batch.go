@@ -29,7 +29,7 @@ func (s keyService) SignBatch(ctx context.Context, message *dilmunv1.SignBatchRe
 		}
 	}
 	h := handler[dilmunv1.SignResponse]{s.serveSign, apiwire.SendSign}
-	admission.RunBatch(admitted, func(i int, err error) error {
+	admission.RunBatch(admitted, nil, func(i int, err error) error {
 		var response *dilmunv1.SignResponse
 		start := time.Now()
 		if err = cmp.Or(err, ctx.Err()); err == nil {

@@ -126,7 +126,7 @@ func TestBatchKeepsOneWindowInFlightAndStopsAtARefusal(t *testing.T) {
 		}
 		var sentCounts [2]atomic.Int64
 		startTime := time.Now()
-		RunBatch(append(requests, nil), func(index int, refusal error) error {
+		RunBatch(append(requests, nil), nil, func(index int, refusal error) error {
 			if refusal != nil {
 				return refusal
 			}

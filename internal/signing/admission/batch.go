@@ -6,21 +6,32 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // RunBatch calls run, concurrently, for each request that is not nil. Per group it keeps no more in flight than an
-// idle group grants a member, so no request spends its timeout behind the others. Once a group is overloaded
+// idle group grants, so no request spends its timeout behind the others. Once a group is overloaded
 // or has no quorum, its remaining requests get that error as refusal, and must not be sent.
-func RunBatch(requests []*auth.Request, run func(index int, refusal error) error) {
+//
+// announce is nil unless a client coordinates. It gets each group's first request, and the number that start at once.
+func RunBatch(requests []*auth.Request, announce func(first *auth.Request, size int), run func(index int, refusal error) error) {
 	indexesByGroup, credits := map[uint16][]int{}, windowCost
+	var flow Flow
+	if announce != nil {
+		flow.Coordinator = seat.Count
+	}
 	for index, request := range requests {
 		if request != nil {
 			indexesByGroup[request.KeyID.Group] = append(indexesByGroup[request.KeyID.Group], index)
-			credits = min(credits, windowCost/Flow{Scheme: request.KeyID.Scheme}.getCost())
+			flow.Scheme = request.KeyID.Scheme
+			credits = min(credits, windowCost/flow.getCost())
 		}
 	}
 	var workers sync.WaitGroup
 	for _, indexes := range indexesByGroup {
+		if announce != nil {
+			announce(requests[indexes[0]], min(credits, len(indexes)))
+		}
 		var startedCount atomic.Int64
 		var sharedRefusal atomic.Pointer[error]
 		sharedRefusal.Store(new(error))

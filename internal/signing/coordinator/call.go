@@ -88,6 +88,11 @@ func (s *Coordinator) startCall(c *call, timeout time.Duration) (cancel func()) 
 	return func() { s.handleEvent(policy.Cancellation{RequestID: id}) }
 }
 
+// AnnounceBatch precedes size concurrent requests with the credential and scheme of request. It only saves time.
+func (s *Coordinator) AnnounceBatch(request *auth.Request, size int) {
+	s.handleEvent(policy.Batch{CredentialID: request.CredentialID, Key: request.KeyID, Size: size})
+}
+
 // CheckCapacity returns the refusal of a request whose queue is full. It lets a server refuse
 // before it verifies the credential's signature, so request may be forged.
 func (s *Coordinator) CheckCapacity(request *auth.Request) error {

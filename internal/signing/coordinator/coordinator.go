@@ -187,6 +187,8 @@ func (s *Coordinator) handleEventLocked(event policy.Event) {
 		switch action := action.(type) {
 		case policy.Prepare:
 			s.prepareAttemptLocked(action)
+		case policy.Prefetch:
+			s.protocols[action.Scheme].(*frostProtocol).prefetchLocked(action)
 		case policy.Start:
 			s.startAttemptLocked(action)
 		case policy.Send:

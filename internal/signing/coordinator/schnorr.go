@@ -51,14 +51,23 @@ func (p *frostProtocol) prepareLocked(a *attempt, _ policy.Prepare) {
 		if !isFound {
 			a.awaited = a.awaited.With(signer)
 		}
-		if requestCount > 0 {
-			p.owner.addTaskLocked(func() {
-				p.owner.sendMessage(signer, &wire.Message{Kind: wire.KindOfferRequest, Scheme: p.scheme, Payload: []byte{requestCount}}, a.id)
-			})
-		}
+		p.requestOffersLocked(signer, int(requestCount), a.id)
 	}
 	if a.awaited != 0 {
 		p.owner.Counters.NonceWaits.Add(1)
+	}
+}
+
+func (p *frostProtocol) prefetchLocked(action policy.Prefetch) {
+	for signer := range action.Signers.All() {
+		p.requestOffersLocked(signer, action.Count-len(p.pools[signer].active), 0)
+	}
+}
+
+func (p *frostProtocol) requestOffersLocked(signer seat.Index, count int, attemptID uint64) {
+	for ; count > 0; count -= wire.MaxOfferCount {
+		request := &wire.Message{Kind: wire.KindOfferRequest, Scheme: p.scheme, Payload: []byte{byte(min(count, wire.MaxOfferCount))}}
+		p.owner.addTaskLocked(func() { p.owner.sendMessage(signer, request, attemptID) })
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 // ticketLifetime is the pause between two ECDSA requests after which a coordinator drops its tickets and tokens.
 // It asks for new ones only from its second request on, so that a client that signs once reserves nothing.
-const ticketLifetime = time.Minute
+const ticketLifetime = 5 * time.Minute
 
 // offerStack holds the values of one signer's latest series. The newest is used first.
 type offerStack[Value any] struct {

@@ -91,7 +91,7 @@ func (e Prepared) applyTo(m *Machine) {
 	if a.epoch == r.epoch && e.Epoch > r.epoch {
 		a.epoch, r.epoch = e.Epoch, e.Epoch
 	}
-	a.startTime, a.progressTime, a.demand = m.now, m.now, min(r.flow.queue.GetLoad().Demand, math.MaxUint16)
+	a.startTime, a.progressTime, a.demand = m.now, m.now, min(r.flow.queue.GetLoad().Demand+r.flow.announcedCount, math.MaxUint16)
 	m.addAction(Start{AttemptID: a.id, Epoch: a.epoch, AllowsLaterEpoch: a.allowsLaterEpoch, Demand: uint16(a.demand), Deadline: m.getStartDeadline(r)})
 }
 

@@ -22,6 +22,12 @@ type (
 		Key          keyid.ID
 		Deadline     time.Time
 	}
+	// Batch announces Size requests, so that their credits and nonces take one round trip together.
+	Batch struct {
+		CredentialID string
+		Key          keyid.ID
+		Size         int
+	}
 	// Cancellation finishes a request with Unavailable.
 	Cancellation struct{ RequestID uint64 }
 	// Tick is due at GetNextDeadline.
@@ -71,6 +77,12 @@ type (
 		// HasAlternative means that another set is likely to work if this one aborts.
 		HasAlternative bool
 	}
+	// Prefetch asks that Count nonce commitments of each of Signers be ready.
+	Prefetch struct {
+		Signers seat.Set
+		Scheme  keyid.Scheme
+		Count   int
+	}
 	// Start sends a prepared attempt to its signers. The fields are those of wire.Message.
 	Start struct {
 		AttemptID, Epoch uint64
@@ -94,8 +106,9 @@ type (
 	}
 )
 
-func (Prepare) isAction() {}
-func (Start) isAction()   {}
-func (Send) isAction()    {}
-func (Combine) isAction() {}
-func (Finish) isAction()  {}
+func (Prepare) isAction()  {}
+func (Prefetch) isAction() {}
+func (Start) isAction()    {}
+func (Send) isAction()     {}
+func (Combine) isAction()  {}
+func (Finish) isAction()   {}

@@ -29,6 +29,8 @@ type flowID struct {
 type flow struct {
 	queue  admission.Queue
 	grants [seat.Count]int
+	// announcedCount requests of a Batch have yet to arrive.
+	announcedCount int
 }
 
 func (m *Machine) getFlow(id flowID) *flow {
@@ -44,6 +46,17 @@ func (m *Machine) getFlow(id flowID) *flow {
 		m.flows[id] = f
 	}
 	return m.flows[id]
+}
+
+func (e Batch) applyTo(m *Machine) {
+	r := &request{Request: Request{Key: e.Key}, flow: m.getFlow(flowID{e.CredentialID, e.Key.Scheme})}
+	r.flow.announcedCount = e.Size
+	// The requests that have a credit ask for their nonces themselves.
+	if e.Size > r.flow.queue.GetLoad().Credits && !r.hasRounds() {
+		latencies := m.getExpectedLatencies(r)
+		nearest := (seat.Full &^ m.GetSilentMembers(0)).Filter(func(index seat.Index) bool { return latencies[index] == 0 })
+		m.addAction(Prefetch{Signers: nearest, Scheme: e.Key.Scheme, Count: e.Size * seat.Threshold / max(nearest.GetSize(), seat.Threshold)})
+	}
 }
 
 // CheckCapacity returns the refusal that a request would get because its queue is full. It changes no state.

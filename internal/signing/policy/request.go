@@ -87,7 +87,7 @@ func (e Request) applyTo(m *Machine) {
 		r.isAdmitted, r.isShed = isAdmitted, !isAdmitted
 		m.wakeRequest(r, m.now)
 	}}
-	m.requests[e.ID] = r
+	m.requests[e.ID], r.flow.announcedCount = r, max(r.flow.announcedCount-1, 0)
 	heap.Push(&m.schedule, r)
 	r.flow.queue.AddEntry(&r.entry)
 }

@@ -74,21 +74,13 @@ type LoadScenario struct {
 	MaxLatency time.Duration
 	// ExtraRecoveryTime is for the answers to requests that have no deadline, and arrive together after a pause.
 	ExtraRecoveryTime time.Duration
-	// HasRegions puts the seats into the regions of regionDelays, and the clients into the first.
+	// HasRegions adds signingtest.GetRegionDelay to each message.
 	HasRegions bool
 	// HasHandshakes makes each connection of a client cost round trips and CPU time.
 	HasHandshakes bool
 	// Deviation is what Seats do during LoadCorruption.
 	Deviation signingtest.Deviation
 }
-
-var (
-	seatRegions = [seat.Count]int{0, 0, 0, 1, 1, 2, 2}
-	// regionDelays are one-way, for round trips of 14, 66 and 54 ms.
-	regionDelays = [3][3]time.Duration{
-		{0, 7 * time.Millisecond, 33 * time.Millisecond}, {7 * time.Millisecond, 0, 27 * time.Millisecond}, {33 * time.Millisecond, 27 * time.Millisecond, 0},
-	}
-)
 
 // loadResult is the end of one request, with all its retries.
 type loadResult struct {
@@ -147,7 +139,7 @@ func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 func (l *load) connectClients() {
 	l.Intercept = func(p *Packet) bool {
 		if l.HasRegions {
-			p.Delay += regionDelays[seatRegions[p.From.Seat]][seatRegions[p.To.Seat]]
+			p.Delay += signingtest.GetRegionDelay(p.From.Seat, p.To.Seat)
 		}
 		if p.IsSigning {
 			p.Payload = l.alterPayload(p.From.Seat, p.Payload)
@@ -159,7 +151,7 @@ func (l *load) connectClients() {
 		l.clients, c.hasHandshakes, c.alterPayload = append(l.clients, c), l.HasHandshakes, l.alterPayload
 		for index, node := range l.Nodes {
 			if l.HasRegions {
-				c.delays[index] = regionDelays[0][seatRegions[index]]
+				c.delays[index] = signingtest.GetRegionDelay(clientSeat, node.Seat)
 			}
 			if l.HasHandshakes {
 				l.ScheduleTask(l.DrawDuration(0, redialInterval), func() { c.maintainConnection(node) })

@@ -121,6 +121,11 @@ func (p *Pool) Sign(ctx context.Context, request *auth.Request, timeout time.Dur
 	return p.getGroup(request.KeyID.Group).coordinator.Sign(ctx, request, timeout)
 }
 
+// AnnounceBatch is coordinator.Coordinator.AnnounceBatch.
+func (p *Pool) AnnounceBatch(request *auth.Request, size int) {
+	p.getGroup(request.KeyID.Group).coordinator.AnnounceBatch(request, size)
+}
+
 // GetConnectedSeats returns the members of a group that have accepted the credential.
 func (p *Pool) GetConnectedSeats(group uint16) seat.Set {
 	links := &p.getGroup(group).links
