@@ -126,7 +126,15 @@ func (m *Machine) advanceRequest(r *request) {
 func (m *Machine) advanceAttempts(r *request) time.Duration {
 	running, delay, isLate := m.superviseAttempts(r)
 	reason, avoided := retry.Failover, []seat.Set(nil)
+	pollInterval := min(max(m.now.Sub(r.startTime)/4, MinClientHedgeDelay), retry.MinBackoff)
 	switch {
+	case m.GetSilentMembers(0).GetSize() > seat.Count-seat.Threshold:
+		// The timeouts start again, so that paused members can answer the attempts that they hold when they resume.
+		for _, a := range running {
+			a.progressTime = m.now
+		}
+		r.isBlocked = true
+		return pollInterval
 	case len(r.attempts) == 0:
 		reason = retry.First
 	case len(running) == 0 || delay <= 0:
@@ -145,13 +153,7 @@ func (m *Machine) advanceAttempts(r *request) time.Duration {
 	}
 	choice := m.selectSigners(r, avoided)
 	if r.isBlocked = choice.signers == 0; r.isBlocked || reason == retry.Hedge && !m.config.Budget.TakeHedge() {
-		// Without a quorum the timeout starts again, so that paused members can answer the attempts that they hold when they resume.
-		for _, a := range running {
-			if m.GetSilentMembers(0).GetSize() > seat.Count-seat.Threshold {
-				a.progressTime = m.now
-			}
-		}
-		return min(max(m.now.Sub(r.startTime)/4, MinClientHedgeDelay), retry.MinBackoff)
+		return pollInterval
 	}
 	if len(running) > 0 && delay <= 0 {
 		m.expireAttempt(running[0])
