@@ -12,7 +12,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
 const (
@@ -28,8 +30,6 @@ type Call struct {
 	Request *auth.Request
 	// OnDone, unless it is nil, runs when IsDone becomes true.
 	OnDone func()
-	// Timeout, unless it is 0, is the time that a Sign request states as left until its deadline.
-	Timeout time.Duration
 
 	IsDone bool
 	Err    error
@@ -95,7 +95,7 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 	p.AfterFunc(0, func() {
 		switch {
 		case request.Operation == auth.Sign:
-			p.serveSignRequest(request, call.Timeout, func(result *signing.Result, err error) { answer(nil, result, err) })
+			p.serveSignRequest(request, call.startedAt, func(result *signing.Result, err error) { answer(nil, result, err) })
 		case n.Member == nil:
 			answer(nil, nil, errConnectionLost)
 		default:
@@ -106,36 +106,28 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 	return call
 }
 
-// serveSignRequest follows the API server, which checks the capacity before the credential and paces its refusals.
-func (p *process) serveSignRequest(request *auth.Request, timeout time.Duration, answer func(*signing.Result, error)) {
+// serveSignRequest follows the API server, which checks the age of unread data and the capacity before the credential.
+func (p *process) serveSignRequest(request *auth.Request, sentAt time.Duration, answer func(*signing.Result, error)) {
 	service := p.node.Signing
 	p.runWork(new(workQueue), apiRequestCost, func() {
-		readAt := p.node.group.now
-		done := func(result *signing.Result, err error) {
-			if err == nil {
-				p.pacer.RecordSignature()
-			} else if apierror.GetCode(err) == apierror.Overloaded {
-				if delay := readAt + p.pacer.RecordRefusal(timeout) - p.node.group.now; delay > 0 {
-					p.AfterFunc(delay, func() { answer(nil, err) })
-					return
-				}
-			}
-			answer(result, err)
+		if group := p.node.group; group.CPUSlowdown > 0 && group.now-sentAt >= retry.MaxHedgeDelay {
+			answer(nil, apierror.NewOverloaded(admission.RetryAfter, "the simulated node cannot read its requests in time"))
+			return
 		}
 		if err := service.Coordinator.CheckCapacity(request); err != nil {
-			done(nil, err)
+			answer(nil, err)
 			return
 		}
 		p.chargeCPU(credentialCost)
 		if err := request.VerifyCredential(p.node.topology.Topology); err != nil {
-			done(nil, err)
+			answer(nil, err)
 			return
 		}
 		service.Coordinator.StartSign(request, func(result *signing.Result, err error) {
 			if err == nil {
 				p.chargeCPU(apiResponseCost)
 			}
-			done(result, err)
+			answer(result, err)
 		})
 	})
 }

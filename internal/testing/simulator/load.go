@@ -252,9 +252,6 @@ func (l *load) sendLoadRequest() {
 
 func (l *load) sendToMembers(request *auth.Request, startedAt time.Duration, retryCount int, finish func(error)) {
 	call := l.Nodes[l.drawSeat()].StartCall(request)
-	if l.Timeout > 0 {
-		call.Timeout = startedAt + l.Timeout - l.now
-	}
 	call.OnDone = func() {
 		if call.Err == nil || retryCount == 0 || l.Timeout > 0 && l.now+naiveRetryDelay >= startedAt+l.Timeout {
 			finish(call.Err)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/eventqueue"
 )
@@ -27,7 +26,6 @@ type process struct {
 	// busyFlushCount counts the consecutive flushes that reported more work.
 	busyFlushCount int
 	cpu            processor
-	pacer          admission.Pacer
 	calls          []*Call
 }
 

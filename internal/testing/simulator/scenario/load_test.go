@@ -64,7 +64,7 @@ func TestClientsUseAllMembersAgainAfterThreeRestartUnderLoad(t *testing.T) {
 	})
 }
 
-// The requests of the pause all arrive at its end, and the members must end their retries by holding the refusals.
+// The requests of the pause all arrive at its end, and only the deadline ends their retries.
 func TestNaiveClientsWithADeadlineRecoverFromALongPause(t *testing.T) {
 	skipLoadTestIfSlow(t)
 	simulator.RunLoadScenario(t, 1, simulator.LoadScenario{
