@@ -215,6 +215,7 @@ The tests were right, and are unchanged. A member that says that it does not sig
 | `TestSuspendedQueueRunsOneRequest` | Now `TestForcedEntryRunsWithoutACredit`. A queue is no longer suspended: no attempt starts with a silent member. | Its other assertion stays. `TestSelection` has the new rule. |
 | `TestLaggingMembersDoNotDecideTheDenial` | Moved to `policy` with its function. | The same. |
 | `TestLeaderThatOmitsALiveMemberIsReplaced` | It waits for a record that it has seen. One that was in flight before its interceptor could end the wait. | As strict: the same timeout and assertion. |
+| the simulator's API server | It holds no refusal and refuses a request that was unread for 300 ms, both as the real server does. | The cases, clients and limits are the same. |
 | `TestSlowGroupRecoversUnderLoad` | The first form of what 358aff4 changed: 1,000 signatures per second. | New, beside the faster group's cases. |
 | `TestNaiveClientsWithoutADeadlineRecoverFromALongPause` | The first form of what 5e271a2 changed, with 0.8 s more to recover. That is the CPU time for refusing the pause's requests, which grows with the pause. | **Weaker than the first form**, which still fails with a p99 of 150 to 350 ms. The form with a deadline stays. |
 
