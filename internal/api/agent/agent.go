@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"path"
+	"runtime"
 	"sync"
 	"time"
 
@@ -35,17 +36,15 @@ const (
 	maxCreateCount = 16_384
 	// maxDescriptorCount is lowered by RLIMIT_NOFILE. Connections that have sent a request may use half of it.
 	maxDescriptorCount = 8192
+	// ballastSize is that of a buffer that is never touched, and so takes no memory. It makes collections rare in a heap
+	// that is otherwise so small that a few large requests start one, and unlike GOGC does not multiply a large heap.
+	ballastSize = 16 << 20
 	// shutdownTimeout lets every signature in flight end.
 	shutdownTimeout = 5 * time.Second
 )
 
-// ballast is never touched, so it takes no memory. It makes collections rare in a heap that is
-// otherwise so small that a few large requests start one, and unlike GOGC does not multiply a large heap.
-var ballast []byte
-
 // newHandler serves KeyService and AgentService. registerer may be nil.
 func newHandler(service *client.Agent, registerer prometheus.Registerer) http.Handler {
-	ballast = make([]byte, 16<<20)
 	metrics := apihandler.NewMetrics(registerer, "dilmun_agent")
 	options := connect.WithHandlerOptions(apihandler.BuildHandlerOptions(maxRequestSize), connect.WithInterceptors(
 		connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
@@ -97,6 +96,7 @@ func countSlots(request any) int {
 // health checks there too, and on adminListener unless that is nil. It closes both. It never closes an idle connection
 // within the limit on descriptors, because many HTTP libraries fail the next request on it.
 func Serve(ctx context.Context, sdk *client.Client, listener, adminListener net.Listener, logger *slog.Logger) error {
+	defer runtime.KeepAlive(make([]byte, ballastSize))
 	registry, service := prometheus.NewRegistry(), sdk.NewAgent(maxCreateCount)
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	tasks, ctx := errgroup.WithContext(ctx)

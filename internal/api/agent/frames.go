@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -152,7 +153,7 @@ func (b *frameBody) Read(buffer []byte) (int, error) {
 	size, err := b.remaining.Read(buffer)
 	if b.remaining.N == 0 {
 		b.Close()
-	} else if err == io.EOF {
+	} else if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return size, err

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -60,6 +61,7 @@ func ServeParent(ctx context.Context, input io.Reader, output io.Writer) {
 		return
 	}
 	defer sdk.Close()
+	defer runtime.KeepAlive(make([]byte, ballastSize))
 	handler := newHandler(sdk.NewAgent(maxPrivateCreateCount), nil)
 	<-hasInput
 	stream.serveCalls(ctx, reader, handler)
