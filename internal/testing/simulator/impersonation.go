@@ -32,6 +32,7 @@ type impersonation struct {
 	repairs map[repair.Session]*forgedRepair
 	// lastRepairs holds the time of the last attempt at each goal.
 	lastRepairs map[repairGoal]time.Duration
+	impostors   map[impostorID]*impostor
 	// clones holds the copies that the thief runs as members.
 	clones []*Node
 	// hasTakenOver is true once a stolen key has changed the log.
@@ -65,7 +66,14 @@ func (t *thief) startImpersonation() {
 		t.repeatWhileInjecting(500*time.Millisecond, t.requestRepairs)
 	}
 	if t.drawChance(0.3) {
-		t.repeatWhileInjecting(5*time.Second, t.takeOverSeat)
+		t.repeatWhileInjecting(2*time.Second, t.takeOverSeat)
+	}
+	if intercept := t.Intercept; t.drawChance(0.3) {
+		t.impostors = map[impostorID]*impostor{}
+		t.Intercept = func(packet *Packet) bool {
+			request := t.checker.lastMessage.ExchangeRequest
+			return intercept(packet) && (packet.IsSigning || request == nil || !t.divertExchangeRequest(packet, request))
+		}
 	}
 }
 

@@ -83,8 +83,8 @@ func (t *thief) startTheft() {
 	for index, node := range t.Nodes {
 		t.exposures[index].process = node.process
 	}
-	t.startImpersonation()
 	t.startCorruption()
+	t.startImpersonation()
 	var update func()
 	update = func() {
 		t.updateWindow()
@@ -213,7 +213,10 @@ func (t *thief) copySecret(value reflect.Value) bool {
 	case reflect.TypeFor[upke.PrivateKey]():
 		t.secrets.AddKey(upke.PrivateKey(readBytes(value)))
 	case reflect.TypeFor[sharing.Seed]():
-		t.secrets.AddSeed(sharing.Seed(readBytes(value)))
+		if seed := sharing.Seed(readBytes(value)); seed != (sharing.Seed{}) {
+			t.CountMark("theft: seed in memory")
+			t.secrets.AddSeed(seed)
+		}
 	default:
 		return false
 	}

@@ -58,12 +58,8 @@ func (a *Adversary) AddKey(key upke.PrivateKey) {
 // HasKey reports whether the adversary has the private half of an update key.
 func (a *Adversary) HasKey(key upke.PublicKey) bool { return a.keys[key] != upke.PrivateKey{} }
 
-// AddSeed adds a seed of any exchange, unless it is zero.
-func (a *Adversary) AddSeed(seed sharing.Seed) {
-	if seed != (sharing.Seed{}) {
-		a.seeds[upke.Commit(seed)] = seed
-	}
-}
+// AddSeed adds a seed of any exchange.
+func (a *Adversary) AddSeed(seed sharing.Seed) { a.seeds[upke.Commit(seed)] = seed }
 
 // AddShard adds the content of a shard file.
 func (a *Adversary) AddShard(holder seat.Index, number uint32, stored *shardstore.Shard) {
