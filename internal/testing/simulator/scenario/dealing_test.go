@@ -109,7 +109,7 @@ func TestMemberThatAbandonsEveryAttemptCannotBlockRefresh(t *testing.T) {
 	var claimRestart func()
 	claimRestart = func() {
 		heartbeat.BootID = c.Random.Uint64()
-		c.forgeMessage(corrupt, leader, getMemberKey(corrupt), member.Message{Heartbeat: &heartbeat})
+		c.ForgeMessage(corrupt, leader, getMemberKey(corrupt), member.Message{Heartbeat: &heartbeat})
 		c.ScheduleTask(20*time.Millisecond, claimRestart)
 	}
 	c.ScheduleTask(2*heartbeatInterval, claimRestart)
@@ -117,7 +117,7 @@ func TestMemberThatAbandonsEveryAttemptCannotBlockRefresh(t *testing.T) {
 		c.AdvanceTime(recoveryTimeout)
 		// The reply would wait for the corrupt member, so the request comes as a command.
 		epoch, sender, command := c.getEpoch(), c.listFollowers()[1], &groupstate.Command{Request: c.newRefreshRequest()}
-		c.forgeMessage(sender, c.GetLeader(), getMemberKey(sender), member.Message{Command: command})
+		c.ForgeMessage(sender, c.GetLeader(), getMemberKey(sender), member.Message{Command: command})
 		c.WaitUntil(3*time.Second, "the saved refresh", func() bool { return c.GetSavedEpoch(c.keyID.Shard) > epoch })
 	}
 	// The second request follows the end of the first exclusion.

@@ -165,11 +165,6 @@ func (c *cluster) interceptMessages(intercept func(*simulator.Packet, *member.Me
 	}
 }
 
-// forgeMessage delivers a message in the name of sender, from a holder of memberKey.
-func (c *cluster) forgeMessage(sender, receiver *simulator.Node, memberKey ed25519.PrivateKey, message member.Message) {
-	c.ForgeMessage(sender, receiver, memberKey, message)
-}
-
 // getMemberKey returns the private key that the roster lists for a running node.
 func getMemberKey(node *simulator.Node) ed25519.PrivateKey {
 	current, pending := node.Keystore.GetMemberKeys()

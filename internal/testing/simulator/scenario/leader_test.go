@@ -45,7 +45,7 @@ func runFork(t *testing.T, lengths [2]int, secondDelay time.Duration) {
 			signed[log.Vote.Position] = true
 			digest := log.Vote.Position.ComputeDigest(c.GetScope())
 			vote := &grouplog.Vote{Position: log.Vote.Position, Signature: ed25519.Sign(key, digest[:])}
-			c.forgeMessage(corrupt, p.From, key, member.Message{Log: &grouplog.Message{Vote: vote}})
+			c.ForgeMessage(corrupt, p.From, key, member.Message{Log: &grouplog.Message{Vote: vote}})
 		}
 		return true
 	})
@@ -57,7 +57,7 @@ func runFork(t *testing.T, lengths [2]int, secondDelay time.Duration) {
 		}
 		entries[0].Data = groupstate.EncodeEntry(nil, []groupstate.Command{{Request: c.newCreateRequest(scheme, 1)}})
 		for _, node := range followers[3*side:][:3] {
-			c.forgeMessage(corrupt, node, key, member.Message{Log: &grouplog.Message{Raft: &grouplog.RaftMessage{
+			c.ForgeMessage(corrupt, node, key, member.Message{Log: &grouplog.Message{Raft: &grouplog.RaftMessage{
 				Type: raftpb.MsgApp, Term: status.Term, LogTerm: status.Term, Index: status.CertifiedIndex,
 				Entries: entries, Commit: status.CertifiedIndex + uint64(len(entries)),
 			}}})
@@ -166,7 +166,7 @@ func TestCorruptPeerCannotSeparateTheTerms(t *testing.T) {
 		for step := uint64(1) << 62; step > 0; step >>= 2 {
 			for range 2*i + 1 {
 				heartbeat := &grouplog.RaftMessage{Type: raftpb.MsgHeartbeat, Term: node.GetStatus().Term + step}
-				c.forgeMessage(corrupt, node, key, member.Message{Log: &grouplog.Message{Raft: heartbeat}})
+				c.ForgeMessage(corrupt, node, key, member.Message{Log: &grouplog.Message{Raft: heartbeat}})
 				c.AdvanceTime(3 * time.Millisecond)
 			}
 		}

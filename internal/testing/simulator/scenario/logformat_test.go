@@ -42,10 +42,10 @@ func TestLeaderCannotKeepAnEarlierLogFormat(t *testing.T) {
 	subject := groupstate.Subject{Curve: curve.Ed25519, SlotCount: 1}
 	for range 20 {
 		for _, node := range honest {
-			c.forgeMessage(corrupt, node, key, member.Message{Log: &grouplog.Message{Raft: &grouplog.RaftMessage{
+			c.ForgeMessage(corrupt, node, key, member.Message{Log: &grouplog.Message{Raft: &grouplog.RaftMessage{
 				Type: raftpb.MsgApp, Term: term, Entries: []grouplog.Entry{{Term: term, Data: data}}, Commit: 1,
 			}}})
-			c.forgeMessage(corrupt, node, key, member.Message{ExchangeRequest: &exchange.Request{Round: exchange.RoundInvite, Attempt: [16]byte{1}, Subject: &subject}})
+			c.ForgeMessage(corrupt, node, key, member.Message{ExchangeRequest: &exchange.Request{Round: exchange.RoundInvite, Attempt: [16]byte{1}, Subject: &subject}})
 		}
 		c.AdvanceTime(heartbeatInterval)
 	}

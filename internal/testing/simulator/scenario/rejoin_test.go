@@ -173,7 +173,7 @@ func TestRotationByAThiefFreezesTheSeat(t *testing.T) {
 	rotation := &groupstate.Rotation{Seat: target.Seat, NewKey: roster.GetPublicKey(thiefKey)}
 	digest := rotation.ComputeDigest(c.GetScope())
 	rotation.Signature = ed25519.Sign(stolenKey, digest[:])
-	c.forgeMessage(target, c.GetLeader(), stolenKey, member.Message{Command: &groupstate.Command{Rotation: rotation}})
+	c.ForgeMessage(target, c.GetLeader(), stolenKey, member.Message{Command: &groupstate.Command{Rotation: rotation}})
 	c.requireFreezeAndReplacement(target, rotation.NewKey)
 }
 
@@ -187,7 +187,7 @@ func TestReplacedKeyCannotSuppressTheLiveMember(t *testing.T) {
 		if p.From == target && message.Heartbeat != nil {
 			forged := *message.Heartbeat
 			forged.Sequence = math.MaxUint64
-			c.forgeMessage(target, p.To, replacedKey, member.Message{Heartbeat: &forged})
+			c.ForgeMessage(target, p.To, replacedKey, member.Message{Heartbeat: &forged})
 		}
 		return true
 	})
@@ -215,7 +215,7 @@ func TestReplacedKeysCannotMakeMembersDiscardTheirLogs(t *testing.T) {
 		claim := &member.Heartbeat{BootID: 1, IsIntact: true, BaseIndex: status.CertifiedIndex + 100, ReceiverKey: status.Roster.Keys[target.Seat]}
 		claim.Certified.Index = claim.BaseIndex
 		for peer := range seat.Full.Without(target.Seat).All() {
-			c.forgeMessage(c.Nodes[peer], target, replacedKeys[peer], member.Message{Heartbeat: claim})
+			c.ForgeMessage(c.Nodes[peer], target, replacedKeys[peer], member.Message{Heartbeat: claim})
 		}
 	}
 	c.AdvanceTime(time.Second)

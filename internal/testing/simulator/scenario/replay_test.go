@@ -140,7 +140,7 @@ func TestVotesUnderAnotherSenderMakeNoCertificate(t *testing.T) {
 		}
 		for _, relay := range followers[2:] {
 			if p.From == leader {
-				c.forgeMessage(relay, p.To, getMemberKey(relay), *message)
+				c.ForgeMessage(relay, p.To, getMemberKey(relay), *message)
 			}
 		}
 		// The relays see no valid vote, so they certify nothing themselves.

@@ -117,7 +117,7 @@ func (h *theft) countRepairResponses(sender *simulator.Node, memberKey ed25519.P
 		for i := helper; session.Helpers.GetSize() < seat.Threshold; i = (i + 1) % seat.Count {
 			session.Helpers = session.Helpers.With(i).Without(sender.Seat)
 		}
-		h.forgeMessage(sender, h.Nodes[helper], memberKey, member.Message{RepairRequest: &repair.Request{Round: repair.RoundKeys, Session: session}})
+		h.ForgeMessage(sender, h.Nodes[helper], memberKey, member.Message{RepairRequest: &repair.Request{Round: repair.RoundKeys, Session: session}})
 	}
 	h.AdvanceTime(100 * time.Millisecond)
 	h.observe = nil

@@ -73,7 +73,7 @@ func TestOffersThatALeaderSolicitsEarlyHeal(t *testing.T) {
 			for _, node := range followers {
 				if sendsInvitation {
 					subject := h.GetCertifiedState().GetKeygenSubject(curve.Secp256k1, 1)
-					h.forgeMessage(leader, node, getMemberKey(leader), member.Message{ExchangeRequest: &exchange.Request{Round: exchange.RoundInvite, Attempt: [16]byte{1}, Subject: &subject}})
+					h.ForgeMessage(leader, node, getMemberKey(leader), member.Message{ExchangeRequest: &exchange.Request{Round: exchange.RoundInvite, Attempt: [16]byte{1}, Subject: &subject}})
 				}
 			}
 			h.AdvanceTime(time.Second)
@@ -107,7 +107,7 @@ func TestRefreshUsesNoOfferThatIsOlderThanItsMemberKey(t *testing.T) {
 	solicitOffer := func(attempt byte) {
 		subject := c.GetCertifiedState().GetSubject(c.keyID.Shard)
 		request := &exchange.Request{Round: exchange.RoundInvite, Attempt: [16]byte{attempt}, Subject: &subject}
-		c.forgeMessage(c.GetLeader(), target, getMemberKey(c.GetLeader()), member.Message{ExchangeRequest: request})
+		c.ForgeMessage(c.GetLeader(), target, getMemberKey(c.GetLeader()), member.Message{ExchangeRequest: request})
 		c.AdvanceTime(50 * time.Millisecond)
 	}
 	solicitOffer(1)
@@ -140,7 +140,7 @@ func TestRefreshThatOmitsALiveMemberIsRepeated(t *testing.T) {
 				return c.getEpoch() == epoch && p.To == target || c.getEpoch() > epoch && isLeaderCorrupt
 			})
 			demand := &refresh.Demand{Shard: c.keyID.Shard, Epoch: epoch}
-			c.forgeMessage(target, leader, getMemberKey(target), member.Message{RefreshDemand: demand})
+			c.ForgeMessage(target, leader, getMemberKey(target), member.Message{RefreshDemand: demand})
 			c.WaitUntil(recoveryTimeout, "the refresh", func() bool { return c.getEpoch() > epoch })
 			require.Equal(t, seat.Full.Without(target.Seat), participants)
 			c.WaitUntil(supervisionTimeout, "the repetition", func() bool { return c.getEpoch() > epoch+1 })
@@ -164,7 +164,7 @@ func TestLeaderThatKeepsAMemberUnregisteredAndOmitsItIsReplaced(t *testing.T) {
 	c.AdvanceTime(recoveryTimeout)
 	require.Equal(t, member.StateRepairing, target.GetState())
 	demand := &refresh.Demand{Shard: c.keyID.Shard, Epoch: c.getEpoch()}
-	c.forgeMessage(target, leader, getMemberKey(target), member.Message{RefreshDemand: demand})
+	c.ForgeMessage(target, leader, getMemberKey(target), member.Message{RefreshDemand: demand})
 	c.WaitUntil(supervisionTimeout, "another leader", func() bool { return c.GetLeader() != nil && c.GetLeader() != leader })
 	c.waitForState(target, member.StateCurrent)
 }

@@ -29,7 +29,7 @@ func (c *cluster) askForRepair(recipient, helper *simulator.Node, memberKey []by
 		return false
 	})()
 	session := repair.Session{Shard: c.keyID.Shard, Epoch: epoch, Recipient: recipient.Seat, Helpers: seat.NewSet(helper.Seat), RecipientKey: upke.GenerateKey().GetPublicKey()}
-	c.forgeMessage(recipient, helper, memberKey, member.Message{RepairRequest: &repair.Request{Round: repair.RoundKeys, Session: session}})
+	c.ForgeMessage(recipient, helper, memberKey, member.Message{RepairRequest: &repair.Request{Round: repair.RoundKeys, Session: session}})
 	c.AdvanceTime(100 * time.Millisecond)
 	return isServed
 }
