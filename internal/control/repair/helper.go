@@ -63,7 +63,7 @@ func (h *Helper) runRound(from seat.Index, request *Request, response *Response)
 	case RoundKeys:
 		attempt.key = upke.GenerateKey()
 		key := attempt.key.GetPublicKey()
-		response.HelperKey = HelperKey{Key: key, Signature: h.Host.SignAsMember(session.computeDigest(state.Scope, "key", h.Seat, key))}
+		response.HelperKey = HelperKey{Key: key, Signature: h.Host.SignAsMember(session.ComputeKeyDigest(state, h.Seat, key))}
 	case RoundParts:
 		if attempt.last.Session != session || request.HelperKeys == nil {
 			return errors.New("the attempt has no helper keys")
@@ -86,7 +86,7 @@ func (h *Helper) sealPart(session Session, key upke.PrivateKey, helperKeys *[sea
 	defer clear(pairSeeds[:])
 	for peer := range session.Helpers.Without(h.Seat).All() {
 		peerKey := helperKeys[peer]
-		if !state.Roster.Keys[peer].Verify(session.computeDigest(state.Scope, "key", peer, peerKey.Key), peerKey.Signature) {
+		if !state.Roster.Keys[peer].Verify(session.ComputeKeyDigest(state, peer, peerKey.Key), peerKey.Signature) {
 			return nil, fmt.Errorf("the ephemeral key of seat %d is not signed for this attempt", peer)
 		}
 		// Both ephemeral keys are signed for this session, so no other session has the same pairwise secret.

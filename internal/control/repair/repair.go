@@ -47,6 +47,13 @@ func (s Session) computeDigest(scope roster.Scope, purpose string, member seat.I
 	return codec.ComputeDigest("repair-"+purpose, scope, s, member, value)
 }
 
+// ComputeKeyDigest returns what a helper signs. It covers the private keys that the shares interpolate to: on two
+// branches of a forked log those can differ in one epoch, and a sum of parts from both reveals the difference.
+func (s Session) ComputeKeyDigest(state *groupstate.State, helper seat.Index, key upke.PublicKey) [32]byte {
+	shard := state.Shards[s.Shard]
+	return s.computeDigest(state.Scope, "key", helper, []any{key, shard.PublicKeysHash, shard.ListErasedSlots(s.Epoch)})
+}
+
 // HelperKey is a helper's ephemeral key. It is signed because the recipient,
 // which relays it, could otherwise substitute its own and remove the masks.
 type HelperKey struct {

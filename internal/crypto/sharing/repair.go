@@ -30,7 +30,8 @@ func ComputeRepairPart(
 		if pairSeeds[other].isZero() {
 			return nil, newMalformedError("pair seed for helper %d is zero", other)
 		}
-		mask := term{newStream("repair", c, &pairSeeds[other], byte(helpers), byte(recipient)), 1}
+		// A corrupt helper can make its pair seed equal to another, whose mask may have the opposite sign.
+		mask := term{newStream("repair", c, &pairSeeds[other], byte(helpers), byte(recipient), byte(seat.NewSet(self, other))), 1}
 		if other < self {
 			mask.factor = -1
 		}

@@ -38,16 +38,12 @@ func (a *Adversary) StartRepair(id EpochID, recipient seat.Index, honest, impers
 	return r
 }
 
-func (r *Repair) computeDigest(purpose string, helper seat.Index, value any) []byte {
-	digest := codec.ComputeDigest("repair-"+purpose, r.adversary.transcript.getState().Scope, r.Session, helper, value)
-	return digest[:]
-}
-
 // BuildPartsRequest returns the second request. memberKeys holds the private keys that its receiver accepts for the impersonated helpers.
 func (r *Repair) BuildPartsRequest(memberKeys [seat.Count]ed25519.PrivateKey) *repair.Request {
 	keys := r.helperKeys
 	for index := range (r.Session.Helpers &^ r.Honest).All() {
-		keys[index].Signature = ed25519.Sign(memberKeys[index], r.computeDigest("key", index, keys[index].Key))
+		digest := r.Session.ComputeKeyDigest(r.adversary.transcript.getState(), index, keys[index].Key)
+		keys[index].Signature = ed25519.Sign(memberKeys[index], digest[:])
 	}
 	return &repair.Request{Round: repair.RoundParts, Session: r.Session, HelperKeys: &keys}
 }
@@ -63,7 +59,8 @@ func (r *Repair) HandleResponse(from seat.Index, response *repair.Response) (isR
 		r.helperKeys[from] = response.HelperKey
 		return isRoundComplete
 	}
-	part, err := upke.Open(r.keys[r.Session.Recipient], r.computeDigest("part", from, nil), response.Data)
+	context := codec.ComputeDigest("repair-part", r.adversary.transcript.getState().Scope, r.Session, from, nil)
+	part, err := upke.Open(r.keys[r.Session.Recipient], context[:], response.Data)
 	requireNoError(err)
 	if r.parts = append(r.parts, part); isRoundComplete {
 		r.removeMasks()
