@@ -80,3 +80,24 @@ func TestChallengeCoversEveryValueThatFixesTheInputs(t *testing.T) {
 	}
 	require.Len(t, challenges, 7)
 }
+
+// A sender that knows the VOLE's key before it fixes its factors chooses errors that cancel under rho.
+func TestRule6SenderCannotChooseItsInputsAfterTheChallenge(t *testing.T) {
+	const sender, receiver = 1, 0
+	g := newTestGroup(t)
+	for _, knowsKey := range []bool{true, false} {
+		s := g.newSession(g.newStatement(seat.NewSet(0, 1, 2, 3)))
+		s.precomputeSecrets()
+		s.runCommitRound()
+		require.NoError(t, s.runOpenRound())
+		pair, predictedKey := &s.pairs[receiver][sender], new(VOLEKey)
+		if knowsKey {
+			predictedKey = &pair.ReceivedKey
+		}
+		// The errors of a_0 and a_1 are -rho and 1, and each adds chi times itself to d.
+		shift, half := deriveChallenge(secp256k1.NewScalar(), &s.openings[receiver][sender], predictedKey), pair.Received
+		half.Shares[nonceIndex].Subtract(&half.Shares[nonceIndex], shift.Multiply(shift, &half.Factors[0]))
+		half.Shares[keyIndex].Add(&half.Shares[keyIndex], &half.Factors[0])
+		require.Equal(t, knowsKey, s.runFinishRound() == nil)
+	}
+}

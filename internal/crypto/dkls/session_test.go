@@ -95,10 +95,10 @@ func (s *testSession) precomputeSecrets() {
 		require.NoError(s.t, err)
 		received, err := pending.Finish(response)
 		require.NoError(s.t, err)
-		sent, err := responded.Finish(&received.Seed)
+		sent, err := responded.Finish(&received.Key)
 		require.NoError(s.t, err)
-		s.pairs[to][from].Received, s.pairs[to][from].ReceivedKey = received, received.Seed
-		s.pairs[from][to].Sent, s.pairs[from][to].SentKey = sent, received.Seed
+		s.pairs[to][from].Received, s.pairs[to][from].ReceivedKey = received, received.Key
+		s.pairs[from][to].Sent, s.pairs[from][to].SentKey = sent, received.Key
 	})
 	for signer := range s.statement.Signers.All() {
 		s.nonces[signer] = GenerateNonces(&s.statement.Group, signer, 1)[0]

@@ -46,8 +46,8 @@ type VOLEKey [32]byte
 
 // Pair holds a signer's halves of its two VOLEs with one peer.
 type Pair struct {
-	Sent                 *vole.SenderOutput
-	Received             *vole.ReceiverOutput
+	Sent                 *vole.Half
+	Received             *vole.Half
 	SentKey, ReceivedKey VOLEKey
 }
 
@@ -148,7 +148,7 @@ func (s *Signer) Open(commitments *[seat.Count]transcript.Commitment, pairs *[se
 	for position, peer := range peers {
 		opening, pair := &openings[peer], &pairs[peer]
 		opening.View, opening.Salt, opening.Points = s.bindView(&pair.SentKey, &pair.ReceivedKey), s.salt, s.points
-		opening.Psi = transcript.Scalar(term.Subtract(&s.phi, &pair.Received.Factor).Bytes())
+		opening.Psi = transcript.Scalar(term.Subtract(&s.phi, &pair.Received.Factors[0]).Bytes())
 		for i := range vole.Length {
 			opening.Offsets[i] = transcript.Scalar(term.Subtract(&s.secrets[i], &pair.Sent.Factors[i]).Bytes())
 			s.products[i].Add(&s.products[i], &pair.Sent.Shares[i])
@@ -236,7 +236,7 @@ func (s *Signer) acceptOpening(claim *inputClaim, peer seat.Index, opening *tran
 	mask.Add(mask, fields.DecodeScalar(&term, &opening.Psi))
 	for i := range vole.Length {
 		claim.points[i] = fields.DecodePoint(&opening.Points[i])
-		term.Multiply(fields.DecodeScalar(&term, &opening.Offsets[i]), &received.Factor)
+		term.Multiply(fields.DecodeScalar(&term, &opening.Offsets[i]), &received.Factors[0])
 		s.products[i].Add(&s.products[i], received.Shares[i].Add(&received.Shares[i], &term))
 	}
 	if claim.gamma = fields.DecodePoint(&opening.Gamma); fields.HasFailed {
@@ -244,8 +244,8 @@ func (s *Signer) acceptOpening(claim *inputClaim, peer seat.Index, opening *tran
 	}
 	challenge := deriveChallenge(&term, opening, &pair.ReceivedKey)
 	claim.peer = peer
-	claim.factors[nonceIndex].Set(&received.Factor)
-	claim.factors[keyIndex].Multiply(&received.Factor, challenge)
+	claim.factors[nonceIndex].Set(&received.Factors[0])
+	claim.factors[keyIndex].Multiply(&received.Factors[0], challenge)
 	combineProducts(&claim.share, &received.Shares, challenge)
 	return nil
 }

@@ -3,8 +3,7 @@
 //
 // A setup is directed. StartSetup, AcceptSetup and PendingSender.Finish create
 // it from one batch of base OTs; Receiver.Extend and Sender.Extend then derive
-// any number of correlated OTs, among them the base OTs of the opposite direction
-// (reverse.go). Whether a check fails can depend on the sender's
+// any number of correlated OTs. Whether a check fails can depend on the sender's
 // secret delta, so the first failure erases the Sender. No type here is safe for
 // concurrent use.
 package softspoken
@@ -80,18 +79,15 @@ type Sender struct {
 type PendingSender struct {
 	context [32]byte
 	request []byte
-	// baseSize is the length of the part of the response that precedes the trees.
-	baseSize int
-	// One of base and reverse supplies the base OTs, and both are nil after Erase.
-	base    *baseot.Receiver
-	reverse *reverseOTs
+	// base is nil after Erase.
+	base *baseot.Receiver
 }
 
 // StartSetup returns the first setup message. The context must be unique and
 // name both parties in their roles.
 func StartSetup(context [32]byte) (*PendingSender, []byte) {
 	base, request := baseot.NewReceiver(context)
-	return &PendingSender{context: context, request: request, baseSize: baseot.ResponseSize, base: base}, request
+	return &PendingSender{context: context, request: request, base: base}, request
 }
 
 // AcceptSetup builds one GGM tree per treeDepth base OTs and returns the second
@@ -101,12 +97,6 @@ func AcceptSetup(context [32]byte, request []byte) (*Receiver, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	r, response := buildTrees(context, pads, request, response)
-	return r, response, nil
-}
-
-// buildTrees appends the trees' messages to the base OT response, and erases pads.
-func buildTrees(context [32]byte, pads *[baseot.Count][2]baseot.Pad, request, response []byte) (*Receiver, []byte) {
 	defer clear(pads[:])
 	r := new(Receiver)
 	var nodes [leafCount]node
@@ -133,23 +123,20 @@ func buildTrees(context [32]byte, pads *[baseot.Count][2]baseot.Pad, request, re
 	proof := oracle.Hash("tree/proof", context[:], tags)
 	response = append(response, proof[:]...)
 	r.transcript = oracle.Hash("setup", context[:], request, response, tags)
-	return r, response
+	return r, response, nil
 }
-
-// GetResponseSize returns the length of the message that Finish accepts.
-func (p *PendingSender) GetResponseSize() int { return p.baseSize + treesSize }
 
 // Finish rebuilds the punctured trees and checks that they are consistent. It
 // erases p whatever the result.
 func (p *PendingSender) Finish(response []byte) (*Sender, error) {
-	if p.base == nil && p.reverse == nil {
+	if p.base == nil {
 		return nil, ErrErased
 	}
 	defer p.Erase()
-	if len(response) != p.GetResponseSize() {
+	if len(response) != SetupResponseSize {
 		return nil, ErrMalformed
 	}
-	choices, pads, err := p.finishBaseOTs(response[:p.baseSize])
+	pads, err := p.base.Finish(response[:baseot.ResponseSize])
 	if err != nil {
 		return nil, err
 	}
@@ -158,8 +145,8 @@ func (p *PendingSender) Finish(response []byte) (*Sender, error) {
 	tags := make([]byte, 0, treeCount*leafCount*nodeSize)
 	defer clear(tags[:cap(tags)])
 	for tree := range treeCount {
-		message := response[p.baseSize+tree*treeMessageSize:][:treeMessageSize]
-		tags = p.rebuildTree(s, tree, message, choices[tree*treeDepth:], pads[tree*treeDepth:], tags)
+		message := response[baseot.ResponseSize+tree*treeMessageSize:][:treeMessageSize]
+		tags = p.rebuildTree(s, tree, message, p.base.Choices[tree*treeDepth:], pads[tree*treeDepth:], tags)
 	}
 	proof := oracle.Hash("tree/proof", p.context[:], tags)
 	if subtle.ConstantTimeCompare(proof[:], response[len(response)-nodeSize:]) != 1 {
@@ -168,14 +155,6 @@ func (p *PendingSender) Finish(response []byte) (*Sender, error) {
 	}
 	s.transcript = oracle.Hash("setup", p.context[:], p.request, response, tags)
 	return s, nil
-}
-
-func (p *PendingSender) finishBaseOTs(response []byte) (choices []byte, pads *[baseot.Count]baseot.Pad, err error) {
-	if p.reverse != nil {
-		return p.reverse.choices[:], &p.reverse.pads, p.reverse.checkResponse(response)
-	}
-	pads, err = p.base.Finish(response)
-	return p.base.Choices[:], pads, err
 }
 
 // rebuildTree sets one tree's seeds and bits of delta in s, and appends its
@@ -252,10 +231,7 @@ func (p *PendingSender) Erase() {
 	if p.base != nil {
 		p.base.Erase()
 	}
-	if p.reverse != nil {
-		*p.reverse = reverseOTs{}
-	}
-	p.base, p.reverse = nil, nil
+	p.base = nil
 }
 
 // Erase zeroes the seeds. Extend then returns ErrErased.

@@ -4,24 +4,10 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 
-	secp256k1 "gitlab.com/yawning/secp256k1-voi"
-
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 )
-
-// ReceiverOutput is the receiver's half of one VOLE.
-type ReceiverOutput struct {
-	Sequence uint64
-	// Seed is the argument of the sender's PendingSender.Finish.
-	Seed   Seed
-	Factor secp256k1.Scalar
-	Shares [Length]secp256k1.Scalar
-}
-
-// Erase zeroes o.
-func (o *ReceiverOutput) Erase() { *o = ReceiverOutput{} }
 
 // PendingReceiver is a VOLE whose receiver waits for the response.
 type PendingReceiver struct {
@@ -55,12 +41,12 @@ func Start(output []byte, setup *softspoken.Receiver) (*PendingReceiver, []byte,
 	return &PendingReceiver{sequence: batch.Sequence, batch: batch}, output, nil
 }
 
-// GetSequence returns the Sequence that both outputs will have.
+// GetSequence numbers the VOLEs of a setup from 0.
 func (p *PendingReceiver) GetSequence() uint64 { return p.sequence }
 
 // Finish checks the response, then draws the gadget's seed, and returns the
 // receiver's output. It erases p whatever the result, because a check may reveal digits.
-func (p *PendingReceiver) Finish(response []byte) (*ReceiverOutput, error) {
+func (p *PendingReceiver) Finish(response []byte) (*Half, error) {
 	if p.batch == nil {
 		return nil, softspoken.ErrErased
 	}
@@ -81,12 +67,12 @@ func (p *PendingReceiver) Finish(response []byte) (*ReceiverOutput, error) {
 	}
 
 	// With a seed that the sender can compute from its response, it could select the factor.
-	result := &ReceiverOutput{Sequence: p.sequence}
-	rand.Read(result.Seed[:])
+	result := &Half{}
+	rand.Read(result.Key[:])
 	g := gadgets.Get().(*gadget)
 	defer gadgets.Put(g)
-	g.expandSeed(&result.Seed)
-	modq.SumSmallProducts(g.elements[:], w.digits[:]).CopyToScalar(&result.Factor)
+	g.expandSeed(&result.Key)
+	modq.SumSmallProducts(g.elements[:], w.digits[:]).CopyToScalar(&result.Factors[0])
 	for i := range Length {
 		modq.SumProducts(g.elements[:], w.values[i][:]).CopyToScalar(&result.Shares[i])
 	}

@@ -136,8 +136,8 @@ func convertToScalar(value *big.Int) *secp256k1.Scalar {
 	return scalar
 }
 
-func (s *referenceSender) computeOutput(t *testing.T, seed *Seed) *SenderOutput {
-	output := &SenderOutput{Sequence: s.batch.Sequence}
+func (s *referenceSender) computeOutput(t *testing.T, seed *Seed) *Half {
+	output := &Half{Key: *seed}
 	for i := range Length {
 		output.Factors[i].Set(convertToScalar(s.inputs[i]))
 		output.Shares[i].Set(sumWithGadget(t, seed, func(digit int) *big.Int { return s.v[digit][i] }))
@@ -177,11 +177,11 @@ func TestBothPartiesMatchTheReference(t *testing.T) {
 		}
 		received, err := pending.Finish(response)
 		require.NoError(t, err)
-		sent, err := w.savePending().Finish(&received.Seed)
+		sent, err := w.savePending().Finish(&received.Key)
 		require.NoError(t, err)
-		require.Equal(t, reference.computeOutput(t, &received.Seed), sent)
-		factor := sumWithGadget(t, &received.Seed, func(digit int) *big.Int { return big.NewInt(digits[digit]) })
-		require.Equal(t, factor.Bytes(), received.Factor.Bytes())
+		require.Equal(t, reference.computeOutput(t, &received.Key), sent)
+		factor := sumWithGadget(t, &received.Key, func(digit int) *big.Int { return big.NewInt(digits[digit]) })
+		require.Equal(t, factor.Bytes(), received.Factors[0].Bytes())
 		require.True(t, areProductShares(sent, received))
 	}
 }

@@ -68,7 +68,7 @@ func TestSenderWithAWrongCorrectionPassesOnlyForItsGuess(t *testing.T) {
 		require.Equal(t, isGuessed, err == nil)
 		if isGuessed {
 			passCount++
-			sent, err := w.savePending().Finish(&received.Seed)
+			sent, err := w.savePending().Finish(&received.Key)
 			require.NoError(t, err)
 			require.True(t, areProductShares(sent, received), "a sender that passes is bound to one input")
 		}
@@ -100,7 +100,7 @@ func TestSenderWithAnInconsistentTreePassesOnlyBelowTheAlteredNode(t *testing.T)
 			require.Equal(t, isGuessed, err == nil)
 			if isGuessed {
 				passCount++
-				require.True(t, areProductShares(cheater.computeOutput(t, &received.Seed), received))
+				require.True(t, areProductShares(cheater.computeOutput(t, &received.Key), received))
 			}
 		}
 		requirePassRate(t, 1/float64(int(1)<<alteredLevel), passCount, trialCount)

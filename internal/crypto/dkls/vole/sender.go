@@ -4,22 +4,10 @@ import (
 	"crypto/rand"
 	"slices"
 
-	secp256k1 "gitlab.com/yawning/secp256k1-voi"
-
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 )
-
-// SenderOutput is the sender's half of one VOLE.
-type SenderOutput struct {
-	// Sequence numbers the VOLEs of a setup from 0.
-	Sequence        uint64
-	Factors, Shares [Length]secp256k1.Scalar
-}
-
-// Erase zeroes o.
-func (o *SenderOutput) Erase() { *o = SenderOutput{} }
 
 // PendingSender is a VOLE whose sender waits for the Seed.
 type PendingSender struct {
@@ -105,12 +93,12 @@ func (w *senderWorkspace) savePending() *PendingSender {
 	return &PendingSender{sequence: w.batch.Sequence, secrets: secrets}
 }
 
-// GetSequence returns the Sequence that both outputs will have.
+// GetSequence numbers the VOLEs of a setup from 0.
 func (p *PendingSender) GetSequence() uint64 { return p.sequence }
 
 // Finish returns the sender's output for the receiver's seed, which may be any
 // value. It erases p, because the inputs are one-time pads.
-func (p *PendingSender) Finish(seed *Seed) (*SenderOutput, error) {
+func (p *PendingSender) Finish(seed *Seed) (*Half, error) {
 	if p.secrets == nil {
 		return nil, softspoken.ErrErased
 	}
@@ -118,7 +106,7 @@ func (p *PendingSender) Finish(seed *Seed) (*SenderOutput, error) {
 	g := gadgets.Get().(*gadget)
 	defer gadgets.Put(g)
 	g.expandSeed(seed)
-	result := &SenderOutput{Sequence: p.sequence}
+	result := &Half{Key: *seed}
 	for i := range Length {
 		p.secrets.inputs[i].CopyToScalar(&result.Factors[i])
 		modq.SumProducts(g.elements[:], p.secrets.weighted[i][:]).CopyToScalar(&result.Shares[i])

@@ -9,7 +9,7 @@
 //
 // The two outputs are random, serve one signature, and satisfy for each i
 //
-//	sender.Shares[i] + receiver.Shares[i] = sender.Factors[i] * receiver.Factor
+//	sender.Shares[i] + receiver.Shares[i] = sender.Factors[i] * receiver.Factors[0]
 //
 // They depend on no key and no message. docs/ecdsa.md defines every symbol, and
 // has the security argument.
@@ -20,6 +20,8 @@ import (
 	"errors"
 	"sync"
 	"unsafe"
+
+	secp256k1 "gitlab.com/yawning/secp256k1-voi"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/blocks"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/modq"
@@ -62,6 +64,17 @@ var (
 // Seed selects the gadget vector. The sender must not be able to predict it
 // before the receiver has checked the response; afterwards it is no secret.
 type Seed = [32]byte
+
+// Half is one party's part of a VOLE. The receiver has only Factors[0].
+type Half struct {
+	Factors, Shares [Length]secp256k1.Scalar
+	// Key is equal in both halves, and was unknown to the sender until its factors were fixed.
+	// This package sets it to the Seed, which the caller must hash with a secret of the pair.
+	Key [32]byte
+}
+
+// Erase zeroes h.
+func (h *Half) Erase() { *h = Half{} }
 
 // row is one element per product, and the check element.
 type row = [rowLength]modq.Element

@@ -34,10 +34,10 @@ func exchangeMessages(t testing.TB, sender *softspoken.Sender, receiver *softspo
 }
 
 // areProductShares reports whether the outputs satisfy the relation of a VOLE.
-func areProductShares(sent *SenderOutput, received *ReceiverOutput) bool {
+func areProductShares(sent *Half, received *Half) bool {
 	for i := range Length {
 		sum := secp256k1.NewScalar().Add(&sent.Shares[i], &received.Shares[i])
-		if secp256k1.NewScalar().Multiply(&sent.Factors[i], &received.Factor).Equal(sum) == 0 {
+		if secp256k1.NewScalar().Multiply(&sent.Factors[i], &received.Factors[0]).Equal(sum) == 0 {
 			return false
 		}
 	}
@@ -53,16 +53,16 @@ func TestOutputsAreSharesOfTheProducts(t *testing.T) {
 		pending, responded, response := exchangeMessages(t, sender, receiver)
 		received, err := pending.Finish(response)
 		require.NoError(t, err)
-		sent, err := responded.Finish(&received.Seed)
+		sent, err := responded.Finish(&received.Key)
 		require.NoError(t, err)
-		require.Equal(t, []uint64{sequence, sequence}, []uint64{sent.Sequence, received.Sequence})
+		require.Equal(t, []uint64{sequence, sequence}, []uint64{responded.GetSequence(), pending.GetSequence()})
 		require.True(t, areProductShares(sent, received))
-		for _, value := range [][]byte{sent.Factors[0].Bytes(), sent.Factors[1].Bytes(), received.Factor.Bytes(), received.Seed[:], response[:saltSize]} {
+		for _, value := range [][]byte{sent.Factors[0].Bytes(), sent.Factors[1].Bytes(), received.Factors[0].Bytes(), received.Key[:], response[:saltSize]} {
 			seenValues[string(value)] = true
 		}
 		_, err = pending.Finish(response)
 		require.ErrorIs(t, err, softspoken.ErrErased)
-		_, err = responded.Finish(&received.Seed)
+		_, err = responded.Finish(&received.Key)
 		require.ErrorIs(t, err, softspoken.ErrErased, "the inputs must not serve a second seed")
 	}
 	require.Len(t, seenValues, count*5)
@@ -76,8 +76,8 @@ func TestSeedDoesNotFollowFromTheTranscript(t *testing.T) {
 	require.NoError(t, err)
 	second, err := (&PendingReceiver{sequence: batch.Sequence, batch: &batch}).Finish(response)
 	require.NoError(t, err)
-	require.NotEqual(t, first.Seed, second.Seed)
-	require.NotEqual(t, first.Factor.Bytes(), second.Factor.Bytes())
+	require.NotEqual(t, first.Key, second.Key)
+	require.NotEqual(t, first.Factors[0].Bytes(), second.Factors[0].Bytes())
 }
 
 func TestEachByteOfTheSeedSelectsTheGadget(t *testing.T) {
@@ -86,8 +86,8 @@ func TestEachByteOfTheSeedSelectsTheGadget(t *testing.T) {
 		pending, responded, response := exchangeMessages(t, sender, receiver)
 		received, err := pending.Finish(response)
 		require.NoError(t, err)
-		received.Seed[offset] ^= 1
-		sent, err := responded.Finish(&received.Seed)
+		received.Key[offset] ^= 1
+		sent, err := responded.Finish(&received.Key)
 		require.NoError(t, err)
 		require.False(t, areProductShares(sent, received), "offset %d", offset)
 	}
@@ -147,7 +147,7 @@ func BenchmarkVOLE(b *testing.B) {
 		responded, _, respondErr := Respond(response[:0], sender, request)
 		received, err := pending.Finish(response)
 		if err == nil {
-			_, err = responded.Finish(&received.Seed)
+			_, err = responded.Finish(&received.Key)
 		}
 		if err != nil {
 			b.Fatal(fmt.Sprint(startErr, respondErr, err))
