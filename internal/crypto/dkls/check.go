@@ -18,9 +18,10 @@ const weightSize = 16
 // inputClaim is check 7 for one peer: factors[0]*points[0] + factors[1]*points[1] = gamma + share*G.
 // It proves that the peer's inputs to its VOLE are the logarithms of points.
 type inputClaim struct {
-	peer   seat.Index
-	points [vole.Length]curve.Point
-	gamma  curve.Point
+	peer       seat.Index
+	isAssisted bool
+	points     [vole.Length]curve.Point
+	gamma      curve.Point
 	// These fields are secret: chi, chi*rho, and d_0 + rho*d_1.
 	factors [vole.Length]secp256k1.Scalar
 	share   secp256k1.Scalar
@@ -44,11 +45,12 @@ func verifyClaims(claims *[peerCount]inputClaim) error {
 	if isCombinationValid(claims[:]) {
 		return nil
 	}
-	position := 0
-	for position < len(claims)-1 && isCombinationValid(claims[position:][:1]) {
-		position++
+	for position := range claims {
+		if claim := claims[position:][:1]; !claim[0].isAssisted && !isCombinationValid(claim) {
+			return &transcript.PeerError{Peer: claim[0].peer, Reason: "a VOLE input does not match its point"}
+		}
 	}
-	return &transcript.PeerError{Peer: claims[position].peer, Reason: "a VOLE input does not match its point"}
+	return ErrAssistedVOLE
 }
 
 // isCombinationValid checks the sum of the claims, with a fresh random weight on each but the first.

@@ -3,8 +3,8 @@
 // output checks of Segev (ePrint 2026/929). It does no I/O.
 //
 // Each signer calls GenerateNonces, NewSigner, Open and Finish in that order, and anyone
-// calls transcript.Combine. Each ordered pair of signers consumes one output of package
-// vole. docs/ecdsa.md specifies the protocol and lists every departure from the papers.
+// calls transcript.Combine. Each ordered pair of signers consumes one VOLE of package
+// vole or assisted. docs/ecdsa.md specifies the protocol and lists every departure from the papers.
 package dkls
 
 import (
@@ -24,6 +24,9 @@ import (
 // ErrWrongRound is returned when a round is repeated, skipped, or run after a failure.
 var ErrWrongRound = errors.New("the ECDSA signer is not in this round")
 
+// ErrAssistedVOLE is a failed check 7 on a VOLE from helpers. Its sender or any helper may be at fault.
+var ErrAssistedVOLE = errors.New("a VOLE from helpers, or its input, does not match its point")
+
 // The indexes of the two products of a VOLE.
 const (
 	nonceIndex = 0
@@ -40,8 +43,8 @@ const (
 	roundFinish              // waits for the openings
 )
 
-// VOLEKey is a secret that the two holders of a VOLE share. It must be a hash of the
-// VOLE's gadget seed, so that a corrupt sender cannot compute it before its inputs are fixed.
+// VOLEKey is a secret that the two holders of a VOLE share. A corrupt
+// sender must be unable to compute it before its inputs are fixed.
 type VOLEKey [32]byte
 
 // Pair holds a signer's halves of its two VOLEs with one peer.
@@ -49,6 +52,8 @@ type Pair struct {
 	Sent                 *vole.Half
 	Received             *vole.Half
 	SentKey, ReceivedKey VOLEKey
+	// IsAssisted means that Received is from helpers, by this signer's own record.
+	IsAssisted bool
 }
 
 // Erase zeroes the halves that p has, and p.
@@ -243,7 +248,7 @@ func (s *Signer) acceptOpening(claim *inputClaim, peer seat.Index, opening *tran
 		return &transcript.PeerError{Peer: peer, Reason: "a point or scalar is not canonical"}
 	}
 	challenge := deriveChallenge(&term, opening, &pair.ReceivedKey)
-	claim.peer = peer
+	claim.peer, claim.isAssisted = peer, pair.IsAssisted
 	claim.factors[nonceIndex].Set(&received.Factors[0])
 	claim.factors[keyIndex].Multiply(&received.Factors[0], challenge)
 	combineProducts(&claim.share, &received.Shares, challenge)

@@ -16,6 +16,16 @@ type KeyObserver interface {
 // writer and the methods of the GenerationObserver may call it.
 func (r *Ring) GetPreparedShard() uint32 { return r.preparedShard }
 
+// GetGroup returns the group of the published shards, or 0 if there is none.
+func (r *Ring) GetGroup() uint16 {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, keys := range r.keys {
+		return keys.Group
+	}
+	return 0
+}
+
 // HasKeys reports whether a slot of the shard is assigned to the scheme.
 func (r *Ring) HasKeys(shard uint32, scheme keyid.Scheme) bool {
 	r.mutex.RLock()

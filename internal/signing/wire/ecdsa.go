@@ -21,15 +21,8 @@ const (
 	RoundOpening    = 2
 )
 
-// SetupID names one directed OT setup between two members.
-type SetupID [16]byte
-
-// VOLEID names one precomputed VOLE between two members, and carries its gadget seed to the sender.
-type VOLEID struct {
-	Setup    SetupID
-	Sequence uint64
-	Seed     [32]byte
-}
+// VOLEID names one precomputed VOLE between two members. Exchange is the ID of its batch or OT setup.
+type VOLEID struct{ Exchange, Index uint64 }
 
 // VOLEToken names a VOLE that its receiver has reserved for the coordinator that holds the token.
 // Only the VOLE's two holders can compute Tag. The zero value names none.
@@ -40,7 +33,7 @@ type VOLEToken struct {
 
 // ECDSAStart relays what the signers would send in round 1.
 type ECDSAStart struct {
-	// HasAlternative asks a signer to abort, and name the peers, if it would have to wait for an OT setup.
+	// HasAlternative asks a signer to abort, and name the peers, if it would have to wait for its first VOLEs with them.
 	HasAlternative bool
 	// Signers is in order of seat. Any field may be zero: the signers then exchange it themselves, in one more message delay.
 	Signers [seat.Threshold]struct {
@@ -82,7 +75,7 @@ func BuildECDSAStatement(request *auth.Request, key *DerivedKey, signers seat.Se
 }
 
 // IsPrecomputation reports whether an encoded message belongs to ECDSA's pairwise
-// setups. Those reach 120 kB, so they should not share a connection with the others.
+// exchanges. Those reach 120 kB, so they should not share a connection with the others.
 func IsPrecomputation(payload []byte) bool {
 	return bytes.HasPrefix(payload, []byte{Version, byte(KindPairwise), byte(keyid.ECDSA)})
 }

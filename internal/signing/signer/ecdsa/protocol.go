@@ -84,7 +84,7 @@ func (p *protocol) attachOffer(s *signer.Session, lease *volepool.Lease) {
 	}
 	group, generation := p.identifyGroup(s), s.Share.ActiveGeneration
 	offer := wire.ECDSAOffer{Series: p.bootID + generation, Ticket: p.tickets.issueTicket(&group, generation)}
-	p.ReserveVOLEs(lease, &offer)
+	p.IssueTokens(lease, &offer)
 	s.Trailer = wire.AppendFixed(nil, &offer)
 }
 

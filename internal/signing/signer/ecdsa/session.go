@@ -26,37 +26,26 @@ type session struct {
 
 	commitments [seat.Count]transcript.Commitment
 	openings    [seat.Count]transcript.Opening
-	pairs       [seat.Count]dkls.Pair
-	sentIDs     [seat.Count]wire.VOLEID
 	// committedTo holds the peers that have been sent round 1. The other sets hold
-	// those whose element of commitments, sentIDs and openings is set.
-	committedTo, committedBy, namedBy, openedBy seat.Set
-	hasOpened                                   bool
+	// those whose element of commitments and openings is set.
+	committedTo, committedBy, openedBy seat.Set
+	hasOpened                          bool
 }
 
 // openLease takes the commitments and VOLEs that the coordinator has relayed.
 func (e *session) openLease(start *wire.ECDSAStart) {
 	s, lease := e.session, &e.lease
-	lease.Shard, lease.MinGeneration, lease.Peers = s.Request.KeyID.Shard, s.Share.MinGeneration, s.Signers.Without(e.owner.host.Seat)
+	lease.Shard, lease.Epoch, lease.MinGeneration, lease.Peers = s.Request.KeyID.Shard, s.Epoch, s.Share.MinGeneration, s.Signers.Without(e.owner.host.Seat)
 	lease.HasAlternative, lease.Notify = start.HasAlternative, func() { s.RunTask(e.advanceRounds) }
+	var received, sent [seat.Count]wire.VOLEToken
 	for peer := range lease.Peers.All() {
-		lease.Tokens[peer] = start.Signers[s.Signers.GetPosition(peer)].Received
-	}
-	e.owner.OpenLease(lease)
-	erase.CallFrequent(func() { e.acceptStart(start) })
-	e.hasAllTickets = e.hasTicket && e.committedBy == lease.Peers
-}
-
-func (e *session) acceptStart(start *wire.ECDSAStart) {
-	for peer := range e.lease.Peers.All() {
-		relayed, pair := &start.Signers[e.session.Signers.GetPosition(peer)], &e.pairs[peer]
-		if relayed.Ticket != (transcript.Commitment{}) {
+		relayed := &start.Signers[s.Signers.GetPosition(peer)]
+		if received[peer], sent[peer] = relayed.Received, relayed.Sent; relayed.Ticket != (transcript.Commitment{}) {
 			e.commitments[peer], e.committedBy = relayed.Ticket, e.committedBy.With(peer)
 		}
-		if pair.Sent, pair.SentKey = e.owner.RedeemToken(&e.lease, peer, &relayed.Sent); pair.Sent != nil {
-			e.sentIDs[peer], e.namedBy = relayed.Sent.ID, e.namedBy.With(peer)
-		}
 	}
+	e.hasAllTickets = e.hasTicket && e.committedBy == lease.Peers
+	e.owner.OpenLease(lease, &received, &sent)
 }
 
 func (e *session) ReceiveRound(from seat.Index, payload []byte) {
@@ -78,34 +67,20 @@ func (e *session) ReceiveRound(from seat.Index, payload []byte) {
 		e.abortSession(&transcript.PeerError{Peer: from, Reason: "the round or the length is invalid"})
 		return
 	}
-	if e.acceptVOLEID(from, id) {
-		e.advanceRounds()
-	} else {
-		e.session.DeclineAttempt(wire.StatusRetry)
-	}
-}
-
-// acceptVOLEID reports whether this session has the sender's half of the VOLE that a peer has named.
-func (e *session) acceptVOLEID(peer seat.Index, id *wire.VOLEID) bool {
-	if e.namedBy.Has(peer) {
-		return e.sentIDs[peer] == *id
-	}
-	pair := &e.pairs[peer]
-	erase.CallFrequent(func() { pair.Sent, pair.SentKey = e.owner.TakeSenderOutput(&e.lease, peer, id) })
-	e.sentIDs[peer], e.namedBy = *id, e.namedBy.With(peer)
-	return pair.Sent != nil
+	e.owner.ClaimVOLE(&e.lease, from, *id)
+	e.advanceRounds()
 }
 
 // advanceRounds runs every step whose inputs have arrived.
 func (e *session) advanceRounds() {
-	supplied, isValid := e.checkLease()
+	status, isValid := e.checkLease()
 	if !isValid {
 		return
 	}
 	if !e.hasOpened {
 		// Round 1 is skipped if the peers have the commitment and round 2 can name the VOLEs at once.
-		canOpen := supplied&e.committedBy&e.namedBy == e.lease.Peers
-		if (!canOpen || !e.hasTicket) && !e.sendCommitments(supplied&^e.committedTo) {
+		canOpen := status.Supplied&status.Claimed&e.committedBy == e.lease.Peers
+		if (!canOpen || !e.hasTicket) && !e.sendCommitments(status.Supplied&^e.committedTo) {
 			return
 		}
 		e.hasOpened = canOpen && e.sendOpenings()
@@ -115,7 +90,7 @@ func (e *session) advanceRounds() {
 	}
 	var partial *transcript.Partial
 	var err error
-	erase.CallFrequent(func() { partial, err = e.signer.Finish(&e.openings, &e.pairs) })
+	erase.CallFrequent(func() { partial, err = e.signer.Finish(&e.openings, &e.lease.Pairs) })
 	if err != nil {
 		e.abortSession(err)
 	} else if _, isValid := e.checkLease(); isValid {
@@ -131,18 +106,19 @@ func (e *session) DescribeRound() (round byte, missing seat.Set) {
 	if e.hasOpened {
 		return wire.RoundOpening, e.lease.Peers &^ e.openedBy
 	}
-	return wire.RoundCommitment, e.lease.Peers &^ (e.owner.GetLeaseStatus(&e.lease).Supplied & e.committedBy & e.namedBy)
+	status := e.owner.GetLeaseStatus(&e.lease)
+	return wire.RoundCommitment, e.lease.Peers &^ (status.Supplied & status.Claimed & e.committedBy)
 }
 
 // checkLease ends the session if its lease is revoked.
-func (e *session) checkLease() (supplied seat.Set, isValid bool) {
-	status := e.owner.GetLeaseStatus(&e.lease)
+func (e *session) checkLease() (status volepool.LeaseStatus, isValid bool) {
+	status = e.owner.GetLeaseStatus(&e.lease)
 	if status.Suspects != 0 {
 		e.session.AbortAttempt(status.Suspects)
 	} else if status.IsRevoked {
 		e.session.DeclineAttempt(wire.StatusRetry)
 	}
-	return status.Supplied, !status.IsRevoked
+	return status, !status.IsRevoked
 }
 
 // sendCommitments reports whether the session continues.
@@ -159,12 +135,9 @@ func (e *session) sendCommitments(peers seat.Set) bool {
 
 // sendOpenings reports whether the session continues.
 func (e *session) sendOpenings() bool {
-	for peer := range e.lease.Peers.All() {
-		e.pairs[peer].Received, e.pairs[peer].ReceivedKey = e.lease.Received[peer], e.lease.Keys[peer]
-	}
 	var openings [seat.Count]transcript.Opening
 	var err error
-	erase.CallFrequent(func() { openings, err = e.signer.Open(&e.commitments, &e.pairs) })
+	erase.CallFrequent(func() { openings, err = e.signer.Open(&e.commitments, &e.lease.Pairs) })
 	if err != nil {
 		e.abortSession(err)
 		return false
@@ -185,6 +158,11 @@ func encodeRound(round byte, message any) []byte {
 // abortSession destroys setups only after a pairwise check. A joint check uses no
 // secret of a setup, and one corrupt signer could fail it to destroy honest pairs' setups.
 func (e *session) abortSession(err error) {
+	if errors.Is(err, dkls.ErrAssistedVOLE) {
+		e.owner.FailHelpers()
+		e.session.DeclineAttempt(wire.StatusRetry)
+		return
+	}
 	var suspects seat.Set
 	if fault, isFault := errors.AsType[*transcript.PeerError](err); isFault {
 		suspects = seat.NewSet(fault.Peer)
@@ -198,8 +176,5 @@ func (e *session) abortSession(err error) {
 
 func (e *session) EraseSecrets() {
 	e.signer.Erase()
-	for peer := range e.pairs {
-		e.pairs[peer].Erase()
-	}
 	e.owner.CloseLease(&e.lease)
 }

@@ -4,38 +4,37 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// Lease registers a session with the pool, which supplies it with one VOLE
+// Lease registers a session with the pool, which supplies it with two VOLEs
 // per peer and revokes it when it must not continue.
 type Lease struct {
-	Shard         uint32
-	MinGeneration uint64
-	Peers         seat.Set
-	// HasAlternative revokes the lease if it would wait for a setup, with those peers as suspects.
+	Shard                uint32
+	Epoch, MinGeneration uint64
+	Peers                seat.Set
+	// HasAlternative revokes the lease if it would wait for its first VOLE with a peer, which is then a suspect.
 	HasAlternative bool
-	// Tokens may name a reserved VOLE for each peer. It is untrusted.
-	Tokens [seat.Count]wire.VOLEToken
-	// Notify is called, without the mutex, after status has changed. OpenLease omits the call for a VOLE that is ready.
+	// Notify is called, without the mutex, after status has changed. A method that takes the lease may omit the call.
 	Notify func()
 
-	// status and isOpen are guarded by Pool.mutex.
-	status LeaseStatus
-	isOpen bool
-	// A peer's elements are constant, and the session's to use, once it is in status.supplied.
-	IDs      [seat.Count]wire.VOLEID
-	Received [seat.Count]*vole.ReceiverOutput
-	Keys     [seat.Count]dkls.VOLEKey
+	// These fields are guarded by Pool.mutex. named holds the peers whose element of sentIDs is set.
+	status  LeaseStatus
+	named   seat.Set
+	sentIDs [seat.Count]wire.VOLEID
+	// IDs names the VOLEs in which this member is R. A peer's element is constant once the peer is in status.Supplied.
+	IDs [seat.Count]wire.VOLEID
+	// Pairs is the session's to use once all peers are in status.Supplied and status.Claimed.
+	Pairs [seat.Count]dkls.Pair
 }
 
 // LeaseStatus is the progress of a Lease.
 type LeaseStatus struct {
-	Supplied  seat.Set
-	IsRevoked bool
-	// Suspects is empty if the lease was revoked by a refresh.
+	// Supplied and Claimed hold the peers with which the lease has a VOLE as R and as S.
+	Supplied, Claimed seat.Set
+	IsRevoked         bool
+	// Suspects is empty if another attempt with the same signers should succeed.
 	Suspects seat.Set
 }
 
@@ -43,81 +42,79 @@ func (l *Lease) isWaitingFor(peer seat.Index) bool {
 	return !l.status.IsRevoked && (l.Peers &^ l.status.Supplied).Has(peer)
 }
 
-func (l *Lease) addVOLE(setup *pairSetup, output *vole.ReceiverOutput) {
-	peer := setup.peer
-	setup.servedShards[l.Shard] = true
-	l.Received[peer], l.IDs[peer] = output, setup.buildVOLEID(output)
-	l.Keys[peer], l.status.Supplied = setup.deriveVOLEKey(&l.IDs[peer]), l.status.Supplied.With(peer)
-}
+// mayUse is false for a VOLE that may have been copied before the lease's epoch began.
+func (l *Lease) mayUse(b *batch) bool { return b.origin.generation >= l.MinGeneration }
 
-func (s *pairSetup) takeReceived() *vole.ReceiverOutput {
-	output := s.received[0]
-	s.received = slices.Delete(s.received, 0, 1)
-	return output
-}
-
-// mayServe reports whether a setup of this scope may be used with the lease's share.
-func (s setupScope) mayServe(lease *Lease) bool {
-	return s.generation >= lease.MinGeneration && (!s.isPrepared || s.shard != lease.Shard)
-}
-
-// OpenLease starts to supply a lease, or revokes it if its shard has been refreshed.
-func (p *Pool) OpenLease(lease *Lease) {
-	p.updateState(func() { p.openLeaseLocked(lease) })
-}
-
-func (p *Pool) openLeaseLocked(lease *Lease) {
-	// The shard may have been refreshed since the session read its share.
-	if p.isClosed || lease.MinGeneration < p.shardGenerations[lease.Shard] {
-		lease.status.IsRevoked = true
+// addVOLELocked moves a VOLE of b from the stock to a lease.
+func (p *Pool) addVOLELocked(lease *Lease, b *batch, index uint64) {
+	e, peer := b.origin, b.origin.getPartner(p.host.Seat)
+	if e.source == sourceOT && !e.isEnded {
+		e.servedShards[lease.Shard] = true
+	}
+	pair, id := &lease.Pairs[peer], wire.VOLEID{Exchange: e.ID, Index: index}
+	if e.Sender == p.host.Seat {
+		pair.Sent = &p.links[peer].sent.takeVOLE(b, index).halves[0]
+		pair.SentKey, lease.sentIDs[peer] = pair.Sent.Key, id
+		lease.named, lease.status.Claimed = lease.named.With(peer), lease.status.Claimed.With(peer)
 		return
 	}
-	// The ring installs a share before it reports the activation.
-	p.activateGenerationLocked(lease.Shard, lease.MinGeneration)
-	p.requiredGeneration = max(p.requiredGeneration, lease.MinGeneration)
-	p.leases = append(p.leases, lease)
-	p.lastSessionTime, p.hasUnusedRenewal = p.host.Scheduler.Now(), false
-	unready := p.findUnreadyPeersLocked(lease)
-	if unready != 0 && p.renewalTimer == nil {
-		p.scheduleRenewalLocked(0, 0)
-	}
-	if unready != 0 && lease.HasAlternative {
-		lease.status.IsRevoked, lease.status.Suspects = true, unready
-		return
-	}
-	for peer := range lease.Peers.All() {
-		p.links[peer].addDemand(1, p.lastSessionTime)
-		p.supplyReservedLocked(lease, peer)
-		p.supplyLeasesLocked(peer)
-	}
-	if lease.isOpen = true; lease.status.Supplied != lease.Peers {
-		p.voleWaits.Inc()
-	}
+	pair.Received = &p.links[peer].received.takeVOLE(b, index).halves[0]
+	pair.ReceivedKey, pair.IsAssisted = pair.Received.Key, e.source == sourceHelpers
+	lease.IDs[peer], lease.status.Supplied = id, lease.status.Supplied.With(peer)
+	p.metrics.voles[e.source].Inc()
 }
 
-// findUnreadyPeersLocked returns the peers with which no complete setup may serve a lease.
-func (p *Pool) findUnreadyPeersLocked(lease *Lease) seat.Set {
-	return lease.Peers.Filter(func(peer seat.Index) bool {
-		setup := p.findBestSetupLocked(peer, lease)
-		return setup == nil || setup.state != setupReady
+// OpenLease starts to supply a lease, or revokes it if its shard has been refreshed. The tokens are
+// the coordinator's, for the VOLEs in which this member is R and S, and are indexed by peer.
+func (p *Pool) OpenLease(lease *Lease, receivedTokens, sentTokens *[seat.Count]wire.VOLEToken) {
+	p.updateState(func() {
+		// The shard may have been refreshed since the session read its share.
+		if p.isClosed || lease.MinGeneration < p.shardGenerations[lease.Shard] {
+			lease.status.IsRevoked = true
+			return
+		}
+		// The ring installs a share before it reports the activation.
+		p.activateGenerationLocked(lease.Shard, lease.MinGeneration)
+		p.resetUnauthorizedLinksLocked()
+		p.requiredGeneration, p.lastUseTime = max(p.requiredGeneration, lease.MinGeneration), p.getTime()
+		// The reserve grows in steps.
+		if p.sessions.addEvents(1, p.lastUseTime, reservePeriod)%minBatchSize == 1 {
+			p.scheduleSweepLocked(sweepDelay)
+		}
+		unready := lease.Peers.Filter(func(peer seat.Index) bool {
+			return !p.links[peer].isEstablished && p.selectBatchLocked(peer, lease) == nil
+		})
+		if unready != 0 && lease.HasAlternative {
+			lease.status.IsRevoked, lease.status.Suspects = true, unready
+			p.scheduleSweepLocked(0)
+			return
+		}
+		p.leases = append(p.leases, lease)
+		for peer := range lease.Peers.All() {
+			link, received, sent := &p.links[peer], &receivedTokens[peer], &sentTokens[peer]
+			link.demand.addEvents(1, p.lastUseTime, demandPeriod)
+			p.redeemTokenLocked(lease, link.sent.findVOLE(sent.ID), sent)
+			if !p.redeemTokenLocked(lease, findBatch(link.received.singles, received.ID), received) {
+				p.supplyLeaseLocked(lease, peer)
+			}
+		}
+		if lease.status.Supplied != lease.Peers {
+			p.metrics.waits.Inc()
+		}
 	})
 }
 
 // CloseLease erases the lease's VOLEs and replaces them. The refill waits until
 // now, so that it does not delay the session's own rounds.
 func (p *Pool) CloseLease(lease *Lease) {
-	p.updateState(func() { p.closeLeaseLocked(lease) })
-}
-
-func (p *Pool) closeLeaseLocked(lease *Lease) {
-	p.leases = slices.DeleteFunc(p.leases, func(other *Lease) bool { return other == lease })
-	for peer := range lease.status.Supplied.All() {
-		lease.Received[peer].Erase()
-		clear(lease.Keys[peer][:])
-		if setup := p.findSetupLocked(peer, lease.IDs[peer].Setup); setup != nil && setup.isReceiver {
-			p.refillSetupLocked(setup)
+	p.updateState(func() {
+		p.leases = slices.DeleteFunc(p.leases, func(other *Lease) bool { return other == lease })
+		for peer := range lease.Peers.All() {
+			if lease.Pairs[peer].Erase(); lease.status.Supplied.Has(peer) {
+				p.refillStockLocked(peer, lease.MinGeneration)
+			}
 		}
-	}
+	})
 }
 
 // GetLeaseStatus returns the current status of an open lease.
@@ -127,83 +124,76 @@ func (p *Pool) GetLeaseStatus(lease *Lease) LeaseStatus {
 	return lease.status
 }
 
-// supplyLeasesLocked gives the leases that wait for a peer a VOLE each, oldest
-// lease first, and starts the work that the others need.
+// supplyLeasesLocked serves the leases that wait for a peer, oldest first.
 func (p *Pool) supplyLeasesLocked(peer seat.Index) {
 	for _, lease := range p.leases {
-		if !lease.isWaitingFor(peer) {
-			continue
+		status := lease.status
+		if lease.isWaitingFor(peer) {
+			p.supplyLeaseLocked(lease, peer)
 		}
-		if p.isBlockedLocked(peer) {
-			p.revokeWaitingLeasesLocked(peer)
-			return
+		if !status.IsRevoked && (lease.named &^ status.Claimed).Has(peer) {
+			p.claimNamedVOLELocked(lease, peer)
 		}
-		setup := p.findBestSetupLocked(peer, lease)
-		if setup == nil {
-			setup = p.invitePeerLocked(peer, p.getActiveScopeLocked())
-		}
-		if setup.state != setupReady {
-			p.awaitSetupLocked(setup)
-		} else if len(setup.received) == 0 {
-			p.refillSetupLocked(setup)
-		} else if lease.addVOLE(setup, setup.takeReceived()); lease.isOpen {
+		if lease.status != status {
 			p.addEffectLocked(lease.Notify)
 		}
 	}
 }
 
-// findBestSetupLocked returns the receiver's setup that will serve a lease soonest,
-// and among equals the newest. It returns nil if none may serve the lease.
-func (p *Pool) findBestSetupLocked(peer seat.Index, lease *Lease) *pairSetup {
-	var best *pairSetup
-	var bestRank int
-	for _, setup := range p.links[peer].setups {
-		rank := min(len(setup.received), 1)
-		if setup.state == setupReady {
-			rank++
-		}
-		if setup.isReceiver && setup.scope.mayServe(lease) && rank >= bestRank {
-			best, bestRank = setup, rank
+// supplyLeaseLocked gives a lease a VOLE as R, or starts the work for one.
+func (p *Pool) supplyLeaseLocked(lease *Lease, peer seat.Index) {
+	if b := p.selectBatchLocked(peer, lease); b != nil {
+		p.addVOLELocked(lease, b, b.firstIndex)
+	} else {
+		p.refillStockLocked(peer, lease.MinGeneration)
+	}
+}
+
+// selectBatchLocked prefers the oldest batch from helpers that serves every shard, because a token may be used for any.
+// Next is the newest that serves the lease, and then the oldest from OT. It returns nil if there is none.
+func (p *Pool) selectBatchLocked(peer seat.Index, lease *Lease) (best *batch) {
+	for _, b := range p.links[peer].received.batches {
+		switch isAssisted := b.origin.source == sourceHelpers; {
+		case !lease.mayUse(b):
+		case isAssisted && b.origin.generation >= p.requiredGeneration:
+			return b
+		case isAssisted || best == nil:
+			best = b
 		}
 	}
 	return best
 }
 
-// TakeSenderOutput removes and returns this member's half of the VOLE that a
-// peer has named, or nil if it is unknown, spent or not allowed for the lease.
-func (p *Pool) TakeSenderOutput(lease *Lease, peer seat.Index, id *wire.VOLEID) (*vole.SenderOutput, dkls.VOLEKey) {
-	return p.finishSenderOutput(lease, id, func() *pairSetup {
-		switch setup := p.findSetupLocked(peer, id.Setup); {
-		case lease.status.IsRevoked:
-		case setup == nil:
-			p.sendDiscardLocked(peer, id.Setup)
-		case setup.scope.generation < lease.MinGeneration:
-			p.destroySetupLocked(setup)
-		case setup.scope.mayServe(lease):
-			return setup
+// ClaimVOLE gives a lease the sender's half of the VOLE that a peer has named, now or when it arrives.
+// It revokes the lease if that is spent, unknown or too old, or if the peer has named another.
+func (p *Pool) ClaimVOLE(lease *Lease, peer seat.Index, id wire.VOLEID) {
+	p.updateState(func() {
+		if lease.named.Has(peer) || lease.status.IsRevoked {
+			lease.status.IsRevoked = lease.status.IsRevoked || lease.sentIDs[peer] != id
+			return
 		}
-		return nil
+		lease.named, lease.sentIDs[peer] = lease.named.With(peer), id
+		p.claimNamedVOLELocked(lease, peer)
 	})
 }
 
-// finishSenderOutput removes a VOLE from the setup, if any, that findSetupLocked returns, and applies its gadget seed.
-func (p *Pool) finishSenderOutput(lease *Lease, id *wire.VOLEID, findSetupLocked func() *pairSetup) (output *vole.SenderOutput, key dkls.VOLEKey) {
-	var pending *vole.PendingSender
-	p.updateState(func() {
-		setup := findSetupLocked()
-		if setup == nil {
-			return
-		}
-		if index, isFound := slices.BinarySearchFunc(setup.sent, id.Sequence, compareSequence); isFound {
-			setup.servedShards[lease.Shard] = true
-			pending, key = setup.sent[index], setup.deriveVOLEKey(id)
-			setup.sent = slices.Delete(setup.sent, index, index+1)
-		}
-	})
-	if pending != nil {
-		output, _ = pending.Finish(&id.Seed) // The pool holds no erased VOLE.
+// claimNamedVOLELocked erases nothing else, because a coordinator can make an honest peer name a VOLE that is spent or too old.
+func (p *Pool) claimNamedVOLELocked(lease *Lease, peer seat.Index) {
+	id, halves := lease.sentIDs[peer], &p.links[peer].sent
+	b, name := halves.findVOLE(id), exchangeName{Receiver: peer, Sender: p.host.Seat, ID: id.Exchange}
+	if b != nil && lease.mayUse(b) {
+		p.addVOLELocked(lease, b, id.Index)
+		return
 	}
-	return output, key
+	switch running := p.findExchangeLocked(name); {
+	case b != nil:
+		p.sendMessageLocked(peer, kindStale, name, wire.AppendUint64s(nil, uint64(lease.Shard), lease.Epoch))
+	case running != nil && id.Index >= running.storedCount:
+		return
+	case running == nil && halves.findExchange(id.Exchange) == nil:
+		p.sendEndLocked(name, 0)
+	}
+	lease.status.IsRevoked = true
 }
 
 func (p *Pool) revokeLeasesLocked(suspects seat.Set, isSelected func(*Lease) bool) {
@@ -215,7 +205,7 @@ func (p *Pool) revokeLeasesLocked(suspects seat.Set, isSelected func(*Lease) boo
 	}
 }
 
-// revokeWaitingLeasesLocked aborts the sessions that wait for an unreachable peer.
+// revokeWaitingLeasesLocked aborts the sessions that wait for a peer with which no VOLE can be made.
 func (p *Pool) revokeWaitingLeasesLocked(peer seat.Index) {
 	p.revokeLeasesLocked(seat.NewSet(peer), func(lease *Lease) bool { return lease.isWaitingFor(peer) })
 }

@@ -1,174 +1,86 @@
 // Package volepool precomputes the VOLEs of ECDSA with each other member, and leases them to sessions.
+// R is the member that is the receiver of a VOLE, and S its sender. R decides what is made (supply.go), an exchange
+// makes it with helpers or by OT (exchange.go), both store it (stock.go), and sessions take it (lease.go).
 package volepool
 
 import (
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
-	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// The pairwise payloads. R is the member that is the receiver of the VOLEs, and
-// S their sender. R creates the setup, chooses its ID, and repeats lost messages.
-//
-//	header          | kind 1 | setup ID 16 |
-//	invitation      | boot ID 8 | is prepared 1 | shard 4 |               R to S
-//	setup request   | request of softspoken.StartSetup |                  S to R
-//	setup response  | first 32 bytes of that request | response |         R to S
-//	                | and optionally: reverse setup's ID 16 | its request |
-//	setup ready     |                                                     S to R
-//	VOLE request    | 1 to 8 times: request of vole.Start |               R to S
-//	VOLE response   | for each: sequence 8 | response of vole.Respond |   S to R
-//	discard         |                                                     either way
 const (
-	pairInvitation = iota + 1
-	pairSetupRequest
-	pairSetupResponse
-	pairSetupReady
-	pairVOLERequest
-	pairVOLEResponse
-	pairDiscard
-)
-
-const pairHeaderSize = 1 + len(wire.SetupID{})
-
-// maxSetupCount bounds the setups per peer and role: an old one, a new one, and slack.
-const maxSetupCount = 4
-
-// Each failed check may be a wrong guess at bits of a new delta, so a peer gets
-// no setup beyond one failure per failureInterval of this member's uptime. It starts with initialFailureBurst, and saves up to maxFailureBurst.
-const (
+	// Each failed check may be a wrong guess at bits of a new delta, so a peer gets no setup beyond one failure
+	// per failureInterval of this member's uptime. It starts with initialFailureBurst, and saves up to maxFailureBurst.
 	initialFailureBurst = 4
 	maxFailureBurst     = 64
 	failureInterval     = 10 * time.Minute
+	// helperPause is how long a group uses only OT after a VOLE from helpers has failed its check.
+	helperPause = 10 * time.Minute
 )
-
-// A setup costs 3 ms, so a peer may start setupBurst of them at once and one more per setupInterval.
-const (
-	setupBurst    = 64
-	setupInterval = 20 * time.Millisecond
-)
-
-type setupState uint8
-
-const (
-	// setupInvited means that R waits for the setup request.
-	setupInvited setupState = iota
-	// setupComputing means that a task for a setup message is queued or running.
-	setupComputing
-	// setupDeferred means that S will take its base OTs from a parent that is incomplete.
-	setupDeferred
-	// setupAwaiting means that S waits for the setup response, or R for setup ready.
-	setupAwaiting
-	setupReady
-	setupDestroyed
-)
-
-// setupScope says which shares a setup may serve. Each member keeps its own.
-type setupScope struct {
-	// generation was announced by the ring before the setup's secrets were drawn.
-	generation uint64
-	// isPrepared holds until that generation is activated. Until then the setup
-	// must not serve shard, whose next epoch will use it.
-	isPrepared bool
-	shard      uint32
-}
-
-// pairSetup is this member's half of one directed OT setup, with its unused VOLEs.
-type pairSetup struct {
-	id         wire.SetupID
-	peer       seat.Index
-	isReceiver bool
-
-	// These fields are guarded by Pool.mutex.
-	scope setupScope
-	state setupState
-	// pairKey is a secret of the two members, and zero unless the setup is ready.
-	pairKey [32]byte
-	// lastMessage is the body of the last message of the setup exchange.
-	lastMessage []byte
-	// progressTime is when R last sent or repeated a message for which it waits.
-	progressTime time.Time
-	// servedShards is shared by a parent and its reverse setup.
-	servedShards map[uint32]bool
-	// parent and reverse link two incomplete setups, on the parent's R only.
-	parent, reverse *pairSetup
-	// R has received and reserved, and S has sent. Each is in order of sequence.
-	received, reserved []*vole.ReceiverOutput
-	sent               []*vole.PendingSender
-	// requestedCount - answeredCount VOLEs of R are in flight or lost.
-	requestedCount, answeredCount uint64
-
-	// These fields belong to the tasks of serializer, and so does their erasure. No two checks overlap, so
-	// nothing is answered after the first has failed. A parent sets those of its reverse setup, which has no task yet.
-	serializer    scheduler.Serializer
-	pendingSender *softspoken.PendingSender
-	sender        *softspoken.Sender
-	receiver      *softspoken.Receiver
-	pending       []*vole.PendingReceiver
-}
 
 // pairLink is the state that is kept per peer.
 type pairLink struct {
-	bootID uint64
-	// setups holds both roles, in order of creation.
-	setups []*pairSetup
-	// demand counts the sessions with the peer until demandTime, with a weight that decays over demandPeriod.
-	demand     float64
-	demandTime time.Time
+	// ownIncarnation is new whenever this member has lost all that it shared with the peer, which then erases its part.
+	ownIncarnation, peerIncarnation uint64
+	received, sent                  stock
+	// exchanges holds, by source, the running ones in which this member is R.
+	exchanges [sourceCount]*exchange
+	// isEstablished means that an exchange has succeeded since the last reset or failure to send.
+	isEstablished bool
+	// helperFailureTime is zero unless the last batch was late or has failed.
+	helperFailureTime time.Time
+	demand            decayingCount
+	peerReserveSize   int
 	// failuresExpireAt is when the failed checks are forgotten, at one per failureInterval.
 	failuresExpireAt time.Time
-	setupLimiter     *rate.Limiter
+	startLimiter     *rate.Limiter
 }
 
-// Pool owns the pairwise OT setups and the VOLEs that are precomputed on
-// them. Its other parts are the setup exchange (setup.go), the refill
-// (vole.go), the sessions' leases (lease.go), the coordinators' tokens (token.go)
-// and the renewal at a refresh (generation.go). Methods named ...Locked need the mutex.
+// Pool is safe for concurrent use. Methods named ...Locked need the mutex.
 type Pool struct {
-	host              *signer.Signer
-	bootID            uint64
-	setups, voleWaits prometheus.Counter
+	host    *signer.Signer
+	metrics metrics
 
 	mutex sync.Mutex
 	// effects run after the mutex is released, in order.
-	effects  []func()
-	links    [seat.Count]pairLink
-	leases   []*Lease
-	isClosed bool
-	generationState
+	effects   []func()
+	links     [seat.Count]pairLink
+	exchanges []*exchange
+	leases    []*Lease
+	isClosed  bool
+	// unreachable holds the peers to which the last message could not be sent, and that have sent none since.
+	unreachable, authorized seat.Set
+	pausedUntil             time.Time
+
+	// shardGenerations holds the generation of each shard's current epoch, and requiredGeneration
+	// the highest of those among shards with ECDSA keys.
+	shardGenerations                     map[uint32]uint64
+	activeGeneration, requiredGeneration uint64
+
+	sessions    decayingCount
+	lastUseTime time.Time
+	// sweepStepCount is 0 unless a sweep is scheduled. Its last step visited the seat at sweepOffset from this one.
+	sweepStepCount int
+	sweepOffset    seat.Index
 }
 
-// New returns a Pool without setups.
+// New returns an empty Pool.
 func New(host *signer.Signer) *Pool {
-	factory := promauto.With(host.Registerer)
-	p := &Pool{
-		host: host, bootID: wire.GenerateID(),
-		generationState: generationState{shardGenerations: map[uint32]uint64{}},
-		setups: factory.NewCounter(prometheus.CounterOpts{
-			Name: "dilmun_signing_ecdsa_setups_total", Help: "Directed OT setups that this member has completed.",
-		}),
-		voleWaits: factory.NewCounter(prometheus.CounterOpts{
-			Name: "dilmun_signing_ecdsa_waits_total", Help: "ECDSA sessions that waited for a VOLE or an OT setup.",
-		}),
-	}
+	p := &Pool{host: host, shardGenerations: map[uint32]uint64{}}
 	for peer := range p.links {
-		p.links[peer].failuresExpireAt = host.Scheduler.Now().Add((maxFailureBurst - initialFailureBurst) * failureInterval)
-		p.links[peer].setupLimiter = rate.NewLimiter(rate.Every(setupInterval), setupBurst)
+		p.links[peer] = pairLink{
+			ownIncarnation: wire.GenerateID(), startLimiter: rate.NewLimiter(startBudget, startBudget),
+			failuresExpireAt: host.Scheduler.Now().Add((maxFailureBurst - initialFailureBurst) * failureInterval),
+		}
 	}
+	p.registerMetrics()
 	return p
 }
 
@@ -188,194 +100,81 @@ func (p *Pool) addEffectLocked(effect func()) { p.effects = append(p.effects, ef
 
 func (p *Pool) getPeers() seat.Set { return seat.Full.Without(p.host.Seat) }
 
-// messagePrefix precedes each pairwise payload.
-var messagePrefix = (&wire.Message{Kind: wire.KindPairwise, Scheme: keyid.ECDSA}).Encode()
+func (p *Pool) getTime() time.Time { return p.host.Scheduler.Now() }
 
-// startMessage returns the headers of an encoded message, with the capacity for bodySize more bytes.
-func startMessage(kind byte, id wire.SetupID, bodySize int) []byte {
-	message := bufferpool.Get(len(messagePrefix) + pairHeaderSize + bodySize)[:0]
-	return append(append(append(message, messagePrefix...), kind), id[:]...)
+// ChangeGeneration implements signer.Protocol. Nothing is made for a generation before it is active.
+func (p *Pool) ChangeGeneration(prepared, active uint64) {
+	if prepared == active {
+		shard := p.host.Ring.GetPreparedShard()
+		p.updateState(func() { p.activateGenerationLocked(shard, active) })
+	}
 }
 
-func (p *Pool) sendDiscardLocked(to seat.Index, id wire.SetupID) {
-	p.addEffectLocked(func() { p.host.SendEncoded(to, startMessage(pairDiscard, id, 0)) })
-}
-
-// ReceivePairwise implements signer.PairwiseProtocol.
-func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
-	if len(payload) < pairHeaderSize || payload[0] < pairInvitation || payload[0] > pairDiscard {
-		p.host.InvalidMessages.Add(1)
+// activateGenerationLocked ends the sessions of the shard's previous epoch, and the
+// OT setups from which a later copy could compute the VOLEs of that epoch.
+func (p *Pool) activateGenerationLocked(shard uint32, generation uint64) {
+	if generation <= p.activeGeneration {
 		return
 	}
-	kind, id, body := payload[0], wire.SetupID(payload[1:]), payload[pairHeaderSize:]
+	p.activeGeneration, p.shardGenerations[shard] = generation, generation
+	p.requireShardLocked(shard)
+	p.revokeLeasesLocked(0, func(lease *Lease) bool { return lease.Shard == shard })
+	p.endExchangesLocked(func(e *exchange) bool { return e.servedShards[shard] })
+}
+
+// ObserveKeys implements keyring.KeyObserver, for the first ECDSA key of a shard.
+func (p *Pool) ObserveKeys(shard uint32) {
 	p.updateState(func() {
-		setup := p.findSetupLocked(from, id)
-		switch {
-		case p.isClosed:
-		case setup != nil:
-			p.dispatchPayloadLocked(setup, kind, body)
-		case kind == pairInvitation && (p.isBlockedLocked(from) || !p.links[from].setupLimiter.AllowN(p.host.Scheduler.Now(), 1)):
-			// A discard would make the peer invite again at once.
-		case kind == pairInvitation:
-			p.acceptInvitationLocked(from, id, body)
-		case kind != pairDiscard:
-			p.sendDiscardLocked(from, id)
+		// The group's first ECDSA key may sign at once, so it does not wait for a sweep.
+		if isFirst := p.requiredGeneration == 0; p.requireShardLocked(shard) && isFirst {
+			for peer := range p.getPeers().All() {
+				p.maintainLinkLocked(peer)
+			}
 		}
 	})
 }
 
-// dispatchPayloadLocked holds the legal moves. Any other message is a duplicate or invalid.
-func (p *Pool) dispatchPayloadLocked(setup *pairSetup, kind byte, body []byte) {
-	type move struct {
-		isReceiver bool
-		state      setupState
-		kind       byte
+// requireShardLocked raises requiredGeneration to that of a shard with ECDSA keys, and reports whether it has changed.
+func (p *Pool) requireShardLocked(shard uint32) bool {
+	if p.shardGenerations[shard] <= p.requiredGeneration || !p.host.Ring.HasKeys(shard, keyid.ECDSA) {
+		return false
 	}
-	switch (move{setup.isReceiver, setup.state, kind}) {
-	case move{false, setupDeferred, pairInvitation}, move{false, setupAwaiting, pairInvitation}:
-		if setup.parent != nil {
-			p.awaitParentLocked(setup)
-		} else {
-			p.sendSetupMessageLocked(setup)
-		}
-	case move{false, setupReady, pairSetupResponse}:
-		p.sendSetupMessageLocked(setup)
-	case move{true, setupInvited, pairSetupRequest}:
-		p.submitMessageLocked(setup, setupComputing, body, p.answerSetupRequest)
-	case move{false, setupAwaiting, pairSetupResponse}:
-		p.submitMessageLocked(setup, setupComputing, body, p.finishSetup)
-	case move{true, setupAwaiting, pairSetupReady}:
-		p.completeSetupLocked(setup)
-	case move{false, setupReady, pairVOLERequest}:
-		p.submitMessageLocked(setup, setupReady, body, p.answerVOLERequests)
-	case move{true, setupReady, pairVOLEResponse}:
-		p.submitMessageLocked(setup, setupReady, body, p.finishVOLEs)
-	case move{setup.isReceiver, setup.state, pairDiscard}:
-		p.removeSetupLocked(setup)
-		p.supplyLeasesLocked(setup.peer)
+	if p.requiredGeneration == 0 {
+		p.lastUseTime = p.getTime()
 	}
+	p.requiredGeneration = p.shardGenerations[shard]
+	p.scheduleSweepLocked(sweepDelay)
+	return true
 }
 
-// submitMessageLocked moves a setup to state and queues handleBody, unless body exceeds the
-// peer's memory budget. The transport reuses body, so handleBody gets a copy.
-func (p *Pool) submitMessageLocked(setup *pairSetup, state setupState, body []byte, handleBody func(*pairSetup, []byte) (answer []byte)) {
-	if !p.host.ChargeMemory(setup.peer, len(body)) {
-		return
-	}
-	setup.state = state
-	p.addEffectLocked(func() {
-		copied := append(bufferpool.Get(len(body))[:0], body...)
-		setup.serializer.SubmitTask(p.host.Scheduler, func() {
-			p.runTask(setup, func() []byte { return handleBody(setup, copied) })
-			p.host.ReleaseMemory(setup.peer, len(copied))
-			bufferpool.Put(copied)
-		})
-	})
+// eraseLinkLocked erases every setup and VOLE with a peer, in both directions.
+func (p *Pool) eraseLinkLocked(peer seat.Index) {
+	link := &p.links[peer]
+	link.received.eraseBatches(func(*batch) bool { return true })
+	link.sent.eraseBatches(func(*batch) bool { return true })
+	p.endExchangesLocked(func(e *exchange) bool { return e.getPartner(p.host.Seat) == peer })
+	link.isEstablished, link.helperFailureTime = false, time.Time{}
+	p.scheduleSweepLocked(sweepDelay)
 }
 
-func (p *Pool) submitTaskLocked(setup *pairSetup, task func() (message []byte)) {
-	p.addEffectLocked(func() { setup.serializer.SubmitTask(p.host.Scheduler, func() { p.runTask(setup, task) }) })
+// resetLinkLocked aborts every session in which a peer signs, and makes both members erase their link.
+func (p *Pool) resetLinkLocked(peer seat.Index) {
+	p.revokeLeasesLocked(seat.NewSet(peer), func(lease *Lease) bool { return lease.Peers.Has(peer) })
+	p.links[peer].ownIncarnation = wire.GenerateID()
+	p.eraseLinkLocked(peer)
+	p.sendMessageLocked(peer, kindHello, exchangeName{}, nil)
 }
 
-// runTask runs task unless the setup is destroyed, and sends the encoded message that it returns, if any.
-func (p *Pool) runTask(setup *pairSetup, task func() (message []byte)) {
-	var message []byte
-	if p.updateSetup(setup, nil, func() {}) {
-		erase.CallFrequent(func() { message = task() })
+// resetUnauthorizedLinksLocked covers the seats that have been frozen, have expired, or are being replaced.
+func (p *Pool) resetUnauthorizedLinksLocked() {
+	authorized := p.host.Ring.GetAuthorizedPeers() & p.getPeers()
+	for peer := range (p.authorized &^ authorized).All() {
+		p.resetLinkLocked(peer)
 	}
-	if message != nil && !p.host.SendEncoded(setup.peer, message) {
-		p.updateState(func() {
-			// The next session repeats a request at once, and so is served or aborted without a timeout.
-			setup.progressTime = time.Time{}
-			p.revokeWaitingLeasesLocked(setup.peer)
-		})
-	}
+	p.authorized = authorized
 }
 
-// updateSetup stores the result of a task. It fails the peer if err is not nil, and
-// otherwise runs change under the mutex. It reports whether the setup still existed.
-func (p *Pool) updateSetup(setup *pairSetup, err error, change func()) (isAlive bool) {
-	p.updateState(func() {
-		if err != nil {
-			p.failPeerLocked(setup.peer, err)
-		}
-		if isAlive = setup.state != setupDestroyed; isAlive {
-			change()
-		}
-	})
-	return isAlive
-}
-
-func (p *Pool) findSetupLocked(peer seat.Index, id wire.SetupID) *pairSetup {
-	for _, setup := range p.links[peer].setups {
-		if setup.id == id {
-			return setup
-		}
-	}
-	return nil
-}
-
-func (p *Pool) addSetupLocked(setup *pairSetup) {
-	link := &p.links[setup.peer]
-	sameRole := slices.DeleteFunc(slices.Clone(link.setups), func(other *pairSetup) bool { return other.isReceiver != setup.isReceiver })
-	if len(sameRole) == maxSetupCount {
-		p.destroySetupLocked(sameRole[0])
-	}
-	setup.servedShards = map[uint32]bool{}
-	link.setups = append(link.setups, setup)
-}
-
-// destroySetupLocked removes a setup and tells the peer.
-func (p *Pool) destroySetupLocked(setup *pairSetup) {
-	p.removeSetupLocked(setup)
-	p.sendDiscardLocked(setup.peer, setup.id)
-}
-
-func (p *Pool) destroySetupsLocked(peer seat.Index, isSelected func(*pairSetup) bool) {
-	for _, setup := range slices.Clone(p.links[peer].setups) {
-		if isSelected(setup) {
-			p.destroySetupLocked(setup)
-		}
-	}
-}
-
-// removeSetupLocked erases a setup and its unused VOLEs. A task that is using
-// the setup finishes first, and its result is dropped.
-func (p *Pool) removeSetupLocked(setup *pairSetup) {
-	link := &p.links[setup.peer]
-	link.setups = slices.DeleteFunc(link.setups, func(other *pairSetup) bool { return other == setup })
-	for _, output := range slices.Concat(setup.received, setup.reserved) {
-		output.Erase()
-	}
-	for _, output := range setup.sent {
-		output.Erase()
-	}
-	setup.state, setup.received, setup.reserved, setup.sent = setupDestroyed, nil, nil, nil
-	clear(setup.pairKey[:])
-	p.addEffectLocked(func() { setup.serializer.RunTask(setup.eraseTaskSecrets) })
-	if reverse := setup.reverse; reverse != nil && reverse.state == setupDeferred {
-		p.destroySetupLocked(reverse)
-	}
-}
-
-func (s *pairSetup) eraseTaskSecrets() {
-	if s.pendingSender != nil {
-		s.pendingSender.Erase()
-	}
-	if s.receiver != nil {
-		s.receiver.Erase()
-	}
-	if s.sender != nil {
-		s.sender.Erase()
-	}
-	for _, pending := range s.pending {
-		pending.Erase()
-	}
-	s.pending = nil
-}
-
-// FailPeer follows a failed pairwise check. It destroys every setup with the
-// peer, in both directions, and aborts every session in which the peer signs.
+// FailPeer follows a failed check that covers only the peer.
 func (p *Pool) FailPeer(peer seat.Index, cause error) {
 	p.updateState(func() { p.failPeerLocked(peer, cause) })
 }
@@ -383,28 +182,41 @@ func (p *Pool) FailPeer(peer seat.Index, cause error) {
 func (p *Pool) failPeerLocked(peer seat.Index, cause error) {
 	p.addEffectLocked(func() { p.host.FlagSigners(seat.NewSet(peer), cause.Error()) })
 	link := &p.links[peer]
-	if now := p.host.Scheduler.Now(); link.failuresExpireAt.Before(now) {
+	if now := p.getTime(); link.failuresExpireAt.Before(now) {
 		link.failuresExpireAt = now
 	}
 	link.failuresExpireAt = link.failuresExpireAt.Add(failureInterval)
-	p.destroySetupsLocked(peer, func(*pairSetup) bool { return true })
-	p.revokeLeasesLocked(seat.NewSet(peer), func(lease *Lease) bool { return lease.Peers.Has(peer) })
+	p.resetLinkLocked(peer)
 }
 
-// isBlockedLocked reports whether a peer has failed too many checks to get a new setup.
-func (p *Pool) isBlockedLocked(peer seat.Index) bool {
-	return p.links[peer].failuresExpireAt.Sub(p.host.Scheduler.Now()) > (maxFailureBurst-1)*failureInterval
+// FailHelpers follows a failed check on a VOLE from helpers, for which any of 6 members may be at fault.
+// Every member may hold more of its kind, so all change to OT.
+func (p *Pool) FailHelpers() {
+	p.metrics.helperFaults.Inc()
+	p.updateState(func() {
+		for peer := range p.getPeers().All() {
+			p.sendMessageLocked(peer, kindPause, exchangeName{}, nil)
+		}
+		p.pauseHelpersLocked()
+	})
+}
+
+func (p *Pool) pauseHelpersLocked() {
+	p.pausedUntil = p.getTime().Add(helperPause)
+	for peer := range p.getPeers().All() {
+		p.discardVOLEsLocked(peer, func(b *batch) bool { return b.origin.source == sourceHelpers })
+	}
+	p.endExchangesLocked(func(e *exchange) bool { return e.source == sourceHelpers && e.Receiver == p.host.Seat })
+	p.scheduleSweepLocked(sweepDelay)
 }
 
 // EraseSecrets erases all setups and VOLEs, and ends the pool.
 func (p *Pool) EraseSecrets() {
 	p.updateState(func() {
 		p.isClosed = true
-		p.host.Ring.SetPreparing(false)
 		for peer := range p.getPeers().All() {
-			for link := &p.links[peer]; len(link.setups) > 0; {
-				p.removeSetupLocked(link.setups[0])
-			}
+			p.eraseLinkLocked(peer)
 		}
+		p.endExchangesLocked(func(*exchange) bool { return true })
 	})
 }

@@ -1,0 +1,143 @@
+package volepool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// batch holds consecutive unused VOLEs of one exchange.
+type batch struct {
+	origin *exchange
+	// firstIndex is that of halves[0]. size is their number at first, whose memory the batch still holds, and 0 for a single.
+	firstIndex uint64
+	halves     []vole.Half
+	size       int
+	storeTime  time.Time
+}
+
+func (b *batch) getFirstID() wire.VOLEID {
+	return wire.VOLEID{Exchange: b.origin.ID, Index: b.firstIndex}
+}
+
+// splitFirst moves the first VOLE into a batch of its own.
+func (b *batch) splitFirst() *batch {
+	single := &batch{origin: b.origin, firstIndex: b.firstIndex, halves: []vole.Half{b.halves[0]}, storeTime: b.storeTime}
+	b.halves[0].Erase()
+	b.firstIndex, b.halves = b.firstIndex+1, b.halves[1:]
+	return single
+}
+
+// stock holds this member's halves of the VOLEs with one peer, in one role. Both lists are in order of age.
+type stock struct {
+	batches []*batch
+	// singles holds R's VOLEs that only a token can claim, or those of S that a later one has overtaken.
+	singles []*batch
+}
+
+// findBatch returns the batch that contains an unused VOLE, or nil.
+func findBatch(batches []*batch, id wire.VOLEID) *batch {
+	for _, b := range slices.Backward(batches) {
+		if b.origin.ID == id.Exchange && id.Index-b.firstIndex < uint64(len(b.halves)) {
+			return b
+		}
+	}
+	return nil
+}
+
+func (s *stock) findVOLE(id wire.VOLEID) *batch {
+	if single := findBatch(s.singles, id); single != nil {
+		return single
+	}
+	return findBatch(s.batches, id)
+}
+
+// findExchange returns an exchange from which an unused VOLE remains, or nil.
+func (s *stock) findExchange(id uint64) *exchange {
+	for _, b := range slices.Concat(s.batches, s.singles) {
+		if b.origin.ID == id {
+			return b.origin
+		}
+	}
+	return nil
+}
+
+// takeVOLE removes the VOLE at an index of b, and returns it in a batch of its own.
+func (s *stock) takeVOLE(b *batch, index uint64) *batch {
+	for b.firstIndex < index {
+		s.addSingle(b.splitFirst(), 2*maxTokenCount)
+	}
+	taken := b.splitFirst()
+	if list := &s.batches; len(b.halves) == 0 {
+		if b.size == 0 {
+			list = &s.singles
+		}
+		*list = slices.DeleteFunc(*list, func(other *batch) bool { return other == b })
+	}
+	return taken
+}
+
+// addBatch returns the argument for eraseBatches that selects the oldest batches beyond the limits.
+func (s *stock) addBatch(added *batch, maxSize, maxCount int, maxAge time.Duration) (isSurplus func(*batch) bool) {
+	s.batches = append(s.batches, added)
+	size, count := s.sumSizes(time.Time{}), len(s.batches)
+	return func(b *batch) bool {
+		size, count = size-b.size, count-1
+		return b.size > 0 && (size >= maxSize || count >= maxCount) || added.storeTime.Sub(b.storeTime) > maxAge
+	}
+}
+
+// addSingle erases the oldest single beyond maxCount.
+func (s *stock) addSingle(single *batch, maxCount int) {
+	if s.singles = append(s.singles, single); len(s.singles) > maxCount {
+		clear(s.singles[0].halves)
+		s.singles = s.singles[1:]
+	}
+}
+
+// countVOLEs returns the number of VOLEs in batches that may serve a generation.
+func (s *stock) countVOLEs(minGeneration uint64) (count int) {
+	for _, b := range s.batches {
+		if b.origin.generation >= minGeneration {
+			count += len(b.halves)
+		}
+	}
+	return count
+}
+
+// sumSizes returns the size of the batches that were stored after a time.
+func (s *stock) sumSizes(after time.Time) (size int) {
+	for _, b := range s.batches {
+		if b.storeTime.After(after) {
+			size += b.size
+		}
+	}
+	return size
+}
+
+// eraseBatches calls isSelected for the batches in order of age, and then for the singles.
+func (s *stock) eraseBatches(isSelected func(*batch) bool) {
+	eraseSelected := func(b *batch) bool {
+		isErased := isSelected(b)
+		if isErased {
+			clear(b.halves)
+		}
+		return isErased
+	}
+	s.batches = slices.DeleteFunc(s.batches, eraseSelected)
+	s.singles = slices.DeleteFunc(s.singles, eraseSelected)
+}
+
+// truncateExchange erases the VOLEs of an exchange from an index on.
+func (s *stock) truncateExchange(id, index uint64) {
+	s.eraseBatches(func(b *batch) bool {
+		if b.origin.ID == id {
+			keptCount := min(max(index, b.firstIndex)-b.firstIndex, uint64(len(b.halves)))
+			clear(b.halves[keptCount:])
+			b.halves = b.halves[:keptCount]
+		}
+		return len(b.halves) == 0
+	})
+}

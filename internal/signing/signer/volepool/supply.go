@@ -1,0 +1,213 @@
+package volepool
+
+import (
+	"math"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const (
+	// R keeps minDepth unused VOLEs per peer, and as many more as the sessions of about the
+	// last demandPeriod have used, which outlasts a slow refill. OT makes at most maxOTDepth.
+	minDepth     = 4
+	maxOTDepth   = 128
+	demandPeriod = 500 * time.Millisecond
+	// A batch from helpers shares 11 key exchanges among at least minBatchSize VOLEs, and among batchFactor times the demand or the reserve.
+	minBatchSize = 32
+	batchFactor  = 8
+	// The reserve serves while a member is away. It has a VOLE per peer for each session of about the last
+	// reservePeriod. Refreshes bar it from more and more shards, so it is replaced after twice that time.
+	reservePeriod  = 5 * time.Minute
+	maxReserveSize = 1 << 15
+	// A new batch makes R erase those beyond maxBatchCount or maxBatchAge.
+	maxBatchCount = 512
+	maxBatchAge   = 6 * reservePeriod
+	// A batch is late after helperDelay, and the next follows a failed one after retryInterval.
+	helperDelay   = 250 * time.Millisecond
+	retryInterval = time.Second
+	// A sweep begins after sweepDelay, when the peers have applied the same refresh. It visits one peer
+	// per sweepInterval, which leaves CPU time for signing.
+	sweepDelay    = 200 * time.Millisecond
+	sweepInterval = 40 * time.Millisecond
+)
+
+// decayingCount counts events with a weight that decays exponentially.
+type decayingCount struct {
+	count float64
+	time  time.Time
+}
+
+func (c *decayingCount) addEvents(count float64, now time.Time, period time.Duration) int {
+	c.count, c.time = c.count*math.Exp(-now.Sub(c.time).Abs().Seconds()/period.Seconds())+count, now
+	return int(c.count)
+}
+
+func (p *Pool) getOwnReserveSizeLocked() int {
+	return min(p.sessions.addEvents(0, p.getTime(), reservePeriod), maxReserveSize)
+}
+
+// measureReserveLocked follows the peer's sessions too, because this member may have just started, or may be idle until another fails.
+func (p *Pool) measureReserveLocked(peer seat.Index) (size, targetSize int) {
+	link := &p.links[peer]
+	return link.received.sumSizes(p.getTime().Add(-2 * reservePeriod)), max(p.getOwnReserveSizeLocked(), link.peerReserveSize)
+}
+
+func (p *Pool) areHelpersAvailableLocked() bool {
+	return p.unreachable == 0 && !p.getTime().Before(p.pausedUntil)
+}
+
+func (p *Pool) needsOTLocked(peer seat.Index) bool {
+	return !p.areHelpersAvailableLocked() || !p.links[peer].helperFailureTime.IsZero()
+}
+
+// refillStockLocked starts the work that the demand for a peer's VOLEs of a generation needs.
+func (p *Pool) refillStockLocked(peer seat.Index, minGeneration uint64) {
+	link := &p.links[peer]
+	count, demand := link.received.countVOLEs(minGeneration), link.demand.addEvents(0, p.getTime(), demandPeriod)
+	if count < minBatchSize/2+demand {
+		p.requestBatchLocked(peer)
+	}
+	// Unless the stock is half empty, a new setup waits for the sweep.
+	if depth := min(minDepth+demand, maxOTDepth); count < depth && p.needsOTLocked(peer) && (link.exchanges[sourceOT] != nil || count <= depth/2) {
+		p.requestOTLocked(peer, minGeneration, depth-count, min(depth/2, otBatchSize))
+	}
+}
+
+// requestBatchLocked asks the helpers, unless they are busy with this pair or have just failed.
+func (p *Pool) requestBatchLocked(peer seat.Index) {
+	link, now := &p.links[peer], p.getTime()
+	if p.isClosed || link.exchanges[sourceHelpers] != nil || !p.areHelpersAvailableLocked() || now.Sub(link.helperFailureTime) < retryInterval {
+		return
+	}
+	count := batchFactor * link.demand.addEvents(0, now, demandPeriod)
+	if size, targetSize := p.measureReserveLocked(peer); size < targetSize {
+		count = batchFactor * targetSize
+	}
+	e := p.startExchangeLocked(peer, min(max(count, minBatchSize), assisted.MaxCount))
+	p.host.Scheduler.AfterFunc(helperDelay, func() {
+		p.updateState(func() {
+			if !e.isEnded {
+				link.helperFailureTime = p.getTime()
+				p.supplyLeasesLocked(peer)
+				p.maintainLinkLocked(peer)
+			}
+		})
+	})
+}
+
+// requestOTLocked brings missingCount VOLEs in flight, on a setup that may serve minGeneration.
+func (p *Pool) requestOTLocked(peer seat.Index, minGeneration uint64, missingCount, batchSize int) {
+	e := p.links[peer].exchanges[sourceOT]
+	if e != nil && (e.isObsolete || e.generation < minGeneration) {
+		// Ending it earlier would let frequent refreshes prevent every VOLE.
+		if e.isObsolete = true; e.storedCount != e.requestedCount {
+			return
+		}
+		p.endExchangeLocked(e)
+		e = nil
+	}
+	if e == nil && !p.isClosed && !p.isBlockedLocked(peer) {
+		e, missingCount = p.startExchangeLocked(peer, 0), max(missingCount, batchSize)
+	}
+	if e == nil {
+		p.revokeWaitingLeasesLocked(peer)
+		return
+	}
+	if count := (min(missingCount, maxInFlightCount) - int(e.requestedCount-e.storedCount)) / batchSize * batchSize; count > 0 {
+		e.requestedCount += uint64(count)
+		p.submitStepLocked(e, func() ([]assisted.Message, []vole.Half, error) {
+			return e.party.(*otParty).requestVOLEs(count), nil, nil
+		}, false)
+	}
+}
+
+func (p *Pool) storeHalvesLocked(e *exchange, halves []vole.Half) {
+	peer, now := e.getPartner(p.host.Seat), p.getTime()
+	link, stored := &p.links[peer], &batch{origin: e, firstIndex: e.storedCount, halves: halves, size: len(halves), storeTime: now}
+	e.storedCount += uint64(len(halves))
+	if e.Sender == p.host.Seat {
+		// The limits of S are wider, so that it has what R names.
+		link.sent.eraseBatches(link.sent.addBatch(stored, maxReserveSize+8*assisted.MaxCount, 2*maxBatchCount, 2*maxBatchAge))
+	} else {
+		_, targetSize := p.measureReserveLocked(peer)
+		p.discardVOLEsLocked(peer, link.received.addBatch(stored, targetSize+2*assisted.MaxCount, maxBatchCount, maxBatchAge))
+		if link.isEstablished = true; e.source == sourceHelpers {
+			link.helperFailureTime = time.Time{}
+			p.scheduleSweepLocked(sweepInterval)
+		} else if stored.firstIndex == 0 {
+			p.metrics.setups.Inc()
+		}
+	}
+	p.supplyLeasesLocked(peer)
+}
+
+// discardVOLEsLocked erases batches of R, and lets S erase those from helpers. The others are small.
+func (p *Pool) discardVOLEsLocked(peer seat.Index, isSelected func(*batch) bool) {
+	p.links[peer].received.eraseBatches(func(b *batch) bool {
+		isErased := isSelected(b)
+		if isErased && b.size > 0 && b.origin.source == sourceHelpers {
+			p.sendEndLocked(b.origin.exchangeName, b.firstIndex)
+		}
+		return isErased
+	})
+}
+
+// demoteExchangeLocked bars an exchange from a shard's epoch, which S had not applied when the exchange began.
+func (p *Pool) demoteExchangeLocked(peer seat.Index, id uint64, shard uint32, epoch uint64) {
+	link := &p.links[peer]
+	e := link.received.findExchange(id)
+	if setup := link.exchanges[sourceOT]; setup != nil && setup.ID == id {
+		e = setup
+	}
+	if share, err := p.host.Ring.DescribeShare(keyid.ID{Shard: shard}); e != nil && err == nil && share.Epoch == epoch {
+		e.generation = min(e.generation, share.MinGeneration-1)
+		p.refillStockLocked(peer, share.MinGeneration)
+	}
+}
+
+// scheduleSweepLocked makes a sweep visit every peer. The delay applies unless one is scheduled.
+func (p *Pool) scheduleSweepLocked(delay time.Duration) {
+	if p.sweepStepCount == 0 && !p.isClosed && p.requiredGeneration != 0 {
+		p.host.Scheduler.AfterFunc(delay, p.runSweepStep)
+	} else if p.sweepStepCount == 0 {
+		return
+	}
+	p.sweepStepCount = seat.Count - 1
+}
+
+func (p *Pool) runSweepStep() {
+	p.updateState(func() {
+		p.resetUnauthorizedLinksLocked()
+		p.sweepOffset = p.sweepOffset%(seat.Count-1) + 1
+		p.maintainLinkLocked((p.host.Seat + p.sweepOffset) % seat.Count)
+		if p.sweepStepCount--; p.sweepStepCount > 0 {
+			p.host.Scheduler.AfterFunc(sweepInterval, p.runSweepStep)
+		} else if !p.isIdleLocked() && p.getPeers().Filter(p.needsOTLocked) != 0 {
+			p.scheduleSweepLocked(retryInterval)
+		}
+	})
+}
+
+func (p *Pool) isIdleLocked() bool { return p.getTime().Sub(p.lastUseTime) > reservePeriod }
+
+// maintainLinkLocked does the work that no session waits for: it keeps VOLEs for every shard,
+// and either the reserve or, so that its end delays nothing, an OT setup.
+func (p *Pool) maintainLinkLocked(peer seat.Index) {
+	if p.unreachable.Has(peer) {
+		p.sendMessageLocked(peer, kindHello, exchangeName{}, nil)
+		return
+	}
+	link := &p.links[peer]
+	count := link.received.countVOLEs(p.requiredGeneration)
+	size, targetSize := p.measureReserveLocked(peer)
+	if count < minBatchSize/2 || size < targetSize || !link.helperFailureTime.IsZero() {
+		p.requestBatchLocked(peer)
+	}
+	if p.needsOTLocked(peer) && !p.isIdleLocked() {
+		p.requestOTLocked(peer, p.requiredGeneration, minDepth-count, minDepth)
+	}
+}
