@@ -318,3 +318,18 @@ The specified behaviour has changed: a member that was away too long expires, ev
 | --- | --- | --- |
 | `TestHelloIsRefusedOnlyIfItsClientHasClosed`, and in TypeScript "a resumed member skips the key exchange for a client that has left" | The rule is gone: it did not end the outage. A busy listener now drops every connection that has waited 300 ms. | `TestConnectionThatHasWaitedTooLongIsDroppedOnlyByABusyListener`, `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` |
 | `TestRefusalsBeyondTheirShareAreHeld` | The specified behaviour changed: a refusal is prompt. A held one closes an HTTP/1.1 connection. | The second test above requires prompt answers. |
+
+## One stock with two sources of VOLEs
+
+The tests of `volepool` read its private state, so all were ported. These changed in more than that.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestReverseSetupAndItsParentBothExtend`, `TestAlteredReverseSetupIsRejected`, `TestECDSAAlteredReverseRequestErasesBothDirections`, `TestECDSAParentIsErasedWithItsReverseSetup`, `TestECDSAPreparationDoesNotWaitForSilentPeer` | Deleted. | Reverse and prepared setups are deleted. `TestSetupIsErasedAtTheRefreshOfAShardThatItHasServed` covers the erasure. |
+| `TestECDSAPreparedRefreshHasNoPause` | Now `TestRefreshDelaysItsShardByOneExchange`. | **Weaker, as specified:** a request in the first 0.5 s after its own shard's refresh may take 10 message delays instead of 4. |
+| `TestECDSARenewalRunsBaseOTsOncePerPair`, `TestECDSAIdleGroupStopsRenewing` | The first is now `TestHealthyGroupMakesNoSetup`. The second expects 12 setups instead of 6, and idles for 5 minutes instead of 1. | The specified behaviour changed. |
+| `TestECDSASessionRecoversEachLostRenewalMessage` | It loses each of 6 kinds instead of 4, after the refresh. The request follows 1.5 s later instead of 1 s, with the same bound. | **Weaker in time:** a lost message now ends its setup after 1 s. It was repeated after 0.2 s. |
+| `TestECDSAStolenTicketsAndTokensDoNotSignAfterARefresh`, `TestECDSASenderRefusesSetupOfWrongGeneration` | The VOLEs must not serve the shard, but are no longer erased. | Unused VOLEs stay for other shards. `TestRule2CopiedVOLEServesNoLaterEpoch` adds the attack. |
+| `TestECDSAEachAlteredPairwiseField`, `TestECDSAEachAlteredSessionField`, `TestECDSAEachAlteredFieldOfStartAndOffer` | They alter the new fields. A skipped sequence number of a VOLE request ends the setup, and is no fault. | Every field is still altered. A gap is what a lost message causes. |
+| `TestECDSAPairKeyIsNotOlderThanItsGeneration`, `TestCoordinatorCannotEraseASetup`, `TestECDSAHoardedTokensAreBounded` | The same property in the new mechanism: a shard's first ECDSA key, a VOLE too old for one signer's shard, the bound on batches. | As strict. |
+| The tests of restart, burst, refresh, close, an unreliable network and concurrency | They run with each source. | Stricter. |

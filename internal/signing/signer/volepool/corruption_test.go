@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -25,14 +26,14 @@ const targetSeat, corruptSeat seat.Index = 0, 1
 type alteration struct {
 	name       string
 	kind       wire.Kind
-	firstByte  byte
+	firstByte  assisted.Kind
 	offset     int
 	isPairwise bool
 }
 
 func (a alteration) alterMessage(e *signingtest.Envelope) bool {
 	isSelected := e.From == corruptSeat && e.To == targetSeat && e.Kind == a.kind && e.Scheme == keyid.ECDSA &&
-		len(e.Payload) > a.offset && (a.kind == wire.KindReply || e.Payload[0] == a.firstByte)
+		len(e.Payload) > a.offset && (a.kind == wire.KindReply || e.Payload[0] == byte(a.firstByte))
 	if isSelected {
 		e.Payload[(a.offset+len(e.Payload))%len(e.Payload)] ^= 1
 	}
@@ -69,7 +70,7 @@ func listSessionAlterations() (alterations []alteration) {
 		for offset := range size {
 			if name, isEnd := ends[offset]; isEnd {
 				label := fmt.Sprintf("%s/%s", reflect.TypeOf(message).Name(), name)
-				alterations = append(alterations, alteration{label, kind, byte(round), offset, slices.Contains(pairwiseFields, name)})
+				alterations = append(alterations, alteration{label, kind, assisted.Kind(round), offset, slices.Contains(pairwiseFields, name)})
 			}
 		}
 	}
@@ -81,41 +82,44 @@ func listSessionAlterations() (alterations []alteration) {
 func listPairAlterations() (alterations []alteration) {
 	responseSize, requestSize := vole.ResponseSize, vole.RequestSize
 	for _, field := range []struct {
-		kind       byte
+		kind       assisted.Kind
 		name       string
 		offset     int
 		isPairwise bool
 	}{
-		{pairInvitation, "BootID", 0, false},
-		{pairInvitation, "IsPrepared", 8, false},
-		{pairInvitation, "Shard", 12, false},
-		{pairSetupRequest, "FirstPoint", 1, true},
-		{pairSetupRequest, "SecondPoint", 66, true},
-		{pairSetupResponse, "Echo", 0, false},
-		{pairSetupResponse, "B", requestEchoSize + 1, true},
-		{pairSetupResponse, "Sum0", -128 - pairHeaderSize, true},
-		{pairSetupResponse, "Sum1", -96 - pairHeaderSize, true},
-		{pairSetupResponse, "TagSum", -64 - pairHeaderSize, true},
-		{pairSetupResponse, "Proof", -32 - pairHeaderSize, true},
-		{pairVOLERequest, "Sequence", 6, true},
-		{pairVOLERequest, "Correction", 8, true},
-		{pairVOLERequest, "ChoiceHash", requestSize - 48, true},
-		{pairVOLERequest, "ColumnDigest", requestSize - 32, true},
-		{pairVOLEResponse, "Sequence", 6, false},
-		{pairVOLEResponse, "Salt", 8, true},
-		{pairVOLEResponse, "TreeSum", 8 + 16, true},
-		{pairVOLEResponse, "Correction0", 8 + 400, true},
-		{pairVOLEResponse, "Correction1", 8 + 432, true},
-		{pairVOLEResponse, "Correction2", 8 + 464, true},
-		{pairVOLEResponse, "Eta", 8 + responseSize - 64, true},
-		{pairVOLEResponse, "MuDigest", 8 + responseSize - 32, true},
+		{kindSetupRequest, "FirstPoint", 1, true},
+		{kindSetupRequest, "SecondPoint", 66, true},
+		{kindSetupResponse, "Echo", 0, false},
+		{kindSetupResponse, "B", requestEchoSize + 1, true},
+		{kindSetupResponse, "Sum0", -128 - headerSize, true},
+		{kindSetupResponse, "Sum1", -96 - headerSize, true},
+		{kindSetupResponse, "TagSum", -64 - headerSize, true},
+		{kindSetupResponse, "Proof", -32 - headerSize, true},
+		{kindVOLERequest, "Sequence", 6, false},
+		{kindVOLERequest, "Correction", 8, true},
+		{kindVOLERequest, "ChoiceHash", requestSize - 48, true},
+		{kindVOLERequest, "ColumnDigest", requestSize - 32, true},
+		{kindVOLEResponse, "Sequence", 6, false},
+		{kindVOLEResponse, "Salt", 8, true},
+		{kindVOLEResponse, "TreeSum", 8 + 16, true},
+		{kindVOLEResponse, "Correction0", 8 + 400, true},
+		{kindVOLEResponse, "Correction1", 8 + 432, true},
+		{kindVOLEResponse, "Correction2", 8 + 464, true},
+		{kindVOLEResponse, "Eta", 8 + responseSize - 64, true},
+		{kindVOLEResponse, "MuDigest", 8 + responseSize - 32, true},
+		{kindGadgetSeeds, "Sequence", 6, false},
+		{kindGadgetSeeds, "Seed", 8, false},
 	} {
 		name := fmt.Sprintf("%d/%s", field.kind, field.name)
-		alterations = append(alterations, alteration{name, wire.KindPairwise, field.kind, pairHeaderSize + field.offset, field.isPairwise})
+		alterations = append(alterations, alteration{name, wire.KindPairwise, field.kind, headerSize + field.offset, field.isPairwise})
 	}
-	for kind := byte(pairInvitation); kind <= pairDiscard; kind++ {
-		for offset, name := range []string{"Kind", "SetupID"} {
-			alterations = append(alterations, alteration{fmt.Sprintf("%d/%s", kind, name), wire.KindPairwise, kind, offset, false})
+	ends := map[int]string{}
+	listFieldEnds(ends, "", reflect.TypeFor[header](), 0)
+	for kind := kindInvitation; kind <= kindEnd; kind++ {
+		for offset := range headerSize {
+			if name := ends[offset]; name == "Kind" || name == "ID" || name != "" && kind == kindInvitation {
+				alterations = append(alterations, alteration{fmt.Sprintf("%d/%s", kind, name), wire.KindPairwise, kind, offset, false})
+			}
 		}
 	}
 	return alterations
@@ -132,11 +136,11 @@ func TestECDSAEachAlteredSessionField(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners.With(4))
 	g.AdvanceTime(maxFailureBurst * failureInterval)
 	alterations := listSessionAlterations()
-	require.Len(t, alterations, 20)
+	require.Len(t, alterations, 18)
 	for _, a := range alterations {
 		g.Intercept = nil
 		preferSigners(g)
-		require.Equal(t, signingtest.FirstSigners, g.RequireECDSA(targetSeat).Signers)
+		require.Equal(t, signingtest.FirstSigners, g.RequireECDSA(targetSeat).Signers, a.name)
 		g.AdvanceTime(time.Second)
 		affected := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
 		honest := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(2, 3))
@@ -172,24 +176,24 @@ func TestECDSAEachAlteredPairwiseField(t *testing.T) {
 	members := signingtest.FirstSigners.With(4)
 	g := newECDSAGroup(t, 1, members)
 	g.AdvanceTime(maxFailureBurst * failureInterval)
-	pool := getPool(g, targetSeat)
 	for _, a := range listPairAlterations() {
-		var affected []*pairSetup
+		var affected []testSetup
 		alteredCount, faultCount := 0, int(g.Services[targetSeat].Coordinator.Counters.Faults[corruptSeat].Load())
 		g.Intercept = func(e *signingtest.Envelope) bool {
 			if a.alterMessage(e) {
 				alteredCount++
-				if setup := pool.findSetupLocked(corruptSeat, wire.SetupID(e.Payload[1:])); setup != nil && len(affected) == 0 {
-					affected = append(affected, setup)
+				if len(affected) == 0 {
+					affected = listSetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
 				}
 			}
 			return true
 		}
 		// The request must then create the pair's setups.
 		for _, pair := range [][2]seat.Index{{corruptSeat, targetSeat}, {targetSeat, corruptSeat}} {
-			getPool(g, pair[0]).updateState(func() {
-				getPool(g, pair[0]).destroySetupsLocked(pair[1], func(*pairSetup) bool { return true })
-			})
+			pool := getPool(g, pair[0])
+			pool.updateState(func() { pool.eraseLinkLocked(pair[1]) })
+			// The request must wait for them, although another set could sign.
+			pool.links[pair[1]].isEstablished = true
 		}
 		preferSigners(g)
 		outcome := g.RequireECDSA(targetSeat)
@@ -199,7 +203,7 @@ func TestECDSAEachAlteredPairwiseField(t *testing.T) {
 			require.NotEmpty(t, affected, a.name)
 			requireErased(t, affected)
 			// A change to a point may fail the check of the corrupt seat's own sender instead.
-			if a.firstByte != pairSetupRequest {
+			if a.firstByte != kindSetupRequest {
 				require.Greater(t, int(g.Services[targetSeat].Coordinator.Counters.Faults[corruptSeat].Load()), faultCount, a.name)
 			}
 		}
@@ -222,23 +226,24 @@ func TestECDSAFailedOTCheckAbortsRunningSessions(t *testing.T) {
 	running := slices.Clone(getPool(g, targetSeat).leases)
 	require.Len(t, running, 1)
 
-	sender := affected[slices.IndexFunc(affected, func(setup *pairSetup) bool { return !setup.isReceiver })]
-	request := wire.AppendUint64s(make([]byte, 0, vole.RequestSize), sender.sender.GetSequence())
-	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(buildPairHeader(pairVOLERequest, sender.id), request[:cap(request)]...))
+	half, batches := running[0].Pairs[corruptSeat].Received, listBatches(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
+	sender := findSenderSetup(affected)
+	request := wire.AppendUint64s(make([]byte, 0, vole.RequestSize), sender.secrets.sender.GetSequence())
+	injectMessage(g, kindVOLERequest, sender.exchangeName, request[:cap(request)])
 	g.AdvanceTime(0)
 	g.AdvanceTime(0)
 	requireErased(t, affected)
 	require.Empty(t, getPool(g, targetSeat).leases)
-	require.Zero(t, *running[0].Received[corruptSeat])
+	require.Zero(t, *half)
+	requireErasedBatches(t, batches)
 }
 
 func TestECDSAInvitationsAreBounded(t *testing.T) {
 	g := newECDSAGroup(t, 1, seat.NewSet(targetSeat))
-	pool := getPool(g, targetSeat)
 	for i := range 100 {
-		pool.ReceivePairwise(corruptSeat, wire.AppendFixed(buildPairHeader(pairInvitation, wire.SetupID{byte(i)}), invitation{BootID: 1}))
+		injectMessage(g, kindInvitation, exchangeName{Receiver: corruptSeat, Sender: targetSeat, ID: uint64(i)}, nil)
 		g.AdvanceTime(0)
-		require.LessOrEqual(t, len(pool.links[corruptSeat].setups), 2*maxSetupCount)
+		require.LessOrEqual(t, len(listSetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))), 2)
 	}
 }
 
@@ -246,10 +251,13 @@ func TestECDSAInvitationsAreBounded(t *testing.T) {
 // have just started, which covers every decoder in the state that reads it.
 func FuzzECDSAPayloads(f *testing.F) {
 	f.Add(uint8(0), uint32(3), []byte{0xff}, false)
-	f.Add(uint8(7), uint32(20), []byte{pairVOLEResponse}, true)
+	f.Add(uint8(7), uint32(20), []byte{byte(kindVOLEResponse)}, true)
+	f.Add(uint8(130), uint32(1), []byte{0xff}, false)
 	f.Fuzz(func(t *testing.T, messageIndex uint8, offset uint32, patch []byte, isTruncated bool) {
 		g := newECDSAGroup(t, 1, 0)
-		g.Killed = seat.Full &^ signingtest.FirstSigners
+		if g.Killed = 0; messageIndex < 128 {
+			g.Killed = seat.Full &^ signingtest.FirstSigners
+		}
 		seenCount := 0
 		g.Intercept = func(e *signingtest.Envelope) bool {
 			if e.From == corruptSeat && e.To == targetSeat && e.Scheme == keyid.ECDSA && len(e.Payload) > 0 {

@@ -9,21 +9,31 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 )
 
 func TestLocalTasksAndMessageHandlersRunUnderErasure(t *testing.T) {
 	g := signingtest.NewGroup(t, 1)
-	pool, setup := New(g.Services[0].Signer), &pairSetup{peer: 1, state: setupReady}
-	var isErasing []bool
-	recordErasure := func() []byte {
-		isErasing = append(isErasing, secret.Enabled())
-		return nil
-	}
+	pool := New(g.Services[0].Signer)
+	recorder := new(erasureRecorder)
+	e := &exchange{party: recorder}
 	pool.updateState(func() {
-		pool.submitTaskLocked(setup, recordErasure)
-		pool.submitMessageLocked(setup, setupReady, []byte{0}, func(*pairSetup, []byte) []byte { return recordErasure() })
+		pool.submitStepLocked(e, func() ([]assisted.Message, []vole.Half, error) { return recorder.HandleMessage(0, 0, nil) }, false)
+		pool.submitMessageLocked(e, 1, 0, []byte{0})
 	})
 	g.AdvanceTime(time.Millisecond)
-	require.Equal(t, []bool{true, true}, isErasing)
+	require.Equal(t, []bool{true, true}, recorder.isErasing)
+}
+
+type erasureRecorder struct {
+	party
+	isErasing []bool
+}
+
+func (r *erasureRecorder) HandleMessage(seat.Index, assisted.Kind, []byte) ([]assisted.Message, []vole.Half, error) {
+	r.isErasing = append(r.isErasing, secret.Enabled())
+	return nil, nil, assisted.ErrInvalid
 }

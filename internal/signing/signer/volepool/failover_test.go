@@ -69,7 +69,7 @@ func TestECDSARefillResumesWithItsConnection(t *testing.T) {
 		g.AdvanceTime(10 * time.Millisecond)
 	}
 	g.IsDisconnected = nil
-	require.Less(t, g.AwaitECDSA(outcome).Latency, repeatInterval/2)
+	require.Less(t, g.AwaitECDSA(outcome).Latency, 100*time.Millisecond)
 }
 
 // Three members return without setups, and each declines one attempt for another reason first.
@@ -93,7 +93,7 @@ func TestECDSAAvoidsMembersWithoutSetupsAfterAnyNumberOfAttempts(t *testing.T) {
 	}
 	require.NotZero(t, declined)
 	for index := range seat.Full.All() {
-		require.Zero(t, readCounter(getPool(g, index).voleWaits))
+		require.Zero(t, countWaits(g, index))
 	}
 }
 

@@ -37,36 +37,83 @@ func getPool(g *signingtest.Group, index seat.Index) *Pool {
 	return g.Services[index].Signer.GetProtocol(keyid.ECDSA).(interface{ getPool() *Pool }).getPool()
 }
 
-// listReadySetups returns the ready setups that the members hold with the peers.
-func listReadySetups(g *signingtest.Group, members, peers seat.Set) (setups []*pairSetup) {
-	for member := range members.All() {
-		for peer := range peers.All() {
-			setups = append(setups, getPool(g, member).links[peer].setups...)
-		}
-	}
-	return slices.DeleteFunc(setups, func(setup *pairSetup) bool { return setup.state != setupReady })
+// testSetup keeps the party of an OT setup after its end.
+type testSetup struct {
+	*exchange
+	secrets *otParty
 }
 
-func requireErased(t *testing.T, setups []*pairSetup) {
+// listSetups returns the OT setups that the members hold with the peers.
+func listSetups(g *signingtest.Group, members, peers seat.Set) (setups []testSetup) {
+	for member := range members.All() {
+		for _, e := range getPool(g, member).exchanges {
+			if secrets, isOT := e.party.(*otParty); isOT && peers.Has(e.getPartner(member)) {
+				setups = append(setups, testSetup{e, secrets})
+			}
+		}
+	}
+	return setups
+}
+
+func listReadySetups(g *signingtest.Group, members, peers seat.Set) []testSetup {
+	return slices.DeleteFunc(listSetups(g, members, peers), func(setup testSetup) bool { return setup.storedCount == 0 })
+}
+
+func requireErased(t *testing.T, setups []testSetup) {
 	t.Helper()
 	for _, setup := range setups {
-		require.Equal(t, setupDestroyed, setup.state)
-		require.Empty(t, setup.pending)
-		require.Zero(t, len(setup.sent)+len(setup.received)+len(setup.reserved))
-		require.Zero(t, setup.pairKey)
-		var err error
-		if setup.pendingSender != nil {
-			_, err = setup.pendingSender.Finish(nil)
+		require.True(t, setup.isEnded)
+		require.Nil(t, setup.party)
+		o := setup.secrets
+		require.Zero(t, o.pairKey)
+		var errs []error
+		addError := func(_ any, err error) { errs = append(errs, err) }
+		for _, pending := range o.requested {
+			addError(pending.Finish(nil))
+		}
+		for _, pending := range o.responded {
+			addError(pending.Finish(nil))
+		}
+		if o.pendingSender != nil {
+			addError(o.pendingSender.Finish(nil))
+		}
+		if o.receiver != nil {
+			addError(o.receiver.Extend(nil, nil))
+		} else if o.sender != nil {
+			addError(nil, o.sender.Extend(nil, nil))
+		}
+		for _, err := range errs {
 			require.ErrorIs(t, err, softspoken.ErrErased)
 		}
-		if setup.receiver != nil {
-			_, _, err = vole.Start(nil, setup.receiver)
-		} else if setup.sender != nil {
-			_, _, err = vole.Respond(nil, setup.sender, nil)
-		} else {
-			continue
+	}
+}
+
+// listBatches returns all VOLEs that the members hold with the peers.
+func listBatches(g *signingtest.Group, members, peers seat.Set) (batches []*batch) {
+	for member := range members.All() {
+		for peer := range peers.All() {
+			link := &getPool(g, member).links[peer]
+			batches = slices.Concat(batches, link.received.batches, link.received.singles, link.sent.batches, link.sent.singles)
 		}
-		require.ErrorIs(t, err, softspoken.ErrErased)
+	}
+	return batches
+}
+
+func requireErasedBatches(t *testing.T, batches []*batch) {
+	t.Helper()
+	for _, b := range batches {
+		require.Equal(t, make([]vole.Half, len(b.halves)), b.halves)
+	}
+}
+
+func countWaits(g *signingtest.Group, index seat.Index) int {
+	return readCounter(getPool(g, index).metrics.waits)
+}
+
+// runWithEachSource runs test on 4 members, which use OT, and on 7, which use helpers.
+func runWithEachSource(t *testing.T, test func(t *testing.T, g *signingtest.Group, members seat.Set)) {
+	for name, members := range map[string]seat.Set{"OT": signingtest.FirstSigners, "helpers": seat.Full} {
+		t.Run(name, func(t *testing.T) { test(t, newECDSAGroup(t, 1, members), members) })
 	}
 }
 
@@ -75,7 +122,6 @@ func requireECDSAIdle(g *signingtest.Group) {
 	g.RequireIdle()
 	for index := range seat.Full.All() {
 		require.Empty(g.T, getPool(g, index).leases)
-		require.False(g.T, g.Rings[index].IsPreparing())
 	}
 }
 
@@ -90,9 +136,9 @@ func readNamedVOLE(e *signingtest.Envelope) (id wire.VOLEID, isFound bool) {
 	return message.VOLE, isFound
 }
 
-// watchSecretReuse fails the test if a VOLE is named twice, a nonce is opened in two attempts, or a setup serves two epochs.
+// watchSecretReuse fails the test if a VOLE is named twice, a nonce is opened in two attempts, or an exchange serves two epochs.
 func watchSecretReuse(g *signingtest.Group) {
-	attemptEpochs, setupEpochs, named := map[uint64]uint64{}, map[wire.SetupID]uint64{}, map[wire.VOLEID]bool{}
+	attemptEpochs, setupEpochs, named := map[uint64]uint64{}, map[uint64]uint64{}, map[wire.VOLEID]bool{}
 	nonceAttempts := map[transcript.Point]uint64{}
 	g.Intercept = func(e *signingtest.Envelope) bool {
 		if e.Kind == wire.KindStart {
@@ -102,10 +148,10 @@ func watchSecretReuse(g *signingtest.Group) {
 			id, nonce := message.VOLE, message.Opening.Points[0]
 			require.False(g.T, named[id], "a VOLE is used twice")
 			require.Contains(g.T, []uint64{0, e.AttemptID}, nonceAttempts[nonce], "a nonce is used twice")
-			if epoch, isUsed := setupEpochs[id.Setup]; isUsed {
-				require.Equal(g.T, epoch, attemptEpochs[e.AttemptID], "a setup serves two epochs")
+			if epoch, isUsed := setupEpochs[id.Exchange]; isUsed {
+				require.Equal(g.T, epoch, attemptEpochs[e.AttemptID], "an exchange serves two epochs")
 			}
-			named[id], setupEpochs[id.Setup], nonceAttempts[nonce] = true, attemptEpochs[e.AttemptID], e.AttemptID
+			named[id], setupEpochs[id.Exchange], nonceAttempts[nonce] = true, attemptEpochs[e.AttemptID], e.AttemptID
 		}
 		return true
 	}
@@ -161,18 +207,19 @@ func TestECDSAReleasesNoPartialForDifferentRequests(t *testing.T) {
 }
 
 func TestECDSAStartedMemberSignsAtOnce(t *testing.T) {
-	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	watchSecretReuse(g)
-	for _, coordinator := range []seat.Index{0, 3} {
-		g.RestartMember(3)
-		require.Less(t, g.RequireECDSA(coordinator).Latency, 10*signingtest.RoundTripTime)
-	}
-	for index := range signingtest.FirstSigners.All() {
-		g.RestartMember(index)
-	}
-	require.Less(t, g.RequireECDSA(0).Latency, 10*signingtest.RoundTripTime)
-	require.Zero(t, g.CountFaults())
-	requireECDSAIdle(g)
+	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
+		watchSecretReuse(g)
+		for _, coordinator := range []seat.Index{0, 3} {
+			g.RestartMember(3)
+			require.Less(t, g.RequireECDSA(coordinator).Latency, 10*signingtest.RoundTripTime)
+		}
+		for index := range members.All() {
+			g.RestartMember(index)
+		}
+		require.Less(t, g.RequireECDSA(0).Latency, 10*signingtest.RoundTripTime)
+		require.Zero(t, g.CountFaults())
+		requireECDSAIdle(g)
+	})
 }
 
 func TestECDSAFirstKeyStartsTheSetups(t *testing.T) {
@@ -192,102 +239,90 @@ func TestECDSAFirstKeyStartsTheSetups(t *testing.T) {
 }
 
 func TestECDSABurstBeyondThePool(t *testing.T) {
-	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	watchSecretReuse(g)
-	var outcomes []*signingtest.Outcome
-	for i := range 6 * voleBatchSize {
-		outcomes = append(outcomes, g.StartRequest(seat.Index(i%seat.Threshold), g.NewRequest(keyid.ECDSA, 0)))
-	}
-	for _, outcome := range outcomes {
-		g.AwaitECDSA(outcome)
-	}
-	require.Positive(t, readCounter(getPool(g, 0).voleWaits))
-	requireECDSAIdle(g)
+	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
+		watchSecretReuse(g)
+		var outcomes []*signingtest.Outcome
+		for i := range map[bool]int{false: 6 * otBatchSize, true: 4 * minBatchSize}[members == seat.Full] {
+			outcomes = append(outcomes, g.StartRequest(seat.Index(i%seat.Threshold), g.NewRequest(keyid.ECDSA, 0)))
+		}
+		for _, outcome := range outcomes {
+			g.AwaitECDSA(outcome)
+		}
+		require.Positive(t, countWaits(g, 0))
+		requireECDSAIdle(g)
+	})
 }
 
-func TestECDSAPreparedRefreshHasNoPause(t *testing.T) {
-	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	watchSecretReuse(g)
-	for range 2 {
-		g.RequireECDSA(0)
-		oldSetups := listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)
-		require.Len(t, oldSetups, 24)
-		g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
-		require.True(t, g.Rings[0].IsPreparing())
-		startTime := g.Now()
-		for g.Rings[0].IsPreparing() {
-			require.LessOrEqual(t, g.RequireECDSA(1).Latency, signingtest.ECDSALatency)
-			g.AdvanceTime(50 * time.Millisecond)
+// The first request for the shard waits for new VOLEs. After a sweep, none does.
+func TestRefreshDelaysItsShardByOneExchange(t *testing.T) {
+	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
+		watchSecretReuse(g)
+		for delay, maxLatency := range map[time.Duration]time.Duration{0: 10 * signingtest.LinkDelay, 500 * time.Millisecond: signingtest.ECDSALatency} {
+			g.RequireECDSA(0)
+			epoch := g.RefreshShard(keyid.ECDSA, members)
+			g.AdvanceTime(delay)
+			outcome := g.RequireECDSA(2)
+			require.Equal(t, epoch, outcome.Epoch)
+			require.LessOrEqual(t, outcome.Latency, maxLatency)
+			g.AdvanceTime(time.Second)
 		}
-		require.Less(t, g.Now().Sub(startTime), time.Second)
-		require.LessOrEqual(t, g.RequireECDSA(1).Latency, signingtest.ECDSALatency)
-
-		epoch := g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
-		requireErased(t, oldSetups)
-		outcome := g.RequireECDSA(2)
-		require.Equal(t, epoch, outcome.Epoch)
-		require.LessOrEqual(t, outcome.Latency, signingtest.ECDSALatency)
-	}
-	require.Zero(t, g.CountFaults())
-	requireECDSAIdle(g)
+		require.Zero(t, g.CountFaults())
+		requireECDSAIdle(g)
+	})
 }
 
 func TestECDSAUnpreparedRefreshEndsSessionsOfTheOldEpoch(t *testing.T) {
-	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	watchSecretReuse(g)
-	oldSetups := listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)
-	outcome := g.StartRequest(0, g.NewRequest(keyid.ECDSA, 0))
-	g.AdvanceTime(2 * signingtest.LinkDelay)
-	epoch := g.Shards[keyid.ECDSA].DealEpoch()
-	for index := range signingtest.FirstSigners.All() {
-		g.InstallEpoch(keyid.ECDSA, epoch, seat.NewSet(index))
-		g.AdvanceTime(signingtest.LinkDelay)
-	}
-	require.Equal(t, epoch, g.AwaitECDSA(outcome).Epoch)
-	requireErased(t, oldSetups)
-	require.Zero(t, g.CountFaults())
-	requireECDSAIdle(g)
+	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
+		watchSecretReuse(g)
+		oldSetups := listReadySetups(g, members, members)
+		outcome := g.StartRequest(0, g.NewRequest(keyid.ECDSA, 0))
+		g.AdvanceTime(2 * signingtest.LinkDelay)
+		epoch := g.Shards[keyid.ECDSA].DealEpoch()
+		for index := range members.All() {
+			g.InstallEpoch(keyid.ECDSA, epoch, seat.NewSet(index))
+			g.AdvanceTime(signingtest.LinkDelay)
+		}
+		require.Equal(t, epoch, g.AwaitECDSA(outcome).Epoch)
+		requireErased(t, oldSetups)
+		require.Zero(t, g.CountFaults())
+		requireECDSAIdle(g)
+	})
 }
 
-// A setup that has served nothing may still have been copied during the old epoch.
+// A setup or batch that has served nothing may still have been copied during the old epoch.
 func TestECDSANewEpochUsesNoEarlierSetup(t *testing.T) {
-	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
-	g.AdvanceTime(time.Second)
-	oldSetups := listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)
-	require.Len(t, oldSetups, 48)
-	// A refresh of another shard makes the prepared generation void.
-	g.RefreshShard(keyid.Ed25519, signingtest.FirstSigners)
-	g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
-	g.Intercept = func(e *signingtest.Envelope) bool {
-		id, isFound := readNamedVOLE(e)
-		require.False(t, isFound && slices.ContainsFunc(oldSetups, func(setup *pairSetup) bool { return setup.id == id.Setup }))
-		return true
-	}
-	g.RequireECDSA(0)
-	requireECDSAIdle(g)
-	requireErased(t, oldSetups)
+	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
+		oldSetups, oldBatches := listReadySetups(g, members, members), listBatches(g, members, members)
+		require.NotEmpty(t, oldBatches)
+		g.RefreshShard(keyid.ECDSA, members)
+		g.Intercept = func(e *signingtest.Envelope) bool {
+			id, isFound := readNamedVOLE(e)
+			require.False(t, isFound && slices.ContainsFunc(oldBatches, func(b *batch) bool { return b.origin.ID == id.Exchange }))
+			return true
+		}
+		g.RequireECDSA(0)
+		requireECDSAIdle(g)
+		requireErased(t, oldSetups)
+	})
 }
 
-// The sender checks the scope itself, whatever the receiver names.
+// claimVOLE returns the sender's half, or nil if the pool refuses it.
+func claimVOLE(pool *Pool, minGeneration uint64, peer seat.Index, id wire.VOLEID) *vole.Half {
+	lease := &Lease{Shard: signingtest.ECDSAShard, MinGeneration: minGeneration}
+	pool.ClaimVOLE(lease, peer, id)
+	return lease.Pairs[peer].Sent
+}
+
+// The sender checks the generation itself, whatever the receiver names.
 func TestECDSASenderRefusesSetupOfWrongGeneration(t *testing.T) {
-	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	pool := getPool(g, 0)
-	g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
-	g.AdvanceTime(time.Second)
-	senders := slices.DeleteFunc(listReadySetups(g, seat.NewSet(0), seat.NewSet(1)), func(s *pairSetup) bool { return s.isReceiver })
-	require.Len(t, senders, 2)
-	active, prepared := senders[0], senders[1]
-	takeOutput := func(setup *pairSetup, shard uint32, minGeneration, sequence uint64) bool {
-		output, _ := pool.TakeSenderOutput(&Lease{Shard: shard, MinGeneration: minGeneration}, 1, &wire.VOLEID{Setup: setup.id, Sequence: sequence})
-		return output != nil
-	}
-	require.True(t, takeOutput(active, signingtest.ECDSAShard, active.scope.generation, 0))
-	require.False(t, takeOutput(active, signingtest.ECDSAShard, active.scope.generation, 0), "the VOLE is spent")
-	require.False(t, takeOutput(active, signingtest.ECDSAShard, prepared.scope.generation, 1), "the setup is older than the epoch")
-	require.True(t, takeOutput(prepared, signingtest.ECDSAShard+1, active.scope.generation, 0))
-	require.False(t, takeOutput(prepared, signingtest.ECDSAShard, active.scope.generation, 1), "the setup belongs to the next epoch")
-	requireErased(t, senders[:1])
+	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, _ seat.Set) {
+		pool := getPool(g, 0)
+		b := pool.links[1].sent.batches[0]
+		id, generation := b.getFirstID(), b.origin.generation
+		require.Nil(t, claimVOLE(pool, generation+1, 1, id), "the VOLE is older than the epoch")
+		require.NotNil(t, claimVOLE(pool, generation, 1, id))
+		require.Nil(t, claimVOLE(pool, generation, 1, id), "the VOLE is spent")
+	})
 }
 
 func TestECDSASetupsSurviveRefreshOfOtherKeys(t *testing.T) {
@@ -296,7 +331,6 @@ func TestECDSASetupsSurviveRefreshOfOtherKeys(t *testing.T) {
 	setups := listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)
 	for _, scheme := range signingtest.SchnorrSchemes {
 		g.PrepareShard(uint32(scheme), signingtest.FirstSigners)
-		require.False(t, g.Rings[0].IsPreparing())
 		g.RefreshShard(scheme, signingtest.FirstSigners)
 		g.AdvanceTime(time.Second)
 	}
@@ -304,17 +338,13 @@ func TestECDSASetupsSurviveRefreshOfOtherKeys(t *testing.T) {
 	require.True(t, slices.Equal(setups, listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)))
 }
 
-func TestECDSAPreparationDoesNotWaitForSilentPeer(t *testing.T) {
-	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	g.Killed, g.Silent = 0, seat.Full&^signingtest.FirstSigners
-	g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
-	g.AdvanceTime((maxRenewalStepCount + 2) * invitationInterval)
-	require.False(t, g.Rings[0].IsPreparing())
+func TestECDSAUnreliableNetworkFlagsNoSigner(t *testing.T) {
+	for _, members := range []seat.Set{signingtest.FirstSigners.With(4), seat.Full} {
+		signOnUnreliableNetwork(t, newECDSAGroup(t, 1, members), members)
+	}
 }
 
-func TestECDSAUnreliableNetworkFlagsNoSigner(t *testing.T) {
-	members := signingtest.FirstSigners.With(4)
-	g := newECDSAGroup(t, 1, members)
+func signOnUnreliableNetwork(t *testing.T, g *signingtest.Group, members seat.Set) {
 	random := rand.New(rand.NewPCG(1, 1))
 	g.Intercept = func(e *signingtest.Envelope) bool {
 		fate := random.IntN(100)
@@ -339,8 +369,8 @@ func TestECDSAUnreliableNetworkFlagsNoSigner(t *testing.T) {
 		g.AdvanceTime(50 * time.Millisecond)
 	}
 	g.Intercept = nil
-	for absent := range members.All() {
-		g.Killed = seat.Full &^ members.Without(absent)
+	for absent := range signingtest.FirstSigners.With(4).All() {
+		g.Killed = seat.Full &^ signingtest.FirstSigners.With(4).Without(absent)
 		g.RequireECDSA((absent + 1) % 5)
 	}
 	require.Zero(t, g.CountFaults())
@@ -348,31 +378,39 @@ func TestECDSAUnreliableNetworkFlagsNoSigner(t *testing.T) {
 }
 
 func TestECDSACloseErasesSetups(t *testing.T) {
-	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
-	link := &getPool(g, 0).links[1]
-	for !slices.ContainsFunc(link.setups, func(setup *pairSetup) bool { return setup.state == setupComputing }) {
-		g.RunNextEvent()
-	}
-	setups := slices.Clone(link.setups)
-	g.Services[0].Close()
-	g.AdvanceTime(0)
-	requireErased(t, setups)
-	require.False(t, g.Rings[0].IsPreparing())
+	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
+		g.RefreshShard(keyid.ECDSA, members)
+		pool := getPool(g, 0)
+		for !slices.ContainsFunc(pool.exchanges, func(e *exchange) bool { return e.party != nil && !e.party.IsFinished() }) {
+			g.RunNextEvent()
+		}
+		setups, batches := listSetups(g, seat.NewSet(0), members), listBatches(g, seat.NewSet(0), members)
+		g.Services[0].Close()
+		g.AdvanceTime(0)
+		requireErased(t, setups)
+		requireErasedBatches(t, batches)
+		require.Empty(t, pool.exchanges)
+	})
 }
 
 // This test runs on real workers for the race detector, so it asserts no latency.
 func TestECDSAConcurrentSigningAndRefresh(t *testing.T) {
+	for _, members := range []seat.Set{signingtest.FirstSigners, seat.Full} {
+		signConcurrently(t, members)
+	}
+}
+
+func signConcurrently(t *testing.T, members seat.Set) {
 	clock := scheduler.StartWorkerPool()
 	defer clock.StopWorkers()
 	g := signingtest.StartGroup(t, nil, clock, func(g *signingtest.Group) {
 		g.Protocols = append(g.Protocols, RegisterECDSA)
 		g.Intercept = func(e *signingtest.Envelope) bool {
-			return signingtest.FirstSigners.Has(e.From) && signingtest.FirstSigners.Has(e.To)
+			return members.Has(e.From) && members.Has(e.To)
 		}
 	})
 	g.Mutex.Lock()
-	g.Killed = seat.Full &^ signingtest.FirstSigners
+	g.Killed = seat.Full &^ members
 	g.Mutex.Unlock()
 	signRequests := func(count int) {
 		var clients sync.WaitGroup
@@ -400,7 +438,7 @@ func TestECDSAConcurrentSigningAndRefresh(t *testing.T) {
 			func(ring *keyring.Ring, _ seat.Index) { ring.PrepareShard(signingtest.ECDSAShard) },
 			func(_ *keyring.Ring, index seat.Index) { g.InstallEpoch(keyid.ECDSA, epoch, seat.NewSet(index)) },
 		} {
-			for index := range signingtest.FirstSigners.All() {
+			for index := range members.All() {
 				step(g.Rings[index], index)
 				time.Sleep(10 * time.Millisecond)
 			}
@@ -414,13 +452,13 @@ func TestECDSAConcurrentSigningAndRefresh(t *testing.T) {
 
 func TestPoolDepthFollowsTheDemand(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	// At this rate a refill takes longer than minPoolDepth VOLEs last.
+	// At this rate a refill takes longer than minDepth VOLEs last.
 	const oneWayDelay, requestInterval = 15 * time.Millisecond, 8 * time.Millisecond
 	g.Intercept = func(e *signingtest.Envelope) bool {
 		g.DeliverPayload(e.From, e.To, e.Encode(), oneWayDelay)
 		return false
 	}
-	countWaits := func() int {
+	signRequests := func() int {
 		var outcomes []*signingtest.Outcome
 		for range 40 {
 			outcomes = append(outcomes, g.StartRequest(0, g.NewRequest(keyid.ECDSA, 0)))
@@ -429,39 +467,37 @@ func TestPoolDepthFollowsTheDemand(t *testing.T) {
 		for _, outcome := range outcomes {
 			g.AwaitSignature(outcome)
 		}
-		return readCounter(getPool(g, 1).voleWaits)
+		return countWaits(g, 1)
 	}
-	warmUpWaitCount := countWaits()
+	warmUpWaitCount := signRequests()
 	require.Positive(t, warmUpWaitCount)
-	require.Equal(t, warmUpWaitCount, countWaits())
+	require.Equal(t, warmUpWaitCount, signRequests())
 }
 
 // Each refill is 100 ms late, as behind a retransmission, while 4 members sign 200 times per second.
 func TestPoolOutlastsASlowRefill(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	client := connectWarmClient(g)
-	countWaits := func() int {
+	signRequests := func() int {
 		for range 60 {
 			g.AdvanceTime(5*time.Millisecond - client.RequireSignature(keyid.ECDSA).Latency)
 		}
-		return readCounter(getPool(g, 1).voleWaits)
+		return countWaits(g, 1)
 	}
-	waitCount := countWaits()
+	waitCount := signRequests()
 	g.Intercept = func(e *signingtest.Envelope) bool {
-		isDelayed := isPairMessage(e, pairVOLEResponse)
+		isDelayed := isPairMessage(e, kindVOLEResponse)
 		if isDelayed {
 			g.DeliverPayload(e.From, e.To, e.Encode(), 100*time.Millisecond)
 		}
 		return !isDelayed
 	}
-	require.Equal(t, waitCount, countWaits())
+	require.Equal(t, waitCount, signRequests())
 
-	require.Equal(t, maxPoolDepth, new(pairLink).addDemand(10*maxPoolDepth, g.Now()))
-
-	// The demand decays, so a refresh of an idle group erases few VOLEs.
+	// The demand decays, so a refresh of an idle group makes few VOLEs.
 	g.AdvanceTime(10 * demandPeriod)
 	renewSetups(g, signingtest.FirstSigners)
 	for _, setup := range listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners) {
-		require.Len(t, setup.sent, minPoolDepth-len(setup.received))
+		require.EqualValues(t, minDepth, setup.storedCount)
 	}
 }

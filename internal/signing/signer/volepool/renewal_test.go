@@ -7,29 +7,43 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
-// In the pair of these two seats, the target is the parent's receiver.
 var testPair = seat.NewSet(targetSeat, corruptSeat)
 
-const plainResponseSize = pairHeaderSize + requestEchoSize + softspoken.SetupResponseSize
-
-func buildPairHeader(kind byte, id wire.SetupID) []byte { return append([]byte{kind}, id[:]...) }
-
-func isPairMessage(e *signingtest.Envelope, kind byte) bool {
-	return e.Kind == wire.KindPairwise && e.Scheme == keyid.ECDSA && e.Payload[0] == kind
+// injectMessage gives the target a message of the corrupt seat.
+func injectMessage(g *signingtest.Group, kind assisted.Kind, name exchangeName, body []byte) {
+	h := header{Kind: kind, Name: name, Incarnation: getPool(g, corruptSeat).links[targetSeat].ownIncarnation}
+	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(wire.AppendFixed(nil, &h), body...))
 }
 
-// renewSetups runs a prepared refresh, and returns the number of base OT batches.
+func findSenderSetup(setups []testSetup) testSetup {
+	return setups[slices.IndexFunc(setups, func(setup testSetup) bool { return setup.secrets.sender != nil })]
+}
+
+func isPairMessage(e *signingtest.Envelope, kind assisted.Kind) bool {
+	return e.Kind == wire.KindPairwise && e.Scheme == keyid.ECDSA && e.Payload[0] == byte(kind)
+}
+
+// inviteTarget makes the corrupt seat start a setup.
+func inviteTarget(g *signingtest.Group) {
+	pool := getPool(g, corruptSeat)
+	pool.updateState(func() { pool.startExchangeLocked(targetSeat, 0) })
+	g.AdvanceTime(50 * time.Millisecond)
+}
+
+// renewSetups runs a refresh, and returns the number of new OT setups.
 func renewSetups(g *signingtest.Group, members seat.Set) (batchCount int) {
 	g.Intercept = func(e *signingtest.Envelope) bool {
-		if isPairMessage(e, pairSetupRequest) {
+		if isPairMessage(e, kindSetupRequest) {
 			batchCount++
 		}
 		return true
@@ -42,10 +56,11 @@ func renewSetups(g *signingtest.Group, members seat.Set) (batchCount int) {
 	return batchCount
 }
 
-func TestECDSARenewalRunsBaseOTsOncePerPair(t *testing.T) {
+func TestHealthyGroupMakesNoSetup(t *testing.T) {
 	g := newECDSAGroup(t, 1, seat.Full)
-	require.Equal(t, 21, renewSetups(g, seat.Full))
-	require.Len(t, listReadySetups(g, seat.Full, seat.Full), 2*42)
+	g.RequireECDSA(0)
+	require.Zero(t, renewSetups(g, seat.Full))
+	require.Empty(t, listSetups(g, seat.Full, seat.Full))
 	require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
 	require.Zero(t, g.CountFaults())
 }
@@ -53,14 +68,14 @@ func TestECDSARenewalRunsBaseOTsOncePerPair(t *testing.T) {
 func TestECDSAIdleGroupStopsRenewing(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	for range 2 {
-		require.Equal(t, 6, renewSetups(g, signingtest.FirstSigners))
-		g.AdvanceTime(idleTimeout)
+		require.Equal(t, 12, renewSetups(g, signingtest.FirstSigners))
+		g.AdvanceTime(reservePeriod)
 		oldSetups := listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)
 		require.Zero(t, renewSetups(g, signingtest.FirstSigners))
 
 		g.Intercept = func(e *signingtest.Envelope) bool {
 			id, isFound := readNamedVOLE(e)
-			require.False(t, isFound && slices.ContainsFunc(oldSetups, func(setup *pairSetup) bool { return setup.id == id.Setup }))
+			require.False(t, isFound && slices.ContainsFunc(oldSetups, func(setup testSetup) bool { return setup.ID == id.Exchange }))
 			return true
 		}
 		require.Less(t, g.RequireECDSA(0).Latency, 10*signingtest.RoundTripTime)
@@ -69,33 +84,45 @@ func TestECDSAIdleGroupStopsRenewing(t *testing.T) {
 	}
 }
 
-// A parent's secrets reveal those of its reverse setup, so it must not outlive an epoch that either has served.
-func TestECDSAParentIsErasedWithItsReverseSetup(t *testing.T) {
-	for _, sender := range []seat.Index{targetSeat, corruptSeat} {
-		g := newECDSAGroup(t, 1, testPair)
-		require.Equal(t, 1, renewSetups(g, testPair))
-		peer := signingtest.GetFirstSeat(testPair.Without(sender))
-		setups := listReadySetups(g, seat.NewSet(sender), seat.NewSet(peer))
-		require.Len(t, setups, 2)
-		used := setups[slices.IndexFunc(setups, func(setup *pairSetup) bool { return !setup.isReceiver })]
-		output, _ := getPool(g, sender).TakeSenderOutput(&Lease{Shard: signingtest.ECDSAShard}, peer, &wire.VOLEID{Setup: used.id, Sequence: used.sent[0].GetSequence()})
-		require.NotNil(t, output)
-		g.RefreshShard(keyid.ECDSA, seat.NewSet(sender))
-		requireErased(t, setups)
-	}
+// With recorded traffic, a setup gives all its VOLEs. Its unused ones do not, and may serve other shards.
+func TestSetupIsErasedAtTheRefreshOfAShardThatItHasServed(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	addECDSAShard(g)
+	g.RequireECDSA(0)
+	g.AdvanceTime(time.Second)
+	setups := listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)
+	require.Len(t, setups, 24)
+	g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
+	requireErased(t, setups)
+	require.LessOrEqual(t, signWithOtherShard(g).Latency, signingtest.ECDSALatency)
+}
+
+func signWithOtherShard(g *signingtest.Group) *signingtest.Outcome {
+	outcome := g.AwaitOutcome(g.StartRequest(0, g.NewRequest(keyid.BIP340, 0)))
+	require.NoError(g.T, outcome.Err)
+	require.NoError(g.T, history.VerifySignature(keyid.ECDSA, g.GetKey(keyid.BIP340, 0).PublicKey, outcome.Request.Message, outcome.Signature, outcome.RecoveryID))
+	return outcome
+}
+
+// addECDSAShard assigns the keys of the BIP-340 shard to ECDSA.
+func addECDSAShard(g *signingtest.Group) {
+	slots := []keyring.Slot{{Scheme: keyid.ECDSA}, {Scheme: keyid.ECDSA}}
+	g.Shards[keyid.BIP340].Keys.Slots = slots
+	g.SetSlots(keyid.BIP340, seat.Full, slots...)
+	g.AdvanceTime(time.Second)
 }
 
 func TestECDSASessionRecoversEachLostRenewalMessage(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	for _, from := range []seat.Index{targetSeat, corruptSeat} {
-		for kind := byte(pairInvitation); kind <= pairSetupReady; kind++ {
+		for kind := kindInvitation; kind <= kindGadgetSeeds; kind++ {
 			g.Intercept = func(e *signingtest.Envelope) bool {
 				return e.From != from || !testPair.Has(e.To) || !isPairMessage(e, kind)
 			}
-			g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
-			g.AdvanceTime(time.Second)
 			g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
+			g.AdvanceTime(time.Second / 2)
 			g.Intercept = nil
+			g.AdvanceTime(time.Second)
 			require.Less(t, g.RequireECDSA(2).Latency, 10*signingtest.RoundTripTime, "kind %d from seat %d", kind, from)
 		}
 	}
@@ -103,37 +130,10 @@ func TestECDSASessionRecoversEachLostRenewalMessage(t *testing.T) {
 	requireECDSAIdle(g)
 }
 
-func TestECDSAAlteredReverseRequestErasesBothDirections(t *testing.T) {
-	// The offsets are in the ID, the sequence number, the corrections and the proof.
-	idSize := len(wire.SetupID{})
-	for _, offset := range []int{0, idSize + 6, idSize + 8, idSize + vole.RequestSize - 1} {
-		g := newECDSAGroup(t, 1, testPair)
-		var affected []*pairSetup
-		g.Intercept = func(e *signingtest.Envelope) bool {
-			if isPairMessage(e, pairSetupResponse) && len(e.Payload) > plainResponseSize && affected == nil {
-				e.Payload[plainResponseSize+offset] ^= 1
-				affected = slices.Clone(getPool(g, e.To).links[e.From].setups)
-			}
-			return true
-		}
-		g.PrepareShard(signingtest.ECDSAShard, testPair)
-		g.AdvanceTime(time.Second)
-		require.Len(t, affected, 4)
-		if offset == 0 {
-			require.Len(t, listReadySetups(g, testPair, testPair), 6, "only the parent completes")
-		} else {
-			requireErased(t, affected)
-			require.Equal(t, 1, g.CountFaults())
-		}
-	}
-}
-
 func TestECDSAOversizedVOLERequestIsAFault(t *testing.T) {
 	g := newECDSAGroup(t, 1, testPair)
 	setups := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
-	sender := setups[slices.IndexFunc(setups, func(setup *pairSetup) bool { return !setup.isReceiver })]
-	body := make([]byte, (voleBatchSize+1)*vole.RequestSize)
-	getPool(g, targetSeat).ReceivePairwise(corruptSeat, append(buildPairHeader(pairVOLERequest, sender.id), body...))
+	injectMessage(g, kindVOLERequest, findSenderSetup(setups).exchangeName, make([]byte, (otBatchSize+1)*vole.RequestSize))
 	g.AdvanceTime(0)
 	requireErased(t, setups)
 }
@@ -142,13 +142,11 @@ func TestECDSAOversizedVOLERequestIsAFault(t *testing.T) {
 func TestECDSASetupsAfterFailedChecksAreRateLimited(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	g.AdvanceTime(maxFailureBurst * failureInterval)
-	change := alteration{"Proof", wire.KindPairwise, pairSetupResponse, -32, true}
-	pool := getPool(g, corruptSeat)
+	change := alteration{"Proof", wire.KindPairwise, kindSetupResponse, -32, true}
 	failChecks := func(count int) int {
 		g.Intercept = func(e *signingtest.Envelope) bool { change.alterMessage(e); return true }
 		for range count {
-			pool.updateState(func() { pool.invitePeerLocked(targetSeat, pool.getActiveScopeLocked()) })
-			g.AdvanceTime(50 * time.Millisecond)
+			inviteTarget(g)
 		}
 		g.Intercept = nil
 		return int(g.Services[targetSeat].Coordinator.Counters.Faults[corruptSeat].Load())
@@ -177,17 +175,17 @@ func TestECDSAPoolKeepsNoReferenceToAPayload(t *testing.T) {
 		})
 		return false
 	}
-	g.PrepareShard(signingtest.ECDSAShard, signingtest.FirstSigners)
+	g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
 	g.AdvanceTime(time.Second)
 	require.Zero(t, g.CountFaults())
-	for kind := byte(pairInvitation); kind <= pairVOLEResponse; kind++ {
-		require.True(t, kinds[kind], "kind %d", kind)
+	for kind := kindInvitation; kind <= kindGadgetSeeds; kind++ {
+		require.True(t, kinds[byte(kind)], "kind %d", kind)
 	}
 }
 
 func TestECDSASignsWithRecycledPayloads(t *testing.T) {
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
-	for range 4 * voleBatchSize {
+	for range 4 * otBatchSize {
 		require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
 	}
 	require.Zero(t, g.CountFaults())
@@ -229,7 +227,7 @@ func TestECDSADoesNotWaitForTheSetupsOfReturningMembers(t *testing.T) {
 		g.AdvanceTime(50 * time.Millisecond)
 	}
 	require.LessOrEqual(t, slowCount, 3)
-	require.Zero(t, readCounter(getPool(g, 0).voleWaits))
+	require.Zero(t, countWaits(g, 0))
 
 	g.Intercept = nil
 	g.AdvanceTime(3 * time.Second)
@@ -238,22 +236,20 @@ func TestECDSADoesNotWaitForTheSetupsOfReturningMembers(t *testing.T) {
 	require.Zero(t, g.CountFaults())
 }
 
-// The corrupt seat's invitation outlasts a refresh, and its setup then takes the generation of a newer parent.
+// The shard is refreshed before it has an ECDSA key, which erases no setup.
 func TestECDSAPairKeyIsNotOlderThanItsGeneration(t *testing.T) {
-	g := newECDSAGroup(t, 1, testPair)
-	g.Intercept = func(e *signingtest.Envelope) bool { return e.Kind != wire.KindPairwise }
-	pool := getPool(g, corruptSeat)
-	var setup *pairSetup
-	pool.updateState(func() { setup = pool.invitePeerLocked(targetSeat, pool.getActiveScopeLocked()) })
-	g.AdvanceTime(time.Second)
-	oldKey, oldGeneration := setup.pairKey, setup.scope.generation
-	g.RefreshShard(keyid.ECDSA, testPair)
-
-	g.Intercept = nil
-	pool.updateState(func() { pool.awaitSetupLocked(setup) })
-	g.AdvanceTime(time.Second)
-	require.Equal(t, setupReady, setup.state)
-	require.Greater(t, setup.scope.generation, oldGeneration)
-	require.NotEqual(t, oldKey, setup.pairKey)
-	require.Equal(t, setup.pairKey, getPool(g, targetSeat).findSetupLocked(corruptSeat, setup.id).pairKey)
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	g.RefreshShard(keyid.BIP340, signingtest.FirstSigners)
+	for range 2 * minDepth {
+		g.RequireECDSA(0)
+	}
+	oldSetups := listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		id, isFound := readNamedVOLE(e)
+		require.False(t, isFound && slices.ContainsFunc(oldSetups, func(setup testSetup) bool { return setup.ID == id.Exchange }))
+		return true
+	}
+	addECDSAShard(g)
+	signWithOtherShard(g)
+	requireErased(t, oldSetups)
 }

@@ -74,9 +74,11 @@ func connectClient(g *signingtest.Group) *signingtest.Client {
 	return client
 }
 
-func countReserved(g *signingtest.Group) (count int) {
-	for _, setup := range listReadySetups(g, seat.Full, seat.Full) {
-		count += len(setup.reserved)
+func countTokens(g *signingtest.Group) (count int) {
+	for member := range seat.Full.All() {
+		for _, link := range getPool(g, member).links {
+			count += len(link.received.singles)
+		}
 	}
 	return count
 }
@@ -87,7 +89,7 @@ func TestECDSATicketsGiveThreeMessageDelays(t *testing.T) {
 		watchSecretReuse(g)
 		client := connectClient(g)
 		require.Equal(t, signingtest.ECDSALatency, client.RequireSignature(keyid.ECDSA).Latency)
-		require.Zero(t, countReserved(g), "a client that signs once reserves VOLEs")
+		require.Zero(t, countTokens(g), "a client that signs once reserves VOLEs")
 		for killed := range g.Killed.All() {
 			g.Services[0].Coordinator.RecordSendFailure(killed)
 		}
@@ -97,7 +99,7 @@ func TestECDSATicketsGiveThreeMessageDelays(t *testing.T) {
 				require.Equal(t, []time.Duration{signingtest.TicketLatency, signingtest.TicketLatency}, latencies)
 			}
 		}
-		require.LessOrEqual(t, countReserved(g), 2*members.GetSize()*(members.GetSize()-1))
+		require.LessOrEqual(t, countTokens(g), 2*members.GetSize()*(members.GetSize()-1))
 		require.Zero(t, g.CountFaults())
 		requireECDSAIdle(g)
 	}
@@ -136,7 +138,7 @@ func TestECDSAEachAlteredFieldOfStartAndOffer(t *testing.T) {
 	watchSecretReuse(g)
 	watchReuse := g.Intercept
 	client := connectWarmClient(g)
-	for message, fieldCount := range map[any]int{wire.ECDSAStart{}: 37, wire.ECDSAOffer{}: 17} {
+	for message, fieldCount := range map[any]int{wire.ECDSAStart{}: 29, wire.ECDSAOffer{}: 14} {
 		ends := map[int]string{}
 		size := listFieldEnds(ends, "", reflect.TypeOf(message), 0)
 		require.Len(t, ends, fieldCount)
@@ -249,19 +251,11 @@ func TestECDSAStolenTicketsAndTokensDoNotSignAfterARefresh(t *testing.T) {
 			client.RequireSignature(keyid.ECDSA)
 		}
 		starts := hoardStarts(g, client)
-		stolenSetups := slices.DeleteFunc(listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners),
-			func(setup *pairSetup) bool { return setup.scope.isPrepared })
-		var stolenVOLEs [][]byte
-		for _, setup := range stolenSetups {
-			for _, output := range setup.reserved {
-				stolenVOLEs = append(stolenVOLEs, output.Seed[:])
-			}
-		}
-		require.GreaterOrEqual(t, len(stolenVOLEs), 12)
+		stolenSetups := listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners)
+		require.GreaterOrEqual(t, countTokens(g), 12)
 		g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
 		g.AdvanceTime(time.Second)
 		requireErased(t, stolenSetups)
-		require.Equal(t, make([]byte, 32*len(stolenVOLEs)), slices.Concat(stolenVOLEs...))
 		require.Empty(t, signWithStarts(g, starts))
 		requireTokensAreUnused(g, starts)
 	}
@@ -272,8 +266,8 @@ func TestECDSAForgedTokenSpendsNoVOLE(t *testing.T) {
 	starts := hoardStarts(g, connectWarmClient(g))
 	for _, forge := range []func(*wire.VOLEToken){
 		func(token *wire.VOLEToken) { token.Tag[0] ^= 1 },
-		func(token *wire.VOLEToken) { token.ID.Seed[0] ^= 1 },
-		func(token *wire.VOLEToken) { token.ID.Sequence++ },
+		func(token *wire.VOLEToken) { token.ID.Exchange++ },
+		func(token *wire.VOLEToken) { token.ID.Index++ },
 	} {
 		forged := starts
 		for i := range forged {
@@ -298,22 +292,18 @@ func TestECDSAHoardedTokensAreBounded(t *testing.T) {
 	g := newECDSAGroup(t, 1, testPair)
 	pool := getPool(g, targetSeat)
 	lease := &Lease{Shard: signingtest.ECDSAShard, MinGeneration: pool.shardGenerations[signingtest.ECDSAShard], Peers: seat.NewSet(corruptSeat)}
-	var offers [maxSentCount + 1]wire.ECDSAOffer
+	var offers [2*maxTokenCount + 1]wire.ECDSAOffer
 	for i := range offers {
-		pool.ReserveVOLEs(lease, &offers[i])
+		pool.IssueTokens(lease, &offers[i])
 		require.NotZero(t, offers[i].Tokens[0].Token)
+		pool.updateState(func() { pool.refillStockLocked(corruptSeat, lease.MinGeneration) })
 		g.AdvanceTime(2 * signingtest.RoundTripTime)
 	}
-	require.Equal(t, maxReservedCount, countReserved(g))
-	for _, setup := range listReadySetups(g, testPair, testPair) {
-		require.LessOrEqual(t, len(setup.sent), maxSentCount)
-	}
-	// Both halves of the oldest reserved VOLE remain.
-	token := offers[len(offers)-maxReservedCount].Tokens[0].Token
-	lease.Tokens[corruptSeat] = token
-	pool.OpenLease(lease)
+	require.Equal(t, maxTokenCount, countTokens(g))
+	require.LessOrEqual(t, len(getPool(g, corruptSeat).links[targetSeat].sent.batches), 2*maxBatchCount)
+	// Both halves of the oldest token's VOLE remain.
+	token := offers[len(offers)-maxTokenCount].Tokens[0].Token
+	pool.OpenLease(lease, &[seat.Count]wire.VOLEToken{corruptSeat: token}, new([seat.Count]wire.VOLEToken))
 	require.Equal(t, token.ID, lease.IDs[corruptSeat])
-	sent, key := getPool(g, corruptSeat).RedeemToken(&Lease{Shard: signingtest.ECDSAShard}, targetSeat, &token)
-	require.NotNil(t, sent)
-	require.Equal(t, lease.Keys[corruptSeat], key)
+	require.Equal(t, lease.Pairs[corruptSeat].Received.Key, claimVOLE(getPool(g, corruptSeat), 0, targetSeat, token.ID).Key)
 }
