@@ -3,7 +3,7 @@
 ## Problem
 
 At 51e2c67, the 12 VOLEs of an ECDSA signature were 911 of its 917 kB and about half of its CPU. The targets were 260 kB for the
-whole signature, so about 20 kB per VOLE, and 1.5 ms for the 12 VOLEs. `docs/ecdsa.md` has the result and its security argument.
+whole signature, so about 20 kB per VOLE, and 1.5 ms for the 12 VOLEs. `docs/ecdsa.md` has the result, and the last section here its security argument.
 
 Times are for both parties of one VOLE, without curve operations, on one hardware thread of a shared AMD EPYC (Zen 5) at a load
 average of about 30. Each is the minimum, median and maximum of 7 alternating runs, in µs. The spread comes from the other thread of the core.
@@ -99,3 +99,42 @@ it gives 0.8 of the release's CPU, which still misses the target, so it was not 
 | On 32-bit builds the extension's tweak shifted an `int` by 32, so the 5 blocks of a column had equal pads. A passive sender could read every digit, and signing still worked. | The tweak is a struct of sized fields, and CI runs these packages with `GOARCH=386`. |
 | The setup response grew past the size from which the transport recycles buffers, and a job read it afterwards. | The pool copies every message that it keeps. `TestECDSAPoolKeepsNoReferenceToAPayload` |
 | The work after a year of guesses at Δ was stated as 2^109, which ignores that one query tests many nodes. | The documented bound is 2^100. The VOLE of 51e2c67 had 752 such targets, not 416. |
+
+## Security of the VOLE
+
+The symbols are those of [docs/ecdsa.md](../docs/ecdsa.md#random-vole). This is the project's own argument, not a published proof. It treats H and HB as random oracles and AES as an ideal cipher. The
+goal is DKLs23's functionality: a corrupt S chooses `a` and `c` or aborts, and learns nothing about a uniform χ. A corrupt R chooses
+χ and `d`, and learns nothing about a uniform `a`. From the extension it assumes that a corrupt S learns nothing about β, and that
+a corrupt R learns Δ only by [guessing bits](../docs/ecdsa.md#failed-checks).
+
+**A corrupt sender** fixes Δ and its rows in the extension, and then sends any bytes.
+
+1. *Any tree is covered.* For each digit j and each of its 16 values x, let `y_j(x)` be the row that R would compute. It depends on no
+   other digit, and S can compute it before it queries f. An inconsistent tree, a wrong correction or a chosen salt only changes this table.
+2. *The check leaks one set.* Unless S finds a collision, it knows one preimage `(μ_j)` of μ, and any other passes with probability 2^-256.
+   R passes if and only if each `k_j` is in `D_j = {x : x*η - L(y_j(x)) = μ_j}`. Let D be the product of these sets.
+   R passes with probability `|D| / 2^416`, and its digits are then uniform on D. After a failure they are erased unused.
+3. *A sender that passes has one input.* Two values x and x' of one digit define the slope `(y_j(x) - y_j(x')) / (x - x')`. If both are in `D_j`,
+   L maps it to η. The 104 × 120 slopes are fixed before θ, and L maps two different rows to one element with probability at most 2^-255. So,
+   except with probability 2^26.2 × 2^-255 per query of f, all slopes within D are one row `a`; if D has one element, take `a = 0`. Then
+   `v_j = x*a - y_j(x)` is the same for all x in `D_j`, and R's output is `a_i*χ - c_i` for values that the simulator computes without the digits.
+4. *χ is uniform.* D is fixed before the seed exists. Different digit vectors differ modulo q, so `k -> Σ g_j*k_j` is a universal hash, and by the
+   leftover hash lemma `(g, χ)` is within `sqrt(q/|D|)/2` of uniform. Weighted by the probability of passing, that is
+   `sqrt(q*|D|) / 2^417 <= 2^-81` for every D. The count of `log q + 3*80` bits arises if the two factors are bounded separately, which is not needed.
+5. *The gadget may come from a seed.* This needs the ideal cipher, because the seed becomes public. With p earlier queries, S expects `p/2^128` under
+   the seed's key, so the 208 blocks are within `2^-113 + p*2^-247` of uniform elements.
+6. *Many VOLEs.* The same collision count bounds the Kullback-Leibler divergence of one VOLE by `|D|/2^416 * q/|D| = 2^-160`. Divergences add up,
+   also if S adapts or discards VOLEs after it has seen their seeds. By Pinsker's inequality, N VOLEs are within `sqrt(N) * 2^-80.5` of ideal.
+
+**A gadget that is hashed from the transcript is insecure at this size**: S would try responses until g suits its set D, and step 4 would not apply.
+
+**A corrupt receiver** is bound by check 2 to choice bits and rows `w_i XOR β_i*Δ`. The salt is drawn after that, so P is new to it.
+
+1. At each level R knows all nodes but one, which is Δ XOR the known ones. What it cannot compute of the next message is
+   `h(Δ XOR known, j, l)`, XOR Δ if its choice bit is 1. The blocks of its missing leaf have the form `h(Δ XOR known, j, b)`.
+2. Up to the public tweak, h is the tweakable circular correlation-robust hash of Guo, Katz, Wang and Yu. Such values are pseudorandom for any known
+   inputs, provided that no input and tweak occur together twice. **Each tweak `(n, j, b)` has one hidden node per setup**, even if R makes roots equal.
+3. The tree messages are therefore uniform, and the missing leaf makes each `ã_j` uniform and independent of `a`. `a_2` then masks η, and R can compute μ itself.
+4. The seed affects no message of the VOLE. Whichever R sends, `c_i = a_i*χ - d_i` for the χ and `d_i` that follow from its view.
+5. R distinguishes only by querying P, in either direction, at a hidden value: one of 416 nodes, or of 936 inputs of F. Each VOLE has its own key,
+   so a query tests 1,352 values however many VOLEs share Δ.
