@@ -204,7 +204,7 @@ func (c *Client) completeRequest(request *auth.Request, owner crypto.Signer) err
 // runCall sends an authorized request to its group. call needs only Send and
 // Collect; its QuorumTimeout defaults to Options.Timeout.
 func runCall[Response any](ctx context.Context, c *Client, request *auth.Request, call routing.Call[Response]) (response Response, err error) {
-	call.Group, call.Class, call.QuorumTimeout = request.GetGroup(), routing.GetClass(request), cmp.Or(call.QuorumTimeout, c.options.Timeout)
+	call.Group, call.IsWrite, call.QuorumTimeout = request.GetGroup(), request.Operation.IsChange(), cmp.Or(call.QuorumTimeout, c.options.Timeout)
 	if c.onlyNode != nil {
 		if call.OnlyNode, err = c.getNode(*c.onlyNode); err != nil {
 			return response, err

@@ -20,7 +20,7 @@ func (c *Client) FetchRoster(ctx context.Context, group int) (Roster, error) {
 	}
 	var answered seat.Set
 	_, err := routing.Run(ctx, c.router, routing.Call[Roster]{
-		Group: uint16(group), Class: routing.Write, QuorumTimeout: c.options.Timeout,
+		Group: uint16(group), IsWrite: true, QuorumTimeout: c.options.Timeout,
 		Send: func(ctx context.Context, node *routing.Node) (Roster, error) {
 			return c.rosters.FollowRoster(ctx, node, math.MaxUint64)
 		},

@@ -137,7 +137,7 @@ func (c *Client) signThroughMember(ctx context.Context, unsigned auth.Request, t
 	request := &unsigned
 	c.signRequest(request)
 	return runCall(ctx, c, request, routing.Call[*Signature]{
-		Request: request, QuorumTimeout: timeout,
+		QuorumTimeout: timeout,
 		Send: func(ctx context.Context, node *routing.Node) (*Signature, error) {
 			response, err := apiwire.SendSign(ctx, node.Keys, request)
 			if err != nil {

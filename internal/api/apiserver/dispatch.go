@@ -111,7 +111,7 @@ func (h handler[Response]) routeRequest(ctx context.Context, s *Server, request 
 		return nil, apierror.New(apierror.Unavailable, "the request is for group %d, but this node is in group %d", group, s.group)
 	}
 	return routing.Run(ctx, s.router, routing.Call[*Response]{
-		Group: group, Class: routing.GetClass(request), Request: request,
+		Group: group, IsWrite: request.Operation.IsChange(),
 		QuorumTimeout: max(forwardTimeout-time.Since(start), minForwardTimeout),
 		Send: func(ctx context.Context, node *routing.Node) (*Response, error) {
 			return h.forward(ctx, node.Keys, request)
@@ -147,7 +147,7 @@ func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) 
 		lacking = seat.NewSet(s.router.GetNode(s.config.Node).GetSeat())
 	}
 	response, err := routing.Run(ctx, s.router, routing.Call[*dilmunv1.ProbeResponse]{
-		Group: s.group, Class: routing.Read, QuorumTimeout: coordinator.RequestTimeout,
+		Group: s.group, QuorumTimeout: coordinator.RequestTimeout,
 		Send: func(ctx context.Context, node *routing.Node) (*dilmunv1.ProbeResponse, error) {
 			return node.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{KeyId: id.String()})
 		},

@@ -115,7 +115,7 @@ func (s *Service) fetchCapacity(ctx context.Context, group uint16) *dilmunv1.Get
 	}
 	var serving seat.Set
 	capacity, err := routing.Run(ctx, s.config.Router, routing.Call[*dilmunv1.GetCapacityResponse]{
-		Group: group, Class: routing.Read, QuorumTimeout: timeout,
+		Group: group, QuorumTimeout: timeout,
 		Send: func(ctx context.Context, node *routing.Node) (*dilmunv1.GetCapacityResponse, error) {
 			return node.Placement.GetCapacity(ctx, &dilmunv1.GetCapacityRequest{})
 		},

@@ -24,7 +24,7 @@ func fetchAttested[Answer any](ctx context.Context, s *Service, group uint16, is
 	var votes [seat.Count]routing.Vote
 	var confirmed Answer
 	_, err := routing.Run(ctx, s.config.Router, routing.Call[report]{
-		Group: group, Class: routing.Write, IsSheddable: isSheddable,
+		Group: group, IsWrite: true, IsSheddable: isSheddable,
 		Send: func(ctx context.Context, node *routing.Node) (report, error) {
 			answer, digest, attestation, err := send(ctx, node)
 			if err != nil {

@@ -25,7 +25,7 @@ func TestWriteIsOverloadedOnlyIfNoMemberMayHaveAdmittedIt(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			_, err := routing.Run(ctx, router, routing.Call[struct{}]{
-				Class: routing.Write, IsSheddable: true, QuorumTimeout: time.Minute,
+				IsWrite: true, IsSheddable: true, QuorumTimeout: time.Minute,
 				Send: func(context.Context, *routing.Node) (response struct{}, err error) {
 					switch attemptCount.Add(1) {
 					case 1:

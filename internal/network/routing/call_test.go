@@ -18,7 +18,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// scenario is a row of the table that the TypeScript SDK runs too. The file describes its fields.
+// scenario is a row of retry-scenarios.json, which describes its fields.
 type scenario struct {
 	Name, Call, Result string
 	Attempts           []string
@@ -43,7 +43,7 @@ func (s scenario) checkCall(t *testing.T) {
 	defer router.Close()
 	var attemptCount atomic.Int64
 	call := routing.Call[struct{}]{
-		Class: map[string]routing.Class{"sign": routing.SchnorrSign, "read": routing.Read, "write": routing.Write}[s.Call],
+		IsWrite: s.Call == "write",
 		Send: func(ctx context.Context, _ *routing.Node) (response struct{}, err error) {
 			number, answer := int(attemptCount.Add(1)), cmp.Or(s.LaterAttempts, "silent")
 			if number <= len(s.Attempts) {

@@ -10,7 +10,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -28,8 +27,6 @@ const (
 	// One HTTP/2 connection carries them all afterwards.
 	maxConnectionCount = 2
 	maxResponseSize    = topology.MaxDocumentSize + 1<<20
-	// probeInterval is the time between health checks of an avoided node.
-	probeInterval = 500 * time.Millisecond
 )
 
 // Node is the API of one node.
@@ -43,12 +40,9 @@ type Node struct {
 
 	router    *Router
 	transport *http.Transport
-	// probeTime is nil for a healthy node. For an avoided one it is the time of the next probe.
-	probeTime atomic.Pointer[time.Time]
 	// silentSince is nil unless the node has answered nothing since a probe at that time, or since a failure, whose time is zero.
 	silentSince atomic.Pointer[time.Time]
-	// isOutOfService means that the node's last answer was that to a probe, and said that it cannot sign.
-	isOutOfService atomic.Bool
+	isProbing   atomic.Bool
 }
 
 func newNode(router *Router, number int, address string) *Node {
@@ -109,45 +103,4 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 		}
 	}
 	return response, nil
-}
-
-// recordMiss avoids the node until it answers a request, or a probe that starts after probeDelay.
-func (n *Node) recordMiss(probeDelay time.Duration) {
-	n.probeTime.CompareAndSwap(nil, new(time.Now().Add(probeDelay)))
-}
-
-func (n *Node) recordSuccess() {
-	n.probeTime.Store(nil)
-	n.silentSince.Store(nil)
-	n.isOutOfService.Store(false)
-}
-
-// checkAvoided reports whether the node missed a request and has not answered
-// since. It starts a probe when one is due, so that no request waits for the test.
-func (n *Node) checkAvoided() bool {
-	due := n.probeTime.Load()
-	if due != nil && time.Until(*due) <= 0 && n.probeTime.CompareAndSwap(due, new(time.Now().Add(connectTimeout))) {
-		n.silentSince.CompareAndSwap(nil, new(time.Now()))
-		go n.runProbe()
-	}
-	return due != nil
-}
-
-func (n *Node) runProbe() {
-	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
-	defer cancel()
-	response, err := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{})
-	if err == nil {
-		n.recordSuccess()
-		n.isOutOfService.Store(!response.GetIsServing())
-	}
-	if !response.GetIsServing() {
-		n.probeTime.Store(new(time.Now().Add(probeInterval)))
-	}
-}
-
-// isMissing reports whether the node has failed, or has ignored a probe for a third of timeout, and has answered nothing since.
-func (n *Node) isMissing(timeout time.Duration) bool {
-	since := n.silentSince.Load()
-	return since != nil && time.Since(*since) >= timeout/3
 }

@@ -13,9 +13,7 @@ import (
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
@@ -60,17 +58,14 @@ func sendWithoutAnswer(ctx context.Context, _ *routing.Node) (struct{}, error) {
 
 // No member answers a request in time. Those that run answer a probe after 400 ms.
 func TestLateCallIsNoQuorumOnlyIfFourMembersAreMissing(t *testing.T) {
-	signRequest := &auth.Request{Operation: auth.Sign, KeyID: keyid.ID{Scheme: keyid.Ed25519}}
 	for name, test := range map[string]struct {
 		call           routing.Call[struct{}]
 		callCount      int
 		codeWithQuorum apierror.Code
 	}{
-		"signature": {routing.Call[struct{}]{Class: routing.SchnorrSign, Request: signRequest}, 1, apierror.Overloaded},
-		// Most of these wait in the throttle.
-		"signatures": {routing.Call[struct{}]{Class: routing.SchnorrSign, Request: signRequest}, 50, apierror.Overloaded},
-		"read":       {routing.Call[struct{}]{Class: routing.Read}, 1, apierror.Overloaded},
-		"write":      {routing.Call[struct{}]{Class: routing.Write}, 1, apierror.Unavailable},
+		"signature":  {routing.Call[struct{}]{}, 1, apierror.Overloaded},
+		"signatures": {routing.Call[struct{}]{}, 50, apierror.Overloaded},
+		"write":      {routing.Call[struct{}]{IsWrite: true}, 1, apierror.Unavailable},
 	} {
 		for pausedCount, expectedCode := range map[int]apierror.Code{0: test.codeWithQuorum, 3: test.codeWithQuorum, 4: apierror.NoQuorum} {
 			t.Run(fmt.Sprintf("%s with %d paused", name, pausedCount), func(t *testing.T) {
@@ -82,10 +77,7 @@ func TestLateCallIsNoQuorumOnlyIfFourMembersAreMissing(t *testing.T) {
 						for range test.callCount {
 							calls.Go(func() {
 								_, err := routing.Run(t.Context(), router, call)
-								// The throttle ends a wait before the first probes have had their time.
-								if round > 0 || test.callCount == 1 || expectedCode != apierror.NoQuorum {
-									assert.Equal(t, expectedCode, apierror.GetCode(err), "round %d: %v", round, err)
-								}
+								assert.Equal(t, expectedCode, apierror.GetCode(err), "round %d: %v", round, err)
 							})
 						}
 						calls.Wait()
@@ -100,7 +92,7 @@ func TestMemberOutOfServiceCompletesNoQuorum(t *testing.T) {
 	testenv.RunInBubble(t, func(t *testing.T) {
 		router := newProbedRouter(t, 3, 0)
 		router.GetNode(6).Cluster = delayedProbe{isOutOfService: true}
-		_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{Class: routing.SchnorrSign, Send: sendWithoutAnswer})
+		_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{Send: sendWithoutAnswer})
 		require.Equal(t, apierror.NoQuorum, apierror.GetCode(err))
 	})
 }
@@ -113,7 +105,6 @@ func TestFailoverAsksAMemberThatAnswersItsProbe(t *testing.T) {
 			for router.GetBudget(0).TakeHedge() {
 			}
 			_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{
-				Class: routing.SchnorrSign,
 				Send: func(ctx context.Context, node *routing.Node) (struct{}, error) {
 					if node.GetSeat() < 3 {
 						return sendWithoutAnswer(ctx, node)
@@ -131,7 +122,7 @@ func TestWriteWaitsForMembersThatRefuseItAndAnswerNoProbeInTime(t *testing.T) {
 		const timeout = 10 * time.Second
 		admissionTime := time.Now().Add(2 * timeout)
 		_, err := routing.Run(t.Context(), newProbedRouter(t, 0, timeout), routing.Call[struct{}]{
-			Class: routing.Write, QuorumTimeout: timeout,
+			IsWrite: true, QuorumTimeout: timeout,
 			Send: func(context.Context, *routing.Node) (response struct{}, err error) {
 				if time.Now().Before(admissionTime) {
 					err = apierror.New(apierror.Overloaded, "scripted")
@@ -148,7 +139,6 @@ func TestOutageOfOneGroupLeavesAnotherItsFailovers(t *testing.T) {
 		router := newProbedRouter(t, 3, 0)
 		for range 300 {
 			_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{
-				Class: routing.SchnorrSign,
 				Send: func(context.Context, *routing.Node) (struct{}, error) {
 					return struct{}{}, apierror.New(apierror.NoQuorum, "scripted")
 				},
@@ -157,7 +147,7 @@ func TestOutageOfOneGroupLeavesAnotherItsFailovers(t *testing.T) {
 		}
 		for range 20 {
 			_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{
-				Group: 1, Class: routing.SchnorrSign,
+				Group: 1,
 				Send: func(ctx context.Context, node *routing.Node) (struct{}, error) {
 					if node.GetSeat() < 3 {
 						return sendWithoutAnswer(ctx, node)

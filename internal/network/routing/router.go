@@ -1,6 +1,6 @@
 // Package routing sends API requests to the members of a group. It keeps the
-// connections, hedges and fails over among members, and avoids those that
-// missed. The SDK uses it for every request, and a node to forward one.
+// connections, and fails over from members that fail or are late. The SDK uses it
+// for all but direct signatures, and a node to forward a request.
 package routing
 
 import (
@@ -15,7 +15,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
 // Protocol is the protocol and the encoding of API requests.
@@ -48,19 +47,11 @@ type Router struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
-	mutex sync.Mutex
-	// nodes grows only with the addresses that the operator has signed. A node
-	// closes the connection to its former address when that is idle.
-	nodes  map[endpoint]*Node
-	groups map[uint16]*groupState
-	// throttles grows only with the groups and credentials that the operator has signed.
-	throttles map[admission.Flow]*throttle
-}
-
-// groupState is separate for each group, so that the outage of one costs no other its failovers.
-type groupState struct {
-	budget  retry.Budget
-	hedgers [classCount]retry.Hedger
+	// nodes maps an endpoint to its *Node. It grows only with the addresses that the operator
+	// has signed. A node closes the connection to its former address when that is idle.
+	nodes sync.Map
+	// budgets maps a group to its *retry.Budget, so that the outage of one costs no other its failovers.
+	budgets sync.Map
 }
 
 type endpoint struct {
@@ -70,44 +61,32 @@ type endpoint struct {
 
 // NewRouter returns a router that connects to each node on first use.
 func NewRouter(config Config) *Router {
-	r := &Router{config: config, nodes: map[endpoint]*Node{}, groups: map[uint16]*groupState{}, throttles: map[admission.Flow]*throttle{}}
+	r := &Router{config: config}
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
 	return r
 }
 
 // GetBudget returns the budget for all extra attempts of the client on a group.
-func (r *Router) GetBudget(group uint16) *retry.Budget { return &r.getGroup(group).budget }
-
-func (r *Router) getGroup(group uint16) *groupState {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.groups[group] == nil {
-		g := &groupState{}
-		for class, minDelay := range minHedgeDelays {
-			// A new client's first attempt includes a handshake, and a hedge would add another.
-			g.hedgers[class] = retry.Hedger{Budget: &g.budget, InitialDelay: retry.MaxHedgeDelay, MinDelay: minDelay}
-		}
-		r.groups[group] = g
+func (r *Router) GetBudget(group uint16) *retry.Budget {
+	budget, isKnown := r.budgets.Load(group)
+	if !isKnown {
+		budget, _ = r.budgets.LoadOrStore(group, new(retry.Budget))
 	}
-	return r.groups[group]
+	return budget.(*retry.Budget)
 }
 
 // GetNode returns the node with the given number, which must be in the topology.
-func (r *Router) GetNode(number int) *Node { return r.getNode(r.config.GetTopology(), number) }
-
-func (r *Router) getNode(t *topology.Signed, number int) *Node {
-	return r.GetNodeAt(number, t.GetMember(number).APIAddress)
+func (r *Router) GetNode(number int) *Node {
+	return r.GetNodeAt(number, r.config.GetTopology().GetMember(number).APIAddress)
 }
 
 // GetNodeAt returns the node with the given number at the given address.
 func (r *Router) GetNodeAt(number int, address string) *Node {
-	key := endpoint{number, address}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.nodes[key] == nil {
-		r.nodes[key] = newNode(r, number, address)
+	node, isKnown := r.nodes.Load(endpoint{number, address})
+	if !isKnown {
+		node, _ = r.nodes.LoadOrStore(endpoint{number, address}, newNode(r, number, address))
 	}
-	return r.nodes[key]
+	return node.(*Node)
 }
 
 // Close closes every connection, and fails the calls in flight and all later ones.
@@ -142,26 +121,17 @@ func (c boundConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// ListMembers returns the members of a group in random order, with the avoided
-// ones last. It returns none for a group that is not in the topology.
+// ListMembers returns the members of a group in random order, and probes the
+// silent ones. It returns none for a group that is not in the topology.
 func (r *Router) ListMembers(group uint16) []*Node {
-	t := r.config.GetTopology()
-	if int(group) >= len(t.Groups) {
+	if int(group) >= len(r.config.GetTopology().Groups) {
 		return nil
 	}
-	preferred, avoided := make([]*Node, 0, seat.Count), []*Node(nil)
-	for _, index := range rand.Perm(seat.Count) {
-		if node := r.getNode(t, topology.GetNodeNumber(group, seat.Index(index))); node.checkAvoided() {
-			avoided = append(avoided, node)
-		} else {
-			preferred = append(preferred, node)
+	members := make([]*Node, seat.Count)
+	for i, index := range rand.Perm(seat.Count) {
+		if members[i] = r.GetNode(topology.GetNodeNumber(group, seat.Index(index))); members[i].silentSince.Load() != nil {
+			members[i].startProbe()
 		}
 	}
-	return append(preferred, avoided...)
-}
-
-// HasQuorum reports whether at least 4 of the group's members are not avoided.
-func (r *Router) HasQuorum(group uint16) bool {
-	members := r.ListMembers(group)
-	return len(members) > 0 && !members[seat.Threshold-1].checkAvoided()
+	return members
 }
