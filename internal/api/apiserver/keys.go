@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/keyrecord"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -61,7 +62,7 @@ func (s *Server) serveGetKey(ctx context.Context, request *auth.Request) (*dilmu
 	if err != nil {
 		return nil, err
 	}
-	messages := apiwire.EncodeKeys(key)
+	messages := keyrecord.EncodeKeys(key)
 	response := &dilmunv1.GetKeyResponse{Key: messages[0]}
 	if mayAttest {
 		response.Attestation = s.attestKeys(ctx, request, messages)
@@ -82,7 +83,7 @@ func (s *Server) serveListKeys(_ context.Context, request *auth.Request) (*dilmu
 		firstSlot = int(request.KeyID.Slot) + 1
 	}
 	keys := s.config.Ring.ListKeys(request.KeyID.Shard, firstSlot, pageSize+1)
-	return &dilmunv1.ListKeysResponse{Keys: apiwire.EncodeKeys(keys[:min(len(keys), pageSize)]...), HasMore: len(keys) > pageSize}, nil
+	return &dilmunv1.ListKeysResponse{Keys: keyrecord.EncodeKeys(keys[:min(len(keys), pageSize)]...), HasMore: len(keys) > pageSize}, nil
 }
 
 func (s keyService) Sign(ctx context.Context, message *dilmunv1.SignRequest) (*dilmunv1.SignResponse, error) {
@@ -157,6 +158,6 @@ func (s *Server) serveUpdate(ctx context.Context, request *auth.Request) (*dilmu
 	if len(keys) != 1 {
 		return nil, apierror.New(apierror.Internal, "%v returned %d keys, expected 1", request.Operation, len(keys))
 	}
-	messages := apiwire.EncodeKeys(keys...)
+	messages := keyrecord.EncodeKeys(keys...)
 	return &dilmunv1.UpdateKeyResponse{Key: messages[0], Attestation: s.attestKeys(ctx, request, messages)}, nil
 }

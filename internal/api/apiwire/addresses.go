@@ -5,7 +5,6 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
 )
 
@@ -13,7 +12,7 @@ import (
 func AddAddresses(response *dilmunv1.GetKeyResponse, bitcoinPrefix string) error {
 	options := walletkey.AddressOptions{BitcoinPrefix: bitcoinPrefix}
 	id, publicKey, err := DecodePublicKey(response.GetKey())
-	if err != nil || response.GetKey().GetState() == stateNames[keyring.KeyDeleted] {
+	if err != nil || response.GetKey().GetState() == StateDeleted {
 		return err
 	}
 	root := walletkey.Root{Scheme: id.Scheme, PublicKey: publicKey, ChainCode: response.GetKey().GetChainCode()}

@@ -1,4 +1,4 @@
-package apiwire
+package apiwire_test
 
 import (
 	"errors"
@@ -9,28 +9,30 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/keyrecord"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
 func encodeSampleKey(scheme keyid.Scheme) *dilmunv1.Key {
-	publicKey := append([]byte{oddYPrefix}, make([]byte, scheme.GetCurve().GetPointSize()-1)...)
-	return EncodeKeys(keyring.Key{ID: keyid.New(1, 2, 3, scheme, publicKey), PublicKey: publicKey})[0]
+	publicKey := append([]byte{apiwire.OddYPrefix}, make([]byte, scheme.GetCurve().GetPointSize()-1)...)
+	return keyrecord.EncodeKeys(keyring.Key{ID: keyid.New(1, 2, 3, scheme, publicKey), PublicKey: publicKey})[0]
 }
 
 func TestErrorCodesSurviveEncoding(t *testing.T) {
-	for code := range connectCodes {
+	for code := range apiwire.ConnectCodes {
 		expected := apierror.New(code, "cause")
-		require.Equal(t, expected, DecodeError(EncodeError(expected)))
+		require.Equal(t, expected, apiwire.DecodeError(apiwire.EncodeError(expected)))
 	}
-	require.Equal(t, apierror.Unavailable, DecodeError(errors.New("connection refused")).Code)
+	require.Equal(t, apierror.Unavailable, apiwire.DecodeError(errors.New("connection refused")).Code)
 }
 
 func TestEachKeyFieldIsAttestedOrBound(t *testing.T) {
 	statement := []byte("statement")
-	expected := DigestKeys(statement, []*dilmunv1.Key{encodeSampleKey(keyid.BIP340)})
-	require.NotEqual(t, expected, DigestKeys([]byte("other"), []*dilmunv1.Key{encodeSampleKey(keyid.BIP340)}))
+	expected := apiwire.DigestKeys(statement, []*dilmunv1.Key{encodeSampleKey(keyid.BIP340)})
+	require.NotEqual(t, expected, apiwire.DigestKeys([]byte("other"), []*dilmunv1.Key{encodeSampleKey(keyid.BIP340)}))
 	for field, change := range map[string]func(*dilmunv1.Key){
 		"key_id":        func(key *dilmunv1.Key) { key.KeyId = encodeSampleKey(keyid.ECDSA).KeyId },
 		"public_key":    func(key *dilmunv1.Key) { key.PublicKey[5] ^= 1 },
@@ -44,8 +46,8 @@ func TestEachKeyFieldIsAttestedOrBound(t *testing.T) {
 	} {
 		key := encodeSampleKey(keyid.BIP340)
 		change(key)
-		_, _, err := DecodePublicKey(key)
-		require.True(t, err != nil || DigestKeys(statement, []*dilmunv1.Key{key}) != expected, field)
+		_, _, err := apiwire.DecodePublicKey(key)
+		require.True(t, err != nil || apiwire.DigestKeys(statement, []*dilmunv1.Key{key}) != expected, field)
 	}
 }
 
@@ -60,7 +62,7 @@ func FuzzDecodePublicKey(f *testing.F) {
 		if proto.Unmarshal(data, &key) != nil {
 			return
 		}
-		if id, _, err := DecodePublicKey(&key); err == nil {
+		if id, _, err := apiwire.DecodePublicKey(&key); err == nil {
 			require.Equal(t, encodeSampleKey(id.Scheme).PublicKey, key.PublicKey)
 		}
 	})
@@ -75,7 +77,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for operation, message := range map[auth.Operation]interface {
 			proto.Message
-			AuthorizedMessage
+			apiwire.AuthorizedMessage
 		}{
 			auth.CreateKey: &dilmunv1.CreateKeysRequest{}, auth.ListKeys: &dilmunv1.ListKeysRequest{},
 			auth.Sign: &dilmunv1.SignRequest{}, auth.SetOwner: &dilmunv1.UpdateKeyRequest{},
@@ -83,7 +85,7 @@ func FuzzDecodeRequest(f *testing.F) {
 			if proto.Unmarshal(data, message) != nil {
 				continue
 			}
-			request, err := DecodeRequest(operation, message)
+			request, err := apiwire.DecodeRequest(operation, message)
 			if err == nil {
 				err = request.Validate()
 			}

@@ -4,44 +4,19 @@ import (
 	"fmt"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
 // The first byte of a compressed secp256k1 point (SEC 1, section 2.3.3).
 const evenYPrefix, oddYPrefix = 2, 3
 
-var stateNames = map[keyring.KeyState]string{
-	keyring.KeyEnabled: "enabled", keyring.KeyDisabled: "disabled",
-	keyring.KeyPendingDeletion: "pending_deletion", keyring.KeyDeleted: "deleted",
-}
+// StateDeleted is the field state of a deleted key.
+const StateDeleted = "deleted"
 
 // HasOddY returns the field has_odd_y of a key with the given compressed public key.
 func HasOddY(scheme keyid.Scheme, compressed []byte) bool {
 	return scheme == keyid.BIP340 && compressed[0] == oddYPrefix
-}
-
-// EncodeKeys converts key records.
-func EncodeKeys(keys ...keyring.Key) []*dilmunv1.Key {
-	messages := make([]*dilmunv1.Key, len(keys))
-	for i := range keys {
-		key, scheme := &keys[i], keys[i].ID.Scheme
-		messages[i] = &dilmunv1.Key{
-			KeyId: key.ID.String(), Scheme: scheme.String(), PublicKey: scheme.FormatPublicKey(key.PublicKey),
-			Epoch: key.Epoch, State: stateNames[key.State], DeleteAtMs: key.DeleteAtMS, Owner: key.Owner,
-			OwnerType: string(auth.Owner(key.Owner).GetType()), HasOddY: HasOddY(scheme, key.PublicKey),
-		}
-		if key.Recovery != nil {
-			messages[i].PendingOwner, messages[i].RecoverAtMs = key.Recovery.Owner, key.Recovery.RecoverAtMS
-		}
-		if scheme != keyid.Ed25519 {
-			chainCode := key.GetChainCode()
-			messages[i].ChainCode = chainCode[:]
-		}
-	}
-	return messages
 }
 
 // DecodePublicKey returns the ID and the compressed public key of an untrusted

@@ -8,6 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/keyrecord"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -56,7 +57,7 @@ func (s *Service) decideStep(ctx context.Context, request *auth.Request, route a
 	if len(reply.Keys) == 0 {
 		route.Group, route.Step = reply.NextGroup, route.Step+1
 	}
-	return &decision{route: route, hasKeys: len(reply.Keys) > 0, keys: apiwire.EncodeKeys(reply.Keys...)}, nil
+	return &decision{route: route, hasKeys: len(reply.Keys) > 0, keys: keyrecord.EncodeKeys(reply.Keys...)}, nil
 }
 
 // checkUndeleted keeps a repeated creation from handing out the address of a key that will never sign again.

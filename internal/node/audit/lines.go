@@ -4,7 +4,7 @@ import (
 	"encoding/hex"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/api/keyrecord"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -82,7 +82,7 @@ func appendKeyLines(lines []any, logIndex uint64, change groupstate.KeyChange) [
 	} else if change.IsRecovery {
 		line.Event = eventCompleteRecovery
 	}
-	for _, key := range apiwire.EncodeKeys(change.Keys...) {
+	for _, key := range keyrecord.EncodeKeys(change.Keys...) {
 		line.KeyID, line.State, line.Owner, line.DeleteAtMS = key.GetKeyId(), key.GetState(), hex.EncodeToString(key.GetOwner()), key.GetDeleteAtMs()
 		line.PendingOwner, line.RecoverAtMS = hex.EncodeToString(key.GetPendingOwner()), key.GetRecoverAtMs()
 		lines = append(lines, line)

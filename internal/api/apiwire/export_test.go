@@ -1,0 +1,5 @@
+package apiwire
+
+const OddYPrefix = oddYPrefix
+
+var ConnectCodes = connectCodes
