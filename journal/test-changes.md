@@ -333,3 +333,11 @@ The tests of `volepool` read its private state, so all were ported. These change
 | `TestECDSAEachAlteredPairwiseField`, `TestECDSAEachAlteredSessionField`, `TestECDSAEachAlteredFieldOfStartAndOffer` | They alter the new fields. A skipped sequence number of a VOLE request ends the setup, and is no fault. | Every field is still altered. A gap is what a lost message causes. |
 | `TestECDSAPairKeyIsNotOlderThanItsGeneration`, `TestCoordinatorCannotEraseASetup`, `TestECDSAHoardedTokensAreBounded` | The same property in the new mechanism: a shard's first ECDSA key, a VOLE too old for one signer's shard, the bound on batches. | As strict. |
 | The tests of restart, burst, refresh, close, an unreliable network and concurrency | They run with each source. | Stricter. |
+
+## The member path without a throttle
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestClientRefusesItsExcessItselfAndRecovers` | Deleted with the throttle. | The specified behaviour changed: on this path the members refuse the excess. `TestRetriesAfterOverloadAreBounded` still bounds the attempts. |
+| `TestLateAttemptGetsASuccessor`, `TestSlownessRaisesTheFailoverTimeout` | Deleted with `retry.Hedger`, which only the router still used. | The scenarios of `TestRetryAndDenialScenarios` are unchanged, and `TestGroupThatSignsNothingGetsABoundedNumberOfExtraAttempts` is new. |
+| `TestLateCallIsNoQuorumOnlyIfFourMembersAreMissing` | The case "read" now equals "signature". The first round of 50 signatures is no longer exempt. | Stricter. |
