@@ -37,10 +37,9 @@ func (n *Node) startProbe() {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 		defer cancel()
-		if response, err := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{}); response.GetIsServing() {
+		// A node that does not serve stays silent, as does one that gives an error.
+		if response, _ := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{}); response.GetIsServing() {
 			n.recordAnswer()
-		} else if err == nil {
-			n.recordFailure()
 		}
 		time.AfterFunc(failoverDelay, func() { n.isProbing.Store(false) })
 	}()
