@@ -147,7 +147,7 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return "peers that confirm or overrule its clock, by which it was stopped for longer than the limit", startPeers + ", or " + formatExpiryRemedy(node)
 	case state == StateFrozen:
 		return "an operator order: the group no longer accepts this node's member key", replace
-	case state == StateRejoining && reachableIntact != 0 && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.HasKey(m.peers.rows[i].ReceiverKey) }) == 0:
+	case state == StateRejoining && reachableIntact.GetSize() >= seat.Threshold && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.HasKey(m.peers.rows[i].ReceiverKey) }) == 0:
 		return "the group to enroll this node's member key", replace + ", unless that order has been given"
 	case (state == StateRejoining || state == StateRepairing) && m.needsAdoption():
 		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), m.explainMissingLogs()

@@ -265,3 +265,21 @@ func TestNoMemberAnswersWithACreationThatAnAdoptionHasWithdrawn(t *testing.T) {
 		require.NotEqual(t, c.keyID.Shard, key.ID.Shard)
 	}
 }
+
+// The only log with the present member keys is down, so the reachable logs cannot tell whether a keystore was restored.
+func TestMembersWithoutALogAskForNoReplacementBesideStaleLogs(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	killNodes(c.Nodes[:2]...)
+	c.waitForLeader(c.Nodes[2:]...).RefreshKey(c.keyID)
+	c.AdvanceTime(2 * time.Second)
+	killNodes(c.Nodes[:]...)
+	for _, node := range c.Nodes[2:6] {
+		node.DeleteLogStore()
+	}
+	startNodes(c.Nodes[:6]...)
+	c.AdvanceTime(5 * time.Second)
+	require.Contains(t, c.Nodes[2].GetStatus().Remedy, "start or reconnect nodes [6]")
+	require.NotContains(t, c.Nodes[2].GetStatus().Remedy, "dilmun node")
+	c.orderAdoption(c.deleteLogs(c.Nodes[2:6]...), c.Nodes[2:6]...)
+	c.requireRecovery()
+}
