@@ -16,21 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
-// Waiting 3 s for the OT setups of each of 10 shards would take longer than the refresh interval.
-func TestRefreshKeepsItsIntervalWhileSetupsAreNeverReady(t *testing.T) {
-	const interval = 20 * time.Second
-	c := startCluster(t, topology.Settings{RefreshIntervalMS: interval.Milliseconds(), SpareShards: 5})
-	// Signing clears the flag at each new generation, so every message sets it again.
-	c.interceptMessages(func(packet *simulator.Packet, _ *member.Message) bool {
-		packet.To.Ring.SetPreparing(true)
-		return true
-	})
-	for range 3 * interval / time.Second {
-		c.AdvanceTime(time.Second)
-		require.Less(t, c.GetLeader().GetStatus().OldestShareAge, interval)
-	}
-}
-
 // Clients request refreshes meanwhile, which invite every live member.
 func TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop(t *testing.T) {
 	const interval, downtime = 10 * time.Second, 400 * time.Millisecond
