@@ -96,6 +96,8 @@ type NodeStatus struct {
 	// Members work together only if their WireVersion is equal. A node of the
 	// first release reports no Release, no WireVersion and no SignResults.
 	Release, WireVersion string
+	// ECDSASource is "helpers", "filling" while their reserve is not full, or "reserve_or_ot" while a member is missing or faulty.
+	ECDSASource string
 }
 
 // FleetStatus describes every node.
@@ -222,7 +224,7 @@ func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.
 	status.ShardCount, status.KeyCount = int(response.GetShardCount()), int(response.GetKeyCount())
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = int(response.GetSpareEd25519Keys()), int(response.GetSpareSecp256K1Keys())
 	status.OldestShareAge, status.RetainedBytes = time.Duration(response.GetOldestShareAgeMs())*time.Millisecond, response.GetRetainedBytes()
-	status.Release, status.WireVersion = response.GetRelease(), response.GetWireVersion()
+	status.Release, status.WireVersion, status.ECDSASource = response.GetRelease(), response.GetWireVersion(), response.GetEcdsaSource()
 	status.RecentSignResults = decodeSignResults(response.GetRecentSignResults())
 	counters := response.GetCounters()
 	status.Counters = Counters{

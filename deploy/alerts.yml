@@ -149,6 +149,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} received provably invalid signing data from seat {{ $labels.signer_seat }} of its group."
+      - alert: DilmunHelperFault
+        expr: increase(dilmun_signing_ecdsa_helper_faults_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} received a wrong ECDSA multiplication, so its group uses OT."
       - alert: DilmunInvalidSignature
         expr: increase(dilmun_signing_invalid_signatures_total[15m]) > 0
         labels: {severity: critical}

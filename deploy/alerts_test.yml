@@ -180,6 +180,7 @@ tests:
       - {series: 'dilmun_serving{job="dilmun", instance="n0", group="0", node="0"}', values: 1x30}
       - {series: 'dilmun_signing_signer_faults_total{job="dilmun", instance="n0", signer_seat="3"}', values: 0x4 1x25}
       - {series: 'dilmun_signing_invalid_signatures_total{job="dilmun", instance="n0"}', values: 0x4 1x25}
+      - {series: 'dilmun_signing_ecdsa_helper_faults_total{job="dilmun", instance="n0"}', values: 0x4 1x25}
       - {series: 'dilmun_audit_dropped_records_total{job="dilmun", instance="n0", group="0", node="0"}', values: 0x4 9x25}
       - {series: 'dilmun_storage_errors_total{job="dilmun", instance="n0", group="0", node="0"}', values: 0x4 1x25}
       - {series: 'dilmun_transport_unauthorized_messages_total{job="dilmun", instance="n0", group="0", node="0", channel="signing"}', values: 0x4 1x25}
@@ -192,6 +193,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="DilmunSignerFault"}', value: 1}
           - {labels: '{alertname="DilmunInvalidSignature"}', value: 1}
+          - {labels: '{alertname="DilmunHelperFault"}', value: 1}
           - {labels: '{alertname="DilmunAuditRecordsDropped"}', value: 1}
           - {labels: '{alertname="DilmunStorageErrors"}', value: 1}
       - expr: *firing

@@ -7,10 +7,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/volepool"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
@@ -36,6 +38,16 @@ func (b backend) GetSignerTotals() (count uint64, duration time.Duration) {
 }
 
 func (b backend) GetSignResults() wire.Outcomes { return b.node.signing.GetTotals() }
+
+func (b backend) GetECDSASource() string {
+	switch supply := b.node.signing.Signer.GetProtocol(keyid.ECDSA).(interface{ GetSupply() volepool.Supply }).GetSupply(); {
+	case supply.NeedsOT:
+		return "reserve_or_ot"
+	case supply.ReserveRatio < 1:
+		return "filling"
+	}
+	return "helpers"
+}
 
 func (b backend) AdoptTopology(ctx context.Context, document []byte) error {
 	_, err := callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(struct{}, error)) {

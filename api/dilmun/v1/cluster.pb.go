@@ -373,7 +373,10 @@ type GetStatusResponse struct {
 	Release string `protobuf:"bytes,19,opt,name=release,proto3" json:"release,omitempty"`
 	// The versions of the peer, control and signing protocols, such as "1.2.3".
 	// Members work together only if it is equal.
-	WireVersion   string `protobuf:"bytes,20,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
+	WireVersion string `protobuf:"bytes,20,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
+	// The source of ECDSA's multiplications: "helpers", "filling" while their reserve is not full, or
+	// "reserve_or_ot" while a member is missing or faulty. It is empty on releases before the helpers.
+	EcdsaSource   string `protobuf:"bytes,30,opt,name=ecdsa_source,json=ecdsaSource,proto3" json:"ecdsa_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +547,13 @@ func (x *GetStatusResponse) GetRelease() string {
 func (x *GetStatusResponse) GetWireVersion() string {
 	if x != nil {
 		return x.WireVersion
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetEcdsaSource() string {
+	if x != nil {
+		return x.EcdsaSource
 	}
 	return ""
 }
@@ -1090,7 +1100,7 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\fsign_time_us\x18\x06 \x01(\x04R\n" +
 	"signTimeUs\x12\x1e\n" +
 	"\vcpu_time_us\x18\a \x01(\x04R\tcpuTimeUs\x129\n" +
-	"\fsign_results\x18\b \x01(\v2\x16.dilmun.v1.SignResultsR\vsignResults\"\x88\x06\n" +
+	"\fsign_results\x18\b \x01(\v2\x16.dilmun.v1.SignResultsR\vsignResults\"\xab\x06\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12+\n" +
 	"\x05seats\x18\x02 \x03(\v2\x15.dilmun.v1.SeatStatusR\x05seats\x12\x1f\n" +
@@ -1114,7 +1124,8 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\bcounters\x18\x11 \x01(\v2\x13.dilmun.v1.CountersR\bcounters\x12F\n" +
 	"\x13recent_sign_results\x18\x12 \x01(\v2\x16.dilmun.v1.SignResultsR\x11recentSignResults\x12\x18\n" +
 	"\arelease\x18\x13 \x01(\tR\arelease\x12!\n" +
-	"\fwire_version\x18\x14 \x01(\tR\vwireVersion\"9\n" +
+	"\fwire_version\x18\x14 \x01(\tR\vwireVersion\x12!\n" +
+	"\fecdsa_source\x18\x1e \x01(\tR\vecdsaSource\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"K\n" +
 	"\x13GetTopologyResponse\x12\x18\n" +

@@ -37,6 +37,8 @@ type Backend interface {
 	// GetSignerTotals is signer.Signer.GetSignerTotals, and GetSignResults is signing.Service.GetTotals.
 	GetSignerTotals() (count uint64, duration time.Duration)
 	GetSignResults() wire.Outcomes
+	// GetECDSASource returns the status field ecdsa_source.
+	GetECDSASource() string
 	// ListRosterLinks returns consecutive links after the given roster version.
 	ListRosterLinks(ctx context.Context, afterVersion uint64) ([]roster.Link, error)
 	// ProveRoster returns this member's part of a proof, for a verifier that trusts memberKey for its seat.

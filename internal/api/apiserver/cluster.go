@@ -47,7 +47,7 @@ func (s *Server) serveStatus(ctx context.Context, _ *auth.Request) (*dilmunv1.Ge
 	signatureCount, signTime := s.config.Backend.GetSignerTotals()
 	response := &dilmunv1.GetStatusResponse{
 		Node: uint32(s.config.Node), WaitingFor: status.WaitingFor, Remedy: status.Remedy,
-		Release: release.GetVersion(), WireVersion: GetWireVersion(),
+		Release: release.GetVersion(), WireVersion: GetWireVersion(), EcdsaSource: s.config.Backend.GetECDSASource(),
 		Leader: -1, Term: status.Term, CertifiedIndex: status.CertifiedIndex,
 		TopologyVersion: s.config.Backend.GetTopology().Version, RosterVersion: status.Roster.Version,
 		ShardCount: uint32(status.ShardCount), KeyCount: uint32(status.KeyCount),

@@ -18,8 +18,6 @@ const (
 	// refreshTimeout and keygenTimeout bound one round.
 	refreshTimeout = 2 * time.Second
 	keygenTimeout  = 10 * time.Second
-	// maxPreparationDelay bounds the wait for DriverHost.ShouldWaitForSetups.
-	maxPreparationDelay = 3 * time.Second
 )
 
 // DriverHost is what a Driver needs from its member.
@@ -27,8 +25,6 @@ type DriverHost interface {
 	GetUptime() time.Duration
 	// GetLiveSeats returns the members that can take part, this one included.
 	GetLiveSeats() seat.Set
-	// ShouldWaitForSetups reports whether signing still builds the setups for the next epoch, and no shard is overdue.
-	ShouldWaitForSetups() bool
 	// SendExchangeRequest also delivers to this member, but not within the call.
 	SendExchangeRequest(to seat.Index, request *Request)
 }
@@ -134,9 +130,7 @@ func (d *Driver) Advance() {
 	isOptional := d.round == RoundInvite && !d.plan.Subject.IsKeygen()
 	switch {
 	case isOptional && accepted.GetSize() >= seat.Threshold && (silent == 0 || isStalled || elapsed > inviteTimeout):
-		if !d.host.ShouldWaitForSetups() || elapsed > maxPreparationDelay {
-			d.finishRound(accepted)
-		}
+		d.finishRound(accepted)
 	case accepted == d.plan.Participants:
 		d.finishRound(accepted)
 	case isStalled:

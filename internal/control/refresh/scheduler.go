@@ -102,7 +102,7 @@ func NewScheduler(leader seat.Index, tickInterval time.Duration) *Scheduler {
 // ChooseExchange returns the exchange that is due, if any, and counts it as started.
 // While both kinds are due, key generation and refresh alternate.
 func (s *Scheduler) ChooseExchange(view *View) (subject groupstate.Subject, invited seat.Set, isDue bool) {
-	// An offer for a second shard voids the ECDSA setups that were prepared for the first.
+	// An offer for a second shard voids the nonces that were prepared for the first.
 	if len(view.Unapplied) > 0 && !view.HasOverdueShard() {
 		return groupstate.Subject{}, 0, false
 	}

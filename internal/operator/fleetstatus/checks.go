@@ -80,8 +80,13 @@ func (r *Report) CheckSpareKeys(minCount int) error {
 
 // CheckDrain returns an error unless DrainThreshold other members of the node's
 // group are current, have one wire version and wait for nothing, such as their own restart check.
-// node must be in the report.
+// It also waits for ECDSA reserves that are filling, which bridge the node's absence. node must be in the report.
 func (r *Report) CheckDrain(node int) error {
+	for _, other := range r.ListMembers(r.Nodes[node].Group) {
+		if other.Node != node && other.ECDSASource == "filling" {
+			return fmt.Errorf("node %d is filling its reserve for ECDSA", other.Node)
+		}
+	}
 	return r.checkCount(r.Nodes[node].Group, node, DrainThreshold, "other current members", func(other Node) bool {
 		return isCurrent(other) && other.WaitingFor == ""
 	})

@@ -37,6 +37,7 @@ type Node struct {
 	// Release and WireVersion are empty if the node did not answer, or is of the first release.
 	Release         string         `json:"release,omitempty"`
 	WireVersion     string         `json:"wire_version,omitempty"`
+	ECDSASource     string         `json:"ecdsa_source,omitempty"`
 	TopologyVersion uint64         `json:"topology_version,omitempty"`
 	WaitingFor      string         `json:"waiting_for,omitempty"`
 	Remedy          string         `json:"remedy,omitempty"`
@@ -53,6 +54,8 @@ type Group struct {
 	CurrentCount int `json:"current_count"`
 	// HasMixedVersions is true if the members that answered differ in their wire version.
 	HasMixedVersions bool `json:"mixed_wire_versions"`
+	// NeedsOT is true if some member gets no new ECDSA multiplications from the helpers.
+	NeedsOT bool `json:"ecdsa_needs_ot"`
 	// RecentSignResults covers about the last minute, on the members that answered.
 	RecentSignResults client.SignResults `json:"recent_sign_results"`
 	// Leader is the node that reports itself as the leader, or -1.
@@ -164,7 +167,7 @@ func summarizeNode(status client.NodeStatus) Node {
 	node := Node{
 		Node: status.Node, Group: status.Group, State: status.State, PendingUpdates: status.PendingUpdates,
 		Zone: status.Zone, Address: status.Address, IsReachable: status.Err == nil, AbsenceSeconds: status.Absence.Seconds(),
-		Release: status.Release, WireVersion: status.WireVersion,
+		Release: status.Release, WireVersion: status.WireVersion, ECDSASource: status.ECDSASource,
 		TopologyVersion: status.TopologyVersion, WaitingFor: status.WaitingFor, Remedy: status.Remedy, Alerts: status.Alerts,
 	}
 	if status.Err != nil {
@@ -194,6 +197,7 @@ func summarizeGroup(members []client.NodeStatus) Group {
 			continue
 		}
 		group.HasMixedVersions = group.HasMixedVersions || group.ReachableCount > 0 && member.WireVersion != newest.WireVersion
+		group.NeedsOT = group.NeedsOT || member.ECDSASource == "reserve_or_ot"
 		group.ReachableCount++
 		group.RecentSignResults.Signed += member.RecentSignResults.Signed
 		group.RecentSignResults.Overloaded += member.RecentSignResults.Overloaded

@@ -106,3 +106,16 @@ func TestRemedyOfAnUnprovenNodeDuringAnUpgrade(t *testing.T) {
 	fleet.Nodes[0].WireVersion = "2"
 	require.Contains(t, NewReport(fleet).Nodes[0].Remedy, "finish the upgrade")
 }
+
+func TestDrainWaitsForAReserveThatIsFilling(t *testing.T) {
+	fleet := newFleet()
+	fleet.Nodes[3].ECDSASource = "filling"
+	require.ErrorContains(t, NewReport(fleet).CheckDrain(0), "node 3 is filling its reserve")
+	require.NoError(t, NewReport(fleet).CheckDrain(3))
+	require.NoError(t, NewReport(fleet).CheckDrain(7))
+	fleet.Nodes[3].ECDSASource = "reserve_or_ot"
+	report := NewReport(fleet)
+	require.NoError(t, report.CheckDrain(0), "no reserve can fill while a member is missing")
+	require.True(t, report.Groups[0].NeedsOT)
+	require.False(t, report.Groups[1].NeedsOT)
+}

@@ -118,6 +118,9 @@ func (n *Node) GetSignerTotals() (count uint64, duration time.Duration) { return
 // GetSignResults implements apiserver.Backend.
 func (n *Node) GetSignResults() wire.Outcomes { return wire.Outcomes{} }
 
+// GetECDSASource implements apiserver.Backend.
+func (n *Node) GetECDSASource() string { return "" }
+
 // Submit implements apiserver.Backend.
 func (n *Node) Submit(_ context.Context, request *auth.Request) (member.Reply, error) {
 	faults := n.getFaults()
