@@ -31,7 +31,7 @@ func decodePoint(t *testing.T, key upke.PublicKey) *nistec.P256Point {
 
 // applyToParticipants commits record, and advances the shares of its participants with the seeds of original.
 func applyToParticipants(t *testing.T, g *exchangetest.Group, record, original *groupstate.Record, corrupt seat.Set) {
-	require.Empty(t, g.State.ApplyEntry(groupstate.EncodeEntry(record, nil)).Errors)
+	require.Empty(t, g.State.ApplyEntry(groupstate.EncodeEntry(record, nil), [32]byte{}).Errors)
 	for index := range record.Plan.Participants.All() {
 		stored, applied := g.Members[index].Shards[0], record
 		if corrupt.Has(index) {
@@ -68,7 +68,7 @@ func TestRogueCommitmentDoesNotTakeOverAnUpdateKey(t *testing.T) {
 			number := slices.Index(sharing.RefreshSets, seat.NewSet(2, 3))
 			forecast, err := groupstate.DecodeSnapshot(g.State.EncodeSnapshot(), roster.Key{})
 			require.NoError(t, err)
-			require.Empty(t, forecast.ApplyEntry(groupstate.EncodeEntry(original, nil)).Errors)
+			require.Empty(t, forecast.ApplyEntry(groupstate.EncodeEntry(original, nil), [32]byte{}).Errors)
 			honestKey := forecast.Shards[0].UpdateKeys[absent]
 			rogue := nistec.NewP256Point().Negate(decodePoint(t, honestKey))
 			rogue.Add(rogue, decodePoint(t, record.Commitments[number])).Add(rogue, decodePoint(t, attackerKey.GetPublicKey()))

@@ -38,7 +38,7 @@ func (s *Store) containsAnchor(anchor Anchor) bool {
 func (s *Store) GetEntry(index uint64) Entry {
 	anchor := s.GetAnchor(index)
 	entry := Entry{Term: anchor.Term, Data: s.GetRow(tableData, index)}
-	if s.GetAnchor(index-1).appendEntry(entry) != anchor {
+	if s.GetAnchor(index-1).AppendEntry(entry) != anchor {
 		s.RecordError(fmt.Errorf("%w: log entry %d does not match its hash", kv.ErrCorrupt, index))
 	}
 	return entry
@@ -55,7 +55,7 @@ func (s *Store) GetCertificate(index uint64) *roster.Certificate {
 
 // writeEntry stores the rows of the entry that follows previous.
 func (s *Store) writeEntry(previous Anchor, entry Entry) link {
-	anchor := previous.appendEntry(entry)
+	anchor := previous.AppendEntry(entry)
 	written := link{Term: entry.Term, Hash: anchor.Hash, Size: uint32(len(entry.Data))}
 	s.PutRow(tableLinks, anchor.Index, codec.Marshal(written))
 	s.PutRow(tableData, anchor.Index, entry.Data)

@@ -128,7 +128,7 @@ func (h *testNode) SignWith(key roster.Key, digest [32]byte) []byte {
 	return ed25519.Sign(privateKeys[found], digest[:])
 }
 
-func (h *testNode) AdvanceRoster(before roster.Roster, data []byte) roster.Roster {
+func (h *testNode) AdvanceRoster(before roster.Roster, data []byte, _ [32]byte) roster.Roster {
 	if slices.Equal(data, rotationData) {
 		before.Version++
 		before.Keys[0] = roster.GetPublicKey(privateKeys[seat.Count])

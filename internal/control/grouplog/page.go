@@ -124,7 +124,7 @@ func (l *Log) ReceivePage(page *Page) error {
 		if failure.Err() != nil {
 			break
 		}
-		after := l.Host.AdvanceRoster(before, entry.Data)
+		after := l.Host.AdvanceRoster(before, entry.Data, next.anchors[i+1].Hash)
 		if after == before && i < len(next.entries)-1 {
 			continue
 		}

@@ -72,7 +72,7 @@ func (l *Log) adoptTail(tail Tail) bool {
 func listAnchors(start Anchor, entries []Entry) []Anchor {
 	anchors := append(make([]Anchor, 0, len(entries)+1), start)
 	for _, entry := range entries {
-		anchors = append(anchors, anchors[len(anchors)-1].appendEntry(entry))
+		anchors = append(anchors, anchors[len(anchors)-1].AppendEntry(entry))
 	}
 	return anchors
 }

@@ -60,7 +60,8 @@ type Anchor struct {
 }
 
 // appendEntry returns the anchor after entry has been appended.
-func (a Anchor) appendEntry(entry Entry) Anchor {
+// AppendEntry returns the anchor after entry.
+func (a Anchor) AppendEntry(entry Entry) Anchor {
 	hash := sha256.New()
 	hash.Write(a.Hash[:])
 	hash.Write(binary.BigEndian.AppendUint64(nil, a.Index+1))

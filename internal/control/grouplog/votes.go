@@ -63,7 +63,7 @@ func (l *Log) castVote() {
 	previous := l.frontier
 	for l.IsVoting() && l.frontier < l.Store.header.Commit && l.frontierRoster == l.Roster && !l.Host.EndsInEarlierFormat(l.Store.header.Commit) {
 		data := l.Store.GetEntry(l.frontier + 1).Data
-		after := l.Host.AdvanceRoster(l.Roster, data)
+		after := l.Host.AdvanceRoster(l.Roster, data, l.Store.GetAnchor(l.frontier+1).Hash)
 		if after.Authority != l.Roster.Authority && l.Host.HasUnboundHandover(data) {
 			break
 		}

@@ -65,7 +65,7 @@ func newFormat2Fixture(t *testing.T) *fixture {
 
 func (f *fixture) runFormat2Tick(reporters seat.Set) {
 	entry := groupstate.Entry{Format: 2, Commands: []groupstate.Command{f.buildTick(reporters)}}
-	require.Empty(f.t, f.State.ApplyEntry(codec.Marshal(entry)).Errors)
+	require.Empty(f.t, f.State.ApplyEntry(codec.Marshal(entry), [32]byte{}).Errors)
 }
 
 func (f *fixture) runFormat2Ticks(duration time.Duration, reporters seat.Set) {

@@ -59,10 +59,10 @@ func TestFormerOperatorKeyChangesNeitherRosterNorState(t *testing.T) {
 		group.Members[2].Replacement = topology.Replacement{Serial: 1, MemberKey: roster.Key{7}}
 	})
 	forgedEntry := groupstate.EncodeEntry(nil, []groupstate.Command{forged})
-	require.Equal(t, roster.Key{7}, f.State.AdvanceRoster(f.State.Roster, forgedEntry).Keys[2], "the order is valid before the migration")
+	require.Equal(t, roster.Key{7}, f.State.AdvanceRoster(f.State.Roster, forgedEntry, [32]byte{}).Keys[2], "the order is valid before the migration")
 
-	after := f.State.AdvanceRoster(f.State.Roster, groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: migrated.Document}}))
-	require.Equal(t, after, f.State.AdvanceRoster(after, forgedEntry))
+	after := f.State.AdvanceRoster(f.State.Roster, groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: migrated.Document}}), [32]byte{})
+	require.Equal(t, after, f.State.AdvanceRoster(after, forgedEntry, [32]byte{}))
 	f.requireCommands(groupstate.Command{Topology: migrated.Document})
 	require.Equal(t, after, f.cloneState(t).Roster)
 	require.ErrorContains(t, f.requireNoEffect(nil, forged), "have been replaced")

@@ -15,7 +15,7 @@ import (
 func TestEffectsListEachAppliedChangeOnce(t *testing.T) {
 	f := newFixture(t, testScope)
 	listChanges := func(commands ...groupstate.Command) []groupstate.KeyChange {
-		return f.State.ApplyEntry(groupstate.EncodeEntry(nil, commands)).KeyChanges
+		return f.State.ApplyEntry(groupstate.EncodeEntry(nil, commands), [32]byte{}).KeyChanges
 	}
 	schedule := f.buildRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: f.keyID, DeletionDelayMS: day.Milliseconds()})
 	rejected := f.buildRequest(auth.Request{Operation: auth.EnableKey, KeyID: f.keyID})

@@ -108,7 +108,7 @@ func TestCreationIsRememberedPermanently(t *testing.T) {
 	request.Count = 1
 	// Of two copies in one entry, one takes effect.
 	first := f.buildRequest(request)
-	require.Len(t, f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{first, first})).Errors, 1)
+	require.Len(t, f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{first, first}), [32]byte{}).Errors, 1)
 	f.runTicks(30*day, seat.Full)
 	require.ErrorIs(t, f.requireNoEffect(nil, f.buildRequest(request)), groupstate.ErrAlreadyDecided)
 	require.Len(t, f.State.Shards[0].Slots, 2)

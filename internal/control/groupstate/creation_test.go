@@ -22,7 +22,7 @@ func TestFirstProposalOfAStepHoldsForGood(t *testing.T) {
 	for _, nextGroup := range []uint16{0, 1} {
 		f := newFixture(t, testScope)
 		first, second := f.buildStep(auth.Route{NextGroup: nextGroup}), f.buildStep(auth.Route{NextGroup: 1 - nextGroup})
-		require.Len(t, f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{first, second})).Errors, 1)
+		require.Len(t, f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{first, second}), [32]byte{}).Errors, 1)
 		decision := f.cloneState(t).FindDecision(second.Request)
 		require.Equal(t, nextGroup, decision.NextGroup)
 		require.Len(t, f.State.ListKeys(decision.Outcome), 1-int(nextGroup))

@@ -53,6 +53,11 @@ func DecodeEntry(data []byte) (Entry, error) {
 	if entry.Record != nil {
 		entry.Record.isLegacy = entry.Format < 3
 	}
+	for _, command := range entry.Commands {
+		if command.Rotation != nil {
+			command.Rotation.isLegacy = entry.Format < 3
+		}
+	}
 	return entry, nil
 }
 
@@ -65,8 +70,8 @@ func HasCurrentFormat(data []byte) bool {
 // HasCurrentFormat reports whether the rules of all earlier formats have ended.
 func (s *State) HasCurrentFormat() bool { return s.Format == formatVersion }
 
-// ApplyEntry applies the entry at s.Index+1.
-func (s *State) ApplyEntry(data []byte) Effects {
+// ApplyEntry applies the entry at s.Index+1. logHash is the log's running hash after it.
+func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 	s.Index++
 	s.effects = Effects{}
 	run := func(change func(), err error) {
@@ -88,7 +93,7 @@ func (s *State) ApplyEntry(data []byte) Effects {
 		run(s.prepareCommand(&entry.Commands[i]))
 		recordChange()
 	}
-	s.applyRoster(s.advanceRoster(s.Roster, entry))
+	s.applyRoster(s.advanceRoster(s.Roster, entry, logHash))
 	s.entryFormat = 0
 	return s.effects
 }
@@ -137,7 +142,7 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 
 // AdvanceRoster returns the roster after an entry. It reads only the constant
 // parts of s, so members can sign the result before they apply the entry.
-func (s *State) AdvanceRoster(before roster.Roster, data []byte) roster.Roster {
+func (s *State) AdvanceRoster(before roster.Roster, data []byte, logHash [32]byte) roster.Roster {
 	entry, _ := DecodeEntry(data) // A malformed entry is empty.
-	return s.advanceRoster(before, entry)
+	return s.advanceRoster(before, entry, logHash)
 }

@@ -16,8 +16,8 @@ import (
 // applyToClone returns the snapshot after an entry. The roster must be the one that members sign beforehand.
 func (f *fixture) applyToClone(t *testing.T, data []byte) string {
 	state := f.cloneState(t)
-	expectedRoster := state.AdvanceRoster(state.Roster, data)
-	state.ApplyEntry(data)
+	expectedRoster := state.AdvanceRoster(state.Roster, data, [32]byte{})
+	state.ApplyEntry(data, [32]byte{})
 	require.Equal(t, expectedRoster, state.Roster)
 	return string(state.EncodeSnapshot())
 }
@@ -54,7 +54,7 @@ func TestRepeatedEntryHasNoSecondEffect(t *testing.T) {
 	for name := range newFixture(t, testScope).listEntries() {
 		f := newFixture(t, testScope)
 		data := f.listEntries()[name]
-		require.Empty(t, f.State.ApplyEntry(data).Errors, name)
+		require.Empty(t, f.State.ApplyEntry(data, [32]byte{}).Errors, name)
 		require.Equal(t, f.applyToClone(t, nil), f.applyToClone(t, data), name)
 	}
 }
@@ -64,7 +64,7 @@ func TestSnapshotContinuesLikeItsState(t *testing.T) {
 	entries := f.listEntries()
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		expected := f.applyToClone(t, entries[name])
-		f.State.ApplyEntry(entries[name])
+		f.State.ApplyEntry(entries[name], [32]byte{})
 		require.Equal(t, expected, string(f.State.EncodeSnapshot()), name)
 	}
 	require.Error(t, f.cloneState(t).Shards[0].SetPublicKeys(make([]byte, len(f.State.Shards[0].PublicKeys))))
@@ -108,7 +108,7 @@ func requireUsableSnapshot(t *testing.T, f *fixture, snapshot []byte) {
 	}
 	state.CountFreeSlots(curve.Ed25519)
 	require.LessOrEqual(t, state.GetCompactionIndex(), state.Index)
-	state.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{f.buildTick(quorum)}))
+	state.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{f.buildTick(quorum)}), [32]byte{})
 	again, err := groupstate.DecodeSnapshot(state.EncodeSnapshot(), roster.GetPublicKey(f.OperatorKey))
 	require.NoError(t, err)
 	require.Equal(t, state.EncodeSnapshot(), again.EncodeSnapshot())

@@ -58,7 +58,7 @@ func TestKeyDeletedUnderFormat1IsErasedAfterTheUpgrade(t *testing.T) {
 	f.State.Format = 1
 	applyFormat1 := func(entry groupstate.Entry) {
 		entry.Format = 1
-		require.Empty(t, f.State.ApplyEntry(codec.Marshal(entry)).Errors)
+		require.Empty(t, f.State.ApplyEntry(codec.Marshal(entry), [32]byte{}).Errors)
 	}
 	before := f.State.GetSubject(0)
 	for range 3 {

@@ -55,7 +55,7 @@ func (f *fixture) getKey() keyring.Key { return f.State.GetShardKeys(0).GetKey(0
 
 func (f *fixture) requireCommands(commands ...groupstate.Command) {
 	f.t.Helper()
-	require.Empty(f.t, f.State.ApplyEntry(groupstate.EncodeEntry(nil, commands)).Errors)
+	require.Empty(f.t, f.State.ApplyEntry(groupstate.EncodeEntry(nil, commands), [32]byte{}).Errors)
 }
 
 // requireNoEffect applies an entry, and returns its first error.
@@ -63,7 +63,7 @@ func (f *fixture) requireNoEffect(record *groupstate.Record, commands ...groupst
 	f.t.Helper()
 	expected := f.cloneState(f.t)
 	expected.Index++
-	errs := f.State.ApplyEntry(groupstate.EncodeEntry(record, commands)).Errors
+	errs := f.State.ApplyEntry(groupstate.EncodeEntry(record, commands), [32]byte{}).Errors
 	require.NotEmpty(f.t, errs)
 	require.Equal(f.t, expected.EncodeSnapshot(), f.State.EncodeSnapshot())
 	return errs[0]
@@ -132,7 +132,7 @@ func (f *fixture) buildRequest(request auth.Request) groupstate.Command {
 
 func (f *fixture) buildRotation(index seat.Index, newKey roster.Key) groupstate.Command {
 	rotation := &groupstate.Rotation{Seat: index, NewKey: newKey}
-	rotation.Signature = f.Members[index].SignAsMember(rotation.ComputeDigest(f.State.Scope))
+	rotation.Signature = f.Members[index].SignAsMember(rotation.ComputeDigest(f.State.Scope, f.State.KeyAnchors[index]))
 	return groupstate.Command{Rotation: rotation}
 }
 

@@ -23,10 +23,10 @@ func TestImportChangesNoKeyAndNoRequestIDOfTheSurvivingBranch(t *testing.T) {
 	discarded, sharedIndex := f.cloneState(t), f.State.Index
 	collided, repeated, lost := buildCreation("collided"), buildCreation("repeated"), buildCreation("lost")
 	disabling := f.buildRequest(auth.Request{Operation: auth.DisableKey, KeyID: f.keyID})
-	require.Empty(t, discarded.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{collided, repeated, lost, disabling})).Errors)
+	require.Empty(t, discarded.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{collided, repeated, lost, disabling}), [32]byte{}).Errors)
 	f.requireCommands(repeated)
 	importKeys := func(order topology.KeyImport) {
-		f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{f.buildTopology(func(group *topology.Group) { group.KeyImport = &order })}))
+		f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{f.buildTopology(func(group *topology.Group) { group.KeyImport = &order })}), [32]byte{})
 	}
 
 	foreign, _ := newFixture(t, testScope).State.ExportKeys(0)

@@ -23,19 +23,25 @@ type Rotation struct {
 	Seat      seat.Index
 	NewKey    roster.Key
 	Signature []byte
+	// isLegacy is set by DecodeEntry for an entry of format 1 or 2.
+	isLegacy bool
 }
 
-// ComputeDigest returns the value to sign.
-func (r *Rotation) ComputeDigest(scope roster.Scope) [32]byte {
-	return codec.ComputeDigest("rotation", scope, r.Seat, r.NewKey)
+// ComputeDigest returns the value to sign. anchor is the seat's entry in Roster.KeyAnchors. Without
+// it, a thief could replay rotations on a branch of the log, and add later stolen keys to an old roster.
+func (r *Rotation) ComputeDigest(scope roster.Scope, anchor [32]byte) [32]byte {
+	if r.isLegacy {
+		return codec.ComputeDigest("rotation", scope, r.Seat, r.NewKey)
+	}
+	return codec.ComputeDigest("rotation", scope, r.Seat, r.NewKey, anchor)
 }
 
 func (s *State) verifyRotation(r *Rotation, members *roster.Roster) error {
 	// Another seat may hold NewKey: it could otherwise block the rotation by taking the key first.
-	if r.NewKey == (roster.Key{}) || r.Seat.IsValid() && r.NewKey == members.Keys[r.Seat] {
-		return errors.New("rotation: the new member key is zero or unchanged")
+	if !r.Seat.IsValid() || r.NewKey == (roster.Key{}) || r.NewKey == members.Keys[r.Seat] {
+		return errors.New("rotation: the seat is invalid, or the new member key is zero or unchanged")
 	}
-	return s.verifySeatSignature(members, r.Seat, r.ComputeDigest(s.Scope), r.Signature)
+	return s.verifySeatSignature(members, r.Seat, r.ComputeDigest(s.Scope, members.KeyAnchors[r.Seat]), r.Signature)
 }
 
 // Rejoin starts a new incarnation of a member whose disk is empty or old.
@@ -133,13 +139,19 @@ func (s *State) setTopology(signed *topology.Signed) {
 	s.topology.RemoveCredentials(s.RevokedCredentials...)
 }
 
-func (s *State) advanceRoster(before roster.Roster, entry Entry) roster.Roster {
+func (s *State) advanceRoster(before roster.Roster, entry Entry, logHash [32]byte) roster.Roster {
 	after := before
 	for _, command := range entry.Commands {
+		keys := after.Keys
 		if len(command.Topology) > 0 {
 			s.addReplacements(&after, command.Topology)
 		} else if command.Rotation != nil && s.verifyRotation(command.Rotation, &after) == nil {
 			after.Keys[command.Rotation.Seat] = command.Rotation.NewKey
+		}
+		for i := range keys {
+			if after.Keys[i] != keys[i] && entry.Format >= 3 {
+				after.KeyAnchors[i] = logHash
+			}
 		}
 	}
 	if after != before {
@@ -186,7 +198,7 @@ func (s *State) applyRoster(after roster.Roster) {
 			member.KeySetAtMS = s.TimeMS
 		}
 	}
-	s.Roster, s.Authority = after, after.Authority
+	s.Roster, s.Authority, s.KeyAnchors = after, after.Authority, after.KeyAnchors
 }
 
 func (shard *Shard) setUpdateKey(member seat.Index, key upke.PublicKey) {

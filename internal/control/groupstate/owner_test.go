@@ -24,7 +24,7 @@ func TestFormat1EntriesKeepTheirRulesForRequests(t *testing.T) {
 
 	applyFormat1 := func(command groupstate.Command) []error {
 		f.State.Format, f.State.RequestHistories = 1, nil
-		errs := f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 1, Commands: []groupstate.Command{command}})).Errors
+		errs := f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 1, Commands: []groupstate.Command{command}}), [32]byte{}).Errors
 		require.Empty(t, f.State.RequestHistories)
 		return errs
 	}

@@ -118,6 +118,6 @@ func TestRotationOrRejoinVoidsEverySealedRecord(t *testing.T) {
 func TestRecordOfAnEarlierFormatHasNoEffectAfterTheUpgrade(t *testing.T) {
 	f := newFixture(t, testScope)
 	data := codec.Marshal(groupstate.Entry{Format: 2, Record: f.RequireRecord(f.State.GetSubject(0), quorum)})
-	require.Len(t, f.State.ApplyEntry(data).Errors, 1)
+	require.Len(t, f.State.ApplyEntry(data, [32]byte{}).Errors, 1)
 	require.EqualValues(t, 1, f.State.Shards[0].Epoch)
 }

@@ -77,7 +77,7 @@ func TestRecoveryReplacesOnlyTheOwnersAtTheEndOfItsDelay(t *testing.T) {
 	f.requireCommands(f.buildTick(seat.Full))
 	require.Equal(t, original, f.getKey().Owner)
 	f.ClockMS++
-	effects := f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{f.buildTick(seat.Full)}))
+	effects := f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{f.buildTick(seat.Full)}), [32]byte{})
 	key := f.getKey()
 	require.Equal(t, []groupstate.KeyChange{{IsRecovery: true, Keys: []keyring.Key{key}}}, effects.KeyChanges)
 	require.Contains(t, effects.ChangedShards, uint32(0))
@@ -143,7 +143,7 @@ func TestOwnerChangesNeedTheirSignatures(t *testing.T) {
 	removal := f.buildOwnerRequest(auth.SetOwner, f.encodeOwners("", "phone", "tablet"), "phone", "tablet")
 	stored := f.cloneState(t)
 	stored.Format = 2
-	stored.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 2, Commands: []groupstate.Command{removal}}))
+	stored.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 2, Commands: []groupstate.Command{removal}}), [32]byte{})
 	require.Equal(t, f.encodeOwners("", "phone", "tablet"), stored.GetShardKeys(0).GetKey(0).Owner, "an entry of format 2 needs no remove_recovery_owner")
 	f.requireRejection(apierror.InvalidArgument, removal)
 	removal.Request.RemoveRecoveryOwner, removal.Request.NewOwnerSignatures = true, nil
@@ -162,7 +162,7 @@ func TestFormat1EntryHoldsNoOwnerSet(t *testing.T) {
 		{Operation: auth.DisableKey, KeyID: f.keyID, OwnerSignature: make([]byte, 73)},
 	} {
 		f.State.Format = 1
-		errs := f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 1, Commands: []groupstate.Command{f.buildRequest(request)}})).Errors
+		errs := f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 1, Commands: []groupstate.Command{f.buildRequest(request)}}), [32]byte{}).Errors
 		require.Len(t, errs, 1)
 		require.ErrorContains(t, errs[0], "format 1")
 	}

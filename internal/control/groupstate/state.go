@@ -160,6 +160,8 @@ type State struct {
 	Authority roster.Authority `cbor:"40,keyasint,omitzero"`
 	// RevokedCredentials lists, in order, the IDs that single operators have revoked since the last approved topology.
 	RevokedCredentials []string `cbor:"41,keyasint,omitempty"`
+	// KeyAnchors is Roster.KeyAnchors, which the encoding of a roster omits.
+	KeyAnchors [seat.Count][32]byte `cbor:"42,keyasint,omitzero"`
 
 	operatorKey roster.Key
 	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.
@@ -206,7 +208,7 @@ func DecodeSnapshot(snapshot []byte, operatorKey roster.Key) (*State, error) {
 	if s.Outcomes == nil || slices.Contains(s.Shards, nil) || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
 		return nil, errors.New("the state snapshot has a null shard or outcome")
 	}
-	s.Roster.Authority = s.Authority
+	s.Roster.Authority, s.Roster.KeyAnchors = s.Authority, s.KeyAnchors
 	if len(s.TopologyDocument) > 0 {
 		signed, err := topology.Parse(s.TopologyDocument, operatorKey)
 		if err != nil {

@@ -26,7 +26,7 @@ func (s *State) verifySeatSignature(members *roster.Roster, signer seat.Index, d
 	return fmt.Errorf("invalid signature of seat %d under roster version %d", signer, members.Version)
 }
 
-// VerifyAhead verifies in parallel the members' signatures in the entries that follow s.Index, so
+// VerifyAhead verifies in parallel the members' seals, reports and key origins in the entries that follow s.Index, so
 // that ApplyEntry need not. It discards the results of the previous call. It assumes
 // that each rotation is valid; where that is wrong, a signature is merely verified again under the right key.
 func (s *State) VerifyAhead(entries [][]byte) {
@@ -75,7 +75,6 @@ func (s *State) listSignatureChecks(entries [][]byte) (checks []signatureCheck) 
 				addCheck(origin.Seat, origin.ComputeDigest(s.Scope), origin.Signature)
 			}
 			if rotation := command.Rotation; rotation != nil && rotation.Seat.IsValid() {
-				addCheck(rotation.Seat, rotation.ComputeDigest(s.Scope), rotation.Signature)
 				nextKeys[rotation.Seat] = rotation.NewKey
 			}
 		}

@@ -28,7 +28,7 @@ func TestVerifyAheadChangesNoOutcome(t *testing.T) {
 		expected, actual := f.cloneState(t), f.cloneState(t)
 		actual.VerifyAhead(entries)
 		for _, data := range entries {
-			require.Equal(t, expected.ApplyEntry(data).Errors, actual.ApplyEntry(data).Errors)
+			require.Equal(t, expected.ApplyEntry(data, [32]byte{}).Errors, actual.ApplyEntry(data, [32]byte{}).Errors)
 			require.Equal(t, expected.EncodeSnapshot(), actual.EncodeSnapshot())
 		}
 	}

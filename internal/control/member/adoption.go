@@ -40,7 +40,7 @@ func ReadCertifiedState(rows kv.Store, scope roster.Scope, index seat.Index, ope
 		return nil, err
 	}
 	for state.Index < store.GetCertifiedIndex() {
-		state.ApplyEntry(store.GetEntry(state.Index + 1).Data)
+		state.ApplyEntry(store.GetEntry(state.Index+1).Data, store.GetAnchor(state.Index+1).Hash)
 	}
 	if store.HasFailed() {
 		return nil, store.Sync()

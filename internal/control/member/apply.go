@@ -8,7 +8,7 @@ import (
 // applyToState applies the next certified entry to the public state.
 func (m *Member) applyToState(isReplay bool) groupstate.Effects {
 	data := m.store.GetEntry(m.state.Index + 1).Data
-	effects := m.state.ApplyEntry(data)
+	effects := m.state.ApplyEntry(data, m.store.GetAnchor(m.state.Index+1).Hash)
 	m.snapshots.replayCost += 1 + len(data)/200
 	if record := effects.Record; record != nil && record.Plan.Subject.IsKeygen() {
 		number := record.Plan.Subject.Shard

@@ -64,8 +64,8 @@ func (h host) SignWith(key roster.Key, digest [32]byte) []byte {
 }
 func (h host) SignAsMember(digest [32]byte) []byte { return h.m.signAsMember(digest) }
 
-func (h host) AdvanceRoster(before roster.Roster, data []byte) roster.Roster {
-	return h.m.state.AdvanceRoster(before, data)
+func (h host) AdvanceRoster(before roster.Roster, data []byte, logHash [32]byte) roster.Roster {
+	return h.m.state.AdvanceRoster(before, data, logHash)
 }
 
 func (h host) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {

@@ -183,7 +183,7 @@ func (k *Keys) Advance(state *groupstate.State, self seat.Index, conditions Cond
 	case k.pending != nil:
 		if deadline.AdvanceIfDue(&k.stepAt, now, deadline.ResendInterval) {
 			rotation := &groupstate.Rotation{Seat: self, NewKey: roster.GetPublicKey(k.pending)}
-			rotation.Signature = k.SignDigest(rosterKey, rotation.ComputeDigest(state.Scope))
+			rotation.Signature = k.SignDigest(rosterKey, rotation.ComputeDigest(state.Scope, state.KeyAnchors[self]))
 			commands = append(commands, &groupstate.Command{Rotation: rotation})
 		}
 	// Without a quorum the new key would stay pending, and a copy of the keystore would hold both keys.

@@ -77,7 +77,7 @@ func TestBothKeysOverlapBeforeAndAfterTheRotation(t *testing.T) {
 	require.Empty(t, advanceTime(0))
 	require.Empty(t, advanceTime(keyOverlap-1))
 	rotation := advanceTime(1)[0].Rotation
-	require.True(t, oldKey.Verify(rotation.ComputeDigest(f.state.Scope), rotation.Signature))
+	require.True(t, oldKey.Verify(rotation.ComputeDigest(f.state.Scope, f.state.KeyAnchors[rotation.Seat]), rotation.Signature))
 
 	f.state.Roster.Keys[0] = rotation.NewKey
 	origin := advanceTime(0)[0].KeyOrigin

@@ -27,7 +27,7 @@ func TestQueueTakesKeepsOrDropsARotation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := exchangetest.NewGroup(t, roster.Scope{ClusterID: "cluster"})
 			rotation := &groupstate.Rotation{Seat: 1, NewKey: roster.GetPublicKey(exchangetest.DeriveKey("next"))}
-			rotation.Signature = g.Members[1].SignAsMember(rotation.ComputeDigest(g.State.Scope))
+			rotation.Signature = g.Members[1].SignAsMember(rotation.ComputeDigest(g.State.Scope, g.State.KeyAnchors[1]))
 			view := &View{State: g.State, Scheduler: refresh.NewScheduler(0, 0), Live: seat.Full, OldKeys: seat.Full}
 			test.change(view, rotation)
 			var q Queue

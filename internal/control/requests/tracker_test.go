@@ -34,7 +34,7 @@ func newView(t *testing.T) *View {
 	}
 	signed, err := topology.Sign(document, g.OperatorKey)
 	require.NoError(t, err)
-	require.Empty(t, g.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: signed.Document}})).Errors)
+	require.Empty(t, g.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: signed.Document}}), [32]byte{}).Errors)
 	return &View{State: g.State, Topology: document, Live: seat.Full, Intact: seat.Full, SendCommand: func(*groupstate.Command) {}}
 }
 
@@ -93,7 +93,7 @@ func TestRequestEndsWithFourAcknowledgementsOrATimeout(t *testing.T) {
 			var code apierror.Code
 			view := newView(t)
 			view.SendCommand = func(command *groupstate.Command) {
-				view.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{*command}))
+				view.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{*command}), [32]byte{})
 			}
 			tracker.Submit(view, newCreation(0, 1), func(reply Reply) { code = apierror.GetCode(reply.Err) })
 			tracker.Advance(view)

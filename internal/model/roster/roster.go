@@ -62,6 +62,8 @@ type Roster struct {
 	Serials [seat.Count]uint64 `json:"serials"`
 	// Authority says whose replace orders count. It follows from the log, and is no part of links or digests.
 	Authority Authority `json:"authority,omitzero" cbor:"-"`
+	// KeyAnchors holds, per seat, the log's hash at the entry that set its key, or zero. Only members know it.
+	KeyAnchors [seat.Count][32]byte `json:"-" cbor:"-"`
 }
 
 // Authority identifies the operators of a cluster. It is zero for a single operator.

@@ -41,6 +41,9 @@ type certifiedEntry struct {
 // This file checks the log, audit.go the disks, offers.go the update keys, replies.go
 // the clients' view, and changes.go the effect of their changes.
 type checker struct {
+	// anchor is the end of history.
+	anchor grouplog.Anchor
+
 	group     *Group
 	isEnabled bool
 	// mayLackData reports whether a fault explains a rejoin or a repair of the seat.
@@ -192,7 +195,8 @@ func (c *checker) observeCertified(sender seat.Index, anchor grouplog.Anchor) {
 
 func (c *checker) applyEntry(id entryID) {
 	before := c.state.Seats
-	effects := c.applyObservedEntry(c.proposals[id].data)
+	c.anchor = c.anchor.AppendEntry(grouplog.Entry{Term: id.term, Data: c.proposals[id].data})
+	effects := c.applyObservedEntry(c.proposals[id].data, c.anchor.Hash)
 	shards := slices.Clone(c.history[id.index-1].shards)
 	for _, number := range effects.ChangedShards {
 		if int(number) == len(shards) {

@@ -199,7 +199,7 @@ func (t *thief) registerUpdateKey(target *Node, key ed25519.PrivateKey) {
 func (t *thief) rotateMemberKey(target *Node, key ed25519.PrivateKey) {
 	newKey := t.generateKey()
 	rotation := &groupstate.Rotation{Seat: target.Seat, NewKey: roster.GetPublicKey(newKey)}
-	rotation.Signature = signDigest(key, rotation.ComputeDigest(t.GetScope()))
+	rotation.Signature = signDigest(key, rotation.ComputeDigest(t.GetScope(), t.checker.state.KeyAnchors[target.Seat]))
 	t.addMemberKey(newKey)
 	t.exposures[target.Seat].hasLostData = true
 	t.forgeCommand(target, key, groupstate.Command{Rotation: rotation})

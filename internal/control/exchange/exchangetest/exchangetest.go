@@ -168,7 +168,7 @@ func (g *Group) RequireRecord(subject groupstate.Subject, invited seat.Set) *gro
 
 // CommitRecord applies a record to the state, and to the shares of every member that it is sealed to.
 func (g *Group) CommitRecord(record *groupstate.Record) {
-	require.Empty(g.t, g.State.ApplyEntry(groupstate.EncodeEntry(record, nil)).Errors)
+	require.Empty(g.t, g.State.ApplyEntry(groupstate.EncodeEntry(record, nil), [32]byte{}).Errors)
 	number := record.Plan.Subject.Shard
 	for i, member := range g.Members {
 		if g.State.Shards[number].UpdateKeys[i] == (upke.PublicKey{}) {

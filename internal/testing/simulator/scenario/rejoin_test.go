@@ -171,7 +171,7 @@ func TestRotationByAThiefFreezesTheSeat(t *testing.T) {
 	_, thiefKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	rotation := &groupstate.Rotation{Seat: target.Seat, NewKey: roster.GetPublicKey(thiefKey)}
-	digest := rotation.ComputeDigest(c.GetScope())
+	digest := rotation.ComputeDigest(c.GetScope(), c.GetCertifiedState().KeyAnchors[target.Seat])
 	rotation.Signature = ed25519.Sign(stolenKey, digest[:])
 	c.ForgeMessage(target, c.GetLeader(), stolenKey, member.Message{Command: &groupstate.Command{Rotation: rotation}})
 	c.requireFreezeAndReplacement(target, rotation.NewKey)

@@ -1,0 +1,89 @@
+package scenario
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/adversary"
+)
+
+// certifyOnBranch has a member that is cut off certify commands, together with the holder of 3 member keys of its roster.
+func (h *theft) certifyOnBranch(target *simulator.Node, signers seat.Set, memberKeys [seat.Count]ed25519.PrivateKey, commands []groupstate.Command) {
+	status := target.GetStatus()
+	sendAsSigners := func(build func(key ed25519.PrivateKey) member.Message) {
+		for i := range signers.All() {
+			h.ForgeMessage(h.Nodes[i], target, memberKeys[i], build(memberKeys[i]))
+		}
+	}
+	h.observe = func(p *simulator.Packet, message *member.Message) {
+		if log := message.Log; log != nil && log.Vote != nil && p.From == target {
+			digest := log.Vote.Position.ComputeDigest(h.GetScope())
+			sendAsSigners(func(key ed25519.PrivateKey) member.Message {
+				return member.Message{Log: &grouplog.Message{Vote: &grouplog.Vote{Position: log.Vote.Position, Signature: ed25519.Sign(key, digest[:])}}}
+			})
+		}
+	}
+	for _, message := range []member.Message{
+		{Heartbeat: &member.Heartbeat{BootID: 1, Sequence: 1, TopologyID: h.Topology.ID}},
+		{Log: &grouplog.Message{Raft: &grouplog.RaftMessage{
+			Type: raftpb.MsgApp, Term: status.Term + 1, LogTerm: status.Term, Index: status.CertifiedIndex, Commit: status.CertifiedIndex + 1,
+			Entries: []grouplog.Entry{{Term: status.Term + 1, Data: groupstate.EncodeEntry(nil, commands)}},
+		}}},
+	} {
+		sendAsSigners(func(ed25519.PrivateKey) member.Message { return message })
+		h.AdvanceTime(100 * time.Millisecond)
+	}
+	h.observe = nil
+	require.Greater(h.t, target.GetStatus().Roster.Version, status.Roster.Version, "the branch was not certified")
+}
+
+// The member that is cut off is never copied, and more than one refresh interval separates the third copy from the fourth.
+func TestReplayedRotationsBringNoLaterMemberKeyToABranch(t *testing.T) {
+	settings := pacedSettings
+	settings.RefreshIntervalMS = windowInterval.Milliseconds()
+	h := startTheftWith(t, settings)
+	h.DisableChecker()
+	followers := h.listFollowers()
+	cutOff, early, late := followers[0], followers[1:4], followers[4]
+	id := adversary.EpochID{Shard: h.keyID.Shard, Epoch: h.getEpoch()}
+	h.IsolateSeats(getSeats(cutOff))
+	var memberKeys [seat.Count]ed25519.PrivateKey
+	for _, node := range early {
+		h.copyMember(node)
+		memberKeys[node.Seat] = getMemberKey(node)
+	}
+	var rotations []groupstate.Command
+	h.observe = func(p *simulator.Packet, message *member.Message) {
+		for _, entry := range listEntries(message) {
+			for _, command := range entry.Commands {
+				if command.Rotation != nil && command.Rotation.Seat == late.Seat && p.To == late {
+					rotations = append(rotations, command)
+				}
+			}
+		}
+	}
+	h.AdvanceTime(windowInterval + time.Second)
+	memberKeys[late.Seat] = getMemberKey(late)
+	h.certifyOnBranch(cutOff, getSeats(early...), memberKeys, rotations)
+
+	thief := h.deriveSecrets(h.copies...)
+	forged := thief.StartRepair(id, late.Seat, getSeats(cutOff), getSeats(early...))
+	h.observe = func(p *simulator.Packet, message *member.Message) {
+		if response := message.RepairResponse; response != nil && forged.HandleResponse(p.From.Seat, response) && response.Round == repair.RoundKeys {
+			h.ForgeMessage(late, cutOff, memberKeys[late.Seat], member.Message{RepairRequest: forged.BuildPartsRequest(memberKeys)})
+		}
+	}
+	h.ForgeMessage(late, cutOff, memberKeys[late.Seat], member.Message{RepairRequest: &repair.Request{Round: repair.RoundKeys, Session: forged.Session}})
+	h.AdvanceTime(time.Second)
+	require.Zero(t, thief.CountRebuiltKeys(id.Shard), "private keys rebuilt")
+}
