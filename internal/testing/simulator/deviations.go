@@ -79,7 +79,10 @@ type attempt struct {
 func (t *thief) startCorruption() {
 	t.attempts, t.rogueVictims = map[[16]byte]*attempt{}, map[uint32]seat.Set{}
 	t.deviations = slices.DeleteFunc(slices.Clone(allDeviations), func(d deviation) bool { return !t.drawChance(d.chance) })
-	t.Intercept = t.interceptCorruptPacket
+	record := t.Intercept
+	t.Intercept = func(packet *Packet) bool {
+		return (record == nil || record(packet)) && t.interceptCorruptPacket(packet)
+	}
 	t.checker.mayLackData = func(index seat.Index) bool { return t.seats[index].isDegraded || t.rogueRecords[index] != nil }
 	t.repeatWhileInjecting(10*time.Second, t.runDeviationTimers)
 }
@@ -109,6 +112,7 @@ func (t *thief) corruptMember(node *Node) {
 	t.runDeviationTimers()
 	t.scheduleStep(duration, func() {
 		t.updateWindow()
+		t.copyVOLEs(node)
 		t.Logf("THEFT seat %d is honest", node.Seat)
 		t.corruptNodes = slices.DeleteFunc(t.corruptNodes, func(other *Node) bool { return other == node })
 	})

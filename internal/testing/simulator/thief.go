@@ -24,13 +24,14 @@ const (
 
 // thief copies and corrupts members within the threat model, and reads all traffic.
 // window.go decides what the model allows, impersonation.go uses the stolen member
-// keys, deviations.go acts for the corrupt members, and package adversary does the algebra.
+// keys, deviations.go acts for the corrupt members, voletheft.go attacks ECDSA, and package adversary does the algebra.
 type thief struct {
 	*run
 	strategy
 	window
 	impersonation
 	corruption
+	voleTheft
 	transcript *adversary.Transcript
 	secrets    *adversary.Adversary
 	memberKeys map[roster.Key]ed25519.PrivateKey
@@ -186,6 +187,7 @@ func (t *thief) copyMember(node *Node) {
 		}
 	}
 	visitMemory(reflect.ValueOf(node.Member), t.copySecret, map[memoryAddress]bool{})
+	t.copyVOLEs(node)
 }
 
 func (t *thief) copyMemberKeys(node *Node) {
@@ -226,6 +228,7 @@ func (t *thief) copySecret(value reflect.Value) bool {
 // requireKeysAreSecret runs the rank test on every shard.
 func (t *thief) requireKeysAreSecret() {
 	t.secrets.DeriveSecrets()
+	t.requireVOLEsAddNothing()
 	for number := range uint32(len(t.checker.state.Shards)) {
 		if count := t.secrets.CountRebuiltKeys(number); count > 0 {
 			var epochs [seat.Count][]uint64

@@ -42,6 +42,9 @@ func RunThiefSeed(test *testing.T, seed uint64) *Group {
 	r.startMachines()
 	r.WaitForConvergence(convergenceTimeout)
 	r.Nodes[0].CreateKeys(keyid.Ed25519, 1)
+	if r.drawChance(ecdsaTheftChance) {
+		t.startECDSA()
+	}
 	// A member that has just started may be left out of a refresh, like one that has returned.
 	r.AdvanceTime(r.DrawDuration(settlingTime, settlingTime+thiefRefreshInterval/8))
 
