@@ -24,14 +24,20 @@ const (
 // Logs holds this member's certified index, and the unverified claims in its peers' heartbeats.
 type Logs struct {
 	OwnIndex uint64
-	// The indexes count only for the Reachable peers.
-	Reachable                     seat.Set
+	// The indexes count only for the Reachable peers. Voting holds those of them whose log is known to be complete.
+	Reachable, Voting             seat.Set
 	CertifiedIndexes, BaseIndexes [seat.Count]uint64
 }
 
 // GetPeersAhead returns the reachable peers that claim a longer certified log.
 func (l Logs) GetPeersAhead() seat.Set {
 	return l.Reachable.Filter(func(i seat.Index) bool { return l.CertifiedIndexes[i] > l.OwnIndex })
+}
+
+// isConfirmed reports whether 3 voting peers have nothing after index. With this member they include one of
+// any 4 that have acknowledged an entry, so no claim of a longer log delays anything. It is still fetched.
+func (l Logs) isConfirmed(index uint64) bool {
+	return l.Voting.Filter(func(i seat.Index) bool { return l.CertifiedIndexes[i] <= index }).GetSize() >= seat.Threshold-1
 }
 
 // Conditions is the rest of the input of Advance.
@@ -88,6 +94,9 @@ func (f *Fetcher) IsUpToDate(now time.Duration) bool {
 func (f *Fetcher) IsFetchingBacklog(now time.Duration) bool { return now < f.backlogEnd }
 
 func (f *Fetcher) getCrediblePeersAhead(logs Logs) seat.Set {
+	if logs.isConfirmed(logs.OwnIndex) {
+		return 0
+	}
 	return logs.GetPeersAhead().Filter(func(i seat.Index) bool { return f.failureCounts[i] < maxFailureCount })
 }
 
@@ -150,7 +159,7 @@ func (f *Fetcher) Advance(logs Logs, conditions Conditions, now time.Duration) (
 // RecordPage records a verified page that ends at lastIndex. logs.OwnIndex does not include it.
 func (f *Fetcher) RecordPage(from seat.Index, lastIndex uint64, isFull bool, logs Logs, now time.Duration) {
 	isNew := lastIndex > logs.OwnIndex
-	hasMore := isNew && isFull && lastIndex < logs.CertifiedIndexes[from]
+	hasMore := isNew && isFull && lastIndex < logs.CertifiedIndexes[from] && !logs.isConfirmed(lastIndex)
 	if hasMore {
 		f.backlogEnd = now + 2*fetchTimeout
 	} else if isNew {

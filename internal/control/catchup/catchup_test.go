@@ -113,3 +113,13 @@ func TestRejoinNeedsFourCompactedPeersAndNoOtherSource(t *testing.T) {
 		})
 	}
 }
+
+// A backlog defers the shares, so a leader that fills a page with old entries before each new one could stop a member's signing.
+func TestFullPageStartsNoBacklogThatThreeVotingPeersLack(t *testing.T) {
+	for voting, expectedBacklog := range map[seat.Set]bool{seat.NewSet(1, 2, 3): true, seat.NewSet(1, 2, 3, 4): false} {
+		f, logs := newFetcher(), buildLogs(seat.NewSet(1, 2, 3, 4), 1)
+		logs.Voting, logs.CertifiedIndexes[1] = voting, ownIndex+1000
+		f.RecordPage(1, ownIndex+1, true, logs, 0)
+		require.Equal(t, expectedBacklog, f.IsFetchingBacklog(0), "voting peers %v", voting)
+	}
+}

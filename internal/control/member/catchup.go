@@ -8,6 +8,7 @@ import (
 
 func (m *Member) describeLogs() catchup.Logs {
 	logs := catchup.Logs{OwnIndex: m.store.GetCertifiedIndex(), Reachable: m.peers.getReachable()}
+	logs.Voting = logs.Reachable.Filter(func(i seat.Index) bool { return m.peers.rows[i].IsVoting })
 	for i := range seat.Count {
 		logs.CertifiedIndexes[i], logs.BaseIndexes[i] = m.peers.rows[i].Certified.Index, m.peers.rows[i].BaseIndex
 	}
