@@ -14,7 +14,7 @@ import (
 
 // Seat.RetiredKeys keeps the maxRetiredKeyCount oldest keys, which a thief cannot rotate out
 // of the list, and as many of the newest, because each refresh request retires a key.
-// By default 504 keys are retired within the absence limit.
+// By default 840 keys are retired within the absence limit.
 const maxRetiredKeyCount = 1024
 
 // Rotation replaces a member key. It is signed with the key that it replaces.

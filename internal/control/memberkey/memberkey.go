@@ -18,15 +18,15 @@ const (
 	// keyOverlap is the time for which both keys of a rotation are proven before
 	// and after it, so that no peer's connection loses its authority in between.
 	keyOverlap = 500 * time.Millisecond
-	// lifetimesPerInterval gives keys of 20 minutes at a refresh interval of 4 hours.
-	lifetimesPerInterval = 12
-	// minWindowInterval is the shortest refresh interval in which a cycle and two rotations fit. Shorter ones are for tests.
+	// lifetimesPerInterval gives keys of 12 minutes at a refresh interval of 4 hours.
+	lifetimesPerInterval = 20
+	// minWindowInterval is the shortest refresh interval in which a cycle and three rotations fit. Shorter ones are for tests.
 	minWindowInterval = 90 * time.Second
 	// minKeyLifetime keeps a very short refresh interval from filling the log with rotations.
 	minKeyLifetime = 3 * time.Second
-	// windowMargin covers, for each of two keys, the renewal of client connections and the delay at which a missing
+	// windowMargin covers, for each of three keys, the renewal of client connections and the delay at which a missing
 	// rotation raises an alert. It also covers the minute in which a copy of the random generator predicts the first.
-	windowMargin = 110 * time.Second
+	windowMargin = 135 * time.Second
 	// MinHealingInterval is the shortest refresh interval in which GetMaxShareAge leaves room for a refresh cycle.
 	MinHealingInterval = time.Hour
 )
@@ -42,13 +42,14 @@ func GetLifetime(settings topology.Settings) time.Duration {
 
 // GetMaxShareAge returns the age of an epoch up to which all copies that give its shares lie in one refresh interval.
 // A copied member key obtains a share by repair: during the epoch if it was copied before it, and afterwards from
-// a member that was cut off in the epoch. So the copies span the epoch and one key lifetime on each side.
+// a member that was cut off in the epoch. That member can be made to accept one more rotation of each seat.
+// So the copies span the epoch, one key lifetime before it and two after it.
 func GetMaxShareAge(settings topology.Settings) time.Duration {
 	interval := settings.GetRefreshInterval()
 	if interval < MinHealingInterval {
 		return interval
 	}
-	return interval - 2*GetLifetime(settings) - windowMargin
+	return interval - 3*GetLifetime(settings) - windowMargin
 }
 
 // Keystore is the part of keystore.Keystore that holds the member keys.

@@ -112,7 +112,7 @@ func TestKeysAgeWhileTheGroupTimeStandsStill(t *testing.T) {
 func TestShareAgeAlertKeepsTheWindowWithinTheInterval(t *testing.T) {
 	for _, interval := range []time.Duration{MinHealingInterval, time.Hour, 4 * time.Hour, 24 * time.Hour} {
 		settings := topology.Settings{RefreshIntervalMS: interval.Milliseconds()}
-		require.Less(t, GetMaxShareAge(settings)+2*GetLifetime(settings), interval)
+		require.Less(t, GetMaxShareAge(settings)+3*GetLifetime(settings), interval)
 		require.Greater(t, GetMaxShareAge(settings), interval/100*(refresh.CyclePercent+5), "the age at which the leader hurries")
 	}
 }
