@@ -307,3 +307,32 @@ func TestSigningContinuesDuringFrequentRefreshesOfAnotherShard(t *testing.T) {
 		}
 	})
 }
+
+// The coordinator keeps one set of signers, whose other members will replace one that leaves.
+func TestMembersThatDoNotSignKeepAReserve(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	signAtRate(g, 300)
+	signers := g.RequireECDSA(0).Signers
+	spare := signingtest.GetFirstSeat(seat.Full &^ signers)
+	g.AdvanceTime(time.Second)
+	require.Greater(t, getPool(g, spare).links[0].received.countVOLEs(0), 300)
+	for range 15 {
+		for member := range seat.Full.All() {
+			require.Equal(t, Supply{ReserveRatio: 1}, getPool(g, member).GetSupply())
+		}
+		g.AdvanceTime(time.Minute)
+	}
+}
+
+func TestIdleGroupSendsNothingToAnAbsentMember(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	g.Killed = seat.NewSet(6)
+	renewSetups(g, seat.Full.Without(6))
+	g.AdvanceTime(reservePeriod + time.Minute)
+	g.IsDisconnected = func(_, _ seat.Index, payload []byte) bool {
+		require.False(t, wire.IsPrecomputation(payload))
+		return false
+	}
+	g.Killed = 0
+	g.AdvanceTime(time.Minute)
+}

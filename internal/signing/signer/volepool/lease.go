@@ -76,9 +76,10 @@ func (p *Pool) OpenLease(lease *Lease, receivedTokens, sentTokens *[seat.Count]w
 		// The ring installs a share before it reports the activation.
 		p.activateGenerationLocked(lease.Shard, lease.MinGeneration)
 		p.resetUnauthorizedLinksLocked()
+		wasIdle := p.isIdleLocked()
 		p.requiredGeneration, p.lastUseTime = max(p.requiredGeneration, lease.MinGeneration), p.getTime()
 		// The reserve grows in steps.
-		if p.sessions.addEvents(1, p.lastUseTime, reservePeriod)%minBatchSize == 1 {
+		if p.sessions.addEvents(1, p.lastUseTime, reservePeriod)%minBatchSize == 1 || wasIdle {
 			p.scheduleSweepLocked(sweepDelay)
 		}
 		unready := lease.Peers.Filter(func(peer seat.Index) bool {

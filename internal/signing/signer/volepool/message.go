@@ -82,8 +82,10 @@ func (p *Pool) sendMessageLocked(to seat.Index, kind assisted.Kind, name exchang
 }
 
 func (p *Pool) handleSendFailureLocked(to seat.Index, name exchangeName) {
+	if !p.unreachable.Has(to) {
+		p.scheduleSweepLocked(sweepDelay)
+	}
 	p.unreachable, p.links[to].isEstablished = p.unreachable.With(to), false
-	p.scheduleSweepLocked(retryInterval)
 	if e := p.findExchangeLocked(name); e != nil {
 		if e.Receiver == p.host.Seat && e.Sender == to {
 			p.revokeWaitingLeasesLocked(to)
@@ -106,11 +108,11 @@ func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
 		if p.isClosed {
 			return
 		}
-		link.peerReserveSize = min(int(h.ReserveSize), maxReserveSize)
-		if p.unreachable.Has(from) {
-			p.unreachable = p.unreachable.Without(from)
+		reserveSize := min(int(h.ReserveSize), maxReserveSize)
+		if p.unreachable.Has(from) || reserveSize/minBatchSize > link.peerReserveSize/minBatchSize {
 			p.scheduleSweepLocked(sweepDelay)
 		}
+		p.unreachable, link.peerReserveSize = p.unreachable.Without(from), reserveSize
 		if h.Incarnation != link.peerIncarnation && link.peerIncarnation != 0 {
 			p.eraseLinkLocked(from)
 		}

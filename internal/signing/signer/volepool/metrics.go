@@ -1,6 +1,8 @@
 package volepool
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -27,7 +29,8 @@ func (p *Pool) GetSupply() Supply {
 	}
 	supply := Supply{NeedsOT: p.getPeers().Filter(p.needsOTLocked) != 0, ReserveRatio: 1}
 	for peer := range p.getPeers().All() {
-		if size, targetSize := p.measureReserveLocked(peer); !p.links[peer].isEstablished {
+		_, targetSize := p.measureReserveLocked(peer)
+		if size := p.links[peer].received.sumSizes(time.Time{}); !p.links[peer].isEstablished {
 			supply.ReserveRatio = 0
 		} else if size < targetSize*7/8 { // Sessions use the reserve a batch at a time.
 			supply.ReserveRatio = min(supply.ReserveRatio, float64(size)/float64(targetSize))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -69,6 +70,7 @@ type Pool struct {
 	// sweepStepCount is 0 unless a sweep is scheduled. Its last step visited the seat at sweepOffset from this one.
 	sweepStepCount int
 	sweepOffset    seat.Index
+	repeatTimer    scheduler.Timer
 }
 
 // New returns an empty Pool.

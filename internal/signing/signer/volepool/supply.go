@@ -2,6 +2,7 @@ package volepool
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
@@ -187,9 +188,19 @@ func (p *Pool) runSweepStep() {
 		if p.sweepStepCount--; p.sweepStepCount > 0 {
 			p.host.Scheduler.AfterFunc(sweepInterval, p.runSweepStep)
 		} else if !p.isIdleLocked() && p.getPeers().Filter(p.needsOTLocked) != 0 {
-			p.scheduleSweepLocked(retryInterval)
+			p.repeatSweepLocked(retryInterval)
+		} else if p.getOwnReserveSizeLocked() > 0 || slices.ContainsFunc(p.links[:], func(link pairLink) bool { return link.peerReserveSize > 0 }) {
+			p.repeatSweepLocked(reservePeriod / 16)
 		}
 	})
+}
+
+// repeatSweepLocked schedules a sweep that does not delay an earlier one.
+func (p *Pool) repeatSweepLocked(delay time.Duration) {
+	if p.repeatTimer != nil {
+		p.repeatTimer.Stop()
+	}
+	p.repeatTimer = p.host.Scheduler.AfterFunc(delay, func() { p.updateState(func() { p.scheduleSweepLocked(0) }) })
 }
 
 func (p *Pool) isIdleLocked() bool { return p.getTime().Sub(p.lastUseTime) > reservePeriod }
