@@ -65,3 +65,30 @@ func TestECDSASignsWhenPrecomputationConnectsLate(t *testing.T) {
 		})
 	}
 }
+
+// Each message overtakes those that were sent at the same time before it.
+func TestReorderedMessagesEndNoSetup(t *testing.T) {
+	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
+	g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
+	var sendTime time.Time
+	var delay time.Duration
+	invitationCount := 0
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if delay -= time.Microsecond; !sendTime.Equal(g.Now()) {
+			sendTime, delay = g.Now(), signingtest.LinkDelay
+		}
+		if isPairMessage(e, kindInvitation) {
+			invitationCount++
+		}
+		g.DeliverPayload(e.From, e.To, e.Encode(), delay)
+		return false
+	}
+	var outcomes []*signingtest.Outcome
+	for range maxInFlightCount {
+		outcomes = append(outcomes, g.StartRequest(0, g.NewRequest(keyid.ECDSA, 0)))
+	}
+	for _, outcome := range outcomes {
+		g.AwaitECDSA(outcome)
+	}
+	require.Equal(t, 12, invitationCount)
+}

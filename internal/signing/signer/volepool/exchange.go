@@ -26,6 +26,8 @@ const (
 const (
 	// exchangeTimeout bounds a whole batch from helpers, and each wait of an OT setup.
 	exchangeTimeout = time.Second
+	// After reorderTimeout, a message that another has overtaken is lost.
+	reorderTimeout = 100 * time.Millisecond
 	// startBudget bounds, per peer and second, the sum of the startCosts of its messages. A unit is about 1 ms of CPU time.
 	startBudget = 256
 )
@@ -147,17 +149,33 @@ func (p *Pool) submitStepLocked(e *exchange, step func() ([]assisted.Message, []
 		var err error
 		erase.CallFrequent(func() { messages, halves, err = step() })
 		p.updateState(func() {
+			if err != nil || e.isEnded {
+				clear(halves)
+			}
 			switch {
 			case errors.Is(err, assisted.ErrInvalid):
+			case errors.Is(err, errEarlyMessage):
+				p.awaitOvertakenMessageLocked(e)
 			case errors.Is(err, errLostMessage):
 				p.endExchangeLocked(e)
 			case err != nil:
 				p.failPeerLocked(e.getPartner(p.host.Seat), err)
-			case e.isEnded:
-				clear(halves)
-			default:
+			case !e.isEnded:
 				p.applyStepLocked(e, messages, halves, isMessage)
 			}
+		})
+	})
+}
+
+func (p *Pool) awaitOvertakenMessageLocked(e *exchange) {
+	p.host.Scheduler.AfterFunc(reorderTimeout, func() {
+		p.updateState(func() {
+			p.submitStepLocked(e, func() (_ []assisted.Message, _ []vole.Half, err error) {
+				if len(e.party.(*otParty).earlyMessages) > 0 {
+					err = errLostMessage
+				}
+				return nil, nil, err
+			}, false)
 		})
 	})
 }

@@ -27,8 +27,9 @@ const (
 )
 
 var (
-	errLostMessage = errors.New("a message of the OT setup was lost")
-	errLength      = errors.New("a message of the OT setup has a wrong length")
+	errEarlyMessage = errors.New("a message of the OT setup has overtaken another")
+	errLostMessage  = errors.New("a message of the OT setup was lost")
+	errLength       = errors.New("a message of the OT setup has a wrong length")
 )
 
 // otParty is one member's half of a directed OT setup.
@@ -40,6 +41,8 @@ type otParty struct {
 	pairKey  [32]byte
 	// nextSequence is that of the first pending VOLE.
 	nextSequence uint64
+	// earlyMessages wait for one that they have overtaken.
+	earlyMessages []assisted.Message
 
 	pendingSender *softspoken.PendingSender
 	requestEcho   []byte
@@ -70,8 +73,31 @@ func (o *otParty) IsFinished() bool {
 	return o.expected == kindVOLERequest && len(o.requested)+len(o.responded) == 0
 }
 
-// HandleMessage implements party. Any error but assisted.ErrInvalid and errLostMessage is the peer's fault.
-func (o *otParty) HandleMessage(_ seat.Index, kind assisted.Kind, body []byte) (messages []assisted.Message, halves []vole.Half, err error) {
+// HandleMessage implements party. Any error but assisted.ErrInvalid, errEarlyMessage and errLostMessage is the peer's fault.
+func (o *otParty) HandleMessage(from seat.Index, kind assisted.Kind, body []byte) ([]assisted.Message, []vole.Half, error) {
+	messages, halves, err := o.runStep(kind, body)
+	if errors.Is(err, errEarlyMessage) {
+		if len(o.earlyMessages) == maxInFlightCount/2 || len(body) > otBatchSize*(sequenceSize+vole.ResponseSize) {
+			return nil, nil, errLostMessage
+		}
+		o.earlyMessages = append(o.earlyMessages, assisted.Message{Kind: kind, Body: slices.Clone(body)})
+		return nil, nil, err
+	}
+	for remaining := len(o.earlyMessages); err == nil && remaining > 0 && len(o.earlyMessages) > 0; remaining-- {
+		early := o.earlyMessages[0]
+		o.earlyMessages = o.earlyMessages[1:]
+		laterMessages, laterHalves, laterErr := o.HandleMessage(from, early.Kind, early.Body)
+		allHalves := slices.Concat(halves, laterHalves)
+		clear(halves)
+		clear(laterHalves)
+		if messages, halves = append(messages, laterMessages...), allHalves; !errors.Is(laterErr, assisted.ErrInvalid) && !errors.Is(laterErr, errEarlyMessage) {
+			err = laterErr
+		}
+	}
+	return messages, halves, err
+}
+
+func (o *otParty) runStep(kind assisted.Kind, body []byte) (messages []assisted.Message, halves []vole.Half, err error) {
 	switch {
 	case kind == kindVOLERequest && o.sender != nil:
 		messages, err = o.answerRequests(body)
@@ -80,7 +106,7 @@ func (o *otParty) HandleMessage(_ seat.Index, kind assisted.Kind, body []byte) (
 	case kind == kindGadgetSeeds && o.sender != nil:
 		halves, err = o.finishSender(body)
 	case kind == kindVOLERequest && o.expected == kindSetupResponse:
-		err = errLostMessage
+		err = errEarlyMessage
 	case kind != o.expected || kind == kindVOLERequest:
 		err = assisted.ErrInvalid
 	case kind == kindInvitation:
@@ -129,7 +155,7 @@ func checkElements(body []byte, size, maxCount int, expectedSequence uint64) err
 	case sequence < expectedSequence:
 		return assisted.ErrInvalid
 	case sequence > expectedSequence || len(body) > maxCount*size:
-		return errLostMessage
+		return errEarlyMessage
 	}
 	return nil
 }
