@@ -15,6 +15,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/adversary"
 )
 
+// reflectionChance limits the cost of the repairs with an adversary.Reflection.
+const reflectionChance = 0.05
+
 // takeovers holds what the thief can do with a member key of the certified roster, besides
 // asking for repair. Each can cost the real member its data, so each counts towards P5's limit.
 var takeovers = []struct {
@@ -112,13 +115,16 @@ func (t *thief) requestRepairs() {
 						honest = honest.With(i)
 					}
 				}
-				t.requestRepair(id, recipient, honest, &views)
+				t.requestRepair(id, recipient, honest, &views, false)
+				if other := t.drawSeat(); honest.Has(other) && other != first && t.drawChance(reflectionChance) {
+					t.requestRepair(id, recipient, seat.NewSet(first, other), &views, true)
+				}
 			}
 		}
 	}
 }
 
-func (t *thief) requestRepair(id adversary.EpochID, recipient seat.Index, honest seat.Set, views *[seat.Count]publicView) {
+func (t *thief) requestRepair(id adversary.EpochID, recipient seat.Index, honest seat.Set, views *[seat.Count]publicView, isReflected bool) {
 	impersonated, goal := seat.Full.Without(recipient)&^honest, repairGoal{EpochID: id, recipient: recipient}
 	for helper := range honest.All() {
 		impersonated &= views[helper].stolen
@@ -134,6 +140,10 @@ func (t *thief) requestRepair(id adversary.EpochID, recipient seat.Index, honest
 	}
 	t.lastRepairs[goal] = t.now + time.Second
 	forged := &forgedRepair{Repair: t.secrets.StartRepair(id, recipient, honest, impersonated), goal: goal}
+	if isReflected {
+		t.CountMark("theft: reflected repair key")
+		forged.Reflection = &adversary.Reflection{Reflector: t.drawNode(impersonated).Seat, Source: t.drawNode(honest).Seat}
+	}
 	t.repairs[forged.Session] = forged
 	t.sendRepairRequests(forged, func(*publicView) *repair.Request {
 		return &repair.Request{Round: repair.RoundKeys, Session: forged.Session}

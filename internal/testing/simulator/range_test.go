@@ -49,7 +49,7 @@ var rareMarks = []string{
 	"declare-intact for a restored disk", "order: adopt-state", "log abandoned", "key of a discarded branch imported",
 	"undetectable restore", "several restored seats beside 3 stale ones", "order: declare-intact", "return after the maximum absence",
 	"signature coordinated by the client", "signature: ed25519", "signature: bip340", "signature: ecdsa-secp256k1",
-	"theft: more than 3 members copied", "theft: repair served", "deviation: early invitation", "record with a rogue commitment", "holders counted beside one corrupt member",
+	"theft: more than 3 members copied", "theft: repair served", "theft: reflected repair key", "theft: ECDSA signer unmasked", "deviation: early invitation", "record with a rogue commitment", "holders counted beside one corrupt member",
 	"log: a repair attempt failed", "log: an exchange failed",
 }
 

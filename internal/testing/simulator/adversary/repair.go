@@ -1,7 +1,9 @@
 package adversary
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"errors"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
@@ -16,6 +18,8 @@ import (
 type Repair struct {
 	Session repair.Session
 	Honest  seat.Set
+	// Reflection, unless it is nil, replaces that sum with an attack on one helper's masks. It needs 2 honest helpers.
+	Reflection *Reflection
 
 	adversary *Adversary
 	// keys holds the one-time keys of the recipient and of the impersonated helpers.
@@ -26,6 +30,10 @@ type Repair struct {
 	answered map[repair.Round]seat.Set
 	sum      []byte
 }
+
+// Reflection lets the impersonated helper Reflector present the one-time key of the honest helper Source as its
+// own, so that the other honest helper has one pair seed with both. Its two masks might then cancel.
+type Reflection struct{ Reflector, Source seat.Index }
 
 // StartRepair returns a repair whose first request, of round repair.RoundKeys, the caller sends to the honest helpers.
 func (a *Adversary) StartRepair(id EpochID, recipient seat.Index, honest, impersonated seat.Set) *Repair {
@@ -41,6 +49,9 @@ func (a *Adversary) StartRepair(id EpochID, recipient seat.Index, honest, impers
 // BuildPartsRequest returns the second request. memberKeys holds the private keys that its receiver accepts for the impersonated helpers.
 func (r *Repair) BuildPartsRequest(memberKeys [seat.Count]ed25519.PrivateKey) *repair.Request {
 	keys := r.helperKeys
+	if r.Reflection != nil {
+		keys[r.Reflection.Reflector].Key = keys[r.Reflection.Source].Key
+	}
 	for index := range (r.Session.Helpers &^ r.Honest).All() {
 		digest := r.Session.ComputeKeyDigest(r.adversary.transcript.getState(), index, keys[index].Key)
 		keys[index].Signature = ed25519.Sign(memberKeys[index], digest[:])
@@ -62,10 +73,40 @@ func (r *Repair) HandleResponse(from seat.Index, response *repair.Response) (isR
 	context := codec.ComputeDigest("repair-part", r.adversary.transcript.getState().Scope, r.Session, from, nil)
 	part, err := upke.Open(r.keys[r.Session.Recipient], context[:], response.Data)
 	requireNoError(err)
-	if r.parts = append(r.parts, part); isRoundComplete {
+	switch r.parts = append(r.parts, part); {
+	case r.Reflection != nil && from != r.Reflection.Source:
+		r.tryReflection(from, part)
+	case r.Reflection == nil && isRoundComplete:
 		r.removeMasks()
 	}
 	return isRoundComplete
+}
+
+// tryReflection removes the mask that it knows from a helper's part, and keeps the result if it matches the helper's checksum.
+func (r *Repair) tryReflection(helper seat.Index, part []byte) {
+	a, id := r.adversary, EpochID{r.Session.Shard, r.Session.Epoch}
+	shard := a.transcript.getState().Shards[id.Shard]
+	var pairSeeds [seat.Count]sharing.Seed
+	pairSeeds[r.Reflection.Reflector], pairSeeds[r.Reflection.Source] = placeholderSeed, placeholderSeed
+	var err error
+	for peer := range (r.Session.Helpers &^ r.Honest).Without(r.Reflection.Reflector).All() {
+		pairSeeds[peer], err = upke.DeriveSharedSecret(r.keys[peer], r.helperKeys[helper].Key)
+		requireNoError(err)
+	}
+	masks, err := sharing.ComputeRepairPart(shard.Curve, helper, r.Session.Helpers, r.Session.Recipient, pairSeeds, make([]byte, len(part)))
+	requireNoError(err)
+	scale, subtrahends := new(curve.Scalar).SetLagrangeAt(shard.Curve, r.Session.Helpers, helper, curve.GetX(r.Session.Recipient)), decodeScalars(shard.Curve, masks)
+	scale.Invert(scale)
+	var shares []byte
+	for slot, value := range decodeScalars(shard.Curve, part) {
+		share := value.Multiply(value.Subtract(&value, &subtrahends[slot]), scale).Encode()
+		shares = append(shares, share[:]...)
+	}
+	checksum, err := sharing.ComputeChecksum(shard.Curve, shard.DeriveWeights(), shares)
+	expected, expectedErr := sharing.InterpolateChecksum(shard.Curve, a.transcript.records[id].GetChecksums(), helper)
+	if requireNoError(errors.Join(err, expectedErr)); bytes.Equal(checksum, expected) {
+		a.addShares(id, helper, shares)
+	}
 }
 
 func (r *Repair) removeMasks() {
