@@ -341,3 +341,11 @@ The tests of `volepool` read its private state, so all were ported. These change
 | `TestClientRefusesItsExcessItselfAndRecovers` | Deleted with the throttle. | The specified behaviour changed: on this path the members refuse the excess. `TestRetriesAfterOverloadAreBounded` still bounds the attempts. |
 | `TestLateAttemptGetsASuccessor`, `TestSlownessRaisesTheFailoverTimeout` | Deleted with `retry.Hedger`, which only the router still used. | The scenarios of `TestRetryAndDenialScenarios` are unchanged, and `TestGroupThatSignsNothingGetsABoundedNumberOfExtraAttempts` is new. |
 | `TestLateCallIsNoQuorumOnlyIfFourMembersAreMissing` | The case "read" now equals "signature". The first round of 50 signatures is no longer exempt. | Stricter. |
+
+## Three errors of the new check of P4
+
+| seed | error of the check | change |
+| --- | --- | --- |
+| 211 | After a pause beyond the limit it took a stale key ring and the state `unreachable` for an admission. | A refused peer is not admitted, whether or not it is flagged yet. |
+| 299 | A member with a wrong clock showed `expired` without a long stop, but it did lack an entry that was older than the limit. | That justifies the state, as it does in the check of peers. |
+| 398 | A restored observer added two silences, because it had forgotten the heartbeat between them. It cannot tell that from its own downtime. | A restored receiver's first refusal of a peer is accepted. **More lenient**, in the direction of a refusal. |

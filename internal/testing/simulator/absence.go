@@ -121,7 +121,8 @@ func (c *checker) checkOwnAbsence(index seat.Index, heartbeat *member.Heartbeat)
 	switch {
 	case c.mayLackData(index) || len(g.machines[index]) > 1:
 		own.awaitsOrder, own.hasLongStop = false, true
-	case heartbeat.IsAway && heartbeat.State == member.StateExpired && !own.hasLongStop && heartbeat.Seen.Without(index).GetSize() >= seat.Threshold-1:
+	case heartbeat.IsAway && heartbeat.State == member.StateExpired && !own.hasLongStop && heartbeat.Seen.Without(index).GetSize() >= seat.Threshold-1 &&
+		c.isLagWithinLimit(c.listTimedEntries(heartbeat.Certified.Index+1, c.state.Index)):
 		c.reportViolation("P4: seat %d shows itself as expired without a long stop", index)
 	case own.awaitsOrder && own.awaitedSerial == c.getOrderSerial(index) && audit.wrongClocks == 0 && heartbeat.IsIntact && !heartbeat.IsAway:
 		c.reportViolation("P4: seat %d admits itself after a stop beyond the maximum absence", index)
@@ -142,10 +143,11 @@ func (c *checker) observeDelivery(packet *Packet) {
 		return
 	}
 	link, g := &audit.links[from][packet.To.Seat], c.group
-	link.hasLongSilence = link.hasLongSilence || g.now-link.deliveredAt > g.Topology.Settings.GetMaxAbsence()-2*absenceTolerance
+	// A restored receiver has forgotten the heartbeats since its backup, as if it had been down.
+	link.hasLongSilence = link.hasLongSilence || g.now-link.deliveredAt > g.Topology.Settings.GetMaxAbsence()-2*absenceTolerance || c.mayLackData(packet.To.Seat)
 	// The key ring is as old as the last flush, and the limit may have passed since.
 	if !sent.IsAway && packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys) &&
-		(!link.hasLongSilence || packet.To.GetStatus().Seats[from].State != member.StateExpired) {
+		(!link.hasLongSilence || !slices.Contains([]member.State{member.StateExpired, member.StateUnreachable}, packet.To.GetStatus().Seats[from].State)) {
 		link.deliveredAt, link.hasLongSilence = g.now, false
 	}
 	if audit.overdue[from] == nil && link.deliveredAt == g.now {
@@ -212,11 +214,16 @@ func (c *checker) checkExpiry(packet *Packet, heldIndex, receiverIndex uint64) {
 	if heldIndex > receiverIndex || receiverIndex > c.state.Index || len(missed) == 1 || c.mayLackData(from) {
 		return
 	}
+	if c.isLagWithinLimit(missed) {
+		c.reportViolation("P4: seat %d shows seat %d as expired, which lacks no old entry after %d", packet.To.Seat, from, heldIndex)
+	}
+}
+
+// isLagWithinLimit reports whether every missed entry is clearly younger than the maximum absence.
+func (c *checker) isLagWithinLimit(missed []uint64) bool {
 	var absence time.Duration
 	if len(missed) > 0 {
 		absence = c.group.now - c.history[missed[0]].certifiedAt
 	}
-	if absence < c.group.Topology.Settings.GetMaxAbsence()-absenceTolerance-c.group.MaxDelay {
-		c.reportViolation("P4: seat %d shows seat %d as expired after an absence of %s since entry %d", packet.To.Seat, from, absence, heldIndex)
-	}
+	return absence < c.group.Topology.Settings.GetMaxAbsence()-absenceTolerance-c.group.MaxDelay
 }
