@@ -349,3 +349,10 @@ The tests of `volepool` read its private state, so all were ported. These change
 | 211 | After a pause beyond the limit it took a stale key ring and the state `unreachable` for an admission. | A refused peer is not admitted, whether or not it is flagged yet. |
 | 299 | A member with a wrong clock showed `expired` without a long stop, but it did lack an entry that was older than the limit. | That justifies the state, as it does in the check of peers. |
 | 398 | A restored observer added two silences, because it had forgotten the heartbeat between them. It cannot tell that from its own downtime. | A restored receiver's first refusal of a peer is accepted. **More lenient**, in the direction of a refusal. |
+
+## Tests of deleted mechanisms
+
+| test | reason |
+| --- | --- |
+| `TestRefreshKeepsItsIntervalWhileSetupsAreNeverReady` | The leader no longer waits for OT setups. |
+| `TestBindingFactorHashesTheSignerCount` | The vectors of BIP-445 draft 0.14.1 now run on the product's own binding factor. |

@@ -25,10 +25,6 @@ func (h host) GetReachable() seat.Set      { return h.m.authority.getIntactPeers
 func (h host) GetUnstable() seat.Set       { return h.m.peers.getUnstable(h.m.getLiveSeats()) }
 func (h host) GetLiveSeats() seat.Set      { return h.m.getLiveSeats() }
 
-func (h host) ShouldWaitForSetups() bool {
-	return h.m.config.Ring.IsPreparing() && !h.m.buildRefreshView().HasOverdueShard()
-}
-
 func (h host) GetStableHolders(shard uint32) seat.Set {
 	return h.m.filterHolders(h.GetLiveSeats()&^h.GetUnstable(), shard)
 }

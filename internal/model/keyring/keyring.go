@@ -61,8 +61,7 @@ type shardShares struct {
 
 // Ring is safe for one writer and any number of readers.
 type Ring struct {
-	peerKeys    atomic.Pointer[[seat.Count]roster.Key]
-	isPreparing atomic.Bool
+	peerKeys atomic.Pointer[[seat.Count]roster.Key]
 
 	mutex            sync.RWMutex
 	keys             map[uint32]*ShardKeys

@@ -33,11 +33,3 @@ func (r *Ring) HasKeys(shard uint32, scheme keyid.Scheme) bool {
 	r.mutex.RUnlock()
 	return keys != nil && slices.ContainsFunc(keys.Slots, func(slot Slot) bool { return slot.Scheme == scheme })
 }
-
-// SetPreparing records whether the observer is still creating the secrets of
-// the prepared generation.
-func (r *Ring) SetPreparing(isPreparing bool) { r.isPreparing.Store(isPreparing) }
-
-// IsPreparing reports whether activating the prepared generation now would make
-// signing wait. A refresh may be postponed for a bounded time while it is true.
-func (r *Ring) IsPreparing() bool { return r.isPreparing.Load() }

@@ -111,9 +111,6 @@ func (g *Group) GetUptime() time.Duration { return g.uptime }
 // GetLiveSeats implements exchange.DriverHost.
 func (g *Group) GetLiveSeats() seat.Set { return seat.Full }
 
-// ShouldWaitForSetups implements exchange.DriverHost.
-func (g *Group) ShouldWaitForSetups() bool { return false }
-
 // SendExchangeRequest implements exchange.DriverHost.
 func (g *Group) SendExchangeRequest(to seat.Index, original *exchange.Request) {
 	request := CloneValue(g.t, original)
