@@ -356,3 +356,10 @@ The tests of `volepool` read its private state, so all were ported. These change
 | --- | --- |
 | `TestRefreshKeepsItsIntervalWhileSetupsAreNeverReady` | The leader no longer waits for OT setups. |
 | `TestBindingFactorHashesTheSignerCount` | The vectors of BIP-445 draft 0.14.1 now run on the product's own binding factor. |
+
+## The scripted thief shares its algebra with the seeds
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestTheftOfOneMemberPerEpochRebuildsNoKey`, `TestTheftOfFourMembersInOneEpochRebuildsEveryKey` | A rank test over all epochs replaces the interpolation of every 4 known shares. | Stricter: it finds every key that the interpolation found. |
+| Those, `TestCopyOfAnAbsentMemberOpensItsUpdatesUntilItReturns`, `TestRequestedRefreshMakesEarlierCopiesUseless`, `TestAcknowledgedMemberCanDeriveNoEarlierShare` | Update keys are no longer moved backwards, and only records that took effect are tried. Keys are tried on every shard. | As strict: moving a key backwards needs the seeds that the earlier key would open, and the deals of every attempt are still tried. |
