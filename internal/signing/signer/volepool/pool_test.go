@@ -3,6 +3,7 @@ package volepool
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -103,6 +104,7 @@ func requireErasedBatches(t *testing.T, batches []*batch) {
 	t.Helper()
 	for _, b := range batches {
 		require.Equal(t, make([]vole.Half, len(b.halves)), b.halves)
+		runtime.KeepAlive(b)
 	}
 }
 

@@ -81,6 +81,7 @@ func (s *stock) takeVOLE(b *batch, index uint64) *batch {
 
 // addBatch returns the argument for eraseBatches that selects the oldest batches beyond the limits.
 func (s *stock) addBatch(added *batch, maxSize, maxCount int, maxAge time.Duration) (isSurplus func(*batch) bool) {
+	added.moveOffHeap()
 	s.batches = append(s.batches, added)
 	size, count := s.sumSizes(time.Time{}), len(s.batches)
 	return func(b *batch) bool {
