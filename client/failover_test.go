@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -152,4 +153,22 @@ func TestRateLimitIsReported(t *testing.T) {
 	// A change backs off until the limit admits it.
 	_, err := sdk.DisableKey(t.Context(), key.ID)
 	require.NoError(t, err)
+}
+
+// No signer of this cluster accepts a direct connection, so only a member can refill the budget.
+func TestSignatureGoesThroughAMemberAfterAnOutageHasSpentTheBudget(t *testing.T) {
+	cluster, sdk := startCluster(t, 1)
+	key := createKey(t, sdk, client.Ed25519)
+	for _, node := range cluster.Nodes {
+		node.SetFaults(apitest.Faults{Err: apierror.New(apierror.NoQuorum, "3 members are up")})
+	}
+	var calls sync.WaitGroup
+	for range 20 {
+		calls.Go(func() { _ = signDigest(t, sdk, key) })
+	}
+	calls.Wait()
+	for _, node := range cluster.Nodes {
+		node.SetFaults(apitest.Faults{})
+	}
+	require.NoError(t, signDigest(t, sdk, key))
 }
