@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -90,12 +91,11 @@ func (c *operatorApproveCommand) Run(ctx context.Context, app *application) erro
 
 type operatorListCommand struct{}
 
-func (operatorListCommand) Run(ctx context.Context, app *application) error {
-	sdk, signed, err := app.openClientWithTopology(ctx)
+func (operatorListCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
+	signed, err := app.fetchTopology(ctx, sdk)
 	if err != nil {
 		return err
 	}
-	defer sdk.Close()
 	operators := signed.Operators.RemoveBinding()
 	text := fmt.Sprintf("An order needs %d of these operators:", operators.Threshold)
 	for _, member := range operators.Members {

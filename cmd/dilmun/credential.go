@@ -61,11 +61,15 @@ func (c *credentialRevokeCommand) revokeAlone(ctx context.Context, app *applicat
 		return err
 	}
 	defer clear(key)
-	sdk, signed, err := app.openClientWithTopology(ctx)
+	sdk, err := app.openClient(ctx)
 	if err != nil {
 		return err
 	}
 	defer sdk.Close()
+	signed, err := app.fetchTopology(ctx, sdk)
+	if err != nil {
+		return err
+	}
 	if signed.Operators.IsZero() {
 		return errors.New("the cluster has a single operator; omit --operator-key, and use the profile in the operator directory")
 	}
@@ -106,12 +110,11 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) err
 
 type credentialListCommand struct{}
 
-func (credentialListCommand) Run(ctx context.Context, app *application) error {
-	sdk, signed, err := app.openClientWithTopology(ctx)
+func (credentialListCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
+	signed, err := app.fetchTopology(ctx, sdk)
 	if err != nil {
 		return err
 	}
-	defer sdk.Close()
 	for _, credential := range signed.Credentials {
 		limit := "no rate limit"
 		if credential.RateLimit > 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -152,12 +153,7 @@ type fleetWaitCommand struct {
 	Timeout time.Duration `default:"5m" help:"Fail after this time."`
 }
 
-func (c *fleetWaitCommand) Run(ctx context.Context, app *application) error {
-	sdk, err := app.openClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
+func (c *fleetWaitCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	if err := fleetstatus.WaitUntil(ctx, sdk, c.Timeout, func(report *fleetstatus.Report) error {
 		if err := report.CheckReady(); err != nil || !c.All {
 			return err

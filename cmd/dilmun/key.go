@@ -153,12 +153,7 @@ type keyListCommand struct {
 	PageToken string `placeholder:"T" help:"Continue after the page that printed this token."`
 }
 
-func (c *keyListCommand) Run(ctx context.Context, app *application) error {
-	sdk, err := app.openClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
+func (c *keyListCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	for token := c.PageToken; ; {
 		page, err := sdk.ListKeys(ctx, client.ListOptions{PageToken: token, PageSize: c.PageSize})
 		if err != nil {
@@ -180,12 +175,7 @@ type keyDeriveCommand struct {
 	BitcoinPrefix string `default:"bc" enum:"bc,tb,bcrt" help:"Bitcoin network: bc (mainnet), tb (testnet, signet) or bcrt (regtest)."`
 }
 
-func (c *keyDeriveCommand) Run(ctx context.Context, app *application) error {
-	sdk, err := app.openClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
+func (c *keyDeriveCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	key, err := sdk.GetKey(ctx, c.KeyID)
 	if err != nil {
 		return err

@@ -11,12 +11,7 @@ type keyFindCommand struct {
 	Label  string     `required:"" placeholder:"TEXT" help:"The label that the key was created with."`
 }
 
-func (c *keyFindCommand) Run(ctx context.Context, app *application) error {
-	sdk, err := app.openClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
+func (c *keyFindCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	key, err := sdk.FindKey(ctx, c.Scheme.scheme, c.Label)
 	if err != nil {
 		return err

@@ -2,7 +2,8 @@
 // commands of Dilmun Keyvault. docs/cli.md is its manual.
 //
 // A command is a field of commandLine whose type has a Run method. Run may take
-// a context.Context, which ends on SIGINT or SIGTERM, and the *application.
+// a context.Context, which ends on SIGINT or SIGTERM, the *application, and a
+// *client.Client for the profile, which stays open until the process ends.
 package main
 
 import (
@@ -89,6 +90,7 @@ func main() {
 		kong.Vars{"default_port": strconv.Itoa(provision.DefaultPort), "default_validity": pki.DefaultValidity.String()},
 		getHistoryDefaults(),
 		kong.Bind(&line.application),
+		kong.BindToProvider((*application).openClient),
 	)
 	command, err := parser.Parse(expandAliases(os.Args[1:]))
 	if invalid, ok := errors.AsType[*kong.ParseError](err); ok {

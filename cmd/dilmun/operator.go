@@ -155,20 +155,7 @@ func (a *application) printOrderResult(signed *topology.Signed, acceptedCount in
 	return a.printResult(result, "%s\n%d of %d nodes accepted topology version %d.", text, acceptedCount, signed.GetNodeCount(), signed.Version)
 }
 
-// openClientWithTopology returns a client, which the caller closes, and the newest topology that the profile or a node has.
-func (a *application) openClientWithTopology(ctx context.Context) (*client.Client, *topology.Signed, error) {
-	sdk, err := a.openClient(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	signed, err := a.fetchTopology(ctx, sdk)
-	if err != nil {
-		sdk.Close()
-		return nil, nil, err
-	}
-	return sdk, signed, nil
-}
-
+// fetchTopology returns the newest topology that the profile or a node has.
 func (a *application) fetchTopology(ctx context.Context, sdk *client.Client) (*topology.Signed, error) {
 	newest, err := sdk.FetchTopology(ctx)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
@@ -22,12 +23,7 @@ type nodeDrainCommand struct {
 	Timeout time.Duration `default:"10m" help:"Fail after this time."`
 }
 
-func (c *nodeDrainCommand) Run(ctx context.Context, app *application) error {
-	sdk, err := app.openClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
+func (c *nodeDrainCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	if c.Node >= sdk.GetNodeCount() {
 		// If no node answers, the profile's topology decides.
 		_, _ = sdk.FetchTopology(ctx)

@@ -19,12 +19,7 @@ type statusCommand struct {
 	All bool `help:"List healthy nodes too in a cluster of more than 28 nodes. JSON always has all nodes."`
 }
 
-func (c *statusCommand) Run(ctx context.Context, app *application) error {
-	sdk, err := app.openClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
+func (c *statusCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	report, err := fleetstatus.FetchReport(ctx, sdk)
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ type Options struct {
 // Cluster controls the processes of a local cluster. It is safe for concurrent
 // use, also by several processes.
 type Cluster struct {
-	host       provision.Host
+	provision.Host
 	executable string
 	manifest   *provision.Manifest
 }
@@ -78,7 +78,7 @@ func Open(directory, executable string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Cluster{host: provision.Host{Directory: directory}, executable: executable, manifest: manifest}, nil
+	return &Cluster{Host: provision.Host{Directory: directory}, executable: executable, manifest: manifest}, nil
 }
 
 func hasMarker(directory string) bool {
@@ -123,7 +123,7 @@ func (c *Cluster) readmitExpiredGroups(ctx context.Context, sdk *client.Client, 
 	if len(expiredCounts) == 0 {
 		return nil
 	}
-	operator, err := provision.OpenOperator(c.host.Directory)
+	operator, err := provision.OpenOperator(c.Directory)
 	if err != nil {
 		return err
 	}
@@ -215,24 +215,15 @@ func (c *Cluster) waitUntilReady(ctx context.Context, mayReadmit bool) error {
 func (c *Cluster) GetNodeCount() int { return len(c.manifest.Nodes) }
 
 // GetDirectory returns the cluster's absolute directory.
-func (c *Cluster) GetDirectory() string { return c.host.Directory }
+func (c *Cluster) GetDirectory() string { return c.Directory }
 
 // GetProfilePath returns the profile of the cluster's operator.
-func (c *Cluster) GetProfilePath() string { return provision.GetProfilePath(c.host.Directory) }
+func (c *Cluster) GetProfilePath() string { return provision.GetProfilePath(c.Directory) }
 
 // GetAddresses returns the addresses of a node, which must be below GetNodeCount.
 func (c *Cluster) GetAddresses(node int) provision.Addresses {
 	return c.manifest.Nodes[node].GetAddresses()
 }
-
-// GetConfigPath returns a node's configuration file.
-func (c *Cluster) GetConfigPath(node int) string { return c.host.GetConfigPath(node) }
-
-// GetDataDirectory returns a node's data directory.
-func (c *Cluster) GetDataDirectory(node int) string { return c.host.GetDataDirectory(node) }
-
-// GetKeystoreDirectory returns a node's keystore directory.
-func (c *Cluster) GetKeystoreDirectory(node int) string { return c.host.GetKeystoreDirectory(node) }
 
 // GetWitnessPath returns a node's witness. Removing it while the node is stopped has the effect of a reboot.
 func (c *Cluster) GetWitnessPath(node int) string {
@@ -241,9 +232,9 @@ func (c *Cluster) GetWitnessPath(node int) string {
 
 // GetLogPath returns the file to which a node's output is appended.
 func (c *Cluster) GetLogPath(node int) string {
-	return filepath.Join(c.host.GetNodeDirectory(node), "node.log")
+	return filepath.Join(c.GetNodeDirectory(node), "node.log")
 }
 
 func (c *Cluster) getPIDPath(node int) string {
-	return filepath.Join(c.host.GetNodeDirectory(node), "node.pid")
+	return filepath.Join(c.GetNodeDirectory(node), "node.pid")
 }

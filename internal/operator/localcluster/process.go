@@ -138,7 +138,7 @@ func (c *Cluster) StartNode(ctx context.Context, node int) error {
 	if _, err := os.Stat(c.GetConfigPath(node)); err != nil {
 		return fmt.Errorf("%w; run `dilmun node replace %d` to enroll a new node in this seat", err, node)
 	}
-	lock, err := provision.LockDirectory(c.host.GetNodeDirectory(node))
+	lock, err := provision.LockDirectory(c.GetNodeDirectory(node))
 	if err != nil {
 		return err
 	}

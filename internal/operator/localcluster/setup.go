@@ -99,7 +99,7 @@ func enrollNodes(operator *provision.Operator, host provision.Host) error {
 
 // StageReplacement makes the keys of a node's successor, and leaves the node alone.
 func (c *Cluster) StageReplacement(manifest *provision.Manifest, node int) (provision.Request, error) {
-	return c.host.StageReplacement(manifest, node, getInitOptions(manifest, node))
+	return c.Host.StageReplacement(manifest, node, getInitOptions(manifest, node))
 }
 
 // InstallReplacement stops and erases a node whose replacement the manifest confirms. StartNode then starts its successor.
@@ -107,6 +107,6 @@ func (c *Cluster) InstallReplacement(ctx context.Context, manifest *provision.Ma
 	if err := c.StopNode(ctx, node); err != nil {
 		return err
 	}
-	_, err := c.host.InstallManifest(manifest)
+	_, err := c.Host.InstallManifest(manifest)
 	return err
 }
