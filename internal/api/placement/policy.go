@@ -19,7 +19,7 @@ import (
 const (
 	// capacityMaxAge is how long a node relies on another group's capacity.
 	capacityMaxAge = time.Second
-	// recheckTimeout is for a group that had no quorum before. It covers one silent member, whom a hedge replaces.
+	// recheckTimeout is for a group that had no quorum before. It covers one silent member, whom a failover replaces.
 	recheckTimeout = 500 * time.Millisecond
 )
 

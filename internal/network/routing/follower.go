@@ -12,13 +12,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 )
 
-const (
-	// minFetchInterval bounds the fetches that a node can cause by claiming a
-	// version that it does not have.
-	minFetchInterval = 200 * time.Millisecond
-	// pollGracePeriod is how long a poll waits for other nodes after the first answer.
-	pollGracePeriod = 250 * time.Millisecond
-)
+// minFetchInterval bounds the fetches that a node can cause by claiming a
+// version that it does not have.
+const minFetchInterval = 200 * time.Millisecond
 
 // TopologyFollower fetches newer topologies from nodes.
 type TopologyFollower struct {
@@ -49,7 +45,7 @@ func (f *TopologyFollower) StartPoll(listNodes func() []*Node) {
 }
 
 // PollTopology asks nodes in parallel, and adopts the newest topology that they have.
-// It fails only if none answers within timeout.
+// It waits failoverDelay for the others after the first answer, and fails only if none answers within timeout.
 func (f *TopologyFollower) PollTopology(ctx context.Context, nodes []*Node, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -74,7 +70,7 @@ func (f *TopologyFollower) PollTopology(ctx context.Context, nodes []*Node, time
 			lastErr = err
 		} else if !hasAnswer {
 			hasAnswer = true
-			time.AfterFunc(pollGracePeriod, cancel)
+			time.AfterFunc(failoverDelay, cancel)
 		}
 	}
 	if hasAnswer {
