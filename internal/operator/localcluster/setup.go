@@ -107,6 +107,6 @@ func (c *Cluster) InstallReplacement(ctx context.Context, manifest *provision.Ma
 	if err := c.StopNode(ctx, node); err != nil {
 		return err
 	}
-	_, err := c.Host.InstallManifest(manifest)
+	_, err := c.InstallManifest(manifest)
 	return err
 }
