@@ -40,9 +40,9 @@ type Options struct {
 	// may take 35 s. The default is 1.75 s.
 	Timeout time.Duration
 	// DisableDirectSigning has a member coordinate every signature. That costs a
-	// second round trip and about twice the CPU, but needs one connection instead
-	// of 7 per group. Turn it on in a process that signs only once. See
-	// journal/sdk-coordinator.md.
+	// second round trip, about twice the CPU and goodput under overload, but needs one
+	// connection instead of 7 per group. Turn it on in a process that signs only once.
+	// See journal/sdk-coordinator.md and journal/member-path.md.
 	DisableDirectSigning bool
 	// SkipSignatureVerification saves one signature verification of CPU when a
 	// member coordinates. It is off by default, because a corrupt coordinator could then

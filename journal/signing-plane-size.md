@@ -76,3 +76,22 @@ None of these was built, so the lines are estimates. Together they would close l
 | Tail latencies | 75 | With 3 slow members they halve p99 ([signer-selection.md](signer-selection.md)). |
 | One health tracker for the router and the coordinator | 30 | They observe different connections, and probe differently. |
 | The selection costs as one enumeration | 0 | It would hide 9 constants from the script, and remove no decision. |
+
+## A search of the whole repository
+
+After the throttle had gone ([member-path.md](member-path.md)), we looked for excess outside the signing plane too.
+
+| search | result |
+| --- | --- |
+| `deadcode`, from the commands and with the tests | Nothing to remove. |
+| Functions, constants and fields that only tests read, by type information | A few accessors and sizes, all of which tests need. |
+| Runs of 5 equal lines, or lines of one shape | Unrolled field arithmetic, and the 8 update methods that both the node and the agent must declare. A shared type for those would hide them from the agent's documentation. |
+| Reading most of `client` and `cmd/dilmun`, and parts of `operator`, `node`, `storage`, `transport` and `placement` | 8 commands opened their client with the same 5 lines, and 3 methods of the local cluster only forwarded: 45 lines went. |
+
+The control plane and the cryptography were searched only by the tools.
+
+**The third history checker stays.** `test/independent` reads only its own record, and knows nothing of a trace's faults. The trace tests need `check-history` to
+tell whether a refusal had a cause, so they could not stay as strict without it. It is also a documented command.
+
+A count of the files outside `internal/testing` includes about 3,100 lines that only tests link, such as `memfs` and `signingtest`, if those stay beside their packages.
+It omits about 3,000 lines of `loadgen` and `history` that the binary links, while those are inside. Moving either changes that count, and no code.
