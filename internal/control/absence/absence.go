@@ -35,6 +35,18 @@ type Record struct {
 	Doubted seat.Set `cbor:"5,keyasint"`
 	// StopIndex is the last tick or record before that stop, and so is older than the limit.
 	StopIndex uint64 `cbor:"6,keyasint"`
+	// Lags bounds the absences that the log measures.
+	Lags [seat.Count]lagRecord `cbor:"7,keyasint"`
+}
+
+// lagRecord has times that include this member's pauses and downtime.
+type lagRecord struct {
+	_ struct{} `cbor:",toarray"`
+	// BehindIndex is the oldest entry that the seat lacks by the log, or 0. MinAge is the time since this member learned of it.
+	BehindIndex uint64
+	MinAge      time.Duration
+	// MaxAge is the time since this member last reported for a tick while the seat lacked nothing.
+	MaxAge time.Duration
 }
 
 type evidence int
@@ -72,21 +84,51 @@ type Tracker struct {
 func NewTracker(self seat.Index, stored Record, settings topology.Settings, uptime time.Duration, clockMS int64) *Tracker {
 	t := &Tracker{record: stored, self: self, advancedAt: uptime, isUrgent: true}
 	if stored.ClockMS == 0 || clockMS < stored.ClockMS {
-		t.addHeartbeatAge(unknownAge)
+		t.addToAges(unknownAge)
+		t.reduceMinLags(unknownAge)
 		return t
 	}
 	downtime := time.Duration(min(clockMS-stored.ClockMS, unknownAge.Milliseconds())) * time.Millisecond
-	t.addHeartbeatAge(downtime)
+	t.addToAges(downtime)
 	// The member may have run for a tick period after it stored the record.
 	if downtime-settings.GetTickPeriod() > settings.GetMaxAbsence() {
 		t.record.Unseen, t.record.Evidence = seat.Full, max(stored.Evidence, evidenceOwnClock)
+		// StopIndex covers this downtime, unless a peer overrules it.
+		t.reduceMinLags(downtime)
 	}
 	return t
 }
 
-func (t *Tracker) addHeartbeatAge(elapsed time.Duration) {
+func (t *Tracker) reduceMinLags(excess time.Duration) {
+	for i := range t.record.Lags {
+		t.record.Lags[i].MinAge = max(t.record.Lags[i].MinAge-excess, 0)
+	}
+}
+
+// ObserveLag records the oldest entry that a seat lacks by the log, or 0. isReporting is true if this member is reporting for the next tick.
+func (t *Tracker) ObserveLag(index seat.Index, behindIndex uint64, isReporting bool) {
+	lag := &t.record.Lags[index]
+	if lag.BehindIndex != behindIndex {
+		lag.BehindIndex, lag.MinAge = behindIndex, 0
+	}
+	if isReporting && behindIndex == 0 {
+		lag.MaxAge = 0
+	}
+}
+
+// GetLagBounds returns the least and the greatest time for which a seat can have lacked the entry at behindIndex, if this member's wall clock is right.
+func (t *Tracker) GetLagBounds(index seat.Index, behindIndex uint64) (minAge, maxAge time.Duration) {
+	if lag := &t.record.Lags[index]; lag.BehindIndex == behindIndex {
+		minAge = lag.MinAge
+	}
+	return minAge, t.record.Lags[index].MaxAge
+}
+
+func (t *Tracker) addToAges(elapsed time.Duration) {
 	for i := range t.record.Seats {
 		t.record.Seats[i].HeartbeatAge = min(t.record.Seats[i].HeartbeatAge+elapsed, unknownAge)
+		lag := &t.record.Lags[i]
+		lag.MinAge, lag.MaxAge = min(lag.MinAge+elapsed, unknownAge), min(lag.MaxAge+elapsed, unknownAge)
 	}
 }
 
@@ -94,7 +136,7 @@ func (t *Tracker) addHeartbeatAge(elapsed time.Duration) {
 func (t *Tracker) AdvanceClock(uptime, maxAbsence time.Duration) {
 	elapsed := uptime - t.advancedAt
 	t.advancedAt = uptime
-	t.addHeartbeatAge(elapsed)
+	t.addToAges(elapsed)
 	if elapsed > pauseTimeout {
 		t.trustedAt = uptime + pauseTimeout
 		if elapsed > maxAbsence {
@@ -205,6 +247,8 @@ func (t *Tracker) TakeRecord(period time.Duration, clockMS int64) []byte {
 	if !t.isUrgent && t.advancedAt-t.savedAt < period && clockChangeMS >= 0 && clockChangeMS < period.Milliseconds() {
 		return nil
 	}
+	// A clock that is set back may have overstated the last downtime.
+	t.reduceMinLags(time.Duration(min(max(-clockChangeMS, 0), unknownAge.Milliseconds())) * time.Millisecond)
 	t.record.ClockMS, t.savedAt, t.isUrgent = clockMS, t.advancedAt, false
 	return codec.Marshal(t.record)
 }

@@ -48,13 +48,25 @@ func (a *authority) verifyHeldIndex(index seat.Index) {
 }
 
 // getAbsence returns the time for which a peer that holds the log through heldIndex has lacked an entry,
-// or has been silent. No wall clock contributes to it.
+// or has been silent. This member's own times bound the log's, which omits outages, and which corrupt members can speed up.
 func (a *authority) getAbsence(index seat.Index, heldIndex uint64) time.Duration {
 	silence := a.absences.GetAbsence(index, heldIndex)
-	if startMS, isAbsent := a.state.GetAbsenceStart(index, heldIndex); isAbsent && !a.isBeingReadmitted(index) {
-		return max(silence, time.Duration(a.groupClock.EstimateTimeMS(a.clock.GetUptime())-startMS)*time.Millisecond)
+	startMS, isAbsent := a.state.GetAbsenceStart(index, heldIndex)
+	if !isAbsent || a.isBeingReadmitted(index) {
+		return silence
 	}
-	return silence
+	behindIndex := a.state.Seats[index].BehindIndex
+	minAge, maxAge := a.absences.GetLagBounds(index, behindIndex)
+	if heldIndex >= behindIndex || !a.isWallClockConfirmed() {
+		minAge = 0
+	}
+	return max(silence, minAge, min(maxAge, time.Duration(a.groupClock.EstimateTimeMS(a.clock.GetUptime())-startMS)*time.Millisecond))
+}
+
+// isWallClockConfirmed reports whether 3 peers' clocks are not behind this member's. At most 3 clocks are wrong.
+func (a *authority) isWallClockConfirmed() bool {
+	limitMS := a.clock.GetWallTime().Add(-reachableTimeout - a.topology.Settings.GetTickPeriod()).UnixMilli()
+	return a.peers.getReachable().Filter(func(i seat.Index) bool { return a.peers.rows[i].ClockMS >= limitMS }).GetSize() >= seat.Threshold-1
 }
 
 // isBeingReadmitted reports whether the topology has a readmit order that the log lacks.
@@ -68,7 +80,9 @@ func (a *authority) isExpired(index seat.Index, heldIndex uint64) bool {
 		return isUnseen
 	}
 	member, stopIndex := &a.state.Seats[index], a.absences.GetStopIndex()
-	lacksOldEntry := member.IsExpired && heldIndex < member.BehindIndex || member.BehindIndex != 0 && member.BehindIndex <= stopIndex && heldIndex < stopIndex
+	_, maxAge := a.absences.GetLagBounds(index, member.BehindIndex)
+	isExpiredInLog := member.IsExpired && maxAge > a.topology.Settings.GetMaxAbsence()
+	lacksOldEntry := isExpiredInLog && heldIndex < member.BehindIndex || member.BehindIndex != 0 && member.BehindIndex <= stopIndex && heldIndex < stopIndex
 	return lacksOldEntry && !a.isBeingReadmitted(index) || a.getAbsence(index, heldIndex) > a.topology.Settings.GetMaxAbsence()
 }
 
@@ -141,6 +155,7 @@ func (m *Member) advanceAbsences() {
 	tracker, certifiedIndex := m.authority.absences, m.store.GetCertifiedIndex()
 	tracker.ObserveLog(m.state.GetLastTimedIndex())
 	for i := range seat.Full.All() {
+		tracker.ObserveLag(i, m.state.Seats[i].BehindIndex, false)
 		tracker.ObserveOrderSerial(i, m.topology.getOrders(i).ReadmitSerial+m.state.Roster.Serials[i], certifiedIndex)
 		if member := &m.state.Seats[i]; member.IsVacant || member.BehindIndex == 0 && m.state.TickIndex != m.observedTickIndex {
 			tracker.ObservePresence(i, certifiedIndex)

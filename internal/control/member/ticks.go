@@ -9,6 +9,9 @@ func (m *Member) sendReport(leader seat.Index, tickIndex uint64) {
 	if tickIndex != m.state.TickIndex {
 		return
 	}
+	for i := range seat.Full.All() {
+		m.authority.absences.ObserveLag(i, m.state.Seats[i].BehindIndex, true)
+	}
 	report := &groupstate.Report{Seat: m.config.Seat, TickIndex: tickIndex, SettledIndex: m.settledIndex, ClockMS: m.getClockMS()}
 	report.Signature = m.signAsMember(report.ComputeDigest(m.scope))
 	m.sendMessage(leader, &Message{Report: report})

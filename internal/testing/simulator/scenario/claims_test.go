@@ -30,3 +30,38 @@ func TestPeersThatClaimALongerLogInTurnDoNotStopARestartedMember(t *testing.T) {
 	c.WaitUntil(time.Minute, "the restarted member to sign", honest[0].Ring.IsServing)
 	c.requireSignatureBy(getSeats(honest...), c.keyID)
 }
+
+// Each tick advances the group's time by less than a jump. A corrupt leader could also log ticks at any rate.
+func TestClocksThatRunFastExpireNoMemberBeforeTheLimit(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	c.DisableChecker()
+	followers := c.listFollowers()
+	corrupt, observer, absent := []*simulator.Node{c.GetLeader(), followers[0], followers[1]}, followers[2], followers[3:]
+	c.AdvanceTime(2 * time.Second)
+	killNodes(absent...)
+	for range maxAbsence * 3 / 4 / (100 * time.Millisecond) {
+		for _, node := range corrupt {
+			node.ClockOffset += 150 * time.Millisecond
+		}
+		c.requireNoExpiry(100 * time.Millisecond)
+	}
+	killNodes(corrupt...)
+	startNodes(absent...)
+	c.requireNoExpiry(3 * time.Second)
+	c.requireSignatureBy(getSeats(absent...).With(observer.Seat), c.keyID)
+}
+
+// The member's clock hides its downtime, as a thief would.
+func TestOutageAddsToTheAbsenceOfAMemberThatDeniesIt(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	absent, others := c.Nodes[0], c.Nodes[1:]
+	absent.Kill()
+	c.AdvanceTime(maxAbsence * 2 / 3)
+	killNodes(others...)
+	c.AdvanceTime(maxAbsence * 2 / 3)
+	startNodes(others...)
+	c.waitForLeader(others...)
+	absent.ClockOffset = -2 * maxAbsence
+	absent.Start()
+	c.requireExpired(absent)
+}
