@@ -10,6 +10,8 @@ that obtained one epoch were 137 s apart (`TestCopiesThatObtainRepairOfOneEpochL
 | Rotate with each refresh of a shard | 74 to 4,096 rotations per cycle, each with new connections. Not built. |
 | Keys of a twelfth of the interval | Chosen. One epoch and two lifetimes are 220 of 240 minutes. |
 
+A [later review](control-plane-review-2.md) found that the window has three lifetimes. Keys now last a twentieth of the interval; the figures below are those of a twelfth.
+
 **What else had to change.**
 - `refresh_overdue` fired at an age of one interval, so a corrupt leader could stretch the window by 40 minutes in silence. It now fires two lifetimes and 110 s earlier.
   Below an interval of 1 hour that would precede the end of a normal cycle, so the alert stays at one interval there.

@@ -1,0 +1,63 @@
+# Second review of the control plane
+
+A model that had written none of the code read refresh, key generation, repair, rejoin, the certified log and absence against the threat model,
+after the fixes in [exchange-leaks.md](exchange-leaks.md) and [member-key-window.md](member-key-window.md). This is not an audit.
+
+## Fixed
+
+Each scenario or repair test below failed before its fix. The first three rebuilt private keys. The simulator's thief had tried none of them.
+
+| finding | attacker | fix | test |
+| --- | --- | --- | --- |
+| A repair helper signs another helper's ephemeral key as its own. A helper between the two seats then adds and subtracts the same mask. | 2 members or member keys, no partition | Each mask depends on its pair of seats. | `TestHelperThatCopiesAnEphemeralKeyCancelsNoMask` |
+| Helpers on two branches of a fork serve one repair, because a session names only the epoch's number. Where one branch has erased a slot, the sum is one helper's share. | 1 member, a fork, and a deletion that completes on one branch | An ephemeral key is signed together with the shard's public keys and erased slots. | `TestHelpersOnTwoBranchesOfTheLogServeNoRepairTogether` |
+| Rotations are public, and were valid on any branch. With 3 old keys a thief had a cut-off member certify a fourth seat's later rotations, and then obtained its share by repair. | 3 copies, and 1 more any time later | A rotation signs the log's hash at the entry that set its key. | `TestReplayedRotationsBringNoLaterMemberKeyToABranch` |
+| A false claim of a longer log counted again after each silence. Peers that took turns kept a restarted member from signing. A leader could likewise prolong a backlog, which only a unit test covers. | 3 members | 3 voting peers without a longer log overrule every claim. | `TestPeersThatClaimALongerLogInTurnDoNotStopARestartedMember` |
+| Fast clocks advanced the group's time in steps below a jump. A member expired after 8.9 s of a limit of 20 s. | 3 members | An absence is at most the time since the observer last reported for a tick while that member lacked nothing. | `TestClocksThatRunFastExpireNoMemberBeforeTheLimit` |
+| A copy that denied its downtime was not charged for an outage of the group. | 1 copy | An absence is at least the observer's time since it learned of the missed entry, if 3 peers' clocks agree. | `TestOutageAddsToTheAbsenceOfAMemberThatDeniesIt` |
+
+**Options for the rotation**, all but the last rejected on paper.
+
+| option | result |
+| --- | --- |
+| Sign the roster's digest | A branch replays every seat's rotations and omits the refreshes. |
+| Sign the latest log position, and refuse to vote for a foreign one | A corrupt leader commits such an entry, and the log halts for good. |
+| Freeze a seat whose rotation is foreign | The roster chain still has 4 stolen keys, which sign a snapshot for a rejoin. |
+| Sign the hash at the last tick | A leader can withhold ticks, and each tick would need a certificate in every page. |
+| Sign the hash at the entry that set the key | Chosen. It is constant during a key's life, so nothing races. |
+
+A branch can still replay each seat's first rotation, so the window has three key lifetimes. Keys now last a twentieth of the interval.
+An eighteenth keeps the former sum, but at an interval of 1 hour the alert would precede the age at which the leader hurries.
+
+## Open
+
+| finding | evidence | what would close it |
+| --- | --- | --- |
+| A replace order is valid on any branch, as rotations were. A copy of the new machine's first key is a fourth key for a member that has been cut off since 3 earlier copies. | Reading | The order names a recent roster, and a member votes for it only if its own chain has that roster. A corrupt leader cannot forge such an order, so the refusal is safe. Refusing repair to a first key does not help: the thief rotates it on the branch. |
+| 3 corrupt members give each of two pairs of honest members a certificate of 5, without a partition. One slot went to two requests. All 4 raised `log_conflict`, and kept signing. | A throwaway variant of `runFork` | Applying at once only with 6 signatures was tried, and forks too: one member accepts a certificate of 4 first. With 7, an objection must carry its certificate, or one member halts the log. Under a partition no quorum of 4 prevents it; keys that are tweaked by their request ID would make it harmless. |
+| A corrupt member freezes an honest seat with a key that was copied and replaced long before. With 3 corrupt members, the other 4 then cannot sign. | A throwaway scenario | Nothing known: after a full copy, the log cannot tell this from a member that returns to a stolen seat. |
+| 3 corrupt helpers, or 2 while another member is silent, can give a repaired member wrong shares, because one checksum may be ignored. It leaks nothing. | Reading | Requiring every checksum, which lets one member block repair. |
+| A shard file from a discarded branch is taken as current if its epoch has the same number. The second fix above covers the state, not that file. | Reading | Storing the record's digest in the file. |
+| The log's own flag of an expiry still follows fast clocks, and bars a rejoin until `node readmit`. Three corrupt clocks also shorten the delay of a deletion or recovery. | Reading | Reports that carry monotonic time. |
+
+## What held
+
+| attempt | why it failed |
+| --- | --- |
+| Cancel an absent member's update key over one or several records | Each commitment precedes the 128-bit coefficient that it would have to match. |
+| Replace offers or deals as the leader, or offer another member's key | A seed includes its holder's contribution, each ciphertext names sender and recipient, and all seals cover one plan. |
+| Commit a record after its offers are erased, also among concurrent exchanges | Offers are per shard, and replaced only at a higher revision, which never decreases. The record precedes an entry's commands. |
+| Destroy a shard as one participant | With 5 participants 4 honest ones hold the epoch, and an absent member has 3 copies of each seed. |
+| Use an entry of format 2 after format 3 | Its record has no effect, and no current binary signs its kind of rotation. |
+| Run one repair session twice, to cancel masks across the runs | Every run has new ephemeral keys. A set of parts whose masks cancel sums to a multiple of the recipient's share. |
+| Sign a snapshot or a roster link with old keys | It takes 4 keys of one roster, and those lie in one window. |
+| Date a refresh in the future, and withhold the tick that corrects it | Run in the simulator. Without ticks all member keys look old, and the leader was replaced after 21 s. I had expected a silent stall. |
+| Copy a one-time key in a batch of helper VOLEs | Its channel keys name both seats, and need a confirmation. |
+
+`import-keys`, `adopt-state`, abandonment, cluster binding and revocation sets were read once, without a finding and without a new test.
+I found no panic by reading the handlers of peer messages, and ran no fuzzer.
+
+## Not examined
+
+Signing and its pools, the transport and its proofs of member keys, the storage layer, request authorization, placement across groups,
+the operator's commands, the curve arithmetic, and the `Doubted` rule of `control/absence` beyond one reading. The simulator's thief has no deviation for the new findings.
