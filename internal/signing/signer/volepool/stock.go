@@ -86,7 +86,9 @@ func (s *stock) addBatch(added *batch, maxSize, maxCount int, maxAge time.Durati
 	size, count := s.sumSizes(time.Time{}), len(s.batches)
 	return func(b *batch) bool {
 		size, count = size-b.size, count-1
-		return b.size > 0 && (size >= maxSize || count >= maxCount) || added.storeTime.Sub(b.storeTime) > maxAge
+		age := added.storeTime.Sub(b.storeTime)
+		// R keeps a token's VOLE as long as S does. If only S redeemed the token, the attempt would fail.
+		return b.size > 0 && (size >= maxSize || count >= maxCount || age > maxAge) || age > 2*maxBatchAge
 	}
 }
 
