@@ -2,6 +2,9 @@ package scheduler
 
 import "sync"
 
+// maxTasksPerTurn tasks of one Serializer run before its worker serves others. A peer could otherwise keep that worker by sending messages.
+const maxTasksPerTurn = 16
+
 // Serializer runs tasks one at a time, in order, without a goroutine of its
 // own. Unlike a mutex it never blocks, and a task may add further tasks.
 type Serializer struct {
@@ -13,19 +16,19 @@ type Serializer struct {
 // RunTask runs task on this goroutine, or leaves it to the one that is running tasks.
 func (s *Serializer) RunTask(task func()) {
 	if s.acquireOrEnqueue(task) {
-		s.drainTasks(task)
+		s.drainTasks(nil, task)
 	}
 }
 
 // SubmitTask is RunTask on one of workers.
 func (s *Serializer) SubmitTask(workers Scheduler, task func()) {
-	s.DelegateTask(workers.Submit, task)
+	s.DelegateTask(workers, workers.Submit, task)
 }
 
-// DelegateTask is RunTask on the goroutine to which submit passes its argument.
-func (s *Serializer) DelegateTask(submit func(task func()), task func()) {
+// DelegateTask is SubmitTask for a caller that postpones workers.Submit: submit must pass its argument to that.
+func (s *Serializer) DelegateTask(workers Scheduler, submit func(task func()), task func()) {
 	if s.acquireOrEnqueue(task) {
-		submit(func() { s.drainTasks(task) })
+		submit(func() { s.drainTasks(workers, task) })
 	}
 }
 
@@ -40,8 +43,9 @@ func (s *Serializer) acquireOrEnqueue(task func()) (isAcquired bool) {
 	return true
 }
 
-func (s *Serializer) drainTasks(task func()) {
-	for {
+// drainTasks runs all tasks on this goroutine if workers is nil.
+func (s *Serializer) drainTasks(workers Scheduler, task func()) {
+	for count := 0; workers == nil || count < maxTasksPerTurn; count++ {
 		task()
 		s.mutex.Lock()
 		if len(s.tasks) == 0 {
@@ -52,4 +56,6 @@ func (s *Serializer) drainTasks(task func()) {
 		task, s.tasks[0], s.tasks = s.tasks[0], nil, s.tasks[1:]
 		s.mutex.Unlock()
 	}
+	nextTask := task // A closure over task would move it to the heap in every call.
+	workers.Submit(func() { s.drainTasks(workers, nextTask) })
 }
