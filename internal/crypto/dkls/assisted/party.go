@@ -76,6 +76,9 @@ type Party struct {
 	senderSeeds, receiverSeeds tripleSeeds
 	// replySums is d' on the receiver.
 	replySums []modq.Element
+	// deferredMessages holds the sender's answer until every helper has answered it.
+	// Otherwise one helper could let the receiver finish a batch that the sender cannot.
+	deferredMessages []Message
 }
 
 // NewParty returns the state of seat self. The receiver must send the returned offers.
@@ -156,13 +159,14 @@ func (p *Party) answerOffer(from seat.Index, offer []byte) ([]Message, error) {
 	}
 	messages := []Message{{from, KindAnswer, append(answer, confirmation[:]...)}}
 	if p.self == p.batch.Sender {
-		return append(messages, p.buildOffers(p.batch.getHelpers())...), nil
+		p.deferredMessages = messages
+		return p.buildOffers(p.batch.getHelpers()), nil
 	}
 	p.expected[KindSeeds] = p.expected[KindSeeds].With(from)
 	return messages, nil
 }
 
-func (p *Party) acceptAnswer(from seat.Index, answer []byte) ([]Message, error) {
+func (p *Party) acceptAnswer(from seat.Index, answer []byte) (messages []Message, _ error) {
 	if len(answer) != 2*keySize {
 		return nil, ErrInvalid
 	}
@@ -177,13 +181,13 @@ func (p *Party) acceptAnswer(from seat.Index, answer []byte) ([]Message, error) 
 	case p.self == p.batch.Receiver:
 		p.expected[KindReply] = p.expected[KindReply].With(from)
 	case p.expected[KindAnswer] == seat.NewSet(from):
-		p.expected[KindPairSeed] = seat.NewSet(p.batch.Receiver)
+		p.expected[KindPairSeed], messages = seat.NewSet(p.batch.Receiver), p.deferredMessages
 	}
 	seeds := make([]byte, 0, helperTripleCount*keySize+tagSize)
 	for triple := range p.listTriples(from) {
 		seeds = append(seeds, p.getSeeds(p.self)[triple][:]...)
 	}
-	return []Message{p.sealMessage(from, KindSeeds, seeds)}, nil
+	return append(messages, p.sealMessage(from, KindSeeds, seeds)), nil
 }
 
 func (p *Party) acceptSeeds(from seat.Index, body []byte) error {

@@ -28,11 +28,9 @@ const (
 	exchangeTimeout = time.Second
 	// After reorderTimeout, a message that another has overtaken is lost.
 	reorderTimeout = 100 * time.Millisecond
-	// startBudget bounds, per peer and second, the sum of the startCosts of its messages. A unit is about 1 ms of CPU time.
-	startBudget = 256
+	// startBudget bounds a member's offers, invitations and setup requests, per partner and second.
+	startBudget = 64
 )
-
-var startCosts = [kindPause + 1]int{assisted.KindOffer: 1, kindInvitation: 4, kindSetupRequest: 4}
 
 // party is this member's passive state in an exchange: an *assisted.Party or an *otParty.
 type party interface {

@@ -193,7 +193,7 @@ func TestRule9OffersAreLimitedInSizeRateAndMemory(t *testing.T) {
 		require.Empty(t, pool.exchanges)
 		g.AdvanceTime(time.Second)
 		if !hasRule {
-			pool.links[corruptSeat].startLimiter = rate.NewLimiter(rate.Inf, 0)
+			pool.links[corruptSeat].startLimiters[2] = rate.NewLimiter(rate.Inf, 0)
 		}
 		for i := range offerCount {
 			injectMessage(g, assisted.KindOffer, exchangeName{corruptSeat, 2, uint64(i), assisted.MaxCount}, []byte{31: 9})

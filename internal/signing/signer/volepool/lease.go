@@ -188,7 +188,7 @@ func (p *Pool) claimNamedVOLELocked(lease *Lease, peer seat.Index) {
 	}
 	switch running := p.findExchangeLocked(name); {
 	case b != nil:
-		p.sendMessageLocked(peer, kindStale, name, wire.AppendUint64s(nil, uint64(lease.Shard), lease.Epoch))
+		p.reportStaleExchangesLocked(lease, name)
 	case running != nil && id.Index >= running.storedCount:
 		return
 	case running == nil && halves.findExchange(id.Exchange) == nil:

@@ -19,7 +19,7 @@ import (
 //	VOLE response   | for each: sequence 8 | response of vole.Respond |     S to R
 //	gadget seeds    | for each: sequence 8 | seed 32 |                      R to S
 //	end             | the index from which the author holds no VOLE 8 |     between R and S
-//	stale           | a shard 8 | its epoch, which S will not sign with the exchange 8 |
+//	stale           | a shard 8 | its epoch 8 | the ID of each exchange with which S will not sign in it 8 |
 //	hello           | 1 in the answer |                                     to any member
 //	pause           |                                                       to all members
 const (
@@ -124,6 +124,7 @@ func (p *Pool) ReceivePairwise(from seat.Index, payload []byte) {
 func (p *Pool) dispatchMessageLocked(from seat.Index, kind assisted.Kind, name exchangeName, body []byte) {
 	self, e, fields := p.host.Seat, p.findExchangeLocked(name), wire.Reader{Data: body}
 	isPartner, isAssisted := name.getPartner(self) == from, name.Count != 0
+	isStart := kind == assisted.KindOffer || kind == kindInvitation || kind == kindSetupRequest
 	switch {
 	case kind == kindHello:
 		if len(body) == 0 {
@@ -132,12 +133,12 @@ func (p *Pool) dispatchMessageLocked(from seat.Index, kind assisted.Kind, name e
 	case kind == kindPause:
 		p.pauseHelpersLocked()
 	case kind == kindStale && isPartner:
-		p.demoteExchangeLocked(from, name.ID, uint32(fields.ReadUint64()), fields.ReadUint64())
+		p.demoteExchangesLocked(from, &fields)
 	case kind == kindEnd && isPartner:
 		p.handleEndLocked(from, name, fields.ReadUint64())
 	case kind >= kindEnd || isAssisted != (kind < kindInvitation) || !isAssisted && !isPartner:
 		p.host.InvalidMessages.Add(1)
-	case e != nil && e.exchangeName != name, startCosts[kind] > 0 && !p.links[from].startLimiter.AllowN(p.getTime(), startCosts[kind]):
+	case e != nil && e.exchangeName != name, isStart && !p.links[from].startLimiters[name.getPartner(from)].AllowN(p.getTime(), 1):
 		p.host.DroppedMessages.Add(1)
 	case e != nil:
 		p.submitMessageLocked(e, from, kind, body)
@@ -158,6 +159,11 @@ func (p *Pool) handleEndLocked(from seat.Index, name exchangeName, index uint64)
 	halves := &p.links[from].sent
 	if name.Receiver == p.host.Seat {
 		halves = &p.links[from].received
+		if name.getSource() == sourceHelpers {
+			// A helper can make S give up a batch that R has finished, or would finish with its queued messages.
+			p.links[from].helperFailureTime = p.getTime()
+			p.endExchangesLocked(func(e *exchange) bool { return e.exchangeName == name })
+		}
 	}
 	halves.truncateExchange(name.ID, index)
 	if e := p.findExchangeLocked(name); e != nil {

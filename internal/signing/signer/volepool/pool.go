@@ -41,7 +41,8 @@ type pairLink struct {
 	peerReserveSize   int
 	// failuresExpireAt is when the failed checks are forgotten, at one per failureInterval.
 	failuresExpireAt time.Time
-	startLimiter     *rate.Limiter
+	// startLimiters is indexed by the peer's partner in an exchange, because a corrupt partner can make an honest peer send.
+	startLimiters [seat.Count]*rate.Limiter
 }
 
 // Pool is safe for concurrent use. Methods named ...Locked need the mutex.
@@ -78,8 +79,11 @@ func New(host *signer.Signer) *Pool {
 	p := &Pool{host: host, shardGenerations: map[uint32]uint64{}}
 	for peer := range p.links {
 		p.links[peer] = pairLink{
-			ownIncarnation: wire.GenerateID(), startLimiter: rate.NewLimiter(startBudget, startBudget),
+			ownIncarnation:   wire.GenerateID(),
 			failuresExpireAt: host.Scheduler.Now().Add((maxFailureBurst - initialFailureBurst) * failureInterval),
+		}
+		for partner := range seat.Full.All() {
+			p.links[peer].startLimiters[partner] = rate.NewLimiter(startBudget, startBudget)
 		}
 	}
 	p.registerMetrics()

@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
@@ -84,6 +85,11 @@ func (p *Pool) requestBatchLocked(peer seat.Index) {
 	if p.isClosed || link.exchanges[sourceHelpers] != nil || !p.areHelpersAvailableLocked() || now.Sub(link.helperFailureTime) < retryInterval {
 		return
 	}
+	// A peer can make each batch end at once. Half of the budget is left for its own batches and for setups.
+	if !p.links[p.host.Seat].startLimiters[peer].AllowN(now, 2) {
+		link.helperFailureTime = now
+		return
+	}
 	count := batchFactor * link.demand.addEvents(0, now, demandPeriod)
 	if size, targetSize := p.measureReserveLocked(peer); size < targetSize {
 		count = batchFactor * targetSize
@@ -157,17 +163,37 @@ func (p *Pool) discardVOLEsLocked(peer seat.Index, isSelected func(*batch) bool)
 	})
 }
 
-// demoteExchangeLocked bars an exchange from a shard's epoch, which S had not applied when the exchange began.
-func (p *Pool) demoteExchangeLocked(peer seat.Index, id uint64, shard uint32, epoch uint64) {
-	link := &p.links[peer]
-	e := link.received.findExchange(id)
-	if setup := link.exchanges[sourceOT]; setup != nil && setup.ID == id {
-		e = setup
+// reportStaleExchangesLocked lists all exchanges that are too old for a lease, because R would spend an attempt on each.
+func (p *Pool) reportStaleExchangesLocked(lease *Lease, name exchangeName) {
+	halves, body := &p.links[name.Receiver].sent, wire.AppendUint64s(nil, uint64(lease.Shard), lease.Epoch, name.ID)
+	for _, b := range halves.batches {
+		if !lease.mayUse(b) {
+			body = wire.AppendUint64s(body, b.origin.ID)
+		}
 	}
-	if share, err := p.host.Ring.DescribeShare(keyid.ID{Shard: shard}); e != nil && err == nil && share.Epoch == epoch {
-		e.generation = min(e.generation, share.MinGeneration-1)
-		p.refillStockLocked(peer, share.MinGeneration)
+	p.sendMessageLocked(name.Receiver, kindStale, name, body)
+}
+
+// demoteExchangesLocked bars exchanges from a shard's epoch, which S had not applied when they began.
+func (p *Pool) demoteExchangesLocked(peer seat.Index, fields *wire.Reader) {
+	share, err := p.host.Ring.DescribeShare(keyid.ID{Shard: uint32(fields.ReadUint64())})
+	if err != nil || share.Epoch != fields.ReadUint64() {
+		return
 	}
+	link, isStale := &p.links[peer], map[uint64]bool{}
+	for range min(len(fields.Data)/8, 2*maxBatchCount+1) {
+		isStale[fields.ReadUint64()] = true
+	}
+	demoteExchange := func(e *exchange) {
+		if e != nil && isStale[e.ID] {
+			e.generation = min(e.generation, share.MinGeneration-1)
+		}
+	}
+	demoteExchange(link.exchanges[sourceOT])
+	for _, b := range slices.Concat(link.received.batches, link.received.singles) {
+		demoteExchange(b.origin)
+	}
+	p.refillStockLocked(peer, share.MinGeneration)
 }
 
 // scheduleSweepLocked makes a sweep visit every peer. The delay applies unless one is scheduled.
