@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Prints [p50, p99] in ms of the Go SDK, and of TypeScript and Python through the agent, on one group. The three send at once,
+# Prints [p50, p99] in ms of the Go SDK, and of TypeScript with its private agent and Python through an agent, on one group. The three send at once,
 # so that they meet the same load and noise: RATE signatures per second each, for DURATION_S seconds.
 # Each argument is SCHEME:MESSAGE_BYTES. Run `npm run build` in sdk/typescript first.
 source "$(dirname "$0")/common.sh"
@@ -18,7 +18,7 @@ for workload in "$@"; do
   filter=".schemes[\"$scheme\"] | [.p50_ms, .p99_ms] | map(. * 100 | round / 100)"
   "$DILMUN" bench --json --distribution uniform "${flags[@]}" >"$work_directory/go" &
   go_pid=$!
-  node "$(dirname "$0")/../../sdk/typescript/build/benchmark/load.js" --agent "$socket" --compile-count 5000 "${flags[@]}" >"$work_directory/typescript" &
+  node "$(dirname "$0")/../../sdk/typescript/build/benchmark/load.js" --compile-count 5000 "${flags[@]}" >"$work_directory/typescript" &
   typescript_pid=$!
   python_result=$(python3 "$(dirname "$0")/agent_load.py" "$socket" "$keys" "$scheme" "$size" "$rate" "$duration_s" "$start_at")
   wait $go_pid

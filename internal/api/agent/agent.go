@@ -103,7 +103,7 @@ func Serve(ctx context.Context, sdk *client.Client, listener, adminListener net.
 	handler, adminMux, mux := newHandler(service, registry), adminserver.NewMux(registry, newReadinessHandler(service)), http.NewServeMux()
 	var upgraded sync.WaitGroup
 	defer upgraded.Wait()
-	mux.Handle("/", handler)
+	mux.Handle("/", apihandler.PaceRefusals(handler))
 	for _, pattern := range []string{"GET /metrics", "GET /healthz", "GET /readyz"} {
 		mux.Handle(pattern, adminMux)
 	}

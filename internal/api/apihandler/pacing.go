@@ -1,0 +1,46 @@
+package apihandler
+
+import (
+	"net/http"
+	"runtime"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+)
+
+// promptRefusalsPerCPU, per second, take about a tenth of that CPU with their clients.
+const promptRefusalsPerCPU = 250
+
+// PaceRefusals delays the HTTP/1.1 refusals that exceed the rate of prompt ones by admission.RetryAfter. Each connection has
+// a goroutine, so thousands of clients that retry at once would delay every signature beyond its timeout, and so never stop.
+func PaceRefusals(next http.Handler) http.Handler {
+	limit := promptRefusalsPerCPU * runtime.GOMAXPROCS(0)
+	promptRefusals := rate.NewLimiter(rate.Limit(limit), limit)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor > 1 {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		// The response stays in the connection's buffer until this handler returns.
+		recorder := &statusRecorder{ResponseWriter: writer}
+		next.ServeHTTP(recorder, request)
+		if isRefusal := recorder.status == http.StatusTooManyRequests || recorder.status == http.StatusServiceUnavailable; isRefusal && !promptRefusals.Allow() {
+			_ = wait.Sleep(request.Context(), admission.RetryAfter) // An error means that the client has left.
+		}
+	})
+}
+
+type statusRecorder struct {
+	http.ResponseWriter
+	status int
+}
+
+func (r *statusRecorder) WriteHeader(status int) {
+	r.status = status
+	r.ResponseWriter.WriteHeader(status)
+}
+
+// Unwrap serves http.ResponseController.
+func (r *statusRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }

@@ -1,0 +1,33 @@
+package apihandler
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
+)
+
+func TestOnlyAFloodOfHTTP1RefusalsIsDelayed(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
+		var status int
+		handler := PaceRefusals(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(status) }))
+		measureDelay := func(httpVersion, nextStatus int) time.Duration {
+			start, request := time.Now(), httptest.NewRequest(http.MethodPost, "/", nil)
+			request.ProtoMajor, status = httpVersion, nextStatus
+			handler.ServeHTTP(httptest.NewRecorder(), request)
+			return time.Since(start)
+		}
+		for range promptRefusalsPerCPU * runtime.GOMAXPROCS(0) {
+			require.Zero(t, measureDelay(1, http.StatusServiceUnavailable))
+		}
+		require.Zero(t, measureDelay(1, http.StatusOK)+measureDelay(1, http.StatusBadRequest)+measureDelay(2, http.StatusTooManyRequests))
+		require.Equal(t, admission.RetryAfter, measureDelay(1, http.StatusTooManyRequests))
+		require.Zero(t, measureDelay(1, http.StatusTooManyRequests))
+	})
+}
