@@ -98,8 +98,8 @@ async function sendLoad(startUnixMs: number): Promise<Sample[]> {
   const startMs = startUnixMs - performance.timeOrigin;
   const signMessage = (client: DilmunClient, { id, scheme }: (typeof keys)[number]) =>
     client.sign(id, scheme === "ed25519" ? message : message.subarray(0, 32));
-  // Real clients do not share a thread. These connect in turn, so that none mistakes the others' handshakes for a silent member.
-  for (const client of clients) await signMessage(client, selectRandom(keys)).catch(() => undefined);
+  // A client connects to all members at its second signature. These do so in turn, before the run.
+  for (const client of [...clients, ...clients]) await signMessage(client, selectRandom(keys)).catch(() => undefined);
   const input = { keyId: allKeys.find(({ scheme }) => scheme !== "ecdsa-secp256k1")?.id!, message: new Uint8Array(32) };
   for (let count = 0; count < Number(flags["compile-count"]); count += MAX_BATCH_SIZE)
     await clients[0]!.signBatch(Array(MAX_BATCH_SIZE).fill(input));
