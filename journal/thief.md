@@ -13,7 +13,7 @@ tested only an attack that its author had thought of, and no random seed had a c
 | Which keys does it try? | Each key on each ciphertext, at 0.1 ms per pair. Or the key that the plan names. | The named key in the seeds, and all keys in the scripted tests. |
 | Which seeds? | Convert some. Or add a run. | Added before the usual run of 1 seed in 20, whose history stays the same. A thief's run costs 3.3 to 3.5 s of CPU, so the mean seed gains 0.17 s. |
 
-**The window.** A copy counts for one interval of 90 s, the shortest that holds a cycle and two member keys. The members' alerts have margins of 10 to 30 s,
+**The window.** A copy counts for one interval of 90 s, the shortest at which member keys have their short lifetime. The members' alerts have margins of 10 to 30 s,
 which only a long interval has room for. So the window's clock also stops while a shard is older than 80% of the interval, or a new member key has waited for 1.5 s,
 and a separate check requires an alert within 40 s of such a stall. Neither limit comes from the code under test. The first proposal, to measure a key's age, would have
 let a long lifetime excuse itself. A member that a leader omits, or that needs repair because of a deviation, is not absent.
@@ -33,7 +33,20 @@ On the protocol of 5de5922, 49 of 100 runs failed. By their traces:
 | 5 | The takeover of an absent member's update key | 288 |
 | 4 | One corrupt leader left 3 honest holders | 268 |
 
-PLANTED
+Each planted bug, with the first seed that `scripts/check-planted-bugs.sh` reported at 3abe832. Any change of the protocol moves them.
+
+| patch | seed | patch | seed |
+| --- | --- | --- | --- |
+| `keep-keygen-offer` | 28 | `accept-four-participants` | 208 |
+| `accept-rogue-commitment` | 768 | `cancel-repair-masks` | 128 |
+| `keep-member-key` | 108 | `skip-generation-tag` | 68 |
+| `accept-omitted-member` | 348 | `keep-channel-keys` | 68 |
+
+A patch fails 4 to 23% of the thief's runs, in samples of 30 to 100. Without a patch, about 1,330 runs passed at c32f1b1, and about 180 at 3abe832, which adds ECDSA and the reflected repair key.
+
+**ECDSA.** A quarter of the runs sign with it. A key would need all 6 VOLEs of each of 4 signers, which is too rare to test, so the check is the argument's own claim: a stolen VOLE
+unmasks a signer only in an epoch whose share the thief has anyway. An unerased object that is no longer reachable is still in a copy of memory, so the simulator notes a sample of
+them while they are. In 25 runs with ECDSA, 8 derived a VOLE that was in use from channel keys and recorded traffic, each time one of an epoch that the thief had.
 
 **New findings.** Both let one corrupt member extend a copy without an alert, because the alert depended on peers' claims. They failed 8 of 200 runs.
 A member now raises it for its own overdue key, with or without a quorum, and omissions no longer depend on a claimed lag.
@@ -45,4 +58,6 @@ A member now raises it for its own overdue key, with or without a quorum, and om
 **Errors of the model.** A copy in the first 15 s after the group's start outlived its window, because a member that has just started may be omitted; the theft now begins later.
 A signer of a rogue commitment reported its missing shard before the checker had the record.
 
-**Not covered.** A corrupt member's Raft messages and certificate votes are only withheld, never forged; `scenario/leader_test.go` forges them. Grinding of public keys is no leak, and has its own test.
+**Not covered.** A later model review found three more leaks that this thief had missed. It now reflects a helper's key in a repair; a repair across a forked log and replayed
+rotations have only scripted tests. It takes finished VOLEs from OT, but no OT setup, and impersonates nobody in the signing plane.
+A corrupt member's Raft messages and certificate votes are only withheld, never forged; `scenario/leader_test.go` forges them. Grinding of public keys is no leak, and has its own test.

@@ -16,7 +16,7 @@ import (
 const (
 	// thiefSeedPeriod selects the seeds with a thief, each of which costs about 3 other seeds.
 	thiefSeedPeriod = 20
-	// thiefRefreshInterval is the shortest interval that holds a refresh cycle and 2 lifetimes of a member key.
+	// thiefRefreshInterval is the shortest interval at which member keys have their short lifetime.
 	thiefRefreshInterval = 90 * time.Second
 	maxTheftTime         = 2 * thiefRefreshInterval
 	thiefShardSize       = 2
