@@ -105,7 +105,14 @@ func (c *nodeReplaceCommand) signOrder(ctx context.Context, session *operatorSes
 	if err != nil {
 		return waiting, err
 	}
-	return waiting, session.ReplaceNode(request, placement, c.Force, waiting.certifiedIndex)
+	// Without a quorum the group may yet continue from an earlier roster, so the order names none.
+	var members client.Roster
+	if waiting.certifiedIndex == nil {
+		fetchContext, cancel := context.WithTimeout(ctx, replaceAnswerTimeout)
+		defer cancel()
+		members, _ = session.sdk.FetchRoster(fetchContext, c.Node/seat.Count) // It is zero after an error.
+	}
+	return waiting, session.ReplaceNode(request, placement, c.Force, waiting.certifiedIndex, members)
 }
 
 // waitingMember is a member whose restart check only replacements can end. certifiedIndex is nil if there is none.

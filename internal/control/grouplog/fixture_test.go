@@ -194,3 +194,5 @@ func (n *network) certifyEntries(leader *testNode, entries ...[]byte) {
 		require.True(n.t, leader.CanPropose())
 	}
 }
+
+func (h *testNode) HasForeignReplacement([]byte) bool { return false }

@@ -43,6 +43,8 @@ type Host interface {
 	// HasUnboundHandover reports whether an entry has a handover that could be another cluster's, and that
 	// this member does not hold. It signs no such entry: the rules of the log must accept the stored ones.
 	HasUnboundHandover(data []byte) bool
+	// HasForeignReplacement reports whether an entry has a replace order that was made for another branch of the log.
+	HasForeignReplacement(data []byte) bool
 	// GetReachable returns the authorized peers that sent a heartbeat recently.
 	GetReachable() seat.Set
 	// GetUnstable returns the peers that should not lead, because they have just returned and a quorum has not.

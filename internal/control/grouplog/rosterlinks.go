@@ -23,5 +23,16 @@ func (s *Store) ListRosterLinks(afterVersion uint64, limit int) []roster.Link {
 	return links
 }
 
-// CompactRosterLinks deletes the links through version.
-func (s *Store) CompactRosterLinks(version uint64) { s.deleteRows(tableRosters, 0, version+1) }
+// HasHadRoster reports whether a roster, which is not older than the stored links, is in the certified log's chain.
+func (l *Log) HasHadRoster(members roster.Roster) bool {
+	if own := l.Store.ListRosterLinks(members.Version-1, 1); len(own) > 0 {
+		return own[0].Roster.ComputeDigest() == members.ComputeDigest()
+	}
+	// A member that has rejoined has no link for its checkpoint.
+	links := l.Store.ListRosterLinks(members.Version, 1)
+	_, err := members.FollowChain(l.Scope, links)
+	return len(links) > 0 && err == nil || members.ComputeDigest() == l.Roster.ComputeDigest()
+}
+
+// CompactRosterLinks deletes the links before version.
+func (s *Store) CompactRosterLinks(version uint64) { s.deleteRows(tableRosters, 0, version) }

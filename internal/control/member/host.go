@@ -47,6 +47,11 @@ func (h host) HasUnboundHandover(data []byte) bool {
 	})
 }
 
+func (h host) HasForeignReplacement(data []byte) bool {
+	entry, _ := groupstate.DecodeEntry(data) // A malformed entry is empty.
+	return slices.ContainsFunc(entry.Commands, func(command groupstate.Command) bool { return h.m.hasForeignReplacement(command.Topology) })
+}
+
 func (h host) GetBootIDs() (bootIDs [seat.Count]uint64) {
 	for i := range bootIDs {
 		bootIDs[i] = h.m.peers.rows[i].bootID

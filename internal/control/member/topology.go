@@ -3,6 +3,7 @@ package member
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
@@ -100,7 +101,20 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 // refuses one with a revocation that arrived after its operator was replaced.
 func (m *Member) canLogTopology() bool {
 	return m.state.GetTopologyVersion() < m.topology.Version &&
-		m.topology.CheckSuccessor(m.state.Authority, m.state.RevokedCredentials) == nil && m.canSpareReplacedSeats()
+		m.topology.CheckSuccessor(m.state.Authority, m.state.RevokedCredentials) == nil && m.canSpareReplacedSeats() &&
+		!m.hasForeignReplacement(m.topology.Document)
+}
+
+// hasForeignReplacement reports whether a replace order names a roster that this log has not had. A thief
+// could replay it to a member that is cut off, and so add a later stolen key to that member's roster.
+func (m *Member) hasForeignReplacement(document []byte) bool {
+	return slices.ContainsFunc(m.state.ListReplacementRosters(&m.log.Roster, document), func(named roster.Roster) bool {
+		// The links before the checkpoint are deleted.
+		if checkpoint := m.topology.Groups[m.config.Group].Checkpoint; checkpoint.Version > named.Version {
+			named = checkpoint
+		}
+		return !m.log.HasHadRoster(named)
+	})
 }
 
 // canSpareReplacedSeats reports whether 4 members hold every shard without the

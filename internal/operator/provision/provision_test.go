@@ -158,7 +158,7 @@ func TestReplaceErasesTheOldKeysOnlyAfterConfirmation(t *testing.T) {
 	request, err := host.StageReplacement(operator.Manifest, 2, InitOptions{})
 	require.NoError(t, err)
 	for range 2 {
-		require.NoError(t, operator.ReplaceNode(request, previous.Placement, false, nil))
+		require.NoError(t, operator.ReplaceNode(request, previous.Placement, false, nil, roster.Roster{}))
 		require.Equal(t, topology.Replacement{Serial: 1, MemberKey: request.MemberKey}, operator.Topology.GetMember(2).Replacement)
 	}
 	installations, err := host.InstallManifest(loadSavedManifest(t, operator))
@@ -199,7 +199,7 @@ func TestStagingIsRepeatedOnlyWhileItsKeystoreExists(t *testing.T) {
 	second := stageReplacement()
 	require.NotEqual(t, first.MemberKey, second.MemberKey)
 
-	require.NoError(t, operator.ReplaceNode(second, operator.Manifest.Nodes[2].Placement, false, nil))
+	require.NoError(t, operator.ReplaceNode(second, operator.Manifest.Nodes[2].Placement, false, nil, roster.Roster{}))
 	require.NoError(t, operator.RecordConfirmation())
 	_, err := host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)

@@ -3,6 +3,7 @@ package provision
 import (
 	"fmt"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -14,8 +15,8 @@ func (m *Manifest) IsEnrolled(request Request) bool {
 // ReplaceNode orders that the machine which made request takes its seat, at placement.
 // Repeating it changes nothing. isForced lets the group skip its own check of the
 // remaining shares, but only for a node that was declared lost. abandonedAfter, unless it
-// is nil, is the certified index of the members whose restart check waits for the node.
-func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bool, abandonedAfter *uint64) error {
+// is nil, is the certified index of the members whose restart check waits for the node. members is the group's roster, or zero.
+func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bool, abandonedAfter *uint64, members roster.Roster) error {
 	if err := o.validateRequest(request); err != nil {
 		return err
 	}
@@ -38,7 +39,7 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bo
 		}
 		replaced := *entry
 		entry.Request, entry.Replaced = request, &replaced
-		member.Replacement = topology.Replacement{Serial: member.Replacement.Serial + 1, MemberKey: request.MemberKey, SkipsShareCheck: isForced && member.Lost}
+		member.Replacement = topology.Replacement{Serial: member.Replacement.Serial + 1, MemberKey: request.MemberKey, SkipsShareCheck: isForced && member.Lost, Roster: members}
 		member.Lost = false
 		abandonLog()
 		return o.moveMember(request.Node, member, placement)

@@ -13,12 +13,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/adversary"
 )
 
-// certifyOnBranch has a member that is cut off certify commands, together with the holder of 3 member keys of its roster.
-func (h *theft) certifyOnBranch(target *simulator.Node, signers seat.Set, memberKeys [seat.Count]ed25519.PrivateKey, commands []groupstate.Command) {
+// certifyOnBranch reports whether a member that is cut off certifies commands that change its roster, together with the holder of 3 member keys of its roster.
+func (h *theft) certifyOnBranch(target *simulator.Node, signers seat.Set, memberKeys [seat.Count]ed25519.PrivateKey, commands []groupstate.Command) bool {
 	status := target.GetStatus()
 	sendAsSigners := func(build func(key ed25519.PrivateKey) member.Message) {
 		for i := range signers.All() {
@@ -44,7 +45,7 @@ func (h *theft) certifyOnBranch(target *simulator.Node, signers seat.Set, member
 		h.AdvanceTime(100 * time.Millisecond)
 	}
 	h.observe = nil
-	require.Greater(h.t, target.GetStatus().Roster.Version, status.Roster.Version, "the branch was not certified")
+	return target.GetStatus().Roster.Version > status.Roster.Version
 }
 
 // The member that is cut off is never copied, and more than one refresh interval separates the third copy from the fourth.
@@ -74,7 +75,7 @@ func TestReplayedRotationsBringNoLaterMemberKeyToABranch(t *testing.T) {
 	}
 	h.AdvanceTime(windowInterval + time.Second)
 	memberKeys[late.Seat] = getMemberKey(late)
-	h.certifyOnBranch(cutOff, getSeats(early...), memberKeys, rotations)
+	require.True(t, h.certifyOnBranch(cutOff, getSeats(early...), memberKeys, rotations))
 
 	thief := h.deriveSecrets(h.copies...)
 	forged := thief.StartRepair(id, late.Seat, getSeats(cutOff), getSeats(early...))
@@ -86,4 +87,29 @@ func TestReplayedRotationsBringNoLaterMemberKeyToABranch(t *testing.T) {
 	h.ForgeMessage(late, cutOff, memberKeys[late.Seat], member.Message{RepairRequest: &repair.Request{Round: repair.RoundKeys, Session: forged.Session}})
 	h.AdvanceTime(time.Second)
 	require.Zero(t, thief.CountRebuiltKeys(id.Shard), "private keys rebuilt")
+}
+
+// The first key of the new machine would be the fourth stolen key in the roster of the member that is cut off.
+func TestReplayedReplaceOrderIsNotCertifiedOnABranch(t *testing.T) {
+	h := startTheft(t)
+	h.DisableChecker()
+	followers := h.listFollowers()
+	cutOff, early, replaced := followers[0], followers[1:4], followers[4]
+	h.IsolateSeats(getSeats(cutOff))
+	var memberKeys [seat.Count]ed25519.PrivateKey
+	for _, node := range early {
+		memberKeys[node.Seat] = getMemberKey(node)
+	}
+	h.AdvanceTime(3 * pacedCycle)
+	earlier, named := h.Topology, h.GetCertifiedState().Roster
+	h.ReplaceMachine(replaced.Seat).Kill()
+	h.UpdateTopology(func(next *topology.Topology) { next.GetMember(int(replaced.Seat)).Replacement.Roster = named })
+	order := groupstate.Command{Topology: h.Topology.Document}
+
+	// The group itself applies the order, also after further rotations.
+	h.AdvanceTime(pacedCycle)
+	h.PushTopology(seat.Full.Without(cutOff.Seat))
+	h.WaitUntil(recoveryTimeout, "the replacement", func() bool { return h.GetCertifiedState().Roster.Serials[replaced.Seat] == 1 })
+	h.Topology = earlier
+	require.False(t, h.certifyOnBranch(cutOff, getSeats(early...), memberKeys, []groupstate.Command{order}), "the branch has the order")
 }
