@@ -12,6 +12,7 @@ Each scenario or repair test below failed before its fix. The first three rebuil
 | A repair helper signs another helper's ephemeral key as its own. A helper between the two seats then adds and subtracts the same mask. | 2 members or member keys, no partition | Each mask depends on its pair of seats. | `TestHelperThatCopiesAnEphemeralKeyCancelsNoMask` |
 | Helpers on two branches of a fork serve one repair, because a session names only the epoch's number. Where one branch has erased a slot, the sum is one helper's share. | 1 member, a fork, and a deletion that completes on one branch | An ephemeral key is signed together with the shard's public keys and erased slots. | `TestHelpersOnTwoBranchesOfTheLogServeNoRepairTogether` |
 | Rotations are public, and were valid on any branch. With 3 old keys a thief had a cut-off member certify a fourth seat's later rotations, and then obtained its share by repair. | 3 copies, and 1 more any time later | A rotation signs the log's hash at the entry that set its key. | `TestReplayedRotationsBringNoLaterMemberKeyToABranch` |
+| A replace order was valid on any branch too, so the new machine's first key could be the fourth. | 3 copies, and 1 of a later replacement | The order names the group's roster, and a member votes for it only if its own chain has that roster. No leader can forge such an order, so this refusal is safe. Refusing repair to a first key would not help: the thief rotates it on the branch. | `TestReplayedReplaceOrderIsNotCertifiedOnABranch` |
 | A false claim of a longer log counted again after each silence. Peers that took turns kept a restarted member from signing. A leader could likewise prolong a backlog, which only a unit test covers. | 3 members | 3 voting peers without a longer log overrule every claim. | `TestPeersThatClaimALongerLogInTurnDoNotStopARestartedMember` |
 | Fast clocks advanced the group's time in steps below a jump. A member expired after 8.9 s of a limit of 20 s. | 3 members | An absence is at most the time since the observer last reported for a tick while that member lacked nothing. | `TestClocksThatRunFastExpireNoMemberBeforeTheLimit` |
 | A copy that denied its downtime was not charged for an outage of the group. | 1 copy | An absence is at least the observer's time since it learned of the missed entry, if 3 peers' clocks agree. | `TestOutageAddsToTheAbsenceOfAMemberThatDeniesIt` |
@@ -33,8 +34,8 @@ An eighteenth keeps the former sum, but at an interval of 1 hour the alert would
 
 | finding | evidence | what would close it |
 | --- | --- | --- |
-| A replace order is valid on any branch, as rotations were. A copy of the new machine's first key is a fourth key for a member that has been cut off since 3 earlier copies. | Reading | The order names a recent roster, and a member votes for it only if its own chain has that roster. A corrupt leader cannot forge such an order, so the refusal is safe. Refusing repair to a first key does not help: the thief rotates it on the branch. |
-| 3 corrupt members give each of two pairs of honest members a certificate of 5, without a partition. One slot went to two requests. All 4 raised `log_conflict`, and kept signing. | A throwaway variant of `runFork` | Applying at once only with 6 signatures was tried, and forks too: one member accepts a certificate of 4 first. With 7, an objection must carry its certificate, or one member halts the log. Under a partition no quorum of 4 prevents it; keys that are tweaked by their request ID would make it harmless. |
+| A replace order that is made without 4 answers, or abandons a log, names no roster. Approvers are not shown whether it does. | Reading | Nothing cheap: such a group may continue from an earlier roster, and would then never take the order. |
+| 3 corrupt members give each of two pairs of honest members a certificate of 5, without a partition. One slot went to two requests. All 4 raised `log_conflict`, and kept signing. | A throwaway variant of `runFork` | Applying at once only with 6 signatures was tried, and forks too: one member accepts a certificate of 4 first. A question that carries its certificate and binds those who answer was not built: the attacker chooses branches of different lengths, so it must carry the entries too, and the promise must survive a restart. Under a partition no quorum of 4 prevents it; keys that are tweaked by their request ID would make it harmless. |
 | A corrupt member freezes an honest seat with a key that was copied and replaced long before. With 3 corrupt members, the other 4 then cannot sign. | A throwaway scenario | Nothing known: after a full copy, the log cannot tell this from a member that returns to a stolen seat. |
 | 3 corrupt helpers, or 2 while another member is silent, can give a repaired member wrong shares, because one checksum may be ignored. It leaks nothing. | Reading | Requiring every checksum, which lets one member block repair. |
 | A shard file from a discarded branch is taken as current if its epoch has the same number. The second fix above covers the state, not that file. | Reading | Storing the record's digest in the file. |
