@@ -157,3 +157,22 @@ func TestReserveThatIsTooOldForItsSenderCostsOneAttempt(t *testing.T) {
 	g.Killed = seat.Full &^ signingtest.FirstSigners
 	require.Less(t, g.RequireECDSA(0).Latency, 50*time.Millisecond)
 }
+
+// A corrupt coordinator starts sessions at seat 0 only. Seat 1 keeps their VOLEs, which displace its part of the reserve.
+func TestReserveThatItsSenderHasErasedCostsNoAttempt(t *testing.T) {
+	const reserveBatchCount = 16
+	g := newECDSAGroup(t, 1, seat.Full)
+	pool := getPool(g, 0)
+	for index := range reserveBatchCount + maxReserveSize/assisted.MaxCount + 8 {
+		var started *exchange
+		pool.updateState(func() {
+			pool.sessions.count, started = reserveBatchCount*assisted.MaxCount, pool.startExchangeLocked(1, assisted.MaxCount)
+		})
+		g.AdvanceTime(time.Second / startBudget)
+		if index >= reserveBatchCount {
+			pool.links[1].received.truncateExchange(started.ID, 0)
+		}
+	}
+	g.Killed = seat.Full &^ signingtest.FirstSigners
+	require.Less(t, g.RequireECDSA(0).Latency, 50*time.Millisecond)
+}

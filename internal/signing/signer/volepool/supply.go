@@ -138,7 +138,7 @@ func (p *Pool) storeHalvesLocked(e *exchange, halves []vole.Half) {
 	e.storedCount += uint64(len(halves))
 	if e.Sender == p.host.Seat {
 		// The limits of S are wider, so that it has what R names.
-		link.sent.eraseBatches(link.sent.addBatch(stored, maxReserveSize+8*assisted.MaxCount, 2*maxBatchCount, 2*maxBatchAge))
+		link.sent.eraseBatches(p.reportErasuresLocked(link.sent.addBatch(stored, maxReserveSize+8*assisted.MaxCount, 2*maxBatchCount, 2*maxBatchAge)))
 	} else {
 		_, targetSize := p.measureReserveLocked(peer)
 		p.discardVOLEsLocked(peer, link.received.addBatch(stored, targetSize+2*assisted.MaxCount, maxBatchCount, maxBatchAge))
@@ -152,15 +152,21 @@ func (p *Pool) storeHalvesLocked(e *exchange, halves []vole.Half) {
 	p.supplyLeasesLocked(peer)
 }
 
-// discardVOLEsLocked erases batches of R, and lets S erase those from helpers. The others are small.
+// discardVOLEsLocked erases batches of R.
 func (p *Pool) discardVOLEsLocked(peer seat.Index, isSelected func(*batch) bool) {
-	p.links[peer].received.eraseBatches(func(b *batch) bool {
+	p.links[peer].received.eraseBatches(p.reportErasuresLocked(isSelected))
+}
+
+// reportErasuresLocked extends isSelected, so that the partner erases the selected batches from helpers too. The others are small.
+func (p *Pool) reportErasuresLocked(isSelected func(*batch) bool) func(*batch) bool {
+	return func(b *batch) bool {
 		isErased := isSelected(b)
-		if isErased && b.size > 0 && b.origin.source == sourceHelpers {
-			p.sendEndLocked(b.origin.exchangeName, b.firstIndex)
+		if name := b.origin.exchangeName; isErased && b.size > 0 && b.origin.source == sourceHelpers {
+			name.Count = 0 // With a count, the end means that the batch has failed.
+			p.sendEndLocked(name, b.firstIndex)
 		}
 		return isErased
-	})
+	}
 }
 
 // reportStaleExchangesLocked lists all exchanges that are too old for a lease, because R would spend an attempt on each.
