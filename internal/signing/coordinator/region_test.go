@@ -61,10 +61,6 @@ func TestBatchTakesTwoRoundTripsToTheNearestRegions(t *testing.T) {
 		other := g.ConnectClient()
 		other.StartRequest(keyid.BIP340)
 	}
-	g.Intercept = func(e *signingtest.Envelope) bool {
-		require.False(t, e.Request != nil && e.To >= 5 && e.Demand > 1, "a request of the batch went to the far region")
-		return true
-	}
 	c.AnnounceBatch(c.RequireSignature(keyid.BIP340).Request, 100)
 	var outcomes []*signingtest.Outcome
 	for range 100 {

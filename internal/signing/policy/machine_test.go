@@ -203,6 +203,17 @@ func TestStallBlamesOnlyThePeersWhoseRoundIsMissing(t *testing.T) {
 	}
 }
 
+func TestStallAfterALateAcceptanceIsQueried(t *testing.T) {
+	f := newFixture()
+	f.setCredits(keyid.ECDSA, 1)
+	a := f.startRequest(keyid.ECDSA)
+	f.sendReplies(a, a.Signers.Without(0), wire.Message{Status: wire.StatusAccepted})
+	f.advanceTime(2 * testRoundTrip)
+	f.sendReplies(a, seat.NewSet(0), wire.Message{Status: wire.StatusAccepted})
+	f.advanceTime(2 * testRoundTrip)
+	require.Equal(t, wire.KindStallQuery, f.sends[len(f.sends)-1].Kind)
+}
+
 func TestLateAttemptIsHedgedOrReplaced(t *testing.T) {
 	const hedgeDelay = testRoundTrip * 3 / 2
 	for name, test := range map[string]struct {
@@ -227,6 +238,25 @@ func TestLateAttemptIsHedgedOrReplaced(t *testing.T) {
 		f.advanceTime(1)
 		require.Equal(t, []any{test.expected, false}, []any{f.prepares[1].Reason, f.prepares[1].Signers.Has(0)}, name)
 		require.Equal(t, test.expected == retry.Hedge, f.IsRunning(a.AttemptID), name)
+	}
+}
+
+func TestAttemptIsLateOnlyAfterThoseBeforeIt(t *testing.T) {
+	f := newFixture()
+	for index := range f.peers {
+		f.peers[index].load = int(testRoundTrip / QueueTimePerLoad)
+	}
+	f.startRequest(keyid.Ed25519)
+	require.Equal(t, f.now.Add(testRoundTrip+testRoundTrip*3/2), f.GetNextDeadline())
+}
+
+func TestOneUnidentifiedCorruptSignerIsLeftWithinThreeAttempts(t *testing.T) {
+	for corrupt := range seat.Full.All() {
+		f := newFixture()
+		for f.startRequest(keyid.ECDSA); f.getLastAttempt().Signers.Has(corrupt); {
+			f.completeAttempt(f.getLastAttempt(), false)
+		}
+		require.LessOrEqual(t, len(f.prepares), 3, "seat %d", corrupt)
 	}
 }
 

@@ -89,20 +89,15 @@ func (m *Machine) getProvenSet(r *request) seat.Set {
 	return m.lastSigners
 }
 
-// getExpectedLatencies ignores the excess while the flow is congested. The credits then cap the load, which could never
-// outweigh an excess from an earlier overload, so a member would stay idle while requests wait for its capacity.
+// getExpectedLatencies returns the time by which each member is slower than the 4 nearest, with its load.
 func (m *Machine) getExpectedLatencies(r *request) (latencies [seat.Count]time.Duration) {
-	isCongested, freeLoad := r.flow.queue.GetLoad().IsCongested(), 0
+	freeLoad := 0
 	if m.isClient() && !r.hasRounds() {
 		freeLoad = ClientFreeLoad
 	}
 	for index := range latencies {
-		switch l := &m.peers[index].latency; {
-		case l.sampleTime.IsZero():
-			latencies[index] = RequestTimeout
-		case isCongested:
-			latencies[index] = l.getRoundTrip()
-		default:
+		latencies[index] = RequestTimeout
+		if l := &m.peers[index].latency; !l.sampleTime.IsZero() {
 			latencies[index] = l.getRoundTrip() + l.getExcess(m.now)
 		}
 	}
