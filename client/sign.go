@@ -94,12 +94,14 @@ func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*S
 		return c.signThroughMember(ctx, *request, timeout)
 	}
 	if !c.direct.PrepareSignature(request.KeyID.Group) {
-		// One request at a time is free, so that an empty budget can refill.
+		// One request at a time is free, so that an empty budget can refill. Only a client without any direct connection may
+		// overdraw it. Hundreds of others would take the CPUs that the restarting members of a group without a quorum need.
 		isFree := c.hasFreeFallback.CompareAndSwap(false, true)
 		if isFree {
 			defer c.hasFreeFallback.Store(false)
 		}
-		if budget := c.router.GetBudget(request.KeyID.Group); isFree || budget.TakeFailover() {
+		budget := c.router.GetBudget(request.KeyID.Group)
+		if isFree || budget.TakeHedge() || c.direct.GetConnectedSeats(request.KeyID.Group) == 0 && budget.TakeFailover() {
 			signature, err := c.signThroughMember(ctx, *request, timeout)
 			if err == nil && !isFree {
 				budget.RecordSuccess(true)

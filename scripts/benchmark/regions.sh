@@ -5,7 +5,7 @@
 # Usage: regions.sh PROFILE [ROW...]
 #   The profile holds the fleet's addresses. DILMUN names the binary, and DURATION_S the length of each row.
 #   busy     1 client with 250 requests/s per group       5/s, 1/s  20 and 100 clients with that rate each
-#   1/min    600 clients, for 4 times the duration        burst     100 concurrent requests for one key, every 2 s
+#   1/min    480 clients, for 4 times the duration        burst     100 concurrent requests for one key, every 2 s
 #   member   as 5/s, with a member as coordinator over JSON
 set -euo pipefail
 
@@ -44,7 +44,7 @@ for row in "$@"; do
   busy) measure_rate "$row" 1 250 3 "$duration_s" ;;
   5/s) measure_rate "$row" 20 100 5 "$duration_s" ;;
   1/s) measure_rate "$row" 100 100 15 "$duration_s" ;;
-  1/min) measure_rate "$row" 600 10 240 $((4 * duration_s)) ;;
+  1/min) measure_rate "$row" 480 8 180 $((4 * duration_s)) ;;
   member) measure_rate "$row" 20 100 3 "$duration_s" --interface json ;;
   burst) measure_burst bip340 && measure_burst ecdsa-secp256k1 ;;
   *) echo "the row is '$row', expected busy, 5/s, 1/s, 1/min, burst or member" >&2 && exit 2 ;;
