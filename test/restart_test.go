@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestStaleMemberReturnsIntoSigningSet(t *testing.T) {
@@ -22,16 +24,23 @@ func TestStaleMemberReturnsIntoSigningSet(t *testing.T) {
 			c := startCluster(t, localcluster.Options{})
 			keys := c.createKeys(2)
 			c.waitForEpochs(keys, allNodes...)
-			stopLoad := c.startLoad(slices.Clone(keys))
+			var catchUp outage
+			stopLoad := c.startLoadWithOutage(slices.Clone(keys), &catchUp)
 			c.applyFault(history.ActionKill, stale)
 			c.refreshKeys(keys, missedEpochCount)
 
 			// As soon as the stale member listens, no request can succeed without it.
 			c.applyFault(history.ActionStart, stale)
+			catchUp.start = time.Now()
 			c.applyFault(history.ActionPause, 0, 1, 2)
 			for _, key := range keys {
 				// As a coordinator it may refuse, but must not use its earlier epoch.
 				_, _ = c.trySign(c.sdk.WithNode(stale), key)
+			}
+			// With the race detector the catch-up can outlast a request's timeout.
+			if testenv.HasRaceDetector() {
+				c.waitForState(client.NodeCurrent, stale)
+				catchUp.end = time.Now()
 			}
 			c.requireSignatures(keys, 3, 4, 5, stale)
 			stopLoad()

@@ -121,6 +121,20 @@ func (o *traceOutcome) listSigners(fromS, untilS float64) (signers []int) {
 // and requires a history with no refusal and no other violation.
 func (c *cluster) startLoad(keys []client.Key) (stopLoad func()) {
 	c.t.Helper()
+	return c.startLoadWithOutage(keys, &outage{})
+}
+
+// outage is the period in which a load allows a timely no_quorum. Set it before the load stops.
+type outage struct{ start, end time.Time }
+
+// allowsRefusal reports whether a record of a load that began at loadStart is such a refusal.
+func (o *outage) allowsRefusal(record *history.Record, loadStart time.Time) bool {
+	sentAt, doneAt := loadStart.Add(time.Duration(record.AtUS)*time.Microsecond), loadStart.Add(time.Duration(record.DoneUS)*time.Microsecond)
+	return record.Error == string(client.CodeNoQuorum) && doneAt.After(o.start) && sentAt.Before(o.end) && doneAt.Sub(sentAt) <= history.DefaultMaxLatency
+}
+
+func (c *cluster) startLoadWithOutage(keys []client.Key, allowed *outage) (stopLoad func()) {
+	c.t.Helper()
 	keySet, keyCounts := loadgen.KeySet{}, map[keyid.Scheme]int{}
 	for _, key := range keys {
 		converted, err := loadgen.NewKey(key.ID, key.PublicKey)
@@ -134,6 +148,7 @@ func (c *cluster) startLoad(keys []client.Key) (stopLoad func()) {
 	var buffer bytes.Buffer
 	var runErr error
 	var run sync.WaitGroup
+	loadStart := time.Now()
 	run.Go(func() {
 		_, runErr = loadgen.Run(c.ctx, loadgen.Config{Service: loadgen.SDKService{Client: c.sdk}, Keys: keySet, History: &buffer,
 			Events: func(yield func(history.Event) bool) {
@@ -150,7 +165,14 @@ func (c *cluster) startLoad(keys []client.Key) (stopLoad func()) {
 		c.t.Helper()
 		waitForEnd()
 		require.NoError(c.t, runErr)
-		report, err := history.CheckRecords(&buffer, nil, history.NewOptions())
+		var checked bytes.Buffer
+		require.NoError(c.t, history.ReadLines(&buffer, func(_ int, record *history.Record) error {
+			if allowed.allowsRefusal(record, loadStart) {
+				return nil
+			}
+			return json.NewEncoder(&checked).Encode(record)
+		}))
+		report, err := history.CheckRecords(&checked, nil, history.NewOptions())
 		require.NoError(c.t, err)
 		require.Empty(c.t, report.Violations)
 		require.Positive(c.t, report.SignCount)
