@@ -93,3 +93,31 @@ every commit rewrites anyway, detects it with no further write.
 In memory, a counter update takes 2 to 4 µs, a 24 kB log commit 21 to 24 µs and a save of 1,024 keys
 83 to 92 µs. The in-memory store keeps Go values rather than running bbolt, so the simulator does not
 exercise bbolt's own crash recovery; a separate test tears the pages of a real commit.
+
+## How erasure is tested
+
+`go test ./internal/storage/...` injects a power loss with torn blocks, a process kill, `EIO` and
+`ENOSPC` at every operation, also during recovery. After each, it decrypts every byte ever written
+with every key still stored and expects exactly one epoch.
+
+As root, with `mkfs.ext4` installed, it also loop-mounts an ext4 image, copies the device after each
+step of a save, recovers each copy and searches the raw image, including free blocks and the journal.
+A deleted plaintext share, a deleted keystore copy and `data=journal` each make that search find an
+old share. The same search runs on XFS, Btrfs, an overlay and each journal mode of ext4, and must find an old
+share exactly where the keystore is refused. Without root these tests are skipped.
+
+## Cost
+
+On ext4, on a virtual disk of a shared 32-core AMD EPYC host; the range of 3 runs of
+`go test -p 1 -run '^$' -bench . -count 3 ./internal/storage/...`:
+
+| operation | syncs | mean time |
+| --- | --- | --- |
+| Counter update | 1 | 0.16 to 0.17 ms |
+| Log commit of 8 to 40 kB | 2, and 1 per MiB of file growth | 0.51 to 0.55 ms |
+| Save of a shard of 1,024 keys | 4 | 1.3 to 1.4 ms |
+| Open and load 90 shards (4,096 shards), shard files cached | | 10 to 11 ms (0.34 to 0.43 s) |
+| Open a log store of 100 MB | | 0.12 to 0.23 s |
+
+A shard takes 33 kB in the data directory and 8 KiB in the keystore. The log file reuses deleted
+pages but never shrinks: it stays at 3.2 MB with up to 100 live entries of 8 to 40 kB.
