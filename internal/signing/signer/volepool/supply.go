@@ -14,9 +14,8 @@ import (
 
 const (
 	// R keeps minDepth unused VOLEs per peer, and as many more as the sessions of about the
-	// last demandPeriod have used, which outlasts a slow refill. OT makes at most maxOTDepth.
+	// last demandPeriod have used, which outlasts a slow refill.
 	minDepth     = 4
-	maxOTDepth   = 128
 	demandPeriod = 500 * time.Millisecond
 	// A batch from helpers shares 11 key exchanges among at least minBatchSize VOLEs, and among batchFactor times the demand or the reserve.
 	minBatchSize = 32
@@ -28,9 +27,8 @@ const (
 	// A new batch makes R erase those beyond maxBatchCount or maxBatchAge.
 	maxBatchCount = 512
 	maxBatchAge   = 6 * reservePeriod
-	// A batch is late after helperDelay, and the next follows a failed one after retryInterval.
-	helperDelay   = 250 * time.Millisecond
-	retryInterval = time.Second
+	// A batch is late after helperDelay, and the next follows a failed one after exchangeTimeout.
+	helperDelay = 250 * time.Millisecond
 	// A sweep begins after sweepDelay, when the peers have applied the same refresh. It visits one peer
 	// per sweepInterval, which leaves CPU time for signing.
 	sweepDelay    = 200 * time.Millisecond
@@ -74,7 +72,7 @@ func (p *Pool) refillStockLocked(peer seat.Index, minGeneration uint64) {
 		p.requestBatchLocked(peer)
 	}
 	// Unless the stock is half empty, a new setup waits for the sweep.
-	if depth := min(minDepth+demand, maxOTDepth); count < depth && p.needsOTLocked(peer) && (link.exchanges[sourceOT] != nil || count <= depth/2) {
+	if depth := minDepth + demand; count < depth && p.needsOTLocked(peer) && (link.exchanges[sourceOT] != nil || count <= depth/2) {
 		p.requestOTLocked(peer, minGeneration, depth-count, min(depth/2, otBatchSize))
 	}
 }
@@ -82,7 +80,7 @@ func (p *Pool) refillStockLocked(peer seat.Index, minGeneration uint64) {
 // requestBatchLocked asks the helpers, unless they are busy with this pair or have just failed.
 func (p *Pool) requestBatchLocked(peer seat.Index) {
 	link, now := &p.links[peer], p.getTime()
-	if p.isClosed || link.exchanges[sourceHelpers] != nil || !p.areHelpersAvailableLocked() || now.Sub(link.helperFailureTime) < retryInterval {
+	if p.isClosed || link.exchanges[sourceHelpers] != nil || !p.areHelpersAvailableLocked() || now.Sub(link.helperFailureTime) < exchangeTimeout {
 		return
 	}
 	// A peer can make each batch end at once. Half of the budget is left for its own batches and for setups.
@@ -220,7 +218,7 @@ func (p *Pool) runSweepStep() {
 		if p.sweepStepCount--; p.sweepStepCount > 0 {
 			p.host.Scheduler.AfterFunc(sweepInterval, p.runSweepStep)
 		} else if !p.isIdleLocked() && p.getPeers().Filter(p.needsOTLocked) != 0 {
-			p.repeatSweepLocked(retryInterval)
+			p.repeatSweepLocked(exchangeTimeout)
 		} else if p.getOwnReserveSizeLocked() > 0 || slices.ContainsFunc(p.links[:], func(link pairLink) bool { return link.peerReserveSize > 0 }) {
 			p.repeatSweepLocked(reservePeriod / 16)
 		}
