@@ -178,7 +178,11 @@ func (c *fleetSubmitCommand) Run(ctx context.Context, app *application) error {
 			return printEnrollment(app, session, previousCount)
 		}
 		changes := review.DescribeChanges()
-		text := "The order is in effect:\n- " + strings.Join(changes, "\n- ")
+		text := "The order is in effect:"
+		if nodes := session.Confirmation.WaitingNodes; len(nodes) > 0 {
+			text = fmt.Sprintf("The waiting nodes %v have stored the order, and `dilmun status` shows what else they wait for:", nodes)
+		}
+		text += "\n- " + strings.Join(changes, "\n- ")
 		if !slices.EqualFunc(previousNodes, session.Manifest.Nodes, func(a, b provision.ManifestNode) bool { return a.Certificate == b.Certificate }) {
 			text += "\nCopy manifest.json to the machines of those nodes, and run `dilmun node install` there."
 		}

@@ -63,10 +63,11 @@ func (c *nodeDeclareIntactCommand) Run(ctx context.Context, app *application) er
 		if err != nil {
 			return nil, "", err
 		}
-		session.confirmingNodes = slices.Sorted(maps.Keys(bootIDs))
+		nodes := slices.Sorted(maps.Keys(bootIDs))
+		session.Confirmation.WaitingNodes = nodes
 		text := fmt.Sprintf("Nodes %v sign during their present start, and do not vote. If one of their disks was restored, they can sign against a change "+
-			"that they missed, until a member that has it returns.", session.confirmingNodes)
-		return object{"nodes": session.confirmingNodes}, text, session.DeclareIntact(bootIDs)
+			"that they missed, until a member that has it returns.", nodes)
+		return object{"nodes": nodes}, text, session.DeclareIntact(bootIDs)
 	})
 }
 

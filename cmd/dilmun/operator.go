@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
@@ -20,8 +23,6 @@ type operatorSession struct {
 	isOwnOrderDiscarded bool
 	// afterConfirmation, if set, completes an order once every group has applied it.
 	afterConfirmation func() error
-	// confirmingNodes, if set, confirm an order that no quorum can apply yet, by storing it.
-	confirmingNodes []int
 }
 
 // runAsOperator calls run with the directory of the profile open. It first
@@ -106,8 +107,8 @@ func (s *operatorSession) reconcileTopology(ctx context.Context) error {
 }
 
 // issueOrder is the path of every order. It calls change, which signs a new
-// topology unless it repeats an order, and succeeds once 4 members of every group
-// have applied that. change returns the result for JSON, and a sentence for people.
+// topology unless it repeats an order, and then pushOrder.
+// change returns the result for JSON, and a sentence for people.
 func (a *application) issueOrder(ctx context.Context, change func(*operatorSession) (object, string, error)) error {
 	return a.runAsOperator(ctx, func(session *operatorSession) error {
 		if session.Topology == nil {
@@ -117,21 +118,26 @@ func (a *application) issueOrder(ctx context.Context, change func(*operatorSessi
 		if err != nil {
 			return err
 		}
-		if session.confirmingNodes == nil {
-			return a.pushOrder(ctx, session, result, text)
-		}
-		for _, node := range session.confirmingNodes {
-			if _, err := session.sdk.PushNodeTopology(ctx, node, session.Topology.Document); err != nil {
-				return fmt.Errorf("node %d has not stored the order; repeat the command: %w", node, err)
-			}
-		}
-		return a.printOrderResult(session.Topology, len(session.confirmingNodes), result, text)
+		return a.pushOrder(ctx, session, result, text)
 	})
 }
 
-// pushOrder succeeds once 4 members of every group have applied the directory's topology, and then prints result or text.
+// pushOrder succeeds once session.Confirmation holds for the directory's topology, and then prints result or text.
 func (a *application) pushOrder(ctx context.Context, session *operatorSession, result object, text string) error {
+	if nodes := session.Confirmation.WaitingNodes; len(nodes) > 0 {
+		for _, node := range nodes {
+			if _, err := session.sdk.PushNodeTopology(ctx, node, session.Topology.Document); err != nil {
+				return fmt.Errorf("node %d has not stored the order; repeat the order's command: %w", node, err)
+			}
+		}
+		return a.printOrderResult(session.Topology, len(nodes), result, text)
+	}
 	acceptedCount, err := session.sdk.PushTopology(ctx, session.Topology.Document)
+	if apierror.GetCode(err) == apierror.NoQuorum && len(session.Confirmation.ReadmittedNodes) > 0 {
+		if storedCount, isConfirmed := session.confirmReadmission(ctx); isConfirmed {
+			return a.printOrderResult(session.Topology, storedCount, result, text)
+		}
+	}
 	if err != nil {
 		remedy := "Run `dilmun fleet push`"
 		if session.Topology.Operators.IsZero() {
@@ -148,6 +154,17 @@ func (a *application) pushOrder(ctx context.Context, session *operatorSession, r
 		}
 	}
 	return a.printOrderResult(session.Topology, acceptedCount, result, text)
+}
+
+// confirmReadmission needs no quorum: a member acts on the order once it has stored it, and passes it on.
+func (s *operatorSession) confirmReadmission(ctx context.Context) (storedCount int, isConfirmed bool) {
+	hasOrder := map[int]bool{}
+	for node, receipt := range s.sdk.FetchTopologyReceipts(ctx) {
+		if receipt.Err == nil && receipt.ID == s.Topology.ID {
+			storedCount, hasOrder[node/seat.Count] = storedCount+1, true
+		}
+	}
+	return storedCount, !slices.ContainsFunc(s.Confirmation.ReadmittedNodes, func(node int) bool { return !hasOrder[node/seat.Count] })
 }
 
 func (a *application) printOrderResult(signed *topology.Signed, acceptedCount int, result object, text string) error {

@@ -5,12 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
@@ -53,30 +50,14 @@ type nodeReadmitCommand struct {
 	Nodes []int `arg:"" name:"node" help:"The number of each node."`
 }
 
-// Run needs no quorum: a member acts on the order once it has stored it, and passes it on.
 func (c *nodeReadmitCommand) Run(ctx context.Context, app *application) error {
-	return app.runAsOperator(ctx, func(session *operatorSession) error {
-		if err := session.ReadmitNode(c.Nodes...); err != nil {
-			return err
-		}
-		result, text := object{"nodes": c.Nodes}, fmt.Sprintf("Nodes %v are readmitted, and catch up when they run.", c.Nodes)
+	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
+		result := object{"nodes": c.Nodes}
 		if len(c.Nodes) == 1 {
 			result["node"] = c.Nodes[0]
 		}
-		err := app.pushOrder(ctx, session, result, text)
-		if apierror.GetCode(err) != apierror.NoQuorum {
-			return err
-		}
-		acceptedCount, hasOrder := 0, map[int]bool{}
-		for node, receipt := range session.sdk.FetchTopologyReceipts(ctx) {
-			if receipt.Err == nil && receipt.ID == session.Topology.ID {
-				acceptedCount, hasOrder[node/seat.Count] = acceptedCount+1, true
-			}
-		}
-		if slices.ContainsFunc(c.Nodes, func(node int) bool { return !hasOrder[node/seat.Count] }) {
-			return err
-		}
-		return app.printOrderResult(session.Topology, acceptedCount, result, text)
+		session.Confirmation.ReadmittedNodes = c.Nodes
+		return result, fmt.Sprintf("Nodes %v are readmitted, and catch up when they run.", c.Nodes), session.ReadmitNode(c.Nodes...)
 	})
 }
 

@@ -55,7 +55,6 @@ func (c *nodeReplaceCommand) Run(ctx context.Context, app *application) error {
 		}
 		waiting, err := c.signOrder(ctx, session, request)
 		if len(waiting.otherNodes) > 0 {
-			session.confirmingNodes = []int{waiting.node}
 			text = fmt.Sprintf("The replacement of node %d is stored. It takes effect when nodes %v have returned or are replaced too.", c.Node, waiting.otherNodes)
 		}
 		return object{"node": c.Node}, text, err
@@ -104,6 +103,9 @@ func (c *nodeReplaceCommand) signOrder(ctx context.Context, session *operatorSes
 	}
 	if err != nil {
 		return waiting, err
+	}
+	if len(waiting.otherNodes) > 0 {
+		session.Confirmation.WaitingNodes = []int{waiting.node}
 	}
 	// Without a quorum the group may yet continue from an earlier roster, so the order names none.
 	var members client.Roster

@@ -40,6 +40,7 @@ type pendingOrder struct {
 	// BaseDigest identifies the manifest that Manifest was made from.
 	BaseDigest string    `json:"base_digest"`
 	Manifest   *Manifest `json:"manifest"`
+	Confirmation
 }
 
 func hashToHex(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
@@ -92,7 +93,7 @@ func (o *Operator) proposeTopology(base *topology.Signed, next *topology.Topolog
 	}
 	notice := o.describeReplacedProposal(review)
 	path := filepath.Join(o.directory, proposalName)
-	pending := pendingOrder{proposal, o.manifestDigest, o.Manifest}
+	pending := pendingOrder{proposal, o.manifestDigest, o.Manifest, o.Confirmation}
 	if err := errors.Join(writeJSON(filepath.Join(o.directory, pendingName), pending, publicMode), writeJSON(path, proposal, publicMode)); err != nil {
 		return err
 	}
@@ -172,7 +173,7 @@ func (o *Operator) SubmitApprovals(paths []string, held []*topology.Signed) (*to
 		slices.ContainsFunc(held, func(other *topology.Signed) bool { return other != nil && !signed.Supersedes(other) }) {
 		return nil, errors.New("the fleet or its manifest has changed since the proposal; repeat the order's command, and have the new proposal approved")
 	}
-	o.Manifest = pending.Manifest
+	o.Manifest, o.Confirmation = pending.Manifest, pending.Confirmation
 	if err := o.adoptTopology(signed); err != nil {
 		return nil, err
 	}

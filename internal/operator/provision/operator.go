@@ -40,11 +40,21 @@ type Operator struct {
 	Manifest *Manifest
 	// Topology is nil until the first enrollment.
 	Topology *topology.Signed
+	// Confirmation belongs to the present order. Set it before that is signed, so that a proposal keeps it.
+	Confirmation Confirmation
 
 	directory string
 	lock      *os.File
 	// manifestDigest identifies the manifest file as it was last read or written.
 	manifestDigest string
+}
+
+// Confirmation says who confirms an order that ends an outage. For the zero value, 4 members of every group do.
+type Confirmation struct {
+	// WaitingNodes confirm an order that no quorum can apply yet, by storing it.
+	WaitingNodes []int `json:"waiting_nodes,omitempty"`
+	// Without a quorum, any one member in the group of each of ReadmittedNodes confirms the order by storing it.
+	ReadmittedNodes []int `json:"readmitted_nodes,omitempty"`
 }
 
 // GetManifestPath returns the manifest file of an operator directory.
