@@ -41,6 +41,11 @@ func (c *cluster) startAgent(identity *credential) error {
 		return fmt.Errorf("the agent of credential %s printed no socket: %w", identity.id, err)
 	}
 	identity.agent = a
+	socket, err := os.Stat(socketPath)
+	if err != nil {
+		return err
+	}
+	c.addEvent(event{Op: "expectation", Rule: ruleAgent, Label: "mode of the socket", Expected: "-rw-------", Observed: socket.Mode().Perm().String()})
 	return nil
 }
 
@@ -55,4 +60,14 @@ func (c *cluster) stopAgent(a *agent) {
 
 func (a *agent) postRequest(method string, body any, timeout time.Duration) jsonResponse {
 	return postJSON(a.client, "http://agent/dilmun.v1."+method, body, timeout)
+}
+
+// getReadiness returns the HTTP status of /readyz, or 0.
+func (a *agent) getReadiness() int {
+	reply, err := a.client.Get("http://agent/readyz")
+	if err != nil {
+		return 0
+	}
+	defer reply.Body.Close()
+	return reply.StatusCode
 }

@@ -25,6 +25,9 @@ const (
 	ruleAvailability  = "P6 availability"
 	ruleRefreshAge    = "P7 age"
 	ruleShareChange   = "P7 share change"
+	ruleMemberKey     = "P7 member key"
+	ruleQuorum        = "P8 quorum"
+	ruleAgent         = "agent"
 	ruleUnproven      = "P6 unproven"
 	ruleCreation      = "P8 creation"
 	ruleFinalError    = "P8 final error"
@@ -105,7 +108,8 @@ func checkHistory(events []event) *checker {
 	c := &checker{timeline: buildTimeline(events), events: events, keys: map[string]keyRecord{}, checkCounts: map[string]int{}, noteCounts: map[string]int{}}
 	for _, check := range []func(){c.checkCreations, c.checkSignatures, c.checkTiming, c.checkEpochs, c.checkObservations,
 		c.checkErrors, c.checkLifecycles, c.checkDeletionTimes, c.checkCredentials, c.checkTopologyWaits, c.checkAuditLog, c.checkFinalSignatures,
-		c.checkFinalErrors, c.checkAppliedChanges, c.checkOrders, c.checkPushedTopologies, c.checkUnprovenMembers, c.checkZeroShares} {
+		c.checkFinalErrors, c.checkAppliedChanges, c.checkOrders, c.checkPushedTopologies, c.checkUnprovenMembers, c.checkZeroShares,
+		c.checkChangeQuorums, c.checkMemberKeys} {
 		check()
 	}
 	return c
@@ -144,12 +148,13 @@ func (c *checker) selectSuccesses(op string) []event {
 	return slices.DeleteFunc(c.selectEvents(op), func(e event) bool { return e.Code != "" || e.ExpectedCode != "" })
 }
 
-// getCreationName returns what names the keys of a creation for good: its label, or else its request ID.
-func getCreationName(e event) string {
+// listCreationNames returns what names the keys of a creation for good: its label, if it has one, and its request ID.
+func listCreationNames(e event) []string {
+	names := []string{fmt.Sprintln("request ID", e.Credential, e.RequestID)}
 	if e.KeyLabel != "" {
-		return fmt.Sprintln("label", e.Scheme, e.KeyLabel)
+		return append([]string{fmt.Sprintln("label", e.Scheme, e.KeyLabel)}, names...)
 	}
-	return fmt.Sprintln("request ID", e.Credential, e.RequestID)
+	return names
 }
 
 func (c *checker) checkCreations() {
@@ -157,12 +162,20 @@ func (c *checker) checkCreations() {
 	isTaken := map[string]bool{}
 	for _, e := range c.selectSuccesses("create_keys") {
 		c.require(ruleCreation, len(e.Keys) == e.Count, e, "%d keys for count %d", len(e.Keys), e.Count)
-		if first, isRepetition := firstByName[getCreationName(e)]; isRepetition {
+		isRepetition := false
+		for _, name := range listCreationNames(e) {
+			first, isKnown := firstByName[name]
+			if !isKnown {
+				firstByName[name] = e
+				continue
+			}
 			isEqual := slices.EqualFunc(first.Keys, e.Keys, func(a, b keyRecord) bool { return a.KeyID == b.KeyID })
-			c.require(ruleCreation, isEqual, e, "the repetition returned other keys")
+			c.require(ruleCreation, isEqual, e, "the %s returned other keys", strings.TrimSpace(name))
+			isRepetition = isRepetition || isEqual
+		}
+		if isRepetition {
 			continue
 		}
-		firstByName[getCreationName(e)] = e
 		for _, key := range e.Keys {
 			slot := string(decodeKeyID(key.KeyID)[2:10])
 			c.require(ruleCreation, !isTaken[slot] && !isTaken[string(key.PublicKey)], e, "slot or public key of %s was assigned before", key.KeyID)
@@ -173,7 +186,7 @@ func (c *checker) checkCreations() {
 		}
 	}
 	for _, e := range c.selectSuccesses("find_key") {
-		created := firstByName[getCreationName(e)].Keys
+		created := firstByName[listCreationNames(e)[0]].Keys
 		c.require(ruleCreation, len(e.Keys) == 1 && len(created) == 1 && e.Keys[0].KeyID == created[0].KeyID, e, "label %s names another key", e.KeyLabel)
 	}
 	for _, e := range c.events {
@@ -268,7 +281,7 @@ func (c *checker) checkEpochs() {
 	signatures := map[shardID]map[uint64][]event{}
 	for _, e := range c.selectSuccesses("sign") {
 		savedEpoch := getSavedEpoch(e)
-		c.require(ruleEpoch, e.Epoch >= savedEpoch, e, "signed in epoch %d after epoch %d was saved", e.Epoch, savedEpoch)
+		c.require(ruleEpoch, e.Epoch >= savedEpoch || c.mayMissChanges(e), e, "signed in epoch %d after epoch %d was saved", e.Epoch, savedEpoch)
 		id := getShardID(e.KeyID)
 		if signatures[id] == nil {
 			signatures[id] = map[uint64][]event{}
@@ -291,6 +304,20 @@ func (c *checker) checkEpochs() {
 				}
 			}
 		}
+	}
+}
+
+// checkMemberKeys requires that a member which votes for a whole refresh interval replaces its member key in it.
+func (c *checker) checkMemberKeys() {
+	var firstObservations [nodeCount]event
+	for _, e := range c.selectEvents("member_key") {
+		first, since := &firstObservations[e.Node], e.Start-refreshInterval
+		if first.Observed != e.Observed {
+			*first = e
+			c.noteCounts["observed replacements of a member key"]++
+		}
+		isOverdue := first.End <= since && c.nodes[e.Node].voting.coversRange(since, e.End) && c.canRefresh(e.Node/groupSize, since, e.Start)
+		c.require(ruleMemberKey, !isOverdue, e, "the member key has been in use for %v", e.Start-first.End)
 	}
 }
 
@@ -323,6 +350,9 @@ func (c *checker) checkObservations() {
 
 func (c *checker) checkErrors() {
 	for _, e := range c.events {
+		if e.Code == "key_not_found" && c.mayMissChanges(e) {
+			continue
+		}
 		if e.ExpectedCode != "" {
 			c.require(ruleRefusal, e.Code == e.ExpectedCode || e.IsRetryable, e, "expected %s, received %q", e.ExpectedCode, e.Code)
 			if e.IsRetryable {

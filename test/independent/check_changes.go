@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 )
 
 // rejectionSet holds the latest rejected expiry of each change whose expiry is known, by getChangeIdentity.
@@ -80,15 +82,35 @@ func (c *checker) checkOrders() {
 		hasQuorums, hasOutage := true, false
 		for group := range groups {
 			hasQuorums = hasQuorums && c.canRefresh(group, e.Start-settleTime, e.End)
-			hasOutage = hasOutage || c.countMembers(group, func(node *nodeTimeline) bool {
-				return !node.absent.coversRange(e.Start, e.End) && !node.unproven.coversRange(e.Start, e.End)
-			}) < quorumSize
+			hasOutage = hasOutage || c.lacksQuorum(group, e.Start, e.End)
 		}
-		// The members may have applied an earlier attempt.
-		if e.Observed == "success" && e.Count == 1 {
+		if strings.HasPrefix(e.Label, "node readmit") || strings.HasPrefix(e.Label, "node declare-intact") {
+			c.require(ruleOrder, e.Observed == "success", e, "an order that needs no quorum failed")
+		} else if e.Observed == "success" && e.Count == 1 { // the members may have applied an earlier attempt
 			c.require(ruleOrder, !hasOutage, e, "succeeded while a group had fewer than 4 proven members")
 		} else if hasQuorums {
 			c.require(ruleOrder, e.Observed == "success", e, "failed while 4 members of every group voted")
+		}
+	}
+}
+
+// checkChangeQuorums requires that no change is acknowledged if its group has had no 4 voting members since its first attempt.
+func (c *checker) checkChangeQuorums() {
+	firstStarts := map[string]time.Duration{}
+	for _, e := range c.events {
+		if !isChange(e.Op) {
+			continue
+		}
+		start := e.Start
+		for _, name := range listCreationNames(e) {
+			if firstStart, isKnown := firstStarts[name]; isKnown {
+				start = min(start, firstStart)
+			} else if e.RequestID != "" {
+				firstStarts[name] = e.Start
+			}
+		}
+		if e.Code == "" && len(e.Keys) > 0 {
+			c.require(ruleQuorum, !c.lacksQuorum(getShardID(e.Keys[0].KeyID).group, start, e.End), e, "acknowledged while fewer than 4 members could vote")
 		}
 	}
 }
@@ -102,16 +124,28 @@ func (c *checker) checkPushedTopologies() {
 	}
 }
 
-// checkUnprovenMembers requires that a member which cannot have a proof neither signs nor reports itself as current.
+// checkUnprovenMembers requires that a member which cannot have a proof, or has expired, neither signs nor reports itself
+// as current. After declare-intact it may sign.
 func (c *checker) checkUnprovenMembers() {
 	for _, e := range c.selectSuccesses("sign") {
 		hasUnprovenSigner := slices.ContainsFunc(e.Signers, func(node int) bool {
 			return node < nodeCount && c.nodes[node].unproven.coversRange(e.Start, e.End)
 		})
 		c.require(ruleUnproven, !hasUnprovenSigner, e, "one of the signers %v has no proof", e.Signers)
+		hasExpiredSigner := slices.ContainsFunc(e.Signers, func(node int) bool {
+			return node < nodeCount && c.nodes[node].expired.coversRange(e.Start, e.End)
+		})
+		c.require(ruleExpiry, !hasExpiredSigner, e, "one of the signers %v has expired", e.Signers)
 	}
 	for _, e := range c.selectSuccesses("get_status") {
-		if len(e.SeatStates) == groupSize && c.nodes[e.Node].unproven.coversRange(e.Start, e.End) {
+		if len(e.SeatStates) != groupSize {
+			continue
+		}
+		node := &c.nodes[e.Node]
+		if node.expired.coversRange(e.Start, e.End) {
+			c.require(ruleExpiry, e.SeatStates[e.Node%groupSize] != "current", e, "current after its expiry, without an order")
+		}
+		if node.unproven.coversRange(e.Start, e.End) || node.declaredIntact.coversRange(e.Start, e.End) {
 			c.require(ruleUnproven, e.SeatStates[e.Node%groupSize] != "current", e, "current without a proof")
 		}
 	}

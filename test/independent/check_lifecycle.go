@@ -113,7 +113,9 @@ func (c *checker) checkLifecycles() {
 	}
 	for _, e := range requests {
 		// The copy of a rejected request gets the first one's code, whatever the key's present state.
-		if !e.IsRetryable && (e.Label != probeRejectedCopy || e.Code == "") {
+		if c.mayMissChanges(e) {
+			c.noteCounts["key state and owner not checked: Sign after a false declare-intact"]++
+		} else if !e.IsRetryable && (e.Label != probeRejectedCopy || e.Code == "") {
 			c.checkKeyAnswer(models[e.KeyID], e)
 		}
 	}

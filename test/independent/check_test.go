@@ -286,6 +286,26 @@ var plantedViolations = []plantedViolation{
 	{ruleOrder, "failure with 4", func(f *fixture) { f.killNodes(3); f.addOrder("failure") }},
 	{ruleUnproven, "signs", func(f *fixture) { f.addInterval("unproven", time.Second); f.addSignature(0, "") }},
 	{ruleUnproven, "current", func(f *fixture) { f.addInterval("unproven", time.Second); f.addStatus(0, "current") }},
+	{ruleUnproven, "current after declare-intact", func(f *fixture) { f.addInterval("declared_intact", time.Second); f.addStatus(0, "current") }},
+	{ruleExpiry, "signs", func(f *fixture) { f.addInterval("expired", time.Second); f.addSignature(0, "") }},
+	{ruleExpiry, "current", func(f *fixture) { f.addInterval("expired", time.Second); f.addStatus(0, "current") }},
+	{ruleQuorum, "change after declare-intact", func(f *fixture) { f.addDeclaration("declared_intact"); f.addRequest("disable_key", "") }},
+	{ruleAvailability, "refused after declare-intact", func(f *fixture) {
+		f.addEvent(event{Op: "fault", Label: "kill"})
+		f.addDeclaration("signing_permitted")
+		f.addRequest("sign", "no_quorum")
+	}},
+	{ruleKeyState, "disabled key signs without the falsely declared member", func(f *fixture) {
+		f.addRequest("disable_key", "")
+		f.addInterval("false_declaration", time.Second)
+		f.addSignatureBy(0, "", []int{1, 2, 3, 4})
+	}},
+	{ruleOrder, "readmit fails with 3", func(f *fixture) {
+		f.killNodes(4)
+		f.addEvent(event{Op: "order", Label: "node readmit 3 4", Count: 1, Observed: "failure"})
+	}},
+	{ruleMemberKey, "kept for an interval", func(f *fixture) { f.addMemberKeys("first", "first") }},
+	{ruleCreation, "new label with another key", func(f *fixture) { f.addCreation("0", f.keys[1]).KeyLabel = "l" }},
 	{ruleOverload, "lasting", func(f *fixture) {
 		f.addInterval("overload", time.Second)
 		f.now += time.Second + overloadRecoveryTime + time.Millisecond
@@ -318,6 +338,21 @@ var plantedViolations = []plantedViolation{
 	{ruleLatency, "late after an inferred outage", func(f *fixture) { f.addResumedNodeRequest(0) }},
 	{ruleAudit, "missing record", func(f *fixture) { f.addSignature(0, "").Signers[3] = 4 }},
 	{ruleAudit, "no request", func(f *fixture) { f.addEvent(event{Op: "audit", Observed: "signed"}) }},
+}
+
+// addDeclaration kills 3 members, and adds an interval of node 0 that has lasted for settleTime.
+func (f *fixture) addDeclaration(op string) {
+	f.killNodes(3)
+	f.addInterval(op, 2*settleTime)
+	f.now += settleTime
+}
+
+// addMemberKeys adds observations of node 0's member key, one refresh interval apart.
+func (f *fixture) addMemberKeys(hashes ...string) {
+	for _, hash := range hashes {
+		f.addEvent(event{Op: "member_key", Observed: hash})
+		f.now += refreshInterval
+	}
 }
 
 // killNodes kills the last count members.
@@ -358,7 +393,7 @@ func (f *fixture) setAuditEpoch(epoch uint64) {
 func TestCheckerCatchesPlantedViolations(t *testing.T) {
 	violations := slices.Concat(plantedViolations, plantedOwnerViolations)
 	// The scenarios record these rules as an expected and an observed value.
-	for _, rule := range []string{ruleCatchUp, ruleExpiry, ruleRecovery, ruleBatch, ruleDrain, ruleReplace, rulePlacement, ruleOperators, ruleCA, ruleProcess, ruleHarness} {
+	for _, rule := range []string{ruleCatchUp, ruleExpiry, ruleRecovery, ruleBatch, ruleDrain, ruleReplace, rulePlacement, ruleOperators, ruleCA, ruleAgent, ruleProcess, ruleHarness} {
 		violations = append(violations, plantedViolation{rule, "other outcome", func(f *fixture) {
 			f.addEvent(event{Op: "expectation", Rule: rule, Expected: "success", Observed: "failure"})
 		}})
@@ -378,13 +413,21 @@ func TestCheckerCatchesPlantedViolations(t *testing.T) {
 
 func TestCheckerAcceptsAllowedHistories(t *testing.T) {
 	for name, extend := range map[string]func(*fixture){
-		"no fault":            func(*fixture) {},
-		"refusal with 3":      func(f *fixture) { f.killNodes(4); f.addRequest("sign", "no_quorum") },
-		"repeated creation":   func(f *fixture) { f.addCreation("0", f.keys[0]) },
-		"concurrent disable":  func(f *fixture) { f.addRequest("disable_key", "").End += time.Second; f.addSignature(0, "") },
-		"long deletion delay": func(f *fixture) { f.addLongDeletion(routeJSON, 0) },
-		"wait limit reached":  func(f *fixture) { f.addWaitBurst(maxWaitingCount) },
-		"label search":        func(f *fixture) { f.addLabelSearch(0) },
+		"no fault":                       func(*fixture) {},
+		"refusal with 3":                 func(f *fixture) { f.killNodes(4); f.addRequest("sign", "no_quorum") },
+		"repeated creation":              func(f *fixture) { f.addCreation("0", f.keys[0]) },
+		"concurrent disable":             func(f *fixture) { f.addRequest("disable_key", "").End += time.Second; f.addSignature(0, "") },
+		"long deletion delay":            func(f *fixture) { f.addLongDeletion(routeJSON, 0) },
+		"wait limit reached":             func(f *fixture) { f.addWaitBurst(maxWaitingCount) },
+		"label search":                   func(f *fixture) { f.addLabelSearch(0) },
+		"new label for a request ID":     func(f *fixture) { f.addCreation("0", f.keys[0]).KeyLabel = "l" },
+		"replaced member key":            func(f *fixture) { f.addMemberKeys("first", "second") },
+		"signature after declare-intact": func(f *fixture) { f.addDeclaration("declared_intact"); f.addSignature(0, "") },
+		"disabled key signs after a false declare-intact": func(f *fixture) {
+			f.addRequest("disable_key", "")
+			f.addInterval("false_declaration", time.Second)
+			f.addSignature(0, "")
+		},
 		"later expiry after a rejection": func(f *fixture) {
 			f.addAttempt("conflict", 1)
 			f.addAttempt("", 2)

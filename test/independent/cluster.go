@@ -67,11 +67,14 @@ func (c *cluster) expectExitCode(rule string, expected int, arguments ...string)
 	return e.Observed == e.Expected
 }
 
-// runOrder repeats an order until it succeeds, as the docs require, and records each attempt and the result.
-// The caller holds orderMutex.
+// runOrder repeats an order until it succeeds, as the docs require. The caller holds orderMutex.
 func (c *cluster) runOrder(rule string, arguments ...string) bool {
-	result := event{Op: "expectation", Rule: rule, Start: getTime(), Label: strings.Join(arguments, " "), Expected: "success"}
-	attemptOrder := c.newOrder(arguments...)
+	return c.repeatOrder(rule, strings.Join(arguments, " "), c.newOrder(arguments...))
+}
+
+// repeatOrder calls attemptOrder until it succeeds, and records each attempt and the result.
+func (c *cluster) repeatOrder(rule, label string, attemptOrder func() error) bool {
+	result := event{Op: "expectation", Rule: rule, Start: getTime(), Label: label, Expected: "success"}
 	for attemptCount := 1; result.Observed != "success" && getTime() < result.Start+recoveryTimeout; attemptCount++ {
 		attempt := event{Op: "order", Start: getTime(), Label: result.Label, Count: attemptCount, Observed: "success"}
 		if err := attemptOrder(); err != nil {

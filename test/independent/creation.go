@@ -77,6 +77,52 @@ func (w *workload) runCreation(ctx context.Context, random *rand.Rand, group int
 	}
 }
 
+// runLabels creates a key with a request ID, with or without a label, and then repeats it in the other form.
+// Both names must return that key. It also sends the creations that the docs say are refused.
+func (w *workload) runLabels(ctx context.Context, random *rand.Rand) {
+	for sleepFor(ctx, time.Second) {
+		request := w.newCreateRequest(random, 0)
+		request.IsPlaced, request.Count = true, 1
+		labels := []string{"", cryptorand.Text()}
+		if random.IntN(3) == 0 {
+			slices.Reverse(labels)
+		}
+		request.KeyLabel = labels[0]
+		created := w.sendUntilDefinite(ctx, random, request).Keys
+		if len(created) == 0 {
+			continue
+		}
+		w.storeKeys(created, true)
+		request.Route, request.KeyLabel = newRequest(random, request.Op, 10).Route, labels[1]
+		switch probe, draw := request, random.IntN(4); {
+		case draw == 0 && request.NewOwner == nil && request.KeyLabel != "":
+			probe.NewOwner, probe.Label, probe.ExpectedCode = w.owners[0].publicKey, "new label with another owner", "conflict"
+			w.sendRequest(probe)
+			continue
+		case draw == 1:
+			probe.Route, probe.RequestID, probe.KeyLabel = pickItem(random, routeJSON, routeAgent), "", ""
+			probe.Label, probe.ExpectedCode = probeEmptyLabel, "invalid_argument"
+			w.sendRequest(probe)
+		}
+		if repeated := w.sendUntilDefinite(ctx, random, request).Keys; len(repeated) > 0 {
+			w.storeKeys(repeated, true)
+			w.repeatCreation(random, event{Op: "find_key", Scheme: request.Scheme, Count: 1, KeyLabel: labels[0] + labels[1]})
+		}
+	}
+}
+
+// expectRefusedCreation repeats the labelled creation of a key whose deletion is pending or final, also with another
+// credential. It omits JSON to a node, whose answer to a repetition may be its own older record.
+func (w *workload) expectRefusedCreation(request event, expectedCode string) {
+	request.Label, request.ExpectedCode = "creation of a deleted key", expectedCode
+	for _, identity := range []*credential{w.admin, w.creator} {
+		for _, request.Route = range []string{routeSDK, routeAgent, routeCLI} {
+			w.expectWithin(ruleDeletion, "a repeated creation gets "+expectedCode, 2*recoveryTimeout,
+				func() bool { return w.sendRequestAs(identity, request).Code == expectedCode })
+		}
+	}
+}
+
 // repeatCreation sends request over a new route: with the old profile, or a label with another credential and request ID.
 func (w *workload) repeatCreation(random *rand.Rand, request event) event {
 	route := newRequest(random, request.Op, 10)

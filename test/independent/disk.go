@@ -69,6 +69,21 @@ func (c *cluster) readShard(location shardLocation) (epoch uint64, keystore []by
 	return epoch, keystore
 }
 
+// hashMemberKey returns a hash of the current member key in a node's keystore, or "" if no slot has one.
+func (c *cluster) hashMemberKey(node int) (hash string) {
+	keystore, _ := os.ReadFile(filepath.Join(c.getKeystorePath(node), "keystore"))
+	if len(keystore) < 4*keystoreBlockSize {
+		return ""
+	}
+	var latestSequence uint64
+	for slot := range slices.Chunk(keystore[2*keystoreBlockSize:4*keystoreBlockSize], keystoreBlockSize) {
+		if sequence := binary.BigEndian.Uint64(slot[slotPayloadOffset-8:]); sequence > latestSequence {
+			latestSequence, hash = sequence, hashMessage(slot[slotPayloadOffset:][:32])[:16]
+		}
+	}
+	return hash
+}
+
 func (c *cluster) readStoredEpoch(node int, keyID string) uint64 {
 	c.diskMutex.Lock()
 	defer c.diskMutex.Unlock()

@@ -134,10 +134,13 @@ func (j *jsonClient) buildBody(e *event, identity *credential, owner *ownerKey) 
 		addField(true, "home_group", *e.HomeGroup, "homeGroup", *e.HomeGroup)
 	}
 	addField(e.KeyLabel != "", "label", e.KeyLabel, "label", e.KeyLabel)
+	if e.Label == probeEmptyLabel {
+		body["label"] = ""
+	}
 	addField(e.Op == "find_key", "find_only", true, "findOnly", true)
 	addField(e.NewOwner != nil, "owner", hex.EncodeToString(e.NewOwner), "owner", e.NewOwner)
 	addField(e.NewOwner != nil, "owner_type", getOwnerType(e.NewOwner), "ownerType", getOwnerType(e.NewOwner))
-	addField(e.Op == "set_owner" && !decodeOwner(e.NewOwner).hasRecoveryOwner(), "remove_recovery_owner", "true", "removeRecoveryOwner", true)
+	addField(e.removesRecoveryOwner(), "remove_recovery_owner", "true", "removeRecoveryOwner", true)
 	addField(e.Delay != 0, "deletion_delay_ms", e.Delay.Milliseconds(), "deletionDelayMs", e.Delay.Milliseconds())
 	addField(e.Op == "sign", "message_sha256", hashMessage(e.Message), "message", e.Message)
 	addField(e.Taproot, "taproot", true, "taproot", true)
@@ -191,6 +194,7 @@ type jsonResponse struct {
 	Signers              []int
 	Seats                []struct{ State string }
 	WaitingFor, Remedy   string
+	RosterVersion        string
 	Alerts               []struct{ Name string }
 	Results              []struct {
 		Response     jsonResponse
@@ -249,7 +253,7 @@ func (r jsonResponse) copyResult(e *event) {
 	for _, seat := range r.Seats {
 		e.SeatStates = append(e.SeatStates, seat.State)
 	}
-	e.IsWaiting, e.Detail, e.remedy = r.WaitingFor != "", r.WaitingFor, r.Remedy
+	e.IsWaiting, e.Detail, e.remedy, e.rosterVersion = r.WaitingFor != "", r.WaitingFor, r.Remedy, r.RosterVersion
 	for _, alert := range r.Alerts {
 		e.Observed += alert.Name + " "
 	}

@@ -205,6 +205,7 @@ func (w *workload) runPhases(o options) {
 	w.exceedRateLimit(newRandom())
 	startClient(func(random *rand.Rand) { w.runSigning(ctx, random, o.ratePerSecond) })
 	startClient(func(random *rand.Rand) { w.runRevocation(ctx, random) })
+	startClient(func(random *rand.Rand) { w.runLabels(ctx, random) })
 	startClient(func(random *rand.Rand) { w.runOwnerProbes(ctx, random) })
 	if !w.isExternal {
 		startClient(func(random *rand.Rand) { w.runOperatorChanges(ctx, random) })

@@ -201,6 +201,32 @@ func (w *workload) sendMinorityOrders(random *rand.Rand, operators []operator) {
 	}
 }
 
+// revokeDuringOrder has one operator run revoke between the approval and the submission of an order that adds a
+// credential. Both must take effect. The caller holds orderMutex.
+func (w *workload) revokeDuringOrder(random *rand.Rand, id string, revoke func()) {
+	directory := filepath.Join(w.directory, "credential-"+id)
+	w.expectExitCode(ruleOperators, exitCodeProposed, "credential", "add", id, "--role", "sign", "--out", directory)
+	approvals, err := w.approveProposal(w.approvers...)
+	w.requireSuccess(err)
+	revoke()
+	isSubmitted := w.repeatOrder(ruleOperators, "fleet submit after a revocation", func() (err error) {
+		if _, err = os.Stat(w.getProposalPath()); err == nil {
+			_, err = w.runCommand(append([]string{"fleet", "submit"}, approvals...)...)
+		} else {
+			_, err = w.runCommand("fleet", "push")
+		}
+		return err
+	})
+	identity, err := loadCredential(filepath.Join(directory, "profile.json"))
+	if w.requireSuccess(err); err != nil || !isSubmitted {
+		return
+	}
+	defer identity.closeClients()
+	for range 3 {
+		w.sendRequestAs(identity, newSignRequest(random, w.pickKey(random, true), 0))
+	}
+}
+
 // pushUnapprovedTopology records a node's answer to a document that it must refuse.
 func (w *workload) pushUnapprovedTopology(node int, label string, document []byte) {
 	e := event{Op: "push_topology", Node: node, Label: label, Start: getTime()}

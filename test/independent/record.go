@@ -87,6 +87,7 @@ type event struct {
 	Delay        time.Duration `json:"delay_ns,omitempty"`
 	ExpiresAtMs  int64         `json:"expires_at_ms,omitempty"` // known only if this program built the statement
 	IsBatched    bool          `json:"is_batched,omitempty"`
+	omitsRemoval bool          // a SetOwner has no remove_recovery_owner
 	ExpectedCode string        `json:"expected_code,omitempty"` // set if the request is invalid on purpose
 
 	Code        string      `json:"code,omitempty"`
@@ -102,17 +103,17 @@ type event struct {
 	Epoch       uint64      `json:"epoch,omitempty"`
 	Signers     []int       `json:"signers,omitempty"`
 
-	SeatStates     []string `json:"seat_states,omitempty"`
-	IsWaiting      bool     `json:"is_waiting,omitempty"`
-	StoredCount    int      `json:"stored_count,omitempty"`
-	ErasedCount    int      `json:"erased_count,omitempty"`
-	UnchangedCount int      `json:"unchanged_count,omitempty"`
-	ZeroSlots      []int    `json:"zero_slots,omitempty"` // each slot once per disk on which its share is 0
-	LogIndex       uint64   `json:"log_index,omitempty"`
-	remedy         string
-	Rule           string `json:"rule,omitempty"`
-	Expected       string `json:"expected,omitempty"`
-	Observed       string `json:"observed,omitempty"`
+	SeatStates            []string `json:"seat_states,omitempty"`
+	IsWaiting             bool     `json:"is_waiting,omitempty"`
+	StoredCount           int      `json:"stored_count,omitempty"`
+	ErasedCount           int      `json:"erased_count,omitempty"`
+	UnchangedCount        int      `json:"unchanged_count,omitempty"`
+	ZeroSlots             []int    `json:"zero_slots,omitempty"` // each slot once per disk on which its share is 0
+	LogIndex              uint64   `json:"log_index,omitempty"`
+	remedy, rosterVersion string
+	Rule                  string `json:"rule,omitempty"`
+	Expected              string `json:"expected,omitempty"`
+	Observed              string `json:"observed,omitempty"`
 }
 
 var processStart = time.Now()
@@ -183,6 +184,11 @@ func readHistory(path string) ([]event, error) {
 
 // isChange reports whether an error of the operation has an outcome.
 func isChange(op string) bool { return op == "create_keys" || op == "refresh_key" || isKeyChange(op) }
+
+// removesRecoveryOwner reports whether the request has the flag remove_recovery_owner.
+func (e *event) removesRecoveryOwner() bool {
+	return e.Op == "set_owner" && !e.omitsRemoval && !decodeOwner(e.NewOwner).hasRecoveryOwner()
+}
 
 // isRawJSON reports whether this program builds the body of the request, and so can repeat it with its request ID.
 func (e *event) isRawJSON() bool { return e.Route == routeJSON || e.Route == routeAgent }

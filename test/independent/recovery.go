@@ -85,6 +85,9 @@ func (w *workload) runOwnerProbes(ctx context.Context, random *rand.Rand) {
 		switch other := pickItem(random, w.owners...).publicKey; {
 		case len(set.owners) == 0:
 			continue
+		case set.hasRecoveryOwner() && random.IntN(4) == 0:
+			e = event{Op: "set_owner", Route: e.Route, Node: e.Node, KeyID: key.KeyID, SigningOwner: e.SigningOwner, ExpectedCode: "invalid_argument",
+				NewOwner: e.SigningOwner, omitsRemoval: true, Label: "omitted recovery owner"}
 		case getOwnerType(e.SigningOwner) == ownerPasskey:
 			e.Label = pickItem(random, probeOtherOrigin, probeOtherRelyingParty, probeOtherChallenge, probeCrossOrigin, probeUnverifiedUser)
 		case set.hasOwner(other):

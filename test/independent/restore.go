@@ -5,7 +5,9 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -90,22 +92,22 @@ func (i *injector) replaceUnlessCurrent(nodes []int) {
 	}
 }
 
+// copyBesideAbsentMembers stops both sets at once, so that the absent members' roster has the copied member keys.
+// It starts the copied members again, and returns the function that restores them.
+func (i *injector) copyBesideAbsentMembers(absent, copied []int) (restore func()) {
+	i.killNodes(slices.Concat(absent, copied)...)
+	restore = i.copyDisks(copied, true)
+	i.startNodes(copied...)
+	i.expectCurrent(copied...)
+	return restore
+}
+
 // restoreAcknowledgingMembers has 4 members acknowledge changes, and restores 3 of them whole from before. They start
 // beside the 3 that missed the changes, while the only member that knows them is down.
 func (i *injector) restoreAcknowledgingMembers() {
 	absent, restored, informed := i.members[:3], i.members[3:6], i.members[6]
-	// A restored node whose member key has been replaced would be refused for that reason alone.
-	i.isRefreshSuspended[i.group].Store(true)
-	defer i.isRefreshSuspended[i.group].Store(false)
-	time.Sleep(2 * time.Second)
 	var restore func()
-	signRepeatedly := i.changeKeysAfter(func() {
-		i.killNodes(restored...)
-		restore = i.copyDisks(restored, true)
-		i.startNodes(restored...)
-		i.expectCurrent(restored...)
-		i.killNodes(absent...)
-	})
+	signRepeatedly := i.changeKeysAfter(func() { restore = i.copyBesideAbsentMembers(absent, restored) })
 	i.killNodes(i.members[3:]...)
 	restore()
 	i.rebootMachines(restored[:i.random.IntN(4)]...)
@@ -137,28 +139,107 @@ func (i *injector) rebootGroup() {
 
 var declareIntactPattern = regexp.MustCompile(`node declare-intact( \d+:[0-9a-f]+)+`)
 
-// rebootWithThreeDown ends the wait of a rebooted member with the order that its status names.
+// declareIntact starts a rebooted member beside 3 proven ones, and gives the order that its status names. It returns
+// the time from which the member may sign. The caller holds orderMutex.
+func (i *injector) declareIntact(node int) (orderStart time.Duration) {
+	var order string
+	i.startUnproven([]int{node}, func() {
+		i.expectState(ruleUnproven, node, node, "unproven", 5*time.Second)
+		i.sleepBetween(2, 3)
+		i.expectWithin(ruleUnproven, "the remedy names node declare-intact", 5*time.Second, func() bool {
+			order = declareIntactPattern.FindString(i.sendRequest(event{Op: "get_status", Route: routeJSON, Node: node}).remedy)
+			return order != ""
+		})
+	})
+	orderStart = getTime()
+	if order != "" {
+		i.runOrder(ruleOrder, strings.Fields(order)...)
+	}
+	return orderStart
+}
+
+// attemptChanges sends a creation, a refresh and a change of key to node, whose group has fewer than 4 voting members.
+func (i *injector) attemptChanges(node int, key keyRecord) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, request := range []event{
+		{Op: "create_keys", Group: i.group, HomeGroup: &i.group, Scheme: "bip340", Count: 1, NewOwner: i.owners[2].publicKey},
+		{Op: "refresh_key", KeyID: key.KeyID},
+		{Op: "enable_key", KeyID: key.KeyID},
+	} {
+		request.Route, request.Node, request.timeout = routeJSON, node, 3*time.Second
+		calls.Go(func() { i.storeKeys(i.sendRequest(request).Keys, true) })
+	}
+	time.Sleep(5 * time.Second)
+}
+
+// rebootWithThreeDown lets a rebooted member sign by a true declare-intact. It must not vote until the others return.
 func (i *injector) rebootWithThreeDown() {
 	i.orderMutex.Lock()
 	defer i.orderMutex.Unlock()
 	node := i.members[3]
 	i.killNodes(i.members[:3]...)
-	i.createAndRefresh(node)
+	key := i.createAndRefresh(node)
 	i.killNodes(node)
 	i.rebootMachines(node)
-	i.startUnproven([]int{node}, func() {
-		i.expectState(ruleUnproven, node, node, "unproven", 5*time.Second)
-		i.sleepBetween(2, 3)
-	})
-	var order string
-	i.expectWithin(ruleUnproven, "the remedy names node declare-intact", 5*time.Second, func() bool {
-		order = declareIntactPattern.FindString(i.sendRequest(event{Op: "get_status", Route: routeJSON, Node: node}).remedy)
-		return order != ""
-	})
-	if order != "" && i.runOrder(ruleOrder, strings.Fields(order)...) && i.expectCurrent(node) {
-		i.createAndRefresh(node)
-	}
+	orderStart := i.declareIntact(node)
+	orderEnd := getTime()
+	i.attemptChanges(node, key)
+	i.addEvent(event{Op: "declared_intact", Node: node, Start: orderStart})
+	i.addEvent(event{Op: "signing_permitted", Node: node, Start: orderEnd})
 	i.startNodes(i.members[:3]...)
+}
+
+// declareRestoredMemberIntact gives a false declare-intact: the member was restored from before changes that the 3 other
+// running members have missed. They may sign against those changes, but must not give a key to a second request.
+func (i *injector) declareRestoredMemberIntact() {
+	absent, restored, informed := i.members[:3], i.members[3:4], i.members[4:]
+	i.orderMutex.Lock()
+	key := i.createAndRefresh(restored[0])
+	var restore func()
+	signRepeatedly := i.changeKeysAfter(func() { restore = i.copyBesideAbsentMembers(absent, restored) })
+	i.createAndRefresh(restored[0])
+	i.killNodes(i.members[3:]...)
+	restore()
+	i.rebootMachines(restored...)
+	i.startNodes(absent...)
+	orderStart := i.declareIntact(restored[0])
+	i.attemptChanges(restored[0], key)
+	i.addEvent(event{Op: "declared_intact", Node: restored[0], Start: orderStart})
+	i.startNodes(informed...)
+	i.addEvent(event{Op: "false_declaration", Node: restored[0], Start: orderStart, End: getTime() + settleTime})
+	i.orderMutex.Unlock()
+	time.Sleep(settleTime)
+	signRepeatedly(func() {})
+	i.replaceUnlessCurrent(restored)
+}
+
+// replaceAwaitedMembers destroys 1 to 3 members and reboots the others, which wait for them until all are replaced.
+// Each acknowledged change is on a surviving disk, so none may be lost.
+func (i *injector) replaceAwaitedMembers() {
+	i.orderMutex.Lock()
+	defer i.orderMutex.Unlock()
+	count := 1 + i.random.IntN(3)
+	destroyed, rebooted := i.members[:count], i.members[count:]
+	signRepeatedly := i.changeKeysAfter(func() {})
+	i.killNodes(i.members...)
+	i.rebootMachines(rebooted...)
+	for _, node := range destroyed {
+		i.destroyDisks(node)
+	}
+	i.startUnproven(rebooted, func() {
+		i.sleepBetween(2, 3)
+		i.expectWithin(ruleUnproven, "the remedy names node replace", 5*time.Second, func() bool {
+			return strings.Contains(i.sendRequest(event{Op: "get_status", Route: routeJSON, Node: rebooted[0]}).remedy, "node replace")
+		})
+	})
+	for _, node := range destroyed {
+		i.runOrder(ruleReplace, "node", "replace", strconv.Itoa(node))
+	}
+	i.expectCurrent(rebooted...)
+	signRepeatedly(func() { i.startNodes(destroyed...) })
+	i.expectCurrent(destroyed...)
+	i.createAndRefresh(destroyed[0])
 }
 
 // startWithEmptyDirectories starts 4 to 7 members as if their data volumes were not mounted, and then mounts them.

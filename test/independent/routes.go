@@ -239,9 +239,13 @@ func callSDK(e *event, sdk *client.Client, owner *ownerKey) {
 	case "cancel_deletion":
 		key, err = sdk.CancelDeletion(ctx, e.KeyID)
 	case "set_owner":
+		if getOwnerType(e.NewOwner) != ownerTypeSet && e.omitsRemoval {
+			key, err = sdk.SetOwner(ctx, e.KeyID, newSigners[0], owner.getSigner())
+			break
+		}
 		set := decodeOwner(e.NewOwner)
 		key, err = sdk.SetOwners(ctx, e.KeyID, client.OwnerSet{
-			Owners: set.owners, RecoveryOwner: set.recoveryOwner, RecoveryDelay: set.recoveryDelay, RemoveRecoveryOwner: !set.hasRecoveryOwner(),
+			Owners: set.owners, RecoveryOwner: set.recoveryOwner, RecoveryDelay: set.recoveryDelay, RemoveRecoveryOwner: e.removesRecoveryOwner(),
 		}, owner.getSigner(), newSigners...)
 	case "start_recovery":
 		key, err = sdk.StartRecovery(ctx, e.KeyID, owner.getSigner(), newSigners...)
@@ -297,7 +301,7 @@ func (s *sender) callCLI(e *event, identity *credential, owner *ownerKey) {
 		addFlag(e.Op != "create_keys", "--new-owner-key="+newOwner.path)
 	}
 	addFlag(set.hasRecoveryOwner(), "--recovery-delay="+set.recoveryDelay.String())
-	addFlag(e.Op == "set_owner" && !set.hasRecoveryOwner(), "--remove-recovery-owner")
+	addFlag(e.removesRecoveryOwner(), "--remove-recovery-owner")
 	addFlag(e.Path != nil, "--path="+formatPath(e.Path))
 	addFlag(e.Taproot, "--taproot")
 	addFlag(e.MerkleRoot != nil, "--merkle-root="+hex.EncodeToString(e.MerkleRoot))

@@ -47,9 +47,13 @@ var scenarios = []scenario{
 	{"reboot", (*injector).rebootMinority},
 	{"reboot_group", (*injector).rebootGroup},
 	{"reboot_with_three_down", (*injector).rebootWithThreeDown},
+	{"false_declare_intact", (*injector).declareRestoredMemberIntact},
+	{"reboot_and_replace", (*injector).replaceAwaitedMembers},
 	{"empty_directories", (*injector).startWithEmptyDirectories},
 	{"catch_up_from_one_peer", (*injector).catchUpFromOnePeer},
 	{"expire", (*injector).expireAndReadmit},
+	{"expire_four", func(i *injector) { i.expireMajority(quorumSize) }},
+	{"expire_group", func(i *injector) { i.expireMajority(groupSize) }},
 	{"declare_lost", (*injector).declareLostAndReadmit},
 	{"replace", (*injector).replaceDestroyedNodes},
 	{"rolling_restart", (*injector).restartWithDrain},
@@ -299,6 +303,34 @@ func (i *injector) expireAndReadmit() {
 	i.readmitNode(node)
 }
 
+// expireMajority stops count members for longer than max_absence, so that the group has no quorum. Each must be refused
+// until an order names it, also the last one, which starts after the others.
+func (i *injector) expireMajority(count int) {
+	i.orderMutex.Lock()
+	defer i.orderMutex.Unlock()
+	first, last := i.members[:count-1], i.members[count-1:count]
+	i.createAndRefresh(i.members[6])
+	i.killNodes(i.members[:count]...)
+	time.Sleep(maxAbsence + settleTime)
+	start := getTime()
+	for _, nodes := range [][]int{first, last} {
+		i.startNodes(nodes...)
+		for _, node := range nodes {
+			i.expectState(ruleExpiry, node, node, "expired", 10*time.Second)
+		}
+	}
+	for _, nodes := range [][]int{first, last} {
+		time.Sleep(2 * time.Second)
+		arguments := []string{"node", "readmit"}
+		for _, node := range nodes {
+			i.addEvent(event{Op: "expired", Node: node, Start: start})
+			arguments = append(arguments, strconv.Itoa(node))
+		}
+		i.runOrder(ruleExpiry, arguments...)
+		i.expectCurrent(nodes...)
+	}
+}
+
 func (i *injector) declareLostAndReadmit() {
 	node := i.members[0]
 	i.orderMutex.Lock()
@@ -325,9 +357,13 @@ func (i *injector) readmitNode(node int) {
 	i.runOrder(ruleExpiry, "node", "readmit", strconv.Itoa(node))
 }
 
-func (i *injector) replaceNode(node int) {
+func (i *injector) destroyDisks(node int) {
 	i.replaceDirectory(node, i.getNodePath(node, "data"), "")
 	i.requireSuccess(os.RemoveAll(i.getKeystorePath(node)))
+}
+
+func (i *injector) replaceNode(node int) {
+	i.destroyDisks(node)
 	i.orderMutex.Lock()
 	i.runOrder(ruleReplace, "node", "replace", strconv.Itoa(node))
 	i.orderMutex.Unlock()

@@ -41,13 +41,20 @@ func (s intervalSet) sumOverlap(start, end time.Duration) (sum time.Duration) {
 
 // nodeTimeline is what the faults and a node's own status say about it.
 type nodeTimeline struct {
-	absent      intervalSet // certainly dead or paused
-	disturbed   intervalSet // possibly dead or paused
-	current     intervalSet // undisturbed, and reports itself as current
-	voting      intervalSet // current, and waits for nothing
-	unproven    intervalSet // certainly without a proof that its disk was not restored
-	crashes     intervalSet
-	diskChanges intervalSet
+	absent    intervalSet // certainly dead or paused
+	disturbed intervalSet // possibly dead or paused
+	current   intervalSet // undisturbed, and reports itself as current
+	voting    intervalSet // current, and waits for nothing
+	unproven  intervalSet // certainly without a proof that its disk was not restored
+	expired   intervalSet // certainly absent beyond max_absence, and not readmitted
+	// declaredIntact means that the member has no proof, but may have an order that permits signing.
+	declaredIntact intervalSet
+	// signingPermitted means that a true declare-intact has succeeded.
+	signingPermitted intervalSet
+	// falseDeclarations last from a false declare-intact until a member with the missed changes has returned.
+	falseDeclarations intervalSet
+	crashes           intervalSet
+	diskChanges       intervalSet
 	// The fields below are for a fleet whose faults the history does not record.
 	outages     intervalSet   // does not answer, or reaches fewer than 3 peers
 	lastHealthy time.Duration // the start of the last status request outside an outage
@@ -104,6 +111,14 @@ func buildTimeline(events []event) *timeline {
 			t.growthStart = e.Start
 		case e.Op == "unproven":
 			node.unproven = append(node.unproven, interval{e.Start, e.End})
+		case e.Op == "expired":
+			node.expired = append(node.expired, interval{e.Start, e.End})
+		case e.Op == "declared_intact":
+			node.declaredIntact = append(node.declaredIntact, interval{e.Start, e.End})
+		case e.Op == "signing_permitted":
+			node.signingPermitted = append(node.signingPermitted, interval{e.Start, e.End})
+		case e.Op == "false_declaration":
+			node.falseDeclarations = append(node.falseDeclarations, interval{e.Start, e.End})
 		case e.Op == "fault" && e.Label == "reboot":
 		case e.Op == "fault" && e.Label == "change_disk":
 			node.diskChanges = append(node.diskChanges, interval{e.Start, e.End})
@@ -147,7 +162,29 @@ func (t *timeline) canRefresh(group int, start, end time.Duration) bool {
 	return true
 }
 
-// countCurrent counts the members that were current during the whole range.
+// countCurrent counts the members that were current, or had a true declare-intact, during the whole range.
 func (t *timeline) countCurrent(group int, start, end time.Duration) int {
-	return t.countMembers(group, func(node *nodeTimeline) bool { return node.current.coversRange(start, end) })
+	return t.countMembers(group, func(node *nodeTimeline) bool {
+		return node.current.coversRange(start, end) || node.signingPermitted.coversRange(start, end)
+	})
+}
+
+// lacksQuorum reports whether the same 4 members were certainly unable to vote during the whole range.
+func (t *timeline) lacksQuorum(group int, start, end time.Duration) bool {
+	return t.countMembers(group, func(node *nodeTimeline) bool {
+		return !slices.ContainsFunc([]intervalSet{node.absent, node.unproven, node.declaredIntact, node.expired},
+			func(s intervalSet) bool { return s.coversRange(start, end) })
+	}) < quorumSize
+}
+
+// mayMissChanges reports whether e is a Sign request under the one exception to P2 and P8, a false declare-intact.
+func (t *timeline) mayMissChanges(e event) bool {
+	if e.Op != "sign" || e.ExpectedCode == "invalid_argument" {
+		return false
+	}
+	return t.countMembers(getShardID(e.KeyID).group, func(node *nodeTimeline) bool {
+		return node.falseDeclarations.overlapsRange(e.Start, e.End) && (e.Code != "" || slices.ContainsFunc(e.Signers, func(signer int) bool {
+			return signer < nodeCount && node == &t.nodes[signer]
+		}))
+	}) > 0
 }

@@ -5,15 +5,16 @@ import (
 	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 // The labels of probes that buildBody or the checker treats specially.
 const (
+	probeEmptyLabel          = "empty label"
 	probeExpired             = "expired request"
 	probeMismatchedSignature = "signature of another statement"
 	probeMissingRole         = "missing role"
@@ -32,8 +33,6 @@ type workload struct {
 	reader *credential // has only the role read
 
 	creator *credential // has only the roles create and read
-	// isRefreshSuspended stops the requested refreshes of a group, each of which replaces its member keys.
-	isRefreshSuspended [groupCount]atomic.Bool
 
 	keyMutex sync.Mutex
 	keys     []keyRecord // every acknowledged key, with its last acknowledged owner
@@ -211,7 +210,7 @@ func (w *workload) refreshKey(random *rand.Rand, request event, key keyRecord) e
 // runRefreshes requests refreshes of secp256k1 shards only, so that the Ed25519 shards show the automatic pace.
 func (w *workload) runRefreshes(ctx context.Context, random *rand.Rand) {
 	for sleepFor(ctx, 150*time.Millisecond) {
-		if key := w.pickKey(random, true); key.Scheme != "ed25519" && !w.isRefreshSuspended[getShardID(key.KeyID).group].Load() {
+		if key := w.pickKey(random, true); key.Scheme != "ed25519" {
 			w.refreshKey(random, newRequest(random, "refresh_key", 10), key)
 		}
 	}
@@ -248,7 +247,7 @@ func (w *workload) changeKey(ctx context.Context, random *rand.Rand, key keyReco
 		request.KeyID = key.KeyID
 		switch op {
 		case "set_owner":
-			request.NewOwner = w.pickOwnerValue(random)
+			request.NewOwner, request.omitsRemoval = w.pickOwnerValue(random), !set.hasRecoveryOwner()
 			request.SigningOwner = pickItem(random, owner, owner, owner, pickSigner(random, request.NewOwner))
 		case "schedule_deletion":
 			request.Delay = pickItem(random, minDeletionDelay, time.Hour)
@@ -311,15 +310,18 @@ func copyRejectedRequest(rejected event, node int) event {
 // runDeletion deletes a key with the least delay. It reads and signs with it until then, and expects its shares to become 0.
 func (w *workload) runDeletion(ctx context.Context, random *rand.Rand, group int) {
 	request := w.newCreateRequest(random, group)
-	request.Count = 1
+	request.Count, request.KeyLabel = 1, cryptorand.Text()
 	created := w.sendUntilDefinite(ctx, random, request).Keys
 	if len(created) == 0 {
 		return
 	}
 	w.storeKeys(created, false)
 	key := created[0]
-	w.sendRequest(event{Op: "schedule_deletion", Route: routeJSON, KeyID: key.KeyID, SigningOwner: pickSigner(random, key.Owner),
+	scheduled := w.sendRequest(event{Op: "schedule_deletion", Route: routeJSON, KeyID: key.KeyID, SigningOwner: pickSigner(random, key.Owner),
 		Delay: minDeletionDelay, ExpiresAtMs: time.Now().Add(15 * time.Second).UnixMilli()})
+	if scheduled.Code == "" {
+		w.expectRefusedCreation(request, "key_disabled")
+	}
 	for key.State != "deleted" {
 		if !sleepFor(ctx, time.Second) {
 			return
@@ -330,6 +332,8 @@ func (w *workload) runDeletion(ctx context.Context, random *rand.Rand, group int
 		}
 	}
 	w.sendRequest(event{Op: "cancel_deletion", Route: routeJSON, KeyID: key.KeyID})
+	w.expectRefusedCreation(request, "key_deleted")
+	w.expectExitCode(ruleDeletion, exitCodeFailure, "key", "derive", key.KeyID)
 	if w.isExternal {
 		return
 	}
@@ -372,16 +376,25 @@ func (w *workload) runRevocation(ctx context.Context, random *rand.Rand) {
 		}
 		signFor(4 * time.Second)
 		w.orderMutex.Lock()
-		start := getTime()
 		arguments := []string{"credential", "revoke", identity.id}
-		if len(w.approvers) > 0 && index%2 == 1 {
+		isByOneOperator := len(w.approvers) > 0 && index%3 > 0
+		if isByOneOperator {
 			arguments = append(arguments, "--operator-key", pickItem(random, w.approvers...), "--profile", w.getOldProfilePath())
 		}
-		if w.runOrder(ruleOrder, arguments...) {
-			w.addEvent(event{Op: "revoke_credential", Credential: identity.id, Start: start})
+		revoke := func() {
+			if start := getTime(); w.runOrder(ruleOrder, arguments...) {
+				w.addEvent(event{Op: "revoke_credential", Credential: identity.id, Start: start})
+			}
+		}
+		if isByOneOperator && index%3 == 1 {
+			w.revokeDuringOrder(random, fmt.Sprintf("concurrent-%d", index), revoke)
+		} else {
+			revoke()
 		}
 		w.orderMutex.Unlock()
 		signFor(8 * time.Second)
+		w.expectWithin(ruleAgent, "/readyz is 503 after the revocation of "+identity.id, recoveryTimeout,
+			func() bool { return identity.agent.getReadiness() == http.StatusServiceUnavailable })
 		w.closeCredential(identity)
 	}
 }
@@ -425,6 +438,14 @@ func (w *workload) exceedWaitLimit(random *rand.Rand) {
 func (w *workload) pollStatus(ctx context.Context, node int) {
 	for sleepFor(ctx, 400*time.Millisecond) {
 		status := w.sendRequest(event{Op: "get_status", Route: routeJSON, Node: node})
+		// Without access to the keystore, only the rotations of the whole group are visible.
+		observation := event{Op: "member_key", Node: node, Start: getTime(), Observed: status.rosterVersion}
+		if !w.isExternal {
+			observation.Observed = w.hashMemberKey(node)
+		}
+		if observation.Observed != "" {
+			w.addEvent(observation)
+		}
 		w.stateMutex.Lock()
 		w.lastStatus[node] = status
 		w.stateMutex.Unlock()
