@@ -20,6 +20,8 @@ const (
 	epochPollInterval = time.Millisecond
 	// sessionTimeout ends a session that has rounds.
 	sessionTimeout = 2 * time.Second
+	// expiryStep is the period to which that end is rounded up, so that many sessions share one wake-up.
+	expiryStep = 100 * time.Millisecond
 	// maxRememberedSessionCount bounds the sessions with rounds that one member or
 	// credential has created within sessionTimeout.
 	maxRememberedSessionCount = 1 << 14

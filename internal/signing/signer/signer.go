@@ -115,7 +115,8 @@ func (s *Signer) openSession(id sessionID, creatorCount *admission.Account) *Ses
 	if found == nil && s.chargeAccount(creatorCount, 1, maxRememberedSessionCount) {
 		found = &Session{owner: s, id: id}
 		s.sessions[id] = found
-		s.Scheduler.AfterFunc(sessionTimeout, func() {
+		now := s.Scheduler.Now()
+		s.Scheduler.AfterFunc(now.Truncate(expiryStep).Add(expiryStep+sessionTimeout).Sub(now), func() {
 			s.mutex.Lock()
 			delete(s.sessions, id)
 			s.mutex.Unlock()
