@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
@@ -25,6 +26,8 @@ const (
 	maxQueuedCalls        = 1024
 	// maxBatchSize bounds the inputs that share one Flush.
 	maxBatchSize = 256
+	// maxHeartbeatSize exceeds the messages of an idle group. A larger one may start milliseconds of work.
+	maxHeartbeatSize = 512
 
 	statusInterval = 100 * time.Millisecond
 )
@@ -125,6 +128,7 @@ func (d *driver) run() {
 	defer timer.Stop()
 	for {
 		timer.Reset(d.loop.RunIteration() - systemClock{}.GetUptime())
+		processors.ObserveLoad()
 		if d.plane != nil && time.Since(d.snapshot.Load().time) >= statusInterval {
 			d.publishStatus()
 		}
@@ -173,6 +177,9 @@ func (d *driver) enqueueMessage(envelope member.Envelope) {
 
 func (d *driver) deliverMessage(envelope member.Envelope) {
 	d.queuedBytes[envelope.From].Add(-getMessageCost(envelope))
+	if len(envelope.Payload) > maxHeartbeatSize {
+		processors.PrepareLongTask()
+	}
 	if d.plane != nil {
 		d.plane.Receive(envelope)
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiserver"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -75,6 +76,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := hardenProcess(logger); err != nil {
 		return err
 	}
+	processors.EnableAdaptation()
 	return runNode(ctx, config, logger)
 }
 

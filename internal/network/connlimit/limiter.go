@@ -12,13 +12,14 @@ import (
 	"context"
 	"math"
 	"net"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 )
 
 const (
@@ -71,7 +72,7 @@ type listener struct {
 
 // LimitListener returns a listener whose connections are *Conn values. inner must be a TCP or Unix listener.
 func (l *Limiter) LimitListener(inner net.Listener) net.Listener {
-	tokensPerSecond := cpuShare * float64(runtime.GOMAXPROCS(0)) * float64(time.Second.Microseconds())
+	tokensPerSecond := cpuShare * float64(processors.GetMaxCount()) * float64(time.Second.Microseconds())
 	limited := &listener{
 		Listener: inner, limiter: l, decoding: semaphore.NewWeighted(maxDecodingSize),
 		cpuBudget: rate.NewLimiter(rate.Limit(tokensPerSecond), int(maxBurstTime.Microseconds())),

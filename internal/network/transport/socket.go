@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 )
 
@@ -75,6 +76,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.beforeRead != nil {
 		s.beforeRead()
 	}
+	processors.ObserveLoad()
 	read := s.readNonBlocking
 	if s.limited.IsLimited() {
 		read = s.limited.Read

@@ -2,9 +2,10 @@
 package scheduler
 
 import (
-	"runtime"
 	"sync"
 	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 )
 
 // Scheduler is the signing plane's only source of time and concurrency. A simulator
@@ -49,7 +50,7 @@ type WorkerPool struct {
 // StartWorkerPool starts one worker per CPU. The caller must call StopWorkers.
 func StartWorkerPool() *WorkerPool {
 	pool := &WorkerPool{tasks: make(chan func(), workerQueueLength), stopped: make(chan struct{})}
-	for range runtime.GOMAXPROCS(0) {
+	for range processors.GetMaxCount() {
 		pool.workers.Go(pool.runWorker)
 	}
 	return pool
@@ -60,6 +61,7 @@ func (p *WorkerPool) runWorker() {
 		select {
 		case task := <-p.tasks:
 			task()
+			processors.ObserveLoad()
 		case <-p.stopped:
 			return
 		}

@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
@@ -215,6 +216,7 @@ func (s *boltStore) runUpdate(update func(*bbolt.Tx) error) error {
 	if err := update(transaction); err != nil {
 		return err
 	}
+	processors.PrepareLongTask()
 	return transaction.Commit()
 }
 

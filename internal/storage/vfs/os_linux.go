@@ -4,9 +4,12 @@ import (
 	"errors"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 )
 
 func (f osFile) SyncData() error {
+	processors.PrepareLongTask()
 	for {
 		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
 			return wrapPathError("fdatasync", f.Name(), err)
