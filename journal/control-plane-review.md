@@ -1,7 +1,7 @@
 # Review of the control plane
 
 A model that had not written the code read `member`, `exchange`, `vault`, `repair`, `grouplog` and `groupstate`
-line by line against the design, and then wrote the scripted tests (`docs/fault-coverage.md`). This is not an audit.
+line by line against the design, and then wrote the scripted tests ([fault-coverage.md](fault-coverage.md)). This is not an audit.
 The question at each line was what one corrupt member, or the holder of replaced member keys, can make of it.
 
 ## Defects

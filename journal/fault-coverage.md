@@ -1,6 +1,6 @@
 # Fault coverage
 
-This page maps each known kind of fault to the tests that inject it. A name without a package is in
+This file maps each known kind of fault to the tests that inject it. A name without a package is in
 `internal/testing/simulator/scenario`, where the real members run on a simulated clock, network and disks, and a
 checker verifies the promises during every test. `test` runs real processes. Other packages are under
 `internal/`, except `client`.
@@ -65,7 +65,7 @@ With `-race`, the tests named "every message", "each message" or "every write" t
 
 ## Theft
 
-These are scripted; the random seeds have a [thief](testing.md#thief) too. Here it tries every stolen update key on every deal and
+These are scripted; the random seeds have a [thief](../docs/testing.md#thief) too. Here it tries every stolen update key on every deal and
 record, and a copy is the disks and the keystore. Nonces and ECDSA setups are covered in `signing`.
 
 | copies | result | test |
