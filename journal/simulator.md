@@ -111,3 +111,76 @@ silent ones. The real command sends it to all. After the faults, each push now r
 | with the tick's fix | 1 to 100,000 | 0 | |
 
 The mark "full catch-up page served" is missing from about a third of the ranges of 2,000 seeds, which then fail their coverage assertion although each seed passes.
+
+## What a seed does and checks
+
+### One seed
+
+1. The seed selects the settings (4 slots per shard, a refresh interval of 12 to 30 s, a maximum absence
+   of 5 to 60 s) and a subset of the faults.
+2. For 8 to 27 simulated seconds, clients create, refresh, disable, enable, delete, change owners and sign while
+   faults occur. Copies of a change reach other members up to 4 s late, and some requests come from a former owner or a revoked
+   credential. Many faults start at a chosen protocol message or right after an acknowledgement. Half of the
+   signatures are coordinated by the client. An operator gives a random order from each printed remedy, true or not,
+   and replaces destroyed machines. A replaced machine counts as a lost disk.
+3. The faults end. In half of the seeds, 4 or 5 members must first sign and refresh alone.
+4. Within 60 s all 7 members must be current, with no alert. Every enabled key must sign.
+5. With 3 members silent, the others must sign and refresh. One of the 3 must then catch up from one peer.
+
+One seed in 10 first has a run in which replacements fork the log; no key may be given twice, and all must sign after the import.
+One in 10 completes a deletion, one in 50 has a catch-up of more than one page, and one in 50 has no fault and allows no
+alert and no refusal for lack of availability. One in 100 has ECDSA keys, as does seed 50; the quick seeds must sign with them.
+
+| area | faults |
+| --- | --- |
+| network | loss, duplication, reordering, delays up to 3 s; the same for one class of message; symmetric, one-way and non-transitive partitions; a change between two quorums that share only restored members |
+| process | kill, pause, slow node, wall clock wrong by up to 30 days, absence or pause beyond the limit, two absences with a catch-up between them, a copy of a rejected change on a paused member |
+| power | reboot; loss on one node, several or all; loss or kill at any write, with torn and lost blocks |
+| disk | I/O error at any operation, full disk, damaged shard file, wiped data directory, destroyed machine |
+| restore | data directory, keystore, both as files, both at block level; with or without a reboot, which ends the witness |
+
+The faults stay within the design's limits. At most 3 seats are wiped, damaged or restored at one time.
+
+### Thief
+
+One seed in 20 first has a run of 2 to 4 minutes with a thief, at a refresh interval of 90 s. The thief reads all traffic, and copies or corrupts members
+as fast as the [threat model](../docs/security.md#threat-model) allows. Up to 3 members are also down, cut off or wiped.
+
+| with | it does |
+| --- | --- |
+| disks, keystore and memory | Decrypts records, and advances update keys. In a quarter of the runs it takes VOLEs and their channel keys too. |
+| a member key | Asks for repair, also a cut-off member; impersonates helpers; answers an invitation; registers an update key; rotates; rejoins. |
+| a corrupt member | Draws from `allDeviations`, such as an early invitation, omitted members, ignored commands, false heartbeats, wrong ciphertexts and a rogue commitment. |
+
+A run fails if a rank test gives a private key, a VOLE unmasks a signer in an epoch whose share the thief lacks, a stall raises no alert within 40 s,
+or one corrupt member without a partition leaves fewer than 4 honest holders. Forged Raft messages and forked logs are left to the scripted tests in `scenario`.
+
+### Checks
+
+The checker is outside the members. It rebuilds the log from their messages, takes each heartbeat as an
+acknowledgement, and decrypts every shard file that they write. Scripted tests run under it too.
+
+| promise | check |
+| --- | --- |
+| log | One leader per term, one entry per index and term, one certified history. Every stored snapshot equals the checker's own state. |
+| P1 | Every signature verifies with an independent library, no nonce repeats, and every answer comes within 2 s. |
+| P2 | An acknowledged epoch survives a power loss on a copy of the disks. No signature uses an epoch before the last saved one. |
+| P3 | At each acknowledgement, the raw keystore holds no key of any file ever written for an earlier epoch. |
+| P4 | A member that has lost no data never rejoins or repairs, and offers one update key per shard and epoch. One peer suffices for catch-up. A member is refused after a stop or silence beyond the limit, and otherwise only if it lacks an entry that old, whatever the clocks show. |
+| P5 | A request is acknowledged only after 4 members have applied it. Every acknowledged key exists on all 7 at the end. |
+| P6 | In every epoch, every set of 4 stored shares interpolates to the public key. |
+| P7 | Every epoch changes every share. No refresh is overdue without faults, or after convergence. |
+| P8 | Nothing is signed with a disabled key, for a former owner or for a revoked credential. A change takes effect at most once, and never after a final error. A repeated creation returns the same keys, and no slot is assigned twice. |
+
+A range of at least 1,000 seeds also fails if no seed reaches one of the rare events in `rareMarks`,
+such as an overwritten Raft entry, a frozen seat or a power loss during a write.
+
+### Recovery under load
+
+One seed in 100, and the tests in `scenario/load_test.go`, check P9 instead. Signing work then takes simulated CPU time
+(`cpu.go`), on 2 CPUs for the whole group. SDKs, or clients of the API that retry twice at once, send requests at 80% of the capacity, whatever the answers. Any members are
+paused, killed or partitioned, or the load is twice the capacity, for up to 3 s. From 2 s after that, every request must succeed, 99% within 100 ms.
+The scripted tests add ECDSA, 400 clients, handshakes, regions, corrupt signers and a slower group.
+`DILMUN_SIMULATOR_LOG=1` prints the failures and the latency of each half second.
+
+The coordinator, the signers and their admission are the real ones. The costs are constants. The API server and the SDK's fallback to a member are models.
