@@ -128,3 +128,13 @@ The record of `control/absence` is one row of the log store, written once per ti
 tmpfs overwrites in place, so the keystore's check accepted it. A node now refuses both directories there, because one power failure of the group would erase every key.
 It also refuses a kernel that offers hibernation while swap on a disk is active. An open `memfd_secret` would make the kernel refuse hibernation instead, but a
 system call filter of an installed unit may end the process for that call, so it was not tried. A memory snapshot restores the boot ID and the witness alike, so the docs state it.
+
+## The three measurements
+
+| measured by | absence | ended by |
+| --- | --- | --- |
+| the log | The time between ticks since the oldest tick or record that a member lacks. Each peer bounds it by its own time, which includes outages and no clock jumps. | A catch-up, which heartbeats prove by a digest of the last entry. Only reachable, admitted members get entries. |
+| each peer | Its own running time without a heartbeat of the member. After a partition, the side with the longer log or more members prevails. | A heartbeat, a tick or a catch-up. |
+| the member | Its last pause, or its last downtime by the wall clock. Beyond the limit it is `unproven` until a peer refuses it or 3 peers answer, and then `expired`. | For a downtime, any peer that has heard it since. |
+
+Each member starts the measurement anew when it adopts a readmit order.

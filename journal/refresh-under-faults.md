@@ -102,3 +102,15 @@ Real processes: 7 nodes of the release build, each pinned to one core, 66 shards
 No request was refused or answered wrongly. The tails are longer, probably because the one core now refreshes more than twice as many shards; that was not isolated.
 Without the delay and at a load of 145, one run with 4 exchanges at once reached 14.8 s: concurrency hides round trips, not a lack of CPU or disk time.
 The independent check on separate machines was not repeated for this record.
+
+## The resulting schedule
+
+The leader refreshes the oldest shard at an even pace that covers all shards in 75% of the interval,
+or in less of one below 20 s. A shard is **overdue** once it is late by 5% of the interval. Only then do up to 8 exchanges run at once.
+An exchange takes 3 round trips and 2 writes of the shard file.
+Overdue and repaired shards go at up to 8 times that pace, and requested ones as soon as they can heal. A failing shard
+is skipped with backoff. A refresh that leaves out a live member is repeated after 10 s. If a leader keeps leaving out a member, an overdue shard or a
+rotation, the others raise an alert and elect another.
+
+A member is **unstable** for 10 s after it returns from a restart or a silence. While 4 others are live, it is not elected,
+and it is not invited while a shard is overdue. So members that keep restarting do not delay the refresh.

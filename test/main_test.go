@@ -1,5 +1,5 @@
 // Package test runs the dilmun binary as real node processes, and checks the
-// service's promises from outside. docs/testing.md lists the tests.
+// service's promises from outside. docs/testing.md says how to run them.
 //
 // Each test has its own cluster. A failed test prints the end of each node's
 // log; `go test -artifacts` keeps the whole logs.
