@@ -82,7 +82,7 @@ These groups ran at the same time on a busy machine with AVX-512, which resolves
 | `GOGC=400` | the same | 1.30, 1.29, 1.28 | 2% does not pay for the memory. |
 | Clients ping an idle connection every 5 s instead of every 2 | the same | 1.32, 1.33, 1.31 | No gain. |
 
-The erasure forces collections only for a refresh, a key generation or a rotation, so none was in these profiles.
+The erasure forces collections only for work of the control plane, such as a refresh, so none was in these profiles.
 
 ## Check 7 in vector lanes: not built
 
