@@ -76,3 +76,28 @@ queueing on 6 CPUs. The gap is a sum of library costs in processes that have jus
 The profiles are flat. In the agent, switching and waking threads is about half of the samples. `GOMAXPROCS=1` saved 0.1 to 0.2 ms in one run, but would
 limit the agent to one core. With 64 KiB the agent still collects once per 50 requests, for about 2 ms, which probably sets that row's p99.
 To reach 1 ms, both sides would need a protocol of the project's own on the raw socket, written again for each language. That defeats the agent's purpose, and was not built.
+
+## Limits
+
+The agent had none. 200 bodies of 4 MiB that lacked their last byte held 2,522 MB; they now hold 177 to 240 MB.
+
+| change | reason |
+| --- | --- |
+| The node's pools of requests moved to `apihandler`, and count bytes. | A count that suits 200-byte requests allows gigabytes of large ones. |
+| The socket goes through `connlimit`. A connection counts as authenticated at its first header. | At its first whole request, two large batches on new connections would evict each other. |
+| An untouched buffer of 16 MiB replaces `GOGC=400`. | That setting also multiplies a heap that is full of stalled bodies. |
+| An eviction ends a stream of frames at once. | After the 100 ms that a request otherwise gets, evicted bodies made it 430 to 560 MB. |
+
+**A flood of retries.** 3,000 requests/s over HTTP/1.1, each retried at once for 2 s, and 4 members paused for 3 s. The figures are the signatures for the requests of the third,
+fourth and fifth second after the pause. One run each, on a busy shared machine.
+
+| refusals | signed |
+| --- | --- |
+| All prompt | 18, 39, 231 |
+| `overloaded` beyond 1,000 per second and CPU takes 500 ms | 740, 1,155, 2,495 |
+| `no_quorum` too | 2,542, 2,821, 2,962 |
+| **Beyond 250 per second and CPU** | 2,992, 2,958, 2,962, with 329 MB |
+| The same with twice the connections | 2,646, 2,831, 2,962, with 425 MB |
+
+gRPC recovered without the rule, and a delay there would occupy its 4,096 streams, so only HTTP/1.1 has it. On a node it reduced the failures from 2 s after the pause
+from 161 to 3 with 3 attempts, and from 655 to 297 with endless ones. Its unit test checks the rule; only `overload.sh` shows the need.

@@ -61,3 +61,28 @@ the same time, and the two gains were not separated.
 
 A sustained flood fills the kernel's backlog, and new clients of that port wait in it. The API's pool of 8,192 pending requests
 stays: it now bounds the slow requests of connections that have authenticated once. Floods on several ports at once share the budget, but were not measured.
+
+## Connections that have waited too long
+
+1,200 requests/s over HTTP/1.1 to a node with 2 CPUs, and a pause of 3 s. Each timeout closes a connection, so each request needs a handshake, and the node's share
+of the CPUs allows about 900. The queue grew until each was served as its client left, so no connection was ever reused.
+The figures are those of `TestNodeSignsAgainAfterAPauseUnderHTTP1Load`: the signatures for 2,400 requests from 2 s after the pause, in two runs on a busy shared machine.
+
+| state | signed |
+| --- | --- |
+| Before, with the check for a client that has already closed | 0, 0 |
+| A busy listener drops a connection that has waited 300 ms, in place of that check | 553, 357 |
+| And no refusal is held until its client's deadline | 2,400, 2,400 |
+
+The wait is the age of the first bytes, from `TCP_INFO`, plus the time until the listener's CPU budget covers them. A listener that has over half of its burst drops nothing, so
+a lone client survives a short pause. The cost is that a burst of more handshakes than fit in 300 ms loses the rest; `BenchmarkShortLivedClients` gave 56 to 100% with the rule and 73 to 100% without, at a load above 100.
+Serving the newest first was not built: it needs a second queue in front of the kernel's.
+
+Without held refusals, clients of a node that retry without limit recover later: 4 s after a pause over HTTP/2, and 4 to 5 s over HTTP/1.1. [agent.md](agent.md#limits) has the short delay that remains.
+
+The API server's two other rules stay. With one attempt per gRPC request at 10 times the capacity, two runs each:
+
+| without | result |
+| --- | --- |
+| The refusal on a connection with 300 ms of unread data | Both runs still refused requests 2 s after the surge. With it, neither did. |
+| The refusal before the credential is verified | 490 and 320 signatures/s of 6,100 and 6,900 offered, against 590 of 7,450. The noise is as large, so this gain is not established. |
