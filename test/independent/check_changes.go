@@ -55,20 +55,31 @@ func (c *checker) checkFinalErrors() {
 }
 
 // checkAppliedChanges compares the members' audit logs: a request is applied to a key at one log index, and a key is created once.
+// A creation that labels the key of its request ID has one further index.
 func (c *checker) checkAppliedChanges() {
-	indexes := map[[3]string]uint64{}
+	isUnlabelled, addsLabel := map[string]bool{}, map[string]bool{}
+	for _, e := range c.selectEvents("create_keys") {
+		if _, isSent := isUnlabelled[e.RequestID]; !isSent {
+			isUnlabelled[e.RequestID] = e.KeyLabel == ""
+		} else if isUnlabelled[e.RequestID] && e.KeyLabel != "" && e.ExpectedCode == "" {
+			addsLabel[e.RequestID] = true
+		}
+	}
+	indexes := map[[3]string][]uint64{}
 	for _, record := range c.selectEvents("audit") {
 		if !isChange(record.Label) {
 			continue
 		}
-		key := [3]string{record.KeyID, record.Credential, record.RequestID}
+		key, maxCount := [3]string{record.KeyID, record.Credential, record.RequestID}, 1
 		if record.Label == "create_keys" {
-			key = [3]string{record.KeyID}
+			if key = [3]string{record.KeyID}; addsLabel[record.RequestID] {
+				maxCount = 2
+			}
 		}
-		if _, isKnown := indexes[key]; !isKnown {
-			indexes[key] = record.LogIndex
+		if !slices.Contains(indexes[key], record.LogIndex) {
+			indexes[key] = append(indexes[key], record.LogIndex)
 		}
-		c.require(ruleOnce, indexes[key] == record.LogIndex, record, "applied at log indexes %d and %d", indexes[key], record.LogIndex)
+		c.require(ruleOnce, len(indexes[key]) <= maxCount, record, "applied at log indexes %v", indexes[key])
 	}
 }
 

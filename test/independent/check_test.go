@@ -129,6 +129,14 @@ func (f *fixture) addChangeRecord(op, requestID string, logIndex uint64) {
 	f.addEvent(event{Op: "audit", Label: op, KeyID: f.keys[0].KeyID, RequestID: requestID, LogIndex: logIndex})
 }
 
+// addLabelRecords repeats the first creation with a label, and adds its audit records.
+func (f *fixture) addLabelRecords(logIndexes ...uint64) {
+	f.addCreation("0", f.keys[0]).KeyLabel = "l"
+	for _, logIndex := range logIndexes {
+		f.addChangeRecord("create_keys", "0", logIndex)
+	}
+}
+
 // addLabelSearch gives the first creation a label, and adds a search for it that returns the key at resultIndex.
 func (f *fixture) addLabelSearch(resultIndex int) {
 	f.events[initialGroupCount*groupSize].KeyLabel = "l"
@@ -282,6 +290,7 @@ var plantedViolations = []plantedViolation{
 	}},
 	{ruleOnce, "two log indexes", func(f *fixture) { f.addChangeRecord("disable_key", "r", 5); f.addChangeRecord("disable_key", "r", 6) }},
 	{ruleOnce, "key created twice", func(f *fixture) { f.addChangeRecord("create_keys", "a", 5); f.addChangeRecord("create_keys", "b", 6) }},
+	{ruleOnce, "key labelled twice", func(f *fixture) { f.addLabelRecords(5, 6, 7) }},
 	{ruleOrder, "success with 3", func(f *fixture) { f.killNodes(4); f.now += time.Second; f.addOrder("success") }},
 	{ruleOrder, "failure with 4", func(f *fixture) { f.killNodes(3); f.addOrder("failure") }},
 	{ruleUnproven, "signs", func(f *fixture) { f.addInterval("unproven", time.Second); f.addSignature(0, "") }},
@@ -420,7 +429,7 @@ func TestCheckerAcceptsAllowedHistories(t *testing.T) {
 		"long deletion delay":            func(f *fixture) { f.addLongDeletion(routeJSON, 0) },
 		"wait limit reached":             func(f *fixture) { f.addWaitBurst(maxWaitingCount) },
 		"label search":                   func(f *fixture) { f.addLabelSearch(0) },
-		"new label for a request ID":     func(f *fixture) { f.addCreation("0", f.keys[0]).KeyLabel = "l" },
+		"new label for a request ID":     func(f *fixture) { f.addLabelRecords(5, 6) },
 		"replaced member key":            func(f *fixture) { f.addMemberKeys("first", "second") },
 		"signature after declare-intact": func(f *fixture) { f.addDeclaration("declared_intact"); f.addSignature(0, "") },
 		"disabled key signs after a false declare-intact": func(f *fixture) {

@@ -69,7 +69,7 @@ func (c *cluster) expectExitCode(rule string, expected int, arguments ...string)
 
 // runOrder repeats an order until it succeeds, as the docs require. The caller holds orderMutex.
 func (c *cluster) runOrder(rule string, arguments ...string) bool {
-	return c.repeatOrder(rule, strings.Join(arguments, " "), c.newOrder(arguments...))
+	return c.repeatOrder(rule, strings.Join(arguments, " "), c.newOrder(arguments[1] == "replace", arguments...))
 }
 
 // repeatOrder calls attemptOrder until it succeeds, and records each attempt and the result.
@@ -91,7 +91,7 @@ func (c *cluster) repeatOrder(rule, label string, attemptOrder func() error) boo
 
 // startCluster creates the cluster with the first groups, or adds the others to it.
 func (c *cluster) startCluster(groups int) error {
-	err := c.newOrder("cluster", "up", "--dir", c.directory, "--nodes", strconv.Itoa(groups*groupSize), "--shard-size", "64",
+	err := c.newOrder(true, "cluster", "up", "--dir", c.directory, "--nodes", strconv.Itoa(groups*groupSize), "--shard-size", "64",
 		"--spare-shards", "4", "--refresh-interval", refreshInterval.String(), "--max-absence", maxAbsence.String())()
 	for node := range groups * groupSize {
 		c.setRunning(node, true)

@@ -45,9 +45,9 @@ func (c *cluster) approveProposal(keyPaths ...string) (paths []string, err error
 	return paths, nil
 }
 
-// newOrder returns a function that makes one attempt at an order, as docs/operations.md describes it.
-// The caller holds orderMutex.
-func (c *cluster) newOrder(arguments ...string) (attemptOrder func() error) {
+// newOrder returns a function that makes one attempt at an order, as docs/operations.md describes it. With installsNodes
+// it repeats the command after the submission, which on a local cluster installs the new nodes. The caller holds orderMutex.
+func (c *cluster) newOrder(installsNodes bool, arguments ...string) (attemptOrder func() error) {
 	isSaved := false
 	return func() (err error) {
 		if isSaved {
@@ -61,8 +61,7 @@ func (c *cluster) newOrder(arguments ...string) (attemptOrder func() error) {
 			_, statError := os.Stat(c.getProposalPath())
 			isSaved = statError != nil
 		}
-		// On a local cluster, the repetition of these commands installs the new nodes.
-		if err == nil && (arguments[0] == "cluster" || arguments[1] == "replace") {
+		if err == nil && installsNodes {
 			_, err = c.runCommand(arguments...)
 		}
 		return err

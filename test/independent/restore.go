@@ -233,8 +233,9 @@ func (i *injector) replaceAwaitedMembers() {
 			return strings.Contains(i.sendRequest(event{Op: "get_status", Route: routeJSON, Node: rebooted[0]}).remedy, "node replace")
 		})
 	})
-	for _, node := range destroyed {
-		i.runOrder(ruleReplace, "node", "replace", strconv.Itoa(node))
+	for index, node := range destroyed {
+		isLast := index == count-1 // only that order completes the replacements
+		i.repeatOrder(ruleReplace, fmt.Sprint("node replace ", node), i.newOrder(isLast, "node", "replace", strconv.Itoa(node)))
 	}
 	i.expectCurrent(rebooted...)
 	signRepeatedly(func() { i.startNodes(destroyed...) })
