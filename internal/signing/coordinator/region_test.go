@@ -70,3 +70,16 @@ func TestBatchTakesTwoRoundTripsToTheNearestRegions(t *testing.T) {
 		require.LessOrEqual(t, g.AwaitSignature(outcome).Latency, 2*nearRoundTrip)
 	}
 }
+
+func TestIdleClientAmongManySignsInOneRoundTripAfterRefreshes(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	var last *signingtest.Client
+	for range 100 {
+		last = g.ConnectClient()
+	}
+	for range 2 {
+		g.RefreshShard(keyid.Ed25519, seat.Full)
+		g.AdvanceTime(time.Second)
+	}
+	require.Equal(t, signingtest.RoundTripTime, last.RequireSignature(keyid.Ed25519).Latency)
+}

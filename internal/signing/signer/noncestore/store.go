@@ -27,9 +27,6 @@ const (
 	// maxNonceCount bounds the issued nonces. Beyond it, a client's window is minNonceWindow.
 	maxNonceCount  = 1 << 16
 	minNonceWindow = 32
-	// Beyond the oldest maxIdleClientCount clients, one that used no nonce of the last
-	// generation gets none of the next until it asks.
-	maxIdleClientCount = 64
 	// A new generation's first batch has one nonce per usesPerNonce that the
 	// coordinator used in the last one, and at least minBatchSize.
 	usesPerNonce = 8
@@ -271,10 +268,7 @@ func (n *Store) announceGeneration() {
 	if prepared > n.announcedPrepared {
 		for i, coordinator := range coordinators {
 			w := n.windows[coordinator]
-			if w.useCount > 0 || i < seat.Count+maxIdleClientCount {
-				counts[i] = min(max(w.useCount/usesPerNonce, minBatchSize), wire.MaxOfferCount)
-			}
-			w.useCount = 0
+			counts[i], w.useCount = min(max(w.useCount/usesPerNonce, minBatchSize), wire.MaxOfferCount), 0
 		}
 	}
 	n.announcedActive, n.announcedPrepared = active, prepared
