@@ -144,18 +144,25 @@ func (a *attempt) hasMissingRound() bool {
 	return slices.ContainsFunc(a.reports[:], func(report stallReport) bool { return report.missing != 0 })
 }
 
-// getTimeout returns the time without progress after which a is replaced. Unless a report explains the
-// delay, its signers may only be slow, so it gets several times its expected duration, and its successor twice that.
-func (m *Machine) getTimeout(a *attempt) time.Duration {
-	expected := m.getTiming(a).expected
+// getExpiryTime returns when a is replaced unless it makes progress. isExplained means that a signer has reported a missing round,
+// or ignores probes. Otherwise they may only be slow, so a gets several times its expected duration, and its successor twice that.
+func (m *Machine) getExpiryTime(a *attempt) (expiryTime time.Time, isExplained bool) {
+	t := m.getTiming(a)
 	if a.hasMissingRound() {
-		return max(expected, retry.MinFailoverTimeout)
+		return a.progressTime.Add(max(t.expected, retry.MinFailoverTimeout)), true
 	}
-	return max(failoverFactor*expected, retry.MinFailoverTimeout) << a.request.timeoutCount
+	expiryTime = a.progressTime.Add(max(failoverFactor*t.expected, retry.MinFailoverTimeout) << a.request.timeoutCount)
+	for signer := range (a.getSilentSigners() & m.GetSilentMembers(0)).All() {
+		silentTime := min(m.now.Sub(m.peers[signer].silentSince), m.now.Sub(a.progressTime))
+		if earlier := m.now.Add(max(t.hedgeDelay, retry.MinFailoverTimeout) - silentTime); !earlier.After(expiryTime) {
+			expiryTime, isExplained = earlier, true
+		}
+	}
+	return expiryTime, isExplained
 }
 
 func (m *Machine) expireAttempt(a *attempt) {
-	if !a.hasMissingRound() {
+	if _, isExplained := m.getExpiryTime(a); !isExplained {
 		a.request.timeoutCount++
 	}
 	m.failures.addFailure(a.signers, m.getFailurePeriod(a), m.now)

@@ -269,6 +269,22 @@ func TestSlowSignersGetLongerTimeouts(t *testing.T) {
 	require.Len(t, f.prepares, 4)
 }
 
+// The client has no estimate yet, and redials have used its hedges. Each attempt finds one more stopped member.
+func TestRequestWithoutHedgesPassesThreeStoppedMembers(t *testing.T) {
+	f := newFixture()
+	f.estimates[keyid.Ed25519], f.stopped = estimate{}, seat.NewSet(0, 4, 5)
+	f.setRoundTrip(seat.NewSet(5), 2*testRoundTrip)
+	f.setRoundTrip(seat.NewSet(6), 3*testRoundTrip)
+	for f.config.Budget.TakeHedge() {
+	}
+	startTime := f.now
+	for a := f.startRequest(keyid.Ed25519); a.Signers&f.stopped != 0; a = f.getLastAttempt() {
+		f.sendReplies(a, a.Signers&^f.stopped, wire.Message{Status: wire.StatusSigned})
+		f.advanceTime(time.Millisecond)
+		require.Less(t, f.now.Sub(startTime), RequestTimeout/3)
+	}
+}
+
 func TestAttemptsSurviveAPauseOfTheQuorum(t *testing.T) {
 	f := newFixture()
 	f.stopped = seat.Full

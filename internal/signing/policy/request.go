@@ -29,7 +29,7 @@ type request struct {
 	heapIndex                     int
 	// attempts is in order of creation.
 	attempts []*attempt
-	// timeoutCount counts the attempts that timed out without a report of a missing round.
+	// timeoutCount counts the attempts that timed out without an explanation.
 	timeoutCount int
 	// setFailureCount counts those that aborted or gave an invalid signature.
 	setFailureCount int
@@ -186,7 +186,8 @@ func (m *Machine) superviseAttempts(r *request) (running []*attempt, delay time.
 			}
 			m.recordMiss(a)
 		}
-		remaining := a.progressTime.Add(m.getTimeout(a)).Sub(m.now)
+		expiryTime, _ := m.getExpiryTime(a)
+		remaining := expiryTime.Sub(m.now)
 		if remaining <= 0 && len(running) > 1 {
 			m.expireAttempt(a)
 			running = running[:len(running)-1]
