@@ -1,5 +1,7 @@
 # Hedging, partitions and overload
 
+[signing-policy.md](signing-policy.md) has the present rules, which replace some of these.
+
 ## Problem
 
 A signature waits for the slowest of its 4 signers. A paused or cut-off one says nothing, so the

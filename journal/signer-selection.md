@@ -1,5 +1,7 @@
 # Choosing signers by their tail latency
 
+[signing-policy.md](signing-policy.md) has the present rules, which replace some of these.
+
 ## Problem
 
 A signature waits for the slowest of 4 signers. On round trips recorded between machines, the best 4 of 7 had a p50/p99 of 2.9/8.4 ms, and

@@ -1,5 +1,7 @@
 # Overload in the simulator
 
+[signing-policy.md](signing-policy.md) has the present rules, which replace some of these.
+
 ## Problem
 
 At 51e2c67 a pause of 1.5 s stopped signing for good, and 100,000 seeds had not seen it: work took no simulated time, so
