@@ -6,3 +6,109 @@ belong to the commit that recorded them. Current figures are in `docs/performanc
 Figures marked "design study" come from prototypes and models that preceded this repository (one core of
 a shared AMD EPYC host, Go 1.26.8, runs varying by up to 1.7 times). Models wrote this code and did the
 reviews recorded here. None of those reviews is an audit.
+
+## Signing
+
+- [Schnorr signing protocol and its coordinator](signing-protocol.md)
+- [FROST3 against commit-reveal](commit-reveal.md)
+- [The SDK as coordinator](sdk-coordinator.md)
+- [One passive signing policy](signing-policy.md)
+- [Choosing signers by their tail latency](signer-selection.md)
+- [Hedging, partitions and overload](hedging.md)
+- [Admission: credits that signers grant](admission.md)
+- [The member path](member-path.md)
+- [The CPU time of a Schnorr signature](schnorr-cost.md)
+- [Curve arithmetic](curve-arithmetic.md)
+- [Wake-ups at a group's share of the peak](wake-ups.md)
+- [Size of the signing plane](signing-plane-size.md)
+
+## ECDSA
+
+- [Threshold ECDSA](ecdsa.md)
+- [The VOLE with digits](vole.md)
+- [Cheaper base OTs](base-ot.md)
+- [ECDSA in 3 message delays, and the cost around its rounds](ecdsa-tickets.md)
+- [ECDSA's tail under faults, and the VOLE pool](ecdsa-tail.md)
+- [ECDSA across a long round trip](long-round-trips.md)
+
+## Refresh and theft
+
+- [Refresh scheme](refresh-scheme.md)
+- [Key generation](key-generation.md)
+- [Keeping the refresh interval under faults](refresh-under-faults.md)
+- [A requested refresh that heals](healing.md)
+- [The window of a stolen member key](member-key-window.md)
+- [Leaks in the exchange](exchange-leaks.md)
+
+## Log and recovery
+
+- [Certificates, entries and the refresh record](certified-log.md)
+- [The rules of old log formats](old-log-formats.md)
+- [When a started member may act on its disk](start-up-rule.md)
+- [How a member with an empty or old disk returns](rejoin.md)
+- [Recovery orders that may be wrong](recovery-orders.md)
+- [Measuring absence](absence.md)
+- [The cost of catching up](catch-up-cost.md)
+- [What the control plane costs](control-plane-cost.md)
+- [Splitting the member](member-split.md)
+
+## Storage and network
+
+- [Storage and erasure](storage.md)
+- [Erasing deleted keys, overwritten blocks and copies in memory](erasure.md)
+- [Transport between members](transport.md)
+- [Limits on unauthenticated connections](connection-limits.md)
+
+## API and SDKs
+
+- [Authorization, and what a client believes](authorization.md)
+- [Final errors of changes](final-errors.md)
+- [Placement of created keys](key-placement.md)
+- [Labels, request IDs and owners that lost money](wallet-names.md)
+- [Owner types and proof of possession](owners.md)
+- [Passkeys, owner sets and recovery](passkeys-and-recovery.md)
+- [A new client's first key](roster-proof.md)
+- [The agent](agent.md)
+- [The TypeScript SDK on the agent](typescript-on-agent.md)
+- [The TypeScript SDK and the chain tests](typescript-sdk.md)
+- [Overload in the TypeScript SDK](typescript-overload.md)
+- [SDK arguments, HTTP/2 sessions and one retry table](typescript-input-and-sessions.md)
+
+## Operations
+
+- [Provisioning and local clusters](provisioning.md)
+- [Operator orders](orders.md)
+- [Orders by m of n operators](operator-quorum.md)
+- [Binding operators to their cluster, and revocations beside orders](cluster-binding.md)
+- [Dashboard, alerts and releases](operations.md)
+- [What the operator is told: hung disks and the audit log](audit-log-changes.md)
+
+## Tests
+
+- [The simulator](simulator.md)
+- [Overload in the simulator](simulator-load.md)
+- [A thief in the random seeds](thief.md)
+- [Fault coverage](fault-coverage.md)
+- [Independent check of the promises](independent-check.md)
+- [Faults on separate machines](machine-faults.md)
+- [Load generator and history checker](load-generator.md)
+- [Changes to fault tests](test-changes.md)
+
+## Measurements
+
+- [Goals, peers and placement](goals-and-placement.md)
+- [The baseline](baseline.md)
+- [280 nodes on one machine](one-machine.md)
+- [Measuring the fleet on separate machines](fleet-measurement.md)
+- [Measuring against the first release](release-measurement.md)
+
+## Model reviews
+
+- [Review of the control plane](control-plane-review.md)
+- [Second review of the control plane](control-plane-review-2.md)
+- [Review of threshold ECDSA and of the client as coordinator](ecdsa-review.md)
+- [Review of the VOLE, the OTs and the tickets](ecdsa-review-vole-1.md)
+- [Second review of the VOLE, the OTs and the tickets](ecdsa-review-vole-2.md)
+- [Two model reviews of the VOLEs from helpers](ecdsa-review-helpers.md)
+- [Review of layout, names and documentation](style-review.md)
+- [A first use, from the docs alone](new-user-trial.md)
