@@ -34,11 +34,8 @@ func GetWireVersion() string {
 	return fmt.Sprintf("%d.%d.%d", transport.ProtocolVersion, member.WireFormat, wire.Version)
 }
 
-func (s *Server) serveStatus(ctx context.Context, _ *auth.Request) (*dilmunv1.GetStatusResponse, error) {
-	status, err := s.config.Backend.GetStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (s *Server) serveStatus(context.Context, *auth.Request) (*dilmunv1.GetStatusResponse, error) {
+	status := s.config.Backend.GetStatus()
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		return nil, err
@@ -128,7 +125,7 @@ func (s clusterService) ProveRoster(ctx context.Context, message *dilmunv1.Prove
 	return &dilmunv1.ProveRosterResponse{Part: codec.Marshal(part)}, nil
 }
 
-func (s clusterService) Probe(ctx context.Context, message *dilmunv1.ProbeRequest) (*dilmunv1.ProbeResponse, error) {
+func (s clusterService) Probe(_ context.Context, message *dilmunv1.ProbeRequest) (*dilmunv1.ProbeResponse, error) {
 	// The order matters: a member that starts serving in between has loaded its keys.
 	response := &dilmunv1.ProbeResponse{IsServing: s.config.Ring.IsServing()}
 	if message.GetKeyId() != "" {
@@ -139,7 +136,8 @@ func (s clusterService) Probe(ctx context.Context, message *dilmunv1.ProbeReques
 		response.IsServing = s.config.Ring.HasAllKeys()
 		_, err = s.config.Ring.FindKey(id)
 		response.HasKey = err == nil
-	} else if status, err := s.config.Backend.GetStatus(ctx); err == nil {
+	} else {
+		status := s.config.Backend.GetStatus()
 		// The SDKs must keep avoiding a member on the smaller side of a partition.
 		reachable := seat.Full.Filter(func(index seat.Index) bool { return status.Seats[index].State != member.StateUnreachable })
 		response.IsServing = response.IsServing && reachable.GetSize() >= seat.Threshold

@@ -35,8 +35,8 @@ func (s placementService) DecideStep(ctx context.Context, message *dilmunv1.Deci
 	})
 }
 
-func (s placementService) GetCapacity(ctx context.Context, _ *dilmunv1.GetCapacityRequest) (*dilmunv1.GetCapacityResponse, error) {
-	return s.placement.GetCapacity(ctx), nil
+func (s placementService) GetCapacity(context.Context, *dilmunv1.GetCapacityRequest) (*dilmunv1.GetCapacityResponse, error) {
+	return s.placement.GetCapacity(), nil
 }
 
 func (s placementService) ListFormat1Creations(ctx context.Context, message *dilmunv1.ListFormat1CreationsRequest) (*dilmunv1.ListFormat1CreationsResponse, error) {

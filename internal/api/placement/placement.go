@@ -25,8 +25,8 @@ import (
 type Backend interface {
 	// GetTopology returns the newest topology without blocking.
 	GetTopology() *topology.Signed
-	// GetStatus returns a snapshot of the member.
-	GetStatus(ctx context.Context) (member.Status, error)
+	// GetStatus returns a snapshot of the member without blocking.
+	GetStatus() member.Status
 	// Submit runs a change, or one step of a creation, through the group's log. The reply's Err is the error.
 	Submit(ctx context.Context, request *auth.Request) (member.Reply, error)
 	// ListFormat1Creations is member.Member.ListFormat1Creations.

@@ -80,11 +80,8 @@ func canAssign(capacity *dilmunv1.GetCapacityResponse, keyCurve curve.ID, keyCou
 }
 
 // GetCapacity returns this member's view of its group.
-func (s *Service) GetCapacity(ctx context.Context) *dilmunv1.GetCapacityResponse {
-	status, err := s.config.Backend.GetStatus(ctx)
-	if err != nil {
-		return &dilmunv1.GetCapacityResponse{}
-	}
+func (s *Service) GetCapacity() *dilmunv1.GetCapacityResponse {
+	status := s.config.Backend.GetStatus()
 	isAbsent := func(view member.SeatStatus) bool {
 		return view.State != member.StateCurrent && view.State != member.StateCatchingUp && view.State != member.StateRepairing
 	}
@@ -97,7 +94,7 @@ func (s *Service) GetCapacity(ctx context.Context) *dilmunv1.GetCapacityResponse
 // findCapacity returns nil for another group of which fewer than 4 members serve.
 func (s *Service) findCapacity(ctx context.Context, group uint16) *dilmunv1.GetCapacityResponse {
 	if group == s.config.Group {
-		return s.GetCapacity(ctx)
+		return s.GetCapacity()
 	}
 	// The only error is the end of ctx, which the step reports.
 	capacity, _ := findCachedValue[*dilmunv1.GetCapacityResponse](&s.capacities, group).getValue(ctx, capacityMaxAge,

@@ -140,7 +140,7 @@ func (n *Node) ListFormat1Creations(context.Context) ([]groupstate.Format1Creati
 }
 
 // GetStatus implements apiserver.Backend.
-func (n *Node) GetStatus(context.Context) (member.Status, error) {
+func (n *Node) GetStatus() member.Status {
 	status := n.group.getStatus()
 	for i := range status.Seats {
 		status.Seats[i].State = member.StateCurrent
@@ -148,7 +148,7 @@ func (n *Node) GetStatus(context.Context) (member.Status, error) {
 	if alter := n.getFaults().AlterStatus; alter != nil {
 		alter(&status)
 	}
-	return status, nil
+	return status
 }
 
 // ListRosterLinks implements apiserver.Backend. It returns at most 2 links, so that clients need several pages.
