@@ -135,11 +135,18 @@ func generatePrivateKey() (*ecdsa.PrivateKey, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	keyPEM, err := EncodePrivateKey(key)
+	return key, keyPEM, err
+}
+
+// EncodePrivateKey returns key in PKCS #8 and PEM. The caller clears the result.
+func EncodePrivateKey(key any) ([]byte, error) {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return key, encodePEM(privateKeyBlock, der), nil
+	defer clear(der)
+	return encodePEM(privateKeyBlock, der), nil
 }
 
 func encodePEM(blockType string, der []byte) []byte {

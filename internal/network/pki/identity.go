@@ -31,12 +31,10 @@ func LoadKeyPair(certificatePEM []byte, keyPath string) (tls.Certificate, error)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	der, err := x509.MarshalPKCS8PrivateKey(key)
+	keyPEM, err := EncodePrivateKey(key)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	defer clear(der)
-	keyPEM := encodePEM(privateKeyBlock, der)
 	defer clear(keyPEM)
 	return tls.X509KeyPair(certificatePEM, keyPEM)
 }

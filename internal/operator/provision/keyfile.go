@@ -2,10 +2,9 @@ package provision
 
 import (
 	"crypto/ed25519"
-	"crypto/x509"
-	"encoding/pem"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
 
 // CreateKeyFile writes a new Ed25519 key in PKCS #8. It replaces a file at path.
@@ -15,12 +14,10 @@ func CreateKeyFile(path string) (roster.Key, error) {
 		return roster.Key{}, err
 	}
 	defer clear(key)
-	der, err := x509.MarshalPKCS8PrivateKey(key)
+	text, err := pki.EncodePrivateKey(key)
 	if err != nil {
 		return roster.Key{}, err
 	}
-	defer clear(der)
-	text := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
 	defer clear(text)
 	return roster.GetPublicKey(key), writeFile(path, text, secretMode)
 }

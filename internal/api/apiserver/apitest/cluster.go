@@ -7,9 +7,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"net"
@@ -76,9 +74,9 @@ func StartCluster(t testing.TB, groupCount int) *Cluster {
 	c.newest.Settings.ShardSize = ShardSize
 	c.writeFile("topology.json", c.AddGroups(groupCount).Document)
 
-	keyDER, err := x509.MarshalPKCS8PrivateKey(DeriveKey(CredentialID))
+	keyPEM, err := pki.EncodePrivateKey(DeriveKey(CredentialID))
 	require.NoError(t, err)
-	c.writeFile("credential.pem", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}))
+	c.writeFile("credential.pem", keyPEM)
 	profile, err := json.Marshal(client.Profile{
 		Format: client.ProfileFormat, CACertificateFile: "ca.pem", TopologyFile: "topology.json",
 		OperatorPublicKey: fmt.Sprintf("%x", operatorKey.Public()), CredentialID: CredentialID, CredentialKeyFile: "credential.pem",
