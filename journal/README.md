@@ -21,6 +21,7 @@ reviews recorded here. None of those reviews is an audit.
 - [Curve arithmetic](curve-arithmetic.md)
 - [Wake-ups at a group's share of the peak](wake-ups.md)
 - [Size of the signing plane](signing-plane-size.md)
+- [Size of the source](source-size.md)
 
 ## ECDSA
 
