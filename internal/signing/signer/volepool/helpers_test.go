@@ -336,3 +336,21 @@ func TestIdleGroupSendsNothingToAnAbsentMember(t *testing.T) {
 	g.Killed = 0
 	g.AdvanceTime(time.Minute)
 }
+
+func TestFrequentRefreshesShareOneRenewal(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	batchCount := 0
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if isPairMessage(e, assisted.KindPairSeed) {
+			batchCount++
+		}
+		return true
+	}
+	for range 12 {
+		g.RefreshShard(keyid.ECDSA, seat.Full)
+		g.AdvanceTime(500 * time.Millisecond)
+	}
+	g.AdvanceTime(renewalInterval)
+	require.LessOrEqual(t, batchCount, 4*42)
+	require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
+}

@@ -65,6 +65,9 @@ type Pool struct {
 	// the highest of those among shards with ECDSA keys.
 	shardGenerations                     map[uint32]uint64
 	activeGeneration, requiredGeneration uint64
+	// renewedGeneration is the requiredGeneration for which sweeps keep VOLEs.
+	renewedGeneration uint64
+	renewalLimiter    *rate.Limiter
 
 	sessions    decayingCount
 	lastUseTime time.Time
@@ -76,7 +79,7 @@ type Pool struct {
 
 // New returns an empty Pool.
 func New(host *signer.Signer) *Pool {
-	p := &Pool{host: host, shardGenerations: map[uint32]uint64{}}
+	p := &Pool{host: host, shardGenerations: map[uint32]uint64{}, renewalLimiter: rate.NewLimiter(rate.Every(renewalInterval), 4)}
 	for peer := range p.links {
 		p.links[peer] = pairLink{
 			ownIncarnation:   wire.GenerateID(),

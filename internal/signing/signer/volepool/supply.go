@@ -33,6 +33,9 @@ const (
 	// per sweepInterval, which leaves CPU time for signing.
 	sweepDelay    = 200 * time.Millisecond
 	sweepInterval = 40 * time.Millisecond
+	// New VOLEs for all pairs cost as much as a refresh. So beyond a burst, sweeps follow the refreshes
+	// once per renewalInterval, and sessions for the few shards that were refreshed since then wait.
+	renewalInterval = 10 * time.Second
 )
 
 // decayingCount counts events with a weight that decays exponentially.
@@ -217,7 +220,7 @@ func (p *Pool) runSweepStep() {
 		p.maintainLinkLocked((p.host.Seat + p.sweepOffset) % seat.Count)
 		if p.sweepStepCount--; p.sweepStepCount > 0 {
 			p.host.Scheduler.AfterFunc(sweepInterval, p.runSweepStep)
-		} else if !p.isIdleLocked() && p.getPeers().Filter(p.needsOTLocked) != 0 {
+		} else if p.renewedGeneration < p.requiredGeneration || !p.isIdleLocked() && p.getPeers().Filter(p.needsOTLocked) != 0 {
 			p.repeatSweepLocked(exchangeTimeout)
 		} else if p.getOwnReserveSizeLocked() > 0 || slices.ContainsFunc(p.links[:], func(link pairLink) bool { return link.peerReserveSize > 0 }) {
 			p.repeatSweepLocked(reservePeriod / 16)
@@ -238,17 +241,21 @@ func (p *Pool) isIdleLocked() bool { return p.getTime().Sub(p.lastUseTime) > res
 // maintainLinkLocked does the work that no session waits for: it keeps VOLEs for every shard,
 // and either the reserve or, so that its end delays nothing, an OT setup.
 func (p *Pool) maintainLinkLocked(peer seat.Index) {
+	if p.renewedGeneration < p.requiredGeneration && p.renewalLimiter.AllowN(p.getTime(), 1) {
+		p.renewedGeneration = p.requiredGeneration
+		p.scheduleSweepLocked(sweepDelay)
+	}
 	if p.unreachable.Has(peer) {
 		p.sendMessageLocked(peer, kindHello, exchangeName{}, nil)
 		return
 	}
 	link := &p.links[peer]
-	count := link.received.countVOLEs(p.requiredGeneration)
+	count := link.received.countVOLEs(p.renewedGeneration)
 	size, targetSize := p.measureReserveLocked(peer)
 	if count < minBatchSize/2 || size < targetSize || !link.helperFailureTime.IsZero() {
 		p.requestBatchLocked(peer)
 	}
 	if p.needsOTLocked(peer) && !p.isIdleLocked() {
-		p.requestOTLocked(peer, p.requiredGeneration, minDepth-count, minDepth)
+		p.requestOTLocked(peer, p.renewedGeneration, minDepth-count, minDepth)
 	}
 }
