@@ -1,0 +1,107 @@
+# VOLEs from the other five members
+
+## Problem
+
+At 5de5922, OT took 38% of an ECDSA signature's CPU time and 90% of its bytes, and ECDSA sent 97% of a fleet's bytes. While all 7 members are up, 3 corrupt ones are a minority, so the other
+five can make a pair's VOLEs. [docs/ecdsa.md](../docs/ecdsa.md#voles-from-helpers) has the protocol, its nine rules and the argument. A design study's prototype, without most rules, took 12 VOLEs from 2.15 to 0.075 ms.
+
+## Roofline
+
+| per signature, Zen 5 with AVX-512 | ms | kB |
+| --- | --- | --- |
+| curve arithmetic of the signers | 1.3 | |
+| 12 VOLEs from helpers, with their share of 11 key exchanges per 512 | 0.11 | 4.0 |
+| 24 messages: openings, starts, replies and framing | 0.3 | 12.4 |
+| sum | 1.7 | 16.4 |
+
+The reserve adds up to 3 times the second row while it grows, and about once that row for its renewal.
+
+## Departures from the design study
+
+| the study | built | reason |
+| --- | --- | --- |
+| A lasting channel with a hash ratchet | X25519 for each batch and link | A ratchet does not heal after a copy, and needs state for loss and restarts. The exchanges cost 2 message delays, and 45% of a full batch's CPU time. |
+| Masks bound to the hash of R's request | Masks from the helper's one-time key | A second reply is then impossible, and the 5 hashes go. |
+| Endpoints agree on a log index, and helpers refuse stale ones | Each endpoint's own generation | A batch lasts 1 s, so it lies in one window. If S began before a refresh, it tells R. |
+| A refresh erases waiting seeds | Only the timer of 1 s does | Refreshes that follow each other within 3 round trips would prevent every batch. |
+| The coordinator asks for OT in the retry | R tells all 6 peers to pause | It also covers other coordinators. One poisoned batch costs one attempt. |
+| Gadget seeds in the VOLE's name | A third OT message | Both sources then give the same halves, which outlive their setup. S stores 160 bytes instead of 7 kB. |
+
+Finished VOLEs serve other shards after a refresh, so prepared setups and the leader's wait for them are deleted. So are reverse setups, which saved an estimated 4 ms per pair and refresh.
+**The cost:** for up to 0.5 s after a shard's refresh, or 11 s if refreshes are frequent, its requests can wait 6 message delays more. `volepool` did not shrink: it had 1,269 lines, and has about 1,700.
+
+## Model reviews
+
+[ecdsa-review-helpers.md](ecdsa-review-helpers.md) has both. The first attacked the argument before any code existed, and found 7 gaps but no attack. The second attacked the code, and found no leak but 6 faults of availability. All are fixed.
+
+## Failures
+
+| failure | resolution |
+| --- | --- |
+| Any gap in an OT setup's messages ended it. The simulator reorders, so 4 members built 1,000 setups per second and signed nothing; about 300 of 1,100 requests were refused. | An early message waits 100 ms. 23 are refused, and 37 were before this work. |
+| A member ignored messages with its peer's former incarnation. One late or altered message then blocked the pair for good. | Every change erases the link. |
+| A member's own failed invitations used up the peer's rate limit. | They are charged apart. |
+| Batches followed the reserve's shortfall, so a new group made about 460 small ones in 13 s, with 20% of its CPU time. | A short reserve gets full batches. |
+| After 30 minutes R erased a token's VOLE that S still had, and the attempt failed between honest signers. | Both keep it equally long. |
+| Members outside the coordinators' usual set built no reserve before the next refresh. | A peer's rising demand starts a sweep. |
+
+## Results
+
+`scripts/benchmark/ecdsa.sh`, with 7 nodes on 6 cores of a Zen 3 machine without AVX-512, and 40 clients on 2 more. Four such groups ran at once. The versions alternated, for 10 s after a warm-up of 4 s.
+Cells are the nodes' ms per signature. These two series had a quiet host, and precede the change that runs a lightly loaded node on one processor.
+
+| row | 5de5922 | ff59cd3: the helpers | ratio | 5de5922 | 0ec723f: after the review | ratio | target |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 150/s | 10.3, 9.3, 9.6 | 6.0, 5.6, 5.6 | 0.59 | 8.9, 9.1, 9.3 | 5.7, 5.6, 5.6 | 0.62 | 0.5, missed |
+| 900/s | 7.2, 6.6, 6.4 | 4.6, 4.4, 4.2 | 0.67 | 6.3, 6.4, 6.6 | 4.4, 4.1, 4.1 | 0.65 | 0.5, missed |
+| 1,600/s, then 1,700/s | 7.7, 7.4, 6.6 | 3.7, 3.7, 3.6 | 0.50 | 6.4, 5.8, 6.0 | 3.3, 3.4, 3.4 | 0.57 | 0.5, missed in one series |
+| refused of 16,000, then 17,000 | 6,599 to 8,057 | 334, 0, 0 | | 6,447 to 7,343 | 0, 18, 27 | | twice the rate; about 1.7 times |
+| portable build, 150/s | 19.7, 19.3, 19.1 | 5.8, 5.4, 5.4 | 0.28 | | | | 0.5, met |
+| portable build, 350/s | 16.8, 16.4, 16.0 | 5.5, 5.0, 4.7 | 0.30 | | | | 0.5, met |
+| 4 members, 150/s | 9.4, 8.6, 8.7 | 9.2, 8.9, 8.6 | 1.02 | 8.3, 8.4, 8.5 | 8.5, 8.1, 8.5 | 1.00 | 0.9, missed |
+| 4 members, 700/s | 7.8, 7.6, 7.4 | 7.6, 7.6, 7.4 | 1.01 | 7.4, 6.7, 7.3 | 7.0, 7.1, 7.2 | 0.97 | 0.9, missed; none refused |
+| kB at 150/s | 266, 262, 262 | 26.6, 26.4, 27.2 | 0.10 | 262, 258, 260 | 27.0, 26.4, 26.8 | 0.10 | 25, missed while the reserve grows |
+| paced refresh, ms per key | | | | 0.50, 0.50, 0.46 | 0.49, 0.46, 0.47 | 0.95 | 0.2, missed |
+
+At 900/s the p99 fell from 111 to 162 ms to 14 to 20 ms. Check 7 is now a third of the profile, and the helpers 13% while the reserve grows.
+
+**Wrong guess:** a refresh would become cheap without setups. But 42 small batches take about 1,500 X25519 operations and 1,600 messages. Refreshes now share one renewal per 10 s.
+A third series has that change and the single processor, but its host was contended, so its ratios are weak: the refresh took 0.41, 0.36 and 0.42 ms per key against 0.78, 0.66 and 0.52,
+and a signature at 150/s took 5.1, 4.8 and 6.4 ms against 11.2, 12.8 and 9.7. With 4 members at 700/s it refused 818, 0 and 771 requests, against 214, 0 and 0.
+
+### A member is away for 5 minutes
+
+One run each at 150/s with 75,000 keys, on a busy Zen 5. The share of signatures without OT was not counted; it is at most that of the VOLEs.
+
+| version | load before | kB with 7; with 6 members | VOLEs from helpers | resident size | refused |
+| --- | --- | --- | --- | --- | --- |
+| ff59cd3 | 5 minutes | 22.0; 50.1 | 83% | 152 MB | 0 |
+| with reserves on all members, outside Go's heap | 12 minutes | 20.6; 28.3 | 93% | 145 MB | 0 |
+
+The reserve follows the use of the last 5 minutes, so it needs about 12 minutes of load to reach its size. A faster rise would double the bytes of a group's first minutes. The two changes and the longer load were not measured apart.
+An hour with 4 members, the CPU time with a faulty helper, and the fleet's rows were not measured.
+
+## The fleet's tail
+
+On the fleet, from 250 signatures/s per group, seconds with a p99 of 80 to 140 ms alternated with seconds of 40 ms. **That was not reproduced, and its cause is not known.** All runs are of 5de5922 at 400/s.
+
+| run | p99 per second, ms | waits for a VOLE |
+| --- | --- | --- |
+| real processes on loopback, 1 and 40 clients | 9 to 12; 2 to 6 | 0 |
+| virtual time, 40 clients, one-way delay 4 ms plus an exponential 3 ms, and 16 ms more for 0.6% | 30 to 71 | 0 after the first second |
+| the same without stall reports, whose effect lasted 2 s | 30 to 67 | 0 after the first second |
+| a delay of 2 plus 2 ms, and 25 Mbit/s per connection | 128 to 171 for 4 s, then falling to 44 | 1,687 per second, falling to 16 |
+
+**Wrong guess:** the 2 s of a broken link would give the period. Only a slow connection gave the fleet's figures: one pair needs up to 57 Mbit/s, with 24 VOLEs in flight. Helpers send a fiftieth of that, so a healthy group no longer has this cause.
+
+## Faults of availability
+
+| fault at 5de5922 | resolution |
+| --- | --- |
+| A stall report named only peers that had sent nothing, so one that omitted round 2 stayed unnamed. | It names the peers that the current round lacks, and the round. Without the round, a peer that is itself blocked would be blamed. |
+| An altered view named nobody. | It names the peer if the coordinator relayed all commitments. Otherwise a third signer can be the cause. |
+| A restart gave a peer 64 new guesses at Δ. | A start allows 4, and uptime earns the rest. Storing the count would give the signing plane a disk. |
+| An invitation of 30 bytes cost milliseconds, without a limit. | A budget per peer. |
+| A coordinator erased a setup by starting two signers on different shards. | A name that is too old erases nothing. |
+
+A wrong ψ cannot be attributed by any signer; only the coordinator's memory of failed sets helps.
