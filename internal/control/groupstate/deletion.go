@@ -43,12 +43,12 @@ func (s *State) trackDeletion(request *auth.Request) {
 
 // postponeLateDeletions leaves the whole delay for a cancellation if a request was applied
 // after its expiry, which old group time permits. It runs in a tick, before TickIndex advances.
-func (s *State) postponeLateDeletions() {
+func (s *State) postponeLateDeletions(latestMS int64) {
 	for _, key := range slices.Sorted(maps.Keys(s.RecentDeletions)) {
 		deletion := s.RecentDeletions[key]
 		slot := s.Shards[deletion.Shard].Slots[deletion.Slot]
-		if earliestMS := s.TimeMS + deletion.DelayMS; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS < earliestMS {
-			slot.DeleteAtMS = earliestMS
+		if endMS := latestMS + deletion.DelayMS; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS < endMS {
+			slot.DeleteAtMS = endMS
 			s.replaceSlot(deletion.Shard, int(deletion.Slot), slot)
 		}
 		// The reports name the previous tick, so their clocks were read after it.

@@ -56,17 +56,17 @@ func (s *State) replaceRecovery(number uint32, slotIndex int, recovery *keyring.
 
 // advanceRecoveries postpones recent recoveries as postponeLateDeletions does, and completes
 // those whose delay has ended. It runs in a tick, before TickIndex advances.
-func (s *State) advanceRecoveries() {
+func (s *State) advanceRecoveries(earliestMS, latestMS int64) {
 	for number, shard := range s.Shards {
 		for _, slotIndex := range slices.Sorted(maps.Keys(shard.Recoveries)) {
 			switch recovery := *shard.Recoveries[slotIndex]; {
 			case recovery.RecentIndex != 0:
-				recovery.RecoverAtMS = max(recovery.RecoverAtMS, s.TimeMS+recovery.DelayMS)
+				recovery.RecoverAtMS = max(recovery.RecoverAtMS, latestMS+recovery.DelayMS)
 				if recovery.RecentIndex <= s.TickIndex {
 					recovery.RecentIndex = 0
 				}
 				s.replaceRecovery(uint32(number), slotIndex, &recovery)
-			case recovery.RecoverAtMS <= s.TimeMS:
+			case recovery.RecoverAtMS <= earliestMS:
 				slot := shard.Slots[slotIndex]
 				slot.Owner = recovery.Owner
 				s.replaceSlot(uint32(number), slotIndex, slot)

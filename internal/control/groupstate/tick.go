@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -75,14 +76,12 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 			s.markBehind(i, s.TimeMS)
 			s.expireIfOverdue(&s.Seats[i])
 		}
-		s.postponeLateDeletions()
-		s.advanceRecoveries()
+		s.advanceDelays(clocks)
 		s.TickIndex, s.effects.HasTick = s.Index, true
 		// A group of the first release has no slot that was generated for the purpose.
 		for _, shard := range s.Shards {
 			s.reserveGroupKey(shard)
 		}
-		s.completeDeletions()
 		s.scheduleErasures()
 		s.forgetExpiredRequests()
 	}, nil
@@ -109,10 +108,24 @@ func (s *State) setTime(timeMS int64) {
 	}
 }
 
-func (s *State) completeDeletions() {
+// advanceDelays counts each delay from a clock that is not before an honest one, and ends it by a clock that is not
+// after one. Delays wait while the two are far apart, so that one corrupt clock cannot postpone them for good.
+func (s *State) advanceDelays(sortedClocks []int64) {
+	earliestMS, latestMS := sortedClocks[len(sortedClocks)-seat.Threshold], sortedClocks[seat.Threshold-1]
+	if s.isEntryBefore(3) {
+		earliestMS, latestMS = s.TimeMS, s.TimeMS
+	}
+	if uint64(latestMS-earliestMS) <= uint64(auth.MaxLifetime.Milliseconds()) {
+		s.postponeLateDeletions(latestMS)
+		s.advanceRecoveries(earliestMS, latestMS)
+		s.completeDeletions(earliestMS)
+	}
+}
+
+func (s *State) completeDeletions(earliestMS int64) {
 	for number, shard := range s.Shards {
 		for i := range shard.Slots {
-			if slot := shard.Slots[i]; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS <= s.TimeMS {
+			if slot := shard.Slots[i]; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS <= earliestMS {
 				slot.State = keyring.KeyDeleted
 				s.replaceSlot(uint32(number), i, slot)
 				s.recordDeletion(uint32(number), i)
