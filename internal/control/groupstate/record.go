@@ -310,6 +310,9 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 		}
 		shard.Epoch++
 		shard.RecordIndex, shard.UpdateKeys, shard.RefreshedAtMS, shard.Urgency = s.Index, updateKeys, getMedian(clocks), UrgencyNone
+		if !s.isEntryBefore(3) {
+			shard.Checksums = new(record.GetChecksums())
+		}
 		s.recordEntryTime(shard.RefreshedAtMS)
 		for absent := range (seat.Full &^ record.Plan.Participants).All() {
 			s.markBehind(absent, shard.RefreshedAtMS)

@@ -103,6 +103,8 @@ type Shard struct {
 	HasGroupKey bool `cbor:"25,keyasint,omitempty"`
 	// Recoveries is indexed by slot. It is shared with the key ring: replace it, never modify it.
 	Recoveries map[int]*keyring.Recovery `cbor:"26,keyasint,omitempty"`
+	// Checksums are those of the record that made this epoch, or nil if its format is before 3.
+	Checksums *[seat.Count][]byte `cbor:"27,keyasint,omitempty"`
 }
 
 func (shard *Shard) countFreeSlots() int {

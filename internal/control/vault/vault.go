@@ -89,15 +89,27 @@ func (v *Vault) Close() {
 	}
 }
 
-// readShard reads a shard file. A lost or damaged file marks an existing shard as missing.
+// readShard reads a shard file. A lost, damaged or foreign file marks an existing shard as missing.
 func (v *Vault) readShard(number uint32) (*shardstore.Shard, error) {
 	secrets, err := v.Shards.Load(number)
+	// Unless the log has its update key, a file of the current epoch may be from a discarded branch of the log.
+	if shard := v.State.GetShard(number); err == nil && shard != nil && secrets.Epoch == shard.Epoch && shard.Checksums != nil && !v.isRegistered(shard, secrets) {
+		if err = v.verifyShares(shard, *shard.Checksums, secrets); err != nil {
+			secrets.Erase()
+			secrets, err = nil, fmt.Errorf("%w: %w", shardstore.ErrCorrupt, err)
+		}
+	}
 	if err != nil && !isLost(err) {
 		v.Log.RecordError(err)
 	} else if err != nil && v.State.GetShard(number) != nil {
 		v.markMissing(number, err)
 	}
 	return secrets, err
+}
+
+// isRegistered reports whether the log has the update key of secrets. That key depends on every record.
+func (v *Vault) isRegistered(shard *groupstate.Shard, secrets *shardstore.Shard) bool {
+	return upke.PrivateKey(secrets.UpdateKey).GetPublicKey() == shard.UpdateKeys[v.Seat]
 }
 
 func isLost(err error) bool {
@@ -262,8 +274,7 @@ func (v *Vault) advanceShard(number uint32) {
 	}
 	defer secrets.Erase()
 	firstEpoch := secrets.Epoch
-	// The update key depends on every record, so it shows that the file has applied those of this log.
-	if shard := v.State.Shards[number]; firstEpoch == shard.Epoch && upke.PrivateKey(secrets.UpdateKey).GetPublicKey() == shard.UpdateKeys[v.Seat] {
+	if shard := v.State.Shards[number]; firstEpoch == shard.Epoch && v.isRegistered(shard, secrets) {
 		v.publishShard(number, secrets)
 		return
 	}
@@ -294,11 +305,16 @@ func (v *Vault) applyRecords(shard *groupstate.Shard, secrets *shardstore.Shard)
 		*secrets = shardstore.Shard{Epoch: secrets.Epoch + 1, Shares: shares, UpdateKey: nextKey}
 		clear(nextKey[:])
 	}
+	return v.verifyShares(shard, records[len(records)-1].GetChecksums(), secrets)
+}
+
+// verifyShares compares secrets with the checksums of the record that made their epoch.
+func (v *Vault) verifyShares(shard *groupstate.Shard, checksums [seat.Count][]byte, secrets *shardstore.Shard) error {
 	checksum, err := sharing.ComputeChecksum(shard.Curve, shard.DeriveWeights(), secrets.Shares)
 	if err != nil {
 		return err
 	}
-	expected, err := sharing.InterpolateChecksum(shard.Curve, records[len(records)-1].GetChecksums(), v.Seat)
+	expected, err := sharing.InterpolateChecksum(shard.Curve, checksums, v.Seat)
 	if err == nil && !bytes.Equal(checksum, expected) {
 		err = fmt.Errorf("the shares of epoch %d do not match their checksum", secrets.Epoch)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -112,4 +113,36 @@ func TestReplayedReplaceOrderIsNotCertifiedOnABranch(t *testing.T) {
 	h.WaitUntil(recoveryTimeout, "the replacement", func() bool { return h.GetCertifiedState().Roster.Serials[replaced.Seat] == 1 })
 	h.Topology = earlier
 	require.False(t, h.certifyOnBranch(cutOff, getSeats(early...), memberKeys, []groupstate.Command{order}), "the branch has the order")
+}
+
+// The member keeps its shard files from a branch that has another record for the same epoch, and rejoins.
+func TestShardFileOfADiscardedBranchIsRepaired(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	c.DisableChecker()
+	returning, others := c.Nodes[6], c.Nodes[:6]
+	c.AdvanceTime(time.Second)
+	var resets []func()
+	for _, node := range others {
+		resets = append(resets, node.SaveMachine())
+	}
+	epoch := returning.AdvanceEpoch(c.keyID)
+	c.AdvanceTime(time.Second)
+	returning.DeleteLogStore()
+	for _, reset := range resets {
+		reset()
+	}
+	startNodes(others...)
+	c.waitForLeader(others...)
+	demand := member.Message{RefreshDemand: &refresh.Demand{Shard: c.keyID.Shard, Epoch: epoch - 1}}
+	for _, sender := range others {
+		c.ForgeMessage(sender, c.waitForLeader(others...), getMemberKey(sender), demand)
+	}
+	c.WaitUntil(recoveryTimeout, "the second record", func() bool {
+		shard, err := others[0].ReadShard(c.keyID.Shard)
+		return err == nil && shard.Epoch == epoch
+	})
+	returning.Start()
+	c.WaitUntil(recoveryTimeout, "the rejoin", func() bool { return returning.GetState() == member.StateCurrent })
+	killNodes(c.Nodes[:3]...)
+	returning.RequireSignature(c.keyID)
 }
