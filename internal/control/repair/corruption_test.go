@@ -121,3 +121,17 @@ func TestHelpersOnTwoBranchesOfTheLogServeNoRepairTogether(t *testing.T) {
 	}
 	require.False(t, f.isPrivateKey(shares, seat.Full&^branchSeats), "1 corrupt member has rebuilt a key")
 }
+
+// Seats 0 and 1 shift slot 0 to another polynomial that has the same key, and the same shares at the other two helpers.
+func TestTwoCorruptHelpersGiveNoWrongShares(t *testing.T) {
+	f := newFixture(t, curve.Ed25519)
+	for corrupt := range seat.NewSet(0, 1).All() {
+		var share, offset curve.Scalar
+		shares, x := f.Members[corrupt].Shards[0].Shares, curve.GetX(corrupt)
+		require.NoError(t, share.Decode(curve.Ed25519, shares[:curve.ScalarSize]))
+		encoded := share.Add(&share, offset.SetUint64(curve.Ed25519, uint64(x*(x-curve.GetX(2))*(x-curve.GetX(3))))).Encode()
+		copy(shares, encoded[:])
+	}
+	_, err := f.runRepair(recipientSeat, helperSeats, seat.Full.Without(recipientSeat))
+	require.ErrorIs(t, err, sharing.ErrChecksumMismatch)
+}
