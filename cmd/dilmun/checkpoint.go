@@ -7,6 +7,7 @@ import (
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -37,7 +38,10 @@ func verifyCheckpoints(ctx context.Context, review *topology.Review) (movedCount
 		var causes []error
 		// Retired member keys can sign a second chain, so 4 members must have the last link.
 		for _, node := range router.ListMembers(group) {
-			previous, err := followRosterChain(ctx, node, scope, trusted, proposed)
+			previous, last, err := followRosterChain(ctx, node, scope, trusted, proposed.Version)
+			if err == nil && last != proposed {
+				err = fmt.Errorf("the proposed checkpoint is NOT roster version %d of the chain", last.Version)
+			}
 			if err != nil {
 				causes = append(causes, fmt.Errorf("node %d: %w", node.Number, err))
 			} else if trusted, confirmedCount = previous, confirmedCount+1; confirmedCount == seat.Threshold {
@@ -48,31 +52,40 @@ func verifyCheckpoints(ctx context.Context, review *topology.Review) (movedCount
 	})
 }
 
-// followRosterChain verifies the node's links from trusted to expected, and returns the roster before expected.
-func followRosterChain(ctx context.Context, node *routing.Node, scope roster.Scope, trusted, expected roster.Roster) (previous roster.Roster, err error) {
-	for trusted.Version < expected.Version {
+// fetchNewestRoster returns the newest roster that any of members proves, or else the group's checkpoint.
+func fetchNewestRoster(ctx context.Context, signed *topology.Signed, group uint16, members []client.NodeStatus) roster.Roster {
+	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, GetTopology: func() *topology.Signed { return signed }})
+	defer router.Close()
+	newest := signed.Groups[group].Checkpoint
+	for _, status := range members {
+		// After an error, the next member continues the chain.
+		_, newest, _ = followRosterChain(ctx, router.GetNode(status.Node), roster.Scope{ClusterID: signed.ClusterID, Group: group}, newest, status.RosterVersion)
+	}
+	return newest
+}
+
+// followRosterChain verifies the node's links from trusted to version. It returns the last two verified rosters, also with an error.
+func followRosterChain(ctx context.Context, node *routing.Node, scope roster.Scope, trusted roster.Roster, version uint64) (previous, last roster.Roster, err error) {
+	for trusted.Version < version {
 		callCtx, cancel := context.WithTimeout(ctx, rosterLinksTimeout)
 		response, err := node.Cluster.ListRosterLinks(callCtx, &dilmunv1.ListRosterLinksRequest{AfterVersion: trusted.Version})
 		if cancel(); err != nil {
-			return previous, err
+			return previous, trusted, err
 		}
 		links := response.GetLinks()
 		if len(links) == 0 {
-			return previous, fmt.Errorf("its roster chain ends at version %d, before version %d", trusted.Version, expected.Version)
+			return previous, trusted, fmt.Errorf("its roster chain ends at version %d, before version %d", trusted.Version, version)
 		}
-		for _, data := range links[:min(uint64(len(links)), expected.Version-trusted.Version)] {
+		for _, data := range links[:min(uint64(len(links)), version-trusted.Version)] {
 			var link roster.Link
 			if err := codec.Unmarshal(data, &link); err != nil {
-				return previous, err
+				return previous, trusted, err
 			}
-			previous = trusted
-			if trusted, err = trusted.FollowChain(scope, []roster.Link{link}); err != nil {
-				return previous, err
+			if _, err := trusted.FollowChain(scope, []roster.Link{link}); err != nil {
+				return previous, trusted, err
 			}
+			previous, trusted = trusted, link.Roster
 		}
 	}
-	if trusted != expected {
-		return previous, fmt.Errorf("the proposed checkpoint is NOT roster version %d of the chain", trusted.Version)
-	}
-	return previous, nil
+	return previous, trusted, nil
 }

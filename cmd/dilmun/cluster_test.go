@@ -106,3 +106,14 @@ func TestExpiredNodeIsFlaggedUntilReadmitted(t *testing.T) {
 	s.runCommand("node readmit 5")
 	s.waitForState(5, client.NodeCurrent)
 }
+
+func TestReplaceOrderNamesTheNewestRosterAlsoWithoutAQuorum(t *testing.T) {
+	s, cluster := startLocalCluster(t, "")
+	s.runCommand("key refresh %s", s.createKey("ed25519").KeyID)
+	s.runCommand("node replace 0")
+	killNodes(t, cluster, 1, 2, 3)
+	s.requireFailure("may still take effect", "node replace 1 --force")
+	_, signed := s.loadTopology()
+	require.Positive(t, signed.GetMember(0).Replacement.Roster.Version)
+	require.Equal(t, uint64(1), signed.GetMember(1).Replacement.Roster.Serials[0], "the second order's roster has the first replacement")
+}

@@ -98,23 +98,23 @@ func (c *nodeReplaceCommand) signOrder(ctx context.Context, session *operatorSes
 	if err == nil && !c.Force && !session.Manifest.IsEnrolled(request) {
 		err = c.checkShares(ctx, session)
 	}
-	if err == nil {
-		waiting, err = c.findWaitingMember(ctx, session)
-	}
 	if err != nil {
 		return waiting, err
 	}
-	if len(waiting.otherNodes) > 0 {
+	fleet, err := session.sdk.GetStatus(ctx)
+	if err != nil {
+		return waiting, err
+	}
+	members := fleet.Nodes[c.Node-c.Node%seat.Count:][:seat.Count]
+	if waiting = c.findWaitingMember(session, members); len(waiting.otherNodes) > 0 {
 		session.Confirmation.WaitingNodes = []int{waiting.node}
 	}
-	// Without a quorum the group may yet continue from an earlier roster, so the order names none.
-	var members client.Roster
-	if waiting.certifiedIndex == nil {
-		fetchContext, cancel := context.WithTimeout(ctx, replaceAnswerTimeout)
-		defer cancel()
-		members, _ = session.sdk.FetchRoster(fetchContext, c.Node/seat.Count) // It is zero after an error.
+	// The group continues from the log of a waiting member, which may lack a later roster.
+	if waiting.certifiedIndex != nil {
+		members = members[waiting.node%seat.Count:][:1]
 	}
-	return waiting, session.ReplaceNode(request, placement, c.Force, waiting.certifiedIndex, members)
+	group, _ := topology.LocateNode(c.Node)
+	return waiting, session.ReplaceNode(request, placement, c.Force, waiting.certifiedIndex, fetchNewestRoster(ctx, session.Topology, group, members))
 }
 
 // waitingMember is a member whose restart check only replacements can end. certifiedIndex is nil if there is none.
@@ -125,12 +125,7 @@ type waitingMember struct {
 	otherNodes []int
 }
 
-func (c *nodeReplaceCommand) findWaitingMember(ctx context.Context, session *operatorSession) (waiting waitingMember, err error) {
-	fleet, err := session.sdk.GetStatus(ctx)
-	if err != nil {
-		return waiting, err
-	}
-	members := fleet.Nodes[c.Node-c.Node%seat.Count:][:seat.Count]
+func (c *nodeReplaceCommand) findWaitingMember(session *operatorSession, members []client.NodeStatus) (waiting waitingMember) {
 	for _, status := range members {
 		isNamed := func(node int) bool {
 			return strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", node))
@@ -145,7 +140,7 @@ func (c *nodeReplaceCommand) findWaitingMember(ctx context.Context, session *ope
 			}
 		}
 	}
-	return waiting, nil
+	return waiting
 }
 
 // checkShares spares the group an order that would stop it. The group's leader protects the shares themselves.

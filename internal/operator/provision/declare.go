@@ -3,6 +3,7 @@ package provision
 import (
 	"fmt"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -24,13 +25,14 @@ func (o *Operator) DeclareLost(node int) error {
 
 // DeclareIntact states that the disk of each node was not restored before the start with the given boot ID.
 func (o *Operator) DeclareIntact(bootIDs map[int]topology.BootID) error {
-	return o.updateStarts(bootIDs, func(member *topology.Member, bootID topology.BootID) { member.IntactBootID = bootID })
+	return o.updateStarts(bootIDs, func(t *topology.Topology, node int) { t.GetMember(node).IntactBootID = bootIDs[node] })
 }
 
 // AdoptState lets each node, during the start with the given boot ID, adopt a state that no quorum has signed.
 func (o *Operator) AdoptState(state topology.StateID, bootIDs map[int]topology.BootID, allowsNoShares bool) error {
-	return o.updateStarts(bootIDs, func(member *topology.Member, bootID topology.BootID) {
-		member.Adoption = topology.Adoption{BootID: bootID, State: state, AllowsNoShares: allowsNoShares}
+	return o.updateStarts(bootIDs, func(t *topology.Topology, node int) {
+		t.GetMember(node).Adoption = topology.Adoption{BootID: bootIDs[node], State: state, AllowsNoShares: allowsNoShares}
+		limitReplacementRosters(t, node, roster.Roster{})
 	})
 }
 
@@ -42,13 +44,13 @@ func (o *Operator) ImportKeys(group uint16, order topology.KeyImport) error {
 	})
 }
 
-func (o *Operator) updateStarts(bootIDs map[int]topology.BootID, update func(*topology.Member, topology.BootID)) error {
+func (o *Operator) updateStarts(bootIDs map[int]topology.BootID, update func(t *topology.Topology, node int)) error {
 	return o.updateTopology(func(t *topology.Topology) error {
-		for node, bootID := range bootIDs {
+		for node := range bootIDs {
 			if err := o.ValidateMember(node); err != nil {
 				return err
 			}
-			update(t.GetMember(node), bootID)
+			update(t, node)
 		}
 		return nil
 	})

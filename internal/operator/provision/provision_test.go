@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -311,4 +312,28 @@ func TestAddCredentialLeavesNoKeyAfterAnError(t *testing.T) {
 	require.Equal(t, roster.GetPublicKey(key), operator.Topology.FindCredential("backend").PublicKey)
 	require.ErrorContains(t, operator.AddCredential(topology.Credential{ID: "second"}, directory), "name a new directory")
 	require.FileExists(t, filepath.Join(directory, credentialKeyName))
+}
+
+// A leader logs no topology whose pending replace order names a roster that its log has not had.
+func TestRecoveryOrdersLeaveNoReplaceOrderWithALostRoster(t *testing.T) {
+	operator, host := createEnrolledCluster(t)
+	replaceNode := func(node int, abandonedAfter *uint64, rosterVersion uint64) {
+		request, err := host.StageReplacement(operator.Manifest, node, InitOptions{})
+		require.NoError(t, err)
+		require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[node].Placement, false, abandonedAfter, roster.Roster{Version: rosterVersion}))
+	}
+	listVersions := func() (versions []uint64) {
+		for node := range 4 {
+			versions = append(versions, operator.Topology.GetMember(node).Replacement.Roster.Version)
+		}
+		return versions
+	}
+	replaceNode(0, nil, 3)
+	replaceNode(1, nil, 9)
+	replaceNode(2, nil, 8)
+	require.Equal(t, []uint64{3, 9, 8, 0}, listVersions())
+	replaceNode(2, new(uint64(100)), 5)
+	require.Equal(t, []uint64{3, 5, 5, 0}, listVersions())
+	require.NoError(t, operator.AdoptState(topology.StateID{Index: 1, Digest: strings.Repeat("1", 64)}, map[int]topology.BootID{6: 1}, false))
+	require.Equal(t, []uint64{0, 0, 0, 0}, listVersions())
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -15,16 +16,20 @@ func (m *Manifest) IsEnrolled(request Request) bool {
 // ReplaceNode orders that the machine which made request takes its seat, at placement.
 // Repeating it changes nothing. isForced lets the group skip its own check of the
 // remaining shares, but only for a node that was declared lost. abandonedAfter, unless it
-// is nil, is the certified index of the members whose restart check waits for the node. members is the group's roster, or zero.
+// is nil, is the certified index of the members whose restart check waits for the node. members is the roster that the group continues from.
 func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bool, abandonedAfter *uint64, members roster.Roster) error {
 	if err := o.validateRequest(request); err != nil {
 		return err
 	}
-	return o.updateMember(request.Node, func(member *topology.Member) error {
-		entry := &o.Manifest.Nodes[request.Node]
+	if err := o.ValidateMember(request.Node); err != nil {
+		return err
+	}
+	return o.updateTopology(func(t *topology.Topology) error {
+		member, entry := t.GetMember(request.Node), &o.Manifest.Nodes[request.Node]
 		abandonLog := func() {
 			if abandonedAfter != nil {
 				member.AbandonLog(*abandonedAfter)
+				limitReplacementRosters(t, request.Node, members)
 			}
 			entry.KeepsFormerDisks = member.IsLogAbandoned()
 		}
@@ -44,6 +49,16 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bo
 		abandonLog()
 		return o.moveMember(request.Node, member, placement)
 	})
+}
+
+// limitReplacementRosters makes no replace order in node's group name a roster after surviving. Such an order
+// would keep the topology out of a log that has lost that roster, and the recovery order with it.
+func limitReplacementRosters(t *topology.Topology, node int, surviving roster.Roster) {
+	for i := range seat.Count {
+		if order := &t.GetMember(node - node%seat.Count + i).Replacement; order.Roster.Version > surviving.Version {
+			order.Roster = surviving
+		}
+	}
 }
 
 // WithdrawReplacement gives a seat back to its former machine. It has no effect
