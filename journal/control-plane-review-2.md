@@ -30,16 +30,34 @@ Each scenario or repair test below failed before its fix. The first three rebuil
 A branch can still replay each seat's first rotation, so the window has three key lifetimes. Keys now last a twentieth of the interval.
 An eighteenth keeps the former sum, but at an interval of 1 hour the alert would precede the age at which the leader hurries.
 
+## Follow-up
+
+Another model tried to break the binding of replace orders, and fixed two of the open findings. A third reviewed these designs first. Each test failed before its fix.
+
+| finding | fix | test |
+| --- | --- | --- |
+| An order named no roster without 4 answers, or if it abandoned a log. By reading, it did not either if the chain from an old checkpoint took over 5 s to verify, and the 4 fastest answers could all be stale. | The command asks every member that answers, with a timeout per page. An abandonment names the waiting member's roster. | `TestReplaceOrderNamesTheNewestRosterAlsoWithoutAQuorum` |
+| A recovery order can continue from a log that lacks the roster of an earlier replace order. By reading, the leader then never logs that topology, and proposes nothing else. A confirmed order cannot be withdrawn. | An abandonment moves later rosters back to the waiting member's, and `adopt-state` removes them. An exemption in the members would have unbound all later orders too. | `TestRecoveryOrdersLeaveNoReplaceOrderWithALostRoster`, which checks the document alone |
+| The median of 4 to 6 reports can be one of 3 corrupt clocks, which ended a deletion or recovery at once. | A delay starts at the fourth lowest clock, and ends by the fourth highest. It waits while they are over 5 minutes apart; otherwise one clock among 4 could postpone it for years. A tolerance around the median was rejected: it shortens a delay by twice its size. | `TestThreeCorruptClocksShortenNoDelay` |
+| A member rejoined with a shard file from a discarded branch, reported `current`, and could not sign. | The state keeps the last record's checksums, at most 231 bytes per shard. A file is compared with them unless the log has its update key. Refusing every such file would discard a repaired share at a restart, and a digest in the file needs a new format. A shard is unchecked until its first record of format 3. | `TestShardFileOfADiscardedBranchIsRepaired` |
+
+An order survives rotations and a later checkpoint (`TestReplaceOrderOutlastsRotationsAndACheckpoint`). The design review asked about a report that a leader holds for days:
+a delay is fixed only by reports that name a tick after its request, so their clocks are later too.
+
+**The fork by 3 corrupt members stays.** We considered, on paper, applying at once only with 6 signatures, and a question that binds those who answer.
+One corrupt member and one that is down leave 5 signatures, which today end the wait. If a reported conflict then needs no proof, the corrupt member halts the log.
+If it needs one, that member can still delay every entry by 2 s, and the proof must carry entries. Either costs liveness under one corrupt member, and a partition still forks the log.
+
 ## Open
 
 | finding | evidence | what would close it |
 | --- | --- | --- |
-| A replace order that is made without 4 answers, or abandons a log, names no roster. Approvers are not shown whether it does. | Reading | Nothing cheap: such a group may continue from an earlier roster, and would then never take the order. |
+| A replace order that waits for approvals can be replayed to a member that was cut off meanwhile. After `adopt-state` the group's earlier orders name no roster. Approvers are not shown the roster. | Reading | Only a new approval: the member sees exactly what it would see if 3 peers were down and one were replaced. An expiry would void the orders that wait. A recovery must not depend on a roster that one corrupt member can supply. |
+| A corrupt leader can commit a withdrawn order of a discarded branch, which no member then signs. | Reading | Ignoring such an order in `ApplyEntry`, which would need the whole roster chain in the state. |
 | 3 corrupt members give each of two pairs of honest members a certificate of 5, without a partition. One slot went to two requests. All 4 raised `log_conflict`, and kept signing. | A throwaway variant of `runFork` | Applying at once only with 6 signatures was tried, and forks too: one member accepts a certificate of 4 first. A question that carries its certificate and binds those who answer was not built: the attacker chooses branches of different lengths, so it must carry the entries too, and the promise must survive a restart. Under a partition no quorum of 4 prevents it; keys that are tweaked by their request ID would make it harmless. |
 | A corrupt member freezes an honest seat with a key that was copied and replaced long before. With 3 corrupt members, the other 4 then cannot sign. | A throwaway scenario | Nothing known: after a full copy, the log cannot tell this from a member that returns to a stolen seat. |
-| 3 corrupt helpers, or 2 while another member is silent, can give a repaired member wrong shares, because one checksum may be ignored. It leaks nothing. | Reading | Requiring every checksum, which lets one member block repair. |
-| A shard file from a discarded branch is taken as current if its epoch has the same number. The second fix above covers the state, not that file. | Reading | Storing the record's digest in the file. |
-| The log's own flag of an expiry still follows fast clocks, and bars a rejoin until `node readmit`. Three corrupt clocks also shorten the delay of a deletion or recovery. | Reading | Reports that carry monotonic time. |
+| Corrupt helpers can give a repaired member wrong shares, if 3 of the 6 others are corrupt or silent. It leaks nothing. With the lost disk that is 4 failures, which no promise covers: 3 honest holders cannot repair either. | A throwaway test with 2 corrupt and 1 silent. `TestTwoCorruptHelpersGiveNoWrongShares` covers the bound. | No rule on checksums. The key and 6 answers are a code of distance 4, which corrects 1 error and detects 2; the present rule does both. A binding commitment to each member's shares would cost a curve operation per key in every refresh. |
+| The log's own flag of an expiry still follows fast clocks, and bars a rejoin until `node readmit`. | Reading | Reports that carry monotonic time. |
 
 ## What held
 

@@ -146,3 +146,18 @@ func TestShardFileOfADiscardedBranchIsRepaired(t *testing.T) {
 	killNodes(c.Nodes[:3]...)
 	returning.RequireSignature(c.keyID)
 }
+
+// The members delete the roster links before a checkpoint, which can move while an order is pending.
+func TestReplaceOrderOutlastsRotationsAndACheckpoint(t *testing.T) {
+	h := startTheft(t)
+	h.WaitUntil(time.Minute, "a rotation", func() bool { return h.GetCertifiedState().Roster.Version > 0 })
+	named := h.GetCertifiedState().Roster
+	h.WaitUntil(time.Minute, "rotations", func() bool { return h.GetCertifiedState().Roster.Version > named.Version+2 })
+	h.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = h.GetCertifiedState().Roster })
+	h.PushTopology(seat.Full)
+	h.AdvanceTime(pacedCycle)
+	h.ReplaceMachine(6).Kill()
+	h.UpdateTopology(func(next *topology.Topology) { next.GetMember(6).Replacement.Roster = named })
+	h.PushTopology(seat.Full)
+	h.WaitUntil(recoveryTimeout, "the replacement", func() bool { return h.GetCertifiedState().Roster.Serials[6] == 1 })
+}
