@@ -2,10 +2,10 @@ package apihandler
 
 import (
 	"net/http"
-	"runtime"
 
 	"golang.org/x/time/rate"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
@@ -16,7 +16,7 @@ const promptRefusalsPerCPU = 250
 // PaceRefusals delays the HTTP/1.1 refusals that exceed the rate of prompt ones by admission.RetryAfter. Each connection has
 // a goroutine, so thousands of clients that retry at once would delay every signature beyond its timeout, and so never stop.
 func PaceRefusals(next http.Handler) http.Handler {
-	limit := promptRefusalsPerCPU * runtime.GOMAXPROCS(0)
+	limit := promptRefusalsPerCPU * processors.GetMaxCount()
 	promptRefusals := rate.NewLimiter(rate.Limit(limit), limit)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.ProtoMajor > 1 {

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
@@ -119,7 +119,7 @@ func (l *Log) ReceivePage(page *Page) error {
 	next := &candidate{anchors: anchors[skipped:], entries: page.Entries[skipped:]}
 	before := l.Roster
 	verifications, failure := errgroup.WithContext(context.Background())
-	verifications.SetLimit(runtime.GOMAXPROCS(0))
+	verifications.SetLimit(processors.GetMaxCount())
 	for i, entry := range next.entries {
 		if failure.Err() != nil {
 			break

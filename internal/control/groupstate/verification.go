@@ -2,10 +2,10 @@ package groupstate
 
 import (
 	"fmt"
-	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -37,7 +37,7 @@ func (s *State) VerifyAhead(entries [][]byte) {
 	}
 	results := make([]bool, len(checks))
 	var tasks errgroup.Group
-	tasks.SetLimit(runtime.GOMAXPROCS(0))
+	tasks.SetLimit(processors.GetMaxCount())
 	for i, check := range checks {
 		tasks.Go(func() error {
 			results[i] = check.key.Verify(check.digest, []byte(check.signature))
