@@ -69,6 +69,22 @@ At 900/s the p99 fell from 111 to 162 ms to 14 to 20 ms. Check 7 is now a third 
 A third series has that change and the single processor, but its host was contended, so its ratios are weak: the refresh took 0.41, 0.36 and 0.42 ms per key against 0.78, 0.66 and 0.52,
 and a signature at 150/s took 5.1, 4.8 and 6.4 ms against 11.2, 12.8 and 9.7. With 4 members at 700/s it refused 818, 0 and 771 requests, against 214, 0 and 0.
 
+A fourth series has both changes too. Its first pair of runs had a contended host.
+
+| row | 5de5922 | c965424 | ratio | target |
+| --- | --- | --- | --- | --- |
+| 150/s | 12.1, 9.5, 9.8 | 5.7, 4.8, 4.9 | 0.50 | 0.5, at the limit |
+| 900/s | 8.1, 6.7, 7.1 | 5.0, 4.6, 4.6 | 0.65 | 0.5, missed |
+| 1,700/s, which saturates both | 9.6, 7.2, 6.7 | 3.9, 4.1, 3.7 | 0.54 | 0.5, missed |
+| served per second there | 506, 857, 916 | 1,540, 1,451, 1,602 | 1.8 | 2, missed |
+| 4 members, 150/s | 11.3, 9.0, 9.1 | 9.9, 8.3, 8.7 | 0.95 | 0.9, missed |
+| its p99, ms | 27, 9, 8 | 24, 19, 17 | **2.1** | |
+| 4 members, 700/s | 9.6, 7.5, 7.4 | 7.3, 7.7, 7.4 | 0.99 | 0.9, missed; none refused |
+| Ed25519 at 350/s | 2.26, 1.23, 1.27 | 1.25, 1.31, 1.21 | 0.98 | 0.75, missed |
+| paced refresh, ms per key | 0.95, 0.53, 0.55 | 0.28, 0.32, 0.32 | 0.57 | 0.2, missed |
+
+The p99 with 4 members was 8 ms in the second series, so the single processor probably doubles it: rounds then wait behind OT's work. That is not traced.
+
 ### A member is away for 5 minutes
 
 One run each at 150/s with 75,000 keys, on a busy Zen 5. The share of signatures without OT was not counted; it is at most that of the VOLEs.
