@@ -63,6 +63,8 @@ type activity struct {
 
 type linkAudit struct {
 	deliveredAt time.Duration
+	// receiver is the process that admitted the sender at deliveredAt.
+	receiver *process
 	// hasLongSilence is true from a silence of about the limit until the receiver admits the sender.
 	hasLongSilence bool
 }
@@ -144,11 +146,12 @@ func (c *checker) observeDelivery(packet *Packet) {
 	}
 	link, g := &audit.links[from][packet.To.Seat], c.group
 	// A restored receiver has forgotten the heartbeats since its backup, as if it had been down.
-	link.hasLongSilence = link.hasLongSilence || g.now-link.deliveredAt > g.Topology.Settings.GetMaxAbsence()-2*absenceTolerance || c.mayLackData(packet.To.Seat)
+	hasForgotten := c.mayLackData(packet.To.Seat) && link.receiver != packet.To.process
+	link.hasLongSilence = link.hasLongSilence || g.now-link.deliveredAt > g.Topology.Settings.GetMaxAbsence()-2*absenceTolerance || hasForgotten
 	// The key ring is as old as the last flush, and the limit may have passed since.
 	if !sent.IsAway && packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys) &&
 		(!link.hasLongSilence || !slices.Contains([]member.State{member.StateExpired, member.StateUnreachable}, packet.To.GetStatus().Seats[from].State)) {
-		link.deliveredAt, link.hasLongSilence = g.now, false
+		link.deliveredAt, link.receiver, link.hasLongSilence = g.now, packet.To.process, false
 	}
 	if audit.overdue[from] == nil && link.deliveredAt == g.now {
 		return
