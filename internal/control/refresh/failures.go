@@ -25,6 +25,9 @@ type failures struct {
 	invalidAttemptCount int
 	// excludedUntil is not reset by a peer's restart, because a peer can claim one falsely.
 	excludedUntil [seat.Count]time.Duration
+	// disputedUntil is ExclusionTime after an attempt that failed without a silent member. A participant
+	// that has not seen a peer return, because it started later, refuses a plan of 4 without that peer.
+	disputedUntil time.Duration
 }
 
 type backoff struct {
@@ -51,6 +54,7 @@ func (s *Scheduler) RecordFailure(view *View, subject groupstate.Subject, silent
 	peers := view.Live.Without(s.leader)
 	suspects := silent & peers
 	if silent == 0 && peers != 0 {
+		s.disputedUntil = view.Now + ExclusionTime
 		if s.invalidAttemptCount++; s.invalidAttemptCount > 1 {
 			clear(s.excludedUntil[:])
 			suspects = seat.NewSet(slices.Collect(peers.All())[s.invalidAttemptCount%peers.GetSize()])

@@ -106,9 +106,11 @@ func (s *Scheduler) ChooseExchange(view *View) (subject groupstate.Subject, invi
 	if len(view.Unapplied) > 0 && !view.HasOverdueShard() {
 		return groupstate.Subject{}, 0, false
 	}
+	if view = new(*view); view.Now < s.disputedUntil {
+		view.Unstable = 0
+	}
 	// The failure of one participant stalls every exchange.
 	if view.Unstable != 0 && view.HasOverdueShard() {
-		view = new(*view)
 		view.Live &^= view.Unstable
 	}
 	keygen, needsKeygen := s.chooseKeygen(view)

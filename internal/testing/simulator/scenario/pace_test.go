@@ -52,6 +52,20 @@ func TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop(t *testing.T) {
 	}
 }
 
+// The leader knows that 3 members have just returned. The restarted member does not, so it refuses a plan without them.
+func TestRefreshResumesAfterAnOutageBesideARestartedMember(t *testing.T) {
+	const interval = 10 * time.Second
+	c := startCluster(t, topology.Settings{RefreshIntervalMS: interval.Milliseconds(), SpareShards: 2})
+	followers := c.listFollowers()
+	absent, restarted := followers[:3], followers[3]
+	killNodes(absent...)
+	restarted.Reboot()
+	restarted.Start()
+	c.AdvanceTime(interval + 2*time.Second)
+	startNodes(absent...)
+	c.WaitUntil(interval/2, "the refresh of every shard", func() bool { return restarted.GetStatus().OldestShareAge < interval })
+}
+
 // One exchange and its log entry together take more than a 24th of the interval.
 func TestRefreshKeepsItsIntervalWithManyShardsAndSlowRoundTrips(t *testing.T) {
 	const interval = 10 * time.Second
