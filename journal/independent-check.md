@@ -8,7 +8,8 @@ request signing, key ID decoding, BIP-32 and BIP-341 derivation and shard file r
 
 A second model, which had written none of the product either, brought it up to the behaviour after release 51e2c67 and added P8 and P9.
 It wrote the rules from the same sources, and read product code only afterwards, to explain findings. A third, which had also written
-none of it, added owner sets, passkeys, recovery, several operators, the CA, the agent and fleets on other machines in the same way. This is a model-written
+none of it, added owner sets, passkeys, recovery, several operators, the CA, the agent and fleets on other machines in the same way. A fourth brought it up to the behaviour
+after release 5de5922; it read product code only to explain findings, and other tests to [review their changes](test-changes.md). This is a model-written
 check, and no audit.
 
 ## What the documents promise
@@ -18,7 +19,13 @@ check, and no audit.
 | security | P1 to P7, as in [security.md](../docs/security.md#promises) | yes, but not secrecy or the even pace |
 | security | P8: an acknowledged change holds, a change with a final error never takes effect, a request ID always names the same keys, and no key goes to two requests | yes |
 | security | P9: overload or an outage ends when its cause does, and no command or mistake that leaves 4 shares intact makes a key unusable | overload, outages, and the mistakes of empty volumes and restored nodes |
-| architecture, runbook | A member that starts without a witness neither signs nor is `current` until 4 proven peers or all 6 answer, or `declare-intact` names it. A restarted process needs no answer. | yes |
+| architecture, runbook | A member that starts without a witness neither signs nor is `current` until 4 proven peers or all 6 answer, or the awaited ones are replaced. A restarted process needs no answer. | yes |
+| runbook | `declare-intact` needs no quorum, and permits only signing. A false one may sign against missed changes until an informed member returns, and gives no key twice. | yes |
+| runbook | Replacing up to 3 awaited members ends a restart check. | yes, with no change lost; not the `abandoned-…` directories |
+| security, cli | A member expires also without a quorum, even all 7. One `node readmit` names many, and needs no quorum. | yes; not clock errors, or `cluster up` after a long stop |
+| security | A member key is replaced 20 times per refresh interval, without an effect on clients. | once per interval, because the window holds only from 1 hour; the effect under the P6 rule |
+| api | A new label for an earlier request ID labels that key. The creation of a deleted key fails, and no address is derived for it. An empty label is refused, and so is a `SetOwner` that drops a recovery owner without its flag. | yes |
+| operations | A revocation by one operator and a waiting order both take effect. | yes |
 | operations | 4 or more members that started with empty directories recover when the directories are put back. | yes |
 | operations | An order succeeds once 4 members of every group have applied it, and repeating a failed one completes it. A revoked credential signs nothing afterwards. | yes |
 | operations, api | After groups are added, request IDs keep their keys, and clients with an old profile get keys in the new groups. | yes, but not the evenness |
@@ -33,8 +40,8 @@ check, and no audit.
 | operations, security | An order needs a quorum of operators. One of them revokes a credential with any profile, and a former one cannot. | yes, with 2 of 3 |
 | operations | The operators and the CA are replaced without downtime. Old profiles and wiped nodes follow, also past moved checkpoints. `retire-ca` is refused while a node has an old certificate. | yes |
 | operations | `declare-lost` refuses a running node, and the peers refuse a lost one until `readmit`. | yes |
-| agent | The agent returns verified signatures and confirmed records, with the errors, outcomes and request IDs of the SDK. | yes, under every rule; not its socket's permissions, its restart or `BuildStatement` |
-| api, operations | `adopt-state`, `replace --force` and `--withdraw`, `set-address`, `configure`, `renew`, conflicting operator directories, fairness among credentials, connection limits, upgrades | no |
+| agent | The agent returns verified signatures and confirmed records, with the errors, outcomes and request IDs of the SDK. | yes, under every rule; with the socket's mode and `/readyz` after a revocation; not its restart or `BuildStatement` |
+| api, operations | `adopt-state`, `import-keys`, `replace --force` and `--withdraw`, `set-address`, `configure`, `renew`, conflicting operator directories, fairness among credentials, connection limits, upgrades | no |
 
 ## Promises and rules
 
@@ -45,18 +52,20 @@ A member counts as current from its own status report until the next fault or an
 | P1 | Every signature verifies under the key that its creation returned, after derivation, with low s and a correct recovery ID. No nonce repeats. Every answer to `Sign`, a refusal too, comes within 2 s. |
 | P2 | After `RefreshKey` returns epoch e, 4 disks hold e or later, no later request signs below e, and the next refresh exceeds e. |
 | P3 | At that time, on 4 of those members, no keystore slot opens any earlier copy of the shard file. |
-| P4 | A member that missed epochs stores the acknowledged one with a single peer running. After `max_absence`, and not before, it is `expired`, and its disk does not advance until `readmit`. |
+| P4 | A member that missed epochs stores the acknowledged one with a single peer running. After `max_absence`, and not before, it is `expired`, and its disk does not advance until `readmit`. Of 4 or 7 expired members, none signs or is current before an order names it. |
 | P5 | All 7 members are current within 60 s after each scenario. At the end every acknowledged key that is not deleted signs with seats 3 to 6, and with seats 0 to 3. |
 | P6 | The signers are 4 distinct running members. No request gets a retryable error while 4 members have been current for 2 s. |
-| P6 unproven | A member that can have no proof is no signer and never reports `current`: restored or rebooted beside too few peers, or started with an empty directory beside 3 others. The order in its remedy ends the wait. |
+| P6 unproven | A member that can have no proof is no signer and never reports `current`: restored or rebooted beside too few peers, or started with an empty directory beside 3 others. After `declare-intact` it is still never `current`, and after a true one the P6 rule counts it. The replacements in its remedy end the wait. |
 | P7 | No epoch signs for longer than the refresh interval while 4 members vote. No share but 0 equals one of an earlier epoch. |
-| P8 creation | A request ID or a label returns the same keys: concurrently, over any route and node, with a new client from the first topology, and before and after a group is added. A label also does so for another credential. Another count or owner is a `conflict`. No slot or public key is assigned twice. The key ID is bound to the public key. |
+| P7 member key | A member that votes for a refresh interval has another member key in its keystore afterwards. With `--fleet`, its roster version rises. |
+| P8 quorum | No change is acknowledged if 4 members of its group were down, unproven, declared intact or expired since its first attempt. |
+| P8 creation | A request ID and a label each return the same keys, whichever came first: concurrently, over any route and node, with a new client from the first topology, and before and after a group is added. A label also does so for another credential. Another count or owner is a `conflict`. No slot or public key is assigned twice. The key ID is bound to the public key. |
 | P8 final error | No copy of a rejected request succeeds, before or after, though it is resent to all 7 members once the key's state would allow it. No audit log has a line for it, and it explains no later state. |
-| P8 applied once | All audit logs have one log index for a request's change of a key, and one for the key's creation. |
-| P8 order | A first attempt never succeeds while a group has fewer than 4 proven members running. No attempt fails while 4 members of every group vote. Repetitions succeed within 60 s. |
+| P8 applied once | All audit logs have one log index for a request's change of a key, and one for the key's creation. A later label adds one. |
+| P8 order | A first attempt never succeeds while a group has fewer than 4 proven members running. No attempt fails while 4 members of every group vote. Repetitions succeed within 60 s. `readmit` and `declare-intact` never fail. |
 | P9 overload | During an overload the only refusal is `overloaded`, within 2 s. From 2 s after it, the P6 rule applies again. |
 | placement | One of 60 keys that new clients with the first topology create is in the added group. |
-| key state, owner | Each is a register. Every signature, change, refusal and confirmed read must be explained by a write that no acknowledged write has superseded. A change without a definite answer may take effect at any later time. A repeated request ID is no new write. |
+| key state, owner | Each is a register. Every signature, change, refusal and confirmed read must be explained by a write that no acknowledged write has superseded. A change without a definite answer may take effect at any later time. A repeated request ID is no new write. From a false `declare-intact` until 2 s after the informed members have started, this rule and P2 skip that member's signatures and its group's denials of `Sign`. |
 | owner recovery | The pending owner is a third register, which the start sets, and a cancellation, a new owner or a scheduled deletion clears. A recovery that may be pending when its delay ends is a write of the owner from then on, which the first confirmed read of that owner acknowledges. It is not pending one tick and 5 s after `recover_at_ms`, which is `expires_at_ms` plus the delay over JSON. |
 | operators | With one approval, `fleet submit` fails, the proposed credential does not sign, and nodes refuse the document: with no approval, one, one twice, one under two names, or those of the previous order. As a control, the same document with both approvals equals the one that `fleet submit` then writes. |
 | CA replacement | Both orders and `node install` succeed, and an early `retire-ca` fails. The JSON client then trusts only the new CA, the old profile only the first, and all other rules apply. |
@@ -81,7 +90,7 @@ concurrent requests with mismatched signatures, and a valid one while they wait.
 Every 20 s the operators take one step: the first migrates to 2 of 3, and the others replace an operator, try an order with one approval, replace
 and retire the CA, or move the checkpoints. In each group 4 keys start a recovery of 5 minutes, of which one completes.
 
-The seed shuffles 22 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
+The seed shuffles 26 scenarios, and each group starts at another third of them. After a fifth of the duration the third group is
 added under load, and one group is overloaded.
 
 | fault | scenarios |
@@ -90,10 +99,10 @@ added under load, and one group is overloaded.
 | pause | 3 members; 4 to 6 |
 | change of quorum | 3 members miss a disable, an enable, a handover and a creation, and return as 3 others leave; by kill and by pause |
 | disk | 3 wiped; 3 wiped of exactly 4 that acknowledged a key; 3 data directories rolled back; 4 to 7 started with empty directories, which are then put back |
-| restore | 1 to 3 whole nodes, from before a refresh; 3 of exactly 4 that acknowledged changes, started beside the 3 that missed them while the fourth is down, with or without their witnesses |
-| reboot | 3; all 7, of which 6 return first; one while 3 are down, with `declare-intact` |
+| restore | 1 to 3 whole nodes, from before a refresh; 3 of exactly 4 that acknowledged changes, started beside the 3 that missed them while the fourth is down, with or without their witnesses; 1 such member, with a false `declare-intact` |
+| reboot | 3; all 7, of which 6 return first; one while 3 are down, with `declare-intact`; 4 to 6, while the others are destroyed and then replaced |
 | overload | 720 closed-loop callers of ECDSA for 4 s, with 7 members and with 4 |
-| operator | expiry or `declare-lost`, and `readmit`; 1 to 3 destroyed and replaced; a rolling restart with `drain` |
+| operator | expiry of 1, 4 or 7, or `declare-lost`, and `readmit`; 1 to 3 destroyed and replaced; a rolling restart with `drain` |
 
 A goroutine records each time that it wakes 20 ms late. A late answer is inconclusive only if those stalls
 cover the excess, and a refusal only if they total 500 ms. Inconclusive findings are printed and fail the run
@@ -325,3 +334,14 @@ no gain here, and a loss is not excluded. A group runs one exchange at a time; r
 
 **P6.** The three examples that the check printed are ECDSA requests of the Go SDK or the agent, sent within about 2 s of the start of a partition of 3 from 4 members of which the client reached both sides.
 They ended after 1.65 s, one as `overloaded` and two as `no_quorum`. They are not traced. It is the situation that 1270b7a improved, and that 6db52b9 passed with the same faults.
+
+## After release 5de5922
+
+Member keys now change about twice a second at the check's interval, so a restored keystore is refused for its key alone. The scenarios with restored
+acknowledgers therefore stop the absent and the copied members at once: the absent ones then still accept the copied keys, and only the restart check protects.
+
+| finding | evidence | resolution |
+| --- | --- | --- |
+| With several operators, the orders that end an outage were reported as failed. | `fleet submit` of `declare-intact` gave `no_quorum` for 60 s, while the node signed by that order. `readmit` and all but the last awaited `replace` did the same. Only a single operator's command knew that they need no quorum. | Fixed in the product: the proposal keeps who confirms the order. `TestOrdersThatEndAnOutageNeedNoQuorumWithSeveralOperators` fails without that. |
+| A key had `create_keys` records at two log indexes. | 148 records in 2 minutes, all of a creation that labels the key of its request ID. | That request changes the key, so the docs now say that it has a line. The rule allows one more index for exactly those requests. |
+| The replacements of 3 awaited members never ended. | The check repeated each command to install its node, but only the last order completes them. | The check was wrong. |
