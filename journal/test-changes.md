@@ -363,3 +363,33 @@ The tests of `volepool` read its private state, so all were ported. These change
 | --- | --- | --- |
 | `TestTheftOfOneMemberPerEpochRebuildsNoKey`, `TestTheftOfFourMembersInOneEpochRebuildsEveryKey` | A rank test over all epochs replaces the interpolation of every 4 known shares. | Stricter: it finds every key that the interpolation found. |
 | Those, `TestCopyOfAnAbsentMemberOpensItsUpdatesUntilItReturns`, `TestRequestedRefreshMakesEarlierCopiesUseless`, `TestAcknowledgedMemberCanDeriveNoEarlierShare` | Update keys are no longer moved backwards, and only records that took effect are tried. Keys are tried on every shard. | As strict: moving a key backwards needs the seeds that the earlier key would open, and the deals of every attempt are still tried. |
+
+## Review of the changes since 5de5922
+
+A model that wrote none of the product's or the simulator's changes read every changed line of the Go fault tests since 5de5922, and the rows from
+"The signing policy" on. Of the TypeScript tests it compared only the names with their rows. The rows hold, with these corrections.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 6028a9e | Three errors of the new check of P4. | Seeds 211 and 299: the check was wrong. Seed 398: **weaker than its row says, restored.** It accepted every refusal by a receiver that lacked any data. Since 549e23f that ends at the receiver's first admission of the peer; seeds 201 to 600 pass. |
+| b4b93f1 | The independent check sent `remove_recovery_owner` with every `SetOwner` that has no recovery owner, and no longer called the SDK's `SetOwner`. | **Weaker, restored** in d794c49. It sends the flag only for a key that has a recovery owner, and expects a refusal without it. |
+| e3bcd20 | `TestStaleMemberReturnsIntoSigningSet` has its released form again. | As strict as 5de5922, and strict without the race detector. **The exception for race builds is open.** |
+| f9a3916 | `TestPoolOutlastsASlowRefill` lost its assertion on the cap of the stock, without a row. | 0ec723f deleted that cap, so nothing is left to assert. |
+| 74e9334 | Two new tests of unmounted volumes no longer require the exact remedy, only that it has no `adopt-state`. | Specified: the remedy has more text. The test on real processes still requires its advice to mount. |
+| b2e7697, 5e5c44d, 3ad1605, 78a5d8b | Expiry without exceptions. | Specified, as the rows say. The fixture test readmits all 7 for the same reason. |
+| c9a9244, 62ced7b, c46f531, 8d40544 | `declare-intact`, replacements and the simulated operator. | Specified, as the rows say. The last two let the operator replace no seat that the final recovery needs, and the fork seeds have no such limit. |
+| 520b4e3, 53be774, 9d24231, 41a5fca | The signing policy and the load cases. | The renamed limits have their former values, the former cases keep their defaults, and the real server has the same check of a backlog. |
+| b81c8a7, 243c128, a18c50e, 8254e28 | Restored tests, the second upgrade test, and labels. | Stricter. |
+| a50031f | A deleted test. | Its mechanism is deleted. |
+| daa167d, 994d2f1, a9469b2, 26601b5, 6410b32, 1d4cd88, eb778df, a95ed79, 312d4c5 | Moved helpers and changed signatures. | The same assertions. The scripted thief's positive controls still pass. |
+| 5969347, ba9e522, e6e4b16, 4cea35c, c32f1b1, 3abe832, 3156817, c715caa | The new thief. | It runs before a seed's usual run, and replaces none. The two deviations that c715caa removed are back. |
+| ca330cf, d9e86bf, dc418ba, 0c4dbd2 | Planted bugs follow the changed code. | Each plants the same fault. |
+| 5d9f2d7, d52b0c0, 029ae34 | Comments. | No effect. |
+
+The reviewer itself wrote these, so they need another reader.
+
+| commit | change | reason |
+| --- | --- | --- |
+| d794c49 | The independent check expects no vote after `declare-intact`, and that it and `readmit` succeed without a quorum. After a false one it skips the state, owner and epoch of that member's signatures. | Specified. It has 4 more scenarios and 3 more rules. |
+| b5fb11f | A key may have a second `create_keys` index, if a later label was sent for its request ID. | Only the new workload sends those. A third index is a violation. |
+| 549e23f | See 6028a9e. | Stricter. |
