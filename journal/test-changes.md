@@ -366,7 +366,7 @@ The tests of `volepool` read its private state, so all were ported. These change
 
 ## Review of the changes since 5de5922
 
-A model that wrote none of the product's or the simulator's changes read every changed line of the Go fault tests since 5de5922, and the rows from
+A model that wrote none of the product's or the simulator's changes read the diffs that change or delete lines of Go fault tests since 5de5922, and the rows from
 "The signing policy" on. Of the TypeScript tests it compared only the names with their rows. The rows hold, with these corrections.
 
 | commit | change | verdict |
@@ -381,9 +381,9 @@ A model that wrote none of the product's or the simulator's changes read every c
 | 520b4e3, 53be774, 9d24231, 41a5fca | The signing policy and the load cases. | The renamed limits have their former values, the former cases keep their defaults, and the real server has the same check of a backlog. |
 | b81c8a7, 243c128, a18c50e, 8254e28 | Restored tests, the second upgrade test, and labels. | Stricter. |
 | a50031f | A deleted test. | Its mechanism is deleted. |
-| daa167d, 994d2f1, a9469b2, 26601b5, 6410b32, 1d4cd88, eb778df, a95ed79, 312d4c5 | Moved helpers and changed signatures. | The same assertions. The scripted thief's positive controls still pass. |
+| daa167d, 994d2f1, a9469b2, 26601b5, 6410b32, 1d4cd88, eb778df, a95ed79, 312d4c5 | Moved helpers and changed signatures. | The same assertions. The scripted thief keeps its positive controls. |
 | 5969347, ba9e522, e6e4b16, 4cea35c, c32f1b1, 3abe832, 3156817, c715caa | The new thief. | It runs before a seed's usual run, and replaces none. The two deviations that c715caa removed are back. |
-| ca330cf, d9e86bf, dc418ba, 0c4dbd2 | Planted bugs follow the changed code. | Each plants the same fault. |
+| ca330cf, d9e86bf, dc418ba, 0c4dbd2 | Planted bugs follow the changed code. | Each plants the same fault, by reading. |
 | 5d9f2d7, d52b0c0, 029ae34 | Comments. | No effect. |
 
 The reviewer itself wrote these, so they need another reader.
