@@ -5,8 +5,8 @@ import (
 	"crypto/ed25519"
 	"reflect"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 // isAbsent also holds for an interface with a nil pointer or an empty slice, such as an unset ed25519.PrivateKey.

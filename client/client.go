@@ -19,14 +19,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/network/direct/dialer"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
-	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/direct/dialer"
 )
 
 // requestLifetime covers the longest call, and leaves a margin on both sides of

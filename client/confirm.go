@@ -6,11 +6,11 @@ import (
 	"fmt"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
 
 // keyReport is one member's answer to a request that returns keys.

@@ -15,11 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
-	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 const (

@@ -1,6 +1,6 @@
 package client
 
-import "github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+import "github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 
 // Error is a failure with a stable Code and a Message that names the cause.
 // A call whose context ends returns the context's error instead.

@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apiserver/apitest"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
 )
 
 func TestCallsSucceedWithThreeMembersDown(t *testing.T) {

@@ -15,6 +15,6 @@ func TestClientImportsNoSignerOTWebAuthnOrPrometheusCode(t *testing.T) {
 	packages := strings.Fields(string(output))
 	require.Contains(t, packages, internal+"signing/coordinator")
 	for _, path := range packages {
-		require.NotRegexp(t, `prometheus|webauthn|/internal/(signing(/signer.*)?|network/direct/server|model/keyring|control/.*|storage/.*|crypto/(sharing|upke)|crypto/dkls(/(baseot|softspoken|vole))?)$`, path)
+		require.NotRegexp(t, `prometheus|webauthn|/internal/(signing(/signer.*)?|signing/direct/server|model/keyring|control/.*|storage/.*|crypto/(sharing|upke)|crypto/dkls(/(baseot|softspoken|vole))?)$`, path)
 	}
 }

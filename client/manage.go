@@ -8,11 +8,11 @@ import (
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
 
 // GetKey returns the record on which 4 members agree, which includes every

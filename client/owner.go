@@ -7,8 +7,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 // EncodeOwner returns the owner encoding of an ed25519.PublicKey, an *ecdsa.PublicKey on P-256, or a Passkey.

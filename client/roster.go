@@ -4,9 +4,9 @@ import (
 	"context"
 	"math"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
 
 // Roster lists the member keys of a group, in the fields Version, Keys and Serials.

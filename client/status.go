@@ -7,12 +7,12 @@ import (
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 )
 
 // NodeState summarizes whether a node can do its work.

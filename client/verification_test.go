@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apiserver/apitest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
 )
 
 func TestSignatureWithHighSIsNeverReturned(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
 var adoptionOrderPattern = regexp.MustCompile("`dilmun node adopt-state ([0-9]+:[0-9a-f]{64}) ([0-9]+:[0-9a-f]{16})`")

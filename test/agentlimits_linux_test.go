@@ -18,8 +18,8 @@ import (
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 

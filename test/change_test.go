@@ -17,12 +17,12 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
 // signChange signs a request as the given credential.

@@ -25,9 +25,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
 )
 
 // diskImage is a copy of one node's data directory and keystore.

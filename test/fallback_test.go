@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
 func TestFewSignaturesFallBackToTheMembersOfAGroupWithoutAQuorum(t *testing.T) {

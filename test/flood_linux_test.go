@@ -18,10 +18,10 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/network/direct"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/direct"
 )
 
 const (

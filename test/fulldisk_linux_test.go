@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
 func TestFullDiskStopsAcknowledgementsAndLosesNothing(t *testing.T) {

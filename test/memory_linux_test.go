@@ -26,13 +26,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve/curvetest"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/curvetest"
 )
 
 const (

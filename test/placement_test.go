@@ -15,14 +15,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 

@@ -13,10 +13,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
 )
 
 // P1: every returned signature verifies under the key's original public key,

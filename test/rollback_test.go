@@ -15,10 +15,10 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
 )
 
 // staleQuorumTime is long enough for members that may vote to elect a leader and commit an entry.

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
 func TestSilentMembersOfEachKind(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
 )
 
 func TestStatusShowsRefusalsVersionsAndUnknownValues(t *testing.T) {

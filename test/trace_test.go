@@ -20,9 +20,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
 )
 
 // The load is light enough for two clusters on 2 cores with the race detector.

@@ -8,7 +8,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/agent"
+	"github.com/dilmun-keyvault/dilmun/internal/server/agent"
 )
 
 func main() {

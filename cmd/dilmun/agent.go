@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/agent"
+	"github.com/dilmun-keyvault/dilmun/internal/server/agent"
 )
 
 type agentCommand struct {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 )
 
 // benchSession is the state that the phases of one benchmark share.

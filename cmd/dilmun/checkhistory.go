@@ -8,7 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 )
 
 type checkHistoryCommand struct {

@@ -8,12 +8,12 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
-	"github.com/dilmun-keyvault/dilmun/internal/network/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 

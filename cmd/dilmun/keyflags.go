@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 // publicKeyFlag is an owner: in hex, or as the name of a PEM file or of a passkey file.

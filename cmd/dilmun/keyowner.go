@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 const defaultRecoveryDelay = 7 * 24 * time.Hour

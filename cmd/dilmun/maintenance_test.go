@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/loadgen"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 )
 
 func countPartialSignatures(t *testing.T, sdk *client.Client) (count uint64) {

@@ -8,8 +8,8 @@ import (
 	"strconv"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 // pathFlag is a non-hardened BIP-32 path.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apiserver/apitest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
 )
 
 func TestExampleSignsWithBothKeys(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
 
 var discardLogger = slog.New(slog.DiscardHandler)

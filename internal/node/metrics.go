@@ -9,12 +9,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apiserver"
 	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
+	"github.com/dilmun-keyvault/dilmun/internal/server/apiserver"
 )
 
 var (

@@ -8,8 +8,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 // FuzzReceive injects one message while a request runs. The seeds are the

@@ -13,8 +13,8 @@ package signing
 import (
 	"context"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"

@@ -8,10 +8,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/api/keyrecord"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )

@@ -11,8 +11,8 @@ import (
 	"connectrpc.com/connect"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
 
 var connectCodes = map[apierror.Code]connect.Code{

@@ -6,8 +6,8 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 

@@ -5,7 +5,7 @@ package keyrecord
 import (
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )

@@ -3,9 +3,9 @@ package exchange_test
 import (
 	"testing"
 
-	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 )
 
 // BenchmarkRefreshExchange runs all 7 members' rounds for a shard of 1,024 keys.

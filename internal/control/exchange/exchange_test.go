@@ -7,15 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec/codectest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
-	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing/sharingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/codectest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/sharingtest"
 )
 
 var (

@@ -15,8 +15,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/kv/memkv"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 )
 
 const tickInterval = 50 * time.Millisecond

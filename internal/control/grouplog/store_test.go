@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec/codectest"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/codectest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 )
 
 // appendCertified appends count entries of dataSize bytes, each with an unsigned certificate.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 

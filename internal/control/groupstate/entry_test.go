@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec/codectest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/codectest"
 )
 
 // applyToClone returns the snapshot after an entry. The roster must be the one that members sign beforehand.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"

@@ -1,8 +1,8 @@
 package groupstate
 
 import (
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 // labelLink makes the route of a label and that of the creation's request ID end at the same

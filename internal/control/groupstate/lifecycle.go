@@ -3,10 +3,10 @@ package groupstate
 import (
 	"slices"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/api/ownership"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 )
 
 func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (func(), error) {

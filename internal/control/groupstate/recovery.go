@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 

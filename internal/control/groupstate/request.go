@@ -3,8 +3,8 @@ package groupstate
 import (
 	"errors"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 

@@ -16,7 +16,6 @@ import (
 	mathrand "math/rand/v2"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/catchup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
@@ -31,6 +30,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/supervision"
 	"github.com/dilmun-keyvault/dilmun/internal/control/vault"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )

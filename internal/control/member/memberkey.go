@@ -3,9 +3,9 @@ package member
 import (
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/control/memberkey"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )

@@ -3,8 +3,8 @@ package member
 import (
 	"encoding/binary"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"

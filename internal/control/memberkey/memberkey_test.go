@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 )
 
 // fixture is seat 0 of a group, and its keystore.

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 

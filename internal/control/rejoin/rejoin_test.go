@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/kv/memkv"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 )
 
 const rejoiningSeat seat.Index = 6

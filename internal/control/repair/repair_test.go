@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec/codectest"
-	"github.com/dilmun-keyvault/dilmun/internal/control/exchange/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/codectest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 )
 
 const recipientSeat seat.Index = 6

@@ -3,7 +3,7 @@ package requests
 import (
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 // The backlog is the weighted sum of the creations that wait for the log. See journal/key-placement.md.

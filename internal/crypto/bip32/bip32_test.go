@@ -8,7 +8,7 @@ import (
 	secp256k1 "gitlab.com/yawning/secp256k1-voi"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32/bip32test"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/bip32test"
 )
 
 // These are non-hardened steps of test vectors 1 and 2 of BIP-32.

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve/curvetest"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/curvetest"
 )
 
 // listTestIntegers returns the ends of the scalar range and seeded random values.

@@ -12,7 +12,7 @@ import (
 	"gitlab.com/yawning/secp256k1-voi"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve/curvetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/curvetest"
 )
 
 // multiplyAddWithLibrary returns the encodings of scalar * point + baseScalar * G.

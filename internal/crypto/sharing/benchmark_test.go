@@ -8,8 +8,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing/sharingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/sharingtest"
 )
 
 func BenchmarkShard(b *testing.B) {

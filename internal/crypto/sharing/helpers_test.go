@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve/curvetest"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing/sharingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/curvetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/sharingtest"
 )
 
 func computeChecksums(t testing.TB, shard *sharingtest.Shard, weights sharing.Weights) (keyChecksum []byte, checksums [seat.Count][]byte) {

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve/curvetest"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing/sharingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/curvetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/sharingtest"
 )
 
 func TestMalformedInputIsRejected(t *testing.T) {

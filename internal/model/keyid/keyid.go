@@ -10,7 +10,7 @@ import (
 	"hash/crc32"
 	"strings"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
 
 // The text form is "key_" followed by 30 bytes in lower-case base 32 (RFC 4648),

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 

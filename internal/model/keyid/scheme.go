@@ -3,8 +3,8 @@ package keyid
 import (
 	"fmt"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
 
 // Scheme is the signature scheme of a key, fixed when the key is created.

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/crypto/ripemd160" //nolint:staticcheck // P2WPKH is defined with RIPEMD-160.
 	"golang.org/x/crypto/sha3"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 

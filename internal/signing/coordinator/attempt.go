@@ -3,7 +3,7 @@ package coordinator
 import (
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"

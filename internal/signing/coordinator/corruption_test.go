@@ -9,13 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 func getFlaggedSeats(g *signingtest.Group, coordinator seat.Index) seat.Set {

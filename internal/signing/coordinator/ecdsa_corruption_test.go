@@ -9,7 +9,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 // runCorruptionTest runs test for a member and a client as coordinator, on a short and a long round trip.

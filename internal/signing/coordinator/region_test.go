@@ -9,7 +9,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 // These latencies are virtual time, and count message delays. The nearest 4 members are 14 ms away, and 66 ms without the second region.

@@ -3,10 +3,10 @@ package policy
 import (
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 const (

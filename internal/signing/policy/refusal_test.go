@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
 
 func TestLaggingMembersDoNotDecideTheDenial(t *testing.T) {

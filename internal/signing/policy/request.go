@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 func TestSignersRunFewSessionsOfManyClientsAndWasteNone(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 const barrierRoundCount = 3

@@ -1,8 +1,8 @@
 package wire
 
 import (
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 // The payloads of FROST:

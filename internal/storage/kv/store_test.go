@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/kv/memkv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 )
 
 type openFunction func(path string) (kv.Store, error)

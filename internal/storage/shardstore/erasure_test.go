@@ -11,7 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 )
 
 const (

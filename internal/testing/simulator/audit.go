@@ -17,9 +17,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/kv/memkv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 )
 
 // The layout of a shard file, from docs/storage.md.

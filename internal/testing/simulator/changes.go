@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/api/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 

@@ -7,11 +7,11 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing/sharingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/sharingtest"
 )
 
 // IsConverged reports whether all 7 members are current at one index with the latest

@@ -8,7 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 )
 
 // The paths on Node.Disk.

@@ -3,9 +3,9 @@ package simulator
 import (
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"

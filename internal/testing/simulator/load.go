@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 const (

@@ -20,9 +20,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/kv/memkv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 )
 
 // maxBusyFlushCount bounds the flushes that report more work in a row.

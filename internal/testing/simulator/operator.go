@@ -11,7 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 )
 
 const (

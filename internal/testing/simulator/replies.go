@@ -3,11 +3,11 @@ package simulator
 import (
 	"slices"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 )
 
 func (c *checker) observeRequest(call *Call) {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 )
 
 type restoreKind int

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"

@@ -1,4 +1,4 @@
-/** The frames that carry calls to an agent. internal/api/agent/frames.go has their layout. @module */
+/** The frames that carry calls to an agent. internal/server/agent/frames.go has their layout. @module */
 import type { Socket } from "node:net";
 
 export const FRAMES_PROTOCOL = "dilmun-frames/1";

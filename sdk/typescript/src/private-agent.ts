@@ -72,7 +72,7 @@ export class PrivateAgent implements Connector {
     return `the SDK's agent ${this.#binary} failed: ${problem}`;
   }
 
-  /** Returns privateConfig of internal/api/agent/private.go. */
+  /** Returns privateConfig of internal/server/agent/private.go. */
   #encodeConfig(): string {
     const { caCertificate, operatorPublicKey, topologyDocument, seeds, credentialId, credentialKey } = this.#profile;
     const config = {

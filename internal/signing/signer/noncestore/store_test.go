@@ -16,8 +16,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/noncestore"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 

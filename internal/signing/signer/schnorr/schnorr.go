@@ -3,8 +3,8 @@
 package schnorr
 
 import (
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/frost"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/noncestore"

@@ -15,8 +15,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 // In these tests the corrupt seat alters its messages to the target, which coordinates.

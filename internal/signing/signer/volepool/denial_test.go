@@ -10,8 +10,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 // In these tests attackerSeat tries to stop the other 6 members from signing.

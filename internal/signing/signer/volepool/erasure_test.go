@@ -12,7 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 func TestLocalTasksAndMessageHandlersRunUnderErasure(t *testing.T) {

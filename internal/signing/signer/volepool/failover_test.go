@@ -8,9 +8,9 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/network/retry"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 // Three members have prepared a refresh and never apply it, as with hung disks. They refuse the

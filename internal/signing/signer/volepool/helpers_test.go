@@ -14,8 +14,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 // Package assisted tests the other rules of docs/ecdsa.md. Here a test removes a rule by editing the pools' records.

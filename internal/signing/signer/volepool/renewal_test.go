@@ -12,9 +12,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/history"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 var testPair = seat.NewSet(targetSeat, corruptSeat)

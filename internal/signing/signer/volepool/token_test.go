@@ -12,8 +12,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 // connectWarmClient returns a client that holds a ticket of each of the first 4 seats, and their 12 tokens.

@@ -9,9 +9,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing/sharingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/sharingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/adversary"
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator/adversary"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )

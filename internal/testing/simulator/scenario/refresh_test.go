@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/api/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing/sharingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/sharingtest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs/memfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 

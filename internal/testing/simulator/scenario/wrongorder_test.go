@@ -13,7 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/kv/memkv"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 

@@ -1,0 +1,261 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
+)
+
+const (
+	// DefaultQuorumTimeout keeps the refusal of a group without a quorum within 2 s,
+	// also for a busy client whose goroutines wait 250 ms to be scheduled.
+	DefaultQuorumTimeout = 1750 * time.Millisecond
+	// writeTimeout bounds a write while its group has a quorum.
+	writeTimeout = 35 * time.Second
+	// failoverDelay is the age at which an attempt is late.
+	failoverDelay = retry.MaxHedgeDelay
+	// maxOverloadedCount is the number of Overloaded members at which their group counts as overloaded.
+	maxOverloadedCount = seat.Count - seat.Threshold
+)
+
+// Call is one idempotent request to a group.
+type Call[Response any] struct {
+	Group uint16
+	// IsWrite means that the request waits for the group's log.
+	IsWrite bool
+	// OnlyNode, if set, receives every attempt. It may be in another group.
+	OnlyNode *Node
+	// QuorumTimeout bounds the call, or for a write the time without a quorum.
+	// Zero selects DefaultQuorumTimeout.
+	QuorumTimeout time.Duration
+	// HasAlternative ends a write as soon as 4 members have failed, because the
+	// caller can use another group instead of waiting for this one.
+	HasAlternative bool
+	// IsSheddable ends a write at Overloaded if every member that was asked has refused
+	// it. Once one may have admitted the request, the call waits for its result.
+	IsSheddable bool
+	// Send makes one attempt. It is called concurrently.
+	Send func(ctx context.Context, node *Node) (Response, error)
+	// Collect, if set, receives each response in turn, and returns how many
+	// further members must respond. Without it, the first response ends the call.
+	Collect func(node *Node, response Response) (missingCount int)
+}
+
+type attemptResult[Response any] struct {
+	node     *Node
+	response Response
+	err      error
+}
+
+// execution is the state of one Run. Only Run's goroutine uses it.
+type execution[Response any] struct {
+	Call[Response]
+	router    *Router
+	budget    *retry.Budget
+	startTime time.Time
+	ctx       context.Context
+	// queue holds the members that this round has yet to ask.
+	queue []*Node
+	// results has capacity for one attempt per seat, so that no attempt blocks.
+	results chan attemptResult[Response]
+	// running has an attempt in flight, and late is its part that is older than failoverDelay.
+	running, late seat.Set
+	// failures holds the error of each seat's last attempt.
+	failures [seat.Count]*apierror.Error
+	// width is the number of timely attempts to keep in flight.
+	width         int
+	responseCount int
+	// hasUnknownOutcome means that an attempt has failed with an error other than a refusal.
+	hasUnknownOutcome bool
+	failoverTimer     *time.Timer
+	// isExtra means that the budget has paid for the next attempt, and extra holds the seats for which it has.
+	isExtra bool
+	extra   seat.Set
+}
+
+// Run asks members until the call succeeds, and returns the last response.
+//
+// It asks the next member at once after a failure, and after failoverDelay
+// while a member is silent. When all have been asked, it backs off and starts a
+// new round. It accepts an error that is not retryable once 4 members report
+// it, because one member may be stale or corrupt. The error is an
+// *apierror.Error, or that of ctx.
+func Run[Response any](ctx context.Context, router *Router, call Call[Response]) (Response, error) {
+	var none Response
+	if err := router.CheckOpen(); err != nil {
+		return none, err
+	}
+	call.QuorumTimeout = cmp.Or(call.QuorumTimeout, DefaultQuorumTimeout)
+	timeout := call.QuorumTimeout
+	if call.IsWrite {
+		timeout = max(writeTimeout, timeout)
+	}
+	startTime := time.Now()
+	// Each attempt carries the deadline to its member, and is cancelled when the call ends.
+	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	e := &execution[Response]{
+		Call: call, router: router, budget: router.GetBudget(call.Group), startTime: startTime, ctx: attemptCtx, width: 1,
+		results: make(chan attemptResult[Response], seat.Count), failoverTimer: time.NewTimer(failoverDelay),
+	}
+	defer e.failoverTimer.Stop()
+	if e.startRound(); e.running == 0 {
+		return none, apierror.New(apierror.InvalidArgument, "group %d is not in the topology", call.Group)
+	}
+
+	var nextRound, quorumCheckTime <-chan time.Time
+	if call.IsWrite {
+		quorumCheckTime = time.After(call.QuorumTimeout)
+	}
+	for roundCount := 1; ; {
+		select {
+		case result := <-e.results:
+			if result.err != nil && attemptCtx.Err() != nil {
+				continue
+			}
+			if isDone, err := e.handleResult(result); err != nil {
+				return none, cmp.Or(ctx.Err(), err)
+			} else if isDone {
+				return result.response, nil
+			}
+		case <-e.failoverTimer.C:
+			e.markLateAttempts()
+		case <-nextRound:
+			nextRound = nil
+			e.startRound()
+		case <-quorumCheckTime:
+		case <-attemptCtx.Done():
+			return none, cmp.Or(ctx.Err(), e.selectError())
+		case <-router.lifetime.Done():
+			return none, router.CheckOpen()
+		}
+		if call.IsWrite && (call.HasAlternative || time.Since(startTime) >= call.QuorumTimeout) && !e.hasQuorum() {
+			return none, cmp.Or(ctx.Err(), e.selectError())
+		}
+		e.startAttempts()
+		if len(e.queue) == 0 && nextRound == nil && e.needsAttempt() {
+			nextRound, roundCount = time.After(retry.ComputeBackoff(roundCount)), roundCount+1
+		}
+	}
+}
+
+func (e *execution[Response]) listMembers() []*Node {
+	if e.OnlyNode != nil {
+		return []*Node{e.OnlyNode}
+	}
+	return e.router.ListMembers(e.Group)
+}
+
+func (e *execution[Response]) startRound() {
+	e.queue = slices.DeleteFunc(e.listMembers(), func(node *Node) bool {
+		failure := e.failures[node.GetSeat()]
+		return e.running.Has(node.GetSeat()) || failure != nil && !failure.Code.IsRetryable()
+	})
+	e.startAttempts()
+}
+
+func (e *execution[Response]) needsAttempt() bool { return (e.running &^ e.late).GetSize() < e.width }
+
+// mayBeAdmitted reports whether a member may have passed the request to its group's log.
+func (e *execution[Response]) mayBeAdmitted() bool {
+	return e.running != 0 || e.responseCount > 0 || e.hasUnknownOutcome
+}
+
+func (e *execution[Response]) startAttempts() {
+	for len(e.queue) > 0 && e.needsAttempt() {
+		now := time.Now()
+		node := slices.MinFunc(e.queue, func(a, b *Node) int { return cmp.Compare(a.getSilence(now), b.getSilence(now)) })
+		index := node.GetSeat()
+		e.queue = slices.DeleteFunc(e.queue, func(other *Node) bool { return other == node })
+		e.running = e.running.With(index)
+		if e.isExtra {
+			e.isExtra, e.extra = false, e.extra.With(index)
+		}
+		e.failoverTimer.Reset(failoverDelay)
+		go func() {
+			response, err := e.Send(e.ctx, node)
+			e.results <- attemptResult[Response]{node, response, err}
+		}()
+	}
+}
+
+// markLateAttempts stops counting on the attempts in flight, which makes startAttempts replace them, if the budget
+// allows it. Its probes tell a slow group from one that is down, and show the next failover a member that answers.
+func (e *execution[Response]) markLateAttempts() {
+	for index := range (e.running &^ e.late).All() {
+		if e.budget.TakeFailover() {
+			e.late, e.isExtra = e.late.With(index), true
+		}
+	}
+	for _, node := range e.listMembers() {
+		node.startProbe()
+	}
+	e.failoverTimer.Reset(failoverDelay)
+}
+
+// handleResult reports whether the call has succeeded, or returns its final error.
+func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDone bool, err error) {
+	node, index := result.node, result.node.GetSeat()
+	e.running, e.late = e.running.Without(index), e.late.Without(index)
+	if result.err == nil {
+		e.failures[index] = nil
+		e.responseCount++
+		node.recordAnswer()
+		e.budget.RecordSuccess(e.extra.Has(index))
+		if e.Collect == nil {
+			return true, nil
+		}
+		e.width = e.Collect(node, result.response)
+		return e.width <= 0, nil
+	}
+
+	failure := apiwire.DecodeError(result.err)
+	if failure.Code == apierror.Unavailable {
+		failure = apierror.New(failure.Code, "node %d at %s: %s", node.Number, node.Address, failure.Message)
+	}
+	e.failures[index] = failure
+	e.hasUnknownOutcome = e.hasUnknownOutcome || !isLoadShedding(failure)
+	node.recordAnswer()
+	switch failure.Code {
+	case apierror.Unavailable, apierror.NoQuorum:
+		node.recordFailure()
+		// A member that reports NoQuorum has done work, unlike one that is down.
+		if failure.Code == apierror.NoQuorum && !e.IsWrite {
+			if e.isExtra = e.budget.TakeFailover(); !e.isExtra && e.running == 0 {
+				return false, failure
+			}
+		}
+	case apierror.NoCapacity:
+		return false, failure
+	case apierror.RateLimited, apierror.Overloaded:
+		if e.IsSheddable && failure.Code == apierror.Overloaded && !e.mayBeAdmitted() {
+			return false, failure
+		} else if e.IsWrite {
+			e.queue = nil // Back off before the next attempt.
+		} else if e.isExtra = failure.Code == apierror.Overloaded && e.OnlyNode == nil &&
+			e.countFailures(failure.Code) < maxOverloadedCount && e.budget.TakeHedge(); !e.isExtra {
+			// One member may be corrupt, so the budget pays for asking another. An attempt in flight may still succeed.
+			if e.queue = nil; e.running == 0 {
+				return false, failure
+			}
+		}
+	default:
+		missingCount := seat.Threshold - e.countFailures(failure.Code)
+		if missingCount <= 0 || e.OnlyNode != nil {
+			return false, failure
+		}
+		if e.Collect == nil {
+			// Each surplus attempt of Sign would be a whole coordination.
+			e.width = missingCount
+		} else {
+			e.width = max(e.width, missingCount)
+		}
+	}
+	return false, nil
+}

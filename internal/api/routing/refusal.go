@@ -1,0 +1,99 @@
+package routing
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+)
+
+func (e *execution[Response]) countFailures(code apierror.Code) int {
+	return seat.Full.Filter(func(i seat.Index) bool { return e.failures[i] != nil && e.failures[i].Code == code }).GetSize()
+}
+
+// maxResponseCount is the number of responses after which members that still
+// disagree are not merely lagging.
+const maxResponseCount = 5 * seat.Count
+
+// hasQuorum reports whether enough members have neither failed the call nor, from QuorumTimeout on, been
+// unresponsive. A member has not failed if it only shed load, or is working on a later attempt.
+func (e *execution[Response]) hasQuorum() bool {
+	usableCount, age := 0, time.Since(e.startTime)
+	for _, node := range e.listMembers() {
+		failure := e.failures[node.GetSeat()]
+		hasFailed := failure != nil && !isLoadShedding(failure) && !e.late.Has(node.GetSeat())
+		if !hasFailed && (age < e.QuorumTimeout || !node.isUnresponsive(age)) {
+			usableCount++
+		}
+	}
+	return (usableCount >= seat.Threshold || e.OnlyNode != nil && usableCount > 0) && e.responseCount <= maxResponseCount
+}
+
+func isLoadShedding(failure *apierror.Error) bool {
+	return failure.Code == apierror.Overloaded || failure.Code == apierror.RateLimited
+}
+
+// selectError returns the error that most members reported, apart from
+// Unavailable, which says nothing about the request. In a tie it prefers one
+// that is retryable, since a stale member must not make the client give up.
+func (e *execution[Response]) selectError() error {
+	var selected, unavailable *apierror.Error
+	highestScore := 0
+	for _, failure := range e.failures {
+		if failure == nil {
+			continue
+		}
+		score := 2 * e.countFailures(failure.Code)
+		if failure.Code.IsRetryable() {
+			score++
+		}
+		if failure.Code == apierror.Unavailable {
+			unavailable = failure
+		} else if score > highestScore {
+			selected, highestScore = failure, score
+		}
+	}
+	if e.OnlyNode != nil {
+		selected = cmp.Or(selected, unavailable, apierror.New(apierror.Unavailable, "node %d at %s did not answer in time", e.OnlyNode.Number, e.OnlyNode.Address))
+	}
+	switch isLate := selected == nil || selected.Code == apierror.Overloaded; {
+	case !isLate:
+		return selected
+	case e.OnlyNode == nil && !e.hasQuorum() || selected == nil && e.responseCount >= seat.Threshold:
+		return e.buildNoQuorumError(unavailable)
+	case e.IsWrite && e.mayBeAdmitted():
+		return apierror.New(apierror.Unavailable, "group %d did not confirm the request in time, and may still apply it; repeat it with the same request ID", e.Group)
+	}
+	return cmp.Or(selected, buildOverloadedError(e.Group))
+}
+
+// buildNoQuorumError quotes unavailable, unless it is nil.
+func (e *execution[Response]) buildNoQuorumError(unavailable *apierror.Error) error {
+	cause := fmt.Sprintf("%d of its %d members are reachable and in service", len(e.router.listResponsiveMembers(e.Group, e.QuorumTimeout)), seat.Count)
+	if e.responseCount > 0 {
+		cause = "fewer than 4 members confirmed the same result; " + cause
+	}
+	err := apierror.New(apierror.NoQuorum, "group %d did not complete the request: %s; %s", e.Group, cause, quorumRemedy)
+	if unavailable != nil {
+		err.Message += " (" + unavailable.Message + ")"
+	}
+	return err
+}
+
+const quorumRemedy = "run 'dilmun status' and bring at least 4 members back"
+
+// ExplainTimeout returns the error of a request that had no result within timeout. It is NoQuorum only
+// if 4 members are unresponsive. A member that is merely late, or was never asked, is not.
+func (r *Router) ExplainTimeout(group uint16, timeout time.Duration) *apierror.Error {
+	if count := len(r.listResponsiveMembers(group, timeout)); count < seat.Threshold {
+		return apierror.New(apierror.NoQuorum, "%d of the %d members of group %d are reachable and in service; %s", count, seat.Count, group, quorumRemedy)
+	}
+	return buildOverloadedError(group)
+}
+
+func buildOverloadedError(group uint16) *apierror.Error {
+	return apierror.NewOverloaded(admission.RetryAfter, "group %d cannot answer all requests of this client in time", group)
+}

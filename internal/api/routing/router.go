@@ -1,0 +1,137 @@
+// Package routing sends API requests to the members of a group. It keeps the
+// connections, and fails over from members that fail or are late. The SDK uses it
+// for all but direct signatures, and a node to forward a request.
+package routing
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
+)
+
+// Protocol is the protocol and the encoding of API requests.
+type Protocol uint8
+
+// The protocols. All run over HTTP/2.
+const (
+	ConnectProtobuf Protocol = iota
+	GRPC
+	ConnectJSON
+)
+
+// Config holds everything that a Router uses.
+type Config struct {
+	Roots *pki.Roots
+	// Dialer may be nil.
+	Dialer   *net.Dialer
+	Protocol Protocol
+	// GetTopology returns the newest topology without blocking.
+	GetTopology func() *topology.Signed
+	// OnTopologyVersion receives the unverified version in each response. It
+	// may be nil, and must not block.
+	OnTopologyVersion func(node *Node, version uint64)
+}
+
+// Router is safe for concurrent use.
+type Router struct {
+	config Config
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	// nodes maps an endpoint to its *Node. It grows only with the addresses that the operator
+	// has signed. A node closes the connection to its former address when that is idle.
+	nodes sync.Map
+	// budgets maps a group to its *retry.Budget, so that the outage of one costs no other its failovers.
+	budgets sync.Map
+}
+
+type endpoint struct {
+	number  int
+	address string
+}
+
+// NewRouter returns a router that connects to each node on first use.
+func NewRouter(config Config) *Router {
+	r := &Router{config: config}
+	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
+	return r
+}
+
+// GetBudget returns the budget for all extra attempts of the client on a group.
+func (r *Router) GetBudget(group uint16) *retry.Budget {
+	budget, isKnown := r.budgets.Load(group)
+	if !isKnown {
+		budget, _ = r.budgets.LoadOrStore(group, new(retry.Budget))
+	}
+	return budget.(*retry.Budget)
+}
+
+// GetNode returns the node with the given number, which must be in the topology.
+func (r *Router) GetNode(number int) *Node {
+	return r.GetNodeAt(number, r.config.GetTopology().GetMember(number).APIAddress)
+}
+
+// GetNodeAt returns the node with the given number at the given address.
+func (r *Router) GetNodeAt(number int, address string) *Node {
+	node, isKnown := r.nodes.Load(endpoint{number, address})
+	if !isKnown {
+		node, _ = r.nodes.LoadOrStore(endpoint{number, address}, newNode(r, number, address))
+	}
+	return node.(*Node)
+}
+
+// Close closes every connection, and fails the calls in flight and all later ones.
+func (r *Router) Close() { r.endLifetime() }
+
+// CheckOpen returns an error after Close.
+func (r *Router) CheckOpen() error {
+	if r.lifetime.Err() != nil {
+		return apierror.New(apierror.InvalidArgument, "the client is closed")
+	}
+	return nil
+}
+
+// dialNode returns a connection that ends with the router.
+func (r *Router) dialNode(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := *cmp.Or(r.config.Dialer, &net.Dialer{})
+	dialer.Timeout = connectTimeout
+	connection, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return boundConnection{connection, context.AfterFunc(r.lifetime, func() { connection.Close() })}, nil
+}
+
+type boundConnection struct {
+	net.Conn
+	unbind func() bool
+}
+
+func (c boundConnection) Close() error {
+	c.unbind()
+	return c.Conn.Close()
+}
+
+// ListMembers returns the members of a group in random order, and probes the
+// silent ones. It returns none for a group that is not in the topology.
+func (r *Router) ListMembers(group uint16) []*Node {
+	if int(group) >= len(r.config.GetTopology().Groups) {
+		return nil
+	}
+	members := make([]*Node, seat.Count)
+	for i, index := range rand.Perm(seat.Count) {
+		if members[i] = r.GetNode(topology.GetNodeNumber(group, seat.Index(index))); members[i].silentSince.Load() != nil {
+			members[i].startProbe()
+		}
+	}
+	return members
+}

@@ -1,0 +1,58 @@
+package ownership
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/go-webauthn/webauthn/protocol"
+	"github.com/go-webauthn/webauthn/protocol/webauthncose"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+)
+
+var errMalformedAssertion = errors.New("a passkey's signature must be the JSON of an assertion response, with clientDataJSON, authenticatorData and signature in base64url")
+
+// verifyAssertion follows WebAuthn Level 3, section 7.2, with the statement's hash as the challenge. It ignores the
+// signature counter: signers keep no state per signature, and synchronized passkeys report 0.
+//
+// The log applies this function, so a change of what the library accepts is a change of the log's format.
+// testdata/verdicts.jsonl holds its verdicts in release 5de5922.
+func verifyAssertion(owner auth.Owner, statement, assertion []byte) error {
+	passkey, err := owner.DecodePasskey()
+	if err != nil {
+		return err
+	}
+	// The owner identifies the credential, so any ID satisfies the parser.
+	response := protocol.CredentialAssertionResponse{}
+	response.ID, response.RawID, response.Type = "AA", []byte{0}, string(protocol.PublicKeyCredentialType)
+	if json.Unmarshal(assertion, &response.AssertionResponse) != nil {
+		return errMalformedAssertion
+	}
+	parsed, err := response.Parse()
+	if err != nil {
+		return errMalformedAssertion
+	}
+	point, err := passkey.PublicKey.Bytes()
+	if err != nil {
+		return err
+	}
+	coseKey := webauthncose.EC2PublicKeyData{Curve: int64(webauthncose.P256), XCoord: point[1 : 1+len(point)/2], YCoord: point[1+len(point)/2:]}
+	coseKey.KeyType, coseKey.Algorithm = int64(webauthncose.EllipticKey), int64(webauthncose.AlgES256)
+	challenge := sha256.Sum256(statement)
+	const appID, allowCrossOrigin, requireVerification, requirePresence = "", false, true, true
+	err = parsed.Verify(base64.RawURLEncoding.EncodeToString(challenge[:]), passkey.RelyingPartyID, appID, []string{passkey.Origin}, nil, nil,
+		protocol.TopOriginExplicitVerificationMode, allowCrossOrigin, requireVerification, requirePresence, codec.Marshal(coseKey), protocol.SignaturePolicy{})
+	if failure, ok := errors.AsType[*protocol.Error](err); ok {
+		if failure.Type == protocol.ErrAssertionSignature.Type {
+			return errors.New("the assertion signature is invalid: another passkey made it, or its data was changed")
+		}
+		// DevInfo may quote the client's text.
+		return fmt.Errorf("the passkey's assertion is invalid: %.200q", strings.Join(strings.Fields(failure.Details+" "+failure.DevInfo), " "))
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+// Package ownership checks the owners' signatures of a request, on every signer and
+// in the log. It is separate from auth so that clients do not link the WebAuthn library.
+package ownership
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+var errInvalidSignature = errors.New("the signature does not match the public key")
+
+func verifySignature(signer auth.Owner, statement, signature []byte) error {
+	if !signer.IsPublicKey() {
+		return verifyAssertion(signer, statement, signature)
+	}
+	if !signer.VerifySignature(statement, signature) {
+		return errInvalidSignature
+	}
+	return nil
+}
+
+// checkAnySigner returns nil if one of signers made one of signatures, and otherwise the distinct reasons.
+func checkAnySigner(signers [][]byte, statement []byte, signatures ...[]byte) error {
+	var reasons []string
+	for _, signer := range signers {
+		for _, signature := range signatures {
+			err := verifySignature(signer, statement, signature)
+			if err == nil {
+				return nil
+			}
+			if !slices.Contains(reasons, err.Error()) {
+				reasons = append(reasons, err.Error())
+			}
+		}
+	}
+	return errors.New(strings.Join(reasons, "; "))
+}
+
+func newDenial(format string, args ...any) error {
+	return apierror.New(apierror.PermissionDenied, format, args...)
+}
+
+// VerifyOwner checks OwnerSignature against owner, the key's current owner. StartRecovery needs the recovery
+// owner. Any other request succeeds if the key has no owner or the operation does not require one.
+func VerifyOwner(r *auth.Request, clusterID string, owner auth.Owner) error {
+	if !r.Operation.RequiresOwner() || len(owner) == 0 && r.Operation != auth.StartRecovery {
+		return nil
+	}
+	set, err := owner.DecodeSet()
+	if err != nil {
+		return err
+	}
+	signers, role := set.Owners, "current owner"
+	if r.Operation == auth.StartRecovery {
+		if len(set.RecoveryOwner) == 0 {
+			return newDenial("key %v has no recovery owner", r.KeyID)
+		}
+		signers, role = [][]byte{set.RecoveryOwner}, "recovery owner"
+	}
+	if len(r.OwnerSignature) == 0 {
+		return newDenial("key %v has an owner, so %v requires owner_signature", r.KeyID, r.Operation)
+	}
+	if err := checkAnySigner(signers, r.BuildStatement(clusterID), r.OwnerSignature); err != nil {
+		return newDenial("owner_signature is not a signature of this request by the %s of key %v: %v", role, r.KeyID, err)
+	}
+	return nil
+}
+
+// VerifyNewOwner checks that an authenticated request cannot lock its key: each public key or passkey
+// that it adds must have signed it, and so must one of the resulting owners. A first owner needs the operate role.
+func VerifyNewOwner(r *auth.Request, t *topology.Topology, currentOwner auth.Owner) error {
+	if !r.Operation.HasNewOwner() {
+		return nil
+	}
+	if credential := t.FindCredential(r.CredentialID); len(currentOwner) == 0 && (credential == nil || !slices.Contains(credential.Roles, topology.RoleOperate)) {
+		return newDenial("key %v has no owner, so %v also requires the role %q, which credential %q lacks", r.KeyID, r.Operation, topology.RoleOperate, r.CredentialID)
+	}
+	current, currentErr := currentOwner.DecodeSet()
+	next, nextErr := r.Owner.DecodeSet()
+	if err := errors.Join(currentErr, nextErr); err != nil {
+		return err
+	}
+	statement := r.BuildStatement(t.ClusterID)
+	for _, signer := range next.ListSigners() {
+		if auth.ContainsOwner(current.ListSigners(), signer) {
+			continue
+		}
+		if len(r.NewOwnerSignatures) == 0 {
+			return newDenial("%v requires new_owner_signatures, which proves that each new owner has its private key", r.Operation)
+		}
+		if err := checkAnySigner([][]byte{signer}, statement, r.NewOwnerSignatures...); err != nil {
+			return newDenial("new_owner_signatures holds no signature of this request by the new owner %.34x, whose type is %q: %v", signer, auth.Owner(signer).GetType(), err)
+		}
+	}
+	// A retained owner may be lost, or may never have signed, because a creation needs no proof.
+	if checkAnySigner(next.Owners, statement, append(slices.Clip(r.NewOwnerSignatures), r.OwnerSignature)...) != nil {
+		return newDenial("none of the resulting owners has signed this request; add the signature of one to new_owner_signatures")
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+)
+
+const (
+	// forwardTimeout ends before the SDK's timeout, so that the client learns the cause.
+	forwardTimeout = routing.DefaultQuorumTimeout - 50*time.Millisecond
+	// minForwardTimeout is the least time that a forwarded request gets after a slow local refusal, within signTimeout.
+	minForwardTimeout = 250 * time.Millisecond
+	// signTimeout bounds Sign from its arrival, and leaves the answer time to reach
+	// the client within 2 s. It follows forwardTimeout, whose error names the cause.
+	signTimeout = forwardTimeout + 20*time.Millisecond
+)
+
+// handler is the two ways to answer a request.
+type handler[Response any] struct {
+	serve func(context.Context, *auth.Request) (*Response, error)
+	// forward is nil for a request that only this node can answer.
+	forward func(context.Context, dilmunv1connect.KeyServiceClient, *auth.Request) (*Response, error)
+}
+
+// handleRequest admits a request, answers it and records the outcome.
+func handleRequest[Response any](ctx context.Context, s *Server, operation auth.Operation, message apiwire.AuthorizedMessage, h handler[Response]) (response *Response, err error) {
+	start := time.Now()
+	request, err := s.beginRequest(ctx, operation, message, start)
+	if err == nil {
+		response, err = h.routeWithinTimeout(ctx, s, request, start)
+	}
+	return response, s.recordOutcome(ctx, operation, start, err)
+}
+
+// beginRequest admits a request that arrived at start, and gives it a slot. It must run on the handler's goroutine.
+func (s *Server) beginRequest(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage, start time.Time) (*auth.Request, error) {
+	request, err := s.admitRequest(ctx, operation, message, start)
+	// GetStatus needs no slot, so that an overloaded node answers it.
+	if err == nil && operation != auth.GetStatus {
+		err = apihandler.AcquireSlots(ctx, 1)
+	}
+	return request, err
+}
+
+// recordOutcome returns err as the client receives it.
+func (s *Server) recordOutcome(ctx context.Context, operation auth.Operation, start time.Time, err error) error {
+	s.metrics.RecordRequest(ctx, operation.String(), start, err)
+	if err == nil {
+		return nil
+	} else if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	failure := apiwire.DecodeError(err)
+	if operation.IsChange() && failure.Outcome != apierror.OutcomeRejected {
+		failure = failure.WithOutcome(apierror.OutcomeUnknown)
+	}
+	if failure.Code == apierror.Internal {
+		s.config.Logger.Error("API request failed", "operation", operation.String(), "error", err)
+	}
+	return failure
+}
+
+// routeWithinTimeout is routeRequest, with one deadline for all steps of Sign.
+func (h handler[Response]) routeWithinTimeout(ctx context.Context, s *Server, request *auth.Request, start time.Time) (*Response, error) {
+	if request.Operation != auth.Sign {
+		return h.routeRequest(ctx, s, request, start)
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(signTimeout))
+	defer cancel()
+	response, err := h.routeRequest(ctx, s, request, start)
+	if err != nil && ctx.Err() != nil && apiwire.DecodeError(err).Code == apierror.Unavailable {
+		err = s.router.ExplainTimeout(request.GetGroup(), signTimeout)
+	}
+	return response, err
+}
+
+// routeRequest serves a request of this group. Unless the sender fails over by
+// itself, it forwards any other, and one whose refusal may come from stale state.
+func (h handler[Response]) routeRequest(ctx context.Context, s *Server, request *auth.Request, start time.Time) (*Response, error) {
+	if h.forward == nil {
+		return h.serve(ctx, request)
+	}
+	group := request.GetGroup()
+	if groupCount := len(s.config.Backend.GetTopology().Groups); int(group) >= groupCount {
+		if request.KeyID.IsZero() {
+			return nil, apierror.New(apierror.InvalidArgument, "group is %d, expected 0 to %d", group, groupCount-1)
+		}
+		return nil, apierror.New(apierror.KeyNotFound, "key %v is in group %d, but the cluster has %d groups", request.KeyID, group, groupCount)
+	}
+	if group == s.group {
+		response, err := h.serve(ctx, request)
+		if err == nil || isDirect(ctx) || !mayBeStale(err) {
+			return response, err
+		}
+	} else if isDirect(ctx) {
+		return nil, apierror.New(apierror.Unavailable, "the request is for group %d, but this node is in group %d", group, s.group)
+	}
+	return routing.Run(ctx, s.router, routing.Call[*Response]{
+		Group: group, IsWrite: request.Operation.IsChange(),
+		QuorumTimeout: max(forwardTimeout-time.Since(start), minForwardTimeout),
+		Send: func(ctx context.Context, node *routing.Node) (*Response, error) {
+			return h.forward(ctx, node.Keys, request)
+		},
+	})
+}
+
+func isDirect(ctx context.Context) bool {
+	call, ok := connect.CallInfoForHandlerContext(ctx)
+	return ok && call.RequestHeader().Get(apiwire.DirectHeader) != ""
+}
+
+// mayBeStale reports whether a member with a longer log could answer differently.
+// A denial is not stale: the log or 4 signers gave it, and every change is on one of them.
+func mayBeStale(err error) bool { return apiwire.DecodeError(err).Code == apierror.Unavailable }
+
+// findKey returns this member's record of a key. If the slot is unassigned
+// here, the member may be lagging, so it asks its peers. It returns Unavailable
+// if one of them has the key, and KeyNotFound only if 4 serving members lack
+// it: an acknowledged key is on 4 of the 7, and a member that lost its disk does not serve.
+func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) {
+	hasAllKeys := s.config.Ring.HasAllKeys()
+	key, err := s.config.Ring.FindKey(id)
+	if err == nil {
+		return key, nil
+	}
+	notFound := apierror.New(apierror.KeyNotFound, "no key has the ID %v; check the ID and the cluster", id)
+	if errors.Is(err, keyring.ErrMismatch) {
+		return key, notFound
+	}
+	var lacking seat.Set
+	if hasAllKeys {
+		lacking = seat.NewSet(s.router.GetNode(s.config.Node).GetSeat())
+	}
+	response, err := routing.Run(ctx, s.router, routing.Call[*dilmunv1.ProbeResponse]{
+		Group: s.group, QuorumTimeout: coordinator.RequestTimeout,
+		Send: func(ctx context.Context, node *routing.Node) (*dilmunv1.ProbeResponse, error) {
+			return node.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{KeyId: id.String()})
+		},
+		Collect: func(node *routing.Node, response *dilmunv1.ProbeResponse) (missingCount int) {
+			if response.GetHasKey() {
+				return 0
+			}
+			if response.GetIsServing() {
+				lacking = lacking.With(node.GetSeat())
+			}
+			return seat.Threshold - lacking.GetSize()
+		},
+	})
+	if key, localErr := s.config.Ring.FindKey(id); localErr == nil {
+		return key, nil
+	}
+	switch {
+	case err != nil && (ctx.Err() != nil || apierror.GetCode(err) == apierror.Overloaded):
+		return key, err
+	case err != nil:
+		return key, apierror.New(apierror.NoQuorum, "only %d members of group %d confirm that key %v does not exist, and none has it; "+
+			"run 'dilmun status' and bring at least 4 members back", lacking.GetSize(), s.group, id)
+	case response.GetHasKey():
+		return key, apierror.New(apierror.Unavailable, "this member has not yet applied the creation of key %v", id)
+	default:
+		return key, notFound
+	}
+}

@@ -1,0 +1,131 @@
+// Package apiserver serves the public API over Connect, gRPC and gRPC-Web. It
+// authenticates and rate-limits each request, passes it to the node's Backend,
+// and forwards one that another node must serve.
+package apiserver
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
+	"github.com/dilmun-keyvault/dilmun/internal/server/placement"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+const (
+	// The limits on a request body allow for base64 in JSON.
+	maxRequestSize = 2 * auth.MaxMessageSize
+	maxPushSize    = topology.MaxDocumentSize * 3 / 2
+	// maxRequestMemory bounds the pending requests, and likewise the running ones.
+	maxRequestMemory = 8192 * apihandler.SlotSize
+	// maxPushMemory admits one PushTopology of the largest size beside smaller ones.
+	maxPushMemory = 3 * maxPushSize
+	// responseCopyCount allows for a response's encodings, and for base64 in JSON.
+	responseCopyCount = 4
+	// maxLinksSize bounds the links of one ListRosterLinks response.
+	maxLinksSize = 1 << 20
+
+	writeTimeout    = 60 * time.Second
+	idleTimeout     = 10 * time.Minute
+	shutdownTimeout = 2 * time.Second
+)
+
+// Server is the API of one node.
+type Server struct {
+	config    Config
+	group     uint16
+	mux       *http.ServeMux
+	router    *routing.Router
+	follower  *routing.TopologyFollower
+	placement *placement.Service
+	limiter   rateLimiter
+	metrics   *apihandler.Metrics
+	// oldestResults is nil until the process has run for resultSampleCount samples.
+	oldestResults atomic.Pointer[wire.Outcomes]
+	// credentialWaitCount counts the calls of verifyCredential that wait.
+	credentialWaitCount atomic.Int64
+}
+
+// New returns a server that is ready to handle requests.
+func New(config Config) *Server {
+	s := &Server{config: config, mux: http.NewServeMux(), metrics: apihandler.NewMetrics(config.Registerer, "dilmun_api")}
+	s.group, _ = topology.LocateNode(config.Node)
+	s.follower = routing.NewTopologyFollower(func() uint64 { return config.Backend.GetTopology().Version }, config.Backend.AdoptTopology)
+	s.router = routing.NewRouter(routing.Config{
+		Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, OnTopologyVersion: s.follower.ObserveVersion,
+	})
+	s.placement = placement.New(placement.Config{
+		Group: s.group, Backend: config.Backend, Router: s.router, Rosters: routing.NewRosterFollower(s.router, s.follower),
+		IsServing: config.Ring.IsServing, Attest: s.attestDigest,
+	})
+
+	limiter, options := &apihandler.Limiter{MaxBodySize: maxRequestSize, MaxSize: maxRequestMemory}, apihandler.BuildHandlerOptions(maxRequestSize)
+	addService := func(path string, handler http.Handler) { s.mux.Handle(path, limiter.LimitHandler(handler)) }
+	addService(dilmunv1connect.NewKeyServiceHandler(keyService{s}, options))
+	addService(dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options))
+	addService(dilmunv1connect.NewPlacementServiceHandler(placementService{s}, options))
+	_, handler := dilmunv1connect.NewClusterServiceHandler(clusterService{s}, apihandler.BuildHandlerOptions(maxPushSize))
+	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, (&apihandler.Limiter{MaxBodySize: maxPushSize, MaxSize: maxPushMemory}).LimitHandler(handler))
+	return s
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header()[apiwire.TopologyVersionHeader] = []string{strconv.FormatUint(s.config.Backend.GetTopology().Version, 10)}
+	s.mux.ServeHTTP(writer, request)
+}
+
+// Serve accepts TLS connections on a plain listener until ctx ends, and then
+// gives the running requests time to finish. It closes listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+	server := apihandler.NewServer(apihandler.PaceRefusals(s), s.config.Logger)
+	// Go 1.26 restarts its own idle timer when an HTTP/2 connection closes with open
+	// streams, and the timer then keeps the connection's memory for the whole timeout.
+	server.TLSConfig, server.WriteTimeout, server.ConnState = tlsConfig.Clone(), writeTimeout, newIdleCloser()
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	if s.config.Direct != nil {
+		listener = s.config.Direct.RegisterProtocol(ctx, server, listener, s.chargeRateLimit)
+	}
+	tasks.Go(func() { s.pollTopology(ctx) })
+	tasks.Go(func() { s.sampleResults(ctx) })
+	tasks.Go(func() { s.placement.LoadFormat1Lists(ctx) })
+	err := apihandler.RunServer(ctx, server, shutdownTimeout, func() error { return server.ServeTLS(listener, "", "") })
+	cancel()
+	tasks.Wait()
+	s.router.Close()
+	return err
+}
+
+const topologyPollInterval = time.Second
+
+// pollTopology passes topologies between groups; members pass them on within a
+// group. It asks the same seat of the groups at distances 1, 2, 4 and so on, in
+// turn, so the number of connections and of rounds is logarithmic.
+func (s *Server) pollTopology(ctx context.Context) {
+	_, index := topology.LocateNode(s.config.Node)
+	for distance := 1; wait.Sleep(ctx, topologyPollInterval) == nil; distance *= 2 {
+		groupCount := len(s.config.Backend.GetTopology().Groups)
+		if distance >= groupCount {
+			distance = 1
+		}
+		if group := uint16((int(s.group) + distance) % groupCount); group != s.group {
+			node := s.router.GetNode(topology.GetNodeNumber(group, index))
+			if err := s.follower.PollTopology(ctx, []*routing.Node{node}, apihandler.IOTimeout); err != nil {
+				s.config.Logger.Debug("topology poll failed", "error", err)
+			}
+		}
+	}
+}

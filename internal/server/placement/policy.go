@@ -1,0 +1,132 @@
+package placement
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const (
+	// capacityMaxAge is how long a node relies on another group's capacity.
+	capacityMaxAge = time.Second
+	// recheckTimeout is for a group that had no quorum before. It covers one silent member, whom a failover replaces.
+	recheckTimeout = 500 * time.Millisecond
+)
+
+// selectGroup proposes the group for a batch: the first usable one of the preferred group,
+// this one and the others. No answer depends on it, because the log keeps the first proposal.
+func (s *Service) selectGroup(ctx context.Context, request *auth.Request, route auth.Route) uint16 {
+	if request.HasGroup && !request.AllowRedirect {
+		return request.Group
+	}
+	idHash := request.HashID()
+	groupCount := len(s.config.Backend.GetTopology().Groups)
+	keyCurve, keyCount := request.Scheme.GetCurve(), request.CountBatchKeys(route.BatchIndex, route.BatchSize)
+	isUsable := func(group uint16) bool { return canAssign(s.findCapacity(ctx, group), keyCurve, keyCount) }
+	if preferred := s.selectPreferredGroup(request, route, groupCount); isUsable(preferred) {
+		return preferred
+	}
+	// Keys never move, so the batches of a full group must not all go to one alternative.
+	// Those of an unusable preferred group must not all stay at the home group either.
+	if (route.Step > 0 || route.BatchIndex == 0) && isUsable(route.Group) {
+		return route.Group
+	}
+	// The members derive the same order, so they usually propose the same command.
+	for _, group := range rand.New(rand.NewPCG(binary.BigEndian.Uint64(idHash[8:]), uint64(route.BatchIndex))).Perm(groupCount) {
+		if isUsable(uint16(group)) {
+			return uint16(group)
+		}
+	}
+	return route.Group
+}
+
+// selectPreferredGroup gives every group the same share of the keys.
+func (s *Service) selectPreferredGroup(request *auth.Request, route auth.Route, groupCount int) uint16 {
+	if route.Step > 0 {
+		return route.Group
+	}
+	if request.HasGroup && int(request.Group) < groupCount {
+		return request.Group
+	}
+	homeCount := int(request.KnownGroupCount)
+	if request.HomeGroup == nil {
+		homeCount = s.config.Backend.GetTopology().CountHomeGroups()
+	}
+	idHash := request.HashID()
+	first := int(binary.BigEndian.Uint32(idHash[4:]) % uint32(groupCount))
+	// Homes are uniform among the first homeCount groups, so staying is as even as moving among them, and saves a step.
+	if first < homeCount {
+		first = int(route.Group)
+	}
+	return uint16((first + int(route.BatchIndex)) % groupCount)
+}
+
+func canAssign(capacity *dilmunv1.GetCapacityResponse, keyCurve curve.ID, keyCount int) bool {
+	spareCount := capacity.GetSpareSecp256K1Keys()
+	if keyCurve == curve.Ed25519 {
+		spareCount = capacity.GetSpareEd25519Keys()
+	}
+	return capacity.GetCanGenerate() || int(spareCount) >= keyCount
+}
+
+// GetCapacity returns this member's view of its group.
+func (s *Service) GetCapacity() *dilmunv1.GetCapacityResponse {
+	status := s.config.Backend.GetStatus()
+	isAbsent := func(view member.SeatStatus) bool {
+		return view.State != member.StateCurrent && view.State != member.StateCatchingUp && view.State != member.StateRepairing
+	}
+	return &dilmunv1.GetCapacityResponse{
+		IsServing: s.config.IsServing(), CanGenerate: !slices.ContainsFunc(status.Seats[:], isAbsent) && status.ShardCount < groupstate.MaxShardCount,
+		SpareEd25519Keys: uint32(status.SpareEd25519Keys), SpareSecp256K1Keys: uint32(status.SpareSecp256k1Keys),
+	}
+}
+
+// findCapacity returns nil for another group of which fewer than 4 members serve.
+func (s *Service) findCapacity(ctx context.Context, group uint16) *dilmunv1.GetCapacityResponse {
+	if group == s.config.Group {
+		return s.GetCapacity()
+	}
+	// The only error is the end of ctx, which the step reports.
+	capacity, _ := findCachedValue[*dilmunv1.GetCapacityResponse](&s.capacities, group).getValue(ctx, capacityMaxAge,
+		func(ctx context.Context) (*dilmunv1.GetCapacityResponse, error) {
+			return s.fetchCapacity(ctx, group), nil
+		})
+	return capacity
+}
+
+func (s *Service) fetchCapacity(ctx context.Context, group uint16) *dilmunv1.GetCapacityResponse {
+	// Keys never move, so a group that is only slow must not lose its share of them.
+	timeout := routing.DefaultQuorumTimeout
+	if _, wasDown := s.downGroups.Load(group); wasDown {
+		timeout = recheckTimeout
+	}
+	var serving seat.Set
+	capacity, err := routing.Run(ctx, s.config.Router, routing.Call[*dilmunv1.GetCapacityResponse]{
+		Group: group, QuorumTimeout: timeout,
+		Send: func(ctx context.Context, node *routing.Node) (*dilmunv1.GetCapacityResponse, error) {
+			return node.Placement.GetCapacity(ctx, &dilmunv1.GetCapacityRequest{})
+		},
+		Collect: func(node *routing.Node, response *dilmunv1.GetCapacityResponse) (missingCount int) {
+			if response.GetIsServing() {
+				serving = serving.With(node.GetSeat())
+			}
+			return seat.Threshold - serving.GetSize()
+		},
+	})
+	if err != nil {
+		s.downGroups.Store(group, true)
+		return nil
+	}
+	s.downGroups.Delete(group)
+	return capacity
+}

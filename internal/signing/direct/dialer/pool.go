@@ -1,0 +1,133 @@
+// Package dialer is a client's end of the connections of package direct.
+package dialer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+)
+
+// Config holds everything that a Pool uses.
+type Config struct {
+	Roots *pki.Roots
+	// Dialer may be nil.
+	Dialer        *net.Dialer
+	CredentialID  string
+	CredentialKey ed25519.PrivateKey
+	// GetBudget returns a group's budget for extra attempts and for early dials after a failure.
+	GetBudget func(group uint16) *retry.Budget
+	// GetTopology returns the newest topology without blocking.
+	GetTopology func() *topology.Signed
+	// OnTopologyVersion receives the unverified version that a node reports. It must not block.
+	OnTopologyVersion func(node int, version uint64)
+}
+
+// Pool is a client's coordinator and connections for each group that it has
+// used. It is safe for concurrent use.
+type Pool struct {
+	config Config
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex  sync.Mutex
+	groups map[uint16]*group
+}
+
+type group struct {
+	coordinator  *coordinator.Coordinator
+	links        [seat.Count]*link
+	isUsed       atomic.Bool
+	startDialing func()
+}
+
+// NewPool returns a pool without connections. The caller must Close it.
+func NewPool(config Config) *Pool {
+	p := &Pool{config: config, groups: map[uint16]*group{}}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	return p
+}
+
+// Close closes all connections for good, and fails the calls in progress.
+func (p *Pool) Close() { p.cancel() }
+
+// getGroup requires a group of the topology.
+func (p *Pool) getGroup(number uint16) *group {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.groups[number] == nil {
+		g := &group{}
+		g.coordinator = coordinator.NewForClient(coordinator.Config{Send: g.sendMessage, Budget: p.config.GetBudget(number), HasFallback: true})
+		context.AfterFunc(p.ctx, g.coordinator.Close)
+		for index := range seat.Full.All() {
+			g.links[index] = &link{
+				pool: p, coordinator: g.coordinator, budget: p.config.GetBudget(number),
+				node: topology.GetNodeNumber(number, index), seat: index, hasDialed: make(chan struct{}), changed: make(chan struct{}, 1),
+			}
+		}
+		g.startDialing = sync.OnceFunc(func() {
+			for _, l := range g.links {
+				go l.maintainConnection()
+			}
+		})
+		p.groups[number] = g
+	}
+	return p.groups[number]
+}
+
+func (g *group) sendMessage(to seat.Index, m *wire.Message) bool {
+	c := g.links[to].getConnection()
+	return c != nil && c.SendEncoding(m.AppendEncoding)
+}
+
+// Connect returns when one dial of every node has succeeded or failed, or ctx has ended.
+func (p *Pool) Connect(ctx context.Context) {
+	var links []*link
+	for number := range p.config.GetTopology().Groups {
+		g := p.getGroup(uint16(number))
+		g.startDialing()
+		links = append(links, g.links[:]...)
+	}
+	for _, l := range links {
+		select {
+		case <-l.hasDialed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// PrepareSignature reports whether 4 members of a group are connected. The group's second signature
+// starts the dials, because a process that signs once would pay 7 handshakes for nothing.
+func (p *Pool) PrepareSignature(group uint16) (isConnected bool) {
+	if g := p.getGroup(group); g.isUsed.Swap(true) {
+		g.startDialing()
+	}
+	return p.GetConnectedSeats(group).GetSize() >= seat.Threshold
+}
+
+// Sign coordinates a request, which needs no Signature. Its error is Unavailable if a member should coordinate instead.
+func (p *Pool) Sign(ctx context.Context, request *auth.Request, timeout time.Duration) (*coordinator.Result, error) {
+	return p.getGroup(request.KeyID.Group).coordinator.Sign(ctx, request, timeout)
+}
+
+// AnnounceBatch is coordinator.Coordinator.AnnounceBatch.
+func (p *Pool) AnnounceBatch(request *auth.Request, size int) {
+	p.getGroup(request.KeyID.Group).coordinator.AnnounceBatch(request, size)
+}
+
+// GetConnectedSeats returns the members of a group that have accepted the credential.
+func (p *Pool) GetConnectedSeats(group uint16) seat.Set {
+	links := &p.getGroup(group).links
+	return seat.Full.Filter(func(index seat.Index) bool { return links[index].getConnection() != nil })
+}
