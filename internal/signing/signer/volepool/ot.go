@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
@@ -75,6 +76,8 @@ func (o *otParty) IsFinished() bool {
 
 // HandleMessage implements party. Any error but assisted.ErrInvalid, errEarlyMessage and errLostMessage is the peer's fault.
 func (o *otParty) HandleMessage(from seat.Index, kind assisted.Kind, body []byte) ([]assisted.Message, []vole.Half, error) {
+	// A step takes milliseconds, for which no signing round should wait.
+	processors.PrepareLongTask()
 	messages, halves, err := o.runStep(kind, body)
 	if errors.Is(err, errEarlyMessage) {
 		if len(o.earlyMessages) == maxInFlightCount/2 || len(body) > otBatchSize*(sequenceSize+vole.ResponseSize) {
