@@ -345,3 +345,15 @@ acknowledgers therefore stop the absent and the copied members at once: the abse
 | With several operators, the orders that end an outage were reported as failed. | `fleet submit` of `declare-intact` gave `no_quorum` for 60 s, while the node signed by that order. `readmit` and all but the last awaited `replace` did the same. Only a single operator's command knew that they need no quorum. | Fixed in the product: the proposal keeps who confirms the order. `TestOrdersThatEndAnOutageNeedNoQuorumWithSeveralOperators` fails without that. |
 | A key had `create_keys` records at two log indexes. | 148 records in 2 minutes, all of a creation that labels the key of its request ID. | That request changes the key, so the docs now say that it has a line. The rule allows one more index for exactly those requests. |
 | The replacements of 3 awaited members never ended. | The check repeated each command to install its node, but only the last order completes them. | The check was wrong. |
+| P7 failed after an outage. | 21 signatures of epochs up to 26 s old, 10 s after all 7 members were current again. While a shard is overdue, the leader leaves out members that have just returned. A participant that had started after their departure saw no return, and refused every plan of 4. | Fixed in 5b1561b: after a failure without a silent member, the leader invites them for 10 s. Counting a first contact as a return was rejected, because a restarted member would then accept 4 participants. `TestRefreshResumesAfterAnOutageBesideARestartedMember` fails without the fix. |
+
+Release builds at a raised priority, on a shared host of 32 cores with a load average of 40 to 170. The check's own longest stall was 60 ms.
+Each run covered all 26 scenarios, the added group, the overload, final deletions and completed recoveries. No seed was repeated, so the simulator's test is the evidence for the P7 fix.
+
+| commit | seed | `--duration` | signatures | with exactly 4 members | keys | violations | inconclusive |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d794c49 | 1 | 6m | 63,007 | 15,262 | 1,847 | 21 of P7; 558 more before the rule for labels was corrected | 0 |
+| 5b1561b | 2 | 5m30s | 57,613 | 14,366 | 2,020 | 0 | 0 |
+| 07a1033 | 3 | 6m | 62,569 | 12,132 | 1,910 | 0 | 0 |
+
+A rehearsal of `--fleet` on loopback, with 3 hosts paused for 8 s, returned 7,720 signatures and no violation.
