@@ -89,7 +89,8 @@ func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 		}
 		if exclusion := m.authority.computeExclusion(index, heldIndex); exclusion != "" {
 			// A peer whose refusal of this member prevails was silent because this member was cut off.
-			isOverruled := m.peers.isReachable(index) && m.authority.isExpiredBy(index)
+			// A member that a quorum accepts flags it all the same, or neither side would ask for an order.
+			isOverruled := m.peers.isReachable(index) && m.authority.isExpiredBy(index) && m.getRefusal() != ""
 			if exclusion != StateExpired || isUpToDate && !isOverruled {
 				status.State = exclusion
 			}

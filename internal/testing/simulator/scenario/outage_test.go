@@ -231,3 +231,22 @@ func TestThreeMembersThatClaimExpiriesDoNotStopTheOthers(t *testing.T) {
 	c.AdvanceTime(longAbsence)
 	c.requireSignatureBy(getSeats(honest...), c.keyID)
 }
+
+// Each side is accepted by 3 members, so neither counts as expired itself.
+func TestTwoSidesThatRefuseEachOtherAskForAnOrder(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	killNodes(c.Nodes[:5]...)
+	for _, node := range c.Nodes[:4] {
+		node.Reboot()
+	}
+	left, right := seat.NewSet(0, 1), seat.NewSet(2, 3)
+	stop := c.dropMessages(func(p *simulator.Packet, _ *member.Message) bool {
+		return left.Has(p.From.Seat) && right.Has(p.To.Seat) || right.Has(p.From.Seat) && left.Has(p.To.Seat)
+	})
+	startNodes(c.Nodes[:4]...)
+	c.AdvanceTime(longAbsence)
+	stop()
+	c.AdvanceTime(2 * time.Second)
+	require.Contains(t, c.Nodes[0].GetStatus().Remedy, "`dilmun node readmit 2 3", c.FormatStatus())
+	require.Contains(t, c.Nodes[2].GetStatus().Remedy, "`dilmun node readmit 0 1")
+}
