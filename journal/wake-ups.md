@@ -89,3 +89,8 @@ The erasure forces collections only for work of the control plane, such as a ref
 After these changes its sum of 8 products is 24% of an ECDSA profile. One product per lane repeats the doublings in each, which gives about 1,850 vector multiplications in place of 7,400 scalar ones. At their
 costs in the nonce code that halves the time, for an estimated 12% of the service. The prototype measured 8%. Both miss the [15% rule](curve-arithmetic.md#what-stays), and it would need
 a second constant-time doubling, addition and table lookup, for AVX-512 only.
+
+## OT steps on one processor
+
+With 4 members at 150 ECDSA signatures/s, signing rounds waited behind OT steps. Those now call `PrepareLongTask`. On a machine of 8 cores with AVX-512, in 3 alternate runs,
+p99 was 5.1, 4.7 and 5.1 ms at 5de5922, 8.0, 6.8 and 7.9 ms without the call, and 6.0, 5.9 and 7.4 ms with it. It costs about 3% of the CPU time.

@@ -2,7 +2,10 @@ package transport
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // The descriptors are non-blocking, so these calls need not notify the Go
@@ -23,4 +26,12 @@ func transferBytes(call, descriptor uintptr, buffer []byte) (int, error) {
 		return 0, errno
 	}
 	return int(size), nil
+}
+
+// SetAcknowledgementTimeout makes the kernel fail the stream if sent data stays unacknowledged for timeout.
+func (s *Stream) SetAcknowledgementTimeout(timeout time.Duration) {
+	// Both calls fail only on a closed stream.
+	_ = s.socket.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
 }

@@ -2,7 +2,10 @@
 
 package transport
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)
@@ -11,3 +14,6 @@ func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
+
+// SetAcknowledgementTimeout has an effect only on Linux.
+func (s *Stream) SetAcknowledgementTimeout(time.Duration) {}

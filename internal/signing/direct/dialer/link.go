@@ -25,8 +25,10 @@ const (
 	maxClientUnsentSize = 4 << 20
 	// pingInterval is the silence after which the client sends a ping, which gets a status.
 	pingInterval = time.Second
-	// maxSilentPingCount is the number of unanswered pings after which a connection is out of use, until it answers.
-	maxSilentPingCount = 4
+	// maxSilentPingCount is the number of unanswered pings after which a connection is dead.
+	// The kernel of a paused member still acknowledges them, so it resumes without a handshake for each
+	// of its clients. A lost machine or path ends the connection after direct.HandshakeTimeout.
+	maxSilentPingCount = 30
 	// maxSkippedPingCount bounds the time for which a busy connection gets no status.
 	maxSkippedPingCount = 4
 
@@ -48,56 +50,23 @@ type link struct {
 	seat        seat.Index
 	// hasDialed is closed when the first dial has succeeded or failed.
 	hasDialed chan struct{}
-	// current is the newest connection, or nil before the first.
-	current atomic.Pointer[connection]
-	// changed wakes maintainConnection.
-	changed chan struct{}
-}
-
-type connection struct {
-	*transport.Stream
-	// isSilent is also true once the stream has failed.
-	isSilent, mustRenew atomic.Bool
-}
-
-// getConnection returns nil while the member is not connected.
-func (l *link) getConnection() *connection {
-	if c := l.current.Load(); c != nil && !c.isSilent.Load() {
-		return c
-	}
-	return nil
-}
-
-// requestSuccessor sets one of a connection's reasons for it.
-func (l *link) requestSuccessor(reason *atomic.Bool) {
-	reason.Store(true)
-	select {
-	case l.changed <- struct{}{}:
-	default:
-	}
+	// stream is nil while the member is not connected.
+	stream atomic.Pointer[transport.Stream]
 }
 
 func (l *link) getAddress() string { return l.pool.config.GetTopology().GetMember(l.node).APIAddress }
 
-// maintainConnection runs until the pool is closed. A connection stays open until its successor is
-// ready, so a member that was only paused resumes without a handshake for each of its clients.
+// maintainConnection runs until the pool is closed. A connection stays in use until its successor is ready.
 func (l *link) maintainConnection() {
 	ctx, reportDial := l.pool.ctx, sync.OnceFunc(func() { close(l.hasDialed) })
 	defer reportDial()
 	for interval := minDialInterval; ctx.Err() == nil; {
-		if c := l.getConnection(); c != nil && !c.mustRenew.Load() {
-			select {
-			case <-l.changed:
-			case <-ctx.Done():
-			}
-			interval = minDialInterval
-			continue
-		}
 		startTime := time.Now()
-		err := l.openConnection()
+		needsSuccessor, err := l.openConnection()
 		reportDial()
 		switch {
 		case err == nil:
+			<-needsSuccessor
 			interval = minDialInterval
 		case errors.Is(err, errRefused):
 			interval = min(2*interval, maxRefusedDialInterval)
@@ -110,8 +79,9 @@ func (l *link) maintainConnection() {
 	}
 }
 
-// openConnection puts a new connection into use.
-func (l *link) openConnection() error {
+// openConnection puts a new connection into use. The returned channel is closed
+// when that has failed or must be renewed.
+func (l *link) openConnection() (needsSuccessor <-chan struct{}, err error) {
 	config, address := &l.pool.config, l.getAddress()
 	ctx, cancel := context.WithTimeout(l.pool.ctx, direct.HandshakeTimeout)
 	defer cancel()
@@ -119,22 +89,23 @@ func (l *link) openConnection() error {
 	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{direct.ProtocolName}, true
 	stream, err := transport.DialStream(ctx, cmp.Or(config.Dialer, &net.Dialer{}), address, tlsConfig, maxClientUnsentSize)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	stream.SetAcknowledgementTimeout(direct.HandshakeTimeout)
 	stopTimeout := context.AfterFunc(ctx, stream.Close)
 	status, err := l.proveCredential(stream)
 	if !stopTimeout() || err != nil {
 		stream.Close()
-		return cmp.Or(err, ctx.Err())
+		return nil, cmp.Or(err, ctx.Err())
 	}
-	c := &connection{Stream: stream}
-	if previous := l.current.Swap(c); previous != nil {
+	if previous := l.stream.Swap(stream); previous != nil {
 		// The replaced connection still delivers the replies to its requests.
 		time.AfterFunc(coordinator.RequestTimeout, previous.Close)
 	}
-	l.handleStatus(c, &status)
-	go l.receiveFrames(c, address)
-	return nil
+	renewal, requestRenewal := context.WithCancel(context.Background())
+	l.handleStatus(&status, requestRenewal)
+	go l.receiveFrames(stream, address, requestRenewal)
+	return renewal.Done(), nil
 }
 
 // proveCredential returns the status with which the node has accepted the connection.
@@ -155,56 +126,54 @@ func (l *link) proveCredential(stream *transport.Stream) (status direct.Status, 
 	return status, err
 }
 
-func (l *link) handleStatus(c *connection, status *direct.Status) {
+func (l *link) handleStatus(status *direct.Status, requestRenewal func()) {
 	l.pool.config.OnTopologyVersion(l.node, status.TopologyVersion)
 	if status.MustRenew {
-		l.requestSuccessor(&c.mustRenew)
+		requestRenewal()
 	}
 }
 
-func (l *link) receiveFrames(c *connection, address string) {
+func (l *link) receiveFrames(stream *transport.Stream, address string, requestRenewal func()) {
 	ctx, cancel := context.WithCancel(l.pool.ctx)
 	defer cancel()
-	defer l.requestSuccessor(&c.isSilent)
-	go l.sendPings(ctx, c, address)
+	go l.sendPings(ctx, stream, address, requestRenewal)
 	for {
-		frame, err := c.Receive(direct.MaxFrameSize)
+		frame, err := stream.Receive(direct.MaxFrameSize)
 		if err != nil {
-			return
+			break
 		}
 		if !direct.IsControlFrame(frame) {
 			l.coordinator.Receive(l.seat, frame)
 		} else if status := new(direct.Status); direct.DecodeControlFrame(frame, status) == nil {
-			c.isSilent.Store(false)
-			l.handleStatus(c, status)
+			l.handleStatus(status, requestRenewal)
 		}
 	}
+	l.stream.CompareAndSwap(stream, nil)
+	requestRenewal()
 }
 
-// sendPings closes the connection when ctx ends. It counts pings instead
-// of time, so a client that was paused reads its backlog first.
-func (l *link) sendPings(ctx context.Context, c *connection, address string) {
-	defer c.Close()
+// sendPings closes the stream when ctx ends or the member is silent. It counts
+// pings instead of time, so a client that was paused reads its backlog first.
+func (l *link) sendPings(ctx context.Context, stream *transport.Stream, address string, requestRenewal func()) {
+	defer stream.Close()
 	// The random phase spreads the pings of connections that were opened together.
 	timer := time.NewTimer(rand.N(pingInterval))
 	defer timer.Stop()
-	for silentCount, skippedCount := 0, 0; ; timer.Reset(pingInterval) {
+	for silentCount, skippedCount := 0, 0; silentCount < maxSilentPingCount; timer.Reset(pingInterval) {
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
-		if silentCount++; c.CheckReceived() {
+		if silentCount++; stream.CheckReceived() {
 			silentCount = 0
-		} else if silentCount >= maxSilentPingCount {
-			l.requestSuccessor(&c.isSilent)
 		}
 		if l.getAddress() != address {
-			l.requestSuccessor(&c.mustRenew)
+			requestRenewal()
 		}
 		if skippedCount++; silentCount > 0 || skippedCount > maxSkippedPingCount {
 			skippedCount = 0
-			c.Send(direct.PingFrame)
+			stream.Send(direct.PingFrame)
 		}
 	}
 }

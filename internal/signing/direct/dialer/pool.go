@@ -72,7 +72,7 @@ func (p *Pool) getGroup(number uint16) *group {
 		for index := range seat.Full.All() {
 			g.links[index] = &link{
 				pool: p, coordinator: g.coordinator, budget: p.config.GetBudget(number),
-				node: topology.GetNodeNumber(number, index), seat: index, hasDialed: make(chan struct{}), changed: make(chan struct{}, 1),
+				node: topology.GetNodeNumber(number, index), seat: index, hasDialed: make(chan struct{}),
 			}
 		}
 		g.startDialing = sync.OnceFunc(func() {
@@ -86,8 +86,8 @@ func (p *Pool) getGroup(number uint16) *group {
 }
 
 func (g *group) sendMessage(to seat.Index, m *wire.Message) bool {
-	c := g.links[to].getConnection()
-	return c != nil && c.SendEncoding(m.AppendEncoding)
+	stream := g.links[to].stream.Load()
+	return stream != nil && stream.SendEncoding(m.AppendEncoding)
 }
 
 // Connect returns when one dial of every node has succeeded or failed, or ctx has ended.
@@ -129,5 +129,5 @@ func (p *Pool) AnnounceBatch(request *auth.Request, size int) {
 // GetConnectedSeats returns the members of a group that have accepted the credential.
 func (p *Pool) GetConnectedSeats(group uint16) seat.Set {
 	links := &p.getGroup(group).links
-	return seat.Full.Filter(func(index seat.Index) bool { return links[index].getConnection() != nil })
+	return seat.Full.Filter(func(index seat.Index) bool { return links[index].stream.Load() != nil })
 }
