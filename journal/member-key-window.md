@@ -39,7 +39,7 @@ A connection that has been asked to renew no longer counts against the limits, w
 
 With 400 clients, 700 Ed25519 requests/s and a group on 2 CPUs of a machine of its own, one `key refresh` refused 2,056, 3,629 and 3,594 of 12,600 requests at 5de5922,
 and failed twice. It now refuses none in 3 runs and takes 11 to 12 s, but the runs' p99 is 550 to 820 ms, because the handshakes still fill those CPUs. A gap of 10 ms
-had refused 943 of 9,900 on a busy machine, so it is 20 ms.
+had refused 943 of 9,900 on a busy machine, so it is 20 ms. On a second, slower machine one later run refused 683 and the command failed, so the margin is thin.
 
 ## Resuming after a pause
 
@@ -49,7 +49,7 @@ Clients closed their connections at the fourth unanswered ping, so all needed ha
 | --- | --- |
 | 5de5922 | still refusing after 9 s, in 3 runs |
 | Keep the silent connection while its successor is dialled | 7, 7 and 8. I had expected it to suffice, but the dials of the pause still arrived. |
-| Let TCP decide (`TCP_USER_TIMEOUT` of 3 s), and close only after 30 unanswered pings | RESULT. Chosen: a paused process's kernel acknowledges, and a lost path does not. |
+| Let TCP decide (`TCP_USER_TIMEOUT` of 3 s), and close only after 30 unanswered pings | 2, 2 and 2, with 4 to 19 refusals in that second. Chosen: a paused process's kernel acknowledges, and a lost path does not. |
 
 ## BIP-445
 
