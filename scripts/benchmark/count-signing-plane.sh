@@ -8,7 +8,7 @@ set -euo pipefail
 commit=${1:-HEAD}
 cd "$(git rev-parse --show-toplevel)"
 directories='signing|direct|retrybudget|retry|routing|apiserver|client'
-git ls-tree -r --name-only "$commit" | grep -E '^client/(sign|batch)\.go$|^internal/(network/|api/)?('"$directories"')/.*\.go$' | grep -Ev '_test\.go$|test/' |
+git ls-tree -r --name-only "$commit" | grep -E '^client/(sign|batch)\.go$|^internal/(network/|api/|server/)?('"$directories"')/.*\.go$' | grep -Ev '_test\.go$|test/' |
 	while read -r path; do
 		git show "$commit:$path" | awk -v directory="$(grep -Eo "$directories" <<<"$path" | sed -n 1p)" '
 			/^const \($/ { isInBlock = 1 }
