@@ -393,3 +393,9 @@ The reviewer itself wrote these, so they need another reader.
 | d794c49 | The independent check expects no vote after `declare-intact`, and that it and `readmit` succeed without a quorum. After a false one it skips the state, owner and epoch of that member's signatures. | Specified. It has 4 more scenarios and 3 more rules. |
 | b5fb11f | A key may have a second `create_keys` index, if a later label was sent for its request ID. | Only the new workload sends those. A third index is a violation. |
 | 549e23f | See 6028a9e. | Stricter. |
+
+## The simulator's client after a replacement
+
+| test | change | verdict |
+| --- | --- | --- |
+| `retryUntilSuccess` in the random seeds | A retry goes to the seat's present machine. In seed 2519 the operator had replaced that seat, and the client kept calling the stopped machine while its successor was `current`. | As strict: the same seat must succeed by the same deadline. |

@@ -194,7 +194,7 @@ func (r *run) requireCoreRecovers(id keyid.ID) {
 
 func (r *run) retryUntilSuccess(node *Node, deadline time.Duration, request *auth.Request) {
 	call := node.RunCall(request)
-	for ; call.Err != nil && r.now < deadline; call = node.RunCall(request) {
+	for ; call.Err != nil && r.now < deadline; call = r.Nodes[node.Seat].RunCall(request) {
 		r.AdvanceTime(100 * time.Millisecond)
 	}
 	if call.Err != nil {
