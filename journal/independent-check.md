@@ -347,7 +347,7 @@ acknowledgers therefore stop the absent and the copied members at once: the abse
 | The replacements of 3 awaited members never ended. | The check repeated each command to install its node, but only the last order completes them. | The check was wrong. |
 | P7 failed after an outage. | 21 signatures of epochs up to 26 s old, 10 s after all 7 members were current again. While a shard is overdue, the leader leaves out members that have just returned. A participant that had started after their departure saw no return, and refused every plan of 4. | Fixed in 5b1561b: after a failure without a silent member, the leader invites them for 10 s. Counting a first contact as a return was rejected, because a restarted member would then accept 4 participants. `TestRefreshResumesAfterAnOutageBesideARestartedMember` fails without the fix. |
 
-Release builds at a raised priority, on a shared host of 32 cores with a load average of 40 to 170. The check's own longest stall was 60 ms.
+Release builds at a raised priority, on a shared host of 32 cores with a load average of 40 to 170. The check's own longest stall was 76 ms.
 Each run covered all 26 scenarios, the added group, the overload, final deletions and completed recoveries. No seed was repeated, so the simulator's test is the evidence for the P7 fix.
 
 | commit | seed | `--duration` | signatures | with exactly 4 members | keys | violations | inconclusive |
@@ -355,5 +355,13 @@ Each run covered all 26 scenarios, the added group, the overload, final deletion
 | d794c49 | 1 | 6m | 63,007 | 15,262 | 1,847 | 21 of P7; 558 more before the rule for labels was corrected | 0 |
 | 5b1561b | 2 | 5m30s | 57,613 | 14,366 | 2,020 | 0 | 0 |
 | 07a1033 | 3 | 6m | 62,569 | 12,132 | 1,910 | 0 | 0 |
+| 544e44c | 4 | 5m30s | 62,712 | 16,175 | 1,965 | 2 of P1 latency, 1 of P4 | 0 |
+
+**The 3 violations of seed 4 are open.** None is a wrong signature, a lost key or a wrong final error.
+
+| rule | evidence | what is known |
+| --- | --- | --- |
+| P4 expiry | A member that had just been readmitted showed a current peer as `expired`, and asked for an order for it. That was one status answer; the next, 0.4 s later, was right. | The member had run for 44 s while expired, and showed that peer as `unreachable` in the 11 s that were read. It probably counted that time as the peer's absence. Why it did not hear the peer is not traced. No other member flagged the peer. |
+| P1 latency | `dilmun sign` returned `no_quorum` after 2.11 and 2.14 s, for a group with 4 members down. | That time includes the start of the process, and the SDK's timeout is 1.75 s. The host's load is the likely cause of the rest, but the check itself was not stalled, so they count. |
 
 A rehearsal of `--fleet` on loopback, with 3 hosts paused for 8 s, returned 7,720 signatures and no violation.
