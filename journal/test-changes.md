@@ -384,6 +384,7 @@ A model that wrote none of the product's or the simulator's changes read the dif
 | daa167d, 994d2f1, a9469b2, 26601b5, 6410b32, 1d4cd88, eb778df, a95ed79, 312d4c5 | Moved helpers and changed signatures. | The same assertions. The scripted thief keeps its positive controls. |
 | 5969347, ba9e522, e6e4b16, 4cea35c, c32f1b1, 3abe832, 3156817, c715caa | The new thief. | It runs before a seed's usual run, and replaces none. The two deviations that c715caa removed are back. |
 | ca330cf, d9e86bf, dc418ba, 0c4dbd2 | Planted bugs follow the changed code. | Each plants the same fault, by reading. |
+| 4b4c07a | A retry goes to the present machine of the seat. | As strict: the seat, the request and the deadline are the same. |
 | 5d9f2d7, d52b0c0, 029ae34, 07a1033 | Comments, and moved packages. | No effect. |
 
 The reviewer itself wrote these, so they need another reader.
