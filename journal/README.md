@@ -20,6 +20,7 @@ reviews recorded here. None of those reviews is an audit.
 - [The CPU time of a Schnorr signature](schnorr-cost.md)
 - [Curve arithmetic](curve-arithmetic.md)
 - [Wake-ups at a group's share of the peak](wake-ups.md)
+- [VOLEs from the other five members](helper-vole.md)
 - [Size of the signing plane](signing-plane-size.md)
 - [Size of the source](source-size.md)
 
@@ -102,6 +103,7 @@ reviews recorded here. None of those reviews is an audit.
 - [280 nodes on one machine](one-machine.md)
 - [Measuring the fleet on separate machines](fleet-measurement.md)
 - [Measuring against the first release](release-measurement.md)
+- [The figures of release 5de5922](second-release-measurement.md)
 
 ## Model reviews
 

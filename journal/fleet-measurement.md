@@ -106,3 +106,14 @@ The figures of 7840f76, as p50 / p99 / p99.9 in ms. The nodes used 69 cores and 
 - One slow generator had 1/21 or 1/40 of the requests, and so sets the merged p99 and p99.9. Whether the changes to ECDSA's tail under faults help on the fleet therefore stays unknown:
   its p99.9 was 198 ms at a floor of 30 ms, after 194 ms at 18 ms. On a tenth of the fleet it was 39 ms at 1522fb6 and 34 ms at 9ea0f02.
 - Bulk creation from one client made all 3 million keys, at 64,600/s. Its retry with 40 concurrent clients has still not run on the fleet.
+
+## A tenth of the fleet with helper VOLEs
+
+The table in `docs/performance.md` is from 14a8158, on 14 servers and 4 generators of 3 cores. Each generator created and used its own 75,000 keys. The first run had a
+refresh interval of 20 minutes, so member keys lasted 1 minute, and the roster versions of the two groups that were read rose by 11 and 10. The others had 4 hours.
+The floor's client sent one set of 4 echoes every 5 ms. Bytes are those of the servers' interfaces. The release was not run on these machines: its 1,200 Mbit/s are a tenth of
+the full fleet's. Schnorr's p99 was 5 to 29% above the floor in four of six runs, which was not traced. A seventh run of 150 s, with one node down while its group's reserve
+ended, had a floor of 9.7 ms, and a p99 of 10.9 and 16.1 ms.
+
+An earlier series of `ecdsa.sh cost` on another machine with AVX-512 gave ratios of 0.65 at 150/s, 0.81 at 900/s and 0.87 for Ed25519, with other load on that machine in its last runs.
+So the gain at 900/s is smaller with AVX-512 than the 0.65 of Zen 3, where OT costs more.

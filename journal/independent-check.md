@@ -365,3 +365,16 @@ Each run covered all 26 scenarios, the added group, the overload, final deletion
 | P1 latency | `dilmun sign` returned `no_quorum` after 2.11 and 2.14 s, for a group with 4 members down. | That time includes the start of the process, and the SDK's timeout is 1.75 s. The host's load is the likely cause of the rest, but the check itself was not stalled, so they count. |
 
 A rehearsal of `--fleet` on loopback, with 3 hosts paused for 8 s, returned 7,720 signatures and no violation.
+
+### On separate machines
+
+Seven machines with 2 nodes each, an interval of 10 s, and the same plan twice: four 3|4 partitions of 8 to 20 s, two members cut off from everyone, a pause, two power losses of one machine and one of all.
+
+| commit | cores per machine | signatures | result |
+| --- | --- | --- | --- |
+| 544e44c | 2 | 54,381 | No violation of P6 or P7. One machine, with twice the others' stolen CPU time, could not keep up with 134 shards per 10 s, and its 2 nodes stayed `catching_up`. That is 1 violation of P5 recovery. The check then skipped its final passes, and counted 2,288 keys without a signature as violations. |
+| 9c7fdcf | 4 | 58,671 | No violation, and nothing inconclusive. |
+
+The second run has twice the cores, so it does not show that the first one's machine would keep up. That is about 1,300 times as many refreshes per second as two full-size groups need.
+
+The changes to the check and to the simulator in d794c49 (by its file list only), b5fb11f and 549e23f were read by a second model, which found them as strict as the documented behaviour allows.

@@ -51,3 +51,9 @@ with variables renamed. The longest repetition that it found has about 50 tokens
 | Test support in `apitest`, `signingtest`, `memfs`, `memkv` and five smaller packages, about 3,100 lines | It counts as source. Moving it to `internal/testing/` would change the count and simplify nothing. |
 
 A substantially smaller source needs the removal of a feature or of an optimization.
+
+## After the move of packages
+
+The load generator and the history checker, about 2,990 lines that the binary has always linked, moved into `internal/operator`, where they count. About 3,110 lines that
+only tests use moved into `internal/testing`, where they do not. Neither is a change in size. Like for like, the Go files that the binary and the SDK link and the TypeScript
+source, without generated code, grew from 54,002 to 56,141 lines.
