@@ -3,12 +3,12 @@ package apihandler
 import (
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
@@ -23,7 +23,7 @@ func TestOnlyAFloodOfHTTP1RefusalsIsDelayed(t *testing.T) {
 			handler.ServeHTTP(httptest.NewRecorder(), request)
 			return time.Since(start)
 		}
-		for range promptRefusalsPerCPU * runtime.GOMAXPROCS(0) {
+		for range promptRefusalsPerCPU * processors.GetMaxCount() {
 			require.Zero(t, measureDelay(1, http.StatusServiceUnavailable))
 		}
 		require.Zero(t, measureDelay(1, http.StatusOK)+measureDelay(1, http.StatusBadRequest)+measureDelay(2, http.StatusTooManyRequests))
