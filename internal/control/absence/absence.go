@@ -37,6 +37,8 @@ type Record struct {
 	StopIndex uint64 `cbor:"6,keyasint"`
 	// Lags bounds the absences that the log measures.
 	Lags [seat.Count]lagRecord `cbor:"7,keyasint"`
+	// MayClockLag is true unless 3 peers confirmed that ClockMS was not behind. If it was, the next downtime is overstated.
+	MayClockLag bool `cbor:"8,keyasint,omitempty"`
 }
 
 // lagRecord has times that include this member's pauses and downtime.
@@ -94,6 +96,8 @@ func NewTracker(self seat.Index, stored Record, settings topology.Settings, upti
 	if downtime-settings.GetTickPeriod() > settings.GetMaxAbsence() {
 		t.record.Unseen, t.record.Evidence = seat.Full, max(stored.Evidence, evidenceOwnClock)
 		// StopIndex covers this downtime, unless a peer overrules it.
+		t.reduceMinLags(downtime)
+	} else if stored.MayClockLag {
 		t.reduceMinLags(downtime)
 	}
 	return t
@@ -242,13 +246,13 @@ func (t *Tracker) IsUnseen(index seat.Index) bool {
 }
 
 // TakeRecord returns the encoded record if it must be stored: once per period, and at once after a jump of the wall clock.
-func (t *Tracker) TakeRecord(period time.Duration, clockMS int64) []byte {
+func (t *Tracker) TakeRecord(period time.Duration, clockMS int64, mayClockLag bool) []byte {
 	clockChangeMS := clockMS - t.record.ClockMS
 	if !t.isUrgent && t.advancedAt-t.savedAt < period && clockChangeMS >= 0 && clockChangeMS < period.Milliseconds() {
 		return nil
 	}
 	// A clock that is set back may have overstated the last downtime.
 	t.reduceMinLags(time.Duration(min(max(-clockChangeMS, 0), unknownAge.Milliseconds())) * time.Millisecond)
-	t.record.ClockMS, t.savedAt, t.isUrgent = clockMS, t.advancedAt, false
+	t.record.ClockMS, t.record.MayClockLag, t.savedAt, t.isUrgent = clockMS, mayClockLag, t.advancedAt, false
 	return codec.Marshal(t.record)
 }

@@ -57,16 +57,18 @@ func (a *authority) getAbsence(index seat.Index, heldIndex uint64) time.Duration
 	}
 	behindIndex := a.state.Seats[index].BehindIndex
 	minAge, maxAge := a.absences.GetLagBounds(index, behindIndex)
-	if heldIndex >= behindIndex || !a.isWallClockConfirmed() {
+	if heldIndex >= behindIndex || !a.isWallClockConfirmed(1) {
 		minAge = 0
 	}
 	return max(silence, minAge, min(maxAge, time.Duration(a.groupClock.EstimateTimeMS(a.clock.GetUptime())-startMS)*time.Millisecond))
 }
 
-// isWallClockConfirmed reports whether 3 peers' clocks are not behind this member's. At most 3 clocks are wrong.
-func (a *authority) isWallClockConfirmed() bool {
-	limitMS := a.clock.GetWallTime().Add(-reachableTimeout - a.topology.Settings.GetTickPeriod()).UnixMilli()
-	return a.peers.getReachable().Filter(func(i seat.Index) bool { return a.peers.rows[i].ClockMS >= limitMS }).GetSize() >= seat.Threshold-1
+// isWallClockConfirmed reports whether 3 peers' clocks are not behind this member's, or with
+// a direction of -1, not ahead of it. At most 3 clocks are wrong.
+func (a *authority) isWallClockConfirmed(direction int64) bool {
+	clockMS, toleranceMS := a.clock.GetWallTime().UnixMilli(), (reachableTimeout + a.topology.Settings.GetTickPeriod()).Milliseconds()
+	isConfirming := func(i seat.Index) bool { return direction*(clockMS-a.peers.rows[i].ClockMS) <= toleranceMS }
+	return a.peers.getReachable().Filter(isConfirming).GetSize() >= seat.Threshold-1
 }
 
 // isBeingReadmitted reports whether the topology has a readmit order that the log lacks.
@@ -167,7 +169,7 @@ func (m *Member) advanceAbsences() {
 		}
 	}
 	m.observedTickIndex = m.state.TickIndex
-	if record := tracker.TakeRecord(m.topology.Settings.GetTickPeriod(), m.getClockMS()); record != nil {
+	if record := tracker.TakeRecord(m.topology.Settings.GetTickPeriod(), m.getClockMS(), !m.authority.isWallClockConfirmed(-1)); record != nil {
 		m.store.PutRow(grouplog.TableLocal, rowAbsence, record)
 	}
 }

@@ -250,3 +250,16 @@ func TestTwoSidesThatRefuseEachOtherAskForAnOrder(t *testing.T) {
 	require.Contains(t, c.Nodes[0].GetStatus().Remedy, "`dilmun node readmit 2 3", c.FormatStatus())
 	require.Contains(t, c.Nodes[2].GetStatus().Remedy, "`dilmun node readmit 0 1")
 }
+
+func TestClockThatIsCorrectedDuringARestartExpiresNobody(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	followers := c.listFollowers()
+	absent, observer := followers[0], followers[1]
+	observer.ClockOffset = -maxAbsence * 3 / 4
+	absent.Kill()
+	c.AdvanceTime(maxAbsence / 2)
+	observer.Kill()
+	observer.ClockOffset = 0
+	observer.Start()
+	c.requireNoExpiry(maxAbsence / 4)
+}
