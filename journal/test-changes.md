@@ -400,3 +400,10 @@ The reviewer itself wrote these, so they need another reader.
 | test | change | verdict |
 | --- | --- | --- |
 | `retryUntilSuccess` in the random seeds | A retry goes to the seat's present machine. In seed 2519 the operator had replaced that seat, and the client kept calling the stopped machine while its successor was `current`. | As strict: the same seat must succeed by the same deadline. |
+
+## Two more errors of checks
+
+| test | change | verdict |
+| --- | --- | --- |
+| The simulator's check of P4, seed 7013 | A member with a wrong clock showed `expired` because a peer had not heard it for longer than the limit. That refusal is right whatever the clock, so a long silence on one of its links now justifies the state. | More lenient in that case only. |
+| `searchMemory` in the tests `TestMemoryHolds...` | It starts again if a mapping has gone since it was listed. VOLE batches are now mapped and unmapped. | As strict: the result is always that of a whole scan, and any other read error fails. |

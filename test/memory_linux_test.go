@@ -110,8 +110,8 @@ func (c *cluster) searchMemory(node int, patterns secretPatterns) map[string]int
 	for pattern := range patterns {
 		hasPrefix[binary.LittleEndian.Uint32(pattern[:])>>12] = true
 	}
-	counts := map[string]int{}
-	for line := range strings.Lines(string(c.readFile(fmt.Sprintf("/proc/%d/maps", pid)))) {
+	counts, mapsPath := map[string]int{}, fmt.Sprintf("/proc/%d/maps", pid)
+	for line := range strings.Lines(string(c.readFile(mapsPath))) {
 		var start, end uint64
 		var permissions string
 		_, err := fmt.Sscanf(line, "%x-%x %s", &start, &end, &permissions)
@@ -120,7 +120,10 @@ func (c *cluster) searchMemory(node int, patterns secretPatterns) map[string]int
 			continue
 		}
 		region := make([]byte, end-start)
-		_, err = memory.ReadAt(region, int64(start))
+		// The node unmaps a batch of VOLEs when it is collected, which voids this list of mappings.
+		if _, err = memory.ReadAt(region, int64(start)); err != nil && !strings.Contains(string(c.readFile(mapsPath)), line) {
+			return c.searchMemory(node, patterns)
+		}
 		require.NoError(c.t, err, line)
 		for ; len(region) >= secretSize/2; region = region[1:] {
 			if prefix := binary.LittleEndian.Uint32(region); prefix != 0 && hasPrefix[prefix>>12] {

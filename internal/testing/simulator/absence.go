@@ -124,7 +124,8 @@ func (c *checker) checkOwnAbsence(index seat.Index, heartbeat *member.Heartbeat)
 	case c.mayLackData(index) || len(g.machines[index]) > 1:
 		own.awaitsOrder, own.hasLongStop = false, true
 	case heartbeat.IsAway && heartbeat.State == member.StateExpired && !own.hasLongStop && heartbeat.Seen.Without(index).GetSize() >= seat.Threshold-1 &&
-		c.isLagWithinLimit(c.listTimedEntries(heartbeat.Certified.Index+1, c.state.Index)):
+		c.isLagWithinLimit(c.listTimedEntries(heartbeat.Certified.Index+1, c.state.Index)) &&
+		!slices.ContainsFunc(audit.links[index][:], func(link linkAudit) bool { return link.hasLongSilence }):
 		c.reportViolation("P4: seat %d shows itself as expired without a long stop", index)
 	case own.awaitsOrder && own.awaitedSerial == c.getOrderSerial(index) && audit.wrongClocks == 0 && heartbeat.IsIntact && !heartbeat.IsAway:
 		c.reportViolation("P4: seat %d admits itself after a stop beyond the maximum absence", index)
