@@ -125,6 +125,11 @@ func (m *Member) loadAbsences() *absence.Tracker {
 	return absence.NewTracker(m.config.Seat, stored, m.topology.Settings, m.getUptime(), m.getClockMS())
 }
 
+// resetAbsences follows a rejoin. The stored record belongs to the replaced log, and its downtime would date the new one's entries.
+func (m *Member) resetAbsences() {
+	m.store.PutRow(grouplog.TableLocal, rowAbsence, nil)
+}
+
 // isAway reports whether this member was stopped or paused for too long. It then handles only heartbeats and topologies.
 func (m *Member) isAway() bool { return m.replica != nil && m.authority.absences.IsAway() }
 

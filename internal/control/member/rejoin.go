@@ -50,6 +50,7 @@ func (m *Member) advanceRejoin() {
 	case progress == rejoin.Complete:
 		m.config.Logger.Info("rejoined the group", "index", m.rejoin.State.Index)
 		m.store.SetIntact(true)
+		m.resetAbsences()
 		m.startReplica(m.rejoin.State)
 	case progress == rejoin.TimedOut && m.store.IsIntact():
 		m.config.Logger.Warn("no quorum has confirmed the rejoin; continuing with the stored log")

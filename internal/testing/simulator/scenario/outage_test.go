@@ -263,3 +263,21 @@ func TestClockThatIsCorrectedDuringARestartExpiresNobody(t *testing.T) {
 	observer.Start()
 	c.requireNoExpiry(maxAbsence / 4)
 }
+
+func TestRejoinFromABackupBeforeAnOutageExpiresNobody(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	killNodes(c.Nodes[:]...)
+	restored, absent := c.Nodes[0], c.Nodes[1]
+	backup := restored.Disk.Clone()
+	c.AdvanceTime(longAbsence)
+	startNodes(c.Nodes[:]...)
+	c.readmitNodes(c.Nodes[:]...)
+	c.WaitForConvergence(recoveryTimeout)
+	absent.Kill()
+	c.AdvanceTime(maxAbsence / 4)
+	restored.Kill()
+	restored.RestoreFiles(backup, simulator.DataDirectory)
+	restored.Start()
+	c.requireNoExpiry(maxAbsence / 2)
+	require.Equal(t, member.StateCurrent, restored.GetState())
+}
