@@ -184,3 +184,19 @@ The scripted tests add ECDSA, 400 clients, handshakes, regions, corrupt signers 
 `DILMUN_SIMULATOR_LOG=1` prints the failures and the latency of each half second.
 
 The coordinator, the signers and their admission are the real ones. The costs are constants. The API server and the SDK's fallback to a member are models.
+
+## 20,000 seeds with the thief and the random operator
+
+Seeds 1 to 20,000 ran on 544e44c with the fix for two sides that refuse each other, at 2.2 s of CPU each. **Ten failed.** None was a leak, a wrong signature or a key given twice.
+
+| seeds | finding | state |
+| --- | --- | --- |
+| 2519, 4227 | The simulator's client called a replaced machine. | The client was wrong. |
+| 7013, 16714 | The check of P4 blamed a wrong clock for a refusal that a long silence justified. | The check was wrong. 16714 was not traced, and passes with the change. |
+| 8269 | A clock that was corrected during a restart expired a peer. | Fixed. |
+| 13633, 15843 | A rejoin kept the old data directory's downtime. | Fixed. |
+| 16371, 19081 | P8: an `adopt-state` that the group did not need forgot an acknowledged request ID. In 16371 the entry was certified on the survivors, but no tick had reported it, and they restarted before the order's entry. | **Open.** |
+| 14037 | After a fork, 3 members held a shard, 1 was frozen, 1 was repairing, and 2 new machines waited for 4 holders. | **Open**, and not traced. |
+
+For the open P8 fault, never forgetting would give a key twice when 4 logs are really lost. Forgetting only when 4 seats adopt does not work either, because 1 adopter and 3 survivors
+make a quorum. The entry needs evidence that a certificate preceded the order's use. The range was not repeated after the fixes.
