@@ -118,7 +118,12 @@ func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*S
 	case ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0:
 		return nil, cmp.Or(ctx.Err(), context.DeadlineExceeded)
 	case apierror.GetCode(err) == apierror.Unavailable:
-		return c.signThroughMember(ctx, *request, timeout-time.Since(startTime))
+		signature, memberErr := c.signThroughMember(ctx, *request, timeout-time.Since(startTime))
+		// The request has spent half of its time without a quorum, so a late answer shows no overload.
+		if apierror.GetCode(memberErr) == apierror.Overloaded {
+			memberErr = apierror.New(apierror.NoQuorum, "%v, and no member signed in the remaining time; retry, and check `dilmun status`", err)
+		}
+		return signature, memberErr
 	}
 	return nil, err
 }

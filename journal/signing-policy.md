@@ -118,3 +118,8 @@ to a surviving member, on the CPUs that the restart needed; on one machine that 
 
 **Both targets are missed.** `coordinator`, `policy` and `admission` have about 320 more lines than before: events, actions and probes cost more than the weights saved.
 `count-signing-plane.sh` counts 134 constants, against 153 before and a target of 120. Giving members the client's minimum hedge delay, and failures a fixed period, each failed a test.
+
+## A quorum that returns too late
+
+Under the race detector `TestStaleMemberReturnsIntoSigningSet` failed in 2 of 4 runs with a few `overloaded`. Those requests had waited without a quorum, and the fourth member returned just
+before their deadline. A request whose wait overlaps with 4 missing members now gets `no_quorum`, also after its fallback to a member. Three runs of the 42-epoch case then passed on a busy machine.

@@ -204,3 +204,15 @@ func TestMemberReplacesLostAttemptsThatHoldAllCredits(t *testing.T) {
 		}
 	}
 }
+
+// The members answer again just before the request's deadline, too late to sign it.
+func TestQuorumThatReturnsTooLateIsNoOverload(t *testing.T) {
+	g := signingtest.NewGroup(t, 1)
+	g.RequireSignature(0, g.NewRequest(keyid.Ed25519, 0))
+	isSilent := true
+	g.Intercept = func(e *signingtest.Envelope) bool { return !isSilent && e.Kind != wire.KindStart }
+	outcome := g.StartRequest(0, g.NewRequest(keyid.Ed25519, 0))
+	g.AdvanceTime(coordinator.RequestTimeout * 3 / 4)
+	isSilent = false
+	require.Equal(t, apierror.NoQuorum, apierror.GetCode(g.AwaitOutcome(outcome).Err))
+}

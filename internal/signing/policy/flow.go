@@ -65,7 +65,7 @@ func (m *Machine) CheckCapacity(now time.Time, e Request) *apierror.Error {
 		return nil
 	}
 	m.now = now
-	return m.buildRefusal(&request{Request: e})
+	return m.buildRefusal(&request{Request: e, startTime: m.now})
 }
 
 // recordGrant takes a signer's answer to the demand of a. The queue sheds a backlog that would outlast the timeout.

@@ -34,6 +34,9 @@ type Config struct {
 
 // Machine is the state of the policy. It is not safe for concurrent use.
 type Machine struct {
+	// outageTime is the last time at which a request waited while 4 members were missing.
+	outageTime time.Time
+
 	config Config
 	// now and actions belong to the running call of HandleEvent.
 	now     time.Time

@@ -61,9 +61,9 @@ func (m *Machine) hasQuorum(r *request) bool {
 	return slices.ContainsFunc(signerSets, func(signers seat.Set) bool { return signers&missing == 0 && r.exclusions[signers].count == 0 })
 }
 
-// buildRefusal explains why a request got no signature in time.
+// buildRefusal explains why a request got no signature in time. A quorum that has returned too late for it is no overload.
 func (m *Machine) buildRefusal(r *request) *apierror.Error {
-	if m.hasQuorum(r) {
+	if m.hasQuorum(r) && !r.startTime.Before(m.outageTime) {
 		return apierror.NewOverloaded(admission.RetryAfter, "group %d cannot sign all %v requests of credential %q in time", r.Key.Group, r.Key.Scheme, r.CredentialID)
 	}
 	detail := ""

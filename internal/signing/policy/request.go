@@ -200,6 +200,9 @@ func (m *Machine) superviseAttempts(r *request) (running []*attempt, delay time.
 
 // checkBlockedRequest returns an error if r should not wait for a set to become available.
 func (m *Machine) checkBlockedRequest(r *request) *apierror.Error {
+	if m.getMissingMembers(r).GetSize() > seat.Count-seat.Threshold {
+		m.outageTime = m.now
+	}
 	if r.overloaded != 0 && (r.overloaded|m.GetSilentMembers(retry.MinFailoverTimeout)).GetSize() > seat.Count-seat.Threshold {
 		return m.buildRefusal(r)
 	}
