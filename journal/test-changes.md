@@ -401,7 +401,7 @@ The reviewer itself wrote these, so they need another reader.
 | --- | --- | --- |
 | `retryUntilSuccess` in the random seeds | A retry goes to the seat's present machine. In seed 2519 the operator had replaced that seat, and the client kept calling the stopped machine while its successor was `current`. | As strict: the same seat must succeed by the same deadline. |
 
-## Two more errors of checks
+## Two more errors of checks (c557eec)
 
 | test | change | verdict |
 | --- | --- | --- |
