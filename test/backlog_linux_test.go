@@ -29,8 +29,6 @@ func TestNodeSignsAgainAfterAPauseUnderHTTP1Load(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	created, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{})
 	require.NoError(t, err)
-	key, err := loadgen.NewKey(created.ID, created.PublicKey)
-	require.NoError(t, err)
 	c.applyFault(history.ActionKill, 0)
 	start := exec.CommandContext(c.ctx, executable, "cluster", "start-node", "--dir", filepath.Dir(c.GetProfilePath()), "0")
 	start.Env = append(os.Environ(), "GOMAXPROCS=2")
@@ -50,7 +48,7 @@ func TestNodeSignsAgainAfterAPauseUnderHTTP1Load(t *testing.T) {
 				ctx, cancel := context.WithTimeout(c.ctx, loadgen.NaiveTimeout)
 				defer cancel()
 				sentCount.Add(weight)
-				if _, err := senders[0](ctx, &key, nil); err == nil {
+				if _, err := senders[0](ctx, created.ID, nil); err == nil {
 					signedCount.Add(weight)
 				} else if client.GetErrorCode(err) == client.CodeOverloaded {
 					refusedCount.Add(weight)

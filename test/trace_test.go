@@ -150,7 +150,7 @@ func (c *cluster) startLoadWithOutage(keys []client.Key, allowed *outage) (stopL
 	var run sync.WaitGroup
 	loadStart := time.Now()
 	run.Go(func() {
-		_, runErr = loadgen.Run(c.ctx, loadgen.Config{Service: loadgen.SDKService{Client: c.sdk}, Keys: keySet, History: &buffer,
+		_, runErr = loadgen.Run(c.ctx, loadgen.Config{Service: c.sdk, Keys: keySet, History: &buffer,
 			Events: func(yield func(history.Event) bool) {
 				for event := range workload.GenerateEvents(keyCounts) {
 					if !yield(event) || isStopped.Load() {

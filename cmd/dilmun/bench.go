@@ -9,17 +9,12 @@ import (
 	"io"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 )
 
-const (
-	defaultBenchKeyCount = 1000
-)
-
-var benchProtocols = map[string]client.Protocol{"grpc": client.ProtocolGRPC, "json": client.ProtocolJSON}
+const defaultBenchKeyCount = 1000
 
 type benchCommand struct {
 	Rate           float64                  `default:"100" group:"Load" help:"Signatures per second, over all generators."`

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
@@ -21,96 +20,55 @@ import (
 type benchSession struct {
 	*benchCommand
 	app     *application
-	service loadgen.SDKService
-	meter   *loadgen.Meter
+	clients *loadgen.ClientSet
 	// injector is nil unless the benchmark has faults.
 	injector *loadgen.Injector
 	config   loadgen.Config
 	creation loadgen.Cost
 }
 
-// addSenders gives clients the connections that no SDK can make.
-func (c *benchCommand) addSenders(app *application, clients *loadgen.ClientSet) error {
-	if c.Agent != "" {
-		for range max(c.Clients, 1) {
-			clients.Senders = append(clients.Senders, loadgen.NewAgentSender(c.Interface, c.Agent))
-		}
-	} else if c.Interface == "http1" {
-		profile, err := app.loadProfile()
-		if err != nil {
-			return err
-		}
-		if clients.Senders, err = loadgen.NewNodeSenders(c.Interface, profile); err != nil {
-			return err
-		}
-	}
-	if clients.Senders != nil {
-		clients.NaiveAttemptCount = max(clients.NaiveAttemptCount, 1)
-	}
-	return nil
-}
-
 func (c *benchCommand) runBenchmark(ctx context.Context, app *application) (result *loadgen.Result, err error) {
 	reduceCollections()
-	options := client.Options{SkipSignatureVerification: true, DisableDirectSigning: c.Interface != "direct", Protocol: benchProtocols[c.Interface]}
-	if c.NaiveAttempts > 0 {
-		// A generated client has no timeout per attempt.
-		options.Timeout = 2 * loadgen.NaiveTimeout
-	}
-	clients := &loadgen.ClientSet{NaiveAttemptCount: int(c.NaiveAttempts), OpenClient: func(ctx context.Context) (*client.Client, error) {
-		return app.openClientWith(ctx, options)
-	}}
-	sdk, err := clients.OpenClient(ctx)
+	profile, err := app.loadProfile()
 	if err != nil {
 		return nil, err
 	}
-	defer sdk.Close()
-	s := &benchSession{benchCommand: c, app: app, service: loadgen.SDKService{Client: sdk}}
-	s.meter = loadgen.NewMeter(sdk.GetNodeCount(), s.service.ReadNode)
-	clients.SDKService = s.service
-	if c.Clients > 0 {
-		clients.Clients = append(clients.Clients, sdk)
-	}
-	if err := c.addSenders(app, clients); err != nil {
+	clients, err := loadgen.OpenClients(ctx, loadgen.ClientConfig{
+		Profile: profile, Interface: c.Interface, AgentSocket: c.Agent, ClientCount: c.Clients, NaiveAttemptCount: int(c.NaiveAttempts),
+	})
+	if err != nil {
 		return nil, err
 	}
-	for len(clients.Clients) < c.Clients && clients.Senders == nil {
-		other, err := clients.OpenClient(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer other.Close()
-		other.Connect(ctx)
-		for node := range other.GetNodeCount() {
-			_, _ = other.GetNodeStatus(ctx, node) // This authenticates the connection, if the node is up.
-		}
-		clients.Clients = append(clients.Clients, other)
-	}
-	s.config = loadgen.Config{Service: clients, VerifyBacklog: c.VerifyBacklog}
+	s := &benchSession{benchCommand: c, app: app, clients: clients}
+	s.config = loadgen.Config{Service: clients, VerifyBacklog: c.VerifyBacklog, Meter: loadgen.NewMeter(clients.GetNodeCount(), clients.GetNodeStatus)}
 	if c.StartAt != 0 {
 		s.config.StartTime = time.Unix(c.StartAt, 0)
-	}
-	defer func() {
-		if s.injector != nil {
-			err = errors.Join(err, s.injector.Close())
-		}
-	}()
-	prepareRun := s.prepareWorkload
-	if c.Trace != "" {
-		prepareRun = s.prepareTrace
 	}
 	if err := cmp.Or(loadgen.CheckStartTime(s.config.StartTime), s.checkKill()); err != nil {
 		return nil, err
 	}
+	if s.config.Keys, err = readFileWith(s.KeyFile, loadgen.ReadKeys); errors.Is(err, fs.ErrNotExist) {
+		err = checkWritable(s.KeyFile)
+	}
+	if err != nil {
+		return nil, err
+	}
+	prepareRun := s.prepareWorkload
+	if c.Trace != "" {
+		prepareRun = s.prepareTrace
+	}
 	if err := prepareRun(ctx); err != nil {
 		return nil, err
+	}
+	if s.injector != nil {
+		defer func() { err = errors.Join(err, s.injector.Close()) }()
 	}
 	return s.measureRun(ctx)
 }
 
 func (s *benchSession) checkKill() error {
 	for _, node := range s.Kill {
-		if nodeCount := s.service.Client.GetNodeCount(); node < 0 || node >= nodeCount {
+		if nodeCount := s.clients.GetNodeCount(); node < 0 || node >= nodeCount {
 			return fmt.Errorf("--kill names node %d, expected 0 to %d", node, nodeCount-1)
 		}
 	}
@@ -131,7 +89,7 @@ func (s *benchSession) openInjector() error {
 		return fmt.Errorf("faults need a local cluster: %w", err)
 	}
 	s.injector = loadgen.NewInjector(cluster)
-	s.config.Faults = s.injector
+	s.config.ApplyFault = s.injector.ApplyFault
 	return nil
 }
 
@@ -140,7 +98,7 @@ func (s *benchSession) prepareTrace(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if nodeCount := s.service.Client.GetNodeCount(); trace.Header.NodeCount != nodeCount {
+	if nodeCount := s.clients.GetNodeCount(); trace.Header.NodeCount != nodeCount {
 		return fmt.Errorf("the trace has node_count %d, but the cluster has %d nodes; use `dilmun cluster up --nodes %[1]d`", trace.Header.NodeCount, nodeCount)
 	}
 	if trace.HasFaults() {
@@ -154,9 +112,6 @@ func (s *benchSession) prepareTrace(ctx context.Context) error {
 		}
 	}
 	s.config.Events = slices.Values(trace.Events)
-	if err := s.readKeyFile(); err != nil {
-		return err
-	}
 	return s.selectKeys(ctx, trace.Header.KeyCounts)
 }
 
@@ -192,9 +147,6 @@ func (s *benchSession) prepareWorkload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.readKeyFile(); err != nil {
-		return err
-	}
 	if isDefaultMix := s.Scheme == 0 && len(s.Mix) == 0; isDefaultMix && len(s.config.Keys) > 0 {
 		workload.Mix = loadgen.NewDefaultMix(slices.Collect(maps.Keys(s.config.Keys)))
 	}
@@ -220,18 +172,10 @@ func (s *benchSession) prepareWorkload(ctx context.Context) error {
 	return checkValid(result)
 }
 
-// readKeyFile leaves config.Keys nil if there is no key file yet.
-func (s *benchSession) readKeyFile() (err error) {
-	if s.config.Keys, err = readFileWith(s.KeyFile, loadgen.ReadKeys); errors.Is(err, fs.ErrNotExist) {
-		return checkWritable(s.KeyFile)
-	}
-	return err
-}
-
-// selectKeys sets config.Keys to the given number of keys per scheme: the first
-// ones of the key file, or new ones.
+// selectKeys sets config.Keys to the given number of keys per scheme: its first
+// ones, which are those of the key file, or new ones if it is nil.
 func (s *benchSession) selectKeys(ctx context.Context, counts map[keyid.Scheme]int) (err error) {
-	s.service.Client.Connect(ctx)
+	s.clients.Connect(ctx)
 	if fileKeys := s.config.Keys; fileKeys != nil {
 		s.config.Keys = loadgen.KeySet{}
 		for scheme, count := range counts {
@@ -248,7 +192,10 @@ func (s *benchSession) selectKeys(ctx context.Context, counts map[keyid.Scheme]i
 	}
 	bar := s.app.newProgressBar(totalCount, "creating keys")
 	defer bar.Close()
-	s.config.Keys, s.creation, err = s.meter.MeasureCreation(ctx, s.service, counts, func(keyCount int) { _ = bar.Add(keyCount) })
+	s.creation, err = s.config.Meter.MeasureCreation(ctx, totalCount, func() (err error) {
+		s.config.Keys, err = loadgen.CreateKeys(ctx, s.clients, counts, func(keyCount int) { _ = bar.Add(keyCount) })
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -258,7 +205,7 @@ func (s *benchSession) selectKeys(ctx context.Context, counts map[keyid.Scheme]i
 func (s *benchSession) measureRun(ctx context.Context) (result *loadgen.Result, err error) {
 	var refresh loadgen.Cost
 	if s.RefreshShards > 0 {
-		if refresh, err = s.meter.MeasureRefresh(ctx, s.service, s.config.Keys, s.RefreshShards); err != nil {
+		if refresh, err = s.config.Meter.MeasureRefresh(ctx, s.clients, s.config.Keys, s.RefreshShards); err != nil {
 			return nil, err
 		}
 	}
@@ -280,12 +227,10 @@ func (s *benchSession) measureRun(ctx context.Context) (result *loadgen.Result, 
 	if err := loadgen.CheckStartTime(s.config.StartTime); err != nil {
 		return nil, err
 	}
-	if s.GeneratorIndex == 0 {
-		result, err = s.meter.MeasureRun(ctx, s.config)
-	} else {
-		result, err = loadgen.Run(ctx, s.config)
+	if s.GeneratorIndex != 0 {
+		s.config.Meter = loadgen.Meter{}
 	}
-	if err != nil {
+	if result, err = loadgen.Run(ctx, s.config); err != nil {
 		return nil, err
 	}
 	result.Creation, result.Refresh = s.creation, refresh

@@ -73,7 +73,7 @@ func sampleLoad(expectedTime time.Duration) {
 	loadMutex.Lock()
 	uptime := time.Since(startTime)
 	callCount++
-	hasChanged := (expectedTime > 0 || callCount%sampleCallCount == 0 || uptime-load.uptime >= sampleInterval) && load.addSample(uptime, getCPUTime(), expectedTime)
+	hasChanged := (expectedTime > 0 || callCount%sampleCallCount == 0 || uptime-load.uptime >= sampleInterval) && load.addSample(uptime, GetCPUTime(), expectedTime)
 	loadMutex.Unlock()
 	if hasChanged {
 		// runtime.GOMAXPROCS waits for the end of a garbage collection, which the caller must not.
@@ -94,8 +94,8 @@ func applyCount() {
 	runtime.GOMAXPROCS(count)
 }
 
-// getCPUTime makes a raw system call, which does not wake the runtime's monitor thread.
-func getCPUTime() time.Duration {
+// GetCPUTime returns the user and system time of this process. It makes a raw system call, which does not wake the runtime's monitor thread.
+func GetCPUTime() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

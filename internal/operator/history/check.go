@@ -16,12 +16,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// Default values of Options.
-const (
-	DefaultMaxLatency  = 2 * time.Second
-	DefaultReturnGrace = 2 * time.Second
-	DefaultRepairGrace = 60 * time.Second
-)
+// DefaultMaxLatency is the MaxLatency of NewOptions.
+const DefaultMaxLatency = 2 * time.Second
 
 // Options are the time limits of CheckRecords.
 type Options struct {
@@ -35,7 +31,7 @@ type Options struct {
 
 // NewOptions returns the limits that the service promises.
 func NewOptions() Options {
-	return Options{MaxLatency: DefaultMaxLatency, ReturnGrace: DefaultReturnGrace, RepairGrace: DefaultRepairGrace}
+	return Options{MaxLatency: DefaultMaxLatency, ReturnGrace: 2 * time.Second, RepairGrace: time.Minute}
 }
 
 const (
@@ -48,18 +44,6 @@ const (
 	nonceSize = 32
 )
 
-// shardID identifies a shard within the cluster.
-type shardID struct {
-	group uint16
-	shard uint32
-}
-
-// slotID identifies a key's storage, whatever its public key.
-type slotID struct {
-	shardID
-	slot uint16
-}
-
 // entry is a record with its position and its parsed key ID.
 type entry struct {
 	*Record
@@ -67,7 +51,10 @@ type entry struct {
 	id   keyid.ID
 }
 
-func (e *entry) getSlotID() slotID { return slotID{shardID{e.id.Group, e.id.Shard}, e.id.Slot} }
+// getSlotID identifies the key's storage, whatever its scheme and public key.
+func (e *entry) getSlotID() keyid.ID {
+	return keyid.ID{Group: e.id.Group, Shard: e.id.Shard, Slot: e.id.Slot}
+}
 
 type checker struct {
 	options      Options
@@ -76,10 +63,10 @@ type checker struct {
 	report       Report
 	// signatures holds the well-formed successful sign requests.
 	signatures []*entry
-	// epochs holds those and the saved refreshes.
-	epochs map[shardID][]*entry
+	// epochs holds those and the saved refreshes, by group and shard.
+	epochs map[keyid.ID][]*entry
 	// firstUses holds the first entry of each slot.
-	firstUses map[slotID]*entry
+	firstUses map[keyid.ID]*entry
 	nonces    map[[nonceSize]byte]int
 }
 
@@ -91,8 +78,8 @@ func CheckRecords(history io.Reader, trace *Trace, options Options) (*Report, er
 		options:   options,
 		trace:     trace,
 		report:    Report{ViolationCounts: map[Rule]int{}, Violations: []Violation{}},
-		epochs:    map[shardID][]*entry{},
-		firstUses: map[slotID]*entry{},
+		epochs:    map[keyid.ID][]*entry{},
+		firstUses: map[keyid.ID]*entry{},
 		nonces:    map[[nonceSize]byte]int{},
 	}
 	if trace != nil {
@@ -141,7 +128,7 @@ func (c *checker) checkEntry(e *entry) {
 		// The epoch of a new key may be that of one member, and so bounds nothing.
 		return
 	}
-	shard := e.getSlotID().shardID
+	shard := keyid.ID{Group: e.id.Group, Shard: e.id.Shard}
 	c.epochs[shard] = append(c.epochs[shard], e)
 	if e.Operation == OperationSign {
 		c.report.SignCount++

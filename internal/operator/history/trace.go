@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -81,31 +82,31 @@ type Trace struct {
 
 // ReadTrace decodes and validates a trace in JSON Lines.
 func ReadTrace(reader io.Reader) (*Trace, error) {
-	type traceLine struct {
-		Event
-		Header
-	}
-	var trace Trace
-	var validator *traceValidator
-	err := ReadLines(reader, func(_ int, line *traceLine) (err error) {
-		if validator != nil {
-			trace.Events = append(trace.Events, line.Event)
-			return validator.validateEvent(&line.Event)
+	var trace *Trace
+	keyCounts, hasSnapshot := map[keyid.Scheme]int{}, map[int]bool{}
+	err := ReadLines(reader, func(_ int, line *traceLine) error {
+		if trace == nil {
+			trace = &Trace{Header: line.Header}
+			maps.Copy(keyCounts, line.KeyCounts)
+			return line.validateHeader()
 		}
-		if line.Operation != OperationHeader {
-			return fmt.Errorf("op is %q, expected %q on the first line", line.Operation, OperationHeader)
+		var previousUS int64
+		if len(trace.Events) > 0 {
+			previousUS = trace.Events[len(trace.Events)-1].AtUS
 		}
-		trace.Header = line.Header
-		validator, err = newTraceValidator(line.Header)
-		return err
+		if line.AtUS < previousUS {
+			return fmt.Errorf("at_us is %d, expected at least %d: sort the events by time", line.AtUS, previousUS)
+		}
+		trace.Events = append(trace.Events, line.Event)
+		if line.Operation == OperationFault {
+			return line.validateFault(trace.Header.NodeCount, hasSnapshot)
+		}
+		return line.validateRequest(keyCounts)
 	})
-	if err != nil {
-		return nil, err
+	if err == nil && trace == nil {
+		err = errors.New("the trace is empty, expected a header line")
 	}
-	if validator == nil {
-		return nil, errors.New("the trace is empty, expected a header line")
-	}
-	return &trace, nil
+	return trace, err
 }
 
 // HasAction reports whether a fault event of the trace has the given action.
@@ -118,68 +119,55 @@ func (t *Trace) HasAction(action Action) bool {
 // HasFaults reports whether the trace has a fault event.
 func (t *Trace) HasFaults() bool { return slices.ContainsFunc(allActions, t.HasAction) }
 
-// traceValidator holds the state that the validity of the next event depends on.
-type traceValidator struct {
-	nodeCount   int
-	previousUS  int64
-	keyCounts   map[keyid.Scheme]int
-	hasSnapshot map[int]bool
+type traceLine struct {
+	Event
+	Header
 }
 
-func newTraceValidator(header Header) (*traceValidator, error) {
-	if header.NodeCount <= 0 || header.NodeCount%seat.Count != 0 {
-		return nil, fmt.Errorf("node_count is %d, expected a positive multiple of %d", header.NodeCount, seat.Count)
+func (l *traceLine) validateHeader() error {
+	if l.Operation != OperationHeader {
+		return fmt.Errorf("op is %q, expected %q on the first line", l.Operation, OperationHeader)
 	}
-	v := &traceValidator{nodeCount: header.NodeCount, keyCounts: map[keyid.Scheme]int{}, hasSnapshot: map[int]bool{}}
-	for scheme, count := range header.KeyCounts {
+	if l.NodeCount <= 0 || l.NodeCount%seat.Count != 0 {
+		return fmt.Errorf("node_count is %d, expected a positive multiple of %d", l.NodeCount, seat.Count)
+	}
+	for scheme, count := range l.KeyCounts {
 		if count < 0 || count > MaxKeyCount {
-			return nil, fmt.Errorf("key_counts[%s] is %d, expected 0 to %d", scheme, count, MaxKeyCount)
+			return fmt.Errorf("key_counts[%s] is %d, expected 0 to %d", scheme, count, MaxKeyCount)
 		}
-		v.keyCounts[scheme] = count
-	}
-	return v, nil
-}
-
-func (v *traceValidator) validateEvent(event *Event) error {
-	if event.AtUS < v.previousUS {
-		return fmt.Errorf("at_us is %d, expected at least %d: sort the events by time", event.AtUS, v.previousUS)
-	}
-	v.previousUS = event.AtUS
-	switch event.Operation {
-	case OperationFault:
-		return v.validateFault(event)
-	case OperationSign, OperationCreateKey, OperationRefreshKey:
-		return v.validateRequest(event)
-	default:
-		return fmt.Errorf("op is %q, expected sign, create_key, refresh_key or fault", event.Operation)
-	}
-}
-
-func (v *traceValidator) validateRequest(event *Event) error {
-	switch keyCount := v.keyCounts[event.Scheme]; {
-	case event.Scheme == 0:
-		return fmt.Errorf("the %s event has no scheme", event.Operation)
-	case event.Operation == OperationCreateKey:
-		v.keyCounts[event.Scheme]++
-	case event.KeyIndex < 0 || event.KeyIndex >= keyCount:
-		return fmt.Errorf("key_index is %d, but the trace has %d %s keys at this line", event.KeyIndex, keyCount, event.Scheme)
-	case event.MessageBytes < 0 || event.MessageBytes > MaxMessageBytes:
-		return fmt.Errorf("message_bytes is %d, expected 0 to %d", event.MessageBytes, MaxMessageBytes)
 	}
 	return nil
 }
 
-func (v *traceValidator) validateFault(event *Event) error {
-	if !slices.Contains(allActions, event.Action) {
-		return fmt.Errorf("action is %q, expected one of %v", event.Action, allActions)
+// validateRequest adds a created key to keyCounts.
+func (e *Event) validateRequest(keyCounts map[keyid.Scheme]int) error {
+	switch keyCount := keyCounts[e.Scheme]; {
+	case e.Operation != OperationSign && e.Operation != OperationCreateKey && e.Operation != OperationRefreshKey:
+		return fmt.Errorf("op is %q, expected sign, create_key, refresh_key or fault", e.Operation)
+	case e.Scheme == 0:
+		return fmt.Errorf("the %s event has no scheme", e.Operation)
+	case e.Operation == OperationCreateKey:
+		keyCounts[e.Scheme]++
+	case e.KeyIndex < 0 || e.KeyIndex >= keyCount:
+		return fmt.Errorf("key_index is %d, but the trace has %d %s keys at this line", e.KeyIndex, keyCount, e.Scheme)
+	case e.MessageBytes < 0 || e.MessageBytes > MaxMessageBytes:
+		return fmt.Errorf("message_bytes is %d, expected 0 to %d", e.MessageBytes, MaxMessageBytes)
 	}
-	for _, node := range event.Nodes {
+	return nil
+}
+
+// validateFault adds the nodes of a snapshot to hasSnapshot.
+func (e *Event) validateFault(nodeCount int, hasSnapshot map[int]bool) error {
+	if !slices.Contains(allActions, e.Action) {
+		return fmt.Errorf("action is %q, expected one of %v", e.Action, allActions)
+	}
+	for _, node := range e.Nodes {
 		switch {
-		case node < 0 || node >= v.nodeCount:
-			return fmt.Errorf("nodes contains %d, expected 0 to %d", node, v.nodeCount-1)
-		case event.Action == ActionSnapshotDisk:
-			v.hasSnapshot[node] = true
-		case event.Action == ActionRestoreDisk && !v.hasSnapshot[node]:
+		case node < 0 || node >= nodeCount:
+			return fmt.Errorf("nodes contains %d, expected 0 to %d", node, nodeCount-1)
+		case e.Action == ActionSnapshotDisk:
+			hasSnapshot[node] = true
+		case e.Action == ActionRestoreDisk && !hasSnapshot[node]:
 			return fmt.Errorf("restore_disk of node %d has no earlier snapshot_disk", node)
 		}
 	}

@@ -17,41 +17,88 @@ const CodeDeadlineExceeded apierror.Code = "deadline_exceeded"
 // NaiveTimeout is the deadline of all attempts of a naive client together, as in a gRPC retry policy.
 const NaiveTimeout = 2 * time.Second
 
-// ClientSet is a Service that spreads its signatures over several clients.
-type ClientSet struct {
-	SDKService
-	// Clients sign at random. If there are none, each signature opens and closes its own.
-	Clients    []*client.Client
-	OpenClient func(context.Context) (*client.Client, error)
+var sdkProtocols = map[string]client.Protocol{"grpc": client.ProtocolGRPC, "json": client.ProtocolJSON}
+
+// ClientConfig says how signatures reach the cluster.
+type ClientConfig struct {
+	Profile *client.Profile
+	// Interface is direct, member, grpc, json or http1. AgentSocket, unless it is empty, replaces the nodes.
+	Interface, AgentSocket string
+	// ClientCount clients sign at random. With 0, each signature opens and closes its own.
+	ClientCount int
 	// NaiveAttemptCount, unless it is 0, replaces the SDK's hedging, budget and backoff as a generated
 	// client would: each attempt goes to a random node, and any error is followed at once by the next.
 	NaiveAttemptCount int
-	// Senders, unless there are none, make those attempts in place of Clients.
-	Senders []Sender
+}
+
+// ClientSet is a Service that spreads its signatures over several clients. The embedded one sends all other requests.
+type ClientSet struct {
+	*client.Client
+	config  ClientConfig
+	signers []*client.Client
+	// senders, unless there are none, make the attempts in place of signers.
+	senders []Sender
+}
+
+// OpenClients returns clients that stay open until the process ends.
+func OpenClients(ctx context.Context, config ClientConfig) (s *ClientSet, err error) {
+	s = &ClientSet{config: config}
+	if s.Client, err = config.openClient(ctx); err != nil {
+		return nil, err
+	}
+	s.signers = []*client.Client{s.Client}
+	if config.AgentSocket != "" {
+		for range max(config.ClientCount, 1) {
+			s.senders = append(s.senders, newAgentSender(config.Interface, config.AgentSocket))
+		}
+	} else if config.Interface == "http1" {
+		s.senders, err = NewNodeSenders(config.Interface, config.Profile)
+	}
+	for err == nil && s.senders == nil && len(s.signers) < config.ClientCount {
+		signer, err := config.openClient(ctx)
+		if err != nil {
+			return nil, err
+		}
+		signer.Connect(ctx)
+		for node := range signer.GetNodeCount() {
+			_, _ = signer.GetNodeStatus(ctx, node) // This authenticates the connection, if the node is up.
+		}
+		s.signers = append(s.signers, signer)
+	}
+	return s, err
+}
+
+func (c *ClientConfig) openClient(ctx context.Context) (*client.Client, error) {
+	// The SDK's own verification would turn an invalid signature into a retry.
+	options := client.Options{SkipSignatureVerification: true, DisableDirectSigning: c.Interface != "direct", Protocol: sdkProtocols[c.Interface]}
+	if c.NaiveAttemptCount > 0 {
+		// A generated client has no timeout per attempt.
+		options.Timeout = 2 * NaiveTimeout
+	}
+	return client.New(ctx, c.Profile, options)
 }
 
 // Sign implements Service.
-func (s *ClientSet) Sign(ctx context.Context, key *Key, message []byte) (signature Signature, err error) {
-	var sender *client.Client
-	if len(s.Clients) > 0 {
-		sender = s.Clients[rand.N(len(s.Clients))]
-	} else {
-		if sender, err = s.OpenClient(ctx); err != nil {
-			return Signature{}, err
+func (s *ClientSet) Sign(ctx context.Context, keyID string, message []byte, options client.SignOptions) (signature *client.Signature, err error) {
+	signer := s.signers[rand.N(len(s.signers))]
+	if s.config.ClientCount <= 0 {
+		if signer, err = s.config.openClient(ctx); err != nil {
+			return nil, err
 		}
-		defer sender.Close()
+		defer signer.Close()
 	}
-	if s.NaiveAttemptCount == 0 {
-		return SDKService{sender}.Sign(ctx, key, message)
+	if s.config.NaiveAttemptCount == 0 && s.senders == nil {
+		return signer.Sign(ctx, keyID, message, options)
 	}
 	ctx, cancel := context.WithTimeout(routing.AllowForwarding(ctx), NaiveTimeout)
 	defer cancel()
-	for range s.NaiveAttemptCount {
-		send := Sender(SDKService{sender.WithNode(rand.N(sender.GetNodeCount()))}.Sign)
-		if len(s.Senders) > 0 {
-			send = s.Senders[rand.N(len(s.Senders))]
+	for range max(s.config.NaiveAttemptCount, 1) {
+		if s.senders != nil {
+			signature, err = s.senders[rand.N(len(s.senders))](ctx, keyID, message)
+		} else {
+			signature, err = signer.WithNode(rand.N(signer.GetNodeCount())).Sign(ctx, keyID, message, options)
 		}
-		if signature, err = send(ctx, key, message); err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil {
 			break
 		}
 	}

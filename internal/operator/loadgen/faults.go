@@ -15,11 +15,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 )
 
-// FaultApplier applies a fault to one node. Calls for different nodes are concurrent.
-type FaultApplier interface {
-	ApplyFault(ctx context.Context, action history.Action, node int) error
-}
-
 // Injector applies faults to a local cluster. An action that finds the node
 // already in the resulting state does nothing.
 type Injector struct {
@@ -29,8 +24,9 @@ type Injector struct {
 
 // injectedFaults is what Close has to undo on one node.
 type injectedFaults struct {
-	isPaused  bool
-	isolation *Isolation
+	isPaused bool
+	// heal is nil unless the node is isolated.
+	heal func() error
 	// snapshotDirectory holds a copy of the data directory, or is empty.
 	snapshotDirectory string
 }
@@ -40,7 +36,7 @@ func NewInjector(cluster *localcluster.Cluster) *Injector {
 	return &Injector{cluster: cluster, nodes: make([]injectedFaults, cluster.GetNodeCount())}
 }
 
-// ApplyFault implements FaultApplier. Wiping or restoring the disk of a running
+// ApplyFault applies a fault to one node. Wiping or restoring the disk of a running
 // node kills it first; a snapshot pauses it for the time of the copy.
 func (i *Injector) ApplyFault(ctx context.Context, action history.Action, node int) error {
 	if node < 0 || node >= len(i.nodes) {
@@ -71,12 +67,12 @@ func (i *Injector) applyAction(ctx context.Context, action history.Action, node 
 		state.isPaused = false
 		return i.cluster.ResumeNode(node)
 	case history.ActionIsolate:
-		if state.isolation == nil {
-			state.isolation, err = IsolateNode(ctx, i.cluster, node)
+		if state.heal == nil {
+			state.heal, err = isolateNode(ctx, i.cluster, node)
 		}
 	case history.ActionHeal:
-		if state.isolation != nil {
-			err, state.isolation = state.isolation.Close(), nil
+		if state.heal != nil {
+			err, state.heal = state.heal(), nil
 		}
 	case history.ActionSnapshotDisk:
 		return i.snapshotDisk(ctx, node)

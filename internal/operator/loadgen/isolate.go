@@ -28,7 +28,7 @@ const (
 	installTimeout = 10 * time.Second
 )
 
-// CheckIsolation returns ErrIsolationUnavailable unless IsolateNode can work. It changes nothing.
+// CheckIsolation returns ErrIsolationUnavailable unless an Injector can isolate a node. It changes nothing.
 func CheckIsolation() error {
 	return checkTable(fmt.Sprintf(tableFormat, "dilmun_check", "ip daddr 127.0.0.1 tcp dport 1 drop;"))
 }
@@ -42,19 +42,13 @@ func checkTable(table string) error {
 	return nil
 }
 
-// Isolation drops the traffic of one node until it is closed.
+// isolateNode drops every packet to and from the peer and API ports of a node,
+// and between its address and those ports of the other nodes. The node gets
+// no error, only timeouts. Traffic outside the cluster is not affected.
 //
 // An nft child process owns the rules, and exits at the end of its standard
 // input. The rules therefore end with this process, even after SIGKILL.
-type Isolation struct {
-	command *exec.Cmd
-	input   io.Closer
-}
-
-// IsolateNode drops every packet to and from the peer and API ports of a node,
-// and between its address and those ports of the other nodes. The node gets
-// no error, only timeouts. Traffic outside the cluster is not affected.
-func IsolateNode(ctx context.Context, cluster *localcluster.Cluster, node int) (*Isolation, error) {
+func isolateNode(ctx context.Context, cluster *localcluster.Cluster, node int) (heal func() error, err error) {
 	rules, err := formatRules(cluster, node)
 	if err != nil {
 		return nil, err
@@ -75,14 +69,14 @@ func IsolateNode(ctx context.Context, cluster *localcluster.Cluster, node int) (
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
-	isolation := &Isolation{command, input}
+	heal = func() error { return cmp.Or(input.Close(), command.Wait()) }
 	if _, err = io.WriteString(input, table); err == nil {
 		err = waitForTable(ctx, name)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("install the nftables table %s: %w", name, err), isolation.Close())
+		return nil, errors.Join(fmt.Errorf("install the nftables table %s: %w", name, err), heal())
 	}
-	return isolation, nil
+	return heal, nil
 }
 
 func formatRules(cluster *localcluster.Cluster, node int) (string, error) {
@@ -118,6 +112,3 @@ func waitForTable(ctx context.Context, name string) error {
 		return exec.CommandContext(ctx, "nft", "list", "table", "ip", name).Run() == nil, nil
 	})
 }
-
-// Close removes the rules.
-func (i *Isolation) Close() error { return cmp.Or(i.input.Close(), i.command.Wait()) }

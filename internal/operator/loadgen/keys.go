@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 )
@@ -93,8 +95,14 @@ func CreateKeys(ctx context.Context, service Service, counts map[keyid.Scheme]in
 		}
 		created := make([]Key, count)
 		keys[scheme] = created
-		tasks.Go(func() error {
-			if err := service.CreateKeys(ctx, scheme, created, onProgress); err != nil {
+		tasks.Go(func() (keyErr error) {
+			_, err := service.CreateKeys(ctx, scheme, count, client.CreateOptions{DiscardKeys: true, OnProgress: func(firstIndex int, batch []client.Key) {
+				for i := 0; i < len(batch) && keyErr == nil; i++ {
+					created[firstIndex+i], keyErr = NewKey(batch[i].ID, batch[i].PublicKey)
+				}
+				onProgress(len(batch))
+			}})
+			if err = cmp.Or(err, keyErr); err != nil {
 				return fmt.Errorf("create %d %s keys: %w", count, scheme, err)
 			}
 			return nil
@@ -103,41 +111,24 @@ func CreateKeys(ctx context.Context, service Service, counts map[keyid.Scheme]in
 	return keys, tasks.Wait()
 }
 
-// createKey returns the zero Key with an error.
-func createKey(ctx context.Context, service Service, scheme keyid.Scheme) (Key, error) {
-	keys := make([]Key, 1)
-	if err := service.CreateKeys(ctx, scheme, keys, func(int) {}); err != nil {
-		return Key{}, err
-	}
-	return keys[0], nil
-}
-
 // maxConcurrentRefreshes lets many requests share one replacement of the member keys, which takes about a second.
 const maxConcurrentRefreshes = 128
 
-// RefreshShards refreshes up to shardCount distinct shards that hold the keys.
-func RefreshShards(ctx context.Context, service Service, keys KeySet, shardCount int) error {
-	type shardID struct {
-		group uint16
-		shard uint32
-	}
-	isSelected := map[shardID]bool{}
+func refreshShards(ctx context.Context, service Service, keys KeySet, shardCount int) error {
+	isSelected := map[keyid.ID]bool{}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(maxConcurrentRefreshes)
 	for _, schemeKeys := range keys {
-		for i := 0; i < len(schemeKeys) && len(isSelected) < shardCount; i++ {
-			key := &schemeKeys[i]
-			shard := shardID{key.ID.Group, key.ID.Shard}
-			if isSelected[shard] {
-				continue
+		for _, key := range schemeKeys {
+			if shard := (keyid.ID{Group: key.ID.Group, Shard: key.ID.Shard}); !isSelected[shard] && len(isSelected) < shardCount {
+				isSelected[shard] = true
+				tasks.Go(func() error {
+					if _, err := service.RefreshKey(ctx, key.ID.String()); err != nil {
+						return fmt.Errorf("refresh key %s: %w", key.ID, err)
+					}
+					return nil
+				})
 			}
-			isSelected[shard] = true
-			tasks.Go(func() error {
-				if _, err := service.RefreshKey(ctx, key); err != nil {
-					return fmt.Errorf("refresh key %s: %w", key.ID, err)
-				}
-				return nil
-			})
 		}
 	}
 	return tasks.Wait()

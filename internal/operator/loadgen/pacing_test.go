@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 )
@@ -14,8 +15,8 @@ import (
 // nullService answers every sign request at once, with a signature of zeros.
 type nullService struct{ Service }
 
-func (nullService) Sign(context.Context, *Key, []byte) (Signature, error) {
-	return Signature{Bytes: make([]byte, history.SignatureSize)}, nil
+func (nullService) Sign(context.Context, string, []byte, client.SignOptions) (*client.Signature, error) {
+	return &client.Signature{Bytes: make([]byte, history.SignatureSize)}, nil
 }
 
 // BenchmarkPacing reports the send delay and the CPU time of the generator

@@ -15,13 +15,14 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
 
 // Sender makes one attempt of a client without an SDK.
-type Sender func(ctx context.Context, key *Key, message []byte) (Signature, error)
+type Sender func(ctx context.Context, keyID string, message []byte) (*client.Signature, error)
 
 // newSender uses JSON over HTTP/1.1 for the protocol "http1", and otherwise "grpc" or "json" over HTTP/2.
 // As in curl or Python, each request in flight over HTTP/1.1 has its own connection, which its timeout closes.
@@ -40,25 +41,28 @@ func newSender(protocol, url string, transport *http.Transport, authorizeRequest
 		transport.MaxConnsPerHost = 1
 	}
 	service := dilmunv1connect.NewKeyServiceClient(&http.Client{Transport: transport}, url, option)
-	return func(ctx context.Context, key *Key, message []byte) (Signature, error) {
-		request := &auth.Request{Operation: auth.Sign, KeyID: key.ID, Message: message}
+	return func(ctx context.Context, keyID string, message []byte) (*client.Signature, error) {
+		id, err := keyid.Parse(keyID)
+		if err != nil {
+			return nil, err
+		}
+		request := &auth.Request{Operation: auth.Sign, KeyID: id, Message: message}
 		authorizeRequest(request)
 		response, err := apiwire.SendSign(ctx, service, request)
-		if err != nil && connect.CodeOf(err) != connect.CodeDeadlineExceeded {
-			err = apiwire.DecodeError(err)
+		if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+			return nil, context.DeadlineExceeded
 		} else if err != nil {
-			err = context.DeadlineExceeded
+			return nil, apiwire.DecodeError(err)
 		}
-		signature := Signature{Bytes: response.GetSignature(), RecoveryID: byte(response.GetRecoveryId()), Epoch: response.GetEpoch()}
+		signature := &client.Signature{Bytes: response.GetSignature(), RecoveryID: byte(response.GetRecoveryId()), Epoch: response.GetEpoch()}
 		for _, signer := range response.GetSigners() {
 			signature.Signers = append(signature.Signers, int(signer))
 		}
-		return signature, err
+		return signature, nil
 	}
 }
 
-// NewAgentSender returns a client of the agent at socketPath.
-func NewAgentSender(protocol, socketPath string) Sender {
+func newAgentSender(protocol, socketPath string) Sender {
 	return newSender(protocol, "http://agent", &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", socketPath)
 	}}, func(*auth.Request) {})

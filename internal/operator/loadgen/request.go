@@ -1,10 +1,11 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
@@ -27,27 +28,32 @@ func (r *runner) sendRequest(ctx context.Context, request *request) {
 func (r *runner) callService(ctx context.Context, request *request, record *history.Record) error {
 	switch {
 	case request.Operation == history.OperationCreateKey:
-		var err error
-		*request.key, err = createKey(ctx, r.Service, request.Scheme)
+		keys, err := r.Service.CreateKeys(ctx, request.Scheme, 1, client.CreateOptions{})
+		if err == nil {
+			*request.key, err = NewKey(keys[0].ID, keys[0].PublicKey)
+		}
 		return err
 	case request.key.ID.IsZero():
 		return apierror.New(CodeKeyNotCreated, "the creation of %s key %d failed", request.Scheme, request.KeyIndex)
 	case request.Operation == history.OperationRefreshKey:
-		epoch, err := r.Service.RefreshKey(ctx, request.key)
-		if err != nil {
-			return err
+		key, err := r.Service.RefreshKey(ctx, request.key.ID.String())
+		if err == nil {
+			record.Epoch = &key.Epoch
 		}
-		record.Epoch = &epoch
-	default:
-		message := r.messages.makeMessage(request.sequence, getMessageSize(&request.Event))
-		signature, err := r.Service.Sign(ctx, request.key, message)
-		if err != nil {
-			return err
-		}
-		record.Message, record.Signature, record.Epoch, record.Signers = message, signature.Bytes, &signature.Epoch, signature.Signers
-		if request.Scheme == keyid.ECDSA {
-			record.RecoveryID = &signature.RecoveryID
-		}
+		return err
+	}
+	messageSize := history.DigestSize
+	if request.Scheme == keyid.Ed25519 {
+		messageSize = cmp.Or(request.MessageBytes, messageSize)
+	}
+	message := r.verifier.makeMessage(request.sequence, messageSize)
+	signature, err := r.Service.Sign(ctx, request.key.ID.String(), message, client.SignOptions{})
+	if err != nil {
+		return err
+	}
+	record.Message, record.Signature, record.Epoch, record.Signers = message, signature.Bytes, &signature.Epoch, signature.Signers
+	if request.Scheme == keyid.ECDSA {
+		record.RecoveryID = &signature.RecoveryID
 	}
 	return nil
 }
@@ -60,35 +66,20 @@ func (r *runner) finishRequest(request *request, record *history.Record, sentUS 
 	} else if request.Operation == history.OperationSign {
 		r.verifier.addSignature(request.key, request.sequence, record)
 	}
-	var line []byte
-	if r.history != nil {
-		line = r.encodeRecord(request, record, err)
+	if key := request.key; r.history != nil && !key.ID.IsZero() {
+		record.KeyID, record.PublicKey = key.ID.String(), key.GetPublicKey()
 	}
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.result.addRecord(request.Class, record, sentUS)
 	if r.history != nil {
-		if _, err := r.history.Write(line); err != nil {
+		if err := r.history.Encode(record); err != nil {
 			r.abort(fmt.Errorf("write the history: %w", err))
 		}
 	}
-	r.mutex.Unlock()
 	// The creation's record must precede those of the requests for its key.
 	if request.Operation == history.OperationCreateKey {
 		request.creation.doneUS = record.DoneUS
 		close(request.creation.done)
 	}
-}
-
-func (r *runner) encodeRecord(request *request, record *history.Record, requestErr error) []byte {
-	// An unsent request has not waited for the creation that writes its key.
-	if apierror.GetCode(requestErr) != CodeGeneratorSaturated || request.creation == nil {
-		if key := request.key; !key.ID.IsZero() {
-			record.KeyID, record.PublicKey = key.ID.String(), key.GetPublicKey()
-		}
-	}
-	line, err := json.Marshal(record)
-	if err != nil {
-		r.abort(fmt.Errorf("encode a history record: %w", err))
-	}
-	return append(line, '\n')
 }

@@ -38,7 +38,7 @@ type Result struct {
 	MaxFaultDelayUS int64     `json:"max_fault_delay_us"`
 	GeneratorCPUS   float64   `json:"generator_cpu_s"`
 
-	// Run leaves these measurements of the nodes to Meter.
+	// These are measurements of the nodes. Run leaves Creation and Refresh to its caller.
 	MaxShareAgeS float64 `json:"max_share_age_s"`
 	NodeCPUS     float64 `json:"node_cpu_s"`
 	Creation     Cost    `json:"creation,omitzero"`

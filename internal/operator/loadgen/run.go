@@ -10,12 +10,16 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"iter"
 	"sync"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
@@ -36,20 +40,11 @@ const (
 	maxSleep = 50 * time.Millisecond
 )
 
-// Signature is the answer to a sign request.
-type Signature struct {
-	Bytes      []byte
-	RecoveryID byte
-	Epoch      uint64
-	Signers    []int
-}
-
-// Service is the cluster as a client sees it. Every call returns in bounded time.
+// Service is the part of client.Client that a run uses.
 type Service interface {
-	// CreateKeys fills keys with new keys, and calls onProgress with the size of each batch.
-	CreateKeys(ctx context.Context, scheme keyid.Scheme, keys []Key, onProgress func(keyCount int)) error
-	Sign(ctx context.Context, key *Key, message []byte) (Signature, error)
-	RefreshKey(ctx context.Context, key *Key) (epoch uint64, err error)
+	CreateKeys(ctx context.Context, scheme keyid.Scheme, count int, options client.CreateOptions) ([]client.Key, error)
+	Sign(ctx context.Context, keyID string, message []byte, options client.SignOptions) (*client.Signature, error)
+	RefreshKey(ctx context.Context, keyID string) (*client.Key, error)
 }
 
 // Config describes one run.
@@ -59,8 +54,8 @@ type Config struct {
 	Keys KeySet
 	// Events must be in time order, and name only keys that exist or were created earlier.
 	Events iter.Seq[history.Event]
-	// Faults is needed if Events has a fault.
-	Faults FaultApplier
+	// ApplyFault is needed if Events has a fault. Calls for different nodes are concurrent.
+	ApplyFault func(ctx context.Context, action history.Action, node int) error
 	// StartTime is time 0 of Events; the zero value means now.
 	StartTime time.Time
 	// Duration is the divisor of rates; 0 means the time of the last event.
@@ -70,8 +65,8 @@ type Config struct {
 	VerifyBacklog int
 	// History, if not nil, receives one history.Record per request.
 	History io.Writer
-	// OnLoadEnd, if not nil, is called after the last answer and before the backlog is verified.
-	OnLoadEnd func()
+	// Meter measures the nodes until the last answer.
+	Meter Meter
 }
 
 // request is an event on its way to a worker.
@@ -95,7 +90,6 @@ type creation struct {
 type runner struct {
 	Config
 	abort    context.CancelCauseFunc
-	messages messageSource
 	verifier *verifier
 	// tasks counts the workers and the faults in progress.
 	tasks sync.WaitGroup
@@ -107,9 +101,10 @@ type runner struct {
 	// lastFaults holds, per node, a channel that is closed when its latest fault has been applied.
 	lastFaults map[int]chan struct{}
 
-	mutex   sync.Mutex
-	result  *Result
-	history *bufio.Writer
+	mutex  sync.Mutex
+	result *Result
+	// history is nil unless Config.History is set.
+	history *json.Encoder
 }
 
 // Run sends the events, waits for all answers and verifies all signatures.
@@ -123,37 +118,37 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	defer timer.Close()
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
+	if err := wait.Sleep(ctx, time.Until(config.StartTime.Add(-startMargin))); err != nil {
+		return nil, err
+	}
+	stopPolling := config.Meter.startPolling(ctx)
 	now := time.Now()
 	// The sum has a monotonic clock reading, so a step of the wall clock changes no latency.
 	config.StartTime = now.Add(cmp.Or(config.StartTime, now).Sub(now))
 	r := &runner{
 		Config:      config,
 		abort:       abort,
-		messages:    newMessageSource(),
+		verifier:    newVerifier(ctx, config.VerifyBacklog),
 		idleWorkers: make(chan request),
 		creations:   map[keyid.Scheme][]*creation{},
 		lastFaults:  map[int]chan struct{}{},
 		result:      &Result{Version: resultVersion, StartUnixMS: config.StartTime.UnixMilli(), DurationS: config.Duration.Seconds()},
 	}
-	r.verifier = newVerifier(ctx, r.messages, config.VerifyBacklog)
+	historyBuffer := bufio.NewWriterSize(config.History, 1<<16)
 	if config.History != nil {
-		r.history = bufio.NewWriterSize(config.History, 1<<16)
+		r.history = json.NewEncoder(historyBuffer)
 	}
-	cpuAtStart := getOwnCPUTime()
+	cpuAtStart := processors.GetCPUTime()
 	if err := r.dispatchEvents(ctx, timer); err != nil {
 		abort(err)
 	}
 	close(r.idleWorkers)
 	r.tasks.Wait()
-	r.result.GeneratorCPUS = (getOwnCPUTime() - cpuAtStart).Seconds()
-	if config.OnLoadEnd != nil {
-		config.OnLoadEnd()
-	}
+	r.result.GeneratorCPUS = (processors.GetCPUTime() - cpuAtStart).Seconds()
+	nodeUsage := stopPolling()
+	r.result.NodeCPUS, r.result.MaxShareAgeS = nodeUsage.cpuTime.Seconds(), nodeUsage.maxShareAge.Seconds()
 	r.result.InvalidCount, r.result.FirstInvalid = r.verifier.finishVerification()
-	if r.history != nil {
-		err = r.history.Flush()
-	}
-	if err := cmp.Or(context.Cause(ctx), err); err != nil {
+	if err := cmp.Or(context.Cause(ctx), historyBuffer.Flush()); err != nil {
 		return nil, err
 	}
 	return r.result, nil
@@ -220,6 +215,9 @@ func (r *runner) dispatchRequest(ctx context.Context, first request) {
 	default:
 	}
 	if r.workerCount == maxWorkerCount {
+		if first.creation != nil {
+			first.key = &Key{} // The request has not waited for the creation that writes its key.
+		}
 		r.finishRequest(&first, &history.Record{}, r.getTimeUS(),
 			apierror.New(CodeGeneratorSaturated, "%d requests are in progress", maxWorkerCount))
 		return
@@ -246,7 +244,7 @@ func (r *runner) dispatchFault(ctx context.Context, event history.Event) {
 			if ctx.Err() != nil {
 				return
 			}
-			if err := r.Faults.ApplyFault(ctx, event.Action, node); err != nil {
+			if err := r.ApplyFault(ctx, event.Action, node); err != nil {
 				r.abort(err)
 			}
 			r.mutex.Lock()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
@@ -28,40 +29,37 @@ type mockService struct {
 	onSign   func(signature []byte) error
 }
 
-func (s *mockService) CreateKeys(_ context.Context, scheme keyid.Scheme, keys []Key, _ func(int)) error {
+func (s *mockService) CreateKeys(_ context.Context, scheme keyid.Scheme, count int, options client.CreateOptions) (keys []client.Key, _ error) {
 	if s.onCreate != nil {
 		if err := s.onCreate(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	for i := range keys {
+	for i := range count {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if keys[i], err = NewKey(keyid.New(0, s.keyCount.Add(1), 0, scheme, publicKey).String(), publicKey); err != nil {
-			return err
-		}
+		keys = append(keys, client.Key{ID: keyid.New(0, s.keyCount.Add(1), 0, scheme, publicKey).String(), PublicKey: publicKey})
 		s.privateKeys.Store(keys[i].ID, privateKey)
 	}
-	return nil
+	if options.OnProgress != nil {
+		options.OnProgress(0, keys)
+	}
+	return keys, nil
 }
 
-func (s *mockService) Sign(_ context.Context, key *Key, message []byte) (signature Signature, err error) {
-	privateKey, _ := s.privateKeys.Load(key.ID)
-	signature = Signature{Bytes: ed25519.Sign(privateKey.(ed25519.PrivateKey), message), Signers: []int{0, 1, 2, 3}}
+func (s *mockService) Sign(_ context.Context, keyID string, message []byte, _ client.SignOptions) (signature *client.Signature, err error) {
+	privateKey, _ := s.privateKeys.Load(keyID)
+	signature = &client.Signature{Bytes: ed25519.Sign(privateKey.(ed25519.PrivateKey), message), Signers: []int{0, 1, 2, 3}}
 	if s.onSign != nil {
 		err = s.onSign(signature.Bytes)
 	}
 	return signature, err
 }
 
-func (s *mockService) RefreshKey(context.Context, *Key) (uint64, error) { return 1, nil }
-
-type faultFunc func(action history.Action, node int) error
-
-func (f faultFunc) ApplyFault(_ context.Context, action history.Action, node int) error {
-	return f(action, node)
+func (s *mockService) RefreshKey(context.Context, string) (*client.Key, error) {
+	return &client.Key{Epoch: 1}, nil
 }
 
 // makeConfig returns a run with 3 keys, whose events are followed by signCount sign requests 10 us apart.
@@ -176,13 +174,13 @@ func TestFaultsKeepOrderAndDoNotHoldUpRequests(t *testing.T) {
 		history.Event{Operation: history.OperationFault, Action: history.ActionKill, Nodes: []int{2}},
 		history.Event{Operation: history.OperationFault, Action: history.ActionStart, Nodes: []int{2}})
 	var actions []history.Action
-	config.Faults = faultFunc(func(action history.Action, _ int) error {
+	config.ApplyFault = func(_ context.Context, action history.Action, _ int) error {
 		if action == history.ActionKill {
 			<-signed
 		}
 		actions = append(actions, action)
 		return nil
-	})
+	}
 	_, err := Run(t.Context(), config)
 	require.NoError(t, err)
 	require.Equal(t, []history.Action{history.ActionKill, history.ActionStart}, actions)
@@ -193,7 +191,7 @@ func TestFailedFaultEndsRun(t *testing.T) {
 	config := makeConfig(t, &mockService{}, 0,
 		history.Event{Operation: history.OperationFault, Action: history.ActionStart, Nodes: []int{2}},
 		history.Event{AtUS: time.Hour.Microseconds(), Operation: history.OperationSign, Scheme: keyid.Ed25519})
-	config.Faults = faultFunc(func(history.Action, int) error { return expected })
+	config.ApplyFault = func(context.Context, history.Action, int) error { return expected }
 	_, err := Run(t.Context(), config)
 	require.ErrorIs(t, err, expected)
 }
@@ -236,13 +234,13 @@ func TestKeyFileRoundTrip(t *testing.T) {
 }
 
 func TestMeterAddsUsageAcrossRestarts(t *testing.T) {
-	var reading NodeReading
-	var readErr error
-	meter := NewMeter(7, func(context.Context, int) (NodeReading, error) { return reading, readErr })
-	reading.Usage = Usage{CPUTime: 5 * time.Second, RefreshedKeys: 10}
-	first := meter.ReadUsage(t.Context())
-	readErr = errors.New("connection refused")
-	require.Equal(t, first, meter.ReadUsage(t.Context()))
-	reading.Usage, readErr = Usage{CPUTime: time.Second, RefreshedKeys: 3}, nil
-	require.Equal(t, Usage{CPUTime: 7 * time.Second, RefreshedKeys: 3}, meter.ReadUsage(t.Context()).Subtract(first))
+	var status client.NodeStatus
+	var statusErr error
+	meter := NewMeter(7, func(context.Context, int) (*client.NodeStatus, error) { return &status, statusErr })
+	status.Counters = client.Counters{CPUTime: 5 * time.Second, RefreshedKeys: 10}
+	meter.takeUsage(t.Context())
+	statusErr = errors.New("connection refused")
+	require.Zero(t, meter.takeUsage(t.Context()))
+	status.Counters, statusErr = client.Counters{CPUTime: time.Second, RefreshedKeys: 3}, nil
+	require.Equal(t, usage{cpuTime: 7 * time.Second, refreshedKeys: 7 * 3}, meter.takeUsage(t.Context()))
 }

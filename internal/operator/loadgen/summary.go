@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -60,23 +61,21 @@ func (r *Result) Summarize() *Summary {
 	if r.NodeCPUS > 0 {
 		summary.TotalCPUPerSignatureMS = divideOrZero((r.NodeCPUS+r.GeneratorCPUS)*1000, float64(r.SignCount))
 	}
-	var totals Result
+	totals, allClasses := map[string]*Histogram{}, Histogram{}
 	for _, classes := range r.Seconds {
 		for class, histogram := range classes {
-			totals.getHistogram(0, class).addHistogram(histogram)
-			for code, count := range histogram.Refusals {
-				addCount(&summary.Refusals, code, count)
-			}
+			totals[class] = cmp.Or(totals[class], &Histogram{})
+			totals[class].addHistogram(histogram)
+			allClasses.addHistogram(histogram)
 		}
 	}
-	for _, classes := range totals.Seconds {
-		for class, histogram := range classes {
-			destination := summary.Classes
-			if _, err := keyid.ParseScheme(class); err == nil {
-				destination = summary.Schemes
-			}
-			destination[class] = histogram.summarizeLatency(r.DurationS)
+	summary.Refusals = allClasses.Refusals
+	for class, histogram := range totals {
+		destination := summary.Classes
+		if _, err := keyid.ParseScheme(class); err == nil {
+			destination = summary.Schemes
 		}
+		destination[class] = histogram.summarizeLatency(r.DurationS)
 	}
 	return summary
 }
