@@ -12,14 +12,22 @@ import (
 
 // Agent answers the messages of dilmun.v1.KeyService and AgentService through a Client,
 // which authorizes each with its credential. `dilmun agent` serves it, and
-// docs/agent.md describes it. Its errors are those of the Client.
+// docs/agent.md describes it. Its errors are those of the Client. It also has the methods RefreshKey, DisableKey,
+// EnableKey, ScheduleDeletion, CancelDeletion, SetOwner, StartRecovery and CancelRecovery of KeyService.
 type Agent struct {
+	updateHandler
 	client         *Client
 	maxCreateCount uint32
 }
 
+type updateHandler = apiwire.UpdateHandler
+
 // NewAgent returns an Agent that works until c is closed, and creates up to maxCreateCount keys per call.
-func (c *Client) NewAgent(maxCreateCount uint32) *Agent { return &Agent{c, maxCreateCount} }
+func (c *Client) NewAgent(maxCreateCount uint32) *Agent {
+	a := &Agent{client: c, maxCreateCount: maxCreateCount}
+	a.updateHandler = a.updateKey
+	return a
+}
 
 // CheckReady returns nil if a node answers, and the newest topology has the client's credential.
 func (a *Agent) CheckReady(ctx context.Context) error {

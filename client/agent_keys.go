@@ -91,33 +91,33 @@ func (a *Agent) FindKey(ctx context.Context, message *dilmunv1.FindKeyRequest) (
 	return response, apiwire.AddAddresses(response, message.GetBitcoinPrefix())
 }
 
-// fetchKey has the results of fetchConfirmedKeys.
-func (a *Agent) fetchKey(ctx context.Context, message *dilmunv1.GetKeyRequest) ([]Key, error) {
-	request, err := a.decodeRequest(ctx, auth.GetKey, message)
+// fetchKey authorizes a request for one key, and passes it to fetch.
+func (a *Agent) fetchKey(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage, fetch func(context.Context, *auth.Request) (*Key, error)) (*Key, error) {
+	request, err := a.decodeRequest(ctx, operation, message)
 	if err != nil {
 		return nil, err
 	}
 	a.client.signRequest(request)
-	return a.client.fetchKey(ctx, request)
+	return fetch(ctx, request)
 }
 
 // GetKey implements dilmunv1connect.KeyServiceHandler. It never returns an unconfirmed record.
 func (a *Agent) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.GetKeyResponse, error) {
-	keys, err := a.fetchKey(ctx, message)
+	key, err := a.fetchKey(ctx, auth.GetKey, message, a.client.fetchKey)
 	if err != nil {
 		return nil, err
 	}
-	response := &dilmunv1.GetKeyResponse{Key: encodeKeys(keys...)[0]}
+	response := &dilmunv1.GetKeyResponse{Key: encodeKeys(*key)[0]}
 	return response, apiwire.AddAddresses(response, message.GetBitcoinPrefix())
 }
 
 // ReadKey implements dilmunv1connect.AgentServiceHandler.
 func (a *Agent) ReadKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.ReadKeyResponse, error) {
-	keys, err := a.fetchKey(ctx, message)
-	if err != nil && (len(keys) == 0 || apierror.GetCode(err) != apierror.NoQuorum) {
+	key, err := a.fetchKey(ctx, auth.GetKey, message, a.client.readKey)
+	if err != nil {
 		return nil, err
 	}
-	return &dilmunv1.ReadKeyResponse{Key: encodeKeys(keys...)[0], IsConfirmed: err == nil}, nil
+	return &dilmunv1.ReadKeyResponse{Key: encodeKeys(*key)[0], IsConfirmed: key.IsConfirmed}, nil
 }
 
 // ListKeys implements dilmunv1connect.KeyServiceHandler.
@@ -138,54 +138,9 @@ func (a *Agent) ListKeys(ctx context.Context, message *dilmunv1.ListKeysRequest)
 }
 
 func (a *Agent) updateKey(ctx context.Context, operation auth.Operation, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	request, err := a.decodeRequest(ctx, operation, message)
+	key, err := a.fetchKey(ctx, operation, message, a.client.fetchKey)
 	if err != nil {
 		return nil, setUnknownOutcome(err)
 	}
-	a.client.signRequest(request)
-	key, err := a.client.sendUpdate(ctx, request)
-	if err != nil {
-		return nil, err
-	}
 	return &dilmunv1.UpdateKeyResponse{Key: encodeKeys(*key)[0]}, nil
-}
-
-// RefreshKey implements dilmunv1connect.KeyServiceHandler.
-func (a *Agent) RefreshKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return a.updateKey(ctx, auth.RefreshKey, message)
-}
-
-// DisableKey implements dilmunv1connect.KeyServiceHandler.
-func (a *Agent) DisableKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return a.updateKey(ctx, auth.DisableKey, message)
-}
-
-// EnableKey implements dilmunv1connect.KeyServiceHandler.
-func (a *Agent) EnableKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return a.updateKey(ctx, auth.EnableKey, message)
-}
-
-// ScheduleDeletion implements dilmunv1connect.KeyServiceHandler.
-func (a *Agent) ScheduleDeletion(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return a.updateKey(ctx, auth.ScheduleDeletion, message)
-}
-
-// CancelDeletion implements dilmunv1connect.KeyServiceHandler.
-func (a *Agent) CancelDeletion(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return a.updateKey(ctx, auth.CancelDeletion, message)
-}
-
-// SetOwner implements dilmunv1connect.KeyServiceHandler.
-func (a *Agent) SetOwner(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return a.updateKey(ctx, auth.SetOwner, message)
-}
-
-// StartRecovery implements dilmunv1connect.KeyServiceHandler.
-func (a *Agent) StartRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return a.updateKey(ctx, auth.StartRecovery, message)
-}
-
-// CancelRecovery implements dilmunv1connect.KeyServiceHandler.
-func (a *Agent) CancelRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return a.updateKey(ctx, auth.CancelRecovery, message)
 }

@@ -1,16 +1,15 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // keyReport is one member's answer to a request that returns keys.
@@ -18,7 +17,6 @@ type keyReport struct {
 	keys []Key
 	// rejection replaces keys if the member reports that the log has rejected a change.
 	rejection *Error
-	vote      routing.Vote
 }
 
 // keySender sends a request to one node and returns the keys in its response.
@@ -30,53 +28,40 @@ type keySender func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *
 //
 // With the error it returns the unconfirmed keys of the highest epoch, if any.
 // The outcome of a change is unknown after any error but an attested rejection.
-func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, hasAlternative bool, send keySender) ([]Key, error) {
+func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, hasAlternative bool, send keySender) (keys []Key, err error) {
 	statement := request.BuildStatement(c.topology.Load().ClusterID)
-	var reports [seat.Count]*keyReport
-	var votes [seat.Count]routing.Vote
-	var agreeing seat.Set
-	var newest []Key
-	last, err := runCall(ctx, c, request, routing.Call[*keyReport]{
-		HasAlternative: hasAlternative, IsSheddable: request.Operation == auth.CreateKey && request.GetRoute().Step == 0,
-		Send: func(ctx context.Context, node *routing.Node) (*keyReport, error) {
+	call := routing.Call[routing.Vote[keyReport]]{
+		Group: request.GetGroup(), HasAlternative: hasAlternative, IsSheddable: request.Operation == auth.CreateKey && request.GetRoute().Step == 0,
+		Send: func(ctx context.Context, node *routing.Node) (routing.Vote[keyReport], error) {
 			messages, attestation, err := send(ctx, node)
-			report := &keyReport{}
+			vote := routing.Vote[keyReport]{Digest: apiwire.DigestKeys(statement, messages), Attestation: attestation}
 			if err == nil {
-				report.vote.Digest = apiwire.DigestKeys(statement, messages)
-				report.keys, err = decodeRequestedKeys(request, messages)
-			} else if failure := apiwire.DecodeError(err); failure.Attestation != nil && request.Operation.IsChange() {
-				report.vote.Digest, report.rejection = apiwire.DigestRejection(statement, failure.Code), failure.WithOutcome(apierror.OutcomeRejected)
-				attestation, err = apiwire.EncodeAttestation(failure.Attestation), nil
+				vote.Answer.keys, err = decodeRequestedKeys(request, messages)
+			} else if rejection, attestation := apiwire.DecodeRejection(err); rejection != nil && request.Operation.IsChange() {
+				vote.Answer.rejection, vote.Digest, vote.Attestation, err = rejection, apiwire.DigestRejection(statement, rejection.Code), attestation, nil
 			}
-			if err != nil {
-				return nil, err
-			}
-			if c.onlyNode == nil {
-				report.vote, err = c.rosters.VerifyAttestation(ctx, node, report.vote.Digest, attestation)
-			}
-			return report, err
+			return vote, err
 		},
-		Collect: func(node *routing.Node, report *keyReport) (missingCount int) {
-			if report.rejection == nil && (newest == nil || report.keys[0].Epoch > newest[0].Epoch) {
-				newest = report.keys
-			}
-			if c.onlyNode != nil {
-				return 0
-			}
-			reports[node.GetSeat()], votes[node.GetSeat()] = report, report.vote
-			agreeing = c.rosters.FindAgreement(request.GetGroup(), &votes)
-			return seat.Threshold - agreeing.GetSize()
-		},
-	})
+	}
+	var tally routing.Tally[keyReport]
+	if c.onlyNode == nil {
+		tally.RequireAgreement(c.rosters, &call)
+	}
+	last, err := runCall(ctx, c, request, call)
 	if err != nil {
+		for _, vote := range tally.Votes {
+			if reported := vote.Answer.keys; len(reported) > 0 && (keys == nil || reported[0].Epoch > keys[0].Epoch) {
+				keys = reported
+			}
+		}
 		if request.Operation.IsChange() {
 			err = apierror.SetOutcome(err, apierror.OutcomeUnknown)
 		}
-		return newest, err
+		return keys, err
 	}
-	confirmed := last
+	confirmed := last.Answer
 	if c.onlyNode == nil {
-		confirmed = mergeReports(&reports, agreeing)
+		confirmed = mergeReports(&tally)
 	}
 	if confirmed.rejection != nil {
 		return nil, confirmed.rejection
@@ -85,11 +70,11 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 }
 
 // mergeReports returns one of the agreeing reports, with each key confirmed and at its highest epoch.
-func mergeReports(reports *[seat.Count]*keyReport, agreeing seat.Set) (merged *keyReport) {
-	for i := range agreeing.All() {
-		merged = cmp.Or(merged, reports[i])
-		for k := range merged.keys {
-			merged.keys[k].IsConfirmed, merged.keys[k].Epoch = true, max(merged.keys[k].Epoch, reports[i].keys[k].Epoch)
+func mergeReports(tally *routing.Tally[keyReport]) (merged keyReport) {
+	merged = tally.Votes[bits.TrailingZeros8(uint8(tally.Agreeing))].Answer
+	for i := range tally.Agreeing.All() {
+		for k, key := range tally.Votes[i].Answer.keys {
+			merged.keys[k].IsConfirmed, merged.keys[k].Epoch = true, max(merged.keys[k].Epoch, key.Epoch)
 		}
 	}
 	return merged

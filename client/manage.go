@@ -23,19 +23,32 @@ func (c *Client) GetKey(ctx context.Context, keyID string) (*Key, error) {
 	if err := c.authorizeForKey(ctx, keyID, request, nil); err != nil {
 		return nil, err
 	}
-	keys, err := c.fetchKey(ctx, request)
-	if err != nil && (len(keys) == 0 || apierror.GetCode(err) != apierror.NoQuorum) {
-		return nil, err
-	}
-	return &keys[0], nil
+	return c.readKey(ctx, request)
 }
 
-// fetchKey sends an authorized GetKey request. Its results are those of fetchConfirmedKeys.
-func (c *Client) fetchKey(ctx context.Context, request *auth.Request) ([]Key, error) {
-	return c.fetchConfirmedKeys(ctx, request, false, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
-		response, err := apiwire.SendGetKey(ctx, node.Keys, request)
+// readKey is fetchKey, with the unconfirmed record in place of NoQuorum.
+func (c *Client) readKey(ctx context.Context, request *auth.Request) (*Key, error) {
+	key, err := c.fetchKey(ctx, request)
+	if err != nil && (key == nil || apierror.GetCode(err) != apierror.NoQuorum) {
+		return nil, err
+	}
+	return key, nil
+}
+
+// fetchKey sends an authorized read or change of one key. Only a read has a result with its error: that of fetchConfirmedKeys.
+func (c *Client) fetchKey(ctx context.Context, request *auth.Request) (*Key, error) {
+	keys, err := c.fetchConfirmedKeys(ctx, request, false, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
+		if request.Operation == auth.GetKey {
+			response, err := apiwire.SendGetKey(ctx, node.Keys, request)
+			return []*dilmunv1.Key{response.GetKey()}, response.GetAttestation(), err
+		}
+		response, err := apiwire.SendUpdateKey(ctx, node.Keys, request)
 		return []*dilmunv1.Key{response.GetKey()}, response.GetAttestation(), err
 	})
+	if len(keys) == 0 || err != nil && request.Operation.IsChange() {
+		return nil, err
+	}
+	return &keys[0], err
 }
 
 func (c *Client) authorizeForKey(ctx context.Context, keyID string, request *auth.Request, owner crypto.Signer) (err error) {
@@ -51,18 +64,7 @@ func (c *Client) updateKey(ctx context.Context, keyID string, request *auth.Requ
 		// Nothing has been sent.
 		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
 	}
-	return c.sendUpdate(ctx, request)
-}
-
-func (c *Client) sendUpdate(ctx context.Context, request *auth.Request) (*Key, error) {
-	keys, err := c.fetchConfirmedKeys(ctx, request, false, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
-		response, err := apiwire.SendUpdateKey(ctx, node.Keys, request)
-		return []*dilmunv1.Key{response.GetKey()}, response.GetAttestation(), err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &keys[0], nil
+	return c.fetchKey(ctx, request)
 }
 
 // RefreshKey refreshes the shard of a key now, with new keys of every live member, so

@@ -129,5 +129,5 @@ func (c *Client) changeOwners(ctx context.Context, operation auth.Operation, key
 			return nil, fmt.Errorf("the new owner key did not sign the request: %w", err)
 		}
 	}
-	return c.sendUpdate(ctx, request)
+	return c.fetchKey(ctx, request)
 }

@@ -54,7 +54,7 @@ func EncodeError(err *apierror.Error) *connect.Error {
 func EncodeErrorDetail(err *apierror.Error) *dilmunv1.ErrorDetail {
 	return &dilmunv1.ErrorDetail{
 		Code: string(err.Code), Retryable: err.IsRetryable(), RetryAfterMs: uint32(err.RetryAfter.Milliseconds()),
-		Outcome: string(err.Outcome), Attestation: EncodeAttestation(err.Attestation),
+		Outcome: string(err.Outcome), Attestation: encodeAttestation(err.Attestation),
 	}
 }
 
@@ -80,8 +80,17 @@ func DecodeError(err error) *apierror.Error {
 	return &apierror.Error{Code: apierror.Unavailable, Message: err.Error()}
 }
 
-// EncodeAttestation converts an attestation, which may be nil.
-func EncodeAttestation(a *apierror.Attestation) *dilmunv1.Attestation {
+// DecodeRejection returns nil unless err has an attestation, which the caller must verify.
+func DecodeRejection(err error) (*apierror.Error, *dilmunv1.Attestation) {
+	if err != nil {
+		if failure := DecodeError(err); failure.Attestation != nil {
+			return failure.WithOutcome(apierror.OutcomeRejected), encodeAttestation(failure.Attestation)
+		}
+	}
+	return nil, nil
+}
+
+func encodeAttestation(a *apierror.Attestation) *dilmunv1.Attestation {
 	if a == nil {
 		return nil
 	}

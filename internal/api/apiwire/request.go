@@ -156,3 +156,38 @@ func SendUpdateKey(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *
 		return nil, apierror.New(apierror.Internal, "%v is not an update of a key", r.Operation)
 	}
 }
+
+// UpdateHandler implements the methods of dilmunv1connect.KeyServiceHandler that change one key.
+type UpdateHandler func(context.Context, auth.Operation, *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error)
+
+func (h UpdateHandler) RefreshKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return h(ctx, auth.RefreshKey, message)
+}
+
+func (h UpdateHandler) DisableKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return h(ctx, auth.DisableKey, message)
+}
+
+func (h UpdateHandler) EnableKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return h(ctx, auth.EnableKey, message)
+}
+
+func (h UpdateHandler) ScheduleDeletion(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return h(ctx, auth.ScheduleDeletion, message)
+}
+
+func (h UpdateHandler) CancelDeletion(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return h(ctx, auth.CancelDeletion, message)
+}
+
+func (h UpdateHandler) SetOwner(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return h(ctx, auth.SetOwner, message)
+}
+
+func (h UpdateHandler) StartRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return h(ctx, auth.StartRecovery, message)
+}
+
+func (h UpdateHandler) CancelRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return h(ctx, auth.CancelRecovery, message)
+}

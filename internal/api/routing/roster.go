@@ -90,44 +90,57 @@ func (f *RosterFollower) FollowRoster(ctx context.Context, node *Node, minVersio
 	return known, nil
 }
 
-// Vote is the digest of one member's answer.
-type Vote struct {
-	Digest [32]byte
-	// AttestedBy is the member key that signed Digest, or zero.
-	AttestedBy roster.Key
+// Vote is one member's answer, and its attestation of the answer's digest.
+type Vote[Answer any] struct {
+	Answer      Answer
+	Digest      [32]byte
+	Attestation *dilmunv1.Attestation
+
+	// attestedBy is the member key that signed Digest, or zero.
+	attestedBy roster.Key
 }
 
-// VerifyAttestation returns the node's vote for digest. It is not attested if
-// attestation is nil, or if the node's key has been replaced since.
-func (f *RosterFollower) VerifyAttestation(ctx context.Context, node *Node, digest [32]byte, attestation *dilmunv1.Attestation) (Vote, error) {
-	vote := Vote{Digest: digest}
-	if attestation == nil {
-		return vote, nil
-	}
-	current, err := f.FollowRoster(ctx, node, attestation.GetRosterVersion())
-	if err != nil {
+// Tally holds each member's last vote, and the largest set of them that attest the same digest.
+type Tally[Answer any] struct {
+	Votes    [seat.Count]Vote[Answer]
+	Agreeing seat.Set
+}
+
+// RequireAgreement makes call verify each vote, and succeed once 4 members agree. At most 3 are corrupt, so that answer is
+// the group's. Only the keys of one roster count: member keys that were stolen at different times must not add up to a quorum.
+func (t *Tally[Answer]) RequireAgreement(f *RosterFollower, call *Call[Vote[Answer]]) {
+	send := call.Send
+	call.Send = func(ctx context.Context, node *Node) (Vote[Answer], error) {
+		vote, err := send(ctx, node)
+		if err == nil {
+			vote.attestedBy, err = f.VerifyAttestation(ctx, node, vote.Digest, vote.Attestation)
+		}
 		return vote, err
 	}
-	if key := current.Keys[node.GetSeat()]; key.Verify(digest, attestation.GetSignature()) {
-		vote.AttestedBy = key
-	} else if attestation.GetRosterVersion() >= current.Version {
-		return vote, errors.New("the attestation is not signed by the node's member key")
+	call.Collect = func(node *Node, vote Vote[Answer]) (missingCount int) {
+		keys := f.GetRoster(call.Group).Keys
+		t.Votes[node.GetSeat()], t.Agreeing = vote, 0
+		attested := seat.Full.Filter(func(i seat.Index) bool { return keys[i] != roster.Key{} && t.Votes[i].attestedBy == keys[i] })
+		for candidate := range attested.All() {
+			if matching := attested.Filter(func(i seat.Index) bool { return t.Votes[i].Digest == t.Votes[candidate].Digest }); matching.GetSize() > t.Agreeing.GetSize() {
+				t.Agreeing = matching
+			}
+		}
+		return seat.Threshold - t.Agreeing.GetSize()
 	}
-	return vote, nil
 }
 
-// FindAgreement returns the largest set of seats that attest the same digest. Only the keys
-// of one roster count: member keys that were stolen at different times must not add up to a quorum.
-func (f *RosterFollower) FindAgreement(group uint16, votes *[seat.Count]Vote) (agreeing seat.Set) {
-	current := f.GetRoster(group)
-	attested := seat.Full.Filter(func(i seat.Index) bool {
-		return votes[i].AttestedBy != roster.Key{} && votes[i].AttestedBy == current.Keys[i]
-	})
-	for candidate := range attested.All() {
-		matching := attested.Filter(func(i seat.Index) bool { return votes[i].Digest == votes[candidate].Digest })
-		if matching.GetSize() > agreeing.GetSize() {
-			agreeing = matching
-		}
+// VerifyAttestation returns the node's member key if that has signed digest. The result is zero if
+// attestation is nil, or if the node's key has been replaced since.
+func (f *RosterFollower) VerifyAttestation(ctx context.Context, node *Node, digest [32]byte, attestation *dilmunv1.Attestation) (attestedBy roster.Key, err error) {
+	if attestation == nil {
+		return attestedBy, nil
 	}
-	return agreeing
+	current, err := f.FollowRoster(ctx, node, attestation.GetRosterVersion())
+	if key := current.Keys[node.GetSeat()]; err == nil && key.Verify(digest, attestation.GetSignature()) {
+		attestedBy = key
+	} else if err == nil && attestation.GetRosterVersion() >= current.Version {
+		err = errors.New("the attestation is not signed by the node's member key")
+	}
+	return attestedBy, err
 }

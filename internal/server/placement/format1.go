@@ -135,20 +135,19 @@ func (s *Service) LoadFormat1Lists(ctx context.Context) {
 // getFormat1List returns a list that is sorted by ID hash.
 func (s *Service) getFormat1List(ctx context.Context, query format1Query) ([]groupstate.Format1Creation, error) {
 	if query.Group == s.config.Group {
-		lists, err := s.ownFormat1Lists.getValue(ctx, noExpiry, s.loadOwnFormat1Lists)
+		lists, err := s.ownFormat1Lists.getValue(ctx, struct{}{}, noExpiry, s.loadOwnFormat1Lists)
 		return lists[query.Home], err
 	}
-	return findCachedValue[[]groupstate.Format1Creation](&s.format1Lists, query).getValue(ctx, noExpiry,
-		func(ctx context.Context) (list []groupstate.Format1Creation, err error) {
-			for pageIndex := uint32(0); len(list) == int(pageIndex)*format1PageSize; pageIndex++ {
-				page, err := s.fetchFormat1Page(ctx, query, pageIndex)
-				if err != nil {
-					return nil, err
-				}
-				list = append(list, page...)
+	return s.format1Lists.getValue(ctx, query, noExpiry, func(ctx context.Context) (list []groupstate.Format1Creation, err error) {
+		for pageIndex := uint32(0); len(list) == int(pageIndex)*format1PageSize; pageIndex++ {
+			page, err := s.fetchFormat1Page(ctx, query, pageIndex)
+			if err != nil {
+				return nil, err
 			}
-			return list, nil
-		})
+			list = append(list, page...)
+		}
+		return list, nil
+	})
 }
 
 func (s *Service) loadOwnFormat1Lists(ctx context.Context) (map[uint16][]groupstate.Format1Creation, error) {
@@ -173,10 +172,10 @@ func (s *Service) fetchFormat1Page(ctx context.Context, query format1Query, page
 	message := &dilmunv1.ListFormat1CreationsRequest{
 		HomeGroup: uint32(query.Home), PageIndex: pageIndex, Attestation: s.config.Attest(ctx, s.digestFormat1Page(query, pageIndex, nil)),
 	}
-	data, err := fetchAttested(ctx, s, query.Group, false, func(ctx context.Context, node *routing.Node) ([]byte, [32]byte, *dilmunv1.Attestation, error) {
+	data, err := fetchAttested(ctx, s, routing.Call[routing.Vote[[]byte]]{Group: query.Group, Send: func(ctx context.Context, node *routing.Node) (routing.Vote[[]byte], error) {
 		response, err := node.Placement.ListFormat1Creations(ctx, message)
-		return response.GetCreations(), s.digestFormat1Page(query, pageIndex, response.GetCreations()), response.GetAttestation(), err
-	})
+		return routing.Vote[[]byte]{Answer: response.GetCreations(), Digest: s.digestFormat1Page(query, pageIndex, response.GetCreations()), Attestation: response.GetAttestation()}, err
+	}})
 	if err == nil {
 		err = codec.UnmarshalTrusted(data, &page)
 	}
@@ -186,12 +185,12 @@ func (s *Service) fetchFormat1Page(ctx context.Context, query format1Query, page
 // ListFormat1Creations answers members only, because the hash of a request ID such as a user's name can be guessed.
 func (s *Service) ListFormat1Creations(ctx context.Context, message *dilmunv1.ListFormat1CreationsRequest) (*dilmunv1.ListFormat1CreationsResponse, error) {
 	query, pageIndex := format1Query{Group: s.config.Group, Home: uint16(message.GetHomeGroup())}, message.GetPageIndex()
-	var vote routing.Vote
+	var attestedBy roster.Key
 	if caller := int(message.GetAttestation().GetNode()); caller < s.config.Backend.GetTopology().GetNodeCount() {
-		// After an error the vote is not attested.
-		vote, _ = s.config.Rosters.VerifyAttestation(ctx, s.config.Router.GetNode(caller), s.digestFormat1Page(query, pageIndex, nil), message.GetAttestation())
+		// After an error attestedBy is zero.
+		attestedBy, _ = s.config.Rosters.VerifyAttestation(ctx, s.config.Router.GetNode(caller), s.digestFormat1Page(query, pageIndex, nil), message.GetAttestation())
 	}
-	if vote.AttestedBy == (roster.Key{}) {
+	if attestedBy == (roster.Key{}) {
 		return nil, apierror.New(apierror.Unauthenticated, "the query is not signed by a current member key, or its sender has another number of home groups")
 	}
 	list, err := s.getFormat1List(ctx, query)

@@ -10,7 +10,6 @@ package placement
 import (
 	"cmp"
 	"context"
-	"sync"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
@@ -48,14 +47,11 @@ type Config struct {
 // Service is the placement of one node. It is safe for concurrent use.
 type Service struct {
 	config Config
-	// capacities maps a group number to its *cachedValue[*dilmunv1.GetCapacityResponse].
-	capacities sync.Map
-	// downGroups holds the number of each group whose last capacity query failed.
-	downGroups sync.Map
-	// format1Lists maps a format1Query to its *cachedValue[[]groupstate.Format1Creation].
-	format1Lists sync.Map
+	// capacities holds nil for a group whose last query failed.
+	capacities   cache[uint16, *dilmunv1.GetCapacityResponse]
+	format1Lists cache[format1Query, []groupstate.Format1Creation]
 	// ownFormat1Lists holds this group's creations of format 1, by home group.
-	ownFormat1Lists cachedValue[map[uint16][]groupstate.Format1Creation]
+	ownFormat1Lists cache[struct{}, map[uint16][]groupstate.Format1Creation]
 }
 
 // New returns a service that is ready to handle requests.

@@ -97,17 +97,16 @@ func (s *Service) findCapacity(ctx context.Context, group uint16) *dilmunv1.GetC
 		return s.GetCapacity()
 	}
 	// The only error is the end of ctx, which the step reports.
-	capacity, _ := findCachedValue[*dilmunv1.GetCapacityResponse](&s.capacities, group).getValue(ctx, capacityMaxAge,
-		func(ctx context.Context) (*dilmunv1.GetCapacityResponse, error) {
-			return s.fetchCapacity(ctx, group), nil
-		})
+	capacity, _ := s.capacities.getValue(ctx, group, capacityMaxAge, func(ctx context.Context) (*dilmunv1.GetCapacityResponse, error) {
+		return s.fetchCapacity(ctx, group), nil
+	})
 	return capacity
 }
 
 func (s *Service) fetchCapacity(ctx context.Context, group uint16) *dilmunv1.GetCapacityResponse {
 	// Keys never move, so a group that is only slow must not lose its share of them.
 	timeout := routing.DefaultQuorumTimeout
-	if _, wasDown := s.downGroups.Load(group); wasDown {
+	if last, isKnown := s.capacities.getEntry(group); isKnown && last.value == nil {
 		timeout = recheckTimeout
 	}
 	var serving seat.Set
@@ -124,9 +123,7 @@ func (s *Service) fetchCapacity(ctx context.Context, group uint16) *dilmunv1.Get
 		},
 	})
 	if err != nil {
-		s.downGroups.Store(group, true)
 		return nil
 	}
-	s.downGroups.Delete(group)
 	return capacity
 }

@@ -125,28 +125,27 @@ func (s *Service) DecideStep(ctx context.Context, request *auth.Request, message
 
 // fetchDecision has 4 members of route.Group attest their group's decision.
 func (s *Service) fetchDecision(ctx context.Context, request *auth.Request, route auth.Route, includesKeys bool) (*decision, error) {
-	if err := s.checkKnownGroup(route.Group); err != nil {
-		return nil, err
+	// This node's topology may be older than a recorded step.
+	if current := s.config.Backend.GetTopology(); int(route.Group) >= len(current.Groups) {
+		return nil, apierror.New(apierror.Unavailable, "the keys are in group %d, which is not in this node's topology version %d", route.Group, current.Version)
 	}
 	message := &dilmunv1.DecideStepRequest{Request: apiwire.EncodeCreateKeys(request), Route: encodeRoute(route), IncludesKeys: includesKeys}
-	result, err := fetchAttested(ctx, s, route.Group, route.IsRoot(), func(ctx context.Context, node *routing.Node) (*decision, [32]byte, *dilmunv1.Attestation, error) {
+	send := func(ctx context.Context, node *routing.Node) (vote routing.Vote[*decision], err error) {
 		response, err := node.Placement.DecideStep(ctx, message)
-		result, attestation := &decision{route: decodeRoute(response.GetRoute()), hasKeys: response.GetHasKeys(), keys: response.GetKeys()}, response.GetAttestation()
-		if err != nil {
-			failure := apiwire.DecodeError(err)
-			if failure.Attestation == nil {
-				return nil, [32]byte{}, nil, err
-			}
-			result, attestation = &decision{rejection: failure.WithOutcome(apierror.OutcomeRejected)}, apiwire.EncodeAttestation(failure.Attestation)
+		vote.Answer, vote.Attestation = &decision{route: decodeRoute(response.GetRoute()), hasKeys: response.GetHasKeys(), keys: response.GetKeys()}, response.GetAttestation()
+		if rejection, attestation := apiwire.DecodeRejection(err); rejection != nil {
+			vote.Answer, vote.Attestation, err = &decision{rejection: rejection}, attestation, nil
 		}
 		// The digest covers the key IDs, which bind the public keys.
-		for _, key := range result.keys {
+		for _, key := range vote.Answer.keys {
 			if _, _, err := apiwire.DecodePublicKey(key); err != nil {
-				return nil, [32]byte{}, nil, err
+				return vote, err
 			}
 		}
-		return result, s.digestDecision(request, route, result), attestation, nil
-	})
+		vote.Digest = s.digestDecision(request, route, vote.Answer)
+		return vote, err
+	}
+	result, err := fetchAttested(ctx, s, routing.Call[routing.Vote[*decision]]{Group: route.Group, IsSheddable: route.IsRoot(), Send: send})
 	if err != nil {
 		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
 	}
@@ -154,14 +153,6 @@ func (s *Service) fetchDecision(ctx context.Context, request *auth.Request, rout
 		return nil, result.rejection
 	}
 	return result, nil
-}
-
-// checkKnownGroup returns an error while this node's topology is older than a recorded step.
-func (s *Service) checkKnownGroup(group uint16) error {
-	if current := s.config.Backend.GetTopology(); int(group) >= len(current.Groups) {
-		return apierror.New(apierror.Unavailable, "the keys are in group %d, which is not in this node's topology version %d", group, current.Version)
-	}
-	return nil
 }
 
 func (s *Service) digestDecision(request *auth.Request, route auth.Route, result *decision) [32]byte {
