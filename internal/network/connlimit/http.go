@@ -2,6 +2,7 @@ package connlimit
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
@@ -15,14 +16,21 @@ type (
 
 // AttachConn is the ConnContext of an http.Server on a limited listener.
 func AttachConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, FindConn(conn))
+	// Closing a TLS connection would wait to write an alert.
+	if secured, isTLS := conn.(*tls.Conn); isTLS {
+		conn = secured.NetConn()
+	}
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// GetSocket returns the connection under a request's TLS, or nil.
+func GetSocket(ctx context.Context) net.Conn {
+	conn, _ := ctx.Value(connKey{}).(net.Conn)
+	return conn
 }
 
 // GetConn returns the connection of a request, or nil if its listener is not limited.
-func GetConn(ctx context.Context) *Conn {
-	c, _ := ctx.Value(connKey{}).(*Conn)
-	return c
-}
+func GetConn(ctx context.Context) *Conn { return FindConn(GetSocket(ctx)) }
 
 // LimitHandler calls ReserveMemory for each request, with size plus the size of its header.
 // It refunds all reservations when next returns.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
 )
 
@@ -123,7 +124,7 @@ func (s *frameStream) serveCalls(ctx context.Context, reader io.Reader, handler 
 			Method: http.MethodPost, URL: &url.URL{Path: string(path)}, Header: http.Header{"Content-Type": {"application/proto"}}, Body: body, ContentLength: size,
 		}
 		s.calls.Go(func() {
-			response := &frameResponse{header: http.Header{}, status: http.StatusOK, connection: apihandler.GetConnection(ctx)}
+			response := &frameResponse{header: http.Header{}, status: http.StatusOK, connection: connlimit.GetSocket(ctx)}
 			response.send = sync.OnceFunc(func() {
 				body.Close()
 				s.cancels.Delete(id)

@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
@@ -73,7 +74,7 @@ func (l *Limiter) LimitHandler(next http.Handler) http.Handler {
 		t := &ticket{
 			// Connect reads an oversized body to its end unless the reader stops it.
 			ReadCloser: http.MaxBytesReader(writer, request.Body, 2*int64(l.MaxBodySize)),
-			limiter:    l, controller: http.NewResponseController(writer), connection: GetConnection(request.Context()), pendingEnded: make(chan struct{}),
+			limiter:    l, controller: http.NewResponseController(writer), connection: connlimit.GetSocket(request.Context()), pendingEnded: make(chan struct{}),
 		}
 		l.mutex.Lock()
 		t.element = l.pending.PushBack(t)

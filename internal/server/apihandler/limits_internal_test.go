@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
@@ -20,7 +21,7 @@ func TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection(t *testing.T) {
 	testenv.RunInBubble(t, func(t *testing.T) {
 		limiter := &Limiter{MaxSize: SlotSize}
 		serveRequest := func(connection net.Conn, handle func(context.Context)) {
-			request := httptest.NewRequestWithContext(AttachConnection(t.Context(), connection), http.MethodPost, "/", nil)
+			request := httptest.NewRequestWithContext(connlimit.AttachConn(t.Context(), connection), http.MethodPost, "/", nil)
 			handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { handle(request.Context()) })
 			limiter.LimitHandler(handler).ServeHTTP(httptest.NewRecorder(), request)
 		}
@@ -61,7 +62,7 @@ func TestBodyBytesCountAndEvictTheOldestRequest(t *testing.T) {
 			defer senders[i].Close()
 			handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, results[i] = io.ReadAll(request.Body) })
 			go limiter.LimitHandler(handler).ServeHTTP(httptest.NewRecorder(),
-				httptest.NewRequestWithContext(AttachConnection(t.Context(), receiver), http.MethodPost, "/", receiver))
+				httptest.NewRequestWithContext(connlimit.AttachConn(t.Context(), receiver), http.MethodPost, "/", receiver))
 			_, err := senders[i].Write(make([]byte, bodySize))
 			require.NoError(t, err)
 			synctest.Wait()

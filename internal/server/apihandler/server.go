@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -23,30 +22,13 @@ const (
 	maxFrameSize = 16 << 10
 )
 
-type connectionKey struct{}
-
 // NewServer returns a server for a listener of package connlimit. It closes no idle connection.
 func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler: connlimit.LimitHandler(handler, SlotSize), MaxHeaderBytes: maxHeaderSize, ReadTimeout: IOTimeout, IdleTimeout: -1,
 		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: MaxStreamCount, MaxReadFrameSize: maxFrameSize},
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug), ConnContext: AttachConnection,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug), ConnContext: connlimit.AttachConn,
 	}
-}
-
-// AttachConnection returns the context for the requests of a connection.
-func AttachConnection(ctx context.Context, connection net.Conn) context.Context {
-	// Closing a TLS connection would wait to write an alert.
-	if wrapper, isWrapper := connection.(interface{ NetConn() net.Conn }); isWrapper {
-		connection = wrapper.NetConn()
-	}
-	return context.WithValue(connlimit.AttachConn(ctx, connection), connectionKey{}, connection)
-}
-
-// GetConnection returns the connection under a request's TLS, or nil.
-func GetConnection(ctx context.Context) net.Conn {
-	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
-	return connection
 }
 
 // RunServer calls serve, a Serve method of server. When ctx ends, it gives the running requests shutdownTimeout to finish.

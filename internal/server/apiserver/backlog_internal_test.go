@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
-	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
@@ -32,7 +32,7 @@ func TestConnectionWithABacklogIsRefusedUntilItIsDrained(t *testing.T) {
 	require.NoError(t, err)
 
 	testenv.RunInBubble(t, func(t *testing.T) {
-		s, ctx := &Server{}, apihandler.AttachConnection(t.Context(), tls.Server(receiver, nil))
+		s, ctx := &Server{}, connlimit.AttachConn(t.Context(), tls.Server(receiver, nil))
 		readAndCheck := func(bufferSize int, delay time.Duration) error {
 			size, err := receiver.Read(make([]byte, bufferSize))
 			require.NoError(t, err)
