@@ -12,21 +12,18 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
 
-// minFetchInterval bounds the fetches that a node can cause by claiming a
-// version that it does not have.
-const minFetchInterval = 200 * time.Millisecond
-
 // TopologyFollower fetches newer topologies from nodes.
 type TopologyFollower struct {
-	getVersion      func() uint64
-	adopt           func(ctx context.Context, document []byte) error
+	getVersion func() uint64
+	adopt      func(ctx context.Context, document []byte) error
+	// backgroundPolls bounds the fetches that a node can cause by claiming a version that it does not have.
 	backgroundPolls rate.Sometimes
 }
 
 // NewTopologyFollower returns a follower that passes each document with a
 // claimed version above getVersion to adopt, which must verify it.
 func NewTopologyFollower(getVersion func() uint64, adopt func(ctx context.Context, document []byte) error) *TopologyFollower {
-	return &TopologyFollower{getVersion: getVersion, adopt: adopt, backgroundPolls: rate.Sometimes{Interval: minFetchInterval}}
+	return &TopologyFollower{getVersion: getVersion, adopt: adopt, backgroundPolls: rate.Sometimes{Interval: failoverDelay}}
 }
 
 // ObserveVersion fetches the node's topology in the background if version is newer.

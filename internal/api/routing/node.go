@@ -20,13 +20,13 @@ import (
 
 const (
 	connectTimeout = direct.HandshakeTimeout
-	// A connection that is silent for pingInterval, and then for pingTimeout, is closed.
+	// A connection that is silent for pingInterval, and then for as long as a new one may take, is closed.
 	pingInterval = 10 * time.Second
-	pingTimeout  = 5 * time.Second
 	// maxConnectionCount bounds the parallel handshakes of a burst of requests.
 	// One HTTP/2 connection carries them all afterwards.
 	maxConnectionCount = 2
-	maxResponseSize    = topology.MaxDocumentSize + 1<<20
+	// MaxMessageSize holds the largest request or response, a topology in JSON.
+	MaxMessageSize = topology.MaxDocumentSize * 3 / 2
 )
 
 // Node is the API of one node.
@@ -54,9 +54,9 @@ func newNode(router *Router, number int, address string) *Node {
 		ForceAttemptHTTP2:   true,
 		DisableCompression:  true,
 		MaxConnsPerHost:     maxConnectionCount,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout, WriteByteTimeout: pingTimeout},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: connectTimeout, WriteByteTimeout: pingInterval},
 	}}
-	options := []connect.ClientOption{connect.WithReadMaxBytes(maxResponseSize), connect.WithAcceptCompression("gzip", nil, nil)}
+	options := []connect.ClientOption{connect.WithReadMaxBytes(MaxMessageSize), connect.WithAcceptCompression("gzip", nil, nil)}
 	switch config.Protocol {
 	case GRPC:
 		options = append(options, connect.WithGRPC())

@@ -3,7 +3,6 @@ package apiserver
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,10 +13,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 const (
-	credentialWaitTime = 300 * time.Millisecond
+	// credentialWaitTime ends when an SDK asks another member.
+	credentialWaitTime = retry.MaxHedgeDelay
 	// maxCredentialWaitCount keeps invalid credentials from occupying the server.
 	maxCredentialWaitCount = 64
 )
@@ -87,34 +88,20 @@ func (s *Server) verifyCredential(ctx context.Context, request *auth.Request, st
 	return current, err
 }
 
+// rateLimit names a token bucket, which holds one second of a credential's requests.
+type rateLimit struct {
+	credentialID string
+	limit        int
+}
+
 func (s *Server) chargeRateLimit(credential *topology.Credential) error {
-	if !s.limiter.allowRequest(credential) {
+	if credential.RateLimit == 0 {
+		return nil
+	}
+	bucket, _ := s.buckets.LoadOrStore(rateLimit{credential.ID, credential.RateLimit}, rate.NewLimiter(rate.Limit(credential.RateLimit), credential.RateLimit))
+	if !bucket.(*rate.Limiter).Allow() {
 		return apierror.New(apierror.RateLimited, "credential %q exceeded its limit of %d requests per second on node %d; retry with backoff",
 			credential.ID, credential.RateLimit, s.config.Node)
 	}
 	return nil
-}
-
-// rateLimiter holds a token bucket for each credential that has a limit. A
-// bucket holds one second of requests.
-type rateLimiter struct {
-	mutex   sync.Mutex
-	buckets map[string]*rate.Limiter
-}
-
-func (l *rateLimiter) allowRequest(credential *topology.Credential) bool {
-	if credential.RateLimit == 0 {
-		return true
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	bucket := l.buckets[credential.ID]
-	if bucket == nil || bucket.Burst() != credential.RateLimit {
-		if l.buckets == nil {
-			l.buckets = map[string]*rate.Limiter{}
-		}
-		bucket = rate.NewLimiter(rate.Limit(credential.RateLimit), credential.RateLimit)
-		l.buckets[credential.ID] = bucket
-	}
-	return bucket.Allow()
 }

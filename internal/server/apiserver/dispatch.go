@@ -18,13 +18,14 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 const (
 	// forwardTimeout ends before the SDK's timeout, so that the client learns the cause.
 	forwardTimeout = routing.DefaultQuorumTimeout - 50*time.Millisecond
-	// minForwardTimeout is the least time that a forwarded request gets after a slow local refusal, within signTimeout.
-	minForwardTimeout = 250 * time.Millisecond
+	// minForwardTimeout gives a request one attempt after a slow local refusal, within signTimeout.
+	minForwardTimeout = retry.MaxHedgeDelay
 	// signTimeout bounds Sign from its arrival, and leaves the answer time to reach
 	// the client within 2 s. It follows forwardTimeout, whose error names the cause.
 	signTimeout = forwardTimeout + 20*time.Millisecond

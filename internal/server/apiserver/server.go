@@ -25,21 +25,19 @@ import (
 )
 
 const (
-	// The limits on a request body allow for base64 in JSON.
+	// maxRequestSize allows for base64 in JSON.
 	maxRequestSize = 2 * auth.MaxMessageSize
-	maxPushSize    = topology.MaxDocumentSize * 3 / 2
 	// maxRequestMemory bounds the pending requests, and likewise the running ones.
 	maxRequestMemory = 8192 * apihandler.SlotSize
 	// maxPushMemory admits one PushTopology of the largest size beside smaller ones.
-	maxPushMemory = 3 * maxPushSize
+	maxPushMemory = 3 * routing.MaxMessageSize
 	// responseCopyCount allows for a response's encodings, and for base64 in JSON.
 	responseCopyCount = 4
 	// maxLinksSize bounds the links of one ListRosterLinks response.
 	maxLinksSize = 1 << 20
 
-	writeTimeout    = 60 * time.Second
-	idleTimeout     = 10 * time.Minute
-	shutdownTimeout = 2 * time.Second
+	writeTimeout = 60 * time.Second
+	idleTimeout  = 10 * time.Minute
 )
 
 // Server is the API of one node.
@@ -50,8 +48,9 @@ type Server struct {
 	router    *routing.Router
 	follower  *routing.TopologyFollower
 	placement *placement.Service
-	limiter   rateLimiter
 	metrics   *apihandler.Metrics
+	// buckets maps a rateLimit to its *rate.Limiter. It grows only with the limits that the operator has signed.
+	buckets sync.Map
 	// oldestResults is nil until the process has run for resultSampleCount samples.
 	oldestResults atomic.Pointer[wire.Outcomes]
 	// credentialWaitCount counts the calls of verifyCredential that wait.
@@ -76,8 +75,8 @@ func New(config Config) *Server {
 	addService(dilmunv1connect.NewKeyServiceHandler(keyService{s}, options))
 	addService(dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options))
 	addService(dilmunv1connect.NewPlacementServiceHandler(placementService{s}, options))
-	_, handler := dilmunv1connect.NewClusterServiceHandler(clusterService{s}, apihandler.BuildHandlerOptions(maxPushSize))
-	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, (&apihandler.Limiter{MaxBodySize: maxPushSize, MaxSize: maxPushMemory}).LimitHandler(handler))
+	_, handler := dilmunv1connect.NewClusterServiceHandler(clusterService{s}, apihandler.BuildHandlerOptions(routing.MaxMessageSize))
+	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, (&apihandler.Limiter{MaxBodySize: routing.MaxMessageSize, MaxSize: maxPushMemory}).LimitHandler(handler))
 	return s
 }
 
@@ -102,7 +101,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	tasks.Go(func() { s.pollTopology(ctx) })
 	tasks.Go(func() { s.sampleResults(ctx) })
 	tasks.Go(func() { s.placement.LoadFormat1Lists(ctx) })
-	err := apihandler.RunServer(ctx, server, shutdownTimeout, func() error { return server.ServeTLS(listener, "", "") })
+	err := apihandler.RunServer(ctx, server, signTimeout, func() error { return server.ServeTLS(listener, "", "") })
 	cancel()
 	tasks.Wait()
 	s.router.Close()

@@ -11,8 +11,6 @@ import (
 const (
 	// maxPoolSize is well below wire.NonceWindow, so that a pooled nonce is not evicted while in use.
 	maxPoolSize = 256
-	// refillBatchSize is requested when the last commitment of a pool is taken.
-	refillBatchSize = 2
 	// One client may send all of a group's requests, so its bursts exceed a member's.
 	minClientPoolSize = 6
 )
@@ -69,12 +67,12 @@ func (p *noncePool) takeOffer(a *attempt, switchGeneration uint64) (offer nonceO
 			p.waiters[0], p.waiters = nil, p.waiters[1:]
 		}
 		if p.waiters = append(p.waiters, a); len(p.waiters) == 1 {
-			requestCount = refillBatchSize
+			requestCount = wire.SpareOfferCount
 		}
 		return nonceOffer{}, false, requestCount + 1
 	}
 	if len(p.active) == 0 || p.isClient && len(p.active) < minClientPoolSize {
-		requestCount = refillBatchSize
+		requestCount = wire.SpareOfferCount
 	}
 	return offer, true, requestCount
 }

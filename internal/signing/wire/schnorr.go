@@ -13,6 +13,8 @@ import (
 const (
 	// MaxOfferCount bounds the commitments in one NonceBatch.
 	MaxOfferCount = 32
+	// SpareOfferCount is the least number of commitments that a coordinator gets ahead of its attempts.
+	SpareOfferCount = 2
 	// NonceWindow bounds a signer's secret nonces per coordinator: issuing a nonce
 	// erases the one whose ID is lower by NonceWindow.
 	NonceWindow = 1024

@@ -20,17 +20,15 @@ import (
 )
 
 const (
-	// RestoreStock adds stockBatchSize nonces to a stock below
-	// minStockSize. A batch shares one inversion, and loads the tables into the cache once.
-	minStockSize   = 4
+	// RestoreStock adds stockBatchSize nonces to a stock that has fewer. A batch shares one inversion, and loads the tables into the cache once.
 	stockBatchSize = 8
-	// maxNonceCount bounds the issued nonces. Beyond it, a client's window is minNonceWindow.
+	// maxNonceCount bounds the issued nonces. Beyond it, a client's window is minNonceWindow, which holds one offer.
 	maxNonceCount  = 1 << 16
-	minNonceWindow = 32
+	minNonceWindow = wire.MaxOfferCount
 	// A new generation's first batch has one nonce per usesPerNonce that the
 	// coordinator used in the last one, and at least minBatchSize.
 	usesPerNonce = 8
-	minBatchSize = 2
+	minBatchSize = wire.SpareOfferCount
 	// Announcements are limited because catch-up starts hundreds of generations per second.
 	announcementInterval = 100 * time.Millisecond
 	announcementBurst    = 4
@@ -213,10 +211,10 @@ func (n *Store) IssueFromStock(coordinator signer.CoordinatorID) []byte {
 	return n.issueNonces(coordinator, generation, nonce)
 }
 
-// RestoreStock refills the stock if it is below minStockSize. Concurrent calls may add one batch each.
+// RestoreStock refills the stock if it is below stockBatchSize. Concurrent calls may add one batch each.
 func (n *Store) RestoreStock() {
 	n.mutex.Lock()
-	isLow := len(n.stock) < minStockSize
+	isLow := len(n.stock) < stockBatchSize
 	n.mutex.Unlock()
 	if isLow {
 		nonces := n.generateNonces(n.activeGeneration.Load(), stockBatchSize)
