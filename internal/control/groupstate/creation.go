@@ -38,6 +38,12 @@ func digestParameters(request *auth.Request) [16]byte {
 	return [16]byte(digest[:])
 }
 
+// digestCreation covers the name of a batch and all that gives authority over its keys. It omits
+// the entry's index and time, with which a leader could choose among public keys.
+func digestCreation(request *auth.Request) [32]byte {
+	return codec.ComputeDigest("key-creation", getPlacementKey(request, request.GetRoute().BatchIndex, finalStep), request.Scheme, string(request.Owner))
+}
+
 // findPlacement returns the decision on a step, or nil. It never changes once it exists.
 func (s *State) findPlacement(request *auth.Request, batchIndex, step uint32) *Placement {
 	if placement := s.Placements[getPlacementKey(request, batchIndex, step)]; placement != nil {
@@ -177,6 +183,9 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 				continue
 			}
 			outcome.Slots = append(outcome.Slots, SlotRange{Shard: uint32(number), FirstSlot: uint16(len(shard.Slots)), Count: uint16(count)})
+			if first := uint16(len(shard.Slots)); !s.isEntryBefore(3) {
+				shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: digestCreation(request), FirstIndex: first, FirstSlot: first, Count: uint16(count)})
+			}
 			shard.Slots = append(shard.Slots, slices.Repeat([]keyring.Slot{{Scheme: request.Scheme, Owner: request.Owner}}, count)...)
 			s.effects.ChangedShards = append(s.effects.ChangedShards, uint32(number))
 			remaining -= count

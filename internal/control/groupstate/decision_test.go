@@ -52,10 +52,9 @@ func TestRejectedChangeStaysRejectedWhenItsCauseEnds(t *testing.T) {
 			return f.buildRequest(request), func() { f.AddShard(curve.Ed25519) }
 		}},
 		"unassigned key": {apierror.KeyNotFound, func(f *fixture) (groupstate.Command, func()) {
-			id := keyid.New(0, 0, 1, keyid.Ed25519, f.State.Shards[0].PublicKeys[32:64])
-			return f.buildRequest(auth.Request{Operation: auth.DisableKey, KeyID: id}), func() {
-				f.requireCommands(f.buildRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1}))
-			}
+			creation, later := f.buildRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1}), f.cloneState(f.t)
+			later.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{creation}), [32]byte{})
+			return f.buildRequest(auth.Request{Operation: auth.DisableKey, KeyID: later.GetShardKeys(0).GetKey(1).ID}), func() { f.requireCommands(creation) }
 		}},
 		"clocks ahead": {apierror.RequestExpired, func(f *fixture) (groupstate.Command, func()) {
 			command := f.buildKeyRequest(auth.DisableKey)

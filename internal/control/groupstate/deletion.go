@@ -30,7 +30,7 @@ func (s *State) getDelayStartMS(request *auth.Request) int64 {
 }
 
 // trackDeletion records an applied request if it schedules a deletion.
-func (s *State) trackDeletion(request *auth.Request) {
+func (s *State) trackDeletion(request *auth.Request, keyIndex int) {
 	if request.Operation != auth.ScheduleDeletion || s.isEntryBefore(2) {
 		return
 	}
@@ -38,7 +38,7 @@ func (s *State) trackDeletion(request *auth.Request) {
 		s.RecentDeletions = map[uint64]RecentDeletion{}
 	}
 	id := request.KeyID
-	s.RecentDeletions[uint64(id.Shard)<<16|uint64(id.Slot)] = RecentDeletion{Shard: id.Shard, Slot: id.Slot, DelayMS: request.DeletionDelayMS, Index: s.Index}
+	s.RecentDeletions[uint64(id.Shard)<<16|uint64(keyIndex)] = RecentDeletion{Shard: id.Shard, Slot: uint16(keyIndex), DelayMS: request.DeletionDelayMS, Index: s.Index}
 }
 
 // postponeLateDeletions leaves the whole delay for a cancellation if a request was applied

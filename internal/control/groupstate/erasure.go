@@ -19,7 +19,7 @@ func (shard *Shard) ListErasedSlots(epoch uint64) (slots []int) {
 	return slots
 }
 
-// scheduleErasures makes the next record of each shard erase its deleted keys,
+// scheduleErasures makes the next record of each shard erase the slots whose keys are all deleted,
 // including those that an entry of format 1 deleted.
 func (s *State) scheduleErasures() {
 	if s.isEntryBefore(2) {
@@ -27,8 +27,14 @@ func (s *State) scheduleErasures() {
 	}
 	for number, shard := range s.Shards {
 		var slots []int
-		for slot := range shard.Slots {
-			if shard.Slots[slot].State == keyring.KeyDeleted && shard.ErasureEpochs[slot] == 0 {
+		isInUse := func(index int) bool { return shard.Slots[index].State != keyring.KeyDeleted }
+		for index := range shard.Slots {
+			if isInUse(index) {
+				continue
+			}
+			slot, _ := shard.Bindings.LocateRecord(index)
+			if shard.ErasureEpochs[slot] == 0 && !slices.Contains(slots, slot) &&
+				!slices.ContainsFunc(slices.Collect(s.GetShardKeys(uint32(number)).ListRecords(slot)), isInUse) {
 				slots = append(slots, slot)
 			}
 		}

@@ -26,7 +26,7 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 			return nil, err
 		}
 	}
-	outcome.Slots = []SlotRange{{Shard: id.Shard, FirstSlot: id.Slot, Count: 1}}
+	outcome.Slots = []SlotRange{{Shard: id.Shard, FirstSlot: uint16(key.Index), Count: 1}}
 	// A retry may carry a later expiry than the copy that was applied.
 	outcome.ForgetAtMS = request.ExpiresAtMS + retentionMS
 	shard := s.Shards[id.Shard]
@@ -34,15 +34,15 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 		outcome.Epoch = shard.Epoch + 1
 		return func() { s.requestRefresh(shard) }, nil
 	}
-	slot, err := s.changeSlot(shard.Slots[id.Slot], request)
+	slot, err := s.changeSlot(shard.Slots[key.Index], request)
 	if err != nil {
 		return nil, err
 	}
 	recovery, err := s.changeRecovery(key, request)
 	return func() {
-		s.replaceSlot(id.Shard, int(id.Slot), slot)
-		s.replaceRecovery(id.Shard, int(id.Slot), recovery)
-		s.trackDeletion(request)
+		s.replaceSlot(id.Shard, key.Index, slot)
+		s.replaceRecovery(id.Shard, key.Index, recovery)
+		s.trackDeletion(request, key.Index)
 	}, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -243,6 +244,7 @@ func buildShard(record *Record) (*Shard, error) {
 	shard := &Shard{
 		Curve: subject.Curve, SlotCount: subject.SlotCount, WeightSeed: DeriveWeightSeed(record.KeyVector),
 		PublicKeys: publicKeys, PublicKeysHash: sha256.Sum256(publicKeys), ChainSeed: codec.ComputeDigest("chain-seed", record.Commitments),
+		keyCache: make([]keyring.CachedKey, subject.SlotCount),
 	}
 	shard.KeyChecksum, err = sharing.ComputeKeyChecksum(shard.Curve, shard.DeriveWeights(), publicKeys)
 	return shard, err

@@ -101,10 +101,14 @@ type Shard struct {
 	IsClosed bool `cbor:"23,keyasint,omitempty"`
 	// HasGroupKey is true for the one shard whose last slot is the group key.
 	HasGroupKey bool `cbor:"25,keyasint,omitempty"`
-	// Recoveries is indexed by slot. It is shared with the key ring: replace it, never modify it.
+	// Recoveries is indexed like Slots. It is shared with the key ring: replace it, never modify it.
 	Recoveries map[int]*keyring.Recovery `cbor:"26,keyasint,omitempty"`
 	// Checksums are those of the record that made this epoch, or nil if its format is before 3.
 	Checksums *[seat.Count][]byte `cbor:"27,keyasint,omitempty"`
+	// Bindings is shared with the key ring: only append to it. Entries before format 3 leave it empty.
+	Bindings keyring.Bindings `cbor:"28,keyasint,omitempty"`
+
+	keyCache []keyring.CachedKey
 }
 
 func (shard *Shard) countFreeSlots() int {
@@ -152,7 +156,7 @@ type State struct {
 	RefreshRequestIndex uint64 `cbor:"25,keyasint,omitempty"`
 	// RequestHistories is indexed by credential ID. Entries of format 1 leave it empty.
 	RequestHistories map[string]RequestHistory `cbor:"12,keyasint,omitempty"`
-	// RecentDeletions is indexed by shard<<16 | slot.
+	// RecentDeletions is indexed by shard<<16 | index in Slots.
 	RecentDeletions map[uint64]RecentDeletion `cbor:"17,keyasint,omitempty"`
 	// EntryTimes ascends by index, and covers the entries that some seat has not reported.
 	EntryTimes []EntryTime `cbor:"20,keyasint,omitempty"`
@@ -226,7 +230,7 @@ func (shard *Shard) SetPublicKeys(publicKeys []byte) error {
 	if sha256.Sum256(publicKeys) != shard.PublicKeysHash {
 		return fmt.Errorf("%d bytes of public keys do not match the shard's hash", len(publicKeys))
 	}
-	shard.PublicKeys = publicKeys
+	shard.PublicKeys, shard.keyCache = publicKeys, make([]keyring.CachedKey, min(uint(shard.SlotCount), topology.MaxShardSize))
 	return nil
 }
 
@@ -247,6 +251,7 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 	return &keyring.ShardKeys{
 		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch,
 		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: slices.Clip(shard.Slots), Recoveries: shard.Recoveries,
+		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache,
 	}
 }
 

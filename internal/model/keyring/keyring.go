@@ -23,10 +23,8 @@ const ShareSize = 32
 
 // The errors of FindKey and DescribeShare.
 var (
-	// ErrUnassigned means that this member knows no key in the slot. It may be lagging.
-	ErrUnassigned = errors.New("no key is assigned to the slot")
-	// ErrMismatch means that the slot holds another key, so the ID does not exist.
-	ErrMismatch = errors.New("the slot holds another key")
+	// ErrUnassigned means that this member knows no key with the ID. It may be lagging, even if the slot has another key.
+	ErrUnassigned = errors.New("no key has the ID")
 	// ErrNoShare means that the shard is not yet applied or repaired on this member.
 	ErrNoShare = errors.New("this member holds no share of the key")
 	// ErrNotServing means that this member is starting, rolled back, expired or frozen.
@@ -86,7 +84,7 @@ func New() *Ring {
 // SetObserver must be called before the writer starts.
 func (r *Ring) SetObserver(observer GenerationObserver) { r.observer = observer }
 
-// FindKey returns the public record of a key, or ErrUnassigned or ErrMismatch.
+// FindKey returns the public record of a key, or ErrUnassigned.
 func (r *Ring) FindKey(id keyid.ID) (Key, error) {
 	r.mutex.RLock()
 	keys := r.keys[id.Shard]
@@ -94,21 +92,21 @@ func (r *Ring) FindKey(id keyid.ID) (Key, error) {
 	return keys.FindKey(id)
 }
 
-// ListKeys returns up to limit keys in order of shard and slot, starting at the given position.
-func (r *Ring) ListKeys(firstShard uint32, firstSlot, limit int) []Key {
+// ListKeys returns up to limit keys in order of shard and Key.Index, starting at the given position.
+func (r *Ring) ListKeys(firstShard uint32, firstIndex, limit int) []Key {
 	r.mutex.RLock()
 	shards := maps.Clone(r.keys)
 	r.mutex.RUnlock()
 	var keys []Key
 	for _, shard := range slices.Sorted(maps.Keys(shards)) {
-		for slot := range shards[shard].Slots {
-			if shard < firstShard || shard == firstShard && slot < firstSlot {
+		for index := range shards[shard].Slots {
+			if shard < firstShard || shard == firstShard && index < firstIndex {
 				continue
 			}
 			if len(keys) >= limit {
 				return keys
 			}
-			keys = append(keys, shards[shard].GetKey(slot))
+			keys = append(keys, shards[shard].GetKey(index))
 		}
 	}
 	return keys

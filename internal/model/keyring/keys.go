@@ -46,19 +46,23 @@ type ShardKeys struct {
 	Curve curve.ID
 	// Epoch is the shard's epoch in the certified log. The local shares may lag.
 	Epoch uint64
-	// PublicKeys holds one compressed point per slot, assigned or not.
+	// PublicKeys holds the generated key of each slot, assigned or not.
 	PublicKeys []byte
 	// ChainSeed is the value from which the keys' BIP-32 chain codes are derived.
 	ChainSeed [32]byte
-	// Slots holds the assigned slots, which are a prefix of all slots.
-	Slots []Slot
-	// Recoveries is indexed by slot.
+	// Slots holds the records of the keys, in order of assignment.
+	Slots    []Slot
+	Bindings Bindings
+	// Recoveries and Cache are indexed like Slots. Cache may be shorter.
 	Recoveries map[int]*Recovery
+	Cache      []CachedKey
 }
 
 // Key is the public record of one key. Its slices must not be modified.
 type Key struct {
 	ID keyid.ID
+	// Index is the key's index in ShardKeys.Slots. It is ID.Slot unless the key was imported.
+	Index int
 	// PublicKey is the compressed point: 32 bytes on Ed25519, 33 on secp256k1.
 	PublicKey  []byte
 	Owner      []byte
@@ -67,35 +71,45 @@ type Key struct {
 	// Recovery is nil unless one is pending.
 	Recovery *Recovery
 	// Epoch is the epoch of the key's shard in this member's certified log.
-	Epoch     uint64
-	chainSeed [32]byte
+	Epoch uint64
+
+	chainSeed, creationDigest [32]byte
+	generatedKey              []byte
 }
 
 // GetChainCode returns the key's BIP-32 chain code.
 func (k *Key) GetChainCode() [32]byte {
-	return codec.ComputeDigest("chain-code", k.chainSeed, k.ID.Slot)
-}
-
-// GetKey returns the key in an assigned slot.
-func (s *ShardKeys) GetKey(slotIndex int) Key {
-	slot, size := &s.Slots[slotIndex], s.Curve.GetPointSize()
-	publicKey := s.PublicKeys[slotIndex*size : (slotIndex+1)*size : (slotIndex+1)*size]
-	return Key{
-		ID:        keyid.New(s.Group, s.Shard, uint16(slotIndex), slot.Scheme, publicKey),
-		PublicKey: publicKey, Owner: slot.Owner, State: slot.State, DeleteAtMS: slot.DeleteAtMS,
-		Recovery: s.Recoveries[slotIndex], Epoch: s.Epoch, chainSeed: s.ChainSeed,
+	if k.creationDigest == [32]byte{} {
+		return codec.ComputeDigest("chain-code", k.chainSeed, k.ID.Slot)
 	}
+	return codec.ComputeDigest("chain-code", k.chainSeed, k.ID.Slot, k.creationDigest)
 }
 
-// FindKey returns the key with the given ID, or ErrUnassigned or ErrMismatch.
-// The receiver may be nil.
+// GetKey returns the key at an index of Slots.
+func (s *ShardKeys) GetKey(index int) Key {
+	record, size := &s.Slots[index], s.Curve.GetPointSize()
+	slot, digest := s.Bindings.LocateRecord(index)
+	key := Key{
+		ID: keyid.ID{Scheme: record.Scheme}, Index: index, Owner: record.Owner, State: record.State, DeleteAtMS: record.DeleteAtMS,
+		Recovery: s.Recoveries[index], Epoch: s.Epoch,
+		chainSeed: s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
+	}
+	if key.PublicKey = key.generatedKey; digest != [32]byte{} {
+		key.PublicKey = s.getTweakedPublicKey(&key)
+	}
+	key.ID = keyid.New(s.Group, s.Shard, uint16(slot), record.Scheme, key.PublicKey)
+	return key
+}
+
+// FindKey returns the key with the given ID, or ErrUnassigned. The receiver may be nil.
 func (s *ShardKeys) FindKey(id keyid.ID) (Key, error) {
-	if s == nil || int(id.Slot) >= len(s.Slots) {
+	if s == nil {
 		return Key{}, ErrUnassigned
 	}
-	key := s.GetKey(int(id.Slot))
-	if key.ID != id {
-		return Key{}, ErrMismatch
+	for index := range s.ListRecords(int(id.Slot)) {
+		if key := s.GetKey(index); key.ID == id {
+			return key, nil
+		}
 	}
-	return key, nil
+	return Key{}, ErrUnassigned
 }

@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -129,7 +128,7 @@ func isDirect(ctx context.Context) bool {
 // A denial is not stale: the log or 4 signers gave it, and every change is on one of them.
 func mayBeStale(err error) bool { return apiwire.DecodeError(err).Code == apierror.Unavailable }
 
-// findKey returns this member's record of a key. If the slot is unassigned
+// findKey returns this member's record of a key. If the key is unknown
 // here, the member may be lagging, so it asks its peers. It returns Unavailable
 // if one of them has the key, and KeyNotFound only if 4 serving members lack
 // it: an acknowledged key is on 4 of the 7, and a member that lost its disk does not serve.
@@ -138,10 +137,6 @@ func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) 
 	key, err := s.config.Ring.FindKey(id)
 	if err == nil {
 		return key, nil
-	}
-	notFound := apierror.New(apierror.KeyNotFound, "no key has the ID %v; check the ID and the cluster", id)
-	if errors.Is(err, keyring.ErrMismatch) {
-		return key, notFound
 	}
 	var lacking seat.Set
 	if hasAllKeys {
@@ -174,6 +169,6 @@ func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) 
 	case response.GetHasKey():
 		return key, apierror.New(apierror.Unavailable, "this member has not yet applied the creation of key %v", id)
 	default:
-		return key, notFound
+		return key, apierror.New(apierror.KeyNotFound, "no key has the ID %v; check the ID and the cluster", id)
 	}
 }

@@ -78,11 +78,13 @@ func (s *Server) serveListKeys(_ context.Context, request *auth.Request) (*dilmu
 	if !s.config.Ring.HasAllKeys() {
 		return nil, apierror.New(apierror.Unavailable, "this member is unproven or not serving, so its list of keys may be incomplete")
 	}
-	firstSlot, pageSize := 0, int(cmp.Or(request.Count, auth.MaxPageSize))
-	if !request.KeyID.IsZero() {
-		firstSlot = int(request.KeyID.Slot) + 1
+	firstIndex, pageSize := 0, int(cmp.Or(request.Count, auth.MaxPageSize))
+	if last, err := s.config.Ring.FindKey(request.KeyID); err == nil {
+		firstIndex = last.Index + 1
+	} else if !request.KeyID.IsZero() {
+		firstIndex = int(request.KeyID.Slot) + 1
 	}
-	keys := s.config.Ring.ListKeys(request.KeyID.Shard, firstSlot, pageSize+1)
+	keys := s.config.Ring.ListKeys(request.KeyID.Shard, firstIndex, pageSize+1)
 	return &dilmunv1.ListKeysResponse{Keys: keyrecord.EncodeKeys(keys[:min(len(keys), pageSize)]...), HasMore: len(keys) > pageSize}, nil
 }
 

@@ -3,6 +3,7 @@ package signer
 import (
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -66,6 +67,11 @@ type Session struct {
 	// Trailer, if a protocol sets it, is an offer that travels with the reply.
 	Trailer []byte
 
+	// tweak is set if hasTweak. tweakedShare is zero outside UseShare, and saves an allocation there.
+	tweak        curve.Scalar
+	hasTweak     bool
+	tweakedShare [keyring.ShareSize]byte
+
 	start       wire.Message
 	startSize   int
 	receiveTime time.Time
@@ -88,9 +94,18 @@ func (s *Session) GetAttempt() (origin wire.Origin, attemptID uint64) {
 	return s.id.origin, s.id.attemptID
 }
 
-// UseShare is keyring.Ring.UseShare for the session's share. If that has been replaced, it declines the attempt.
+// UseShare is keyring.Ring.UseShare for the share of the session's key. If that has been replaced, it declines the attempt.
 func (s *Session) UseShare(operation func(share *[keyring.ShareSize]byte)) bool {
-	isUsed := s.owner.Ring.UseShare(s.Request.KeyID, s.Share, operation)
+	isUsed := s.owner.Ring.UseShare(s.Request.KeyID, s.Share, func(share *[keyring.ShareSize]byte) {
+		var sum curve.Scalar
+		// A constant that is added to every Shamir share is added to the key. The protocols refuse an invalid or erased share.
+		if s.hasTweak && sum.Decode(s.tweak.GetCurve(), share[:]) == nil && !sum.IsZero() {
+			s.tweakedShare, share = sum.Add(&sum, &s.tweak).Encode(), &s.tweakedShare
+			sum.Erase()
+			defer clear(share[:])
+		}
+		operation(share)
+	})
 	if !isUsed {
 		s.DeclineAttempt(wire.StatusRetry)
 	}
@@ -181,6 +196,7 @@ func (s *Session) startProtocol(key *keyring.Key) {
 	if s.start.NeedsKey {
 		s.keyRecord = append(append([]byte{}, chainCode[:]...), key.PublicKey...)
 	}
+	s.hasTweak = key.ComputeTweak(&s.tweak)
 	var err error
 	if s.Key, err = wire.DeriveKey(key.PublicKey, chainCode, s.Request.Path); err != nil {
 		s.DenyRequest(apierror.New(apierror.InvalidArgument, "%v", err))
