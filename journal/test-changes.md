@@ -407,3 +407,17 @@ The reviewer itself wrote these, so they need another reader.
 | --- | --- | --- |
 | The simulator's check of P4, seed 7013 | A member with a wrong clock showed `expired` because a peer had not heard it for longer than the limit. That refusal is right whatever the clock, so a long silence on one of its links now justifies the state. | More lenient in that case only. |
 | `searchMemory` in the tests `TestMemoryHolds...` | It starts again if a mapping has gone since it was listed. VOLE batches are now mapped and unmapped. | As strict: the result is always that of a whole scan, and any other read error fails. |
+
+## Keys bound to their creation
+
+See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `format-3.tar.zst` | Written again, because its creations replay to other keys. | The format is unreleased. The two released archives are unchanged and open whole. |
+| `TestImportChangesNoKeyAndNoRequestIDOfTheSurvivingBranch` | A creation whose slot the surviving branch has also assigned is now imported, and was dropped. | The behaviour changed. Stricter: every key of both branches must exist. |
+| `TestLookupsNameTheReasonForARefusal` | An ID with another binding gives `ErrUnassigned`. `ErrMismatch` is gone. | The behaviour changed: an import can add a key to an assigned slot. |
+| `TestRejectedChangeStaysRejectedWhenItsCauseEnds` | The ID of a future key comes from a copy of the state, not from the generated key. | As strict. |
+| `TestAdoptionGivesNoSlotOfALostCreationToASecondRequest` | It finds the survivor's creation by its slot, not by the lost key's ID. | Stricter: the two public keys must differ. |
+| `interpolateKey`, in the tests of P6 and P7 | It adds the key's tweak, which it reads from a node's log. | As strict: 4 shares of one epoch must give the private key, and no other set. |
+| `addWeightedShares`, in the tests `TestMemoryHolds...` | It searches for the tweaked share and its multiples, which the signers now compute. | As strict. The former multiples no longer occur, so the search would have been vacuous. |

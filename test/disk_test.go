@@ -3,19 +3,23 @@ package test
 import (
 	"bytes"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
@@ -98,6 +102,23 @@ func (c *cluster) getShare(shard storedShard, key client.Key) []byte {
 	return shard.Shares[int(c.parseKeyID(key).Slot)*curve.ScalarSize:][:curve.ScalarSize]
 }
 
+// readTweak returns what each signer adds to its stored share of key. The node is stopped or idle.
+func (c *cluster) readTweak(node int, key client.Key) (tweak curve.Scalar) {
+	c.t.Helper()
+	rows, err := kv.OpenBolt(filepath.Join(c.copyDirectory(c.GetDataDirectory(node)), "log.db"))
+	require.NoError(c.t, err)
+	defer rows.Close()
+	var operatorKey roster.Key
+	require.NoError(c.t, operatorKey.UnmarshalText([]byte(c.loadProfile().OperatorPublicKey)))
+	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: c.loadTopology().ClusterID}, seat.Index(node), operatorKey)
+	require.NoError(c.t, err)
+	id := c.parseKeyID(key)
+	record, err := state.GetShardKeys(id.Shard).FindKey(id)
+	require.NoError(c.t, err)
+	require.True(c.t, record.ComputeTweak(&tweak))
+	return tweak
+}
+
 // interpolateKey combines the given nodes' shares of key, and reports whether the result is its private key.
 func (c *cluster) interpolateKey(key client.Key, shards map[int]storedShard) (secret [curve.ScalarSize]byte, isPrivateKey bool) {
 	c.t.Helper()
@@ -106,8 +127,8 @@ func (c *cluster) interpolateKey(key client.Key, shards map[int]storedShard) (se
 	for node := range shards {
 		members = members.With(seat.Index(node))
 	}
-	var sum, share, coefficient curve.Scalar
-	sum.SetUint64(curveID, 0)
+	var share, coefficient curve.Scalar
+	sum := c.readTweak(slices.Min(slices.Collect(maps.Keys(shards))), key)
 	for node, shard := range shards {
 		require.NoError(c.t, share.Decode(curveID, c.getShare(shard, key)))
 		sum.MultiplyAdd(coefficient.SetLagrange(curveID, members, seat.Index(node)), &share, &sum)

@@ -69,10 +69,12 @@ func (p secretPatterns) addScalar(name string, curveID curve.ID, value *big.Int)
 	p.addSecret(name+" in Montgomery form", curvetest.EncodeScalar(curveID, new(big.Int).Lsh(value, 8*secretSize)))
 }
 
-// addWeightedShares adds the share of key times the node's Lagrange coefficient in each set of signers.
+// addWeightedShares adds the tweaked share of key, alone and times the node's Lagrange coefficient in each set of signers.
 func (c *cluster) addWeightedShares(patterns secretPatterns, node int, key client.Key, shard storedShard) {
 	curveID := key.Scheme.GetCurve()
-	share := curvetest.DecodeInteger(curveID, c.getShare(shard, key))
+	tweak := c.readTweak(node, key)
+	encodedTweak, share := tweak.Encode(), curvetest.DecodeInteger(curveID, c.getShare(shard, key))
+	patterns.addScalar("tweaked share", curveID, share.Add(share, curvetest.DecodeInteger(curveID, encodedTweak[:])))
 	for _, signers := range seat.ListSets(seat.Threshold) {
 		if signers.Has(seat.Index(node)) {
 			coefficient := new(curve.Scalar).SetLagrange(curveID, signers, seat.Index(node)).Encode()

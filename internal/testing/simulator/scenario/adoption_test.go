@@ -121,8 +121,9 @@ func TestAdoptionGivesNoSlotOfALostCreationToASecondRequest(t *testing.T) {
 	retry := survivor.StartCall(c.AuthorizeRequest(*unanswered))
 	c.waitForLeader(c.Nodes[:]...)
 	c.AdvanceTime(recoveryTimeout)
-	_, err := survivor.Ring.FindKey(lostKeys[0].ID)
-	require.NoError(t, err, "the survivor's uncertified creation was not applied")
+	assigned := survivor.Ring.ListKeys(lostKeys[0].ID.Shard, lostKeys[0].Index, 1)[0]
+	require.Equal(t, [2]any{lostKeys[0].ID.Shard, lostKeys[0].ID.Slot}, [2]any{assigned.ID.Shard, assigned.ID.Slot}, "the survivor's uncertified creation was not applied")
+	require.NotEqual(t, lostKeys[0].PublicKey, assigned.PublicKey)
 
 	keys := append(retry.Keys, survivor.RequireCall(c.AuthorizeRequest(*unanswered)).Keys...)
 	for _, key := range append(keys, survivor.CreateKeys(keyid.Ed25519, 2)...) {
