@@ -39,15 +39,11 @@ func (c *agentCommand) getGroupID() (int, error) {
 	return strconv.Atoi(group.Gid)
 }
 
-func (c *agentCommand) Run(ctx context.Context, app *application) error {
+func (c *agentCommand) Run(ctx context.Context, app *application, profile *client.Profile) error {
 	if c.Timeout < 0 {
 		return fmt.Errorf("--timeout is %v, expected a positive duration", c.Timeout)
 	}
 	groupID, err := c.getGroupID()
-	if err != nil {
-		return err
-	}
-	profile, err := app.loadProfile()
 	if err != nil {
 		return err
 	}

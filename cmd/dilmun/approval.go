@@ -148,14 +148,15 @@ func (f operatorFlags) buildSet() (topology.OperatorSet, error) {
 
 type fleetSetOperatorsCommand struct{ operatorFlags }
 
-func (c *fleetSetOperatorsCommand) Run(ctx context.Context, app *application) error {
+func (c *fleetSetOperatorsCommand) Run(ctx context.Context, session *operatorSession) error {
 	operators, err := c.buildSet()
 	if err != nil {
 		return err
 	}
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		return object{}, "These are the operators.", session.SetOperators(operators)
-	})
+	if err := session.SetOperators(operators); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{}, "These are the operators.")
 }
 
 type fleetSubmitCommand struct {
@@ -164,31 +165,33 @@ type fleetSubmitCommand struct {
 
 // Run does not reconcile first, because the proposal may be the one that resolves a conflict.
 func (c *fleetSubmitCommand) Run(ctx context.Context, app *application) error {
-	return app.runInOperatorDirectory(ctx, func(session *operatorSession) error {
-		held, _, err := session.fetchHeldTopologies(ctx)
-		if err != nil {
-			return err
-		}
-		previousCount, previousNodes := session.GetEnrolledCount(), session.Manifest.Nodes
-		review, err := session.SubmitApprovals(c.Approvals, held)
-		if err != nil {
-			return err
-		}
-		if session.GetEnrolledCount() > previousCount {
-			return printEnrollment(app, session, previousCount)
-		}
-		changes := review.DescribeChanges()
-		text := "The order is in effect:"
-		if nodes := session.Confirmation.WaitingNodes; len(nodes) > 0 {
-			text = fmt.Sprintf("The waiting nodes %v have stored the order, and `dilmun status` shows what else they wait for:", nodes)
-		}
-		text += "\n- " + strings.Join(changes, "\n- ")
-		if !slices.EqualFunc(previousNodes, session.Manifest.Nodes, func(a, b provision.ManifestNode) bool { return a.Certificate == b.Certificate }) {
-			text += "\nCopy manifest.json to the machines of those nodes, and run `dilmun node install` there."
-		}
-		if review.IsHandover() {
-			text += "\nDestroy every copy of the keys that were replaced, and give the clients the new topology.json. An SDK of the first release cannot read it, so upgrade such clients first."
-		}
-		return app.pushOrder(ctx, session, object{"changes": changes}, text)
-	})
+	session, err := app.openOperatorDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	held, _, err := session.fetchHeldTopologies(ctx)
+	if err != nil {
+		return err
+	}
+	previousCount, previousNodes := session.GetEnrolledCount(), session.Manifest.Nodes
+	review, err := session.SubmitApprovals(c.Approvals, held)
+	if err != nil {
+		return err
+	}
+	if session.GetEnrolledCount() > previousCount {
+		return printEnrollment(app, session, previousCount)
+	}
+	changes := review.DescribeChanges()
+	text := "The order is in effect:"
+	if nodes := session.Confirmation.WaitingNodes; len(nodes) > 0 {
+		text = fmt.Sprintf("The waiting nodes %v have stored the order, and `dilmun status` shows what else they wait for:", nodes)
+	}
+	text += "\n- " + strings.Join(changes, "\n- ")
+	if !slices.EqualFunc(previousNodes, session.Manifest.Nodes, func(a, b provision.ManifestNode) bool { return a.Certificate == b.Certificate }) {
+		text += "\nCopy manifest.json to the machines of those nodes, and run `dilmun node install` there."
+	}
+	if review.IsHandover() {
+		text += "\nDestroy every copy of the keys that were replaced, and give the clients the new topology.json. An SDK of the first release cannot read it, so upgrade such clients first."
+	}
+	return session.pushOrder(ctx, object{"changes": changes}, text)
 }

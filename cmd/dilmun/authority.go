@@ -12,22 +12,24 @@ import (
 
 type fleetReplaceCACommand struct{}
 
-func (fleetReplaceCACommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		return object{}, "The new CA is trusted beside the old one. Copy manifest.json to each host and run `dilmun node install` there; no restart is needed. " +
-			"Then run `dilmun fleet retire-ca`.", session.ReplaceAuthority()
-	})
+func (fleetReplaceCACommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.ReplaceAuthority(); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{}, "The new CA is trusted beside the old one. Copy manifest.json to each host and run `dilmun node install` there; no restart is needed. "+
+		"Then run `dilmun fleet retire-ca`.")
 }
 
 type fleetRetireCACommand struct{}
 
-func (fleetRetireCACommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		if err := checkIssuer(ctx, session); err != nil {
-			return nil, "", err
-		}
-		return object{}, "Only the new CA is trusted. A node that is down needs `dilmun node install` before it starts.", session.RetireAuthorities()
-	})
+func (fleetRetireCACommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := checkIssuer(ctx, session); err != nil {
+		return err
+	}
+	if err := session.RetireAuthorities(); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{}, "Only the new CA is trusted. A node that is down needs `dilmun node install` before it starts.")
 }
 
 // checkIssuer returns an error if a running node presents a certificate of another CA than the issuing one.

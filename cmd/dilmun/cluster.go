@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -57,6 +58,11 @@ type clusterFlags struct {
 	Directory string `name:"dir" required:"" type:"path" placeholder:"D" help:"The cluster's directory."`
 }
 
+// ProvideCluster is a hook of kong. It supplies that parameter of Run.
+func (f clusterFlags) ProvideCluster() (*localcluster.Cluster, error) {
+	return localcluster.Open(f.Directory, "")
+}
+
 type clusterUpCommand struct {
 	clusterFlags
 	NodeCount *int `name:"nodes" placeholder:"7" help:"Number of nodes, a multiple of 7. A larger number adds groups to an existing cluster."`
@@ -74,9 +80,13 @@ func (c *clusterUpCommand) Run(ctx context.Context, app *application) (err error
 		return err
 	}
 	// Added groups and changed settings are orders, which must follow the nodes' newest topology.
-	if existing, err := localcluster.Open(c.Directory, ""); err == nil {
+	if existing, err := c.ProvideCluster(); err == nil {
 		app.Profile = existing.GetProfilePath()
-		if err := app.runAsOperator(ctx, func(*operatorSession) error { return nil }); err != nil {
+		session, err := app.openOperatorDirectory(ctx)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(session.reconcileTopology(ctx), session.Close()); err != nil {
 			return err
 		}
 	}
@@ -99,11 +109,7 @@ type clusterStartNodeCommand struct {
 	nodeArgument
 }
 
-func (c *clusterStartNodeCommand) Run(ctx context.Context, app *application) error {
-	cluster, err := localcluster.Open(c.Directory, "")
-	if err != nil {
-		return err
-	}
+func (c *clusterStartNodeCommand) Run(ctx context.Context, app *application, cluster *localcluster.Cluster) error {
 	if err := cluster.StartNode(ctx, c.Node); err != nil {
 		return err
 	}
@@ -119,11 +125,7 @@ type clusterStopNodeCommand struct {
 	nodeArgument
 }
 
-func (c *clusterStopNodeCommand) Run(ctx context.Context, app *application) error {
-	cluster, err := localcluster.Open(c.Directory, "")
-	if err != nil {
-		return err
-	}
+func (c *clusterStopNodeCommand) Run(ctx context.Context, app *application, cluster *localcluster.Cluster) error {
 	if err := cluster.StopNode(ctx, c.Node); err != nil {
 		return err
 	}
@@ -132,11 +134,7 @@ func (c *clusterStopNodeCommand) Run(ctx context.Context, app *application) erro
 
 type clusterDownCommand struct{ clusterFlags }
 
-func (c *clusterDownCommand) Run(ctx context.Context, app *application) error {
-	cluster, err := localcluster.Open(c.Directory, "")
-	if err != nil {
-		return err
-	}
+func (c *clusterDownCommand) Run(ctx context.Context, app *application, cluster *localcluster.Cluster) error {
 	if err := cluster.StopNodes(ctx); err != nil {
 		return err
 	}

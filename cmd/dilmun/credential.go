@@ -29,7 +29,7 @@ type credentialAddCommand struct {
 	PublicKey       publicKeyFlag `placeholder:"HEX|FILE" help:"Authorize this Ed25519 key, and make none. The client adds its private key to the directory as credential.key."`
 }
 
-func (c *credentialAddCommand) Run(ctx context.Context, app *application) error {
+func (c *credentialAddCommand) Run(ctx context.Context, session *operatorSession) error {
 	credential := topology.Credential{ID: c.ID, RateLimit: c.RateLimit}
 	for _, name := range c.Roles {
 		if role := topology.Role(strings.ToLower(strings.TrimSpace(name))); !slices.Contains(credential.Roles, role) {
@@ -41,12 +41,12 @@ func (c *credentialAddCommand) Run(ctx context.Context, app *application) error 
 	} else if publicKey != nil {
 		return errors.New("--public-key is a P-256 key, expected an Ed25519 key")
 	}
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		profilePath := provision.GetProfilePath(c.OutputDirectory)
-		return object{"credential_id": c.ID, "profile": profilePath},
-			fmt.Sprintf("Credential %s is added. Its profile is %s; give the client that whole directory.", c.ID, profilePath),
-			session.AddCredential(credential, c.OutputDirectory)
-	})
+	profilePath := provision.GetProfilePath(c.OutputDirectory)
+	if err := session.AddCredential(credential, c.OutputDirectory); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"credential_id": c.ID, "profile": profilePath},
+		fmt.Sprintf("Credential %s is added. Its profile is %s; give the client that whole directory.", c.ID, profilePath))
 }
 
 type credentialRevokeCommand struct {
@@ -65,7 +65,6 @@ func (c *credentialRevokeCommand) revokeAlone(ctx context.Context, app *applicat
 	if err != nil {
 		return err
 	}
-	defer sdk.Close()
 	signed, err := app.fetchTopology(ctx, sdk)
 	if err != nil {
 		return err
@@ -87,25 +86,29 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) err
 	if c.OperatorKey != "" {
 		return c.revokeAlone(ctx, app)
 	}
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		profile, err := client.LoadProfile(app.Profile)
-		if err != nil {
-			return nil, "", err
-		}
-		// Several operators need `admin` only for the status, which its key can read without it.
-		if profile.CredentialID == c.ID && (c.ID != topology.AdminCredentialID || session.Topology.Operators.IsZero()) {
-			return nil, "", fmt.Errorf("%s uses credential %s; add another credential and name it in that profile first", app.Profile, c.ID)
-		}
-		result, text := object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID)
-		if revoked := session.Topology.FindCredential(c.ID); revoked != nil {
-			result["public_key"] = revoked.PublicKey
-			text += fmt.Sprintf(" `dilmun credential add` with --public-key %x authorizes it again.", revoked.PublicKey[:])
-		}
-		if err = session.RevokeCredential(c.ID); errors.Is(err, provision.ErrNeedsApproval) {
-			err = fmt.Errorf("%w.\nOr add --operator-key FILE, with which one operator revokes it at once", err)
-		}
-		return result, text, err
-	})
+	session, err := app.openSession(ctx)
+	if err != nil {
+		return err
+	}
+	profile, err := app.loadProfile()
+	if err != nil {
+		return err
+	}
+	// Several operators need `admin` only for the status, which its key can read without it.
+	if profile.CredentialID == c.ID && (c.ID != topology.AdminCredentialID || session.Topology.Operators.IsZero()) {
+		return fmt.Errorf("%s uses credential %s; add another credential and name it in that profile first", app.Profile, c.ID)
+	}
+	result, text := object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID)
+	if revoked := session.Topology.FindCredential(c.ID); revoked != nil {
+		result["public_key"] = revoked.PublicKey
+		text += fmt.Sprintf(" `dilmun credential add` with --public-key %x authorizes it again.", revoked.PublicKey[:])
+	}
+	if err := session.RevokeCredential(c.ID); errors.Is(err, provision.ErrNeedsApproval) {
+		return fmt.Errorf("%w.\nOr add --operator-key FILE, with which one operator revokes it at once", err)
+	} else if err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, result, text)
 }
 
 type credentialListCommand struct{}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/dashboard"
 )
 
@@ -23,15 +24,10 @@ type dashboardCommand struct {
 	AllowHost []string      `placeholder:"NAME" help:"Accept this DNS name in the page's URL. IP addresses and localhost are always accepted."`
 }
 
-func (c *dashboardCommand) Run(ctx context.Context, app *application) error {
+func (c *dashboardCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	if c.Interval < minDashboardInterval {
 		return fmt.Errorf("--interval is %v, expected at least %v", c.Interval, minDashboardInterval)
 	}
-	sdk, err := app.openClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
 	// A refused credential ends the command, and not only the first poll.
 	if _, err := sdk.GetStatus(ctx); err != nil {
 		return err

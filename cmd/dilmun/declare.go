@@ -15,25 +15,26 @@ import (
 
 type nodeDeclareLostCommand struct{ nodeArgument }
 
-func (c *nodeDeclareLostCommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		if err := session.ValidateMember(c.Node); err != nil {
-			return nil, "", err
+func (c *nodeDeclareLostCommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.ValidateMember(c.Node); err != nil {
+		return err
+	}
+	// A node that was killed a moment ago is still current in its peers' view.
+	err := fleetstatus.WaitUntil(ctx, session.sdk, replaceAnswerTimeout, func(report *fleetstatus.Report) error {
+		refusable := []client.NodeState{client.NodeUnreachable, client.NodeExpired, client.NodeFrozen}
+		if c.Node < len(report.Nodes) && !slices.Contains(refusable, report.Nodes[c.Node].State) {
+			return fmt.Errorf("its state is %s", report.Nodes[c.Node].State)
 		}
-		// A node that was killed a moment ago is still current in its peers' view.
-		err := fleetstatus.WaitUntil(ctx, session.sdk, replaceAnswerTimeout, func(report *fleetstatus.Report) error {
-			refusable := []client.NodeState{client.NodeUnreachable, client.NodeExpired, client.NodeFrozen}
-			if c.Node < len(report.Nodes) && !slices.Contains(refusable, report.Nodes[c.Node].State) {
-				return fmt.Errorf("its state is %s", report.Nodes[c.Node].State)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, "", fmt.Errorf("node %d is running, so it is not declared lost; stop it, or use `dilmun node replace %[1]d`: %w", c.Node, err)
-		}
-		text := fmt.Sprintf("Node %d is declared lost, and its peers refuse it. `dilmun node replace %[1]d` fills its seat; `dilmun node readmit %[1]d` withdraws the order.", c.Node)
-		return object{"node": c.Node}, text, session.DeclareLost(c.Node)
+		return nil
 	})
+	if err != nil {
+		return fmt.Errorf("node %d is running, so it is not declared lost; stop it, or use `dilmun node replace %[1]d`: %w", c.Node, err)
+	}
+	text := fmt.Sprintf("Node %d is declared lost, and its peers refuse it. `dilmun node replace %[1]d` fills its seat; `dilmun node readmit %[1]d` withdraws the order.", c.Node)
+	if err := session.DeclareLost(c.Node); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"node": c.Node}, text)
 }
 
 // nodeStart is one start of a node, written as NODE:BOOT_ID.
@@ -55,20 +56,21 @@ type nodeDeclareIntactCommand struct {
 	Starts []nodeStart `arg:"" name:"node:boot-id" help:"Each waiting node with its present boot ID, as 'dilmun status' shows them."`
 }
 
-func (c *nodeDeclareIntactCommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, "declare-intact", func(member *topology.Member, bootID topology.BootID) bool {
-			return member.IntactBootID == bootID
-		})
-		if err != nil {
-			return nil, "", err
-		}
-		nodes := slices.Sorted(maps.Keys(bootIDs))
-		session.Confirmation.WaitingNodes = nodes
-		text := fmt.Sprintf("Nodes %v sign during their present start, and do not vote. If one of their disks was restored, they can sign against a change "+
-			"that they missed, until a member that has it returns.", nodes)
-		return object{"nodes": nodes}, text, session.DeclareIntact(bootIDs)
+func (c *nodeDeclareIntactCommand) Run(ctx context.Context, session *operatorSession) error {
+	bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, "declare-intact", func(member *topology.Member, bootID topology.BootID) bool {
+		return member.IntactBootID == bootID
 	})
+	if err != nil {
+		return err
+	}
+	nodes := slices.Sorted(maps.Keys(bootIDs))
+	session.Confirmation.WaitingNodes = nodes
+	text := fmt.Sprintf("Nodes %v sign during their present start, and do not vote. If one of their disks was restored, they can sign against a change "+
+		"that they missed, until a member that has it returns.", nodes)
+	if err := session.DeclareIntact(bootIDs); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"nodes": nodes}, text)
 }
 
 type nodeAdoptStateCommand struct {
@@ -78,22 +80,23 @@ type nodeAdoptStateCommand struct {
 	AllowNoShares bool `help:"Accept nodes without shard files. Keys with fewer than 4 shares are lost; do not mount the former volumes afterwards."`
 }
 
-func (c *nodeAdoptStateCommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		order := c.State.String()
-		if !c.AllowNoShares {
-			order = "adopt-state " + order
-		}
-		bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, order, func(member *topology.Member, bootID topology.BootID) bool {
-			return member.Adoption == topology.Adoption{BootID: bootID, State: c.State, AllowsNoShares: c.AllowNoShares}
-		})
-		if err != nil {
-			return nil, "", err
-		}
-		nodes := slices.Sorted(maps.Keys(bootIDs))
-		text := fmt.Sprintf("Nodes %v adopt the state at index %d. The group discards its spare keys, and generates new ones once all 7 members run.", nodes, c.State.Index)
-		return object{"nodes": nodes, "state": c.State}, text, session.AdoptState(c.State, bootIDs, c.AllowNoShares)
+func (c *nodeAdoptStateCommand) Run(ctx context.Context, session *operatorSession) error {
+	order := c.State.String()
+	if !c.AllowNoShares {
+		order = "adopt-state " + order
+	}
+	bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, order, func(member *topology.Member, bootID topology.BootID) bool {
+		return member.Adoption == topology.Adoption{BootID: bootID, State: c.State, AllowsNoShares: c.AllowNoShares}
 	})
+	if err != nil {
+		return err
+	}
+	nodes := slices.Sorted(maps.Keys(bootIDs))
+	text := fmt.Sprintf("Nodes %v adopt the state at index %d. The group discards its spare keys, and generates new ones once all 7 members run.", nodes, c.State.Index)
+	if err := session.AdoptState(c.State, bootIDs, c.AllowNoShares); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"nodes": nodes, "state": c.State}, text)
 }
 
 // collectWaitingStarts returns the boot IDs by node. It refuses an order that a node's remedy

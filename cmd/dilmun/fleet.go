@@ -106,16 +106,11 @@ func (c *fleetInitCommand) Run(app *application, fleet *fleetCommand) error {
 
 type fleetAddGroupsCommand struct{ hostListFlags }
 
-func (c *fleetAddGroupsCommand) Run(ctx context.Context, app *application) error {
-	return app.runAsOperator(ctx, func(session *operatorSession) error {
-		if session.Topology == nil {
-			return provision.ErrNotEnrolled
-		}
-		if err := session.AddNodes(c.computePlacements); err != nil {
-			return err
-		}
-		return printPlan(app, session.Operator)
-	})
+func (c *fleetAddGroupsCommand) Run(session *operatorSession) error {
+	if err := session.AddNodes(c.computePlacements); err != nil {
+		return err
+	}
+	return printPlan(session.app, session.Operator)
 }
 
 type fleetEnrollCommand struct {
@@ -128,13 +123,18 @@ func (c *fleetEnrollCommand) Run(ctx context.Context, app *application) error {
 	if err != nil {
 		return err
 	}
-	return app.runAsOperator(ctx, func(session *operatorSession) error {
-		previousCount := session.GetEnrolledCount()
-		if err := session.EnrollNodes(requests); err != nil {
-			return err
-		}
-		return printEnrollment(app, session, previousCount)
-	})
+	session, err := app.openOperatorDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	if err := session.reconcileTopology(ctx); err != nil {
+		return err
+	}
+	previousCount := session.GetEnrolledCount()
+	if err := session.EnrollNodes(requests); err != nil {
+		return err
+	}
+	return printEnrollment(app, session, previousCount)
 }
 
 func printEnrollment(app *application, session *operatorSession, previousCount int) error {
@@ -171,60 +171,57 @@ func (c *fleetWaitCommand) Run(ctx context.Context, app *application, sdk *clien
 
 type fleetPushCommand struct{}
 
-func (fleetPushCommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		if session.isOwnOrderDiscarded {
-			return nil, "", errors.New("repeat the commands of the discarded orders, or `dilmun fleet push` to go on without them")
-		}
-		return object{}, "The topology is pushed.", nil
-	})
+func (fleetPushCommand) Run(ctx context.Context, session *operatorSession) error {
+	if session.isOwnOrderDiscarded {
+		return errors.New("repeat the commands of the discarded orders, or `dilmun fleet push` to go on without them")
+	}
+	return session.pushOrder(ctx, object{}, "The topology is pushed.")
 }
 
 type fleetConfigureCommand struct{ settingsFlags }
 
-func (c *fleetConfigureCommand) Run(ctx context.Context, app *application) error {
+func (c *fleetConfigureCommand) Run(ctx context.Context, session *operatorSession) error {
 	overrides, err := c.getOverrides()
 	if err != nil {
 		return err
 	}
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		err := session.UpdateSettings(overrides)
-		settings := session.Topology.Settings
-		return object{"settings": settings}, fmt.Sprintf("Refresh interval %v, maximum absence %v, %d spare shards per curve, %d keys per new shard.",
-			settings.GetRefreshInterval(), settings.GetMaxAbsence(), settings.SpareShards, settings.ShardSize), err
-	})
+	if err := session.UpdateSettings(overrides); err != nil {
+		return err
+	}
+	settings := session.Topology.Settings
+	return session.pushOrder(ctx, object{"settings": settings}, fmt.Sprintf("Refresh interval %v, maximum absence %v, %d spare shards per curve, %d keys per new shard.",
+		settings.GetRefreshInterval(), settings.GetMaxAbsence(), settings.SpareShards, settings.ShardSize))
 }
 
 type fleetRenewCommand struct {
 	Validity time.Duration `default:"${default_validity}" help:"The lifetime of the new certificates."`
 }
 
-func (c *fleetRenewCommand) Run(ctx context.Context, app *application) error {
-	return app.runAsOperator(ctx, func(session *operatorSession) error {
-		if err := session.RenewCertificates(c.Validity); err != nil {
-			return err
-		}
-		nodeCount, expiry := session.GetEnrolledCount(), time.Now().Add(c.Validity).UTC().Format(time.RFC3339)
-		return app.printResult(object{"node_count": nodeCount, "expires_at": expiry, "manifest": session.GetManifestPath()},
-			"Issued %d certificates that expire at %s. Copy %s to each host and run `dilmun node install` there. No restart is needed.",
-			nodeCount, expiry, session.GetManifestPath())
-	})
+func (c *fleetRenewCommand) Run(session *operatorSession) error {
+	if err := session.RenewCertificates(c.Validity); err != nil {
+		return err
+	}
+	nodeCount, expiry := session.GetEnrolledCount(), time.Now().Add(c.Validity).UTC().Format(time.RFC3339)
+	return session.app.printResult(object{"node_count": nodeCount, "expires_at": expiry, "manifest": session.GetManifestPath()},
+		"Issued %d certificates that expire at %s. Copy %s to each host and run `dilmun node install` there. No restart is needed.",
+		nodeCount, expiry, session.GetManifestPath())
 }
 
 type fleetCheckpointCommand struct{}
 
-func (fleetCheckpointCommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		rosters := make([]roster.Roster, len(session.Topology.Groups))
-		if err := provision.RunInParallel(len(rosters), func(group int) (err error) {
-			if rosters[group], err = session.sdk.FetchRoster(ctx, group); err != nil {
-				return fmt.Errorf("cannot verify the member keys of group %d: %w", group, err)
-			}
-			return nil
-		}); err != nil {
-			return nil, "", err
+func (fleetCheckpointCommand) Run(ctx context.Context, session *operatorSession) error {
+	rosters := make([]roster.Roster, len(session.Topology.Groups))
+	if err := provision.RunInParallel(len(rosters), func(group int) (err error) {
+		if rosters[group], err = session.sdk.FetchRoster(ctx, group); err != nil {
+			return fmt.Errorf("cannot verify the member keys of group %d: %w", group, err)
 		}
-		movedCount, err := session.AdvanceCheckpoints(rosters)
-		return object{"moved_count": movedCount}, fmt.Sprintf("Moved the checkpoints of %d of %d groups.", movedCount, len(rosters)), err
-	})
+		return nil
+	}); err != nil {
+		return err
+	}
+	movedCount, err := session.AdvanceCheckpoints(rosters)
+	if err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"moved_count": movedCount}, fmt.Sprintf("Moved the checkpoints of %d of %d groups.", movedCount, len(rosters)))
 }

@@ -19,37 +19,38 @@ type nodeImportKeysCommand struct {
 	After   *uint64 `placeholder:"INDEX" help:"An index that both branches share. The default is the lowest one in the group's adopt-state and replace orders."`
 }
 
-func (c *nodeImportKeysCommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		if err := session.ValidateMember(c.Node); err != nil {
-			return nil, "", err
-		}
-		rows, err := kv.OpenBolt(c.LogFile)
-		if err != nil {
-			return nil, "", err
-		}
-		defer rows.Close()
-		group, index := topology.LocateNode(c.Node)
-		state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: session.Topology.ClusterID, Group: group}, index, session.Manifest.OperatorKey)
-		if err != nil {
-			return nil, "", fmt.Errorf("%s is not a whole log store of node %d: %w", c.LogFile, c.Node, err)
-		}
-		order, keys := state.ExportKeys(c.findSharedIndex(&session.Topology.Groups[group]))
-		ids := []string{}
-		for _, key := range keys {
-			ids = append(ids, key.ID.String())
-		}
-		session.afterConfirmation = func() (failures error) {
-			for _, id := range ids {
-				if _, err := session.sdk.GetKey(ctx, id); client.GetErrorCode(err) == client.CodeKeyNotFound {
-					failures = errors.Join(failures, fmt.Errorf("key %s was not imported: the group lacks its shard, or --after is too high", id))
-				}
+func (c *nodeImportKeysCommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.ValidateMember(c.Node); err != nil {
+		return err
+	}
+	rows, err := kv.OpenBolt(c.LogFile)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	group, index := topology.LocateNode(c.Node)
+	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: session.Topology.ClusterID, Group: group}, index, session.Manifest.OperatorKey)
+	if err != nil {
+		return fmt.Errorf("%s is not a whole log store of node %d: %w", c.LogFile, c.Node, err)
+	}
+	order, keys := state.ExportKeys(c.findSharedIndex(&session.Topology.Groups[group]))
+	ids := []string{}
+	for _, key := range keys {
+		ids = append(ids, key.ID.String())
+	}
+	session.afterConfirmation = func() (failures error) {
+		for _, id := range ids {
+			if _, err := session.sdk.GetKey(ctx, id); client.GetErrorCode(err) == client.CodeKeyNotFound {
+				failures = errors.Join(failures, fmt.Errorf("key %s was not imported: the group lacks its shard, or --after is too high", id))
 			}
-			return failures
 		}
-		text := fmt.Sprintf("The log ends at index %d. The group has its last %d keys, and has kept its own record of any that it knew:\n%s", order.Index, len(ids), strings.Join(ids, "\n"))
-		return object{"key_ids": ids}, text, session.ImportKeys(group, order)
-	})
+		return failures
+	}
+	text := fmt.Sprintf("The log ends at index %d. The group has its last %d keys, and has kept its own record of any that it knew:\n%s", order.Index, len(ids), strings.Join(ids, "\n"))
+	if err := session.ImportKeys(group, order); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"key_ids": ids}, text)
 }
 
 func (c *nodeImportKeysCommand) findSharedIndex(group *topology.Group) (index uint64) {

@@ -6,20 +6,22 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/dilmun-keyvault/dilmun/client"
 )
 
 type keyCommand struct {
 	Create         keyCreateCommand         `cmd:"" help:"Create keys."`
-	Get            keyGetCommand            `cmd:"" help:"Show a key."`
+	Get            keyOperationCommand      `cmd:"" help:"Show a key."`
 	Find           keyFindCommand           `cmd:"" help:"Show the key that has a label."`
 	Derive         keyDeriveCommand         `cmd:"" help:"Show the public key, addresses and xpub of a derived or Taproot key."`
 	List           keyListCommand           `cmd:"" help:"List keys."`
-	Refresh        keyRefreshCommand        `cmd:"" help:"Refresh a key's shard now."`
-	Disable        keyDisableCommand        `cmd:"" help:"Stop a key from signing."`
-	Enable         keyEnableCommand         `cmd:"" help:"Let a disabled key sign again."`
+	Refresh        keyOperationCommand      `cmd:"" help:"Refresh a key's shard now."`
+	Disable        keyOperationCommand      `cmd:"" help:"Stop a key from signing."`
+	Enable         keyOperationCommand      `cmd:"" help:"Let a disabled key sign again."`
 	Delete         keyDeleteCommand         `cmd:"" help:"Disable a key now, and delete it after a delay."`
-	CancelDeletion keyCancelDeletionCommand `cmd:"" aliases:"cancel" help:"Cancel a pending deletion. The key stays disabled."`
+	CancelDeletion keyOperationCommand      `cmd:"" aliases:"cancel" help:"Cancel a pending deletion. The key stays disabled."`
 	SetOwner       keySetOwnerCommand       `cmd:"" help:"Give a key an owner, or replace all its owners."`
 	Recover        keyRecoverCommand        `cmd:"" help:"As the recovery owner, replace a key's owners after its recovery delay."`
 	CancelRecovery keyCancelRecoveryCommand `cmd:"" help:"As an owner, cancel a pending recovery."`
@@ -44,16 +46,11 @@ type keyCreateCommand struct {
 	Group     *int   `placeholder:"G" help:"Put all keys into this group."`
 }
 
-func (c *keyCreateCommand) Run(ctx context.Context, app *application) error {
+func (c *keyCreateCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	owner, ownerType, err := c.encodeForCreation(client.OwnerType(strings.ToLower(c.OwnerType)))
 	if err != nil {
 		return err
 	}
-	sdk, err := app.openClient(ctx)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	bar := app.newProgressBar(max(c.Count, 1), "creating keys")
@@ -92,48 +89,32 @@ type keyArgument struct {
 	KeyID string `arg:"" name:"key-id" help:"The key's ID."`
 }
 
-// printKeyOperation prints the key that operation returns. Its signature is that of a client.Client method expression.
-func (k keyArgument) printKeyOperation(ctx context.Context, app *application, operation func(*client.Client, context.Context, string) (*client.Key, error)) error {
-	sdk, err := app.openClient(ctx)
+// keyOperations holds, by name, the commands whose only argument is a key.
+var keyOperations = map[string]func(*client.Client, context.Context, string) (*client.Key, error){
+	"get":             (*client.Client).GetKey,
+	"refresh":         (*client.Client).RefreshKey,
+	"disable":         (*client.Client).DisableKey,
+	"enable":          (*client.Client).EnableKey,
+	"cancel-deletion": (*client.Client).CancelDeletion,
+}
+
+type keyOperationCommand struct{ keyArgument }
+
+func (c *keyOperationCommand) Run(ctx context.Context, app *application, sdk *client.Client, parsed *kong.Context) error {
+	return app.printKey(keyOperations[parsed.Selected().Name](sdk, ctx, c.KeyID))
+}
+
+type keyFindCommand struct {
+	Scheme schemeFlag `required:"" placeholder:"S" help:"ed25519, bip340 or ecdsa-secp256k1."`
+	Label  string     `required:"" placeholder:"TEXT" help:"The label that the key was created with."`
+}
+
+func (c *keyFindCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
+	key, err := sdk.FindKey(ctx, c.Scheme.scheme, c.Label)
 	if err != nil {
 		return err
 	}
-	defer sdk.Close()
-	key, err := operation(sdk, ctx, k.KeyID)
-	if err != nil {
-		return err
-	}
-	return app.printKey(key)
-}
-
-type keyGetCommand struct{ keyArgument }
-
-func (c *keyGetCommand) Run(ctx context.Context, app *application) error {
-	return c.printKeyOperation(ctx, app, (*client.Client).GetKey)
-}
-
-type keyRefreshCommand struct{ keyArgument }
-
-func (c *keyRefreshCommand) Run(ctx context.Context, app *application) error {
-	return c.printKeyOperation(ctx, app, (*client.Client).RefreshKey)
-}
-
-type keyDisableCommand struct{ keyArgument }
-
-func (c *keyDisableCommand) Run(ctx context.Context, app *application) error {
-	return c.printKeyOperation(ctx, app, (*client.Client).DisableKey)
-}
-
-type keyEnableCommand struct{ keyArgument }
-
-func (c *keyEnableCommand) Run(ctx context.Context, app *application) error {
-	return c.printKeyOperation(ctx, app, (*client.Client).EnableKey)
-}
-
-type keyCancelDeletionCommand struct{ keyArgument }
-
-func (c *keyCancelDeletionCommand) Run(ctx context.Context, app *application) error {
-	return c.printKeyOperation(ctx, app, (*client.Client).CancelDeletion)
+	return app.printKeys([]client.Key{*key})
 }
 
 type keyDeleteCommand struct {
@@ -142,10 +123,8 @@ type keyDeleteCommand struct {
 	ownerKeyFlags
 }
 
-func (c *keyDeleteCommand) Run(ctx context.Context, app *application) error {
-	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
-		return sdk.ScheduleDeletion(ctx, keyID, c.Delay, c.OwnerKey.signer)
-	})
+func (c *keyDeleteCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
+	return app.printKey(sdk.ScheduleDeletion(ctx, c.KeyID, c.Delay, c.OwnerKey.signer))
 }
 
 type keyListCommand struct {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -11,15 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
-
-// formatChunkSize is the number of keys that one goroutine formats. A Taproot
-// address costs a scalar multiplication, which would limit bulk creation to
-// the speed of one core.
-const formatChunkSize = 64
 
 type keyResult struct {
 	KeyID     string           `json:"key_id"`
@@ -114,8 +107,11 @@ func listAddressFields(addresses client.Addresses) []field {
 	return []field{{"solana", addresses.Solana}, {"ethereum", addresses.Ethereum}, {"bitcoin", addresses.Bitcoin}}
 }
 
-// printKey prints all fields of one key.
-func (a *application) printKey(key *client.Key) error {
+// printKey takes the results of a call, and prints all fields of its key.
+func (a *application) printKey(key *client.Key, err error) error {
+	if err != nil {
+		return err
+	}
 	result, err := newKeyResult(key)
 	if err != nil {
 		return err
@@ -130,37 +126,23 @@ func (a *application) printKey(key *client.Key) error {
 	return a.printResult(result, "%s", formatFields(slices.Concat(fields, result.listOwnerFields(), listAddressFields(result.Addresses))))
 }
 
-// printKeys prints one line per key.
+// printKeys prints one line per key. A Taproot address costs a scalar
+// multiplication, which on one core would limit the speed of bulk creation.
 func (a *application) printKeys(keys []client.Key) error {
-	chunks := slices.Collect(slices.Chunk(keys, formatChunkSize))
-	texts := make([][]byte, len(chunks))
-	var group errgroup.Group
-	for index, chunk := range chunks {
-		group.Go(func() (err error) {
-			texts[index], err = a.formatKeys(chunk)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	_, err := os.Stdout.Write(slices.Concat(texts...))
-	return err
-}
-
-func (a *application) formatKeys(keys []client.Key) ([]byte, error) {
-	var text bytes.Buffer
-	for index := range keys {
+	lines := make([][]byte, len(keys))
+	err := provision.RunInParallel(len(keys), func(index int) error {
 		result, err := newKeyResult(&keys[index])
-		if err != nil {
-			return nil, err
-		}
-		if !a.JSON {
+		if err == nil && a.JSON {
+			lines[index], err = json.Marshal(result)
+		} else {
 			address := cmp.Or(result.Addresses.Solana, result.Addresses.Ethereum, result.Addresses.Bitcoin)
-			fmt.Fprintf(&text, "%s  %s  %s  %s  %s\n", result.KeyID, result.Scheme, result.State, result.PublicKey, address)
-		} else if err := json.NewEncoder(&text).Encode(result); err != nil {
-			return nil, err
+			lines[index] = fmt.Appendf(nil, "%s  %s  %s  %s  %s", result.KeyID, result.Scheme, result.State, result.PublicKey, address)
 		}
+		lines[index] = append(lines[index], '\n')
+		return err
+	})
+	if err == nil {
+		_, err = os.Stdout.Write(slices.Concat(lines...))
 	}
-	return text.Bytes(), nil
+	return err
 }

@@ -77,7 +77,7 @@ type keySetOwnerCommand struct {
 	ownerKeyFlags
 }
 
-func (c *keySetOwnerCommand) Run(ctx context.Context, app *application) error {
+func (c *keySetOwnerCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	set := c.buildSet()
 	if set.RemoveRecoveryOwner = c.RemoveRecoveryOwner; c.RemoveRecoveryOwner && len(set.RecoveryOwner) > 0 {
 		return errors.New("--recovery-owner and --remove-recovery-owner cannot be used together")
@@ -94,13 +94,11 @@ func (c *keySetOwnerCommand) Run(ctx context.Context, app *application) error {
 			return fmt.Errorf("--new-owner-key has the public key %x, but --owner is %x", key.encoded, set.Owners)
 		}
 	}
-	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
-		key, err := sdk.SetOwners(ctx, keyID, set, c.OwnerKey.signer, c.listSigners()...)
-		if err != nil && strings.Contains(err.Error(), "remove_recovery_owner") {
-			err = fmt.Errorf("%w\nKeep it with --recovery-owner and --recovery-delay, or pass --remove-recovery-owner.", err) //nolint:staticcheck // The second line is a sentence.
-		}
-		return key, err
-	})
+	key, err := sdk.SetOwners(ctx, c.KeyID, set, c.OwnerKey.signer, c.listSigners()...)
+	if err != nil && strings.Contains(err.Error(), "remove_recovery_owner") {
+		err = fmt.Errorf("%w\nKeep it with --recovery-owner and --recovery-delay, or pass --remove-recovery-owner.", err) //nolint:staticcheck // The second line is a sentence.
+	}
+	return app.printKey(key, err)
 }
 
 type keyRecoverCommand struct {
@@ -109,13 +107,11 @@ type keyRecoverCommand struct {
 	newOwnerKeyFlags
 }
 
-func (c *keyRecoverCommand) Run(ctx context.Context, app *application) error {
+func (c *keyRecoverCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	if len(c.NewOwnerKey) == 0 {
 		return errNoNewOwnerKey
 	}
-	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
-		return sdk.StartRecovery(ctx, keyID, c.RecoveryKey.signer, c.listSigners()...)
-	})
+	return app.printKey(sdk.StartRecovery(ctx, c.KeyID, c.RecoveryKey.signer, c.listSigners()...))
 }
 
 type keyCancelRecoveryCommand struct {
@@ -123,8 +119,6 @@ type keyCancelRecoveryCommand struct {
 	ownerKeyFlags
 }
 
-func (c *keyCancelRecoveryCommand) Run(ctx context.Context, app *application) error {
-	return c.printKeyOperation(ctx, app, func(sdk *client.Client, ctx context.Context, keyID string) (*client.Key, error) {
-		return sdk.CancelRecovery(ctx, keyID, c.OwnerKey.signer)
-	})
+func (c *keyCancelRecoveryCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
+	return app.printKey(sdk.CancelRecovery(ctx, c.KeyID, c.OwnerKey.signer))
 }

@@ -2,8 +2,8 @@
 // commands of Dilmun Keyvault. docs/cli.md is its manual.
 //
 // A command is a field of commandLine whose type has a Run method. Run may take
-// a context.Context, which ends on SIGINT or SIGTERM, the *application, and a
-// *client.Client for the profile, which stays open until the process ends.
+// a context.Context, which ends on SIGINT or SIGTERM, the *application, the *client.Profile,
+// a *client.Client for it, and an *operatorSession. The last two stay open until the process ends.
 package main
 
 import (
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
@@ -90,7 +92,9 @@ func main() {
 		kong.Vars{"default_port": strconv.Itoa(provision.DefaultPort), "default_validity": pki.DefaultValidity.String()},
 		getHistoryDefaults(),
 		kong.Bind(&line.application),
+		kong.BindToProvider((*application).loadProfile),
 		kong.BindToProvider((*application).openClient),
+		kong.BindToProvider((*application).openSession),
 	)
 	command, err := parser.Parse(expandAliases(os.Args[1:]))
 	if invalid, ok := errors.AsType[*kong.ParseError](err); ok {
@@ -116,4 +120,11 @@ func main() {
 		fmt.Fprintln(os.Stderr, "dilmun: error:", describeError(err))
 		os.Exit(1)
 	}
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run(app *application) error {
+	name, platform := release.GetVersion(), runtime.GOOS+"/"+runtime.GOARCH
+	return app.printResult(object{"version": name, "go_version": runtime.Version(), "platform": platform}, "dilmun %s (%s, %s)", name, runtime.Version(), platform)
 }

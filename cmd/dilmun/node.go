@@ -43,6 +43,11 @@ type hostFlags struct {
 	Directory string `name:"dir" default:"/var/lib/dilmun" type:"path" help:"The directory of all nodes on this host."`
 }
 
+// ProvideManifest is a hook of kong. It supplies that parameter of Run.
+func (f hostFlags) ProvideManifest() (*provision.Manifest, error) {
+	return provision.LoadManifest(f.Manifest)
+}
+
 type nodeInitCommand struct {
 	hostFlags
 	Host    string `xor:"nodes" placeholder:"HOST" help:"Set up the nodes that the manifest assigns to this host. The default is the machine's host name."`
@@ -73,11 +78,7 @@ func (c *nodeInitCommand) selectNodes(manifest *provision.Manifest) ([]int, erro
 	return nil, fmt.Errorf("the manifest assigns no node to host %s; pass --host with this machine's name in the list of hosts, or --node I", host)
 }
 
-func (c *nodeInitCommand) Run(app *application) error {
-	manifest, err := provision.LoadManifest(c.Manifest)
-	if err != nil {
-		return err
-	}
+func (c *nodeInitCommand) Run(app *application, manifest *provision.Manifest) error {
 	nodes, err := c.selectNodes(manifest)
 	if err != nil {
 		return err
@@ -117,11 +118,7 @@ func (c *nodeInitCommand) Run(app *application) error {
 
 type nodeInstallCommand struct{ hostFlags }
 
-func (c *nodeInstallCommand) Run(app *application) error {
-	manifest, err := provision.LoadManifest(c.Manifest)
-	if err != nil {
-		return err
-	}
+func (c *nodeInstallCommand) Run(app *application, manifest *provision.Manifest) error {
 	installations, err := provision.Host{Directory: c.Directory}.InstallManifest(manifest)
 	if err != nil {
 		return err

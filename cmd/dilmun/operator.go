@@ -18,6 +18,7 @@ import (
 // operatorSession is an open operator directory, with a client once it has a topology.
 type operatorSession struct {
 	*provision.Operator
+	app *application
 	sdk *client.Client
 	// isOwnOrderDiscarded is the result of provision.Operator.Reconcile.
 	isOwnOrderDiscarded bool
@@ -25,42 +26,35 @@ type operatorSession struct {
 	afterConfirmation func() error
 }
 
-// runAsOperator calls run with the directory of the profile open. It first
-// reconciles the directory with the nodes' topologies, because it may have been
-// restored from a backup, or another copy may be in use.
-func (a *application) runAsOperator(ctx context.Context, run func(*operatorSession) error) error {
-	return a.runInOperatorDirectory(ctx, func(session *operatorSession) error {
-		if err := session.reconcileTopology(ctx); err != nil {
-			return err
-		}
-		return run(session)
-	})
+// openSession opens the operator directory of an enrolled cluster for an order, and reconciles it with the nodes.
+func (a *application) openSession(ctx context.Context) (*operatorSession, error) {
+	session, err := a.openOperatorDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if session.Topology == nil {
+		return nil, provision.ErrNotEnrolled
+	}
+	return session, session.reconcileTopology(ctx)
 }
 
-func (a *application) runInOperatorDirectory(ctx context.Context, run func(*operatorSession) error) error {
+// openOperatorDirectory locks the directory of the profile until Close or the end of the process.
+func (a *application) openOperatorDirectory(ctx context.Context) (*operatorSession, error) {
 	directory, err := a.getProfileDirectory()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	operator, err := provision.OpenOperator(directory)
-	if errors.Is(err, provision.ErrNoOperator) {
-		return fmt.Errorf("%w; this command needs the profile that `dilmun fleet enroll` or `dilmun cluster up` wrote, in its original directory", err)
-	} else if err != nil {
-		return err
+	session := &operatorSession{app: a}
+	if session.Operator, err = provision.OpenOperator(directory); errors.Is(err, provision.ErrNoOperator) {
+		return nil, fmt.Errorf("%w; this command needs the profile that `dilmun fleet enroll` or `dilmun cluster up` wrote, in its original directory", err)
+	} else if err != nil || session.Topology == nil {
+		return session, err
 	}
-	defer operator.Close()
-	session := &operatorSession{Operator: operator}
-	if operator.Topology == nil {
-		return run(session)
+	if err := session.SaveProfile(); err != nil {
+		return nil, err
 	}
-	if err := operator.SaveProfile(); err != nil {
-		return err
-	}
-	if session.sdk, err = a.openClient(ctx); err != nil {
-		return err
-	}
-	defer session.sdk.Close()
-	return run(session)
+	session.sdk, err = a.openClient(ctx)
+	return session, err
 }
 
 // fetchHeldTopologies returns the arguments of provision.Operator.Reconcile.
@@ -93,7 +87,8 @@ func (s *operatorSession) fetchHeldTopologies(ctx context.Context) (held []*topo
 	return held, isProven, nil
 }
 
-// reconcileTopology succeeds also while every node is down: the nodes refuse an order that would undo another.
+// reconcileTopology follows the nodes, because the directory may have been restored from a backup, or another copy
+// may be in use. It succeeds also while every node is down: the nodes refuse an order that would undo another.
 func (s *operatorSession) reconcileTopology(ctx context.Context) error {
 	held, isProven, err := s.fetchHeldTopologies(ctx)
 	if err != nil || s.Topology == nil {
@@ -106,54 +101,38 @@ func (s *operatorSession) reconcileTopology(ctx context.Context) error {
 	return err
 }
 
-// issueOrder is the path of every order. It calls change, which signs a new
-// topology unless it repeats an order, and then pushOrder.
-// change returns the result for JSON, and a sentence for people.
-func (a *application) issueOrder(ctx context.Context, change func(*operatorSession) (object, string, error)) error {
-	return a.runAsOperator(ctx, func(session *operatorSession) error {
-		if session.Topology == nil {
-			return provision.ErrNotEnrolled
-		}
-		result, text, err := change(session)
-		if err != nil {
-			return err
-		}
-		return a.pushOrder(ctx, session, result, text)
-	})
-}
-
-// pushOrder succeeds once session.Confirmation holds for the directory's topology, and then prints result or text.
-func (a *application) pushOrder(ctx context.Context, session *operatorSession, result object, text string) error {
-	if nodes := session.Confirmation.WaitingNodes; len(nodes) > 0 {
+// pushOrder ends every order. It succeeds once s.Confirmation holds for the directory's topology, and then prints result or text.
+func (s *operatorSession) pushOrder(ctx context.Context, result object, text string) error {
+	if nodes := s.Confirmation.WaitingNodes; len(nodes) > 0 {
 		for _, node := range nodes {
-			if _, err := session.sdk.PushNodeTopology(ctx, node, session.Topology.Document); err != nil {
+			if _, err := s.sdk.PushNodeTopology(ctx, node, s.Topology.Document); err != nil {
 				return fmt.Errorf("node %d has not stored the order; repeat the order's command: %w", node, err)
 			}
 		}
-		return a.printOrderResult(session.Topology, len(nodes), result, text)
+		return s.app.printOrderResult(s.Topology, len(nodes), result, text)
 	}
-	acceptedCount, err := session.sdk.PushTopology(ctx, session.Topology.Document)
-	if apierror.GetCode(err) == apierror.NoQuorum && len(session.Confirmation.ReadmittedNodes) > 0 {
-		if storedCount, isConfirmed := session.confirmReadmission(ctx); isConfirmed {
-			return a.printOrderResult(session.Topology, storedCount, result, text)
+	acceptedCount, err := s.sdk.PushTopology(ctx, s.Topology.Document)
+	if apierror.GetCode(err) == apierror.NoQuorum && len(s.Confirmation.ReadmittedNodes) > 0 {
+		if storedCount, isConfirmed := s.confirmReadmission(ctx); isConfirmed {
+			return s.app.printOrderResult(s.Topology, storedCount, result, text)
 		}
 	}
 	if err != nil {
 		remedy := "Run `dilmun fleet push`"
-		if session.Topology.Operators.IsZero() {
+		if s.Topology.Operators.IsZero() {
 			remedy = "Repeat the command"
 		}
 		return fmt.Errorf("%w\nThe order is saved. %s to complete it, once `dilmun status` shows 4 current members in those groups", err, remedy)
 	}
-	if err := session.RecordConfirmation(); err != nil {
+	if err := s.RecordConfirmation(); err != nil {
 		return err
 	}
-	if session.afterConfirmation != nil {
-		if err := session.afterConfirmation(); err != nil {
+	if s.afterConfirmation != nil {
+		if err := s.afterConfirmation(); err != nil {
 			return err
 		}
 	}
-	return a.printOrderResult(session.Topology, acceptedCount, result, text)
+	return s.app.printOrderResult(s.Topology, acceptedCount, result, text)
 }
 
 // confirmReadmission needs no quorum: a member acts on the order once it has stored it, and passes it on.
@@ -178,7 +157,7 @@ func (a *application) fetchTopology(ctx context.Context, sdk *client.Client) (*t
 	if err != nil {
 		return nil, err
 	}
-	profile, err := client.LoadProfile(a.Profile)
+	profile, err := a.loadProfile()
 	if err != nil {
 		return nil, err
 	}

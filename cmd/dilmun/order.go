@@ -50,15 +50,16 @@ type nodeReadmitCommand struct {
 	Nodes []int `arg:"" name:"node" help:"The number of each node."`
 }
 
-func (c *nodeReadmitCommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		result := object{"nodes": c.Nodes}
-		if len(c.Nodes) == 1 {
-			result["node"] = c.Nodes[0]
-		}
-		session.Confirmation.ReadmittedNodes = c.Nodes
-		return result, fmt.Sprintf("Nodes %v are readmitted, and catch up when they run.", c.Nodes), session.ReadmitNode(c.Nodes...)
-	})
+func (c *nodeReadmitCommand) Run(ctx context.Context, session *operatorSession) error {
+	result := object{"nodes": c.Nodes}
+	if len(c.Nodes) == 1 {
+		result["node"] = c.Nodes[0]
+	}
+	session.Confirmation.ReadmittedNodes = c.Nodes
+	if err := session.ReadmitNode(c.Nodes...); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, result, fmt.Sprintf("Nodes %v are readmitted, and catch up when they run.", c.Nodes))
 }
 
 type nodeSetAddressCommand struct {
@@ -66,21 +67,21 @@ type nodeSetAddressCommand struct {
 	placementFlags
 }
 
-func (c *nodeSetAddressCommand) Run(ctx context.Context, app *application) error {
+func (c *nodeSetAddressCommand) Run(ctx context.Context, session *operatorSession) error {
 	if c.placementFlags == (placementFlags{}) {
 		return errors.New("the new address is missing; pass --host, --port or both")
 	}
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		if err := session.ValidateMember(c.Node); err != nil {
-			return nil, "", err
-		}
-		placement, err := c.applyTo(session.Manifest.Nodes[c.Node].Placement)
-		if err != nil {
-			return nil, "", err
-		}
-		addresses := placement.GetAddresses()
-		return object{"node": c.Node, "peer_address": addresses.Peer, "api_address": addresses.API},
-			fmt.Sprintf("Node %d is at %s (peers) and %s (API). %s", c.Node, addresses.Peer, addresses.API, installHint),
-			session.SetAddress(c.Node, placement)
-	})
+	if err := session.ValidateMember(c.Node); err != nil {
+		return err
+	}
+	placement, err := c.applyTo(session.Manifest.Nodes[c.Node].Placement)
+	if err != nil {
+		return err
+	}
+	addresses := placement.GetAddresses()
+	if err := session.SetAddress(c.Node, placement); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"node": c.Node, "peer_address": addresses.Peer, "api_address": addresses.API},
+		fmt.Sprintf("Node %d is at %s (peers) and %s (API). %s", c.Node, addresses.Peer, addresses.API, installHint))
 }

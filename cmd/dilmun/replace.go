@@ -29,36 +29,37 @@ type nodeReplaceCommand struct {
 	Withdraw bool `help:"Give the seat back to the old node, if the group has not yet applied the replacement."`
 }
 
-func (c *nodeReplaceCommand) Run(ctx context.Context, app *application) error {
-	return app.issueOrder(ctx, func(session *operatorSession) (object, string, error) {
-		if err := session.ValidateMember(c.Node); err != nil {
-			return nil, "", err
-		}
-		if c.Withdraw {
-			return object{"node": c.Node}, fmt.Sprintf("The replacement of node %d is withdrawn.", c.Node), c.withdrawOrder(ctx, session)
-		}
-		var request provision.Request
-		text := fmt.Sprintf("Node %d is replaced. %s Then start it.", c.Node, installHint)
-		cluster, err := app.openLocalCluster()
-		switch {
-		case err == nil && (c.Request != "" || c.placementFlags != placementFlags{}):
-			err = errors.New("a local cluster makes the new node itself; omit --request, --host and --port")
-		case err == nil:
-			request, err = cluster.StageReplacement(session.Manifest, c.Node)
-			text = fmt.Sprintf("Node %d is replaced. To start it: dilmun cluster start-node --dir %s %[1]d", c.Node, cluster.GetDirectory())
-			session.afterConfirmation = c.planLocalInstallation(ctx, session, cluster)
-		case errors.Is(err, localcluster.ErrNotFound):
-			request, err = c.loadRequest()
-		}
-		if err != nil {
-			return nil, "", err
-		}
-		waiting, err := c.signOrder(ctx, session, request)
-		if len(waiting.otherNodes) > 0 {
-			text = fmt.Sprintf("The replacement of node %d is stored. It takes effect when nodes %v have returned or are replaced too.", c.Node, waiting.otherNodes)
-		}
-		return object{"node": c.Node}, text, err
-	})
+func (c *nodeReplaceCommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.ValidateMember(c.Node); err != nil {
+		return err
+	}
+	if c.Withdraw {
+		return c.withdrawOrder(ctx, session)
+	}
+	var request provision.Request
+	text := fmt.Sprintf("Node %d is replaced. %s Then start it.", c.Node, installHint)
+	cluster, err := session.app.openLocalCluster()
+	switch {
+	case err == nil && (c.Request != "" || c.placementFlags != placementFlags{}):
+		err = errors.New("a local cluster makes the new node itself; omit --request, --host and --port")
+	case err == nil:
+		request, err = cluster.StageReplacement(session.Manifest, c.Node)
+		text = fmt.Sprintf("Node %d is replaced. To start it: dilmun cluster start-node --dir %s %[1]d", c.Node, cluster.GetDirectory())
+		session.afterConfirmation = c.planLocalInstallation(ctx, session, cluster)
+	case errors.Is(err, localcluster.ErrNotFound):
+		request, err = c.loadRequest()
+	}
+	if err != nil {
+		return err
+	}
+	waiting, err := c.signOrder(ctx, session, request)
+	if err != nil {
+		return err
+	}
+	if len(waiting.otherNodes) > 0 {
+		text = fmt.Sprintf("The replacement of node %d is stored. It takes effect when nodes %v have returned or are replaced too.", c.Node, waiting.otherNodes)
+	}
+	return session.pushOrder(ctx, object{"node": c.Node}, text)
 }
 
 // planLocalInstallation includes the earlier replacements that this order's confirmation completes.
@@ -75,7 +76,8 @@ func (c *nodeReplaceCommand) planLocalInstallation(ctx context.Context, session 
 				return err
 			}
 		}
-		return cluster.InstallReplacement(ctx, session.Manifest, c.Node)
+		_, err := cluster.InstallManifest(session.Manifest)
+		return err
 	}
 }
 
@@ -170,7 +172,10 @@ func (c *nodeReplaceCommand) withdrawOrder(ctx context.Context, session *operato
 		return err
 	}
 	session.afterConfirmation = checkPending
-	return session.WithdrawReplacement(c.Node)
+	if err := session.WithdrawReplacement(c.Node); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"node": c.Node}, fmt.Sprintf("The replacement of node %d is withdrawn.", c.Node))
 }
 
 var errReplacementApplied = errors.New("the group has already applied the replacement")

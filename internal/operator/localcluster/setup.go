@@ -2,7 +2,6 @@ package localcluster
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -100,13 +99,4 @@ func enrollNodes(operator *provision.Operator, host provision.Host) error {
 // StageReplacement makes the keys of a node's successor, and leaves the node alone.
 func (c *Cluster) StageReplacement(manifest *provision.Manifest, node int) (provision.Request, error) {
 	return c.Host.StageReplacement(manifest, node, getInitOptions(manifest, node))
-}
-
-// InstallReplacement stops and erases a node whose replacement the manifest confirms. StartNode then starts its successor.
-func (c *Cluster) InstallReplacement(ctx context.Context, manifest *provision.Manifest, node int) error {
-	if err := c.StopNode(ctx, node); err != nil {
-		return err
-	}
-	_, err := c.InstallManifest(manifest)
-	return err
 }
