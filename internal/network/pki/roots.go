@@ -71,11 +71,14 @@ func (r *Roots) verifyPeer(state tls.ConnectionState, name string, usage x509.Ex
 // a topology, which is public and proves itself.
 var AnyAuthority = &Roots{}
 
+// keyExchanges replaces Go's default hybrid, whose X25519 takes a third of a handshake's CPU time. Go has assembly for P-256.
+var keyExchanges = []tls.CurveID{tls.SecP256r1MLKEM768, tls.CurveP256}
+
 // NewClientConfig returns the configuration of an API client that accepts only the given node.
 func NewClientConfig(roots *Roots, node int) *tls.Config {
 	name := GetNodeName(node)
 	// VerifyConnection replaces the built-in check, whose roots cannot change.
-	return &tls.Config{MinVersion: tls.VersionTLS13, ServerName: name, InsecureSkipVerify: true, VerifyConnection: func(state tls.ConnectionState) error {
+	return &tls.Config{MinVersion: tls.VersionTLS13, ServerName: name, CurvePreferences: keyExchanges, InsecureSkipVerify: true, VerifyConnection: func(state tls.ConnectionState) error {
 		if roots == AnyAuthority {
 			return nil
 		}
