@@ -86,12 +86,10 @@ type session struct {
 	roots         *pki.Roots
 	router        *routing.Router
 	direct        *dialer.Pool
-	// hasFreeFallback is set while a signature goes through a member without a charge to the budget.
-	hasFreeFallback atomic.Bool
-	topology        atomic.Pointer[topology.Signed]
-	adoptionMutex   sync.Mutex
-	follower        *routing.TopologyFollower
-	rosters         *routing.RosterFollower
+	topology      atomic.Pointer[topology.Signed]
+	adoptionMutex sync.Mutex
+	follower      *routing.TopologyFollower
+	rosters       *routing.RosterFollower
 }
 
 // New returns a client for the cluster in profile. It uses the network only if
@@ -133,7 +131,7 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 // Close closes the connections. The calls in flight and all later ones fail with
 // CodeInvalidArgument, also those of a result of WithNode. A change in flight may still take effect.
 func (c *Client) Close() {
-	// The router is first, so that a failed direct signature finds no fallback.
+	// The router is first, so that a failed direct signature reports the closed client.
 	c.router.Close()
 	c.direct.Close()
 }
@@ -214,9 +212,6 @@ func runCall[Response any](ctx context.Context, c *Client, request *auth.Request
 		}
 	}
 	response, err = routing.Run(ctx, c.router, call)
-	if apierror.GetCode(err) == apierror.NoQuorum {
-		// The group's members may have moved to other addresses.
-		c.follower.StartPoll(c.listTopologySources)
-	}
+	c.pollAfterError(err, call.Group)
 	return response, err
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 // SignOptions are the optional parameters of Sign.
@@ -86,46 +87,33 @@ func (c *Client) newSignRequest(ctx context.Context, keyID string, message []byt
 
 func (c *Client) isDirect() bool { return c.onlyNode == nil && !c.options.DisableDirectSigning }
 
-// obtainSignature asks the signers. A member as coordinator costs the group 4 times as much, so it
-// is asked only while fewer than 4 signers are connected or answer, and at the cost of the budget.
+// obtainSignature asks the signers. A member as coordinator costs the group 4 times as much, so it is asked
+// only if the signers are up and not yet connected or refuse the connection, or as the policy's fallback.
 func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*Signature, error) {
-	timeout := c.options.Timeout
-	if !c.isDirect() {
-		return c.signThroughMember(ctx, *request, timeout)
-	}
-	if !c.direct.PrepareSignature(request.KeyID.Group) {
-		// One request at a time is free, so that an empty budget can refill. Only a client without any direct connection may
-		// overdraw it. Hundreds of others would take the CPUs that the restarting members of a group without a quorum need.
-		isFree := c.hasFreeFallback.CompareAndSwap(false, true)
-		if isFree {
-			defer c.hasFreeFallback.Store(false)
-		}
-		budget := c.router.GetBudget(request.KeyID.Group)
-		if isFree || budget.TakeHedge() || c.direct.GetConnectedSeats(request.KeyID.Group) == 0 && budget.TakeFailover() {
-			signature, err := c.signThroughMember(ctx, *request, timeout)
-			if err == nil && !isFree {
-				budget.RecordSuccess(true)
-			}
-			return signature, err
-		}
+	timeout, group := c.options.Timeout, request.KeyID.Group
+	if !c.isDirect() || !c.direct.PrepareSignature(group) {
+		return c.signThroughMember(ctx, *request, timeout, 0)
 	}
 	// The refusal leaves the caller as much of the timeout as that of a member does.
 	startTime, directTimeout := time.Now(), max(timeout-routing.DefaultQuorumTimeout+coordinator.RequestTimeout, timeout/2)
 	result, err := c.direct.Sign(ctx, request, directTimeout)
-	switch deadline, hasDeadline := ctx.Deadline(); {
-	case err == nil:
+	if err == nil {
 		return newSignature(request.KeyID, result), nil
-	case ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0:
-		return nil, cmp.Or(ctx.Err(), context.DeadlineExceeded)
-	case apierror.GetCode(err) == apierror.Unavailable:
-		signature, memberErr := c.signThroughMember(ctx, *request, timeout-time.Since(startTime))
-		// The request has spent half of its time without a quorum, so a late answer shows no overload.
-		if apierror.GetCode(memberErr) == apierror.Overloaded {
-			memberErr = apierror.New(apierror.NoQuorum, "%v, and no member signed in the remaining time; retry, and check `dilmun status`", err)
-		}
-		return signature, memberErr
 	}
-	return nil, err
+	var signature *Signature
+	if err = cmp.Or(c.router.CheckOpen(), err); errors.Is(err, retry.ErrFallback) {
+		signature, err = c.signThroughMember(ctx, *request, timeout-time.Since(startTime), c.direct.GetDownSeats(group))
+		c.router.GetBudget(group).EndFallback(err == nil)
+		// Only a signature or a denial overrides the policy's result.
+		if apierror.GetCode(err) == apierror.Overloaded {
+			err = apierror.New(apierror.NoQuorum, "%s, and no member signed in the remaining time; retry, and check `dilmun status`", retry.ErrFallback.Message)
+		}
+	}
+	c.pollAfterError(err, group)
+	if deadline, hasDeadline := ctx.Deadline(); err != nil && (ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0) {
+		return nil, cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	}
+	return signature, err
 }
 
 func newSignature(id keyid.ID, result *coordinator.Result) *Signature {
@@ -140,11 +128,11 @@ func newSignature(id keyid.ID, result *coordinator.Result) *Signature {
 }
 
 // signThroughMember takes a copy of the request, because it adds the credential's signature.
-func (c *Client) signThroughMember(ctx context.Context, unsigned auth.Request, timeout time.Duration) (*Signature, error) {
+func (c *Client) signThroughMember(ctx context.Context, unsigned auth.Request, timeout time.Duration, excluded seat.Set) (*Signature, error) {
 	request := &unsigned
 	c.signRequest(request)
 	return runCall(ctx, c, request, routing.Call[*Signature]{
-		QuorumTimeout: timeout,
+		QuorumTimeout: timeout, Excluded: excluded,
 		Send: func(ctx context.Context, node *routing.Node) (*Signature, error) {
 			response, err := apiwire.SendSign(ctx, node.Keys, request)
 			if err != nil {

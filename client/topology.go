@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -125,6 +126,22 @@ func (c *Client) listTopologySources() []*routing.Node {
 		}
 	}
 	return nodes
+}
+
+// pollAfterError looks for a topology in which the members of a group without a quorum have other addresses.
+// A direct connection reports its node's topology version, so it skips a connected group, and the addresses that are being dialed.
+func (c *Client) pollAfterError(err error, group uint16) {
+	if apierror.GetCode(err) != apierror.NoQuorum || c.direct.GetConnectedSeats(group) != 0 {
+		return
+	}
+	c.follower.StartPoll(func() []*routing.Node {
+		nodes := c.listTopologySources()
+		for index := range c.direct.GetDownSeats(group).All() {
+			down := c.router.GetNode(topology.GetNodeNumber(group, index))
+			nodes = slices.DeleteFunc(nodes, func(node *routing.Node) bool { return node == down })
+		}
+		return nodes
+	})
 }
 
 // findGroup reports whether the group exists, if necessary in a newer topology.

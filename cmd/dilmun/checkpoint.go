@@ -37,7 +37,7 @@ func verifyCheckpoints(ctx context.Context, review *topology.Review) (movedCount
 		var confirmedCount int
 		var causes []error
 		// Retired member keys can sign a second chain, so 4 members must have the last link.
-		for _, node := range router.ListMembers(group) {
+		for _, node := range router.ListMembers(group, 0) {
 			previous, last, err := followRosterChain(ctx, node, scope, trusted, proposed.Version)
 			if err == nil && last != proposed {
 				err = fmt.Errorf("the proposed checkpoint is NOT roster version %d of the chain", last.Version)

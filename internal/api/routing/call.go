@@ -31,6 +31,8 @@ type Call[Response any] struct {
 	IsWrite bool
 	// OnlyNode, if set, receives every attempt. It may be in another group.
 	OnlyNode *Node
+	// Excluded members get no attempt and no probe, unless that leaves none.
+	Excluded seat.Set
 	// QuorumTimeout bounds the call, or for a write the time without a quorum.
 	// Zero selects DefaultQuorumTimeout.
 	QuorumTimeout time.Duration
@@ -149,7 +151,7 @@ func (e *execution[Response]) listMembers() []*Node {
 	if e.OnlyNode != nil {
 		return []*Node{e.OnlyNode}
 	}
-	return e.router.ListMembers(e.Group)
+	return e.router.ListMembers(e.Group, e.Excluded)
 }
 
 func (e *execution[Response]) startRound() {

@@ -45,12 +45,12 @@ func (n *Node) startProbe() {
 	}()
 }
 
-// listResponsiveMembers returns the members of a group that are not unresponsive.
-func (r *Router) listResponsiveMembers(group uint16, timeout time.Duration) []*Node {
-	return slices.DeleteFunc(r.ListMembers(group), func(node *Node) bool { return node.isUnresponsive(timeout) })
+// countResponsive returns the number of nodes that are not unresponsive.
+func countResponsive(nodes []*Node, timeout time.Duration) int {
+	return len(slices.DeleteFunc(nodes, func(node *Node) bool { return node.isUnresponsive(timeout) }))
 }
 
 // HasQuorum reports whether at least 4 of the group's members are responsive.
 func (r *Router) HasQuorum(group uint16) bool {
-	return len(r.listResponsiveMembers(group, DefaultQuorumTimeout)) >= seat.Threshold
+	return countResponsive(r.ListMembers(group, 0), DefaultQuorumTimeout) >= seat.Threshold
 }

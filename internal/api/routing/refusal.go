@@ -72,7 +72,7 @@ func (e *execution[Response]) selectError() error {
 
 // buildNoQuorumError quotes unavailable, unless it is nil.
 func (e *execution[Response]) buildNoQuorumError(unavailable *apierror.Error) error {
-	cause := fmt.Sprintf("%d of its %d members are reachable and in service", len(e.router.listResponsiveMembers(e.Group, e.QuorumTimeout)), seat.Count)
+	cause := fmt.Sprintf("%d of its %d members are reachable and in service", countResponsive(e.router.ListMembers(e.Group, e.Excluded), e.QuorumTimeout), seat.Count)
 	if e.responseCount > 0 {
 		cause = "fewer than 4 members confirmed the same result; " + cause
 	}
@@ -88,7 +88,7 @@ const quorumRemedy = "run 'dilmun status' and bring at least 4 members back"
 // ExplainTimeout returns the error of a request that had no result within timeout. It is NoQuorum only
 // if 4 members are unresponsive. A member that is merely late, or was never asked, is not.
 func (r *Router) ExplainTimeout(group uint16, timeout time.Duration) *apierror.Error {
-	if count := len(r.listResponsiveMembers(group, timeout)); count < seat.Threshold {
+	if count := countResponsive(r.ListMembers(group, 0), timeout); count < seat.Threshold {
 		return apierror.New(apierror.NoQuorum, "%d of the %d members of group %d are reachable and in service; %s", count, seat.Count, group, quorumRemedy)
 	}
 	return buildOverloadedError(group)

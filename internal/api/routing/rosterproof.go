@@ -40,7 +40,7 @@ func (f *RosterFollower) fetchProvenRoster(group uint16, trusted roster.Roster) 
 		data  []byte
 	}
 	answers := make(chan answer, seat.Count)
-	for _, node := range f.router.ListMembers(group) {
+	for _, node := range f.router.ListMembers(group, 0) {
 		go func() {
 			// An error gives no data, which does not decode.
 			response, _ := node.Cluster.ProveRoster(ctx, &dilmunv1.ProveRosterRequest{MemberKey: trusted.Keys[node.GetSeat()][:]})

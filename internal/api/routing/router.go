@@ -121,16 +121,16 @@ func (c boundConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// ListMembers returns the members of a group in random order, and probes the
+// ListMembers returns the members of a group in random order, without the excluded ones unless those are all, and probes the
 // silent ones. It returns none for a group that is not in the topology.
-func (r *Router) ListMembers(group uint16) []*Node {
-	if int(group) >= len(r.config.GetTopology().Groups) {
-		return nil
-	}
-	members := make([]*Node, seat.Count)
-	for i, index := range rand.Perm(seat.Count) {
-		if members[i] = r.GetNode(topology.GetNodeNumber(group, seat.Index(index))); members[i].silentSince.Load() != nil {
-			members[i].startProbe()
+func (r *Router) ListMembers(group uint16, excluded seat.Set) []*Node {
+	members := make([]*Node, 0, seat.Count)
+	for _, index := range rand.Perm(seat.Count) {
+		if int(group) < len(r.config.GetTopology().Groups) && (!excluded.Has(seat.Index(index)) || excluded == seat.Full) {
+			node := r.GetNode(topology.GetNodeNumber(group, seat.Index(index)))
+			if members = append(members, node); node.silentSince.Load() != nil {
+				node.startProbe()
+			}
 		}
 	}
 	return members

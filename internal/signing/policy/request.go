@@ -2,7 +2,6 @@ package policy
 
 import (
 	"container/heap"
-	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
@@ -206,12 +205,10 @@ func (m *Machine) checkBlockedRequest(r *request) *apierror.Error {
 	if r.overloaded != 0 && (r.overloaded|m.GetSilentMembers(retry.MinFailoverTimeout)).GetSize() > seat.Count-seat.Threshold {
 		return m.buildRefusal(r)
 	}
-	if !m.config.HasFallback || m.now.Sub(r.startTime) <= r.Deadline.Sub(m.now) || m.hasQuorum(r) {
-		return nil
-	}
-	// After a denial a member is the only way left to confirm it, since signers close the connections of a revoked credential.
-	if m.config.Budget.TakeHedge() || slices.ContainsFunc(r.denials[:], func(denial *apierror.Error) bool { return denial != nil }) && m.config.Budget.TakeFailover() {
-		return apierror.New(apierror.Unavailable, "seats %v of group %d do not answer this client", m.getMissingMembers(r), r.Key.Group)
+	// A member that has declined may soon accept, so the request waits for it until half of its timeout.
+	isDue := m.now.Sub(r.startTime) > r.Deadline.Sub(m.now) || m.GetSilentMembers(RequestTimeout/2).GetSize() > seat.Count-seat.Threshold
+	if m.config.HasFallback && isDue && !m.hasQuorum(r) && m.GetSilentMembers(0) != seat.Full && m.config.Budget.StartFallback() {
+		return retry.ErrFallback
 	}
 	return nil
 }

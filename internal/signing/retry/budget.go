@@ -2,7 +2,14 @@
 // its signers, and package routing for the members that it asks.
 package retry
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+)
+
+// ErrFallback ends a request for which StartFallback has returned true. Its receiver asks a member, and then calls EndFallback.
+var ErrFallback = apierror.New(apierror.Unavailable, "no 4 members of the group answer this client")
 
 const (
 	// A Budget counts successes. An extra attempt costs attemptCost of them.
@@ -19,6 +26,23 @@ const (
 type Budget struct {
 	// change is the balance minus the initial one, in successes.
 	change atomic.Int64
+	// fallbackCount counts the running fallbacks, and fallbackSuccessCount those that have succeeded since one failed.
+	fallbackCount, fallbackSuccessCount atomic.Int64
+}
+
+// StartFallback reports whether a request that reaches no 4 signers may ask a member. One at a time may, and one more for each
+// that has succeeded. Usually the group has no quorum either, and the fallbacks would all run while its members restart.
+func (b *Budget) StartFallback() bool {
+	count := b.fallbackCount.Load()
+	return count <= b.fallbackSuccessCount.Load() && b.fallbackCount.CompareAndSwap(count, count+1)
+}
+
+// EndFallback records the result of a fallback.
+func (b *Budget) EndFallback(isSuccess bool) {
+	if b.fallbackSuccessCount.Add(1); !isSuccess {
+		b.fallbackSuccessCount.Store(0)
+	}
+	b.fallbackCount.Add(-1)
 }
 
 // RecordSuccess refills the budget. If an extra attempt gave the success, its cost is refunded.

@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -34,6 +35,7 @@ func (s clientScheduler) AfterFunc(delay time.Duration, task func()) scheduler.T
 type directClient struct {
 	group       *Group
 	coordinator *coordinator.Coordinator
+	budget      retry.Budget
 	connections [seat.Count]*clientConnection
 	// hasHandshakes makes a connection cost round trips and CPU time, as in a load test. Without it, connecting takes no time.
 	hasHandshakes bool
@@ -52,7 +54,7 @@ type clientConnection struct {
 
 func (g *Group) newDirectClient(hasFallback bool) *directClient {
 	c := &directClient{group: g}
-	c.coordinator = coordinator.NewForClient(coordinator.Config{Scheduler: clientScheduler{g}, Send: c.sendMessage, HasFallback: hasFallback})
+	c.coordinator = coordinator.NewForClient(coordinator.Config{Scheduler: clientScheduler{g}, Send: c.sendMessage, Budget: &c.budget, HasFallback: hasFallback})
 	return c
 }
 

@@ -238,12 +238,16 @@ func (l *load) sendLoadRequest() {
 		l.sendToMembers(request, startedAt, naiveRetryCount, finish)
 		return
 	}
-	call := drawElement(l.run, l.clients).startCall(request)
+	client := drawElement(l.run, l.clients)
+	call := client.startCall(request)
 	call.OnDone = func() {
 		// As in the SDK, the coordinator's Unavailable sends the request to a member.
 		if apierror.GetCode(call.Err) == apierror.Unavailable {
 			l.CountMark("fallback to a member")
-			l.sendToMembers(request, startedAt, 0, finish)
+			l.sendToMembers(request, startedAt, 0, func(err error) {
+				client.budget.EndFallback(err == nil)
+				finish(err)
+			})
 		} else {
 			finish(call.Err)
 		}

@@ -3,6 +3,7 @@ package dialer
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -52,6 +53,8 @@ type link struct {
 	hasDialed chan struct{}
 	// stream is nil while the member is not connected.
 	stream atomic.Pointer[transport.Stream]
+	// isDown applies while stream is nil.
+	isDown atomic.Bool
 }
 
 func (l *link) getAddress() string { return l.pool.config.GetTopology().GetMember(l.node).APIAddress }
@@ -63,6 +66,7 @@ func (l *link) maintainConnection() {
 	for interval := minDialInterval; ctx.Err() == nil; {
 		startTime := time.Now()
 		needsSuccessor, err := l.openConnection()
+		l.recordDial(err)
 		reportDial()
 		switch {
 		case err == nil:
@@ -75,7 +79,20 @@ func (l *link) maintainConnection() {
 		default:
 			interval = maxDialInterval
 		}
-		_ = wait.Sleep(ctx, interval-time.Since(startTime)) // The loop condition checks ctx.
+		// The jitter separates the clients that lost a member at the same time.
+		_ = wait.Sleep(ctx, interval-rand.N(interval/2)-time.Since(startTime)) // The loop condition checks ctx.
+	}
+}
+
+// recordDial leaves isDown as it is after a connection that was closed in the handshake, as both a busy listener and a firewall do.
+func (l *link) recordDial(err error) {
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	switch {
+	case errors.Is(err, errRefused), isUnverified, isOperation && operation.Op == "remote error":
+		l.isDown.Store(false)
+	case err == nil, errors.Is(err, context.DeadlineExceeded), isOperation && operation.Op == "dial":
+		l.isDown.Store(true)
 	}
 }
 

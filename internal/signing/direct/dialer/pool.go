@@ -107,16 +107,21 @@ func (p *Pool) Connect(ctx context.Context) {
 	}
 }
 
-// PrepareSignature reports whether 4 members of a group are connected. The group's second signature
-// starts the dials, because a process that signs once would pay 7 handshakes for nothing.
-func (p *Pool) PrepareSignature(group uint16) (isConnected bool) {
+// PrepareSignature reports whether to call Sign. Otherwise the signers are up, but are not yet connected or refuse the connection.
+// The group's second signature starts the dials, because a process that signs once would pay 7 handshakes for nothing.
+func (p *Pool) PrepareSignature(group uint16) (isDirect bool) {
 	if g := p.getGroup(group); g.isUsed.Swap(true) {
 		g.startDialing()
 	}
-	return p.GetConnectedSeats(group).GetSize() >= seat.Threshold
+	connected := p.GetConnectedSeats(group)
+	if connected.GetSize() >= seat.Threshold {
+		return true
+	}
+	down := p.GetDownSeats(group)
+	return down == seat.Full || connected != 0 && down.GetSize() > seat.Count-seat.Threshold
 }
 
-// Sign coordinates a request, which needs no Signature. Its error is Unavailable if a member should coordinate instead.
+// Sign coordinates a request, which needs no Signature. Its error may be retry.ErrFallback.
 func (p *Pool) Sign(ctx context.Context, request *auth.Request, timeout time.Duration) (*coordinator.Result, error) {
 	return p.getGroup(request.KeyID.Group).coordinator.Sign(ctx, request, timeout)
 }
@@ -130,4 +135,10 @@ func (p *Pool) AnnounceBatch(request *auth.Request, size int) {
 func (p *Pool) GetConnectedSeats(group uint16) seat.Set {
 	links := &p.getGroup(group).links
 	return seat.Full.Filter(func(index seat.Index) bool { return links[index].stream.Load() != nil })
+}
+
+// GetDownSeats returns the members of a group that have not answered since a connection or a dial failed.
+func (p *Pool) GetDownSeats(group uint16) seat.Set {
+	links := &p.getGroup(group).links
+	return seat.Full.Filter(func(index seat.Index) bool { return links[index].isDown.Load() && links[index].stream.Load() == nil })
 }
