@@ -2,7 +2,6 @@ package member
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
@@ -126,15 +125,12 @@ func (m *Member) explainRestartCheck() (waitingFor, remedy string) {
 	default:
 		remedy += "; to sign until then, if this node's disk was not restored, run `dilmun node declare-intact " + m.formatStart() + "`"
 	}
-	var orders []string
-	for _, node := range m.listNodes(silent &^ m.getAbandonedSeats()) {
-		orders = append(orders, fmt.Sprintf("`dilmun node replace %d`", node))
-	}
+	orders := m.formatOrders(silent&^m.getAbandonedSeats(), "replace %d", " and ")
 	switch later := withLaterLog | withLaterShard; {
 	case later != 0:
 		remedy += fmt.Sprintf("; no replacement ends the wait, because the disks of nodes %v show a later state than any answering log", m.listNodes(later))
-	case len(orders) > 0 && silent.GetSize() < seat.Threshold && silent.Filter(m.authority.isPeerAuthorized) == 0:
-		remedy += "; if those machines cannot return, give up what only they hold with " + strings.Join(orders, " and ")
+	case orders != "" && silent.GetSize() < seat.Threshold && silent.Filter(m.authority.isPeerAuthorized) == 0:
+		remedy += "; if those machines cannot return, give up what only they hold with " + orders
 	}
 	return waitingFor, remedy
 }

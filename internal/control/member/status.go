@@ -126,6 +126,15 @@ func (m *Member) listNodes(seats seat.Set) []int {
 	return nodes
 }
 
+// formatOrders returns one command for each seat. format takes the node number.
+func (m *Member) formatOrders(seats seat.Set, format, separator string) string {
+	var orders []string
+	for _, node := range m.listNodes(seats) {
+		orders = append(orders, "`dilmun node "+fmt.Sprintf(format, node)+"`")
+	}
+	return strings.Join(orders, separator)
+}
+
 func formatExpiryRemedy(node int) string {
 	return fmt.Sprintf("run `dilmun node readmit %d` if the machine stayed in safe custody, otherwise run `dilmun node replace %[1]d`", node)
 }
@@ -168,6 +177,8 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers
 	case !m.IsProven():
 		return "the certification of the log's last entries", ""
+	case m.log.IsLeader():
+		return m.explainUnloggedTopology()
 	}
 	return "", ""
 }

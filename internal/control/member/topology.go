@@ -140,3 +140,13 @@ func (m *Member) canSpareReplacedSeats() bool {
 	}
 	return true
 }
+
+// explainUnloggedTopology says why the leader keeps its topology out of the log, if a replace order is the reason.
+func (m *Member) explainUnloggedTopology() (waitingFor, remedy string) {
+	if !m.canSpareReplacedSeats() {
+		replaced := seat.Full.Filter(m.authority.isBeingReplaced)
+		return fmt.Sprintf("%d other members that hold every shard, before it applies the replacement of nodes %v", seat.Threshold, m.listNodes(replaced)),
+			"start or readmit the other members, or give a seat back to its former machine with " + m.formatOrders(replaced, "replace %d --withdraw", " or ")
+	}
+	return "", ""
+}

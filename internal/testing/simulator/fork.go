@@ -122,7 +122,9 @@ func (f *forkRun) followRandomRemedy(index seat.Index) {
 	chosen := drawElement(f.run, printed)
 	if arguments := strings.Fields(chosen[2]); chosen[1] != "replace" {
 		f.followRemedy(index, &status, chosen[1], arguments)
-	} else if target := f.parseSeat(arguments[0]); !f.newMachines.Has(target) && f.hasOtherHolders(target) {
+	} else if target := f.parseSeat(arguments[0]); slices.Contains(arguments, "--withdraw") {
+		f.issueOrder("replace --withdraw", index, func(seat.Index) { f.withdrawReplacement(target) })
+	} else if !f.newMachines.Has(target) && f.hasOtherHolders(target) {
 		f.issueOrder("replace", target, func(seat.Index) { f.formerMachines = append(f.formerMachines, f.ReplaceMachine(target)) })
 		f.formerMachines[len(f.formerMachines)-1].Kill()
 		f.newMachines, f.seats[target].backups = f.newMachines.With(target), nil
@@ -131,6 +133,17 @@ func (f *forkRun) followRandomRemedy(index seat.Index) {
 		f.issueOrder("replace", target, f.AbandonAwaitedLog)
 	}
 	f.PushTopology(seat.Full)
+}
+
+// withdrawReplacement gives the seat back to the last of its former machines.
+func (f *forkRun) withdrawReplacement(target seat.Index) {
+	for i, former := range slices.Backward(f.formerMachines) {
+		if former.Seat == target {
+			f.WithdrawReplacement(former)
+			f.formerMachines, f.newMachines, f.seats[target].backups = slices.Delete(f.formerMachines, i, i+1), f.newMachines.Without(target), nil
+			return
+		}
+	}
 }
 
 // hasOtherHolders follows the check of the command `node replace`.

@@ -3,6 +3,7 @@ package simulator
 import (
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -126,6 +127,8 @@ func (r *run) followRemedy(index seat.Index, status *member.Status, command stri
 		if orders.Adoption != adoption {
 			r.issueOrder(command, index, func(seat.Index) { r.AdoptState(adoption.State, seat.NewSet(index)) })
 		}
+	case slices.Contains(arguments, "--withdraw"):
+		// Only fork.go keeps a former machine.
 	case command == "replace" && r.parseSeat(arguments[0]) != index:
 		r.replaceAwaitedSeats(index)
 	// A node that asks for its own replacement without a loss of data fails to converge.

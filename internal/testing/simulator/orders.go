@@ -51,6 +51,14 @@ func (g *Group) ReplaceMachine(index seat.Index) (previous *Node) {
 	return previous
 }
 
+// WithdrawReplacement signs the order that gives a seat back to its former machine, and starts that in place of the new one.
+func (g *Group) WithdrawReplacement(former *Node) {
+	g.UpdateTopology(func(next *topology.Topology) { next.GetMember(int(former.Seat)).Replacement.IsWithdrawn = true })
+	g.Nodes[former.Seat].Kill()
+	g.Nodes[former.Seat] = former
+	former.Start()
+}
+
 // AbandonAwaitedLog repeats the replace order of a seat, for which a restart check now waits.
 func (g *Group) AbandonAwaitedLog(index seat.Index) {
 	g.UpdateTopology(func(next *topology.Topology) { g.abandonAwaitedLog(next, index) })

@@ -37,3 +37,31 @@ func TestLeaderKeepsTheFourthShareFromBeingReplaced(t *testing.T) {
 	c.Intercept = nil
 	c.requireRecovery()
 }
+
+// Seat 3 has a restored keystore, and looks like the fourth holder until the only informed member returns.
+func TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	restored, informed := c.Nodes[3], c.Nodes[4]
+	earlier := restored.Disk.Clone()
+	killNodes(c.Nodes[:3]...)
+	c.waitForLeader(c.Nodes[3:]...).RefreshKey(c.keyID)
+	c.AdvanceTime(2 * time.Second)
+	killNodes(c.Nodes[:]...)
+	// The restore undoes an acknowledged refresh, which the checker would report.
+	c.DisableChecker()
+	restored.RestoreBlocks(earlier)
+	restored.Reboot()
+	startNodes(c.Nodes[:4]...)
+	c.requireUnproven(restored)
+	former := c.replaceAwaitedMachines(restored, 5, 6)
+	require.True(t, informed.DamageShard(c.keyID.Shard))
+	startNodes(c.Nodes[:]...)
+	c.AdvanceTime(recoveryTimeout)
+	require.Equal(t, member.StateFrozen, restored.GetState())
+	require.Contains(t, c.GetLeader().GetStatus().Remedy, "`dilmun node replace 5 --withdraw`")
+
+	c.WithdrawReplacement(former[0])
+	c.PushTopology(seat.Full)
+	c.waitForState(c.Nodes[6], member.StateCurrent)
+	c.requireSignatureBy(seat.NewSet(0, 4, 5, 6), c.keyID)
+}
