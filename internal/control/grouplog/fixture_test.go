@@ -108,7 +108,6 @@ func newNetwork(t testing.TB, live seat.Set) *network {
 
 func (h *testNode) GetUptime() time.Duration        { return h.network.uptime }
 func (h *testNode) EndsInEarlierFormat(uint64) bool { return false }
-func (h *testNode) HasUnboundHandover([]byte) bool  { return !h.holdsHandover }
 func (h *testNode) GetUnstable() seat.Set           { return 0 }
 func (h *testNode) GetReachable() seat.Set {
 	return h.network.live.Without(h.Seat) | h.network.unresponsive
@@ -195,4 +194,6 @@ func (n *network) certifyEntries(leader *testNode, entries ...[]byte) {
 	}
 }
 
-func (h *testNode) HasForeignReplacement([]byte) bool { return false }
+func (h *testNode) HasForeignOrder(data []byte) bool {
+	return string(data) == "handover" && !h.holdsHandover
+}

@@ -40,11 +40,9 @@ type Host interface {
 	// EndsInEarlierFormat reports whether the uncertified entries through index leave the rules of an
 	// earlier format in effect. This member then signs nothing, so that no leader can go on using those rules.
 	EndsInEarlierFormat(index uint64) bool
-	// HasUnboundHandover reports whether an entry has a handover that could be another cluster's, and that
-	// this member does not hold. It signs no such entry: the rules of the log must accept the stored ones.
-	HasUnboundHandover(data []byte) bool
-	// HasForeignReplacement reports whether an entry has a replace order that was made for another branch of the log.
-	HasForeignReplacement(data []byte) bool
+	// HasForeignOrder reports whether an entry has an order that may have been made for another cluster or another branch of the log.
+	// AdvanceRoster cannot tell. This member signs no such entry, and stores none, because a committed one would end the log.
+	HasForeignOrder(data []byte) bool
 	// GetReachable returns the authorized peers that sent a heartbeat recently.
 	GetReachable() seat.Set
 	// GetUnstable returns the peers that should not lead, because they have just returned and a quorum has not.

@@ -164,7 +164,7 @@ func (l *Log) receiveRaft(from seat.Index, m *RaftMessage) {
 	}
 	switch m.Type {
 	case raftpb.MsgApp:
-		if !areEntriesValid(m.Entries, m.LogTerm, m.Term) {
+		if !l.areEntriesValid(m.Entries, m.LogTerm, m.Term) {
 			return
 		}
 		for i := range m.Entries {
@@ -198,10 +198,10 @@ func (l *Log) receiveRaft(from seat.Index, m *RaftMessage) {
 	l.callRaft(func() error { return l.node.Step(message) })
 }
 
-// areEntriesValid checks the sizes, and that the terms ascend from minTerm to at most maxTerm.
-func areEntriesValid(entries []Entry, minTerm, maxTerm uint64) bool {
+// areEntriesValid checks the sizes and orders, and that the terms ascend from minTerm to at most maxTerm.
+func (l *Log) areEntriesValid(entries []Entry, minTerm, maxTerm uint64) bool {
 	for _, entry := range entries {
-		if entry.Term < max(minTerm, 1) || entry.Term > maxTerm || len(entry.Data) > MaxEntrySize {
+		if entry.Term < max(minTerm, 1) || entry.Term > maxTerm || len(entry.Data) > MaxEntrySize || l.Host.HasForeignOrder(entry.Data) {
 			return false
 		}
 		minTerm = entry.Term

@@ -39,7 +39,7 @@ func (l *Log) StartVoting(tails []Tail) {
 	h := &l.Store.header
 	highestTerm, hasTruncated := h.Term, false
 	for _, tail := range tails {
-		if tail.Term > l.getTermLimit() || !areEntriesValid(tail.Entries, tail.Certified.Term, tail.Term) {
+		if tail.Term > l.getTermLimit() || !l.areEntriesValid(tail.Entries, tail.Certified.Term, tail.Term) {
 			continue
 		}
 		highestTerm = max(highestTerm, tail.Term)

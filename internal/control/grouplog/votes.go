@@ -64,7 +64,7 @@ func (l *Log) castVote() {
 	for l.IsVoting() && l.frontier < l.Store.header.Commit && l.frontierRoster == l.Roster && !l.Host.EndsInEarlierFormat(l.Store.header.Commit) {
 		data := l.Store.GetEntry(l.frontier + 1).Data
 		after := l.Host.AdvanceRoster(l.Roster, data, l.Store.GetAnchor(l.frontier+1).Hash)
-		if after.Authority != l.Roster.Authority && l.Host.HasUnboundHandover(data) || after.Serials != l.Roster.Serials && l.Host.HasForeignReplacement(data) {
+		if after != l.Roster && l.Host.HasForeignOrder(data) {
 			break
 		}
 		l.frontier, l.frontierRoster = l.frontier+1, after

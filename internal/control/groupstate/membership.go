@@ -173,18 +173,6 @@ func (s *State) addReplacements(members *roster.Roster, document []byte) {
 	}
 }
 
-// ListReplacementRosters returns the rosters that the pending replace orders of a valid document name.
-func (s *State) ListReplacementRosters(members *roster.Roster, document []byte) (named []roster.Roster) {
-	if orders, err := s.parseTopology(document, members.Authority); err == nil {
-		for i, member := range orders.Groups[s.Scope.Group].Members {
-			if order := member.Replacement; order.IsPending(members.Serials[i]) && order.Roster.Version > 0 {
-				named = append(named, order.Roster)
-			}
-		}
-	}
-	return named
-}
-
 // applyRoster makes the changes that follow from rotations and replace orders.
 func (s *State) applyRoster(after roster.Roster) {
 	for i := range seat.Full.All() {

@@ -39,17 +39,15 @@ func (h host) EndsInEarlierFormat(index uint64) bool {
 	return false
 }
 
-func (h host) HasUnboundHandover(data []byte) bool {
+func (h host) HasForeignOrder(data []byte) bool {
 	entry, _ := groupstate.DecodeEntry(data) // A malformed entry is empty.
 	return slices.ContainsFunc(entry.Commands, func(command groupstate.Command) bool {
+		if len(command.Topology) == 0 {
+			return false
+		}
 		signed, err := topology.Parse(command.Topology, h.m.config.OperatorKey)
-		return err == nil && signed.CheckHandoverBinding(h.m.topology.Authority) != nil
+		return err == nil && (signed.CheckHandoverBinding(h.m.topology.Authority) != nil || h.m.findForeignReplacements(signed.Topology) != 0)
 	})
-}
-
-func (h host) HasForeignReplacement(data []byte) bool {
-	entry, _ := groupstate.DecodeEntry(data) // A malformed entry is empty.
-	return slices.ContainsFunc(entry.Commands, func(command groupstate.Command) bool { return h.m.hasForeignReplacement(command.Topology) })
 }
 
 func (h host) GetBootIDs() (bootIDs [seat.Count]uint64) {

@@ -3,7 +3,6 @@ package member
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
@@ -102,18 +101,25 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 func (m *Member) canLogTopology() bool {
 	return m.state.GetTopologyVersion() < m.topology.Version &&
 		m.topology.CheckSuccessor(m.state.Authority, m.state.RevokedCredentials) == nil && m.canSpareReplacedSeats() &&
-		!m.hasForeignReplacement(m.topology.Document)
+		m.findForeignReplacements(m.topology.Topology) == 0
 }
 
-// hasForeignReplacement reports whether a replace order names a roster that this log has not had. A thief
-// could replay it to a member that is cut off, and so add a later stolen key to that member's roster.
-func (m *Member) hasForeignReplacement(document []byte) bool {
-	return slices.ContainsFunc(m.state.ListReplacementRosters(&m.log.Roster, document), func(named roster.Roster) bool {
-		// The links before the checkpoint are deleted.
-		if checkpoint := m.topology.Groups[m.config.Group].Checkpoint; checkpoint.Version > named.Version {
-			named = checkpoint
+// findForeignReplacements returns the seats whose pending replace order names a roster that this log has not had.
+// A thief could replay it to a member that is cut off, and so add a later stolen key to that member's roster.
+func (m *Member) findForeignReplacements(orders *topology.Topology) seat.Set {
+	if int(m.config.Group) >= len(orders.Groups) {
+		return 0
+	}
+	return seat.Full.Filter(func(i seat.Index) bool {
+		order := orders.Groups[m.config.Group].Members[i].Replacement
+		if !order.IsPending(m.log.Roster.Serials[i]) || order.Roster.Version == 0 {
+			return false
 		}
-		return !m.log.HasHadRoster(named)
+		// The links before the checkpoint are deleted.
+		if checkpoint := m.topology.Groups[m.config.Group].Checkpoint; checkpoint.Version > order.Roster.Version {
+			order.Roster = checkpoint
+		}
+		return !m.log.HasHadRoster(order.Roster)
 	})
 }
 
@@ -143,6 +149,10 @@ func (m *Member) canSpareReplacedSeats() bool {
 
 // explainUnloggedTopology says why the leader keeps its topology out of the log, if a replace order is the reason.
 func (m *Member) explainUnloggedTopology() (waitingFor, remedy string) {
+	if foreign := m.findForeignReplacements(m.topology.Topology); foreign != 0 {
+		return fmt.Sprintf("new orders for nodes %v, whose replacement names a roster that the log has lost", m.listNodes(foreign)),
+			"repeat " + m.formatOrders(foreign, "replace %d", " and ")
+	}
 	if !m.canSpareReplacedSeats() {
 		replaced := seat.Full.Filter(m.authority.isBeingReplaced)
 		return fmt.Sprintf("%d other members that hold every shard, before it applies the replacement of nodes %v", seat.Threshold, m.listNodes(replaced)),

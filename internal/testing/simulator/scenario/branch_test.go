@@ -13,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
@@ -160,4 +161,42 @@ func TestReplaceOrderOutlastsRotationsAndACheckpoint(t *testing.T) {
 	h.UpdateTopology(func(next *topology.Topology) { next.GetMember(6).Replacement.Roster = named })
 	h.PushTopology(seat.Full)
 	h.WaitUntil(recoveryTimeout, "the replacement", func() bool { return h.GetCertifiedState().Roster.Serials[6] == 1 })
+}
+
+// No member would sign the entry, so the log would end before it if Raft committed it.
+func TestCorruptLeaderCannotHaltTheLogWithAnOrderOfADiscardedBranch(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	// The checker learns entries from honest leaders only.
+	c.DisableChecker()
+	corrupt, honest, present := c.GetLeader(), c.listFollowers(), c.Topology
+	key, status := getMemberKey(corrupt), corrupt.GetStatus()
+	c.UpdateTopology(func(next *topology.Topology) {
+		next.GetMember(6).Replacement = topology.Replacement{Serial: 1, MemberKey: roster.Key{1}, Roster: roster.Roster{Version: status.Roster.Version + 1}}
+	})
+	entries := []grouplog.Entry{{Term: status.Term, Data: groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: c.Topology.Document}})}}
+	c.Topology = present
+	corrupt.Kill()
+	for _, node := range honest {
+		c.ForgeMessage(corrupt, node, key, member.Message{Log: &grouplog.Message{Raft: &grouplog.RaftMessage{
+			Type: raftpb.MsgApp, Term: status.Term, LogTerm: status.Term, Index: status.CertifiedIndex, Entries: entries, Commit: status.CertifiedIndex + 1,
+		}}})
+	}
+	c.waitForLeader(honest...).RefreshKey(c.keyID)
+
+	// The same entry arrives in the answers to a restart check.
+	corrupt.Start()
+	c.WaitForConvergence(recoveryTimeout)
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		if answer := message.RestartAnswer; answer != nil && p.From == corrupt {
+			answer.Tail.Term++
+			answer.Tail.Entries = []grouplog.Entry{{Term: answer.Tail.Term, Data: entries[0].Data}}
+		}
+		return true
+	})
+	for _, node := range c.Nodes {
+		node.Reboot()
+	}
+	startNodes(c.Nodes[:]...)
+	c.waitForLeader(honest...).RefreshKey(c.keyID)
+	require.Zero(t, honest[0].GetStatus().Roster.Serials[6])
 }
