@@ -46,6 +46,8 @@ type Conditions struct {
 	HasAllHeartbeats bool
 	// These describe the member's grouplog.Log.
 	IsVoting, HasCandidate, HasConflicts bool
+	// IsRefused is true while the group refuses this member. A fetch then fails although the peer's claim is true.
+	IsRefused bool
 }
 
 // Fetcher has at most one fetch in flight.
@@ -56,7 +58,7 @@ type Fetcher struct {
 	// failureCounts counts the fetches that did not confirm a peer's certified index.
 	failureCounts                 [seat.Count]int
 	hasCaughtUp, hasReachedQuorum bool
-	// isResuming is true from resumedAt, the end of the last pause, until this member has caught up again.
+	// isResuming is true from resumedAt, the end of the last pause, or from a refusal, until this member has caught up again.
 	isResuming            bool
 	advancedAt, resumedAt time.Duration
 	// lagIndex is the certified index at which this member has been behind since lagSince.
@@ -84,7 +86,7 @@ func (f *Fetcher) HasCaughtUp() bool { return f.hasCaughtUp }
 // they include one of any 4 that have acknowledged an entry. No promise rests on it: each signer checks its own state.
 func (f *Fetcher) MayServe() bool { return f.hasCaughtUp || f.hasReachedQuorum }
 
-// IsUpToDate reports whether this member has caught up since its last start or pause.
+// IsUpToDate reports whether this member has caught up since its last start, pause or refusal.
 func (f *Fetcher) IsUpToDate(now time.Duration) bool {
 	return f.hasCaughtUp && !f.isResuming && now-f.advancedAt <= pauseTimeout
 }
@@ -125,6 +127,9 @@ func (f *Fetcher) Advance(logs Logs, conditions Conditions, now time.Duration) (
 	if f.isFetching && now >= f.fetchDeadline {
 		f.isFetching = false
 		f.failureCounts[f.source]++
+	}
+	if conditions.IsRefused {
+		f.isResuming, f.failureCounts = true, [seat.Count]int{}
 	}
 	ahead, lag := logs.GetPeersAhead(), f.GetLag(logs)
 	if f.hasCaughtUp && now-f.advancedAt > pauseTimeout {

@@ -20,6 +20,7 @@ func (m *Member) advanceCatchUp() {
 	source, isDue := m.fetcher.Advance(logs, catchup.Conditions{
 		HasAllHeartbeats: logs.Reachable == m.peers.seats || now-m.openedAt >= reachableTimeout,
 		IsVoting:         m.log.IsVoting(), HasCandidate: m.log.HasCandidate(), HasConflicts: m.log.GetConflicts() != 0,
+		IsRefused: m.getRefusal() != "",
 	}, now)
 	if isDue {
 		m.sendMessage(source, &Message{FetchAfter: new(logs.OwnIndex)})
