@@ -212,7 +212,8 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 		return nil, err
 	}
 	member := &s.Seats[rejoin.Seat]
-	if member.IsExpired || member.IsFrozen {
+	// Wrong clocks can set IsExpired. The leader and the members that serve the snapshot measure the absence themselves.
+	if member.IsExpired && s.isEntryBefore(3) || member.IsFrozen {
 		return nil, fmt.Errorf("rejoin: seat %d is expired or frozen", rejoin.Seat)
 	}
 	if rejoin.Incarnation != member.Incarnation || rejoin.Nonce == member.RejoinNonce {
@@ -220,7 +221,7 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 	}
 	return func() {
 		member.Incarnation++
-		member.RejoinNonce, member.IsVacant = rejoin.Nonce, false
+		member.RejoinNonce, member.IsVacant, member.IsExpired = rejoin.Nonce, false, false
 		member.SettledIndex, member.BehindIndex, member.MissedEpochs = s.Index, 0, 0
 		s.effects.Rejoined = s.effects.Rejoined.With(rejoin.Seat)
 	}, nil

@@ -173,3 +173,33 @@ func TestResumedMemberDoesNotFlagPeersThatReturnedDuringItsPause(t *testing.T) {
 	require.False(t, isFlagged, c.FormatStatus())
 	c.requireRecovery()
 }
+
+func TestExpiredMemberCannotRejoinAfterItsPeersRestart(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	expired, others := c.Nodes[0], c.Nodes[1:]
+	expired.WipeDataDirectory()
+	c.AdvanceTime(maxAbsence + 5*time.Second)
+	killNodes(others...)
+	startNodes(c.Nodes[:]...)
+	c.requireExpired(expired)
+	c.waitForLeader(others...).Kill()
+	c.requireExpired(expired)
+	require.Zero(t, c.Marks[markRejoin])
+}
+
+// The peer was absent when the member was cut off, and the member is refused the entries that show its return.
+func TestReadmittedMemberFlagsNoPeerThatReturnedDuringItsAbsence(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	followers := c.listFollowers()
+	readmitted, peer := followers[0], followers[1]
+	peer.Kill()
+	c.AdvanceTime(maxAbsence / 4)
+	c.IsolateSeats(getSeats(readmitted))
+	peer.Start()
+	c.AdvanceTime(maxAbsence + 5*time.Second)
+	c.HealPartitions()
+	c.requireExpired(readmitted)
+	c.readmitNodes(readmitted)
+	require.False(t, c.RunUntil(5*time.Second, func() bool { return readmitted.GetStatus().Seats[peer.Seat].State == member.StateExpired }))
+	c.requireRecovery()
+}

@@ -65,3 +65,22 @@ func TestOutageAddsToTheAbsenceOfAMemberThatDeniesIt(t *testing.T) {
 	absent.Start()
 	c.requireExpired(absent)
 }
+
+// The fast clocks expire the absent members in the log, within the limit.
+func TestClocksThatRunFastBarNoRejoin(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	c.DisableChecker()
+	followers := c.listFollowers()
+	fast, absent := followers[:3], followers[3:]
+	c.AdvanceTime(2 * time.Second)
+	killNodes(absent...)
+	for range maxAbsence * 3 / 4 / (100 * time.Millisecond) {
+		for _, node := range fast {
+			node.ClockOffset += 150 * time.Millisecond
+		}
+		c.AdvanceTime(100 * time.Millisecond)
+	}
+	absent[0].WipeDataDirectory()
+	absent[0].Start()
+	c.waitForState(absent[0], member.StateCurrent)
+}
