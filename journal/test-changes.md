@@ -421,3 +421,10 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | `TestAdoptionGivesNoSlotOfALostCreationToASecondRequest` | It finds the survivor's creation by its slot, not by the lost key's ID. | Stricter: the two public keys must differ. |
 | `interpolateKey`, in the tests of P6 and P7 | It adds the key's tweak, which it reads from a node's log. | As strict: 4 shares of one epoch must give the private key, and no other set. |
 | `addWeightedShares`, in the tests `TestMemoryHolds...` | It searches for the tweaked share and its multiples, which the signers now compute. | As strict. The former multiples no longer occur, so the search would have been vacuous. |
+
+## Recovery orders and rejoins
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestExpiredSeatKeepsItsUpdatesUntilAnOrder` | It no longer expects `ApplyEntry` to refuse the rejoin of a seat with the flag `IsExpired`, which 3 fast clocks can set. | The specified behaviour changed. `TestExpiredMemberCannotRejoinAfterItsPeersRestart` requires the refusal of real members. |
+| `RunForkSeed` | Its operator also follows the new remedy `node replace --withdraw`. | The checks are unchanged. Seed 14037 fails without the remedy. |

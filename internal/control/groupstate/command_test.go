@@ -42,7 +42,6 @@ func TestExpiredSeatKeepsItsUpdatesUntilAnOrder(t *testing.T) {
 	require.True(t, f.State.Seats[6].IsExpired)
 	require.Less(t, f.State.GetCompactionIndex(), f.State.Shards[0].RecordIndex)
 	require.NotEmpty(t, f.RequireRecord(f.State.GetSubject(0), quorum).Seals[0].Ciphertexts[6])
-	require.Error(t, f.requireNoEffect(nil, f.buildRejoin(6)))
 
 	tick := f.buildTick(quorum.With(6))
 	report := &tick.Tick[seat.Threshold]
