@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -154,3 +157,17 @@ type systemClock struct{}
 // GetWallTime strips the monotonic reading, so that differences are wall time.
 func (systemClock) GetWallTime() time.Time   { return time.Now().Round(0) }
 func (systemClock) GetUptime() time.Duration { return time.Since(processStartTime) }
+
+// openWitness fails only for a configured directory. Without the default one,
+// as on macOS, every start of the process counts as a reboot.
+func (c Config) openWitness(clusterID string, logger *slog.Logger) (startup.Witness, error) {
+	witness, err := startup.OpenFileWitness(cmp.Or(c.WitnessDirectory, startup.GetDefaultWitnessDirectory()), clusterID, c.Node)
+	switch {
+	case err == nil:
+		return witness, nil
+	case c.WitnessDirectory != "":
+		return nil, fmt.Errorf("cannot use witness_directory: %w", err)
+	}
+	logger.Warn("cannot keep a witness, so each restart waits for the peers as after a reboot; set witness_directory to a directory on tmpfs", "error", err)
+	return &startup.MemoryWitness{}, nil
+}

@@ -1,6 +1,13 @@
 package node
 
-import "golang.org/x/sys/unix"
+import (
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
 
 func disableTracing() error { return unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0) }
 
@@ -21,4 +28,29 @@ func lockMemory() error {
 		return err
 	}
 	return unix.Mlockall(unix.MCL_CURRENT | unix.MCL_FUTURE | unix.MCL_ONFAULT)
+}
+
+// checkMachine refuses a machine on which a reboot erases the node's shares, or hibernation writes them to disk.
+// root holds /proc and /sys.
+func checkMachine(config *Config, root fs.FS) error {
+	for _, directory := range []string{config.KeystoreDirectory, config.DataDirectory} {
+		var status unix.Statfs_t
+		// Opening the directory reports why it is unusable.
+		if unix.Statfs(directory, &status) == nil && slices.Contains([]uint32{unix.TMPFS_MAGIC, unix.RAMFS_MAGIC}, uint32(status.Type)) {
+			return fmt.Errorf("%s is on tmpfs or ramfs, which a reboot erases; move it to a volume with ext4 or XFS before the next reboot", directory)
+		}
+	}
+	// A kernel without one of these files has no hibernation, or no swap for its image.
+	states, _ := fs.ReadFile(root, "sys/power/state")
+	swaps, _ := fs.ReadFile(root, "proc/swaps")
+	if !slices.Contains(strings.Fields(string(states)), "disk") {
+		return nil
+	}
+	for line := range strings.Lines(string(swaps)) {
+		if device, _, _ := strings.Cut(line, " "); strings.HasPrefix(device, "/") && !strings.HasPrefix(device, "/dev/zram") {
+			return fmt.Errorf("this machine can hibernate to %s, which writes the shares to disk although memory is locked; "+
+				"boot with the kernel parameter nohibernate, or run swapoff -a and remove the swap from /etc/fstab", device)
+		}
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -91,17 +92,11 @@ type Log struct {
 
 // Open returns a log. The directory and the file are created at the first write.
 func Open(config Config) *Log {
-	if config.MaxFileMiB == 0 {
-		config.MaxFileMiB = defaultMaxFileMiB
-	}
-	if config.MaxFileCount == 0 {
-		config.MaxFileCount = defaultMaxFileCount
-	}
 	return newLog(&lumberjack.Logger{
 		Filename: filepath.Join(config.Directory, FileName),
-		MaxSize:  config.MaxFileMiB,
+		MaxSize:  cmp.Or(config.MaxFileMiB, defaultMaxFileMiB),
 		// The library reads 0 as no limit.
-		MaxBackups: max(config.MaxFileCount-1, 1),
+		MaxBackups: max(cmp.Or(config.MaxFileCount, defaultMaxFileCount)-1, 1),
 	}, config)
 }
 

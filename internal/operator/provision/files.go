@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/atomicfile"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
 
 // Permissions of the files that this package writes.
@@ -72,4 +75,19 @@ func readJSON(path string, target any) error {
 func hasFile(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
+}
+
+// CreateKeyFile writes a new Ed25519 key in PKCS #8. It replaces a file at path.
+func CreateKeyFile(path string) (roster.Key, error) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return roster.Key{}, err
+	}
+	defer clear(key)
+	text, err := pki.EncodePrivateKey(key)
+	if err != nil {
+		return roster.Key{}, err
+	}
+	defer clear(text)
+	return roster.GetPublicKey(key), writeFile(path, text, secretMode)
 }
