@@ -1,9 +1,10 @@
 import { randomUUID } from "node:crypto";
 import { hex } from "@scure/base";
 import { readBytes } from "./arguments.js";
+import type { Channel } from "./channel.js";
 import { computeSha256 } from "./crypto.js";
 import { checkArgument } from "./errors.js";
-import type { GetIdentityResponse } from "./generated/dilmun/v1/agent_pb.js";
+import { AgentService, type GetIdentityResponse } from "./generated/dilmun/v1/agent_pb.js";
 import type { OwnerSigner } from "./owner.js";
 
 /** Half of the nodes' limit, which allows for a clock error of about 2 minutes either way. */
@@ -26,6 +27,11 @@ export interface AuthorizationOptions {
   requestId?: string;
   ownerSigner?: OwnerSigner;
   newOwnerSigners?: OwnerSigner[];
+}
+
+/** It is never cached, because the agent may restart with another credential. */
+export function fetchIdentity(channel: Channel, signal?: AbortSignal): Promise<GetIdentityResponse> {
+  return channel.callMethod(AgentService.method.getIdentity, {}, { signal });
 }
 
 /** Excludes line breaks, which keeps the statement unambiguous. */

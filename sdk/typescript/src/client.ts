@@ -1,16 +1,24 @@
-import { Agent, type ChangeMethod, MAX_BATCH_SIZE, type SignTask } from "./agent.js";
 import { checkType, readArray, readBytes, readObject, readOptions, readString } from "./arguments.js";
-import { type RequestFields, checkRequestId } from "./authorization.js";
+import {
+  REQUEST_LIFETIME_MS,
+  type RequestFields,
+  authorizeRequest,
+  checkRequestId,
+  fetchIdentity,
+} from "./authorization.js";
 import { Channel } from "./channel.js";
 import { DIGEST_SIZE, type Derivation, validateDerivation } from "./derivation.js";
-import { DilmunError, checkArgument, checkRange, getErrorMessage } from "./errors.js";
+import { DilmunError, checkArgument, checkRange, getErrorMessage, markOutcomeUnknown } from "./errors.js";
+import { AgentService } from "./generated/dilmun/v1/agent_pb.js";
+import { KeyService } from "./generated/dilmun/v1/keys_pb.js";
 import { type Scheme, checkSchemeName, parseKeyId } from "./key-id.js";
-import type { Key } from "./key.js";
+import { Key } from "./key.js";
 import { MAX_DELAY_MS, MIN_DELAY_MS } from "./owner-set.js";
 import type { OwnerSigner, OwnerType } from "./owner.js";
 import { PrivateAgent } from "./private-agent.js";
 import { type Profile, loadProfile, readProfile } from "./profile.js";
 import type { Signature } from "./signature.js";
+import { MAX_BATCH_SIZE, SignSender, type SignTask } from "./signing.js";
 import { SocketAgent } from "./socket-agent.js";
 
 const DEFAULT_TIMEOUT_MS = 1900;
@@ -18,6 +26,13 @@ const DEFAULT_TIMEOUT_MS = 1900;
 const MAX_TIMEOUT_MS = 120_000;
 const MAX_MESSAGE_SIZE = 64 << 10;
 const MAX_PAGE_SIZE = 1024;
+const MAX_CREATE_COUNT = 1_000_000;
+const MAX_GROUP = 0xffff;
+/** The number of keys for whose creation the agent gets REQUEST_LIFETIME_MS. */
+const KEYS_PER_LIFETIME = 16_384;
+
+/** A method that changes one key. Its operation is its name in snake case. */
+type ChangeMethod = Exclude<keyof typeof KeyService.method, "createKeys" | "getKey" | "listKeys" | `sign${string}`>;
 
 export interface ClientOptions {
   /**
@@ -85,10 +100,15 @@ export interface ListOptions extends CallOptions {
  * hedging and failover. That trusts no single server: it verifies every signature against the key ID, and has 4 members confirm every key.
  */
 export class DilmunClient {
-  readonly #agent: Agent;
+  readonly #channel: Channel;
+  readonly #signSender: SignSender;
+  /** Whether getKey returns one member's record while the group has no quorum. */
+  readonly #allowsUnconfirmed: boolean;
 
-  private constructor(agent: Agent) {
-    this.#agent = agent;
+  private constructor(channel: Channel, allowsUnconfirmed: boolean) {
+    this.#channel = channel;
+    this.#signSender = new SignSender(channel);
+    this.#allowsUnconfirmed = allowsUnconfirmed;
   }
 
   /**
@@ -103,7 +123,7 @@ export class DilmunClient {
     await channel.connect().catch((cause: unknown) => {
       throw cause instanceof DilmunError ? cause : channel.wrapFailure(cause);
     });
-    return new DilmunClient(new Agent(channel, true));
+    return new DilmunClient(channel, true);
   }
 
   /**
@@ -113,17 +133,17 @@ export class DilmunClient {
   static async openAgent(socketPath: string, options?: ClientOptions): Promise<DilmunClient> {
     const timeoutMs = readTimeout(options);
     checkArgument(readString("socketPath", socketPath) !== "", "socketPath is empty; pass the agent's --socket");
-    const agent = new Agent(new Channel(new SocketAgent(socketPath), timeoutMs), false);
-    await agent.getIdentity().catch((error: unknown) => {
-      agent.channel.close();
+    const channel = new Channel(new SocketAgent(socketPath), timeoutMs);
+    await fetchIdentity(channel).catch((error: unknown) => {
+      channel.close();
       throw error;
     });
-    return new DilmunClient(agent);
+    return new DilmunClient(channel, false);
   }
 
   /** Ends a private agent, or the connection to another. Calls in flight fail. */
   close(): void {
-    this.#agent.channel.close();
+    this.#channel.close();
   }
 
   /** Creates one key. See createKeys. */
@@ -135,7 +155,10 @@ export class DilmunClient {
   /** Returns the confirmed record of the key that was created with a label, or fails with "key_not_found". */
   async findKey(scheme: Scheme, label: string, options?: { signal?: AbortSignal }): Promise<Key> {
     checkSchemeName(scheme);
-    return this.#agent.findKey(scheme, { label: readOptions({ label }).label, signal: readOptions(options).signal });
+    const { signal } = readOptions(options);
+    const request = { scheme, label: readOptions({ label }).label };
+    const { key } = await this.#channel.callMethod(AgentService.method.findKey, request, { signal });
+    return new Key(key!, true);
   }
 
   /**
@@ -152,7 +175,19 @@ export class DilmunClient {
         `${name} is empty; omit it, or give it a value`,
       );
     }
-    return this.#agent.createKeys(scheme, count, fields);
+    const { requestId, group, owner, ownerType, label, signal } = fields;
+    checkRange("count", count, 1, MAX_CREATE_COUNT);
+    checkRange("group", group ?? 0, 0, MAX_GROUP);
+    checkRequestId(requestId);
+    // Under another credential, the request ID would name other keys.
+    const credentialId = requestId && (await fetchIdentity(this.#channel, signal)).credentialId;
+    const request = { scheme, count, group, owner, ownerType, label, authorization: { credentialId, requestId } };
+    const timeoutMs = REQUEST_LIFETIME_MS * Math.ceil(count / KEYS_PER_LIFETIME);
+    const isIdempotent = (requestId ?? label) !== undefined;
+    const { keys } = await this.#channel
+      .callMethod(KeyService.method.createKeys, request, { timeoutMs, signal, isIdempotent })
+      .catch(markOutcomeUnknown);
+    return keys.map((message) => new Key(message, true));
   }
 
   /**
@@ -161,7 +196,7 @@ export class DilmunClient {
    */
   async sign(keyId: string, message: Uint8Array, options?: SignOptions): Promise<Signature> {
     const task = readSignInput(keyId, message, options);
-    return this.#agent.signMessage(task, task.options.signal);
+    return this.#signSender.signMessage(task, task.options.signal);
   }
 
   /**
@@ -181,7 +216,7 @@ export class DilmunClient {
         throw new DilmunError("invalid_argument", `inputs[${index}]: ${getErrorMessage(cause)}`, { cause });
       }
     });
-    return this.#agent.signBatch(tasks, signal);
+    return this.#signSender.signBatch(tasks, signal);
   }
 
   /**
@@ -190,7 +225,11 @@ export class DilmunClient {
    */
   async getKey(keyId: string, options?: CallOptions): Promise<Key> {
     parseKeyId(keyId);
-    return this.#agent.getKey(keyId, readOptions(options).signal);
+    const { signal } = readOptions(options);
+    const { key, isConfirmed } = this.#allowsUnconfirmed
+      ? await this.#channel.callMethod(AgentService.method.readKey, { keyId }, { signal })
+      : { ...(await this.#channel.callMethod(KeyService.method.getKey, { keyId }, { signal })), isConfirmed: true };
+    return new Key(key!, isConfirmed);
   }
 
   /**
@@ -202,11 +241,12 @@ export class DilmunClient {
     checkRange("pageSize", pageSize, 1, MAX_PAGE_SIZE);
     let group = afterKeyId === undefined ? 0 : parseKeyId(afterKeyId).group;
     do {
-      const { keys, hasMore } = await this.#agent.listKeys({ group, keyId: afterKeyId, count: pageSize }, signal);
-      yield* keys;
-      afterKeyId = hasMore ? keys.at(-1)?.id : undefined;
+      const request = { group, keyId: afterKeyId, count: pageSize };
+      const { keys, hasMore } = await this.#channel.callMethod(KeyService.method.listKeys, request, { signal });
+      yield* keys.map((message) => new Key(message, false));
+      afterKeyId = hasMore ? keys.at(-1)?.keyId : undefined;
       if (!hasMore) group++;
-    } while (afterKeyId !== undefined || group < (await this.#agent.getIdentity(signal)).groupCount);
+    } while (afterKeyId !== undefined || group < (await fetchIdentity(this.#channel, signal)).groupCount);
   }
 
   /** Refreshes the shard of a key with new keys of every live member, and returns when 4 members have stored the new epoch. */
@@ -275,7 +315,14 @@ export class DilmunClient {
   ): Promise<Key> {
     const { ownerSigner, signal } = readOptions(options);
     parseKeyId(keyId);
-    return this.#agent.changeKey(method, { ...fields, keyId }, { ownerSigner, newOwnerSigners }, signal);
+    const identity = await fetchIdentity(this.#channel, signal).catch(markOutcomeUnknown);
+    const operation = method.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
+    const request = await authorizeRequest(identity, operation, { ...fields, keyId }, { ownerSigner, newOwnerSigners });
+    // The agent bounds a change, so the timeout only ends the wait for an agent that has stopped.
+    const { key } = await this.#channel
+      .callMethod(KeyService.method[method], request, { timeoutMs: REQUEST_LIFETIME_MS, signal })
+      .catch(markOutcomeUnknown);
+    return new Key(key!, true);
   }
 }
 

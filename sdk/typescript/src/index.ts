@@ -5,7 +5,6 @@
  * @module
  */
 export type { Addresses, BitcoinPrefix } from "./address.js";
-export { MAX_BATCH_SIZE } from "./agent.js";
 export { DilmunClient } from "./client.js";
 export type {
   CallOptions,
@@ -32,3 +31,4 @@ export {
 } from "./owner.js";
 export { type Profile, type Seed, loadProfile } from "./profile.js";
 export { type Signature, encodeDer } from "./signature.js";
+export { MAX_BATCH_SIZE } from "./signing.js";

@@ -1,38 +1,17 @@
-import { type AuthorizationOptions, REQUEST_LIFETIME_MS, type RequestFields } from "./authorization.js";
-import { authorizeRequest, checkRequestId } from "./authorization.js";
+import { type AuthorizationOptions, type RequestFields, authorizeRequest, fetchIdentity } from "./authorization.js";
 import type { Channel } from "./channel.js";
-import type { CreateOptions } from "./client.js";
-import { checkRange, decodeErrorDetail, markOutcomeUnknown } from "./errors.js";
-import { AgentService } from "./generated/dilmun/v1/agent_pb.js";
+import { decodeErrorDetail } from "./errors.js";
 import { KeyService, type SignResponse, type SignResult } from "./generated/dilmun/v1/keys_pb.js";
 import type { Scheme } from "./key-id.js";
-import { Key } from "./key.js";
 import { type Signature, decodeSignature } from "./signature.js";
 
 /** The largest number of inputs of signBatch. */
 export const MAX_BATCH_SIZE = 256;
-const MAX_CREATE_COUNT = 1_000_000;
-const MAX_GROUP = 0xffff;
 /** The agent's limit on a request, and what one input of a batch needs beside its message. */
 const MAX_REQUEST_SIZE = 4 << 20;
 const INPUT_OVERHEAD = 4 << 10;
 /** The least number of a batch's inputs that the agent signs at a time. */
 const MIN_BATCH_WINDOW = 32;
-/** The number of keys for whose creation the agent gets REQUEST_LIFETIME_MS. */
-const KEYS_PER_LIFETIME = 16_384;
-
-/** The operation of each method that changes one key. */
-const CHANGE_OPERATIONS = {
-  refreshKey: "refresh_key",
-  disableKey: "disable_key",
-  enableKey: "enable_key",
-  scheduleDeletion: "schedule_deletion",
-  cancelDeletion: "cancel_deletion",
-  setOwner: "set_owner",
-  startRecovery: "start_recovery",
-  cancelRecovery: "cancel_recovery",
-};
-export type ChangeMethod = keyof typeof CHANGE_OPERATIONS;
 
 /** The validated arguments of one signature. */
 export interface SignTask {
@@ -43,65 +22,12 @@ export interface SignTask {
 
 type SignRequest = SignTask["fields"] & { authorization?: { requestId: string } };
 
-/** Carries out the calls of a DilmunClient. It trusts the agent, which holds the credential, verifies signatures and confirms keys. */
-export class Agent {
+/** Sends signing requests to the agent, alone or in batches. */
+export class SignSender {
   /** The ECDSA requests of this turn of the event loop. */
   #burst?: { requests: SignRequest[]; ended: Promise<void>; responses?: Map<SignRequest, Promise<SignResponse>> };
 
-  /** @param allowsUnconfirmed Whether getKey returns one member's record while the group has no quorum. */
-  constructor(
-    readonly channel: Channel,
-    private readonly allowsUnconfirmed: boolean,
-  ) {}
-
-  /** It is never cached, because the agent may restart with another credential. */
-  getIdentity(signal?: AbortSignal) {
-    return this.channel.callMethod(AgentService.method.getIdentity, {}, { signal });
-  }
-
-  async createKeys(scheme: Scheme, count: number, options: CreateOptions): Promise<Key[]> {
-    const { requestId, group, owner, ownerType, label, signal } = options;
-    checkRange("count", count, 1, MAX_CREATE_COUNT);
-    checkRange("group", group ?? 0, 0, MAX_GROUP);
-    checkRequestId(requestId);
-    // Under another credential, the request ID would name other keys.
-    const credentialId = requestId && (await this.getIdentity(signal)).credentialId;
-    const request = { scheme, count, group, owner, ownerType, label, authorization: { credentialId, requestId } };
-    const timeoutMs = REQUEST_LIFETIME_MS * Math.ceil(count / KEYS_PER_LIFETIME);
-    const isIdempotent = (requestId ?? label) !== undefined;
-    const { keys } = await this.channel
-      .callMethod(KeyService.method.createKeys, request, { timeoutMs, signal, isIdempotent })
-      .catch(markOutcomeUnknown);
-    return keys.map((message) => new Key(message, true));
-  }
-
-  async findKey(scheme: Scheme, { label, signal }: Pick<CreateOptions, "label" | "signal">): Promise<Key> {
-    const { key } = await this.channel.callMethod(AgentService.method.findKey, { scheme, label }, { signal });
-    return new Key(key!, true);
-  }
-
-  async getKey(keyId: string, signal?: AbortSignal): Promise<Key> {
-    const { key, isConfirmed } = this.allowsUnconfirmed
-      ? await this.channel.callMethod(AgentService.method.readKey, { keyId }, { signal })
-      : { ...(await this.channel.callMethod(KeyService.method.getKey, { keyId }, { signal })), isConfirmed: true };
-    return new Key(key!, isConfirmed);
-  }
-
-  /** Returns up to count keys of a group, after keyId. */
-  async listKeys(fields: { group: number; keyId?: string; count: number }, signal?: AbortSignal) {
-    const { keys, hasMore } = await this.channel.callMethod(KeyService.method.listKeys, fields, { signal });
-    return { keys: keys.map((message) => new Key(message, false)), hasMore };
-  }
-
-  /** The agent bounds a change, so the timeout only ends the wait for an agent that has stopped. */
-  async changeKey(method: ChangeMethod, fields: RequestFields, options: AuthorizationOptions, signal?: AbortSignal) {
-    const identity = await this.getIdentity(signal).catch(markOutcomeUnknown);
-    const request = await authorizeRequest(identity, CHANGE_OPERATIONS[method], fields, options);
-    const { key } = await this.channel
-      .callMethod(KeyService.method[method], request, { timeoutMs: REQUEST_LIFETIME_MS, signal })
-      .catch(markOutcomeUnknown);
-    return new Key(key!, true);
-  }
+  constructor(private readonly channel: Channel) {}
 
   async signMessage(task: SignTask, signal?: AbortSignal): Promise<Signature> {
     const request = await this.#buildSignRequest(task, signal);
@@ -155,7 +81,8 @@ export class Agent {
   }
 
   async #buildSignRequest({ fields, options }: SignTask, signal?: AbortSignal): Promise<SignRequest> {
-    if (options.ownerSigner) return authorizeRequest(await this.getIdentity(signal), "sign", fields, options);
+    if (options.ownerSigner)
+      return authorizeRequest(await fetchIdentity(this.channel, signal), "sign", fields, options);
     return { ...fields, authorization: options.requestId ? { requestId: options.requestId } : undefined };
   }
 }
