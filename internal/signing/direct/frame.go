@@ -30,6 +30,8 @@ const (
 
 	// HandshakeTimeout bounds the set-up of a client's connection to the API port, on both sides.
 	HandshakeTimeout = 3 * time.Second
+	// MaxSilence is the time without a received byte after which such a connection may be dead.
+	MaxSilence = 10 * time.Second
 )
 
 // A frame's first byte is controlMarker, or else the version of a signing message.

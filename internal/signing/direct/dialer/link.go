@@ -16,28 +16,28 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/direct"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
 	maxClientUnsentSize = 4 << 20
-	// pingInterval is the silence after which the client sends a ping, which gets a status.
-	pingInterval = time.Second
+	// Each ping gets a status, and keeps the node from closing an idle connection.
+	pingInterval = 2 * time.Second
 	// maxSilentPingCount is the number of unanswered pings after which a connection is dead.
 	// The kernel of a paused member still acknowledges them, so it resumes without a handshake for each
 	// of its clients. A lost machine or path ends the connection after direct.HandshakeTimeout.
-	maxSilentPingCount = 30
-	// maxSkippedPingCount bounds the time for which a busy connection gets no status.
-	maxSkippedPingCount = 4
+	maxSilentPingCount = 15
 
 	// Dials are at least minDialInterval apart, and back off while they fail: at once, if the budget is spent.
 	minDialInterval = 50 * time.Millisecond
-	maxDialInterval = 500 * time.Millisecond
+	maxDialInterval = admission.RetryAfter
 	// maxRefusedDialInterval applies to a node that answers, because each refusal costs it a handshake.
-	maxRefusedDialInterval = 10 * time.Second
+	maxRefusedDialInterval = policy.MaxFailurePeriod
 )
 
 var errRefused = errors.New("the node refused the connection")
@@ -176,7 +176,7 @@ func (l *link) sendPings(ctx context.Context, stream *transport.Stream, address 
 	// The random phase spreads the pings of connections that were opened together.
 	timer := time.NewTimer(rand.N(pingInterval))
 	defer timer.Stop()
-	for silentCount, skippedCount := 0, 0; silentCount < maxSilentPingCount; timer.Reset(pingInterval) {
+	for silentCount := 0; silentCount < maxSilentPingCount; timer.Reset(pingInterval) {
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
@@ -188,9 +188,6 @@ func (l *link) sendPings(ctx context.Context, stream *transport.Stream, address 
 		if l.getAddress() != address {
 			requestRenewal()
 		}
-		if skippedCount++; silentCount > 0 || skippedCount > maxSkippedPingCount {
-			skippedCount = 0
-			stream.Send(direct.PingFrame)
-		}
+		stream.Send(direct.PingFrame)
 	}
 }

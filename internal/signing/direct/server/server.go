@@ -34,7 +34,7 @@ const (
 	renewalGap     = 20 * time.Millisecond
 	maxRenewalTime = 10 * time.Second
 	// checkInterval is the silence after which a connection is closed.
-	checkInterval = 10 * time.Second
+	checkInterval = direct.MaxSilence
 )
 
 // Config holds everything that a Server uses.
