@@ -88,8 +88,6 @@ type session struct {
 	direct        *dialer.Pool
 	topology      atomic.Pointer[topology.Signed]
 	adoptionMutex sync.Mutex
-	follower      *routing.TopologyFollower
-	rosters       *routing.RosterFollower
 }
 
 // New returns a client for the cluster in profile. It uses the network only if
@@ -111,15 +109,10 @@ func New(ctx context.Context, profile *Profile, options Options) (*Client, error
 		return nil, fmt.Errorf("credential_key_file in the profile: %w", err)
 	}
 	c.roots, roots.OnUnknownAuthority = roots, c.fetchAuthorities
-	c.follower = routing.NewTopologyFollower(c.getTopologyVersion, c.adoptTopology)
-	c.router = routing.NewRouter(routing.Config{
-		Roots: roots, Dialer: options.Dialer, Protocol: options.Protocol,
-		GetTopology: c.topology.Load, OnTopologyVersion: c.follower.ObserveVersion,
-	})
-	c.rosters = routing.NewRosterFollower(c.router, c.follower)
+	c.router = routing.NewRouter(routing.Config{Roots: roots, Dialer: options.Dialer, Protocol: options.Protocol, GetTopology: c.topology.Load, AdoptTopology: c.adoptTopology})
 	c.direct = dialer.NewPool(dialer.Config{
 		GetBudget: c.router.GetBudget, Roots: roots, Dialer: options.Dialer, CredentialID: c.credentialID, CredentialKey: c.credentialKey, GetTopology: c.topology.Load,
-		OnTopologyVersion: func(node int, version uint64) { c.follower.ObserveVersion(c.router.GetNode(node), version) },
+		OnTopologyVersion: func(node int, version uint64) { c.router.ObserveVersion(c.router.GetNode(node), version) },
 	})
 	if err := c.loadTopology(ctx, profile); err != nil {
 		c.Close()

@@ -45,7 +45,7 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 	}
 	var tally routing.Tally[keyReport]
 	if c.onlyNode == nil {
-		tally.RequireAgreement(c.rosters, &call)
+		tally.RequireAgreement(c.router, &call)
 	}
 	last, err := runCall(ctx, c, request, call)
 	if err != nil {

@@ -22,7 +22,7 @@ func (c *Client) FetchRoster(ctx context.Context, group int) (Roster, error) {
 	_, err := routing.Run(ctx, c.router, routing.Call[Roster]{
 		Group: uint16(group), IsWrite: true, QuorumTimeout: c.options.Timeout,
 		Send: func(ctx context.Context, node *routing.Node) (Roster, error) {
-			return c.rosters.FollowRoster(ctx, node, math.MaxUint64)
+			return c.router.FollowRoster(ctx, node, math.MaxUint64)
 		},
 		Collect: func(node *routing.Node, _ Roster) int {
 			answered = answered.With(node.GetSeat())
@@ -32,5 +32,5 @@ func (c *Client) FetchRoster(ctx context.Context, group int) (Roster, error) {
 	if err != nil {
 		return Roster{}, err
 	}
-	return c.rosters.GetRoster(uint16(group)), nil
+	return c.router.GetRoster(uint16(group)), nil
 }

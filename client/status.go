@@ -151,9 +151,9 @@ func (c *Client) GetStatus(ctx context.Context) (*FleetStatus, error) {
 		} else if apierror.GetCode(status.Err) != apierror.Unavailable {
 			refusal = status.Err
 		}
-		if status.TopologyVersion > c.getTopologyVersion() {
+		if status.TopologyVersion > c.topology.Load().Version {
 			// If the node does not supply its topology, the known one stays in use.
-			_ = c.follower.PollTopology(ctx, []*routing.Node{c.router.GetNode(status.Node)}, c.options.Timeout)
+			_ = c.router.PollTopology(ctx, []*routing.Node{c.router.GetNode(status.Node)}, c.options.Timeout)
 		}
 	}
 	if !hasAnswer && refusal != nil {

@@ -56,13 +56,6 @@ func (c *Client) loadTopology(ctx context.Context, profile *Profile) (err error)
 	return err
 }
 
-func (c *Client) getTopologyVersion() uint64 {
-	if current := c.topology.Load(); current != nil {
-		return current.Version
-	}
-	return 0
-}
-
 func (c *Client) adoptTopology(_ context.Context, document []byte) error {
 	return c.replaceTopology(document, c.options.OnTopology)
 }
@@ -98,7 +91,7 @@ func (c *Client) replaceTopology(document []byte, onChange func(document []byte)
 
 // fetchAuthorities asks a node whose certificate has an unknown CA for the topology that names that CA.
 func (c *Client) fetchAuthorities(number int) {
-	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, Dialer: c.options.Dialer, GetTopology: c.topology.Load})
+	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, Dialer: c.options.Dialer, GetTopology: c.topology.Load, AdoptTopology: c.adoptTopology})
 	defer router.Close()
 	var nodes []*routing.Node
 	for _, seed := range c.seeds {
@@ -110,7 +103,7 @@ func (c *Client) fetchAuthorities(number int) {
 		nodes = append(nodes, router.GetNode(number))
 	}
 	// After a failure, the handshake fails with its own error.
-	_ = c.follower.PollTopology(context.Background(), nodes, c.options.Timeout)
+	_ = router.PollTopology(context.Background(), nodes, c.options.Timeout)
 }
 
 // listTopologySources returns the seeds and a random sample of the known nodes.
@@ -134,7 +127,7 @@ func (c *Client) pollAfterError(err error, group uint16) {
 	if apierror.GetCode(err) != apierror.NoQuorum || c.direct.GetConnectedSeats(group) != 0 {
 		return
 	}
-	c.follower.StartPoll(func() []*routing.Node {
+	c.router.StartPoll(func() []*routing.Node {
 		nodes := c.listTopologySources()
 		for index := range c.direct.GetDownSeats(group).All() {
 			down := c.router.GetNode(topology.GetNodeNumber(group, index))
@@ -163,7 +156,7 @@ func (c *Client) checkGroup(ctx context.Context, group int) error {
 // FetchTopology asks several nodes, and returns the newest topology that they
 // or the client have. It needs no quorum.
 func (c *Client) FetchTopology(ctx context.Context) (Topology, error) {
-	if err := c.follower.PollTopology(ctx, c.listTopologySources(), c.options.Timeout); err != nil {
+	if err := c.router.PollTopology(ctx, c.listTopologySources(), c.options.Timeout); err != nil {
 		return Topology{}, err
 	}
 	current := c.topology.Load()

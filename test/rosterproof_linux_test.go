@@ -72,10 +72,9 @@ func TestFourRestartedMembersProveTheRosterWithoutLinks(t *testing.T) {
 	defer router.Close()
 	node := router.GetNode(0)
 	node.Cluster = linklessCluster{node.Cluster}
-	follower := routing.NewRosterFollower(router, routing.NewTopologyFollower(func() uint64 { return signed.Version }, nil))
 	c.waitUntil(func() error {
-		_, err := follower.FollowRoster(c.ctx, node, expected.Version)
+		_, err := router.FollowRoster(c.ctx, node, expected.Version)
 		return err
 	})
-	require.Equal(t, expected, follower.GetRoster(0))
+	require.Equal(t, expected, router.GetRoster(0))
 }

@@ -21,7 +21,7 @@ import (
 const (
 	connectTimeout = direct.HandshakeTimeout
 	// A connection that is silent for pingInterval, and then for as long as a new one may take, is closed.
-	pingInterval = 10 * time.Second
+	pingInterval = direct.MaxSilence
 	// maxConnectionCount bounds the parallel handshakes of a burst of requests.
 	// One HTTP/2 connection carries them all afterwards.
 	maxConnectionCount = 2
@@ -97,10 +97,8 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, cmp.Or(router.CheckOpen(), err)
 	}
-	if notify := router.config.OnTopologyVersion; notify != nil {
-		if version, err := strconv.ParseUint(response.Header.Get(apiwire.TopologyVersionHeader), 10, 64); err == nil {
-			notify(c.node, version)
-		}
+	if version, err := strconv.ParseUint(response.Header.Get(apiwire.TopologyVersionHeader), 10, 64); err == nil {
+		router.ObserveVersion(c.node, version)
 	}
 	return response, nil
 }

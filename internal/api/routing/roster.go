@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
-
-	"golang.org/x/sync/singleflight"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -16,58 +13,43 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// RosterFollower holds the newest verified roster of each group. It is safe for concurrent use.
-type RosterFollower struct {
-	router     *Router
-	topologies *TopologyFollower
-	proofs     singleflight.Group
-
-	mutex   sync.Mutex
-	rosters map[uint16]roster.Roster
-}
-
-// NewRosterFollower returns a follower that starts at the checkpoints in the router's topology.
-func NewRosterFollower(router *Router, topologies *TopologyFollower) *RosterFollower {
-	return &RosterFollower{router: router, topologies: topologies, rosters: map[uint16]roster.Roster{}}
-}
-
 // mergeRoster records a verified candidate, and returns the newest of it, the
 // cached roster and the topology's checkpoint.
-func (f *RosterFollower) mergeRoster(group uint16, candidate roster.Roster) roster.Roster {
-	checkpoint := f.router.config.GetTopology().Groups[group].Checkpoint
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if candidate.Version > f.rosters[group].Version {
-		f.rosters[group] = candidate
+func (r *Router) mergeRoster(group uint16, candidate roster.Roster) roster.Roster {
+	checkpoint, state := r.config.GetTopology().Groups[group].Checkpoint, r.getGroup(group)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if candidate.Version > state.roster.Version {
+		state.roster = candidate
 	}
-	if checkpoint.Version >= f.rosters[group].Version {
+	if checkpoint.Version >= state.roster.Version {
 		return checkpoint
 	}
-	return f.rosters[group]
+	return state.roster
 }
 
 // GetRoster returns the newest known roster of a group in the topology.
-func (f *RosterFollower) GetRoster(group uint16) roster.Roster {
-	return f.mergeRoster(group, roster.Roster{})
+func (r *Router) GetRoster(group uint16) roster.Roster {
+	return r.mergeRoster(group, roster.Roster{})
 }
 
 // FollowRoster verifies the node's roster links until minVersion is known or
 // the node has no more, and returns the newest known roster of its group.
-func (f *RosterFollower) FollowRoster(ctx context.Context, node *Node, minVersion uint64) (roster.Roster, error) {
+func (r *Router) FollowRoster(ctx context.Context, node *Node, minVersion uint64) (roster.Roster, error) {
 	group, _ := topology.LocateNode(node.Number)
-	known := f.GetRoster(group)
+	known := r.GetRoster(group)
 	for known.Version < minVersion {
 		// A caller that asks for all links, such as for a checkpoint, gets no proof instead.
 		if minVersion != math.MaxUint64 {
-			if known = f.skipLinks(ctx, group, minVersion); known.Version >= minVersion {
+			if known = r.skipLinks(ctx, group, minVersion); known.Version >= minVersion {
 				break
 			}
 		}
 		response, err := node.Cluster.ListRosterLinks(ctx, &dilmunv1.ListRosterLinksRequest{AfterVersion: known.Version})
 		if err != nil {
 			// A node drops the links before its checkpoint, which is in its topology.
-			if f.topologies.PollTopology(ctx, []*Node{node}, connectTimeout) == nil && f.GetRoster(group).Version > known.Version {
-				known = f.GetRoster(group)
+			if r.PollTopology(ctx, []*Node{node}, connectTimeout) == nil && r.GetRoster(group).Version > known.Version {
+				known = r.GetRoster(group)
 				continue
 			}
 			return roster.Roster{}, fmt.Errorf("cannot fetch roster links: %v", err) //nolint:errorlint // The code must not pass for the request's.
@@ -81,11 +63,11 @@ func (f *RosterFollower) FollowRoster(ctx context.Context, node *Node, minVersio
 				return roster.Roster{}, fmt.Errorf("malformed roster link: %w", err)
 			}
 		}
-		next, err := known.FollowChain(roster.Scope{ClusterID: f.router.config.GetTopology().ClusterID, Group: group}, links)
+		next, err := known.FollowChain(roster.Scope{ClusterID: r.config.GetTopology().ClusterID, Group: group}, links)
 		if err != nil {
 			return roster.Roster{}, fmt.Errorf("invalid roster chain: %w", err)
 		}
-		known = f.mergeRoster(group, next)
+		known = r.mergeRoster(group, next)
 	}
 	return known, nil
 }
@@ -108,17 +90,17 @@ type Tally[Answer any] struct {
 
 // RequireAgreement makes call verify each vote, and succeed once 4 members agree. At most 3 are corrupt, so that answer is
 // the group's. Only the keys of one roster count: member keys that were stolen at different times must not add up to a quorum.
-func (t *Tally[Answer]) RequireAgreement(f *RosterFollower, call *Call[Vote[Answer]]) {
+func (t *Tally[Answer]) RequireAgreement(r *Router, call *Call[Vote[Answer]]) {
 	send := call.Send
 	call.Send = func(ctx context.Context, node *Node) (Vote[Answer], error) {
 		vote, err := send(ctx, node)
 		if err == nil {
-			vote.attestedBy, err = f.VerifyAttestation(ctx, node, vote.Digest, vote.Attestation)
+			vote.attestedBy, err = r.VerifyAttestation(ctx, node, vote.Digest, vote.Attestation)
 		}
 		return vote, err
 	}
 	call.Collect = func(node *Node, vote Vote[Answer]) (missingCount int) {
-		keys := f.GetRoster(call.Group).Keys
+		keys := r.GetRoster(call.Group).Keys
 		t.Votes[node.GetSeat()], t.Agreeing = vote, 0
 		attested := seat.Full.Filter(func(i seat.Index) bool { return keys[i] != roster.Key{} && t.Votes[i].attestedBy == keys[i] })
 		for candidate := range attested.All() {
@@ -132,11 +114,11 @@ func (t *Tally[Answer]) RequireAgreement(f *RosterFollower, call *Call[Vote[Answ
 
 // VerifyAttestation returns the node's member key if that has signed digest. The result is zero if
 // attestation is nil, or if the node's key has been replaced since.
-func (f *RosterFollower) VerifyAttestation(ctx context.Context, node *Node, digest [32]byte, attestation *dilmunv1.Attestation) (attestedBy roster.Key, err error) {
+func (r *Router) VerifyAttestation(ctx context.Context, node *Node, digest [32]byte, attestation *dilmunv1.Attestation) (attestedBy roster.Key, err error) {
 	if attestation == nil {
 		return attestedBy, nil
 	}
-	current, err := f.FollowRoster(ctx, node, attestation.GetRosterVersion())
+	current, err := r.FollowRoster(ctx, node, attestation.GetRosterVersion())
 	if key := current.Keys[node.GetSeat()]; err == nil && key.Verify(digest, attestation.GetSignature()) {
 		attestedBy = key
 	} else if err == nil && attestation.GetRosterVersion() >= current.Version {

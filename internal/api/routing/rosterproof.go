@@ -21,18 +21,18 @@ const (
 
 // skipLinks advances the group's roster by a proof if many links precede minVersion,
 // and returns the newest known roster. Concurrent calls share one proof.
-func (f *RosterFollower) skipLinks(ctx context.Context, group uint16, minVersion uint64) roster.Roster {
-	if known := f.GetRoster(group); known.Version+maxFollowedLinkCount < minVersion {
+func (r *Router) skipLinks(ctx context.Context, group uint16, minVersion uint64) roster.Roster {
+	if known := r.GetRoster(group); known.Version+maxFollowedLinkCount < minVersion {
 		select {
-		case <-f.proofs.DoChan(strconv.Itoa(int(group)), func() (any, error) { return f.mergeRoster(group, f.fetchProvenRoster(group, known)), nil }):
+		case <-r.proofs.DoChan(strconv.Itoa(int(group)), func() (any, error) { return r.mergeRoster(group, r.fetchProvenRoster(group, known)), nil }):
 		case <-ctx.Done():
 		}
 	}
-	return f.GetRoster(group)
+	return r.GetRoster(group)
 }
 
 // fetchProvenRoster returns the roster that 4 members prove, or else trusted.
-func (f *RosterFollower) fetchProvenRoster(group uint16, trusted roster.Roster) roster.Roster {
+func (r *Router) fetchProvenRoster(group uint16, trusted roster.Roster) roster.Roster {
 	ctx, cancel := context.WithTimeout(context.Background(), rosterProofTimeout)
 	defer cancel()
 	type answer struct {
@@ -40,14 +40,14 @@ func (f *RosterFollower) fetchProvenRoster(group uint16, trusted roster.Roster) 
 		data  []byte
 	}
 	answers := make(chan answer, seat.Count)
-	for _, node := range f.router.ListMembers(group, 0) {
+	for _, node := range r.ListMembers(group, 0) {
 		go func() {
 			// An error gives no data, which does not decode.
 			response, _ := node.Cluster.ProveRoster(ctx, &dilmunv1.ProveRosterRequest{MemberKey: trusted.Keys[node.GetSeat()][:]})
 			answers <- answer{node.GetSeat(), response.GetPart()}
 		}()
 	}
-	verifier := rosterproof.Verifier{Scope: roster.Scope{ClusterID: f.router.config.GetTopology().ClusterID, Group: group}, Trusted: trusted}
+	verifier := rosterproof.Verifier{Scope: roster.Scope{ClusterID: r.config.GetTopology().ClusterID, Group: group}, Trusted: trusted}
 	for answerCount, failureCount := 0, 0; answerCount < seat.Count && seat.Count-failureCount >= seat.Threshold; answerCount++ {
 		next, part := <-answers, &rosterproof.Part{}
 		if codec.Unmarshal(next.data, part) != nil {

@@ -1,6 +1,6 @@
 // Package routing sends API requests to the members of a group. It keeps the
-// connections, and fails over from members that fail or are late. The SDK uses it
-// for all but direct signatures, and a node to forward a request.
+// connections, follows the topology and the rosters, and fails over from members that fail or are late.
+// The SDK uses it for all but direct signatures, and a node to forward a request.
 package routing
 
 import (
@@ -10,7 +10,11 @@ import (
 	"net"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
@@ -33,11 +37,10 @@ type Config struct {
 	// Dialer may be nil.
 	Dialer   *net.Dialer
 	Protocol Protocol
-	// GetTopology returns the newest topology without blocking.
+	// GetTopology returns the newest topology without blocking. Only PollTopology allows it to be nil.
 	GetTopology func() *topology.Signed
-	// OnTopologyVersion receives the unverified version in each response. It
-	// may be nil, and must not block.
-	OnTopologyVersion func(node *Node, version uint64)
+	// AdoptTopology must verify the document, which a node claims to be newer. Without it, the Router fetches none.
+	AdoptTopology func(ctx context.Context, document []byte) error
 }
 
 // Router is safe for concurrent use.
@@ -50,8 +53,19 @@ type Router struct {
 	// nodes maps an endpoint to its *Node. It grows only with the addresses that the operator
 	// has signed. A node closes the connection to its former address when that is idle.
 	nodes sync.Map
-	// budgets maps a group to its *retry.Budget, so that the outage of one costs no other its failovers.
-	budgets sync.Map
+	// groups maps a group's number to its *groupState.
+	groups sync.Map
+	// backgroundPolls bounds the fetches that a node can cause by claiming a topology version that it does not have.
+	backgroundPolls rate.Sometimes
+	proofs          singleflight.Group
+}
+
+type groupState struct {
+	// Each group has its own budget, so that the outage of one costs no other its failovers.
+	budget retry.Budget
+	// mutex guards roster, the newest that the Router has verified.
+	mutex  sync.Mutex
+	roster roster.Roster
 }
 
 type endpoint struct {
@@ -61,19 +75,21 @@ type endpoint struct {
 
 // NewRouter returns a router that connects to each node on first use.
 func NewRouter(config Config) *Router {
-	r := &Router{config: config}
+	r := &Router{config: config, backgroundPolls: rate.Sometimes{Interval: failoverDelay}}
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
 	return r
 }
 
-// GetBudget returns the budget for all extra attempts of the client on a group.
-func (r *Router) GetBudget(group uint16) *retry.Budget {
-	budget, isKnown := r.budgets.Load(group)
+func (r *Router) getGroup(group uint16) *groupState {
+	state, isKnown := r.groups.Load(group)
 	if !isKnown {
-		budget, _ = r.budgets.LoadOrStore(group, new(retry.Budget))
+		state, _ = r.groups.LoadOrStore(group, new(groupState))
 	}
-	return budget.(*retry.Budget)
+	return state.(*groupState)
 }
+
+// GetBudget returns the budget for all extra attempts of the client on a group.
+func (r *Router) GetBudget(group uint16) *retry.Budget { return &r.getGroup(group).budget }
 
 // GetNode returns the node with the given number, which must be in the topology.
 func (r *Router) GetNode(number int) *Node {

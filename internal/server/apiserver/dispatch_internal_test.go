@@ -73,7 +73,7 @@ func TestCredentialWaitCountsAgainstTheSignTimeout(t *testing.T) {
 				server := New(Config{Backend: test.backend, Ring: ring, Dialer: silentDialer, Logger: slog.New(slog.DiscardHandler)})
 				request := &auth.Request{Operation: auth.Sign, KeyID: test.keyID, RequestID: "request", ExpiresAtMS: start.Add(time.Minute).UnixMilli()}
 				request.Sign("", "new", newCredentialKey)
-				_, err := keyService{server}.Sign(t.Context(), &dilmunv1.SignRequest{Authorization: apiwire.EncodeAuthorization(request), KeyId: test.keyID.String()})
+				_, err := keyService{Server: server}.Sign(t.Context(), &dilmunv1.SignRequest{Authorization: apiwire.EncodeAuthorization(request), KeyId: test.keyID.String()})
 				require.Less(t, time.Since(start), routing.DefaultQuorumTimeout)
 				require.Equal(t, test.code, apiwire.DecodeError(err).Code, "error: %v", err)
 			})

@@ -17,7 +17,10 @@ import (
 const attestTimeout = time.Second
 
 // keyService implements dilmunv1connect.KeyServiceHandler.
-type keyService struct{ *Server }
+type keyService struct {
+	*Server
+	apiwire.UpdateHandler
+}
 
 // attestKeys returns nil if this member cannot attest. The keys are still
 // useful to a client that trusts the node, and the SDK asks another member.
@@ -113,38 +116,6 @@ func (s *Server) serveSign(ctx context.Context, request *auth.Request) (*dilmunv
 		response.ChainCode = chainCode[:]
 	}
 	return response, nil
-}
-
-func (s keyService) RefreshKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return s.handleUpdate(ctx, auth.RefreshKey, message)
-}
-
-func (s keyService) DisableKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return s.handleUpdate(ctx, auth.DisableKey, message)
-}
-
-func (s keyService) EnableKey(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return s.handleUpdate(ctx, auth.EnableKey, message)
-}
-
-func (s keyService) ScheduleDeletion(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return s.handleUpdate(ctx, auth.ScheduleDeletion, message)
-}
-
-func (s keyService) CancelDeletion(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return s.handleUpdate(ctx, auth.CancelDeletion, message)
-}
-
-func (s keyService) SetOwner(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return s.handleUpdate(ctx, auth.SetOwner, message)
-}
-
-func (s keyService) StartRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return s.handleUpdate(ctx, auth.StartRecovery, message)
-}
-
-func (s keyService) CancelRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	return s.handleUpdate(ctx, auth.CancelRecovery, message)
 }
 
 func (s *Server) handleUpdate(ctx context.Context, operation auth.Operation, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {

@@ -46,7 +46,6 @@ type Server struct {
 	group     uint16
 	mux       *http.ServeMux
 	router    *routing.Router
-	follower  *routing.TopologyFollower
 	placement *placement.Service
 	metrics   *apihandler.Metrics
 	// buckets maps a rateLimit to its *rate.Limiter. It grows only with the limits that the operator has signed.
@@ -61,18 +60,12 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{config: config, mux: http.NewServeMux(), metrics: apihandler.NewMetrics(config.Registerer, "dilmun_api")}
 	s.group, _ = topology.LocateNode(config.Node)
-	s.follower = routing.NewTopologyFollower(func() uint64 { return config.Backend.GetTopology().Version }, config.Backend.AdoptTopology)
-	s.router = routing.NewRouter(routing.Config{
-		Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, OnTopologyVersion: s.follower.ObserveVersion,
-	})
-	s.placement = placement.New(placement.Config{
-		Group: s.group, Backend: config.Backend, Router: s.router, Rosters: routing.NewRosterFollower(s.router, s.follower),
-		IsServing: config.Ring.IsServing, Attest: s.attestDigest,
-	})
+	s.router = routing.NewRouter(routing.Config{Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, AdoptTopology: config.Backend.AdoptTopology})
+	s.placement = placement.New(placement.Config{Group: s.group, Backend: config.Backend, Router: s.router, IsServing: config.Ring.IsServing, Attest: s.attestDigest})
 
 	limiter, options := &apihandler.Limiter{MaxBodySize: maxRequestSize, MaxSize: maxRequestMemory}, apihandler.BuildHandlerOptions(maxRequestSize)
 	addService := func(path string, handler http.Handler) { s.mux.Handle(path, limiter.LimitHandler(handler)) }
-	addService(dilmunv1connect.NewKeyServiceHandler(keyService{s}, options))
+	addService(dilmunv1connect.NewKeyServiceHandler(keyService{s, s.handleUpdate}, options))
 	addService(dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options))
 	addService(dilmunv1connect.NewPlacementServiceHandler(placementService{s}, options))
 	_, handler := dilmunv1connect.NewClusterServiceHandler(clusterService{s}, apihandler.BuildHandlerOptions(routing.MaxMessageSize))
@@ -122,7 +115,7 @@ func (s *Server) pollTopology(ctx context.Context) {
 		}
 		if group := uint16((int(s.group) + distance) % groupCount); group != s.group {
 			node := s.router.GetNode(topology.GetNodeNumber(group, index))
-			if err := s.follower.PollTopology(ctx, []*routing.Node{node}, apihandler.IOTimeout); err != nil {
+			if err := s.router.PollTopology(ctx, []*routing.Node{node}, apihandler.IOTimeout); err != nil {
 				s.config.Logger.Debug("topology poll failed", "error", err)
 			}
 		}

@@ -188,7 +188,7 @@ func (s *Service) ListFormat1Creations(ctx context.Context, message *dilmunv1.Li
 	var attestedBy roster.Key
 	if caller := int(message.GetAttestation().GetNode()); caller < s.config.Backend.GetTopology().GetNodeCount() {
 		// After an error attestedBy is zero.
-		attestedBy, _ = s.config.Rosters.VerifyAttestation(ctx, s.config.Router.GetNode(caller), s.digestFormat1Page(query, pageIndex, nil), message.GetAttestation())
+		attestedBy, _ = s.config.Router.VerifyAttestation(ctx, s.config.Router.GetNode(caller), s.digestFormat1Page(query, pageIndex, nil), message.GetAttestation())
 	}
 	if attestedBy == (roster.Key{}) {
 		return nil, apierror.New(apierror.Unauthenticated, "the query is not signed by a current member key, or its sender has another number of home groups")

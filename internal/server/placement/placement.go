@@ -37,7 +37,6 @@ type Config struct {
 	Group   uint16
 	Backend Backend
 	Router  *routing.Router
-	Rosters *routing.RosterFollower
 	// IsServing reports whether this member signs.
 	IsServing func() bool
 	// Attest returns this member's signature of digest, or nil.

@@ -15,7 +15,7 @@ import (
 func fetchAttested[Answer any](ctx context.Context, s *Service, call routing.Call[routing.Vote[Answer]]) (confirmed Answer, err error) {
 	var tally routing.Tally[Answer]
 	call.IsWrite = true
-	tally.RequireAgreement(s.config.Rosters, &call)
+	tally.RequireAgreement(s.config.Router, &call)
 	_, err = routing.Run(ctx, s.config.Router, call)
 	for i := range tally.Agreeing.All() {
 		confirmed = tally.Votes[i].Answer
