@@ -114,6 +114,15 @@ func upgradeUnderLoad(t *testing.T, releaseCommit string) {
 		require.NotContains(t, c.readLog(node), "rejoin", "node %d", node)
 	}
 
+	// The released client creates keys that are bound to their creation, and verifies their signatures.
+	for _, scheme := range schemes {
+		var created struct {
+			KeyID string `json:"key_id"`
+		}
+		require.NoError(t, json.Unmarshal([]byte(runRelease("key create --scheme %s --json", scheme)), &created))
+		runRelease("sign %s --message-hex %064d", created.KeyID, 0)
+	}
+
 	// The first release cannot read the topology of several operators, and keeps its own.
 	c.requireCommand(nil, "credential", "add", "released", "--role", "sign,read", "--out", filepath.Join(directory, "released"))
 	c.migrateOperators()
