@@ -11,7 +11,7 @@ func (m *Member) applyToState(isReplay bool) groupstate.Effects {
 	effects := m.state.ApplyEntry(data, m.store.GetAnchor(m.state.Index+1).Hash)
 	m.snapshots.replayCost += 1 + len(data)/200
 	for _, change := range effects.KeyChanges {
-		m.snapshots.replayCost += len(change.Keys) / 4
+		m.snapshots.replayCost += len(change.Keys) / 8
 	}
 	if record := effects.Record; record != nil && record.Plan.Subject.IsKeygen() {
 		number := record.Plan.Subject.Shard

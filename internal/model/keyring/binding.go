@@ -2,6 +2,7 @@ package keyring
 
 import (
 	"crypto/sha512"
+	"fmt"
 	"iter"
 	"sort"
 	"sync"
@@ -64,20 +65,43 @@ func (k *Key) ComputeTweak(tweak *curve.Scalar) bool {
 	return true
 }
 
-func (s *ShardKeys) getTweakedPublicKey(key *Key) []byte {
-	var cached *CachedKey
-	if key.Index < len(s.Cache) {
-		cached = &s.Cache[key.Index]
-	} else {
-		cached = new(CachedKey)
+// computePublicKeys returns the concatenated keys of consecutive records that have a tweak.
+func (s *ShardKeys) computePublicKeys(firstIndex, count int) (encodings []byte) {
+	keys, tweaks, points := make([]Key, count), make([]curve.Scalar, count), make([]curve.Point, count)
+	for i := range keys {
+		keys[i] = s.getRecord(firstIndex + i)
+		keys[i].ComputeTweak(&tweaks[i])
 	}
-	cached.once.Do(func() {
-		var point, offset curve.Point
-		var tweak curve.Scalar
-		if err := point.Decode(s.Curve, key.generatedKey); err != nil || !key.ComputeTweak(&tweak) {
-			panic("keyring: a bound record has no valid generated key")
+	curve.MultiplyBases(points, tweaks)
+	for i := range keys {
+		var generated curve.Point
+		if err := generated.Decode(s.Curve, keys[i].generatedKey); err != nil {
+			panic(fmt.Sprintf("keyring: the generated key of record %d in shard %d: %v", firstIndex+i, s.Shard, err))
 		}
-		point.Add(&point, offset.MultiplyBaseVarTime(&tweak)).AppendEncoding(cached.point[:0])
-	})
-	return cached.point[:len(key.generatedKey):len(key.generatedKey)]
+		points[i].Add(&points[i], &generated)
+	}
+	curve.NormalizePoints(points)
+	for i := range points {
+		encodings = points[i].AppendEncoding(encodings)
+	}
+	return encodings
+}
+
+// FillCache computes the public keys of a new Binding together, which is cheaper than at their first uses.
+func (s *ShardKeys) FillCache(firstIndex, count int) {
+	count = max(0, min(count, len(s.Cache)-firstIndex))
+	encodings, size := s.computePublicKeys(firstIndex, count), s.Curve.GetPointSize()
+	for i := range count {
+		cached := &s.Cache[firstIndex+i]
+		cached.once.Do(func() { copy(cached.point[:], encodings[i*size:][:size]) })
+	}
+}
+
+func (s *ShardKeys) getTweakedPublicKey(index int) []byte {
+	if index >= len(s.Cache) {
+		return s.computePublicKeys(index, 1)
+	}
+	cached, size := &s.Cache[index], s.Curve.GetPointSize()
+	cached.once.Do(func() { copy(cached.point[:], s.computePublicKeys(index, 1)) })
+	return cached.point[:size:size]
 }

@@ -85,19 +85,24 @@ func (k *Key) GetChainCode() [32]byte {
 	return codec.ComputeDigest("chain-code", k.chainSeed, k.ID.Slot, k.creationDigest)
 }
 
-// GetKey returns the key at an index of Slots.
-func (s *ShardKeys) GetKey(index int) Key {
+// getRecord is GetKey without PublicKey and ID.Binding.
+func (s *ShardKeys) getRecord(index int) Key {
 	record, size := &s.Slots[index], s.Curve.GetPointSize()
 	slot, digest := s.Bindings.LocateRecord(index)
-	key := Key{
-		ID: keyid.ID{Scheme: record.Scheme}, Index: index, Owner: record.Owner, State: record.State, DeleteAtMS: record.DeleteAtMS,
+	return Key{
+		ID: keyid.ID{Slot: uint16(slot), Scheme: record.Scheme}, Index: index, Owner: record.Owner, State: record.State, DeleteAtMS: record.DeleteAtMS,
 		Recovery: s.Recoveries[index], Epoch: s.Epoch,
 		chainSeed: s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
 	}
-	if key.PublicKey = key.generatedKey; digest != [32]byte{} {
-		key.PublicKey = s.getTweakedPublicKey(&key)
+}
+
+// GetKey returns the key at an index of Slots.
+func (s *ShardKeys) GetKey(index int) Key {
+	key := s.getRecord(index)
+	if key.PublicKey = key.generatedKey; key.creationDigest != [32]byte{} {
+		key.PublicKey = s.getTweakedPublicKey(index)
 	}
-	key.ID = keyid.New(s.Group, s.Shard, uint16(slot), record.Scheme, key.PublicKey)
+	key.ID = keyid.New(s.Group, s.Shard, key.ID.Slot, key.ID.Scheme, key.PublicKey)
 	return key
 }
 
