@@ -54,7 +54,7 @@ If it needs one, that member can still delay every entry by 2 s, and the proof m
 | --- | --- | --- |
 | A replace order that waits for approvals can be replayed to a member that was cut off meanwhile. After `adopt-state` the group's earlier orders name no roster. Approvers are not shown the roster. | Reading | Only a new approval: the member sees exactly what it would see if 3 peers were down and one were replaced. An expiry would void the orders that wait. A recovery must not depend on a roster that one corrupt member can supply. |
 | A corrupt leader can commit a withdrawn order of a discarded branch, which no member then signs. | Reading | Ignoring such an order in `ApplyEntry`, which would need the whole roster chain in the state. |
-| 3 corrupt members give each of two pairs of honest members a certificate of 5, without a partition. One slot went to two requests. All 4 raised `log_conflict`, and kept signing. | A throwaway variant of `runFork` | Applying at once only with 6 signatures was tried, and forks too: one member accepts a certificate of 4 first. A question that carries its certificate and binds those who answer was not built: the attacker chooses branches of different lengths, so it must carry the entries too, and the promise must survive a restart. Under a partition no quorum of 4 prevents it; keys that are tweaked by their request ID would make it harmless. |
+| 3 corrupt members give each of two pairs of honest members a certificate of 5, without a partition. One slot went to two requests. All 4 raised `log_conflict`, and kept signing. | A throwaway variant of `runFork` | Applying at once only with 6 signatures was tried, and forks too: one member accepts a certificate of 4 first. A question that carries its certificate and binds those who answer was not built: the attacker chooses branches of different lengths, so it must carry the entries too, and the promise must survive a restart. Under a partition no quorum of 4 prevents it; keys are [now bound to their creation](key-binding.md), so the two requests get different ones. |
 | A corrupt member freezes an honest seat with a key that was copied and replaced long before. With 3 corrupt members, the other 4 then cannot sign. | A throwaway scenario | Nothing known: after a full copy, the log cannot tell this from a member that returns to a stolen seat. |
 | Corrupt helpers can give a repaired member wrong shares, if 3 of the 6 others are corrupt or silent. It leaks nothing. With the lost disk that is 4 failures, which no promise covers: 3 honest holders cannot repair either. | A throwaway test with 2 corrupt and 1 silent. `TestTwoCorruptHelpersGiveNoWrongShares` covers the bound. | No rule on checksums. The key and 6 answers are a code of distance 4, which corrects 1 error and detects 2; the present rule does both. A binding commitment to each member's shares would cost a curve operation per key in every refresh. |
 | The log's own flag of an expiry still follows fast clocks, and bars a rejoin until `node readmit`. | Reading | Reports that carry monotonic time. |
