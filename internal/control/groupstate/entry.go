@@ -83,6 +83,9 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 	}
 	entry, err := DecodeEntry(data)
 	run(func() {}, err)
+	if s.Format < 3 && entry.Format >= 3 {
+		s.Format3Index = s.Index
+	}
 	s.Format = max(s.Format, entry.Format)
 	s.entryFormat = s.Format
 	if entry.Record != nil {

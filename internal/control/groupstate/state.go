@@ -168,6 +168,8 @@ type State struct {
 	RevokedCredentials []string `cbor:"41,keyasint,omitempty"`
 	// KeyAnchors is Roster.KeyAnchors, which the encoding of a roster omits.
 	KeyAnchors [seat.Count][32]byte `cbor:"42,keyasint,omitzero"`
+	// Format3Index is the index of the first entry of format 3.
+	Format3Index uint64 `cbor:"43,keyasint,omitempty"`
 
 	operatorKey roster.Key
 	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.

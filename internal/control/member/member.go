@@ -267,7 +267,7 @@ func (m *Member) Flush() (hasMore bool, err error) {
 		return false, err
 	}
 	m.advanceRestartCheck()
-	if m.IsProven() && m.vault.IsSettled() && m.settledIndex < m.state.Index && !m.hasUnloggedAdoption() {
+	if m.IsProven() && m.vault.IsSettled() && m.settledIndex < m.state.Index {
 		m.settledIndex = m.state.Index
 		m.sendHeartbeats()
 	}

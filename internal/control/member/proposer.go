@@ -78,12 +78,12 @@ func (m *Member) proposeEntries() {
 	l := m.leadership
 	// A topology or an adoption may change the roster or the shards.
 	l.proposed, l.isVoiding = nil, true
-	if m.hasUnloggedAdoption() {
-		m.proposeAdoption()
-		return
-	}
 	if m.canLogTopology() {
 		m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: m.topology.Document}}))
+		return
+	}
+	// No slot may be assigned before the order has closed the free ones.
+	if m.hasUnloggedAdoption() {
 		return
 	}
 	records := m.takeRecords()

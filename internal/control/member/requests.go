@@ -29,10 +29,7 @@ func (m *Member) buildRequestView() *requests.View {
 		SendDemand: func(demand *refresh.Demand) { m.sendMessage(leader, &Message{RefreshDemand: demand}) },
 	}
 	for i := range view.Intact.All() {
-		// A newer topology may have an adoption that has withdrawn a creation.
-		if p := &m.peers.rows[i]; p.TopologyID.Version <= m.topology.Version {
-			view.SettledIndexes[i] = p.SettledIndex
-		}
+		view.SettledIndexes[i] = m.peers.rows[i].SettledIndex
 	}
 	view.SettledIndexes[m.config.Seat] = m.settledIndex
 	return view

@@ -32,8 +32,7 @@ func (m *Member) receiveReport(from seat.Index, report *groupstate.Report) {
 // collectTick requests reports when a tick is due, and returns them once they are complete.
 func (m *Member) collectTick() []groupstate.Report {
 	l, now := m.leadership, m.getUptime()
-	isDue := m.state.TickIndex < l.firstIndex || m.hasUnloggedAdoption() && m.canLogTopology() ||
-		m.groupClock.GetTimeSinceTick(now) >= m.topology.Settings.GetTickPeriod()
+	isDue := m.state.TickIndex < l.firstIndex || m.groupClock.GetTimeSinceTick(now) >= m.topology.Settings.GetTickPeriod()
 	reports, asked := l.collector.Advance(m.state.TickIndex, isDue, m.authority.getIntactPeers().With(m.config.Seat), now)
 	if asked != 0 {
 		m.multicastMessage(asked, &Message{ReportRequest: new(m.state.TickIndex)})

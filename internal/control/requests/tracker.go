@@ -34,8 +34,6 @@ type pendingRequest struct {
 	awaitedIndex uint64
 	// reply is fixed together with awaitedIndex, so it shows nothing unacknowledged.
 	reply Reply
-	// topologyVersion is that of the log when the reply of a creation was fixed.
-	topologyVersion uint64
 	// slots holds the keys whose shares an acknowledger must hold.
 	slots []groupstate.SlotRange
 	// unhealed holds the live members that a refresh request waits for.
@@ -125,14 +123,9 @@ func (t *Tracker) Advance(view *View) {
 
 // advanceReply reports whether pending.reply can be sent.
 func (pending *pendingRequest) advanceReply(view *View) bool {
-	// An adoption's entry withdraws the creations that no member had acknowledged, even if their reply is prepared.
-	if pending.request.Operation == auth.CreateKey {
-		if _, isAdopting := view.State.FindUnloggedAdoption(view.Topology); isAdopting {
-			return false
-		}
-		if version := view.State.GetTopologyVersion(); version != pending.topologyVersion {
-			pending.topologyVersion, pending.awaitedIndex, pending.reply, pending.slots = version, 0, Reply{}, nil
-		}
+	// An adoption's entry can withdraw a creation of log format 2.
+	if _, isAdopting := view.State.FindUnloggedAdoption(view.Topology); isAdopting && pending.request.Operation == auth.CreateKey {
+		return false
 	}
 	if pending.awaitedIndex == 0 {
 		switch decision := view.State.FindDecision(pending.request); {

@@ -242,6 +242,18 @@ func TestLateAdoptionOrderForgetsNoAcknowledgedCreation(t *testing.T) {
 	require.Equal(t, created.ID, c.Nodes[1].RequireCall(c.AuthorizeRequest(*request)).Keys[0].ID)
 }
 
+// No tick has reported the creation, and its acknowledgers restart before the order is logged.
+func TestAdoptionOrderForgetsNoCreationOfTheLastTickPeriod(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	state := topology.StateID{Index: c.GetCertifiedState().Index, Digest: fmt.Sprintf("%064x", 1)}
+	request := c.newCreateRequest(keyid.Ed25519, 1)
+	created := c.Nodes[1].RequireCall(request).Keys[0]
+	c.AdoptState(state, seat.NewSet(0))
+	killNodes(c.Nodes[:]...)
+	c.requireRecovery()
+	require.Equal(t, created.ID, c.Nodes[1].RequireCall(c.AuthorizeRequest(*request)).Keys[0].ID)
+}
+
 // One member applies a creation, and is cut off before it learns of the order that withdraws it.
 func TestNoMemberAnswersWithACreationThatAnAdoptionHasWithdrawn(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
