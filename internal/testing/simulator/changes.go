@@ -96,13 +96,11 @@ func (c *checker) checkChanges(data []byte) {
 	}
 }
 
-// checkForgottenCreations lets the entry of an adoption withdraw only creations that no client has received.
+// checkForgottenCreations requires that the entry of an order withdraws no creation.
 func (c *checker) checkForgottenCreations() {
 	for _, record := range c.changes.records {
 		if request := record.request; request.Operation == auth.CreateKey && record.outcome != nil && c.state.FindOutcome(request) == nil {
-			if record.outcome = nil; c.createdKeys[request.RequestID] != nil {
-				c.reportViolation("P8: the log forgot the acknowledged creation %s at index %d", request.RequestID, c.state.Index)
-			}
+			c.reportViolation("P8: the log forgot the creation %s at index %d", request.RequestID, c.state.Index)
 		}
 	}
 }

@@ -99,8 +99,8 @@ func (f *forkRun) sendRandomChange() {
 	call := node.StartCall(f.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1}))
 	call.OnDone = func() {
 		for _, key := range call.Keys {
-			if slices.ContainsFunc(f.keys, func(other keyring.Key) bool { return other.ID == key.ID }) {
-				f.Failf("P8: %s returned key %s, which another request has", call.Request.RequestID, key.ID)
+			if slices.ContainsFunc(f.keys, func(other keyring.Key) bool { return other.ID.Shard == key.ID.Shard && other.ID.Slot == key.ID.Slot }) {
+				f.Failf("P8: %s returned key %s, whose slot another request has", call.Request.RequestID, key.ID)
 			}
 			f.keys = append(f.keys, key)
 		}

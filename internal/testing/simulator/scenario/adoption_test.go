@@ -104,7 +104,7 @@ func TestAdoptionKeepsARefreshThatTheSurvivorsHadNotCertified(t *testing.T) {
 }
 
 // The survivor holds an uncertified creation of the slot that the lost logs gave to another request.
-func TestAdoptionGivesNoSlotOfALostCreationToASecondRequest(t *testing.T) {
+func TestAdoptionGivesNoKeyOfALostCreationToASecondRequest(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	survivor, lost := c.GetLeader(), c.listFollowers()
 	c.IsolateSeats(getSeats(survivor))
@@ -125,8 +125,10 @@ func TestAdoptionGivesNoSlotOfALostCreationToASecondRequest(t *testing.T) {
 	require.Equal(t, [2]any{lostKeys[0].ID.Shard, lostKeys[0].ID.Slot}, [2]any{assigned.ID.Shard, assigned.ID.Slot}, "the survivor's uncertified creation was not applied")
 	require.NotEqual(t, lostKeys[0].PublicKey, assigned.PublicKey)
 
-	keys := append(retry.Keys, survivor.RequireCall(c.AuthorizeRequest(*unanswered)).Keys...)
-	for _, key := range append(keys, survivor.CreateKeys(keyid.Ed25519, 2)...) {
+	for _, key := range append(retry.Keys, survivor.RequireCall(c.AuthorizeRequest(*unanswered)).Keys...) {
+		require.Equal(t, assigned.ID, key.ID)
+	}
+	for _, key := range survivor.CreateKeys(keyid.Ed25519, 2) {
 		require.NotEqual(t, c.keyID.Shard, key.ID.Shard)
 	}
 	survivor.RequireSignature(c.keyID)
