@@ -36,6 +36,7 @@ type attempt struct {
 	state any
 	// awaited holds the signers whose offers are missing, and replied those whose final reply has arrived.
 	awaited, replied seat.Set
+	hasWaited        bool
 	// outputs and keyRecords are indexed by seat.
 	outputs, keyRecords [seat.Count][]byte
 	epoch               uint64
@@ -75,6 +76,7 @@ func (s *Coordinator) prepareAttemptLocked(action policy.Prepare) {
 	c.attempts, s.attempts[a.id] = append(c.attempts, a), a
 	s.Counters.Attempts[action.Reason].Add(1)
 	s.protocols[c.request.KeyID.Scheme].prepareLocked(a, action)
+	a.hasWaited = a.awaited != 0
 	s.reportPreparationLocked(a)
 }
 
@@ -84,7 +86,7 @@ func (s *Coordinator) reportPreparationLocked(a *attempt) {
 
 func (s *Coordinator) startAttemptLocked(action policy.Start) {
 	a, clocks := s.attempts[action.AttemptID], s.clocks
-	s.addTaskLocked(func() {
+	sendStarts := func() {
 		payloads, faultySigners := s.protocols[a.request.KeyID.Scheme].buildPayloads(a)
 		if faultySigners != 0 {
 			s.flagSigners(faultySigners, "invalid nonce commitment", a.id)
@@ -99,7 +101,13 @@ func (s *Coordinator) startAttemptLocked(action policy.Start) {
 				return
 			}
 		}
-	})
+	}
+	if !a.hasWaited {
+		s.addTaskLocked(sendStarts)
+		return
+	}
+	// One offer can complete many attempts, whose commitments a network reader would decode one after another.
+	s.addTaskLocked(func() { a.call.runStep(sendStarts) })
 }
 
 // recordOutput keeps a signer's first final reply, which is the one that the policy counts. a may be nil.

@@ -23,7 +23,7 @@ type call struct {
 	attempts []*attempt
 }
 
-func (c *call) runLastStep(step func()) {
+func (c *call) runStep(step func()) {
 	select {
 	case c.steps <- step:
 	default:

@@ -200,7 +200,7 @@ func (s *Coordinator) handleEventLocked(event policy.Event) {
 		case policy.Combine:
 			a := s.attempts[action.AttemptID]
 			a.epoch = action.Epoch
-			s.addTaskLocked(func() { a.call.runLastStep(func() { s.combineAttempt(a) }) })
+			s.addTaskLocked(func() { a.call.runStep(func() { s.combineAttempt(a) }) })
 		case policy.Finish:
 			s.finishCallLocked(action)
 		}
@@ -231,6 +231,10 @@ func (s *Coordinator) HandleMessage(from seat.Index, m *wire.Message) {
 			s.Counters.InvalidMessages.Add(1)
 		}
 		s.handleEventLocked(policy.Message{From: from, Message: m})
+		// Each connection and each request brings a reply or a new round trip, and the latter may change the signers.
+		if m.Kind == wire.KindProbeReply || m.Kind == wire.KindReply {
+			s.protocols[keyid.ECDSA].(*ecdsaProtocol).scheduleRefillLocked()
+		}
 	})
 }
 

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"errors"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -13,6 +15,34 @@ import (
 type ecdsaProtocol struct {
 	owner *Coordinator
 	pool  ticketPool
+	// isRefillScheduled is always false on a member. shortageCount counts the consecutive refills that found offers missing.
+	isRefillScheduled bool
+	shortageCount     int
+}
+
+// scheduleRefillLocked makes a client check its spare offers. The delay grows while the signers
+// send none, as in a group without ECDSA keys, and lets a new client measure its round trips first.
+func (p *ecdsaProtocol) scheduleRefillLocked() {
+	if s := p.owner; s.local == nil && !p.isRefillScheduled {
+		p.isRefillScheduled = true
+		s.config.Scheduler.AfterFunc(time.Duration(p.shortageCount+1)*reportInterval/2, func() { s.updateState(p.refillPoolLocked) })
+	}
+}
+
+func (p *ecdsaProtocol) refillPoolLocked() {
+	s := p.owner
+	signers := s.machine.SelectTicketSet(s.now)
+	shortages := p.pool.findShortages(signers, wire.SpareOfferCount)
+	if p.isRefillScheduled = false; shortages == 0 || s.isClosed {
+		p.shortageCount = 0
+		return
+	}
+	request := &wire.Message{Kind: wire.KindOfferRequest, Scheme: keyid.ECDSA, Payload: []byte{byte(signers)}}
+	for signer := range shortages.All() {
+		s.addTaskLocked(func() { s.sendMessage(signer, request, 0) })
+	}
+	p.scheduleRefillLocked()
+	p.shortageCount++
 }
 
 // ecdsaStarts holds the signers' payloads in order of seat.
@@ -22,7 +52,7 @@ func (p *ecdsaProtocol) prepareLocked(a *attempt, action policy.Prepare) {
 	var starts *ecdsaStarts
 	// With one credit the signers are congested. They replace no ticket then, and a refill of all clients would prolong the overload.
 	if first := a.call.attempts[0]; a == first && action.Credits > 1 {
-		starts = p.pool.takeStarts(a.signers, p.owner.getActiveGeneration(), p.owner.now)
+		starts = p.pool.takeStarts(a.signers, p.owner.getActiveGeneration())
 	} else if first.state != nil {
 		// A refresh invalidates the tickets of all signers at once, so a later attempt only asks for new ones.
 		starts = new(ecdsaStarts)

@@ -2,16 +2,11 @@ package coordinator
 
 import (
 	"slices"
-	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
-
-// ticketLifetime is the pause between two ECDSA requests after which a coordinator drops its tickets and tokens.
-// It asks for new ones only from its second request on, so that a client that signs once reserves nothing.
-const ticketLifetime = 5 * time.Minute
 
 // offerStack holds the values of one signer's latest series. The newest is used first.
 type offerStack[Value any] struct {
@@ -41,26 +36,25 @@ func (s *offerStack[Value]) popValue() (value Value) {
 // depends on it. Each output brings back what its attempt has used or lacked, so the pool
 // grows to the number of concurrent attempts.
 type ticketPool struct {
-	lastRequestTime time.Time
 	// generation is the coordinator's own at its last request.
 	generation uint64
 	// hasOffer shows that some signers have their OT setups.
 	hasOffer bool
+	isUsed   bool
 	tickets  [seat.Count]offerStack[transcript.Commitment]
 	// tokens is indexed by the receiver and the sender of the VOLE.
 	tokens [seat.Count][seat.Count]offerStack[wire.VOLEToken]
 }
 
-// takeStarts returns the signers' payloads in order of seat, or nil if the coordinator was idle.
-func (p *ticketPool) takeStarts(signers seat.Set, generation uint64, now time.Time) *ecdsaStarts {
-	wasIdle := now.Sub(p.lastRequestTime) > ticketLifetime
-	if wasIdle || generation != p.generation {
-		clear(p.tickets[:])
-	}
-	if p.lastRequestTime, p.generation = now, generation; wasIdle {
-		clear(p.tokens[:])
-		p.hasOffer = false
+// takeStarts returns the signers' payloads in order of seat. They are nil for a first request without offers, so that a client that signs once reserves nothing.
+func (p *ticketPool) takeStarts(signers seat.Set, generation uint64) *ecdsaStarts {
+	if !p.isUsed && !p.hasOffer {
+		p.isUsed = true
 		return nil
+	}
+	if generation != p.generation {
+		p.generation = generation
+		clear(p.tickets[:])
 	}
 	starts := new(ecdsaStarts)
 	for receiver := range signers.All() {
@@ -71,6 +65,14 @@ func (p *ticketPool) takeStarts(signers seat.Set, generation uint64, now time.Ti
 		}
 	}
 	return starts
+}
+
+// findShortages returns the signers whose offers do not suffice for count concurrent attempts.
+func (p *ticketPool) findShortages(signers seat.Set, count int) seat.Set {
+	return signers.Filter(func(receiver seat.Index) bool {
+		return len(p.tickets[receiver].values) < count ||
+			signers.Without(receiver).Filter(func(sender seat.Index) bool { return len(p.tokens[receiver][sender].values) < count }) != 0
+	})
 }
 
 func (p *ticketPool) addOffer(from seat.Index, offer *wire.ECDSAOffer) {

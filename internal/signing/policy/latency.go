@@ -81,9 +81,7 @@ func (e *estimate) addSample(duration, roundTrip time.Duration) {
 type timing struct{ roundTrip, mean, minHedgeDelay, hedgeDelay, expected time.Duration }
 
 func (m *Machine) getTiming(a *attempt) (t timing) {
-	for signer := range a.signers.All() {
-		t.roundTrip = max(t.roundTrip, m.peers[signer].latency.getRoundTrip())
-	}
+	t.roundTrip = m.getRoundTrip(a.signers)
 	if t.minHedgeDelay = MinMemberHedgeDelay; m.isClient() {
 		t.minHedgeDelay = MinClientHedgeDelay
 	}

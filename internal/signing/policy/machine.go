@@ -47,8 +47,8 @@ type Machine struct {
 	peers     [seat.Count]peer
 	failures  failureTable
 	estimates [keyid.ECDSA + 1]estimate
-	// lastSigners gave the last signature that had rounds.
-	lastSigners seat.Set
+	// lastSigners gave the last signature that had rounds. ticketSigners, unless it is empty, is the distant set whose tickets the coordinator holds.
+	lastSigners, ticketSigners seat.Set
 
 	// flows grows only with the credentials that the operator has signed.
 	flows    map[flowID]*flow

@@ -1,9 +1,11 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -51,7 +53,7 @@ func (m *Machine) selectSigners(r *request, avoided []seat.Set) (best selection)
 			for index := range signers.All() {
 				delayCount, latency, position = delayCount+int64(r.delayCounts[index]), latency+int64(latencies[index]), position+order[index]
 			}
-			if signers == m.lastSigners && r.hasRounds() {
+			if signers == cmp.Or(m.ticketSigners, m.lastSigners) && r.hasRounds() {
 				position = 0
 			}
 			current := rank{
@@ -102,12 +104,52 @@ func (m *Machine) getExpectedLatencies(r *request) (latencies [seat.Count]time.D
 		}
 	}
 	sorted := latencies
+	for index := range m.GetSilentMembers(0).All() {
+		sorted[index] = RequestTimeout
+	}
 	slices.Sort(sorted[:])
 	floor := sorted[seat.Threshold-1] + sorted[seat.Threshold-1]/toleranceDivisor
 	for index := range latencies {
 		latencies[index] = max(latencies[index]-floor, 0).Truncate(QueueTimePerLoad) + time.Duration(max(m.peers[index].load-freeLoad, 0))*QueueTimePerLoad
 	}
+	if r.hasRounds() {
+		// Another set would lack tickets, and take a second round trip. So a shorter delay, which passes, is no reason to leave this one.
+		tolerance := m.getRoundTrip(m.ticketSigners)
+		for index := range m.ticketSigners.All() {
+			if m.peers[index].latency.getRoundTrip() <= floor && latencies[index] < tolerance {
+				latencies[index] = 0
+			}
+		}
+	}
 	return latencies
+}
+
+// SelectTicketSet returns the signers of the next ECDSA request if a client should hold spare tickets for them.
+// It should not while it has one credit, because the refills of all clients would prolong the overload.
+func (m *Machine) SelectTicketSet(now time.Time) seat.Set {
+	for _, f := range m.flows {
+		if f.queue.GetLoad().Credits == 1 {
+			return 0
+		}
+	}
+	m.now = now
+	m.setTicketSigners(m.selectSigners(&request{Request: Request{Key: keyid.ID{Scheme: keyid.ECDSA}}}, nil).signers)
+	return m.ticketSigners
+}
+
+// setTicketSigners ignores near signers, for which the message delay that tickets save is not worth reserved VOLEs or an uneven load.
+func (m *Machine) setTicketSigners(signers seat.Set) {
+	if m.ticketSigners = signers; m.getRoundTrip(signers) < MinMemberHedgeDelay {
+		m.ticketSigners = 0
+	}
+}
+
+// getRoundTrip returns the longest among signers.
+func (m *Machine) getRoundTrip(signers seat.Set) (roundTrip time.Duration) {
+	for signer := range signers.All() {
+		roundTrip = max(roundTrip, m.peers[signer].latency.getRoundTrip())
+	}
+	return roundTrip
 }
 
 // getTieOrder rotates the members, after the coordinator's own seat. A client keeps its order for

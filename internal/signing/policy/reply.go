@@ -142,6 +142,7 @@ func (e Combined) applyTo(m *Machine) {
 	}
 	if m.failures.clearFailures(a.signers, m.now); r.hasRounds() {
 		m.lastSigners = a.signers
+		m.setTicketSigners(a.signers)
 	}
 	m.finishRequest(r, a.id, nil)
 }

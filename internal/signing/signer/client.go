@@ -8,12 +8,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 // ClientOfferRate bounds the nonces per second, and in a burst, that one credential's clients get beyond those that
-// replace used ones. A request for nonces needs no role, and the credential's rate limit does not count it.
+// replace used ones. The credential's rate limit does not count a request for nonces.
 const ClientOfferRate = 4096
 
 // ClientConfig describes one authenticated connection of a client.
@@ -37,8 +38,12 @@ type Client struct {
 // Close the result, and call its methods from one goroutine at a time.
 func (s *Signer) AttachClient(config ClientConfig) *Client {
 	c := &Client{config: config}
+	// Spare ECDSA offers may cost the group as much as spare nonces.
+	ticketRate := ClientOfferRate * admission.GetMaxCredits(keyid.ECDSA) / admission.GetMaxCredits(keyid.BIP340)
 	s.mutex.Lock()
-	s.credentials[config.CredentialID] = cmp.Or(s.credentials[config.CredentialID], &accounts{offerLimiter: rate.NewLimiter(ClientOfferRate, ClientOfferRate)})
+	s.credentials[config.CredentialID] = cmp.Or(s.credentials[config.CredentialID], &accounts{
+		offerLimiter: rate.NewLimiter(ClientOfferRate, ClientOfferRate), ticketLimiter: rate.NewLimiter(rate.Limit(ticketRate), ticketRate),
+	})
 	s.lastClientID++
 	c.requester = requester{accounts: s.credentials[config.CredentialID], owner: s, id: s.lastClientID, origin: wire.OriginClient, link: c, sessions: map[uint64]*Session{}}
 	s.links[c.id] = c
@@ -74,6 +79,13 @@ func (c *Client) receiveMessage(m *wire.Message, size int) (isValid bool) {
 		}
 		return isValid
 	case wire.KindOfferRequest:
+		if protocol, isPairwise := c.owner.protocols[m.Scheme].(PairwiseProtocol); isPairwise {
+			signers := seat.Set(m.Payload[0])
+			if isValid = signers.Has(c.owner.Seat); isValid && c.ticketLimiter.AllowN(c.owner.Scheduler.Now(), 1) {
+				protocol.SendSpareOffer(c.id, signers)
+			}
+			return isValid
+		}
 		if !c.offerLimiter.AllowN(c.owner.Scheduler.Now(), int(m.Payload[0])) {
 			return true
 		}

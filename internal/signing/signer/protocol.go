@@ -55,6 +55,8 @@ type PairwiseProtocol interface {
 	// ReceivePairwise handles the untrusted payload of a wire.KindPairwise, and keeps no
 	// reference to it. It runs on the network reader, so it passes expensive work to the Scheduler.
 	ReceivePairwise(from seat.Index, payload []byte)
+	// SendSpareOffer answers a client's wire.KindOfferRequest, unless sessions need the stock. signers contains this member.
+	SendSpareOffer(client CoordinatorID, signers seat.Set)
 	keyring.KeyObserver
 }
 

@@ -21,8 +21,8 @@ type accounts struct {
 	// Rounds that precede their start have accounts of their own, because a coordinator can make an honest signer send them.
 	chargedBytes, earlyRoundBytes          admission.Account
 	startedSessionCount, earlySessionCount admission.Account
-	// offerLimiter is nil for a member.
-	offerLimiter *rate.Limiter
+	// The limiters of requests for nonces and for tickets are nil for a member.
+	offerLimiter, ticketLimiter *rate.Limiter
 }
 
 // requester is the signer's state for one coordinator, which is not trusted: a member or a Client.

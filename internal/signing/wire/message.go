@@ -55,7 +55,7 @@ const (
 	KindCancel
 	// KindPairwise goes from signer to signer, outside any session.
 	KindPairwise
-	// KindOfferRequest asks a signer for a KindOffer.
+	// KindOfferRequest asks a signer for a KindOffer. Its payload is a number of nonces, or for ECDSA a signer set.
 	KindOfferRequest
 	// KindOffer gives a coordinator values that it needs before it can start an attempt.
 	KindOffer
@@ -214,7 +214,7 @@ func (m *Message) Decode(data []byte) bool {
 		m.AttemptID = r.ReadUint64()
 	case KindOfferRequest:
 		m.Payload = r.ReadBytes(1)
-		r.requireTrue(len(m.Payload) == 1 && m.Payload[0] >= 1 && m.Payload[0] <= MaxOfferCount)
+		r.requireTrue(len(m.Payload) == 1 && isValidOfferRequest(m.Scheme, m.Payload[0]))
 	case KindStallReport:
 		m.AttemptID, m.Payload = r.ReadUint64(), r.ReadBytes(2)
 	case KindPairwise, KindOffer, KindReport:
@@ -226,6 +226,13 @@ func (m *Message) Decode(data []byte) bool {
 		return false
 	}
 	return r.IsComplete() && m.Scheme.IsValid()
+}
+
+func isValidOfferRequest(scheme keyid.Scheme, payload byte) bool {
+	if signers := seat.Set(payload); HasRounds(scheme) {
+		return signers.IsValid() && signers.GetSize() == seat.Threshold
+	}
+	return payload >= 1 && payload <= MaxOfferCount
 }
 
 func (r *Reader) readUint16() uint16 { return uint16(r.ReadUint8())<<8 | uint16(r.ReadUint8()) }

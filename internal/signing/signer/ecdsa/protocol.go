@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/transcript"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/volepool"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -44,7 +45,7 @@ func (p *protocol) StartSession(s *signer.Session, payload []byte) {
 	origin, attemptID := s.GetAttempt()
 	bodyDigest := s.Request.GetBodyDigest()
 	statement := wire.BuildECDSAStatement(s.Request, &s.Key, s.Signers)
-	statement.Group = p.identifyGroup(s)
+	statement.Group = p.identifyGroup(s.Request.KeyID.Group)
 	statement.Context = oracle.Hash("context", wire.AppendUint64s(make([]byte, 0, 24), uint64(origin), attemptID, s.Epoch), bodyDigest[:])
 
 	ownTicket := start.Signers[s.Signers.GetPosition(p.host.Seat)].Ticket
@@ -72,20 +73,33 @@ func (p *protocol) StartSession(s *signer.Session, payload []byte) {
 	e.advanceRounds()
 }
 
-func (p *protocol) identifyGroup(s *signer.Session) [32]byte {
-	return oracle.Hash("group", []byte(p.host.GetTopology().ClusterID), wire.AppendUint64s(make([]byte, 0, 8), uint64(s.Request.KeyID.Group)))
+func (p *protocol) identifyGroup(group uint16) [32]byte {
+	return oracle.Hash("group", []byte(p.host.GetTopology().ClusterID), wire.AppendUint64s(make([]byte, 0, 8), uint64(group)))
 }
 
 // attachOffer makes the session's last reply carry a new ticket, and a token for each peer of lease.
 // Under congestion it carries none, because the next request may be refused and its VOLEs wasted.
 func (p *protocol) attachOffer(s *signer.Session, lease *volepool.Lease) {
-	if s.IsCongested() {
-		return
+	if !s.IsCongested() {
+		var offer wire.ECDSAOffer
+		p.IssueTokens(lease, &offer)
+		s.Trailer = p.completeOffer(&offer, s.Request.KeyID.Group, s.Share.ActiveGeneration)
 	}
-	group, generation := p.identifyGroup(s), s.Share.ActiveGeneration
-	offer := wire.ECDSAOffer{Series: p.bootID + generation, Ticket: p.tickets.issueTicket(&group, generation)}
-	p.IssueTokens(lease, &offer)
-	s.Trailer = wire.AppendFixed(nil, &offer)
+}
+
+// SendSpareOffer implements signer.PairwiseProtocol.
+func (p *protocol) SendSpareOffer(client signer.CoordinatorID, signers seat.Set) {
+	var offer wire.ECDSAOffer
+	if keys := p.host.Ring.ListKeys(0, 0, 1); len(keys) > 0 && p.IssueSpareTokens(signers.Without(p.host.Seat), &offer) {
+		p.host.SendOffer(client, keyid.ECDSA, p.completeOffer(&offer, keys[0].ID.Group, p.host.GetActiveGeneration()))
+	}
+}
+
+// completeOffer adds a ticket of a generation that the ring has activated, and encodes offer.
+func (p *protocol) completeOffer(offer *wire.ECDSAOffer, groupNumber uint16, generation uint64) []byte {
+	group := p.identifyGroup(groupNumber)
+	offer.Series, offer.Ticket = p.bootID+generation, p.tickets.issueTicket(&group, generation)
+	return wire.AppendFixed(nil, offer)
 }
 
 // EraseSecrets implements signer.Protocol.

@@ -5,12 +5,13 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/oracle"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 // maxTokenCount bounds the VOLEs with one peer that tokens name, for all coordinators together. Beyond it
 // the oldest is erased. None returns to its batch, because its token could still spend the sender's half.
-const maxTokenCount = 512
+const maxTokenCount = 1024
 
 func computeTag(half *vole.Half) [16]byte {
 	tag := oracle.Hash("token", half.Key[:])
@@ -32,15 +33,39 @@ func (p *Pool) redeemTokenLocked(lease *Lease, b *batch, token *wire.VOLEToken) 
 
 // IssueTokens sets the tokens of offer to one unused VOLE for each peer of an open lease, where there is one.
 func (p *Pool) IssueTokens(lease *Lease, offer *wire.ECDSAOffer) {
+	p.updateState(func() { p.issueTokensLocked(lease, offer) })
+}
+
+// IssueSpareTokens is IssueTokens outside a session. It issues all tokens or none, and only from a stock
+// that the helpers replace, so it makes no session wait, and spends neither OT nor the reserve of an absence.
+func (p *Pool) IssueSpareTokens(peers seat.Set, offer *wire.ECDSAOffer) (isIssued bool) {
 	p.updateState(func() {
-		tokens := offer.Tokens[:]
-		for peer := range lease.Peers.All() {
-			if b, halves := p.selectBatchLocked(peer, lease), &p.links[peer].received; b != nil {
-				single := halves.takeVOLE(b, b.firstIndex)
-				halves.addSingle(single, maxTokenCount)
-				tokens[0].Sender, tokens[0].Token = peer, wire.VOLEToken{ID: single.getFirstID(), Tag: computeTag(&single.halves[0])}
-				tokens = tokens[1:]
+		if p.requiredGeneration == 0 || peers.Filter(p.needsOTLocked) != 0 {
+			return
+		}
+		isIssued = true
+		for peer := range peers.All() {
+			link := &p.links[peer]
+			if link.demand.addEvents(1, p.getTime(), demandPeriod); link.received.countVOLEs(p.requiredGeneration) <= minBatchSize/2 {
+				isIssued = false
+				p.requestBatchLocked(peer)
 			}
 		}
+		if isIssued {
+			p.issueTokensLocked(&Lease{Peers: peers, MinGeneration: p.requiredGeneration}, offer)
+		}
 	})
+	return isIssued
+}
+
+func (p *Pool) issueTokensLocked(lease *Lease, offer *wire.ECDSAOffer) {
+	tokens := offer.Tokens[:]
+	for peer := range lease.Peers.All() {
+		if b, halves := p.selectBatchLocked(peer, lease), &p.links[peer].received; b != nil {
+			single := halves.takeVOLE(b, b.firstIndex)
+			halves.addSingle(single, maxTokenCount)
+			tokens[0].Sender, tokens[0].Token = peer, wire.VOLEToken{ID: single.getFirstID(), Tag: computeTag(&single.halves[0])}
+			tokens = tokens[1:]
+		}
+	}
 }
