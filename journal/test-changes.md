@@ -428,3 +428,9 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | --- | --- | --- |
 | `TestExpiredSeatKeepsItsUpdatesUntilAnOrder` | It no longer expects `ApplyEntry` to refuse the rejoin of a seat with the flag `IsExpired`, which 3 fast clocks can set. | The specified behaviour changed. `TestExpiredMemberCannotRejoinAfterItsPeersRestart` requires the refusal of real members. |
 | `RunForkSeed` | Its operator also follows the new remedy `node replace --withdraw`. | The checks are unchanged. Seed 14037 fails without the remedy. |
+
+## The load generator without its adapter (b88d796)
+
+| test | change | verdict |
+| --- | --- | --- |
+| `startLoadWithOutage`, `TestNodeSignsAgainAfterAPauseUnderHTTP1Load`, `TestMeterAddsUsageAcrossRestarts` | They pass the SDK's client, a key ID and the SDK's status in place of the generator's copies of those types. | As strict: the same load, limits and expected values. |
