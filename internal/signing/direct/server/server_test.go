@@ -305,6 +305,32 @@ func TestNoConnectionOutlivesItsMemberKey(t *testing.T) {
 	require.NoError(t, g.signMessage(pool, testCredentialID))
 }
 
+func TestClientsAreAskedToRenewInTurn(t *testing.T) {
+	const clientCount = 20
+	g := startGroup(t)
+	var streams []*transport.Stream
+	for range clientCount {
+		streams = append(streams, g.openStream())
+	}
+	startTime := time.Now()
+	g.servers[0].SetMemberKeys(roster.Key{1}, roster.Key{2})
+	for _, stream := range streams {
+		reply, _, err := receiveStatus(stream)
+		require.NoError(t, err)
+		require.True(t, reply.MustRenew)
+	}
+	require.Greater(t, time.Since(startTime), clientCount*10*time.Millisecond, "a node is asked for more than 100 handshakes per second")
+}
+
+// A refresh request may wait for two rotations of each member key, and has 35 s.
+func TestFullServerRenewsItsConnectionsTwiceWithinARefreshRequest(t *testing.T) {
+	server := New(Config{})
+	for range maxConnectionCount {
+		server.connections[&serverConnection{}] = false
+	}
+	require.Less(t, 2*server.GetRenewalTime(), 30*time.Second)
+}
+
 func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 	g := startGroup(t)
 	pool := g.connectPool()
