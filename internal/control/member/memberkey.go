@@ -15,6 +15,7 @@ func (m *Member) signAsMember(digest [32]byte) []byte {
 }
 
 func (m *Member) rotateMemberKey() {
+	m.keys.ObserveRoster(m.state.Roster)
 	self, renewalTime := m.config.Seat, m.config.GetRenewalTime()
 	commands, err := m.keys.Advance(m.state, self, memberkey.Conditions{
 		IsVoting: m.log.IsVoting(), HasQuorum: m.hasQuorum(), RenewalTime: renewalTime,

@@ -142,15 +142,21 @@ func (k *Keys) SignDigest(key roster.Key, digest [32]byte) []byte {
 	return nil
 }
 
-// FilterOlderThan returns the seats whose key in the roster is older than age by the group's time,
-// or by this process's uptime, because two corrupt members can hold back the group's time.
-func (k *Keys) FilterOlderThan(age time.Duration, state *groupstate.State, groupTimeMS int64) seat.Set {
-	now := k.config.GetUptime()
-	return seat.Full.Filter(func(i seat.Index) bool {
-		if k.seenKeys[i] != state.Roster.Keys[i] {
-			k.seenKeys[i], k.seenAt[i] = state.Roster.Keys[i], now
+// ObserveRoster starts the age of each key that this process has not yet seen.
+func (k *Keys) ObserveRoster(current roster.Roster) {
+	for i, key := range current.Keys {
+		if k.seenKeys[i] != key {
+			k.seenKeys[i], k.seenAt[i] = key, k.config.GetUptime()
 		}
-		return max(time.Duration(groupTimeMS-state.Seats[i].KeySetAtMS)*time.Millisecond, now-k.seenAt[i]) > age
+	}
+}
+
+// FilterOlderThan returns the seats whose key in the roster is older than age by the group's time, or by
+// this process's uptime since ObserveRoster, because two corrupt members can hold back the group's time.
+func (k *Keys) FilterOlderThan(age time.Duration, state *groupstate.State, groupTimeMS int64) seat.Set {
+	return seat.Full.Filter(func(i seat.Index) bool {
+		return time.Duration(groupTimeMS-state.Seats[i].KeySetAtMS)*time.Millisecond > age ||
+			k.seenKeys[i] == state.Roster.Keys[i] && k.config.GetUptime()-k.seenAt[i] > age
 	})
 }
 

@@ -103,6 +103,7 @@ func TestRotationWaitsForTheRenewalOfConnections(t *testing.T) {
 
 func TestKeysAgeWhileTheGroupTimeStandsStill(t *testing.T) {
 	f := newFixture(t)
+	f.ObserveRoster(f.state.Roster)
 	require.Zero(t, f.FilterOlderThan(time.Minute, f.state, 0))
 	f.uptime += time.Minute + 1
 	f.state.Roster.Keys[2][0]++
