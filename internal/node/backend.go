@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -40,11 +41,11 @@ func (b backend) GetSignResults() wire.Outcomes { return b.node.signing.GetTotal
 func (b backend) GetECDSASource() string {
 	switch supply := b.node.signing.Signer.GetProtocol(keyid.ECDSA).(interface{ GetSupply() volepool.Supply }).GetSupply(); {
 	case supply.NeedsOT:
-		return "reserve_or_ot"
+		return apiwire.SourceReserveOrOT
 	case supply.ReserveRatio < 1:
-		return "filling"
+		return apiwire.SourceFilling
 	}
-	return "helpers"
+	return apiwire.SourceHelpers
 }
 
 func (b backend) AdoptTopology(ctx context.Context, document []byte) error {

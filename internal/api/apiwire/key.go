@@ -14,6 +14,13 @@ const evenYPrefix, oddYPrefix = 2, 3
 // StateDeleted is the field state of a deleted key.
 const StateDeleted = "deleted"
 
+// The values of the status field ecdsa_source.
+const (
+	SourceHelpers     = "helpers"
+	SourceFilling     = "filling"
+	SourceReserveOrOT = "reserve_or_ot"
+)
+
 // HasOddY returns the field has_odd_y of a key with the given compressed public key.
 func HasOddY(scheme keyid.Scheme, compressed []byte) bool {
 	return scheme == keyid.BIP340 && compressed[0] == oddYPrefix

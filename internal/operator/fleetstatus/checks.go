@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -83,7 +84,7 @@ func (r *Report) CheckSpareKeys(minCount int) error {
 // It also waits for ECDSA reserves that are filling, which bridge the node's absence. node must be in the report.
 func (r *Report) CheckDrain(node int) error {
 	for _, other := range r.ListMembers(r.Nodes[node].Group) {
-		if other.Node != node && other.ECDSASource == "filling" {
+		if other.Node != node && other.ECDSASource == apiwire.SourceFilling {
 			return fmt.Errorf("node %d is filling its reserve for ECDSA", other.Node)
 		}
 	}

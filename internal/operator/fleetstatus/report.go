@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -197,7 +198,7 @@ func summarizeGroup(members []client.NodeStatus) Group {
 			continue
 		}
 		group.HasMixedVersions = group.HasMixedVersions || group.ReachableCount > 0 && member.WireVersion != newest.WireVersion
-		group.NeedsOT = group.NeedsOT || member.ECDSASource == "reserve_or_ot"
+		group.NeedsOT = group.NeedsOT || member.ECDSASource == apiwire.SourceReserveOrOT
 		group.ReachableCount++
 		group.RecentSignResults.Signed += member.RecentSignResults.Signed
 		group.RecentSignResults.Overloaded += member.RecentSignResults.Overloaded
