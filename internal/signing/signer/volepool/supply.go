@@ -20,9 +20,10 @@ const (
 	// A batch from helpers shares 11 key exchanges among at least minBatchSize VOLEs, and among batchFactor times the demand or the reserve.
 	minBatchSize = 32
 	batchFactor  = 8
-	// The reserve serves while a member is away. It has a VOLE per peer for each session of about the last
-	// reservePeriod. Refreshes bar it from more and more shards, so it is replaced after twice that time.
+	// The reserve serves for reservePeriod while a member is away. Refreshes bar it from more and more shards, so it is replaced
+	// after reserveAge. It follows the sessions of that time, which bounds its growth to a third of a signature's bytes.
 	reservePeriod  = 5 * time.Minute
+	reserveAge     = 2 * reservePeriod
 	maxReserveSize = 1 << 15
 	// A new batch makes R erase those beyond maxBatchCount or maxBatchAge.
 	maxBatchCount = 512
@@ -50,13 +51,13 @@ func (c *decayingCount) addEvents(count float64, now time.Time, period time.Dura
 }
 
 func (p *Pool) getOwnReserveSizeLocked() int {
-	return min(p.sessions.addEvents(0, p.getTime(), reservePeriod), maxReserveSize)
+	return min(p.sessions.addEvents(0, p.getTime(), reserveAge), maxReserveSize)
 }
 
 // measureReserveLocked follows the peer's sessions too, because this member may have just started, or may be idle until another fails.
 func (p *Pool) measureReserveLocked(peer seat.Index) (size, targetSize int) {
 	link := &p.links[peer]
-	return link.received.sumSizes(p.getTime().Add(-2 * reservePeriod)), max(p.getOwnReserveSizeLocked(), link.peerReserveSize)
+	return link.received.sumSizes(p.getTime().Add(-reserveAge)), max(p.getOwnReserveSizeLocked(), link.peerReserveSize)
 }
 
 func (p *Pool) areHelpersAvailableLocked() bool {
