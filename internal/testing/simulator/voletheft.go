@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"crypto/ecdh"
 	"reflect"
 	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -16,7 +18,7 @@ import (
 const (
 	// ecdsaTheftChance is the share of the thief's runs that sign with ECDSA.
 	ecdsaTheftChance = 0.25
-	// garbageSampleChance is the share of the messages of a batch at which the simulator notes where their sender keeps its secrets.
+	// garbageSampleChance is the share of the messages of an exchange at which the simulator notes where their sender keeps its halves.
 	garbageSampleChance = 0.03
 )
 
@@ -25,13 +27,13 @@ type voleTheft struct {
 	// voles is nil in a run without ECDSA.
 	voles    *adversary.VOLEs
 	ecdsaKey keyid.ID
-	// garbage holds objects that were once reachable in a process. A copy of its memory still has them, erased or not.
-	garbage map[*process]map[memoryAddress]reflect.Value
+	// garbage holds a function that copies each object that was once reachable in a process. A copy of its memory still has them, erased or not.
+	garbage map[*process]map[memoryAddress]func()
 }
 
 // startECDSA creates an ECDSA key, and signs with it for the rest of the run.
 func (t *thief) startECDSA() {
-	t.voles, t.garbage = adversary.NewVOLEs(t.GetScope()), map[*process]map[memoryAddress]reflect.Value{}
+	t.voles, t.garbage = adversary.NewVOLEs(t.GetScope()), map[*process]map[memoryAddress]func(){}
 	t.ecdsaKey = t.Nodes[0].CreateKeys(keyid.ECDSA, 1)[0].ID
 	t.Intercept = func(packet *Packet) bool {
 		var message wire.Message
@@ -50,52 +52,83 @@ func (t *thief) observeECDSA(sender *Node, receiver seat.Index, message *wire.Me
 			t.voles.AddRoundMessage(sender.Seat, adversary.EpochID{Shard: t.ecdsaKey.Shard, Epoch: share.Epoch}, message.Payload)
 		}
 	case wire.KindPairwise:
-		switch hasChannelKeys := t.voles.AddPairwiseMessage(sender.Seat, receiver, slices.Clone(message.Payload)); {
-		case hasChannelKeys && t.isControlled(sender):
-			t.visitVOLESecrets(sender, t.copyVOLESecret)
-		case hasChannelKeys && t.drawChance(garbageSampleChance):
-			if t.garbage[sender.process] == nil {
-				t.garbage[sender.process] = map[memoryAddress]reflect.Value{}
-			}
-			t.visitVOLESecrets(sender, func(value reflect.Value) {
-				t.garbage[sender.process][memoryAddress{value.UnsafeAddr(), value.Type()}] = value
-			})
+		if !t.voles.AddPairwiseMessage(sender.Seat, receiver, slices.Clone(message.Payload)) {
+			return
+		}
+		if t.isControlled(sender) {
+			t.visitVOLESecrets(sender, reflect.ValueOf(sender.Signing), copyAtOnce)
+			return
+		}
+		if t.garbage[sender.process] == nil {
+			t.garbage[sender.process] = map[memoryAddress]func(){}
+		}
+		noteGarbage := func(address memoryAddress, copySecret func()) { t.garbage[sender.process][address] = copySecret }
+		// Every party is noted, which needs no search of the whole memory.
+		for _, exchange := range reflect.ValueOf(sender.Signing.Signer.GetProtocol(keyid.ECDSA)).Elem().FieldByName("exchanges").Seq2() {
+			t.visitVOLESecrets(sender, exchange.Elem().FieldByName("party"), noteGarbage)
+		}
+		if t.drawChance(garbageSampleChance) {
+			t.visitVOLESecrets(sender, reflect.ValueOf(sender.Signing), noteGarbage)
 		}
 	}
 }
 
-// visitVOLESecrets calls visit for each half of a VOLE and each party of a batch that the signing service can reach.
-func (t *thief) visitVOLESecrets(node *Node, visit func(reflect.Value)) {
-	visitMemory(reflect.ValueOf(node.Signing), func(value reflect.Value) bool {
-		isSecret := value.Type() == reflect.TypeFor[vole.Half]() || value.Type() == reflect.TypeFor[assisted.Party]()
-		if isSecret {
-			visit(value)
+// getPointer also accepts a value that was reached through an unexported field.
+func getPointer[T any](value reflect.Value) *T { return (*T)(value.Addr().UnsafePointer()) }
+
+func copyAtOnce(_ memoryAddress, copySecret func()) { copySecret() }
+
+// visitVOLESecrets calls visit for each half of a VOLE, party of a batch and OT setup that root can reach.
+// copySecret gives the thief what that memory holds at the time of the call.
+func (t *thief) visitVOLESecrets(node *Node, root reflect.Value, visit func(address memoryAddress, copySecret func())) {
+	visitMemory(root, func(value reflect.Value) bool {
+		var copySecret func()
+		switch value.Type() {
+		case reflect.TypeFor[vole.Half]():
+			copySecret = func() { t.voles.AddSenderHalf(getPointer[vole.Half](value)) }
+		case reflect.TypeFor[softspoken.Sender]():
+			copySecret = func() { t.voles.AddSenderSetup(node.Seat, *getPointer[softspoken.Sender](value)) }
+		case reflect.TypeFor[softspoken.Receiver]():
+			copySecret = func() { t.voles.AddReceiverSetup(node.Seat, *getPointer[softspoken.Receiver](value)) }
+		case reflect.TypeFor[assisted.Party]():
+			batch := *getPointer[assisted.Batch](value.FieldByName("batch"))
+			copySecret = func() { t.copyParty(node, batch, value) }
+		default:
+			if value.Kind() == reflect.Struct && value.Type().String() == "volepool.batch" {
+				visit(memoryAddress{value.UnsafeAddr(), value.Type()}, func() { t.copyReceiverHalves(node, value) })
+			}
+			return false
 		}
-		return isSecret
+		visit(memoryAddress{value.UnsafeAddr(), value.Type()}, copySecret)
+		return true
 	}, map[memoryAddress]bool{})
 }
 
-// copyVOLEs takes a member's stock, its reserve and the channel keys of its batches.
+// copyVOLEs takes a member's stock and reserve, its OT setups, and the seeds and keys of its batches.
 func (t *thief) copyVOLEs(node *Node) {
 	if t.voles != nil {
-		t.visitVOLESecrets(node, t.copyVOLESecret)
-		for _, value := range t.garbage[node.process] {
-			t.copyVOLESecret(value)
+		t.visitVOLESecrets(node, reflect.ValueOf(node.Signing), copyAtOnce)
+		for _, copySecret := range t.garbage[node.process] {
+			copySecret()
 		}
 	}
 }
 
-func (t *thief) copyVOLESecret(value reflect.Value) {
-	if value.Type() == reflect.TypeFor[vole.Half]() {
-		t.voles.AddHalf((*vole.Half)(value.Addr().UnsafePointer()))
-		return
+func (t *thief) copyParty(node *Node, batch assisted.Batch, party reflect.Value) {
+	for _, key := range getPointer[[seat.Count][32]byte](party.FieldByName("channelKeys")) {
+		t.voles.AddChannelKey(key)
 	}
-	visitMemory(value, func(field reflect.Value) bool {
-		if field.Type() == reflect.TypeFor[[32]byte]() {
-			t.voles.AddChannelKey([32]byte(readBytes(field)))
+	t.voles.AddParty(node.Seat, batch, *getPointer[[10][32]byte](party.FieldByName("senderSeeds")), *getPointer[*ecdh.PrivateKey](party.FieldByName("offerKey")))
+}
+
+// copyReceiverHalves takes the names from the batch, because no message has a public image of a receiver's factor.
+func (t *thief) copyReceiverHalves(node *Node, batch reflect.Value) {
+	origin := batch.FieldByName("origin").Elem()
+	for index, half := range *getPointer[[]vole.Half](batch.FieldByName("halves")) {
+		if *getPointer[seat.Index](origin.FieldByName("Receiver")) == node.Seat && half.Factors[0].IsZero() == 0 {
+			t.voles.AddReceiverHalf(wire.VOLEID{Exchange: origin.FieldByName("ID").Uint(), Index: batch.FieldByName("firstIndex").Uint() + uint64(index)})
 		}
-		return false
-	}, map[memoryAddress]bool{})
+	}
 }
 
 // requireVOLEsAddNothing requires that the thief unmasks a signer only in an epoch whose share it has anyway.
@@ -104,14 +137,12 @@ func (t *thief) requireVOLEsAddNothing() {
 	if t.voles == nil {
 		return
 	}
-	openings, derivedCount := t.voles.ListUnmaskedOpenings()
-	for _, opening := range openings {
+	for _, opening := range t.voles.ListUnmaskedOpenings() {
 		t.CountMark("theft: ECDSA signer unmasked")
+		t.CountMark("theft: ECDSA " + opening.Role + " unmasked by " + string(opening.Origin))
 		if epochs := t.secrets.ListEpochs(opening.Signer, opening.Epoch.Shard); !slices.Contains(epochs, opening.Epoch.Epoch) {
-			t.checker.reportViolation("P7: a stolen VOLE unmasks seat %d in epoch %d, and the thief has only its shares of epochs %v", opening.Signer, opening.Epoch.Epoch, epochs)
+			t.checker.reportViolation("P7: a stolen VOLE from %s unmasks seat %d as the %s in epoch %d, and the thief has only its shares of epochs %v",
+				opening.Origin, opening.Signer, opening.Role, opening.Epoch.Epoch, epochs)
 		}
-	}
-	if derivedCount > 0 {
-		t.CountMark("theft: VOLE derived from recorded traffic")
 	}
 }
