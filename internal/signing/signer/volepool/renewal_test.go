@@ -120,9 +120,8 @@ func TestECDSASessionRecoversEachLostRenewalMessage(t *testing.T) {
 				return e.From != from || !testPair.Has(e.To) || !isPairMessage(e, kind)
 			}
 			g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
-			g.AdvanceTime(time.Second / 2)
-			g.Intercept = nil
 			g.AdvanceTime(time.Second)
+			g.Intercept = nil
 			require.Less(t, g.RequireECDSA(2).Latency, 10*signingtest.RoundTripTime, "kind %d from seat %d", kind, from)
 		}
 	}
