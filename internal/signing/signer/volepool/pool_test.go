@@ -255,21 +255,49 @@ func TestECDSABurstBeyondThePool(t *testing.T) {
 	})
 }
 
-// The first request for the shard waits for new VOLEs. After a sweep, none does.
-func TestRefreshDelaysItsShardByOneExchange(t *testing.T) {
+// No VOLE from before an epoch may serve it, so only the shard's requests during one exchange wait, and the exchange needs no request.
+func TestRefreshDelaysOnlyItsShardAndByOneExchange(t *testing.T) {
+	const exchangeTime = 7 * signingtest.LinkDelay
 	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
-		watchSecretReuse(g)
-		for delay, maxLatency := range map[time.Duration]time.Duration{0: 10 * signingtest.LinkDelay, 500 * time.Millisecond: signingtest.ECDSALatency} {
+		addECDSAShard(g)
+		for _, delay := range []time.Duration{0, exchangeTime, 0, exchangeTime} {
+			g.AdvanceTime(renewalInterval)
 			g.RequireECDSA(0)
+			oldSetups := listReadySetups(g, members, members)
+			g.PrepareShard(signingtest.ECDSAShard, members)
+			require.LessOrEqual(t, g.RequireECDSA(1).Latency, signingtest.ECDSALatency)
+
 			epoch := g.RefreshShard(keyid.ECDSA, members)
+			requireErased(t, oldSetups)
+			other := g.StartRequest(0, g.NewRequest(keyid.BIP340, 0))
 			g.AdvanceTime(delay)
 			outcome := g.RequireECDSA(2)
 			require.Equal(t, epoch, outcome.Epoch)
-			require.LessOrEqual(t, outcome.Latency, maxLatency)
-			g.AdvanceTime(time.Second)
+			require.LessOrEqual(t, outcome.Latency, max(10*signingtest.LinkDelay-delay, signingtest.ECDSALatency))
+			require.LessOrEqual(t, g.RequireECDSA(2).Latency, signingtest.ECDSALatency)
+			require.NoError(t, g.AwaitOutcome(other).Err)
+			require.LessOrEqual(t, other.Latency, signingtest.ECDSALatency)
 		}
 		require.Zero(t, g.CountFaults())
 		requireECDSAIdle(g)
+	})
+}
+
+// The members apply the refresh 20 ms apart. No pair makes a VOLE that one of the two would refuse.
+func TestPairRefillsItsStockWhenBothHaveAppliedTheRefresh(t *testing.T) {
+	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
+		watchSecretReuse(g)
+		g.RequireECDSA(0)
+		epoch := g.Shards[keyid.ECDSA].DealEpoch()
+		for index := range members.All() {
+			g.AdvanceTime(20 * time.Millisecond)
+			g.InstallEpoch(keyid.ECDSA, epoch, seat.NewSet(index))
+		}
+		g.AdvanceTime(8 * signingtest.LinkDelay)
+		for coordinator := range members.All() {
+			require.LessOrEqual(t, g.RequireECDSA(coordinator).Latency, signingtest.ECDSALatency)
+		}
+		require.Zero(t, countAllWaits(g))
 	})
 }
 
