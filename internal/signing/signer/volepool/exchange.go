@@ -51,9 +51,9 @@ type exchange struct {
 	servedShards map[uint32]bool
 	// requestedCount - storedCount VOLEs of R are in flight.
 	requestedCount, storedCount uint64
-	// deadline is zero unless the party waits for a message.
-	deadline time.Time
-	timer    scheduler.Timer
+	// deadline is zero unless the party waits for a message, which is probably lost after stallTime.
+	deadline, stallTime time.Time
+	timer               scheduler.Timer
 	// An obsolete setup gets no further request, and a retired exchange ends after its queued tasks.
 	isObsolete, isRetired, isEnded bool
 
@@ -99,7 +99,7 @@ func (p *Pool) addExchangeLocked(name exchangeName) *exchange {
 	if e.source == sourceOT {
 		e.servedShards = map[uint32]bool{}
 	}
-	p.setDeadlineLocked(e)
+	p.setDeadlineLocked(e, exchangeTimeout)
 	p.submitStepLocked(e, func() (messages []assisted.Message, _ []vole.Half, _ error) {
 		group := codec.ComputeDigest("ecdsa-group", p.host.GetTopology().ClusterID, p.host.Ring.GetGroup())
 		if e.source == sourceOT {
@@ -152,8 +152,6 @@ func (p *Pool) submitStepLocked(e *exchange, step func() ([]assisted.Message, []
 			}
 			switch {
 			case errors.Is(err, assisted.ErrInvalid):
-			case errors.Is(err, errEarlyMessage):
-				p.awaitOvertakenMessageLocked(e)
 			case errors.Is(err, errLostMessage):
 				p.endExchangeLocked(e)
 			case err != nil:
@@ -165,50 +163,32 @@ func (p *Pool) submitStepLocked(e *exchange, step func() ([]assisted.Message, []
 	})
 }
 
-func (p *Pool) awaitOvertakenMessageLocked(e *exchange) {
-	p.host.Scheduler.AfterFunc(reorderTimeout, func() {
-		p.updateState(func() {
-			p.submitStepLocked(e, func() (_ []assisted.Message, _ []vole.Half, err error) {
-				if len(e.party.(*otParty).earlyMessages) > 0 {
-					err = errLostMessage
-				}
-				return nil, nil, err
-			}, false)
-		})
-	})
-}
-
 func (p *Pool) applyStepLocked(e *exchange, messages []assisted.Message, halves []vole.Half, isMessage bool) {
 	for _, message := range messages {
 		p.sendMessageLocked(message.To, message.Kind, e.exchangeName, message.Body)
 	}
+	setup, _ := e.party.(*otParty)
 	switch isFinished := e.party.IsFinished(); {
+	case setup != nil && len(setup.earlyMessages) > 0:
+		p.setDeadlineLocked(e, reorderTimeout)
 	case isFinished && e.source == sourceHelpers:
 		p.removeExchangeLocked(e)
 	case isFinished:
 		e.deadline = time.Time{}
 	case e.deadline.IsZero() || isMessage && e.source == sourceOT:
-		p.setDeadlineLocked(e)
+		p.setDeadlineLocked(e, exchangeTimeout)
 	}
 	if len(halves) > 0 {
 		p.storeHalvesLocked(e, halves)
 	}
 }
 
-func (p *Pool) setDeadlineLocked(e *exchange) {
-	if e.deadline = p.getTime().Add(exchangeTimeout); e.timer == nil {
-		p.setTimerLocked(e)
+func (p *Pool) setDeadlineLocked(e *exchange, timeout time.Duration) {
+	if e.timer != nil {
+		e.timer.Stop()
 	}
-}
-
-func (p *Pool) setTimerLocked(e *exchange) {
-	e.timer = p.host.Scheduler.AfterFunc(e.deadline.Sub(p.getTime()), func() {
-		p.updateState(func() {
-			if e.timer = nil; !p.expireExchangeLocked(e) && !e.deadline.IsZero() {
-				p.setTimerLocked(e)
-			}
-		})
-	})
+	e.deadline, e.stallTime = p.getTime().Add(timeout), p.getTime().Add(timeout/4)
+	e.timer = p.host.Scheduler.AfterFunc(timeout, func() { p.updateState(func() { p.expireExchangeLocked(e) }) })
 }
 
 // expireExchangeLocked ends an exchange after its deadline, and reports whether it has ended.

@@ -90,6 +90,7 @@ func (p *Pool) OpenLease(lease *Lease, receivedTokens, sentTokens *[seat.Count]w
 			p.scheduleSweepLocked(0)
 			return
 		}
+		p.endStalledSetupsLocked(lease.Peers)
 		p.leases = append(p.leases, lease)
 		for peer := range lease.Peers.All() {
 			link, received, sent := &p.links[peer], &receivedTokens[peer], &sentTokens[peer]
@@ -150,6 +151,21 @@ func (p *Pool) supplyLeaseLocked(lease *Lease, peer seat.Index) {
 	}
 }
 
+// endStalledSetupsLocked keeps a session from waiting for the timeout of a new setup that has probably lost a message.
+// The successor gets the whole timeout, so that a slow peer still finishes one.
+func (p *Pool) endStalledSetupsLocked(peers seat.Set) {
+	p.endExchangesLocked(func(e *exchange) bool {
+		peer := e.getPartner(p.host.Seat)
+		link := &p.links[peer]
+		isStalled := e.source == sourceOT && e.storedCount == 0 && peers.Has(peer) && !link.stalledReceivers.Has(e.Receiver) &&
+			!e.deadline.IsZero() && p.getTime().After(e.stallTime)
+		if isStalled {
+			link.stalledReceivers = link.stalledReceivers.With(e.Receiver)
+		}
+		return isStalled
+	})
+}
+
 // selectBatchLocked prefers the oldest batch from helpers that serves every shard, because a token may be used for any.
 // Next is the newest that serves the lease, and then the oldest from OT. It returns nil if there is none.
 func (p *Pool) selectBatchLocked(peer seat.Index, lease *Lease) (best *batch) {
@@ -188,7 +204,14 @@ func (p *Pool) claimNamedVOLELocked(lease *Lease, peer seat.Index) {
 	}
 	switch running := p.findExchangeLocked(name); {
 	case b != nil:
-		p.reportStaleExchangesLocked(lease, name)
+		// R would spend an attempt on each exchange that is too old.
+		staleIDs := []uint64{id.Exchange}
+		for _, other := range halves.batches {
+			if !lease.mayUse(other) {
+				staleIDs = append(staleIDs, other.origin.ID)
+			}
+		}
+		p.sendStaleLocked(peer, lease.Shard, lease.Epoch, staleIDs...)
 	case running != nil && id.Index >= running.storedCount:
 		return
 	case running == nil && halves.findExchange(id.Exchange) == nil:

@@ -20,6 +20,7 @@ import (
 //	gadget seeds    | for each: sequence 8 | seed 32 |                      R to S
 //	end             | the index from which the author holds no VOLE 8 |     between R and S
 //	stale           | a shard 8 | its epoch 8 | the ID of each exchange with which S will not sign in it 8 |
+//	                | also sent, without an ID, when S applies the epoch |
 //	hello           | 1 in the answer |                                     to any member
 //	pause           |                                                       to all members
 const (
@@ -133,7 +134,7 @@ func (p *Pool) dispatchMessageLocked(from seat.Index, kind assisted.Kind, name e
 	case kind == kindPause:
 		p.pauseHelpersLocked()
 	case kind == kindStale && isPartner:
-		p.demoteExchangesLocked(from, &fields)
+		p.handleStaleLocked(from, &fields)
 	case kind == kindEnd && isPartner:
 		p.handleEndLocked(from, name, fields.ReadUint64())
 	case kind >= kindEnd || isAssisted != (kind < kindInvitation) || !isAssisted && !isPartner:

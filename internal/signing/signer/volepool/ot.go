@@ -74,7 +74,7 @@ func (o *otParty) IsFinished() bool {
 	return o.expected == kindVOLERequest && len(o.requested)+len(o.responded) == 0
 }
 
-// HandleMessage implements party. Any error but assisted.ErrInvalid, errEarlyMessage and errLostMessage is the peer's fault.
+// HandleMessage implements party. Any error but assisted.ErrInvalid and errLostMessage is the peer's fault.
 func (o *otParty) HandleMessage(from seat.Index, kind assisted.Kind, body []byte) ([]assisted.Message, []vole.Half, error) {
 	// A step takes milliseconds, for which no signing round should wait.
 	processors.PrepareLongTask()
@@ -84,7 +84,7 @@ func (o *otParty) HandleMessage(from seat.Index, kind assisted.Kind, body []byte
 			return nil, nil, errLostMessage
 		}
 		o.earlyMessages = append(o.earlyMessages, assisted.Message{Kind: kind, Body: slices.Clone(body)})
-		return nil, nil, err
+		return nil, nil, nil
 	}
 	for remaining := len(o.earlyMessages); err == nil && remaining > 0 && len(o.earlyMessages) > 0; remaining-- {
 		early := o.earlyMessages[0]
@@ -93,7 +93,7 @@ func (o *otParty) HandleMessage(from seat.Index, kind assisted.Kind, body []byte
 		allHalves := slices.Concat(halves, laterHalves)
 		clear(halves)
 		clear(laterHalves)
-		if messages, halves = append(messages, laterMessages...), allHalves; !errors.Is(laterErr, assisted.ErrInvalid) && !errors.Is(laterErr, errEarlyMessage) {
+		if messages, halves = append(messages, laterMessages...), allHalves; !errors.Is(laterErr, assisted.ErrInvalid) {
 			err = laterErr
 		}
 	}

@@ -35,6 +35,8 @@ type pairLink struct {
 	exchanges [sourceCount]*exchange
 	// isEstablished means that an exchange has succeeded since the last reset or failure to send.
 	isEstablished bool
+	// stalledReceivers holds R of each direction in which a stalled setup was ended, until the next VOLE.
+	stalledReceivers seat.Set
 	// helperFailureTime is zero unless the last batch was late or has failed.
 	helperFailureTime time.Time
 	demand            decayingCount
@@ -126,9 +128,15 @@ func (p *Pool) activateGenerationLocked(shard uint32, generation uint64) {
 		return
 	}
 	p.activeGeneration, p.shardGenerations[shard] = generation, generation
-	p.requireShardLocked(shard)
+	isInUse := !p.isIdleLocked()
+	isRequired := p.requireShardLocked(shard)
 	p.revokeLeasesLocked(0, func(lease *Lease) bool { return lease.Shard == shard })
 	p.endExchangesLocked(func(e *exchange) bool { return e.servedShards[shard] })
+	if share, err := p.host.Ring.DescribeShare(keyid.ID{Shard: shard}); err == nil && isRequired && isInUse && p.startRenewalLocked() {
+		for peer := range (p.getPeers() &^ p.unreachable).All() {
+			p.sendStaleLocked(peer, shard, share.Epoch)
+		}
+	}
 }
 
 // ObserveKeys implements keyring.KeyObserver, for the first ECDSA key of a shard.

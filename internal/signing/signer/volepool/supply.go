@@ -137,7 +137,7 @@ func (p *Pool) requestOTLocked(peer seat.Index, minGeneration uint64, missingCou
 func (p *Pool) storeHalvesLocked(e *exchange, halves []vole.Half) {
 	peer, now := e.getPartner(p.host.Seat), p.getTime()
 	link, stored := &p.links[peer], &batch{origin: e, firstIndex: e.storedCount, halves: halves, size: len(halves), storeTime: now}
-	e.storedCount += uint64(len(halves))
+	e.storedCount, link.stalledReceivers = e.storedCount+uint64(len(halves)), link.stalledReceivers.Without(e.Receiver)
 	if e.Sender == p.host.Seat {
 		// The limits of S are wider, so that it has what R names.
 		link.sent.eraseBatches(p.reportErasuresLocked(link.sent.addBatch(stored, maxReserveSize+8*assisted.MaxCount, 2*maxBatchCount, 2*maxBatchAge)))
@@ -171,22 +171,21 @@ func (p *Pool) reportErasuresLocked(isSelected func(*batch) bool) func(*batch) b
 	}
 }
 
-// reportStaleExchangesLocked lists all exchanges that are too old for a lease, because R would spend an attempt on each.
-func (p *Pool) reportStaleExchangesLocked(lease *Lease, name exchangeName) {
-	halves, body := &p.links[name.Receiver].sent, wire.AppendUint64s(nil, uint64(lease.Shard), lease.Epoch, name.ID)
-	for _, b := range halves.batches {
-		if !lease.mayUse(b) {
-			body = wire.AppendUint64s(body, b.origin.ID)
-		}
-	}
-	p.sendMessageLocked(name.Receiver, kindStale, name, body)
+// sendStaleLocked tells R that this member has applied an epoch, and which exchanges began before that.
+func (p *Pool) sendStaleLocked(peer seat.Index, shard uint32, epoch uint64, staleIDs ...uint64) {
+	p.sendMessageLocked(peer, kindStale, exchangeName{Receiver: peer, Sender: p.host.Seat}, wire.AppendUint64s(wire.AppendUint64s(nil, uint64(shard), epoch), staleIDs...))
 }
 
-// demoteExchangesLocked bars exchanges from a shard's epoch, which S had not applied when they began.
-func (p *Pool) demoteExchangesLocked(peer seat.Index, fields *wire.Reader) {
-	share, err := p.host.Ring.DescribeShare(keyid.ID{Shard: uint32(fields.ReadUint64())})
+// handleStaleLocked bars the listed exchanges from a shard's epoch. Both members have applied that epoch, so it refills the stock at once.
+func (p *Pool) handleStaleLocked(peer seat.Index, fields *wire.Reader) {
+	shard := uint32(fields.ReadUint64())
+	share, err := p.host.Ring.DescribeShare(keyid.ID{Shard: shard})
 	if err != nil || share.Epoch != fields.ReadUint64() {
 		return
+	}
+	// The peer may have applied the epoch after this member's own message. The answer has an ID, so it gets none.
+	if len(fields.Data) == 0 {
+		p.sendStaleLocked(peer, shard, share.Epoch, 0)
 	}
 	link, isStale := &p.links[peer], map[uint64]bool{}
 	for range min(len(fields.Data)/8, 2*maxBatchCount+1) {
@@ -239,13 +238,20 @@ func (p *Pool) repeatSweepLocked(delay time.Duration) {
 
 func (p *Pool) isIdleLocked() bool { return p.getTime().Sub(p.lastUseTime) > reservePeriod }
 
-// maintainLinkLocked does the work that no session waits for: it keeps VOLEs for every shard,
-// and either the reserve or, so that its end delays nothing, an OT setup.
-func (p *Pool) maintainLinkLocked(peer seat.Index) {
-	if p.renewedGeneration < p.requiredGeneration && p.renewalLimiter.AllowN(p.getTime(), 1) {
+// startRenewalLocked reports whether the stocks must follow the last refresh now.
+func (p *Pool) startRenewalLocked() bool {
+	isDue := p.renewedGeneration < p.requiredGeneration && p.renewalLimiter.AllowN(p.getTime(), 1)
+	if isDue {
 		p.renewedGeneration = p.requiredGeneration
 		p.scheduleSweepLocked(sweepDelay)
 	}
+	return isDue
+}
+
+// maintainLinkLocked does the work that no session waits for: it keeps VOLEs for every shard,
+// and either the reserve or, so that its end delays nothing, an OT setup.
+func (p *Pool) maintainLinkLocked(peer seat.Index) {
+	p.startRenewalLocked()
 	if p.unreachable.Has(peer) {
 		p.sendMessageLocked(peer, kindHello, exchangeName{}, nil)
 		return
