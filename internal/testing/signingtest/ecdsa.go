@@ -35,7 +35,9 @@ func NewECDSAGroup(t *testing.T, seed uint64, members seat.Set, registerECDSA fu
 		for _, option := range options {
 			option(g)
 		}
-		g.Intercept = func(e *Envelope) bool { return members.Has(e.From) && members.Has(e.To) }
+		g.Intercept = func(e *Envelope) bool {
+			return members.Has(e.From) && members.Has(e.To) || reachesKilledMembers(e.Encode())
+		}
 	})
 	g.Killed, g.Intercept = seat.Full&^members, nil
 	return g

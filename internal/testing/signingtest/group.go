@@ -256,8 +256,11 @@ func (g *Group) RoutePayload(from, to seat.Index, payload []byte) bool {
 	g.Mutex.Lock()
 	ends, killed, silent, intercept := seat.NewSet(from, to), g.Killed, g.Silent, g.Intercept
 	g.Mutex.Unlock()
-	if ends&killed != 0 || g.IsDisconnected != nil && g.IsDisconnected(from, to, payload) {
+	if ends&killed != 0 && !reachesKilledMembers(payload) || g.IsDisconnected != nil && g.IsDisconnected(from, to, payload) {
 		return false
+	}
+	if IsBatchLost(payload) {
+		return true
 	}
 	if intercept != nil {
 		sent := Envelope{From: from, To: to}

@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -108,6 +109,9 @@ func (g *Group) tracePayload(from, to seat.Index, payload []byte) {
 
 func (g *Group) routePacket(packet Packet) {
 	g.tracePayload(packet.From.Seat, packet.To.Seat, packet.Payload)
+	if packet.IsSigning && signingtest.IsBatchLost(packet.Payload) {
+		return
+	}
 	if g.Intercept != nil && !g.Intercept(&packet) || g.Blocked[packet.From.Seat].Has(packet.To.Seat) || g.drawChance(g.LossRate) {
 		return
 	}
