@@ -3,10 +3,9 @@
 ## Problem
 
 The source should be smaller than that of release 5de5922, which has 54,939 lines. It had grown to 57,017. The count covers Go and
-TypeScript without tests, generated code, `test/` and `internal/testing/`. The guess was that parallel changes had written
-the same logic twice, and that deleted mechanisms had left code behind. **The guess was wrong: this search removed 7 lines.**
+TypeScript without tests, generated code, `test/` and `internal/testing/`.
 
-The largest net changes since the release, in lines:
+The largest net changes at that time, in lines:
 
 | Packages | Change |
 |---|---|
@@ -17,19 +16,30 @@ The largest net changes since the release, in lines:
 | `cmd/dilmun`, `model/topology` | +354, +254 |
 | `sdk/typescript/src`, `network/routing` | -1,941, -216 |
 
-## Method
+## Two wrong guesses
 
-A model read the API packages, most of both SDKs and of the CLI, provisioning, routing, direct signing, admission, the signer and
-the OT packages. It did not read the control plane, the coordinator, the policy or the VOLE pool. Two searches covered all packages:
-one for Go declarations and fields without a use, a reader or a writer outside tests, and one for repeated sequences of 34 tokens
-with variables renamed. The longest repetition that it found has about 50 tokens.
+**That parallel changes had written the same logic twice, and left dead code.** Two searches covered all packages: one for declarations and fields
+without a use, a reader or a writer outside tests, and one for repeated sequences of 34 tokens with variables renamed. The longest repetition has about 50 tokens.
 
-## Removed
+**That the tools around the service could be rewritten in two thirds of their space, which would remove 1,500 lines.** A model read `cmd/dilmun`, `operator`, `node`, `storage`,
+`base`, `auth`, `topology`, the examples and about half of the control plane. Only the load generator had a layer too many. The rest is mostly
+distinct checks, each with its own error message. **This removed 372 lines.**
+
+## Each change's own gain
 
 | Change | Lines |
 |---|---|
-| `Backend.GetStatus` took a context and returned an error, which three callers handled. Neither implementation could block or fail. | -7 |
+| `Backend.GetStatus` took a context and returned an error, but neither implementation could block or fail. | -7 |
 | Four places encoded a private key as PEM. They now call `pki.EncodePrivateKey`, which also clears the DER of a new TLS key. | 0 |
+| The load generator calls the SDK without an adapter or copies of its types. Its meter adds up differences and runs inside `Run`, an errgroup replaces the verifier's pool, and a trace is validated without a state object. | -233 |
+| The parser supplies each command's client, profile, manifest, cluster and operator session, and five key commands share one type. Three small files join those of their subjects. | -102 |
+| The benchmark of the TypeScript SDK's former queue is deleted. | -18 |
+| Three more such files join those of their subjects, which saves only their imports. The audit log's defaults use `cmp.Or`. | -19 |
+
+Of the 102 lines, the orders gave none. An order is now a plain method and no closure with three results, but its error check takes the lines that the closure took.
+
+The generator is as accurate as before. In `BenchmarkPacing`, alternately on a busy machine, its median send delay was 94, 89 and 85 us before, and 83, 75 and 70 us after.
+Its CPU time per request was 41, 36 and 45 us, and 35, 40 and 40 us.
 
 ## Examined and kept
 
@@ -48,7 +58,14 @@ with variables renamed. The longest repetition that it found has about 50 tokens
 | `GetSequence` of a pending VOLE, about 8 lines | It has no caller outside tests, but a test checks with it that both sides number a VOLE alike. |
 | `admission.Queue` | The policy or the signer uses each of its methods and options. |
 | The vector paths of `curve`, `field` and `blocks`, about 1,100 lines | They are in use, so removing them costs speed. |
-| Test support in `apitest`, `signingtest`, `memfs`, `memkv` and five smaller packages, about 3,100 lines | It counts as source. Moving it to `internal/testing/` would change the count and simplify nothing. |
+| Rate mode and trace mode of `bench` | Both are already a sequence of events for one runner. |
+| The local cluster and a fleet | The local cluster already calls `provision` for every step, and adds only processes. |
+| A histogram library | The sparse histogram has 100 lines, of which about 20 are buckets. The rest counts refusals, and a result file stores it. |
+| The verifier of bbolt's pages, 232 lines | bbolt's own check ends the process on a damaged file. |
+| `atomicfile` beside `vfs.ReplaceFile` | One needs a random temporary name and a mode. The other needs a fixed name, from which a shard is recovered, and a simulated disk. |
+| The interfaces of the keystore and of the node's control plane | Tests wrap or replace both. |
+| The TypeScript load generator, 190 lines, and the clients of `bench` without an SDK, about 150 | Published figures come from them. |
+| The spellings of a list of hosts that spreadsheets write, about 45 lines | Tests require them, and users' files have them. |
 
 A substantially smaller source needs the removal of a feature or of an optimization.
 
