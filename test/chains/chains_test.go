@@ -14,23 +14,37 @@ import (
 // TestChainsAcceptTransactions spends from the same addresses in every phase.
 func TestChainsAcceptTransactions(t *testing.T) {
 	c := startCluster(t)
-	runPhase := func(name string, expectedSigners ...int) {
+	runPhase := func(name string, expectedSigners ...int) (helperCount, otCount int) {
 		t.Run(name, func(t *testing.T) {
 			c.checkSigners(t, expectedSigners)
+			helperCount, otCount = -c.countVOLEs(t, "helpers"), -c.countVOLEs(t, "ot")
 			t.Run("Bitcoin", c.checkBitcoinSpends)
 			t.Run("Examples", c.checkExamples)
+			helperCount, otCount = helperCount+c.countVOLEs(t, "helpers"), otCount+c.countVOLEs(t, "ot")
+			t.Logf("%d VOLEs from helpers, %d from OT", helperCount, otCount)
 		})
+		return helperCount, otCount
 	}
 	runPhase("BeforeRefresh")
 
 	c.refreshKeys(t)
-	runPhase("AfterRefresh")
+	helperCount, otCount := runPhase("AfterRefresh")
+	// On a slow machine, OT replaces a batch that is late.
+	require.Greater(t, helperCount, otCount)
 
-	// Members 4 to 6 miss 3 epochs. Then only they and member 3 run.
-	c.killNodes(t, 4, 5, 6)
+	// A restart erases the reserves with member 3, so each signature takes its 6 VOLEs with that member from OT.
+	c.killNodes(t, 3, 4, 5, 6)
+	c.startNodes(t, 3)
+	helperCount, otCount = runPhase("WithBothSources", 0, 1, 2, 3)
+	require.Positive(t, otCount)
+	require.Greater(t, helperCount, otCount/2)
+
+	// Members 4 to 6 miss 3 epochs, which the reserves may not serve. Then only they and member 3 run.
 	for range 3 {
 		c.refreshKeys(t)
 	}
+	helperCount, _ = runPhase("WithOT", 0, 1, 2, 3)
+	require.Zero(t, helperCount)
 	c.startNodes(t, 4, 5, 6)
 	for _, node := range []int{4, 5, 6} {
 		require.Zero(t, c.getCounters(t, node).RepairedShards, "node %d was repaired, expected a catch-up", node)

@@ -2,9 +2,14 @@ package chains
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -81,13 +86,16 @@ func (c *cluster) eraseDataDirectories(t *testing.T, nodes ...int) {
 	}
 }
 
-// startNodes returns when every member is current and has the newest epoch of each key.
+// startNodes returns when every running member is current and has the newest epoch of each key.
 func (c *cluster) startNodes(t *testing.T, nodes ...int) {
 	for _, node := range nodes {
 		require.NoError(t, c.StartNode(t.Context(), node))
 	}
 	require.EventuallyWithT(t, func(check *assert.CollectT) {
 		for node := range c.GetNodeCount() {
+			if !c.IsRunning(node) && !slices.Contains(nodes, node) {
+				continue
+			}
 			for _, key := range c.keys {
 				record, err := c.vault.WithNode(node).GetKey(t.Context(), key.ID)
 				require.NoError(check, err)
@@ -104,4 +112,26 @@ func (c *cluster) getCounters(t *testing.T, node int) client.Counters {
 	status, err := c.vault.GetNodeStatus(t.Context(), node)
 	require.NoError(t, err)
 	return status.Counters
+}
+
+// countVOLEs returns the number of ECDSA's VOLEs from source that the running members have used.
+func (c *cluster) countVOLEs(t *testing.T, source string) (sum int) {
+	pattern := regexp.MustCompile(`dilmun_signing_ecdsa_voles_total\{.*"` + source + `".*\} (\d+)`)
+	for node := range c.GetNodeCount() {
+		if !c.IsRunning(node) {
+			continue
+		}
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+c.GetAddresses(node).Metrics+"/metrics", nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Regexp(t, pattern, string(metrics))
+		count, err := strconv.Atoi(string(pattern.FindSubmatch(metrics)[1]))
+		require.NoError(t, err)
+		sum += count
+	}
+	return sum
 }
