@@ -109,6 +109,9 @@ func (s *Coordinator) CheckCapacity(request *auth.Request) error {
 func (s *Coordinator) finishCallLocked(action policy.Finish) {
 	c, valid := s.calls[action.RequestID], s.attempts[action.AttemptID]
 	delete(s.calls, action.RequestID)
+	if s.local == nil {
+		s.countOutcomeLocked(c.request.KeyID.Scheme, action.Err)
+	}
 	for _, a := range c.attempts {
 		delete(s.attempts, a.id)
 	}

@@ -109,6 +109,8 @@ type Coordinator struct {
 	// share, the last epoch that gave a valid signature.
 	signedEpochs map[uint32]uint64
 	clocks       [seat.Count]peerClock
+	// outcomes is nil unless a report is due.
+	outcomes *[keyid.ECDSA + 1]wire.Outcomes
 	// logTimes holds when each member's invalid data was last logged.
 	logTimes [seat.Count]time.Time
 }
@@ -120,9 +122,8 @@ func NewForMember(config Config, ownSeat seat.Index, local LocalSigner) *Coordin
 
 // NewForClient returns a Coordinator that learns keys and epochs from the signers, and reports its results to them.
 func NewForClient(config Config) *Coordinator {
-	s := newCoordinator(config, 0, nil)
-	s.config.OnResult = (&reporter{owner: s}).recordResult
-	return s
+	config.OnResult = func(keyid.Scheme, time.Duration, error) {}
+	return newCoordinator(config, 0, nil)
 }
 
 func newCoordinator(config Config, ownSeat seat.Set, local LocalSigner) *Coordinator {
