@@ -55,7 +55,7 @@ func TestLedgerForgetsFlowsThatHaveLeft(t *testing.T) {
 	now, flow := time.Unix(1, 0), Flow{Coordinator: seat.Count}
 	ledger.GrantCredits(Flow{}, 1000, now)
 	require.Equal(t, windowCost/2, ledger.GrantCredits(flow, 1, now))
-	require.Equal(t, windowCost, ledger.GrantCredits(flow, 1, now.Add(demandLifetime)))
+	require.Equal(t, windowCost, ledger.GrantCredits(flow, 1, now.Add(MaxRequestLifetime)))
 	require.Len(t, ledger.grants, 1)
 }
 

@@ -25,8 +25,8 @@ const (
 	memberCost = 4
 	// burstFactor windows of requests may wait, which a slow group signs in about the timeout of a request.
 	burstFactor = 8
-	// demandLifetime is how long a Ledger keeps a grant that no request renews. If a slow request could outlast it, delay would raise the grants.
-	demandLifetime = 2 * time.Second
+	// MaxRequestLifetime bounds a request on a signer. A Ledger keeps a grant that long, because otherwise delay would raise the grants.
+	MaxRequestLifetime = 2 * time.Second
 	// Equal shares in flight give unequal rates if latencies differ. So a credential that has been served
 	// much less than another, over about two sweepIntervals, gets catchUpFactor times its share.
 	sweepInterval = 125 * time.Millisecond
@@ -144,7 +144,7 @@ func (l *Ledger) sweepGrants(now time.Time) {
 	previous := l.credentials
 	l.credentials, l.totalCost, l.sweepTime = map[string]credentialLoad{}, 0, now
 	for flow, granted := range l.grants {
-		if now.Sub(granted.time).Abs() >= demandLifetime {
+		if now.Sub(granted.time).Abs() >= MaxRequestLifetime {
 			delete(l.grants, flow)
 			continue
 		}

@@ -22,7 +22,7 @@ func (s *Session) verifyStart() {
 		s.DeclineAttempt(wire.StatusRetry)
 		return
 	}
-	if err := from.link.verifyCredential(s.Request); err != nil {
+	if err := from.verifyCredential(s.Request); err != nil {
 		s.DenyRequest(err)
 		return
 	}

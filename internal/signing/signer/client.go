@@ -9,7 +9,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
@@ -45,8 +44,9 @@ func (s *Signer) AttachClient(config ClientConfig) *Client {
 		offerLimiter: rate.NewLimiter(ClientOfferRate, ClientOfferRate), ticketLimiter: rate.NewLimiter(rate.Limit(ticketRate), ticketRate),
 	})
 	s.lastClientID++
-	c.requester = requester{accounts: s.credentials[config.CredentialID], owner: s, id: s.lastClientID, origin: wire.OriginClient, link: c, sessions: map[uint64]*Session{}}
-	s.links[c.id] = c
+	c.requester = requester{accounts: s.credentials[config.CredentialID], owner: s, id: s.lastClientID, origin: wire.OriginClient, sessions: map[uint64]*Session{}}
+	c.send = func(m *wire.Message) { config.Send(m.Encode()) }
+	s.requesters[c.id] = &c.requester
 	s.mutex.Unlock()
 	forEachProtocol(s, func(issuer Issuer) { issuer.AddClient(c.id) })
 	return c
@@ -56,7 +56,7 @@ func (s *Signer) AttachClient(config ClientConfig) *Client {
 func (c *Client) Close() {
 	s := c.owner
 	s.mutex.Lock()
-	delete(s.links, c.id)
+	delete(s.requesters, c.id)
 	s.mutex.Unlock()
 	forEachProtocol(s, func(issuer Issuer) { issuer.RemoveClient(c.id) })
 }
@@ -97,24 +97,4 @@ func (c *Client) receiveMessage(m *wire.Message, size int) (isValid bool) {
 		}
 	}
 	return c.handleMessage(m, size)
-}
-
-func (c *Client) sendMessage(m *wire.Message) { c.config.Send(m.Encode()) }
-
-// runTask runs the work of Schnorr on the caller of Receive, which saves a goroutine
-// switch, and limits a connection to one core.
-func (c *Client) runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func()) {
-	if wire.HasRounds(scheme) {
-		serializer.SubmitTask(c.owner.Scheduler, task)
-	} else {
-		serializer.RunTask(task)
-	}
-}
-
-// verifyCredential accepts, because receiveMessage has called Authorize.
-func (c *Client) verifyCredential(*auth.Request) error { return nil }
-
-// findRefusedSigners returns the expired and frozen seats, which a client cannot know.
-func (c *Client) findRefusedSigners(signers seat.Set) seat.Set {
-	return signers.Without(c.owner.Seat) &^ c.owner.Ring.GetAuthorizedPeers()
 }

@@ -71,7 +71,7 @@ func (s *Session) finishSession(status wire.Status, payload []byte) {
 
 func (s *Session) sendReply(status wire.Status, payload []byte) {
 	s.owner.metrics.replies[status].Inc()
-	s.requester.link.sendMessage(&wire.Message{
+	s.requester.send(&wire.Message{
 		Kind: wire.KindReply, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Epoch: s.Share.Epoch,
 		Status: status, KeyRecord: s.keyRecord, Payload: payload, Trailer: s.Trailer,
 		Credits: uint16(s.credits), TimeUS: s.owner.Scheduler.Now().UnixMicro(),

@@ -7,7 +7,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -31,21 +30,11 @@ type requester struct {
 	owner  *Signer
 	id     CoordinatorID
 	origin wire.Origin
-	link   link
+	send   func(*wire.Message)
 
 	mutex sync.Mutex
 	// sessions holds the open sessions that have rounds, by attempt ID.
 	sessions map[uint64]*Session
-}
-
-// link is the behavior in which a member and a client differ as coordinators.
-type link interface {
-	sendMessage(m *wire.Message)
-	// runTask runs the work that a message of the given scheme causes.
-	runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func())
-	verifyCredential(request *auth.Request) error
-	// findRefusedSigners returns the signers with which this member must not sign.
-	findRefusedSigners(signers seat.Set) seat.Set
 }
 
 // handleMessage reports whether a coordinator may send m, which had size bytes.
@@ -54,7 +43,7 @@ func (r *requester) handleMessage(m *wire.Message, size int) (isValid bool) {
 	issuer, isIssuer := protocol.(Issuer)
 	switch {
 	case m.Kind == wire.KindProbe:
-		r.link.sendMessage(&wire.Message{Kind: wire.KindProbeReply, AttemptID: m.AttemptID})
+		r.send(&wire.Message{Kind: wire.KindProbeReply, AttemptID: m.AttemptID})
 	case protocol == nil:
 		return false
 	case m.Kind == wire.KindStart && m.Signers.Has(r.owner.Seat):
@@ -88,7 +77,7 @@ func (r *requester) receiveStart(m *wire.Message, size int) {
 		return
 	}
 	start, receiveTime := *m, r.owner.Scheduler.Now()
-	r.link.runTask(&target.serializer, m.Scheme, func() {
+	r.runTask(&target.serializer, m.Scheme, func() {
 		if target.isEnded || target.Request != nil || r.owner.IsClosed() {
 			r.releaseMemory(size)
 			return
@@ -104,10 +93,35 @@ func (r *requester) refuseStart(start *wire.Message, status wire.Status, payload
 	(&Session{owner: r.owner, id: sessionID{scheme: start.Scheme, attemptID: start.AttemptID}, requester: r}).sendReply(status, payload)
 }
 
+// runTask runs the work of Schnorr on the connection's reader, which saves a goroutine switch, and limits a connection to
+// one core. This member's own part goes to a worker, so that the starts of the other signers leave first.
+func (r *requester) runTask(serializer *scheduler.Serializer, scheme keyid.Scheme, task func()) {
+	// The caller of Client.Receive restores the stocks itself.
+	if work := task; !r.id.IsClient() {
+		task = func() {
+			work()
+			r.owner.RestoreStocks()
+		}
+	}
+	if wire.HasRounds(scheme) || r.id == CoordinatorID(r.owner.Seat) {
+		serializer.SubmitTask(r.owner.Scheduler, task)
+	} else {
+		serializer.RunTask(task)
+	}
+}
+
+// verifyCredential accepts what Client.Receive has authorized, or this member's API server has verified.
+func (r *requester) verifyCredential(request *auth.Request) error {
+	if r.id.IsClient() || r.id == CoordinatorID(r.owner.Seat) {
+		return nil
+	}
+	return request.VerifyCredential(r.owner.GetTopology())
+}
+
 // submitTask runs task, unless the message of size bytes that caused it exceeds the memory budget.
 func (r *requester) submitTask(serializer *scheduler.Serializer, scheme keyid.Scheme, size int, task func()) {
 	if r.chargeMemory(size) {
-		r.link.runTask(serializer, scheme, func() {
+		r.runTask(serializer, scheme, func() {
 			defer r.releaseMemory(size)
 			if !r.owner.IsClosed() {
 				task()

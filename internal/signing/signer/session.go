@@ -11,16 +11,17 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
-	// epochWaitTimeout bounds the wait of a signer that is one epoch behind.
-	epochWaitTimeout  = 100 * time.Millisecond
+	// epochWaitTimeout bounds the wait of a signer that is one epoch behind. Its coordinator may replace the attempt then.
+	epochWaitTimeout  = retry.MinFailoverTimeout
 	epochPollInterval = time.Millisecond
 	// sessionTimeout ends a session that has rounds.
-	sessionTimeout = 2 * time.Second
+	sessionTimeout = admission.MaxRequestLifetime
 	// expiryStep is the period to which that end is rounded up, so that many sessions share one wake-up.
 	expiryStep = 100 * time.Millisecond
 	// maxRememberedSessionCount bounds the sessions with rounds that one member or
@@ -118,7 +119,7 @@ func (s *Session) handleControl(kind wire.Kind) {
 		s.endSession()
 	} else if s.Handler != nil {
 		round, missing := s.Handler.DescribeRound()
-		s.requester.link.sendMessage(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(missing), round}})
+		s.requester.send(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(missing), round}})
 	}
 }
 
@@ -156,9 +157,10 @@ func (s *Session) startAtEpoch() {
 	if s.Share = share; s.start.AllowsLaterEpoch {
 		s.Epoch = max(s.Epoch, share.Epoch)
 	}
-	switch refused := s.requester.link.findRefusedSigners(s.Signers); {
-	case refused != 0:
-		s.AbortAttempt(refused)
+	switch {
+	// A client cannot know the expired and frozen seats, which a member's transport excludes.
+	case s.requester.id.IsClient() && s.findRefusedSigners() != 0:
+		s.AbortAttempt(s.findRefusedSigners())
 	case shareErr != nil:
 		s.DeclineAttempt(wire.StatusUnavailable)
 	case share.Epoch > s.Epoch:
@@ -168,6 +170,10 @@ func (s *Session) startAtEpoch() {
 	default:
 		s.startProtocol(&key)
 	}
+}
+
+func (s *Session) findRefusedSigners() seat.Set {
+	return s.Signers.Without(s.owner.Seat) &^ s.owner.Ring.GetAuthorizedPeers()
 }
 
 // authorizeKey checks the expiry, the key's state and its owner's signature.

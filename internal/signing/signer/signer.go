@@ -62,8 +62,8 @@ type Signer struct {
 	// mutex is never held while a message is sent or a task runs.
 	mutex    sync.Mutex
 	sessions map[sessionID]*Session
-	// links has an entry for each member and each attached client.
-	links map[CoordinatorID]link
+	// requesters has an entry for each member and each attached client.
+	requesters map[CoordinatorID]*requester
 	// credentials and sessionQueues grow only with the IDs that the operator has signed.
 	sessionQueues map[admission.Flow]*admission.Queue
 	credentials   map[string]*accounts
@@ -81,13 +81,14 @@ func (id CoordinatorID) IsClient() bool { return id >= seat.Count }
 func New(config Config) *Signer {
 	s := &Signer{
 		Config: config, metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{}, sessionQueues: map[admission.Flow]*admission.Queue{},
-		links: map[CoordinatorID]link{}, credentials: map[string]*accounts{}, lastClientID: seat.Count,
+		requesters: map[CoordinatorID]*requester{}, credentials: map[string]*accounts{}, lastClientID: seat.Count,
 	}
 	for index := range seat.Full.All() {
 		s.peers[index] = &requester{
-			accounts: &accounts{}, owner: s, id: CoordinatorID(index), origin: wire.GetMemberOrigin(index), link: peerLink{s, index}, sessions: map[uint64]*Session{},
+			accounts: &accounts{}, owner: s, id: CoordinatorID(index), origin: wire.GetMemberOrigin(index), sessions: map[uint64]*Session{},
+			send: func(m *wire.Message) { config.Send(index, m) },
 		}
-		s.links[CoordinatorID(index)] = s.peers[index].link
+		s.requesters[CoordinatorID(index)] = s.peers[index]
 	}
 	return s
 }
@@ -95,10 +96,10 @@ func New(config Config) *Signer {
 // SendOffer sends the payload of a wire.KindOffer, unless the coordinator is a closed client.
 func (s *Signer) SendOffer(to CoordinatorID, scheme keyid.Scheme, payload []byte) {
 	s.mutex.Lock()
-	link := s.links[to]
+	recipient := s.requesters[to]
 	s.mutex.Unlock()
-	if link != nil {
-		link.sendMessage(&wire.Message{Kind: wire.KindOffer, Scheme: scheme, Payload: payload})
+	if recipient != nil {
+		recipient.send(&wire.Message{Kind: wire.KindOffer, Scheme: scheme, Payload: payload})
 	}
 }
 
