@@ -10,6 +10,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 func TestDemoVerifiesAndCleansUp(t *testing.T) {
@@ -116,4 +118,22 @@ func TestReplaceOrderNamesTheNewestRosterAlsoWithoutAQuorum(t *testing.T) {
 	_, signed := s.loadTopology()
 	require.Positive(t, signed.GetMember(0).Replacement.Roster.Version)
 	require.Equal(t, uint64(1), signed.GetMember(1).Replacement.Roster.Serials[0], "the second order's roster has the first replacement")
+}
+
+// After an adopt-state order, the log can lack the roster that an earlier order names.
+func TestRepeatedReplaceOrderNamesThePresentRosterInPlaceOfALostOne(t *testing.T) {
+	s, cluster := startLocalCluster(t, "")
+	s.runCommand("key refresh %s", s.createKey("ed25519").KeyID)
+	operator, err := provision.OpenOperator(s.getPath("cluster"))
+	require.NoError(t, err)
+	request, err := cluster.StageReplacement(operator.Manifest, 6)
+	require.NoError(t, err)
+	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[6].Placement, false, nil, roster.Roster{Version: 1000}))
+	require.NoError(t, operator.Close())
+	s.requireFailure("may still take effect", "fleet push")
+	s.runCommand("node replace 6")
+	_, signed := s.loadTopology()
+	order := signed.GetMember(6).Replacement
+	require.Equal(t, request.MemberKey, order.MemberKey)
+	require.Positive(t, order.Roster.Version)
 }

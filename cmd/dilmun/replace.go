@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
@@ -111,17 +113,23 @@ func (c *nodeReplaceCommand) signOrder(ctx context.Context, session *operatorSes
 	if waiting = c.findWaitingMember(session, members); len(waiting.otherNodes) > 0 {
 		session.Confirmation.WaitingNodes = []int{waiting.node}
 	}
-	// The group continues from the log of a waiting member, which may lack a later roster.
-	if waiting.certifiedIndex != nil {
-		members = members[waiting.node%seat.Count:][:1]
+	var newest roster.Roster
+	if waiting.isFound || !session.Manifest.IsEnrolled(request) {
+		// A refused machine may prove a roster that the group has lost. Every other member is asked, so that none can select an old one.
+		members = slices.DeleteFunc(slices.Clone(members), func(status client.NodeStatus) bool {
+			return status.Node == c.Node || session.Topology.GetMember(status.Node).Lost
+		})
+		group, _ := topology.LocateNode(c.Node)
+		newest = fetchNewestRoster(ctx, session.Topology, group, members)
 	}
-	group, _ := topology.LocateNode(c.Node)
-	return waiting, session.ReplaceNode(request, placement, c.Force, waiting.certifiedIndex, fetchNewestRoster(ctx, session.Topology, group, members))
+	return waiting, session.ReplaceNode(request, placement, c.Force, waiting.certifiedIndex, newest)
 }
 
-// waitingMember is a member whose restart check only replacements can end. certifiedIndex is nil if there is none.
+// waitingMember is another member whose remedy is the replacement.
 type waitingMember struct {
-	node           int
+	isFound bool
+	node    int
+	// certifiedIndex is nil unless the replacement ends the member's restart check.
 	certifiedIndex *uint64
 	// otherNodes must be replaced too.
 	otherNodes []int
@@ -132,12 +140,15 @@ func (c *nodeReplaceCommand) findWaitingMember(session *operatorSession, members
 		isNamed := func(node int) bool {
 			return strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", node))
 		}
-		if status.State != client.NodeUnproven || status.Node == c.Node || !isNamed(c.Node) {
+		if status.Node == c.Node || !isNamed(c.Node) {
 			continue
 		}
-		waiting = waitingMember{node: status.Node, certifiedIndex: &status.CertifiedIndex}
+		waiting = waitingMember{isFound: true, node: status.Node}
+		if status.State == client.NodeUnproven {
+			waiting.certifiedIndex = &status.CertifiedIndex
+		}
 		for _, other := range members {
-			if other.Node != c.Node && isNamed(other.Node) && !session.Topology.GetMember(other.Node).IsLogAbandoned() {
+			if other.Node != c.Node && isNamed(other.Node) && (waiting.certifiedIndex == nil || !session.Topology.GetMember(other.Node).IsLogAbandoned()) {
 				waiting.otherNodes = append(waiting.otherNodes, other.Node)
 			}
 		}

@@ -121,7 +121,7 @@ type Replacement struct {
 	IsWithdrawn bool `json:"withdrawn,omitempty"`
 	// SkipsShareCheck lets the group apply the order although fewer than 4 other members hold a shard.
 	SkipsShareCheck bool `json:"skip_share_check,omitempty"`
-	// Roster is the group's roster when the order was made, or zero after an adopt-state order. Only a log that has had it takes the order.
+	// Roster is the group's roster when the order was made. Only a log that has had it takes the order.
 	Roster roster.Roster `json:"roster,omitzero"`
 }
 

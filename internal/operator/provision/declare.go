@@ -3,7 +3,6 @@ package provision
 import (
 	"fmt"
 
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -32,7 +31,6 @@ func (o *Operator) DeclareIntact(bootIDs map[int]topology.BootID) error {
 func (o *Operator) AdoptState(state topology.StateID, bootIDs map[int]topology.BootID, allowsNoShares bool) error {
 	return o.updateStarts(bootIDs, func(t *topology.Topology, node int) {
 		t.GetMember(node).Adoption = topology.Adoption{BootID: bootIDs[node], State: state, AllowsNoShares: allowsNoShares}
-		limitReplacementRosters(t, node, roster.Roster{})
 	})
 }
 

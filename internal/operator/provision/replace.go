@@ -1,10 +1,10 @@
 package provision
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -13,10 +13,10 @@ func (m *Manifest) IsEnrolled(request Request) bool {
 	return m.ValidateNode(request.Node) == nil && m.Nodes[request.Node].Request == request
 }
 
-// ReplaceNode orders that the machine which made request takes its seat, at placement.
-// Repeating it changes nothing. isForced lets the group skip its own check of the
+// ReplaceNode orders that the machine which made request takes its seat, at placement, in a log that has had the roster members.
+// A repetition keeps the order's roster if members is zero. isForced lets the group skip its own check of the
 // remaining shares, but only for a node that was declared lost. abandonedAfter, unless it
-// is nil, is the certified index of the members whose restart check waits for the node. members is the roster that the group continues from.
+// is nil, is the certified index of the members whose restart check waits for the node.
 func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bool, abandonedAfter *uint64, members roster.Roster) error {
 	if err := o.validateRequest(request); err != nil {
 		return err
@@ -29,12 +29,12 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bo
 		abandonLog := func() {
 			if abandonedAfter != nil {
 				member.AbandonLog(*abandonedAfter)
-				limitReplacementRosters(t, request.Node, members)
 			}
 			entry.KeepsFormerDisks = member.IsLogAbandoned()
 		}
 		switch isEnrolled := o.Manifest.IsEnrolled(request); {
 		case isEnrolled && member.Replacement.MemberKey == request.MemberKey && entry.Placement == placement:
+			member.Replacement.Roster = cmp.Or(members, member.Replacement.Roster)
 			abandonLog()
 			return nil
 		case isEnrolled:
@@ -49,16 +49,6 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bo
 		abandonLog()
 		return o.moveMember(request.Node, member, placement)
 	})
-}
-
-// limitReplacementRosters makes no replace order in node's group name a roster after surviving. Such an order
-// would keep the topology out of a log that has lost that roster, and the recovery order with it.
-func limitReplacementRosters(t *topology.Topology, node int, surviving roster.Roster) {
-	for i := range seat.Count {
-		if order := &t.GetMember(node - node%seat.Count + i).Replacement; order.Roster.Version > surviving.Version {
-			order.Roster = surviving
-		}
-	}
 }
 
 // WithdrawReplacement gives a seat back to its former machine. It has no effect
