@@ -315,7 +315,7 @@ func TestAddCredentialLeavesNoKeyAfterAnError(t *testing.T) {
 }
 
 // A leader logs no topology whose pending replace order names a roster that its log has not had.
-func TestRecoveryOrdersLeaveNoReplaceOrderWithALostRoster(t *testing.T) {
+func TestRecoveryOrdersChangeTheRosterOfNoOtherReplaceOrder(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	replaceNode := func(node int, abandonedAfter *uint64, rosterVersion uint64) {
 		request, err := host.StageReplacement(operator.Manifest, node, InitOptions{})
@@ -333,7 +333,8 @@ func TestRecoveryOrdersLeaveNoReplaceOrderWithALostRoster(t *testing.T) {
 	replaceNode(2, nil, 8)
 	require.Equal(t, []uint64{3, 9, 8, 0}, listVersions())
 	replaceNode(2, new(uint64(100)), 5)
-	require.Equal(t, []uint64{3, 5, 5, 0}, listVersions())
+	require.Equal(t, []uint64{3, 9, 5, 0}, listVersions())
 	require.NoError(t, operator.AdoptState(topology.StateID{Index: 1, Digest: strings.Repeat("1", 64)}, map[int]topology.BootID{6: 1}, false))
-	require.Equal(t, []uint64{0, 0, 0, 0}, listVersions())
+	replaceNode(1, nil, 0)
+	require.Equal(t, []uint64{3, 9, 5, 0}, listVersions())
 }
