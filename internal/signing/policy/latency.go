@@ -9,7 +9,7 @@ import (
 
 const (
 	// A round trip is the lowest sample of the last two windows that had one. They outlast an overload, whose delays belong to the excess.
-	roundTripWindow = 10 * time.Second
+	roundTripWindow = excessHalfLife
 	// The excess moves by these fractions toward a higher and a lower sample, and so
 	// settles near the 90th percentile. journal/signer-selection.md has the measurements.
 	excessRiseDivisor = 4

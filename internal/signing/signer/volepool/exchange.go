@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/assisted"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/vole"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -27,7 +28,7 @@ const (
 	// exchangeTimeout bounds a whole batch from helpers, and each wait of an OT setup.
 	exchangeTimeout = time.Second
 	// After reorderTimeout, a message that another has overtaken is lost.
-	reorderTimeout = 100 * time.Millisecond
+	reorderTimeout = retry.MinFailoverTimeout
 	// startBudget bounds a member's offers, invitations and setup requests, per partner and second.
 	startBudget = 64
 )

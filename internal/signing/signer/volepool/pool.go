@@ -23,7 +23,7 @@ const (
 	maxFailureBurst     = 64
 	failureInterval     = 10 * time.Minute
 	// helperPause is how long a group uses only OT after a VOLE from helpers has failed its check.
-	helperPause = 10 * time.Minute
+	helperPause = failureInterval
 )
 
 // pairLink is the state that is kept per peer.
