@@ -54,3 +54,17 @@ A public key costs a square root, a base multiplication and an inversion, about 
 | In the snapshot | Not built: 33 bytes per key in a snapshot that has 5, and is written whole. |
 | Computed at each start | Not built: 2 s for 75,000 keys. |
 | Computed at its first use, and cached in 48 bytes | Chosen. After a start, each key's first signature pays the 30 µs. |
+
+Every member computes the keys of a creation when it applies it. We created 75,000 keys, half on each curve, on 7 local nodes, alternating with the commit before, 3 times each.
+
+| build | CPU of the group per key, before | after | highest resident size, before | after |
+| --- | --- | --- | --- | --- |
+| plain, one key at a time | 0.62 to 0.69 ms | 0.92 to 0.98 ms | 69 to 72 MB | 77 to 79 MB |
+| release, in a batch | 0.66 to 0.70 ms | 0.81 to 0.83 ms | 65 to 69 MB | 71 to 72 MB |
+
+The batch takes 22 µs per key instead of 49 in the release build, by its vector multiplication. In a plain build it gained nothing measurable.
+
+## Tests that the change weakened
+
+Checks that compared key IDs to detect a reused slot now pass whatever the slot. The planted bug `keep-slots-open` went undetected in 400 seeds,
+and is caught in seed 157 once the fork runs compare slots. The memory tests needed the tweaked share; see [test-changes.md](test-changes.md#keys-bound-to-their-creation).
