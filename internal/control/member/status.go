@@ -159,6 +159,8 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return "an operator order: the group no longer accepts this node's member key", replace
 	case state == StateRejoining && reachableIntact.GetSize() >= seat.Threshold && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.HasKey(m.peers.rows[i].ReceiverKey) }) == 0:
 		return "the group to enroll this node's member key", replace + ", unless that order has been given"
+	case m.isLeaderWithBlockedReplacement():
+		return m.explainBlockedReplacement()
 	case (state == StateRejoining || state == StateRepairing) && m.needsAdoption():
 		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), m.explainMissingLogs()
 	case state == StateRejoining:
@@ -177,8 +179,6 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers
 	case !m.IsProven():
 		return "the certification of the log's last entries", ""
-	case m.log.IsLeader():
-		return m.explainUnloggedTopology()
 	}
 	return "", ""
 }

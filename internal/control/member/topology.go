@@ -147,16 +147,17 @@ func (m *Member) canSpareReplacedSeats() bool {
 	return true
 }
 
-// explainUnloggedTopology says why the leader keeps its topology out of the log, if a replace order is the reason.
-func (m *Member) explainUnloggedTopology() (waitingFor, remedy string) {
+// isLeaderWithBlockedReplacement reports whether this member leads a quorum, and keeps its topology out of the log for a replace order.
+func (m *Member) isLeaderWithBlockedReplacement() bool {
+	return m.replica != nil && m.log.IsLeader() && m.hasQuorum() && (m.findForeignReplacements(m.topology.Topology) != 0 || !m.canSpareReplacedSeats())
+}
+
+func (m *Member) explainBlockedReplacement() (waitingFor, remedy string) {
 	if foreign := m.findForeignReplacements(m.topology.Topology); foreign != 0 {
 		return fmt.Sprintf("new orders for nodes %v, whose replacement names a roster that the log has lost", m.listNodes(foreign)),
 			"repeat " + m.formatOrders(foreign, "replace %d", " and ")
 	}
-	if !m.canSpareReplacedSeats() {
-		replaced := seat.Full.Filter(m.authority.isBeingReplaced)
-		return fmt.Sprintf("%d other members that hold every shard, before it applies the replacement of nodes %v", seat.Threshold, m.listNodes(replaced)),
-			"start or readmit the other members, or give a seat back to its former machine with " + m.formatOrders(replaced, "replace %d --withdraw", " or ")
-	}
-	return "", ""
+	replaced := seat.Full.Filter(m.authority.isBeingReplaced)
+	return fmt.Sprintf("%d other members that hold every shard, before it applies the replacement of nodes %v", seat.Threshold, m.listNodes(replaced)),
+		"start or readmit the other members, or give a seat back to its former machine with " + m.formatOrders(replaced, "replace %d --withdraw", " or ")
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -59,6 +60,16 @@ func TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare(t *testing.T) {
 	c.AdvanceTime(recoveryTimeout)
 	require.Equal(t, member.StateFrozen, restored.GetState())
 	require.Contains(t, c.GetLeader().GetStatus().Remedy, "`dilmun node replace 5 --withdraw`")
+
+	// A leader that waits for a repair, beside only 3 logs, has the same remedy.
+	restored.Kill()
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		return p.From == informed || !isRaftType(message, raftpb.MsgPreVote)
+	})
+	killNodes(c.Nodes[:3]...)
+	startNodes(c.Nodes[:3]...)
+	c.AdvanceTime(5 * time.Second)
+	require.Contains(t, informed.GetStatus().Remedy, "`dilmun node replace 5 --withdraw`")
 
 	c.WithdrawReplacement(former[0])
 	c.PushTopology(seat.Full)
