@@ -19,7 +19,7 @@ const (
 var signerSets = seat.ListSets(seat.Threshold)
 
 // rank is compared in order of its elements. The lowest is the best.
-type rank [8]int64
+type rank [7]int64
 
 // selection is the choice for one attempt. It is empty if signers is zero.
 type selection struct {
@@ -59,7 +59,6 @@ func (m *Machine) selectSigners(r *request, avoided []seat.Set) (best selection)
 			current := rank{
 				int64((signers & behind).GetSize()),
 				countTrue(signers != proven) * m.failures.getRecency(signers, m.now),
-				countTrue(epoch < slices.Max(epochs)),
 				countTrue(signers != proven),
 				countTrue(r.setFailureCount > 0) * m.failures.failures[signers].sequence,
 				delayCount,
