@@ -97,6 +97,8 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 	n.transport.Start()
 	n.driver.start()
 	defer n.driver.stop()
+	// A member signs only after it has heard its peers, whose handshakes would wait behind those of all its clients.
+	n.transport.WaitForDials()
 	return n.serve(ctx)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
@@ -18,6 +19,8 @@ const (
 	// recovery from a network failure.
 	minDialBackoff = 20 * time.Millisecond
 	maxDialBackoff = time.Second
+	// maxStartDelay bounds the wait for a peer that is paused or cut off.
+	maxStartDelay = 300 * time.Millisecond
 )
 
 func (l *link) notifyDialer() {
@@ -48,11 +51,12 @@ func (l *link) getDialAddress() string {
 // runDialer dials whenever the link lacks a suitable connection.
 func (l *link) runDialer() {
 	t := l.transport
-	backoff, hasWarned := minDialBackoff, false
+	backoff, hasWarned, reportDial := minDialBackoff, false, sync.OnceFunc(func() { close(l.hasDialed) })
 	for t.ctx.Err() == nil {
 		address := l.getDialAddress()
 		if address == "" {
 			backoff, hasWarned = minDialBackoff, false
+			reportDial()
 			select {
 			case <-t.ctx.Done():
 			case <-l.wakeDialer:
@@ -63,6 +67,7 @@ func (l *link) runDialer() {
 			hasWarned = true
 			t.config.Logger.Warn("cannot connect to peer", "seat", l.peer, "channel", l.channel.String(), "address", address, "error", err)
 		}
+		reportDial()
 		// A success also waits, which bounds the rate if the peer closes each connection.
 		_ = wait.Sleep(t.ctx, minDialBackoff) // The loop ends after Close.
 		l.waitForRetry(address, rand.N(backoff))

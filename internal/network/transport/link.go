@@ -22,6 +22,8 @@ type link struct {
 	peer       seat.Index
 	channel    Channel
 	wakeDialer chan struct{}
+	// hasDialed is closed when the first dial has ended, or none is needed.
+	hasDialed chan struct{}
 
 	mutex   sync.Mutex
 	address string

@@ -118,7 +118,7 @@ func New(config Config) *Transport {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for peer := range seat.Full.Without(config.Seat).All() {
 		for channel := range ChannelCount {
-			t.links[peer][channel] = &link{transport: t, peer: peer, channel: channel, wakeDialer: make(chan struct{}, 1)}
+			t.links[peer][channel] = &link{transport: t, peer: peer, channel: channel, wakeDialer: make(chan struct{}, 1), hasDialed: make(chan struct{})}
 		}
 	}
 	return t
@@ -129,6 +129,18 @@ func (t *Transport) Start() {
 	t.goroutines.Go(t.runListener)
 	t.goroutines.Go(t.runTicker)
 	t.visitLinks(func(l *link) { t.goroutines.Go(l.runDialer) })
+}
+
+// WaitForDials returns when the first dial of each link has succeeded or failed, or after maxStartDelay.
+func (t *Transport) WaitForDials() {
+	ctx, cancel := context.WithTimeout(t.ctx, maxStartDelay)
+	defer cancel()
+	t.visitLinks(func(l *link) {
+		select {
+		case <-l.hasDialed:
+		case <-ctx.Done():
+		}
+	})
 }
 
 // Close closes the listener and all connections, and zeroes the member keys.
