@@ -34,9 +34,9 @@ type attempt struct {
 	queueTime  time.Duration
 
 	// awaited holds the signers that delay Start, and pending those without a final reply.
-	awaited, pending, queued, accepted seat.Set
-	outputEpochs                       [seat.Count]uint64
-	reports                            [seat.Count]stallReport
+	awaited, pending, queued, accepted, signed seat.Set
+	outputEpochs                               [seat.Count]uint64
+	reports                                    [seat.Count]stallReport
 	// isOver is set once the attempt cannot give a signature.
 	hasMissed, isOver bool
 }

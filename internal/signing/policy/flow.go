@@ -39,13 +39,17 @@ func (m *Machine) getFlow(id flowID) *flow {
 		if m.isClient() {
 			f.queue.SheddingDivisor = clientSheddingDivisor
 		}
-		for signer := range f.grants {
-			f.grants[signer] = initialCredits
-		}
-		f.queue.SetCredits(initialCredits)
+		f.setGrants(initialCredits)
 		m.flows[id] = f
 	}
 	return m.flows[id]
+}
+
+func (f *flow) setGrants(credits int) {
+	for signer := range f.grants {
+		f.grants[signer] = credits
+	}
+	f.queue.SetCredits(credits)
 }
 
 func (e Batch) applyTo(m *Machine) {

@@ -27,8 +27,7 @@ type Config struct {
 	Seed uint64
 	// Budget pays for hedges and fallbacks.
 	Budget *retry.Budget
-	// HasFallback ends a request with Unavailable at half of its timeout if it would get NoQuorum,
-	// because the caller can ask a member that may reach more signers.
+	// HasFallback ends a request early with retry.ErrFallback if it would get NoQuorum, because the caller can ask a member that may reach more signers.
 	HasFallback bool
 }
 
@@ -36,6 +35,8 @@ type Config struct {
 type Machine struct {
 	// outageTime is the last time at which a request waited while 4 members were missing.
 	outageTime time.Time
+	// fallbackTime is that of the last fallback.
+	fallbackTime time.Time
 
 	config Config
 	// now and actions belong to the running call of HandleEvent.

@@ -95,11 +95,7 @@ func (f *fixture) reportStall(a Prepare, from seat.Index, round byte, missing ..
 }
 
 func (f *fixture) setCredits(scheme keyid.Scheme, credits int) {
-	target := f.getFlow(flowID{scheme: scheme})
-	for signer := range target.grants {
-		target.grants[signer] = credits
-	}
-	target.queue.SetCredits(credits)
+	f.getFlow(flowID{scheme: scheme}).setGrants(credits)
 }
 
 func (f *fixture) setRoundTrip(members seat.Set, roundTrip time.Duration) {
@@ -321,4 +317,24 @@ func TestRefusal(t *testing.T) {
 		require.Equal(t, test.expected, f.finishes[0].Err.Code, name)
 		require.Zero(t, f.GetUsage(), name)
 	}
+}
+
+func TestOutputsOfAReplacedAttemptAreCombined(t *testing.T) {
+	f := newFixture()
+	f.setCredits(keyid.Ed25519, 1)
+	f.stopped = seat.NewSet(0)
+	first := f.startRequest(keyid.Ed25519)
+	f.sendReplies(first, first.Signers.Without(0), wire.Message{Status: wire.StatusSigned})
+	f.advanceTime(2 * retry.MinFailoverTimeout)
+	require.False(t, f.IsRunning(first.AttemptID))
+	actions := f.HandleEvent(f.now, Message{0, &wire.Message{Kind: wire.KindReply, Scheme: keyid.Ed25519, AttemptID: first.AttemptID, Status: wire.StatusSigned}})
+	require.Contains(t, actions, Combine{AttemptID: first.AttemptID})
+}
+
+func TestOutageLeavesOneCredit(t *testing.T) {
+	f := newFixture()
+	f.stopped = seat.NewSet(0, 1, 2, 3)
+	f.startRequest(keyid.Ed25519)
+	f.advanceTime(RequestTimeout)
+	require.Equal(t, 1, f.getFlow(flowID{scheme: keyid.Ed25519}).queue.GetLoad().Credits)
 }

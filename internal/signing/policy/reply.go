@@ -40,7 +40,8 @@ func (m *Machine) handleReply(from seat.Index, reply *wire.Message) {
 		r.overloaded |= a.signers
 		m.finishRequest(r, 0, m.buildRefusal(r))
 	case reply.Status == wire.StatusSigned && (reply.Epoch == a.epoch || reply.Epoch > a.epoch && a.allowsLaterEpoch):
-		if r.denials[from], a.outputEpochs[from] = nil, reply.Epoch; a.pending == 0 && !a.isOver {
+		// An attempt that has been replaced counts too. Its successor may wait in the same queues.
+		if r.denials[from], a.outputEpochs[from], a.signed = nil, reply.Epoch, a.signed.With(from); a.signed == a.signers {
 			m.completeAttempt(a, reply.Epoch)
 		}
 	default:

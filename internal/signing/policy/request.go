@@ -201,13 +201,17 @@ func (m *Machine) superviseAttempts(r *request) (running []*attempt, delay time.
 func (m *Machine) checkBlockedRequest(r *request) *apierror.Error {
 	if m.getMissingMembers(r).GetSize() > seat.Count-seat.Threshold {
 		m.outageTime = m.now
+		// The grants were for an idle group. One that returns has the backlog of every client, and perhaps their handshakes.
+		r.flow.setGrants(1)
 	}
 	if r.overloaded != 0 && (r.overloaded|m.GetSilentMembers(retry.MinFailoverTimeout)).GetSize() > seat.Count-seat.Threshold {
 		return m.buildRefusal(r)
 	}
 	// A member that has declined may soon accept, so the request waits for it until half of its timeout.
 	isDue := m.now.Sub(r.startTime) > r.Deadline.Sub(m.now) || m.GetSilentMembers(RequestTimeout/2).GetSize() > seat.Count-seat.Threshold
-	if m.config.HasFallback && isDue && !m.hasQuorum(r) && m.GetSilentMembers(0) != seat.Full && m.config.Budget.StartFallback() {
+	if m.config.HasFallback && isDue && !m.hasQuorum(r) && m.GetSilentMembers(0) != seat.Full &&
+		m.config.Budget.StartFallback(m.now.Sub(m.fallbackTime) >= RequestTimeout) {
+		m.fallbackTime = m.now
 		return retry.ErrFallback
 	}
 	return nil

@@ -30,11 +30,11 @@ type Budget struct {
 	fallbackCount, fallbackSuccessCount atomic.Int64
 }
 
-// StartFallback reports whether a request that reaches no 4 signers may ask a member. One at a time may, and one more for each
-// that has succeeded. Usually the group has no quorum either, and the fallbacks would all run while its members restart.
-func (b *Budget) StartFallback() bool {
-	count := b.fallbackCount.Load()
-	return count <= b.fallbackSuccessCount.Load() && b.fallbackCount.CompareAndSwap(count, count+1)
+// StartFallback reports whether a request that reaches no 4 signers may ask a member. One at a time may if isTrialDue, and one more for each
+// that has succeeded. Usually the group has no quorum either, and the fallbacks would take the CPUs that its members need to restart.
+func (b *Budget) StartFallback(isTrialDue bool) bool {
+	count, successCount := b.fallbackCount.Load(), b.fallbackSuccessCount.Load()
+	return (isTrialDue || successCount > 0) && count <= successCount && b.fallbackCount.CompareAndSwap(count, count+1)
 }
 
 // EndFallback records the result of a fallback.

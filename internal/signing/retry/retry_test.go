@@ -28,3 +28,19 @@ func TestBudgetStartsSmallAndOnlySuccessesRefillIt(t *testing.T) {
 	require.Equal(t, maxBalance, countAllowed(budget.TakeHedge))
 	require.Equal(t, maxOverdraft, countAllowed(budget.TakeFailover))
 }
+
+func TestFallbacksRunOneAtATimeUntilOneSucceeds(t *testing.T) {
+	var budget Budget
+	countFallbacks := func(isTrialDue bool) int {
+		return countAllowed(func() bool { return budget.StartFallback(isTrialDue) })
+	}
+	require.Zero(t, countFallbacks(false))
+	require.Equal(t, 1, countFallbacks(true))
+	budget.EndFallback(true)
+	require.Equal(t, 2, countFallbacks(false))
+	budget.EndFallback(false)
+	require.Zero(t, countFallbacks(true))
+	budget.EndFallback(false)
+	require.Zero(t, countFallbacks(false))
+	require.Equal(t, 1, countFallbacks(true))
+}
