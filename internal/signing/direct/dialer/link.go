@@ -16,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/direct"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
@@ -33,9 +32,6 @@ const (
 	// of its clients. A lost machine or path ends the connection after direct.HandshakeTimeout.
 	maxSilentPingCount = 15
 
-	// Dials are at least minDialInterval apart, and back off while they fail: at once, if the budget is spent.
-	minDialInterval = 50 * time.Millisecond
-	maxDialInterval = admission.RetryAfter
 	// maxRefusedDialInterval applies to a node that answers, because each refusal costs it a handshake.
 	maxRefusedDialInterval = policy.MaxFailurePeriod
 )
@@ -46,7 +42,6 @@ var errRefused = errors.New("the node refused the connection")
 type link struct {
 	pool        *Pool
 	coordinator *coordinator.Coordinator
-	budget      *retry.Budget
 	node        int
 	seat        seat.Index
 	// hasDialed is closed when the first dial has succeeded or failed.
@@ -63,7 +58,7 @@ func (l *link) getAddress() string { return l.pool.config.GetTopology().GetMembe
 func (l *link) maintainConnection() {
 	ctx, reportDial := l.pool.ctx, sync.OnceFunc(func() { close(l.hasDialed) })
 	defer reportDial()
-	for interval := minDialInterval; ctx.Err() == nil; {
+	for interval := retry.MinBackoff; ctx.Err() == nil; {
 		startTime := time.Now()
 		needsSuccessor, err := l.openConnection()
 		l.recordDial(err)
@@ -71,13 +66,12 @@ func (l *link) maintainConnection() {
 		switch {
 		case err == nil:
 			<-needsSuccessor
-			interval = minDialInterval
+			interval = retry.MinBackoff
 		case errors.Is(err, errRefused):
 			interval = min(2*interval, maxRefusedDialInterval)
-		case 2*interval < maxDialInterval && l.budget.TakeHedge():
-			interval *= 2
 		default:
-			interval = maxDialInterval
+			// A restarted member should have all handshakes before the requests of the first clients saturate it.
+			interval = min(2*interval, retry.MaxBackoff)
 		}
 		// The jitter separates the clients that lost a member at the same time.
 		_ = wait.Sleep(ctx, interval-rand.N(interval/2)-time.Since(startTime)) // The loop condition checks ctx.

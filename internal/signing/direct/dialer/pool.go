@@ -25,7 +25,7 @@ type Config struct {
 	Dialer        *net.Dialer
 	CredentialID  string
 	CredentialKey ed25519.PrivateKey
-	// GetBudget returns a group's budget for extra attempts and for early dials after a failure.
+	// GetBudget returns a group's budget for extra attempts.
 	GetBudget func(group uint16) *retry.Budget
 	// GetTopology returns the newest topology without blocking.
 	GetTopology func() *topology.Signed
@@ -71,7 +71,7 @@ func (p *Pool) getGroup(number uint16) *group {
 		context.AfterFunc(p.ctx, g.coordinator.Close)
 		for index := range seat.Full.All() {
 			g.links[index] = &link{
-				pool: p, coordinator: g.coordinator, budget: p.config.GetBudget(number),
+				pool: p, coordinator: g.coordinator,
 				node: topology.GetNodeNumber(number, index), seat: index, hasDialed: make(chan struct{}),
 			}
 		}
