@@ -37,6 +37,8 @@ type directClient struct {
 	coordinator *coordinator.Coordinator
 	budget      retry.Budget
 	connections [seat.Count]*clientConnection
+	// dialed holds the process that has yet to answer the client's dial of each seat.
+	dialed [seat.Count]*process
 	// hasHandshakes makes a connection cost round trips and CPU time, as in a load test. Without it, connecting takes no time.
 	hasHandshakes bool
 	// delays are added to the latency of each seat's connection, in both directions.
@@ -89,13 +91,18 @@ func (c *directClient) getConnection(index seat.Index) *clientConnection {
 	return nil
 }
 
-// maintainConnection dials a node whenever the client has no connection to its process. A handshake takes 3 round trips.
+// maintainConnection dials a node whenever the client has no connection to its process, and no dial in progress. A handshake takes 3 round trips.
 func (c *directClient) maintainConnection(n *Node) {
 	g, delay := c.group, redialInterval
-	if p := n.process; p != nil && c.getConnection(n.Seat) == nil && !g.BlockedFromClients.Has(n.Seat) {
+	if p := n.process; p != nil && p != c.dialed[n.Seat] && c.getConnection(n.Seat) == nil && !g.BlockedFromClients.Has(n.Seat) {
 		handshakeTime := 6 * (g.Latency + c.delays[n.Seat])
-		delay += handshakeTime
-		p.AfterFunc(handshakeTime, func() { p.runWork(new(workQueue), handshakeCost, func() { c.connectNode(n) }) })
+		delay, c.dialed[n.Seat] = delay+handshakeTime, p
+		p.AfterFunc(handshakeTime, func() {
+			p.runWork(new(workQueue), handshakeCost, func() {
+				c.dialed[n.Seat] = nil
+				c.connectNode(n)
+			})
+		})
 	}
 	g.ScheduleTask(delay, func() { c.maintainConnection(n) })
 }
