@@ -40,7 +40,7 @@ func TestConnectionWithABacklogIsRefusedUntilItIsDrained(t *testing.T) {
 			time.Sleep(delay)
 			return s.checkBacklog(ctx)
 		}
-		require.NoError(t, readAndCheck(1, retry.MaxHedgeDelay-time.Nanosecond))
+		require.NoError(t, readAndCheck(1, retry.MinFailoverTimeout-time.Nanosecond))
 		refusal, _ := errors.AsType[*apierror.Error](readAndCheck(1, time.Nanosecond))
 		require.NotNil(t, refusal)
 		require.Equal(t, []any{apierror.Overloaded, admission.RetryAfter}, []any{refusal.Code, refusal.RetryAfter})

@@ -13,7 +13,7 @@ import (
 // checkBacklog refuses the signatures of a connection until the node has caught up with it. A request's timeout
 // counts from when it is read, so the node would otherwise sign only for callers that have left.
 func (s *Server) checkBacklog(ctx context.Context) error {
-	if transport.GetBacklogAge(connlimit.GetSocket(ctx)) < retry.MaxHedgeDelay {
+	if transport.GetBacklogAge(connlimit.GetSocket(ctx)) < retry.MinFailoverTimeout {
 		return nil
 	}
 	return apierror.NewOverloaded(admission.RetryAfter, "node %d cannot read the requests of this connection in time", s.config.Node)
