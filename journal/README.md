@@ -17,6 +17,7 @@ reviews recorded here. None of those reviews is an audit.
 - [Hedging, partitions and overload](hedging.md)
 - [Admission: credits that signers grant](admission.md)
 - [The member path](member-path.md)
+- [Recovery and key replacement with hundreds of clients](recovery-under-load.md)
 - [The CPU time of a Schnorr signature](schnorr-cost.md)
 - [Curve arithmetic](curve-arithmetic.md)
 - [Wake-ups at a group's share of the peak](wake-ups.md)

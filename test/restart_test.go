@@ -37,8 +37,8 @@ func TestStaleMemberReturnsIntoSigningSet(t *testing.T) {
 				// As a coordinator it may refuse, but must not use its earlier epoch.
 				_, _ = c.trySign(c.sdk.WithNode(stale), key)
 			}
-			// With the race detector the catch-up can outlast a request's timeout.
-			if testenv.HasRaceDetector() {
+			// With the race detector the signature checks of a long catch-up outlast a request's timeout.
+			if testenv.HasRaceDetector() && missedEpochCount > 1 {
 				c.waitForState(client.NodeCurrent, stale)
 				catchUp.end = time.Now()
 			}

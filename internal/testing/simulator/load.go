@@ -72,8 +72,6 @@ type LoadScenario struct {
 	// Load is the offered fraction of the capacity.
 	Load       float64
 	MaxLatency time.Duration
-	// ExtraRecoveryTime is for the answers to requests that have no deadline, and arrive together after a pause.
-	ExtraRecoveryTime time.Duration
 	// HasRegions adds signingtest.GetRegionDelay to each message.
 	HasRegions bool
 	// HasHandshakes makes each connection of a client cost round trips and CPU time.
@@ -126,7 +124,7 @@ func RunLoadScenario(t *testing.T, seed uint64, scenario LoadScenario) *Group {
 	g.AdvanceTime(scenario.Duration)
 	undo()
 	g.Logf("the fault ends")
-	checkAt := g.now + recoveryTime + scenario.ExtraRecoveryTime
+	checkAt := g.now + recoveryTime
 	g.AdvanceTime(checkAt - g.now + recoveryCheckTime)
 	l.offeredLoad = 0
 	g.WaitUntil(callTimeout, "answers to all requests", func() bool { return l.openCallCount == 0 })

@@ -111,7 +111,7 @@ func TestSlowGroupRecoversUnderLoad(t *testing.T) {
 // The 3 attempts of the 2,700 requests of the pause cost 0.8 s of both CPUs even if all are refused.
 func TestNaiveClientsWithoutADeadlineRecoverFromALongPause(t *testing.T) {
 	runLoadScenarios(t, map[string]simulator.LoadScenario{
-		"pause": {Fault: simulator.LoadPause, Seats: seat.Full, Duration: 3100 * time.Millisecond, ExtraRecoveryTime: 800 * time.Millisecond},
+		"pause": {Fault: simulator.LoadPause, Seats: seat.Full, Duration: 3100 * time.Millisecond},
 	})
 }
 
