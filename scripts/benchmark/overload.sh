@@ -1,19 +1,23 @@
 #!/usr/bin/env bash
 # Overloads or disturbs one group that has 2 CPUs, from clients on other CPUs. Runs one scenario per line of its input:
-#   capacity RATE [FLAGS]              signatures per second while RATE, a little above the capacity, is offered; sets $capacity
-#   surge CAPACITY FACTOR [FLAGS]      half of CAPACITY, then FACTOR times it for SURGE_S seconds, then half again
+#   capacity RATE [FLAGS]              signatures per second while RATE, above the capacity, is offered; sets $capacity
+#   surge CAPACITY [FLAGS]             goodput at 2 and 10 times CAPACITY for SURGE_S (5) seconds each, against the phases at 1.3 times around them
 #   fault CAPACITY ACTION NODES SECONDS [FLAGS]   FAULT_LOAD_PERCENT (60) of CAPACITY while NODES suffer kill, pause or isolate
+#   refresh RATE [FLAGS]               RATE while `key refresh` replaces all member keys
 #   fair RATE "OTHER_FLAGS" [FLAGS]    RATE from one credential, while a second one sends with OTHER_FLAGS
 #   load [FLAGS]                       any other load
 # FLAGS go to `dilmun bench`, such as --scheme, --interface, --clients and --naive-attempts. --agent $socket selects an agent on the clients' CPUs.
-# With GENERATOR=typescript they go to sdk/typescript/benchmark/load.ts, which `npm run build` compiles.
-# SERVER_CPUS and CLIENT_CPUS are lists for taskset. journal/admission.md has scenarios and results.
+# After the scenario `generator typescript` they go to sdk/typescript/benchmark/load.ts, which `npm run build` compiles.
+# SERVER_CPUS and CLIENT_CPUS are lists for taskset. overload-cells.sh prints the scenarios of docs/performance.md.
 source "$(dirname "$0")/common.sh"
-server_cpus=${SERVER_CPUS:-0,1} client_cpus=${CLIENT_CPUS:-2-7} surge_s=${SURGE_S:-30}
-generator=("$DILMUN" bench)
-if [[ ${GENERATOR:-} == typescript ]]; then
-  generator=(env "DILMUN=$DILMUN" node "$(dirname "$0")/../../sdk/typescript/build/benchmark/load.js")
-fi
+server_cpus=${SERVER_CPUS:-0,1} client_cpus=${CLIENT_CPUS:-2-7} surge_s=${SURGE_S:-5}
+
+measure_generator() {
+  generator=("$DILMUN" bench)
+  if [[ $1 == typescript ]]; then
+    generator=(env "DILMUN=$DILMUN" node "$(dirname "$0")/../../sdk/typescript/build/benchmark/load.js")
+  fi
+}
 
 # run_bench NAME FLAGS prints the totals of a run, and leaves its series in $work_directory/NAME.
 run_bench() {
@@ -29,16 +33,24 @@ query_seconds() {
 print_seconds() { query_seconds '"  signed/refused/p99: " + (map("\(.count)/\(.refused)/\(.p99)") | join(" "))'; }
 
 measure_capacity() {
-  run_bench main --rate "$1" --duration 8s "${@:2}"
-  capacity=$(query_seconds '.[2:6] | map(.count) | add / 4 | round')
+  run_bench main --rate "$1" --duration 5s "${@:2}" >/dev/null
+  capacity=$(query_seconds '.[1:4] | map(.count) | add / 3 | round')
   echo "  capacity: $capacity/s"
 }
 
+# The CPUs' speed varies, so each surge is compared with the phases before and after it. Their first second may still suffer from a
+# surge, and does not count. A phase that refused nothing was below the capacity, which would flatter the result.
 measure_surge() {
-  local low=$(($1 / 2)) high=$(($1 * $2)) end_s=$((2 + surge_s))
-  run_bench main --warmup 1s --schedule "0s:$low,2s:$low,2s:$high,${end_s}s:$high,${end_s}s:$low,$((end_s + 4))s:$low" "${@:3}"
-  query_seconds "\"  worst 2 s window: \([range(2; $end_s - 1) as \$s | .[\$s].count + .[\$s + 1].count] | min * 50 / $1 | round)% of capacity, mean \(.[2:$end_s] | map(.count) | add * 100 / $surge_s / $1 | round)%;\" +
-    \" p99 before \(.[1].p99) ms, 2 s after the end \(.[$end_s + 2].p99) ms\""
+  local schedule="" time_s=0 phase
+  for phase in 13:4 "20:$surge_s" 13:4 "100:$surge_s" 13:4 5:3; do
+    schedule+="${time_s}s:$(($1 * ${phase%:*} / 10)),$((time_s += ${phase#*:}))s:$(($1 * ${phase%:*} / 10)),"
+  done
+  run_bench main --schedule "${schedule%,}" "${@:2}"
+  query_seconds "$surge_s"' as $length | def get_mean: map(.count) | add / length;
+    def get_goodput($start): (.[$start - 3:$start] + .[$start + $length + 1:$start + $length + 4]) as $reference |
+      "\(100 * (.[$start:$start + $length] | get_mean) / ($reference | get_mean) | round)% of \($reference | get_mean | round)/s" +
+      (if $reference | map(.refused) | add == 0 then " (not saturated)" else "" end);
+    "  twice: \(get_goodput(4)); 10 times: \(get_goodput(8 + $length))"'
   print_seconds
 }
 
@@ -55,11 +67,22 @@ measure_fault() {
   pin_nodes &
   pinning_pid=$!
   end_s=$(jq -n "2 + $4 | ceil")
-  run_bench main --warmup 1s --rate $(($1 * ${FAULT_LOAD_PERCENT:-60} / 100)) --duration $((end_s + 5))s \
+  run_bench main --warmup 1s --rate $(($1 * ${FAULT_LOAD_PERCENT:-60} / 100)) --duration $((end_s + 4))s \
     --fault "$2" --kill "$3" --kill-at "$(jq -n "$end_s - $4")s" --fault-duration "$4s" "${@:5}"
   query_seconds "\"  from 2 s after the end: \(.[$end_s + 2:] | map(.refused) | add) refused, p99 \(.[$end_s + 2].p99) ms; p99 before \(.[1].p99) ms\""
   print_seconds
   kill "$pinning_pid"
+}
+
+measure_refresh() {
+  local start_at=$((EPOCHSECONDS + 15)) start_ms
+  run_bench main --start-at $start_at --warmup 2s --duration 20s --rate "$1" "${@:2}" &
+  sleep $((start_at + 2 - EPOCHSECONDS))
+  start_ms=$(get_time_ms)
+  taskset -c "$client_cpus" "$DILMUN" key refresh "$(head -1 "$keys" | jq -r .key_id)" >/dev/null
+  echo "  key refresh: $(($(get_time_ms) - start_ms)) ms"
+  wait $!
+  print_seconds
 }
 
 measure_fair() {
@@ -80,8 +103,9 @@ socket=$work_directory/agent/socket
 taskset -c "$client_cpus" "$DILMUN" agent --socket "$socket" >/dev/null &
 agent_pid=$!
 trap 'kill $agent_pid; remove_cluster' EXIT
+measure_generator go
 while read -r scenario; do
   echo "== $scenario"
   eval "measure_$scenario" </dev/null
-  sleep 2
+  sleep 1
 done
