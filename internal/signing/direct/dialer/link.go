@@ -50,6 +50,8 @@ type link struct {
 	stream atomic.Pointer[transport.Stream]
 	// isDown applies while stream is nil.
 	isDown atomic.Bool
+	// awaitsAnswer is set from a start or a probe until the next frame.
+	awaitsAnswer atomic.Bool
 }
 
 func (l *link) getAddress() string { return l.pool.config.GetTopology().GetMember(l.node).APIAddress }
@@ -153,7 +155,7 @@ func (l *link) receiveFrames(stream *transport.Stream, address string, requestRe
 		if err != nil {
 			break
 		}
-		if !direct.IsControlFrame(frame) {
+		if l.awaitsAnswer.Store(false); !direct.IsControlFrame(frame) {
 			l.coordinator.Receive(l.seat, frame)
 		} else if status := new(direct.Status); direct.DecodeControlFrame(frame, status) == nil {
 			l.handleStatus(status, requestRenewal)

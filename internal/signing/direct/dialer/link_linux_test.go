@@ -72,3 +72,16 @@ func TestSilentConnectionOutlastsAPauseAndIsThenClosed(t *testing.T) {
 	})
 	require.False(t, stream.Send(direct.PingFrame))
 }
+
+func TestProbeIsNotQueuedBehindAnUnansweredOne(t *testing.T) {
+	g := &group{}
+	g.links[0] = newLinkToPausedNode(t)
+	_, err := g.links[0].openConnection()
+	require.NoError(t, err)
+	// These would be more than the stream and the kernel hold.
+	for range 2_000_000 {
+		if !g.sendMessage(0, &wire.Message{Kind: wire.KindProbe}) {
+			require.Fail(t, "the probes have filled the stream")
+		}
+	}
+}

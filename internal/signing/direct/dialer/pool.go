@@ -86,7 +86,12 @@ func (p *Pool) getGroup(number uint16) *group {
 }
 
 func (g *group) sendMessage(to seat.Index, m *wire.Message) bool {
-	stream := g.links[to].stream.Load()
+	l := g.links[to]
+	stream := l.stream.Load()
+	// A stream loses nothing, so a probe behind an unanswered message would only add to a slow member's queue.
+	if stream != nil && (m.Kind == wire.KindStart || m.Kind == wire.KindProbe) && l.awaitsAnswer.Swap(true) && m.Kind == wire.KindProbe {
+		return true
+	}
 	return stream != nil && stream.SendEncoding(m.AppendEncoding)
 }
 
