@@ -32,6 +32,9 @@ const (
 	// Announcements are limited because catch-up starts hundreds of generations per second.
 	announcementInterval = 100 * time.Millisecond
 	announcementBurst    = 4
+	// announcedClientCount clients get a generation per announcementInterval. The others' nonces still serve every other
+	// shard, and 400 batches at once would stop a group with 2 CPUs for most of a second.
+	announcedClientCount = 10
 )
 
 type issuedNonce struct {
@@ -271,8 +274,20 @@ func (n *Store) announceGeneration() {
 	}
 	n.announcedActive, n.announcedPrepared = active, prepared
 	n.mutex.Unlock()
-	for i, coordinator := range coordinators {
-		n.sendBatch(coordinator, prepared, counts[i])
+	n.sendAnnouncements(prepared, coordinators, counts, seat.Count+announcedClientCount)
+}
+
+// sendAnnouncements serves limit coordinators now, and the others later unless a newer generation has its own announcement by then.
+func (n *Store) sendAnnouncements(generation uint64, coordinators []signer.CoordinatorID, counts []int, limit int) {
+	for i, coordinator := range coordinators[:min(limit, len(coordinators))] {
+		n.sendBatch(coordinator, generation, counts[i])
+	}
+	if len(coordinators) > limit {
+		n.host.Scheduler.AfterFunc(announcementInterval, func() {
+			if !n.host.IsClosed() && n.preparedGeneration.Load() <= generation {
+				n.sendAnnouncements(generation, coordinators[limit:], counts[limit:], announcedClientCount)
+			}
+		})
 	}
 }
 

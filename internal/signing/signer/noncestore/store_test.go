@@ -242,3 +242,20 @@ func TestClientNoncesAreBounded(t *testing.T) {
 	g.AdvanceTime(0)
 	require.LessOrEqual(t, issuer.CountIssued(firstClientID), noncestore.MinNonceWindow+wire.MaxOfferCount)
 }
+
+func TestNewGenerationReachesManyClientsInSteps(t *testing.T) {
+	const clientCount = 40
+	g := signingtest.NewGroup(t, 1)
+	for range clientCount {
+		g.ConnectClient()
+	}
+	g.AdvanceTime(2 * time.Second)
+	issuer, lastClientID := getStore(g, keyid.Ed25519), signer.CoordinatorID(firstClientID+clientCount-1)
+	lastNonceID := issuer.GetLastID(lastClientID)
+	g.InstallEpoch(keyid.Ed25519, 0, seat.NewSet(signingtest.SignerSeat))
+	g.AdvanceTime(10 * time.Millisecond)
+	require.Greater(t, issuer.GetLastID(firstClientID), lastNonceID)
+	require.Equal(t, lastNonceID, issuer.GetLastID(lastClientID))
+	g.AdvanceTime(time.Second)
+	require.Greater(t, issuer.GetLastID(lastClientID), lastNonceID)
+}
