@@ -17,9 +17,12 @@ func (m *Member) signAsMember(digest [32]byte) []byte {
 func (m *Member) rotateMemberKey() {
 	m.keys.ObserveRoster(m.state.Roster)
 	self, renewalTime := m.config.Seat, m.config.GetRenewalTime()
+	// Lifetimes that differ by seat keep the members from asking all clients for new connections at the same time.
+	lifetime := memberkey.GetLifetime(m.topology.Settings)
+	lifetime -= min(renewalTime, lifetime/(2*seat.Count)) * time.Duration(self)
 	commands, err := m.keys.Advance(m.state, self, memberkey.Conditions{
 		IsVoting: m.log.IsVoting(), HasQuorum: m.hasQuorum(), RenewalTime: renewalTime,
-		IsOld: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) - renewalTime).Has(self),
+		IsOld: m.filterKeysOlderThan(lifetime - renewalTime).Has(self),
 	})
 	m.store.RecordError(err)
 	for _, command := range commands {
