@@ -158,7 +158,7 @@ func MultiplyBases(points []Point, scalars []Scalar) {
 	// slices.Chunk would move the scalars to the heap.
 	for len(scalars) > 0 {
 		chunk := scalars[:min(len(scalars), field.LaneCount)]
-		if isFasterInLanes(len(chunk)) {
+		if hasVectorPath && len(chunk) > 1 {
 			multiplyBasesInLanes(points, chunk)
 		} else {
 			for i := range chunk {
