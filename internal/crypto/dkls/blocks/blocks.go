@@ -1,12 +1,12 @@
 // Package blocks holds the inner loops of the OT extension and of the VOLE.
 // They work on vectors of 128-bit blocks, with one tree per lane.
 //
-// Each operation has a portable implementation, which defines it. A build with
-// GOEXPERIMENT=simd on amd64 selects an AVX2 or AVX-512 implementation of the
-// same function at start-up. No branch or address depends on the data.
+// Only Permutation has a vector implementation, in a build with GOEXPERIMENT=simd
+// on amd64. No branch or address depends on the data.
 package blocks
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"math/bits"
 	"unsafe"
@@ -68,28 +68,31 @@ func SetMask(mask *Vector, laneBits byte) {
 	}
 }
 
-func xorPortable(output, a, b *Vector) {
-	for i := range wordCount {
-		putWord(output, i, getWord(a, i)^getWord(b, i))
-	}
-}
+// Xor sets output to a XOR b.
+func Xor(output, a, b *Vector) { subtle.XORBytes(output[:], a[:], b[:]) }
 
-func xorMaskedPortable(target, operand, mask *Vector) {
+// XorMasked XORs operand AND mask into target.
+func XorMasked(target, operand, mask *Vector) {
 	for i := range wordCount {
 		putWord(target, i, getWord(target, i)^getWord(operand, i)&getWord(mask, i))
 	}
 }
 
-func splitNodesPortable(lower, upper []Vector, mask, sum *Vector) {
+// SplitNodes expands one level of correlated trees. It replaces a node s in
+// lower and its hash h in upper by the children s XOR h and h, which are swapped
+// in the lanes of mask. It sets sum to the XOR of the new upper.
+func SplitNodes(lower, upper []Vector, mask, sum *Vector) {
 	clear(sum[:])
 	for i := range lower {
-		xorMaskedPortable(&upper[i], &lower[i], mask)
-		xorPortable(&lower[i], &lower[i], &upper[i])
-		xorPortable(sum, sum, &upper[i])
+		XorMasked(&upper[i], &lower[i], mask)
+		Xor(&lower[i], &lower[i], &upper[i])
+		Xor(sum, sum, &upper[i])
 	}
 }
 
-func xorLeavesPortable(leaves *[LeafCount]Vector, total *Vector, bitSums *[Depth]Vector) {
+// XorLeaves sets total to the XOR of all leaves, and bitSums[b] to that of the
+// leaves whose index has bit b set.
+func XorLeaves(leaves *[LeafCount]Vector, total *Vector, bitSums *[Depth]Vector) {
 	for i := range wordCount {
 		var sums [Depth]uint64
 		var groups [4]uint64
@@ -125,7 +128,10 @@ func (a wide) complement(total wide, mask uint64) wide {
 	return wide{low, high}
 }
 
-func addLeavesPortable(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted *Sums) {
+// AddLeaves adds the words of the leaves as integers. It sets totals to the sum
+// of all leaves[x], and weighted to that of all (x XOR d) * leaves[x]. Bit b of d
+// is set in the lanes of masks[b].
+func AddLeaves(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted *Sums) {
 	for i := range wordCount {
 		var bit0, bit1 wide
 		var groups [4]wide
@@ -150,8 +156,8 @@ var lowerHalves = [...]uint64{
 	0x5555555555555555, 0x3333333333333333, 0x0f0f0f0f0f0f0f0f, 0x00ff00ff00ff00ff, 0x0000ffff0000ffff, 0x00000000ffffffff,
 }
 
-// transposePortable exchanges the off-diagonal quadrants of the squares of each size.
-func transposePortable(matrix *Matrix) {
+// Transpose exchanges bit i of block j with bit j of block i. It exchanges the off-diagonal quadrants of the squares of each size.
+func Transpose(matrix *Matrix) {
 	const halfOrder = MatrixOrder / 2
 	var words [2 * MatrixOrder]uint64
 	for i := range halfOrder {

@@ -6,6 +6,19 @@ import (
 	"crypto/subtle"
 )
 
+// level is an instruction set. Each includes the previous ones.
+type level int
+
+const (
+	levelPortable level = iota
+	// levelAVX2 has AES on 128 bits, and levelVAES on 256.
+	levelAVX2
+	levelVAES
+)
+
+// activeLevel selects the implementation. Only tests change it.
+var activeLevel = detectLevel()
+
 // Permutation is AES-128 under a public key, which the protocol models as a random permutation P.
 type Permutation struct {
 	// block serves levelPortable, and roundKeys the other levels.

@@ -4,10 +4,20 @@ package blocks
 
 import "simd/archsimd"
 
+func detectLevel() level {
+	switch x86 := archsimd.X86; {
+	case !x86.AVX2() || !x86.AVXAES():
+		return levelPortable
+	case !x86.VAES():
+		return levelAVX2
+	}
+	return levelVAES
+}
+
 const roundCount = 10
 
-// roundKeys holds each round key 4 times.
-type roundKeys [roundCount + 1][16]uint32
+// roundKeys holds each round key twice.
+type roundKeys [roundCount + 1][8]uint32
 
 // laneIndexes holds the blocks (0, lane).
 var laneIndexes = [wordCount]uint64{0, 0, 0, 1, 0, 2, 0, 3, 0, 4, 0, 5, 0, 6, 0, 7}
@@ -36,12 +46,9 @@ func (k *roundKeys) expandKeyAVX2(key *Block) {
 
 // encryptVectors is Permute if hashMask is zero, and Hash if it is all ones.
 func (p *Permutation) encryptVectors(output, input []Vector, tweak Tweak, hashMask uint64) {
-	switch activeLevel {
-	case levelAVX512:
-		p.encryptAVX512(output, input, tweak, hashMask)
-	case levelVAES:
+	if activeLevel == levelVAES {
 		p.encryptVAES(output, input, tweak, hashMask)
-	default:
+	} else {
 		p.encryptAVX2(output, input, tweak, hashMask)
 	}
 }
@@ -54,15 +61,16 @@ func (p *Permutation) encryptVAES(output, input []Vector, tweak Tweak, hashMask 
 	k0, k1, k2, k3, k4, k5 := load(0).AsUint8x32(), load(1), load(2), load(3), load(4), load(5)
 	k6, k7, k8, k9, k10 := load(6), load(7), load(8), load(9), load(10)
 	output = output[:len(input)]
-	for part := range uint(quarterCount) {
+	for part := range VectorSize / 32 {
 		tweaks := archsimd.LoadUint64x4Slice(laneIndexes[4*part:]).AsUint8x32().And(mask).Xor(base)
 		for i := range input {
-			z := loadQuarter(&input[i], part).AsUint8x32().Xor(tweaks)
-			storeQuarter(&output[i], part, z.Xor(k0).AESEncryptOneRound(k1).AESEncryptOneRound(k2).AESEncryptOneRound(k3).
+			z := archsimd.LoadUint8x32Slice(input[i][32*part:]).Xor(tweaks)
+			z.Xor(k0).AESEncryptOneRound(k1).AESEncryptOneRound(k2).AESEncryptOneRound(k3).
 				AESEncryptOneRound(k4).AESEncryptOneRound(k5).AESEncryptOneRound(k6).AESEncryptOneRound(k7).
-				AESEncryptOneRound(k8).AESEncryptOneRound(k9).AESEncryptLastRound(k10).Xor(z.And(mask)).AsUint64x4())
+				AESEncryptOneRound(k8).AESEncryptOneRound(k9).AESEncryptLastRound(k10).Xor(z.And(mask)).StoreSlice(output[i][32*part:])
 		}
 	}
+	// The compiler uses SSE in scalar code, which is slow until the upper bits are clear.
 	archsimd.ClearAVXUpperBits()
 }
 

@@ -10,13 +10,5 @@ type roundKeys struct{}
 
 const noVectorCode = "blocks: this build has no vector implementation"
 
-func xorAVX2(_, _, _ *Vector)                                          { panic(noVectorCode) }
-func xorMaskedAVX2(_, _, _ *Vector)                                    { panic(noVectorCode) }
-func splitNodesAVX2(_, _ []Vector, _, _ *Vector)                       { panic(noVectorCode) }
-func xorLeavesAVX2(*[LeafCount]Vector, *Vector, *[Depth]Vector)        { panic(noVectorCode) }
-func addLeavesAVX2(*[LeafCount]Vector, *[Depth]Vector, *Sums, *Sums)   { panic(noVectorCode) }
-func addLeavesAVX512(*[LeafCount]Vector, *[Depth]Vector, *Sums, *Sums) { panic(noVectorCode) }
-func transposeAVX2(*Matrix)                                            { panic(noVectorCode) }
-func hashColumnsVector([]Vector, *[ColumnLength][]Vector, Block)       { panic(noVectorCode) }
-func (*roundKeys) expandKeyAVX2(*Block)                                { panic(noVectorCode) }
-func (*Permutation) encryptVectors(_, _ []Vector, _ Tweak, _ uint64)   { panic(noVectorCode) }
+func (*roundKeys) expandKeyAVX2(*Block)                              { panic(noVectorCode) }
+func (*Permutation) encryptVectors(_, _ []Vector, _ Tweak, _ uint64) { panic(noVectorCode) }
