@@ -80,11 +80,13 @@ type Tracker struct {
 	// isUrgent is true while the record has a change that must not wait for the next period.
 	isUrgent                       bool
 	advancedAt, savedAt, trustedAt time.Duration
+	// reportedAt is when this member last made a report or applied a tick. The reports in the last tick are not older than tickReportedAt.
+	reportedAt, tickReportedAt time.Duration
 }
 
 // NewTracker continues a stored record, which is zero at the first start.
 func NewTracker(self seat.Index, stored Record, settings topology.Settings, uptime time.Duration, clockMS int64) *Tracker {
-	t := &Tracker{record: stored, self: self, advancedAt: uptime, isUrgent: true}
+	t := &Tracker{record: stored, self: self, advancedAt: uptime, reportedAt: uptime, isUrgent: true}
 	if stored.ClockMS == 0 || clockMS < stored.ClockMS {
 		t.addToAges(unknownAge)
 		t.reduceMinLags(unknownAge)
@@ -115,9 +117,21 @@ func (t *Tracker) ObserveLag(index seat.Index, behindIndex uint64, isReporting b
 	if lag.BehindIndex != behindIndex {
 		lag.BehindIndex, lag.MinAge = behindIndex, 0
 	}
-	if isReporting && behindIndex == 0 {
-		lag.MaxAge = 0
+	if isReporting {
+		if t.reportedAt = t.advancedAt; behindIndex == 0 {
+			lag.MaxAge = 0
+		}
 	}
+}
+
+// ObserveTick follows each tick that this member applies.
+func (t *Tracker) ObserveTick() { t.tickReportedAt, t.reportedAt = t.reportedAt, t.advancedAt }
+
+// ObserveReport is ObservePresence for a seat that has reported in the last tick. An outage can separate a report from its tick by any time.
+func (t *Tracker) ObserveReport(index seat.Index, logIndex uint64) {
+	silence := min(t.record.Seats[index].Silence, t.advancedAt-t.tickReportedAt)
+	t.ObservePresence(index, logIndex)
+	t.record.Seats[index].Silence = silence
 }
 
 // GetLagBounds returns the least and the greatest time for which a seat can have lacked the entry at behindIndex, if this member's wall clock is right.

@@ -164,8 +164,10 @@ func (m *Member) advanceAbsences() {
 	for i := range seat.Full.All() {
 		tracker.ObserveLag(i, m.state.Seats[i].BehindIndex, false)
 		tracker.ObserveOrderSerial(i, m.topology.getOrders(i).ReadmitSerial+m.state.Roster.Serials[i], certifiedIndex)
-		if member := &m.state.Seats[i]; member.IsVacant || member.BehindIndex == 0 && m.state.TickIndex != m.observedTickIndex {
+		if member := &m.state.Seats[i]; member.IsVacant {
 			tracker.ObservePresence(i, certifiedIndex)
+		} else if member.BehindIndex == 0 && m.state.TickIndex != m.observedTickIndex {
+			tracker.ObserveReport(i, certifiedIndex)
 		}
 	}
 	if doubted := tracker.GetDoubtedPeers(); doubted != 0 {

@@ -59,6 +59,7 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 	}
 	if effects.HasTick {
 		m.groupClock.ObserveTick(m.getUptime())
+		m.authority.absences.ObserveTick()
 		m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
 	}
 	for index := range effects.Rejoined.Without(m.config.Seat).All() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
@@ -280,4 +281,26 @@ func TestRejoinFromABackupBeforeAnOutageExpiresNobody(t *testing.T) {
 	restored.Start()
 	c.requireNoExpiry(maxAbsence / 2)
 	require.Equal(t, member.StateCurrent, restored.GetState())
+}
+
+// The member's last report is in a tick that is certified only after an outage, and its clock hides its downtime.
+func TestTickFromBeforeAnOutageEndsNoSilence(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	c.DisableChecker()
+	absent, observer, isProposed := c.listFollowers()[0], c.listFollowers()[1], false
+	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
+		isProposed = isProposed || slices.ContainsFunc(listEntries(message), func(entry groupstate.Entry) bool {
+			return len(entry.Commands) > 0 && len(entry.Commands[0].Tick) == seat.Count
+		})
+		return !isProposed || message.Log == nil || message.Log.Vote == nil
+	})
+	require.True(t, c.RunUntil(recoveryTimeout, func() bool { return isProposed }))
+	absent.Kill()
+	c.AdvanceTime(maxAbsence * 2 / 3)
+	c.Intercept = nil
+	c.AdvanceTime(maxAbsence * 2 / 3)
+	absent.ClockOffset = -2 * maxAbsence
+	absent.Start()
+	c.requireExpired(absent)
+	require.Equal(t, member.StateExpired, observer.GetStatus().Seats[absent.Seat].State)
 }
