@@ -82,6 +82,12 @@ catch-up after a start or a pause, it shows such a peer as `unreachable`. Showin
 A corrupt member can still pass the log to an expired one. The others cannot tell that from a timely catch-up by one honest peer, which P4 promises,
 without a trusted clock. Requiring an order after every catch-up that no quorum saw would break that promise.
 
+The independent check saw the same for 0.4 s after a readmission. The first guess was `Doubted`. In the simulator the cause is that a refused member's fetches fail, so it came to ignore its peers' longer logs,
+and judged a peer by its own stale one. A refusal now counts as a pause (`TestReadmittedMemberFlagsNoPeerThatReturnedDuringItsAbsence`). Hiding all flags for 1 s after it also hid members that were really expired.
+
+In seed 891 on 3fe1926, a tick was certified 5 s after its reports, and ended the silence of a member that had stopped meanwhile. A report now dates from the observer's own report
+or from the previous tick, whichever is later (`TestTickFromBeforeAnOutageEndsNoSilence`). The tick's clock was not used, because 3 wrong clocks could then expire a member.
+
 ## Without a quorum
 
 Release 5de5922 defined absence by missed entries, and a group without a quorum writes none. With a limit of 40 s, a member was admitted

@@ -48,16 +48,30 @@ a delay is fixed only by reports that name a tick after its request, so their cl
 One corrupt member and one that is down leave 5 signatures, which today end the wait. If a reported conflict then needs no proof, the corrupt member halts the log.
 If it needs one, that member can still delay every entry by 2 s, and the proof must carry entries. Either costs liveness under one corrupt member, and a partition still forks the log.
 
+## Second follow-up
+
+A further model reviewed these designs before they were built. It asked that a refused entry not reset the election timer, that pages be considered, and for the test of an expired seat below. A page needs a certificate, so an honest member has signed it.
+
+| finding | fix | test |
+| --- | --- | --- |
+| A corrupt leader committed an order of a discarded branch, and the log halted for good. A foreign handover has the same refusal. | A member stores no entry that it would not sign, from Raft or from a restart answer. To Raft that is a lost message. Ignoring the order in `ApplyEntry` needs the roster chain in the state or in the entry, which grows by 840 links a day. | `TestCorruptLeaderCannotHaltTheLogWithAnOrderOfADiscardedBranch`, which failed before |
+| `adopt-state` removed the rosters of earlier orders. | No order changes another. The leader names an order whose roster is lost, and its repetition names the present one. Skipping it in the log would need a new field and rules for confirmation; withdrawing it would trust the former machine again. | `TestRecoveryOrdersChangeTheRosterOfNoOtherReplaceOrder`, `TestRepeatedReplaceOrderNamesThePresentRosterInPlaceOfALostOne` |
+| By reading: an abandonment took its roster from the one member that asked for it, so a corrupt one could select an old roster. | Every member is asked, except the replaced one and those declared lost. A corrupt one can still prove a lost roster, which delays the order until it is declared lost. | None of its own |
+| Three fast clocks set the log's flag of an expiry, which barred a rejoin. | The flag bars none. The leader and the members that serve the snapshot measure the absence themselves. | `TestClocksThatRunFastBarNoRejoin`, which failed before; `TestExpiredMemberCannotRejoinAfterItsPeersRestart` |
+
+**An order that waits for approvals** can be replayed to a member that was cut off meanwhile. That is outside the threat model. The new key exists before the command reads the newest roster, and the member must have had that roster.
+So the 3 stolen keys of its last roster are valid at some time between the command and the order's entry, and the new key exists, unrotated, through all of it. A copy counts from when its member key was made, so these are 4 copies at once.
+The same attack works with any member that is stopped, and copied later, which is why an absent member's copy counts from its departure. The member sees exactly what it would see if 3 peers were down and one were replaced.
+
 ## Open
 
 | finding | evidence | what would close it |
 | --- | --- | --- |
-| A replace order that waits for approvals can be replayed to a member that was cut off meanwhile. After `adopt-state` the group's earlier orders name no roster. Approvers are not shown the roster. | Reading | Only a new approval: the member sees exactly what it would see if 3 peers were down and one were replaced. An expiry would void the orders that wait. A recovery must not depend on a roster that one corrupt member can supply. |
-| A corrupt leader can commit a withdrawn order of a discarded branch, which no member then signs. | Reading | Ignoring such an order in `ApplyEntry`, which would need the whole roster chain in the state. |
+| If no current member answers `node replace`, the order names an old roster. Approvers are not shown it. | Reading | Nothing known: the command sees exactly what it would see in an outage. |
 | 3 corrupt members give each of two pairs of honest members a certificate of 5, without a partition. One slot went to two requests. All 4 raised `log_conflict`, and kept signing. | A throwaway variant of `runFork` | Applying at once only with 6 signatures was tried, and forks too: one member accepts a certificate of 4 first. A question that carries its certificate and binds those who answer was not built: the attacker chooses branches of different lengths, so it must carry the entries too, and the promise must survive a restart. Under a partition no quorum of 4 prevents it; keys are [now bound to their creation](key-binding.md), so the two requests get different ones. |
 | A corrupt member freezes an honest seat with a key that was copied and replaced long before. With 3 corrupt members, the other 4 then cannot sign. | A throwaway scenario | Nothing known: after a full copy, the log cannot tell this from a member that returns to a stolen seat. |
 | Corrupt helpers can give a repaired member wrong shares, if 3 of the 6 others are corrupt or silent. It leaks nothing. With the lost disk that is 4 failures, which no promise covers: 3 honest holders cannot repair either. | A throwaway test with 2 corrupt and 1 silent. `TestTwoCorruptHelpersGiveNoWrongShares` covers the bound. | No rule on checksums. The key and 6 answers are a code of distance 4, which corrects 1 error and detects 2; the present rule does both. A binding commitment to each member's shares would cost a curve operation per key in every refresh. |
-| The log's own flag of an expiry still follows fast clocks, and bars a rejoin until `node readmit`. | Reading | Reports that carry monotonic time. |
+| A member that has rejoined has no time of its own for an absence that began earlier, so it follows the log's, which 3 fast clocks advance. | Reading | Reports that carry monotonic time. |
 
 ## What held
 

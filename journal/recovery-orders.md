@@ -34,6 +34,10 @@ Only a creation that was uncertified when the order was first used must be forgo
 Instead a member settles nothing while it holds an unlogged order, and the leader logs a tick with the order. Whatever any member has settled precedes the use.
 The settled index is in memory, so a creation of the last tick period is still forgotten if all of its acknowledgers that report restart before the order is logged.
 
+That happened in 2 of 20,000 seeds. A stored settled index would not suffice: the tick need not include the one acknowledger that kept its disk.
+Since a key depends on its creation, two requests on one slot get different keys, so **no creation of format 3 is forgotten**. The pause of acknowledgements, the tick and the rebuilding of replies are deleted.
+Creations of format 2 keep the rule of 5de5922, except those that an earlier tick has reported, because a key that is given twice is worse. `TestAdoptionOrderForgetsNoCreationOfTheLastTickPeriod` failed before.
+
 Seed 277 then failed for the operator's own mistake: it followed the remedy of a member that the test had silenced, and replaced 3 of the 4 that were to recover alone.
 
 ## Random runs
@@ -42,7 +46,16 @@ In the usual seeds a replaced machine counts as one of the 3 lost disks, so the 
 replaces intact machines without that limit. Of 300 such runs, 294 abandoned a log, 113 had an `adopt-state`, and 73 lost a key's assignment and imported it.
 Two earlier runs failed in the harness: one restored a fourth disk beside 3 machines that were not yet repaired, and one never replaced a frozen new machine. With the closing of slots removed, seed 107 gives a key twice.
 
-A member that had not seen the order could still answer with a creation that it withdrew. Acknowledgements from a newer topology no longer count, and the reply is rebuilt after each order.
+A member that had not seen the order could still answer with a creation that it withdrew. Two rules prevented that, until nothing was withdrawn any more.
+
+## A replacement that leaves 3 holders
+
+Seed 14037 was taken for a fork, and is none. Two intact machines were replaced on a printed remedy, and the command counted a member with a restored keystore as the fourth holder.
+Once that was frozen, the leader rightly kept the order out of the log, and printed nothing. It now names `node replace --withdraw`, which recovers the group
+(`TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare`). The first version hid that remedy on a leader that itself waited for a repair.
+
+In a throwaway scenario the returning machine had a later log, which the election's empty entry had forked. It served the repairs, `log_conflict` named it, and it rejoined after its log was deleted.
+The random operator does not act on that alert. One of 225 fork runs, the seed itself, reached a withdrawal.
 
 ## Model review
 

@@ -195,8 +195,7 @@ Seeds 1 to 20,000 ran on 544e44c with the fix for two sides that refuse each oth
 | 7013, 16714 | The check of P4 blamed a wrong clock for a refusal that a long silence justified. | The check was wrong. 16714 was not traced, and passes with the change. |
 | 8269 | A clock that was corrected during a restart expired a peer. | Fixed. |
 | 13633, 15843 | A rejoin kept the old data directory's downtime. | Fixed. |
-| 16371, 19081 | P8: an `adopt-state` that the group did not need forgot an acknowledged request ID. In 16371 the entry was certified on the survivors, but no tick had reported it, and they restarted before the order's entry. | **Open.** |
-| 14037 | After a fork, 3 members held a shard, 1 was frozen, 1 was repairing, and 2 new machines waited for 4 holders. | **Open**, and not traced. |
+| 16371, 19081 | P8: an `adopt-state` that the group did not need forgot an acknowledged request ID. In 16371 the entry was certified on the survivors, but no tick had reported it, and they restarted before the order's entry. | [Fixed](recovery-orders.md#a-late-order). |
+| 14037 | 3 members held a shard, 1 was frozen, 1 was repairing, and 2 new machines waited for 4 holders. | [Fixed](recovery-orders.md#a-replacement-that-leaves-3-holders). |
 
-For the open P8 fault, never forgetting would give a key twice when 4 logs are really lost. Forgetting only when 4 seats adopt does not work either, because 1 adopter and 3 survivors
-make a quorum. The entry needs evidence that a certificate preceded the order's use. The range was not repeated after the fixes.
+The range was not repeated after the fixes.

@@ -428,6 +428,10 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | --- | --- | --- |
 | `TestExpiredSeatKeepsItsUpdatesUntilAnOrder` | It no longer expects `ApplyEntry` to refuse the rejoin of a seat with the flag `IsExpired`, which 3 fast clocks can set. | The specified behaviour changed. `TestExpiredMemberCannotRejoinAfterItsPeersRestart` requires the refusal of real members. |
 | `RunForkSeed` | Its operator also follows the new remedy `node replace --withdraw`. | The checks are unchanged. Seed 14037 fails without the remedy. |
+| `TestAdoptionGivesNoSlotOfALostCreationToASecondRequest`, now `TestAdoptionGivesNoKeyOfALostCreationToASecondRequest` | The survivor's creation keeps its key, and is no longer moved to another shard. | The specified behaviour changed. That key must differ from the lost log's, and new creations must avoid the shard. |
+| `TestNoMemberAnswersWithACreationThatAnAdoptionHasWithdrawn`, now `TestCreationThatRacesWithAnAdoptionKeepsItsKey` | In the same race, the answer and a repetition must name one key. | Nothing of format 3 is withdrawn. `TestAdoptionForgetsOnlyUnreportedCreationsOfFormat2` covers the earlier rule. |
+| `checkForgottenCreations`, and P8 in `RunForkSeed` | Any forgotten creation is a violation, and so is a slot in two answers. | Stricter. |
+| `TestRecoveryOrdersLeaveNoReplaceOrderWithALostRoster`, now `TestRecoveryOrdersChangeTheRosterOfNoOtherReplaceOrder` | Other orders keep their rosters. | The specified behaviour changed. `TestRepeatedReplaceOrderNamesThePresentRosterInPlaceOfALostOne` requires the recovery on real processes. |
 
 ## The load generator without its adapter (b88d796)
 
