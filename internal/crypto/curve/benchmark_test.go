@@ -27,10 +27,6 @@ func BenchmarkPoint(b *testing.B) {
 			operations["MultiplyBases16"] = func() { curve.MultiplyBases(results[:], scalars) }
 			operations["Multiply"] = func() { results[0].Multiply(scalar, point) }
 			operations["MultiplyVarTime"] = func() { results[0].MultiplyVarTime(scalar, point) }
-			if points := slices.Repeat([]curve.Point{*point}, curve.MaxProductCount); c == curve.Secp256k1 {
-				operations["MultiplyBases3"] = func() { curve.MultiplyBases(results[:3], scalars[:3]) }
-				operations["SumProducts8"] = func() { results[0].SumProducts(scalars[:len(points)], points) }
-			}
 			durations := map[string][]time.Duration{}
 			for b.Loop() {
 				scalar.Multiply(scalar, factor)

@@ -158,7 +158,7 @@ func MultiplyBases(points []Point, scalars []Scalar) {
 	// slices.Chunk would move the scalars to the heap.
 	for len(scalars) > 0 {
 		chunk := scalars[:min(len(scalars), field.LaneCount)]
-		if hasVectorPath && len(chunk) > 1 {
+		if isFasterInLanes(len(chunk)) {
 			multiplyBasesInLanes(points, chunk)
 		} else {
 			for i := range chunk {

@@ -10,18 +10,16 @@ import (
 )
 
 // vectorAddend is an affine point: (x, y) on secp256k1, and (y + x, y - x, 2dxy) / 2 on Ed25519.
-// On secp256k1 it may also be projective.
 type vectorAddend [3]field.Vector
 
-// laneTable is a comb of vectorAddends for the generator.
-type laneTable [][len(vectorAddend{})]field.VectorTable
+// laneTable is a comb of vectorAddends for the generator. Its spacing is 1, so it needs no doubling.
+type laneTable [combAdditionCount][len(vectorAddend{})]field.VectorTable
 
 // vectorPoint holds one point per lane, and the memory for its additions. It is on the heap, which aligns the vectors.
 type vectorPoint struct {
 	f                  field.VectorField
 	x, y, z, t         field.Vector
 	xx, yy, xy, yz, xz field.Vector
-	difference         field.Vector
 	entry              vectorAddend
 	digits             [field.LaneCount]combDigits
 	indexes, signs     [field.LaneCount]uint32
@@ -31,18 +29,17 @@ type vectorPoint struct {
 var (
 	zeroVector   field.Vector
 	vectorPoints = sync.Pool{New: func() any { return new(vectorPoint) }}
-	// laneTables is indexed by curve and spacing.
-	laneTables [Secp256k1 + 1][combSpacing + 1]struct {
-		once  sync.Once
-		table laneTable
+	laneTables   = [...]func() *laneTable{
+		Ed25519:   sync.OnceValue(func() *laneTable { return buildLaneTable(Ed25519) }),
+		Secp256k1: sync.OnceValue(func() *laneTable { return buildLaneTable(Secp256k1) }),
 	}
 )
 
-func buildLaneTable(c ID, spacing int) laneTable {
-	table, f := make(laneTable, combAdditionCount/spacing), c.getField()
+func buildLaneTable(c ID) *laneTable {
+	table, f := new(laneTable), c.getField()
 	half := field.Element{2}
 	f.Invert(&half, &half)
-	for i, entry := range computeCombEntries(*new(Point).SetGenerator(c), spacing) {
+	for i, entry := range computeCombEntries(*new(Point).SetGenerator(c), 1) {
 		affine := entry.getCoordinates()
 		addend := [len(vectorAddend{})]field.Element{affine[0], affine[1]}
 		if c == Ed25519 {
@@ -60,72 +57,42 @@ func buildLaneTable(c ID, spacing int) laneTable {
 	return table
 }
 
-// multiplyBasesInLanes is MultiplyBases for 1 to field.LaneCount scalars. It requires hasVectorPath.
-// A scalar gets one lane for each offset of the comb, so fewer scalars take fewer additions.
+// multiplyBasesInLanes is MultiplyBases for 1 to field.LaneCount scalars. It requires AVX-512.
 func multiplyBasesInLanes(points []Point, scalars []Scalar) {
-	c, spacing := scalars[0].id, min(field.LaneCount/len(scalars), combSpacing)
-	sum := getVectorPoint(c)
-	defer sum.release()
-	for i := range scalars {
-		isEd25519(c, scalars[i].id)
-		sum.digits[i].recode(&scalars[i])
+	c, sum := scalars[0].id, vectorPoints.Get().(*vectorPoint)
+	for lane := range scalars {
+		isEd25519(c, scalars[lane].id)
+		sum.digits[lane].recode(&scalars[lane])
 	}
-	comb := &laneTables[c][spacing]
-	comb.once.Do(func() { comb.table = buildLaneTable(c, spacing) })
-	for block := range comb.table {
-		for lane := range len(scalars) * spacing {
-			index, isNegative := sum.digits[lane/spacing].getEntry(spacing, block, lane%spacing)
+	table := laneTables[c]()
+	sum.f.SetField(c.getField())
+	if sum.y[0] = archsimd.BroadcastUint32x8(1); c == Ed25519 {
+		sum.z[0] = sum.y[0]
+	}
+	for block := range table {
+		for lane := range scalars {
+			index, isNegative := sum.digits[lane].getEntry(1, block, 0)
 			sum.indexes[lane], sum.signs[lane] = uint32(index), uint32(isNegative)
 		}
-		sum.entry[0].Lookup(&comb.table[block][0], &sum.indexes)
-		sum.entry[1].Lookup(&comb.table[block][1], &sum.indexes)
+		sum.entry[0].Lookup(&table[block][0], &sum.indexes)
+		sum.entry[1].Lookup(&table[block][1], &sum.indexes)
 		if c == Ed25519 {
-			sum.entry[2].Lookup(&comb.table[block][2], &sum.indexes)
+			sum.entry[2].Lookup(&table[block][2], &sum.indexes)
 			sum.addEdwards(&sum.entry, &sum.signs)
 		} else {
-			sum.negateEntry()
-			sum.addWeierstrass(true)
+			sum.addWeierstrass(&sum.entry, &sum.signs)
 		}
 	}
-	sum.combineLanes(c, points[:len(scalars)], spacing, 1)
-}
-
-// getVectorPoint returns the identity of c in all lanes.
-func getVectorPoint(c ID) *vectorPoint {
-	p := vectorPoints.Get().(*vectorPoint)
-	p.f.SetField(c.getField())
-	if p.y[0] = archsimd.BroadcastUint32x8(1); c == Ed25519 {
-		p.z[0] = p.y[0]
+	results := &sum.results
+	for i, coordinate := range [...]*field.Vector{&sum.x, &sum.y, &sum.z, &sum.t} {
+		sum.f.Store(&results[i], coordinate)
 	}
-	return p
-}
-
-// release erases p. getVectorPoint relies on the zeros too.
-func (p *vectorPoint) release() {
-	eraseValue(p)
-	vectorPoints.Put(p)
-}
-
-// combineLanes sets each point to the sum of its laneCount lanes, of which lane i has the factor 2^(i * shift).
-func (p *vectorPoint) combineLanes(c ID, points []Point, laneCount, shift int) {
-	results := &p.results
-	for i, coordinate := range [...]*field.Vector{&p.x, &p.y, &p.z, &p.t} {
-		p.f.Store(&results[i], coordinate)
+	for lane := range scalars {
+		points[lane].setCoordinates(c, &coordinates{results[0][lane], results[1][lane], results[2][lane], results[3][lane]})
 	}
-	var term Point
-	defer eraseValue(&term)
-	for lane := len(points)*laneCount - 1; lane >= 0; lane-- {
-		term.setCoordinates(c, &coordinates{results[0][lane], results[1][lane], results[2][lane], results[3][lane]})
-		sum := &points[lane/laneCount]
-		if (lane+1)%laneCount == 0 {
-			sum.Set(&term)
-			continue
-		}
-		for range shift {
-			sum.Double(sum)
-		}
-		sum.Add(sum, &term)
-	}
+	// The next call relies on the zeros too.
+	eraseValue(sum)
+	vectorPoints.Put(sum)
 }
 
 // addEdwards adds a, or subtracts it in the lanes where isNegative is set.
@@ -150,31 +117,24 @@ func (p *vectorPoint) addEdwards(a *vectorAddend, isNegative *[field.LaneCount]u
 	f.Multiply(&p.t, first, &a[2])
 }
 
-// negateEntry negates p.entry, a point of secp256k1, in the lanes where p.signs is set.
-func (p *vectorPoint) negateEntry() {
-	p.f.Subtract(&p.t, &zeroVector, &p.entry[1])
-	p.entry[1].Select(&p.t, &p.entry[1], &p.signs)
-}
-
-// addWeierstrass is secpPoint.add for p.entry.
-func (p *vectorPoint) addWeierstrass(isAffine bool) {
-	// t is unused on this curve, and serves as a temporary.
-	f, a, sum, difference := &p.f, &p.entry, &p.t, &p.difference
+// addWeierstrass is secpPoint.add for an affine a, which it subtracts in the lanes where isNegative is set.
+func (p *vectorPoint) addWeierstrass(a *vectorAddend, isNegative *[field.LaneCount]uint32) {
+	// t and a[2] are unused on this curve, and serve as temporaries.
+	f, sum, difference := &p.f, &p.t, &a[2]
 	xx, yy, xy, yz, xz := &p.xx, &p.yy, &p.xy, &p.yz, &p.xz
+	f.Subtract(sum, &zeroVector, &a[1])
+	a[1].Select(sum, &a[1], isNegative)
 	f.Multiply(xx, &p.x, &a[0])
 	f.Multiply(yy, &p.y, &a[1])
-	p.sumCrossProducts(xy, &p.x, &p.y, &a[0], &a[1], xx, yy)
-	if isAffine {
-		f.Multiply(yz, &p.z, &a[1])
-		f.Multiply(xz, &p.z, &a[0])
-		f.Add(yz, yz, &p.y)
-		f.Add(xz, xz, &p.x)
-	} else {
-		f.Multiply(difference, &p.z, &a[2])
-		p.sumCrossProducts(yz, &p.y, &p.z, &a[1], &a[2], yy, difference)
-		p.sumCrossProducts(xz, &p.x, &p.z, &a[0], &a[2], xx, difference)
-		p.z = *difference
-	}
+	f.Add(xy, &p.x, &p.y)
+	f.Add(sum, &a[0], &a[1])
+	f.Multiply(xy, xy, sum)
+	f.Add(sum, xx, yy)
+	f.Subtract(xy, xy, sum)
+	f.Multiply(yz, &p.z, &a[1])
+	f.Multiply(xz, &p.z, &a[0])
+	f.Add(yz, yz, &p.y)
+	f.Add(xz, xz, &p.x)
 	f.MultiplySmall(&p.z, &p.z, 3)
 	f.MultiplySmall(&p.z, &p.z, secpB)
 	f.MultiplySmall(xx, xx, 3)
@@ -192,13 +152,4 @@ func (p *vectorPoint) addWeierstrass(isAffine bool) {
 	f.Subtract(&p.x, &p.x, yz)
 	f.Add(&p.y, &p.y, xz)
 	f.Add(&p.z, &p.z, xy)
-}
-
-func (p *vectorPoint) sumCrossProducts(z, u1, v1, u2, v2, uu, vv *field.Vector) {
-	f, sum := &p.f, &p.t
-	f.Add(z, u1, v1)
-	f.Add(sum, u2, v2)
-	f.Multiply(z, z, sum)
-	f.Add(sum, uu, vv)
-	f.Subtract(z, z, sum)
 }

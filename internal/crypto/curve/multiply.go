@@ -50,10 +50,6 @@ func (p *Point) Multiply(scalar *Scalar, a *Point) *Point {
 // SumProducts sets p to the sum of scalars[i] * points[i], for 1 to
 // MaxProductCount terms on secp256k1. The terms share their doublings.
 func (p *Point) SumProducts(scalars []Scalar, points []Point) *Point {
-	if hasVectorPath {
-		p.sumProductsInLanes(scalars, points)
-		return p
-	}
 	var products [MaxProductCount]secretProduct
 	for i := range points {
 		products[i].prepare(&scalars[i], &points[i])

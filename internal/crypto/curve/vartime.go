@@ -106,7 +106,7 @@ func (p *Point) sumProducts(products []product) *Point {
 // MultiplyVarTime sets p = scalar * a for public inputs.
 func (p *Point) MultiplyVarTime(scalar *Scalar, a *Point) *Point {
 	switch isEdwards := selectCurve(&p.id, scalar.id, a.id); {
-	case isEdwards && hasVectorPath:
+	case isEdwards && hasQuadPath:
 		p.multiplyInQuads(scalar, a)
 	case isEdwards:
 		p.ed.VarTimeDoubleScalarBaseMult(&scalar.ed, &a.ed, edwards25519.NewScalar())

@@ -63,7 +63,7 @@ func (q *quadPoint) add(start *field.Layer, addend *field.Quad) {
 	q.f.Multiply(&q.value, edFinishAddition, &q.value, &q.value)
 }
 
-// multiplyInQuads is MultiplyVarTime on Ed25519. It requires hasVectorPath.
+// multiplyInQuads is MultiplyVarTime on Ed25519. It requires hasQuadPath.
 func (p *Point) multiplyInQuads(scalar *Scalar, a *Point) {
 	var naf nafDigits
 	naf.recode(&scalarPart{magnitude: scalar.toInteger()})

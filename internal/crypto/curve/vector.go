@@ -10,7 +10,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
 )
 
-var hasVectorPath = archsimd.X86.AVX512()
+var hasQuadPath = archsimd.X86.AVX512()
+
+// isFasterInLanes reports whether this CPU has vectors, and computes count base multiplications faster in them.
+func isFasterInLanes(count int) bool {
+	return archsimd.X86.AVX512() && count > 1
+}
 
 // Ed25519 is -x^2 + y^2 = 1 + d x^2 y^2. The vector paths use the formulas of Hisil,
 // Wong, Carter and Dawson (ePrint 2008/522), which are complete on this curve.

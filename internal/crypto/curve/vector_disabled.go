@@ -2,10 +2,10 @@
 
 package curve
 
-// hasVectorPath is false in this build, so nothing calls the functions that panic. The release build has GOEXPERIMENT=simd.
-const hasVectorPath = false
+// hasQuadPath is false in this build, so nothing calls the functions that panic. The release build has GOEXPERIMENT=simd.
+const hasQuadPath = false
 
-func (p *Point) sumProductsInLanes([]Scalar, []Point) { panic("curve: this build has no vector path") }
+func isFasterInLanes(int) bool { return false }
 
 func multiplyBasesInLanes([]Point, []Scalar) { panic("curve: this build has no vector path") }
 

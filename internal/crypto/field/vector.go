@@ -21,29 +21,10 @@ type VectorTable [limbCount][TableSize]uint32
 
 // Set stores x at a public index.
 func (t *VectorTable) Set(index int, x *Element) {
+	words := [...]uint64{x[0], x[1], x[2], x[3], 0}
 	for i := range t {
-		t[i][index] = uint32(x.GetBits(i*limbWidth, limbWidth))
-	}
-}
-
-// SetLane sets one lane of z to x.
-func (z *Vector) SetLane(lane int, x *Element) {
-	var limbs [LaneCount]uint32
-	for i := range z {
-		z[i].Store(&limbs)
-		limbs[lane] = uint32(x.GetBits(i*limbWidth, limbWidth))
-		z[i] = archsimd.LoadUint32x8(&limbs)
-	}
-}
-
-// Scatter stores each lane of z in that lane's table, at a public index.
-func (z *Vector) Scatter(tables *[LaneCount]VectorTable, index int) {
-	var limbs [LaneCount]uint32
-	for i := range z {
-		z[i].Store(&limbs)
-		for lane := range tables {
-			tables[lane][i][index] = limbs[lane]
-		}
+		word, shift := i*limbWidth/64, i*limbWidth%64
+		t[i][index] = uint32(words[word]>>shift|words[word+1]<<(64-shift)) & limbMask
 	}
 }
 
