@@ -105,16 +105,12 @@ func (p *Point) sumProducts(products []product) *Point {
 
 // MultiplyVarTime sets p = scalar * a for public inputs.
 func (p *Point) MultiplyVarTime(scalar *Scalar, a *Point) *Point {
-	switch isEdwards := selectCurve(&p.id, scalar.id, a.id); {
-	case isEdwards && hasQuadPath:
-		p.multiplyInQuads(scalar, a)
-	case isEdwards:
+	if selectCurve(&p.id, scalar.id, a.id) {
 		p.ed.VarTimeDoubleScalarBaseMult(&scalar.ed, &a.ed, edwards25519.NewScalar())
-	default:
-		var products [2]product
-		p.sumProducts(appendProducts(products[:0], scalar, a))
+		return p
 	}
-	return p
+	var products [2]product
+	return p.sumProducts(appendProducts(products[:0], scalar, a))
 }
 
 // SumProductsVarTime sets p to the sum of scalars[i] * points[i] on curve c, for

@@ -10,8 +10,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
 )
 
-var hasQuadPath = archsimd.X86.AVX512()
-
 // isFasterInLanes reports whether this CPU has vectors, and computes count base multiplications faster in them.
 func isFasterInLanes(count int) bool {
 	return archsimd.X86.AVX512() && count > 1
@@ -22,7 +20,7 @@ func isFasterInLanes(count int) bool {
 var edTwiceD = parseElement("2406d9dc56dffce7198e80f2eef3d13000e0149a8283b156ebd69b9426b2f159")
 
 // coordinates are X, Y, Z and, on Ed25519, T. On secp256k1 the last is zero.
-type coordinates = [field.QuadSize]field.Element
+type coordinates = [4]field.Element
 
 func (c ID) getField() field.Field {
 	if c == Ed25519 {

@@ -2,11 +2,7 @@
 
 package curve
 
-// hasQuadPath is false in this build, so nothing calls the functions that panic. The release build has GOEXPERIMENT=simd.
-const hasQuadPath = false
-
+// isFasterInLanes is false in this build, so nothing calls the function that panics. The release build has GOEXPERIMENT=simd.
 func isFasterInLanes(int) bool { return false }
 
 func multiplyBasesInLanes([]Point, []Scalar) { panic("curve: this build has no vector path") }
-
-func (p *Point) multiplyInQuads(*Scalar, *Point) { panic("curve: this build has no vector path") }
