@@ -109,7 +109,9 @@ func TestSumsOfProductsMatchBigIntegers(t *testing.T) {
 			requirePoint(t, expected, new(curve.Point).SumProductsVarTime(c, scalars, points))
 			requirePoint(t, expected, new(curve.Point).SumSmallProductsVarTime(c, factors[:termCount], points))
 			if c == curve.Secp256k1 && termCount >= 1 && termCount <= curve.MaxProductCount {
-				requirePoint(t, expected, new(curve.Point).SumProducts(scalars, points))
+				for publicCount := range min(termCount, curve.MaxPublicProductCount) + 1 {
+					requirePoint(t, expected, new(curve.Point).SumProducts(scalars, points, publicCount))
+				}
 			}
 		}
 	})

@@ -54,7 +54,9 @@ func checkAgainstLibrary(t *testing.T, scalar *curve.Scalar, encoding []byte, ba
 	scalars, points := []curve.Scalar{*scalar, *baseScalar}, []curve.Point{point, *new(curve.Point).SetGenerator(c)}
 	results[2].SumProductsVarTime(c, scalars, points)
 	if c == curve.Secp256k1 {
-		results = append(results, *new(curve.Point).SumProducts(scalars, points))
+		for publicCount := range len(points) + 1 {
+			results = append(results, *new(curve.Point).SumProducts(scalars, points, publicCount))
+		}
 		table := curve.NewFixedBase(&point)
 		if require.Equal(t, point.IsIdentity(), table == nil); table != nil {
 			results = append(results, *new(curve.Point).Add(&baseProduct, new(curve.Point).MultiplyFixed(scalar, table)))

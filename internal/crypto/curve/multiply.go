@@ -8,8 +8,8 @@ const (
 	windowSize  = field.TableSize
 )
 
-// MaxProductCount bounds the terms of SumProducts, whose tables are on the stack.
-const MaxProductCount = 8
+// MaxProductCount bounds the terms of SumProducts, whose tables are on the stack, and MaxPublicProductCount the public ones.
+const MaxProductCount, MaxPublicProductCount = 8, 2
 
 // secretProduct is a split scalar, and the coordinates of the multiples 1 to windowSize of a point.
 type secretProduct struct {
@@ -43,55 +43,67 @@ func (p *Point) Multiply(scalar *Scalar, a *Point) *Point {
 	}
 	var products [1]secretProduct
 	products[0].prepare(scalar, a)
-	p.secp.sumSecretProducts(products[:])
-	return p
+	return p.sumProducts(products[:], nil)
 }
 
-// SumProducts sets p to the sum of scalars[i] * points[i], for 1 to
-// MaxProductCount terms on secp256k1. The terms share their doublings.
-func (p *Point) SumProducts(scalars []Scalar, points []Point) *Point {
-	var products [MaxProductCount]secretProduct
+// SumProducts sets p to the sum of scalars[i] * points[i], for 1 to MaxProductCount terms on secp256k1, which
+// share their doublings. The time depends on the last publicCount scalars, which must be public, and on no other.
+func (p *Point) SumProducts(scalars []Scalar, points []Point, publicCount int) *Point {
+	var secretProducts [MaxProductCount]secretProduct
+	var buffer [2 * MaxPublicProductCount]product
+	secretCount, publicProducts := len(points)-publicCount, buffer[:0]
 	for i := range points {
-		products[i].prepare(&scalars[i], &points[i])
+		if i < secretCount {
+			secretProducts[i].prepare(&scalars[i], &points[i])
+		} else {
+			publicProducts = appendProducts(publicProducts, &scalars[i], &points[i])
+		}
 	}
-	p.id = Secp256k1
-	p.secp.sumSecretProducts(products[:len(points)])
+	return p.sumProducts(secretProducts[:secretCount], publicProducts)
+}
+
+// sumProducts sets p to the sum of all products, with shared doublings (Straus). It erases the secret scalars.
+func (p *Point) sumProducts(secretProducts []secretProduct, publicProducts []product) *Point {
+	// The secret digits cover one more bit than a part has.
+	bitCount := min(len(secretProducts), 1) * (128/windowWidth*windowWidth + 1)
+	for i := range publicProducts {
+		bitCount = max(bitCount, publicProducts[i].digitCount)
+	}
+	sum := &p.SetIdentity(Secp256k1).secp
+	for bit := bitCount - 1; bit >= 0; bit-- {
+		sum.double()
+		for i := range publicProducts {
+			publicProducts[i].addDigit(sum, bit)
+		}
+		for i := 0; i < len(secretProducts) && bit%windowWidth == 0; i++ {
+			secretProducts[i].addDigits(sum, bit)
+		}
+	}
+	for i := range secretProducts {
+		eraseValue(&secretProducts[i].parts)
+	}
 	return p
 }
 
-// sumSecretProducts erases the scalars of products.
-func (p *secpPoint) sumSecretProducts(products []secretProduct) {
-	// The digits cover one more bit than a part has.
-	const digitCount = 128/windowWidth + 1
+// addDigits adds the multiples for the windows of both parts that begin at firstBit.
+func (t *secretProduct) addDigits(sum *secpPoint, firstBit int) {
 	var entry secpPoint
-	*p = secpIdentity
-	for position := digitCount - 1; position >= 0; position-- {
-		for productIndex := range products {
-			product := &products[productIndex]
-			for i := range product.parts {
-				// Booth recoding: a digit depends on its window and on the bit below.
-				window := product.parts[i].magnitude.GetBits(position*windowWidth-1, windowWidth+1)
-				isNegative := -(window >> windowWidth)
-				index := ((window^isNegative)%(2*windowSize)+1)/2 - 1
-				product.x.Lookup(&entry.x, index%windowSize)
-				product.y.Lookup(&entry.y, index%windowSize)
-				product.z.Lookup(&entry.z, index%windowSize)
-				isZero := -(index >> 63)
-				field.Assign(&entry.x, &secpIdentity.x, isZero)
-				field.Assign(&entry.y, &secpIdentity.y, isZero)
-				field.Assign(&entry.z, &secpIdentity.z, isZero)
-				if i == 1 {
-					entry.multiplyByLambda()
-				}
-				entry.negateIf(isNegative ^ product.parts[i].isNegative)
-				p.add(&entry, false)
-			}
+	for i := range t.parts {
+		// Booth recoding: a digit depends on its window and on the bit below.
+		window := t.parts[i].magnitude.GetBits(firstBit-1, windowWidth+1)
+		isNegative := -(window >> windowWidth)
+		index := ((window^isNegative)%(2*windowSize)+1)/2 - 1
+		t.x.Lookup(&entry.x, index%windowSize)
+		t.y.Lookup(&entry.y, index%windowSize)
+		t.z.Lookup(&entry.z, index%windowSize)
+		isZero := -(index >> 63)
+		field.Assign(&entry.x, &secpIdentity.x, isZero)
+		field.Assign(&entry.y, &secpIdentity.y, isZero)
+		field.Assign(&entry.z, &secpIdentity.z, isZero)
+		if i == 1 {
+			entry.multiplyByLambda()
 		}
-		for i := 0; i < windowWidth && position > 0; i++ {
-			p.double()
-		}
-	}
-	for i := range products {
-		eraseValue(&products[i].parts)
+		entry.negateIf(isNegative ^ t.parts[i].isNegative)
+		sum.add(&entry, false)
 	}
 }

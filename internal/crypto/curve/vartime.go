@@ -15,23 +15,19 @@ const (
 	maxChunkSize = 64
 )
 
-// nafDigits is a public integer in non-adjacent form.
-type nafDigits struct {
-	digits     [256 + 1]int8
-	digitCount int
-}
-
 // oddMultipleCount is the number of positive digits.
 const oddMultipleCount = 1 << (nafWidth - 2)
 
 // product is a public integer and the odd multiples of a point of secp256k1.
 type product struct {
-	nafDigits
-	multiples [oddMultipleCount]secpPoint
+	// digits is the integer in non-adjacent form.
+	digits     [256 + 1]int8
+	digitCount int
+	multiples  [oddMultipleCount]secpPoint
 }
 
 // recode sets the digits, which must be zero, to those of part.
-func (t *nafDigits) recode(part *scalarPart) {
+func (t *product) recode(part *scalarPart) {
 	var carry uint64
 	for bit := 0; bit < len(t.digits); {
 		window := part.magnitude.GetBits(bit, 32)
@@ -80,27 +76,15 @@ func appendProducts(products []product, scalar *Scalar, a *Point) []product {
 	return products
 }
 
-// sumProducts sets p to the sum of products, with shared doublings (Straus).
-func (p *Point) sumProducts(products []product) *Point {
-	digitCount := 0
-	for i := range products {
-		digitCount = max(digitCount, products[i].digitCount)
+// addDigit adds the multiple for the digit at bit.
+func (t *product) addDigit(sum *secpPoint, bit int) {
+	if digit := t.digits[bit]; digit > 0 {
+		sum.add(&t.multiples[digit/2], false)
+	} else if digit < 0 {
+		negated := t.multiples[-digit/2]
+		negated.negateIf(math.MaxUint64)
+		sum.add(&negated, false)
 	}
-	sum := &p.SetIdentity(Secp256k1).secp
-	for bit := digitCount - 1; bit >= 0; bit-- {
-		sum.double()
-		for i := range products {
-			switch digit := products[i].digits[bit]; {
-			case digit > 0:
-				sum.add(&products[i].multiples[digit/2], false)
-			case digit < 0:
-				negated := products[i].multiples[-digit/2]
-				negated.negateIf(math.MaxUint64)
-				sum.add(&negated, false)
-			}
-		}
-	}
-	return p
 }
 
 // MultiplyVarTime sets p = scalar * a for public inputs.
@@ -110,7 +94,7 @@ func (p *Point) MultiplyVarTime(scalar *Scalar, a *Point) *Point {
 		return p
 	}
 	var products [2]product
-	return p.sumProducts(appendProducts(products[:0], scalar, a))
+	return p.sumProducts(nil, appendProducts(products[:0], scalar, a))
 }
 
 // SumProductsVarTime sets p to the sum of scalars[i] * points[i] on curve c, for
@@ -127,7 +111,7 @@ func (p *Point) SumProductsVarTime(c ID, scalars []Scalar, points []Point) *Poin
 			for i := range chunk {
 				buffer = appendProducts(buffer, &scalars[i], &chunk[i])
 			}
-			chunkSum.sumProducts(buffer)
+			chunkSum.sumProducts(nil, buffer)
 		}
 		sum.Add(&sum, &chunkSum)
 		scalars = scalars[len(chunk):]

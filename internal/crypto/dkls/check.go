@@ -54,16 +54,17 @@ func verifyClaims(claims *[peerCount]inputClaim) error {
 }
 
 // isCombinationValid checks the sum of the claims, with a fresh random weight on each but the first.
+// The claims are fixed by now, so a weight need not be secret.
 func isCombinationValid(claims []inputClaim) bool {
-	var scalarBuffer [peerCount * (vole.Length + 1)]curve.Scalar
-	var pointBuffer [len(scalarBuffer)]curve.Point
+	var scalars [curve.MaxProductCount]curve.Scalar
+	var points [len(scalars)]curve.Point
 	var share, term curve.Scalar
 	defer func() {
-		clear(scalarBuffer[:])
+		clear(scalars[:])
 		share.Erase()
 		term.Erase()
 	}()
-	scalars, points := scalarBuffer[:0], pointBuffer[:0]
+	secretCount, publicCount := len(claims)*vole.Length, len(claims)-1
 	weight := secp256k1.NewScalar().One()
 	for position := range claims {
 		claim := &claims[position]
@@ -71,14 +72,16 @@ func isCombinationValid(claims []inputClaim) bool {
 			var encoding transcript.Scalar
 			rand.Read(encoding[len(encoding)-weightSize:])
 			weight.SetBytes(&encoding)
-			scalars, points = append(scalars, *term.SetSecp256k1(weight)), append(points, *new(curve.Point).Negate(&claim.gamma))
+			scalars[secretCount+position-1].SetSecp256k1(weight)
+			points[secretCount+position-1].Negate(&claim.gamma)
 		}
 		for i := range vole.Length {
-			term.AsSecp256k1().Multiply(weight, &claim.factors[i])
-			scalars, points = append(scalars, term), append(points, claim.points[i])
+			scalars[position*vole.Length+i].AsSecp256k1().Multiply(weight, &claim.factors[i])
+			points[position*vole.Length+i] = claim.points[i]
 		}
 		share.AsSecp256k1().Add(share.AsSecp256k1(), term.AsSecp256k1().Multiply(weight, &claim.share))
 	}
 	var left, right curve.Point
-	return left.SumProducts(scalars, points).IsEqual(right.Add(right.MultiplyBase(&share), &claims[0].gamma))
+	left.SumProducts(scalars[:], points[:secretCount+publicCount], publicCount)
+	return left.IsEqual(right.Add(right.MultiplyBase(&share), &claims[0].gamma))
 }

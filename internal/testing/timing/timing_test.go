@@ -61,7 +61,10 @@ func listSubjects(t *testing.T) map[string]timing.Subject {
 		if c == curve.Secp256k1 {
 			table, points := curve.NewFixedBase(point), []curve.Point{*point, *new(curve.Point).SetGenerator(c)}
 			operations["MultiplyFixed"] = func(secret *curve.Scalar) { results[0].MultiplyFixed(secret, table) }
-			operations["SumProducts"] = func(secret *curve.Scalar) { results[0].SumProducts(fillScalars(secret), points) }
+			operations["SumProducts"] = func(secret *curve.Scalar) {
+				fillScalars(secret)[1].SetUint64(c, 1<<64-7)
+				results[0].SumProducts(scalars[:], points, 1)
+			}
 		}
 		for name, operation := range operations {
 			subjects[c.String()+"/"+name] = onScalar(c, operation)
