@@ -37,13 +37,13 @@ func TestLedgerSharesTheWindow(t *testing.T) {
 		demand, clientCount, otherDemand int
 		expected, expectedOther          int
 	}{
-		"idle group":               {schnorr, 1, 0, 0, windowCost, 0},
-		"idle group, ECDSA":        {ecdsa, 1000, 0, 0, windowCost / ecdsaCost, 0},
-		"idle group, member":       {Flow{Scheme: keyid.BIP340}, 1000, 0, 0, windowCost / memberCost, 0},
-		"two heavy credentials":    {schnorr, 1000, 1, 1000, windowCost / 2, windowCost/2 + 1},
-		"ECDSA beside a flood":     {ecdsa, 1000, 1, 1000, windowCost / 2 / ecdsaCost, windowCost},
-		"beside one light flow":    {schnorr, 1000, 1, 1, windowCost, windowCost / 2},
-		"beside 400 heavy clients": {schnorr, 1000, 400, 1000, windowCost, 400},
+		"idle group":               {schnorr, 1, 0, 0, WindowCost, 0},
+		"idle group, ECDSA":        {ecdsa, 1000, 0, 0, WindowCost / ecdsaCost, 0},
+		"idle group, member":       {Flow{Scheme: keyid.BIP340}, 1000, 0, 0, WindowCost / MemberCost, 0},
+		"two heavy credentials":    {schnorr, 1000, 1, 1000, WindowCost / 2, WindowCost/2 + 1},
+		"ECDSA beside a flood":     {ecdsa, 1000, 1, 1000, WindowCost / 2 / ecdsaCost, WindowCost},
+		"beside one light flow":    {schnorr, 1000, 1, 1, WindowCost, WindowCost / 2},
+		"beside 400 heavy clients": {schnorr, 1000, 400, 1000, WindowCost, 400},
 	} {
 		credits, otherCredits := computeCredits(test.flow, test.demand, test.clientCount, test.otherDemand)
 		require.Equal(t, []int{test.expected, test.expectedOther}, []int{credits, otherCredits}, name)
@@ -54,8 +54,8 @@ func TestLedgerForgetsFlowsThatHaveLeft(t *testing.T) {
 	var ledger Ledger
 	now, flow := time.Unix(1, 0), Flow{Coordinator: seat.Count}
 	ledger.GrantCredits(Flow{}, 1000, now)
-	require.Equal(t, windowCost/2, ledger.GrantCredits(flow, 1, now))
-	require.Equal(t, windowCost, ledger.GrantCredits(flow, 1, now.Add(MaxRequestLifetime)))
+	require.Equal(t, WindowCost/2, ledger.GrantCredits(flow, 1, now))
+	require.Equal(t, WindowCost, ledger.GrantCredits(flow, 1, now.Add(MaxRequestLifetime)))
 	require.Len(t, ledger.grants, 1)
 }
 
@@ -149,7 +149,7 @@ func TestManyFlowsWaitOnlyWhileAnotherCredentialStarves(t *testing.T) {
 	wallet := Flow{Coordinator: seat.Count, CredentialID: "wallet"}
 	ledger.GrantCredits(wallet, 10, now)
 	require.Zero(t, ledger.GetDelay("other", now))
-	ledger.GrantCredits(wallet, windowCost, now)
+	ledger.GrantCredits(wallet, WindowCost, now)
 	require.Equal(t, 100*delayPerFlow, ledger.GetDelay("other", now))
 	require.Zero(t, ledger.GetDelay("wallet", now))
 	require.Zero(t, ledger.GetDelay("other", now.Add(2*sweepInterval)))

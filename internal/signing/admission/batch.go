@@ -15,7 +15,7 @@ import (
 //
 // announce is nil unless a client coordinates. It gets each group's first request, and the number that start at once.
 func RunBatch(requests []*auth.Request, announce func(first *auth.Request, size int), run func(index int, refusal error) error) {
-	indexesByGroup, credits := map[uint16][]int{}, windowCost
+	indexesByGroup, credits := map[uint16][]int{}, WindowCost
 	var flow Flow
 	if announce != nil {
 		flow.Coordinator = seat.Count
@@ -24,7 +24,7 @@ func RunBatch(requests []*auth.Request, announce func(first *auth.Request, size 
 		if request != nil {
 			indexesByGroup[request.KeyID.Group] = append(indexesByGroup[request.KeyID.Group], index)
 			flow.Scheme = request.KeyID.Scheme
-			credits = min(credits, windowCost/flow.getCost())
+			credits = min(credits, WindowCost/flow.getCost())
 		}
 	}
 	var workers sync.WaitGroup

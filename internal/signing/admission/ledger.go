@@ -16,13 +16,13 @@ import (
 )
 
 const (
-	// windowCost is the work that a signer lets all coordinators keep in flight, in Schnorr requests. It keeps a group
+	// WindowCost is the work that a signer lets all coordinators keep in flight, in Schnorr requests. It keeps a group
 	// busy across a round trip of 30 ms, and takes a group with 2 CPUs less than half a second.
-	windowCost = 256
+	WindowCost = 256
 	// ecdsaCost is below the ratio of the CPU times, because an ECDSA request also stays in flight longer.
 	ecdsaCost = 8
-	// memberCost covers the API call and the 4 verifications of a Schnorr request that a member coordinates.
-	memberCost = 4
+	// MemberCost covers the API call and the 4 verifications of a Schnorr request that a member coordinates.
+	MemberCost = 4
 	// burstFactor windows of requests may wait, which a slow group signs in about the timeout of a request.
 	burstFactor = 8
 	// MaxRequestLifetime bounds a request on a signer. A Ledger keeps a grant that long, because otherwise delay would raise the grants.
@@ -40,14 +40,14 @@ func (f Flow) getCost() int {
 	case f.Scheme == keyid.ECDSA:
 		return ecdsaCost
 	case f.Coordinator < seat.Count:
-		return memberCost
+		return MemberCost
 	}
 	return 1
 }
 
 // GetMaxCredits returns the credits of a client that has an idle group to itself.
 func GetMaxCredits(scheme keyid.Scheme) int {
-	return windowCost / Flow{Coordinator: seat.Count, Scheme: scheme}.getCost()
+	return WindowCost / Flow{Coordinator: seat.Count, Scheme: scheme}.getCost()
 }
 
 // GetMaxBurst returns the number of a flow's requests that may wait for credits.
@@ -102,7 +102,7 @@ func (l *Ledger) GrantCredits(flow Flow, demand int, now time.Time) int {
 	}
 	own.recentCost += cost
 	l.credentials[flow.CredentialID] = own
-	share, factor := windowCost/len(l.credentials), 1
+	share, factor := WindowCost/len(l.credentials), 1
 	for credentialID, other := range l.credentials {
 		if credentialID != flow.CredentialID {
 			// A credential with hundreds of flows has one request in flight on each, so every other credential may have as many.
@@ -113,9 +113,9 @@ func (l *Ledger) GrantCredits(flow Flow, demand int, now time.Time) int {
 		}
 	}
 	l.totalCost -= previous.cost
-	credits := max(factor*share/own.flowCount/cost, min((windowCost-l.totalCost)/cost, 2*demand+1), 1)
+	credits := max(factor*share/own.flowCount/cost, min((WindowCost-l.totalCost)/cost, 2*demand+1), 1)
 	// More than one window in flight would outrun a signer's nonces for that coordinator.
-	credits = min(credits, windowCost/cost)
+	credits = min(credits, WindowCost/cost)
 	if factor > 1 && demand > credits/2 {
 		l.starved, l.starvedTime = flow.CredentialID, now
 	}

@@ -17,7 +17,7 @@ const (
 	initialCredits = 4
 	// A client that sheds keeps as few waiting requests as a member does, whose window is smaller by this factor.
 	// At 80% load a backlog takes 5 times its own duration to drain.
-	clientSheddingDivisor = 4
+	clientSheddingDivisor = admission.MemberCost
 )
 
 type flowID struct {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
 // ErrFallback ends a request for which StartFallback has returned true. Its receiver asks a member, and then calls EndFallback.
@@ -17,7 +18,7 @@ const (
 	// These limits are in attempts. The overdraft lets a whole window of requests leave a member that has stopped.
 	initialBalance = 3
 	maxBalance     = 64
-	maxOverdraft   = 256
+	maxOverdraft   = admission.WindowCost
 )
 
 // Budget bounds the extra attempts of one client to a tenth of its successes, so that they cannot
