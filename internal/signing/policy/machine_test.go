@@ -338,3 +338,14 @@ func TestOutageLeavesOneCredit(t *testing.T) {
 	f.advanceTime(RequestTimeout)
 	require.Equal(t, 1, f.getFlow(flowID{scheme: keyid.Ed25519}).queue.GetLoad().Credits)
 }
+
+func TestRetryAfterAnOutdatedNonceWaitsForAllReplies(t *testing.T) {
+	for _, lastStatus := range []wire.Status{wire.StatusRetry, wire.StatusSigned} {
+		f := newFixture()
+		first := f.startRequest(keyid.Ed25519)
+		f.sendReplies(first, first.Signers.Without(0), wire.Message{Status: wire.StatusRetry})
+		require.Len(t, f.prepares, 1)
+		f.sendReplies(first, seat.NewSet(0), wire.Message{Status: lastStatus})
+		require.Len(t, f.prepares, 2)
+	}
+}

@@ -43,10 +43,14 @@ func (m *Machine) handleReply(from seat.Index, reply *wire.Message) {
 		// An attempt that has been replaced counts too. Its successor may wait in the same queues.
 		if r.denials[from], a.outputEpochs[from], a.signed = nil, reply.Epoch, a.signed.With(from); a.signed == a.signers {
 			m.completeAttempt(a, reply.Epoch)
+		} else if a.pending == 0 {
+			m.failAttempt(a.id, 0)
 		}
 	default:
-		m.recordDecline(a, from, reply)
-		m.failAttempt(a.id, 0)
+		// After a refresh the other signers' nonces are outdated too, and their replies bring new ones.
+		if m.recordDecline(a, from, reply); reply.Status != wire.StatusRetry || r.hasRounds() || a.pending == 0 {
+			m.failAttempt(a.id, 0)
+		}
 		if denial := m.findDenial(r); denial != nil {
 			m.finishRequest(r, 0, denial)
 		}

@@ -39,11 +39,6 @@ func (p protocol) StartSession(s *signer.Session, payload []byte) {
 		s.DenyRequest(apierror.New(apierror.InvalidArgument, "%v", err))
 		return
 	}
-	values, err := frost.NewSession(&key, s.Signers, &aggregate, s.Request.Message)
-	if err != nil {
-		s.AbortAttempt(0)
-		return
-	}
 	nonce := p.TakeNonce(s.GetCoordinatorID(), bootID, nonceID, &s.Share)
 	// The reply replaces the coordinator's commitment from a stock, which is
 	// refilled after the reply has left.
@@ -53,6 +48,11 @@ func (p protocol) StartSession(s *signer.Session, payload []byte) {
 		return
 	}
 	defer nonce.Erase()
+	values, err := frost.NewSession(&key, s.Signers, &aggregate, s.Request.Message)
+	if err != nil {
+		s.AbortAttempt(0)
+		return
+	}
 	var partial frost.Partial
 	if !s.UseShare(func(share *[32]byte) { partial, err = values.Sign(p.host.Seat, share, nonce) }) {
 		return
