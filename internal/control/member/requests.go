@@ -24,7 +24,8 @@ func (m *Member) Submit(request *auth.Request, done func(Reply)) {
 func (m *Member) buildRequestView() *requests.View {
 	leader, hasLeader := m.log.GetLeader()
 	view := &requests.View{
-		State: m.state, Topology: m.topology.Topology, Now: m.getUptime(), Live: m.getLiveSeats(), Intact: m.authority.getIntactPeers().With(m.config.Seat),
+		RenewalTime: m.config.GetRenewalTime(),
+		State:       m.state, Topology: m.topology.Topology, Now: m.getUptime(), Live: m.getLiveSeats(), Intact: m.authority.getIntactPeers().With(m.config.Seat),
 		FilterHolders: m.filterHolders, SendCommand: m.sendCommand, HasLeader: hasLeader,
 		SendDemand: func(demand *refresh.Demand) { m.sendMessage(leader, &Message{RefreshDemand: demand}) },
 	}

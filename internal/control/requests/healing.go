@@ -11,7 +11,7 @@ import (
 
 // This file drives the steps of a refresh request; groupstate/healing.go describes them.
 
-// rotationWait is how long a requested refresh waits for the member keys of all live members.
+// rotationWait is how long a requested refresh waits for the member keys of all live members, beyond View.RenewalTime.
 const rotationWait = 3 * time.Second
 
 // advanceHealing reports whether a refresh request is complete. If not, it demands
@@ -26,7 +26,7 @@ func (pending *pendingRequest) advanceHealing(view *View, outcome *groupstate.Ou
 		return shard.Epoch >= outcome.Epoch && view.hasQuorum()
 	}
 	ready := view.FilterHolders(refresh.FilterRotated(view.State, pending.unhealed, index), number)
-	isLate := view.Now-pending.submittedAt > rotationWait
+	isLate := view.Now-pending.submittedAt > rotationWait+view.RenewalTime
 	isNeeded := isLate
 	if shard.Urgency != groupstate.UrgencyRequested {
 		isNeeded = ready == pending.unhealed || isLate && ready != 0

@@ -53,9 +53,11 @@ type Reply struct {
 
 // View is a member's knowledge of its group at one time.
 type View struct {
-	State    *groupstate.State
-	Topology *topology.Topology
-	Now      time.Duration
+	// RenewalTime is the time for which a rotation waits for the clients' new connections.
+	RenewalTime time.Duration
+	State       *groupstate.State
+	Topology    *topology.Topology
+	Now         time.Duration
 	// Live holds the reachable members that vote.
 	Live seat.Set
 	// SettledIndexes holds the entry that each member has acknowledged. It counts only for the Intact members.

@@ -31,7 +31,7 @@ const (
 	maxHeldFrameCount = 16
 	// renewalGap separates two requests to renew a connection, so that handshakes take a small part of one core.
 	// With many connections it is shorter, so that two rotations fit in the timeout of a refresh request.
-	renewalGap     = 20 * time.Millisecond
+	renewalGap     = 25 * time.Millisecond
 	maxRenewalTime = 10 * time.Second
 	// checkInterval is the silence after which a connection is closed.
 	checkInterval = direct.MaxSilence
