@@ -11,12 +11,13 @@ go 6000 --scheme ed25519
 go 6000 --scheme ed25519 --clients $many
 go 800 --scheme ecdsa-secp256k1
 go 800 --scheme ecdsa-secp256k1 --clients $many
-go 2000 --scheme ed25519 --interface member
-go 6000 --scheme ed25519 --interface grpc --agent \$socket
-go 6000 --scheme ed25519 --interface http1 --agent \$socket
-go 2000 --scheme ed25519 --interface grpc --naive-attempts 1
-go 2000 --scheme ed25519 --interface json --naive-attempts 1 --clients 120
-go 2000 --scheme ed25519 --interface http1
+go 1400 --scheme ed25519 --interface member
+go 5000 --scheme ed25519 --interface grpc --agent \$socket
+go 5000 --scheme ed25519 --interface http1 --agent \$socket
+go 800 --scheme ecdsa-secp256k1 --interface grpc --agent \$socket
+go 1400 --scheme ed25519 --interface grpc --naive-attempts 1
+go 1400 --scheme ed25519 --interface json --naive-attempts 1 --clients 120
+go 1400 --scheme ed25519 --interface http1
 typescript 6000 --scheme ed25519
 typescript 6000 --scheme ed25519 --clients 120 --threads 2
 END

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Overloads or disturbs one group that has 2 CPUs, from clients on other CPUs. Runs one scenario per line of its input:
 #   capacity RATE [FLAGS]              signatures per second while RATE, above the capacity, is offered; sets $capacity
-#   surge CAPACITY [FLAGS]             goodput at 2 and 10 times CAPACITY for SURGE_S (5) seconds each, against the phases at 1.3 times around them
+#   surge CAPACITY [FLAGS]             goodput at 2 and 10 times CAPACITY for SURGE_S (5) seconds each, against a phase at 1.3 times beside each
 #   fault CAPACITY ACTION NODES SECONDS [FLAGS]   FAULT_LOAD_PERCENT (60) of CAPACITY while NODES suffer kill, pause or isolate
 #   refresh RATE [FLAGS]               RATE while `key refresh` replaces all member keys
 #   fair RATE "OTHER_FLAGS" [FLAGS]    RATE from one credential, while a second one sends with OTHER_FLAGS
@@ -38,8 +38,8 @@ measure_capacity() {
   echo "  capacity: $capacity/s"
 }
 
-# The CPUs' speed varies, so each surge is compared with the phases before and after it. Their first second may still suffer from a
-# surge, and does not count. A phase that refused nothing was below the capacity, which would flatter the result.
+# The CPUs' speed varies, so each surge is compared with the better of the phases before and after it, without that phase's
+# first second. A phase that refused nothing was below the capacity, which would flatter the result.
 measure_surge() {
   local schedule="" time_s=0 phase
   for phase in 13:4 "20:$surge_s" 13:4 "100:$surge_s" 13:4 5:3; do
@@ -47,7 +47,7 @@ measure_surge() {
   done
   run_bench main --schedule "${schedule%,}" "${@:2}"
   query_seconds "$surge_s"' as $length | def get_mean: map(.count) | add / length;
-    def get_goodput($start): (.[$start - 3:$start] + .[$start + $length + 1:$start + $length + 4]) as $reference |
+    def get_goodput($start): ([.[$start - 3:$start], .[$start + $length + 1:$start + $length + 4]] | max_by(get_mean)) as $reference |
       "\(100 * (.[$start:$start + $length] | get_mean) / ($reference | get_mean) | round)% of \($reference | get_mean | round)/s" +
       (if $reference | map(.refused) | add == 0 then " (not saturated)" else "" end);
     "  twice: \(get_goodput(4)); 10 times: \(get_goodput(8 + $length))"'
@@ -75,11 +75,14 @@ measure_fault() {
 }
 
 measure_refresh() {
-  local start_at=$((EPOCHSECONDS + 15)) start_ms
-  run_bench main --start-at $start_at --warmup 2s --duration 20s --rate "$1" "${@:2}" &
-  sleep $((start_at + 2 - EPOCHSECONDS))
+  local start_ms
+  # The generator creates its history when all clients are connected.
+  rm -f "$work_directory/history"
+  run_bench main --history "$work_directory/history" --warmup 3s --duration 18s --rate "$1" "${@:2}" &
+  while [[ ! -e $work_directory/history ]] && kill -0 $!; do sleep 0.1; done
+  sleep 2
   start_ms=$(get_time_ms)
-  taskset -c "$client_cpus" "$DILMUN" key refresh "$(head -1 "$keys" | jq -r .key_id)" >/dev/null
+  taskset -c "$client_cpus" "$DILMUN" key refresh "$(head -1 "$keys" | jq -r .key_id)" >/dev/null || echo "  key refresh failed"
   echo "  key refresh: $(($(get_time_ms) - start_ms)) ms"
   wait $!
   print_seconds
