@@ -52,13 +52,14 @@ type Cluster struct {
 
 	t         testing.TB
 	directory string
+	options   []func(*apiserver.Config)
 	authority *pki.Authority
 	newest    *topology.Signed
 }
 
-// StartCluster starts groupCount groups, and writes a client profile for them.
-func StartCluster(t testing.TB, groupCount int) *Cluster {
-	c := &Cluster{t: t, directory: t.TempDir()}
+// StartCluster starts groupCount groups, and writes a client profile for them. options change each node's configuration.
+func StartCluster(t testing.TB, groupCount int, options ...func(*apiserver.Config)) *Cluster {
+	c := &Cluster{t: t, options: options, directory: t.TempDir()}
 	caPEM, caKeyPEM, err := pki.CreateAuthority(ClusterID)
 	require.NoError(t, err)
 	c.authority, err = pki.ParseAuthority(caPEM, caKeyPEM)
@@ -149,7 +150,11 @@ func (c *Cluster) startNode(node *Node) {
 	}, node.Number)
 	require.NoError(c.t, err)
 
-	server := apiserver.New(apiserver.Config{Node: node.Number, Backend: node, Ring: node.ring, Roots: c.Roots, Logger: slog.New(slog.DiscardHandler)})
+	config := apiserver.Config{Node: node.Number, Backend: node, Ring: node.ring, Roots: c.Roots, Logger: slog.New(slog.DiscardHandler)}
+	for _, applyOption := range c.options {
+		applyOption(&config)
+	}
+	server := apiserver.New(config)
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() {

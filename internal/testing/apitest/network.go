@@ -40,17 +40,18 @@ func (l faultyListener) Accept() (net.Conn, error) {
 	if Network(l.node.network.Load()) == Refusing {
 		connection.Close()
 	}
-	return faultyConnection{connection, l.node}, nil
+	return faultyConnection{connection.(*net.TCPConn), l.node}, nil
 }
 
+// faultyConnection exposes its descriptor, so a server with direct connections is never Silent.
 type faultyConnection struct {
-	net.Conn
+	*net.TCPConn
 	node *Node
 }
 
 func (c faultyConnection) Read(buffer []byte) (int, error) {
 	for {
-		if size, err := c.Conn.Read(buffer); err != nil || Network(c.node.network.Load()) != Silent {
+		if size, err := c.TCPConn.Read(buffer); err != nil || Network(c.node.network.Load()) != Silent {
 			return size, err
 		}
 	}
