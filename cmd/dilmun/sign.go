@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
+
+// signTimeout is less than the SDK's, so that a refusal comes within 2 s of the start of the process, also on a busy machine.
+const signTimeout = 1500 * time.Millisecond
 
 // pathFlag is a non-hardened BIP-32 path.
 type pathFlag struct{ indexes []uint32 }
@@ -77,7 +81,7 @@ func (c *signCommand) Run(ctx context.Context, app *application) error {
 		return err
 	}
 	// For one signature, the handshakes with 7 members cost more than they save.
-	sdk, err := app.openClientWith(ctx, client.Options{DisableDirectSigning: true})
+	sdk, err := app.openClientWith(ctx, client.Options{DisableDirectSigning: true, Timeout: signTimeout})
 	if err != nil {
 		return err
 	}
