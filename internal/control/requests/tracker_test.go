@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -104,5 +105,17 @@ func TestRequestEndsWithFourAcknowledgementsOrATimeout(t *testing.T) {
 			tracker.Advance(view)
 			require.Equal(t, test.expected, code)
 		})
+	}
+}
+
+func TestRequestedRefreshIsDemandedOnlyAfterTheRenewalTime(t *testing.T) {
+	view, pending, demandCount := newView(t), &pendingRequest{}, 0
+	view.State.Shards, view.State.RefreshRequestIndex = []*groupstate.Shard{{Urgency: groupstate.UrgencyRequested}}, 1
+	view.HasLeader, view.RenewalTime, view.SendDemand = true, 10*time.Second, func(*refresh.Demand) { demandCount++ }
+	view.FilterHolders = func(seats seat.Set, _ uint32) seat.Set { return seats }
+	for expected, elapsed := range []time.Duration{view.RenewalTime + rotationWait, view.RenewalTime + rotationWait + 1} {
+		view.Now = elapsed
+		require.False(t, pending.advanceHealing(view, &groupstate.Outcome{Index: 1, Slots: make([]groupstate.SlotRange, 1)}))
+		require.Equal(t, expected, demandCount)
 	}
 }

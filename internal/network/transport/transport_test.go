@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 func TestMessagesOfEverySizeArriveWithProvenKeys(t *testing.T) {
@@ -301,4 +303,23 @@ func BenchmarkRoundTrip(b *testing.B) {
 		require.True(b, first.Send(Signing, 1, payload))
 		<-first.received[Signing]
 	}
+}
+
+// Seat 1 answers its dials, seat 2 is paused, and the others have no address.
+func TestWaitForDialsEndsInSpiteOfAPausedPeer(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t)
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer paused.Close()
+	peer, starting := g.startNode(1, makeKey(1)), New(g.startNode(0, makeKey(0)).config)
+	starting.SetMemberKeys(makeKey(0), nil)
+	starting.SetAddresses([seat.Count]string{1: peer.getAddress(), 2: paused.Addr().String()})
+	startTime := time.Now()
+	starting.Start()
+	defer starting.Close()
+	starting.WaitForDials()
+	require.GreaterOrEqual(t, time.Since(startTime), maxStartDelay)
+	<-starting.links[1][Signing].hasDialed
+	require.Equal(t, seat.NewSet(1), starting.GetConnectedPeers(Signing))
 }
