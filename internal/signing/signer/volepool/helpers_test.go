@@ -230,6 +230,24 @@ func TestReserveBridgesAnAbsenceAndEndsWithoutAWait(t *testing.T) {
 	require.Zero(t, g.CountFaults())
 }
 
+// The reserve is too old for one shard. The tokens of its sessions are for any shard.
+func TestRequestThatNeedsOTMakesNoLaterRequestUseIt(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	addECDSAShard(g)
+	g.Killed = seat.Full &^ signingtest.FirstSigners
+	g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
+	for round := range 3 {
+		for range 3 {
+			signWithOtherShard(g)
+		}
+		require.Equal(t, 12*round, countUses(g, sourceOT))
+		g.RequireECDSA(0)
+	}
+	// The tokens follow a shard that signs repeatedly.
+	signAtRate(g, 1)
+	require.Equal(t, signingtest.TicketLatency, signAtRate(g, 3))
+}
+
 // Seat 0 has VOLEs from OT with seats 2 and 3 only. It names a sender among those, even if the helpers' VOLE fails too.
 func TestOneSignatureMixesBothSources(t *testing.T) {
 	for _, isAltered := range []bool{false, true} {

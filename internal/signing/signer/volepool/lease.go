@@ -83,7 +83,7 @@ func (p *Pool) OpenLease(lease *Lease, receivedTokens, sentTokens *[seat.Count]w
 			p.scheduleSweepLocked(sweepDelay)
 		}
 		unready := lease.Peers.Filter(func(peer seat.Index) bool {
-			return !p.links[peer].isEstablished && p.selectBatchLocked(peer, lease) == nil
+			return !p.links[peer].isEstablished && p.selectBatchLocked(peer, lease.MinGeneration) == nil
 		})
 		if unready != 0 && lease.HasAlternative {
 			lease.status.IsRevoked, lease.status.Suspects = true, unready
@@ -91,7 +91,7 @@ func (p *Pool) OpenLease(lease *Lease, receivedTokens, sentTokens *[seat.Count]w
 			return
 		}
 		p.endStalledSetupsLocked(lease.Peers)
-		p.leases = append(p.leases, lease)
+		p.leases, p.recentShards = append(p.leases, lease), [2]uint32{lease.Shard, p.recentShards[0]}
 		for peer := range lease.Peers.All() {
 			link, received, sent := &p.links[peer], &receivedTokens[peer], &sentTokens[peer]
 			link.demand.addEvents(1, p.lastUseTime, demandPeriod)
@@ -144,7 +144,7 @@ func (p *Pool) supplyLeasesLocked(peer seat.Index) {
 
 // supplyLeaseLocked gives a lease a VOLE as R, or starts the work for one.
 func (p *Pool) supplyLeaseLocked(lease *Lease, peer seat.Index) {
-	if b := p.selectBatchLocked(peer, lease); b != nil {
+	if b := p.selectBatchLocked(peer, lease.MinGeneration); b != nil {
 		p.addVOLELocked(lease, b, b.firstIndex)
 	} else {
 		p.refillStockLocked(peer, lease.MinGeneration)
@@ -167,11 +167,11 @@ func (p *Pool) endStalledSetupsLocked(peers seat.Set) {
 }
 
 // selectBatchLocked prefers the oldest batch from helpers that serves every shard, because a token may be used for any.
-// Next is the newest that serves the lease, and then the oldest from OT. It returns nil if there is none.
-func (p *Pool) selectBatchLocked(peer seat.Index, lease *Lease) (best *batch) {
+// Next is the newest that serves minGeneration, and then the oldest from OT. It returns nil if there is none.
+func (p *Pool) selectBatchLocked(peer seat.Index, minGeneration uint64) (best *batch) {
 	for _, b := range p.links[peer].received.batches {
 		switch isAssisted := b.origin.source == sourceHelpers; {
-		case !lease.mayUse(b):
+		case b.origin.generation < minGeneration:
 		case isAssisted && b.origin.generation >= p.requiredGeneration:
 			return b
 		case isAssisted || best == nil:

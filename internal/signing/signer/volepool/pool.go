@@ -71,8 +71,10 @@ type Pool struct {
 	renewedGeneration uint64
 	renewalLimiter    *rate.Limiter
 
-	sessions    decayingCount
-	lastUseTime time.Time
+	// recentShards holds the shards of the last two sessions.
+	recentShards [2]uint32
+	sessions     decayingCount
+	lastUseTime  time.Time
 	// sweepStepCount is 0 unless a sweep is scheduled. Its last step visited the seat at sweepOffset from this one.
 	sweepStepCount int
 	sweepOffset    seat.Index

@@ -33,7 +33,10 @@ func (p *Pool) redeemTokenLocked(lease *Lease, b *batch, token *wire.VOLEToken) 
 
 // IssueTokens sets the tokens of offer to one unused VOLE for each peer of an open lease, where there is one.
 func (p *Pool) IssueTokens(lease *Lease, offer *wire.ECDSAOffer) {
-	p.updateState(func() { p.issueTokensLocked(lease, offer) })
+	p.updateState(func() {
+		// The next request may be for any shard, so a single one that the reserve cannot serve must not select OT for it.
+		p.issueTokensLocked(lease.Peers, min(p.shardGenerations[p.recentShards[0]], p.shardGenerations[p.recentShards[1]]), offer)
+	})
 }
 
 // IssueSpareTokens is IssueTokens outside a session. It issues all tokens or none, and only from a stock
@@ -52,16 +55,16 @@ func (p *Pool) IssueSpareTokens(peers seat.Set, offer *wire.ECDSAOffer) (isIssue
 			}
 		}
 		if isIssued {
-			p.issueTokensLocked(&Lease{Peers: peers, MinGeneration: p.requiredGeneration}, offer)
+			p.issueTokensLocked(peers, p.requiredGeneration, offer)
 		}
 	})
 	return isIssued
 }
 
-func (p *Pool) issueTokensLocked(lease *Lease, offer *wire.ECDSAOffer) {
+func (p *Pool) issueTokensLocked(peers seat.Set, minGeneration uint64, offer *wire.ECDSAOffer) {
 	tokens := offer.Tokens[:]
-	for peer := range lease.Peers.All() {
-		if b, halves := p.selectBatchLocked(peer, lease), &p.links[peer].received; b != nil {
+	for peer := range peers.All() {
+		if b, halves := p.selectBatchLocked(peer, minGeneration), &p.links[peer].received; b != nil {
 			single := halves.takeVOLE(b, b.firstIndex)
 			halves.addSingle(single, maxTokenCount)
 			tokens[0].Sender, tokens[0].Token = peer, wire.VOLEToken{ID: single.getFirstID(), Tag: computeTag(&single.halves[0])}
