@@ -1,8 +1,8 @@
 // Package blocks holds the inner loops of the OT extension and of the VOLE.
 // They work on vectors of 128-bit blocks, with one tree per lane.
 //
-// Only Permutation has a vector implementation, in a build with GOEXPERIMENT=simd
-// on amd64. No branch or address depends on the data.
+// Each operation has a portable implementation, which defines it. A build with GOEXPERIMENT=simd on amd64 has
+// vector versions of Permutation, and with AVX-512 of AddLeaves and HashColumns. No branch or address depends on the data.
 package blocks
 
 import (
@@ -132,6 +132,10 @@ func (a wide) complement(total wide, mask uint64) wide {
 // of all leaves[x], and weighted to that of all (x XOR d) * leaves[x]. Bit b of d
 // is set in the lanes of masks[b].
 func AddLeaves(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted *Sums) {
+	if activeLevel == levelAVX512 {
+		addLeavesAVX512(leaves, masks, totals, weighted)
+		return
+	}
 	for i := range wordCount {
 		var bit0, bit1 wide
 		var groups [4]wide

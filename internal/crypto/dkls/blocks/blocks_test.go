@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var levelNames = [...]string{levelPortable: "portable", levelAVX2: "AVX2", levelVAES: "VAES"}
+var levelNames = [...]string{levelPortable: "portable", levelAVX2: "AVX2", levelVAES: "VAES", levelAVX512: "AVX512"}
 
 // runAtEachLevel runs test with every implementation that the build and the processor have.
 func runAtEachLevel[T interface{ Run(string, func(T)) bool }](t T, test func(t T, random *rand.Rand)) {
@@ -64,88 +64,92 @@ func TestPermutationMatchesTheLibrary(t *testing.T) {
 }
 
 func TestSplitNodesMatchesItsDefinition(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for count := range 20 {
-		parents, hashes, laneBits := drawVectors(random, count), drawVectors(random, count), byte(random.Uint32())
-		lower, upper, sum := slices.Clone(parents), slices.Clone(hashes), drawVectors(random, 1)
-		var mask Vector
-		SetMask(&mask, laneBits)
-		SplitNodes(lower, upper, &mask, &sum[0])
-		for i := range count * LaneCount {
-			children := []Block{xorBlocks(*GetBlock(parents, i), *GetBlock(hashes, i)), *GetBlock(hashes, i)}
-			if laneBits>>(i%LaneCount)&1 == 1 {
-				slices.Reverse(children)
+	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
+		for count := range 20 {
+			parents, hashes, laneBits := drawVectors(random, count), drawVectors(random, count), byte(random.Uint32())
+			lower, upper, sum := slices.Clone(parents), slices.Clone(hashes), drawVectors(random, 1)
+			var mask Vector
+			SetMask(&mask, laneBits)
+			SplitNodes(lower, upper, &mask, &sum[0])
+			for i := range count * LaneCount {
+				children := []Block{xorBlocks(*GetBlock(parents, i), *GetBlock(hashes, i)), *GetBlock(hashes, i)}
+				if laneBits>>(i%LaneCount)&1 == 1 {
+					slices.Reverse(children)
+				}
+				require.Equal(t, children, []Block{*GetBlock(lower, i), *GetBlock(upper, i)})
+				*GetBlock(sum, i%LaneCount) = xorBlocks(*GetBlock(sum, i%LaneCount), children[1])
 			}
-			require.Equal(t, children, []Block{*GetBlock(lower, i), *GetBlock(upper, i)})
-			*GetBlock(sum, i%LaneCount) = xorBlocks(*GetBlock(sum, i%LaneCount), children[1])
+			require.Zero(t, sum[0])
 		}
-		require.Zero(t, sum[0])
-	}
+	})
 }
 
 func TestXorOperationsMatchTheirDefinitions(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 50 {
-		leaves := (*[LeafCount]Vector)(drawVectors(random, LeafCount))
-		var expected, actual [Depth + 3]Vector
-		XorLeaves(leaves, &actual[Depth], (*[Depth]Vector)(actual[:]))
-		Xor(&actual[Depth+1], &leaves[0], &leaves[1])
-		actual[Depth+2] = leaves[0]
-		XorMasked(&actual[Depth+2], &leaves[1], &leaves[2])
-		for i := range VectorSize {
-			for x := range leaves {
-				for bit := range Depth + 1 {
-					expected[bit][i] ^= leaves[x][i] * byte((x|LeafCount)>>bit&1)
+	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
+		for range 50 {
+			leaves := (*[LeafCount]Vector)(drawVectors(random, LeafCount))
+			var expected, actual [Depth + 3]Vector
+			XorLeaves(leaves, &actual[Depth], (*[Depth]Vector)(actual[:]))
+			Xor(&actual[Depth+1], &leaves[0], &leaves[1])
+			actual[Depth+2] = leaves[0]
+			XorMasked(&actual[Depth+2], &leaves[1], &leaves[2])
+			for i := range VectorSize {
+				for x := range leaves {
+					for bit := range Depth + 1 {
+						expected[bit][i] ^= leaves[x][i] * byte((x|LeafCount)>>bit&1)
+					}
 				}
+				expected[Depth+1][i], expected[Depth+2][i] = leaves[0][i]^leaves[1][i], leaves[0][i]^leaves[1][i]&leaves[2][i]
 			}
-			expected[Depth+1][i], expected[Depth+2][i] = leaves[0][i]^leaves[1][i], leaves[0][i]^leaves[1][i]&leaves[2][i]
+			require.Equal(t, expected, actual)
 		}
-		require.Equal(t, expected, actual)
-	}
+	})
 }
 
 func TestAddLeavesMatchesBigIntegers(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 300 {
-		leaves := (*[LeafCount]Vector)(drawVectors(random, LeafCount))
-		var masks [Depth]Vector
-		for bit := range masks {
-			SetMask(&masks[bit], byte(random.Uint32()))
-		}
-		var sums [2]Sums
-		AddLeaves(leaves, &masks, &sums[0], &sums[1])
-		for i := range wordCount {
-			digit := 0
+	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
+		for range 300 {
+			leaves := (*[LeafCount]Vector)(drawVectors(random, LeafCount))
+			var masks [Depth]Vector
 			for bit := range masks {
-				digit |= int(getWord(&masks[bit], i)&1) << bit
+				SetMask(&masks[bit], byte(random.Uint32()))
 			}
-			var expected [2]big.Int
-			for x := range leaves {
-				word := new(big.Int).SetUint64(getWord(&leaves[x], i))
-				expected[0].Add(&expected[0], word)
-				expected[1].Add(&expected[1], word.Mul(word, big.NewInt(int64(x^digit))))
-			}
-			for kind := range sums {
-				actual := new(big.Int).SetUint64(sums[kind].High[i])
-				require.Zero(t, actual.Lsh(actual, 64).Add(actual, new(big.Int).SetUint64(sums[kind].Low[i])).Cmp(&expected[kind]))
+			var sums [2]Sums
+			AddLeaves(leaves, &masks, &sums[0], &sums[1])
+			for i := range wordCount {
+				digit := 0
+				for bit := range masks {
+					digit |= int(getWord(&masks[bit], i)&1) << bit
+				}
+				var expected [2]big.Int
+				for x := range leaves {
+					word := new(big.Int).SetUint64(getWord(&leaves[x], i))
+					expected[0].Add(&expected[0], word)
+					expected[1].Add(&expected[1], word.Mul(word, big.NewInt(int64(x^digit))))
+				}
+				for kind := range sums {
+					actual := new(big.Int).SetUint64(sums[kind].High[i])
+					require.Zero(t, actual.Lsh(actual, 64).Add(actual, new(big.Int).SetUint64(sums[kind].Low[i])).Cmp(&expected[kind]))
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestTransposeMatchesBitwiseCopy(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 20 {
-		var expected Matrix
-		actual := Matrix(drawVectors(random, len(expected)))
-		for i := range MatrixOrder {
-			for j := range MatrixOrder {
-				GetBlock(expected[:], j)[i/8] |= getBit(GetBlock(actual[:], i), j) << (i % 8)
+	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
+		for range 20 {
+			var expected Matrix
+			actual := Matrix(drawVectors(random, len(expected)))
+			for i := range MatrixOrder {
+				for j := range MatrixOrder {
+					GetBlock(expected[:], j)[i/8] |= getBit(GetBlock(actual[:], i), j) << (i % 8)
+				}
 			}
+			Transpose(&actual)
+			require.Equal(t, expected, actual)
 		}
-		Transpose(&actual)
-		require.Equal(t, expected, actual)
-	}
+	})
 }
 
 // multiplyBitwise is algorithm 1 of NIST SP 800-38D.
@@ -164,25 +168,26 @@ func multiplyBitwise(x, y Block) (product Block) {
 }
 
 func TestHashColumnsMatchesThePolynomial(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for trial := range 20 {
-		count, key := trial%4, Block{byte(trial)}
-		var point Block
-		newCipher(key).Encrypt(point[:], point[:])
-		var inputs [ColumnLength][]Vector
-		for i := range inputs {
-			inputs[i] = drawVectors(random, count)
-		}
-		output := drawVectors(random, count)
-		HashColumns(output, &inputs, key)
-		for j := range count * LaneCount {
-			var sum Block
+	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
+		for trial := range 20 {
+			count, key := trial%4, Block{byte(trial)}
+			var point Block
+			newCipher(key).Encrypt(point[:], point[:])
+			var inputs [ColumnLength][]Vector
 			for i := range inputs {
-				sum = multiplyBitwise(xorBlocks(sum, *GetBlock(inputs[i], j)), point)
+				inputs[i] = drawVectors(random, count)
 			}
-			require.Equal(t, multiplyBitwise(sum, point), *GetBlock(output, j))
+			output := drawVectors(random, count)
+			HashColumns(output, &inputs, key)
+			for j := range count * LaneCount {
+				var sum Block
+				for i := range inputs {
+					sum = multiplyBitwise(xorBlocks(sum, *GetBlock(inputs[i], j)), point)
+				}
+				require.Equal(t, multiplyBitwise(sum, point), *GetBlock(output, j))
+			}
 		}
-	}
+	})
 }
 
 // BenchmarkOperations times each operation on LeafCount vectors, which are 128 blocks.

@@ -14,6 +14,8 @@ const (
 	// levelAVX2 has AES on 128 bits, and levelVAES on 256.
 	levelAVX2
 	levelVAES
+	// levelAVX512 has logic and carry-less multiplication on 512 bits.
+	levelAVX512
 )
 
 // activeLevel selects the implementation. Only tests change it.

@@ -10,8 +10,10 @@ func detectLevel() level {
 		return levelPortable
 	case !x86.VAES():
 		return levelAVX2
+	case !x86.AVX512() || !x86.AVX512VPCLMULQDQ():
+		return levelVAES
 	}
-	return levelVAES
+	return levelAVX512
 }
 
 const roundCount = 10
@@ -46,7 +48,7 @@ func (k *roundKeys) expandKeyAVX2(key *Block) {
 
 // encryptVectors is Permute if hashMask is zero, and Hash if it is all ones.
 func (p *Permutation) encryptVectors(output, input []Vector, tweak Tweak, hashMask uint64) {
-	if activeLevel == levelVAES {
+	if activeLevel >= levelVAES {
 		p.encryptVAES(output, input, tweak, hashMask)
 	} else {
 		p.encryptAVX2(output, input, tweak, hashMask)

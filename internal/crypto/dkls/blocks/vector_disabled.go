@@ -10,5 +10,7 @@ type roundKeys struct{}
 
 const noVectorCode = "blocks: this build has no vector implementation"
 
-func (*roundKeys) expandKeyAVX2(*Block)                              { panic(noVectorCode) }
-func (*Permutation) encryptVectors(_, _ []Vector, _ Tweak, _ uint64) { panic(noVectorCode) }
+func addLeavesAVX512(*[LeafCount]Vector, *[Depth]Vector, *Sums, *Sums) { panic(noVectorCode) }
+func hashColumnsAVX512([]Vector, *[ColumnLength][]Vector, Block)       { panic(noVectorCode) }
+func (*roundKeys) expandKeyAVX2(*Block)                                { panic(noVectorCode) }
+func (*Permutation) encryptVectors(_, _ []Vector, _ Tweak, _ uint64)   { panic(noVectorCode) }

@@ -1,0 +1,56 @@
+//go:build goexperiment.simd && amd64
+
+package blocks
+
+import "simd/archsimd"
+
+// GHASH is POLYVAL on blocks with reversed bytes, with the key multiplied by x
+// (RFC 8452, appendix A). A POLYVAL product includes the factor x^-128.
+
+// polynomialHigh is the upper word of POLYVAL's modulus without x^128. The lower word is 1.
+const polynomialHigh = 0xc200000000000000
+
+// byteReversal holds the indexes that reverse each of 4 blocks.
+var byteReversal = func() (indexes [4 * BlockSize]int8) {
+	for i := range indexes {
+		indexes[i] = int8(BlockSize - 1 - i%BlockSize)
+	}
+	return indexes
+}()
+
+// multiplyElements returns a * b * x^-128.
+func multiplyElements(a, b archsimd.Uint64x2) archsimd.Uint64x2 {
+	low, middle, high := a.CarrylessMultiply(0, 0, b), a.CarrylessMultiply(0, 1, b).Xor(a.CarrylessMultiply(1, 0, b)), a.CarrylessMultiply(1, 1, b)
+	polynomial := archsimd.BroadcastUint64x2(polynomialHigh)
+	middle = middle.Xor(low.SelectFromPair(1, 0, low)).Xor(low.CarrylessMultiply(0, 0, polynomial))
+	return high.Xor(middle.SelectFromPair(1, 0, middle)).Xor(middle.CarrylessMultiply(0, 0, polynomial))
+}
+
+func hashColumnsAVX512(output []Vector, inputs *[ColumnLength][]Vector, key Block) {
+	var p Permutation
+	var encrypted [1]Vector
+	p.roundKeys.expandKeyAVX2(&key)
+	p.encryptAVX2(encrypted[:], encrypted[:], Tweak{}, 0)
+	point := loadBlock(&encrypted[0], 0).PermuteOrZero(archsimd.LoadInt8x16Slice(byteReversal[:])).AsUint64x2()
+	low, high := point.GetElem(0), point.GetElem(1)
+	overflow := high >> 63
+	point = point.SetElem(0, low<<1^overflow).SetElem(1, (high<<1|low>>63)^polynomialHigh&-overflow)
+	var keys [ColumnLength][8]uint64
+	for i, power := ColumnLength-1, point; i >= 0; i-- {
+		power = multiplyElements(power, point)
+		archsimd.BroadcastUint64x8(power.GetElem(0)).InterleaveLoGrouped(archsimd.BroadcastUint64x8(power.GetElem(1))).Store(&keys[i])
+	}
+	reversal, polynomial := archsimd.LoadInt8x64(&byteReversal), archsimd.BroadcastUint64x8(polynomialHigh)
+	for j := range uint(2 * len(output)) {
+		var low, middle, high half
+		for i := range inputs {
+			a, b := loadHalf(&inputs[i][j/2], j).PermuteOrZeroGrouped(reversal).AsUint64x8(), archsimd.LoadUint64x8(&keys[i])
+			low, high = low.Xor(a.CarrylessMultiplyGrouped(0, 0, b)), high.Xor(a.CarrylessMultiplyGrouped(1, 1, b))
+			middle = middle.Xor(a.CarrylessMultiplyGrouped(0, 1, b).Xor(a.CarrylessMultiplyGrouped(1, 0, b)))
+		}
+		middle = middle.Xor(low.SelectFromPairGrouped(1, 0, low)).Xor(low.CarrylessMultiplyGrouped(0, 0, polynomial))
+		high = high.Xor(middle.SelectFromPairGrouped(1, 0, middle)).Xor(middle.CarrylessMultiplyGrouped(0, 0, polynomial))
+		high.AsUint8x64().PermuteOrZeroGrouped(reversal).StoreSlice(output[j/2][j%2*64:])
+	}
+	archsimd.ClearAVXUpperBits()
+}
