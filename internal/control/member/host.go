@@ -46,7 +46,9 @@ func (h host) HasForeignOrder(data []byte) bool {
 			return false
 		}
 		signed, err := topology.Parse(command.Topology, h.m.config.OperatorKey)
-		return err == nil && (signed.CheckHandoverBinding(h.m.topology.Authority) != nil || h.m.findForeignReplacements(signed.Topology) != 0)
+		// The member's topology may have advanced past the entry's handover since the leader proposed it.
+		return err == nil && (!h.m.topology.HasOperatorsOf(signed) && signed.CheckHandoverBinding(h.m.topology.Authority) != nil ||
+			h.m.findForeignReplacements(signed.Topology) != 0)
 	})
 }
 
