@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
@@ -104,8 +105,15 @@ func (s *operatorSession) reconcileTopology(ctx context.Context) error {
 // pushOrder ends every order. It succeeds once s.Confirmation holds for the directory's topology, and then prints result or text.
 func (s *operatorSession) pushOrder(ctx context.Context, result object, text string) error {
 	if nodes := s.Confirmation.WaitingNodes; len(nodes) > 0 {
+		// Every node gets the order, because a corrupt member can claim to wait, and pass it to no peer.
+		failures := make([]error, s.Topology.GetNodeCount())
+		var pushes sync.WaitGroup
+		for node := range failures {
+			pushes.Go(func() { _, failures[node] = s.sdk.PushNodeTopology(ctx, node, s.Topology.Document) })
+		}
+		pushes.Wait()
 		for _, node := range nodes {
-			if _, err := s.sdk.PushNodeTopology(ctx, node, s.Topology.Document); err != nil {
+			if err := failures[node]; err != nil {
 				return fmt.Errorf("node %d has not stored the order; repeat the order's command: %w", node, err)
 			}
 		}

@@ -136,11 +136,13 @@ type waitingMember struct {
 }
 
 func (c *nodeReplaceCommand) findWaitingMember(session *operatorSession, members []client.NodeStatus) (waiting waitingMember) {
+	// Four current members end every restart check, so a member that asks for an abandonment beside them is corrupt.
+	hasQuorum := seat.Full.Filter(func(i seat.Index) bool { return members[i].State == client.NodeCurrent }).GetSize() >= seat.Threshold
 	for _, status := range members {
 		isNamed := func(node int) bool {
 			return strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", node))
 		}
-		if status.Node == c.Node || !isNamed(c.Node) {
+		if status.Node == c.Node || !isNamed(c.Node) || hasQuorum && status.State == client.NodeUnproven {
 			continue
 		}
 		waiting = waitingMember{isFound: true, node: status.Node}
