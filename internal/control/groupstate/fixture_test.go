@@ -144,7 +144,7 @@ func (f *fixture) rotateKey(index seat.Index) {
 
 func (f *fixture) buildRejoin(index seat.Index) groupstate.Command {
 	rejoin := &groupstate.Rejoin{Seat: index, Incarnation: f.State.Seats[index].Incarnation, Nonce: [16]byte{1, byte(f.State.Index)}}
-	rejoin.Signature = f.Members[index].SignAsMember(rejoin.ComputeDigest(f.State.Scope))
+	rejoin.Signature = f.Members[index].SignAsMember(rejoin.ComputeDigest(f.State.Scope, f.State.Seats[index].RejoinNonce))
 	return groupstate.Command{Rejoin: rejoin}
 }
 

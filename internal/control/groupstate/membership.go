@@ -56,9 +56,13 @@ type Rejoin struct {
 	Signature   []byte
 }
 
-// ComputeDigest returns the value to sign.
-func (r *Rejoin) ComputeDigest(scope roster.Scope) [32]byte {
-	return codec.ComputeDigest("rejoin", scope, r.Seat, r.Incarnation, r.Nonce)
+// ComputeDigest returns the value to sign. previousNonce is the seat's RejoinNonce, or zero before format 3. Without it,
+// a leader could obtain a command for a future incarnation, and freeze the seat with it after the rejoin.
+func (r *Rejoin) ComputeDigest(scope roster.Scope, previousNonce [16]byte) [32]byte {
+	if previousNonce == [16]byte{} {
+		return codec.ComputeDigest("rejoin", scope, r.Seat, r.Incarnation, r.Nonce)
+	}
+	return codec.ComputeDigest("rejoin", scope, r.Seat, r.Incarnation, r.Nonce, previousNonce)
 }
 
 // Freeze reports that two machines use one seat. Key signs it. It is either the
@@ -208,7 +212,11 @@ func (shard *Shard) setUpdateKey(member seat.Index, key upke.PublicKey) {
 }
 
 func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
-	if err := s.verifySeatSignature(&s.Roster, rejoin.Seat, rejoin.ComputeDigest(s.Scope), rejoin.Signature); err != nil {
+	var previousNonce [16]byte
+	if rejoin.Seat.IsValid() && !s.isEntryBefore(3) {
+		previousNonce = s.Seats[rejoin.Seat].RejoinNonce
+	}
+	if err := s.verifySeatSignature(&s.Roster, rejoin.Seat, rejoin.ComputeDigest(s.Scope, previousNonce), rejoin.Signature); err != nil {
 		return nil, err
 	}
 	member := &s.Seats[rejoin.Seat]

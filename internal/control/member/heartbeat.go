@@ -42,6 +42,7 @@ type Heartbeat struct {
 
 	ReceiverKey         roster.Key
 	ReceiverIncarnation uint64
+	ReceiverNonce       [16]byte
 	// ReceiverState is StateExpired or StateFrozen if the sender refuses the receiver's seat after a recent heartbeat from it.
 	ReceiverState State
 }
@@ -64,7 +65,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 	for to := range peers.All() {
 		heartbeat := common
 		if m.replica != nil {
-			heartbeat.ReceiverKey, heartbeat.ReceiverIncarnation = m.state.Roster.Keys[to], m.state.Seats[to].Incarnation
+			heartbeat.ReceiverKey, heartbeat.ReceiverIncarnation, heartbeat.ReceiverNonce = m.state.Roster.Keys[to], m.state.Seats[to].Incarnation, m.state.Seats[to].RejoinNonce
 			if m.peers.isReachable(to) {
 				heartbeat.ReceiverState = m.authority.getExclusion(to)
 			}

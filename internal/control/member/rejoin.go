@@ -67,7 +67,7 @@ func (m *Member) sendRejoinCommands() {
 	for i := range m.peers.getReachable().All() {
 		p := &m.peers.rows[i]
 		command := &groupstate.Rejoin{Seat: m.config.Seat, Incarnation: p.ReceiverIncarnation, Nonce: m.rejoin.Nonce}
-		if command.Signature = m.keys.SignDigest(p.ReceiverKey, command.ComputeDigest(m.scope)); command.Signature != nil {
+		if command.Signature = m.keys.SignDigest(p.ReceiverKey, command.ComputeDigest(m.scope, p.ReceiverNonce)); command.Signature != nil {
 			m.sendMessage(i, &Message{Command: &groupstate.Command{Rejoin: command}})
 		}
 	}
