@@ -143,17 +143,32 @@ func (m *Member) explainMissingLogs() string {
 		return strings.Join(remedies, ", or ")
 	}
 	id, holders := m.rejoin.FindSurvivingState(m.peers.getWithLog())
+	states := m.listSurvivingStates()
 	if stored := m.getStoredState(); stored.Index > id.Index {
-		id, holders = stored, seat.NewSet(m.config.Seat)
+		id, holders, states = stored, seat.NewSet(m.config.Seat), nil
 	}
 	switch {
 	case holders == 0:
+	// No signature covers a surviving state, so one peer could forge its owners. Honest peers catch up with each other.
+	case len(states) > 1:
+		remedies = append(remedies, fmt.Sprintf("wait until the surviving states agree (%s); if they never do, stop the nodes that are stale, forked or suspect", strings.Join(states, ", ")))
 	case !m.hasShardFiles():
 		// No command is printed, because an operator who overlooks a volume would follow it.
 		return strings.Join(remedies, ", or ") + fmt.Sprintf("; if they are lost for good, the runbook's order needs the arguments %s %s", id, m.formatStart())
 	default:
 		remedies = append(remedies, fmt.Sprintf(
-			"adopt the state of nodes %v, and accept the loss of every change that they lack, with `dilmun node adopt-state %s %s`", m.listNodes(holders), id, m.formatStart()))
+			"adopt the state of nodes %v on trust, and accept the loss of every change that they lack, with `dilmun node adopt-state %s %s`", m.listNodes(holders), id, m.formatStart()))
 	}
 	return strings.Join(remedies, ", or ")
+}
+
+// listSurvivingStates describes each distinct state of the peers that have a log, in descending order of index.
+func (m *Member) listSurvivingStates() (states []string) {
+	for peers := m.peers.getWithLog(); ; {
+		id, holders := m.rejoin.FindSurvivingState(peers)
+		if holders == 0 {
+			return states
+		}
+		states, peers = append(states, fmt.Sprintf("nodes %v have %s", m.listNodes(holders), id)), peers&^holders
+	}
 }
