@@ -454,3 +454,10 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | --- | --- | --- |
 | `TestQuadsMatchBigIntegersAtTheBounds` | Deleted with `field.Quad`, which [missed the 15% rule](curve-arithmetic.md#what-stays). | The library does that multiplication now. |
 | `TestSplitNodesMatchesItsDefinition`, `TestXorOperationsMatchTheirDefinitions`, `TestAddLeavesMatchesBigIntegers`, `TestTransposeMatchesBitwiseCopy`, `TestHashColumnsMatchesThePolynomial` | They run once, and not per instruction set. | As strict: one implementation is left, with the same inputs. |
+
+## Third review of the control plane
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestRefreshDelaysItsShardByOneExchange`, now `TestRefreshDelaysOnlyItsShardAndByOneExchange` | 060cae5 added a second shard and tighter bounds, and dropped `watchSecretReuse`. That is back, and compares epochs per shard. | Stricter than before 060cae5. |
+| `TestECDSASessionRecoversEachLostRenewalMessage` | 0b869da restored the timing of 5de5922. | No longer weaker in time. |

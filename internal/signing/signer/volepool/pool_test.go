@@ -140,20 +140,22 @@ func readNamedVOLE(e *signingtest.Envelope) (id wire.VOLEID, isFound bool) {
 
 // watchSecretReuse fails the test if a VOLE is named twice, a nonce is opened in two attempts, or an exchange serves two epochs.
 func watchSecretReuse(g *signingtest.Group) {
-	attemptEpochs, setupEpochs, named := map[uint64]uint64{}, map[uint64]uint64{}, map[wire.VOLEID]bool{}
+	// setupEpochs is indexed by exchange and shard.
+	attemptEpochs, attemptShards, setupEpochs, named := map[uint64]uint64{}, map[uint64]uint32{}, map[[2]uint64]uint64{}, map[wire.VOLEID]bool{}
 	nonceAttempts := map[transcript.Point]uint64{}
 	g.Intercept = func(e *signingtest.Envelope) bool {
 		if e.Kind == wire.KindStart {
-			attemptEpochs[e.AttemptID] = e.Epoch
+			attemptEpochs[e.AttemptID], attemptShards[e.AttemptID] = e.Epoch, e.Request.KeyID.Shard
 		}
 		if message, isFound := readOpening(e); isFound {
 			id, nonce := message.VOLE, message.Opening.Points[0]
 			require.False(g.T, named[id], "a VOLE is used twice")
 			require.Contains(g.T, []uint64{0, e.AttemptID}, nonceAttempts[nonce], "a nonce is used twice")
-			if epoch, isUsed := setupEpochs[id.Exchange]; isUsed {
+			setup := [2]uint64{id.Exchange, uint64(attemptShards[e.AttemptID])}
+			if epoch, isUsed := setupEpochs[setup]; isUsed {
 				require.Equal(g.T, epoch, attemptEpochs[e.AttemptID], "an exchange serves two epochs")
 			}
-			named[id], setupEpochs[id.Exchange], nonceAttempts[nonce] = true, attemptEpochs[e.AttemptID], e.AttemptID
+			named[id], setupEpochs[setup], nonceAttempts[nonce] = true, attemptEpochs[e.AttemptID], e.AttemptID
 		}
 		return true
 	}
@@ -259,6 +261,7 @@ func TestECDSABurstBeyondThePool(t *testing.T) {
 func TestRefreshDelaysOnlyItsShardAndByOneExchange(t *testing.T) {
 	const exchangeTime = 7 * signingtest.LinkDelay
 	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
+		watchSecretReuse(g)
 		addECDSAShard(g)
 		for _, delay := range []time.Duration{0, exchangeTime, 0, exchangeTime} {
 			g.AdvanceTime(renewalInterval)
