@@ -110,6 +110,7 @@ reviews recorded here. None of those reviews is an audit.
 
 - [Review of the control plane](control-plane-review.md)
 - [Second review of the control plane](control-plane-review-2.md)
+- [Third review of the control plane](control-plane-review-3.md)
 - [Binding keys to their creation, and its review](key-binding.md)
 - [Review of threshold ECDSA and of the client as coordinator](ecdsa-review.md)
 - [Review of the VOLE, the OTs and the tickets](ecdsa-review-vole-1.md)
