@@ -15,6 +15,9 @@ import (
 // RetryAfter is the delay that a refusal asks for. It keeps the retries of 400 clients to a tenth of the CPU of a slow group.
 const RetryAfter = 500 * time.Millisecond
 
+// sheddingDivisor keeps the queue short, because at 80% load a backlog takes 5 times its own duration to drain.
+const sheddingDivisor = MemberCost
+
 // Entry is one request in a Queue.
 type Entry struct {
 	Key keyid.ID
@@ -30,9 +33,9 @@ type Entry struct {
 // ones whose key has the fewest others, so that a hot key starves no other. Among equals it starts
 // the newest, so that the backlog of a fault or a surge delays no later request. It is safe for concurrent use.
 type Queue struct {
-	// MaxWaitingCount, unless it is 0, bounds the waiting requests. From a refusal until the queue is empty, the
-	// credits, divided by SheddingDivisor if that is set, bound them instead. So a burst waits, but lasting overload is refused at once.
-	MaxWaitingCount, SheddingDivisor int
+	// MaxWaitingCount, unless it is 0, bounds the waiting requests. From a refusal until half of the credits are free, a
+	// part of the credits bounds them instead. So a burst waits, but lasting overload is refused at once.
+	MaxWaitingCount int
 
 	mutex                 sync.Mutex
 	credits, runningCount int
@@ -40,7 +43,7 @@ type Queue struct {
 	// waiting is in order of priority, with the next entry to start at the end.
 	waiting   []*Entry
 	keyCounts map[keyid.ID]int
-	// backlogCount counts the requests that have waited since waiting was last empty.
+	// backlogCount counts the requests that have arrived since half of the credits were last free.
 	backlogCount int
 }
 
@@ -69,7 +72,7 @@ func (q *Queue) getRank(key keyid.ID) int { return bits.Len(uint(q.keyCounts[key
 
 func (q *Queue) getCapacity() int {
 	if q.isShedding && q.MaxWaitingCount > 0 {
-		return max(q.credits/cmp.Or(q.SheddingDivisor, 1), 1)
+		return max(q.credits/sheddingDivisor, 1)
 	}
 	return cmp.Or(q.MaxWaitingCount, math.MaxInt)
 }
@@ -135,7 +138,7 @@ func (q *Queue) updateState(change func()) {
 		admitted = append(admitted, q.waiting[last])
 		q.waiting = slices.Delete(q.waiting, last, last+1)
 	}
-	if len(q.waiting) == 0 {
+	if len(q.waiting) == 0 && q.runningCount <= q.credits/2 {
 		q.isShedding, q.backlogCount = false, 0
 	}
 	q.isShedding = q.isShedding || len(q.waiting) > q.getCapacity()

@@ -12,13 +12,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
-const (
-	// initialCredits apply until a signer has replied, so that many new clients do not flood a group.
-	initialCredits = 4
-	// A client that sheds keeps as few waiting requests as a member does, whose window is smaller by this factor.
-	// At 80% load a backlog takes 5 times its own duration to drain.
-	clientSheddingDivisor = admission.MemberCost
-)
+// initialCredits apply until a signer has replied, so that many new clients do not flood a group.
+const initialCredits = 4
 
 type flowID struct {
 	credentialID string
@@ -36,9 +31,6 @@ type flow struct {
 func (m *Machine) getFlow(id flowID) *flow {
 	if m.flows[id] == nil {
 		f := &flow{queue: admission.Queue{MaxWaitingCount: admission.GetMaxBurst(id.scheme)}}
-		if m.isClient() {
-			f.queue.SheddingDivisor = clientSheddingDivisor
-		}
 		f.setGrants(initialCredits)
 		m.flows[id] = f
 	}
