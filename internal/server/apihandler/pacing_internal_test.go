@@ -3,6 +3,8 @@ package apihandler
 import (
 	"net/http"
 	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,5 +31,26 @@ func TestOnlyAFloodOfHTTP1RefusalsIsDelayed(t *testing.T) {
 		require.Zero(t, measureDelay(1, http.StatusOK)+measureDelay(1, http.StatusBadRequest)+measureDelay(2, http.StatusTooManyRequests))
 		require.Equal(t, admission.RetryAfter, measureDelay(1, http.StatusTooManyRequests))
 		require.Zero(t, measureDelay(1, http.StatusTooManyRequests))
+	})
+}
+
+// Each client repeats a refused request after one round trip, so 500 of them would send 50,000 per second.
+func TestClientsThatRetryAtOnceCauseFewRefusalsPerSecond(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
+		const clientCount, roundTrip, durationS = 500, 10 * time.Millisecond, 2
+		handler := PaceRefusals(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusTooManyRequests) }))
+		var refusalCount atomic.Int64
+		var clients sync.WaitGroup
+		for range clientCount {
+			clients.Go(func() {
+				request := &http.Request{ProtoMajor: 1}
+				for start := time.Now(); time.Since(start) < durationS*time.Second; time.Sleep(roundTrip) {
+					handler.ServeHTTP(httptest.NewRecorder(), request)
+					refusalCount.Add(1)
+				}
+			})
+		}
+		clients.Wait()
+		require.Less(t, int(refusalCount.Load())/durationS, 4*clientCount+500*processors.GetMaxCount())
 	})
 }
