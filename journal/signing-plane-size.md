@@ -95,3 +95,41 @@ tell whether a refusal had a cause, so they could not stay as strict without it.
 
 A count of the files outside `internal/testing` includes about 3,100 lines that only tests link, such as `memfs` and `signingtest`, if those stay beside their packages.
 It omits about 3,000 lines of `loadgen` and `history` that the binary links, while those are inside. Moving either changes that count, and no code.
+
+## The size after the policy
+
+The targets were 120 constants, and 2,000 fewer lines than release 5de5922. **The first is met, and the second is missed by more than half.**
+
+| | 5de5922 | bfb5007 | a5670aa |
+| --- | --- | --- | --- |
+| constants, by `count-signing-plane.sh` | 153 | 135 | 116 |
+| lines | 18,174 | 17,232 | 17,259 |
+
+The lines are those of the Go and TypeScript files in `client`, `cmd/dilmun-agent`, `internal/api`, `internal/network`, `internal/server`, `internal/signing` and `sdk/typescript/src`. They omit tests,
+test helpers, generated code, `signer/ecdsa`, `signer/volepool`, and the three packages that moved to `internal/model`. The net change is -915, or -1,025 without 8 commits on other subjects.
+After bfb5007 the changes below removed 195 lines, and the work on latency and overload added 209.
+
+Most constants went because two values meant the same, such as the overdraft and the window, or the limits on a topology in a request and in a response. One went with the skipping of pings,
+and three with changes to tickets and dials. So the plane has fewer numbers to tune, and about as many decisions. The script does not read `connlimit`, `apihandler` and `agent`, which have 35 more.
+
+| what went | lines |
+| --- | --- |
+| The two followers of `routing`, which every user joined to a router with callbacks, and the second copy of the 8 methods that change a key | -64 |
+| The second count of attested votes, the second path for one key, and a set of groups that a cache implied | -36 |
+| The interface between a signer and its two kinds of coordinator | -35 |
+| TypeScript's class between the client and its channel | -20 |
+| The rate limiter's own map, and shared constants | -18 |
+| The second walk of a fixed payload, the mutex of the reports, and the second context key of a connection | -28 |
+| The preference for the newest epoch and the skipping of pings, less the names of `ecdsa_source` and an import | +6 |
+
+A model read all of those directories. What remains is a feature, or has a measured gain. These are estimates:
+
+| candidate | lines | why it stays |
+| --- | --- | --- |
+| HTTP/2 instead of frames for TypeScript | 240 | HTTP costs Node.js more than a signature costs the agent. |
+| Methods and callbacks instead of the policy's events and actions | 90 | The table tests drive the events, and the machine would no longer be passive. |
+| A member coordinates as a client does | 90 | `TestSignerJustBehindWaitsAndUsesPreparedNonce` fails. |
+| Fairness between credentials | 40 | Half of the smaller credential's requests would be refused. |
+| Frames that call the agent without its HTTP handler | 40 | They would need their own limits and metrics. |
+| One function for both directions of the wire format | 25 | It replaces plain code with generics, on the path of every message. |
+| The reused buffer of a client's messages | 24 | It is part of the fall from 16 to 10 kB per signature. |

@@ -19,37 +19,66 @@ not the failover timeout, because an overloaded member is often 100 ms behind. E
 
 ## Rules and their cases
 
-A rule can have several conditions. Each test marked * was seen to fail with its condition removed. The others are the rule's own tests.
+A rule is a decision about time or load whose removal gives no wrong answer. Limits on memory, descriptors and unauthenticated CPU time are not rules, and neither are the
+waits that prevent a wrong error. The table covers the whole plane: coordinator, signer, connections, member path and API server.
 
-| | rule | cases |
+**The count of 25 depends on the grouping.** A row is one mechanism, and its conditions are separated by semicolons. The first table had 24 rows, and omitted the connections,
+the supply of nonces and VOLEs, and the pacing of refusals. This one joins its rows on failures, on latency, on tickets and on the API port's backlog. Only one condition was deleted.
+
+82 conditions were removed in turn with `go test -overlay`: 57 at a4e80ff, and the others at commits near it. Each case was seen to fail, and is listed in the order of the conditions.
+A case marked † is a table or unit test that restates its condition. The others measure signatures, latency, attempts or refusals.
+
+| | rule | cases that fail without it |
 | --- | --- | --- |
-| 1 | A member that has missed is probed, and gets no attempt until it answers. `routing` applies that to members too. | `TestEverySetOfThreeSilentMembers`* |
-| 2 | A stall blames the links whose round is missing. | `TestClientSignsInEachPartitionAcrossALongRoundTrip`*, `TestStallAfterALateAcceptanceIsQueried`* |
-| 3 | Failures are remembered for a period that doubles. | `TestSignerWithAFalseKeyRecordIsAvoided`* |
-| 4 | ECDSA keeps its last set, and returns to it after another fails. | `TestThreeCorruptECDSASignersCauseNoRefusalOnceTheHonestSetIsFound`*, `TestClientReturnsToTheOnlyWorkingSetAfterAnAbort`* |
-| 5 | A retry takes the set that failed longest ago, then the one with the fewest signers that have delayed it. | `TestSearchForAnHonestSetContinuesAcrossRequests`*, `TestOneUnidentifiedCorruptSignerIsLeftWithinThreeAttempts` |
-| 6 | Members that claim an earlier epoch rank last. | `TestFalseRepliesCostOnlyTime`* |
-| 7 | A member or set that has failed a request is asked again after a backoff. | `TestRefusedRequestCostsFewAttempts`* |
-| 8 | Round trips come from probes, and do not decay. | `TestClientsUseTheNearestRegions`* |
-| 9 | The excess over them decays, and a large one faster. | `TestSignersAreChosenByTailLatencyAndEqualOnesShareTheLoad`*, `TestSlowGroupRecoversUnderLoad`* |
-| 10 | Unanswered attempts count as latency, and equal members rotate. | `TestClientKeepsItsSignersForASecondUnlessTheyAreLoaded`* |
-| 11 | A late attempt is hedged if a credit is free and the budget pays. | `TestEverySetOfThreeSilentMembers`*, `TestAttemptIsLateOnlyAfterThoseBeforeIt`*, `TestLateAttemptIsHedgedOrReplaced`, `TestECDSAMissingAcceptanceIsHedgedEarly` |
-| 12 | An attempt without progress is replaced, later if its signers may only be slow. | `TestMemberReplacesLostAttemptsThatHoldAllCredits`*, `TestSlowGroupRecoversUnderLoad`*, `TestRequestWithoutHedgesPassesThreeStoppedMembers`*, `TestAttemptsSurviveAPauseOfTheQuorum`* |
-| 13 | No attempt starts that would miss its deadline. | `TestSlowGroupRecoversUnderLoad`* |
-| 14 | Signers grant credits by cost. | the planted bugs `grant-unlimited-credits` and `weigh-member-as-client` |
-| 15 | The queue starts cold keys and then the newest, and sheds a long backlog. | `TestNaiveClientsRecoverUnderLoad`*, `TestSlowGroupRecoversUnderLoad`*, `TestQueueStartsColdKeysAndThenTheNewest`* |
-| 16 | A credential that is served less catches up. | `TestManyFlowsWaitOnlyWhileAnotherCredentialStarves` |
-| 17 | A signer queues ECDSA sessions, runs fewer while they are slow, and joins one that a peer has admitted. | `TestSignersRunFewSessionsOfManyClientsAndWasteNone`, for the queue only |
-| 18 | With one credit, no ticket is spent or issued. | `TestClientKeepsItsTicketsWhileItHasOneCredit` |
-| 19 | A batch announces its size. | `TestBatchTakesTwoRoundTripsToTheNearestRegions`* |
-| 20 | The refusal is `no_quorum` only if no set is responsive and has not failed. | `TestRefusal` |
-| 21 | Without 4 signers an SDK asks a member, within its budget. | `TestFewSignaturesFallBackToTheMembersOfAGroupWithoutAQuorum`*, `TestUnconfirmedDenialFallsBackToAMember` |
-| 22 | A call to a member gets a successor after a failure or 300 ms, and after `overloaded` at most two. | `TestRetryAndDenialScenarios` |
-| 23 | A busy listener drops a connection that has waited 300 ms. | `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` |
-| 24 | The API server refuses, before it verifies, if its connection or its queue has a backlog. | `TestConnectionWithABacklogIsRefusedUntilItIsDrained`, `TestFullCoordinatorRefusesAtOnce` |
+| 1 | A member that has missed gets no attempt until it answers a probe; the same in `routing`; timeouts restart while 4 are silent; no probe waits behind another. | `TestEverySetOfThreeSilentMembers`; `TestUnresponsiveMemberGetsNoRequestUntilItAnswersAProbe`; `TestAttemptsSurviveAPauseOfTheQuorum`†; `TestProbeIsNotQueuedBehindAnUnansweredOne`† |
+| 2 | A stall blames the links whose round is missing; only in the earliest round; an abort blames its suspects; a decline blames its sender. | `TestOneCorruptECDSASignerCausesNoRefusal`; `TestStallBlamesOnlyThePeersWhoseRoundIsMissing`†; `TestLastingFaultOfOneMemberDelaysFewRequests` for both |
+| 3 | Sets with a recent failure rank last; for a period that doubles; a retry takes the set that failed longest ago; and then the signers that have delayed it least. | `TestSignerWithAFalseKeyRecordIsAvoided`; `TestLastingFaultOfOneMemberDelaysFewRequests`; `TestLightClientFindsTheOnlyHonestSetAcrossRequests`; `TestOneUnidentifiedCorruptSignerCostsAtMostTwoFailovers` |
+| 4 | ECDSA keeps its last set; returns to it after another fails; and stays during a delay that is shorter than a round trip. | `TestThreeCorruptECDSASignersCauseNoRefusalOnceTheHonestSetIsFound`; `TestClientReturnsToTheOnlyWorkingSetAfterAnAbort`; `TestFirstAndOverlappingECDSARequestsTakeTheNearestRoundTrip` |
+| 5 | At an epoch switch, members that are behind rank last; a retry has no backoff; a signer that is one epoch behind waits; a member uses the prepared nonces. | `TestFalseRepliesCostOnlyTime`; `TestEpochSwitchNeverRefuses`; `TestSignerJustBehindWaitsAndUsesPreparedNonce` for both |
+| 6 | A member or set that has failed is asked again after a backoff; and dialed again after one. | `TestRefusedRequestCostsFewAttempts`; `TestMemberThatIsDownIsDialedAFewTimesPerSecond` |
+| 7 | Sets rank by round trip; plus an excess that decays; a large one faster; near members are equal. | `TestLightClientSignsInTheNearestRoundTrip`; `TestSlowSignerIsAvoidedAndRecovers`; `TestClientsUseAllMembersAgainAfterThreeRestartUnderLoad`; `TestSlowSignerIsAvoidedAndRecovers` |
+| 8 | Unanswered attempts count as latency; equal members rotate; on a client once per second. | `TestClientKeepsItsSignersForASecondUnlessTheyAreLoaded` for all |
+| 9 | A late attempt is hedged; if a credit is free; if the budget pays; earlier for a missing acceptance; later behind earlier attempts. | `TestEverySetOfThreeSilentMembers`; `TestWholeWindowLeavesSilentMembers`; `TestHedgesStopAtTheBudget`; `TestECDSAMissingAcceptanceIsHedgedEarly`; `TestAttemptIsLateOnlyAfterThoseBeforeIt`† |
+| 10 | An attempt without progress is replaced; later if its signers may only be slow; twice as late each time; its outputs still count. | `TestMemberReplacesLostAttemptsThatHoldAllCredits`; `TestSignersThatBecomeSlowGetFewExtraAttempts` for both; `TestOutputsOfAReplacedAttemptAreCombined`† |
+| 11 | A signer starts nothing after the deadline; a coordinator stops earlier by an attempt's duration. | `TestSignerStartsNoWorkAfterTheDeadline`; **none** |
+| 12 | Signers grant credits; by cost; an outage leaves one. | `TestOverloadKeepsTheSignersBusyAndRefusesEarly`; `TestNaiveClientsRecoverUnderLoad`; `TestOutageLeavesOneCredit`† |
+| 13 | A credential that is served less gets more credits; and delays the other. | `TestClientIsServedBesideAFloodFromManyClients` for both |
+| 14 | The queue starts cold keys first; then the newest; sheds a long backlog; more of it on a client; when full, it refuses before the credential is verified. | `TestFloodOnOneKeyRefusesNoRequestForAnother`; `TestSlowGroupRecoversUnderLoad` for three; `TestNaiveClientsWithoutADeadlineRecoverFromALongPause` |
+| 15 | A signer queues ECDSA sessions; joins one that a peer has admitted; runs fewer while they are slow. | `TestSignersRunFewSessionsOfManyClientsAndWasteNone`; `TestCongestedClientLeavesSignersThatCannotReachEachOther`; **none** |
+| 16 | Offers travel ahead: nonces before a pool is empty; in proportion to their use; earlier for a client; to idle clients too; at a bounded rate; in steps; spare tickets for distant signers; none with one credit. | `TestBusyClientRarelyWaitsForNoncesAcrossRefreshes` for both; **none**; `TestIdleClientAmongManySignsInOneRoundTripAfterRefreshes`; `TestNonceMemoryIsBounded`; `TestNewGenerationReachesManyClientsInSteps`†; `TestFirstAndOverlappingECDSARequestsTakeTheNearestRoundTrip`; `TestClientKeepsItsTicketsWhileItHasOneCredit`† |
+| 17 | A batch announces its size; and keeps one window in flight. | `TestBatchTakesTwoRoundTripsToTheNearestRegions`; `TestBatchKeepsOneWindowInFlightAndStopsAtARefusal`† |
+| 18 | The refusal is `no_quorum` only if no set is responsive and has not failed; the same in `routing`. | `TestMembersThatAnswerProbesAreOverloadedAndNotMissing`; `TestRetryAndDenialScenarios` |
+| 19 | Without 4 signers an SDK asks a member; one request at a time until that succeeds. | `TestUnconfirmedDenialFallsBackToAMember`; `TestFewSignaturesFallBackToTheMembersOfAGroupWithoutAQuorum` |
+| 20 | A call to a member gets a successor after 300 ms; within the budget; after `overloaded` at most two. | `TestRetryAndDenialScenarios`; `TestGroupThatSignsNothingGetsABoundedNumberOfExtraAttempts`; `TestRetryAndDenialScenarios` |
+| 21 | The API port drops a handshake that has waited too long; and refuses such a request. | `TestNodeSignsAgainAfterAPauseUnderHTTP1Load`; `TestConnectionWithABacklogIsRefusedUntilItIsDrained`† |
+| 22 | A flood of HTTP/1.1 refusals is delayed. | `TestClientsThatRetryAtOnceCauseFewRefusalsPerSecond` |
+| 23 | A direct connection opens at the second signature; ends if its data stays unacknowledged; or after 30 s of silence. | `TestClientThatSignsOnceDoesNotDialEverySigner`; `TestConnectionWhoseDataStaysUnacknowledgedIsReplacedBeforeItsPingsExpire`; `TestSilentConnectionOutlastsAPauseAndIsThenClosed`† |
+| 24 | Clients renew their connections in turn; within 10 s. | `TestClientsAreAskedToRenewInTurn`; `TestFullServerRenewsItsConnectionsTwiceWithinARefreshRequest`† |
+| 25 | The stock of VOLEs follows the demand; has a reserve; uses OT when a batch is late; a signer without setups aborts if another set is likely to work. | `TestPoolDepthFollowsTheDemand`; `TestRestartedMemberRebuildsItsReserve`; `TestSilentHelperDelaysARequestOnlyUntilItsBatchIsLate`; `TestECDSAAvoidsMembersWithoutSetupsAfterAnyNumberOfAttempts` |
 
-**Gaps.** The last two conditions of rule 17 can be removed with the tests that were tried still passing; only [runs on real processes](admission.md#what-credits-needed) show them.
-Rule 5, the newest-first order and the ban on hedges without a free credit fail table tests, but none of the load cases that were tried.
+**What the removals showed.** Several conditions failed no test or only a table test, and got new cases. These are their figures:
+
+| condition | with the condition | without it |
+| --- | --- | --- |
+| the blame for an abort; for a decline; the doubling | 11 to 13 failovers in 600 requests | 97; 330; 165 |
+| the set that failed longest ago | 2 refusals until the honest set is found | 8 |
+| more credits for a credential; the delay of the other | 4 of 667 requests refused beside a flood | 334; 274 |
+| the early refill of nonces; the batch by use | 17 of 2,000 requests wait for a nonce | 30; 45 |
+
+The model of the fairness case serves 16 starts per connection in turn. With one start per turn, 872 of 1,000 requests were refused in spite of the rule, and with 500 requests per second instead of 333, 191.
+
+The preference for the newest claimed epoch was deleted: a coordinator that had missed a refresh sent the same messages without it. The refusal before verification was to be deleted too,
+because real processes had shown no gain. Without it the long pause has a p99 of 160 ms instead of 89.
+
+**Three conditions have no case**, and stay for the reasons given.
+
+- The coordinator's margin before the deadline failed `TestSlowGroupRecoversUnderLoad` until the outputs of replaced attempts counted, among other changes. Three new cases did not separate it from the signer's check.
+  It has a cost: after a pause of 1 s, the first replies raise the estimate, and 85 of 100 waiting requests are refused although they had 650 ms left. It stays because the goodput on real processes was measured with it.
+- Fewer ECDSA sessions while they are slow has only [runs on real processes](admission.md#what-credits-needed), which also changed the tickets.
+- A client's earlier refill saves 5 of 22 waits, which is too few for a test.
+
+**Not removed in turn:** a node's wait for its first dials, the wait for all replies before the retry of an outdated nonce, the interval between fallbacks, the dialer's test for a member that is down,
+TypeScript's joining of concurrent ECDSA calls, and the other conditions of the VOLE supply. Only the cases that were likely to fail ran for each removal, not every load case.
 
 ## In the simulator
 
@@ -109,15 +138,15 @@ None of the misses was traced on those machines. These causes are from virtual t
 | twice that | 109, 112 | 108, 105, 118, 130 | 200 | 94, **66** |
 | 10 times | 90, 86 | **71**, 103, 116 | 312 | 99, **69** |
 | 4 members paused for 3 s, 120 clients at 60%: refusals from 2 s later | 0, 0 | 0, 0, 0 | 0 | 0, 0 |
-| the same, killed | 1,391, 578 | **6,348**; with rule 21's limit **655, 345** | 88 | **302**; with it **226** |
+| the same, killed | 1,391, 578 | **6,348**; with a limit on fallbacks **655, 345** | 88 | **302**; with it **226** |
 
-ECDSA's capacity rose with the VOLE supply, not with this policy. **Recovery from a kill of 4 members still takes about 3 s with 120 clients.** Before rule 21's limit every request of the outage went
+ECDSA's capacity rose with the VOLE supply, not with this policy. **Recovery from a kill of 4 members still takes about 3 s with 120 clients.** Before that limit every request of the outage went
 to a surviving member, on the CPUs that the restart needed; on one machine that limit alone cut the late refusals from 1,775 to 3. Isolation was not run, because those machines had no packet filter.
 
 ## Size
 
-**Both targets are missed.** `coordinator`, `policy` and `admission` have about 320 more lines than before: events, actions and probes cost more than the weights saved.
-`count-signing-plane.sh` counts 134 constants, against 153 before and a target of 120. Giving members the client's minimum hedge delay, and failures a fixed period, each failed a test.
+`coordinator`, `policy` and `admission` had about 320 more lines than before: events, actions and probes cost more than the weights saved. Giving members the client's minimum hedge delay,
+and failures a fixed period, each failed a test. [signing-plane-size.md](signing-plane-size.md#the-size-after-the-policy) has the present counts.
 
 ## A quorum that returns too late
 
