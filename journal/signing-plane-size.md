@@ -110,7 +110,7 @@ test helpers, generated code, `signer/ecdsa`, `signer/volepool`, and the three p
 After bfb5007 the changes below removed 195 lines, and the work on latency and overload added 209.
 
 Most constants went because two values meant the same, such as the overdraft and the window, or the limits on a topology in a request and in a response. One went with the skipping of pings,
-and three with changes to tickets and dials. So the plane has fewer numbers to tune, and about as many decisions. The script does not read `connlimit`, `apihandler` and `agent`, which have 35 more.
+and two with changes to tickets and dials; two are new. So the plane has fewer numbers to tune, and about as many decisions. The script does not read `connlimit`, `apihandler` and `agent`, which have 35 more.
 
 | what went | lines |
 | --- | --- |

@@ -73,7 +73,7 @@ because real processes had shown no gain. Without it the long pause has a p99 of
 **Three conditions have no case**, and stay for the reasons given.
 
 - The coordinator's margin before the deadline failed `TestSlowGroupRecoversUnderLoad` until the outputs of replaced attempts counted, among other changes. Three new cases did not separate it from the signer's check.
-  It has a cost: after a pause of 1 s, the first replies raise the estimate, and 85 of 100 waiting requests are refused although they had 650 ms left. It stays because the goodput on real processes was measured with it.
+  It has a cost: after a pause of 1 s, the first replies raise the estimate, and about 85 of 100 waiting requests are refused although they had 650 ms left. It stays because the goodput on real processes was measured with it.
 - Fewer ECDSA sessions while they are slow has only [runs on real processes](admission.md#what-credits-needed), which also changed the tickets.
 - A client's earlier refill saves 5 of 22 waits, which is too few for a test.
 
