@@ -42,11 +42,11 @@ func (m *Machine) GetSilentMembers(minSilence time.Duration) seat.Set {
 	})
 }
 
-// sendProbes asks those of members that are silent or have no recent round trip.
+// sendProbes asks those of members that are silent or have no recent round trip and no attempt whose reply will give one.
 func (m *Machine) sendProbes(members seat.Set) {
 	due := members.Filter(func(index seat.Index) bool {
 		p := &m.peers[index]
-		return (!p.silentSince.IsZero() || m.now.Sub(p.latency.sampleTime) >= sampleInterval) && m.now.Sub(p.probeTime) >= retry.MinFailoverTimeout
+		return (!p.silentSince.IsZero() || p.load == 0 && m.now.Sub(p.latency.sampleTime) >= sampleInterval) && m.now.Sub(p.probeTime) >= retry.MinFailoverTimeout
 	})
 	if due == 0 {
 		return
