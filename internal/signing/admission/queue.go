@@ -33,9 +33,11 @@ type Entry struct {
 // ones whose key has the fewest others, so that a hot key starves no other. Among equals it starts
 // the newest, so that the backlog of a fault or a surge delays no later request. It is safe for concurrent use.
 type Queue struct {
-	// MaxWaitingCount, unless it is 0, bounds the waiting requests. From a refusal until half of the credits are free, a
+	// MaxWaitingCount, unless it is 0, bounds the waiting requests. From a refusal until the backlog ends, a
 	// part of the credits bounds them instead. So a burst waits, but lasting overload is refused at once.
 	MaxWaitingCount int
+	// HasRetries makes a backlog last until half of the credits are free, because refused requests return when the queue is empty.
+	HasRetries bool
 
 	mutex                 sync.Mutex
 	credits, runningCount int
@@ -43,7 +45,7 @@ type Queue struct {
 	// waiting is in order of priority, with the next entry to start at the end.
 	waiting   []*Entry
 	keyCounts map[keyid.ID]int
-	// backlogCount counts the requests that have arrived since half of the credits were last free.
+	// backlogCount counts the requests that have arrived since the backlog began.
 	backlogCount int
 }
 
@@ -138,7 +140,7 @@ func (q *Queue) updateState(change func()) {
 		admitted = append(admitted, q.waiting[last])
 		q.waiting = slices.Delete(q.waiting, last, last+1)
 	}
-	if len(q.waiting) == 0 && q.runningCount <= q.credits/2 {
+	if len(q.waiting) == 0 && (!q.HasRetries || q.runningCount <= q.credits/2) {
 		q.isShedding, q.backlogCount = false, 0
 	}
 	q.isShedding = q.isShedding || len(q.waiting) > q.getCapacity()

@@ -30,7 +30,7 @@ type flow struct {
 
 func (m *Machine) getFlow(id flowID) *flow {
 	if m.flows[id] == nil {
-		f := &flow{queue: admission.Queue{MaxWaitingCount: admission.GetMaxBurst(id.scheme)}}
+		f := &flow{queue: admission.Queue{MaxWaitingCount: admission.GetMaxBurst(id.scheme), HasRetries: !m.isClient()}}
 		f.setGrants(initialCredits)
 		m.flows[id] = f
 	}
