@@ -46,10 +46,12 @@ func GetBlock(vectors []Vector, index int) *Block {
 // AsBytes returns the memory of vectors, which is not empty.
 func AsBytes(vectors []Vector) []byte { return unsafe.Slice(&vectors[0][0], len(vectors)*VectorSize) }
 
-func getWord(v *Vector, index int) uint64 { return binary.LittleEndian.Uint64(v[index%wordCount*8:]) }
+func getWord(v *Vector, index int) uint64 {
+	return binary.LittleEndian.Uint64(v[uint(index)%wordCount*8:])
+}
 
 func putWord(v *Vector, index int, word uint64) {
-	binary.LittleEndian.PutUint64(v[index%wordCount*8:], word)
+	binary.LittleEndian.PutUint64(v[uint(index)%wordCount*8:], word)
 }
 
 // Broadcast sets every block of v to block.
@@ -94,18 +96,20 @@ func SplitNodes(lower, upper []Vector, mask, sum *Vector) {
 // leaves whose index has bit b set.
 func XorLeaves(leaves *[LeafCount]Vector, total *Vector, bitSums *[Depth]Vector) {
 	for i := range wordCount {
-		var sums [Depth]uint64
-		var groups [4]uint64
-		for group := range groups {
-			four := (*[4]Vector)(leaves[4*group:])
-			a, b, c, d := getWord(&four[0], i), getWord(&four[1], i), getWord(&four[2], i), getWord(&four[3], i)
-			sums[0], sums[1], groups[group] = sums[0]^b^d, sums[1]^c^d, a^b^c^d
+		xorFour := func(four *[4]Vector) (odd, upper, all uint64) {
+			b, d := getWord(&four[1], i), getWord(&four[3], i)
+			upper = getWord(&four[2], i) ^ d
+			return b ^ d, upper, upper ^ b ^ getWord(&four[0], i)
 		}
-		sums[2], sums[3] = groups[1]^groups[3], groups[2]^groups[3]
-		for bit, sum := range sums {
-			putWord(&bitSums[bit], i, sum)
-		}
-		putWord(total, i, groups[0]^groups[1]^sums[3])
+		odd0, upper0, all0 := xorFour((*[4]Vector)(leaves[0:]))
+		odd1, upper1, all1 := xorFour((*[4]Vector)(leaves[4:]))
+		odd2, upper2, all2 := xorFour((*[4]Vector)(leaves[8:]))
+		odd3, upper3, all3 := xorFour((*[4]Vector)(leaves[12:]))
+		putWord(&bitSums[0], i, odd0^odd1^odd2^odd3)
+		putWord(&bitSums[1], i, upper0^upper1^upper2^upper3)
+		putWord(&bitSums[2], i, all1^all3)
+		putWord(&bitSums[3], i, all2^all3)
+		putWord(total, i, all0^all1^all2^all3)
 	}
 }
 
@@ -155,31 +159,30 @@ func AddLeaves(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted
 	}
 }
 
-// lowerHalves[s] has the bits of a word whose index has bit s clear.
-var lowerHalves = [...]uint64{
-	0x5555555555555555, 0x3333333333333333, 0x0f0f0f0f0f0f0f0f, 0x00ff00ff00ff00ff, 0x0000ffff0000ffff, 0x00000000ffffffff,
-}
-
 // Transpose exchanges bit i of block j with bit j of block i. It exchanges the off-diagonal quadrants of the squares of each size.
 func Transpose(matrix *Matrix) {
 	const halfOrder = MatrixOrder / 2
-	var words [2 * MatrixOrder]uint64
-	for i := range halfOrder {
+	// The 4 words of a row belong to the 4 squares of order 64.
+	var rows [halfOrder][4]uint64
+	for i := range rows {
 		upper, lower := &matrix[i/LaneCount], &matrix[(i+halfOrder)/LaneCount]
-		words[2*i], words[2*i+1] = getWord(upper, 2*i), getWord(lower, 2*i)
-		words[2*(i+halfOrder)], words[2*(i+halfOrder)+1] = getWord(upper, 2*i+1), getWord(lower, 2*i+1)
+		rows[i] = [4]uint64{getWord(upper, 2*i), getWord(lower, 2*i), getWord(upper, 2*i+1), getWord(lower, 2*i+1)}
 	}
-	for stage, mask := range lowerHalves {
+	for stage, mask := range [...]uint64{0x5555555555555555, 0x3333333333333333, 0x0f0f0f0f0f0f0f0f, 0x00ff00ff00ff00ff, 0x0000ffff0000ffff, 0x00000000ffffffff} {
 		width := uint(1) << stage % 64
-		for i := uint(0); i < uint(len(words)); i = (i + 2*width + 1) &^ (2 * width) {
-			upper, lower := &words[i], &words[(i+2*width)%uint(len(words))]
-			difference := (*upper>>width ^ *lower) & mask
-			*upper ^= difference << width
-			*lower ^= difference
+		for i := uint(0); i < halfOrder; i = (i + width + 1) &^ width {
+			u, l := &rows[i], &rows[(i+width)%halfOrder]
+			a, b, c, d := (u[0]>>width^l[0])&mask, (u[1]>>width^l[1])&mask, (u[2]>>width^l[2])&mask, (u[3]>>width^l[3])&mask
+			u[0], u[1], u[2], u[3] = u[0]^a<<width, u[1]^b<<width, u[2]^c<<width, u[3]^d<<width
+			l[0], l[1], l[2], l[3] = l[0]^a, l[1]^b, l[2]^c, l[3]^d
 		}
 	}
-	for i, word := range words[:] {
-		putWord(&matrix[i/wordCount], i, word)
+	for i := range rows {
+		upper, lower := &matrix[i/LaneCount], &matrix[(i+halfOrder)/LaneCount]
+		putWord(upper, 2*i, rows[i][0])
+		putWord(upper, 2*i+1, rows[i][1])
+		putWord(lower, 2*i, rows[i][2])
+		putWord(lower, 2*i+1, rows[i][3])
 	}
-	clear(words[:])
+	clear(rows[:])
 }
