@@ -1,4 +1,4 @@
-// Package processors adapts GOMAXPROCS to the load: 1 while that suffices, and otherwise its value at the start.
+// Package processors adapts GOMAXPROCS to the load: 1 or 2 while that suffices, and otherwise its value at the start.
 //
 // While a processor is idle, the Go runtime wakes a second thread for every goroutine that becomes
 // runnable, which then spins and sleeps again. With one processor, a hand-off costs no system call.
@@ -19,11 +19,11 @@ const (
 	// A sample costs a system call, so one is taken only after sampleCallCount calls or after sampleInterval.
 	sampleCallCount = 8
 	sampleInterval  = 20 * time.Millisecond
-	// loadDivisor is the inverse of the share of one core from which CPU time counts as excess.
-	loadDivisor = 2
-	// All processors run from an excess of maxSerialExcess until there is none. maxExcess bounds how long that takes.
-	maxSerialExcess = 2 * time.Millisecond
-	maxExcess       = 25 * time.Millisecond
+	// CPU time above loadPercent of each processor counts as excess.
+	loadPercent = 80
+	// More processors run from an excess of minExcess until there is none. maxExcess bounds how long that takes.
+	minExcess = time.Millisecond
+	maxExcess = 25 * time.Millisecond
 )
 
 // maxCount is read before anything can change it.
@@ -32,19 +32,35 @@ var maxCount = runtime.GOMAXPROCS(0)
 // GetMaxCount returns the number of processors that a loaded process uses.
 func GetMaxCount() int { return maxCount }
 
-// estimator is a leaky bucket of CPU time.
+// estimator has a leaky bucket of CPU time for 1 processor, and one for 2.
 type estimator struct {
 	// uptime and cpuTime are those of the last sample.
-	uptime, cpuTime, excess time.Duration
-	isSerial                bool
+	uptime, cpuTime time.Duration
+	buckets         [2]struct {
+		excess       time.Duration
+		isSufficient bool
+	}
 }
 
-// addSample reports whether isSerial has changed. expectedTime is the CPU time of work that is about to start.
+// addSample reports whether getCount has changed. expectedTime is the CPU time of work that is about to start.
 func (e *estimator) addSample(uptime, cpuTime, expectedTime time.Duration) (hasChanged bool) {
-	e.excess = min(max(e.excess+cpuTime-e.cpuTime-(uptime-e.uptime)/loadDivisor, expectedTime), maxExcess)
-	wasSerial := e.isSerial
-	e.uptime, e.cpuTime, e.isSerial = uptime, cpuTime, e.excess == 0 || wasSerial && e.excess < maxSerialExcess
-	return e.isSerial != wasSerial
+	previousCount := e.getCount()
+	for i := range e.buckets {
+		b, capacity := &e.buckets[i], (uptime-e.uptime)/100*loadPercent*time.Duration(i+1)
+		b.excess = min(max(b.excess+cpuTime-e.cpuTime-capacity, expectedTime), maxExcess)
+		b.isSufficient = b.excess == 0 || b.isSufficient && b.excess < minExcess
+	}
+	e.uptime, e.cpuTime = uptime, cpuTime
+	return e.getCount() != previousCount
+}
+
+func (e *estimator) getCount() int {
+	for i, b := range e.buckets {
+		if b.isSufficient {
+			return i + 1
+		}
+	}
+	return maxCount
 }
 
 var (
@@ -85,11 +101,8 @@ func sampleLoad(expectedTime time.Duration) {
 func applyCount() {
 	resizeMutex.Lock()
 	defer resizeMutex.Unlock()
-	count := maxCount
 	loadMutex.Lock()
-	if load.isSerial {
-		count = 1
-	}
+	count := load.getCount()
 	loadMutex.Unlock()
 	runtime.GOMAXPROCS(count)
 }

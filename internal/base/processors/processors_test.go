@@ -8,27 +8,32 @@ import (
 
 func TestEstimatorSelectsAllProcessorsOnlyUnderLoad(t *testing.T) {
 	const ms = time.Millisecond
+	const allCount = 8
+	defer func(count int) { maxCount = count }(maxCount)
+	maxCount = allCount
 	var e estimator
 	for _, step := range []struct {
 		name                            string
 		duration, cpuTime, expectedTime time.Duration
-		isSerial                        bool
+		count                           int
 	}{
-		{"start-up", 10 * ms, 30 * ms, 0, false},
-		{"idle", time.Hour, time.Second, 0, true},
-		{"a quarter of a core", 20 * ms, 5 * ms, 0, true},
-		{"a few requests in a row", ms, ms, 0, true},
-		{"a burst, for which the idle hour gives no credit", 5 * ms, 5 * ms, 0, false},
-		{"a short pause", ms, 0, 0, false},
-		{"an hour on 8 cores", time.Hour, 8 * time.Hour, 0, false},
-		{"a pause of 100 ms after it", 100 * ms, 0, 0, true},
-		{"an announced task", 100 * ms, 0, maxExcess, false},
-		{"its wait for a disk", 5 * ms, 0, 0, false},
+		{"start-up", 10 * ms, 30 * ms, 0, allCount},
+		{"idle", time.Hour, time.Second, 0, 1},
+		{"a quarter of a core", 20 * ms, 5 * ms, 0, 1},
+		{"a few requests in a row", ms, ms, 0, 1},
+		{"a burst, for which the idle hour gives no credit", 5 * ms, 5 * ms, 0, 2},
+		{"a short pause", ms, 0, 0, 2},
+		{"one and a half cores", time.Second, 1500 * ms, 0, 2},
+		{"a burst on 2 cores", 5 * ms, 10 * ms, 0, allCount},
+		{"an hour on 8 cores", time.Hour, 8 * time.Hour, 0, allCount},
+		{"a pause of 100 ms after it", 100 * ms, 0, 0, 1},
+		{"an announced task", 100 * ms, 0, maxExcess, allCount},
+		{"its wait for a disk", 5 * ms, 0, 0, allCount},
 	} {
-		wasSerial := e.isSerial
+		previousCount := e.getCount()
 		hasChanged := e.addSample(e.uptime+step.duration, e.cpuTime+step.cpuTime, step.expectedTime)
-		if e.isSerial != step.isSerial || hasChanged != (wasSerial != step.isSerial) {
-			t.Fatalf("after %s: isSerial is %t and hasChanged %t, expected isSerial %t", step.name, e.isSerial, hasChanged, step.isSerial)
+		if e.getCount() != step.count || hasChanged != (previousCount != step.count) {
+			t.Fatalf("after %s: the count is %d and hasChanged %t, expected %d", step.name, e.getCount(), hasChanged, step.count)
 		}
 	}
 }
@@ -45,7 +50,7 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 	observeIdle := func() { time.Sleep(time.Millisecond); ObserveLoad() }
 	EnableAdaptation()
 	repeatUntilCount(1, observeIdle)
-	repeatUntilCount(GetMaxCount(), ObserveLoad)
+	repeatUntilCount(min(2, GetMaxCount()), ObserveLoad)
 	repeatUntilCount(1, observeIdle)
 	PrepareLongTask()
 	repeatUntilCount(GetMaxCount(), runtime.Gosched)
