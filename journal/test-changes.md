@@ -448,12 +448,12 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | `TestConnectionWithABacklogIsRefusedUntilItIsDrained`, and the simulator's API server | The backlog's limit is 100 ms instead of 300, as in the product. | As strict. |
 | `TestStaleMemberReturnsIntoSigningSet` | With 1 missed epoch it allows no refusal under the race detector either. | Stricter. The exception stays for 18 and 42 epochs; see [recovery-under-load.md](recovery-under-load.md#the-stale-member-under-the-race-detector). |
 
-## Deleted vector paths
+## Deleted vector paths, and the count of processors
 
 | test | change | verdict |
 | --- | --- | --- |
 | `TestQuadsMatchBigIntegersAtTheBounds` | Deleted with `field.Quad`, which [missed the 15% rule](curve-arithmetic.md#what-stays). | The library does that multiplication now. |
-| `TestSplitNodesMatchesItsDefinition`, `TestXorOperationsMatchTheirDefinitions`, `TestAddLeavesMatchesBigIntegers`, `TestTransposeMatchesBitwiseCopy`, `TestHashColumnsMatchesThePolynomial` | They run once, and not per instruction set. | As strict: one implementation is left, with the same inputs. |
+| `TestEstimatorSelectsAllProcessorsOnlyUnderLoad`, `TestProcessorCountFollowsTheLoad` | The specified behaviour changed: one busy core now selects 2 processors, and not all. | As strict: the same steps with exact counts, and two more for the step from 2 to all. |
 
 ## Third review of the control plane
 
