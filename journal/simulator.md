@@ -199,3 +199,6 @@ Seeds 1 to 20,000 ran on 544e44c with the fix for two sides that refuse each oth
 | 14037 | 3 members held a shard, 1 was frozen, 1 was repairing, and 2 new machines waited for 4 holders. | [Fixed](recovery-orders.md#a-replacement-that-leaves-3-holders). |
 
 The range was not repeated after the fixes.
+
+Seed 7628 on e8b6f5b did not converge: two members counted a refresh as their omission, and their peers, who had not counted them as connected, never repeated it. The alert would have lasted until the next cycle.
+A member now demands that refresh itself after 20 s (`TestRefreshIsRepeatedForAMemberThatItsPeersDidNotHear`). Not counting itself was rejected: beside 3 corrupt members, the new leader needs its vote.

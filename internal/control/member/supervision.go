@@ -55,6 +55,11 @@ func (m *Member) superviseLeader() {
 			return len(m.peers.rows[i].Missing) == 0 && m.peers.rows[i].SettledIndex >= m.state.TickIndex
 		})
 	}
+	if leader, ok := m.log.GetLeader(); ok && conditions.Current.Has(m.config.Seat) {
+		if shard, isDue := m.supervisor.TakeDemand(m.config.Seat, m.getUptime()); isDue {
+			m.sendMessage(leader, &Message{RefreshDemand: &refresh.Demand{Shard: shard, Epoch: m.state.Shards[shard].Epoch}})
+		}
+	}
 	if m.supervisor.ShouldReplaceLeader(conditions, m.getUptime()) {
 		m.config.Logger.Warn("replacing the leader: it omits a live member or an overdue shard")
 		m.log.DistrustLeader()

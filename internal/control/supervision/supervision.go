@@ -27,6 +27,8 @@ const (
 	rotationTimeout = 10 * time.Second
 	// repeatDelay is the age at which a refresh that omitted a member is repeated, and repeatTimeout that at which it must have been.
 	repeatDelay, repeatTimeout = refresh.ExclusionTime, 3 * refresh.ExclusionTime
+	// A member demands that repetition itself at the age demandDelay, for one shard per demandInterval.
+	demandDelay, demandInterval = 2 * refresh.ExclusionTime, 2 * time.Second
 	// maxCheckInterval is the longest time between two calls of ShouldReplaceLeader in a running process.
 	maxCheckInterval = 250 * time.Millisecond
 	// minPause is the time between two calls that shows that this process was paused.
@@ -46,7 +48,7 @@ type Supervisor struct {
 	// oldestRefreshMS is the earliest refresh time among the shards.
 	oldestRefreshMS int64
 	// progressAt is the last time at which oldestRefreshMS changed, or no refresh was expected.
-	progressAt, checkedAt, distrustAt time.Duration
+	progressAt, checkedAt, distrustAt, demandAt time.Duration
 }
 
 type omission struct {
@@ -97,6 +99,19 @@ func (s *Supervisor) GetDueOmissions(now time.Duration) map[uint32]seat.Set {
 		}
 	}
 	return due
+}
+
+// TakeDemand returns a shard whose last refresh omitted self, and that the leader has not repeated. The leader may not have heard self then.
+func (s *Supervisor) TakeDemand(self seat.Index, now time.Duration) (shard uint32, isDue bool) {
+	if !deadline.AdvanceIfDue(&s.demandAt, now, demandInterval) {
+		return 0, false
+	}
+	for number, omitted := range s.omissions {
+		if omitted.seats.Has(self) && now-omitted.lastAt > demandDelay && (!isDue || number < shard) {
+			shard, isDue = number, true
+		}
+	}
+	return shard, isDue
 }
 
 // ObserveTick records the members whose reports are missing from the tick that state has just applied.

@@ -175,3 +175,16 @@ func TestCorruptPeerCannotSeparateTheTerms(t *testing.T) {
 	c.waitForLeader(honest...).RefreshKey(c.keyID)
 	c.requireRecovery()
 }
+
+// The member hears its peers throughout, so only it counts the refresh as an omission.
+func TestRefreshIsRepeatedForAMemberThatItsPeersDidNotHear(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	c.AdvanceTime(recoveryTimeout)
+	leader, target := c.GetLeader(), c.listFollowers()[0]
+	c.Intercept = func(p *simulator.Packet) bool { return p.From != target }
+	c.AdvanceTime(2 * time.Second)
+	epoch := leader.AdvanceEpoch(c.keyID)
+	c.Intercept = nil
+	require.False(t, c.RunUntil(supervisionTimeout, func() bool { return hasAlert(target, member.AlertMemberOmitted) }))
+	require.Equal(t, epoch+1, c.getEpoch())
+}
