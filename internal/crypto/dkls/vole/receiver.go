@@ -11,7 +11,6 @@ import (
 
 // PendingReceiver is a VOLE whose receiver waits for the response.
 type PendingReceiver struct {
-	sequence uint64
 	// batch is nil after Erase.
 	batch *softspoken.ReceiverBatch
 }
@@ -38,11 +37,8 @@ func Start(output []byte, setup *softspoken.Receiver) (*PendingReceiver, []byte,
 	if err != nil {
 		return nil, nil, err
 	}
-	return &PendingReceiver{sequence: batch.Sequence, batch: batch}, output, nil
+	return &PendingReceiver{batch: batch}, output, nil
 }
-
-// GetSequence numbers the VOLEs of a setup from 0.
-func (p *PendingReceiver) GetSequence() uint64 { return p.sequence }
 
 // Finish checks the response, then draws the gadget's seed, and returns the
 // receiver's output. It erases p whatever the result, because a check may reveal digits.
@@ -57,7 +53,7 @@ func (p *PendingReceiver) Finish(response []byte) (*Half, error) {
 	w := receiverWorkspaces.acquireValue()
 	defer receiverWorkspaces.releaseValue(w)
 	w.firstIndex = 1
-	w.setKey(&p.batch.Transcript, p.sequence, response)
+	w.setKey(&p.batch.Transcript, p.batch.Sequence, response)
 	for group := range groupCount {
 		w.rebuildTrees(p.batch, response, group)
 		w.applyCorrections(response, group)

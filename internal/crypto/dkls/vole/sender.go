@@ -11,7 +11,6 @@ import (
 
 // PendingSender is a VOLE whose sender waits for the Seed.
 type PendingSender struct {
-	sequence uint64
 	// secrets is nil after Erase.
 	secrets *senderSecrets
 }
@@ -90,11 +89,8 @@ func (w *senderWorkspace) savePending() *PendingSender {
 	secrets := senderSecretPool.acquireValue()
 	copy(secrets.inputs[:], w.inputs[:])
 	copy(secrets.weighted[:], w.weighted[:])
-	return &PendingSender{sequence: w.batch.Sequence, secrets: secrets}
+	return &PendingSender{secrets: secrets}
 }
-
-// GetSequence numbers the VOLEs of a setup from 0.
-func (p *PendingSender) GetSequence() uint64 { return p.sequence }
 
 // Finish returns the sender's output for the receiver's seed, which may be any
 // value. It erases p, because the inputs are one-time pads.

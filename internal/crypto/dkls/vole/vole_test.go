@@ -55,7 +55,7 @@ func TestOutputsAreSharesOfTheProducts(t *testing.T) {
 		require.NoError(t, err)
 		sent, err := responded.Finish(&received.Key)
 		require.NoError(t, err)
-		require.Equal(t, []uint64{sequence, sequence}, []uint64{responded.GetSequence(), pending.GetSequence()})
+		require.Equal(t, sequence+1, sender.GetSequence())
 		require.True(t, areProductShares(sent, received))
 		for _, value := range [][]byte{sent.Factors[0].Bytes(), sent.Factors[1].Bytes(), received.Factors[0].Bytes(), received.Key[:], response[:saltSize]} {
 			seenValues[string(value)] = true
@@ -74,7 +74,7 @@ func TestSeedDoesNotFollowFromTheTranscript(t *testing.T) {
 	batch := *pending.batch
 	first, err := pending.Finish(response)
 	require.NoError(t, err)
-	second, err := (&PendingReceiver{sequence: batch.Sequence, batch: &batch}).Finish(response)
+	second, err := (&PendingReceiver{batch: &batch}).Finish(response)
 	require.NoError(t, err)
 	require.NotEqual(t, first.Key, second.Key)
 	require.NotEqual(t, first.Factors[0].Bytes(), second.Factors[0].Bytes())

@@ -2,7 +2,6 @@ package volepool
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,7 +38,6 @@ func TestNetworkSelectsTheSources(t *testing.T) {
 func requireNoHonestMemberIsBlamedForAnAlteredField(t *testing.T) {
 	for _, a := range listSessionAlterations() {
 		g, alteredCount := newECDSAGroup(t, 1, signingtest.FirstSigners.With(4)), 0
-		g.AdvanceTime(time.Second)
 		watchSecretReuse(g)
 		watchReuse := g.Intercept
 		g.Intercept = func(e *signingtest.Envelope) bool {
