@@ -28,7 +28,7 @@ const (
 	// repeatDelay is the age at which a refresh that omitted a member is repeated, and repeatTimeout that at which it must have been.
 	repeatDelay, repeatTimeout = refresh.ExclusionTime, 3 * refresh.ExclusionTime
 	// A member demands that repetition itself at the age demandDelay, for one shard per demandInterval.
-	demandDelay, demandInterval = 2 * refresh.ExclusionTime, 2 * time.Second
+	demandDelay, demandInterval = 2 * repeatDelay, 2 * time.Second
 	// maxCheckInterval is the longest time between two calls of ShouldReplaceLeader in a running process.
 	maxCheckInterval = 250 * time.Millisecond
 	// minPause is the time between two calls that shows that this process was paused.
