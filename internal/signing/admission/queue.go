@@ -36,8 +36,8 @@ type Queue struct {
 	// MaxWaitingCount, unless it is 0, bounds the waiting requests. From a refusal until the backlog ends, a
 	// part of the credits bounds them instead. So a burst waits, but lasting overload is refused at once.
 	MaxWaitingCount int
-	// HasRetries makes a backlog last until half of the credits are free, because refused requests return when the queue is empty.
-	HasRetries bool
+	// MustDrain makes a backlog last until half of the credits are free, and not only until the queue is empty.
+	MustDrain bool
 
 	mutex                 sync.Mutex
 	credits, runningCount int
@@ -140,7 +140,7 @@ func (q *Queue) updateState(change func()) {
 		admitted = append(admitted, q.waiting[last])
 		q.waiting = slices.Delete(q.waiting, last, last+1)
 	}
-	if len(q.waiting) == 0 && (!q.HasRetries || q.runningCount <= q.credits/2) {
+	if len(q.waiting) == 0 && (!q.MustDrain || q.runningCount <= q.credits/2) {
 		q.isShedding, q.backlogCount = false, 0
 	}
 	q.isShedding = q.isShedding || len(q.waiting) > q.getCapacity()

@@ -30,7 +30,7 @@ type flow struct {
 
 func (m *Machine) getFlow(id flowID) *flow {
 	if m.flows[id] == nil {
-		f := &flow{queue: admission.Queue{MaxWaitingCount: admission.GetMaxBurst(id.scheme), HasRetries: !m.isClient()}}
+		f := &flow{queue: admission.Queue{MaxWaitingCount: admission.GetMaxBurst(id.scheme)}}
 		f.setGrants(initialCredits)
 		m.flows[id] = f
 	}
@@ -67,6 +67,8 @@ func (m *Machine) CheckCapacity(now time.Time, e Request) *apierror.Error {
 // recordGrant takes a signer's answer to the demand of a. The queue sheds a backlog that would outlast the timeout.
 func (m *Machine) recordGrant(a *attempt, signer seat.Index, granted int) {
 	f := a.request.flow
+	// An empty queue means little while refused callers retry, or while returning signers grant each client a large share.
+	f.queue.MustDrain = !m.isClient() || m.now.Sub(m.outageTime) < RequestTimeout
 	f.grants[signer] = cmp.Or(granted, f.grants[signer])
 	// 3 corrupt or stopped signers can neither raise the fourth highest grant nor lower it.
 	grants := f.grants
