@@ -41,3 +41,24 @@ func TestConnectionThatHasWaitedTooLongIsDroppedOnlyByABusyListener(t *testing.T
 	recent.listener.chargeTime(maxBurstTime)
 	require.ErrorIs(t, readHello(recent), net.ErrClosed)
 }
+
+// A process that gets little CPU time never spends its budget on handshakes alone.
+func TestManyConnectionsThatHaveWaitedTooLongMakeAListenerBusy(t *testing.T) {
+	listener := openListener(t, &Limiter{})
+	var connections []*Conn
+	for range 8 {
+		server, client := openConnection(t, listener)
+		_, err := client.Write([]byte("hello"))
+		require.NoError(t, err)
+		connections = append(connections, server)
+	}
+	time.Sleep(maxWaitTime + 50*time.Millisecond)
+	connections[0].listener.cpuBudget.SetLimit(1)
+	var errs []error
+	for _, c := range connections {
+		_, err := c.Read(make([]byte, 5))
+		errs = append(errs, err)
+	}
+	require.NoError(t, errs[0])
+	require.ErrorIs(t, errs[len(errs)-1], net.ErrClosed)
+}

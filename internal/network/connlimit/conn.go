@@ -125,12 +125,14 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 func (c *Conn) hasWaitedTooLong() bool {
 	budget := c.listener.cpuBudget
 	tokens := budget.Tokens()
-	if tokens > float64(budget.Burst())/2 {
-		return false
-	}
 	waitTime := time.Duration(max(-tokens, 0) / float64(budget.Limit()) * float64(time.Second))
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { waitTime += getDataAge(descriptor) }) // It fails only after Close.
+	}
+	if waitTime > maxWaitTime && tokens > float64(budget.Burst())/2 {
+		// A few connections survive a pause. More exhaust the budget, also if the process gets less CPU time than that assumes.
+		c.listener.chargeTime(maxBurstTime / 10)
+		return false
 	}
 	return waitTime > maxWaitTime
 }
