@@ -227,6 +227,9 @@ func (s *Coordinator) HandleMessage(from seat.Index, m *wire.Message) {
 		if m.Kind == wire.KindReply {
 			offer, s.clocks[from] = m.Trailer, peerClock{m.TimeUS, s.now}
 			s.attempts[m.AttemptID].recordOutput(from, m)
+			if p, isFrost := s.protocols[m.Scheme].(*frostProtocol); isFrost && m.Status == wire.StatusRetry && s.local == nil {
+				p.discardOutdatedOffersLocked(from, m)
+			}
 		}
 		if (m.Kind == wire.KindOffer || m.Kind == wire.KindReply && len(offer) > 0) && !s.protocols[m.Scheme].receiveOfferLocked(from, offer) {
 			s.Counters.InvalidMessages.Add(1)

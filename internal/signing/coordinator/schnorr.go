@@ -175,3 +175,14 @@ func (p *frostProtocol) receiveOfferLocked(from seat.Index, payload []byte) (isV
 	}
 	return true
 }
+
+// discardOutdatedOffersLocked handles a refresh of the request's shard that has not yet been announced to this client.
+// The members outside the attempt have refreshed too, and each would spoil another attempt with its old nonce.
+func (p *frostProtocol) discardOutdatedOffersLocked(from seat.Index, reply *wire.Message) {
+	var batch wire.NonceBatch
+	if a := p.owner.attempts[reply.AttemptID]; a != nil && batch.Decode(reply.Trailer) && batch.ActiveGeneration > p.pools[from].activeGeneration {
+		for member := range (seat.Full &^ a.signers).All() {
+			p.pools[member].active = nil
+		}
+	}
+}
