@@ -445,6 +445,7 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | --- | --- | --- |
 | `TestNaiveClientsWithoutADeadlineRecoverFromALongPause` | Its extra 0.8 s is gone. | The first form of what 5e271a2 changed, which now passes. |
 | `TestHundredsOfClientsRecoverUnderLoad` | The simulated client no longer dials a member whose handshake it still awaits, and reports the end of a fallback, both as the SDK does. | Same cases and limits. A member has fewer duplicate handshakes, which no real client sent. |
+| `TestHundredsOfClientsRecoverUnderLoad` | It kills 4 members under 400 clients too. | New: the first form of the case that was reduced to 120. |
 | `TestConnectionWithABacklogIsRefusedUntilItIsDrained`, and the simulator's API server | The backlog's limit is 100 ms instead of 300, as in the product. | As strict. |
 | `TestStaleMemberReturnsIntoSigningSet` | With 1 missed epoch it allows no refusal under the race detector either. | Stricter. The exception stays for 18 and 42 epochs; see [recovery-under-load.md](recovery-under-load.md#the-stale-member-under-the-race-detector). |
 

@@ -117,8 +117,9 @@ func TestNaiveClientsWithoutADeadlineRecoverFromALongPause(t *testing.T) {
 
 func TestHundredsOfClientsRecoverUnderLoad(t *testing.T) {
 	runLoadScenarios(t, map[string]simulator.LoadScenario{
-		"kill":  {CoordinatorCount: 120, HasHandshakes: true, Load: 0.6, Fault: simulator.LoadKill},
-		"surge": {CoordinatorCount: 400, HasHandshakes: true, Load: 0.6, Fault: simulator.LoadSurge},
+		"kill":     {CoordinatorCount: 120, HasHandshakes: true, Load: 0.6, Fault: simulator.LoadKill},
+		"400-kill": {CoordinatorCount: 400, HasHandshakes: true, Load: 0.6, Fault: simulator.LoadKill},
+		"surge":    {CoordinatorCount: 400, HasHandshakes: true, Load: 0.6, Fault: simulator.LoadSurge},
 	})
 }
 
