@@ -20,6 +20,7 @@ reviews recorded here. None of those reviews is an audit.
 - [Recovery and key replacement with hundreds of clients](recovery-under-load.md)
 - [The CPU time of a Schnorr signature](schnorr-cost.md)
 - [Curve arithmetic](curve-arithmetic.md)
+- [CPU time per signature, and the 15% rule measured](cpu-per-signature.md)
 - [Wake-ups at a group's share of the peak](wake-ups.md)
 - [VOLEs from the other five members](helper-vole.md)
 - [Size of the signing plane](signing-plane-size.md)

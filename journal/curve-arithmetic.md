@@ -1,6 +1,6 @@
 # Curve arithmetic
 
-[What stays](#what-stays) has the present state. The sections before it describe release 51e2c67.
+[cpu-per-signature.md](cpu-per-signature.md#the-15-rule) has the present state. [What stays](#what-stays) describes release 5de5922, and the sections before it 51e2c67.
 
 ## Problem
 

@@ -86,6 +86,8 @@ The erasure forces collections only for work of the control plane, such as a ref
 
 ## Check 7 in vector lanes: not built
 
+It was [built and reverted later](cpu-per-signature.md#check-7), and the processor count [changed](cpu-per-signature.md#the-processor-count).
+
 After these changes its sum of 8 products is 24% of an ECDSA profile. One product per lane repeats the doublings in each, which gives about 1,850 vector multiplications in place of 7,400 scalar ones. At their
 costs in the nonce code that halves the time, for an estimated 12% of the service. The prototype measured 8%. Both miss the [15% rule](curve-arithmetic.md#what-stays), and it would need
 a second constant-time doubling, addition and table lookup, for AVX-512 only.
