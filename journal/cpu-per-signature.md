@@ -9,10 +9,13 @@ Schnorr, the refresh and 4 members miss theirs, and the rule's deletions made Ed
 Two machines served. *Zen 3* had no AVX-512 and ran nothing else; variants ran at once on disjoint cores, and equal ones differed by up to 5%. *Zen 4* had AVX-512 and a load average of 75 to 135 on 32 cores;
 variants ran at once on the same cores. No quiet machine with AVX-512 was available, and the earlier 0.81 was from one with it. Cells are the nodes' ms per signature.
 
+At 900/s the release refused requests in 2 of 6 runs, and the new version in none. The saturated row is at 1,900/s, which the new version served without a refusal in 2 of 3 runs.
+A second group at 900/s gave 6.2, 6.7 and 6.6 ms against 3.4, 3.3 and 4.3. On the slower host, offered 1,000/s and 2,000/s, it was 7.6, 6.9 and 7.9 ms against 3.7, 3.5 and 3.6.
+
 ## Roofline and profiles
 
 The rooflines are those of [ECDSA](helper-vole.md#roofline), 1.7 ms, and [Schnorr](schnorr-cost.md#roofline), 0.24 ms, both for Zen 5 with warm caches. Saturated, ECDSA is at 3.0 ms on Zen 3.
-These profiles are from `perf record -e cpu-clock -g` on all nodes, on Zen 4, in percent. Rows overlap a little.
+These profiles are from `perf record -e cpu-clock -g` on all nodes, on Zen 4, in percent. Rows overlap a little. The second ECDSA run was saturated, and refused requests. A sixth of the refresh profile is its signing load.
 
 | part | ECDSA at 900/s, before | after | Ed25519 at 350/s, after | refresh |
 | --- | --- | --- | --- | --- |
@@ -25,7 +28,7 @@ These profiles are from `perf record -e cpu-clock -g` on all nodes, on Zen 4, in
 | control plane; audit log | 1; 0.4 | 1; 0.5 | 5; 2 | 36 |
 
 **Schnorr** has 35% in curve arithmetic and 28% in the kernel, for 4 wake-ups that it cannot avoid. Outside those, no function of ours has 1%. A ratio of 0.75 would need two thirds of all the rest to be free, so nothing was built.
-**A refresh** would cost about 0.2 ms without the VOLEs that follow it: about 12 small batches, of 44 X25519 operations each. One key per party and batch would save an estimated 3%, for a change of the protocol.
+**A refresh** would cost an estimated 0.2 ms without the VOLEs that follow it: about 12 small batches, of 44 X25519 operations each. One key per party and batch would save an estimated 3%, for a change of the protocol.
 **With 4 members**, OT is the same as in the release, less its AVX2 kernels.
 
 ## Check 7
