@@ -372,3 +372,26 @@ func TestFrequentRefreshesShareOneRenewal(t *testing.T) {
 	require.LessOrEqual(t, batchCount, 4*42)
 	require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
 }
+
+// A failed batch costs the other members as much as one that succeeds.
+func TestSilentHelperIsProbedRarelyAndWithSmallBatches(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	var sizes []uint16
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		var h header
+		if isPairMessage(e, assisted.KindOffer) && wire.DecodeFixed(e.Payload[:headerSize], &h) && e.From == 0 && e.To == 1 && h.Name.Sender == 1 {
+			sizes = append(sizes, h.Name.Count)
+		}
+		return e.Kind != wire.KindPairwise || e.From != 6
+	}
+	signAtRate(g, 100)
+	g.AdvanceTime(time.Minute)
+	sizes = nil
+	g.AdvanceTime(3 * renewalInterval)
+	require.LessOrEqual(t, len(sizes), 3)
+	require.EqualValues(t, minBatchSize, slices.Max(sizes))
+
+	g.Intercept = nil
+	g.AdvanceTime(renewalInterval + 3*exchangeTimeout)
+	require.Equal(t, Supply{ReserveRatio: 1}, getPool(g, 0).GetSupply())
+}

@@ -37,8 +37,9 @@ type pairLink struct {
 	isEstablished bool
 	// stalledReceivers holds R of each direction in which a stalled setup was ended, until the next VOLE.
 	stalledReceivers seat.Set
-	// helperFailureTime is zero unless the last batch was late or has failed.
+	// helperFailureTime is zero unless the last batch was late or has failed. retryCount batches have followed the first failure.
 	helperFailureTime time.Time
+	retryCount        int
 	demand            decayingCount
 	peerReserveSize   int
 	// failuresExpireAt is when the failed checks are forgotten, at one per failureInterval.

@@ -81,10 +81,11 @@ func (p *Pool) refillStockLocked(peer seat.Index, minGeneration uint64) {
 	}
 }
 
-// requestBatchLocked asks the helpers, unless they are busy with this pair or have just failed.
+// requestBatchLocked asks the helpers, unless they are busy with this pair or have just failed. After failures it asks less and less often.
 func (p *Pool) requestBatchLocked(peer seat.Index) {
 	link, now := &p.links[peer], p.getTime()
-	if p.isClosed || link.exchanges[sourceHelpers] != nil || !p.areHelpersAvailableLocked() || now.Sub(link.helperFailureTime) < exchangeTimeout {
+	retryDelay := min(time.Duration(link.retryCount+1)*exchangeTimeout, renewalInterval)
+	if p.isClosed || link.exchanges[sourceHelpers] != nil || !p.areHelpersAvailableLocked() || now.Sub(link.helperFailureTime) < retryDelay {
 		return
 	}
 	// A peer can make each batch end at once. Half of the budget is left for its own batches and for setups.
@@ -95,6 +96,11 @@ func (p *Pool) requestBatchLocked(peer seat.Index) {
 	count := batchFactor * link.demand.addEvents(0, now, demandPeriod)
 	if size, targetSize := p.measureReserveLocked(peer); size < targetSize {
 		count = batchFactor * targetSize
+	}
+	if link.retryCount++; link.helperFailureTime.IsZero() {
+		link.retryCount = 0
+	} else {
+		count = minBatchSize
 	}
 	e := p.startExchangeLocked(peer, min(max(count, minBatchSize), assisted.MaxCount))
 	p.host.Scheduler.AfterFunc(helperDelay, func() {
