@@ -79,7 +79,7 @@ func (p *Pool) OpenLease(lease *Lease, receivedTokens, sentTokens *[seat.Count]w
 		wasIdle := p.isIdleLocked()
 		p.requiredGeneration, p.lastUseTime = max(p.requiredGeneration, lease.MinGeneration), p.getTime()
 		// The reserve grows in steps.
-		if p.sessions.addEvents(float64(reservePeriod)/float64(reserveAge), p.lastUseTime, reserveAge)%minBatchSize == 1 || wasIdle {
+		if p.sessions.addEvents(reserveWeight, p.lastUseTime, reserveAge)%minBatchSize == 1 || wasIdle {
 			p.scheduleSweepLocked(sweepDelay)
 		}
 		unready := lease.Peers.Filter(func(peer seat.Index) bool {

@@ -21,9 +21,10 @@ const (
 	minBatchSize = 32
 	batchFactor  = 8
 	// The reserve serves for reservePeriod while a member is away. Refreshes bar it from more and more shards, so it is replaced
-	// after reserveAge. It follows the sessions of that time, which bounds its growth to a third of a signature's bytes.
+	// after reserveAge. It has reserveWeight VOLEs per peer for each session of that time; more would exceed 25 kB per signature while it grows.
 	reservePeriod  = 5 * time.Minute
 	reserveAge     = 2 * reservePeriod
+	reserveWeight  = 2.0 / 3
 	maxReserveSize = 1 << 15
 	// A new batch makes R erase those beyond maxBatchCount or maxBatchAge.
 	maxBatchCount = 512
