@@ -326,9 +326,9 @@ The tests of `volepool` read its private state, so all were ported. These change
 | test | change | verdict |
 | --- | --- | --- |
 | `TestReverseSetupAndItsParentBothExtend`, `TestAlteredReverseSetupIsRejected`, `TestECDSAAlteredReverseRequestErasesBothDirections`, `TestECDSAParentIsErasedWithItsReverseSetup`, `TestECDSAPreparationDoesNotWaitForSilentPeer` | Deleted. | Reverse and prepared setups are deleted. `TestSetupIsErasedAtTheRefreshOfAShardThatItHasServed` covers the erasure. |
-| `TestECDSAPreparedRefreshHasNoPause` | Now `TestRefreshDelaysItsShardByOneExchange`. | **Weaker, as specified:** a request in the first 0.5 s after its own shard's refresh may take 10 message delays instead of 4. |
+| `TestECDSAPreparedRefreshHasNoPause` | Now `TestRefreshDelaysItsShardByOneExchange`. | **Weaker, as specified:** a request in the first 0.5 s after its own shard's refresh may take 10 message delays instead of 4. Since 060cae5 only a request during the one exchange after the refresh waits; rule 2 forbids less. |
 | `TestECDSARenewalRunsBaseOTsOncePerPair`, `TestECDSAIdleGroupStopsRenewing` | The first is now `TestHealthyGroupMakesNoSetup`. The second expects 12 setups instead of 6, and idles for 5 minutes instead of 1. | The specified behaviour changed. |
-| `TestECDSASessionRecoversEachLostRenewalMessage` | It loses each of 6 kinds instead of 4, after the refresh. The request follows 1.5 s later instead of 1 s, with the same bound. | **Weaker in time:** a lost message now ends its setup after 1 s. It was repeated after 0.2 s. |
+| `TestECDSASessionRecoversEachLostRenewalMessage` | It loses each of 6 kinds instead of 4, after the refresh. The request follows 1.5 s later instead of 1 s, with the same bound. | **Weaker in time:** a lost message now ends its setup after 1 s. It was repeated after 0.2 s. **Restored** in 0b869da, with a fix of the product. |
 | `TestECDSAStolenTicketsAndTokensDoNotSignAfterARefresh`, `TestECDSASenderRefusesSetupOfWrongGeneration` | The VOLEs must not serve the shard, but are no longer erased. | Unused VOLEs stay for other shards. `TestRule2CopiedVOLEServesNoLaterEpoch` adds the attack. |
 | `TestECDSAEachAlteredPairwiseField`, `TestECDSAEachAlteredSessionField`, `TestECDSAEachAlteredFieldOfStartAndOffer` | They alter the new fields. A skipped sequence number of a VOLE request ends the setup, and is no fault. | Every field is still altered. A gap is what a lost message causes. |
 | `TestECDSAPairKeyIsNotOlderThanItsGeneration`, `TestCoordinatorCannotEraseASetup`, `TestECDSAHoardedTokensAreBounded` | The same property in the new mechanism: a shard's first ECDSA key, a VOLE too old for one signer's shard, the bound on batches. | As strict. |
@@ -462,3 +462,11 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | --- | --- | --- |
 | `TestRefreshDelaysItsShardByOneExchange`, now `TestRefreshDelaysOnlyItsShardAndByOneExchange` | 060cae5 added a second shard and tighter bounds, and dropped `watchSecretReuse`. That is back, and compares epochs per shard. | Stricter than before 060cae5. |
 | `TestECDSASessionRecoversEachLostRenewalMessage` | 0b869da restored the timing of 5de5922. | No longer weaker in time. |
+
+## Sources of VOLEs in tests
+
+| test | change | verdict |
+| --- | --- | --- |
+| The simulator's thief | It also takes OT setups, seeds and receivers' halves, and samples memory at OT's messages too, so its ECDSA runs draw other random numbers. | Stricter. |
+| `TestChainsAcceptTransactions` | Two more phases, and a check of each source in the metrics. `startNodes` waits only for running members, since 3 stay down in the new phase. | Stricter. The former calls have all 7 running. |
+| `TestOutputsAreSharesOfTheProducts` | It reads the sequence number from the setup, because pending VOLEs no longer have one. | As strict. |

@@ -48,6 +48,10 @@ A patch fails 4 to 23% of the thief's runs, in samples of 30 to 100. Without a p
 unmasks a signer only in an epoch whose share the thief has anyway. An unerased object that is no longer reachable is still in a copy of memory, so the simulator notes a sample of
 them while they are. In 25 runs with ECDSA, 8 derived a VOLE that was in use from channel keys and recorded traffic, each time one of an epoch that the thief had.
 
+It also takes every party of a batch (seeds, channel keys, R's one-time key) and both halves of each OT setup, and replays a setup on the recorded traffic, with the product's own code and chosen randomness.
+A sender's setup gives `a`, and a receiver's χ, also of VOLEs that were used before the copy. Of 24 runs with ECDSA, 11 derived a used VOLE from a setup and 10 from a batch, all in epochs that the thief had; a run took 8.5 s of CPU time on a busy host.
+Without the erasure of the sender's setup, the receiver's setup or the channel keys, seed 88 fails. Without that of the seeds, seed 1268 does, because they also need a corrupt R. The receiver's patch is not kept, to save CI time.
+
 **New findings.** Both let one corrupt member extend a copy without an alert, because the alert depended on peers' claims. They failed 8 of 200 runs.
 A member now raises it for its own overdue key, with or without a quorum, and omissions no longer depend on a claimed lag.
 
@@ -59,5 +63,5 @@ A member now raises it for its own overdue key, with or without a quorum, and om
 A signer of a rogue commitment reported its missing shard before the checker had the record.
 
 **Not covered.** A later model review found three more leaks that this thief had missed. It now reflects a helper's key in a repair; a repair across a forked log and replayed
-rotations have only scripted tests. It takes finished VOLEs from OT, but no OT setup, and impersonates nobody in the signing plane.
+rotations have only scripted tests. It takes no unfinished base OT, and impersonates nobody in the signing plane.
 A corrupt member's Raft messages and certificate votes are only withheld, never forged; `scenario/leader_test.go` forges them. Grinding of public keys is no leak, and has its own test.
