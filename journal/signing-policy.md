@@ -34,7 +34,7 @@ A case marked † is a table or unit test that restates its condition. The other
 | 2 | A stall blames the links whose round is missing; only in the earliest round; an abort blames its suspects; a decline blames its sender. | `TestOneCorruptECDSASignerCausesNoRefusal`; `TestStallBlamesOnlyThePeersWhoseRoundIsMissing`†; `TestLastingFaultOfOneMemberDelaysFewRequests` for both |
 | 3 | Sets with a recent failure rank last; for a period that doubles; a retry takes the set that failed longest ago; and then the signers that have delayed it least. | `TestSignerWithAFalseKeyRecordIsAvoided`; `TestLastingFaultOfOneMemberDelaysFewRequests`; `TestLightClientFindsTheOnlyHonestSetAcrossRequests`; `TestOneUnidentifiedCorruptSignerCostsAtMostTwoFailovers` |
 | 4 | ECDSA keeps its last set; returns to it after another fails; and stays during a delay that is shorter than a round trip. | `TestThreeCorruptECDSASignersCauseNoRefusalOnceTheHonestSetIsFound`; `TestClientReturnsToTheOnlyWorkingSetAfterAnAbort`; `TestFirstAndOverlappingECDSARequestsTakeTheNearestRoundTrip` |
-| 5 | At an epoch switch, members that are behind rank last; a retry has no backoff; a signer that is one epoch behind waits; a member uses the prepared nonces. | `TestFalseRepliesCostOnlyTime`; `TestEpochSwitchNeverRefuses`; `TestSignerJustBehindWaitsAndUsesPreparedNonce` for both |
+| 5 | At an epoch switch, members that are behind rank last; a retry has no backoff; a signer that is one epoch behind waits; a member uses the prepared nonces; a retry waits for all replies; a client discards outdated nonces. | `TestFalseRepliesCostOnlyTime`; `TestEpochSwitchNeverRefuses`; `TestSignerJustBehindWaitsAndUsesPreparedNonce` for both; `TestRetryAfterAnOutdatedNonceWaitsForAllReplies`†; `TestRetryAfterAnUnannouncedRefreshDiscardsTheOtherMembersNonces`† |
 | 6 | A member or set that has failed is asked again after a backoff; and dialed again after one. | `TestRefusedRequestCostsFewAttempts`; `TestMemberThatIsDownIsDialedAFewTimesPerSecond` |
 | 7 | Sets rank by round trip; plus an excess that decays; a large one faster; near members are equal. | `TestLightClientSignsInTheNearestRoundTrip`; `TestSlowSignerIsAvoidedAndRecovers`; `TestClientsUseAllMembersAgainAfterThreeRestartUnderLoad`; `TestSlowSignerIsAvoidedAndRecovers` |
 | 8 | Unanswered attempts count as latency; equal members rotate; on a client once per second. | `TestClientKeepsItsSignersForASecondUnlessTheyAreLoaded` for all |
@@ -43,7 +43,7 @@ A case marked † is a table or unit test that restates its condition. The other
 | 11 | A signer starts nothing after the deadline; a coordinator stops earlier by an attempt's duration. | `TestSignerStartsNoWorkAfterTheDeadline`; **none** |
 | 12 | Signers grant credits; by cost; an outage leaves one. | `TestOverloadKeepsTheSignersBusyAndRefusesEarly`; `TestNaiveClientsRecoverUnderLoad`; `TestOutageLeavesOneCredit`† |
 | 13 | A credential that is served less gets more credits; and delays the other. | `TestClientIsServedBesideAFloodFromManyClients` for both |
-| 14 | The queue starts cold keys first; then the newest; sheds a long backlog; more of it on a client; when full, it refuses before the credential is verified. | `TestFloodOnOneKeyRefusesNoRequestForAnother`; `TestSlowGroupRecoversUnderLoad` for three; `TestNaiveClientsWithoutADeadlineRecoverFromALongPause` |
+| 14 | The queue starts cold keys first; then the newest; sheds a long backlog; until half of the credits are free, on a member or after an outage; when full, it refuses before the credential is verified. | `TestFloodOnOneKeyRefusesNoRequestForAnother`; `TestSlowGroupRecoversUnderLoad` for three; `TestNaiveClientsWithoutADeadlineRecoverFromALongPause` |
 | 15 | A signer queues ECDSA sessions; joins one that a peer has admitted; runs fewer while they are slow. | `TestSignersRunFewSessionsOfManyClientsAndWasteNone`; `TestCongestedClientLeavesSignersThatCannotReachEachOther`; **none** |
 | 16 | Offers travel ahead: nonces before a pool is empty; in proportion to their use; earlier for a client; to idle clients too; at a bounded rate; in steps; spare tickets for distant signers; none with one credit. | `TestBusyClientRarelyWaitsForNoncesAcrossRefreshes` for both; **none**; `TestIdleClientAmongManySignsInOneRoundTripAfterRefreshes`; `TestNonceMemoryIsBounded`; `TestNewGenerationReachesManyClientsInSteps`†; `TestFirstAndOverlappingECDSARequestsTakeTheNearestRoundTrip`; `TestClientKeepsItsTicketsWhileItHasOneCredit`† |
 | 17 | A batch announces its size; and keeps one window in flight. | `TestBatchTakesTwoRoundTripsToTheNearestRegions`; `TestBatchKeepsOneWindowInFlightAndStopsAtARefusal`† |

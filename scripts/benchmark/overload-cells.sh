@@ -18,6 +18,7 @@ go 800 --scheme ecdsa-secp256k1 --interface grpc --agent \$socket
 go 1400 --scheme ed25519 --interface grpc --naive-attempts 1
 go 1400 --scheme ed25519 --interface json --naive-attempts 1 --clients 120
 go 1400 --scheme ed25519 --interface http1
+typescript 800 --scheme ecdsa-secp256k1
 typescript 6000 --scheme ed25519
 typescript 6000 --scheme ed25519 --clients 120 --threads 2
 END
