@@ -14,6 +14,7 @@ reviews recorded here. None of those reviews is an audit.
 - [The SDK as coordinator](sdk-coordinator.md)
 - [One passive signing policy](signing-policy.md)
 - [Choosing signers by their tail latency](signer-selection.md)
+- [Tracing the misses of the p99](tail-latency.md)
 - [Hedging, partitions and overload](hedging.md)
 - [Admission: credits that signers grant](admission.md)
 - [The member path](member-path.md)

@@ -121,7 +121,7 @@ Both versions ran in turn on the same machines, for 12 s per row with 30% ECDSA.
 | JSON through any member | 142 | 144 | | 206 | 158 | |
 | Go and TypeScript at 100/s; at 5/s | | 19.1 and 18.6; 17.9 and 19.2 | within 2 | | 26.9 and 26.5; 31.9 and 33.7 | within 2 |
 
-None of the misses was traced on those machines. These causes are from virtual time:
+The misses were [traced later](tail-latency.md). These causes are from virtual time:
 
 - An ECDSA request without tickets takes 30 ms instead of 15.5. That holds for a client's first two, and whenever more requests overlap than ever before. At 1 per minute most clients had sent fewer than three.
 - Beyond 64 idle clients a signer sent no nonces after a refresh, which costs a second round trip. That rule is now gone, but the row of 1 per minute was not repeated.
