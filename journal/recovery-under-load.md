@@ -4,6 +4,9 @@
 
 Service should be normal 2 s after a fault. After a kill of 4 members it took 3 to 5 s with 120 clients, and `key refresh` with 400 clients had a p99 of 550 to 820 ms and could fail.
 
+The fault table of the manual is from e8b6f5b, except for the kills of 4 and the partition of 6 s under 120 Go clients. Its surges of Ed25519 through the agent, of the member path and of JSON are from edbf3da,
+against the mean of both reference phases. The rest is from 6fd48a0.
+
 All figures are from one group on 2 CPUs, with the clients on 5 others. The host's other CPUs had a load of 50 to 130, which about halved the speed of these and
 changed it from second to second. Equal runs differ by 0.5 s of recovery. So the evidence for each change is a count or a share of the profile, and **most gains were not timed alone**.
 
