@@ -28,7 +28,7 @@ The reserve adds up to 3 times the second row while it grows, and about once tha
 | Gadget seeds in the VOLE's name | A third OT message | Both sources then give the same halves, which outlive their setup. S stores 160 bytes instead of 7 kB. |
 
 Finished VOLEs serve other shards after a refresh, so prepared setups and the leader's wait for them are deleted. So are reverse setups, which saved an estimated 4 ms per pair and refresh.
-**The cost:** for up to 0.5 s after a shard's refresh, or 11 s if refreshes are frequent, its requests can wait 6 message delays more. `volepool` did not shrink: it had 1,269 lines, and has about 1,700.
+**The cost:** during one exchange after a shard's refresh, or for 11 s if refreshes are frequent, its requests can wait 6 message delays more. `volepool` did not shrink: it had 1,269 lines, and has about 1,700.
 
 ## Model reviews
 
@@ -95,7 +95,54 @@ One run each at 150/s with 75,000 keys, on a busy Zen 5. The share of signatures
 | with reserves on all members, outside Go's heap | 12 minutes | 20.6; 28.3 | 93% | 145 MB | 0 |
 
 The reserve follows the use of the last 5 minutes, so it needs about 12 minutes of load to reach its size. A faster rise would double the bytes of a group's first minutes. The two changes and the longer load were not measured apart.
-An hour with 4 members, the CPU time with a faulty helper, and the fleet's rows were not measured.
+
+## Degraded groups
+
+These runs had 2 or 4 hardware threads of a Zen 4 whose other 28 were overloaded, so the p99 is weak evidence. All had 40 clients, and 150/s unless stated. No signature was invalid.
+
+### Signatures without OT during an absence
+
+A patched build logged each request that used OT. Each row is one run with 75,000 keys, in which one member stopped for 5 minutes. None refused a request.
+
+| version | load before | kB with 7; with 6 members | signatures without OT | resident size |
+| --- | --- | --- | --- | --- |
+| half a VOLE per session of 10 minutes | 12 minutes | 20.0; 32.7 | 88.1% | 141 MB |
+| and tokens for any shard | 12 minutes | 20.2; 27.3 | 88.9% | 140 MB |
+| the same, 2 seeds | 20 minutes | 20.6; 18.0 and 20.5; 18.3 | 98.0%, 97.9% | 157 MB |
+| two thirds of a VOLE (737429e), 2 seeds | 12 minutes | 21.6; 19.4 and 21.5; 19.6 | 96.6%, 96.9% | 157 MB |
+
+A session for a shard that was refreshed after the reserve was made issued its tokens from OT, and so passed OT on to later requests. Tokens now follow the older of the last two sessions' shards, which saved 30% of OT's VOLEs.
+The rest of the miss was the busiest pairs, which ran out in the fifth minute. One VOLE per session of 5 minutes took 26 to 29 kB in a group's first 14 s; two thirds per session of 10 minutes takes 24.1, 24.2 and 24.4 kB.
+
+### 4 members for an hour
+
+At bfb5007, on 2 threads with the generator: 7 members for 2 minutes, then 3 killed. **None of 558,000 requests was refused.** The reserve lasted 63 s. The p99 of a second was 13 to 26 ms before its end, 33 to 109 ms in the 15 s after it, and 57 ms in the median of the next 10 minutes.
+In spans of 5 minutes a signature took 8.5 to 10.0 ms and 224 to 228 kB, a node 69 to 74 MB, and the whole p99 was 123 ms. The CPU time followed the host's load. The hour was not repeated on later commits.
+
+### CPU time with OT: missed
+
+| ms per signature, alternately | 5de5922 | new | ratio of medians |
+| --- | --- | --- | --- |
+| 4 members, 2 threads, 8f08cb5 | 8.6, 8.7, 8.8 | 9.7, 9.1, 8.9 | 1.05 |
+| 4 members, 4 threads, 737429e | 10.2, 9.0, 9.4 | 10.9, 10.9, 10.8 | 1.15 |
+| a helper that never answers, 737429e | 10.4, 10.3, 11.5 | 11.0, 11.5, 11.3 | 1.09 |
+| a helper with wrong replies, 737429e | the same | 12.8, 12.4, 12.2 | 1.19 |
+
+None was refused. The faulty helper was a patched process. The target of 0.9 is out of reach: both versions do the same arithmetic. At 8f08cb5 the profile was OT 33%, check 7 19%, system calls 12%, the client's authorization 8% and allocation 5%.
+The release has no third OT message, and has the vector kernels that the [15% rule](curve-arithmetic.md#what-stays) has deleted since; OT is now about 45%.
+
+| attempt | result |
+| --- | --- |
+| 24 VOLEs per message instead of 8 | 20% worse, but those messages exceed the buffer pool. Runs with 4 and 16 had another base commit, and show no gain. |
+| OT steps on one processor | 3% better, within the noise. It had doubled the p99 on 6 cores, so it is not used. |
+| 4 interleaved AES chains | No gain. |
+| portable transposition and XOR of leaves in registers | A VOLE takes 173 µs instead of 190, and 141 at the release. Kept. |
+| probes of a failing helper with 32 VOLEs, up to 10 s apart | With a silent helper every other second had a p99 of 100 to 500 ms, because all pairs asked for 512 every 2 s. That period is gone. Kept. |
+
+### The change to OT
+
+3 members were killed under load, and the reserve ended within the run. At 200/s on 2 threads and 400/s on 4, both versions refused nothing in 3 runs each, and the worst second had a p99 of 66 to 184 ms against the release's 155 to 664.
+So the change is no cliff, but OT's capacity is about a tenth below the release's: with a wrong helper at 420/s, the threads were 97% busy and 3 of 4,200 requests were refused, where the release was 88% busy and refused none.
 
 ## The fleet's tail
 
@@ -109,6 +156,27 @@ On the fleet, from 250 signatures/s per group, seconds with a p99 of 80 to 140 m
 | a delay of 2 plus 2 ms, and 25 Mbit/s per connection | 128 to 171 for 4 s, then falling to 44 | 1,687 per second, falling to 16 |
 
 **Wrong guess:** the 2 s of a broken link would give the period. Only a slow connection gave the fleet's figures: one pair needs up to 57 Mbit/s, with 24 VOLEs in flight. Helpers send a fiftieth of that, so a healthy group no longer has this cause.
+
+**The tail on one machine is a queue for the CPU.** At 900/s the release needs 5.7 of 6 cores. These runs, one each, have the same load per thread, and sample the waits and the threads' use every second.
+
+| 7 members | threads busy | sessions that waited for a VOLE, per second | p99 per second, ms |
+| --- | --- | --- | --- |
+| 5de5922, 420/s on 4 threads | 76 to 96% | 0 | 62 to 582 |
+| the same with a stock of 400 VOLEs, and 96 in flight | 77 to 92% | 0 | 40 to 651 |
+| 737429e with helpers | 49 to 59% | 0 or 1 | 49 to 358 |
+| 737429e with OT alone | 91 to 100% | 0 after the first | 63 to 1,163 |
+| 5de5922, 215/s on 2 threads | 89 to 100% | 0 to 6, then 24 with refusals | 63 to 688 |
+| a98dda1 with helpers | 51 to 90% | 0 | 23 to 66, and 3 seconds with 166 to 573 |
+
+The tail occurs without any wait for a VOLE, and a deep stock leaves it, so neither the stock nor its timers cause it. Helpers remove that load, though this host has stalls of its own. **With OT alone the cause remains**, as does that of a slow connection.
+Seconds seemed to alternate here too, but that was the generator's seed: other seeds had no pattern, and the hour's p99 has an autocorrelation of -0.01 at 2 s. The kernel had no `netem`, so the fleet's network was not tried again.
+
+## Each source in the tests
+
+The members have no switch. `DILMUN_TEST_VOLES` makes the test networks lose all batches, or those of one direction of each pair, or keep killed members as helpers.
+The 6 ECDSA load cases and 17 ECDSA seeds passed with OT alone and with 6 VOLEs of each source. CI repeats 5 of the cases with both, and 10 tests of faulty sessions with helpers and with both.
+Tests of OT's own messages cannot run on helpers. Of the others, those that bound a latency after a restart or a lost message fail when batches vanish silently, because the change to OT takes 250 ms; they run with 4 and with 7 members instead.
+On real processes, the chains' VMs executed 11 signatures in each phase, with 132 and 0, 66 and 66, and 0 and 132 VOLEs from helpers and OT. The other tests on real processes use whatever source their faults select.
 
 ## Faults of availability
 
