@@ -128,8 +128,9 @@ func (t *Tracker) ObserveLag(index seat.Index, behindIndex uint64, isReporting b
 func (t *Tracker) ObserveTick() { t.tickReportedAt, t.reportedAt = t.reportedAt, t.advancedAt }
 
 // ObserveReport is ObservePresence for a seat that has reported in the last tick. An outage can separate a report from its tick by any time.
-func (t *Tracker) ObserveReport(index seat.Index, logIndex uint64) {
-	silence := min(t.record.Seats[index].Silence, t.advancedAt-t.tickReportedAt)
+// tickAge dates a tick in which this member took no part, and is otherwise 0.
+func (t *Tracker) ObserveReport(index seat.Index, logIndex uint64, tickAge time.Duration) {
+	silence := min(t.record.Seats[index].Silence, max(t.advancedAt-t.tickReportedAt, tickAge))
 	t.ObservePresence(index, logIndex)
 	t.record.Seats[index].Silence = silence
 }

@@ -167,7 +167,7 @@ func (m *Member) advanceAbsences() {
 		if member := &m.state.Seats[i]; member.IsVacant {
 			tracker.ObservePresence(i, certifiedIndex)
 		} else if member.BehindIndex == 0 && m.state.TickIndex != m.observedTickIndex {
-			tracker.ObserveReport(i, certifiedIndex)
+			tracker.ObserveReport(i, certifiedIndex, m.getMissedTickAge())
 		}
 	}
 	if doubted := tracker.GetDoubtedPeers(); doubted != 0 {
@@ -179,6 +179,14 @@ func (m *Member) advanceAbsences() {
 	if record := tracker.TakeRecord(m.topology.Settings.GetTickPeriod(), m.getClockMS(), !m.authority.isWallClockConfirmed(-1)); record != nil {
 		m.store.PutRow(grouplog.TableLocal, rowAbsence, record)
 	}
+}
+
+// getMissedTickAge returns the age of the last tick if it lacks this member's report, as in a catch-up. Only the wall clock can date such a tick.
+func (m *Member) getMissedTickAge() time.Duration {
+	if m.state.Seats[m.config.Seat].BehindIndex == 0 || !m.authority.isWallClockConfirmed(1) {
+		return 0
+	}
+	return time.Duration(m.getClockMS()-m.state.TimeMS) * time.Millisecond
 }
 
 // mayReceiveLog reports whether entries may be sent to a peer. An unreachable peer gets none:

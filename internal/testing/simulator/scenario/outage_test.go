@@ -304,3 +304,23 @@ func TestTickFromBeforeAnOutageEndsNoSilence(t *testing.T) {
 	c.requireExpired(absent)
 	require.Equal(t, member.StateExpired, observer.GetStatus().Seats[absent.Seat].State)
 }
+
+// The observer learns of the member's last reports only after a partition, and the member's clock hides its downtime.
+func TestTicksOfACatchUpEndNoSilence(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	c.DisableChecker()
+	followers := c.listFollowers()
+	absent, observer := followers[0], followers[1]
+	c.IsolateSeats(getSeats(observer))
+	c.AdvanceTime(maxAbsence / 10)
+	for _, node := range []*simulator.Node{absent, followers[2], followers[3]} {
+		node.Kill()
+	}
+	c.AdvanceTime(maxAbsence * 2 / 3)
+	c.HealPartitions()
+	c.AdvanceTime(maxAbsence * 2 / 3)
+	absent.ClockOffset = -2 * maxAbsence
+	absent.Start()
+	c.requireExpired(absent)
+	require.Equal(t, member.StateExpired, observer.GetStatus().Seats[absent.Seat].State)
+}
