@@ -176,6 +176,9 @@ func (m *Member) advanceAbsences() {
 		}
 	}
 	m.observedTickIndex = m.state.TickIndex
+	if m.lastHeartbeat == 0 {
+		return // A start that fails before its first heartbeat must not end the downtime.
+	}
 	if record := tracker.TakeRecord(m.topology.Settings.GetTickPeriod(), m.getClockMS(), !m.authority.isWallClockConfirmed(-1)); record != nil {
 		m.store.PutRow(grouplog.TableLocal, rowAbsence, record)
 	}

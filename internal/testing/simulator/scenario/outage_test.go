@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -323,4 +324,28 @@ func TestTicksOfACatchUpEndNoSilence(t *testing.T) {
 	absent.Start()
 	c.requireExpired(absent)
 	require.Equal(t, member.StateExpired, observer.GetStatus().Seats[absent.Seat].State)
+}
+
+// A start fails at each of its disk operations before the first heartbeat. No peer runs, so only the member measures its stop.
+func TestFailedStartEndsNoDowntime(t *testing.T) {
+	for step := 0; ; step++ {
+		c := startCluster(t, expirySettings)
+		for _, node := range c.Nodes {
+			node.Kill()
+		}
+		absent := c.Nodes[0]
+		c.AdvanceTime(maxAbsence * 2 / 3)
+		absent.Disk.ScheduleError(step, syscall.EIO)
+		absent.Start()
+		c.AdvanceTime(time.Millisecond)
+		if absent.Member != nil {
+			require.Positive(t, step)
+			return
+		}
+		absent.Kill()
+		c.AdvanceTime(maxAbsence * 2 / 3)
+		absent.Start()
+		c.AdvanceTime(time.Second)
+		require.Equal(t, member.StateUnproven, absent.GetState(), "error at step %d: %s", step, c.FormatStatus())
+	}
 }
