@@ -65,6 +65,8 @@ type Group struct {
 	AcknowledgedKeys []keyring.Key
 	// CPUSlowdown multiplies the CPU time of signing work. With 0, work takes no time.
 	CPUSlowdown float64
+	// RenewalTime is the time that each member gives its clients to replace their connections before a new member key.
+	RenewalTime time.Duration
 	Network
 
 	// ownerKeys holds the owners that keys may have.
