@@ -84,7 +84,8 @@ export class Channel {
   ): Promise<MessageShape<Output>> {
     signal?.throwIfAborted();
     checkArgument(!this.#closing.signal.aborted, "the client is closed");
-    if ((this.#stream?.unsentSize ?? 0) > MAX_UNSENT_SIZE)
+    // The agent reads in order, so behind a growing backlog it would serve only calls that have timed out.
+    if (this.#stream && (this.#stream.unsentSize > MAX_UNSENT_SIZE || this.#stream.unsentAgeMs > timeoutMs / 4))
       throw new DilmunError("overloaded", this.connector.describeFailure("it has not read the earlier requests"));
     const path = `/${method.parent.typeName}/${method.name}`;
     const body = toBinary(method.input, create(method.input, request));

@@ -21,6 +21,8 @@ export class FrameStream {
   #bufferedSize = 0;
   /** The size that #chunks must reach before the next frame can be complete. */
   #requiredSize = HEADER_SIZE;
+  /** The start time of each write that the kernel has not taken in full, oldest first. */
+  readonly #writeTimesMs: number[] = [];
 
   constructor(
     input: Socket,
@@ -36,6 +38,11 @@ export class FrameStream {
     return this.output.writableLength;
   }
 
+  /** The time for which the oldest unsent frame has waited for the agent to read. */
+  get unsentAgeMs(): number {
+    return this.#writeTimesMs.length > 0 ? performance.now() - this.#writeTimesMs[0]! : 0;
+  }
+
   /** The frames of one turn of the event loop share a system call. A frame without a path cancels a call. */
   writeFrame(id: number, path = "", body: Uint8Array = new Uint8Array()): void {
     const frame = Buffer.allocUnsafe(HEADER_SIZE + path.length + body.length);
@@ -44,11 +51,13 @@ export class FrameStream {
     frame.writeUInt16BE(path.length, 8);
     frame.write(path, HEADER_SIZE, "latin1");
     frame.set(body, HEADER_SIZE + path.length);
-    if (!this.output.writableCorked) {
-      this.output.cork();
-      process.nextTick(() => this.output.uncork());
-    }
-    this.output.write(frame);
+    if (this.output.writableCorked) return void this.output.write(frame);
+    this.output.cork();
+    this.output.write(frame, () => this.#writeTimesMs.shift());
+    process.nextTick(() => {
+      this.#writeTimesMs.push(performance.now());
+      this.output.uncork();
+    });
   }
 
   #readFrames(chunk: Buffer): void {

@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { readFile, readdir } from "node:fs/promises";
 import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { DilmunClient, loadProfile } from "../src/index.js";
 import { assertRefusal, startCluster, waitUntil } from "./cluster.js";
@@ -115,4 +116,18 @@ test("a restarted agent has the topology that its predecessor had reached", asyn
   await waitForExit(pid);
   // With the profile's topology, the error would be key_not_found.
   await waitUntil(() => assertRefusal(client.sign(id, message), "no_quorum"));
+});
+
+test("a call is refused at once while earlier ones wait for the agent to read them", async () => {
+  const { client, pid } = await openClientWithPid(8000);
+  process.kill(pid, "SIGSTOP");
+  // These requests exceed the kernel's buffer.
+  const earlierCalls = Promise.all(Array.from({ length: 32 }, () => client.sign(key.id, new Uint8Array(32 << 10))));
+  // The limit is a quarter of the timeout, from the end of this turn of the event loop.
+  await sleep(1);
+  await sleep(2100);
+  await assertRefusal(client.sign(key.id, message), "overloaded", /has not read/);
+  process.kill(pid, "SIGCONT");
+  await earlierCalls;
+  await client.sign(key.id, message);
 });
