@@ -470,3 +470,9 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | The simulator's thief | It also takes OT setups, seeds and receivers' halves, and samples memory at OT's messages too, so its ECDSA runs draw other random numbers. | Stricter. |
 | `TestChainsAcceptTransactions` | Two more phases, and a check of each source in the metrics. `startNodes` waits only for running members, since 3 stay down in the new phase. | Stricter. The former calls have all 7 running. |
 | `TestOutputsAreSharesOfTheProducts` | It reads the sequence number from the setup, because pending VOLEs no longer have one. | As strict. |
+
+## Agreement on an abandonment
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestRemedyOfOneMemberAbandonsNoLogOfAGroupWithAQuorum` | It calls `evaluateAbandonment`, which replaces `findWaitingMember`, and its statuses include each member's view of its peers. | As strict: the same two cases and assertion. |

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"io"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,16 +32,28 @@ func TestOrderReachesTheGroupWithoutItsWaitingNode(t *testing.T) {
 	}
 }
 
-func TestRemedyOfOneMemberAbandonsNoLogOfAGroupWithAQuorum(t *testing.T) {
-	command := &nodeReplaceCommand{nodeArgument: nodeArgument{Node: 5}}
-	for _, currentCount := range []int{seat.Threshold - 1, seat.Threshold} {
-		members := make([]client.NodeStatus, seat.Count)
-		for node := range members {
-			if members[node].Node = node; node < currentCount {
-				members[node].State = client.NodeCurrent
-			}
+// buildStatuses returns a group in which the first nodes answer with states, each sees the others truthfully, and each unproven one asks to replace node 6.
+func buildStatuses(states ...client.NodeState) []client.NodeStatus {
+	members := make([]client.NodeStatus, seat.Count)
+	for node := range members {
+		members[node] = client.NodeStatus{Node: node, Seats: make([]client.SeatStatus, seat.Count), CertifiedIndex: 100}
+		if node >= len(states) {
+			members[node].Err = io.EOF
+			continue
 		}
-		members[6].State, members[6].Remedy = client.NodeUnproven, "`dilmun node replace 5`"
-		require.Equal(t, currentCount < seat.Threshold, command.findWaitingMember(nil, members).certifiedIndex != nil, "%d members are current", currentCount)
+		for peer, state := range states {
+			members[node].Seats[peer].State = state
+		}
+		if members[node].State = states[node]; states[node] == client.NodeUnproven {
+			members[node].Remedy = "`dilmun node replace 6`"
+		}
+	}
+	return members
+}
+
+func TestRemedyOfOneMemberAbandonsNoLogOfAGroupWithAQuorum(t *testing.T) {
+	for _, currentCount := range []int{seat.Threshold - 1, seat.Threshold} {
+		members := buildStatuses(append(slices.Repeat([]client.NodeState{client.NodeCurrent}, currentCount), client.NodeUnproven)...)
+		require.Equal(t, currentCount < seat.Threshold, evaluateAbandonment(members, 6).certifiedIndex != nil, "%d members are current", currentCount)
 	}
 }
