@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
@@ -37,20 +38,30 @@ func (c *nodeImportKeysCommand) Run(ctx context.Context, session *operatorSessio
 	ids := []string{}
 	for _, key := range keys {
 		ids = append(ids, key.ID.String())
-	}
-	session.afterConfirmation = func() (failures error) {
-		for _, id := range ids {
-			if _, err := session.sdk.GetKey(ctx, id); client.GetErrorCode(err) == client.CodeKeyNotFound {
-				failures = errors.Join(failures, fmt.Errorf("key %s was not imported: the group lacks its shard, or --after is too high", id))
-			}
+		if key.State != keyring.KeyDeleted {
+			session.Confirmation.ImportedKeyIDs = append(session.Confirmation.ImportedKeyIDs, key.ID.String())
 		}
-		return failures
 	}
 	text := fmt.Sprintf("The log ends at index %d. The group has its last %d keys, and has kept its own record of any that it knew:\n%s", order.Index, len(ids), strings.Join(ids, "\n"))
 	if err := session.ImportKeys(group, order); err != nil {
 		return err
 	}
 	return session.pushOrder(ctx, object{"key_ids": ids}, text)
+}
+
+// checkImportedKeys names each of Confirmation.ImportedKeyIDs that 4 members do not confirm as usable.
+func (s *operatorSession) checkImportedKeys(ctx context.Context) (failures error) {
+	for _, id := range s.Confirmation.ImportedKeyIDs {
+		switch key, err := s.sdk.GetKey(ctx, id); {
+		case client.GetErrorCode(err) == client.CodeKeyNotFound:
+			failures = errors.Join(failures, fmt.Errorf("key %s was not imported: the group lacks its shard, or --after is too high", id))
+		case err != nil || !key.IsConfirmed:
+			return errors.Join(failures, err, fmt.Errorf("the order is applied, but 4 members did not confirm key %s, and the later keys are unchecked; repeat the command", id))
+		case key.State == client.KeyDeleted:
+			failures = errors.Join(failures, fmt.Errorf("key %s is deleted and cannot sign: the group has deleted it, or another key in its slot", id))
+		}
+	}
+	return failures
 }
 
 func (c *nodeImportKeysCommand) findSharedIndex(group *topology.Group) (index uint64) {

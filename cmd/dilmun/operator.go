@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -117,13 +116,11 @@ func (s *operatorSession) pushOrder(ctx context.Context, result object, text str
 				return fmt.Errorf("node %d has not stored the order; repeat the order's command: %w", node, err)
 			}
 		}
-		return s.app.printOrderResult(s.Topology, len(nodes), result, text)
+		return s.confirmStorage(ctx, nodes, result, text)
 	}
 	acceptedCount, err := s.sdk.PushTopology(ctx, s.Topology.Document)
 	if apierror.GetCode(err) == apierror.NoQuorum && len(s.Confirmation.ReadmittedNodes) > 0 {
-		if storedCount, isConfirmed := s.confirmReadmission(ctx); isConfirmed {
-			return s.app.printOrderResult(s.Topology, storedCount, result, text)
-		}
+		return s.confirmStorage(ctx, s.Confirmation.ReadmittedNodes, result, text)
 	}
 	if err != nil {
 		remedy := "Run `dilmun fleet push`"
@@ -140,18 +137,40 @@ func (s *operatorSession) pushOrder(ctx context.Context, result object, text str
 			return err
 		}
 	}
+	if err := s.checkImportedKeys(ctx); err != nil {
+		return err
+	}
 	return s.app.printOrderResult(s.Topology, acceptedCount, result, text)
 }
 
-// confirmReadmission needs no quorum: a member acts on the order once it has stored it, and passes it on.
-func (s *operatorSession) confirmReadmission(ctx context.Context) (storedCount int, isConfirmed bool) {
-	hasOrder := map[int]bool{}
-	for node, receipt := range s.sdk.FetchTopologyReceipts(ctx) {
-		if receipt.Err == nil && receipt.ID == s.Topology.ID {
-			storedCount, hasOrder[node/seat.Count] = storedCount+1, true
+// confirmStorage ends an order for nodes that needs no quorum: a member acts on it once it has stored it, and passes it on.
+func (s *operatorSession) confirmStorage(ctx context.Context, nodes []int, result object, text string) error {
+	storedNodes, err := checkStorageReceipts(s.sdk.FetchTopologyReceipts(ctx), s.Topology.ID, nodes)
+	if err != nil {
+		return err
+	}
+	result["stored_nodes"] = storedNodes
+	return s.app.printOrderResult(s.Topology, len(storedNodes), result, fmt.Sprintf("%s\nNodes %v report that they stored the order. No quorum has confirmed it.", text, storedNodes))
+}
+
+// checkStorageReceipts returns the nodes that report the topology id. In the group of each of nodes, at least 2 members must, and every one that answers.
+func checkStorageReceipts(receipts []client.TopologyReceipt, id topology.ID, nodes []int) (storedNodes []int, err error) {
+	membersWithOrder, membersWithoutOrder := map[int][]int{}, map[int][]int{}
+	for node, receipt := range receipts {
+		if group := node / seat.Count; receipt.Err == nil && receipt.ID == id {
+			storedNodes, membersWithOrder[group] = append(storedNodes, node), append(membersWithOrder[group], node)
+		} else if receipt.Err == nil {
+			membersWithoutOrder[group] = append(membersWithoutOrder[group], node)
 		}
 	}
-	return storedCount, !slices.ContainsFunc(s.Confirmation.ReadmittedNodes, func(node int) bool { return !hasOrder[node/seat.Count] })
+	for _, node := range nodes {
+		if group := node / seat.Count; len(membersWithOrder[group]) < 2 || len(membersWithoutOrder[group]) > 0 {
+			return nil, fmt.Errorf("in group %d, nodes %v report topology version %d and nodes %v report another, expected it from at least 2 members and from all that answer\n"+
+				"The order is saved, and the members that have it act on it. Start more members, repair or stop those that do not store it, and repeat the command",
+				group, membersWithOrder[group], id.Version, membersWithoutOrder[group])
+		}
+	}
+	return storedNodes, nil
 }
 
 func (a *application) printOrderResult(signed *topology.Signed, acceptedCount int, result object, text string) error {

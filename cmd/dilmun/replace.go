@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
@@ -54,12 +53,23 @@ func (c *nodeReplaceCommand) Run(ctx context.Context, session *operatorSession) 
 	if err != nil {
 		return err
 	}
-	waiting, err := c.signOrder(ctx, session, request)
+	placement, err := c.applyTo(session.Manifest.Nodes[c.Node].Placement)
+	if err == nil && !c.Force && !session.Manifest.IsEnrolled(request) {
+		err = c.checkShares(ctx, session)
+	}
 	if err != nil {
 		return err
 	}
-	if len(waiting.otherNodes) > 0 {
-		text = fmt.Sprintf("The replacement of node %d is stored. It takes effect when nodes %v have returned or are replaced too.", c.Node, waiting.otherNodes)
+	members, err := session.fetchGroupStatus(ctx, c.Node)
+	if err != nil {
+		return err
+	}
+	awaitedNodes, err := c.signOrder(ctx, session, request, placement, members)
+	if err != nil {
+		return err
+	}
+	if len(awaitedNodes) > 0 {
+		text = fmt.Sprintf("The replacement of node %d is stored. It takes effect when nodes %v have returned or are replaced too.", c.Node, awaitedNodes)
 	}
 	return session.pushOrder(ctx, object{"node": c.Node}, text)
 }
@@ -97,24 +107,25 @@ func (c *nodeReplaceCommand) loadRequest() (provision.Request, error) {
 	return requests[0], nil
 }
 
-func (c *nodeReplaceCommand) signOrder(ctx context.Context, session *operatorSession, request provision.Request) (waiting waitingMember, err error) {
-	placement, err := c.applyTo(session.Manifest.Nodes[c.Node].Placement)
-	if err == nil && !c.Force && !session.Manifest.IsEnrolled(request) {
-		err = c.checkShares(ctx, session)
-	}
-	if err != nil {
-		return waiting, err
-	}
-	fleet, err := session.sdk.GetStatus(ctx)
-	if err != nil {
-		return waiting, err
-	}
-	members := fleet.Nodes[c.Node-c.Node%seat.Count:][:seat.Count]
-	if waiting = c.findWaitingMember(session, members); len(waiting.otherNodes) > 0 {
-		session.Confirmation.WaitingNodes = []int{waiting.node}
+// signOrder returns the other nodes whose logs must be abandoned before the group can apply the order.
+func (c *nodeReplaceCommand) signOrder(
+	ctx context.Context, session *operatorSession, request provision.Request, placement provision.Placement, members []client.NodeStatus,
+) (awaitedNodes []int, err error) {
+	result := evaluateAbandonment(members, c.Node)
+	if len(result.contradictingNodes) > 0 {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: nodes %v ask to abandon the log of node %d, but nodes %v contradict them, so this command abandons no log. "+
+			"If the order is not applied, compare them in `dilmun status`, stop the faulty node or refuse it with `dilmun node replace I --force`, and repeat this command\n",
+			result.waitingNodes, c.Node, result.contradictingNodes)
+	} else if result.certifiedIndex != nil {
+		fmt.Fprintf(os.Stderr, "dilmun: the order abandons the log of node %d: nodes %v wait for it, and no answering member contradicts them\n", c.Node, result.waitingNodes)
+		for _, other := range members {
+			if other.Node != c.Node && !session.Topology.GetMember(other.Node).IsLogAbandoned() && evaluateAbandonment(members, other.Node).certifiedIndex != nil {
+				awaitedNodes, session.Confirmation.WaitingNodes = append(awaitedNodes, other.Node), result.waitingNodes
+			}
+		}
 	}
 	var newest roster.Roster
-	if waiting.isFound || !session.Manifest.IsEnrolled(request) {
+	if !session.Manifest.IsEnrolled(request) || slices.ContainsFunc(members, func(status client.NodeStatus) bool { return status.Node != c.Node && namesReplacement(status, c.Node) }) {
 		// A refused machine may prove a roster that the group has lost. Every other member is asked, so that none can select an old one.
 		members = slices.DeleteFunc(slices.Clone(members), func(status client.NodeStatus) bool {
 			return status.Node == c.Node || session.Topology.GetMember(status.Node).Lost
@@ -122,40 +133,7 @@ func (c *nodeReplaceCommand) signOrder(ctx context.Context, session *operatorSes
 		group, _ := topology.LocateNode(c.Node)
 		newest = fetchNewestRoster(ctx, session.Topology, group, members)
 	}
-	return waiting, session.ReplaceNode(request, placement, c.Force, waiting.certifiedIndex, newest)
-}
-
-// waitingMember is another member whose remedy is the replacement.
-type waitingMember struct {
-	isFound bool
-	node    int
-	// certifiedIndex is nil unless the replacement ends the member's restart check.
-	certifiedIndex *uint64
-	// otherNodes must be replaced too.
-	otherNodes []int
-}
-
-func (c *nodeReplaceCommand) findWaitingMember(session *operatorSession, members []client.NodeStatus) (waiting waitingMember) {
-	// Four current members end every restart check, so a member that asks for an abandonment beside them is corrupt.
-	hasQuorum := seat.Full.Filter(func(i seat.Index) bool { return members[i].State == client.NodeCurrent }).GetSize() >= seat.Threshold
-	for _, status := range members {
-		isNamed := func(node int) bool {
-			return strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", node))
-		}
-		if status.Node == c.Node || !isNamed(c.Node) || hasQuorum && status.State == client.NodeUnproven {
-			continue
-		}
-		waiting = waitingMember{isFound: true, node: status.Node}
-		if status.State == client.NodeUnproven {
-			waiting.certifiedIndex = &status.CertifiedIndex
-		}
-		for _, other := range members {
-			if other.Node != c.Node && isNamed(other.Node) && (waiting.certifiedIndex == nil || !session.Topology.GetMember(other.Node).IsLogAbandoned()) {
-				waiting.otherNodes = append(waiting.otherNodes, other.Node)
-			}
-		}
-	}
-	return waiting
+	return awaitedNodes, session.ReplaceNode(request, placement, c.Force, result.certifiedIndex, newest)
 }
 
 // checkShares spares the group an order that would stop it. The group's leader protects the shares themselves.

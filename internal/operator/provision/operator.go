@@ -49,12 +49,14 @@ type Operator struct {
 	manifestDigest string
 }
 
-// Confirmation says who confirms an order that ends an outage. For the zero value, 4 members of every group do.
+// Confirmation says what confirms an order. For the zero value, 4 members of every group apply it.
 type Confirmation struct {
 	// WaitingNodes confirm an order that no quorum can apply yet, by storing it.
 	WaitingNodes []int `json:"waiting_nodes,omitempty"`
-	// Without a quorum, any one member in the group of each of ReadmittedNodes confirms the order by storing it.
+	// Without a quorum, the answering members in the group of each of ReadmittedNodes confirm the order by storing it.
 	ReadmittedNodes []int `json:"readmitted_nodes,omitempty"`
+	// ImportedKeyIDs must exist, and not be deleted, once the order is applied.
+	ImportedKeyIDs []string `json:"imported_key_ids,omitempty"`
 }
 
 // GetManifestPath returns the manifest file of an operator directory.

@@ -1,0 +1,45 @@
+package test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+)
+
+func TestImportFailsAndNamesAKeyThatArrivesAsDeleted(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	c.waitForEpochs(c.createKeys(1), allNodes...)
+	key := c.restoreBesideStaleNodes(client.CreateOptions{})
+	logPath := filepath.Join(c.copyDisk(4).dataDirectory, "log.db")
+	c.replaceAwaitedNodes(3, 4, 5, 6)
+
+	// A deletion takes at least 5 minutes, so an earlier import adds the record that an erased slot would yield.
+	operator, err := provision.OpenOperator(c.GetDirectory())
+	require.NoError(t, err)
+	rows, err := kv.OpenBolt(logPath)
+	require.NoError(t, err)
+	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: operator.Topology.ClusterID}, 4, operator.Manifest.OperatorKey)
+	require.NoError(t, err)
+	require.NoError(t, rows.Close())
+	id := c.parseKeyID(key)
+	state.GetShard(id.Shard).Slots[id.Slot].State = keyring.KeyDeleted
+	order, _ := state.ExportKeys(0)
+	require.NoError(t, operator.ImportKeys(0, order))
+	require.NoError(t, operator.Close())
+	c.requireCommand(nil, "fleet", "push")
+
+	for range 2 {
+		_, stderr, err := c.runCommand("node", "import-keys", "4", logPath)
+		require.Error(t, err)
+		require.Contains(t, stderr, "key "+key.ID+" is deleted")
+	}
+}
