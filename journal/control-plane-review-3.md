@@ -13,12 +13,17 @@ Each test was seen to fail before its fix. For the first, that was a variant whi
 | A rejoining member signs whatever incarnation a heartbeat names. A leader kept a command for the next one, let the attempt time out, and committed it after the rejoin. The member froze its own seat. | 1 leader, no stolen key | The command signs the nonce of the incarnation that it ends. No earlier attempt knows the last nonce. A second model reviewed this design. | `TestCorruptLeaderFreezesNoSeatWithTheRejoinOfAnEarlierAttempt` |
 | `node replace` believed any member's remedy. By reading, it then sent the order to that member alone and exited with 0, or abandoned a log of a healthy group. | 1 member | Such an order goes to every node. No log is abandoned while 4 members are `current`. | `TestOrderReachesTheGroupWithoutItsWaitingNode` and `TestRemedyOfOneMemberAbandonsNoLogOfAGroupWithAQuorum`, which check the two parts without a corrupt process |
 | Since bed0b7d a member refused to store an unbound handover that its own topology contains, once a later handover had reached it. By reading, members then disagree on an honest leader's entry, and with 2 of them down the log can stall. | none | A prefix of the member's own chain is trusted. | `TestHandoverStaysAcceptedWhenALaterOneArrives` |
+| While fewer than 4 members were `current`, one member's remedy decided an abandonment and its index. Its report could also mark `current` members `frozen`, and so hide a quorum. | 1 member | No answering member may contradict it within 5 s, and each member's state is its own report. The index is the median. A contradicted order is an ordinary replacement, and members that an order refuses are not heard, so a liar blocks nothing for good. | `TestContradictedRemedyAbandonsNoLog` and `TestOneMemberDoesNotChooseTheIndexOfAnAbandonment`, on forged statuses |
+| One remedy made `node replace` report "stored" without awaiting the log. An abandonment took its roster from the member that asked (fixed in df5798d). | 1 member | Only uncontradicted abandonments of other nodes skip the log. | `TestRemedyOfOneMemberSelectsNoOldRosterAndSkipsNoConfirmation`, on forged statuses and real members |
+| One receipt confirmed an order without a quorum. | 1 member | It needs 2 members and all that answer, and the output names them. | `TestOneReceiptConfirmsNoReadmission` |
+| `import-keys` reported success for a key that arrived as `deleted`, or that it could not read. `fleet submit` checked no key. | none | Both name such keys and fail. | `TestImportFailsAndNamesAKeyThatArrivesAsDeleted`, with a single operator. It imports the deleted record, because an erasure takes 5 minutes. |
 
 **Options that were rejected on paper.**
 
 | option | result |
 | --- | --- |
 | Adopt the state with the most holders | It discards the later state of a survivor that its peers cannot follow. |
+| Refuse a replacement whose abandonment is contradicted | Two corrupt members could block each other's replacement. |
 | Refuse only two states with one index | The corrupt survivor claims the next index. |
 | Sign only an incarnation that 4 peers name | A rejoining member authenticates no heartbeat, so old TLS keys suffice. |
 | Remember the own nonces, and rejoin again without freezing | A restart forgets them, and the leader can force rejoin after rejoin. |
@@ -31,9 +36,8 @@ All of these rest on reading alone.
 | --- | --- |
 | A sole survivor's state is taken on trust. So is one that a thief describes with the survivors' TLS keys. | A digest of the state that 4 members sign at each snapshot, and a replay of the certified entries after it. |
 | Heartbeats need only a TLS key while their seat is silent. With 4 such keys and a partition, a thief can make an intact member sign a rejoin. The member resumes its log after 5 s, and a corrupt leader can then freeze it. | Nothing was tried. That thief can already freeze seats with old member keys. |
-| While fewer than 4 members are `current`, one member's remedy still decides that a replacement abandons a log. Its remedy can also make the command report "stored" without awaiting the log. A readmission without a quorum is confirmed by one receipt. | Agreement among the waiting members. |
+| A corrupt member that tells everyone that it is `unproven`, beside 3 `current` members and no other, still obtains an abandonment of the node that the operator replaces. It looks exactly like a rebooted member. | Nothing was tried. The command names the members that asked. |
 | The log given to `import-keys` can add a record with any owner to any slot but the group key's. That record keeps the slot from being erased, and the import can bind an unused label. It signs for no key that the group has. | The same signed digest. The runbook asks for a trusted machine. |
-| `import-keys` reports success for a key that arrives as `deleted`, because the group has erased its slot. | A comparison of the states after the order. |
 | Since bb8f848 a prepared reply is not rebuilt after an adoption, so it can name a creation of format 2 that the adoption has just forgotten. | The known limit on keys without a tweak covers the effect. |
 
 ## What held
