@@ -19,6 +19,8 @@ const (
 	maxRetainedBufferSize = 256 << 10
 	// maxTransferSize bounds one non-blocking system call, which cannot be preempted.
 	maxTransferSize = 256 << 10
+	// From maxBBRRoundTrip on, 4 packets per round trip carry at most 160 messages per second.
+	maxBBRRoundTrip = 25 * time.Millisecond
 )
 
 // socket is the layer between TLS and TCP. After startBuffering, Write only appends
@@ -56,6 +58,9 @@ func newSocket(conn net.Conn) (*socket, error) {
 		return nil, errors.New("the connection has no file descriptor")
 	}
 	raw, err := syscallConn.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) { replaceBBR(int(descriptor), maxBBRRoundTrip) })
+	}
 	return &socket{Conn: conn, raw: raw, limited: connlimit.FindConn(conn), startTime: time.Now()}, err
 }
 

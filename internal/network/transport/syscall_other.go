@@ -15,5 +15,8 @@ func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
 
+// replaceBBR has an effect only on Linux.
+func replaceBBR(int, time.Duration) {}
+
 // SetAcknowledgementTimeout has an effect only on Linux.
 func (s *Stream) SetAcknowledgementTimeout(time.Duration) {}
