@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
 )
 
@@ -82,4 +83,43 @@ func TestIdleClientAmongManySignsInOneRoundTripAfterRefreshes(t *testing.T) {
 		g.AdvanceTime(time.Second)
 	}
 	require.Equal(t, signingtest.RoundTripTime, last.RequireSignature(keyid.Ed25519).Latency)
+}
+
+// A request that avoids a stalled signer lacks tickets. If its success moved later requests too, each of them would move another.
+func TestBusyClientReturnsToItsTicketsAfterADistantSignerStalls(t *testing.T) {
+	const requestInterval, stallTime = 20 * time.Millisecond, 50 * time.Millisecond
+	g := newECDSAGroup(t, 1, seat.Full)
+	g.Silent = seat.NewSet(3, 4)
+	c := connectRegionalClient(g)
+	var usedSigners seat.Set
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if e.Kind == wire.KindStart {
+			usedSigners = usedSigners.With(e.To)
+		}
+		return true
+	}
+	sendRequests := func(count int) (outcomes []*signingtest.Outcome) {
+		usedSigners = 0
+		for range count {
+			outcomes = append(outcomes, c.StartRequest(keyid.ECDSA))
+			g.AdvanceTime(requestInterval)
+		}
+		return outcomes
+	}
+	sendRequests(60)
+	sendRequests(5)
+	ticketSigners, getDelay, stallEnd := usedSigners, g.GetDelay, g.Now().Add(stallTime)
+	require.Equal(t, seat.Threshold, ticketSigners.GetSize())
+	g.GetDelay = func(from, to seat.Index) time.Duration {
+		if from == signingtest.GetFirstSeat(ticketSigners&seat.NewSet(5, 6)) {
+			return getDelay(from, to) + max(stallEnd.Sub(g.Now()), 0)
+		}
+		return getDelay(from, to)
+	}
+	sendRequests(20)
+	require.NotEqual(t, ticketSigners, usedSigners, "the stall moved no request")
+	for index, outcome := range sendRequests(20) {
+		require.LessOrEqual(t, g.AwaitSignature(outcome).Latency, farRoundTrip, "request %d", index)
+	}
+	require.Equal(t, ticketSigners, usedSigners)
 }

@@ -132,8 +132,12 @@ func (m *Machine) SelectTicketSet(now time.Time) seat.Set {
 		}
 	}
 	m.now = now
-	m.setTicketSigners(m.selectSigners(&request{Request: Request{Key: keyid.ID{Scheme: keyid.ECDSA}}}, nil).signers)
+	m.setTicketSigners(m.selectNextECDSASigners())
 	return m.ticketSigners
+}
+
+func (m *Machine) selectNextECDSASigners() seat.Set {
+	return m.selectSigners(&request{Request: Request{Key: keyid.ID{Scheme: keyid.ECDSA}}}, nil).signers
 }
 
 // setTicketSigners ignores near signers, for which the message delay that tickets save is not worth reserved VOLEs or an uneven load.

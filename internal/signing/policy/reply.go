@@ -147,7 +147,10 @@ func (e Combined) applyTo(m *Machine) {
 	}
 	if m.failures.clearFailures(a.signers, m.now); r.hasRounds() {
 		m.lastSigners = a.signers
-		m.setTicketSigners(a.signers)
+		// An attempt that has avoided a stall, which is over by now, must not move the next requests away from their tickets.
+		if m.ticketSigners == 0 || m.ticketSigners == a.signers || m.ticketSigners != m.selectNextECDSASigners() {
+			m.setTicketSigners(a.signers)
+		}
 	}
 	m.finishRequest(r, a.id, nil)
 }
