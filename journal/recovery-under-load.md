@@ -4,10 +4,10 @@
 
 Service should be normal 2 s after a fault. After a kill of 4 members it took 3 to 5 s with 120 clients, and `key refresh` with 400 clients had a p99 of 550 to 820 ms and could fail.
 
-The fault table of the manual is from e8b6f5b, except for the kills of 4 and the partition of 6 s under 120 Go clients. Its surges of Ed25519 through the agent, of the member path and of JSON are from edbf3da,
-against the mean of both reference phases. The rest is from 6fd48a0.
+The manual's rows with † are from 6fd48a0, except those of faults (e8b6f5b) and the surges of the member path and of JSON (edbf3da).
+Its other figures are from [a separate machine](#on-a-separate-machine).
 
-All figures are from one group on 2 CPUs, with the clients on 5 others. The host's other CPUs had a load of 50 to 130, which about halved the speed of these and
+The figures before that section are from one group on 2 CPUs, with the clients on 5 others. The host's other CPUs had a load of 50 to 130, which about halved the speed of these and
 changed it from second to second. Equal runs differ by 0.5 s of recovery. So the evidence for each change is a count or a share of the profile, and **most gains were not timed alone**.
 
 ## Where the time went after a kill
@@ -60,7 +60,7 @@ A backlog of 50 ms, and shedding at 0.1 s, each gave 44 to 135.
 | A refresh sent all clients their nonces at once, for 0.7 s of both CPUs. | 10 clients per 100 ms. | **Worse by itself:** 1,369 refusals, because this load uses one shard, and every old nonce spoiled an attempt. |
 | A signer computed before it looked up the nonce, and a retry did not wait for the other replies. | Both reversed. | 1,369, then 540. |
 | The 3 members outside that attempt each spoiled another. | The client discards their nonces. | 74, 0 and 45 refusals, then none in 3 runs. |
-| The scheduled rotations of all 7 members coincided. | Each seat's lifetime is shorter by one more renewal time. | Not measured. |
+| The scheduled rotations of all 7 members coincided. | Each seat's lifetime is shorter by one more renewal time. | In the simulator all 7 keys changed at one instant, and now over half a renewal time apart. Not timed with clients. |
 
 The command cannot be both quick and invisible there: the connections take 5.6 s of CPU time, and 1 s per second is free.
 
@@ -76,7 +76,7 @@ The earlier misses came from a capacity that was measured a minute before. Each 
 Two kinds of cell are bounded by the cost of a refusal. Through a member it is 0.15 to 0.2 ms, so 9,000 per second leave a quarter to a third of 2 CPUs; the SDK's member path got 33%.
 Only a throttle in the client changes that, and it [was deleted](member-path.md#cost). Through the agent, 10 times Ed25519's capacity is 30,000 HTTP requests per second, and the generator and
 the agent were 1 to 2 s behind on their 5 CPUs. The agent's gRPC goodput then fell to 45% in the fifth second, and it served almost nothing for 3 more.
-TypeScript's generator was 5 to 12 s behind at that rate. With one client its calls then timed out for 7 s, probably because its one thread read too few responses; that was not traced.
+TypeScript's generator was 5 to 12 s behind at that rate. With one client its calls then timed out for 7 s, and I guessed wrongly that its one thread read too few responses; see below.
 So the cells at 10 times use ECDSA for the agent and for TypeScript, which needs 5,000 requests per second.
 
 ## The stale member under the race detector
@@ -87,3 +87,60 @@ With 42 missed epochs the instrumented member used 7 s of CPU time and was curre
 ## The refusal of `dilmun sign`
 
 The start of its process took 40 to 140 ms on that host, and up to 390 in the independent check. Its timeout is now 1.5 s instead of 1.75.
+
+## On a separate machine
+
+The manual's first fault table had one run per cell, on the busy host. Its late refusals were 300, 73 and 1 for a kill of 4 under 120 Go clients, 427 for all 7, 158 and 113 with ECDSA,
+and 20 and 729 with TypeScript. Three cells with one client had 9, 45 and 84, and 120 JSON clients had 30 and 374. With 400 clients a kill took over 4 s, which was not measured again.
+
+We expected a machine of our own to double the speed. **It did not.** On 32 virtual EPYC cores, with 6 cells at once on disjoint cores and in separate network namespaces, a group still signed 3,000 per second.
+The versions ran alternately, and each cell had 3 or 4 cores for its clients. In the three runs of 6d709fa, the cores together waited 58, 12 and 1 s for the host, in 80 s. The cells with one client or with JSON
+now met the target in all runs but one, and those with 120 SDKs still missed. The failed `key refresh` was in the run with 58 s. Three more of them succeeded, with 1, 15 and 0 refusals; a fourth met the benchmark's timeout on a disturbed host.
+
+The release's Ed25519 capacity was higher: 3,300 to 3,570 against 2,500 to 2,990 with 120 clients, and 3,470 to 3,960 against 3,010 to 3,360 with one, at 9,000 offered. That was not traced.
+So its faults met a fifth more requests. Its ECDSA capacity was half, so there they met half as many.
+
+### The roofline of a kill
+
+These are CPU profiles of all nodes for the 2 s after 4 restart, under 120 clients, one run each. The CPUs have 4,000 ms, and the profiles omit the start of the processes.
+
+| ms | Ed25519 at 1,800/s | ECDSA at 330/s |
+| --- | --- | --- |
+| all samples | 3,500 | 3,440 |
+| 480 TLS handshakes | 310 | 280 |
+| their first nonces, 16 each | 410 | 390 |
+| the rest of those connections, at most | 170 | 220 |
+| workers, which make the VOLEs | 320 | 1,850 |
+| Schnorr requests, with their replacement nonces | 1,420 | |
+
+A connection costs 1.9 ms, so 480 cost 0.9 s. With the VOLEs and 0.4 s for the starts, the fixed work is 1.6 s. At 60% load 0.8 s per second is free, and less while few requests share a system call.
+**So serving every request meanwhile takes at least 2.0 s** from the moment at which the members listen. Refusing all of them would take 0.8 s, and the clients are between the two.
+We measure 3 s, and did not account for all of that last second. If all of ECDSA's VOLEs count as fixed work, its bound is 4 s, which is about what we measure.
+
+Two changes removed or delayed the largest items. Each variant had 12 kills of 4, beside the unchanged code. The host disturbed these runs: the cores waited 45 to 507 s in 50 s.
+
+| late refusals: median (range) | Ed25519 | ECDSA |
+| --- | --- | --- |
+| unchanged | 551 (55 to 1,544) | 300 (39 to 623) |
+| 2 first nonces per scheme instead of 8 | 505 (124 to 1,201) | |
+| a batch is late after 1.5 s instead of 250 ms | | 236 (165 to 514) |
+| both | | 202 (13 to 502) |
+
+No run reached 0, and each gain is within the noise. The first change would cost a new client's small burst a round trip, and the second lets a corrupt helper delay a request. Neither was kept.
+
+### TypeScript at 10 times the capacity
+
+The backlog was in the requests, not in the responses. One client's unsent frames grew by about 1.5 MB per second to 15 MB, with 37,000 calls open, far below the limit of 64 MiB.
+The agent reads in order, so once the wait exceeded the timeout it served only calls that had ended: 33,000, 0 and 42,000 timed out, and in two runs nothing was signed for 3 s.
+
+A limit of 200 kB ended the timeouts in 3 runs, but would refuse a large batch. So a call now gets `overloaded` while the oldest unsent write is older than a quarter of its timeout.
+Then none timed out in 3 runs, on a disturbed host that signed 1,400 to 2,300 per second. One thread cannot send 30,000 per second, and is 3 to 4 s behind, so its goodput per second means nothing.
+Three threads with a client each keep up, and had no timeout even before.
+
+### The agent's gRPC at 10 times the capacity
+
+This misses with 10 to 14 cores for the generator and the agent, so the clients' CPUs were not the cause. The agent's metrics were read each second, at 28,000 requests per second.
+
+- With one connection, a third of the requests reached the agent, which went on signing 3,000 per second in the undisturbed run. The others timed out before its handler. The generator used 5 to 6 cores, and the agent 3.
+- With 8 connections most arrived. The agent used up to 8 cores, about 0.2 ms per refusal, and had up to 7,700 goroutines. It signed about 2,000 per second in the undisturbed run, and under 1,000 in another.
+  Its coordinator probably waits in the same run queues as the handlers; that was not traced, and nothing was changed.
