@@ -211,3 +211,15 @@ func TestGroupThatLostFourVolumesResumesOnlyByAnExplicitOrder(t *testing.T) {
 		return err
 	})
 }
+
+func TestReplacementAwaitsASeatWhoseEarlierLogWasAbandoned(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	keys := c.createKeys(1)
+	for _, lostNodes := range [][]int{{1}, {0, 1}} {
+		c.waitForEpochs(keys, allNodes...)
+		c.rebootMachines(allNodes...)
+		c.applyFault(history.ActionStart, listOtherNodes(lostNodes...)...)
+		c.replaceAwaitedNodes(2, lostNodes...)
+	}
+	c.forceSigners(keys, 0, 1, 2, 3)
+}

@@ -119,7 +119,9 @@ func (c *nodeReplaceCommand) signOrder(
 	} else if result.certifiedIndex != nil {
 		fmt.Fprintf(os.Stderr, "dilmun: the order abandons the log of node %d: nodes %v wait for it, and no answering member contradicts them\n", c.Node, result.waitingNodes)
 		for _, other := range members {
-			if other.Node != c.Node && !session.Topology.GetMember(other.Node).IsLogAbandoned() && evaluateAbandonment(members, other.Node).certifiedIndex != nil {
+			// The topology keeps the abandonment of a completed replacement, which does not cover the seat's present log.
+			isAbandoned := session.Manifest.Nodes[other.Node].Replaced != nil && session.Topology.GetMember(other.Node).IsLogAbandoned()
+			if other.Node != c.Node && !isAbandoned && evaluateAbandonment(members, other.Node).certifiedIndex != nil {
 				awaitedNodes, session.Confirmation.WaitingNodes = append(awaitedNodes, other.Node), result.waitingNodes
 			}
 		}
