@@ -15,6 +15,7 @@ Each test was seen to fail before its fix. For the first, that was a variant whi
 | Since bed0b7d a member refused to store an unbound handover that its own topology contains, once a later handover had reached it. By reading, members then disagree on an honest leader's entry, and with 2 of them down the log can stall. | none | A prefix of the member's own chain is trusted. | `TestHandoverStaysAcceptedWhenALaterOneArrives` |
 | While fewer than 4 members were `current`, one member's remedy decided an abandonment and its index. Its report could also mark `current` members `frozen`, and so hide a quorum. | 1 member | No answering member may contradict it within 5 s, and each member's state is its own report. The index is the median. A contradicted order is an ordinary replacement, and members that an order refuses are not heard, so a liar blocks nothing for good. | `TestContradictedRemedyAbandonsNoLog` and `TestOneMemberDoesNotChooseTheIndexOfAnAbandonment`, on forged statuses |
 | One remedy made `node replace` report "stored" without awaiting the log. An abandonment took its roster from the member that asked (fixed in df5798d). | 1 member | Only uncontradicted abandonments of other nodes skip the log. | `TestRemedyOfOneMemberSelectsNoOldRosterAndSkipsNoConfirmation`, on forged statuses and real members |
+| Found by `test/independent`: `node replace` took a seat's abandonment of an earlier outage for a present one, awaited a log without a quorum, and failed. | none | Only an unconfirmed replacement counts. | `TestReplacementAwaitsASeatWhoseEarlierLogWasAbandoned` |
 | One receipt confirmed an order without a quorum. | 1 member | It needs 2 members and all that answer, and the output names them. | `TestOneReceiptConfirmsNoReadmission` |
 | `import-keys` reported success for a key that arrived as `deleted`, or that it could not read. `fleet submit` checked no key. | none | Both name such keys and fail. | `TestImportFailsAndNamesAKeyThatArrivesAsDeleted`, with a single operator. It imports the deleted record, because an erasure takes 5 minutes. |
 
