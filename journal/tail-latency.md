@@ -86,9 +86,9 @@ would be one more rule in admission, for a case that the API already covers, and
 
 ## A region that is cut off
 
-One client at 250/s for 15 s, alternately, with no reserve to speak of, so on OT. **The targets of 76 and 90 ms are missed.**
+One client at 250/s for 15 s, alternately, with no reserve to speak of, so on OT. At first the targets of 76 and 90 ms were missed:
 
-| p99, ms | 5de5922 | now |
+| p99, ms | 5de5922 | 27b0cf5 |
 | --- | --- | --- |
 | Schnorr | 77, 70, 85 | **81, 76.3, 84** |
 | ECDSA | 134, 109, 135 | **141, 134, 121** |
@@ -100,8 +100,59 @@ Schnorr   86.5  start [0 1 2 5];  a0, a1, a2 signed by 2.6;  a5 signed 86.5
 ```
 
 Of about 1,085 ECDSA requests per run, 34, 16 and 12 lacked a ticket or a token, and took two round trips. They came in clusters: when more overlapped than before, when the client had just moved from one far member to the other, and when a signer's
-stock from OT was empty as it issued tokens. Spare offers would cover the first two, but are not issued while a member is away, so that idle clients cannot spend the reserve. Issuing them to busy clients only is the next thing to try.
-The slow Schnorr requests had one attempt, whose far reply was 10 to 20 ms late, mostly within a few half seconds of each run. A hedge cannot help, since it takes 66 ms. Whether OT or the machine delayed that member was not traced.
+stock from OT was empty as it issued tokens.
+The slow Schnorr requests had one attempt, whose far reply was 10 to 20 ms late, mostly within a few half seconds of each run. The first guesses were OT and the machines, and both were wrong.
+
+### BBR
+
+The next runs also sampled `ss -ti` 10 times per second, and sent a TCP and a UDP echo to each far machine every 4 ms. The slow requests began about 10 s after the client had connected.
+
+```text
+client to seat 5:  bbr cwnd:4 unacked:4 notsent:2865
+111.2  start [0 1 2 5];  a0, a1, a2 signed by 3.1;  hedge at 101.3;  a5 signed 110.9
+```
+
+These machines use BBR. When it has seen no lower round trip for 10 s, it measures one with a window of 4 packets, for 200 ms and a round trip. It counts packets, however small, and 250 messages per second over 66 ms need 16.
+So messages waited in the sender's socket. In the two sampled runs, all 56 Schnorr requests above 76 ms started within 250 ms of such a sample, as did 9 and 13% of all requests. The p99 of the others was 70.0 and 68.3 ms.
+No sample showed a retransmission. The UDP echoes had a p99 of 65 to 71 ms, and half of the TCP echoes, which run none of our code, had 106. The same delays made the client change its ECDSA signers, and lose its tickets.
+
+| option | Schnorr p99 | ECDSA p99 | later Schnorr bursts, all regions up |
+| --- | --- | --- | --- |
+| BBR | 74, 82, 79, 84; 74, 72 | 138, 111, 131, 131; 134, 133 | 24 to 41 |
+| CUBIC on every connection | 74, 74, 69, 69 | **136**, 78, **133**, 72 | **36 to 47** |
+| CUBIC from a round trip of 25 ms (05932d6) | 68, 68, 68, 70, 69, 70 | 73, 72, 72, 80, 81, 75 | 22 to 28 |
+| **and a stable ticket set (46f5a21)** | 69, 68, 68, 68, 67, 68 | 74, 72, 71, 74, 72, 72 | 21 to 25 |
+
+Cells are ms, of runs of 15 s on two groups. Each row had other machines, except that the figures after the semicolons, and that row's bursts, alternated with the second row. Nothing was refused or invalid.
+The traces of the second row were lost, so **its two runs above 130 ms are unexplained**. Both were the first after the cut, on groups that had signed only bursts. The last row's first runs repeated that, and had 74 ms.
+
+CUBIC everywhere cost each later burst about a round trip. That fits Linux's reset of the window after an idle time, which BBR omits, and which no socket option disables. So BBR stays on short paths, where its delay is short too.
+A client that sends much more than 250 requests per second over 14 ms should still meet it; that was not measured. Advice to change the host's setting would have left the default wrong. Without a privilege a process may get only Reno, which was not measured either.
+
+### One stall moved many requests
+
+```text
+3.7 s  [0 1 2 5], 3 tickets;   3.8 s  [0 2 5 6];   3.9 s  [0 1 2 5];   4.0 s  [0 2 5 6];   4.0 s  [0 1 2 5], 3 tickets;   4.1 s  [0 1 2 5], 4 more that lack some
+```
+
+A signer that is a few ms late counts as silent until its next message, and a request in between takes another set. Its success made that set the preferred one, until a request of the first set finished. So each such request moved more, a round trip later.
+Now a success moves the preference only if the next request would leave the present set anyway. That corrects the rule that keeps a set, and adds no constant. `TestBusyClientReturnsToItsTicketsAfterADistantSignerStalls` fails without it.
+The 6 runs before it had one such change, which slowed 6 requests. The 6 with it had three, which slowed 1, 2 and 1.
+
+**Spare offers for busy clients were not built.** With a fixed set, 0 or 1 of 1,086 requests per run lacked a ticket because more overlapped than before. In virtual time, 12 s at 75 per second had 0 or 1 such request, with and without a reserve.
+
+## TypeScript
+
+Go and TypeScript each sent 75 Schnorr and 75 ECDSA requests per second at once, with all regions up, as `agent.sh` does. Cells are the p99 in ms of Go, and TypeScript's difference.
+
+| runs | Schnorr | ECDSA |
+| --- | --- | --- |
+| 12 s after 2 s of warm-up, 05932d6 | 18.6 +1.0, 18.2 +0.5, 17.8 +1.4, 19.1 **+3.1** | 24.2 **+2.9**, 29.4 **+14.6**, 22.1 **+7.4**, 26.1 **+24.3** |
+| 30 s after 3 s, 46f5a21 | 21.4 +1.2, 19.3 +0.6, 20.4 +0.8, 18.4 +1.6 | 32.3 -2.4, 31.2 -1.8, 26.5 +0.6, 27.8 +0.6 |
+
+The first row has no traces, and 9 requests decide each p99. A request without tickets takes 30 to 52 ms, so ten of those would explain it; whether the stable set or the longer run closed the gap is not known.
+In the second row, Node.js and the pipe added 1.1 to 1.7 ms to the agent's own p99. Go's p99 is above that of the other rows, at twice the ECDSA rate of the busy one; the slow requests that were read mostly had all tickets, and late replies from near signers too.
+On one busy machine TypeScript was 1.4 to 9.9 ms slower. The bursts of these runs came after only 1 s of ECDSA load on their groups, and the first of each took 239 to 340 ms.
 
 ## One network
 
@@ -148,3 +199,22 @@ Commit 27b0cf5 and then 5de5922, on a second set of machines, for 20 s per run. 
 With 400 clients, 79 to 99% of the slowest 1% overlapped with a slow echo from the same machine, and at most 7% had waited for nonces or been retried. The generator alone was 2 to 3.5 ms late at its p99.
 Each of them has 2,800 direct connections, nearly all idle, and each of those pings once per second: 8 pings per signature. Fewer pings are untried, and would lower the floor too.
 A p99 below the floor needs a tail that belongs to single servers. Here most of it belongs to the client's machine.
+
+### Longer runs and faults
+
+Commit 46f5a21 ran each row of the second table in `docs/performance.md` once, on one fleet with a refresh interval of 20 minutes. No signature was invalid.
+In 3 minutes at the peak, the roster versions of the 4 groups rose by 22 or 23, so each member key was replaced about 3 times, and nothing was refused.
+
+| p99, ms | floor | in an open loop | Schnorr | ECDSA | at 14a8158: floor, Schnorr, ECDSA |
+| --- | --- | --- | --- | --- | --- |
+| two nodes down | 7.5 | 8.5 | 10.5 | 15.0 | 9.9, 12.8, 19.2 |
+| peak | 8.5 | 14.5 | 15.8 | 19.6 | 11.2, 11.8, 17.0 |
+| without the fourth generator | 7.1 | | 9.3 | 13.4 | |
+| 3 times the peak | 17.8 | 27.1 | 46.3 | 70.7 | 20.0, 22.3, 35.8 |
+| without the fourth generator | 10.2 | | 21.1 | 45.8 | |
+| a zone killed, 12 s into 40 | 7.6 | 8.3 | 10.5 | 17.2 | 12.1, 11.4, 16.8 |
+
+The fourth generator's own echoes had a p99 of 25 ms at the peak, against 7 to 9 on the others, and of 37 against 9 to 15 at 3 times the peak. The first of the two nodes was killed before any load, so its group ran on OT; the second group's reserve began to end in the run.
+
+**At 3 times the peak, 44 ECDSA requests were refused as `overloaded`**, all in one second and on two generators, whose first refusals name group 3, the busiest. Every server's echo had a p99 below 11 ms over the run. The cause of that second was not traced.
+The run at 14a8158 refused none, with a refresh interval of 4 hours. It was not repeated.
