@@ -68,7 +68,11 @@ func (m *Machine) CheckCapacity(now time.Time, e Request) *apierror.Error {
 func (m *Machine) recordGrant(a *attempt, signer seat.Index, granted int) {
 	f := a.request.flow
 	// An empty queue means little while refused callers retry, or while returning signers grant each client a large share.
-	f.queue.MustDrain = !m.isClient() || m.now.Sub(m.outageTime) < RequestTimeout
+	isRecovering := m.isClient() && m.now.Sub(m.outageTime) < RequestTimeout
+	if f.queue.MustDrain = !m.isClient() || isRecovering; isRecovering {
+		// A slow group at 80% load needs over 1.5 s to drain a full window and the queue behind it.
+		granted = (granted + 1) / 2
+	}
 	f.grants[signer] = cmp.Or(granted, f.grants[signer])
 	// 3 corrupt or stopped signers can neither raise the fourth highest grant nor lower it.
 	grants := f.grants
