@@ -43,6 +43,16 @@ With ECDSA and 120 clients the kill takes 3.5 to 4.5 s. The helpers' first batch
 
 Session resumption was not built. A restarted member has lost its ticket keys, and stored ones would outlive its member key.
 
+## One client of a slow group
+
+In the simulator, a group that signs 1,000 per second still had a p99 of 151 and 120 ms 2 s after a pause, with seeds 4 and 6. Its one client had refilled a window of 256 requests and a queue of 64.
+At 80% load those drain in 1.6 s, and random arrivals added the rest. A client now uses half of each grant for one request timeout after an outage. That halves its highest rate over a long round trip meanwhile,
+and those two seeds refused 16 and 19% more requests in all. With seeds 1 to 9, the p99 after a pause, kill or partition is 11 to 24 ms. This was not timed on real processes.
+
+With 20 clients, 3 of 54 such runs exceed 100 ms. Without this change 2 of 27 do, and with a quarter of each grant 3 of 27. In the run that we traced, the group had recovered after 1 s, and the p99 rose again later.
+Each client keeps its signers for a second, which loads the members unevenly. A new order for each request gave 15 to 98 ms in 27 runs, with a median of 24 instead of about 55.
+It was not kept, because the fixed order [saves CPU time](one-machine.md), and that cost was not measured again.
+
 ## Naive clients without a deadline
 
 The first form of that case needed 2.3 s. In seeds 2 to 6 its p99 was 148 to 324 ms. Refusing at a connection's backlog of 100 ms instead of 300 gave 84 to 152.

@@ -41,7 +41,7 @@ A case marked † is a table or unit test that restates its condition. The other
 | 9 | A late attempt is hedged; if a credit is free; if the budget pays; earlier for a missing acceptance; later behind earlier attempts. | `TestEverySetOfThreeSilentMembers`; `TestWholeWindowLeavesSilentMembers`; `TestHedgesStopAtTheBudget`; `TestECDSAMissingAcceptanceIsHedgedEarly`; `TestAttemptIsLateOnlyAfterThoseBeforeIt`† |
 | 10 | An attempt without progress is replaced; later if its signers may only be slow; twice as late each time; its outputs still count. | `TestMemberReplacesLostAttemptsThatHoldAllCredits`; `TestSignersThatBecomeSlowGetFewExtraAttempts` for both; `TestOutputsOfAReplacedAttemptAreCombined`† |
 | 11 | A signer starts nothing after the deadline; a coordinator stops earlier by an attempt's duration. | `TestSignerStartsNoWorkAfterTheDeadline`; **none** |
-| 12 | Signers grant credits; by cost; an outage leaves one. | `TestOverloadKeepsTheSignersBusyAndRefusesEarly`; `TestNaiveClientsRecoverUnderLoad`; `TestOutageLeavesOneCredit`† |
+| 12 | Signers grant credits; by cost; an outage leaves one, and then half. | `TestOverloadKeepsTheSignersBusyAndRefusesEarly`; `TestNaiveClientsRecoverUnderLoad`; `TestOutageLeavesOneCredit`†; `TestClientUsesHalfOfEachGrantAfterAnOutage`† |
 | 13 | A credential that is served less gets more credits; and delays the other. | `TestClientIsServedBesideAFloodFromManyClients` for both |
 | 14 | The queue starts cold keys first; then the newest; sheds a long backlog; until half of the credits are free, on a member or after an outage; when full, it refuses before the credential is verified. | `TestFloodOnOneKeyRefusesNoRequestForAnother`; `TestSlowGroupRecoversUnderLoad` for three; `TestNaiveClientsWithoutADeadlineRecoverFromALongPause` |
 | 15 | A signer queues ECDSA sessions; joins one that a peer has admitted; runs fewer while they are slow. | `TestSignersRunFewSessionsOfManyClientsAndWasteNone`; `TestCongestedClientLeavesSignersThatCannotReachEachOther`; **none** |

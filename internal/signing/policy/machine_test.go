@@ -339,6 +339,23 @@ func TestOutageLeavesOneCredit(t *testing.T) {
 	require.Equal(t, 1, f.getFlow(flowID{scheme: keyid.Ed25519}).queue.GetLoad().Credits)
 }
 
+func TestClientUsesHalfOfEachGrantAfterAnOutage(t *testing.T) {
+	f := newFixture()
+	f.stopped = seat.NewSet(0, 1, 2, 3)
+	f.startRequest(keyid.Ed25519)
+	f.advanceTime(RequestTimeout)
+	f.stopped = 0
+	for index := range seat.Full.All() {
+		f.recordMessage(index, &wire.Message{})
+	}
+	for _, expectedCredits := range []int{50, 100} {
+		prepare := f.startRequest(keyid.Ed25519)
+		f.sendReplies(prepare, prepare.Signers, wire.Message{Status: wire.StatusSigned, Credits: 100})
+		require.Equal(t, expectedCredits, f.getFlow(flowID{scheme: keyid.Ed25519}).queue.GetLoad().Credits)
+		f.advanceTime(RequestTimeout)
+	}
+}
+
 func TestRetryAfterAnOutdatedNonceWaitsForAllReplies(t *testing.T) {
 	for _, lastStatus := range []wire.Status{wire.StatusRetry, wire.StatusSigned} {
 		f := newFixture()
