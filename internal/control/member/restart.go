@@ -117,6 +117,10 @@ func (m *Member) explainRestartCheck() (waitingFor, remedy string) {
 	}
 	waitingFor = fmt.Sprintf("answers to the restart check from nodes %v", m.listNodes(silent))
 	remedy = fmt.Sprintf("start, reconnect or readmit nodes %v", m.listNodes(silent))
+	// A quorum may admit this member all the same, but without a proof it makes no report that would convince those peers.
+	if refusing := (silent & m.peers.getReachable()).Filter(func(i seat.Index) bool { return m.peers.rows[i].ReceiverState == StateExpired }); refusing != 0 {
+		remedy += fmt.Sprintf("; nodes %v count this node as expired, so run %s if it stayed in safe custody", m.listNodes(refusing), m.formatOrders(seat.NewSet(m.config.Seat), "readmit %d", ""))
+	}
 	switch {
 	case m.restartCheck.IsRolledBack():
 		waitingFor, remedy = waitingFor+", because its data directory was restored", remedy+", or put this node's latest data directory and keystore back"

@@ -349,3 +349,25 @@ func TestFailedStartEndsNoDowntime(t *testing.T) {
 		require.Equal(t, member.StateUnproven, absent.GetState(), "error at step %d: %s", step, c.FormatStatus())
 	}
 }
+
+// Three peers admit the rebooted member, so it is not expired. Its restart check needs the fourth, which has not heard it within the limit.
+// The log makes no progress, so no new entry shows that the member was present.
+func TestUnprovenMemberNamesItsReadmissionIfAnAwaitedPeerRefusesIt(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	followers := c.listFollowers()
+	rebooted, observer := followers[0], followers[1]
+	followers[2].Kill()
+	followers[3].Kill()
+	resumeLog := c.dropMessages(func(_ *simulator.Packet, message *member.Message) bool { return message.Log != nil })
+	c.BlockTraffic(getSeats(rebooted), getSeats(observer))
+	rebooted.CutPower()
+	rebooted.Start()
+	c.AdvanceTime(maxAbsence * 3 / 2)
+	c.HealPartitions()
+	c.AdvanceTime(5 * time.Second)
+	require.Equal(t, member.StateUnproven, rebooted.GetState(), c.FormatStatus())
+	require.Contains(t, rebooted.GetStatus().Remedy, fmt.Sprintf("`dilmun node readmit %d`", rebooted.Seat))
+	resumeLog()
+	c.readmitNodes(rebooted)
+	c.waitForState(rebooted, member.StateCurrent)
+}
