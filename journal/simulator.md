@@ -198,7 +198,28 @@ Seeds 1 to 20,000 ran on 544e44c with the fix for two sides that refuse each oth
 | 16371, 19081 | P8: an `adopt-state` that the group did not need forgot an acknowledged request ID. In 16371 the entry was certified on the survivors, but no tick had reported it, and they restarted before the order's entry. | [Fixed](recovery-orders.md#a-late-order). |
 | 14037 | 3 members held a shard, 1 was frozen, 1 was repairing, and 2 new machines waited for 4 holders. | [Fixed](recovery-orders.md#a-replacement-that-leaves-3-holders). |
 
-The range was not repeated after the fixes.
+## The range again
 
 Seed 7628 on e8b6f5b did not converge: two members counted a refresh as their omission, and their peers, who had not counted them as connected, never repeated it. The alert would have lasted until the next cycle.
 A member now demands that refresh itself after 20 s (`TestRefreshIsRepeatedForAMemberThatItsPeersDidNotHear`). Not counting itself was rejected: beside 3 corrupt members, the new leader needs its vote.
+
+More seeds ran as the fixes arrived. Each fix changes the later events of some seeds, so only a whole range on one commit counts.
+
+| commit | seeds | failed | finding |
+| --- | --- | --- | --- |
+| 3fe1926 | 1 to 2,500 | 891 | A tick that was certified after an outage ended a peer's silence (`TestTickFromBeforeAnOutageEndsNoSilence`). |
+| 8ae4664 | 1 to 20,000 | 17966 | The same for the ticks of a catch-up. In the scripted form a member was admitted after 4/3 of the limit (`TestTicksOfACatchUpEndNoSilence`). |
+| | | 18882 | A start that failed on the keystore had stored its clock, which ended the member's own downtime (`TestFailedStartEndsNoDowntime`). |
+| **32f19e8** | **1 to 20,000** | **none** | Every rare event was reached. A seed took 1.8 s of CPU. |
+| with signed snapshots | 151 to 2,500 | 1999 | One peer counted two rebooted members as expired, and three admitted them. They waited for that peer, and no remedy named their readmission (`TestUnprovenMemberNamesItsReadmissionIfAnAwaitedPeerRefusesIt`). |
+
+All four are faults of the product in the measurement of absence, and none is a leak or a wrong answer. About one seed in 10,000 still found a new one, so a clean range does not show that none is left.
+
+| seed | option | result |
+| --- | --- | --- |
+| 17966 | Date a missed tick by the observer's last own report | Rejected on paper: an observer that was cut off for 6 days would refuse a peer that left a day ago. The wall clock dates it instead, if 3 peers confirm that clock. |
+| 18882 | Let the checker count a failed start as running | Rejected: it would also excuse a member whose storage fails for longer than the limit. |
+| 1999 | Let 3 peers overrule an observer | Rejected on paper: 3 members that were down would then admit a member that the others saw expire. |
+
+These ranges ran with the results of the standard library's Ed25519 verification cached, by `go test -overlay`. That saves a third of the CPU time, and seeds 1 to 39 gave the same event counts with and without it.
+Profile-guided optimization and the vector paths gained nothing measurable.
