@@ -174,6 +174,8 @@ func (t *Tracker) ObserveHeartbeat(from seat.Index, seen seat.Set, isAdmitted bo
 		return
 	}
 	if seen.Has(from) || isAdmitted {
+		// After a crash, an outdated age would deny that the peer was heard.
+		t.isUrgent = t.isUrgent || t.record.Seats[from].HeartbeatAge > 2*pauseTimeout
 		t.record.Seats[from].HeartbeatAge = 0
 	}
 	if t.record.Evidence == evidencePause {
