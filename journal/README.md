@@ -52,6 +52,7 @@ reviews recorded here. None of those reviews is an audit.
 - [When a started member may act on its disk](start-up-rule.md)
 - [How a member with an empty or old disk returns](rejoin.md)
 - [Recovery orders that may be wrong](recovery-orders.md)
+- [Signatures for an adopted state](signed-state.md)
 - [Measuring absence](absence.md)
 - [The cost of catching up](catch-up-cost.md)
 - [What the control plane costs](control-plane-cost.md)

@@ -476,3 +476,11 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | test | change | verdict |
 | --- | --- | --- |
 | `TestRemedyOfOneMemberAbandonsNoLogOfAGroupWithAQuorum` | It calls `evaluateAbandonment`, which replaces `findWaitingMember`, and its statuses include each member's view of its peers. | As strict: the same two cases and assertion. |
+
+## Signatures for an adopted state
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestRemedyNamesNoStateThatAnotherSurvivorContradicts` | The attacker describes its snapshot in the new message, without signatures, and also serves it. | As strict. |
+| `TestSurvivingStateIsAdoptedOnlyByAMatchingOrder` | Its order allows an unsigned state, which is all that its server has. | As strict. |
+| The simulator's `importKeys`, and the two scenarios that import keys | They verify the log's signatures, as the command does. | Stricter. |

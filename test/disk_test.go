@@ -110,7 +110,7 @@ func (c *cluster) readTweak(node int, key client.Key) (tweak curve.Scalar) {
 	defer rows.Close()
 	var operatorKey roster.Key
 	require.NoError(c.t, operatorKey.UnmarshalText([]byte(c.loadProfile().OperatorPublicKey)))
-	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: c.loadTopology().ClusterID}, seat.Index(node), operatorKey)
+	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: c.loadTopology().ClusterID}, seat.Index(node), operatorKey, nil)
 	require.NoError(c.t, err)
 	id := c.parseKeyID(key)
 	record, err := state.GetShardKeys(id.Shard).FindKey(id)

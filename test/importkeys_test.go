@@ -27,7 +27,7 @@ func TestImportFailsAndNamesAKeyThatArrivesAsDeleted(t *testing.T) {
 	require.NoError(t, err)
 	rows, err := kv.OpenBolt(logPath)
 	require.NoError(t, err)
-	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: operator.Topology.ClusterID}, 4, operator.Manifest.OperatorKey)
+	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: operator.Topology.ClusterID}, 4, operator.Manifest.OperatorKey, nil)
 	require.NoError(t, err)
 	require.NoError(t, rows.Close())
 	id := c.parseKeyID(key)

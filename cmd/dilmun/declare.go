@@ -78,22 +78,24 @@ type nodeAdoptStateCommand struct {
 	Starts []nodeStart      `arg:"" name:"node:boot-id" help:"Each rejoining node with its present boot ID, as 'dilmun status' shows them."`
 
 	AllowNoShares bool `help:"Accept nodes without shard files. Keys with fewer than 4 shares are lost; do not mount the former volumes afterwards."`
+	AllowUnsigned bool `help:"Accept a state that no signature covers. A corrupt survivor can forge the keys' owners in it."`
 }
 
 func (c *nodeAdoptStateCommand) Run(ctx context.Context, session *operatorSession) error {
-	order := c.State.String()
-	if !c.AllowNoShares {
+	order, adoption := c.State.String(), topology.Adoption{State: c.State, AllowsNoShares: c.AllowNoShares, AllowsUnsigned: c.AllowUnsigned}
+	if !c.AllowNoShares && !c.AllowUnsigned {
 		order = "adopt-state " + order
 	}
 	bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, order, func(member *topology.Member, bootID topology.BootID) bool {
-		return member.Adoption == topology.Adoption{BootID: bootID, State: c.State, AllowsNoShares: c.AllowNoShares}
+		adoption.BootID = bootID
+		return member.Adoption == adoption
 	})
 	if err != nil {
 		return err
 	}
 	nodes := slices.Sorted(maps.Keys(bootIDs))
 	text := fmt.Sprintf("Nodes %v adopt the state at index %d. The group discards its spare keys, and generates new ones once all 7 members run.", nodes, c.State.Index)
-	if err := session.AdoptState(c.State, bootIDs, c.AllowNoShares); err != nil {
+	if err := session.AdoptState(adoption, bootIDs); err != nil {
 		return err
 	}
 	return session.pushOrder(ctx, object{"nodes": nodes, "state": c.State}, text)

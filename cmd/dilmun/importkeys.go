@@ -18,6 +18,8 @@ type nodeImportKeysCommand struct {
 	nodeArgument
 	LogFile string  `arg:"" type:"existingfile" help:"The log.db that the node had on the discarded branch of the log. It holds no secret."`
 	After   *uint64 `placeholder:"INDEX" help:"An index that both branches share. The default is the lowest one in the group's adopt-state and replace orders."`
+
+	AllowUnsigned bool `help:"Do not verify the log's signatures. Its former machine can then forge the keys' owners."`
 }
 
 func (c *nodeImportKeysCommand) Run(ctx context.Context, session *operatorSession) error {
@@ -30,9 +32,13 @@ func (c *nodeImportKeysCommand) Run(ctx context.Context, session *operatorSessio
 	}
 	defer rows.Close()
 	group, index := topology.LocateNode(c.Node)
-	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: session.Topology.ClusterID, Group: group}, index, session.Manifest.OperatorKey)
+	checkpoint := &session.Topology.Groups[group].Checkpoint
+	if c.AllowUnsigned {
+		checkpoint = nil
+	}
+	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: session.Topology.ClusterID, Group: group}, index, session.Manifest.OperatorKey, checkpoint)
 	if err != nil {
-		return fmt.Errorf("%s is not a whole log store of node %d: %w", c.LogFile, c.Node, err)
+		return fmt.Errorf("%s is not a whole log store of node %d, or is unsigned: %w", c.LogFile, c.Node, err)
 	}
 	order, keys := state.ExportKeys(c.findSharedIndex(&session.Topology.Groups[group]))
 	ids := []string{}

@@ -3,7 +3,6 @@ package grouplog
 import (
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -129,7 +128,7 @@ func (l *Log) acceptCandidate() bool {
 	}
 	for i := range c.links {
 		next := &c.links[i]
-		l.Store.PutRow(tableCertificates, next.Certificate.Position.Index, codec.Marshal(next.Certificate))
+		l.Store.PutCertificate(&next.Certificate)
 		if next.Roster != l.Roster {
 			l.Roster = next.Roster
 			l.Store.PutRosterLink(next)

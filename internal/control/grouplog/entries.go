@@ -29,8 +29,8 @@ func (s *Store) GetAnchor(index uint64) Anchor {
 	return Anchor{Index: index, Term: found.Term, Hash: found.Hash}
 }
 
-// containsAnchor reports whether anchor is on this log, at or after its base.
-func (s *Store) containsAnchor(anchor Anchor) bool {
+// ContainsAnchor reports whether anchor is on this log, at or after its base.
+func (s *Store) ContainsAnchor(anchor Anchor) bool {
 	return anchor.Index >= s.header.Base.Index && anchor.Index <= s.GetLastIndex() && s.GetAnchor(anchor.Index) == anchor
 }
 
@@ -51,6 +51,11 @@ func (s *Store) GetCertificate(index uint64) *roster.Certificate {
 		return nil
 	}
 	return &certificate
+}
+
+// PutCertificate stores a certificate at its index.
+func (s *Store) PutCertificate(certificate *roster.Certificate) {
+	s.PutRow(tableCertificates, certificate.Position.Index, codec.Marshal(certificate))
 }
 
 // writeEntry stores the rows of the entry that follows previous.

@@ -265,7 +265,7 @@ func TestPageNeedsAValidCertificateAtEachChangeOfRoster(t *testing.T) {
 		}
 		// A mutation may leave a valid page, such as a shorter one.
 		node.flushLog()
-		require.True(t, leader.Store.containsAnchor(node.getCertified()), "mutation %d", index)
+		require.True(t, leader.Store.ContainsAnchor(node.getCertified()), "mutation %d", index)
 	}
 	require.Positive(t, rejectedCount)
 

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
@@ -96,7 +95,7 @@ func (s *Store) PrependPage(page *Page) error {
 	}
 	for _, certificate := range page.Certificates {
 		if index := certificate.Position.Index; index > page.Start.Index && index <= s.header.Base.Index {
-			s.PutRow(tableCertificates, index, codec.Marshal(certificate))
+			s.PutCertificate(&certificate)
 		}
 	}
 	s.links, s.header.Base = append(links, s.links...), page.Start

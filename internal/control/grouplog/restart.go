@@ -81,7 +81,7 @@ func listAnchors(start Anchor, entries []Entry) []Anchor {
 // replaced any. The anchors, from listAnchors, pass through the certified index.
 func (l *Log) mergeEntries(anchors []Anchor, entries []Entry) (hasTruncated bool) {
 	for i, entry := range entries {
-		if anchor := anchors[i+1]; anchor.Index > l.Store.header.Certified && !l.Store.containsAnchor(anchor) {
+		if anchor := anchors[i+1]; anchor.Index > l.Store.header.Certified && !l.Store.ContainsAnchor(anchor) {
 			hasTruncated = hasTruncated || anchor.Index <= l.Store.GetLastIndex()
 			l.Store.putEntry(anchor.Index, entry)
 		}

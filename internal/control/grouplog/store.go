@@ -29,6 +29,8 @@ const (
 	TableOfferRevisions Table = 'O'
 	// TableEndorsements holds, for each member key that this member has had, its signature of the group key.
 	TableEndorsements Table = 'E'
+	// TableSignedSnapshot holds the last snapshot that a quorum has signed.
+	TableSignedSnapshot Table = 'S'
 	// TableLocal holds single values, such as the state snapshot.
 	TableLocal Table = 'L'
 )

@@ -4,6 +4,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
@@ -21,16 +22,27 @@ type detachedCounter struct{ grouplog.Counter }
 func (detachedCounter) GetCounter() uint64 { return 0 }
 
 // ReadCertifiedState returns the state in the log store of a stopped member of the group. It writes nothing, and needs no secret.
-func ReadCertifiedState(rows kv.Store, scope roster.Scope, index seat.Index, operatorKey roster.Key) (*groupstate.State, error) {
+// It verifies the state's signatures from checkpoint, or trusts the store if that is nil.
+func ReadCertifiedState(rows kv.Store, scope roster.Scope, index seat.Index, operatorKey roster.Key, checkpoint *roster.Roster) (*groupstate.State, error) {
 	store, err := grouplog.OpenStore(rows, detachedCounter{}, codec.ComputeDigest("identity", scope, index))
 	if err != nil {
 		return nil, err
 	}
-	state, err := loadSnapshot(store, operatorKey)
+	snapshot := store.GetRow(grouplog.TableLocal, rowSnapshot)
+	if checkpoint != nil {
+		if snapshot, err = rejoin.VerifyStore(store, scope, *checkpoint); err != nil {
+			return nil, err
+		}
+	}
+	state, err := decodeSnapshot(store, snapshot, operatorKey)
 	if err != nil {
 		return nil, err
 	}
-	for state.Index < store.GetCertifiedIndex() {
+	// No entry is applied before all match the running hash.
+	for next := state.Index + 1; next <= store.GetCertifiedIndex(); next++ {
+		store.GetEntry(next)
+	}
+	for state.Index < store.GetCertifiedIndex() && !store.HasFailed() {
 		state.ApplyEntry(store.GetEntry(state.Index+1).Data, store.GetAnchor(state.Index+1).Hash)
 	}
 	if store.HasFailed() {

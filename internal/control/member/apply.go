@@ -61,6 +61,7 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		m.groupClock.ObserveTick(m.getUptime())
 		m.authority.absences.ObserveTick()
 		m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
+		m.signSnapshotIfDue()
 	}
 	for index := range effects.Rejoined.Without(m.config.Seat).All() {
 		if m.peers.isReachable(index) && !m.peers.rows[index].IsIntact {

@@ -37,7 +37,7 @@ import (
 
 // The rows of grouplog.TableLocal.
 const (
-	rowSnapshot uint64 = iota
+	rowSnapshot uint64 = rejoin.SnapshotRow + iota
 	rowTopology
 	rowUptime
 	rowAbsence
@@ -151,7 +151,7 @@ func (m *Member) openReplica() error {
 
 // startReplica replays the log from a snapshot and opens the shares.
 func (m *Member) startReplica(state *groupstate.State) {
-	m.rejoin, m.replica = nil, &replica{state: state, snapshots: snapshotPolicy{index: state.Index}, restartCheck: m.newRestartCheck()}
+	m.rejoin, m.replica = nil, &replica{state: state, snapshots: snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}, restartCheck: m.newRestartCheck()}
 	for state.Index < m.store.GetCertifiedIndex() {
 		m.applyToState(true)
 	}
@@ -168,7 +168,7 @@ func (m *Member) startReplica(state *groupstate.State) {
 	m.fetcher.ResetProgress()
 	m.participant = exchange.Participant{Seat: m.config.Seat, Host: host{m}}
 	m.repairs.helper = repair.Helper{Seat: m.config.Seat, Host: host{m}}
-	m.rejoinServer = rejoin.Server{State: state, Store: m.store}
+	m.rejoinServer = rejoin.Server{State: state, Store: m.store, IsVerifiable: m.isRosterVerifiable}
 	m.groupClock = groupclock.Load(state, m.store, rowUptime, m.getUptime())
 	m.authority.state, m.authority.groupClock, m.authority.absences = state, m.groupClock, m.loadAbsences()
 	m.observedTickIndex = state.TickIndex

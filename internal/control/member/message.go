@@ -49,6 +49,7 @@ type Message struct {
 	RepairResponse   *repair.Response        `cbor:"20,keyasint,omitempty"`
 	TransferRequest  *rejoin.TransferRequest `cbor:"21,keyasint,omitempty"`
 	RefreshDemand    *refresh.Demand         `cbor:"30,keyasint,omitempty"`
+	SnapshotVote     *rejoin.Offer           `cbor:"32,keyasint,omitempty"`
 }
 
 type outgoing struct {
@@ -173,6 +174,10 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 	case message.RepairResponse != nil:
 		if m.repairs.recipient != nil {
 			m.repairs.recipient.Receive(from, message.RepairResponse)
+		}
+	case message.SnapshotVote != nil:
+		if m.rejoinServer.ReceiveVote(from, message.SnapshotVote) {
+			m.snapshots = snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}
 		}
 	case message.TransferRequest != nil:
 		m.sendMessage(from, &Message{TransferResponse: m.rejoinServer.HandleRequest(from, *message.TransferRequest, m.hasQuorum(), m.getUptime())})

@@ -24,7 +24,7 @@ func (m *Member) startRejoin(reason string) {
 	m.stopReplica()
 	m.rejoin = rejoin.StartAttempt(rejoin.Config{
 		Scope: m.scope, OperatorKey: m.config.OperatorKey, Checkpoint: m.topology.Groups[m.config.Group].Checkpoint,
-		Store: m.store, SnapshotRow: rowSnapshot,
+		Store: m.store,
 		SendRequest: func(to seat.Index, request *rejoin.TransferRequest) {
 			m.sendMessage(to, &Message{TransferRequest: request})
 		},
@@ -40,7 +40,7 @@ func (m *Member) advanceRejoin() {
 		return
 	case m.peers.getWithLog().GetSize() >= seat.Threshold:
 		m.sendRejoinCommands()
-	case isOrdered && order.State.Index >= m.store.GetCertifiedIndex() && m.rejoin.AdoptSurvivingState(order.State, now):
+	case isOrdered && order.State.Index >= m.store.GetCertifiedIndex() && m.rejoin.AdoptSurvivingState(order, now):
 		m.config.Logger.Warn("adopting a surviving state by the operator's order", "state", order.State)
 		m.store.RecordError(m.config.Witness.StoreTag(0))
 	default:
@@ -143,21 +143,25 @@ func (m *Member) explainMissingLogs() string {
 		return strings.Join(remedies, ", or ")
 	}
 	id, holders := m.rejoin.FindSurvivingState(m.peers.getWithLog())
-	states := m.listSurvivingStates()
+	states, isUnsigned := m.listSurvivingStates(), m.rejoin.FilterSigned(holders) == 0
 	if stored := m.getStoredState(); stored.Index > id.Index {
-		id, holders, states = stored, seat.NewSet(m.config.Seat), nil
+		id, holders, states, isUnsigned = stored, seat.NewSet(m.config.Seat), nil, false
 	}
 	switch {
 	case holders == 0:
-	// No signature covers a surviving state, so one peer could forge its owners. Honest peers catch up with each other.
+	// A corrupt peer could describe an earlier state, or one that fails verification. Honest peers catch up with each other.
 	case len(states) > 1:
 		remedies = append(remedies, fmt.Sprintf("wait until the surviving states agree (%s); if they never do, stop the nodes that are stale, forked or suspect", strings.Join(states, ", ")))
+	case isUnsigned:
+		// No command is printed, because a corrupt survivor can deny its signatures.
+		return strings.Join(remedies, ", or ") + fmt.Sprintf("; nodes %v have only an unsigned state, whose owners may be forged, and the runbook's order for it needs the arguments %s %s",
+			m.listNodes(holders), id, m.formatStart())
 	case !m.hasShardFiles():
 		// No command is printed, because an operator who overlooks a volume would follow it.
 		return strings.Join(remedies, ", or ") + fmt.Sprintf("; if they are lost for good, the runbook's order needs the arguments %s %s", id, m.formatStart())
 	default:
 		remedies = append(remedies, fmt.Sprintf(
-			"adopt the state of nodes %v on trust, and accept the loss of every change that they lack, with `dilmun node adopt-state %s %s`", m.listNodes(holders), id, m.formatStart()))
+			"adopt the state of nodes %v, and accept the loss of every change that they lack, with `dilmun node adopt-state %s %s`", m.listNodes(holders), id, m.formatStart()))
 	}
 	return strings.Join(remedies, ", or ")
 }

@@ -5,19 +5,25 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 )
 
 const (
 	// maxReplayCost bounds the work that a restart repeats. A unit is about 100 µs.
 	maxReplayCost = 3000
-	// minCompactedCount is the least number of entries for which a snapshot is saved.
-	minCompactedCount = 8
+	// snapshotInterval is the number of entries for which a snapshot is signed, or the log compacted.
+	snapshotInterval = 8
 )
 
 func loadSnapshot(store *grouplog.Store, operatorKey roster.Key) (*groupstate.State, error) {
-	state, err := groupstate.DecodeSnapshot(store.GetRow(grouplog.TableLocal, rowSnapshot), operatorKey)
+	return decodeSnapshot(store, store.GetRow(grouplog.TableLocal, rowSnapshot), operatorKey)
+}
+
+func decodeSnapshot(store *grouplog.Store, snapshot []byte, operatorKey roster.Key) (*groupstate.State, error) {
+	state, err := groupstate.DecodeSnapshot(snapshot, operatorKey)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
 	}
@@ -34,7 +40,8 @@ func loadSnapshot(store *grouplog.Store, operatorKey roster.Key) (*groupstate.St
 
 // snapshotPolicy tracks the stored snapshot, from which a restart replays the log.
 type snapshotPolicy struct {
-	index      uint64
+	// signed is the last snapshot that a quorum has signed, or zero. A member that adopts this log starts from it.
+	signed     rejoin.Summary
 	replayCost int
 }
 
@@ -43,13 +50,25 @@ func (p *snapshotPolicy) compactLog(store *grouplog.Store, state *groupstate.Sta
 	if isFetchingBacklog && p.replayCost < 4*maxReplayCost {
 		return
 	}
-	target := min(state.GetCompactionIndex(), settledIndex)
-	canCompact := target >= store.GetBaseIndex()+minCompactedCount
-	if p.replayCost > maxReplayCost || canCompact && target > p.index {
-		store.PutRow(grouplog.TableLocal, rowSnapshot, state.EncodeSnapshot())
-		*p = snapshotPolicy{index: state.Index}
+	if p.replayCost > maxReplayCost {
+		rejoin.StoreUnsignedSnapshot(store, state.EncodeSnapshot())
+		p.replayCost = 0
 	}
-	if canCompact {
+	if target := min(state.GetCompactionIndex(), settledIndex, p.signed.Anchor.Index); target >= store.GetBaseIndex()+snapshotInterval {
 		store.CompactEntries(target)
 	}
+}
+
+// signSnapshotIfDue follows a tick. All live members sign at the first tick after each multiple of snapshotInterval.
+func (m *Member) signSnapshotIfDue() {
+	signed, index := &m.snapshots.signed, m.state.Index
+	isDue := signed.Size == 0 || index/snapshotInterval > signed.Anchor.Index/snapshotInterval || signed.RosterVersion != m.state.Roster.Version
+	if isDue && m.store.GetCertifiedIndex() <= index+snapshotInterval && !m.fetcher.IsFetchingBacklog(m.getUptime()) {
+		m.multicastMessage(seat.Full, &Message{SnapshotVote: m.rejoinServer.MakeVote(m.signAsMember)})
+	}
+}
+
+func (m *Member) isRosterVerifiable(version uint64) bool {
+	checkpoint := m.topology.Groups[m.config.Group].Checkpoint
+	return version >= checkpoint.Version && m.log.HasHadRoster(checkpoint)
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -29,9 +30,7 @@ type Config struct {
 	// Checkpoint is the roster from which the chain of member keys is verified.
 	Checkpoint roster.Roster
 	// Store receives the downloaded data. Its log stays until a snapshot has been verified.
-	Store *grouplog.Store
-	// SnapshotRow is the snapshot's row in grouplog.TableLocal.
-	SnapshotRow uint64
+	Store       *grouplog.Store
 	SendRequest func(to seat.Index, request *TransferRequest)
 }
 
@@ -47,10 +46,10 @@ type Attempt struct {
 	rosters []roster.Roster
 	offers  [seat.Count]*Offer
 	// survivingStates holds each peer's last answer to TransferSurvivingState.
-	survivingStates [seat.Count]*Summary
+	survivingStates [seat.Count]*Description
 
-	// summary is set once a quorum has signed it, or an order has named it.
-	summary  *Summary
+	// target is set once a quorum has signed it, or an order has named it.
+	target   *Description
 	snapshot []byte
 	// keyedShardCount counts the shards of State that have their public keys.
 	keyedShardCount int
@@ -66,17 +65,22 @@ func StartAttempt(config Config, previous *Attempt, now time.Duration) *Attempt 
 	a := &Attempt{config: config, rosters: []roster.Roster{config.Checkpoint}, timeoutAt: now + attemptTimeout}
 	_, _ = rand.Read(a.Nonce[:]) // It never fails.
 	if previous != nil {
-		a.survivingStates = previous.survivingStates
+		// The description that has failed is dropped, so that its holder is asked again.
+		for i, state := range previous.survivingStates {
+			if state != previous.target {
+				a.survivingStates[i] = state
+			}
+		}
 	}
 	return a
 }
 
 // IsQueryDue reports whether the caller should now repeat its rejoin command or its TransferSurvivingState request.
 func (a *Attempt) IsQueryDue(now time.Duration) bool {
-	if a.summary == nil {
+	if a.target == nil {
 		a.findAgreedSummary(now)
 	}
-	return a.summary == nil && deadline.AdvanceIfDue(&a.queryAt, now, queryInterval)
+	return a.target == nil && deadline.AdvanceIfDue(&a.queryAt, now, queryInterval)
 }
 
 // ReceiveOffer records an offer from any seat. Its signature is verified once a quorum has made the same one.
@@ -91,47 +95,52 @@ func (a *Attempt) findAgreedSummary(now time.Duration) {
 		if offer == nil || offer.Summary.RosterVersion-a.rosters[0].Version >= uint64(len(a.rosters)) {
 			continue
 		}
-		matching := seat.Full.Filter(func(i seat.Index) bool { return a.offers[i] != nil && a.offers[i].Summary == offer.Summary })
-		if matching.GetSize() < seat.Threshold {
-			continue
+		if signed := collectSignatures(&a.offers, offer.Summary, a.config.Scope, &a.rosters[offer.Summary.RosterVersion-a.rosters[0].Version]); signed != nil {
+			a.selectTarget(signed, now)
+			return
 		}
-		members, digest := &a.rosters[offer.Summary.RosterVersion-a.rosters[0].Version], offer.Summary.ComputeDigest(a.config.Scope)
-		signers := matching.Filter(func(i seat.Index) bool { return members.Keys[i].Verify(digest, a.offers[i].Signature) })
-		if signers.GetSize() >= seat.Threshold {
-			a.selectSummary(&offer.Summary, now)
-		}
-		return
 	}
 }
 
-func (a *Attempt) selectSummary(summary *Summary, now time.Duration) {
-	a.summary, a.failed, a.requestAt, a.timeoutAt = summary, 0, 0, now+attemptTimeout
+func (a *Attempt) selectTarget(target *Description, now time.Duration) {
+	a.target, a.failed, a.requestAt, a.timeoutAt = target, 0, 0, now+attemptTimeout
 }
 
 func (a *Attempt) getHolders(id topology.StateID) seat.Set {
 	return seat.Full.Filter(func(i seat.Index) bool {
-		return a.survivingStates[i] != nil && a.survivingStates[i].GetStateID(a.config.Scope) == id
+		return a.survivingStates[i] != nil && a.survivingStates[i].getStateID(a.config.Scope) == id
 	})
 }
 
 // FindSurvivingState returns the state with the highest index that one of peers has described, and the peers that hold it.
 func (a *Attempt) FindSurvivingState(peers seat.Set) (id topology.StateID, holders seat.Set) {
 	for i := range peers.All() {
-		if summary := a.survivingStates[i]; summary != nil && summary.Anchor.Index > id.Index {
-			id = summary.GetStateID(a.config.Scope)
+		if state := a.survivingStates[i]; state != nil && state.Head.Index > id.Index {
+			id = state.getStateID(a.config.Scope)
 		}
 	}
 	return id, a.getHolders(id) & peers
 }
 
+// FilterSigned returns those of the holders of a state that claim a signed snapshot.
+func (a *Attempt) FilterSigned(holders seat.Set) seat.Set {
+	return holders.Filter(func(i seat.Index) bool { return a.survivingStates[i].IsSigned() })
+}
+
 // AdoptSurvivingState starts the download of the state that an order names. It reports whether a peer has described that state.
-func (a *Attempt) AdoptSurvivingState(id topology.StateID, now time.Duration) bool {
-	holders := a.getHolders(id)
-	for i := range holders.All() {
-		a.sources = holders
-		a.selectSummary(a.survivingStates[i], now)
+func (a *Attempt) AdoptSurvivingState(order topology.Adoption, now time.Duration) bool {
+	holders := a.getHolders(order.State)
+	if !order.AllowsUnsigned {
+		holders = a.FilterSigned(holders)
 	}
-	return holders != 0
+	if holders == 0 {
+		return false
+	}
+	// Each attempt draws a holder, so that one with invalid signatures does not block the others.
+	target := a.survivingStates[slices.Collect(holders.All())[int(a.Nonce[0])%holders.GetSize()]]
+	a.sources = holders.Filter(func(i seat.Index) bool { return a.survivingStates[i].Summary == target.Summary })
+	a.selectTarget(target, now)
+	return true
 }
 
 // Progress is the result of Advance.
@@ -149,8 +158,8 @@ func (a *Attempt) Advance(now time.Duration) Progress {
 	request, isNeeded := a.getNextRequest()
 	sources := a.sources &^ a.failed
 	switch {
-	// The retained log only serves other absent members, so the attempt also completes if no peer has more of it.
-	case a.summary != nil && (!isNeeded || request.Kind == TransferLog && (sources == 0 || now > a.timeoutAt)):
+	// The log before the snapshot only serves other absent members, so the attempt also completes if no peer has more of it.
+	case a.target != nil && (!isNeeded || request.Kind == TransferLog && request.Position <= a.State.Index && (sources == 0 || now > a.timeoutAt)):
 		return Complete
 	case now > a.timeoutAt:
 		return TimedOut
@@ -167,10 +176,10 @@ func (a *Attempt) Advance(now time.Duration) Progress {
 
 func (a *Attempt) getNextRequest() (request TransferRequest, isNeeded bool) {
 	switch version := a.rosters[len(a.rosters)-1].Version; {
-	case a.summary == nil:
+	case a.target == nil:
 		newer := seat.Full.Filter(func(i seat.Index) bool { return a.offers[i] != nil && a.offers[i].Summary.RosterVersion > version })
 		return TransferRequest{Kind: TransferRosterLinks, Position: version}, newer.GetSize() >= seat.Threshold
-	case version < a.summary.RosterVersion:
+	case version < a.target.HeadRosterVersion:
 		return TransferRequest{Kind: TransferRosterLinks, Position: version}, true
 	case a.State == nil:
 		return TransferRequest{Kind: TransferSnapshot, Position: uint64(len(a.snapshot))}, true
@@ -186,9 +195,12 @@ func (a *Attempt) getNextRequest() (request TransferRequest, isNeeded bool) {
 // any other. After an error the attempt continues with another peer.
 func (a *Attempt) ReceiveResponse(from seat.Index, response *TransferResponse, now time.Duration) error {
 	if response.Request.Kind == TransferSurvivingState {
-		var summary Summary
-		if a.survivingStates[from] = nil; codec.Unmarshal(response.Data, &summary) == nil {
-			a.survivingStates[from] = &summary
+		var state Description
+		if a.survivingStates[from] = nil; codec.Unmarshal(response.Data, &state) == nil {
+			if !state.IsSigned() {
+				state = *describeSnapshot(state.Summary, state.Signatures)
+			}
+			a.survivingStates[from] = &state
 		}
 		return nil
 	}
@@ -216,7 +228,12 @@ func (a *Attempt) storeResponse(response *TransferResponse) error {
 		}
 		return nil
 	case kind == TransferSnapshot && len(response.Data) > 0:
-		if a.snapshot = append(a.snapshot, response.Data...); uint64(len(a.snapshot)) < a.summary.Size {
+		if a.snapshot == nil && a.target.IsSigned() {
+			if err := a.target.verifySignatures(a.config.Scope, a.rosters); err != nil {
+				return err
+			}
+		}
+		if a.snapshot = append(a.snapshot, response.Data...); uint64(len(a.snapshot)) < a.target.Summary.Size {
 			return nil
 		}
 		return a.installSnapshot()
@@ -228,26 +245,41 @@ func (a *Attempt) storeResponse(response *TransferResponse) error {
 		a.keyedShardCount++
 		return nil
 	case kind == TransferLog && response.Page != nil:
-		return store.PrependPage(response.Page)
+		return a.prependPage(response.Page)
 	}
 	return errors.New("the peer lacks the requested data")
 }
 
 func (a *Attempt) installSnapshot() error {
 	snapshot, store := a.snapshot, a.config.Store
-	if a.snapshot = nil; sha256.Sum256(snapshot) != a.summary.Hash {
+	if a.snapshot = nil; sha256.Sum256(snapshot) != a.target.Summary.Hash {
 		return errors.New("the snapshot does not match the hash in its summary")
 	}
 	state, err := groupstate.DecodeSnapshot(snapshot, a.config.OperatorKey)
 	if err != nil {
 		return err
 	}
-	if state.Index != a.summary.Anchor.Index {
+	if state.Index != a.target.Summary.Anchor.Index {
 		return errors.New("the snapshot is not at the index in its summary")
 	}
 	a.State = state
 	store.SetIntact(false)
-	store.ResetLog(a.summary.Anchor)
-	store.PutRow(grouplog.TableLocal, a.config.SnapshotRow, snapshot)
+	store.ResetLog(a.target.Head)
+	storeSignedSnapshot(store, a.target, snapshot)
+	return nil
+}
+
+func (a *Attempt) prependPage(page *grouplog.Page) error {
+	store := a.config.Store
+	if err := store.PrependPage(page); err != nil || a.target.Head == a.target.Summary.Anchor {
+		return err
+	}
+	if store.GetBaseIndex() <= a.State.Index && !store.ContainsAnchor(a.target.Summary.Anchor) {
+		a.State, a.keyedShardCount = nil, 0
+		store.PutRow(grouplog.TableLocal, SnapshotRow, nil)
+		return errOtherBranch
+	}
+	// The page's certificates are unverified, and this member may become a survivor.
+	store.PutCertificate(a.target.Certificate)
 	return nil
 }

@@ -3,8 +3,8 @@
 //
 // The other members commit a rejoin entry without that member, and 4 of them sign
 // the state after it. If fewer than 4 members have a log, an operator's order
-// names a surviving state instead. Start with Attempt, the receiving side; Server
-// is the sending side. Both are passive, and neither touches a shard file.
+// names a surviving state instead: an earlier signed snapshot, and the certified entries after it.
+// Start with Attempt, the receiving side; Server is the sending side. Both are passive, and neither touches a shard file.
 package rejoin
 
 import (
@@ -19,7 +19,7 @@ import (
 // Summary identifies a snapshot of the public state.
 type Summary struct {
 	_ struct{} `cbor:",toarray"`
-	// Nonce is that of the rejoin entry, which shows that the snapshot is new. It is zero for a surviving state.
+	// Nonce is that of the rejoin entry, which shows that the snapshot is new. It is zero for any other snapshot.
 	Nonce         [16]byte
 	Anchor        grouplog.Anchor
 	RosterVersion uint64
@@ -54,7 +54,7 @@ const (
 	TransferSnapshot                               // from this byte offset
 	TransferPublicKeys                             // of this shard
 	TransferLog                                    // through this index
-	TransferSurvivingState                         // unused; the response has the encoded Summary in Data
+	TransferSurvivingState                         // unused; the response has the encoded Description in Data
 )
 
 // TransferRequest asks for one piece of public data.

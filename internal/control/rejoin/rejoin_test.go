@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
@@ -134,9 +135,26 @@ func TestSurvivingStateIsAdoptedOnlyByAMatchingOrder(t *testing.T) {
 			id, holders := f.FindSurvivingState(peers)
 			require.Equal(t, !test.hasQuorum, holders == peers)
 			if id.Index += test.indexOffset; test.hasOrder {
-				require.Equal(t, test.expected == Complete, f.AdoptSurvivingState(id, 0))
+				require.Equal(t, test.expected == Complete, f.AdoptSurvivingState(topology.Adoption{State: id, AllowsUnsigned: true}, 0))
 			}
 			require.Equal(t, test.expected, f.runAttempt())
 		})
+	}
+}
+
+func TestSignedSnapshotOutlastsLaterUnsignedOnes(t *testing.T) {
+	f := newFixture(t)
+	expected := f.server.State.EncodeSnapshot()
+	for i := range seat.Index(seat.Threshold) {
+		vote := f.server.MakeVote(func(digest [32]byte) []byte { return ed25519.Sign(f.keys[i], digest[:]) })
+		require.False(t, f.server.ReceiveVote(rejoiningSeat, vote), "the vote of another seat was counted")
+		require.Equal(t, i == seat.Threshold-1, f.server.ReceiveVote(i, vote))
+	}
+	for _, later := range []string{"first", "second"} {
+		StoreUnsignedSnapshot(f.server.Store, []byte(later))
+		snapshot, err := VerifyStore(f.server.Store, roster.Scope{}, f.config.Checkpoint)
+		require.NoError(t, err)
+		require.Equal(t, expected, snapshot)
+		require.EqualValues(t, later, f.server.Store.GetRow(grouplog.TableLocal, SnapshotRow))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -22,8 +23,14 @@ const (
 type Server struct {
 	State *groupstate.State
 	Store *grouplog.Store
+	// IsVerifiable reports whether a peer can verify signatures of a roster version from its checkpoint.
+	IsVerifiable func(rosterVersion uint64) bool
 
 	snapshots [seat.Count]*servedSnapshot
+	// pending is the snapshot that awaits a quorum of votes under pendingRoster. votes holds each seat's last one.
+	pending       *servedSnapshot
+	pendingRoster roster.Roster
+	votes         [seat.Count]*Offer
 }
 
 type servedSnapshot struct {
@@ -32,26 +39,46 @@ type servedSnapshot struct {
 	expiresAt time.Duration
 }
 
-func (s *Server) takeSnapshot(peer seat.Index, nonce [16]byte, now time.Duration) *Offer {
+func (s *Server) takeSnapshot(nonce [16]byte, now time.Duration) *servedSnapshot {
 	data := s.State.EncodeSnapshot()
 	summary := Summary{
 		Nonce: nonce, Anchor: s.Store.GetAnchor(s.State.Index),
 		RosterVersion: s.State.Roster.Version, Size: uint64(len(data)), Hash: sha256.Sum256(data),
 	}
-	s.snapshots[peer] = &servedSnapshot{offer: Offer{Summary: summary}, data: data, expiresAt: now + snapshotLifetime}
-	return &s.snapshots[peer].offer
+	return &servedSnapshot{offer: Offer{Summary: summary}, data: data, expiresAt: now + snapshotLifetime}
+}
+
+// MakeVote signs the present state, which ReceiveVote stores once a quorum has signed it.
+func (s *Server) MakeVote(sign func(digest [32]byte) []byte) *Offer {
+	s.pending, s.pendingRoster = s.takeSnapshot([16]byte{}, 0), s.State.Roster
+	summary := s.pending.offer.Summary
+	return &Offer{Summary: summary, Signature: sign(summary.ComputeDigest(s.State.Scope))}
+}
+
+// ReceiveVote records a result of MakeVote, also this member's. It reports whether it has stored a signed snapshot.
+func (s *Server) ReceiveVote(from seat.Index, vote *Offer) bool {
+	if s.votes[from] = vote; s.pending == nil {
+		return false
+	}
+	signed := collectSignatures(&s.votes, s.pending.offer.Summary, s.State.Scope, &s.pendingRoster)
+	if signed != nil {
+		storeSignedSnapshot(s.Store, signed, s.pending.data)
+		s.pending = nil
+	}
+	return signed != nil
 }
 
 // MakeOffer signs the present state for a peer whose rejoin entry was just applied.
 func (s *Server) MakeOffer(peer seat.Index, sign func(digest [32]byte) []byte, now time.Duration) *Offer {
-	offer := s.takeSnapshot(peer, s.State.Seats[peer].RejoinNonce, now)
+	s.snapshots[peer] = s.takeSnapshot(s.State.Seats[peer].RejoinNonce, now)
+	offer := &s.snapshots[peer].offer
 	offer.Signature = sign(offer.Summary.ComputeDigest(s.State.Scope))
 	return offer
 }
 
 // FindOffer returns the offer that was made for a peer's rejoin with the given nonce, or nil.
 func (s *Server) FindOffer(peer seat.Index, nonce [16]byte) *Offer {
-	if served := s.snapshots[peer]; served != nil && served.offer.Summary.Nonce == nonce {
+	if served := s.snapshots[peer]; served != nil && served.offer.Summary.Nonce == nonce && served.offer.Signature != nil {
 		return &served.offer
 	}
 	return nil
@@ -85,14 +112,24 @@ func (s *Server) HandleRequest(peer seat.Index, request TransferRequest, hasQuor
 	case TransferLog:
 		response.Page = s.Store.ReadPageThrough(position)
 	case TransferSurvivingState:
-		if hasQuorum {
-			break
+		if !hasQuorum {
+			response.Data = codec.Marshal(s.describeState(peer, now))
 		}
-		offer := s.FindOffer(peer, [16]byte{})
-		if offer == nil || offer.Summary.Anchor.Index != s.State.Index {
-			offer = s.takeSnapshot(peer, [16]byte{}, now)
-		}
-		response.Data = codec.Marshal(offer.Summary)
 	}
 	return response
+}
+
+// describeState also selects the snapshot that TransferSnapshot serves to peer.
+func (s *Server) describeState(peer seat.Index, now time.Duration) *Description {
+	d, served := describeLog(s.Store), s.snapshots[peer]
+	if d.HeadRosterVersion = s.State.Roster.Version; d.IsSigned() && s.IsVerifiable(d.Summary.RosterVersion) {
+		if served == nil || served.offer.Summary != d.Summary {
+			s.snapshots[peer] = &servedSnapshot{offer: Offer{Summary: d.Summary}, data: loadSignedSnapshot(s.Store), expiresAt: now + snapshotLifetime}
+		}
+		return d
+	}
+	if served == nil || served.offer.Summary.Nonce != [16]byte{} || served.offer.Summary.Anchor.Index != s.State.Index {
+		s.snapshots[peer] = s.takeSnapshot([16]byte{}, now)
+	}
+	return describeSnapshot(s.snapshots[peer].offer.Summary, roster.Signatures{})
 }

@@ -9,11 +9,13 @@ import (
 
 // Adoption lets a group continue from a state that may lack acknowledged changes. Its log entry closes all free slots.
 type Adoption struct {
-	// BootID names the start of a member without a log that takes State, which no quorum has signed.
+	// BootID names the start of a member without a log that takes State, which may be outdated.
 	BootID BootID  `json:"boot_id"`
 	State  StateID `json:"state"`
 	// AllowsNoShares confirms that a member without shard files has no volume left to mount.
 	AllowsNoShares bool `json:"allow_no_shares,omitempty"`
+	// AllowsUnsigned accepts a State that no signature covers, so that its holder may have forged it.
+	AllowsUnsigned bool `json:"allow_unsigned,omitempty"`
 	// AbandonedSerial names a replacement whose former machine the restart check no longer waits for.
 	AbandonedSerial uint64 `json:"abandoned_serial,omitempty"`
 }

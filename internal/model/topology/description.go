@@ -18,7 +18,7 @@ var memberSentences = map[string]string{
 	"zone":           "Move node %s to zone %s.",
 	"peer_address":   "Set the peer address of node %s to %s.",
 	"api_address":    "Set the API address of node %s to %s.",
-	"adoption":       "Let node %s take a state that no quorum has signed: %s. Changes that only the lost logs held are undone.",
+	"adoption":       "Let node %s take a surviving state: %s. Changes that only the lost logs held are undone.",
 	"readmit_serial": "Readmit node %s, however long it was absent (serial %s).",
 	"intact_boot_id": "Let node %s sign, but not vote, during its start %s. If its disk was restored, it can sign against a change that it missed, until a member that has the change returns.",
 }
@@ -127,6 +127,8 @@ func describeMember(node, field string, member *Member, difference Difference) s
 	case strings.HasPrefix(field, "adoption") && member.IsLogAbandoned():
 		return fmt.Sprintf("Stop waiting for the former node %s, and discard the group's spare keys. Changes after index %d that only it holds are undone; a member's unverified status gave that index.",
 			node, member.Adoption.State.Index)
+	case strings.HasPrefix(field, "adoption") && member.Adoption.AllowsUnsigned:
+		return fmt.Sprintf("Let node %s take the UNSIGNED state %s, whose holder may have forged the keys' owners. Changes that only the lost logs held are undone.", node, member.Adoption.State)
 	case field == "lost" && member.Lost:
 		return fmt.Sprintf("Declare node %s lost: its peers refuse it.", node)
 	case field == "lost":

@@ -27,10 +27,11 @@ func (o *Operator) DeclareIntact(bootIDs map[int]topology.BootID) error {
 	return o.updateStarts(bootIDs, func(t *topology.Topology, node int) { t.GetMember(node).IntactBootID = bootIDs[node] })
 }
 
-// AdoptState lets each node, during the start with the given boot ID, adopt a state that no quorum has signed.
-func (o *Operator) AdoptState(state topology.StateID, bootIDs map[int]topology.BootID, allowsNoShares bool) error {
+// AdoptState lets each node, during the start with the given boot ID, adopt the state in order.
+func (o *Operator) AdoptState(order topology.Adoption, bootIDs map[int]topology.BootID) error {
 	return o.updateStarts(bootIDs, func(t *topology.Topology, node int) {
-		t.GetMember(node).Adoption = topology.Adoption{BootID: bootIDs[node], State: state, AllowsNoShares: allowsNoShares}
+		order.BootID = bootIDs[node]
+		t.GetMember(node).Adoption = order
 	})
 }
 

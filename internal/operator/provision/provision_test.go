@@ -334,7 +334,7 @@ func TestRecoveryOrdersChangeTheRosterOfNoOtherReplaceOrder(t *testing.T) {
 	require.Equal(t, []uint64{3, 9, 8, 0}, listVersions())
 	replaceNode(2, new(uint64(100)), 5)
 	require.Equal(t, []uint64{3, 9, 5, 0}, listVersions())
-	require.NoError(t, operator.AdoptState(topology.StateID{Index: 1, Digest: strings.Repeat("1", 64)}, map[int]topology.BootID{6: 1}, false))
+	require.NoError(t, operator.AdoptState(topology.Adoption{State: topology.StateID{Index: 1, Digest: strings.Repeat("1", 64)}}, map[int]topology.BootID{6: 1}))
 	replaceNode(1, nil, 0)
 	require.Equal(t, []uint64{3, 9, 5, 0}, listVersions())
 }

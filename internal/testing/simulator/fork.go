@@ -164,7 +164,7 @@ func (f *forkRun) importKeys() {
 		if err != nil {
 			continue
 		}
-		if state, err := member.ReadCertifiedState(rows, f.GetScope(), former.Seat, roster.GetPublicKey(f.OperatorKey)); err == nil {
+		if state, err := member.ReadCertifiedState(rows, f.GetScope(), former.Seat, roster.GetPublicKey(f.OperatorKey), &f.Topology.Groups[0].Checkpoint); err == nil {
 			order, _ := state.ExportKeys(0)
 			f.UpdateTopology(func(next *topology.Topology) { next.Groups[0].KeyImport = &order })
 			f.PushTopology(seat.Full)

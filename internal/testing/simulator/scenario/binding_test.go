@@ -81,7 +81,7 @@ func TestSlotThatAForkAssignsTwiceGivesTwoKeys(t *testing.T) {
 			// The procedure for a forked log keeps both keys.
 			rows, err := memkv.Open(honest[0].Disk, simulator.LogStorePath)
 			require.NoError(t, err)
-			discarded, err := member.ReadCertifiedState(rows, c.GetScope(), honest[0].Seat, roster.GetPublicKey(c.OperatorKey))
+			discarded, err := member.ReadCertifiedState(rows, c.GetScope(), honest[0].Seat, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
 			require.NoError(t, err)
 			order, _ := discarded.ExportKeys(0)
 			c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].KeyImport = &order })

@@ -3,12 +3,14 @@ package scenario
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
@@ -16,41 +18,199 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
-// Members that adopted the forged state would sign without the owner.
-func TestRemedyNamesNoStateThatAnotherSurvivorContradicts(t *testing.T) {
+const unsignedRemedy = "only an unsigned state"
+
+// forgery is a group whose corrupt member has a snapshot without the owner of a key.
+type forgery struct {
+	*cluster
+	ownedKey keyid.ID
+	corrupt  *simulator.Node
+	snapshot []byte
+	page     *grouplog.Page
+}
+
+func startForgery(t *testing.T, lostCount int) (f *forgery, lost []*simulator.Node) {
 	c := startCluster(t, onDemandSettings)
 	owner := auth.Owner(exchangetest.DeriveKey("owner", 0).Public().(ed25519.PublicKey))
 	key := c.Nodes[0].RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, Owner: owner, OwnerType: owner.GetType()})).Keys[0]
 	c.WaitForConvergence(recoveryTimeout)
-	lost, corrupt := c.Nodes[:4], c.Nodes[4]
-	c.deleteLogs(lost...)
+	c.deleteLogs(c.Nodes[:lostCount]...)
 	state, err := groupstate.DecodeSnapshot(c.GetCertifiedState().EncodeSnapshot(), roster.GetPublicKey(c.OperatorKey))
 	require.NoError(t, err)
 	state.Shards[key.ID.Shard].Slots[key.Index].Owner = nil
-	forged := state.EncodeSnapshot()
-	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
-		var summary rejoin.Summary
-		if response := message.TransferResponse; response != nil && p.From == corrupt && codec.Unmarshal(response.Data, &summary) == nil {
-			summary.Size, summary.Hash = uint64(len(forged)), sha256.Sum256(forged)
-			response.Data = codec.Marshal(summary)
+	return &forgery{cluster: c, ownedKey: key.ID, corrupt: c.Nodes[lostCount], snapshot: state.EncodeSnapshot()}, c.Nodes[:lostCount]
+}
+
+// forgeDescription lets modify change what the corrupt member describes. That member serves the forged data that it describes.
+func (f *forgery) forgeDescription(modify func(*rejoin.Description)) {
+	isDescribed := false
+	f.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		var described rejoin.Description
+		switch response := message.TransferResponse; {
+		case response == nil || p.From != f.corrupt:
+		case response.Request.Kind == rejoin.TransferSnapshot && isDescribed:
+			response.Data = f.snapshot
+		case response.Request.Kind == rejoin.TransferLog && f.page != nil && response.Request.Position == f.page.Start.Index+1:
+			response.Page = f.page
+		case response.Request.Kind == rejoin.TransferSurvivingState && codec.Unmarshal(response.Data, &described) == nil:
+			modify(&described)
+			response.Data, isDescribed = codec.Marshal(described), described.Summary.Hash == sha256.Sum256(f.snapshot)
 		}
 		return true
 	})
-	c.AdvanceTime(2 * time.Second)
+	f.AdvanceTime(2 * time.Second)
+}
+
+func (f *forgery) describeForgedSnapshot(d *rejoin.Description) {
+	d.Summary = rejoin.Summary{Anchor: d.Head, RosterVersion: d.HeadRosterVersion, Size: uint64(len(f.snapshot)), Hash: sha256.Sum256(f.snapshot)}
+}
+
+func (f *forgery) describeForgedEntry(d *rejoin.Description) {
+	f.page = &grouplog.Page{Start: d.Head, Entries: []grouplog.Entry{{Term: d.Head.Term}}}
+	d.Head = d.Head.AppendEntry(f.page.Entries[0])
+}
+
+func (f *forgery) requireOwnerCheck() {
+	f.WaitForConvergence(recoveryTimeout)
+	call := f.Nodes[0].RunCall(f.AuthorizeRequest(auth.Request{Operation: auth.Sign, KeyID: f.ownedKey, Message: []byte("transaction")}))
+	require.Equal(f.t, apierror.PermissionDenied, apierror.GetCode(call.Err))
+}
+
+// findStateID returns the state in a remedy, whether or not that names an order.
+func (c *cluster) findStateID(node *simulator.Node) (state topology.StateID) {
+	require.NoError(c.t, state.UnmarshalText([]byte(regexp.MustCompile("[0-9]+:[0-9a-f]{64}").FindString(node.GetStatus().Remedy))))
+	return state
+}
+
+// Members that adopted the forged state would sign without the owner.
+func TestRemedyNamesNoStateThatAnotherSurvivorContradicts(t *testing.T) {
+	f, lost := startForgery(t, 4)
+	f.forgeDescription(func(d *rejoin.Description) {
+		f.describeForgedSnapshot(d)
+		d.Signatures = roster.Signatures{}
+	})
 	for _, node := range lost {
 		require.NotRegexp(t, adoptionOrderPattern, node.GetStatus().Remedy)
 		require.Contains(t, node.GetStatus().Remedy, "nodes [5 6] have")
 	}
-	corrupt.Kill()
-	c.AdvanceTime(2 * time.Second)
-	c.orderAdoption(c.requireAdoptionRemedy(lost...), lost...)
-	c.Intercept = nil
-	corrupt.Start()
-	c.WaitForConvergence(recoveryTimeout)
-	call := lost[0].RunCall(c.AuthorizeRequest(auth.Request{Operation: auth.Sign, KeyID: key.ID, Message: []byte("transaction")}))
-	require.Equal(t, apierror.PermissionDenied, apierror.GetCode(call.Err))
+	f.corrupt.Kill()
+	f.AdvanceTime(2 * time.Second)
+	f.orderAdoption(f.requireAdoptionRemedy(lost...), lost...)
+	f.Intercept = nil
+	f.corrupt.Start()
+	f.requireOwnerCheck()
+}
+
+func TestNoMemberAdoptsTheForgedStateOfASoleSurvivor(t *testing.T) {
+	for name, modify := range map[string]func(*forgery, *rejoin.Description){
+		"signatures of another snapshot": (*forgery).describeForgedSnapshot,
+		"no signatures": func(f *forgery, d *rejoin.Description) {
+			f.describeForgedSnapshot(d)
+			d.Signatures = roster.Signatures{}
+		},
+		"entry without a certificate": func(f *forgery, d *rejoin.Description) {
+			f.describeForgedEntry(d)
+			d.Certificate = nil
+		},
+		"certificate of another entry": (*forgery).describeForgedEntry,
+		"forged certificate": func(f *forgery, d *rejoin.Description) {
+			f.describeForgedEntry(d)
+			d.Certificate.Position.Index, d.Certificate.Position.LogHash = d.Head.Index, d.Head.Hash
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, lost := startForgery(t, 6)
+			trueState := f.findStateID(lost[0])
+			f.forgeDescription(func(d *rejoin.Description) { modify(f, d) })
+			require.Equal(t, name != "no signatures", adoptionOrderPattern.MatchString(lost[0].GetStatus().Remedy))
+			f.orderAdoption(f.findStateID(lost[0]), lost...)
+			f.AdvanceTime(12 * time.Second)
+			require.Zero(t, f.Marks["log: rejoined the group"])
+			f.Intercept = nil
+			f.orderAdoption(trueState, lost...)
+			f.requireOwnerCheck()
+		})
+	}
+}
+
+func TestSurvivorWithInvalidSignaturesBlocksNoAdoption(t *testing.T) {
+	f, lost := startForgery(t, 5)
+	f.forgeDescription(f.describeForgedSnapshot)
+	f.orderAdoption(f.requireAdoptionRemedy(lost...), lost...)
+	f.requireOwnerCheck()
+}
+
+func TestStateWithoutVerifiableSignaturesNeedsAnExplicitOrder(t *testing.T) {
+	for _, hasVotes := range []bool{false, true} {
+		c := newCluster(t, onDemandSettings)
+		c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
+			return hasVotes || message.SnapshotVote == nil
+		})
+		c.startWithKeys()
+		if hasVotes {
+			// The checkpoint passes the roster of the signed snapshot.
+			c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool { return message.SnapshotVote == nil })
+			c.Nodes[0].RefreshKey(c.keyID)
+			c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = c.GetCertifiedState().Roster })
+			c.PushTopology(seat.Full)
+			c.WaitForConvergence(recoveryTimeout)
+		}
+		lost := c.Nodes[:4]
+		for _, node := range lost {
+			node.DeleteLogStore()
+		}
+		startNodes(lost...)
+		c.AdvanceTime(12 * time.Second)
+		require.Contains(t, lost[0].GetStatus().Remedy, unsignedRemedy)
+		c.UpdateTopology(func(next *topology.Topology) {
+			for _, node := range lost {
+				next.GetMember(int(node.Seat)).Adoption = topology.Adoption{BootID: node.GetStatus().BootID, State: c.findStateID(node), AllowsUnsigned: true}
+			}
+		})
+		c.PushTopology(seat.Full)
+		c.requireRecovery()
+	}
+}
+
+func TestCompactionWaitsForASignedSnapshotAndNeedsOnlyFourSigners(t *testing.T) {
+	c := startCluster(t, pacedSettings)
+	silent := seat.Full
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		return message.SnapshotVote == nil || !silent.Has(p.From.Seat)
+	})
+	openLog := func() (rows kv.Store, baseIndex uint64) {
+		node, counter := c.Nodes[6], c.Nodes[6].Keystore
+		node.Kill()
+		rows, err := memkv.Open(node.Disk.Clone(), simulator.LogStorePath)
+		require.NoError(t, err)
+		state, err := member.ReadCertifiedState(rows, c.GetScope(), node.Seat, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
+		require.NoError(t, err)
+		store, err := grouplog.OpenStore(rows, counter, codec.ComputeDigest("identity", c.GetScope(), node.Seat))
+		require.NoError(t, err)
+		require.Equal(t, store.GetCertifiedIndex(), state.Index)
+		return rows, store.GetBaseIndex()
+	}
+	lastSignedIndex := c.GetCertifiedState().Index
+	c.AdvanceTime(5 * pacedCycle)
+	_, baseIndex := openLog()
+	require.LessOrEqual(t, baseIndex, lastSignedIndex)
+
+	silent, lastSignedIndex = seat.NewSet(0, 1, 2), c.GetCertifiedState().Index
+	c.Nodes[6].Start()
+	c.AdvanceTime(2 * pacedCycle)
+	rows, baseIndex := openLog()
+	require.Greater(t, baseIndex, lastSignedIndex)
+
+	// A key import refuses a log whose snapshot was replaced, even by a true one.
+	require.NoError(t, rows.Commit([]kv.Write{{Key: []byte("L\x00\x00\x00\x00\x00\x00\x00\x00"), Value: c.GetCertifiedState().EncodeSnapshot()}}))
+	_, err := member.ReadCertifiedState(rows, c.GetScope(), 6, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
+	require.ErrorContains(t, err, "signed snapshot")
 }

@@ -82,7 +82,7 @@ func TestWrongReplacementsGiveNoKeyTwiceAndLoseNone(t *testing.T) {
 	require.Error(t, c.Nodes[0].RunCall(c.NewSignRequest(first.ID)).Err)
 	rows, err := memkv.Open(former[0].Disk, simulator.LogStorePath)
 	require.NoError(t, err)
-	branch, err := member.ReadCertifiedState(rows, c.GetScope(), former[0].Seat, roster.GetPublicKey(c.OperatorKey))
+	branch, err := member.ReadCertifiedState(rows, c.GetScope(), former[0].Seat, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
 	require.NoError(t, err)
 	order, _ := branch.ExportKeys(0)
 	c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].KeyImport = &order })
