@@ -484,3 +484,4 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | `TestRemedyNamesNoStateThatAnotherSurvivorContradicts` | The attacker describes its snapshot in the new message, without signatures, and also serves it. | As strict. |
 | `TestSurvivingStateIsAdoptedOnlyByAMatchingOrder` | Its order allows an unsigned state, which is all that its server has. | As strict. |
 | The simulator's `importKeys`, and the two scenarios that import keys | They verify the log's signatures, as the command does. | Stricter. |
+| `TestFalseClaimsOfOnePeerSilenceNobody`, case "longer certified log" | It cuts no power while 2 members are unproven. | The test was wrong: that answer counts as none, and 3 rebooted members beside a silent one wait by design. It failed with the scenario seeds 3, 7, 10 and 12 before any change. The other cases are unchanged. |
