@@ -38,7 +38,8 @@ func (m *Member) advanceRejoin() {
 	case !m.rejoin.IsQueryDue(now):
 	case isOrdered && m.needsAdoption() && order.State == m.getStoredState() && m.resumeStoredLog():
 		return
-	case m.peers.getWithLog().GetSize() >= seat.Threshold:
+	// Earlier adopters have a log before they vote, and until then certify no rejoin.
+	case m.peers.getWithLog().Filter(func(i seat.Index) bool { return !isOrdered || m.peers.rows[i].IsVoting }).GetSize() >= seat.Threshold:
 		m.sendRejoinCommands()
 	case isOrdered && order.State.Index >= m.store.GetCertifiedIndex() && m.rejoin.AdoptSurvivingState(order, now):
 		m.config.Logger.Warn("adopting a surviving state by the operator's order", "state", order.State)

@@ -181,3 +181,19 @@ func TestUncertifiedRejoinOfAnEarlierStartFreezesNoSeat(t *testing.T) {
 	c.requireRecovery()
 	require.Zero(t, c.Marks[markFreeze])
 }
+
+// The first adopters make 4 logs, which cannot certify a rejoin while they wait for the absent member.
+func TestOrderedAdoptionContinuesAfterFourMembersHaveALog(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	lost := c.Nodes[:4]
+	state := c.deleteLogs(lost...)
+	c.Nodes[6].Kill()
+	for _, adopters := range [][]*simulator.Node{lost[:2], lost[2:]} {
+		c.orderAdoption(state, adopters...)
+		c.AdvanceTime(2 * time.Second)
+		for _, node := range adopters {
+			require.Equal(t, member.StateUnproven, node.GetState())
+		}
+	}
+	c.requireRecovery()
+}
