@@ -485,3 +485,15 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | `TestSurvivingStateIsAdoptedOnlyByAMatchingOrder` | Its order allows an unsigned state, which is all that its server has. | As strict. |
 | The simulator's `importKeys`, and the two scenarios that import keys | They verify the log's signatures, as the command does. | Stricter. |
 | `TestFalseClaimsOfOnePeerSilenceNobody`, case "longer certified log" | It cuts no power while 2 members are unproven. | The test was wrong: that answer counts as none, and 3 rebooted members beside a silent one wait by design. It failed with the scenario seeds 3, 7, 10 and 12 before any change. The other cases are unchanged. |
+
+## Commits since bfb5007 that change lines of fault tests
+
+A model that did not write them read each one's removed lines.
+
+| commits | change | verdict |
+| --- | --- | --- |
+| 3fe1926, b08f820, 1db6d90, 96db1ac, 1290a8f, 55b90fe | They have their rows above. | As those rows say. |
+| 2cc77e2 | The thief's code for VOLEs moved, and now also replays OT setups and seeds. | Stricter. It should have had a commit of its own. |
+| 8f08cb5, 507d783, fce4811 | They add phases, cases or a setting. | Every earlier case and limit stays. |
+| edbf3da | The simulated client shares the SDK's budget for fallbacks. | It follows the product. The cases and limits stay. |
+| a4e80ff, bb8f848, 5e04329 | Planted bugs and one test follow renamed code. | As strict. |
