@@ -59,7 +59,7 @@ At 900/s a node uses about one core. It then ran on all processors, whose thread
 | **both** | 3.75, 3.57, 3.59 | 12% |
 
 **The cost:** with 2 cores per node, at 900/s, p99 rose from 5.2, 5.4 and 5.5 ms to 10.6, 14.1 and 11.1, for 16% less CPU time. At 500/s, which is 3 times a group's peak, it was 5.5 to 6.9 ms for both, and on shared cores it did not rise.
-Those runs added processors from an excess of 2 ms, which is now 10 ms of a burst. The code has 1 ms, which keeps the former reaction time, and cost 2 to 3% on a contended host. Its p99 was not resolved there.
+Those runs added processors from an excess of 2 ms, which is now 10 ms of a burst. The code has 1 ms, which keeps the former reaction time, and cost 2 to 3% on a contended host. Its p99 was not resolved there. [On the fleet](tail-latency.md#did-the-p99-regress), the former thresholds gave no better p99.
 Starting only 2 processors for a disk sync did not change a refresh's cost.
 
 ## The 15% rule

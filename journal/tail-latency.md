@@ -202,7 +202,7 @@ A p99 below the floor needs a tail that belongs to single servers. Here most of 
 
 ### Longer runs and faults
 
-Commit 46f5a21 ran each row of the second table in `docs/performance.md` once, on one fleet with a refresh interval of 20 minutes. No signature was invalid.
+Commit 46f5a21 ran each of its rows in `docs/performance.md` once, on one fleet with a refresh interval of 20 minutes. No signature was invalid.
 In 3 minutes at the peak, the roster versions of the 4 groups rose by 22 or 23, so each member key was replaced about 3 times, and nothing was refused.
 
 | p99, ms | floor | in an open loop | Schnorr | ECDSA | at 14a8158: floor, Schnorr, ECDSA |
@@ -216,5 +216,51 @@ In 3 minutes at the peak, the roster versions of the 4 groups rose by 22 or 23, 
 
 The fourth generator's own echoes had a p99 of 25 ms at the peak, against 7 to 9 on the others, and of 37 against 9 to 15 at 3 times the peak. The first of the two nodes was killed before any load, so its group ran on OT; the second group's reserve began to end in the run.
 
-**At 3 times the peak, 44 ECDSA requests were refused as `overloaded`**, all in one second and on two generators, whose first refusals name group 3, the busiest. Every server's echo had a p99 below 11 ms over the run. The cause of that second was not traced.
-The run at 14a8158 refused none, with a refresh interval of 4 hours. It was not repeated.
+**At 3 times the peak, 44 ECDSA requests were refused as `overloaded`**, all in one second and on two generators, whose first refusals name group 3, the busiest. Every server's echo had a p99 below 11 ms over the run. It was [the second in which the member keys were replaced](#refusals-while-member-keys-are-replaced).
+The run at 14a8158 refused none, with a refresh interval of 4 hours. The servers sent 330 Mbit/s at 3 times the peak, and 216 with a zone killed. An earlier run of 20 s at the peak, at 27b0cf5, had a floor of 5.6, and 6.8 and 9.7 ms.
+
+### Did the p99 regress?
+
+That table suggested so, but its two commits ran on different machines. The suspects were the hosts, the [processor count](cpu-per-signature.md#the-processor-count) of a286306, the deleted vector paths, and computing tweaked public keys at their first use.
+**On the same machines no regression showed, and neither variant of the processor count was clearly better, so the code stays.**
+
+Four release builds took turns on 14 machines of 3 cores and 4 generators of 4, all with AVX-512. A is fae6cb3, B is A with a286306 reverted, and C is A without the adaptation of `GOMAXPROCS`. They shared one fleet of 300,000 keys.
+D is 14a8158, which predates the other suspects, with its own generator and an equal fleet. The refresh interval was 20 minutes. Each turn restarted all nodes, and ran 20 s at the peak and 20 s at 3 times the peak, after 6 and 3 s of warm-up.
+The order was ABCD, BDAC, DCBA, with one seed per round. Cells are the three rounds, in ms. Schnorr is the worse of its two schemes, and CPU time is that of all nodes per signature. No signature was invalid.
+
+| peak | floor | Schnorr p99 | ECDSA p99 | CPU time | refused |
+| --- | --- | --- | --- | --- | --- |
+| A | 8.6, 6.3, 21.0 | 10.4, 7.6, 31.2 | 14.1, 12.0, 36.4 | 2.48, 2.61, 2.84 | 0 |
+| B | 11.6, 7.0, 19.7 | 14.5, 8.4, 15.0 | 18.0, 13.3, 23.6 | 2.65, 2.58, 2.82 | 0 |
+| C | 10.0, 16.4, 18.9 | 10.8, 8.2, 13.5 | 15.0, 13.1, 21.1 | 2.98, 2.90, 3.05 | 0 |
+| D | 8.5, 6.9, 19.6 | 10.5, 8.1, 13.0 | 14.2, 12.4, 20.6 | 2.57, 2.60, 2.68 | 0 |
+
+| 3 times the peak | floor | Schnorr p99 | ECDSA p99 | the same in the first 17 s | CPU time | refused, of 120,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | 11.6, 9.1, 21.5 | 20.5, 18.0, 37.4 | 40, 54, 58 | 29, 30, 54 | 1.90, 1.90, 2.05 | 0 |
+| B | 16.2, 12.3, 20.7 | 25.0, 20.9, 25.6 | 34, 120, 45 | 35, 31, 44 | 2.13, 2.13, 2.18 | 0, **75**, 0 |
+| C | 12.7, 20.5, 21.3 | 19.8, 19.5, 29.8 | 34, 39, 49 | 29, 41, 43 | 2.23, 2.15, 2.23 | 0 |
+| D | 13.4, 9.1, 23.6 | 23.0, 17.3, 25.3 | 73, 348, 137 | 31, 25, 41 | 2.14, 2.09, 2.15 | **19, 312, 89** |
+
+The rounds differ more than the builds. At the peak, the most affected machine lost 4 to 13 s of CPU time to its host in the runs with a floor below 12 ms, and 19 to 26 s in the others. Where that was a server, which the floor samples and a client can avoid, Schnorr's p99 is below the floor.
+In A's third run it was a generator, with a floor of 33 ms and a Schnorr p99 of 42. The other three had 11 to 12. So three runs resolve no difference of about 10%, and the vector paths and the tweaked keys were tested only together, as A against D.
+
+C had a lower ECDSA p99 than A at 3 times the peak in every round, by 15 to 28%, for 7 to 20% more CPU time. In the first 17 s it was level, worse and better, and at the peak it won only against the stalled generator.
+Whether more processors shorten the event below is open. B gained nothing, and took 7 to 12% more CPU time at 3 times the peak.
+
+### Refusals while member keys are replaced
+
+All 495 refusals were ECDSA `overloaded`, in the last 2 s of a run, a minute after the nodes had started. This is ECDSA's p99 in ms for each of the last 6 seconds, with refusals in parentheses:
+
+```text
+B, round 2   26  27  25   63  (43)   (32)
+D, round 2   24  20  23   26  (165)  (147)
+A, round 2   26  20  26   91  537    57
+```
+
+The nodes' counters, sampled every 2 s, show that the roster versions rose then, and that the peer connections were replaced about twice each: the nodes counted 330 to 334 new ones on the precomputation channel, where they keep 168. A refresh of each group fell into the same seconds. No VOLE came from OT.
+Refreshes alone came every 10 s, and refused nothing; the worst such second had about 100 ms. The 44 refusals of 46f5a21 fit too: they were in second 13, and the four groups' roster versions changed at 13 and 14, and at no other time in that run.
+
+Nine runs had most replacements in their last 3 s, and four of those refused requests. The three that had most of them earlier refused none.
+**This is a correlation, and the fault is not fixed.** No trace shows whether the handshakes, the clients' renewed connections or the refresh use up the time. Spreading the replacements of a group's members, which start together, is untried.
+At the default interval they are 12 minutes apart. At the peak, six of the 12 runs included some, as did the run of 3 minutes, and refused nothing.
