@@ -497,3 +497,9 @@ A model that did not write them read each one's removed lines.
 | 8f08cb5, 507d783, fce4811 | They add phases, cases or a setting. | Every earlier case and limit stays. |
 | edbf3da | The simulated client shares the SDK's budget for fallbacks. | It follows the product. The cases and limits stay. |
 | a4e80ff, bb8f848, 5e04329 | Planted bugs and one test follow renamed code. | As strict. |
+
+## Packages at once under the race detector
+
+| test | change | verdict |
+| --- | --- | --- |
+| `.ci/run` | The race step runs one package per 4 cores. At a load of 100 on 32 cores, three tests of `client` had failed in the same second, with further dials and unreachable members. Alone, that package takes the same CPU time as at bfb5007. | No test, limit or seed changes. That the handshakes timed out is inferred, not traced. |
