@@ -6,7 +6,7 @@ import { after, test } from "node:test";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { schnorr, secp256k1 } from "@noble/curves/secp256k1.js";
 import { DilmunClient, createOwnerSigner, encodeOwner } from "../src/index.js";
-import { SCHEMES, SHARD_SIZE, assertRefusal, startCluster, waitUntil } from "./cluster.js";
+import { SCHEMES, SHARD_SIZE, assertRefusal, pauseProcess, startCluster, waitUntil } from "./cluster.js";
 
 const cluster = await startCluster();
 const socketPath = join(cluster.root, "agent/socket");
@@ -62,7 +62,7 @@ test("owner signatures pass through the agent", async () => {
 
 test("a call waits for an agent that was killed and restarts", async () => {
   const caller = await DilmunClient.openAgent(socketPath, { timeoutMs: 30_000 });
-  agent.kill("SIGSTOP");
+  await pauseProcess(agent.pid!);
   const calls = Promise.all([
     caller.sign(edKey!.id, digest),
     caller.refreshKey(edKey!.id),

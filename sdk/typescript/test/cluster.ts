@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readFile, readdir, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after } from "node:test";
@@ -55,8 +55,11 @@ export async function startCluster(...flags: string[]) {
       return agent;
     },
     async signalNodes(signal: NodeJS.Signals, nodes: number[]) {
-      for (const node of nodes)
-        process.kill(Number(await readFile(join(directory, `nodes/${node}/node.pid`), "utf8")), signal);
+      for (const node of nodes) {
+        const pid = Number(await readFile(join(directory, `nodes/${node}/node.pid`), "utf8"));
+        if (signal === "SIGSTOP") await pauseProcess(pid);
+        else process.kill(pid, signal);
+      }
     },
   };
 }
@@ -70,6 +73,15 @@ export async function waitUntil(check: () => Promise<unknown>): Promise<void> {
       if (performance.now() > deadlineMs) throw error;
     }
   }
+}
+
+/** Sends SIGSTOP, and returns when every thread has stopped. Until then the process can still read and answer. */
+export async function pauseProcess(pid: number): Promise<void> {
+  process.kill(pid, "SIGSTOP");
+  await waitUntil(async () => {
+    for (const thread of await readdir(`/proc/${pid}/task`))
+      assert.match(await readFile(`/proc/${pid}/task/${thread}/stat`, "utf8"), /\) T /);
+  });
 }
 
 export function assertRefusal(call: Promise<unknown>, code: ErrorCode, message = /./): Promise<void> {

@@ -9,7 +9,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { DilmunClient, loadProfile } from "../src/index.js";
-import { assertRefusal, startCluster, waitUntil } from "./cluster.js";
+import { assertRefusal, pauseProcess, startCluster, waitUntil } from "./cluster.js";
 
 const cluster = await startCluster();
 const profile = await loadProfile(cluster.profilePath);
@@ -37,7 +37,7 @@ function waitForExit(pid: number): Promise<void> {
 
 test("a killed agent is restarted, and only a call that cannot be repeated fails", async () => {
   const { client, pid } = await openClientWithPid();
-  process.kill(pid, "SIGSTOP");
+  await pauseProcess(pid);
   const calls = Promise.all([
     client.sign(key.id, message),
     client.createKey("ed25519", { label: "repeated" }),
@@ -120,7 +120,7 @@ test("a restarted agent has the topology that its predecessor had reached", asyn
 
 test("a call is refused at once while earlier ones wait for the agent to read them", async () => {
   const { client, pid } = await openClientWithPid(8000);
-  process.kill(pid, "SIGSTOP");
+  await pauseProcess(pid);
   // These requests exceed the kernel's buffer.
   const earlierCalls = Promise.all(Array.from({ length: 32 }, () => client.sign(key.id, new Uint8Array(32 << 10))));
   // The limit is a quarter of the timeout, from the end of this turn of the event loop.
