@@ -378,3 +378,8 @@ Seven machines with 2 nodes each, an interval of 10 s, and the same plan twice: 
 The second run has twice the cores, so it does not show that the first one's machine would keep up. That is about 1,300 times as many refreshes per second as two full-size groups need.
 
 The changes to the check and to the simulator in d794c49 (by its file list only), b5fb11f and 549e23f were read by a second model, which found them as strict as the documented behaviour allows.
+
+## After the binding of keys and signed snapshots
+
+At b56a542 the check ran for 4 minutes with seed 2, against 14 nodes on 7 machines of 4 cores. The faults were two partitions, a pause, a kill, and a power loss of one machine and of all 7.
+It found **no violation** and nothing inconclusive, in 37,257 signatures and 2,680 replacements of a member key. The scenarios that restore disks on one machine were not repeated, except `reboot_and_replace`.

@@ -72,3 +72,8 @@ A model that did not write the design found no way to give a key twice. Its find
 ## Not solved
 
 Surviving logs that lack a refresh or the member keys of 4 members. Both need 4 lost logs. A slot that both branches assigned keeps the surviving branch's owner.
+
+## An adoption that its first adopters ended
+
+`TestAdoptionAndDeclareIntact…` failed in 1 of 2 runs once adopted states were verified. Two members adopted first, which made 4 logs, so the other two asked for an ordinary rejoin.
+Members that wait in the restart check cannot certify one. An ordered adoption now continues until 4 members vote (`TestOrderedAdoptionContinuesAfterFourMembersHaveALog`).

@@ -498,8 +498,10 @@ A model that did not write them read each one's removed lines.
 | edbf3da | The simulated client shares the SDK's budget for fallbacks. | It follows the product. The cases and limits stay. |
 | a4e80ff, bb8f848, 5e04329 | Planted bugs and one test follow renamed code. | As strict. |
 
-## Packages at once under the race detector
+## Tests on a busy machine, and a planted bug
 
 | test | change | verdict |
 | --- | --- | --- |
 | `.ci/run` | The race step runs one package per 4 cores. At a load of 100 on 32 cores, three tests of `client` had failed in the same second, with further dials and unreachable members. Alone, that package takes the same CPU time as at bfb5007. | No test, limit or seed changes. That the handshakes timed out is inferred, not traced. |
+| The TypeScript tests that send `SIGSTOP` | They wait until every thread of the process has stopped. Two had failed once each on a busy machine, as if the process had still read a request. | As strict: the same calls, limits and expected errors. The late stop is inferred, not traced. |
+| The planted bug `fall-back-when-slow` | It runs `TestHundredsOfClientsRecoverUnderLoad`, where it fails 2,474 of 2,597 requests. | Its former case now recovers even with the bug. That case stays in the suite. |
