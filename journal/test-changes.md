@@ -477,7 +477,7 @@ See [key-binding.md](key-binding.md). The simulator's checker is unchanged.
 | --- | --- | --- |
 | `TestRemedyOfOneMemberAbandonsNoLogOfAGroupWithAQuorum` | It calls `evaluateAbandonment`, which replaces `findWaitingMember`, and its statuses include each member's view of its peers. | As strict: the same two cases and assertion. |
 
-## Signatures for an adopted state
+## Signatures for an adopted state (63d6cd6)
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -504,4 +504,4 @@ A model that did not write them read each one's removed lines.
 | --- | --- | --- |
 | `.ci/run` | The race step runs one package per 4 cores. At a load of 100 on 32 cores, three tests of `client` had failed in the same second, with further dials and unreachable members. Alone, that package takes the same CPU time as at bfb5007. | No test, limit or seed changes. That the handshakes timed out is inferred, not traced. |
 | The TypeScript tests that send `SIGSTOP` | They wait until every thread of the process has stopped. Two had failed once each on a busy machine, as if the process had still read a request. | As strict: the same calls, limits and expected errors. The late stop is inferred, not traced. |
-| The planted bug `fall-back-when-slow` | It runs `TestHundredsOfClientsRecoverUnderLoad`, where it fails 2,474 of 2,597 requests. | Its former case now recovers even with the bug. That case stays in the suite. |
+| The planted bug `fall-back-when-slow` (3b01afb) | It runs `TestHundredsOfClientsRecoverUnderLoad`, where it fails 2,474 of 2,597 requests. | Its former case now recovers even with the bug. That case stays in the suite. |
