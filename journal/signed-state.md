@@ -35,7 +35,7 @@ The first version kept a failed description for the next attempt, and never aske
 `TestNoMemberAdoptsTheForgedStateOfASoleSurvivor` found that.
 
 The votes change the simulator's random numbers, and three scenarios then failed. Each also failed without this change under other seeds.
-Two showed that a member stored too late that it had heard a peer, which is fixed. The third was [a wrong test](test-changes.md#signatures-for-an-adopted-state).
+Two showed that a member stored too late that it had heard a peer, which is fixed. The third was [a wrong test](test-changes.md#signatures-for-an-adopted-state-63d6cd6).
 
 ## Model review
 

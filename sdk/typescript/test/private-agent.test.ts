@@ -107,17 +107,6 @@ test("a binary that is missing or that exits is named", async (context) => {
   }
 });
 
-test("a restarted agent has the topology that its predecessor had reached", async () => {
-  const { client, pid } = await openClientWithPid(1900);
-  await cluster.runClusterCommand("up", "--nodes=14");
-  const { id } = await client.createKey("ed25519", { group: 1 });
-  await cluster.runClusterCommand("down");
-  process.kill(pid, "SIGKILL");
-  await waitForExit(pid);
-  // With the profile's topology, the error would be key_not_found.
-  await waitUntil(() => assertRefusal(client.sign(id, message), "no_quorum"));
-});
-
 test("a call is refused at once while earlier ones wait for the agent to read them", async () => {
   const { client, pid } = await openClientWithPid(8000);
   await pauseProcess(pid);
@@ -130,4 +119,16 @@ test("a call is refused at once while earlier ones wait for the agent to read th
   process.kill(pid, "SIGCONT");
   await earlierCalls;
   await client.sign(key.id, message);
+});
+
+// This test stops the cluster, so it is the last.
+test("a restarted agent has the topology that its predecessor had reached", async () => {
+  const { client, pid } = await openClientWithPid(1900);
+  await cluster.runClusterCommand("up", "--nodes=14");
+  const { id } = await client.createKey("ed25519", { group: 1 });
+  await cluster.runClusterCommand("down");
+  process.kill(pid, "SIGKILL");
+  await waitForExit(pid);
+  // With the profile's topology, the error would be key_not_found.
+  await waitUntil(() => assertRefusal(client.sign(id, message), "no_quorum"));
 });
