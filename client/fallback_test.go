@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,7 +40,7 @@ func TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum(t *testing.T) {
 		for _, node := range cluster.Nodes {
 			node.SetFaults(faults)
 		}
-		sdk := cluster.NewClient(client.Options{})
+		sdk := cluster.NewClient(client.Options{Timeout: 8 * time.Second})
 		sdk.Connect(t.Context())
 		require.Equal(t, expected, client.GetErrorCode(signDigest(t, sdk, key)), memberCode)
 	}

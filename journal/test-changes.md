@@ -502,7 +502,11 @@ A model that did not write them read each one's removed lines.
 
 | test | change | verdict |
 | --- | --- | --- |
-| `.ci/run` | The race step runs one package per 4 cores. At a load of 100 on 32 cores, three tests of `client` had failed in the same second, with further dials and unreachable members. Alone, that package takes the same CPU time as at bfb5007. | No test, limit or seed changes. That the handshakes timed out is inferred, not traced. |
+| `.ci/run` | The race step runs `client` alone, and then one package per 4 cores. At a load of 100 on 32 cores, three tests of `client` had failed in the same second, with further dials and unreachable members. Alone, that package takes the same CPU time as at bfb5007. | No test, limit or seed changes. That the handshakes timed out is inferred, not traced. |
 | The TypeScript tests that send `SIGSTOP` | They wait until every thread of the process has stopped. One had failed once on a busy machine, as if the process had still answered. | As strict: the same calls, limits and expected errors. The late stop is inferred, not traced. |
 | "a call is refused at once while earlier ones wait for the agent to read them" | It runs before the test that stops the cluster. | The test was wrong: it passed only alone. Our first guess, a late stop, was wrong too. Its calls and limits stay. |
 | The planted bug `fall-back-when-slow` (3b01afb) | It runs `TestHundredsOfClientsRecoverUnderLoad`, where it fails 2,474 of 2,597 requests. | Its former case now recovers even with the bug. That case stays in the suite. |
+| `TestClientThatSignsOnceDoesNotDialEverySigner` | It counts only direct dials: none after the first signature, and 7 after the second. It had allowed 7 dials of any kind, and a busy machine made 9. | The test was wrong. It is stricter now, and fails if the first signature dials. |
+| `TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum` | Its client has a timeout of 8 s instead of 1.75. Under the race detector a member's denial had come too late. | It checks which error wins, and no latency. The cases stay. |
+
+No second model has checked the rows of this section.
