@@ -212,6 +212,7 @@ More seeds ran as the fixes arrived. Each fix changes the later events of some s
 | | | 18882 | A start that failed on the keystore had stored its clock, which ended the member's own downtime (`TestFailedStartEndsNoDowntime`). |
 | **32f19e8** | **1 to 20,000** | **none** | Every rare event was reached. A seed took 1.8 s of CPU. |
 | with signed snapshots | 151 to 2,500 | 1999 | One peer counted two rebooted members as expired, and three admitted them. They waited for that peer, and no remedy named their readmission (`TestUnprovenMemberNamesItsReadmissionIfAnAwaitedPeerRefusesIt`). |
+| 0d2b873 | 1 to 6,000 | none | With signed snapshots and that fix. |
 
 All four are faults of the product in the measurement of absence, and none is a leak or a wrong answer. About one seed in 10,000 still found a new one, so a clean range does not show that none is left.
 
