@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
@@ -42,9 +43,9 @@ func (a *Agent) CheckReady(ctx context.Context) error {
 	return request.Authenticate(c.topology.Load().Topology)
 }
 
-// decodeRequest returns a valid request that lacks only the credential's signature. It keeps the
+// parseRequest returns a valid request that lacks only the credential's signature. It keeps the
 // caller's request ID and expiry, because an owner's signature covers them.
-func (a *Agent) decodeRequest(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage) (*auth.Request, error) {
+func (a *Agent) parseRequest(operation auth.Operation, message apiwire.AuthorizedMessage) (*auth.Request, error) {
 	c := a.client
 	request, err := apiwire.DecodeUnsignedRequest(operation, message)
 	switch {
@@ -68,8 +69,14 @@ func (a *Agent) decodeRequest(ctx context.Context, operation auth.Operation, mes
 		}
 		return nil, err
 	}
-	if !request.KeyID.IsZero() {
-		err = c.checkKeyGroup(ctx, request.KeyID)
+	return request, nil
+}
+
+// decodeRequest is parseRequest, and also makes sure that the client's topology has the key's group.
+func (a *Agent) decodeRequest(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage) (*auth.Request, error) {
+	request, err := a.parseRequest(operation, message)
+	if err == nil && !request.KeyID.IsZero() {
+		err = a.client.checkKeyGroup(ctx, request.KeyID)
 	}
 	return request, err
 }
@@ -107,18 +114,19 @@ func (a *Agent) BuildStatement(ctx context.Context, message *dilmunv1.BuildState
 
 // Sign implements dilmunv1connect.KeyServiceHandler.
 func (a *Agent) Sign(ctx context.Context, message *dilmunv1.SignRequest) (*dilmunv1.SignResponse, error) {
+	start := time.Now()
 	request, err := a.decodeRequest(ctx, auth.Sign, message)
 	if err != nil {
 		return nil, err
 	}
-	signature, err := a.client.obtainSignature(ctx, request)
+	signature, err := a.client.deductTime(start).obtainSignature(ctx, request)
 	return encodeSignature(signature, err), err
 }
 
 // SignBatch implements dilmunv1connect.KeyServiceHandler.
 func (a *Agent) SignBatch(ctx context.Context, message *dilmunv1.SignBatchRequest) (*dilmunv1.SignBatchResponse, error) {
 	results, err := a.client.signRequests(ctx, len(message.GetRequests()), func(index int) (*auth.Request, error) {
-		return a.decodeRequest(ctx, auth.Sign, message.GetRequests()[index])
+		return a.parseRequest(auth.Sign, message.GetRequests()[index])
 	})
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err

@@ -3,11 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
 // prepareCreation refuses the fields that the Client sets for each batch, and lets request pass validation with any count.
@@ -18,6 +20,8 @@ func (a *Agent) prepareCreation(request *auth.Request) error {
 	case request.BatchSize != 0 || request.BatchIndex != 0 || request.HomeGroup != nil || request.KnownGroupCount != 0 || request.AllowRedirect || request.ExpiresAtMS != 0:
 		return apierror.New(apierror.InvalidArgument,
 			"the agent sets batch_size, batch_index, home_group, known_group_count, allow_redirect and expires_at_ms of a creation itself; omit them")
+	case request.FindOnly && request.HasGroup:
+		return apierror.New(apierror.InvalidArgument, "find_only selects a key by its scheme and label alone; omit group")
 	}
 	request.BatchSize = auth.MaxCreateCount
 	return nil
@@ -63,7 +67,7 @@ func (a *Agent) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequ
 		if err != nil {
 			return nil, err
 		}
-		return &dilmunv1.CreateKeysResponse{Keys: encodeKeys(*key)}, nil
+		return encodeCreation(*key), nil
 	}
 	// A creation without the caller's request ID works while any group does.
 	options := CreateOptions{RequestID: message.GetAuthorization().GetRequestId(), Label: request.Label, Owner: request.Owner, OwnerType: request.OwnerType}
@@ -74,7 +78,13 @@ func (a *Agent) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequ
 	if err != nil {
 		return nil, setUnknownOutcome(err)
 	}
-	return &dilmunv1.CreateKeysResponse{Keys: encodeKeys(keys...)}, nil
+	return encodeCreation(keys...), nil
+}
+
+// encodeCreation requires at least one key.
+func encodeCreation(keys ...Key) *dilmunv1.CreateKeysResponse {
+	lastID, _ := keyid.Parse(keys[len(keys)-1].ID) // The client has verified each ID.
+	return &dilmunv1.CreateKeysResponse{Keys: encodeKeys(keys...), Group: uint32(lastID.Group)}
 }
 
 // FindKey implements dilmunv1connect.AgentServiceHandler.
@@ -92,18 +102,19 @@ func (a *Agent) FindKey(ctx context.Context, message *dilmunv1.FindKeyRequest) (
 }
 
 // fetchKey authorizes a request for one key, and passes it to fetch.
-func (a *Agent) fetchKey(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage, fetch func(context.Context, *auth.Request) (*Key, error)) (*Key, error) {
+func (a *Agent) fetchKey(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage, fetch func(*Client, context.Context, *auth.Request) (*Key, error)) (*Key, error) {
+	start := time.Now()
 	request, err := a.decodeRequest(ctx, operation, message)
 	if err != nil {
 		return nil, err
 	}
 	a.client.signRequest(request)
-	return fetch(ctx, request)
+	return fetch(a.client.deductTime(start), ctx, request)
 }
 
 // GetKey implements dilmunv1connect.KeyServiceHandler. It never returns an unconfirmed record.
 func (a *Agent) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.GetKeyResponse, error) {
-	key, err := a.fetchKey(ctx, auth.GetKey, message, a.client.fetchKey)
+	key, err := a.fetchKey(ctx, auth.GetKey, message, (*Client).fetchKey)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +124,10 @@ func (a *Agent) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*d
 
 // ReadKey implements dilmunv1connect.AgentServiceHandler.
 func (a *Agent) ReadKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.ReadKeyResponse, error) {
-	key, err := a.fetchKey(ctx, auth.GetKey, message, a.client.readKey)
+	if message.GetBitcoinPrefix() != "" {
+		return nil, apierror.New(apierror.InvalidArgument, "bitcoin_prefix is set, but ReadKey returns no addresses; use GetKey")
+	}
+	key, err := a.fetchKey(ctx, auth.GetKey, message, (*Client).readKey)
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +136,7 @@ func (a *Agent) ReadKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*
 
 // ListKeys implements dilmunv1connect.KeyServiceHandler.
 func (a *Agent) ListKeys(ctx context.Context, message *dilmunv1.ListKeysRequest) (*dilmunv1.ListKeysResponse, error) {
+	start := time.Now()
 	request, err := a.decodeRequest(ctx, auth.ListKeys, message)
 	if err == nil {
 		err = a.client.checkGroup(ctx, int(request.Group))
@@ -130,7 +145,7 @@ func (a *Agent) ListKeys(ctx context.Context, message *dilmunv1.ListKeysRequest)
 		return nil, err
 	}
 	request.Count = cmp.Or(request.Count, auth.MaxPageSize)
-	page, err := a.client.listGroupKeys(ctx, request)
+	page, err := a.client.deductTime(start).listGroupKeys(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +153,7 @@ func (a *Agent) ListKeys(ctx context.Context, message *dilmunv1.ListKeysRequest)
 }
 
 func (a *Agent) updateKey(ctx context.Context, operation auth.Operation, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
-	key, err := a.fetchKey(ctx, operation, message, a.client.fetchKey)
+	key, err := a.fetchKey(ctx, operation, message, (*Client).fetchKey)
 	if err != nil {
 		return nil, setUnknownOutcome(err)
 	}

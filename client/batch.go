@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"sync"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -11,6 +13,9 @@ import (
 
 // MaxBatchSize is the largest number of inputs of SignBatch.
 const MaxBatchSize = auth.MaxBatchSize
+
+// maxApprovalTime is how long SignBatch asks owners for approvals before it signs the approved inputs, which would otherwise expire.
+const maxApprovalTime = time.Second
 
 // SignInput holds the arguments of one Sign.
 type SignInput struct {
@@ -31,7 +36,7 @@ type SignResult struct {
 // same error. The error of the call is not nil only for an invalid number of inputs.
 func (c *Client) SignBatch(ctx context.Context, inputs []SignInput) ([]SignResult, error) {
 	return c.signRequests(ctx, len(inputs), func(index int) (*auth.Request, error) {
-		return c.newSignRequest(ctx, inputs[index].KeyID, inputs[index].Message, inputs[index].SignOptions)
+		return c.newSignRequest(inputs[index].KeyID, inputs[index].Message, inputs[index].SignOptions)
 	})
 }
 
@@ -40,14 +45,68 @@ func (c *Client) signRequests(ctx context.Context, count int, newRequest func(in
 	if count == 0 || count > MaxBatchSize {
 		return nil, apierror.New(apierror.InvalidArgument, "the batch has %d inputs, expected 1 to %d", count, MaxBatchSize)
 	}
-	results, requests := make([]SignResult, count), make([]*auth.Request, count)
-	for i := range count {
-		if request, err := newRequest(i); err == nil {
-			requests[i] = request
-		} else {
-			results[i].Err = err
+	results, refusals := make([]SignResult, count), map[uint16]error{}
+	for index := 0; index < count; {
+		requests := make([]*auth.Request, count)
+		for start := time.Now(); index < count && time.Since(start) < maxApprovalTime; index++ {
+			if err := ctx.Err(); err != nil {
+				results[index].Err = err
+			} else if request, err := newRequest(index); err != nil {
+				results[index].Err = err
+			} else if results[index].Err = refusals[request.KeyID.Group]; results[index].Err == nil {
+				requests[index] = request
+			}
+		}
+		c.signApprovedRequests(ctx, requests, results)
+		for i, request := range requests {
+			if request != nil && admission.IsGroupRefusal(results[i].Err) {
+				refusals[request.KeyID.Group] = results[i].Err
+			}
 		}
 	}
+	return results, nil
+}
+
+// signApprovedRequests sets the result of each request in approved that is not nil.
+func (c *Client) signApprovedRequests(ctx context.Context, approved []*auth.Request, results []SignResult) {
+	// The inputs whose group is not in the topology wait for a lookup, which must neither delay the others nor use their time.
+	requests, deferred, groupCount := make([]*auth.Request, len(approved)), make([]*auth.Request, len(approved)), c.GetGroupCount()
+	var maxGroup int
+	for i, request := range approved {
+		if request == nil {
+			continue
+		}
+		if group := int(request.KeyID.Group); group < groupCount {
+			requests[i] = request
+		} else {
+			deferred[i], maxGroup = request, max(maxGroup, group)
+		}
+	}
+	var lookup sync.WaitGroup
+	if maxGroup >= groupCount {
+		lookup.Go(func() { c.signAfterLookup(ctx, maxGroup, deferred, results) })
+	}
+	c.runBatch(ctx, requests, results)
+	lookup.Wait()
+}
+
+// signAfterLookup is runBatch for requests whose groups, up to maxGroup, may be only in a newer topology.
+func (c *Client) signAfterLookup(ctx context.Context, maxGroup int, requests []*auth.Request, results []SignResult) {
+	start := time.Now()
+	_, lookupErr := c.findGroup(ctx, maxGroup, c.options.Timeout)
+	for i, request := range requests {
+		if request == nil {
+			continue
+		}
+		if err := c.explainMissingGroup(request.KeyID, lookupErr); err != nil {
+			requests[i], results[i].Err = nil, err
+		}
+	}
+	c.deductTime(start).runBatch(ctx, requests, results)
+}
+
+// runBatch sets the result of each request that is not nil.
+func (c *Client) runBatch(ctx context.Context, requests []*auth.Request, results []SignResult) {
 	var announce func(*auth.Request, int)
 	if c.isDirect() {
 		announce = c.direct.AnnounceBatch
@@ -58,5 +117,4 @@ func (c *Client) signRequests(ctx context.Context, count int, newRequest func(in
 		}
 		return results[i].Err
 	})
-	return results, nil
 }

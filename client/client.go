@@ -13,8 +13,10 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,6 +76,8 @@ type Client struct {
 	*session
 	// onlyNode, if set, is the number of the node that receives every request.
 	onlyNode *int
+	// spentTime is the part of Options.Timeout that the earlier steps of a call have used.
+	spentTime time.Duration
 }
 
 // session is the state that a Client shares with the results of WithNode.
@@ -135,6 +139,16 @@ func (c *Client) Close() {
 // tests, and shares its connections with c.
 func (c *Client) WithNode(node int) *Client { return &Client{session: c.session, onlyNode: &node} }
 
+// deductTime returns the client for the remaining steps of a call whose current step began at start.
+func (c *Client) deductTime(start time.Time) *Client {
+	return &Client{session: c.session, onlyNode: c.onlyNode, spentTime: c.spentTime + time.Since(start)}
+}
+
+// getTimeout returns what remains of Options.Timeout. It is positive, because zero selects a default.
+func (c *Client) getTimeout() time.Duration {
+	return max(c.options.Timeout-c.spentTime, time.Millisecond)
+}
+
 func (c *Client) getNode(number int) (*routing.Node, error) {
 	if nodeCount := c.GetNodeCount(); number < 0 || number >= nodeCount {
 		return nil, apierror.New(apierror.InvalidArgument, "node is %d, expected 0 to %d", number, nodeCount-1)
@@ -152,8 +166,14 @@ func (c *Client) parseKeyID(ctx context.Context, keyID string) (keyid.ID, error)
 }
 
 func (c *Client) checkKeyGroup(ctx context.Context, id keyid.ID) error {
-	if !c.findGroup(ctx, int(id.Group)) {
-		return apierror.New(apierror.KeyNotFound, "key %v is in group %d, but the cluster has %d groups; check the profile", id, id.Group, c.GetGroupCount())
+	_, err := c.findGroup(ctx, int(id.Group), c.getTimeout())
+	return c.explainMissingGroup(id, err)
+}
+
+// explainMissingGroup returns nil if the topology has the key's group. lookupErr is the error of findGroup for that group or a higher one.
+func (c *Client) explainMissingGroup(id keyid.ID, lookupErr error) error {
+	if groupCount := c.GetGroupCount(); int(id.Group) >= groupCount {
+		return cmp.Or[error](lookupErr, apierror.New(apierror.KeyNotFound, "key %v is in group %d, but the cluster has %d groups; check the profile", id, id.Group, groupCount))
 	}
 	return nil
 }
@@ -192,10 +212,15 @@ func (c *Client) completeRequest(request *auth.Request, owner crypto.Signer) err
 	return nil
 }
 
+// mayChangeState is false for a read, and for a lookup, although that has the operation of a creation.
+func mayChangeState(request *auth.Request) bool {
+	return request.Operation.IsChange() && !request.FindOnly
+}
+
 // runCall sends an authorized request to its group. call needs only Send and
-// Collect; its QuorumTimeout defaults to Options.Timeout.
+// Collect; its QuorumTimeout defaults to what remains of Options.Timeout.
 func runCall[Response any](ctx context.Context, c *Client, request *auth.Request, call routing.Call[Response]) (response Response, err error) {
-	call.Group, call.IsWrite, call.QuorumTimeout = request.GetGroup(), request.Operation.IsChange(), cmp.Or(call.QuorumTimeout, c.options.Timeout)
+	call.Group, call.IsWrite, call.QuorumTimeout = request.GetGroup(), mayChangeState(request), cmp.Or(call.QuorumTimeout, c.getTimeout())
 	if c.onlyNode != nil {
 		if call.OnlyNode, err = c.getNode(*c.onlyNode); err != nil {
 			return response, err
@@ -206,5 +231,16 @@ func runCall[Response any](ctx context.Context, c *Client, request *auth.Request
 	}
 	response, err = routing.Run(ctx, c.router, call)
 	c.pollAfterError(err, call.Group)
-	return response, err
+	return response, c.explainSignatureMismatch(request, err)
+}
+
+// explainSignatureMismatch corrects the message of a node that drops the fields of a later release, and so verifies another statement.
+func (c *Client) explainSignatureMismatch(request *auth.Request, err error) error {
+	failure, hasCode := errors.AsType[*apierror.Error](err)
+	if !hasCode || failure.Code != apierror.Unauthenticated || !strings.Contains(failure.Message, "does not match the request") ||
+		request.Authenticate(c.topology.Load().Topology) != nil {
+		return err
+	}
+	return apierror.New(apierror.Unauthenticated, "the nodes refuse a signature that is valid for credential %q in topology version %d; "+
+		"they run an earlier release that lacks a field of this request, so upgrade them, or the credential was replaced since", c.credentialID, c.topology.Load().Version).WithOutcome(failure.Outcome)
 }

@@ -32,8 +32,14 @@ var (
 	longTimeout = client.Options{Timeout: 30 * time.Second}
 )
 
+// startCluster makes the test parallel. Parallel tests share one Go scheduler, which can delay a goroutine for a second,
+// so a test that needs an answer within a default timeout of the client or a node must be sequential.
 func startCluster(t *testing.T, groupCount int) (*apitest.Cluster, *client.Client) {
 	t.Parallel()
+	return startSequentialCluster(t, groupCount)
+}
+
+func startSequentialCluster(t *testing.T, groupCount int) (*apitest.Cluster, *client.Client) {
 	cluster := apitest.StartCluster(t, groupCount)
 	return cluster, cluster.NewClient(longTimeout)
 }
@@ -223,7 +229,7 @@ func TestListKeysReturnsEachKeyOnce(t *testing.T) {
 }
 
 func TestClientFollowsTopologyFromSeeds(t *testing.T) {
-	cluster, _ := startCluster(t, 1)
+	cluster, _ := startSequentialCluster(t, 1)
 	profile, err := client.LoadProfile(cluster.ProfilePath)
 	require.NoError(t, err)
 	profile.TopologyFile, profile.Seeds = "", []client.Seed{{Node: 0, Address: cluster.Nodes[0].Address}, {Node: 1, Address: cluster.Nodes[1].Address}}

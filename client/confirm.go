@@ -32,6 +32,7 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 	statement := request.BuildStatement(c.topology.Load().ClusterID)
 	call := routing.Call[routing.Vote[keyReport]]{
 		Group: request.GetGroup(), HasAlternative: hasAlternative, IsSheddable: request.Operation == auth.CreateKey && request.GetRoute().Step == 0,
+		NeedsOtherGroups: request.Operation == auth.CreateKey,
 		Send: func(ctx context.Context, node *routing.Node) (routing.Vote[keyReport], error) {
 			messages, attestation, err := send(ctx, node)
 			vote := routing.Vote[keyReport]{Digest: apiwire.DigestKeys(statement, messages), Attestation: attestation}
@@ -54,7 +55,7 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 				keys = reported
 			}
 		}
-		if request.Operation.IsChange() {
+		if mayChangeState(request) {
 			err = apierror.SetOutcome(err, apierror.OutcomeUnknown)
 		}
 		return keys, err

@@ -64,6 +64,8 @@ type creation struct {
 	firstHome int
 	// successCount is the number of batches that have succeeded.
 	successCount atomic.Int64
+	// rateLimitMutex serializes the batches that got rate_limited. Each needs several tokens, so parallel ones starve each other.
+	rateLimitMutex sync.Mutex
 }
 
 // CreateKey creates one key. See CreateKeys.
@@ -81,6 +83,10 @@ func (c *Client) FindKey(ctx context.Context, scheme Scheme, label string) (*Key
 	lookup := &creation{client: c}
 	keys, err := lookup.fetchBatch(ctx, auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1, BatchSize: 1, Label: label, FindOnly: true}, false)
 	if err != nil {
+		// A node may report the outcome of a change, but a lookup makes none.
+		if !apierror.IsRejected(err) {
+			err = apierror.SetOutcome(err, "")
+		}
 		return nil, err
 	}
 	return &keys[0], nil
@@ -160,10 +166,12 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 		request.RequestID = cmp.Or(request.RequestID, auth.GeneratedIDPrefix+rand.Text())
 	} else if request.RequestID == "" {
 		request.RequestID, request.Count, request.BatchIndex = rand.Text(), uint32(request.CountBatchKeys(batchIndex, batchSize)), 0
-		homes, request.KnownGroupCount = c.listHomeGroups(int(batchIndex)), uint16(c.client.GetGroupCount())
+		homes = c.listHomeGroups(int(batchIndex))
 	}
+	request.KnownGroupCount = uint16(c.client.GetGroupCount())
 	var retryDeadline time.Time
 	var knownSuccessCount int64
+	isRateLimited := false
 	for {
 		var err error
 		for i, home := range homes {
@@ -187,6 +195,12 @@ func (c *creation) createBatch(ctx context.Context, batchIndex, batchSize uint32
 		mayRetry := code.IsRetryable() && knownSuccessCount > 0 || code == apierror.Overloaded && c.template.Count > batchSize
 		if !mayRetry || time.Now().After(retryDeadline) {
 			return nil, err
+		}
+		if code == apierror.RateLimited && !isRateLimited {
+			// The holder ends with the same ctx, so this wait does too.
+			isRateLimited = true
+			c.rateLimitMutex.Lock()
+			defer c.rateLimitMutex.Unlock()
 		}
 		if wait.Sleep(ctx, batchRetryDelay) != nil {
 			return nil, ctx.Err()
@@ -226,12 +240,15 @@ func (c *creation) fetchBatch(ctx context.Context, request auth.Request, hasAlte
 	}
 	group := request.GetHomeGroup(c.client.topology.Load().Topology)
 	for step := range uint32(auth.MaxRouteStep) {
+		start := time.Now()
 		keys, err := c.fetchFromGroup(ctx, request.WithRoute(auth.Route{Group: group, Step: step}), hasAlternative)
 		referral, isReferred := errors.AsType[groupReferral](err)
 		if !isReferred {
 			return keys, err
 		}
-		group = referral.group
+		if group = referral.group; request.FindOnly {
+			c = &creation{client: c.client.deductTime(start)}
+		}
 	}
 	return nil, apierror.New(apierror.Unavailable, "the members disagree on the group of request ID %q", request.RequestID).WithOutcome(apierror.OutcomeUnknown)
 }
@@ -252,7 +269,7 @@ func (c *creation) fetchFromGroup(ctx context.Context, request *auth.Request, ha
 			return response.GetKeys(), response.GetAttestation(), nil
 		}
 		referral := groupReferral{uint16(group)}
-		if !hasKeys.Load() && c.client.findGroup(ctx, int(group)) {
+		if !hasKeys.Load() && c.client.checkGroup(ctx, int(group)) == nil {
 			cancel(referral)
 		}
 		return nil, nil, errors.New(referral.Error())

@@ -52,7 +52,7 @@ func TestBulkCreationSpreadsOverGroupsAndIsIdempotent(t *testing.T) {
 }
 
 func TestRedirectedCreationRepeatsInTheSameGroup(t *testing.T) {
-	cluster, sdk := startCluster(t, 2)
+	cluster, sdk := startSequentialCluster(t, 2)
 	cluster.Groups[0].SetCapacity(0)
 	createAll := func() (ids []string) {
 		for _, requestID := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
@@ -133,7 +133,7 @@ func TestClientFollowsTheRosterChain(t *testing.T) {
 
 // The deadline is below longTimeout, so a client that waits for the failed group misses it.
 func TestCreationWithoutRequestIDSkipsAGroupWithoutQuorum(t *testing.T) {
-	cluster, sdk := startCluster(t, 2)
+	cluster, sdk := startSequentialCluster(t, 2)
 	for _, node := range cluster.Nodes[:seat.Count] {
 		node.SetNetwork(apitest.Refusing)
 	}

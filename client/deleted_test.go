@@ -28,6 +28,8 @@ func TestDeletedKeyIsNeitherCreatedAgainNorGivesAnAddress(t *testing.T) {
 		require.NoError(t, err)
 		_, err = key.DeriveAddresses(client.AddressOptions{})
 		requireCode(t, client.CodeKeyDeleted, err)
+		_, err = sdk.NewSigner(key, client.SignOptions{})
+		requireCode(t, client.CodeKeyDeleted, err)
 		_, err = key.FormatXpub(nil)
 		requireCode(t, client.CodeKeyDeleted, err)
 	}

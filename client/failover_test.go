@@ -143,7 +143,7 @@ func TestRetriesAfterOverloadAreBounded(t *testing.T) {
 }
 
 func TestRateLimitIsReported(t *testing.T) {
-	cluster, sdk := startCluster(t, 1)
+	cluster, sdk := startSequentialCluster(t, 1)
 	key := createKey(t, sdk, client.Ed25519)
 	cluster.PublishTopology(func(next *topology.Topology) { next.Credentials[0].RateLimit = 1 })
 	require.NoError(t, signDigest(t, sdk, key))

@@ -16,11 +16,11 @@ import (
 	directserver "github.com/dilmun-keyvault/dilmun/internal/signing/direct/server"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // Every signer accepts the direct connection and declines each attempt, because its ring does not serve.
 func TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum(t *testing.T) {
-	t.Parallel()
 	cluster := apitest.StartCluster(t, 1, func(config *apiserver.Config) {
 		service := signing.New(signing.Config{
 			Seat: seat.Index(config.Node), Ring: keyring.New(), Send: func(seat.Index, []byte) bool { return false },
@@ -30,6 +30,10 @@ func TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum(t *testing.T) {
 		config.Direct = directserver.New(directserver.Config{Node: config.Node, GetTopology: config.Backend.GetTopology, Signer: service.Signer})
 	})
 	key := createKey(t, cluster.NewClient(longTimeout), client.Ed25519)
+	var options client.Options
+	if testenv.HasRaceDetector() {
+		options.Timeout = 8 * time.Second
+	}
 	for memberCode, expected := range map[client.Code]client.Code{
 		"": "", client.CodeKeyDisabled: client.CodeKeyDisabled, client.CodeOverloaded: client.CodeNoQuorum,
 	} {
@@ -40,7 +44,7 @@ func TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum(t *testing.T) {
 		for _, node := range cluster.Nodes {
 			node.SetFaults(faults)
 		}
-		sdk := cluster.NewClient(client.Options{Timeout: 8 * time.Second})
+		sdk := cluster.NewClient(options)
 		sdk.Connect(t.Context())
 		require.Equal(t, expected, client.GetErrorCode(signDigest(t, sdk, key)), memberCode)
 	}

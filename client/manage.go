@@ -19,11 +19,11 @@ import (
 // acknowledged change. If the group has no quorum, it returns one member's
 // record after the timeout, with IsConfirmed false.
 func (c *Client) GetKey(ctx context.Context, keyID string) (*Key, error) {
-	request := &auth.Request{Operation: auth.GetKey}
+	request, start := &auth.Request{Operation: auth.GetKey}, time.Now()
 	if err := c.authorizeForKey(ctx, keyID, request, nil); err != nil {
 		return nil, err
 	}
-	return c.readKey(ctx, request)
+	return c.deductTime(start).readKey(ctx, request)
 }
 
 // readKey is fetchKey, with the unconfirmed record in place of NoQuorum.
@@ -37,6 +37,18 @@ func (c *Client) readKey(ctx context.Context, request *auth.Request) (*Key, erro
 
 // fetchKey sends an authorized read or change of one key. Only a read has a result with its error: that of fetchConfirmedKeys.
 func (c *Client) fetchKey(ctx context.Context, request *auth.Request) (*Key, error) {
+	if request.IsChangeWithOwnerSignatures() {
+		covered := new(*request)
+		covered.SignWithOwnerSignatures(c.topology.Load().ClusterID, c.credentialKey)
+		// Members of releases up to 6f5d503 accept only the signature of the statement.
+		if key, err := c.sendKeyRequest(ctx, covered); err == nil || apierror.GetCode(err) != apierror.Unauthenticated {
+			return key, err
+		}
+	}
+	return c.sendKeyRequest(ctx, request)
+}
+
+func (c *Client) sendKeyRequest(ctx context.Context, request *auth.Request) (*Key, error) {
 	keys, err := c.fetchConfirmedKeys(ctx, request, false, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
 		if request.Operation == auth.GetKey {
 			response, err := apiwire.SendGetKey(ctx, node.Keys, request)
@@ -111,12 +123,14 @@ type KeyPage struct {
 }
 
 // ListKeys returns one page of the cluster's keys. One member per group
-// supplies them, so they are not confirmed, and the latest changes may be missing.
+// supplies them, so they are not confirmed. It first catches up with 3 peers, so a page needs a quorum.
+// The list ends only if 4 members of a group confirm that no further group exists.
 func (c *Client) ListKeys(ctx context.Context, options ListOptions) (*KeyPage, error) {
 	pageSize := cmp.Or(options.PageSize, auth.MaxPageSize)
 	if pageSize < 1 || pageSize > auth.MaxPageSize {
 		return nil, apierror.New(apierror.InvalidArgument, "the page size is %d, expected 1 to %d", pageSize, auth.MaxPageSize)
 	}
+	start := time.Now()
 	group, after, err := parsePageToken(options.PageToken)
 	if err == nil {
 		err = c.checkGroup(ctx, group)
@@ -124,13 +138,14 @@ func (c *Client) ListKeys(ctx context.Context, options ListOptions) (*KeyPage, e
 	if err != nil {
 		return nil, err
 	}
-	page := &KeyPage{}
-	for ; group < c.GetGroupCount(); group, after = group+1, (keyid.ID{}) {
+	// Each further group has a whole timeout, because a page may span any number of them.
+	page, groupClient := &KeyPage{}, c.deductTime(start)
+	for ; group < c.GetGroupCount(); group, after, groupClient = group+1, (keyid.ID{}), c {
 		if len(page.Keys) == pageSize {
 			page.NextPageToken = strconv.Itoa(group)
 			break
 		}
-		groupPage, err := c.listGroupKeys(ctx, &auth.Request{Operation: auth.ListKeys, Group: uint16(group), KeyID: after, Count: uint32(pageSize - len(page.Keys))})
+		groupPage, err := groupClient.listGroupKeys(ctx, &auth.Request{Operation: auth.ListKeys, Group: uint16(group), KeyID: after, Count: uint32(pageSize - len(page.Keys))})
 		if err != nil {
 			return nil, err
 		}
@@ -154,7 +169,23 @@ func parsePageToken(token string) (group int, after keyid.ID, err error) {
 	return int(after.Group), after, nil
 }
 
+// listGroupKeys ends the list of the last known group only once the client knows whether another group follows.
 func (c *Client) listGroupKeys(ctx context.Context, request *auth.Request) (*KeyPage, error) {
+	deadline := time.Now().Add(c.getTimeout())
+	page, err := c.fetchPage(ctx, request)
+	if err != nil || page.NextPageToken != "" || c.onlyNode != nil {
+		return page, err
+	}
+	if _, err := c.findGroup(ctx, int(request.Group)+1, time.Until(deadline)); err != nil {
+		if len(page.Keys) == 0 || apierror.GetCode(err) != apierror.NoQuorum {
+			return nil, err
+		}
+		page.NextPageToken = page.Keys[len(page.Keys)-1].ID
+	}
+	return page, nil
+}
+
+func (c *Client) fetchPage(ctx context.Context, request *auth.Request) (*KeyPage, error) {
 	if err := c.authorizeRequest(request, nil); err != nil {
 		return nil, err
 	}

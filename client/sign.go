@@ -64,16 +64,20 @@ func (s *Signature) EncodeDER() ([]byte, error) {
 // schemes sign a digest of 32 bytes. The signature has been verified under the
 // public key to which keyID is bound.
 func (c *Client) Sign(ctx context.Context, keyID string, message []byte, options SignOptions) (*Signature, error) {
-	request, err := c.newSignRequest(ctx, keyID, message, options)
+	request, err := c.newSignRequest(keyID, message, options)
+	start := time.Now()
+	if err == nil {
+		err = c.checkKeyGroup(ctx, request.KeyID)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return c.obtainSignature(ctx, request)
+	return c.deductTime(start).obtainSignature(ctx, request)
 }
 
 // newSignRequest returns a request that lacks only the credential's signature.
-func (c *Client) newSignRequest(ctx context.Context, keyID string, message []byte, options SignOptions) (*auth.Request, error) {
-	id, err := c.parseKeyID(ctx, keyID)
+func (c *Client) newSignRequest(keyID string, message []byte, options SignOptions) (*auth.Request, error) {
+	id, err := keyid.Parse(keyID)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +94,11 @@ func (c *Client) isDirect() bool { return c.onlyNode == nil && !c.options.Disabl
 // obtainSignature asks the signers. A member as coordinator costs the group 4 times as much, so it is asked
 // only if the signers are up and not yet connected or refuse the connection, or as the policy's fallback.
 func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*Signature, error) {
-	timeout, group := c.options.Timeout, request.KeyID.Group
+	timeout, group := c.getTimeout(), request.KeyID.Group
+	if dialStart := time.Now(); c.isDirect() {
+		c.direct.AwaitFirstDials(ctx, group, timeout/4)
+		timeout -= time.Since(dialStart).Truncate(time.Millisecond)
+	}
 	if !c.isDirect() || !c.direct.PrepareSignature(group) {
 		return c.signThroughMember(ctx, *request, timeout, 0)
 	}
@@ -102,8 +110,10 @@ func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*S
 	}
 	var signature *Signature
 	if err = cmp.Or(c.router.CheckOpen(), err); errors.Is(err, retry.ErrFallback) {
-		signature, err = c.signThroughMember(ctx, *request, timeout-time.Since(startTime), c.direct.GetDownSeats(group))
-		c.router.GetBudget(group).EndFallback(err == nil)
+		err = c.router.GetBudget(group).RunFallback(func() (err error) {
+			signature, err = c.signThroughMember(ctx, *request, timeout-time.Since(startTime), c.direct.GetDownSeats(group))
+			return err
+		})
 		// Only a signature or a denial overrides the policy's result.
 		if apierror.GetCode(err) == apierror.Overloaded {
 			err = apierror.New(apierror.NoQuorum, "%s, and no member signed in the remaining time; retry, and check `dilmun status`", retry.ErrFallback.Message)
@@ -132,7 +142,7 @@ func (c *Client) signThroughMember(ctx context.Context, unsigned auth.Request, t
 	request := &unsigned
 	c.signRequest(request)
 	return runCall(ctx, c, request, routing.Call[*Signature]{
-		QuorumTimeout: timeout, Excluded: excluded,
+		Request: request, QuorumTimeout: timeout, Excluded: excluded,
 		Send: func(ctx context.Context, node *routing.Node) (*Signature, error) {
 			response, err := apiwire.SendSign(ctx, node.Keys, request)
 			if err != nil {

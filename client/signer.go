@@ -32,8 +32,11 @@ type Signer struct {
 var _ crypto.Signer = (*Signer)(nil)
 
 // NewSigner returns a signer for key, a result of CreateKey or GetKey. Every
-// signature uses options.
+// signature uses options. It refuses a deleted key with CodeKeyDeleted.
 func (c *Client) NewSigner(key *Key, options SignOptions) (*Signer, error) {
+	if err := key.checkReceivable(false); err != nil {
+		return nil, err
+	}
 	encoded, err := key.DerivePublicKey(options.Derivation)
 	if err != nil {
 		return nil, err

@@ -73,6 +73,8 @@ type Counters struct {
 type NodeStatus struct {
 	Node, Group   int
 	Zone, Address string
+	// IsDeclaredLost reports that an order makes the peers refuse the node.
+	IsDeclaredLost bool
 	SeatStatus
 	// Err says why the node did not answer. If it is set, SeatStatus is what
 	// the node's peers know, and the fields below are zero.
@@ -186,8 +188,12 @@ func mergeGroupStatus(members []NodeStatus) (oldestShareAge time.Duration) {
 			if isRefused {
 				member.State = view.State
 			}
+			isCutOff := view.State == NodeUnreachable && member.WaitingFor != "" && member.CertifiedIndex < newestIndex
+			if isCutOff && member.State == NodeCurrent {
+				member.State = NodeCatchingUp
+			}
 			// These members do not know what they have missed.
-			if isRefused || member.Err != nil || member.State == NodeStalled || member.State == NodeStorageFailed {
+			if isRefused || isCutOff || member.Err != nil || member.State == NodeStalled || member.State == NodeStorageFailed {
 				member.PendingUpdates, member.Absence = max(member.PendingUpdates, view.PendingUpdates), max(member.Absence, view.Absence)
 			}
 		}
@@ -198,7 +204,7 @@ func mergeGroupStatus(members []NodeStatus) (oldestShareAge time.Duration) {
 func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.Request) NodeStatus {
 	group, index := topology.LocateNode(number)
 	member := c.topology.Load().GetMember(number)
-	status := NodeStatus{Node: number, Group: int(group), Zone: member.Zone, Address: member.APIAddress, Leader: -1}
+	status := NodeStatus{Node: number, Group: int(group), Zone: member.Zone, Address: member.APIAddress, IsDeclaredLost: member.Lost, Leader: -1}
 	response, err := askNode(ctx, c, number, func(ctx context.Context, node *routing.Node) (*dilmunv1.GetStatusResponse, error) {
 		response, err := node.Cluster.GetStatus(ctx, &dilmunv1.GetStatusRequest{Authorization: apiwire.EncodeAuthorization(request)})
 		if err == nil && len(response.GetSeats()) != seat.Count {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
@@ -62,7 +63,7 @@ func (c *Client) adoptTopology(_ context.Context, document []byte) error {
 
 // replaceTopology verifies document and uses it if it is newer. onChange may be nil.
 func (c *Client) replaceTopology(document []byte, onChange func(document []byte)) error {
-	next, err := topology.Parse(document, c.operatorKey)
+	next, err := topology.ParseReceived(document, c.operatorKey)
 	if err != nil {
 		return apierror.New(apierror.InvalidArgument, "%v", err)
 	}
@@ -72,7 +73,8 @@ func (c *Client) replaceTopology(document []byte, onChange func(document []byte)
 	case current == nil:
 	case next.ClusterID != current.ClusterID:
 		return apierror.New(apierror.InvalidArgument, "the topology is of cluster %q, expected %q", next.ClusterID, current.ClusterID)
-	case next.Version <= current.Version:
+	// One operator's revocations can raise the version above that of a later approved order.
+	case next.Version <= current.Version && next.ApprovedID.Version <= current.ApprovedID.Version:
 		return nil
 	case len(next.Groups) < len(current.Groups):
 		return apierror.New(apierror.InvalidArgument, "the topology has %d groups, expected at least %d", len(next.Groups), len(current.Groups))
@@ -106,12 +108,16 @@ func (c *Client) fetchAuthorities(number int) {
 	_ = router.PollTopology(context.Background(), nodes, c.options.Timeout)
 }
 
-// listTopologySources returns the seeds and a random sample of the known nodes.
-func (c *Client) listTopologySources() []*routing.Node {
-	var nodes []*routing.Node
+func (c *Client) listSeeds() (nodes []*routing.Node) {
 	for _, seed := range c.seeds {
 		nodes = append(nodes, c.router.GetNodeAt(seed.Node, seed.Address))
 	}
+	return nodes
+}
+
+// listTopologySources returns the seeds and a random sample of the known nodes.
+func (c *Client) listTopologySources() []*routing.Node {
+	nodes := c.listSeeds()
 	if current := c.topology.Load(); current != nil {
 		numbers := rand.Perm(current.GetNodeCount())
 		for _, number := range numbers[:min(len(numbers), topologySourceCount)] {
@@ -137,17 +143,18 @@ func (c *Client) pollAfterError(err error, group uint16) {
 	})
 }
 
-// findGroup reports whether the group exists, if necessary in a newer topology.
-func (c *Client) findGroup(ctx context.Context, group int) bool {
-	if group >= c.GetGroupCount() {
-		// If no node answers, the known topology decides.
-		_, _ = c.FetchTopology(ctx)
+// findGroup reports whether the group exists, if necessary in a newer topology. 4 members confirm that it does not.
+func (c *Client) findGroup(ctx context.Context, group int, timeout time.Duration) (bool, error) {
+	if group < c.GetGroupCount() {
+		return group >= 0, nil
 	}
-	return group >= 0 && group < c.GetGroupCount()
+	return c.router.FindGroup(ctx, group, c.listSeeds(), timeout)
 }
 
 func (c *Client) checkGroup(ctx context.Context, group int) error {
-	if !c.findGroup(ctx, group) {
+	if exists, err := c.findGroup(ctx, group, c.options.Timeout); err != nil {
+		return err
+	} else if !exists {
 		return apierror.New(apierror.InvalidArgument, "group is %d, expected 0 to %d", group, c.GetGroupCount()-1)
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 )
 
 func TestSignatureWithHighSIsNeverReturned(t *testing.T) {
-	cluster, sdk := startCluster(t, 1)
+	cluster, sdk := startSequentialCluster(t, 1)
 	key := createKey(t, sdk, client.ECDSA)
 	for _, node := range cluster.Nodes {
 		node.SetFaults(apitest.Faults{AlterSignature: func(result *signing.Result) {

@@ -190,6 +190,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.node }} has had storage errors."
+      - alert: DilmunSharesUnavailable
+        expr: max by (job, group) (dilmun_alert{name="shares_unavailable"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Fewer than 4 reachable members of group {{ $labels.group }} hold a shard, whose keys cannot sign."
+      - alert: DilmunRepairStalled
+        expr: max by (job, group) (dilmun_alert{name="repair_stalled"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A member of group {{ $labels.group }} lacks shares that are not being rebuilt; `dilmun status` names it."
+      - alert: DilmunRetainedLogIncomplete
+        expr: dilmun_alert{name="retained_log_incomplete"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} lacks log entries that an absent member needs."
+      - alert: DilmunErasurePostponed
+        expr: max by (job, group) (dilmun_alert{name="erasure_postponed"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} keeps the shares of deleted keys, because a lost branch of its log may use their slots."
       - alert: DilmunControlPlaneStalled
         expr: dilmun_alert{name="control_plane_stalled"} == 1
         for: 1m

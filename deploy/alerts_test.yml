@@ -98,6 +98,30 @@ tests:
           - {labels: '{alertname="DilmunRefreshOverdue"}', value: 1}
           - {labels: '{alertname="DilmunRestartCheckWaiting"}', value: 1}
 
+  - name: a repair and a download of the retained log stall
+    interval: 1m
+    input_series:
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="repair_stalled"}', values: 1x10}
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="shares_unavailable"}', values: 1x10}
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="retained_log_incomplete"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="DilmunRepairStalled"}', value: 1}
+          - {labels: '{alertname="DilmunRetainedLogIncomplete"}', value: 1}
+          - {labels: '{alertname="DilmunSharesUnavailable"}', value: 1}
+
+  - name: an erasure is postponed
+    interval: 1m
+    input_series:
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="erasure_postponed"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="DilmunErasurePostponed"}', value: 1}
+
   - name: a member is absent for 4 days
     interval: 1m
     input_series:

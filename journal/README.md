@@ -121,3 +121,7 @@ reviews recorded here. None of those reviews is an audit.
 - [Two model reviews of the VOLEs from helpers](ecdsa-review-helpers.md)
 - [Review of layout, names and documentation](style-review.md)
 - [A first use, from the docs alone](new-user-trial.md)
+
+## Bugs
+
+Each fixed bug has a file `bug-*.md`. [Measured commits](measured-commits.md) has the cost of the fixes, and [open leads](open-leads.md) what is still to be examined.

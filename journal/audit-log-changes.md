@@ -22,6 +22,7 @@ writes every 30 s. `TestHungDisksAreReported` freezes three loop volumes with `f
 
 A change can still be lost on one member: if the process dies within 250 ms of applying it and has saved a snapshot
 in between, or if power fails and the cursor reaches the disk before the line. The other members have it.
+That was wrong for a [power cut of all members](bug-power-cut-loses-audit-lines.md).
 
 ## A removed file
 

@@ -88,4 +88,4 @@ The tests in the middle column alter every field on every run.
 | Rows of the log store (grouplog) | `TestEveryMutatedRowFailsOrKeepsTheEntries` | `FuzzOpenStore` |
 | Topology documents (topology) | `TestSignatureCoversEveryByteButWhiteSpace` | `FuzzParse`, `FuzzParseSignedBody` |
 | Keystore, shard and bbolt files (keystore, shardstore, kv) | | `FuzzOpen`, `FuzzOpenBolt` |
-| Frames and signing messages (transport, signing) | | `FuzzReadFrame`, `FuzzVerifyHello`, `FuzzDecodeMessage`, `FuzzECDSAPayloads` |
+| Frames and signing messages (transport, signing) | | `FuzzReadFrame`, `FuzzVerifyHello`, `FuzzDecodeMessage`, `FuzzReceive`, `FuzzClientConnection`, `FuzzApprovalMessages`, `FuzzECDSAPayloads` |

@@ -66,10 +66,10 @@ A member counts as current from its own status report until the next fault or an
 | P9 overload | During an overload the only refusal is `overloaded`, within 2 s. From 2 s after it, the P6 rule applies again. |
 | placement | One of 60 keys that new clients with the first topology create is in the added group. |
 | key state, owner | Each is a register. Every signature, change, refusal and confirmed read must be explained by a write that no acknowledged write has superseded. A change without a definite answer may take effect at any later time. A repeated request ID is no new write. From a false `declare-intact` until 2 s after the informed members have started, this rule and P2 skip that member's signatures and its group's denials of `Sign`. |
-| owner recovery | The pending owner is a third register, which the start sets, and a cancellation, a new owner or a scheduled deletion clears. A recovery that may be pending when its delay ends is a write of the owner from then on, which the first confirmed read of that owner acknowledges. It is not pending one tick and 5 s after `recover_at_ms`, which is `expires_at_ms` plus the delay over JSON. |
+| owner recovery | The pending owner is a third register, which the start sets, and a cancellation, a new owner or a scheduled deletion clears. A recovery that may be pending when its delay ends is a write of the owner from then on, which the first confirmed read of that owner acknowledges. It is not pending one tick and 5 s after `recover_at_ms`, which is `expires_at_ms` plus the delay over JSON. It is not cancellable then either, and `recover_at_ms` moves only as `delete_at` may. |
 | operators | With one approval, `fleet submit` fails, the proposed credential does not sign, and nodes refuse the document: with no approval, one, one twice, one under two names, or those of the previous order. As a control, the same document with both approvals equals the one that `fleet submit` then writes. |
 | CA replacement | Both orders and `node install` succeed, and an early `retire-ca` fails. The JSON client then trusts only the new CA, the old profile only the first, and all other rules apply. |
-| deletion | Not final before the delay. Not cancellable one tick and 5 s after `delete_at`. Not pending by then either. Nothing succeeds once it was reported as final, and 4 disks then hold 0 as the share within 60 s. No other share is 0. |
+| deletion | Not final before the delay. Not cancellable one tick and 5 s after `delete_at`. Not pending by then either. `delete_at` moves by at most 2 s and the time in which fewer than 4 members voted, or to the whole delay after a recovery order. Nothing succeeds once it was reported as final, and 4 disks then hold 0 as the share within 60 s. No other share is 0. |
 | deletion time | With a delay of 5 minutes or more, `delete_at_ms` is `expires_at_ms` plus the delay over JSON, and at least the request's start plus the delay through the SDK and the CLI. Through the CLI it is at most 3 minutes after any delay. |
 | topology wait | Over JSON, `unauthenticated` and a missing role take at least 300 ms, unless the topology changed or the node was not current in the last 2 s. In the final burst at least 64 requests wait, and at most 64 at a time. |
 | roles, revocation | A missing role is refused. A revoked credential never signs, also on connections opened before. A valid one is never `unauthenticated`. The rate limit holds. |
@@ -383,3 +383,9 @@ The changes to the check and to the simulator in d794c49 (by its file list only)
 
 At b56a542 the check ran for 4 minutes with seed 2, against 14 nodes on 7 machines of 4 cores. The faults were two partitions, a pause, a kill, and a power loss of one machine and of all 7.
 It found **no violation** and nothing inconclusive, in 37,257 signatures and 2,680 replacements of a member key. The scenarios that restore disks on one machine were not repeated, except `reboot_and_replace`.
+
+## After the bug fixes since 6f5d503
+
+Seed 31 ran for 6 minutes on one busy machine, with the scenarios that restore disks. At 4f18b32 it reported 1,961 violations of three causes:
+[false audit lines](bug-repeated-label-is-audited.md), a [refused request ID](bug-ignored-input.md) in lookups, and a rule of its own that did not know that outages move a deadline.
+With the two product fixes, the same seed gave no violation and nothing inconclusive. That run still had the old rule, which its timing did not trigger.

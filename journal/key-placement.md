@@ -54,7 +54,7 @@ Any group may hold such an ID, since the caller could name one. Asking all group
 on 40 groups (4 members each ask 4 of every group), and would need every quorum. But a group's list is final from its first
 entry of format 2. Each member of a home group therefore fetches its part of every list once after it starts. The lists
 are only in memory: a member that starts while another released group has no quorum serves no caller's ID until that
-group returns. Storing them would remove that gap, and was not done.
+group returns. [They are stored now](bug-format-1-request-ids.md), and the first case below is detected.
 
 The release did not record a call's total count. The batch size is read from batch 0, and the last batch must match.
 Cases that cannot be told apart get `conflict`; `docs/api.md` lists them. Two cannot be detected:

@@ -45,4 +45,4 @@ Without the estimator, a request that meets a newly silent member takes 300 ms i
 
 We accept both. The delay concerns reads too. The loss concerns `DisableDirectSigning`, which is for a process that signs once, an SDK that cannot connect
 directly, and clients without an SDK whose node forwards to another group.
-ff59cd3 is the last commit with the throttle.
+ff59cd3 is the last commit with that throttle. A smaller one [came back](bug-overload-outlasts-cause.md), because refusals outlasted an overload.

@@ -40,7 +40,7 @@ A case marked † is a table or unit test that restates its condition. The other
 | 8 | Unanswered attempts count as latency; equal members rotate; on a client once per second. | `TestClientKeepsItsSignersForASecondUnlessTheyAreLoaded` for all |
 | 9 | A late attempt is hedged; if a credit is free; if the budget pays; earlier for a missing acceptance; later behind earlier attempts. | `TestEverySetOfThreeSilentMembers`; `TestWholeWindowLeavesSilentMembers`; `TestHedgesStopAtTheBudget`; `TestECDSAMissingAcceptanceIsHedgedEarly`; `TestAttemptIsLateOnlyAfterThoseBeforeIt`† |
 | 10 | An attempt without progress is replaced; later if its signers may only be slow; twice as late each time; its outputs still count. | `TestMemberReplacesLostAttemptsThatHoldAllCredits`; `TestSignersThatBecomeSlowGetFewExtraAttempts` for both; `TestOutputsOfAReplacedAttemptAreCombined`† |
-| 11 | A signer starts nothing after the deadline; a coordinator stops earlier by an attempt's duration. | `TestSignerStartsNoWorkAfterTheDeadline`; **none** |
+| 11 | A signer starts nothing after the deadline; a coordinator stops earlier by an attempt's duration. | `TestSignerStartsNoWorkAfterTheDeadline`; `TestWaitingRequestIsRefusedOnceAnAttemptWouldMissItsDeadline`† |
 | 12 | Signers grant credits; by cost; an outage leaves one, and then half. | `TestOverloadKeepsTheSignersBusyAndRefusesEarly`; `TestNaiveClientsRecoverUnderLoad`; `TestOutageLeavesOneCredit`†; `TestClientUsesHalfOfEachGrantAfterAnOutage`† |
 | 13 | A credential that is served less gets more credits; and delays the other. | `TestClientIsServedBesideAFloodFromManyClients` for both |
 | 14 | The queue starts cold keys first; then the newest; sheds a long backlog; until half of the credits are free, on a member or after an outage; when full, it refuses before the credential is verified. | `TestFloodOnOneKeyRefusesNoRequestForAnother`; `TestSlowGroupRecoversUnderLoad` for three; `TestNaiveClientsWithoutADeadlineRecoverFromALongPause` |
@@ -70,7 +70,7 @@ The model of the fairness case serves 16 starts per connection in turn. With one
 The preference for the newest claimed epoch was deleted: a coordinator that had missed a refresh sent the same messages without it. The refusal before verification was to be deleted too,
 because real processes had shown no gain. Without it the long pause has a p99 of 160 ms instead of 89.
 
-**Three conditions have no case**, and stay for the reasons given.
+**Three conditions have no case that measures their effect**, and stay for the reasons given.
 
 - The coordinator's margin before the deadline failed `TestSlowGroupRecoversUnderLoad` until the outputs of replaced attempts counted, among other changes. Three new cases did not separate it from the signer's check.
   It has a cost: after a pause of 1 s, the first replies raise the estimate, and about 85 of 100 waiting requests are refused although they had 650 ms left. It stays because the goodput on real processes was measured with it.

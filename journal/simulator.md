@@ -128,6 +128,8 @@ The mark "full catch-up page served" is missing from about a third of the ranges
 5. With 3 members silent, the others must sign and refresh. One of the 3 must then catch up from one peer.
 
 One seed in 10 first has a run in which replacements fork the log; no key may be given twice, and all must sign after the import.
+One in 20 first runs four sequences in random order, on links of random speed: an interrupted rejoin, after which an absent member must catch up from one current peer;
+a lagging member that returns without its log beside 3 damaged shares; an abandoned repair, whose keys must leave the helpers' memory; and a replacement that is withdrawn after 3 lost disks.
 One in 10 completes a deletion, one in 50 has a catch-up of more than one page, and one in 50 has no fault and allows no
 alert and no refusal for lack of availability. One in 100 has ECDSA keys, as does seed 50; the quick seeds must sign with them.
 

@@ -510,3 +510,222 @@ A model that did not write them read each one's removed lines.
 | `TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum` | Its client has a timeout of 8 s instead of 1.75. Under the race detector a member's denial had come too late. | It checks which error wins, and no latency. The cases stay. |
 
 No second model has checked the rows of this section.
+
+## Since 6f5d503
+
+A model that wrote none of these changes checked each from its diff.
+
+| test | change | verdict |
+| --- | --- | --- |
+| TypeScript, "each method and adapter refuses a value of the wrong type" (d3d912f) | The `chainId` of a domain may be text. | The test was wrong: `"1"` is valid typed data. It now refuses five malformed values, and another test recovers the signer for valid text. |
+| `TestLabelAndRequestIDNameOneKey` (f61d4bb) | A request ID beside a second label or scheme is a `conflict`. | The test required a violation of K1. The keys that it counts stay, and both labels must remain usable. |
+| `TestLogRejectsStepsOutsideTheRoute` (f61d4bb) | An invalid route gives an error and no change of state, instead of a logged rejection. | It follows log format 4. `TestFormat3RejectsStepsOutsideTheRoute` keeps the former assertions. |
+| `TestEachFieldChangedAfterSigningIsRefused` (f61d4bb) | `StepOptions` is a fourth unsigned field. | It follows the design. No signed field left the test. |
+| `TestCorruptLeaderCannotHaltTheLogWithAnOrderOfADiscardedBranch` (aa8aefd) | The corrupt member does not campaign after the reboot. | The test was wrong: it waits for an honest leader, and any member could win. As strict: each half fails without the check for a foreign order. |
+| `upgradeUnderLoad` (884a10a) | The cleanup runs `cluster down` with the current binary. | It follows manifest format 2, which a release refuses. No assertion on the upgrade changed. |
+| `runEveryProtocol` (918c4c8) | It also replaces a seat. | Stricter. |
+| The tests of package `catchup` (1f3fdfa) | The fetcher has no random source any more. | As strict: no case or assertion changed. |
+| The tests of delays in `groupstate`, `scheduleDueDeletion` and `TestFixtures` (af57cf2, c9900e0) | Time passes with ticks, because an outage no longer counts. A seed's group runs until the deletion is nearly due, and then stops as before. A fixture's `RecoverAt` is a range. | It follows the product. The range's lower end is the former value, and it is now checked at any age. The reader restored the stop. |
+| `TestWitnessProvesOnlyTheCopyThatRanLast` (da2d85e) | The isolated member must be proven and serve, instead of being `current`. | The test required a false status. It checks the same proof, and now the serving too. |
+| `runEveryProtocol` (0236863) | It waits for the refreshes that follow its replacement. | The test was wrong: an epoch changed without any replay. A second model checked that no assertion changed. |
+| `TestReplacementFollowsAReadOfTheOtherMembersFiles` (da03d4b) | It reads the disks at the proposal, instead of after the entry. | Stricter: before, it passed without its fix. |
+| `retry-scenarios.json`, "3 denials beside 4 failed members end with the timeout" (917367f) | The result is `no_quorum`, not `key_disabled`. | The test required a violation of G3. 4 equal denials stay tested. |
+| `TestOpenClassifiesDamage` (917367f) | The unknown keystore version is 3. | As strict: it is still the next version. |
+| `TestRefusalsOfOtherOperationsVoidNoChange` (9218987) | A lookup leaves the state unchanged and gets an open step, instead of a logged rejection. | It follows the design: lookups no longer go through the log. The change must still apply. |
+| `TestImportRestoresMoreThan8192Names` (9218987) | 4,100 users instead of 2,800. | Stricter: it had passed without its fix. |
+| TypeScript, "null, undefined and empty values mean that an option is absent", and `TestCreationWithAnEmptyNameIsRefused` (8ff1c76) | A creation's null `owner` is no longer among the absent values. | The tests required a key without an owner for ignored input. New cases require the refusal, and the other options keep theirs. |
+| `TestAssertionVerdictsAreThoseOfTheLogFormat` (32283b0) | It checks each verdict under the rules before format 4, and under the present ones. | Stricter. The data file is unchanged, and the 2 cases that differ are named. |
+| `TestOrderRecoversAGroupWithOneSurvivingLog` and 3 other tests that lose a log (3ed501f) | They also remove the log's copy. | It follows the product; no assertion changed. |
+| `TestFourthShareSignsAfterAForcedReplacementIsWithdrawn` (c5708e8) | It must pass, gives the reversal that the command now signs, and its machine lacks a refresh. | Stricter. |
+| `TestMemoryHoldsNoEarlierSecretAfterARefresh` (1e03d0d), the fixture of `grouplog` (48a0224), two planted bugs (ee4c4b8) | A loop moved into a function, the fixture has a further field, and the patches follow a changed line. | As strict. |
+| `TestReplaceErasesTheOldKeysOnlyAfterConfirmation` (4edceda) | The expected order has the former address. | As strict: it compares one more field. |
+| The simulator's convergence (2442c4a) | It ignores the alert `erasure_postponed`. | The alert is meant to last. Another test requires no hold after a restart of all processes. |
+| `TestImportChangesNoKeyAndNoRequestIDOfTheSurvivingBranch` (9c4d75a) | The export also lists the key that the branch disabled. | It follows the product. The other assertions stay. |
+| `TestEachChangeByAnOwnerEndsARecoveryForGood` (8ad9be8), `TestAnyOwnerSignsAndCancelsARecovery` (2670384) | A cancellation without an owner's signature is denied without a logged rejection. | It follows log format 4. The state must stay unchanged, and a new test keeps the rejection in format 3. |
+| The simulator's model of a node's backlog (6005311) | It lets a burst wait. | It follows the API server. No limit or workload of the load tests changed. |
+| Three planted bugs (9f42748, e9c13ed) | The patches follow changed lines. | As strict. |
+| `TestStallReportOfABlockedSignerHasTheEarlierRound` (51561eb) | The expected report has the flag of a silent peer. | As strict: the same seats and rounds. |
+| `TestRosterOfAnAbandonedBranchIsReplaced`, `TestRefusedRequestCountsOnce` (707545b, 0a71be5) | The first's expected failure gets its recovery order, and must stay refused without one. The second requires exactly 1 instead of at most 1. | Stricter. |
+
+The other commits change only tests that are newer than 6f5d503.
+
+| commits | change | verdict |
+| --- | --- | --- |
+| 91fd96b | `TestNodeRefusesALogOfALaterFormat` lets a file change if only the snapshot has a later format. | **Weaker** in that case, which a later release does not write. The node must still exit and keep its log. |
+| 42d93c7 | The alert for a false claim of retained entries gets 4 minutes instead of 1. | **Weaker.** It follows the product's doubling timeout, which the same commit bounds. |
+| 0306861 | Release 51e2c67 may exit with 0 for a refused order. | The test was wrong. It then requires that no node has accepted the order. |
+| 2addde9 | The test of an added group's first key stops another earlier group, and no longer reads the error's text. | It requires an error that is no rejection. A stale client's read of that key left this test. |
+| 11bc9d5, 66a32fe, a0d6a24 | A first denial starts no pause, a sleep is gone, and an expected failure must now pass. | They follow the product, or are stricter. |
+| 1d3d3ee, 2afe921, 8652eab, 0571c0e, 8b05e6e, 9064dcb, e39c9b0 | Helpers are extracted or renamed, and titles of known issues change. | As strict. |
+| cca77f9 | `TestRestartedPeersWithWrongClocksAndOneLaggingMemberRecover` requires a tick instead of a refresh. | **Weaker, restored** for up to 2 wrong clocks. With 3 among 4, the group's time is wrong, and each request has expired. |
+| 60e529c | The members are proven in both cases of `TestReconcileDiscardsAnOrderOfAnEarlierRelease`. | The test was wrong: it required discarding an order that may have been acknowledged. A new test covers that case. |
+| 6e5ddee | A former keystore must be overwritten with zeros, instead of being absent. | Stricter. The successor's keystore takes the same path. |
+| a707baa, cd8736a, f4761f0 | Expected failures must now pass, as in 6005311 and 9c4d75a. | Stricter. Their workloads stay. |
+
+A second model read each of these later commits. Some change tests of 6f5d503.
+
+| commits | change | verdict |
+| --- | --- | --- |
+| ef6c4bf | The operator parsed `6 --withdraw` as a seat number. It now skips that order, as it did elsewhere. | As strict. |
+| 8d0c61b | `TestDeletionAfterARestoreOfFourDisksErasesNoKeyOfTheLostBranch` drops exchange requests until its second creation. | As strict. That creation would now take a new shard, and miss the lost key's slot. |
+| c2d24f5 | Tests in which fewer than 4 members wait pass the flag, and expect it in the remedy. `TestOneFalseStatusTurnsNoReplacementIntoAnAbandonment` checks the signed order, for 1 to 4 claims. | As strict. The interface has changed. |
+| 1e7dd04 | `TestAdoptionDestroysNoShareOfALostRefresh` required bug 5.1. Its assertions now hold while the claims are withheld, and then the key must sign. | Stricter. |
+| d73df82 | `TestLabelOfAnUnpushedGroupKeepsItsKey` uses real states, has a control, and covers request IDs and lookups. | The test was wrong: its mock has no labels, so it failed without its trigger. |
+| a0d1b2a | `TestSomeOrderUnitesAHandoverAndItsRival` also tries an order with a transfer, and requires that both sides accept no other. | Stricter. The change has no commit of its own. |
+| 75aae8c | `TestThreeLaggingMembersHideNoLabel` moves from mocks to the simulator. `TestLookupCountsOnceTowardTheRateLimit` also asks nodes of another group. | Stricter. The member now confirms an unused label itself. |
+| 741ed97 | The mutation tests also send a lookup. | Stricter. They require every kind of message. |
+| 6ed859b | A call has one of two owners, or none. | Stricter. The seeds and the draws stay. |
+| 520d6a2 | `TestReplacementEndsNoWaitWhileAShardFileIsAheadOfTheLog` has 3 later files instead of 4. | Its assertions stay. The veto for 4 files of one epoch is given up by design, because it kept a group with a dead machine down. A new test covers that case. |
+| 4b03f95 | `startSplitFleet` passes its 4 rival holders to a helper. `TestNodeRejoinsAfterAHandoverOfRelease5de5922` ends with an expected failure. | As strict. No earlier assertion or timing changes. |
+| 1ef833e, 21ee572, 628ec18, 77aefc2, a1526b3, b29e011, f8a7240, fdbb11f | Expected failures must now pass. | Stricter. Their workloads stay. `TestNodeRejoinsAfterAHandoverOfRelease5de5922` passes through the remedy's text, so that bug stays listed. |
+| 456613a, 1497bab | An expected failure moves to another file and must pass, and a new one takes its place. | Stricter. The moved workloads stay. |
+| e4d0fcf | `TestRevocationByOneOperatorHidesNoApprovedOrderFromTheLog` reads a follower's status instead of the checker's state. | **Slightly weaker.** It still requires the order in the log, but infers the revocation from the topology's version instead of reading its ID. |
+| ccc011a | `TestSnapshotFetchFollowsTheRotationsOfItsSources` restarts the sources after their rotation. | Stricter: no connection still proves a former member key. |
+| ca48c1a, cd9a374 | A helper is extracted, and an import line changes. | As strict. |
+| 21ed6ee, 63f7fc1 | Three [loosened tests](#tests-that-were-loosened-before-6f5d503) are restored. | Stricter. |
+| d34802a | 28 tests ignore `DILMUN_TEST_VOLES`. | As strict in CI, which reruns none of them with another source. With that variable they are pinned, and do not pass in its mode. |
+| ca09648 | The independent check's limit for a cancellation follows the recorded outages of the group, and starts again after a recovery order. | The checker was wrong since [delays stop in outages](bug-delays-run-during-outages.md): 103 s of outages had moved `delete_at` by 90 s. Without an outage the limit is the same or lower. A recorded outage is an upper bound, because it ends at a status poll. Three rules are new, with 22 planted violations. |
+| 87e9c43 | `TestSearchForAnHonestSetContinuesAcrossRequests` fails the attempts in the order of their start, because [several run at once](bug-three-corrupt-ecdsa-signers.md). | As strict. It still requires all 35 sets in 36 attempts. |
+| The tests of lost rotations and of a blocked abandonment | `TestGroupSignsAfterTheLossOfAllLogsWithFourMemberKeys` and `TestPrintedAbandonmentAppliesBesideAShardWithThreeShares` give the orders that the remedies now name, and must pass. | Stricter. Their faults stay, and the remedies are required. A plain abandonment must give up no shard. |
+| 08b25fe | `TestInstallErasesAFormerNodeOnlyWhileFourOtherMembersAreCurrent` gets further steps at its end. | Stricter: no line is removed. |
+| e880162, fadd6c0 | `TestRandomOrdersUndoNothing`, which is new, has the seed 13 instead of 1, and one more assertion. | The seed changed to [save time](random-orders.md), without a commit of its own. The second model had run seed 1 twice just before, and it passed. It did not compare what the two seeds cover. |
+| f6be827 | The new `TestUnpushedGroupIsInstalledAgainAfterAHandoverThatLackedIt` stops node 0, which at times passed the enrollment on. | The setup was wrong: the group must stay unpushed. No assertion changes. |
+| dfc6f3b | Three expected failures move to other files and must pass. `TestDistantMembersSignAtTheStartOfAPartition` also runs a second split. | Stricter. Their workloads stay. |
+| 55ce92a | A sender of `TestClientRefusesItsSurplusWithoutAskingAMember` becomes a helper. | As strict. |
+| 48c8f75, 5453284, 723dab7, c0d059d | Expected failures must now pass. c0d059d also gives the order its serials. | Stricter. Their workloads stay. |
+| 381049a, 9b3119d | Expected failures must now pass. | Stricter, by their author's reading. Their workloads stay. |
+| accb298 | `TestGroupSignsAfterTheLossOfAllLogsWithFourMemberKeys` gives the new order, and must sign. | Stricter. |
+| 298d6f4 | `TestPrintedAbandonmentAppliesBesideAShardWithThreeShares` follows the longer remedy. | It follows the product. The plain order must now not apply, and the forced one must, with a signature afterwards. |
+| 195fbac | The new test of `recover-keys` also checks the order's description. | Stricter. |
+| be93918 | One case of a new test of resolutions becomes a test that requires a refusal. | That case was wrong: it discarded a group that may have keys. |
+| d00a820 | Six assertions wait for their line in a node's log. | It follows the product, and is **slightly weaker**: 4 checks for an absent line can miss one that is queued during a stall. |
+| d7ca071 | The new `TestBlockedLogDestinationBlocksNoCaller` allows 50 ms instead of none, and no longer checks the duration of the flush. | **Weaker.** The product now waits 10 ms on purpose. The change has no commit of its own. |
+| 28607ec | A helper is extracted, and the new test of the largest batch has a round trip of 200 ms instead of 100. | Stricter. |
+| 73aba76 | A test of a partition runs with any source of VOLEs again. | Stricter. |
+| d589761 | The simulator reports connected peers. | No case or check changes. It counts a plain pause as a lost connection, unlike TCP, so the seeds do not cover the new wait. |
+| f5bb95d, bb6a444, 55330fe | A cleanup, a wait in a setup, and more tests [on the disk](#temporary-files-of-ci). | As strict, or stricter. |
+| d7ade91 | A [restart after a write-back](#a-restart-after-a-write-back). | Stricter on the files, and **weaker** on availability. |
+| "Change a test: require that a failed commit ends no process" | An expected failure must now pass. Its child waits 2 s for a crash instead of 20. | Stricter, but it would miss a later crash. |
+| "Change a test: require the lines of a stalled audit disk after a restart" | An expected failure must now pass, and also checks the lines. | Stricter. |
+| "Extend a test: mutate the notice of closed stores too" | The tests of mutated messages get the new kind. | Stricter: no line is removed. |
+| "Mount the tests' file systems in a private namespace" | The tests of full, hung and crashed disks mount through `mounttest`. | As strict: sizes, options and assertions stay. |
+| 32d245f | [The timeout of a package](#the-timeout-of-a-package) doubles. | No test's own limit changes. |
+
+## A lookup's request ID, and an open log (f5c8abd)
+
+`TestAgentRefusesFieldsWithoutAnEffect` expects the agent to accept a lookup with a request ID, as 6f5d503 did. `TestChangeStaysReplayableWhileTheAuditDiskStalls` closes its log, which once wrote during the cleanup. A second model checked both.
+
+## The timeout of a package
+
+The README's test command and CI give each package 20 minutes instead of Go's 10. `cmd/dilmun` runs its clusters in sequence, and now takes up to 470 s.
+No test's own limit changes. A second model checked this.
+
+## A restart after a write-back
+
+`TestFilesThatAreRemovedDuringAStorageFailureAreWrittenBack` now requires the node to stay `storage_failed`, and kills it before the unchanged checks, so the files must be on the disk.
+A second model read it. It is stricter on the files, and **weaker** on availability: the node no longer has to resume by itself when space is freed. That departs from P9 on purpose, because resuming outdated moved files.
+
+**Restored** with the [rule for moved files](bug-move-to-another-volume.md). The same commit changes the expected failure `TestFilesThatAreMovedToAnotherVolumeStayUsable`.
+It required one node both to refresh and to keep a copy usable, which P3 excludes. It now moves 4 nodes, requires the fourth copy to open, and has those 4 sign from the moved files.
+A second model judged it stricter end to end, and **weaker** in one point: the first 3 copies become outdated, and are repaired.
+
+## Temporary files of CI
+
+`.ci/run` sets `TMPDIR` to a tmpfs, if the machine has one of 16 GiB, because [a stall of the shared disk](bug-ci-fails-on-a-stalled-disk.md) stops all nodes at once. No limit, workload, seed or parallelism changes,
+but a flush takes no time there. The tests of full and hung disks mount their own file systems, and those of `internal/storage` and the witness run on the disk too. The README's command uses the disk.
+
+`TestSyncIsPendingUntilTheFlushEndsOrTimesOut` closes its log before the cleanup; its assertions are unchanged.
+
+`TestRemedyOfOneMemberSelectsNoOldRosterAndSkipsNoConfirmation` failed once there, in its setup: it read a status right after a refresh, and a status can be 100 ms old. It now waits for the same condition.
+
+A second model read these changes, and ran none. The cleanup is as strict. On tmpfs it found no assertion that becomes vacuous, and the one test that skips there runs on the disk.
+But the timing is **weaker** for each test on real processes that CI runs only on tmpfs. A kill rarely falls inside a write there, and an acknowledgement before its write would rarely show.
+That concerns most `TestP2SavedRefreshIsDurableAndFinal`, `TestP3AcknowledgementErasesEarlierShare` and `TestTraceWithRandomFaults`. CI therefore runs those three on the disk too, with the tests of `vault`, `node` and `agent`. The simulator and its planted bugs cover both faults.
+
+## Waiting for a node's log
+
+Six assertions on `node.log` now wait for the same text, because a node [no longer waits for a stalled log](bug-stalled-log-stops-signing.md). A second model checked the change.
+The 4 assertions that a text is absent can miss a line that is still queued during such a stall.
+
+## Imports of a forked log
+
+A second model checked each change.
+
+| test | change | reason |
+| --- | --- | --- |
+| `TestSharedIndexIsNotPastTheForkOfRestoredSurvivors`, an expected failure | Replaced by `TestImportReportsASharedIndexPastTheFork`, and by more assertions in `TestImportFailsAndNamesAKeyThatArrivesAsDeleted`. | They ask for less: a failure with a remedy, as promised, instead of a right default index, which the command cannot know. |
+| `TestImportRestoresOrNamesEachRequestIDOfFormat1`, `TestImportedRequestIDOfRelease51e2c67NamesItsKeysInEveryGroup` | An ID with another home must be restored instead of named. | The import now restores it. |
+| The nodes of `apitest` | They ignore a topology without their group. | A real member refuses it. The double adopted it, and could then panic. |
+
+## Fallbacks, full groups and the largest import
+
+`TestFallbacksRunOneAtATimeUntilOneSucceeds` and the simulator's client pass an error in place of a boolean. A placement test can make any group full.
+`TestOneClientPushesSeveralPartsOfTheLargestSize` pushes a well-formed part of the same size instead of zeros, because the operator's tool now decodes it. No assertion changes. A second model checked these.
+
+## Random orders, and a used serial
+
+`TestRandomOrdersUndoNothing` keeps its seed and its 10 orders, has [further steps](random-orders.md#steps-for-every-seed), and runs its checks in parallel. The package builds each release once.
+
+`TestOrdersFailWhileADiscardedReplacementKeepsItsSeat` replaces `TestResolutionRaisesAUsedSerialWithoutAQuorumOfItsGroup`. On real processes it requires detection and a working remedy, and prevention is still expected to fail.
+A second model checked these changes.
+
+## Tests that were loosened before 6f5d503
+
+A model listed them. Where a row has figures, the original form was run again on 4 cores. A second model read the diffs and agreed with each verdict on those figures, without running them.
+
+| test | verdict |
+| --- | --- |
+| The tests of `client` run alone under the race detector. | **Weaker, open.** With 32 threads, the original forms of the next two failed, and no other test. |
+| `TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum` | **Restored** without the race detector. With it, the default timeout passed 5 of 5 alone, but gave `no_quorum` on starved CPUs. |
+| `TestClientThatSignsOnceDoesNotDialEverySigner` | **Restored** as exactly 1 dial for a signature within 300 ms. After that the client probes all 7 members, so the limit of 7 was wrong. |
+| The planted bug `fall-back-when-slow`; the TypeScript tests with `SIGSTOP`; the moved TypeScript test | As strict. |
+| `TestStaleMemberReturnsIntoSigningSet` | Strict without the race detector. With it, 18 and 42 epochs failed 4 of 4 for lack of CPU time. **Still weaker** there. `TestStaleMemberSignsTheFirstRequestAfterItsStart` allows no refusal, but a second model judged it less strict, because it charges no CPU time. |
+| `TestSlowGroupRecoversUnderLoad`, `TestNaiveClientsWithoutADeadlineRecoverFromALongPause`, `TestHundredsOfClientsRecoverUnderLoad` | They have their first limits. With seeds 2 to 5, the naive clients pass. So do 15 of 16 cases with 20 clients; the kill of seed 5 has a p99 of 105 ms against 100, without a refusal. |
+| `TestNodeSignsAgainAfterAPauseUnderHTTP1Load` | **Weak, open,** like [the product](bug-overload-outlasts-cause.md). |
+| `TestLargestBatchSucceedsWhole` | It keeps its retries, because saturated CPUs refuse a part of a batch, which is a known issue. **Still weak,** as a second model judged; supplemented by `TestLargestBatchSucceedsWholeAtTheFirstAttempt`, on a simulated clock, for each scheme and both coordinators. That fails without the batch's window. |
+| ECDSA in `test` needs 16 cores or `-ecdsa`. | **Weaker, open.** |
+| The tests that fail with `DILMUN_TEST_VOLES` | [Each has a verdict](bug-loosened-tests.md). 27 are pinned to the default source. One showed a fault of the product, which is fixed, and its pin is removed. |
+| `TestConcurrentBulkCreationsWaitForEachOther` | **Weaker, open** under the race detector, where one of 60 creations got `overloaded` after the SDK's 20 s. |
+| 4 cores per cluster under the race detector | **Weaker, open.** |
+| `TestRefreshDelaysOnlyItsShardAndByOneExchange` | It follows the design. |
+| The deleted test of the throttle | **Restored** as `TestClientRefusesItsSurplusWithoutAskingAMember`. |
+| The deleted tests of TypeScript's transport | **Weaker, open.** Nobody has matched them with the agent's tests. |
+| `TestFalseClaimsOfOnePeerSilenceNobody` | **Restored,** and it passes, also with the seeds 3, 7, 10 and 12 that had failed. |
+| The simulator's P4 check; the independent check's setup; the skipped tests; the rules without a failing case | **Weaker, open.** Only the deadline margin has got a test that fails without it. |
+
+## Sequential tests of the client
+
+Nine tests of `client` no longer call `t.Parallel`. That is a **change of timing after failures**; their assertions, timeouts and faults stay. A second model checked it.
+Each needs an answer within a short timeout. The package's other tests kept up to 959 goroutines of the same process runnable, and one waited for 2.6 s.
+The first failed 3 of 7 runs with `-parallel` 8 or 12 on 4 busy cores. The table has the failures in 12 runs with `-parallel 32`, four at once on those cores. The change adds about 18 s to the package.
+
+| test | failures |
+| --- | --- |
+| `TestOnlyASignatureOrADenialOfAMemberOverridesNoQuorum` | 9 |
+| `TestOldGroupsKnowAnAddedGroupBeforeItHasAKey` | 10 |
+| `TestErrorOfThreeMembersIsNotFinal` | 6 |
+| `TestRedirectedCreationRepeatsInTheSameGroup` | 4 |
+| `TestCreationWithoutRequestIDSkipsAGroupWithoutQuorum`, `TestSecondSignatureWaitsForTheDirectConnections` | 2 each |
+| `TestClientFollowsTopologyFromSeeds`, `TestRateLimitIsReported` | 1 each |
+| `TestSignatureWithHighSIsNeverReturned` | 0, but 2 of 8 once the others were sequential |
+
+## The remaining commits since 6f5d503
+
+A model that wrote none of them read their changes to existing tests, and ran no test.
+
+| commits | change | verdict |
+| --- | --- | --- |
+| b0f3b69 | An expected failure for the [shared index](#imports-of-a-forked-log) is replaced. | **Weaker.** An index past the fork must be reported with a remedy, but the default index may still be wrong. |
+| 40b4f97 | [4 nodes are moved, and one resumes without a restart](#a-restart-after-a-write-back). | Stricter on signing and availability. **Weaker** in two points: only the fourth copy must open, and no kill follows the write-back on a full disk. |
+| b805990 | [Nine tests run sequentially](#sequential-tests-of-the-client). | The same assertions, but **weaker** timing, changed after failures. They no longer run beside the other tests' load. |
+| bd00cc7 | An expected failure must pass. Its child waits 2 s instead of 20. | Stricter, but **weaker** for a crash after 2 s. |
+| 3764237 | The expected failure for a stalled audit disk must pass, and checks the lines after a restart. | Stricter. A new test accepts a snapshot if [the spool fails too](bug-power-cut-loses-audit-lines.md). |
+| 4f6dff6 | The test of [a used serial](#random-orders-and-a-used-serial) is deleted for its successor in bb1591e. | The expected failure is as strict, and detection is added. The control with 4 answers is not in the successor. |
+| f580d01 | [A request ID with another home](#imports-of-a-forked-log) must be restored instead of named. | Stricter, with one more case. |
+| 4c52c24, 6edf509, f522340, bb1591e, e057729, ce8c652 | Expected failures must now pass. | Stricter. Their workloads stay. |
+| d721fc8, 06561bd | The [random orders](#random-orders-and-a-used-serial) get fixed steps before and after them, and parallel checks. | Stricter. The seed and the draws stay, a wrong answer is never retried, and the checks share one timeout. |
+| 473f09f | One member in `TestTimeoutOfTheMembersIsNoOutage` answers `no_quorum`. | Stricter: the expected result stays. |
+| 6b908e8, d9a9639, 5028cea | [Arguments, a test double and a payload](#fallbacks-full-groups-and-the-largest-import) change. | As strict. The payload has the same size. |
+| a1474e7 | Mounts move to a private namespace. | As strict: sizes, options and assertions stay. The tests also skip if that namespace is denied. |
+| 264644d, 22535e3, ec2fd57 | Each release is built once, a helper is extracted, and a known issue's title changes. | As strict. |
+| 988dcd4 | `TestOrdersFailWhileADiscardedReplacementKeepsItsSeat` adds a credential, and requires that the replacement stays unconfirmed. | Stricter: no line is removed. |

@@ -27,6 +27,7 @@ func TestOrderRecoversAGroupWithOneSurvivingLog(t *testing.T) {
 	lost := listOtherNodes(6)
 	c.applyFault(history.ActionKill, lost...)
 	for _, node := range lost {
+		c.removeLogCopy(node)
 		if path := filepath.Join(c.GetDataDirectory(node), "log.db"); node < 5 {
 			require.NoError(t, os.Remove(path))
 		} else {

@@ -144,8 +144,8 @@ func TestAuditLogSurvivesRemovalRotationAndSIGHUP(t *testing.T) {
 	_, err = c.sdk.Sign(c.ctx, key.ID, make([]byte, 32), client.SignOptions{Derivation: derivation, RequestID: "derived"})
 	require.NoError(t, err)
 	c.waitForAuditLines(node, "request_id", "derived", []string{"path", "taproot", "merkle_root"}, "0/5 true "+strings.Repeat("ab", 32))
-	require.Contains(t, c.readLog(node), "received SIGHUP; the node keeps running, and has reopened the audit log")
-	require.Contains(t, c.readLog(node), "the audit file was removed or renamed")
+	c.waitForLog(node, "received SIGHUP; the node keeps running, and has reopened the audit log")
+	c.waitForLog(node, "the audit file was removed or renamed")
 	_, metrics := c.fetchAdminPage(node, "/metrics")
 	require.Regexp(t, `dilmun_audit_dropped_records_total\{.*\} 0`, metrics)
 }

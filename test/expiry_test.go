@@ -6,11 +6,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -46,7 +44,7 @@ func (c *cluster) waitForExpiry(peer int, absent ...int) {
 	metrics, err := io.ReadAll(response.Body)
 	require.NoError(c.t, err)
 	require.Regexp(c.t, `(?m)^dilmun_\w+\{.*"`+alertName+`".*\} 1$`, string(metrics))
-	assert.True(c.t, strings.Contains(c.readLog(peer), alertName), "the log of node %d does not name the alert %s", peer, alertName)
+	c.waitForLog(peer, alertName)
 }
 
 // requireRefusedReturn starts an expired node, and requires that it learns of its expiry and of no update.

@@ -222,9 +222,12 @@ func checkFixture(t *testing.T, path string) {
 		require.Equal(t, expected.PublicKey, record.PublicKey)
 		require.Equal(t, expected.State, record.State)
 		require.Equal(t, expected.Xpub, formatRootXpub(t, record))
-		if recovery := expected.Recovery; recovery != nil && time.Until(recovery.RecoverAt) > 0 {
+		if recovery := expected.Recovery; recovery != nil {
 			require.Equal(t, recovery.Owner, record.Recovery.Owner)
-			require.WithinDuration(t, recovery.RecoverAt, record.Recovery.RecoverAt, 0)
+			// The time since the fixture was written is an outage, which postpones the end of the delay.
+			set, err := client.DecodeOwnerSet(expected.Owner)
+			require.NoError(t, err)
+			require.WithinRange(t, record.Recovery.RecoverAt, recovery.RecoverAt, time.Now().Add(set.RecoveryDelay+auth.MaxLifetime))
 		}
 		switch {
 		case expected.State == client.KeyDisabled:

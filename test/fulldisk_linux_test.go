@@ -7,23 +7,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/mounttest"
 )
 
 func TestFullDiskStopsAcknowledgementsAndLosesNothing(t *testing.T) {
 	const node, diskSize = 3, 64 << 20
 	c := createCluster(t, localcluster.Options{})
 	directory := c.GetDataDirectory(node)
-	require.NoError(t, os.MkdirAll(directory, 0o700))
-	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=64m,mode=0700"); err != nil {
-		t.Skipf("mounting a small file system needs CAP_SYS_ADMIN: %v", err)
-	}
-	t.Cleanup(func() { assert.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	mounttest.MountTmpfs(t, directory, diskSize)
 	c.startAll()
 	keys := c.createKeys(1)
 	c.waitForEpochs(keys, allNodes...)
@@ -33,7 +29,7 @@ func TestFullDiskStopsAcknowledgementsAndLosesNothing(t *testing.T) {
 	c.refreshKeys(keys, 2)
 	keys = append(keys, c.createKeys(1)...)
 	c.requireSignatures(keys)
-	assert.Contains(t, c.readLog(node), unix.ENOSPC.Error())
+	c.waitForLog(node, unix.ENOSPC.Error())
 
 	// The node would be the fourth member of this refresh, and cannot store it.
 	c.applyFault(history.ActionPause, 4, 5, 6)

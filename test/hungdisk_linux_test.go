@@ -17,18 +17,19 @@ import (
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/mounttest"
 )
 
 // mountVolume mounts a new ext4 image on directory, or skips the test.
 func mountVolume(t *testing.T, directory string) {
 	imagePath := filepath.Join(t.TempDir(), "volume.img")
 	require.NoError(t, os.MkdirAll(directory, 0o700))
-	for _, command := range [][]string{{"mkfs.ext4", "-q", imagePath, "64M"}, {"mount", "-o", "loop", imagePath, directory}} {
-		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
-			t.Skipf("%s needs e2fsprogs, a loop device and CAP_SYS_ADMIN: %v: %s", command[0], err, output)
-		}
+	if output, err := exec.Command("mkfs.ext4", "-q", imagePath, "64M").CombinedOutput(); err != nil {
+		t.Skipf("mkfs.ext4 needs e2fsprogs: %v: %s", err, output)
 	}
-	t.Cleanup(func() { assert.NoError(t, exec.Command("umount", "--lazy", directory).Run()) })
+	if err := mounttest.MountFileSystem(t, directory, "-o", "loop", imagePath); err != nil {
+		t.Skipf("this environment refuses a loop mount: %v", err)
+	}
 	require.NoError(t, os.Chmod(directory, 0o700))
 }
 
@@ -103,5 +104,5 @@ func TestHungDisksAreReported(t *testing.T) {
 	c.waitForRecovery()
 	code, _ := c.fetchAdminPage(0, "/readyz")
 	require.Equal(t, http.StatusOK, code)
-	require.Regexp(t, `alert cleared.*control_plane_stalled`, c.readLog(0))
+	c.waitForLog(0, `alert cleared.*control_plane_stalled`)
 }

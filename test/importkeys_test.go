@@ -41,5 +41,9 @@ func TestImportFailsAndNamesAKeyThatArrivesAsDeleted(t *testing.T) {
 		_, stderr, err := c.runCommand("node", "import-keys", "4", logPath)
 		require.Error(t, err)
 		require.Contains(t, stderr, "key "+key.ID+" is deleted")
+		require.NotContains(t, stderr, "--after 0")
 	}
+	_, stderr, err := c.runCommand("node", "import-keys", "4", logPath, "--after", "1000000")
+	require.Error(t, err)
+	require.Contains(t, stderr, "--after 0")
 }

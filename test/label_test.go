@@ -115,9 +115,11 @@ func TestLabelAndRequestIDNameOneKey(t *testing.T) {
 		createKey(client.Ed25519, later, "label-of-"+later)
 		c.requireLabelled(later, ids[len(ids)-1])
 
-		// A second label and a second scheme each get a key of their own.
-		createKey(client.Ed25519, earlier, "second-"+earlier)
-		createKey(client.BIP340, earlier, "label-of-"+earlier)
+		// The request ID names no key of a second label or scheme, and its conflict leaves those labels unused.
+		c.requireCreationConflict(client.Ed25519, 1, client.CreateOptions{RequestID: earlier, Label: "second-" + earlier})
+		c.requireCreationConflict(client.BIP340, 1, client.CreateOptions{RequestID: earlier, Label: "label-of-" + earlier})
+		createKey(client.Ed25519, "second-"+earlier, "second-"+earlier)
+		createKey(client.BIP340, "bip340-"+earlier, "label-of-"+earlier)
 		c.requireLabelled(earlier, ids[len(ids)-4])
 	}
 	require.Len(t, countKeysByGroup(t, ids), 3)

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/elliptic"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,7 +32,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/curvetest"
 )
 
@@ -226,12 +229,9 @@ func TestMemoryHoldsNoEarlierSecretAfterARefresh(t *testing.T) {
 	c.applyFault(history.ActionStart, absent...)
 	c.waitForEpochs(keys, absent...)
 
+	t.Logf("the participants are %v", participants)
 	for _, node := range nodes {
-		counts := c.searchMemory(node, patterns)
-		for deadline := time.Now().Add(erasureTimeout); len(counts) > 0 && time.Now().Before(deadline); time.Sleep(time.Second) {
-			counts = c.searchMemory(node, patterns)
-		}
-		require.Empty(t, counts, "matches in the memory of node %d; the participants are %v", node, participants)
+		c.requireErasure(node, patterns)
 	}
 }
 
@@ -252,4 +252,32 @@ func TestMemoryHoldsNoCopyOfAShareAfterSigning(t *testing.T) {
 			require.Equal(t, map[string]int{"used share": counts["unused share"], "unused share": counts["unused share"]}, counts, "%s, node %d", used.Scheme, node)
 		}
 	}
+}
+
+func TestMemoryHoldsNoReplacedMemberKey(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	keys := c.createKeys(1)
+	patterns := secretPatterns{}
+	for _, node := range allNodes {
+		store, err := keystore.Open(vfs.OS{}, c.copyDirectory(c.GetKeystoreDirectory(node)), keystore.Options{AllowCopyOnWrite: true})
+		require.NoError(t, err)
+		current, _ := store.GetMemberKeys()
+		require.NoError(t, store.Close())
+		expanded := sha512.Sum512(current.Seed())
+		patterns.addSecret("seed", current.Seed())
+		patterns.addSecret("nonce prefix", expanded[secretSize:])
+	}
+	require.Contains(t, c.searchMemory(0, patterns), "seed", "the search finds the current key")
+	c.refreshKeys(keys[:1], 1)
+	for _, node := range allNodes {
+		c.requireErasure(node, patterns)
+	}
+}
+
+func (c *cluster) requireErasure(node int, patterns secretPatterns) {
+	counts := c.searchMemory(node, patterns)
+	for deadline := time.Now().Add(erasureTimeout); len(counts) > 0 && time.Now().Before(deadline); time.Sleep(time.Second) {
+		counts = c.searchMemory(node, patterns)
+	}
+	require.Empty(c.t, counts, "matches in the memory of node %d", node)
 }

@@ -128,7 +128,7 @@ func TestRestoredKeystoreWithTheCurrentMemberKeyRejoinsByItself(t *testing.T) {
 	require.NoError(t, loadgen.CopyDirectory(c.GetKeystoreDirectory(node), image.keystoreDirectory))
 	c.applyFault(history.ActionStart, node)
 	c.waitForRecovery()
-	require.Contains(t, c.readLog(node), "rejoined the group")
+	c.waitForLog(node, "rejoined the group")
 	c.forceSigners(keys, node, 4, 5, 6)
 	stopLoad()
 }

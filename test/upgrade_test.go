@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,26 +23,36 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
-// buildRelease builds a release from the repository's history.
+var releaseBuildMutex sync.Mutex
+
+// buildRelease builds a release from the repository's history, once for all tests.
 func buildRelease(t *testing.T, releaseCommit string) string {
+	releaseBuildMutex.Lock()
+	defer releaseBuildMutex.Unlock()
+	path := filepath.Join(filepath.Dir(executable), releaseCommit, "dilmun")
+	if _, err := os.Stat(path); err == nil {
+		return path
+	}
 	source, err := exec.Command("git", "-C", "..", "archive", releaseCommit).Output()
 	if err != nil {
 		require.Empty(t, os.Getenv("CI"), "git archive %s: %v", releaseCommit, err)
 		t.Skipf("the history lacks the release %s: %v", releaseCommit, err)
 	}
 	directory := t.TempDir()
-	unpack, build := exec.Command("tar", "x"), exec.Command("go", "build", "-trimpath", "-buildvcs=false", "./cmd/dilmun")
+	unpack, build := exec.Command("tar", "x"), exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", path, "./cmd/dilmun")
 	unpack.Stdin, unpack.Dir, build.Dir = bytes.NewReader(source), directory, directory
 	for _, command := range []*exec.Cmd{unpack, build} {
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
-	return filepath.Join(directory, "dilmun")
+	return path
 }
 
 func TestUpgradeFromTheReleaseUnderLoad(t *testing.T) { upgradeUnderLoad(t, "51e2c67") }
 
 func TestUpgradeFromTheSecondReleaseUnderLoad(t *testing.T) { upgradeUnderLoad(t, "5de5922") }
+
+func TestUpgradeFromTheThirdReleaseUnderLoad(t *testing.T) { upgradeUnderLoad(t, "6f5d503") }
 
 // The release's binary makes the cluster and its keys, and is the client throughout.
 func upgradeUnderLoad(t *testing.T, releaseCommit string) {
@@ -60,7 +71,11 @@ func upgradeUnderLoad(t *testing.T, releaseCommit string) {
 		require.NoError(t, err, format)
 		return string(output)
 	}
-	t.Cleanup(func() { runRelease("cluster down --dir cluster") })
+	// The release refuses the directory after the first order of the current binary.
+	t.Cleanup(func() {
+		output, err := exec.Command(executable, "cluster", "down", "--dir", filepath.Join(directory, "cluster")).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	})
 	runRelease("cluster up --dir cluster --shard-size %d --spare-shards %d --refresh-interval 20s", testShardSize, testSpareShards)
 	runRelease("cluster down --dir cluster")
 	c := createCluster(t, localcluster.Options{Directory: filepath.Join(directory, "cluster")})

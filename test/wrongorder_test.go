@@ -36,8 +36,8 @@ func (c *cluster) declareIntact(nodes ...int) {
 func (c *cluster) replaceAwaitedNodes(waitingNode int, nodes ...int) {
 	c.t.Helper()
 	for _, node := range nodes {
-		c.waitForRemedy(waitingNode, fmt.Sprintf("nodes %s.*`dilmun node replace %d`", regexp.QuoteMeta(fmt.Sprint(nodes)), node))
-		c.requireCommand(nil, "node", "replace", strconv.Itoa(node))
+		c.waitForRemedy(waitingNode, fmt.Sprintf("nodes %s.*`dilmun node replace %d --abandon-log`", regexp.QuoteMeta(fmt.Sprint(nodes)), node))
+		c.requireCommand(nil, "node", "replace", strconv.Itoa(node), "--abandon-log")
 	}
 	c.applyFault(history.ActionStart, nodes...)
 	c.waitForRecovery()
@@ -141,6 +141,7 @@ func TestAdoptionAndDeclareIntactKeepTheShardOfAnAbsentLog(t *testing.T) {
 	c.waitForEpochs(keys, 2, 3, 4, 5, 6)
 	c.applyFault(history.ActionKill, 2, 3, 4, 5, 6)
 	for _, node := range lost {
+		c.removeLogCopy(node)
 		require.NoError(t, os.Remove(filepath.Join(c.GetDataDirectory(node), "log.db")))
 	}
 	c.applyFault(history.ActionStart, 0, 1, 2, 3, 4, 5)

@@ -26,7 +26,7 @@ type abandonment struct {
 }
 
 func namesReplacement(status client.NodeStatus, node int) bool {
-	return strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", node))
+	return strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", node)) || strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d --abandon-log`", node))
 }
 
 // getReportedState returns the state of node in the view of reporter. NodeStatus.State can come from any one peer.
@@ -45,7 +45,7 @@ func evaluateAbandonment(members []client.NodeStatus, node int) (result abandonm
 		switch state := getReportedState(status, status.Node); {
 		case state == client.NodeCurrent:
 			currentCount, indexes = currentCount+1, append(indexes, status.CertifiedIndex)
-		case state == client.NodeUnproven && status.Node != node && namesReplacement(status, node):
+		case (state == client.NodeUnproven || state == client.NodeCatchingUp) && status.Node != node && namesReplacement(status, node):
 			result.waitingNodes, indexes = append(result.waitingNodes, status.Node), append(indexes, status.CertifiedIndex)
 		}
 	}
@@ -69,6 +69,13 @@ func evaluateAbandonment(members []client.NodeStatus, node int) (result abandonm
 	return result
 }
 
+// hasContradiction covers every member, because an order also depends on which other logs are awaited.
+func hasContradiction(members []client.NodeStatus) bool {
+	return slices.ContainsFunc(members, func(status client.NodeStatus) bool {
+		return len(evaluateAbandonment(members, status.Node).contradictingNodes) > 0
+	})
+}
+
 // fetchGroupStatus returns the statuses of node's group, in which a member that an order refuses counts as unreachable.
 // Honest members contradict each other briefly after a start or a failure, so it waits up to replaceAnswerTimeout for them to agree.
 func (s *operatorSession) fetchGroupStatus(ctx context.Context, node int) ([]client.NodeStatus, error) {
@@ -83,7 +90,7 @@ func (s *operatorSession) fetchGroupStatus(ctx context.Context, node int) ([]cli
 				members[i] = client.NodeStatus{Node: status.Node, Err: errMemberRefused, RosterVersion: status.RosterVersion}
 			}
 		}
-		if len(evaluateAbandonment(members, node).contradictingNodes) == 0 || time.Now().After(deadline) {
+		if !hasContradiction(members) || time.Now().After(deadline) {
 			return members, nil
 		}
 		if err := wait.Sleep(ctx, abandonmentPollInterval); err != nil {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os/signal"
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -40,6 +42,9 @@ func (c *agentCommand) getGroupID() (int, error) {
 }
 
 func (c *agentCommand) Run(ctx context.Context, app *application, profile *client.Profile) error {
+	// Service managers and log rotation tools send SIGHUP for a reload, and the agent has nothing to reload.
+	// SIGPIPE follows a log line whose reader has exited.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	if c.Timeout < 0 {
 		return fmt.Errorf("--timeout is %v, expected a positive duration", c.Timeout)
 	}
@@ -60,19 +65,19 @@ func (c *agentCommand) Run(ctx context.Context, app *application, profile *clien
 		defer adminListener.Close()
 	}
 	stateDirectory := cmp.Or(c.StateDirectory, filepath.Dir(listener.Addr().String()))
-	sdk, err := agent.OpenClient(ctx, *profile, client.Options{Timeout: c.Timeout}, stateDirectory, slog.Default())
+	opener, err := agent.NewOpener(ctx, func(ctx context.Context) (*client.Client, error) {
+		return agent.OpenClient(ctx, *profile, client.Options{Timeout: c.Timeout}, stateDirectory, slog.Default())
+	})
 	if err != nil {
 		return err
 	}
-	defer sdk.Close()
+	defer opener.Close()
 	result := object{"socket": listener.Addr().String()}
 	if adminListener != nil {
 		result["admin_address"] = adminListener.Addr().String()
 	}
-	// A node that is down must not delay the start.
-	go sdk.Connect(ctx)
 	if err := app.printResult(result, "The agent serves %s", listener.Addr()); err != nil {
 		return err
 	}
-	return agent.Serve(ctx, sdk, listener, adminListener, slog.Default())
+	return agent.Serve(ctx, opener, listener, adminListener, slog.Default())
 }

@@ -60,6 +60,9 @@ func (c *operatorApproveCommand) Run(ctx context.Context, app *application) erro
 	if _, err := inputfile.LoadPrivateKey(c.OutputPath); err == nil {
 		return fmt.Errorf("--out %s is a private key; name another file", c.OutputPath)
 	}
+	if err := provision.CheckApprovalPath(c.OutputPath); err != nil {
+		return fmt.Errorf("--out %w", err)
+	}
 	approval, err := review.Approve(key)
 	if err != nil {
 		return err
@@ -156,6 +159,7 @@ func (c *fleetSetOperatorsCommand) Run(ctx context.Context, session *operatorSes
 	if err := session.SetOperators(operators); err != nil {
 		return err
 	}
+	session.afterConfirmation = func() error { return session.checkHandoverReceipts(ctx) }
 	return session.pushOrder(ctx, object{}, "These are the operators.")
 }
 
@@ -173,12 +177,13 @@ func (c *fleetSubmitCommand) Run(ctx context.Context, app *application) error {
 	if err != nil {
 		return err
 	}
-	previousCount, previousNodes := session.GetEnrolledCount(), session.Manifest.Nodes
-	review, err := session.SubmitApprovals(c.Approvals, held)
+	previousNodes := session.Manifest.Nodes
+	review, err := session.SubmitApprovals(c.Approvals, held, func(review *topology.Review) error { return session.repeatChecks(ctx, review) })
 	if err != nil {
 		return err
 	}
-	if session.GetEnrolledCount() > previousCount {
+	// A resolution can take over the groups that another copy of the directory has enrolled.
+	if previousCount := review.Base.GetNodeCount(); review.Draft.GetNodeCount() > previousCount && len(review.Discarded) == 0 {
 		return printEnrollment(app, session, previousCount)
 	}
 	changes := review.DescribeChanges()
@@ -191,7 +196,9 @@ func (c *fleetSubmitCommand) Run(ctx context.Context, app *application) error {
 		text += "\nCopy manifest.json to the machines of those nodes, and run `dilmun node install` there."
 	}
 	if review.IsHandover() {
+		session.afterConfirmation = func() error { return session.checkHandoverReceipts(ctx) }
 		text += "\nDestroy every copy of the keys that were replaced, and give the clients the new topology.json. An SDK of the first release cannot read it, so upgrade such clients first."
 	}
+	session.verifiesReplacements = len(review.Discarded) > 0
 	return session.pushOrder(ctx, object{"changes": changes}, text)
 }

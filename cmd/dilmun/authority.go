@@ -1,18 +1,30 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
+	"sync"
 
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 type fleetReplaceCACommand struct{}
 
 func (fleetReplaceCACommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.followHiddenReplacements(ctx); err != nil {
+		return err
+	}
 	if err := session.ReplaceAuthority(); err != nil {
 		return err
 	}
@@ -23,7 +35,7 @@ func (fleetReplaceCACommand) Run(ctx context.Context, session *operatorSession) 
 type fleetRetireCACommand struct{}
 
 func (fleetRetireCACommand) Run(ctx context.Context, session *operatorSession) error {
-	if err := checkIssuer(ctx, session); err != nil {
+	if err := checkIssuer(ctx, session, session.GetIssuerCertificate()); err != nil {
 		return err
 	}
 	if err := session.RetireAuthorities(); err != nil {
@@ -32,23 +44,75 @@ func (fleetRetireCACommand) Run(ctx context.Context, session *operatorSession) e
 	return session.pushOrder(ctx, object{}, "Only the new CA is trusted. A node that is down needs `dilmun node install` before it starts.")
 }
 
-// checkIssuer returns an error if a running node presents a certificate of another CA than the issuing one.
-func checkIssuer(ctx context.Context, session *operatorSession) error {
-	roots, err := pki.ParseRoots([]byte(session.GetIssuerCertificate()))
+// checkIssuer returns an error if a running node presents a certificate of a CA that is not in trustedPEM, or if only its peers reach it.
+func checkIssuer(ctx context.Context, session *operatorSession, trustedPEM string) error {
+	roots, err := pki.ParseRoots([]byte(trustedPEM))
 	if err != nil {
 		return err
 	}
 	return provision.RunInParallel(session.GetEnrolledCount(), func(node int) error {
-		ctx, cancel := context.WithTimeout(ctx, replaceAnswerTimeout)
-		defer cancel()
-		dialer := tls.Dialer{Config: pki.NewClientConfig(roots, node)}
-		connection, err := dialer.DialContext(ctx, "tcp", session.Topology.GetMember(node).APIAddress)
-		if err == nil {
-			return connection.Close()
-		}
+		_, err := fetchCertificate(ctx, session, roots, node)
 		if _, isRefused := errors.AsType[*tls.CertificateVerificationError](err); isRefused {
 			return fmt.Errorf("node %d would be cut off, because it does not present a certificate of the new CA. %s %w", node, installHint, err)
 		}
+		if err == nil {
+			return nil
+		}
+		// A node that was killed a moment ago is still current in its peers' view.
+		cause := fleetstatus.WaitUntil(ctx, session.sdk, replaceAnswerTimeout, func(*fleetstatus.Report) error { return checkPeerViews(ctx, session, node) })
+		if cause != nil {
+			return fmt.Errorf("node %d may be cut off, because it may be running and its certificate is unknown; make its API port reachable, or stop it: %w", node, errors.Join(err, cause))
+		}
 		return nil
 	})
+}
+
+func fetchCertificate(ctx context.Context, session *operatorSession, roots *pki.Roots, node int) (*x509.Certificate, error) {
+	ctx, cancel := context.WithTimeout(ctx, replaceAnswerTimeout)
+	defer cancel()
+	dialer := tls.Dialer{Config: pki.NewClientConfig(roots, node)}
+	connection, err := dialer.DialContext(ctx, "tcp", session.Topology.GetMember(node).APIAddress)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	return connection.(*tls.Conn).ConnectionState().PeerCertificates[0], nil
+}
+
+// presentsKeyOf reports whether the running node has the TLS key of request.
+func presentsKeyOf(ctx context.Context, session *operatorSession, request provision.Request) bool {
+	roots, err := pki.ParseRoots([]byte(session.Manifest.CACertificate))
+	block, _ := pem.Decode([]byte(request.CertificateRequest))
+	if err != nil || block == nil {
+		return false
+	}
+	parsed, err := x509.ParseCertificateRequest(block.Bytes)
+	if err != nil {
+		return false
+	}
+	certificate, err := fetchCertificate(ctx, session, roots, request.Node)
+	return err == nil && bytes.Equal(certificate.RawSubjectPublicKeyInfo, parsed.RawSubjectPublicKeyInfo)
+}
+
+// fetchUnauthenticatedTopologies asks the members of group 0 without verifying their certificates, which may have expired.
+// The result has only successors of own, and is indexed by node.
+func fetchUnauthenticatedTopologies(ctx context.Context, own *topology.Signed) []*topology.Signed {
+	ctx, cancel := context.WithTimeout(ctx, replaceAnswerTimeout)
+	defer cancel()
+	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, GetTopology: func() *topology.Signed { return own }})
+	defer router.Close()
+	held := make([]*topology.Signed, seat.Count)
+	var requests sync.WaitGroup
+	for node := range held {
+		requests.Go(func() {
+			response, _ := router.GetNode(node).Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{}) // After an error the document is empty.
+			signed, err := topology.ParseReceived(response.GetDocument(), own.GetRootKey())
+			if err == nil && signed.ClusterID == own.ClusterID && signed.Supersedes(own) && !signed.HasOlderSchema(own.Topology) &&
+				errors.Join(signed.CheckSuccessor(own.Authority, own.ListRevocations()), signed.CheckHandoverBinding(own.Authority)) == nil {
+				held[node] = signed
+			}
+		})
+	}
+	requests.Wait()
+	return held
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -17,7 +18,60 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
-const rosterLinksTimeout = 5 * time.Second
+const (
+	rosterLinksTimeout   = 5 * time.Second
+	snapshotPollInterval = 500 * time.Millisecond
+	// snapshotWaitMargin is added to two tick periods, for an election and the collection of signatures.
+	snapshotWaitMargin = 5 * time.Second
+)
+
+// waitForSignedSnapshots returns once the members hold snapshots that checkpoints at rosters can verify. Otherwise a log that
+// stopped next would need --allow-unsigned. After the timeout, 4 members of each group suffice, so that no corrupt one blocks the order.
+func (s *operatorSession) waitForSignedSnapshots(ctx context.Context, rosters []roster.Roster) error {
+	deadline := time.Now().Add(2*s.Topology.Settings.GetTickPeriod() + snapshotWaitMargin)
+	for pollCount := 0; ; pollCount++ {
+		laggingNodes, err := findLaggingSnapshots(s.Topology.Topology, rosters, s.sdk.FetchTopologyReceipts(ctx))
+		switch {
+		case len(laggingNodes) == 0:
+			return nil
+		case time.Now().After(deadline):
+			if err == nil {
+				fmt.Fprintf(os.Stderr, "dilmun: warning: nodes %v report no snapshot that the new checkpoint can verify; inspect them\n", laggingNodes)
+			}
+			return err
+		case pollCount == 0:
+			fmt.Fprintln(os.Stderr, "dilmun: waiting for the next tick, at which the current member keys sign a snapshot")
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(snapshotPollInterval):
+		}
+	}
+}
+
+// findLaggingSnapshots returns the nodes that report a signed snapshot from before the roster to which their group's
+// checkpoint moves. The error names each group with such a node in which fewer than 4 members report a later one.
+func findLaggingSnapshots(t *topology.Topology, rosters []roster.Roster, receipts []client.TopologyReceipt) (laggingNodes []int, err error) {
+	for group, next := range rosters {
+		var lagging []int
+		signedCount := 0
+		for node := group * seat.Count; node < min((group+1)*seat.Count, len(receipts)); node++ {
+			switch version := receipts[node].SignedRosterVersion; {
+			case version == nil || next.Version <= t.Groups[group].Checkpoint.Version:
+			case *version >= next.Version:
+				signedCount++
+			default:
+				lagging = append(lagging, node)
+			}
+		}
+		if laggingNodes = append(laggingNodes, lagging...); len(lagging) > 0 && signedCount < seat.Threshold {
+			err = errors.Join(err, fmt.Errorf("%d members of group %d have a snapshot that roster version %d has signed, expected %d; check nodes %v with `dilmun status`, and repeat the command",
+				signedCount, group, next.Version, seat.Threshold, lagging))
+		}
+	}
+	return laggingNodes, err
+}
 
 // verifyCheckpoints checks that the roster chain leads from each checkpoint of the base to that of the draft, and
 // returns the number that differ. It needs no profile: the operators signed the base's addresses, and the members the links.
@@ -33,12 +87,12 @@ func verifyCheckpoints(ctx context.Context, review *topology.Review) (movedCount
 	defer router.Close()
 	return len(moved), provision.RunInParallel(len(moved), func(index int) error {
 		group := moved[index]
-		scope, trusted, proposed := roster.Scope{ClusterID: base.ClusterID, Group: group}, base.Groups[group].Checkpoint, review.Draft.Groups[group].Checkpoint
+		trusted, proposed := base.Groups[group].Checkpoint, review.Draft.Groups[group].Checkpoint
 		var confirmedCount int
 		var causes []error
 		// Retired member keys can sign a second chain, so 4 members must have the last link.
 		for _, node := range router.ListMembers(group, 0) {
-			previous, last, err := followRosterChain(ctx, node, scope, trusted, proposed.Version)
+			previous, last, err := followRosterChain(ctx, node, review.Base, trusted, proposed.Version)
 			if err == nil && last != proposed {
 				err = fmt.Errorf("the proposed checkpoint is NOT roster version %d of the chain", last.Version)
 			}
@@ -48,24 +102,32 @@ func verifyCheckpoints(ctx context.Context, review *topology.Review) (movedCount
 				return nil
 			}
 		}
+		if proven, isLost := fetchCheckpointSubstitute(ctx, base, group); isLost && proven == proposed {
+			return nil
+		}
 		return fmt.Errorf("%d members confirm the proposed checkpoint of group %d, expected %d:\n%w", confirmedCount, group, seat.Threshold, errors.Join(causes...))
 	})
 }
 
-// fetchNewestRoster returns the newest roster that any of members proves, or else the group's checkpoint.
+// fetchNewestRoster returns the newest roster that any of members proves, or else the group's checkpoint or its substitute.
 func fetchNewestRoster(ctx context.Context, signed *topology.Signed, group uint16, members []client.NodeStatus) roster.Roster {
 	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, GetTopology: func() *topology.Signed { return signed }})
 	defer router.Close()
 	newest := signed.Groups[group].Checkpoint
 	for _, status := range members {
 		// After an error, the next member continues the chain.
-		_, newest, _ = followRosterChain(ctx, router.GetNode(status.Node), roster.Scope{ClusterID: signed.ClusterID, Group: group}, newest, status.RosterVersion)
+		_, newest, _ = followRosterChain(ctx, router.GetNode(status.Node), signed.Topology, newest, status.RosterVersion)
+	}
+	if newest == signed.Groups[group].Checkpoint {
+		newest, _ = fetchCheckpointSubstitute(ctx, signed, group)
 	}
 	return newest
 }
 
 // followRosterChain verifies the node's links from trusted to version. It returns the last two verified rosters, also with an error.
-func followRosterChain(ctx context.Context, node *routing.Node, scope roster.Scope, trusted roster.Roster, version uint64) (previous, last roster.Roster, err error) {
+func followRosterChain(ctx context.Context, node *routing.Node, t *topology.Topology, trusted roster.Roster, version uint64) (previous, last roster.Roster, err error) {
+	group, _ := topology.LocateNode(node.Number)
+	scope := roster.Scope{ClusterID: t.ClusterID, Group: group}
 	for trusted.Version < version {
 		callCtx, cancel := context.WithTimeout(ctx, rosterLinksTimeout)
 		response, err := node.Cluster.ListRosterLinks(callCtx, &dilmunv1.ListRosterLinksRequest{AfterVersion: trusted.Version})
@@ -81,7 +143,7 @@ func followRosterChain(ctx context.Context, node *routing.Node, scope roster.Sco
 			if err := codec.Unmarshal(data, &link); err != nil {
 				return previous, trusted, err
 			}
-			if _, err := trusted.FollowChain(scope, []roster.Link{link}); err != nil {
+			if _, err := trusted.FollowChain(scope, []roster.Link{link}, t.Groups[group].KeyRecoveries...); err != nil {
 				return previous, trusted, err
 			}
 			previous, trusted = trusted, link.Roster

@@ -72,14 +72,28 @@ func (c *credentialRevokeCommand) revokeAlone(ctx context.Context, app *applicat
 	if signed.Operators.IsZero() {
 		return errors.New("the cluster has a single operator; omit --operator-key, and use the profile in the operator directory")
 	}
-	if signed, err = signed.RevokeCredential(c.ID, key); err != nil {
+	held, isProven, err := fetchRevocationHolders(ctx, sdk, signed)
+	if err != nil {
+		return err
+	}
+	advice := adviseFormerRevocations(signed)
+	if signed, err = provision.RevokeWithOneKey(signed, c.ID, key, held, isProven); err != nil {
 		return fmt.Errorf("%w; see `dilmun credential list` and `dilmun operator list`", err)
 	}
 	acceptedCount, err := sdk.PushTopology(ctx, signed.Document)
 	if err != nil {
-		return fmt.Errorf("%w\nRepeat the command to complete the order", err)
+		return fmt.Errorf("%w\nRepeat the command to complete the order%s", err, advice)
 	}
+	reportUnstartedGroups(ctx, sdk, signed, acceptedCount)
 	return app.printOrderResult(signed, acceptedCount, object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID))
+}
+
+// fetchRevocationHolders asks the nodes for their topologies only if signed has a former operator's revocation.
+func fetchRevocationHolders(ctx context.Context, sdk *client.Client, signed *topology.Signed) (held []*topology.Signed, isProven []bool, err error) {
+	if len(signed.ListFormerRevocations()) == 0 {
+		return nil, nil, nil
+	}
+	return fetchNodeTopologies(ctx, sdk, signed, false)
 }
 
 func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) error {
@@ -116,6 +130,13 @@ type credentialListCommand struct{}
 func (credentialListCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	signed, err := app.fetchTopology(ctx, sdk)
 	if err != nil {
+		return err
+	}
+	held, isProven, err := fetchRevocationHolders(ctx, sdk, signed)
+	if err != nil {
+		return err
+	}
+	if signed, err = signed.RemoveRevocations(provision.ListUnconfirmedRevocations(signed, held, isProven)...); err != nil {
 		return err
 	}
 	for _, credential := range signed.Credentials {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 )
@@ -19,22 +20,56 @@ func (c *nodeDeclareLostCommand) Run(ctx context.Context, session *operatorSessi
 	if err := session.ValidateMember(c.Node); err != nil {
 		return err
 	}
-	// A node that was killed a moment ago is still current in its peers' view.
-	err := fleetstatus.WaitUntil(ctx, session.sdk, replaceAnswerTimeout, func(report *fleetstatus.Report) error {
-		refusable := []client.NodeState{client.NodeUnreachable, client.NodeExpired, client.NodeFrozen}
-		if c.Node < len(report.Nodes) && !slices.Contains(refusable, report.Nodes[c.Node].State) {
-			return fmt.Errorf("its state is %s", report.Nodes[c.Node].State)
-		}
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("node %d is running, so it is not declared lost; stop it, or use `dilmun node replace %[1]d`: %w", c.Node, err)
+	if err := checkStopped(ctx, session, c.Node); err != nil {
+		return err
 	}
 	text := fmt.Sprintf("Node %d is declared lost, and its peers refuse it. `dilmun node replace %[1]d` fills its seat; `dilmun node readmit %[1]d` withdraws the order.", c.Node)
 	if err := session.DeclareLost(c.Node); err != nil {
 		return err
 	}
 	return session.pushOrder(ctx, object{"node": c.Node}, text)
+}
+
+var refusableStates = []client.NodeState{client.NodeUnreachable, client.NodeExpired, client.NodeFrozen}
+
+// checkPeerViews returns an error if most answering peers reach node. One corrupt peer among others cannot block the order.
+func checkPeerViews(ctx context.Context, session *operatorSession, node int) error {
+	fleet, err := session.sdk.GetStatus(ctx)
+	if err != nil || node >= len(fleet.Nodes) {
+		return err
+	}
+	var reachingNodes []int
+	answerCount := 0
+	for _, peer := range fleet.Nodes[node-node%seat.Count:][:seat.Count] {
+		if peer.Node == node {
+			if peer.State != client.NodeUnreachable {
+				return nil
+			}
+		} else if peer.Err == nil {
+			if answerCount++; !slices.Contains(refusableStates, getReportedState(peer, node)) {
+				reachingNodes = append(reachingNodes, peer.Node)
+			}
+		}
+	}
+	if 2*len(reachingNodes) > answerCount {
+		return fmt.Errorf("nodes %v reach it", reachingNodes)
+	}
+	return nil
+}
+
+// checkStopped returns an error if the group may still count on node.
+func checkStopped(ctx context.Context, session *operatorSession, node int) error {
+	// A node that was killed a moment ago is still current in its peers' view.
+	err := fleetstatus.WaitUntil(ctx, session.sdk, replaceAnswerTimeout, func(report *fleetstatus.Report) error {
+		if node < len(report.Nodes) && !slices.Contains(refusableStates, report.Nodes[node].State) {
+			return fmt.Errorf("its state is %s", report.Nodes[node].State)
+		}
+		return checkPeerViews(ctx, session, node)
+	})
+	if err != nil {
+		return fmt.Errorf("node %d is running, so it is not declared lost; stop it, or use `dilmun node replace %[1]d`: %w", node, err)
+	}
+	return nil
 }
 
 // nodeStart is one start of a node, written as NODE:BOOT_ID.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -171,10 +172,18 @@ func (c *fleetWaitCommand) Run(ctx context.Context, app *application, sdk *clien
 
 type fleetPushCommand struct{}
 
-func (fleetPushCommand) Run(ctx context.Context, session *operatorSession) error {
+func (fleetPushCommand) Run(ctx context.Context, app *application) error {
+	session, err := app.openReconciledSession(ctx, true)
+	if err != nil {
+		return err
+	}
 	if session.isOwnOrderDiscarded {
 		return errors.New("repeat the commands of the discarded orders, or `dilmun fleet push` to go on without them")
 	}
+	session.afterConfirmation = func() error {
+		return errors.Join(session.checkWithdrawnOrders(ctx), session.checkHandoverReceipts(ctx))
+	}
+	session.verifiesReplacements = true
 	return session.pushOrder(ctx, object{}, "The topology is pushed.")
 }
 
@@ -197,7 +206,10 @@ type fleetRenewCommand struct {
 	Validity time.Duration `default:"${default_validity}" help:"The lifetime of the new certificates."`
 }
 
-func (c *fleetRenewCommand) Run(session *operatorSession) error {
+func (c *fleetRenewCommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.followHiddenReplacements(ctx); err != nil {
+		return err
+	}
 	if err := session.RenewCertificates(c.Validity); err != nil {
 		return err
 	}
@@ -210,8 +222,15 @@ func (c *fleetRenewCommand) Run(session *operatorSession) error {
 type fleetCheckpointCommand struct{}
 
 func (fleetCheckpointCommand) Run(ctx context.Context, session *operatorSession) error {
-	rosters := make([]roster.Roster, len(session.Topology.Groups))
+	rosters, isLost := make([]roster.Roster, len(session.Topology.Groups)), make([]bool, len(session.Topology.Groups))
+	unstartedGroups := fetchUnstartedGroups(ctx, session.sdk, session.Topology)
 	if err := provision.RunInParallel(len(rosters), func(group int) (err error) {
+		if slices.Contains(unstartedGroups, group) {
+			return nil
+		}
+		if rosters[group], isLost[group] = fetchRecoveredRoster(ctx, session.Topology, uint16(group)); isLost[group] {
+			return nil
+		}
 		if rosters[group], err = session.sdk.FetchRoster(ctx, group); err != nil {
 			return fmt.Errorf("cannot verify the member keys of group %d: %w", group, err)
 		}
@@ -219,9 +238,23 @@ func (fleetCheckpointCommand) Run(ctx context.Context, session *operatorSession)
 	}); err != nil {
 		return err
 	}
+	// A checkpoint deletes the roster links that this check needs.
+	if err := session.checkIgnoredReplacements(ctx); err != nil {
+		return err
+	}
+	if err := session.waitForSignedSnapshots(ctx, rosters); err != nil {
+		return err
+	}
+	session.NextCheckpoints = map[uint16]roster.Roster{}
+	for group, next := range rosters {
+		if isLost[group] {
+			session.NextCheckpoints[uint16(group)] = next
+		}
+	}
 	movedCount, err := session.AdvanceCheckpoints(rosters)
 	if err != nil {
 		return err
 	}
+	movedCount += len(session.NextCheckpoints)
 	return session.pushOrder(ctx, object{"moved_count": movedCount}, fmt.Sprintf("Moved the checkpoints of %d of %d groups.", movedCount, len(rosters)))
 }

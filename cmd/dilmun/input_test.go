@@ -59,3 +59,19 @@ func TestInterruptEndsEveryReadOfStandardInput(t *testing.T) {
 	s.requireEndsOnInterrupt("Type yes to approve:", "ye", "operator approve cluster/proposal.json --key alice.key --out alice.json")
 	require.NoFileExists(t, s.getPath("alice.json"))
 }
+
+func TestNoFlagValueIsDroppedOrMisread(t *testing.T) {
+	s := newShell(t)
+	for commandLine, expected := range map[string]string{
+		"key derive K --path 0 --path 5":                  "--path is given more than once",
+		"key create --scheme ed25519 --label a --label b": "--label is given more than once",
+		"sign K --message-hex 00 --message-hex 01":        "--message-hex is given more than once",
+		"key derive K --taproot --merkle-root 0x":         "--merkle-root: the value is empty",
+	} {
+		s.requireFailure(fmt.Sprintf("exit status %d: dilmun: error: %s", usageExitCode, expected), "%s", commandLine)
+	}
+	s, _ = startLocalCluster(t, "")
+	output, err := s.newCommand("key create --scheme ed25519 --count 010").Output()
+	require.NoError(t, err)
+	require.Equal(t, 10, strings.Count(string(output), "\n"))
+}

@@ -42,7 +42,7 @@ type keyCreateCommand struct {
 	ownerSetFlags
 	OwnerType string `placeholder:"T" help:"ed25519 or p256: the type of an --owner in hex."`
 	Label     string `placeholder:"TEXT" help:"A permanent name for one key, such as a user ID, by which any credential finds it."`
-	RequestID string `placeholder:"ID" help:"Makes the command idempotent: a repetition prints the same keys. With --label, it labels the key that it names."`
+	RequestID string `placeholder:"ID" help:"Makes the command idempotent: a repetition prints the same keys in the same order. With --label, it labels the key that it names."`
 	Group     *int   `placeholder:"G" help:"Put all keys into this group."`
 }
 
@@ -55,10 +55,15 @@ func (c *keyCreateCommand) Run(ctx context.Context, app *application, sdk *clien
 	defer cancel(nil)
 	bar := app.newProgressBar(max(c.Count, 1), "creating keys")
 	createdCount := 0
+	var sorter batchSorter
 	_, err = sdk.CreateKeys(ctx, c.Scheme.scheme, c.Count, client.CreateOptions{
 		RequestID: c.RequestID, Label: c.Label, Group: c.Group, DiscardKeys: true,
 		Owner: owner, OwnerType: ownerType,
-		OnProgress: func(_ int, keys []client.Key) {
+		OnProgress: func(firstIndex int, keys []client.Key) {
+			// Without a request ID, no repetition could print a batch that waits behind a failed one.
+			if c.RequestID != "" {
+				keys = sorter.addBatch(firstIndex, keys)
+			}
 			// A failure to draw the bar does not affect the keys.
 			_ = bar.Clear()
 			if err := app.printKeys(keys); err != nil {

@@ -85,7 +85,7 @@ func checkEmptyValues(arguments []string) error {
 
 func main() {
 	var line commandLine
-	parser := kong.Must(&line,
+	parser := kong.Must(&line, append(listDecimalMappers(),
 		kong.Name("dilmun"),
 		kong.Description("Dilmun Keyvault: 4-of-7 threshold signing with proactive refresh."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
@@ -95,14 +95,14 @@ func main() {
 		kong.BindToProvider((*application).loadProfile),
 		kong.BindToProvider((*application).openClient),
 		kong.BindToProvider((*application).openSession),
-	)
+	)...)
 	command, err := parser.Parse(expandAliases(os.Args[1:]))
 	if invalid, ok := errors.AsType[*kong.ParseError](err); ok {
 		command = invalid.Context
 	} else {
 		parser.FatalIfErrorf(err)
 	}
-	if err = cmp.Or(checkEmptyValues(command.Args), err); err != nil {
+	if err = cmp.Or(checkEmptyValues(command.Args), err, checkRepeatedFlags(command)); err != nil {
 		selected := cmp.Or(command.Selected(), parser.Model.Node)
 		fmt.Fprintf(os.Stderr, "dilmun: error: %v\nRun `%s --help` for usage.\n", err, selected.FullPath())
 		os.Exit(usageExitCode)

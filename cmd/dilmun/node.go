@@ -22,6 +22,7 @@ type nodeCommand struct {
 	DeclareLost   nodeDeclareLostCommand   `cmd:"" group:"For the operator" help:"Make the peers refuse a node that is down, until it is replaced or readmitted."`
 	DeclareIntact nodeDeclareIntactCommand `cmd:"" group:"For the operator" help:"Let unproven nodes sign, but not vote. If a disk was restored, they can sign against a change that they missed."`
 	AdoptState    nodeAdoptStateCommand    `cmd:"" group:"For the operator" help:"Let nodes without a log adopt a peer's state, when fewer than 4 members have one."`
+	RecoverKeys   nodeRecoverKeysCommand   `cmd:"" group:"For the operator" help:"Make a group without a quorum accept member keys that only its lost logs had."`
 	ImportKeys    nodeImportKeysCommand    `cmd:"" group:"For the operator" help:"Recover the keys that only a discarded branch of the log has."`
 	SetAddress    nodeSetAddressCommand    `cmd:"" group:"For the operator" help:"Change a node's host or ports."`
 }
@@ -118,8 +119,8 @@ func (c *nodeInitCommand) Run(app *application, manifest *provision.Manifest) er
 
 type nodeInstallCommand struct{ hostFlags }
 
-func (c *nodeInstallCommand) Run(app *application, manifest *provision.Manifest) error {
-	installations, err := provision.Host{Directory: c.Directory}.InstallManifest(manifest)
+func (c *nodeInstallCommand) Run(ctx context.Context, app *application, manifest *provision.Manifest) error {
+	installations, err := installManifest(ctx, provision.Host{Directory: c.Directory}, manifest)
 	if err != nil {
 		return err
 	}
@@ -128,8 +129,14 @@ func (c *nodeInstallCommand) Run(app *application, manifest *provision.Manifest)
 			return fmt.Errorf("node %d keeps its shares, because its group has not confirmed the replacement; repeat `dilmun node replace %[1]d` until it succeeds, and copy the manifest again", installation.Node)
 		}
 		text := fmt.Sprintf("Node %d is installed: dilmun node run --config %s", installation.Node, installation.ConfigPath)
+		if installation.IsFormer {
+			text = fmt.Sprintf("Node %d is not installed, because another machine has its seat. Keep its keystore and data until `dilmun status` shows node %[1]d as current.", installation.Node)
+		}
 		if installation.NeedsRestart {
 			text += "\nIts ports have changed; restart it if it is running."
+		}
+		if installation.Warning != "" {
+			text += "\nWarning: " + installation.Warning + "."
 		}
 		if err := app.printResult(installation, "%s", text); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -12,7 +13,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/server/apiserver"
 )
 
 // operatorSession is an open operator directory, with a client once it has a topology.
@@ -22,12 +25,21 @@ type operatorSession struct {
 	sdk *client.Client
 	// isOwnOrderDiscarded is the result of provision.Operator.Reconcile.
 	isOwnOrderDiscarded bool
+	// verifiesReplacements is set by a command whose success says that the earlier replace orders are in effect.
+	verifiesReplacements bool
 	// afterConfirmation, if set, completes an order once every group has applied it.
 	afterConfirmation func() error
+	// savedTopology and heldTopologies are those of the directory and of each node before the present order.
+	savedTopology  *topology.Signed
+	heldTopologies []*topology.Signed
 }
 
 // openSession opens the operator directory of an enrolled cluster for an order, and reconciles it with the nodes.
 func (a *application) openSession(ctx context.Context) (*operatorSession, error) {
+	return a.openReconciledSession(ctx, false)
+}
+
+func (a *application) openReconciledSession(ctx context.Context, mayTransfer bool) (*operatorSession, error) {
 	session, err := a.openOperatorDirectory(ctx)
 	if err != nil {
 		return nil, err
@@ -35,6 +47,7 @@ func (a *application) openSession(ctx context.Context) (*operatorSession, error)
 	if session.Topology == nil {
 		return nil, provision.ErrNotEnrolled
 	}
+	session.MayTransfer = mayTransfer
 	return session, session.reconcileTopology(ctx)
 }
 
@@ -45,7 +58,8 @@ func (a *application) openOperatorDirectory(ctx context.Context) (*operatorSessi
 		return nil, err
 	}
 	session := &operatorSession{app: a}
-	if session.Operator, err = provision.OpenOperator(directory); errors.Is(err, provision.ErrNoOperator) {
+	session.Operator, err = readUntilSignal(func() (*provision.Operator, error) { return provision.OpenOperator(directory) })
+	if errors.Is(err, provision.ErrNoOperator) {
 		return nil, fmt.Errorf("%w; this command needs the profile that `dilmun fleet enroll` or `dilmun cluster up` wrote, in its original directory", err)
 	} else if err != nil || session.Topology == nil {
 		return session, err
@@ -62,28 +76,39 @@ func (s *operatorSession) fetchHeldTopologies(ctx context.Context) (held []*topo
 	if s.Topology == nil {
 		return nil, nil, nil
 	}
-	receipts := s.sdk.FetchTopologyReceipts(ctx)
-	known := map[topology.ID]*topology.Signed{s.Topology.ID: s.Topology}
+	held, isProven, err = fetchNodeTopologies(ctx, s.sdk, s.Topology, s.MayTransfer)
+	s.savedTopology, s.heldTopologies = s.Topology, held
+	return held, isProven, err
+}
+
+// fetchNodeTopologies returns each node's topology, unless that is forged against own.
+func fetchNodeTopologies(ctx context.Context, sdk *client.Client, own *topology.Signed, mayTransfer bool) (held []*topology.Signed, isProven []bool, err error) {
+	receipts := sdk.FetchTopologyReceipts(ctx)
+	known := map[topology.ID]*topology.Signed{own.ID: own}
 	held, isProven = make([]*topology.Signed, len(receipts)), make([]bool, len(receipts))
 	for node, receipt := range receipts {
 		if receipt.Err != nil {
 			continue
 		}
 		if known[receipt.ID] == nil {
-			fetched, err := s.sdk.FetchNodeTopology(ctx, node)
+			fetched, err := sdk.FetchNodeTopology(ctx, node)
 			if err != nil {
 				continue
 			}
-			signed, err := topology.Parse(fetched.Document, s.Manifest.OperatorKey)
+			signed, err := topology.Parse(fetched.Document, own.GetRootKey())
 			if err != nil {
 				return nil, nil, err
 			}
 			known[signed.ID] = signed
 		}
-		if signed := known[receipt.ID]; signed != nil && !signed.IsForgedAgainst(s.Topology) {
+		if signed := known[receipt.ID]; signed != nil {
 			held[node], isProven[node] = signed, receipt.IsProven
 		}
 	}
+	if !slices.ContainsFunc(receipts, func(receipt client.TopologyReceipt) bool { return receipt.Err == nil }) {
+		copy(held, fetchUnauthenticatedTopologies(ctx, own))
+	}
+	provision.RemoveForgeries(own, held, isProven, mayTransfer)
 	return held, isProven, nil
 }
 
@@ -94,15 +119,61 @@ func (s *operatorSession) reconcileTopology(ctx context.Context) error {
 	if err != nil || s.Topology == nil {
 		return err
 	}
+	if provision.FindHomeGroupLimit(held, isProven) < s.Topology.CountHomeGroups() {
+		if err := s.checkNodeReleases(ctx); err != nil {
+			return err
+		}
+	}
+	s.fetchLoggedIDs(ctx)
 	ownVersion := s.Topology.Version
-	if s.isOwnOrderDiscarded, err = s.Reconcile(held, isProven); s.isOwnOrderDiscarded {
+	s.isOwnOrderDiscarded, err = s.Reconcile(held, isProven)
+	if errors.Is(err, provision.ErrUndecidedConflict) {
+		s.fetchNodeReports(ctx)
+		s.isOwnOrderDiscarded, err = s.Reconcile(held, isProven)
+	}
+	if s.isOwnOrderDiscarded {
 		fmt.Fprintf(os.Stderr, "dilmun: warning: this directory's unconfirmed orders up to topology version %d conflict with another copy's, and are discarded\n", ownVersion)
+	}
+	if len(s.DiscardedAddresses) > 0 && (err == nil || errors.Is(err, provision.ErrNeedsApproval)) {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: stop the nodes at %v and keep their disks, because a conflicting order has given their group numbers to other machines\n", s.DiscardedAddresses)
 	}
 	return err
 }
 
+// fetchNodeReports sets NodeReports.
+func (s *operatorSession) fetchNodeReports(ctx context.Context) {
+	fleet, err := s.sdk.GetStatus(ctx) // The nodes may refuse the key of a restored directory.
+	receipts := s.sdk.FetchTopologyReceipts(ctx)
+	s.NodeReports = make([]provision.NodeReport, len(receipts))
+	for node, receipt := range receipts {
+		// The keys count only if they were there before the node reported its topology.
+		isUnchanged := node < len(s.heldTopologies) && s.heldTopologies[node] != nil && s.heldTopologies[node].ID == receipt.ID
+		s.NodeReports[node].HasKeys = err == nil && isUnchanged && fleet.Nodes[node].KeyCount > 0
+		if receipt.IsProven && !receipt.IsLogged {
+			s.NodeReports[node].UnloggedID, s.NodeReports[node].FirstUnloggedVersion = receipt.ID, receipt.FirstUnloggedVersion
+		}
+	}
+}
+
+// checkNodeReleases returns an error if a node runs an earlier release, which ignores Topology.HomeGroupCount.
+func (s *operatorSession) checkNodeReleases(ctx context.Context) error {
+	report, err := fleetstatus.FetchReport(ctx, s.sdk)
+	if err != nil {
+		return err
+	}
+	for number, node := range report.Nodes {
+		if node.IsReachable && node.WireVersion != apiserver.GetWireVersion() {
+			return fmt.Errorf("the directory has more home groups than the nodes, and node %d runs %s, which would give labels and request IDs second keys; upgrade the nodes first", number, node.FormatVersion())
+		}
+	}
+	return nil
+}
+
 // pushOrder ends every order. It succeeds once s.Confirmation holds for the directory's topology, and then prints result or text.
 func (s *operatorSession) pushOrder(ctx context.Context, result object, text string) error {
+	if err := s.checkSavedOrders(ctx); err != nil {
+		return err
+	}
 	if nodes := s.Confirmation.WaitingNodes; len(nodes) > 0 {
 		// Every node gets the order, because a corrupt member can claim to wait, and pass it to no peer.
 		failures := make([]error, s.Topology.GetNodeCount())
@@ -127,8 +198,10 @@ func (s *operatorSession) pushOrder(ctx context.Context, result object, text str
 		if s.Topology.Operators.IsZero() {
 			remedy = "Repeat the command"
 		}
-		return fmt.Errorf("%w\nThe order is saved. %s to complete it, once `dilmun status` shows 4 current members in those groups", err, remedy)
+		return fmt.Errorf("%w\nThe order is saved. %s to complete it, once `dilmun status` shows 4 current members in those groups%s", err, remedy, adviseFormerRevocations(s.Topology))
 	}
+	reportUnstartedGroups(ctx, s.sdk, s.Topology, acceptedCount)
+	s.fetchIgnoredReplacements(ctx)
 	if err := s.RecordConfirmation(); err != nil {
 		return err
 	}
@@ -140,7 +213,21 @@ func (s *operatorSession) pushOrder(ctx context.Context, result object, text str
 	if err := s.checkImportedKeys(ctx); err != nil {
 		return err
 	}
+	if s.verifiesReplacements {
+		if err := s.checkIgnoredReplacements(ctx); err != nil {
+			return fmt.Errorf("the groups have applied topology version %d, but %w", s.Topology.Version, err)
+		}
+	}
 	return s.app.printOrderResult(s.Topology, acceptedCount, result, text)
+}
+
+// adviseFormerRevocations returns the remedy for an unconfirmed order whose document a group may refuse, or "".
+func adviseFormerRevocations(signed *topology.Signed) string {
+	ids := signed.ListFormerRevocations()
+	if len(ids) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(".\nA replaced operator has revoked the credentials %q, which some members may refuse. First run `dilmun credential revoke ID --operator-key FILE` for each, with a present operator's key", ids)
 }
 
 // confirmStorage ends an order for nodes that needs no quorum: a member acts on it once it has stored it, and passes it on.
@@ -164,7 +251,7 @@ func checkStorageReceipts(receipts []client.TopologyReceipt, id topology.ID, nod
 		}
 	}
 	for _, node := range nodes {
-		if group := node / seat.Count; len(membersWithOrder[group]) < 2 || len(membersWithoutOrder[group]) > 0 {
+		if group := node / seat.Count; len(membersWithOrder[group]) < provision.MinStorageReceiptCount || len(membersWithoutOrder[group]) > 0 {
 			return nil, fmt.Errorf("in group %d, nodes %v report topology version %d and nodes %v report another, expected it from at least 2 members and from all that answer\n"+
 				"The order is saved, and the members that have it act on it. Start more members, repair or stop those that do not store it, and repeat the command",
 				group, membersWithOrder[group], id.Version, membersWithoutOrder[group])

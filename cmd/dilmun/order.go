@@ -79,6 +79,9 @@ func (c *nodeSetAddressCommand) Run(ctx context.Context, session *operatorSessio
 		return err
 	}
 	addresses := placement.GetAddresses()
+	if err := session.followHiddenReplacements(ctx); err != nil {
+		return err
+	}
 	if err := session.SetAddress(c.Node, placement); err != nil {
 		return err
 	}

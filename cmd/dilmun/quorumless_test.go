@@ -33,7 +33,7 @@ func TestOrdersThatEndAnOutageNeedNoQuorumWithSeveralOperators(t *testing.T) {
 	s.requireFailure("The order is saved", "fleet submit %s", s.approveProposal("alice", "bob"))
 
 	for node := range 3 {
-		s.runOrder("node replace %d", node)
+		s.runOrder("node replace %d --abandon-log", node)
 	}
 	s.waitForState(3, client.NodeCurrent)
 }

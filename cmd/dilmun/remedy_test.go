@@ -101,12 +101,16 @@ func TestRemedyOfOneMemberSelectsNoOldRosterAndSkipsNoConfirmation(t *testing.T)
 	defer operator.Close()
 	request, err := cluster.StageReplacement(operator.Manifest, 6)
 	require.NoError(t, err)
+	// A status is a snapshot, which can be older than the refresh's rotations.
+	require.Eventually(t, func() bool {
+		status, err := sdk.GetNodeStatus(t.Context(), 1)
+		return err == nil && status.RosterVersion > operator.Topology.Groups[0].Checkpoint.Version
+	}, waitTimeout, pollInterval)
 	honest, err := sdk.GetNodeStatus(t.Context(), 1)
 	require.NoError(t, err)
-	require.Greater(t, honest.RosterVersion, operator.Topology.Groups[0].Checkpoint.Version)
 	signOrder := func(members []client.NodeStatus) *topology.Member {
 		members[1].RosterVersion = honest.RosterVersion
-		command := &nodeReplaceCommand{nodeArgument: nodeArgument{Node: 6}}
+		command := &nodeReplaceCommand{nodeArgument: nodeArgument{Node: 6}, AbandonLog: true}
 		awaitedNodes, err := command.signOrder(t.Context(), &operatorSession{Operator: operator}, request, operator.Manifest.Nodes[6].Placement, members)
 		require.NoError(t, err)
 		require.Empty(t, awaitedNodes)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
@@ -24,17 +25,29 @@ const (
 
 type nodeReplaceCommand struct {
 	nodeArgument
-	Request string `type:"path" placeholder:"FILE" help:"The request that 'dilmun node init --replace I' wrote on the new machine. A local cluster needs none."`
+	Request string `type:"path" placeholder:"FILE" help:"The request that 'dilmun node init --replace I' wrote on the new machine. A local cluster needs none. A former machine's request gives it the seat back."`
 	placementFlags
-	Force    bool `help:"Refuse the old node at once, although fewer than 4 other members are known to hold shares. The seat changes when 4 do."`
-	Withdraw bool `help:"Give the seat back to the old node, if the group has not yet applied the replacement."`
+	Force      bool `help:"Refuse the old node at once, although fewer than 4 other members are known to hold shares. The seat changes when 4 do."`
+	Withdraw   bool `help:"Give the seat back to the old node, if the group has not yet applied the replacement, or needs its shares."`
+	AbandonLog bool `help:"End the restart check of the members that wait for the old node. Every change that only its log holds is lost."`
 }
 
 func (c *nodeReplaceCommand) Run(ctx context.Context, session *operatorSession) error {
 	if err := session.ValidateMember(c.Node); err != nil {
 		return err
 	}
-	if c.Withdraw {
+	session.verifiesReplacements = true
+	if c.Request != "" {
+		request, err := c.loadRequest()
+		if err != nil {
+			return err
+		}
+		if isFormer, err := c.enrollFormerMachine(ctx, session, request); isFormer || err != nil {
+			return err
+		} else if c.Withdraw {
+			return fmt.Errorf("%s is not the request of a former machine of node %d in this operator directory", c.Request, c.Node)
+		}
+	} else if c.Withdraw {
 		return c.withdrawOrder(ctx, session)
 	}
 	var request provision.Request
@@ -53,6 +66,13 @@ func (c *nodeReplaceCommand) Run(ctx context.Context, session *operatorSession) 
 	if err != nil {
 		return err
 	}
+	if isUnrecordedMachine(ctx, session, request) {
+		if err := session.RecordRequest(request); err != nil {
+			return err
+		}
+		return session.app.printResult(object{"node": c.Node}, "The request is that of the running node %d. The manifest has it again, and no order is needed.", c.Node)
+	}
+	session.Confirmation.IsForced = c.Force
 	placement, err := c.applyTo(session.Manifest.Nodes[c.Node].Placement)
 	if err == nil && !c.Force && !session.Manifest.IsEnrolled(request) {
 		err = c.checkShares(ctx, session)
@@ -74,6 +94,20 @@ func (c *nodeReplaceCommand) Run(ctx context.Context, session *operatorSession) 
 	return session.pushOrder(ctx, object{"node": c.Node}, text)
 }
 
+// isUnrecordedMachine reports whether the manifest lacks the seat's request, and the machine at its address has made request and holds the seat.
+func isUnrecordedMachine(ctx context.Context, session *operatorSession, request provision.Request) bool {
+	entry := session.Manifest.Nodes[request.Node]
+	if entry.Request != (provision.Request{}) || entry.Replaced != nil && entry.Replaced.Request.HasSameKeys(request) || !presentsKeyOf(ctx, session, request) {
+		return false
+	}
+	if order := session.Topology.GetMember(request.Node).Replacement; order.Serial == 0 || order.MemberKey == request.MemberKey && !order.IsWithdrawn {
+		return true
+	}
+	// After a withdrawal or a reversal the topology names no request. A replaced machine that has the topology gives no proven receipt.
+	receipts := session.sdk.FetchTopologyReceipts(ctx)
+	return request.Node < len(receipts) && receipts[request.Node].IsProven && receipts[request.Node].ID == session.Topology.ID
+}
+
 // planLocalInstallation includes the earlier replacements that this order's confirmation completes.
 func (c *nodeReplaceCommand) planLocalInstallation(ctx context.Context, session *operatorSession, cluster *localcluster.Cluster) func() error {
 	nodes := []int{c.Node}
@@ -88,7 +122,7 @@ func (c *nodeReplaceCommand) planLocalInstallation(ctx context.Context, session 
 				return err
 			}
 		}
-		_, err := cluster.InstallManifest(session.Manifest)
+		_, err := installManifest(ctx, cluster.Host, session.Manifest)
 		return err
 	}
 }
@@ -116,6 +150,12 @@ func (c *nodeReplaceCommand) signOrder(
 		fmt.Fprintf(os.Stderr, "dilmun: warning: nodes %v ask to abandon the log of node %d, but nodes %v contradict them, so this command abandons no log. "+
 			"If the order is not applied, compare them in `dilmun status`, stop the faulty node or refuse it with `dilmun node replace I --force`, and repeat this command\n",
 			result.waitingNodes, c.Node, result.contradictingNodes)
+	} else if result.certifiedIndex == nil && c.AbandonLog {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: no member waits for the log of node %d at present, so --abandon-log has no effect\n", c.Node)
+	} else if result.certifiedIndex != nil && !c.mayAbandonLog(session, request, result) {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: nodes %v wait for the log of node %d, but this order does not abandon it. "+
+			"If no member that they wait for can return, repeat this command with --abandon-log, which can undo acknowledged changes\n", result.waitingNodes, c.Node)
+		result.certifiedIndex = nil
 	} else if result.certifiedIndex != nil {
 		fmt.Fprintf(os.Stderr, "dilmun: the order abandons the log of node %d: nodes %v wait for it, and no answering member contradicts them\n", c.Node, result.waitingNodes)
 		for _, other := range members {
@@ -134,8 +174,18 @@ func (c *nodeReplaceCommand) signOrder(
 		})
 		group, _ := topology.LocateNode(c.Node)
 		newest = fetchNewestRoster(ctx, session.Topology, group, members)
+		session.replaceLostCheckpoint(ctx, group, newest)
+	}
+	if newest.Serials[c.Node%seat.Count] >= session.Topology.GetMember(c.Node).Replacement.Serial && session.Manifest.Nodes[c.Node].Replaced != nil {
+		session.fetchIgnoredReplacements(ctx)
 	}
 	return awaitedNodes, session.ReplaceNode(request, placement, c.Force, result.certifiedIndex, newest)
+}
+
+// mayAbandonLog is false if corrupt members alone may have asked for the abandonment, and the operator has not.
+func (c *nodeReplaceCommand) mayAbandonLog(session *operatorSession, request provision.Request, result abandonment) bool {
+	isRepetition := session.Manifest.IsEnrolled(request) && session.Topology.GetMember(c.Node).IsLogAbandoned()
+	return c.AbandonLog || isRepetition || len(result.waitingNodes) >= seat.Threshold
 }
 
 // checkShares spares the group an order that would stop it. The group's leader protects the shares themselves.
@@ -150,21 +200,57 @@ func (c *nodeReplaceCommand) checkShares(ctx context.Context, session *operatorS
 	return err
 }
 
-func (c *nodeReplaceCommand) withdrawOrder(ctx context.Context, session *operatorSession) error {
+// checkPending returns errReplacementApplied if the group has applied the node's last replacement.
+func (c *nodeReplaceCommand) checkPending(ctx context.Context, session *operatorSession) error {
 	group, index := topology.LocateNode(c.Node)
 	serial := session.Topology.GetMember(c.Node).Replacement.Serial
-	checkPending := func() error {
-		members, err := session.sdk.FetchRoster(ctx, int(group))
-		if err == nil && serial > 0 && members.Serials[index] >= serial {
-			return fmt.Errorf("%w of node %d; run `dilmun node replace %[2]d` to complete it", errReplacementApplied, c.Node)
+	members, err := session.sdk.FetchRoster(ctx, int(group))
+	if err == nil && serial > 0 && members.Serials[index] >= serial {
+		return fmt.Errorf("%w of node %d; run `dilmun node replace %[2]d` to complete it, or repeat --withdraw if the group needs the former machine's shares", errReplacementApplied, c.Node)
+	}
+	return err
+}
+
+// checkWithdrawnOrders returns an error if a group has applied a replacement that the topology withdraws.
+func (s *operatorSession) checkWithdrawnOrders(ctx context.Context) (err error) {
+	for node := range s.Topology.GetNodeCount() {
+		if s.Topology.GetMember(node).Replacement.IsWithdrawn {
+			command := &nodeReplaceCommand{nodeArgument: nodeArgument{Node: node}}
+			err = errors.Join(err, command.checkPending(ctx, s))
 		}
+	}
+	return err
+}
+
+// checkWithdrawal checks a withdrawal before it is submitted, and has it checked again after its confirmation.
+func (c *nodeReplaceCommand) checkWithdrawal(ctx context.Context, session *operatorSession) error {
+	session.afterConfirmation = func() error { return c.checkPending(ctx, session) }
+	if err := c.checkPending(ctx, session); errors.Is(err, errReplacementApplied) {
 		return err
+	}
+	return nil
+}
+
+func (c *nodeReplaceCommand) withdrawOrder(ctx context.Context, session *operatorSession) error {
+	order := session.Topology.GetMember(c.Node).Replacement
+	if session.Manifest.Nodes[c.Node].IsReversal && !order.IsWithdrawn {
+		return c.pushReversal(ctx, session)
 	}
 	// Without answers from 4 members, only the check after the order decides.
-	if err := checkPending(); errors.Is(err, errReplacementApplied) {
-		return err
+	if err := c.checkPending(ctx, session); errors.Is(err, errReplacementApplied) {
+		machines := session.ListFormerMachines(c.Node, order.Serial)
+		if len(machines) == 0 {
+			return fmt.Errorf("%w of node %d, and this operator directory has no former machine of it; run `dilmun node replace %[2]d` to complete it", errReplacementApplied, c.Node)
+		}
+		return c.reverseOrder(ctx, session, machines[len(machines)-1])
+	} else if entry := session.Manifest.Nodes[c.Node]; err != nil && entry.Replaced == nil && !order.IsWithdrawn && len(entry.FormerMachines) > 0 {
+		return fmt.Errorf("the replacement of node %d is applied, and its reversal needs a quorum; follow the remedies of the members without a log first: %w", c.Node, err)
 	}
-	session.afterConfirmation = checkPending
+	return c.withdrawPendingOrder(ctx, session)
+}
+
+func (c *nodeReplaceCommand) withdrawPendingOrder(ctx context.Context, session *operatorSession) error {
+	session.afterConfirmation = func() error { return c.checkPending(ctx, session) }
 	if err := session.WithdrawReplacement(c.Node); err != nil {
 		return err
 	}

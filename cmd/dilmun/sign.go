@@ -25,10 +25,22 @@ func (f *pathFlag) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// merkleRootFlag is hexBytes, but not empty: "0x$UNSET" would select the address without a script tree.
+type merkleRootFlag []byte
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (f *merkleRootFlag) UnmarshalText(text []byte) error {
+	err := (*hexBytes)(f).UnmarshalText(text)
+	if err == nil && len(*f) == 0 {
+		return errors.New("the value is empty; give it 32 bytes, or omit it")
+	}
+	return err
+}
+
 type derivationFlags struct {
-	Path       pathFlag `placeholder:"0/5" help:"Use the child key at this non-hardened BIP-32 path."`
-	Taproot    bool     `help:"Use the Taproot output key of a bip340 key."`
-	MerkleRoot hexBytes `placeholder:"H" help:"Root of the Taproot script tree."`
+	Path       pathFlag       `placeholder:"0/5" help:"Use the child key at this non-hardened BIP-32 path."`
+	Taproot    bool           `help:"Use the Taproot output key of a bip340 key."`
+	MerkleRoot merkleRootFlag `placeholder:"H" help:"Root of the Taproot script tree."`
 }
 
 func (f derivationFlags) getDerivation() client.Derivation {

@@ -106,11 +106,7 @@ func (b *backend) runOperation(ctx context.Context, user browser, operation stri
 	if err != nil {
 		return nil, err
 	}
-	set, err := client.DecodeOwnerSet(key.Owner)
-	if err != nil || len(set.RecoveryOwner) == 0 {
-		return nil, errors.New("the key with this label is not a passkey wallet")
-	}
-	passkey, err := client.DecodePasskey(set.Owners[0])
+	passkey, recoveryKey, err := decodeOwners(key.Owner)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +123,7 @@ func (b *backend) runOperation(ctx context.Context, user browser, operation stri
 		if err != nil {
 			return nil, err
 		}
-		return formatWallet(b.vault.StartRecovery(ctx, key.ID, recoverySigner{user, set.RecoveryOwner}, user.newPasskeySigner("newPasskey", newPasskey)))
+		return formatWallet(b.vault.StartRecovery(ctx, key.ID, recoverySigner{user, recoveryKey}, user.newPasskeySigner("newPasskey", newPasskey)))
 	case "cancel":
 		return formatWallet(b.vault.CancelRecovery(ctx, key.ID, owner))
 	}
@@ -158,6 +154,26 @@ func (b *backend) parsePasskey(subjectPublicKeyInfo []byte) (client.Passkey, err
 	return client.Passkey{PublicKey: publicKey, RelyingPartyID: relyingPartyID, Origin: b.origin}, err
 }
 
+func decodeOwners(owner []byte) (passkey client.Passkey, recoveryKey ed25519.PublicKey, err error) {
+	set, err := client.DecodeOwnerSet(owner)
+	if err != nil || len(set.RecoveryOwner) == 0 {
+		return passkey, nil, errors.New("the key with this label is not a passkey wallet")
+	}
+	passkey, err = client.DecodePasskey(set.Owners[0])
+	return passkey, set.RecoveryOwner, err
+}
+
+// describeOwners adds the public keys in owner to wallet, encoded as in a walletRequest.
+func describeOwners(wallet map[string]any, passkeyField string, owner []byte) error {
+	passkey, recoveryKey, err := decodeOwners(owner)
+	if err != nil {
+		return err
+	}
+	wallet["recoveryKey"] = recoveryKey
+	wallet[passkeyField], err = x509.MarshalPKIXPublicKey(passkey.PublicKey)
+	return err
+}
+
 func formatWallet(key *client.Key, err error) (any, error) {
 	if err != nil {
 		return nil, err
@@ -166,6 +182,7 @@ func formatWallet(key *client.Key, err error) (any, error) {
 	wallet := map[string]any{"keyId": key.ID, "address": addresses.Solana}
 	if key.Recovery != nil {
 		wallet["recoverAt"] = key.Recovery.RecoverAt
+		err = errors.Join(err, describeOwners(wallet, "newPasskey", key.Recovery.Owner))
 	}
-	return wallet, err
+	return wallet, errors.Join(err, describeOwners(wallet, "passkey", key.Owner))
 }

@@ -1,42 +1,58 @@
 const getElement = (id) => document.getElementById(id);
 const encodeText = (text) => new TextEncoder().encode(text);
+const hashText = (text) => crypto.subtle.digest("SHA-256", encodeText(text));
 const encodeBase64 = (buffer) => btoa(String.fromCharCode(...new Uint8Array(buffer)));
+const encodeBase64URL = (buffer) => encodeBase64(buffer).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
 const decodeBase64 = (text) => Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
 
-function createPasskey() {
-  const name = getElement("user").value;
-  return navigator.credentials.create({
+// localStorage has these items:
+//   user                the content of that field
+//   credential:KEY      the credential ID of the passkey with this public key
+//   creation:USER       a creation that may have reached the backend, or its userHandle and recoveryKey without a passkey
+//   recovery:USER       the public key of the last passkey that this browser created for a recovery
+//   code:USER           a recovery code that the user has not yet written down
+
+// The new passkey replaces one with the same userHandle, so a repeated operation leaves no second one.
+async function createPasskey(name = getElement("user").value, userHandle = crypto.randomUUID()) {
+  const passkey = await navigator.credentials.create({
     publicKey: {
       rp: { id: "localhost", name: "Passkey wallet" },
-      user: { id: crypto.getRandomValues(new Uint8Array(16)), name, displayName: name },
+      user: { id: await hashText(userHandle), name, displayName: name },
       challenge: crypto.getRandomValues(new Uint8Array(32)),
       pubKeyCredParams: [{ type: "public-key", alg: -7 }],
       authenticatorSelection: { residentKey: "required", userVerification: "required" },
     },
   });
+  localStorage.setItem(`credential:${getPublicKey(passkey)}`, encodeBase64(passkey.rawId));
+  return passkey;
 }
 
-// Without allowCredentials, the user selects the passkey.
-async function signWithPasskey(statement, allowCredentials = []) {
-  const challenge = await crypto.subtle.digest("SHA-256", encodeText(statement));
-  const credential = await navigator.credentials.get({
-    publicKey: { challenge, rpId: "localhost", userVerification: "required", allowCredentials },
+const getPublicKey = (passkey) => encodeBase64(passkey.response.getPublicKey());
+
+// The user selects the passkey if another browser created it. A real backend stores the credential IDs.
+async function signWithPasskey(statement, publicKey) {
+  const id = localStorage.getItem(`credential:${publicKey}`);
+  const allowCredentials = id ? [{ type: "public-key", id: decodeBase64(id) }] : [];
+  const { response } = await navigator.credentials.get({
+    publicKey: { challenge: await hashText(statement), rpId: "localhost", userVerification: "required", allowCredentials },
   });
-  return JSON.stringify(credential.toJSON().response);
+  // The credentials of some password managers have no working toJSON.
+  const fields = ["authenticatorData", "clientDataJSON", "signature"];
+  return JSON.stringify(Object.fromEntries(fields.map((field) => [field, encodeBase64URL(response[field])])));
 }
 
-async function importRecoveryCode() {
+async function importRecoveryCode(code) {
   try {
-    return await crypto.subtle.importKey("pkcs8", decodeBase64(getElement("code").value), "Ed25519", false, ["sign"]);
+    const privateKey = await crypto.subtle.importKey("pkcs8", decodeBase64(code), "Ed25519", true, ["sign"]);
+    return { privateKey, publicKey: (await crypto.subtle.exportKey("jwk", privateKey)).x };
   } catch {
     throw new Error("the recovery code is invalid, expected the 64 characters that Create showed");
   }
 }
 
 // Sends an operation, signs each statement that the backend asks for, and returns the result.
-async function callBackend(operation, fields, signers) {
-  const body = JSON.stringify({ user: getElement("user").value, ...fields });
-  const response = await fetch(`/wallet/${operation}`, { method: "POST", body });
+async function callBackend(user, operation, fields, signers) {
+  const response = await fetch(`/wallet/${operation}`, { method: "POST", body: JSON.stringify({ user, ...fields }) });
   let text = "";
   for await (const chunk of response.body.pipeThrough(new TextDecoderStream())) {
     if (!(text += chunk).endsWith("\n")) continue;
@@ -50,51 +66,115 @@ async function callBackend(operation, fields, signers) {
   throw new Error("the backend ended its response without a result");
 }
 
-async function prepareCreation() {
-  const existing = await callBackend("show").catch((error) => {
+async function callAsOwner(user, operation, fields) {
+  const { passkey } = await callBackend(user, "show");
+  return callBackend(user, operation, fields, { passkey: (statement) => signWithPasskey(statement, passkey) });
+}
+
+function findWallet(user) {
+  return callBackend(user, "show").catch((error) => {
     if (!error.message.startsWith("key_not_found")) throw error;
   });
-  if (existing) throw new Error(`this user already has the wallet ${existing.address}`);
-  const passkey = await createPasskey();
+}
+
+function showStoredCode() {
+  getElement("code").value = localStorage.getItem(`code:${getElement("user").value}`) ?? "";
+}
+
+// The user may have deleted a passkey since this page created it. A browser reports that like a dismissed prompt.
+async function checkStoredPasskey(publicKey, forgetPasskey) {
+  await signWithPasskey(crypto.randomUUID(), publicKey).catch(() => {
+    forgetPasskey();
+    throw new Error("the passkey of the earlier attempt did not sign; press the button again to create another");
+  });
+}
+
+async function createRecoveryKey(user) {
   const { publicKey, privateKey } = await crypto.subtle.generateKey("Ed25519", true, ["sign", "verify"]);
-  return {
-    newPasskey: encodeBase64(passkey.response.getPublicKey()),
-    recoveryKey: encodeBase64(await crypto.subtle.exportKey("raw", publicKey)),
-    code: encodeBase64(await crypto.subtle.exportKey("pkcs8", privateKey)),
-  };
+  localStorage.setItem(`code:${user}`, encodeBase64(await crypto.subtle.exportKey("pkcs8", privateKey)));
+  return encodeBase64(await crypto.subtle.exportKey("raw", publicKey));
+}
+
+const storeCreation = (user, creation) => localStorage.setItem(`creation:${user}`, JSON.stringify(creation));
+
+// A creation may succeed although its response is lost. The page therefore stores and shows
+// the recovery code first, and keeps that code until the user has a wallet.
+async function prepareCreation(user, { userHandle = crypto.randomUUID(), newPasskey, recoveryKey }) {
+  if (newPasskey) {
+    await checkStoredPasskey(newPasskey, () => storeCreation(user, { recoveryKey }));
+    return { newPasskey, recoveryKey };
+  }
+  storeCreation(user, { userHandle, recoveryKey });
+  newPasskey = getPublicKey(await createPasskey(user, userHandle));
+  const creation = { newPasskey, recoveryKey: recoveryKey ?? (await createRecoveryKey(user)) };
+  storeCreation(user, creation);
+  showStoredCode();
+  return creation;
 }
 
 // An operation checks its input before createPasskey, because the device keeps offering a passkey that the backend refused.
 const operations = {
-  // A creation may succeed although its response is lost. The page therefore shows and stores
-  // the recovery code first, and repeats the same creation until it has a response.
-  async create() {
-    const storageKey = `creation:${getElement("user").value}`;
-    if (!localStorage.getItem(storageKey)) localStorage.setItem(storageKey, JSON.stringify(await prepareCreation()));
-    const { code, ...fields } = JSON.parse(localStorage.getItem(storageKey));
-    getElement("code").value = code;
-    const wallet = await callBackend("create", fields);
-    localStorage.removeItem(storageKey);
+  async create(user) {
+    let creation = JSON.parse(localStorage.getItem(`creation:${user}`)) ?? {};
+    let wallet = await findWallet(user);
+    if (!wallet) {
+      creation = await prepareCreation(user, creation);
+      wallet = await callBackend(user, "create", creation).catch((error) => {
+        if (!error.message.startsWith("conflict")) throw error;
+        return callBackend(user, "show");
+      });
+    }
+    localStorage.removeItem(`creation:${user}`);
+    const isOwnWallet = wallet.recoveryKey === creation.recoveryKey;
+    if (creation.recoveryKey && !isOwnWallet) localStorage.removeItem(`code:${user}`);
+    showStoredCode();
+    if (!isOwnWallet) throw new Error(`this user already has the wallet ${wallet.address}`);
     return wallet;
   },
-  show: () => callBackend("show"),
-  sign: () => callBackend("sign", { message: getElement("message").value }, { passkey: signWithPasskey }),
-  async recover() {
-    const recoveryKey = await importRecoveryCode();
-    await callBackend("show");
-    const passkey = await createPasskey();
-    return callBackend("recover", { newPasskey: encodeBase64(passkey.response.getPublicKey()) }, {
-      recoveryCode: (statement) => crypto.subtle.sign("Ed25519", recoveryKey, encodeText(statement)),
-      newPasskey: (statement) => signWithPasskey(statement, [{ type: "public-key", id: passkey.rawId }]),
+  confirm(user) {
+    if (localStorage.getItem(`creation:${user}`)) throw new Error("the creation is unfinished; press Create again");
+    localStorage.removeItem(`code:${user}`);
+    showStoredCode();
+    return { status: "this browser does not have the recovery code any more" };
+  },
+  show: (user) => callBackend(user, "show"),
+  sign: (user) => callAsOwner(user, "sign", { message: getElement("message").value }),
+  async recover(user) {
+    const { privateKey, publicKey } = await importRecoveryCode(getElement("code").value);
+    const wallet = await callBackend(user, "show");
+    if (publicKey !== encodeBase64URL(decodeBase64(wallet.recoveryKey))) throw new Error("the recovery code is invalid for this wallet; check it for typing errors");
+    if (wallet.newPasskey === localStorage.getItem(`recovery:${user}`)) {
+      await checkStoredPasskey(wallet.newPasskey, () => localStorage.removeItem(`recovery:${user}`));
+      return wallet;
+    }
+    localStorage.removeItem(`recovery:${user}`);
+    // The handle changes with the owner and with a pending recovery, so the new passkey replaces neither's.
+    const newPasskey = getPublicKey(await createPasskey(user, `${wallet.keyId} ${wallet.passkey} ${wallet.newPasskey}`));
+    localStorage.setItem(`recovery:${user}`, newPasskey);
+    return callBackend(user, "recover", { newPasskey }, {
+      recoveryCode: (statement) => crypto.subtle.sign("Ed25519", privateKey, encodeText(statement)),
+      newPasskey: (statement) => signWithPasskey(statement, newPasskey),
     });
   },
-  cancel: () => callBackend("cancel", {}, { passkey: signWithPasskey }),
+  cancel: (user) => callAsOwner(user, "cancel"),
 };
 
 for (const [name, runOperation] of Object.entries(operations)) {
-  getElement(name).onclick = async () => {
+  // All tabs share the lock. A click during another operation has no effect.
+  getElement(name).onclick = () => navigator.locks.request("wallet", { ifAvailable: true }, async (lock) => {
+    if (!lock) return;
     getElement("result").textContent = "";
-    const result = await runOperation().catch((error) => ({ error: error.message }));
-    getElement("result").textContent = JSON.stringify(result, null, 2);
-  };
+    try {
+      getElement("result").textContent = JSON.stringify(await runOperation(getElement("user").value), null, 2);
+    } catch (error) {
+      getElement("result").textContent = JSON.stringify({ error: error.message }, null, 2);
+    }
+  });
 }
+
+getElement("user").value = localStorage.getItem("user") ?? getElement("user").value;
+getElement("user").oninput = () => {
+  localStorage.setItem("user", getElement("user").value);
+  showStoredCode();
+};
+showStoredCode();

@@ -6,8 +6,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/adminserver"
 )
 
@@ -22,14 +24,21 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) error {
 	return adminserver.Serve(ctx, listener, mux, n.logger)
 }
 
-// reportReadiness answers 200 if this node signs and holds the current epoch of every shard.
+// isReady reports whether this node signs and holds the current epoch of every shard.
+// With fewer than 3 peers it can neither sign nor know the epochs.
+func (n *node) isReady(status member.Status) bool {
+	withLog := seat.Full.Filter(func(i seat.Index) bool {
+		return slices.Contains([]member.State{member.StateCurrent, member.StateCatchingUp, member.StateUnproven, member.StateRepairing}, status.Seats[i].State)
+	})
+	return status.Seats[n.seat].State == member.StateCurrent && n.ring.IsServing() && withLog.GetSize() >= seat.Threshold
+}
+
 func (n *node) reportReadiness(w http.ResponseWriter, _ *http.Request) {
 	status := n.driver.getStatus()
-	state := status.Seats[n.seat].State
-	if state != member.StateCurrent || !n.ring.IsServing() {
+	if !n.isReady(status) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
-	fmt.Fprintln(w, state)
+	fmt.Fprintln(w, status.Seats[n.seat].State)
 	if status.WaitingFor != "" {
 		fmt.Fprintln(w, "waiting for", status.WaitingFor)
 	}

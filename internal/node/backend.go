@@ -28,8 +28,12 @@ func (b backend) Sign(ctx context.Context, request *auth.Request) (*signing.Resu
 	return b.node.signing.Sign(ctx, request)
 }
 
-func (b backend) CheckCapacity(request *auth.Request) error {
-	return b.node.signing.Coordinator.CheckCapacity(request)
+func (b backend) IsInBurst(request *auth.Request) bool {
+	return b.node.signing.Coordinator.IsInBurst(request)
+}
+
+func (b backend) CheckCapacity(ctx context.Context, request *auth.Request) error {
+	return b.node.signing.CheckCapacity(ctx, request)
 }
 
 func (b backend) GetSignerTotals() (count uint64, duration time.Duration) {
@@ -48,9 +52,28 @@ func (b backend) GetECDSASource() string {
 	return apiwire.SourceHelpers
 }
 
+// AdoptTopology verifies one document at a time, on the caller's goroutine. The control plane gets only verified ones.
 func (b backend) AdoptTopology(ctx context.Context, document []byte) error {
+	select {
+	case b.node.topologyParser <- struct{}{}:
+		defer func() { <-b.node.topologyParser }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	signed, err := topology.ParseReceived(document, b.node.config.OperatorPublicKey)
+	if err != nil {
+		return err
+	}
+	_, err = callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(struct{}, error)) {
+		finish(struct{}{}, plane.AdoptSignedTopology(signed))
+	})
+	return err
+}
+
+func (b backend) ProposeGroupStart(ctx context.Context, group uint16) error {
 	_, err := callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(struct{}, error)) {
-		finish(struct{}{}, plane.AdoptTopology(document))
+		plane.ProposeGroupStart(group)
+		finish(struct{}{}, nil)
 	})
 	return err
 }

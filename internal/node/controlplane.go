@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -28,6 +31,8 @@ const (
 	logStoreName       = "log.db"
 	shardDirectoryName = "shards"
 	auditDirectoryName = "audit"
+	// logCopyName is in the shard directory, because the shards are unusable without a log that has their epochs.
+	logCopyName = "log-copy.db"
 )
 
 // setupError is a failure to open the stores that a retry does not cure. At
@@ -41,16 +46,25 @@ type storedMember struct {
 	*member.Member
 	node     *node
 	keystore keystore.Keystore
-	store    kv.Store
+	store    *kv.Mirror
 }
 
 // openControlPlane opens the stores and the member. It runs on the driver's goroutine.
 func (n *node) openControlPlane() (controlPlane, error) {
-	keys, err := keystore.Open(vfs.OS{}, n.config.KeystoreDirectory, keystore.Options{AllowCopyOnWrite: n.config.AllowCopyOnWrite})
+	// A volume can disappear while the node runs, and leave its mount point on tmpfs.
+	if !n.config.AllowCopyOnWrite {
+		if err := checkMachine(&n.config, os.DirFS("/")); err != nil {
+			return nil, setupError{err}
+		}
+	}
+	keys, err := n.openKeystore()
 	if err != nil {
 		return nil, setupError{fmt.Errorf("cannot open the keystore in %s: %w", n.config.KeystoreDirectory, err)}
 	}
 	m := &storedMember{node: n, keystore: keys}
+	if err := m.checkKeystoreIdentity(); err != nil {
+		return nil, errors.Join(err, keys.Close())
+	}
 	// Peers stay connected even if the other stores do not open.
 	m.publishMemberKeys()
 	if err := m.open(); err != nil {
@@ -64,15 +78,22 @@ func (m *storedMember) open() error {
 	n := m.node
 	current := n.topology.Load()
 	// The identity check comes first, so that another node's log store stays untouched.
-	identity := codec.ComputeDigest("shard-store", current.ClusterID, n.group, n.seat)
-	shards, err := shardstore.Open(vfs.OS{}, filepath.Join(n.config.DataDirectory, shardDirectoryName), m.keystore, identity[:])
+	shards, err := shardstore.Open(vfs.OS{}, filepath.Join(n.config.DataDirectory, shardDirectoryName), m.keystore, computeShardIdentity(current.ClusterID, n.config.Node))
 	if errors.Is(err, shardstore.ErrIdentityMismatch) {
 		return setupError{fmt.Errorf("%s: %w", n.config.DataDirectory, err)}
 	}
 	if err != nil {
 		return fmt.Errorf("cannot open the shard store: %w", err)
 	}
-	if m.store, err = kv.OpenBolt(m.getLogStorePath()); err != nil {
+	if n.shards != nil {
+		shards.InheritFiles(n.shards)
+	}
+	n.shards = shards
+	matchesKeystore := func(rows kv.Store) (bool, error) {
+		return member.MatchesKeystore(rows, m.keystore, roster.Scope{ClusterID: current.ClusterID, Group: n.group}, n.seat)
+	}
+	logPath, copyPath := filepath.Join(n.config.DataDirectory, logStoreName), filepath.Join(n.config.DataDirectory, shardDirectoryName, logCopyName)
+	if m.store, err = kv.OpenMirror(logPath, copyPath, matchesKeystore, n.logger); err != nil {
 		return fmt.Errorf("cannot open the log store: %w", err)
 	}
 	m.Member, err = member.Open(member.Config{
@@ -80,31 +101,52 @@ func (m *storedMember) open() error {
 		Keystore: m.keystore, Shards: shards, Store: m.store, Witness: n.witness, Ring: n.ring,
 		Clock: systemClock{}, Network: controlNetwork{n.transport}, Logger: n.logger, JitterSeed: rand.Uint64(),
 		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges, GetRenewalTime: n.direct.GetRenewalTime,
+		GetConnectedPeers: func() seat.Set { return n.transport.GetConnectedPeers(transport.Control) },
+		IsReplayNeeded:    func(logIndex uint64) bool { return n.audit != nil && n.audit.IsSyncPending(logIndex) },
+		HasRewrittenFiles: n.hasRewrittenFiles,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return m.bindKeystore()
 }
 
-func (m *storedMember) getLogStorePath() string {
-	return filepath.Join(m.node.config.DataDirectory, logStoreName)
+func computeShardIdentity(clusterID string, number int) []byte {
+	group, index := topology.LocateNode(number)
+	identity := codec.ComputeDigest("shard-store", clusterID, group, index)
+	return identity[:]
+}
+
+// ListStoreNames returns the entries of directory that hold the log and the shards of node number, or nil unless they are provably that node's.
+func ListStoreNames(directory, clusterID string, number int) (names []string) {
+	if !shardstore.HasIdentity(vfs.OS{}, filepath.Join(directory, shardDirectoryName), computeShardIdentity(clusterID, number)) {
+		return nil
+	}
+	files, _ := vfs.OS{}.ListDirectory(directory)
+	// The shard directory comes last, because a repetition needs its identity file.
+	return append(slices.DeleteFunc(files, func(name string) bool { return !strings.HasPrefix(name, logStoreName) }), shardDirectoryName)
 }
 
 // Shutdown implements controlPlane.
 func (m *storedMember) Shutdown(cause error) {
 	n := m.node
 	n.ring.SetServing(false)
+	var errs []error
 	if m.Member != nil {
+		// A new machine has no log at its first start.
+		errs = append(errs, m.bindKeystore())
 		m.Close()
 	}
-	var errs []error
 	if m.store != nil {
+		// Files that were moved or unmounted are not rewritten, because a refresh would then outdate the originals.
+		if err := m.store.Commit(nil); errors.Is(err, vfs.ErrUnlinked) && !errors.Is(err, vfs.ErrRemoved) {
+			n.shards = nil
+		}
 		errs = append(errs, m.store.Close())
 	}
-	if errors.Is(cause, kv.ErrCorrupt) {
-		// The member then finds an empty log and rejoins. Its shards stay.
-		path, err := kv.MoveCorruptBolt(m.getLogStorePath())
-		if errs = append(errs, err); err == nil {
-			n.logger.Error("moved the corrupt log store aside", "path", path, "error", cause)
-		}
+	if m.store != nil && errors.Is(cause, kv.ErrCorrupt) {
+		// The member then finds the other file, or an empty log with which it rejoins. Its shards stay.
+		errs = append(errs, m.store.MoveCorruptFiles(n.logger.With("error", cause)))
 	}
 	if err := errors.Join(append(errs, m.keystore.Close())...); err != nil {
 		n.logger.Error("cannot close the stores", "error", err)
@@ -150,13 +192,21 @@ func (c controlNetwork) Send(to seat.Index, payload []byte) {
 	c.transport.Send(transport.Control, to, payload)
 }
 
-var processStartTime = time.Now()
+var (
+	processStartTime    = time.Now()
+	processSuspendMeter = suspendMeter{readBootClock: readBootClock, startTime: readBootClock()}
+)
 
 type systemClock struct{}
 
 // GetWallTime strips the monotonic reading, so that differences are wall time.
-func (systemClock) GetWallTime() time.Time   { return time.Now().Round(0) }
-func (systemClock) GetUptime() time.Duration { return time.Since(processStartTime) }
+func (systemClock) GetWallTime() time.Time { return time.Now().Round(0) }
+
+// GetUptime includes suspensions of the machine, so that a member counts them as pauses.
+func (systemClock) GetUptime() time.Duration {
+	now := time.Now()
+	return processSuspendMeter.addSuspendedTime(now.Sub(processStartTime), now.Round(0).Sub(processStartTime))
+}
 
 // openWitness fails only for a configured directory. Without the default one,
 // as on macOS, every start of the process counts as a reboot.

@@ -39,7 +39,8 @@ type controlPlane interface {
 	Submit(*auth.Request, func(member.Reply))
 	ListFormat1Creations() ([]groupstate.Format1Creation, error)
 	GetStatus() member.Status
-	AdoptTopology(document []byte) error
+	AdoptSignedTopology(*topology.Signed) error
+	ProposeGroupStart(group uint16)
 	SyncTopology() (topology.Receipt, error)
 	ListRosterLinks(afterVersion uint64) ([]roster.Link, error)
 	ProveRoster(memberKey roster.Key) (*rosterproof.Part, error)
@@ -68,6 +69,8 @@ type driver struct {
 	loop      *eventloop.Loop
 	plane     controlPlane
 	lastError error
+	// peerMonitor receives the messages while plane is nil.
+	peerMonitor member.PeerMonitor
 }
 
 func newDriver(self seat.Index, openPlane func() (controlPlane, error), logger *slog.Logger) *driver {
@@ -122,6 +125,15 @@ func (d *driver) stop() {
 	<-d.stopped
 }
 
+func (d *driver) isStopping() bool {
+	select {
+	case <-d.stopping:
+		return true
+	default:
+		return false
+	}
+}
+
 func (d *driver) run() {
 	defer close(d.stopped)
 	timer := time.NewTimer(0)
@@ -134,7 +146,8 @@ func (d *driver) run() {
 		}
 		select {
 		case <-d.stopping:
-			if d.plane != nil {
+			// After a storage error a shard's only copy may be in memory, and only open stores write it back.
+			if d.plane != nil || d.loop.OpenMember() == nil {
 				d.plane.Shutdown(nil)
 			}
 			return
@@ -182,6 +195,8 @@ func (d *driver) deliverMessage(envelope member.Envelope) {
 	}
 	if d.plane != nil {
 		d.plane.Receive(envelope)
+	} else {
+		d.peerMonitor.ObserveMessage(envelope, systemClock{}.GetUptime())
 	}
 }
 

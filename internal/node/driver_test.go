@@ -137,3 +137,15 @@ func TestStalledDriverDoesNotBlockReaders(t *testing.T) {
 	}
 	require.Equal(t, apierror.Overloaded, apierror.GetCode(callNoOperation(t.Context(), d)))
 }
+
+// After a storage error, a shard's only copy may be in memory.
+func TestStopReopensTheStoresOnce(t *testing.T) {
+	d, plane := openFakeDriver(t)
+	d.reopenInterval = time.Hour
+	plane.isDiskFull.Store(true)
+	require.Error(t, d.tryOpenPlane())
+	d.start()
+	plane.isDiskFull.Store(false)
+	d.stop()
+	require.EqualValues(t, 2, plane.shutdownCount.Load())
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -35,8 +36,11 @@ func lockMemory() error {
 func checkMachine(config *Config, root fs.FS) error {
 	for _, directory := range []string{config.KeystoreDirectory, config.DataDirectory} {
 		var status unix.Statfs_t
-		// Opening the directory reports why it is unusable.
-		if unix.Statfs(directory, &status) == nil && slices.Contains([]uint32{unix.TMPFS_MAGIC, unix.RAMFS_MAGIC}, uint32(status.Type)) {
+		// The node creates a missing directory on the file system of its nearest ancestor. Opening it reports any other error.
+		for path := directory; unix.Statfs(path, &status) != nil && path != filepath.Dir(path); {
+			path = filepath.Dir(path)
+		}
+		if slices.Contains([]uint32{unix.TMPFS_MAGIC, unix.RAMFS_MAGIC}, uint32(status.Type)) {
 			return fmt.Errorf("%s is on tmpfs or ramfs, which a reboot erases; move it to a volume with ext4 or XFS before the next reboot", directory)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
+	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -33,7 +34,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/ecdsa"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 )
+
+// listDirectoryName holds the request IDs that other groups served in log format 1.
+const listDirectoryName = "format-1"
 
 // node holds the parts of a running server. All fields are set before any goroutine starts.
 type node struct {
@@ -45,6 +51,13 @@ type node struct {
 	dialer   *net.Dialer
 	registry *prometheus.Registry
 	topology atomic.Pointer[topology.Signed]
+	// retainedFiles and hasRewrittenFiles belong to the goroutine of the driver.
+	retainedFiles     retainedFiles
+	hasRewrittenFiles bool
+	// topologyParser is a semaphore of capacity 1.
+	topologyParser chan struct{}
+	// unknownAuthorities holds the argument of one call of reportUnknownAuthority.
+	unknownAuthorities chan int
 	// connections limits the unauthenticated connections of all listeners.
 	connections connlimit.Limiter
 
@@ -54,6 +67,12 @@ type node struct {
 	signing   *signing.Service
 	direct    *directserver.Server
 	driver    *driver
+	// shards is the last shard store that opened, or nil. It belongs to the driver's goroutine.
+	shards *shardstore.Store
+	// idleKeystore is nil unless the stores are closed after an error. It belongs to the driver's goroutine.
+	idleKeystore keystore.Keystore
+	// movedKeystore is nil unless the keystore's file was moved, and none has opened since. It belongs to the same goroutine.
+	movedKeystore keystore.Keystore
 	// audit is nil if the audit log is disabled.
 	audit *audit.Log
 }
@@ -67,7 +86,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	level, _ := config.parseLogLevel()
-	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", config.Node)
+	logger, flushLog := newLogger(os.Stderr, level, config.Node)
+	defer flushLog()
 	if !config.AllowCopyOnWrite {
 		if err := checkMachine(&config, os.DirFS("/")); err != nil {
 			return err
@@ -90,7 +110,12 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go n.handleHangups(ctx, hangups)
-	if err, ok := errors.AsType[setupError](n.driver.tryOpenPlane()); ok {
+	n.retainedFiles = newRetainedFiles(&n.config)
+	defer n.retainedFiles.closeFiles()
+	defer n.closeMovedKeystore()
+	defer n.releaseKeystore()
+	err = n.driver.tryOpenPlane()
+	if _, isSetupError := errors.AsType[setupError](err); isSetupError || errors.Is(err, release.ErrUnknownFormat) {
 		return err
 	}
 	// The control plane and the transport outlive the API, whose last requests need them.
@@ -103,7 +128,7 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 }
 
 func newNode(config Config, logger *slog.Logger) (*node, error) {
-	n := &node{config: config, logger: logger, ring: keyring.New(), registry: prometheus.NewRegistry()}
+	n := &node{config: config, logger: logger, ring: keyring.New(), registry: prometheus.NewRegistry(), topologyParser: make(chan struct{}, 1)}
 	n.group, n.seat = topology.LocateNode(config.Node)
 	initialTopology, err := config.readTopology()
 	if err != nil {
@@ -113,6 +138,7 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 	if n.identity, err = pki.LoadIdentity(config.TLS, config.Node); err != nil {
 		return nil, err
 	}
+	n.unknownAuthorities, n.identity.GetRoots().OnUnknownAuthority = make(chan int, 1), n.reportUnknownAuthority
 	if n.dialer, err = config.newDialer(); err != nil {
 		return nil, err
 	}
@@ -123,7 +149,7 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.driver = newDriver(n.seat, n.openControlPlane, logger)
+	n.driver = newDriver(n.seat, n.openRetainingPlane, logger)
 	n.transport = transport.New(transport.Config{
 		Scope: roster.Scope{ClusterID: initialTopology.ClusterID, Group: n.group}, Seat: n.seat,
 		Identity: n.identity, Listener: peerListener, Dialer: n.dialer,
@@ -143,8 +169,9 @@ func (n *node) newSigningService() *signing.Service {
 	}
 	if settings := n.config.Audit; !settings.Disabled {
 		n.audit = audit.Open(audit.Config{
-			Directory:  cmp.Or(settings.Directory, filepath.Join(n.config.DataDirectory, auditDirectoryName)),
-			MaxFileMiB: settings.MaxFileMiB, MaxFileCount: settings.MaxFileCount, Logger: n.logger, Topology: n.topology.Load().Topology,
+			Directory: cmp.Or(settings.Directory, filepath.Join(n.config.DataDirectory, auditDirectoryName)),
+			SpoolPath: filepath.Join(n.config.DataDirectory, "audit-spool.json"),
+			Node:      n.config.Node, MaxFileMiB: settings.MaxFileMiB, MaxFileCount: settings.MaxFileCount, Logger: n.logger, Topology: n.topology.Load().Topology,
 		})
 		config.Audit = n.audit.AppendRecord
 	}
@@ -177,7 +204,7 @@ func (n *node) serve(ctx context.Context) error {
 	defer apiListener.Close()
 	server := apiserver.New(apiserver.Config{
 		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: n.direct, Roots: n.identity.GetRoots(),
-		Dialer: n.dialer, Logger: n.logger, Registerer: n.registry,
+		Dialer: n.dialer, Logger: n.logger, Registerer: n.registry, ListDirectory: filepath.Join(n.config.DataDirectory, listDirectoryName),
 	})
 	tasks, ctx := errgroup.WithContext(ctx)
 	if n.config.AdminListen != "" {
@@ -189,6 +216,8 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	tasks.Go(func() error { return server.Serve(ctx, apiListener, n.identity.NewAPIServerConfig()) })
 	tasks.Go(func() error { n.watchFiles(ctx); return nil })
+	tasks.Go(func() error { n.eraseFormerKeystores(ctx); return nil })
+	tasks.Go(func() error { n.fetchAuthorities(ctx); return nil })
 	n.logger.Info("node started", "group", n.group, "seat", n.seat, "api_listen", n.config.APIListen, "peer_listen", n.config.PeerListen)
 	return tasks.Wait()
 }

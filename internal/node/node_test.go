@@ -194,6 +194,7 @@ func TestGroupOfSevenNodes(t *testing.T) {
 
 	t.Log("A node moves a corrupt log store aside, and rejoins.")
 	c.stopNode[2]()
+	require.NoError(t, os.Remove(filepath.Join(c.configs[2].DataDirectory, "shards", "log-copy.db")))
 	logStorePath = filepath.Join(c.configs[2].DataDirectory, "log.db")
 	require.NoError(t, os.WriteFile(logStorePath, []byte(strings.Repeat("corrupt", 10_000)), 0o600))
 	c.startNode(2)
@@ -205,6 +206,13 @@ func TestGroupOfSevenNodes(t *testing.T) {
 		c.stopNode[index]()
 	}
 	require.ElementsMatch(t, []int{0, 1, 2, 3}, c.signAndVerify(key).Signers)
+
+	t.Log("A node with 2 peers is not ready.")
+	c.stopNode[3]()
+	require.Eventually(t, func() bool {
+		code, _ := c.fetchAdminPage(0, "/readyz")
+		return code == http.StatusServiceUnavailable
+	}, testTimeout, 50*time.Millisecond)
 }
 
 func TestSetupErrorsEndTheNode(t *testing.T) {
@@ -228,4 +236,35 @@ func TestSetupErrorsEndTheNode(t *testing.T) {
 		require.ErrorContains(t, node.RunNode(ctx, config, logger), expected)
 		cancel()
 	}
+}
+
+func TestNodeExitsWithTheKeystoreOfAnother(t *testing.T) {
+	c := provisionCluster(t)
+	c.startNode(1)
+	c.waitForMetric(1, `serving.*`)
+	c.stopNode[1]()
+	config := c.configs[0]
+	config.KeystoreDirectory = c.configs[1].KeystoreDirectory
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorContains(t, node.RunNode(ctx, config, slog.New(slog.DiscardHandler)), "keystore belongs to another node")
+}
+
+func TestRejoiningNodeOpensItsDataDirectoryWhenThatIsPutBack(t *testing.T) {
+	c := provisionCluster(t)
+	// A change of the link's target stands for a mount.
+	volume, link := c.configs[0].DataDirectory, filepath.Join(t.TempDir(), "data")
+	setTarget := func(target string) {
+		require.NoError(t, os.Symlink(target, link+".new"))
+		require.NoError(t, os.Rename(link+".new", link))
+	}
+	c.startNode(0)
+	c.waitForMetric(0, `serving.*`)
+	c.stopNode[0]()
+	c.configs[0].DataDirectory = link
+	setTarget(t.TempDir())
+	c.startNode(0)
+	c.waitForMetric(0, `member_state.*"rejoining".* 1`)
+	setTarget(volume)
+	c.waitForMetric(0, `member_state.*"(catching_up|unproven)".* 1`)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -73,6 +74,10 @@ func (d *driver) describeFailure() member.Status {
 	d.overrideState(&status, member.StateStorageFailed, member.Alert{Name: AlertStorageFailed, Message: d.lastError.Error()})
 	status.WaitingFor = "working storage: " + d.lastError.Error()
 	status.Remedy = fmt.Sprintf("free disk space or repair the disk; the node reopens its stores every %s", d.reopenInterval)
+	if errors.Is(d.lastError, errNeedsRestart) {
+		status.Remedy = "if you moved the files, stop the node and mount or configure their new volume; then, or if they were removed, restart it; " +
+			"once a moved node is current, shred the keystore that it wrote back to the old volume, which keeps earlier shares, but never the one that it now uses"
+	}
 	return status
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
@@ -66,6 +67,15 @@ func (s *Service) Sign(ctx context.Context, request *auth.Request) (*Result, err
 	return s.Coordinator.Sign(ctx, request, coordinator.RequestTimeout)
 }
 
+// CheckCapacity is Coordinator.CheckCapacity, and counts the refusal.
+func (s *Service) CheckCapacity(ctx context.Context, request *auth.Request) error {
+	err := s.Coordinator.CheckCapacity(request)
+	if err != nil && !retry.IsRepeated(ctx) {
+		s.results.recordResult(request.KeyID.Scheme, 0, err)
+	}
+	return err
+}
+
 // Receive handles a payload from an authenticated and authorized member, and
 // may recycle its memory, so the caller must keep no reference to it. It does not block.
 func (s *Service) Receive(from seat.Index, payload []byte) {
@@ -84,6 +94,7 @@ func (s *Service) handleMessage(from seat.Index, m *wire.Message, size int) {
 	if s.Signer.IsClosed() {
 		return
 	}
+	s.Signer.RecordMessage(from)
 	s.Coordinator.HandleMessage(from, m)
 	if !m.Kind.IsForCoordinator() {
 		s.Signer.HandleMessage(from, m, size)

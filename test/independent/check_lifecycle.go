@@ -25,7 +25,7 @@ var stateAfterOperation = map[string]string{
 type write struct {
 	interval
 	first    event
-	deleteAt time.Duration // from the acknowledgement, or 0
+	deadline time.Duration // delete_at or recover_at from the acknowledgement, or 0
 	// pendingOwner is set if the write starts a recovery.
 	pendingOwner []byte
 }
@@ -73,7 +73,7 @@ func (m *keyModel) addAttempt(e event) {
 	if e.Code == "" && e.End < w.end {
 		w.end = e.End
 		if len(e.Keys) > 0 {
-			w.deleteAt = time.Duration(e.Keys[0].DeleteAtMs) * time.Millisecond
+			w.deadline = getDeadline(e.Op, e.Keys[0])
 		}
 	}
 }
@@ -219,6 +219,7 @@ func (c *checker) checkKeyAnswer(m *keyModel, e event) {
 			if key[0].State == "pending_deletion" {
 				deleteAt := time.Duration(key[0].DeleteAtMs) * time.Millisecond
 				c.require(ruleDeletion, !c.isTickDue(e, deleteAt), e, "still pending %v after delete_at", e.Start-deleteAt)
+				c.checkDeadlineExtension(ruleDeletion, "schedule_deletion", m.state, e)
 			}
 			c.require(ruleOwner, m.owner.hasCandidate(e, func(w *write) bool { return bytes.Equal(w.first.NewOwner, key[0].Owner) }), e, "the owner is outdated or was never set")
 			c.checkPendingRecovery(m, e)
@@ -232,14 +233,14 @@ func (c *checker) checkKeyAnswer(m *keyModel, e event) {
 			c.checkRecoveryTime(e)
 		} else if e.Op == "cancel_recovery" {
 			c.require(ruleOwnerRecovery, mayHaveRecovery(true), e, "cancelled a recovery that was not pending")
+			isCancellable := func(w *write) bool { return w.pendingOwner != nil && !c.isOverdue(m, w, e) }
+			c.require(ruleOwnerRecovery, !mayHaveRecovery(true) || m.recovery.hasCandidate(e, isCancellable), e, "cancelled after the first tick that follows recover_at")
 		}
 		switch e.Op {
 		case "sign":
 			c.require(ruleKeyState, mayBeIn("enabled"), e, "signed after the key was disabled")
 		case "cancel_deletion":
-			isCancellable := func(w *write) bool {
-				return w.deleteAt == 0 || !c.isTickDue(e, w.deleteAt)
-			}
+			isCancellable := func(w *write) bool { return !c.isOverdue(m, w, e) }
 			c.require(ruleDeletion, m.state.hasCandidate(e, isCancellable), e, "cancelled after the first tick that follows delete_at")
 		default:
 			c.require(ruleKeyState, mayBeIn("enabled", "disabled"), e, "changed while a deletion was pending")

@@ -58,6 +58,7 @@ func (c *checker) checkPendingRecovery(m *keyModel, e event) {
 	}), e, "the pending owner %x is outdated or was never set", key.PendingOwner)
 	if recoverAt := time.Duration(key.RecoverAtMs) * time.Millisecond; len(key.PendingOwner) > 0 {
 		c.require(ruleOwnerRecovery, !c.isTickDue(e, recoverAt), e, "still pending %v after recover_at", e.Start-recoverAt)
+		c.checkDeadlineExtension(ruleOwnerRecovery, "start_recovery", m.recovery, e)
 	}
 }
 

@@ -235,7 +235,7 @@ func (i *injector) replaceAwaitedMembers() {
 	})
 	for index, node := range destroyed {
 		isLast := index == count-1 // only that order completes the replacements
-		i.repeatOrder(ruleReplace, fmt.Sprint("node replace ", node), i.newOrder(isLast, "node", "replace", strconv.Itoa(node)))
+		i.repeatOrder(ruleReplace, fmt.Sprint("node replace ", node), i.newOrder(isLast, "node", "replace", strconv.Itoa(node), "--abandon-log"))
 	}
 	i.expectCurrent(rebooted...)
 	signRepeatedly(func() { i.startNodes(destroyed...) })

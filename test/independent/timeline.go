@@ -64,6 +64,10 @@ type timeline struct {
 	nodes     [nodeCount]nodeTimeline
 	stalls    intervalSet
 	overloads intervalSet
+	// groupOutages are the times in which fewer than 4 members of each group voted.
+	groupOutages [groupCount]intervalSet
+	// abandonments are the scenarios in which a recovery order ends an outage of each group.
+	abandonments [groupCount]intervalSet
 	// growthStart is when the command that adds groups started, or endOfTime.
 	growthStart time.Duration
 	// isExternal means that only the status answers show the faults.
@@ -107,6 +111,8 @@ func buildTimeline(events []event) *timeline {
 			t.stalls = append(t.stalls, interval{e.Start, e.End})
 		case e.Op == "overload":
 			t.overloads = append(t.overloads, interval{e.Start, e.End})
+		case e.Op == "scenario" && e.Label == "reboot_and_replace":
+			t.abandonments[e.Group] = append(t.abandonments[e.Group], interval{e.Start, e.End})
 		case e.Op == "add_groups":
 			t.growthStart = e.Start
 		case e.Op == "unproven":
@@ -140,7 +146,28 @@ func buildTimeline(events []event) *timeline {
 			node.voting.setState(isCurrent && !e.IsWaiting, e.End)
 		}
 	}
+	for group := range groupCount {
+		t.groupOutages[group] = t.findOutages(group)
+	}
 	return t
+}
+
+// findOutages returns the times in which fewer than 4 members of group voted.
+func (t *timeline) findOutages(group int) (outages intervalSet) {
+	var boundaries []time.Duration
+	for _, node := range listMembers(group) {
+		for _, voting := range t.nodes[node].voting {
+			boundaries = append(boundaries, voting.start)
+			if voting.end != endOfTime {
+				boundaries = append(boundaries, voting.end+time.Nanosecond) // an interval includes its end
+			}
+		}
+	}
+	slices.Sort(boundaries)
+	for _, at := range boundaries {
+		outages.setState(!t.canRefresh(group, at, at), at)
+	}
+	return outages
 }
 
 func (t *timeline) countMembers(group int, isCounted func(*nodeTimeline) bool) (count int) {

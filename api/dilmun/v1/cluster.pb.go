@@ -68,7 +68,8 @@ func (x *GetStatusRequest) GetAuthorization() *Authorization {
 // SeatStatus is what a node knows of one member of its group.
 type SeatStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "current", "catching_up", "rejoining", "repairing", "expired", "frozen" or "unreachable".
+	// "current", "catching_up", "unproven", "rejoining", "repairing", "expired", "frozen",
+	// "storage_failed", "stalled" or "unreachable".
 	State          string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	PendingUpdates uint32 `protobuf:"varint,2,opt,name=pending_updates,json=pendingUpdates,proto3" json:"pending_updates,omitempty"`
 	AbsenceMs      int64  `protobuf:"varint,3,opt,name=absence_ms,json=absenceMs,proto3" json:"absence_ms,omitempty"`
@@ -659,7 +660,9 @@ type PushTopologyRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Document []byte                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
 	// Ignore the document, and only describe the node's topology.
-	IsQuery       bool `protobuf:"varint,2,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
+	IsQuery bool `protobuf:"varint,2,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
+	// Unless it is 0, a member of group 0 proposes to record that this group has started.
+	StartedGroup  uint32 `protobuf:"varint,3,opt,name=started_group,json=startedGroup,proto3" json:"started_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +711,13 @@ func (x *PushTopologyRequest) GetIsQuery() bool {
 	return false
 }
 
+func (x *PushTopologyRequest) GetStartedGroup() uint32 {
+	if x != nil {
+		return x.StartedGroup
+	}
+	return 0
+}
+
 type PushTopologyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version that the node holds afterwards.
@@ -719,7 +729,15 @@ type PushTopologyResponse struct {
 	// The node has applied this topology from its group's certified log.
 	IsLogged bool `protobuf:"varint,4,opt,name=is_logged,json=isLogged,proto3" json:"is_logged,omitempty"`
 	// The node holds the current share of every key.
-	IsCurrent     bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	IsCurrent bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// The result of the group's last key import, in CBOR that only `dilmun node import-keys` reads.
+	ImportReport []byte `protobuf:"bytes,6,opt,name=import_report,json=importReport,proto3" json:"import_report,omitempty"`
+	// The roster version that signed the node's stored snapshot. Earlier releases omit it.
+	SignedRosterVersion *uint64 `protobuf:"varint,7,opt,name=signed_roster_version,json=signedRosterVersion,proto3,oneof" json:"signed_roster_version,omitempty"`
+	// A proven node has applied no topology from this version on. Earlier releases omit it.
+	FirstUnloggedVersion uint64 `protobuf:"varint,8,opt,name=first_unlogged_version,json=firstUnloggedVersion,proto3" json:"first_unlogged_version,omitempty"`
+	// From a member of group 0, one byte per group: 1 if its log has recorded that group's start.
+	GroupStarts   []byte `protobuf:"bytes,20,opt,name=group_starts,json=groupStarts,proto3" json:"group_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +805,34 @@ func (x *PushTopologyResponse) GetIsCurrent() bool {
 		return x.IsCurrent
 	}
 	return false
+}
+
+func (x *PushTopologyResponse) GetImportReport() []byte {
+	if x != nil {
+		return x.ImportReport
+	}
+	return nil
+}
+
+func (x *PushTopologyResponse) GetSignedRosterVersion() uint64 {
+	if x != nil && x.SignedRosterVersion != nil {
+		return *x.SignedRosterVersion
+	}
+	return 0
+}
+
+func (x *PushTopologyResponse) GetFirstUnloggedVersion() uint64 {
+	if x != nil {
+		return x.FirstUnloggedVersion
+	}
+	return 0
+}
+
+func (x *PushTopologyResponse) GetGroupStarts() []byte {
+	if x != nil {
+		return x.GroupStarts
+	}
+	return nil
 }
 
 type ListRosterLinksRequest struct {
@@ -1018,9 +1064,11 @@ type ProbeResponse struct {
 	// Whether the node signs at present.
 	IsServing bool `protobuf:"varint,1,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
 	// Whether the node has a record of key_id.
-	HasKey        bool `protobuf:"varint,2,opt,name=has_key,json=hasKey,proto3" json:"has_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasKey bool `protobuf:"varint,2,opt,name=has_key,json=hasKey,proto3" json:"has_key,omitempty"`
+	// With key_id, the serial of each seat's last replacement, separated by commas. Earlier releases omit it.
+	ReplacementSerials string `protobuf:"bytes,3,opt,name=replacement_serials,json=replacementSerials,proto3" json:"replacement_serials,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -1065,6 +1113,13 @@ func (x *ProbeResponse) GetHasKey() bool {
 		return x.HasKey
 	}
 	return false
+}
+
+func (x *ProbeResponse) GetReplacementSerials() string {
+	if x != nil {
+		return x.ReplacementSerials
+	}
+	return ""
 }
 
 var File_dilmun_v1_cluster_proto protoreflect.FileDescriptor
@@ -1130,17 +1185,23 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"K\n" +
 	"\x13GetTopologyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bdocument\x18\x02 \x01(\fR\bdocument\"L\n" +
+	"\bdocument\x18\x02 \x01(\fR\bdocument\"q\n" +
 	"\x13PushTopologyRequest\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\fR\bdocument\x12\x19\n" +
-	"\bis_query\x18\x02 \x01(\bR\aisQuery\"\xa1\x01\n" +
+	"\bis_query\x18\x02 \x01(\bR\aisQuery\x12#\n" +
+	"\rstarted_group\x18\x03 \x01(\rR\fstartedGroup\"\xf2\x02\n" +
 	"\x14PushTopologyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x1b\n" +
 	"\tis_proven\x18\x03 \x01(\bR\bisProven\x12\x1b\n" +
 	"\tis_logged\x18\x04 \x01(\bR\bisLogged\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x05 \x01(\bR\tisCurrent\"=\n" +
+	"is_current\x18\x05 \x01(\bR\tisCurrent\x12#\n" +
+	"\rimport_report\x18\x06 \x01(\fR\fimportReport\x127\n" +
+	"\x15signed_roster_version\x18\a \x01(\x04H\x00R\x13signedRosterVersion\x88\x01\x01\x124\n" +
+	"\x16first_unlogged_version\x18\b \x01(\x04R\x14firstUnloggedVersion\x12!\n" +
+	"\fgroup_starts\x18\x14 \x01(\fR\vgroupStartsB\x18\n" +
+	"\x16_signed_roster_version\"=\n" +
 	"\x16ListRosterLinksRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"/\n" +
 	"\x17ListRosterLinksResponse\x12\x14\n" +
@@ -1151,11 +1212,12 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\x13ProveRosterResponse\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\fR\x04part\"%\n" +
 	"\fProbeRequest\x12\x15\n" +
-	"\x06key_id\x18\x01 \x01(\tR\x05keyId\"G\n" +
+	"\x06key_id\x18\x01 \x01(\tR\x05keyId\"x\n" +
 	"\rProbeResponse\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12\x17\n" +
-	"\ahas_key\x18\x02 \x01(\bR\x06hasKey2\xdb\x03\n" +
+	"\ahas_key\x18\x02 \x01(\bR\x06hasKey\x12/\n" +
+	"\x13replacement_serials\x18\x03 \x01(\tR\x12replacementSerials2\xdb\x03\n" +
 	"\x0eClusterService\x12F\n" +
 	"\tGetStatus\x12\x1b.dilmun.v1.GetStatusRequest\x1a\x1c.dilmun.v1.GetStatusResponse\x12L\n" +
 	"\vGetTopology\x12\x1d.dilmun.v1.GetTopologyRequest\x1a\x1e.dilmun.v1.GetTopologyResponse\x12O\n" +
@@ -1228,6 +1290,7 @@ func file_dilmun_v1_cluster_proto_init() {
 		return
 	}
 	file_dilmun_v1_keys_proto_init()
+	file_dilmun_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

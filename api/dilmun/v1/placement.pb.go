@@ -31,7 +31,9 @@ type Route struct {
 	BatchIndex uint32                 `protobuf:"varint,3,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
 	BatchSize  uint32                 `protobuf:"varint,4,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"`
 	// The group created the batch in log format 1.
-	IsFormat1     bool `protobuf:"varint,5,opt,name=is_format1,json=isFormat1,proto3" json:"is_format1,omitempty"`
+	IsFormat1 bool `protobuf:"varint,5,opt,name=is_format1,json=isFormat1,proto3" json:"is_format1,omitempty"`
+	// The group to which a step of one of two names passes.
+	NextGroup     uint32 `protobuf:"varint,6,opt,name=next_group,json=nextGroup,proto3" json:"next_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,11 +103,22 @@ func (x *Route) GetIsFormat1() bool {
 	return false
 }
 
+func (x *Route) GetNextGroup() uint32 {
+	if x != nil {
+		return x.NextGroup
+	}
+	return 0
+}
+
 type DecideStepRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *CreateKeysRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Route         *Route                 `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
-	IncludesKeys  bool                   `protobuf:"varint,3,opt,name=includes_keys,json=includesKeys,proto3" json:"includes_keys,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Request      *CreateKeysRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Route        *Route                 `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	IncludesKeys bool                   `protobuf:"varint,3,opt,name=includes_keys,json=includesKeys,proto3" json:"includes_keys,omitempty"`
+	// The CBOR of auth.StepOptions, or empty for its zero value.
+	Options []byte `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	// Replaces route, so that a node that would ignore the options refuses the step.
+	Format4Route  *Route `protobuf:"bytes,5,opt,name=format4_route,json=format4Route,proto3" json:"format4_route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,13 +174,33 @@ func (x *DecideStepRequest) GetIncludesKeys() bool {
 	return false
 }
 
+func (x *DecideStepRequest) GetOptions() []byte {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *DecideStepRequest) GetFormat4Route() *Route {
+	if x != nil {
+		return x.Format4Route
+	}
+	return nil
+}
+
 type DecideStepResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next step, or this one if the group holds the keys.
-	Route         *Route       `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	HasKeys       bool         `protobuf:"varint,2,opt,name=has_keys,json=hasKeys,proto3" json:"has_keys,omitempty"`
-	Keys          []*Key       `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
-	Attestation   *Attestation `protobuf:"bytes,4,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Route       *Route       `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	HasKeys     bool         `protobuf:"varint,2,opt,name=has_keys,json=hasKeys,proto3" json:"has_keys,omitempty"`
+	Keys        []*Key       `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Attestation *Attestation `protobuf:"bytes,4,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// The step is undecided.
+	IsOpen bool `protobuf:"varint,5,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	// The name got its keys before log format 4.
+	IsLegacy bool `protobuf:"varint,6,opt,name=is_legacy,json=isLegacy,proto3" json:"is_legacy,omitempty"`
+	// The request ID does not concern the key of the label.
+	IsUnrelated   bool `protobuf:"varint,7,opt,name=is_unrelated,json=isUnrelated,proto3" json:"is_unrelated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +261,27 @@ func (x *DecideStepResponse) GetAttestation() *Attestation {
 		return x.Attestation
 	}
 	return nil
+}
+
+func (x *DecideStepResponse) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
+func (x *DecideStepResponse) GetIsLegacy() bool {
+	if x != nil {
+		return x.IsLegacy
+	}
+	return false
+}
+
+func (x *DecideStepResponse) GetIsUnrelated() bool {
+	if x != nil {
+		return x.IsUnrelated
+	}
+	return false
 }
 
 type GetCapacityRequest struct {
@@ -453,7 +507,7 @@ var File_dilmun_v1_placement_proto protoreflect.FileDescriptor
 
 const file_dilmun_v1_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x19dilmun/v1/placement.proto\x12\tdilmun.v1\x1a\x14dilmun/v1/keys.proto\"\x90\x01\n" +
+	"\x19dilmun/v1/placement.proto\x12\tdilmun.v1\x1a\x14dilmun/v1/keys.proto\"\xaf\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x1f\n" +
@@ -462,16 +516,23 @@ const file_dilmun_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"batch_size\x18\x04 \x01(\rR\tbatchSize\x12\x1d\n" +
 	"\n" +
-	"is_format1\x18\x05 \x01(\bR\tisFormat1\"\x98\x01\n" +
+	"is_format1\x18\x05 \x01(\bR\tisFormat1\x12\x1d\n" +
+	"\n" +
+	"next_group\x18\x06 \x01(\rR\tnextGroup\"\xe9\x01\n" +
 	"\x11DecideStepRequest\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.dilmun.v1.CreateKeysRequestR\arequest\x12&\n" +
 	"\x05route\x18\x02 \x01(\v2\x10.dilmun.v1.RouteR\x05route\x12#\n" +
-	"\rincludes_keys\x18\x03 \x01(\bR\fincludesKeys\"\xb5\x01\n" +
+	"\rincludes_keys\x18\x03 \x01(\bR\fincludesKeys\x12\x18\n" +
+	"\aoptions\x18\x04 \x01(\fR\aoptions\x125\n" +
+	"\rformat4_route\x18\x05 \x01(\v2\x10.dilmun.v1.RouteR\fformat4Route\"\x8e\x02\n" +
 	"\x12DecideStepResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.dilmun.v1.RouteR\x05route\x12\x19\n" +
 	"\bhas_keys\x18\x02 \x01(\bR\ahasKeys\x12\"\n" +
 	"\x04keys\x18\x03 \x03(\v2\x0e.dilmun.v1.KeyR\x04keys\x128\n" +
-	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"\x14\n" +
+	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12\x17\n" +
+	"\ais_open\x18\x05 \x01(\bR\x06isOpen\x12\x1b\n" +
+	"\tis_legacy\x18\x06 \x01(\bR\bisLegacy\x12!\n" +
+	"\fis_unrelated\x18\a \x01(\bR\visUnrelated\"\x14\n" +
 	"\x12GetCapacityRequest\"\xb7\x01\n" +
 	"\x13GetCapacityResponse\x12\x1d\n" +
 	"\n" +
@@ -522,22 +583,23 @@ var file_dilmun_v1_placement_proto_goTypes = []any{
 var file_dilmun_v1_placement_proto_depIdxs = []int32{
 	7,  // 0: dilmun.v1.DecideStepRequest.request:type_name -> dilmun.v1.CreateKeysRequest
 	0,  // 1: dilmun.v1.DecideStepRequest.route:type_name -> dilmun.v1.Route
-	0,  // 2: dilmun.v1.DecideStepResponse.route:type_name -> dilmun.v1.Route
-	8,  // 3: dilmun.v1.DecideStepResponse.keys:type_name -> dilmun.v1.Key
-	9,  // 4: dilmun.v1.DecideStepResponse.attestation:type_name -> dilmun.v1.Attestation
-	9,  // 5: dilmun.v1.ListFormat1CreationsRequest.attestation:type_name -> dilmun.v1.Attestation
-	9,  // 6: dilmun.v1.ListFormat1CreationsResponse.attestation:type_name -> dilmun.v1.Attestation
-	1,  // 7: dilmun.v1.PlacementService.DecideStep:input_type -> dilmun.v1.DecideStepRequest
-	3,  // 8: dilmun.v1.PlacementService.GetCapacity:input_type -> dilmun.v1.GetCapacityRequest
-	5,  // 9: dilmun.v1.PlacementService.ListFormat1Creations:input_type -> dilmun.v1.ListFormat1CreationsRequest
-	2,  // 10: dilmun.v1.PlacementService.DecideStep:output_type -> dilmun.v1.DecideStepResponse
-	4,  // 11: dilmun.v1.PlacementService.GetCapacity:output_type -> dilmun.v1.GetCapacityResponse
-	6,  // 12: dilmun.v1.PlacementService.ListFormat1Creations:output_type -> dilmun.v1.ListFormat1CreationsResponse
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	0,  // 2: dilmun.v1.DecideStepRequest.format4_route:type_name -> dilmun.v1.Route
+	0,  // 3: dilmun.v1.DecideStepResponse.route:type_name -> dilmun.v1.Route
+	8,  // 4: dilmun.v1.DecideStepResponse.keys:type_name -> dilmun.v1.Key
+	9,  // 5: dilmun.v1.DecideStepResponse.attestation:type_name -> dilmun.v1.Attestation
+	9,  // 6: dilmun.v1.ListFormat1CreationsRequest.attestation:type_name -> dilmun.v1.Attestation
+	9,  // 7: dilmun.v1.ListFormat1CreationsResponse.attestation:type_name -> dilmun.v1.Attestation
+	1,  // 8: dilmun.v1.PlacementService.DecideStep:input_type -> dilmun.v1.DecideStepRequest
+	3,  // 9: dilmun.v1.PlacementService.GetCapacity:input_type -> dilmun.v1.GetCapacityRequest
+	5,  // 10: dilmun.v1.PlacementService.ListFormat1Creations:input_type -> dilmun.v1.ListFormat1CreationsRequest
+	2,  // 11: dilmun.v1.PlacementService.DecideStep:output_type -> dilmun.v1.DecideStepResponse
+	4,  // 12: dilmun.v1.PlacementService.GetCapacity:output_type -> dilmun.v1.GetCapacityResponse
+	6,  // 13: dilmun.v1.PlacementService.ListFormat1Creations:output_type -> dilmun.v1.ListFormat1CreationsResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_placement_proto_init() }

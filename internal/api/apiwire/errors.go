@@ -15,6 +15,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
 
+// serialsHeader carries apierror.Error.Serials.
+const serialsHeader = "Dilmun-Replacement-Serials"
+
 var connectCodes = map[apierror.Code]connect.Code{
 	apierror.InvalidArgument:  connect.CodeInvalidArgument,
 	apierror.Unauthenticated:  connect.CodeUnauthenticated,
@@ -44,6 +47,9 @@ func EncodeError(err *apierror.Error) *connect.Error {
 		// A gRPC client with a retry policy waits for this time instead of its own backoff (gRFC A6).
 		encoded.Meta().Set("Grpc-Retry-Pushback-Ms", strconv.FormatInt(err.RetryAfter.Milliseconds(), 10))
 	}
+	if err.Serials != "" {
+		encoded.Meta().Set(serialsHeader, string(err.Serials))
+	}
 	if detail, detailErr := connect.NewErrorDetail(EncodeErrorDetail(err)); detailErr == nil {
 		encoded.AddDetail(detail)
 	}
@@ -72,6 +78,7 @@ func DecodeError(err error) *apierror.Error {
 				return &apierror.Error{
 					Code: apierror.Code(known.GetCode()), Message: encoded.Message(), RetryAfter: time.Duration(known.GetRetryAfterMs()) * time.Millisecond,
 					Outcome: apierror.Outcome(known.GetOutcome()), Attestation: DecodeAttestation(known.GetAttestation()),
+					Serials: apierror.Serials(encoded.Meta().Get(serialsHeader)),
 				}
 			}
 		}

@@ -16,6 +16,8 @@ const (
 	// DirectHeader on a request asks the node not to forward it, because the
 	// sender fails over by itself.
 	DirectHeader = "Dilmun-Direct"
+	// RepeatedHeader on a request means that another member counts its refusal in the metrics.
+	RepeatedHeader = "Dilmun-Repeated"
 	// TopologyVersionHeader on a response names the node's topology version.
 	TopologyVersionHeader = "Dilmun-Topology-Version"
 )

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
@@ -18,6 +19,8 @@ const (
 	DefaultQuorumTimeout = 1750 * time.Millisecond
 	// writeTimeout bounds a write while its group has a quorum.
 	writeTimeout = 35 * time.Second
+	// memberTimeout is when a member gives up on a write with Unavailable.
+	memberTimeout = 30 * time.Second
 	// failoverDelay is the age at which an attempt is late.
 	failoverDelay = retry.MaxHedgeDelay
 	// maxOverloadedCount is the number of Overloaded members at which their group counts as overloaded.
@@ -42,11 +45,28 @@ type Call[Response any] struct {
 	// IsSheddable ends a write at Overloaded if every member that was asked has refused
 	// it. Once one may have admitted the request, the call waits for its result.
 	IsSheddable bool
+	// NeedsOtherGroups means that a member may be late, or report NoQuorum, because of another
+	// group. Such calls have their own budget, and that error does not count against the member.
+	NeedsOtherGroups bool
+	// Request may be nil. If it is a signature, the call may get Overloaded without an attempt while its group refuses others.
+	Request *auth.Request
 	// Send makes one attempt. It is called concurrently.
 	Send func(ctx context.Context, node *Node) (Response, error)
 	// Collect, if set, receives each response in turn, and returns how many
 	// further members must respond. Without it, the first response ends the call.
 	Collect func(node *Node, response Response) (missingCount int)
+
+	// throttle is nil unless the call counts toward one.
+	throttle *throttle
+}
+
+// ComputeQuorumTimeout returns the QuorumTimeout with which a node learns of an outage in time to tell the caller of ctx.
+// The deadline of ctx omits the caller's round trips, of which a new connection has 3.
+func ComputeQuorumTimeout(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(DefaultQuorumTimeout, max(time.Until(deadline)*2/3, time.Millisecond))
+	}
+	return DefaultQuorumTimeout
 }
 
 type attemptResult[Response any] struct {
@@ -70,12 +90,18 @@ type execution[Response any] struct {
 	running, late seat.Set
 	// failures holds the error of each seat's last attempt.
 	failures [seat.Count]*apierror.Error
+	// lastUnavailable is the newest Unavailable of any seat.
+	lastUnavailable *apierror.Error
 	// width is the number of timely attempts to keep in flight.
 	width         int
 	responseCount int
+	// seatResponseCounts holds each seat's part of responseCount.
+	seatResponseCounts [seat.Count]int
 	// hasUnknownOutcome means that an attempt has failed with an error other than a refusal.
 	hasUnknownOutcome bool
 	failoverTimer     *time.Timer
+	// isRefused means that a member has answered Overloaded or NoQuorum.
+	isRefused bool
 	// isExtra means that the budget has paid for the next attempt, and extra holds the seats for which it has.
 	isExtra bool
 	extra   seat.Set
@@ -88,11 +114,23 @@ type execution[Response any] struct {
 // new round. It accepts an error that is not retryable once 4 members report
 // it, because one member may be stale or corrupt. The error is an
 // *apierror.Error, or that of ctx.
-func Run[Response any](ctx context.Context, router *Router, call Call[Response]) (Response, error) {
-	var none Response
+func Run[Response any](ctx context.Context, router *Router, call Call[Response]) (response Response, err error) {
 	if err := router.CheckOpen(); err != nil {
-		return none, err
+		return response, err
 	}
+	if request := call.Request; request != nil && request.Operation == auth.Sign && call.OnlyNode == nil {
+		t := router.getThrottle(request)
+		if !t.admitCall(request.KeyID) {
+			return response, router.ExplainTimeout(call.Group, DefaultQuorumTimeout)
+		}
+		defer func() { t.finishCall(request.KeyID, err) }()
+		call.throttle = t
+	}
+	return runAttempts(ctx, router, call)
+}
+
+func runAttempts[Response any](ctx context.Context, router *Router, call Call[Response]) (Response, error) {
+	var none Response
 	call.QuorumTimeout = cmp.Or(call.QuorumTimeout, DefaultQuorumTimeout)
 	timeout := call.QuorumTimeout
 	if call.IsWrite {
@@ -107,6 +145,9 @@ func Run[Response any](ctx context.Context, router *Router, call Call[Response])
 		results: make(chan attemptResult[Response], seat.Count), failoverTimer: time.NewTimer(failoverDelay),
 	}
 	defer e.failoverTimer.Stop()
+	if call.NeedsOtherGroups {
+		e.budget = &router.getGroup(call.Group).crossGroupBudget
+	}
 	if e.startRound(); e.running == 0 {
 		return none, apierror.New(apierror.InvalidArgument, "group %d is not in the topology", call.Group)
 	}
@@ -175,13 +216,17 @@ func (e *execution[Response]) startAttempts() {
 		node := slices.MinFunc(e.queue, func(a, b *Node) int { return cmp.Compare(a.getSilence(now), b.getSilence(now)) })
 		index := node.GetSeat()
 		e.queue = slices.DeleteFunc(e.queue, func(other *Node) bool { return other == node })
+		ctx := e.ctx
+		if e.running != 0 || e.isRefused {
+			ctx = retry.MarkRepeated(ctx)
+		}
 		e.running = e.running.With(index)
 		if e.isExtra {
 			e.isExtra, e.extra = false, e.extra.With(index)
 		}
 		e.failoverTimer.Reset(failoverDelay)
 		go func() {
-			response, err := e.Send(e.ctx, node)
+			response, err := e.Send(ctx, node)
 			e.results <- attemptResult[Response]{node, response, err}
 		}()
 	}
@@ -191,7 +236,7 @@ func (e *execution[Response]) startAttempts() {
 // allows it. Its probes tell a slow group from one that is down, and show the next failover a member that answers.
 func (e *execution[Response]) markLateAttempts() {
 	for index := range (e.running &^ e.late).All() {
-		if e.budget.TakeFailover() {
+		if e.budget.TakeFailover() || e.NeedsOtherGroups && e.ignoresProbes(index) && e.router.GetBudget(e.Group).TakeFailover() {
 			e.late, e.isExtra = e.late.With(index), true
 		}
 	}
@@ -201,6 +246,11 @@ func (e *execution[Response]) markLateAttempts() {
 	e.failoverTimer.Reset(failoverDelay)
 }
 
+// ignoresProbes reports whether a member's delay is its own, and not that of another group. A distant member owes each answer for a round trip.
+func (e *execution[Response]) ignoresProbes(index seat.Index) bool {
+	return slices.ContainsFunc(e.listMembers(), func(node *Node) bool { return node.GetSeat() == index && node.getSilence(time.Now()) >= failoverDelay })
+}
+
 // handleResult reports whether the call has succeeded, or returns its final error.
 func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDone bool, err error) {
 	node, index := result.node, result.node.GetSeat()
@@ -208,6 +258,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 	if result.err == nil {
 		e.failures[index] = nil
 		e.responseCount++
+		e.seatResponseCounts[index]++
 		node.recordAnswer()
 		e.budget.RecordSuccess(e.extra.Has(index))
 		if e.Collect == nil {
@@ -220,13 +271,20 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 	failure := apiwire.DecodeError(result.err)
 	if failure.Code == apierror.Unavailable {
 		failure = apierror.New(failure.Code, "node %d at %s: %s", node.Number, node.Address, failure.Message)
+		e.lastUnavailable = failure
 	}
 	e.failures[index] = failure
+	if e.throttle != nil && failure.Code == apierror.Overloaded {
+		e.throttle.recordRefusal(index)
+	}
+	e.isRefused = e.isRefused || failure.Code == apierror.Overloaded || failure.Code == apierror.NoQuorum
 	e.hasUnknownOutcome = e.hasUnknownOutcome || !isLoadShedding(failure)
 	node.recordAnswer()
 	switch failure.Code {
 	case apierror.Unavailable, apierror.NoQuorum:
-		node.recordFailure()
+		if failure.Code == apierror.Unavailable || !e.NeedsOtherGroups {
+			node.recordFailure()
+		}
 		// A member that reports NoQuorum has done work, unlike one that is down.
 		if failure.Code == apierror.NoQuorum && !e.IsWrite {
 			if e.isExtra = e.budget.TakeFailover(); !e.isExtra && e.running == 0 {
@@ -244,7 +302,7 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 			e.countFailures(failure.Code) < maxOverloadedCount && e.budget.TakeHedge(); !e.isExtra {
 			// One member may be corrupt, so the budget pays for asking another. An attempt in flight may still succeed.
 			if e.queue = nil; e.running == 0 {
-				return false, failure
+				return false, e.preferNoQuorum(failure)
 			}
 		}
 	default:

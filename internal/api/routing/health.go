@@ -20,7 +20,7 @@ func (n *Node) getSilence(now time.Time) time.Duration {
 
 // isUnresponsive reports whether the node has failed, or has ignored a probe for a third of timeout, and has answered nothing since.
 func (n *Node) isUnresponsive(timeout time.Duration) bool {
-	return n.getSilence(time.Now()) >= timeout/3
+	return n.getSilence(time.Now()) >= timeout/3 && !n.isBusy()
 }
 
 func (n *Node) recordAnswer() { n.silentSince.Store(nil) }
@@ -38,8 +38,10 @@ func (n *Node) startProbe() {
 		ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 		defer cancel()
 		// A node that does not serve stays silent, as does one that gives an error.
-		if response, _ := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{}); response.GetIsServing() {
+		if response, err := n.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{}); response.GetIsServing() {
 			n.recordAnswer()
+		} else if err == nil {
+			n.busyTime.Store(nil)
 		}
 		time.AfterFunc(failoverDelay, func() { n.isProbing.Store(false) })
 	}()

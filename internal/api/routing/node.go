@@ -16,6 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/direct"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 const (
@@ -43,12 +44,15 @@ type Node struct {
 	// silentSince is nil unless the node has answered nothing since a probe at that time, or since a failure, whose time is zero.
 	silentSince atomic.Pointer[time.Time]
 	isProbing   atomic.Bool
+	// busyTime is nil, or when the node's listener last dropped a handshake because it was busy.
+	busyTime atomic.Pointer[time.Time]
+	// fetchedVersion is the version of the last topology that the node has supplied.
+	fetchedVersion atomic.Uint64
 }
 
 func newNode(router *Router, number int, address string) *Node {
 	config := &router.config
 	node := &Node{Number: number, Address: address, router: router, transport: &http.Transport{
-		DialContext:         router.dialNode,
 		TLSClientConfig:     pki.NewClientConfig(config.Roots, number),
 		TLSHandshakeTimeout: connectTimeout,
 		ForceAttemptHTTP2:   true,
@@ -56,6 +60,7 @@ func newNode(router *Router, number int, address string) *Node {
 		MaxConnsPerHost:     maxConnectionCount,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: connectTimeout, WriteByteTimeout: pingInterval},
 	}}
+	node.transport.DialContext = node.dialListener
 	options := []connect.ClientOption{connect.WithReadMaxBytes(MaxMessageSize), connect.WithAcceptCompression("gzip", nil, nil)}
 	switch config.Protocol {
 	case GRPC:
@@ -92,6 +97,9 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	if request.Context().Value(forwardingKey{}) == nil {
 		request.Header.Set(apiwire.DirectHeader, "1")
+	}
+	if retry.IsRepeated(request.Context()) {
+		request.Header.Set(apiwire.RepeatedHeader, "1")
 	}
 	response, err := c.node.transport.RoundTrip(request)
 	if err != nil {

@@ -10,26 +10,35 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
+// countFailures returns at most 3 while a replaced machine may be the fourth.
 func (e *execution[Response]) countFailures(code apierror.Code) int {
-	return seat.Full.Filter(func(i seat.Index) bool { return e.failures[i] != nil && e.failures[i].Code == code }).GetSize()
+	senders := seat.Full.Filter(func(i seat.Index) bool { return e.failures[i] != nil && e.failures[i].Code == code })
+	if !apierror.HasAgreeingQuorum(senders, &e.failures) {
+		return min(senders.GetSize(), seat.Threshold-1)
+	}
+	return senders.GetSize()
 }
 
-// maxResponseCount is the number of responses after which members that still
-// disagree are not merely lagging.
-const maxResponseCount = 5 * seat.Count
+// Members that still disagree are not merely lagging after maxResponseCount responses, of which each usable
+// member has sent minSeatResponseCount. The sum alone also grows while the others wait for a slow member.
+const (
+	minSeatResponseCount = 5
+	maxResponseCount     = minSeatResponseCount * seat.Count
+)
 
 // hasQuorum reports whether enough members have neither failed the call nor, from QuorumTimeout on, been
 // unresponsive. A member has not failed if it only shed load, or is working on a later attempt.
 func (e *execution[Response]) hasQuorum() bool {
-	usableCount, age := 0, time.Since(e.startTime)
+	usableCount, age, mayAgree := 0, time.Since(e.startTime), e.responseCount <= maxResponseCount
 	for _, node := range e.listMembers() {
 		failure := e.failures[node.GetSeat()]
-		hasFailed := failure != nil && !isLoadShedding(failure) && !e.late.Has(node.GetSeat())
+		hasFailed := failure != nil && !isLoadShedding(failure) && !e.late.Has(node.GetSeat()) && (failure.Code != apierror.Unavailable || !node.isBusy())
 		if !hasFailed && (age < e.QuorumTimeout || !node.isUnresponsive(age)) {
 			usableCount++
+			mayAgree = mayAgree || e.seatResponseCounts[node.GetSeat()] < minSeatResponseCount
 		}
 	}
-	return (usableCount >= seat.Threshold || e.OnlyNode != nil && usableCount > 0) && e.responseCount <= maxResponseCount
+	return (usableCount >= seat.Threshold || e.OnlyNode != nil && usableCount > 0) && mayAgree
 }
 
 func isLoadShedding(failure *apierror.Error) bool {
@@ -38,7 +47,7 @@ func isLoadShedding(failure *apierror.Error) bool {
 
 // selectError returns the error that most members reported, apart from
 // Unavailable, which says nothing about the request. In a tie it prefers one
-// that is retryable, since a stale member must not make the client give up.
+// that is retryable. No other is returned as such, since a stale member must not make the client give up.
 func (e *execution[Response]) selectError() error {
 	var selected, unavailable *apierror.Error
 	highestScore := 0
@@ -56,10 +65,18 @@ func (e *execution[Response]) selectError() error {
 			selected, highestScore = failure, score
 		}
 	}
+	if selected != nil && !e.IsWrite {
+		selected = e.preferNoQuorum(selected)
+	}
 	if e.OnlyNode != nil {
 		selected = cmp.Or(selected, unavailable, apierror.New(apierror.Unavailable, "node %d at %s did not answer in time", e.OnlyNode.Number, e.OnlyNode.Address))
 	}
 	switch isLate := selected == nil || selected.Code == apierror.Overloaded; {
+	case (selected == nil || selected.Code == apierror.NoQuorum) && e.hasMemberTimeout():
+		return e.lastUnavailable
+	case !isLate && e.OnlyNode == nil && !selected.Code.IsRetryable():
+		// handleResult would have returned an error that 4 members confirm.
+		return e.buildNoQuorumError(selected)
 	case !isLate:
 		return selected
 	case e.OnlyNode == nil && !e.hasQuorum() || selected == nil && e.responseCount >= seat.Threshold:
@@ -70,15 +87,33 @@ func (e *execution[Response]) selectError() error {
 	return cmp.Or(selected, buildOverloadedError(e.Group))
 }
 
-// buildNoQuorumError quotes unavailable, unless it is nil.
-func (e *execution[Response]) buildNoQuorumError(unavailable *apierror.Error) error {
+// hasMemberTimeout reports whether a write had a quorum until its members gave up with an error that names the cause.
+func (e *execution[Response]) hasMemberTimeout() bool {
+	return e.IsWrite && e.QuorumTimeout < memberTimeout && time.Since(e.startTime) >= memberTimeout && e.countFailures(apierror.Unavailable) > 0 && !e.hasQuorum()
+}
+
+// preferNoQuorum replaces an Overloaded in the second half of the timeout by another member's NoQuorum.
+// A member that was asked late has not waited long enough to tell silent peers from busy ones.
+func (e *execution[Response]) preferNoQuorum(failure *apierror.Error) *apierror.Error {
+	if failure.Code == apierror.Overloaded && time.Since(e.startTime) > e.QuorumTimeout/2 {
+		for _, other := range e.failures {
+			if other != nil && other.Code == apierror.NoQuorum {
+				return other
+			}
+		}
+	}
+	return failure
+}
+
+// buildNoQuorumError quotes a member's failure, unless it is nil.
+func (e *execution[Response]) buildNoQuorumError(failure *apierror.Error) error {
 	cause := fmt.Sprintf("%d of its %d members are reachable and in service", countResponsive(e.router.ListMembers(e.Group, e.Excluded), e.QuorumTimeout), seat.Count)
 	if e.responseCount > 0 {
 		cause = "fewer than 4 members confirmed the same result; " + cause
 	}
 	err := apierror.New(apierror.NoQuorum, "group %d did not complete the request: %s; %s", e.Group, cause, quorumRemedy)
-	if unavailable != nil {
-		err.Message += " (" + unavailable.Message + ")"
+	if failure != nil {
+		err.Message += " (" + failure.Message + ")"
 	}
 	return err
 }

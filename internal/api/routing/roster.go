@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -13,35 +14,69 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
+// rosterCache holds the newest roster that the Router has verified since the group's last recovery order.
+type rosterCache struct {
+	// roster is guarded by groupState.mutex.
+	roster roster.Roster
+	// branchCheckTime is the start of the last proof that a conflict with roster has caused. Only a call in Router.proofs uses it.
+	branchCheckTime time.Time
+}
+
+// getRosterCache starts an empty cache at each recovery order, because the adopted state may lack the latest rotations.
+// A call that began before the order keeps the former cache, so it cannot restore an abandoned roster.
+func (r *Router) getRosterCache(group uint16) *rosterCache {
+	state := r.getGroup(group)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	members := &r.config.GetTopology().Groups[group].Members
+	for index := range members {
+		if adoption := members[index].Adoption; adoption != (topology.Adoption{}) && adoption != state.adoptions[index] {
+			state.adoptions[index], state.rosterCache = adoption, nil
+		}
+	}
+	if state.rosterCache == nil {
+		state.rosterCache = new(rosterCache)
+	}
+	return state.rosterCache
+}
+
 // mergeRoster records a verified candidate, and returns the newest of it, the
 // cached roster and the topology's checkpoint.
-func (r *Router) mergeRoster(group uint16, candidate roster.Roster) roster.Roster {
+func (r *Router) mergeRoster(group uint16, cache *rosterCache, candidate roster.Roster) roster.Roster {
 	checkpoint, state := r.config.GetTopology().Groups[group].Checkpoint, r.getGroup(group)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if candidate.Version > state.roster.Version {
-		state.roster = candidate
+	if candidate.Version > cache.roster.Version {
+		cache.roster = candidate
 	}
-	if checkpoint.Version >= state.roster.Version {
+	if checkpoint.Version >= cache.roster.Version {
 		return checkpoint
 	}
-	return state.roster
+	return cache.roster
+}
+
+// loadRoster returns the newest known roster of a group, and the cache for the rosters that are verified from it.
+func (r *Router) loadRoster(group uint16) (roster.Roster, *rosterCache) {
+	cache := r.getRosterCache(group)
+	return r.mergeRoster(group, cache, roster.Roster{}), cache
 }
 
 // GetRoster returns the newest known roster of a group in the topology.
 func (r *Router) GetRoster(group uint16) roster.Roster {
-	return r.mergeRoster(group, roster.Roster{})
+	known, _ := r.loadRoster(group)
+	return known
 }
 
 // FollowRoster verifies the node's roster links until minVersion is known or
 // the node has no more, and returns the newest known roster of its group.
 func (r *Router) FollowRoster(ctx context.Context, node *Node, minVersion uint64) (roster.Roster, error) {
 	group, _ := topology.LocateNode(node.Number)
-	known := r.GetRoster(group)
+	known, cache := r.loadRoster(group)
 	for known.Version < minVersion {
 		// A caller that asks for all links, such as for a checkpoint, gets no proof instead.
 		if minVersion != math.MaxUint64 {
-			if known = r.skipLinks(ctx, group, minVersion); known.Version >= minVersion {
+			r.skipLinks(ctx, group, minVersion)
+			if known, cache = r.loadRoster(group); known.Version >= minVersion {
 				break
 			}
 		}
@@ -49,7 +84,7 @@ func (r *Router) FollowRoster(ctx context.Context, node *Node, minVersion uint64
 		if err != nil {
 			// A node drops the links before its checkpoint, which is in its topology.
 			if r.PollTopology(ctx, []*Node{node}, connectTimeout) == nil && r.GetRoster(group).Version > known.Version {
-				known = r.GetRoster(group)
+				known, cache = r.loadRoster(group)
 				continue
 			}
 			return roster.Roster{}, fmt.Errorf("cannot fetch roster links: %v", err) //nolint:errorlint // The code must not pass for the request's.
@@ -63,11 +98,13 @@ func (r *Router) FollowRoster(ctx context.Context, node *Node, minVersion uint64
 				return roster.Roster{}, fmt.Errorf("malformed roster link: %w", err)
 			}
 		}
-		next, err := known.FollowChain(roster.Scope{ClusterID: r.config.GetTopology().ClusterID, Group: group}, links)
-		if err != nil {
+		signed := r.config.GetTopology()
+		next, err := known.FollowChain(roster.Scope{ClusterID: signed.ClusterID, Group: group}, links, signed.Groups[group].KeyRecoveries...)
+		if err != nil && !r.replaceAbandonedRoster(ctx, group, known) {
 			return roster.Roster{}, fmt.Errorf("invalid roster chain: %w", err)
 		}
-		known = r.mergeRoster(group, next)
+		r.mergeRoster(group, cache, next)
+		known, cache = r.loadRoster(group)
 	}
 	return known, nil
 }
@@ -122,6 +159,9 @@ func (r *Router) VerifyAttestation(ctx context.Context, node *Node, digest [32]b
 	if key := current.Keys[node.GetSeat()]; err == nil && key.Verify(digest, attestation.GetSignature()) {
 		attestedBy = key
 	} else if err == nil && attestation.GetRosterVersion() >= current.Version {
+		if group, _ := topology.LocateNode(node.Number); r.replaceAbandonedRoster(ctx, group, current) {
+			return r.VerifyAttestation(ctx, node, digest, attestation)
+		}
 		err = errors.New("the attestation is not signed by the node's member key")
 	}
 	return attestedBy, err

@@ -17,23 +17,53 @@ const (
 	maxFollowedLinkCount = 8
 	// rosterProofTimeout leaves a call time to follow the links instead.
 	rosterProofTimeout = 500 * time.Millisecond
+	// branchCheckInterval bounds the proofs that a corrupt member can cause with invalid links or attestations.
+	branchCheckInterval = time.Second
 )
 
-// skipLinks advances the group's roster by a proof if many links precede minVersion,
-// and returns the newest known roster. Concurrent calls share one proof.
-func (r *Router) skipLinks(ctx context.Context, group uint16, minVersion uint64) roster.Roster {
-	if known := r.GetRoster(group); known.Version+maxFollowedLinkCount < minVersion {
+// skipLinks advances the group's roster by a proof if many links precede minVersion. Concurrent calls share one proof.
+func (r *Router) skipLinks(ctx context.Context, group uint16, minVersion uint64) {
+	if known, cache := r.loadRoster(group); known.Version+maxFollowedLinkCount < minVersion {
 		select {
-		case <-r.proofs.DoChan(strconv.Itoa(int(group)), func() (any, error) { return r.mergeRoster(group, r.fetchProvenRoster(group, known)), nil }):
+		case <-r.proofs.DoChan(strconv.Itoa(int(group)), func() (any, error) {
+			return r.mergeRoster(group, cache, r.FetchProvenRoster(context.Background(), group, known, rosterProofTimeout)), nil
+		}):
 		case <-ctx.Done():
 		}
 	}
-	return r.GetRoster(group)
 }
 
-// fetchProvenRoster returns the roster that 4 members prove, or else trusted.
-func (r *Router) fetchProvenRoster(group uint16, trusted roster.Roster) roster.Roster {
-	ctx, cancel := context.WithTimeout(context.Background(), rosterProofTimeout)
+// replaceAbandonedRoster asks for a proof after a member has contradicted known, which is on an abandoned
+// branch of the log if a recovery order has adopted an earlier state. It reports whether the group now has another roster.
+func (r *Router) replaceAbandonedRoster(ctx context.Context, group uint16, known roster.Roster) bool {
+	state := r.getGroup(group)
+	current, cache := r.loadRoster(group)
+	if current != known {
+		return true
+	}
+	select {
+	case <-r.proofs.DoChan("branch "+strconv.Itoa(int(group)), func() (any, error) {
+		if time.Since(cache.branchCheckTime) < branchCheckInterval {
+			return nil, nil
+		}
+		cache.branchCheckTime = time.Now()
+		proven := r.FetchProvenRoster(context.Background(), group, known, rosterProofTimeout)
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
+		// Another roster of the same version replaces known. An earlier one never does, because its keys may have been stolen since.
+		if proven != known && proven.Version >= cache.roster.Version {
+			cache.roster = proven
+		}
+		return nil, nil
+	}):
+	case <-ctx.Done():
+	}
+	return r.GetRoster(group) != known
+}
+
+// FetchProvenRoster returns the roster that 4 members prove, or else trusted.
+func (r *Router) FetchProvenRoster(ctx context.Context, group uint16, trusted roster.Roster, timeout time.Duration) roster.Roster {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	type answer struct {
 		index seat.Index

@@ -9,12 +9,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
@@ -58,14 +58,24 @@ type Router struct {
 	// backgroundPolls bounds the fetches that a node can cause by claiming a topology version that it does not have.
 	backgroundPolls rate.Sometimes
 	proofs          singleflight.Group
+
+	// groupPollMutex guards the poll that has yet to start, which may be nil, and the start time of the last one.
+	groupPollMutex sync.Mutex
+	nextGroupPoll  *groupPoll
+	groupPollTime  time.Time
 }
 
 type groupState struct {
 	// Each group has its own budget, so that the outage of one costs no other its failovers.
 	budget retry.Budget
-	// mutex guards roster, the newest that the Router has verified.
-	mutex  sync.Mutex
-	roster roster.Roster
+	// crossGroupBudget is for the calls with NeedsOtherGroups.
+	crossGroupBudget retry.Budget
+	// throttles maps a throttleID to its *throttle. It grows only with the credentials that the operator has signed.
+	throttles sync.Map
+	// mutex guards rosterCache and adoptions, the last recovery order of each seat.
+	mutex       sync.Mutex
+	rosterCache *rosterCache
+	adoptions   [seat.Count]topology.Adoption
 }
 
 type endpoint struct {

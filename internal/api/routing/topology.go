@@ -17,9 +17,19 @@ func (r *Router) getTopologyVersion() uint64 {
 	return 0
 }
 
-// ObserveVersion fetches the node's topology in the background if version is newer.
+// getKnownVersion returns the highest version of node's topology that needs no fetch. A version up
+// to the Router's own can be a later approved order, if the Router's topology has revocations that node lacks.
+func (r *Router) getKnownVersion(node *Node) uint64 {
+	current := r.config.GetTopology()
+	if current == nil || r.config.AdoptTopology == nil {
+		return r.getTopologyVersion()
+	}
+	return min(current.Version, max(current.ApprovedID.Version, node.fetchedVersion.Load()))
+}
+
+// ObserveVersion fetches the node's topology in the background if version may be newer.
 func (r *Router) ObserveVersion(node *Node, version uint64) {
-	if r.config.AdoptTopology != nil && version > r.getTopologyVersion() {
+	if r.config.AdoptTopology != nil && version > r.getKnownVersion(node) {
 		r.StartPoll(func() []*Node { return []*Node{node} })
 	}
 }
@@ -32,6 +42,16 @@ func (r *Router) StartPoll(listNodes func() []*Node) {
 	})
 }
 
+// fetchTopology returns the version of the node's topology, and adopts a newer one if the Router can.
+func (r *Router) fetchTopology(ctx context.Context, node *Node) (version uint64, err error) {
+	response, err := node.Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{KnownVersion: r.getKnownVersion(node)})
+	if err == nil && len(response.GetDocument()) > 0 && r.config.AdoptTopology != nil {
+		err = r.config.AdoptTopology(ctx, response.GetDocument())
+		node.fetchedVersion.Store(response.GetVersion())
+	}
+	return response.GetVersion(), err
+}
+
 // PollTopology asks nodes in parallel, and adopts the newest topology that they have.
 // It waits failoverDelay for the others after the first answer, and fails only if none answers within timeout.
 func (r *Router) PollTopology(ctx context.Context, nodes []*Node, timeout time.Duration) error {
@@ -40,10 +60,7 @@ func (r *Router) PollTopology(ctx context.Context, nodes []*Node, timeout time.D
 	results := make(chan error, len(nodes))
 	for _, node := range nodes {
 		go func() {
-			response, err := node.Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{KnownVersion: r.getTopologyVersion()})
-			if err == nil && len(response.GetDocument()) > 0 {
-				err = r.config.AdoptTopology(ctx, response.GetDocument())
-			}
+			_, err := r.fetchTopology(ctx, node)
 			if err != nil {
 				err = apierror.New(apierror.Unavailable, "none of %d nodes supplied a topology; node %d at %s: %s",
 					len(nodes), node.Number, node.Address, apiwire.DecodeError(err).Message)

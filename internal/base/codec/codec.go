@@ -14,6 +14,9 @@ import (
 // byte of input can decode to an element of hundreds of bytes.
 const MaxElementCount = 1 << 13
 
+// RawMessage is an encoded value of any type.
+type RawMessage = cbor.RawMessage
+
 var (
 	encoder        = buildEncoder()
 	decoder        = buildDecoder(MaxElementCount)

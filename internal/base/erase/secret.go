@@ -19,7 +19,13 @@ var isCollectionScheduled atomic.Bool
 // collection that starts within collectionDelay. Goroutines that it starts are not covered.
 func Call(operation func()) {
 	secret.Do(operation)
-	if !secret.Enabled() && isCollectionScheduled.CompareAndSwap(false, true) {
+	if !secret.Enabled() {
+		scheduleCollection()
+	}
+}
+
+func scheduleCollection() {
+	if isCollectionScheduled.CompareAndSwap(false, true) {
 		time.AfterFunc(collectionDelay, func() {
 			isCollectionScheduled.Store(false)
 			runtime.GC()
@@ -35,4 +41,11 @@ func CallFrequent(operation func()) {
 	} else {
 		secret.Do(operation)
 	}
+}
+
+// CollectCaches erases, within 3 times collectionDelay, what the standard library has cached for a dropped key
+// during Call or CallFrequent. One collection finds the key unreachable, and only the next one its cache entry.
+func CollectCaches() {
+	scheduleCollection()
+	time.AfterFunc(2*collectionDelay, scheduleCollection)
 }

@@ -10,7 +10,12 @@ import (
 	"encoding/pem"
 	"fmt"
 	"strings"
+
+	"filippo.io/nistec"
 )
+
+// p256Identifier is secp256r1 of RFC 5480.
+var p256Identifier = asn1.ObjectIdentifier{1, 2, 840, 10045, 3, 1, 7}
 
 // readBlocks returns the content of each PEM block whose type ends in
 // typeSuffix. A file without PEM blocks counts as one block in DER.
@@ -109,11 +114,33 @@ func LoadPublicKey(path string) (crypto.PublicKey, error) {
 	if len(blocks) > 1 {
 		return nil, fmt.Errorf("%s has %d public keys, expected 1", path, len(blocks))
 	}
-	key, err := x509.ParsePKIXPublicKey(blocks[0])
+	key, err := x509.ParsePKIXPublicKey(decompressPublicKey(blocks[0]))
 	if err != nil {
-		return nil, fmt.Errorf("%s does not hold an Ed25519 or uncompressed P-256 public key, as PEM or DER", path)
+		return nil, fmt.Errorf("%s does not hold an Ed25519 or P-256 public key, as PEM or DER", path)
 	}
 	return key, nil
+}
+
+// decompressPublicKey expands a compressed P-256 point in a SubjectPublicKeyInfo, which x509 refuses. It returns other input unchanged.
+func decompressPublicKey(der []byte) []byte {
+	var info struct {
+		Algorithm pkix.AlgorithmIdentifier
+		PublicKey asn1.BitString
+	}
+	var curve asn1.ObjectIdentifier
+	if rest, err := asn1.Unmarshal(der, &info); err != nil || len(rest) > 0 {
+		return der
+	}
+	if _, err := asn1.Unmarshal(info.Algorithm.Parameters.FullBytes, &curve); err != nil || !curve.Equal(p256Identifier) {
+		return der
+	}
+	point, err := nistec.NewP256Point().SetBytes(info.PublicKey.RightAlign())
+	if err != nil {
+		return der
+	}
+	info.PublicKey = asn1.BitString{Bytes: point.Bytes(), BitLength: 8 * len(point.Bytes())}
+	expanded, _ := asn1.Marshal(info) // After an error the result is empty, which x509 refuses.
+	return expanded
 }
 
 // LoadCertificates reads one or more X.509 certificates, as PEM or DER.

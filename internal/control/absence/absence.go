@@ -6,6 +6,7 @@
 package absence
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -39,6 +40,9 @@ type Record struct {
 	Lags [seat.Count]lagRecord `cbor:"7,keyasint"`
 	// MayClockLag is true unless 3 peers confirmed that ClockMS was not behind. If it was, the next downtime is overstated.
 	MayClockLag bool `cbor:"8,keyasint,omitempty"`
+	// Limit is the maximum absence at the last ObserveLimit. SeatLimits holds an earlier, lower one that a seat has exceeded, or 0.
+	Limit      time.Duration             `cbor:"9,keyasint,omitempty"`
+	SeatLimits [seat.Count]time.Duration `cbor:"10,keyasint,omitzero"`
 }
 
 // lagRecord has times that include this member's pauses and downtime.
@@ -82,6 +86,8 @@ type Tracker struct {
 	advancedAt, savedAt, trustedAt time.Duration
 	// reportedAt is when this member last made a report or applied a tick. The reports in the last tick are not older than tickReportedAt.
 	reportedAt, tickReportedAt time.Duration
+	// hasReported is true from a report of this process until the next tick, and isTickRecent if that tick followed it promptly.
+	hasReported, isTickRecent bool
 }
 
 // NewTracker continues a stored record, which is zero at the first start.
@@ -95,7 +101,7 @@ func NewTracker(self seat.Index, stored Record, settings topology.Settings, upti
 	downtime := time.Duration(min(clockMS-stored.ClockMS, unknownAge.Milliseconds())) * time.Millisecond
 	t.addToAges(downtime)
 	// The member may have run for a tick period after it stored the record.
-	if downtime-settings.GetTickPeriod() > settings.GetMaxAbsence() {
+	if downtime-settings.GetTickPeriod() > t.GetLimit(self, settings.GetMaxAbsence()) {
 		t.record.Unseen, t.record.Evidence = seat.Full, max(stored.Evidence, evidenceOwnClock)
 		// StopIndex covers this downtime, unless a peer overrules it.
 		t.reduceMinLags(downtime)
@@ -118,14 +124,37 @@ func (t *Tracker) ObserveLag(index seat.Index, behindIndex uint64, isReporting b
 		lag.BehindIndex, lag.MinAge = behindIndex, 0
 	}
 	if isReporting {
-		if t.reportedAt = t.advancedAt; behindIndex == 0 {
+		if t.reportedAt, t.hasReported = t.advancedAt, true; behindIndex == 0 {
 			lag.MaxAge = 0
 		}
 	}
 }
 
-// ObserveTick follows each tick that this member applies.
-func (t *Tracker) ObserveTick() { t.tickReportedAt, t.reportedAt = t.reportedAt, t.advancedAt }
+// ObserveTick follows each tick that this member applies. hasOwnReport is true if the tick contains its report.
+func (t *Tracker) ObserveTick(hasOwnReport bool) {
+	t.isTickRecent, t.hasReported = hasOwnReport && t.hasReported && t.advancedAt-t.reportedAt <= 2*pauseTimeout, false
+	t.tickReportedAt, t.reportedAt = t.reportedAt, t.advancedAt
+}
+
+// CanDateTick reports whether the uptime since the last tick is that tick's age. It is not after a restart or a catch-up.
+func (t *Tracker) CanDateTick() bool { return t.isTickRecent }
+
+// GetLimit returns the maximum absence of a seat, given the topology's.
+func (t *Tracker) GetLimit(index seat.Index, limit time.Duration) time.Duration {
+	return min(limit, cmp.Or(t.record.SeatLimits[index], t.record.Limit, limit))
+}
+
+// ObserveLimit adopts the topology's maximum absence. A seat for which isOverdue holds, or that was not heard within the previous limit, keeps that one until it is present.
+func (t *Tracker) ObserveLimit(limit time.Duration, isOverdue func(seat.Index) bool) {
+	if previous := t.record.Limit; previous != 0 && previous < limit {
+		for i := range seat.Full.Without(t.self).All() {
+			if age := t.record.Seats[i].HeartbeatAge; isOverdue(i) || previous < age && age < unknownAge {
+				t.record.SeatLimits[i] = t.GetLimit(i, limit)
+			}
+		}
+	}
+	t.isUrgent, t.record.Limit = t.isUrgent || t.record.Limit != limit, limit
+}
 
 // ObserveReport is ObservePresence for a seat that has reported in the last tick. An outage can separate a report from its tick by any time.
 // tickAge dates a tick in which this member took no part, and is otherwise 0.
@@ -133,6 +162,15 @@ func (t *Tracker) ObserveReport(index seat.Index, logIndex uint64, tickAge time.
 	silence := min(t.record.Seats[index].Silence, max(t.advancedAt-t.tickReportedAt, tickAge))
 	t.ObservePresence(index, logIndex)
 	t.record.Seats[index].Silence = silence
+}
+
+// ObservePastLimit reports that limit was in effect age ago. It replaces the earlier limit of each seat that was then within that one.
+func (t *Tracker) ObservePastLimit(limit, age time.Duration) {
+	for i, earlier := range t.record.SeatLimits {
+		if earlier != 0 && earlier < limit && t.record.Seats[i].HeartbeatAge-age <= earlier {
+			t.record.SeatLimits[i], t.isUrgent = 0, true
+		}
+	}
 }
 
 // GetLagBounds returns the least and the greatest time for which a seat can have lacked the entry at behindIndex, if this member's wall clock is right.
@@ -193,6 +231,7 @@ func (t *Tracker) ObservePresence(index seat.Index, logIndex uint64) {
 	r := &t.record.Seats[index]
 	t.isUrgent = t.isUrgent || r.Silence > 2*pauseTimeout
 	r.Silence, r.LogIndex, t.record.Doubted = 0, logIndex, t.record.Doubted.Without(index)
+	t.record.SeatLimits[index] = 0
 }
 
 // ObserveOrderSerial starts the seat's absence anew if the serial has changed.
@@ -244,7 +283,7 @@ func (t *Tracker) GetSeenSeats(maxAbsence time.Duration) seat.Set {
 		if i == t.self {
 			return !t.record.Unseen.Has(i)
 		}
-		return t.record.Seats[i].HeartbeatAge <= maxAbsence
+		return t.record.Seats[i].HeartbeatAge <= t.GetLimit(i, maxAbsence)
 	})
 }
 

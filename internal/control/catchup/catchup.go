@@ -3,9 +3,9 @@
 package catchup
 
 import (
-	"math/rand/v2"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -14,7 +14,7 @@ const (
 	UsualLag = 2
 	// fetchDelay is how long a voting member lets Raft close a small gap.
 	fetchDelay   = 100 * time.Millisecond
-	fetchTimeout = 500 * time.Millisecond
+	fetchTimeout = deadline.MinRequestTimeout
 	// maxFailureCount is the number of failed fetches after which a peer's claim of a longer log is ignored.
 	maxFailureCount = 4
 	// pauseTimeout is the time between two calls of Advance that shows a pause, and in which heartbeats arrive after one.
@@ -24,9 +24,11 @@ const (
 // Logs holds this member's certified index, and the unverified claims in its peers' heartbeats.
 type Logs struct {
 	OwnIndex uint64
-	// The indexes count only for the Reachable peers. Voting holds those of them whose log is known to be complete.
+	// The indexes are the last claims, and only GetUnrefutedLag uses those of peers that are not Reachable. Voting holds those of them whose log is known to be complete.
 	Reachable, Voting             seat.Set
 	CertifiedIndexes, BaseIndexes [seat.Count]uint64
+	// Overdue holds the reachable peers that have missed a heartbeat.
+	Overdue seat.Set
 }
 
 // GetPeersAhead returns the reachable peers that claim a longer certified log.
@@ -52,9 +54,6 @@ type Conditions struct {
 
 // Fetcher has at most one fetch in flight.
 type Fetcher struct {
-	// Jitter selects among the peers with equally few failures.
-	Jitter *rand.Rand
-
 	// failureCounts counts the fetches that did not confirm a peer's certified index.
 	failureCounts                 [seat.Count]int
 	hasCaughtUp, hasReachedQuorum bool
@@ -65,16 +64,22 @@ type Fetcher struct {
 	lagIndex uint64
 	lagSince time.Duration
 
+	timer         deadline.RequestTimer
 	isFetching    bool
 	source        seat.Index
 	claimedIndex  uint64
 	fetchDeadline time.Duration
+	// requestedIndex is this member's certified index at requestedAt, the start of the last fetch.
+	requestedIndex uint64
+	requestedAt    time.Duration
+	// continuationIndex is the certified index from which source gets the next fetch too, or 0.
+	continuationIndex uint64
 	// backlogEnd is in the future while full pages keep arriving.
 	backlogEnd time.Duration
 }
 
 // ResetProgress prepares for another log. The failure counts stay.
-func (f *Fetcher) ResetProgress() { *f = Fetcher{Jitter: f.Jitter, failureCounts: f.failureCounts} }
+func (f *Fetcher) ResetProgress() { *f = Fetcher{failureCounts: f.failureCounts} }
 
 // ResetFailures makes a peer's claims count again.
 func (f *Fetcher) ResetFailures(peer seat.Index) { f.failureCounts[peer] = 0 }
@@ -110,6 +115,19 @@ func (f *Fetcher) GetLag(logs Logs) (lag uint64) {
 	return lag
 }
 
+// GetUnrefutedLag returns the number of entries that this member lacks by the last claims of peers, even if they are silent or
+// have sent no page. A timeout refutes no claim: only 3 voting peers do. It is for the status, so a false claim delays no work.
+func (f *Fetcher) GetUnrefutedLag(logs Logs, peers seat.Set) (lag uint64) {
+	failed := logs.GetPeersAhead().Filter(func(i seat.Index) bool { return f.failureCounts[i] >= maxFailureCount })
+	if logs.isConfirmed(logs.OwnIndex+UsualLag) && failed.GetSize() < seat.Threshold {
+		return 0
+	}
+	for i := range (peers & (failed | seat.Full&^logs.Reachable)).All() {
+		lag = max(lag, max(logs.CertifiedIndexes[i], logs.OwnIndex)-logs.OwnIndex)
+	}
+	return lag
+}
+
 // IsBehind reports whether a result of GetLag is larger or older than that of a live member.
 func (f *Fetcher) IsBehind(lag uint64, now time.Duration) bool {
 	return lag > UsualLag || lag > 0 && now-f.lagSince > fetchTimeout
@@ -118,12 +136,25 @@ func (f *Fetcher) IsBehind(lag uint64, now time.Duration) bool {
 // NeedsRejoin reports whether 4 peers have compacted the next entry, and no credible peer retains it.
 // That happens to a disk that was restored together with its keystore.
 func (f *Fetcher) NeedsRejoin(logs Logs) bool {
+	return f.GetCompactedPeers(logs).GetSize() >= seat.Threshold
+}
+
+// GetCompactedPeers returns the peers that have compacted the next entry, or none if a credible peer retains it.
+func (f *Fetcher) GetCompactedPeers(logs Logs) seat.Set {
 	compacted := logs.GetPeersAhead().Filter(func(i seat.Index) bool { return logs.BaseIndexes[i] > logs.OwnIndex })
-	return compacted.GetSize() >= seat.Threshold && f.getCrediblePeersAhead(logs)&^compacted == 0
+	if f.getCrediblePeersAhead(logs)&^compacted != 0 {
+		return 0
+	}
+	return compacted
 }
 
 // Advance returns the peer to ask for the page after logs.OwnIndex, if a fetch is due.
 func (f *Fetcher) Advance(logs Logs, conditions Conditions, now time.Duration) (source seat.Index, isDue bool) {
+	// Only a backlog has a longer timeout, so that a corrupt peer's slow pages do not delay a live member.
+	if logs.isConfirmed(logs.OwnIndex) {
+		f.timer.ResetTimeout()
+		f.fetchDeadline = min(f.fetchDeadline, now+fetchTimeout)
+	}
 	if f.isFetching && now >= f.fetchDeadline {
 		f.isFetching = false
 		f.failureCounts[f.source]++
@@ -150,15 +181,29 @@ func (f *Fetcher) Advance(logs Logs, conditions Conditions, now time.Duration) (
 		return 0, false
 	}
 	// A peer that has compacted the entries sends no page, so its failure count grows and others are preferred.
-	first := seat.Index(f.Jitter.IntN(seat.Count))
-	for offset := range seat.Index(seat.Count) {
-		i := (first + offset) % seat.Count
-		if ahead.Has(i) && (!f.isFetching || f.failureCounts[i] < f.failureCounts[f.source]) {
-			f.isFetching, f.source = true, i
-		}
+	preferred := ahead.Filter(func(i seat.Index) bool {
+		return ahead.Filter(func(other seat.Index) bool { return f.failureCounts[other] < f.failureCounts[i] }) == 0
+	})
+	// Each peer that has just stopped would cost a timeout.
+	if f.continuationIndex != 0 && logs.OwnIndex >= f.continuationIndex && preferred.Has(f.source) {
+		preferred = seat.NewSet(f.source)
+	} else if preferred&^logs.Overdue != 0 {
+		preferred &^= logs.Overdue
 	}
-	f.claimedIndex, f.fetchDeadline = logs.CertifiedIndexes[f.source], now+fetchTimeout
+	f.requestedIndex, f.requestedAt, f.continuationIndex = logs.OwnIndex, now, 0
+	f.isFetching, f.source = true, f.timer.StartRequest(preferred, [seat.Count]int{}, now)
+	f.claimedIndex, f.fetchDeadline = logs.CertifiedIndexes[f.source], now+f.timer.GetTimeout()
 	return f.source, true
+}
+
+// RecordFullPage keeps the source if it has quickly sent a full page of only new entries, from after startIndex to lastIndex.
+// Half of fetchTimeout per page is the delay that 3 corrupt peers can cause when all 6 alternate.
+func (f *Fetcher) RecordFullPage(from seat.Index, startIndex, lastIndex uint64, receivedAt time.Duration) {
+	if from == f.source && startIndex == f.requestedIndex && receivedAt-f.requestedAt <= fetchTimeout/2 {
+		f.continuationIndex = lastIndex
+		// The next timeout must not grow with this member's own verification of the page.
+		f.timer.RecordResponse(from, receivedAt)
+	}
 }
 
 // RecordPage records a verified page that ends at lastIndex. logs.OwnIndex does not include it.
@@ -167,7 +212,9 @@ func (f *Fetcher) RecordPage(from seat.Index, lastIndex uint64, isFull bool, log
 	hasMore := isNew && isFull && lastIndex < logs.CertifiedIndexes[from] && !logs.isConfirmed(lastIndex)
 	if hasMore {
 		f.backlogEnd = now + 2*fetchTimeout
+		f.timer.RecordResponse(from, now)
 	} else if isNew {
+		f.timer.ResetTimeout()
 		f.backlogEnd = 0
 	}
 	// A page that is not full and ends before the claimed index counts as a failure at fetchDeadline.

@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 
 const ownIndex = 10
 
-func newFetcher() *Fetcher { return &Fetcher{Jitter: rand.New(rand.NewPCG(1, 1))} }
+func newFetcher() *Fetcher { return &Fetcher{} }
 
 // buildLogs makes peers reachable and ahead by lag.
 func buildLogs(peers seat.Set, lag uint64) Logs {
@@ -121,5 +120,40 @@ func TestFullPageStartsNoBacklogThatThreeVotingPeersLack(t *testing.T) {
 		logs.Voting, logs.CertifiedIndexes[1] = voting, ownIndex+1000
 		f.RecordPage(1, ownIndex+1, true, logs, 0)
 		require.Equal(t, expectedBacklog, f.IsFetchingBacklog(0), "voting peers %v", voting)
+	}
+}
+
+func TestOnlyAFastSourceOfStoredFullPagesIsAskedAgain(t *testing.T) {
+	const lastIndex = ownIndex + 100
+	for name, test := range map[string]struct {
+		startIndex, storedIndex uint64
+		duration                time.Duration
+		expectedRepetition      bool
+	}{
+		"fast":               {ownIndex, lastIndex, fetchTimeout / 2, true},
+		"slow":               {ownIndex, lastIndex, fetchTimeout/2 + 1, false},
+		"known entries":      {ownIndex - 1, lastIndex, 0, false},
+		"disputed candidate": {ownIndex, ownIndex, 0, false},
+	} {
+		f, logs := newFetcher(), buildLogs(seat.NewSet(1, 2, 3), 1000)
+		first, _ := f.Advance(logs, Conditions{}, 0)
+		f.RecordFullPage(first, test.startIndex, lastIndex, test.duration)
+		f.RecordPage(first, lastIndex, true, logs, test.duration)
+		logs.OwnIndex = test.storedIndex
+		second, isDue := f.Advance(logs, Conditions{}, test.duration)
+		require.True(t, isDue, name)
+		require.Equal(t, test.expectedRepetition, second == first, name)
+		third, _ := f.Advance(logs, Conditions{}, time.Minute)
+		require.NotEqual(t, second, third, name)
+	}
+}
+
+func TestPeerThatMissedAHeartbeatIsAskedLast(t *testing.T) {
+	peers := seat.NewSet(1, 2, 3)
+	for overdue, expected := range map[seat.Set]seat.Index{0: 1, peers.Without(3): 3, peers: 1} {
+		logs := buildLogs(peers, 1000)
+		logs.Overdue = overdue
+		source, _ := newFetcher().Advance(logs, Conditions{}, 0)
+		require.Equal(t, expected, source, "overdue peers %v", overdue)
 	}
 }

@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	// inviteTimeout is how long a refresh waits for more offers than a quorum.
+	// inviteTimeout is how long a refresh waits for offers that its plan does not need.
 	inviteTimeout = time.Second
 	// refreshTimeout and keygenTimeout bound one round.
 	refreshTimeout = 2 * time.Second
 	keygenTimeout  = 10 * time.Second
+	// offerDelayFactor times the delay of the last offer replaces a shorter refreshTimeout, up to keygenTimeout.
+	offerDelayFactor = 2
 )
 
 // DriverHost is what a Driver needs from its member.
@@ -25,6 +27,8 @@ type DriverHost interface {
 	GetUptime() time.Duration
 	// GetLiveSeats returns the members that can take part, this one included.
 	GetLiveSeats() seat.Set
+	// GetRequiredHolders returns the members that the participants may count as stable holders of the shard.
+	GetRequiredHolders(shard uint32) seat.Set
 	// SendExchangeRequest also delivers to this member, but not within the call.
 	SendExchangeRequest(to seat.Index, request *Request)
 }
@@ -40,6 +44,9 @@ type Failure struct {
 type Driver struct {
 	Record  *groupstate.Record
 	Failure *Failure
+	// Awaited holds the members for which each round waits AwaitTimeout, even if they are not live. The caller updates both.
+	Awaited      seat.Set
+	AwaitTimeout time.Duration
 
 	host      DriverHost
 	plan      groupstate.Plan
@@ -48,12 +55,14 @@ type Driver struct {
 	responses [seat.Count]*Response
 	keyVector []byte
 
-	roundStart, sentAt time.Duration
+	startedAt, roundStart, sentAt time.Duration
+	// offerDelay is the time from the invitation to the last offer.
+	offerDelay time.Duration
 }
 
 // StartDriver invites members to an exchange on subject.
 func StartDriver(host DriverHost, subject groupstate.Subject, invited seat.Set) *Driver {
-	d := &Driver{host: host, plan: groupstate.Plan{Subject: subject, Participants: invited}}
+	d := &Driver{host: host, startedAt: host.GetUptime(), plan: groupstate.Plan{Subject: subject, Participants: invited}}
 	_, _ = rand.Read(d.plan.Attempt[:]) // It never fails.
 	d.startRound(RoundInvite)
 	return d
@@ -61,6 +70,9 @@ func StartDriver(host DriverHost, subject groupstate.Subject, invited seat.Set) 
 
 // GetSubject returns the subject of the attempt.
 func (d *Driver) GetSubject() groupstate.Subject { return d.plan.Subject }
+
+// GetAge returns the time since the invitation.
+func (d *Driver) GetAge() time.Duration { return d.host.GetUptime() - d.startedAt }
 
 // ObserveRestart fails an unfinished attempt of which a participant has lost its seeds or the pending request.
 func (d *Driver) ObserveRestart(member seat.Index) {
@@ -108,6 +120,9 @@ func (d *Driver) sendRequests() {
 // Receive records a member's response.
 func (d *Driver) Receive(from seat.Index, response *Response) {
 	if response.Attempt == d.plan.Attempt && response.Round == d.round && d.plan.Participants.Has(from) {
+		if d.round == RoundInvite && d.responses[from] == nil {
+			d.offerDelay = d.host.GetUptime() - d.roundStart
+		}
 		d.responses[from] = response
 	}
 }
@@ -118,18 +133,21 @@ func (d *Driver) Advance() {
 		return
 	}
 	now, silent := d.host.GetUptime(), d.getSilentMembers()
-	elapsed, timeout := now-d.roundStart, refreshTimeout
-	if d.plan.Subject.IsKeygen() {
-		timeout = keygenTimeout
-	}
 	accepted := (d.plan.Participants &^ silent).Filter(func(member seat.Index) bool {
 		response := d.responses[member]
 		return !response.IsRefusal && (d.round != RoundInvite || response.Offer.Validate() == nil)
 	})
-	isStalled := silent != 0 && (elapsed > timeout || silent&d.host.GetLiveSeats() == 0)
 	isOptional := d.round == RoundInvite && !d.plan.Subject.IsKeygen()
+	// The participants would refuse a plan without one of the silent members.
+	needsOffer := isOptional && accepted.GetSize() <= seat.Threshold && silent&d.host.GetRequiredHolders(d.plan.Subject.Shard) != 0
+	elapsed, timeout := now-d.roundStart, min(max(refreshTimeout, offerDelayFactor*d.offerDelay), keygenTimeout)
+	if d.plan.Subject.IsKeygen() || needsOffer {
+		timeout = keygenTimeout
+	}
+	isAwaited := silent&d.Awaited != 0 && elapsed < d.AwaitTimeout
+	isStalled := silent != 0 && !isAwaited && (elapsed > timeout || silent&d.host.GetLiveSeats() == 0)
 	switch {
-	case isOptional && accepted.GetSize() >= seat.Threshold && (silent == 0 || isStalled || elapsed > inviteTimeout):
+	case isOptional && accepted.GetSize() >= seat.Threshold && (silent == 0 || isStalled || !needsOffer && !isAwaited && elapsed > inviteTimeout):
 		d.finishRound(accepted)
 	case accepted == d.plan.Participants:
 		d.finishRound(accepted)

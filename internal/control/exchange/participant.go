@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
@@ -48,6 +49,9 @@ type Participant struct {
 // maxAttemptCount lets one attempt wait for a repeated request while later ones finish.
 const maxAttemptCount = 4 * MaxConcurrency
 
+// attemptLifetime exceeds the time after which a driver abandons an attempt.
+const attemptLifetime = 5 * keygenTimeout
+
 // attempt is a participant's state of one attempt.
 type attempt struct {
 	*Participant
@@ -58,6 +62,8 @@ type attempt struct {
 	seeds []sharing.Seed
 	// last answers a repeated request.
 	last Response
+	// expiresAt is an uptime, or 0 until EraseExpiredAttempts has seen the attempt.
+	expiresAt time.Duration
 }
 
 // Erase zeroes the secrets of all attempts.
@@ -65,6 +71,20 @@ func (p *Participant) Erase() {
 	for _, running := range p.attempts {
 		running.eraseSeeds()
 	}
+}
+
+// EraseExpiredAttempts ends the attempts that their leader has not continued. Call it periodically with the uptime.
+func (p *Participant) EraseExpiredAttempts(now time.Duration) {
+	p.attempts = slices.DeleteFunc(p.attempts, func(running *attempt) bool {
+		if running.expiresAt == 0 {
+			running.expiresAt = now + attemptLifetime
+		}
+		isExpired := now >= running.expiresAt
+		if isExpired {
+			running.eraseSeeds()
+		}
+		return isExpired
+	})
 }
 
 func (p *attempt) eraseSeeds() {

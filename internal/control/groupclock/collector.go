@@ -26,6 +26,15 @@ func (c *Collector) IsRunning() bool { return c.maxAge != 0 }
 // AddReport records a report that has passed groupstate.State.CheckReport.
 func (c *Collector) AddReport(report *groupstate.Report) { c.reports[report.Seat] = report }
 
+// RemoveInvalidReports removes the reports that no longer pass checkReport. The next Advance asks for them again.
+func (c *Collector) RemoveInvalidReports(checkReport func(*groupstate.Report) error) {
+	for i, report := range c.reports {
+		if report != nil && checkReport(report) != nil {
+			c.reports[i], c.requestAt = nil, 0
+		}
+	}
+}
+
 // Advance starts a collection if isDue. It returns the reports for the tick after
 // tickIndex once they are complete, and until then the members to ask for theirs.
 func (c *Collector) Advance(tickIndex uint64, isDue bool, members seat.Set, now time.Duration) (reports []groupstate.Report, asked seat.Set) {

@@ -70,13 +70,18 @@ func (s *Store) writeEntry(previous Anchor, entry Entry) link {
 
 // putEntry replaces the log from index onward with entry. Index is after the certified index.
 func (s *Store) putEntry(index uint64, entry Entry) {
+	s.truncateEntries(index)
+	s.links = append(s.links, s.writeEntry(s.GetAnchor(index-1), entry))
+}
+
+// truncateEntries deletes the entries from index onward.
+func (s *Store) truncateEntries(index uint64) {
 	for last := s.GetLastIndex(); last >= index; last-- {
 		s.PutRow(tableLinks, last, nil)
 		s.PutRow(tableData, last, nil)
 		s.retainedBytes -= int64(s.links[len(s.links)-1].Size)
 		s.links = s.links[:len(s.links)-1]
 	}
-	s.links = append(s.links, s.writeEntry(s.GetAnchor(index-1), entry))
 }
 
 // CompactEntries deletes the entries through index, which is certified.
@@ -104,3 +109,6 @@ func (s *Store) ResetLog(base Anchor) {
 	s.header.Base, s.header.Certified, s.header.Commit = base, base.Index, base.Index
 	s.header.Term, s.header.Vote = max(s.header.Term, base.Term), 0
 }
+
+// CheckLinked returns vfs.ErrUnlinked if the store's file is no longer at its path, whatever error is recorded.
+func (s *Store) CheckLinked() error { return s.rows.Commit(nil) }

@@ -86,9 +86,10 @@ type network struct {
 // testNode implements Host.
 type testNode struct {
 	*Log
-	network       *network
-	bootIDs       [seat.Count]uint64
-	holdsHandover bool
+	network         *network
+	bootIDs         [seat.Count]uint64
+	holdsHandover   bool
+	holdsWithdrawal bool
 }
 
 func newNetwork(t testing.TB, live seat.Set) *network {
@@ -109,6 +110,8 @@ func newNetwork(t testing.TB, live seat.Set) *network {
 func (h *testNode) GetUptime() time.Duration        { return h.network.uptime }
 func (h *testNode) EndsInEarlierFormat(uint64) bool { return false }
 func (h *testNode) GetUnstable() seat.Set           { return 0 }
+
+func (h *testNode) IsBetterConnected(_, _ seat.Index) bool { return false }
 func (h *testNode) GetReachable() seat.Set {
 	return h.network.live.Without(h.Seat) | h.network.unresponsive
 }
@@ -197,3 +200,9 @@ func (n *network) certifyEntries(leader *testNode, entries ...[]byte) {
 func (h *testNode) HasForeignOrder(data []byte) bool {
 	return string(data) == "handover" && !h.holdsHandover
 }
+
+func (h *testNode) HasOwnReplacement([]byte) bool { return false }
+func (h *testNode) HasWithdrawnOrder(data []byte) bool {
+	return string(data) == "replacement" && h.holdsWithdrawal
+}
+func (h *testNode) CanBeCertified(uint64, []byte) bool { return true }

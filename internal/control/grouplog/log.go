@@ -43,10 +43,18 @@ type Host interface {
 	// HasForeignOrder reports whether an entry has an order that may have been made for another cluster or another branch of the log.
 	// AdvanceRoster cannot tell. This member signs no such entry, and stores none, because a committed one would end the log.
 	HasForeignOrder(data []byte) bool
+	// HasOwnReplacement reports whether an entry replaces this member. It neither acknowledges nor signs such an entry, which therefore needs 4 others.
+	HasOwnReplacement(data []byte) bool
+	// HasWithdrawnOrder reports whether an entry has a replace order that the member's topology withdraws.
+	HasWithdrawnOrder(data []byte) bool
+	// CanBeCertified reports false if fewer than 4 members can still sign the replacement at index, and no peer has its certificate.
+	CanBeCertified(index uint64, data []byte) bool
 	// GetReachable returns the authorized peers that sent a heartbeat recently.
 	GetReachable() seat.Set
 	// GetUnstable returns the peers that should not lead, because they have just returned and a quorum has not.
 	GetUnstable() seat.Set
+	// IsBetterConnected reports whether candidate should replace a leader that reaches too few members.
+	IsBetterConnected(candidate, leader seat.Index) bool
 	// GetBootIDs returns the last known boot ID of each seat, or 0.
 	GetBootIDs() [seat.Count]uint64
 }
@@ -57,10 +65,12 @@ type Config struct {
 	Seat  seat.Index
 	// Roster is the roster at the store's certified index.
 	Roster roster.Roster
-	Store  *Store
-	Host   Host
-	Jitter *rand.Rand
-	Logger *slog.Logger
+	// KeyRecoveries are those of the member's topology. SetKeyRecoveries updates them.
+	KeyRecoveries []roster.KeyRecovery
+	Store         *Store
+	Host          Host
+	Jitter        *rand.Rand
+	Logger        *slog.Logger
 }
 
 // Log follows certified pages from the start. It takes part in Raft and signs

@@ -13,8 +13,16 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
-// pageSize is the size in bytes at which a page ends, once it has a certificate.
-const pageSize = 256 << 10
+const (
+	// pageSize is the size in bytes at which a page ends, once it has a certificate.
+	pageSize = 256 << 10
+	// maxPageSize leaves room for the rest of a control message of 8 MiB.
+	maxPageSize = 8<<20 - 64<<10
+	// Each index that is a multiple of certificateInterval has a certificate, and so has each entry
+	// above largeEntrySize. The entries between two certificates are therefore below maxPageSize.
+	certificateInterval = 32
+	largeEntrySize      = 64 << 10
+)
 
 // Page is a run of certified entries. It proves itself, so any one peer can serve it.
 type Page struct {
@@ -27,12 +35,13 @@ type Page struct {
 }
 
 // IsFull reports whether the page has reached the size at which a sender ends it.
-func (p *Page) IsFull() bool {
-	size := 0
-	for _, entry := range p.Entries {
+func (p *Page) IsFull() bool { return sumPageCosts(p.Entries) >= pageSize }
+
+func sumPageCosts(entries []Entry) (size int) {
+	for _, entry := range entries {
 		size += getPageCost(len(entry.Data))
 	}
-	return size >= pageSize
+	return size
 }
 
 // getPageCost charges for an entry's certificate too.
@@ -54,18 +63,27 @@ func (s *Store) getPageCost(index uint64) int {
 	return getPageCost(int(s.links[index-s.header.Base.Index-1].Size))
 }
 
+// needsCertificate depends only on the log, so that all voters stop at the same entries.
+func (s *Store) needsCertificate(index uint64) bool {
+	return index%certificateInterval == 0 || s.getPageCost(index) > largeEntrySize
+}
+
 // ReadPageAfter returns entries that follow index and end at a certificate, or
 // nil if there are none or they are compacted.
 func (s *Store) ReadPageAfter(index uint64) *Page {
 	if index < s.header.Base.Index || index >= s.header.Certified {
 		return nil
 	}
-	last := index + 1
-	for size := s.getPageCost(last); last < s.header.Certified; size += s.getPageCost(last) {
-		if size >= pageSize && s.GetRow(tableCertificates, last) != nil {
+	last := index
+	for next, size := index+1, 0; next <= s.header.Certified; next++ {
+		if size += s.getPageCost(next); size > maxPageSize && last > index {
 			break
 		}
-		last++
+		if next == s.header.Certified || s.GetRow(tableCertificates, next) != nil {
+			if last = next; size >= pageSize {
+				break
+			}
+		}
 	}
 	return s.readEntries(index, last)
 }
@@ -82,11 +100,16 @@ func (s *Store) ReadPageThrough(index uint64) *Page {
 	return s.readEntries(start, index)
 }
 
+// hasPositionOf ignores the term, because no hash covers that of Page.Start, which can become the base of a log.
+func (a Anchor) hasPositionOf(other Anchor) bool {
+	return a.Index == other.Index && a.Hash == other.Hash
+}
+
 // PrependPage puts a page before the first entry, if its running hash leads there.
-// The certificates are kept for other members, which verify them.
+// The certificates are kept for other members; see VerifyEarlierPage.
 func (s *Store) PrependPage(page *Page) error {
 	anchors := listAnchors(page.Start, page.Entries)
-	if len(page.Entries) == 0 || page.Start.Index >= s.header.Base.Index || anchors[len(anchors)-1] != s.header.Base {
+	if len(page.Entries) == 0 || page.Start.Index >= s.header.Base.Index || !anchors[len(anchors)-1].hasPositionOf(s.header.Base) {
 		return errors.New("the page does not lead to the start of the log")
 	}
 	links := make([]link, len(page.Entries))
@@ -111,9 +134,13 @@ func (l *Log) ReceivePage(page *Page) error {
 	if anchors[len(anchors)-1].Index <= certified.Index {
 		return nil
 	}
-	skipped := slices.Index(anchors, certified)
+	skipped := slices.IndexFunc(anchors, certified.hasPositionOf)
 	if skipped < 0 {
 		return fmt.Errorf("the page does not continue the log at index %d", certified.Index)
+	}
+	// Only the last certificate may be kept, so this member must be able to send the entries as one page.
+	if size := sumPageCosts(page.Entries); size > maxPageSize {
+		return fmt.Errorf("the page has %d bytes, expected at most %d", size, maxPageSize)
 	}
 	next := &candidate{anchors: anchors[skipped:], entries: page.Entries[skipped:]}
 	before := l.Roster
@@ -134,7 +161,7 @@ func (l *Log) ReceivePage(page *Page) error {
 		}
 		signers := before
 		verifications.Go(func() error {
-			if err := signers.VerifyQuorum(position.ComputeDigest(l.Scope), &page.Certificates[found].Signatures); err != nil {
+			if err := signers.VerifyCertificate(l.Scope, &page.Certificates[found], l.KeyRecoveries); err != nil {
 				return fmt.Errorf("certificate for index %d: %w", position.Index, err)
 			}
 			return nil

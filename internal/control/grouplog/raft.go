@@ -3,6 +3,7 @@ package grouplog
 import (
 	"io"
 	"log"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,6 +17,8 @@ const (
 	electionTimeout = time.Second
 	// leaderLease is the time after a leader's message in which pre-votes are ignored.
 	leaderLease = electionTimeout * 3 / 4
+	// campaignBackoff is the time after a campaign in which a member follows a leader although it is better connected.
+	campaignBackoff = 2 * electionTimeout
 	// stallTimeout is the time after which a leader that certifies nothing resigns.
 	stallTimeout = 4 * time.Second
 	// The limit on terms grows by termsPerEntry with each certified entry, and by 1 per termInterval.
@@ -49,6 +52,10 @@ type consensus struct {
 	leaderID uint64
 
 	electionDeadline, leaseEnd, distrustEnd time.Duration
+	// campaignBackoffEnd is campaignBackoff after this member's last campaign.
+	campaignBackoffEnd time.Duration
+	// leaseHolder is the sender of the message that set leaseEnd.
+	leaseHolder seat.Index
 	// progressAt is the last time at which the leader had nothing uncertified, or certified something.
 	progressAt time.Duration
 	// grants holds the last vote that each peer has granted to this member.
@@ -128,6 +135,8 @@ func (l *Log) tickRaft(isHeartbeatDue bool) {
 		l.progressAt = now
 		if now >= l.electionDeadline {
 			l.scheduleElection(electionTimeout / 2)
+			l.campaignBackoffEnd = now + campaignBackoff
+			l.discardWithdrawnEntry()
 			l.callRaft(l.node.Campaign)
 		}
 		return
@@ -164,26 +173,29 @@ func (l *Log) receiveRaft(from seat.Index, m *RaftMessage) {
 	}
 	switch m.Type {
 	case raftpb.MsgApp:
-		if !l.areEntriesValid(m.Entries, m.LogTerm, m.Term) {
+		if !l.areEntriesValid(m.Entries, m.LogTerm, m.Term) || slices.ContainsFunc(m.Entries, func(entry Entry) bool { return l.Host.HasOwnReplacement(entry.Data) }) {
 			return
 		}
 		for i := range m.Entries {
 			entry := &m.Entries[i]
 			message.Entries = append(message.Entries, &raftpb.Entry{Term: &entry.Term, Index: new(m.Index + 1 + uint64(i)), Data: entry.Data})
 		}
-		l.recordLeaderMessage(m.Term)
+		l.recordLeaderMessage(from, m.Term)
 	case raftpb.MsgHeartbeat:
 		if m.Commit > l.Store.GetLastIndex() {
 			*message.Commit = 0
 		}
-		l.recordLeaderMessage(m.Term)
+		l.recordLeaderMessage(from, m.Term)
 		l.reportFetchedEntries(from, m)
+		if m.Term == l.Store.header.Term && l.isChallengingLeader(from) {
+			return
+		}
 	case raftpb.MsgAppResp:
 		if m.Index > l.Store.GetLastIndex() {
 			return
 		}
 	case raftpb.MsgPreVote:
-		if l.IsLeader() || l.Host.GetUptime() < l.leaseEnd || l.Host.GetUnstable().Has(from) {
+		if (l.IsLeader() || l.Host.GetUptime() < l.leaseEnd) && !l.Host.IsBetterConnected(from, l.getLeaseHolder()) || l.Host.GetUnstable().Has(from) {
 			return
 		}
 	case raftpb.MsgVoteResp:
@@ -209,11 +221,28 @@ func (l *Log) areEntriesValid(entries []Entry, minTerm, maxTerm uint64) bool {
 	return true
 }
 
-func (l *Log) recordLeaderMessage(term uint64) {
+func (l *Log) recordLeaderMessage(leader seat.Index, term uint64) {
 	if now := l.Host.GetUptime(); term >= l.Store.header.Term && now >= l.distrustEnd {
-		l.leaseEnd = now + leaderLease
-		l.scheduleElection(electionTimeout)
+		l.leaseHolder, l.leaseEnd = leader, now+leaderLease
+		if now < l.campaignBackoffEnd || !l.Host.IsBetterConnected(l.Seat, leader) {
+			l.scheduleElection(electionTimeout)
+		}
 	}
+}
+
+// isChallengingLeader reports whether this better connected member awaits pre-votes. A heartbeat
+// would end its campaign, and with ticks in phase or a long round trip it would end each one.
+func (l *Log) isChallengingLeader(leader seat.Index) bool {
+	campaignAge := l.Host.GetUptime() - (l.campaignBackoffEnd - campaignBackoff)
+	return l.leaderID == raft.None && campaignAge < electionTimeout/2 && l.Host.IsBetterConnected(l.Seat, leader)
+}
+
+// getLeaseHolder returns the leader also while this member is a pre-candidate.
+func (l *Log) getLeaseHolder() seat.Index {
+	if l.IsLeader() {
+		return l.Seat
+	}
+	return l.leaseHolder
 }
 
 // reportFetchedEntries tells the leader of entries that arrived outside Raft.

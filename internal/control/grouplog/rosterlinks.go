@@ -30,7 +30,7 @@ func (l *Log) HasHadRoster(members roster.Roster) bool {
 	}
 	// A member that has rejoined has no link for its checkpoint.
 	links := l.Store.ListRosterLinks(members.Version, 1)
-	_, err := members.FollowChain(l.Scope, links)
+	_, err := members.FollowChain(l.Scope, links, l.KeyRecoveries...)
 	return len(links) > 0 && err == nil || members.ComputeDigest() == l.Roster.ComputeDigest()
 }
 

@@ -8,10 +8,15 @@ import (
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 )
 
-const storeFormat = 1
+// StoreFormat is the format of the log's entries, because a release would apply a later entry as an empty one.
+const StoreFormat = 4
+
+// firstStoreFormat has the same rows, and entries of the formats 1 to 3.
+const firstStoreFormat = 1
 
 // Table is the first byte of a row's key; a big-endian 64-bit number follows.
 type Table byte
@@ -27,7 +32,7 @@ const (
 	TablePublicKeys Table = 'K'
 	// TableOfferRevisions holds, by shard, the revision for which its offered update key was generated.
 	TableOfferRevisions Table = 'O'
-	// TableEndorsements holds, for each member key that this member has had, its signature of the group key.
+	// TableEndorsements holds, for each member key that this member has had or a checkpoint has listed, its signature of the group key.
 	TableEndorsements Table = 'E'
 	// TableSignedSnapshot holds the last snapshot that a quorum has signed.
 	TableSignedSnapshot Table = 'S'
@@ -123,13 +128,15 @@ type Store struct {
 // detect a rollback of either.
 func OpenStore(rows kv.Store, counter Counter, identity [32]byte) (*Store, error) {
 	s := &Store{rows: rows, counter: counter, unsynced: map[string][]byte{}}
-	s.header = header{Format: storeFormat, Identity: identity}
+	if format, isFound := codec.ReadFormat(s.GetRow(tableHeader, 0)); isFound && format != firstStoreFormat && format != StoreFormat {
+		return nil, fmt.Errorf("the log store has format %d, expected %d or %d; %w", format, firstStoreFormat, StoreFormat, release.ErrUnknownFormat)
+	}
+	s.header = header{Identity: identity}
 	s.LoadRow(tableHeader, 0, &s.header)
+	s.header.Format = StoreFormat
 	switch {
 	case s.err != nil:
 		return nil, s.err
-	case s.header.Format != storeFormat:
-		return nil, fmt.Errorf("the log store has format %d, expected %d", s.header.Format, storeFormat)
 	case s.header.Identity != identity:
 		return nil, ErrIdentityMismatch
 	}
@@ -265,3 +272,6 @@ func (s *Store) GetCounter() uint64 { return s.header.Counter }
 
 // GetTerm returns the current Raft term.
 func (s *Store) GetTerm() uint64 { return s.header.Term }
+
+// MatchesCounter reports whether the keystore's counter belongs to this store.
+func (s *Store) MatchesCounter() bool { return !s.isDetached }

@@ -30,7 +30,7 @@ type Vote struct {
 type certification struct {
 	votes [seat.Count][]Vote
 	// frontier is the last committed index that Log.Roster can certify: it stops
-	// at the first entry that changes the roster. frontierRoster holds after it.
+	// at the first entry that changes the roster or needs a certificate. frontierRoster holds after it.
 	frontier       uint64
 	frontierRoster roster.Roster
 	voteSentAt     time.Duration
@@ -55,16 +55,19 @@ func (l *Log) getPosition(index uint64) (roster.Position, roster.Roster) {
 	return roster.Position{Index: index, LogHash: l.Store.GetAnchor(index).Hash, RosterDigest: after.ComputeDigest()}, after
 }
 
-// castVote moves the frontier over newly committed entries and signs it.
+// castVote moves the frontier over newly committed entries and signs it. It stops before this member's own replacement.
 func (l *Log) castVote() {
 	if l.frontier <= l.Store.header.Certified {
 		l.frontier, l.frontierRoster = l.Store.header.Certified, l.Roster
 	}
 	previous := l.frontier
 	for l.IsVoting() && l.frontier < l.Store.header.Commit && l.frontierRoster == l.Roster && !l.Host.EndsInEarlierFormat(l.Store.header.Commit) {
+		if l.frontier > l.Store.header.Certified && l.Store.needsCertificate(l.frontier) {
+			break
+		}
 		data := l.Store.GetEntry(l.frontier + 1).Data
 		after := l.Host.AdvanceRoster(l.Roster, data, l.Store.GetAnchor(l.frontier+1).Hash)
-		if after != l.Roster && l.Host.HasForeignOrder(data) {
+		if after != l.Roster && l.Host.HasForeignOrder(data) || after.Serials[l.Seat] > l.Roster.RecoverKeys(l.KeyRecoveries).Serials[l.Seat] {
 			break
 		}
 		l.frontier, l.frontierRoster = l.frontier+1, after
@@ -73,9 +76,17 @@ func (l *Log) castVote() {
 		return
 	}
 	position, _ := l.getPosition(l.frontier)
-	if signature := l.Host.SignWith(l.Roster.Keys[l.Seat], position.ComputeDigest(l.Scope)); signature != nil {
+	if signature := l.Host.SignWith(l.Roster.RecoverKeys(l.KeyRecoveries).Keys[l.Seat], position.ComputeDigest(l.Scope)); signature != nil {
 		l.recordVote(l.Seat, Vote{Position: position, Signature: signature, isVerified: true})
 		l.sendOwnVote()
+	}
+}
+
+// SetKeyRecoveries makes the member verify the pending votes and cast its own again, if recoveries are new.
+func (l *Log) SetKeyRecoveries(recoveries []roster.KeyRecovery) {
+	if !slices.Equal(l.KeyRecoveries, recoveries) {
+		l.KeyRecoveries, l.frontier, l.votes[l.Seat] = recoveries, 0, nil
+		l.forgetVerification()
 	}
 }
 
@@ -129,11 +140,11 @@ func (l *Log) gatherSignatures(position roster.Position) (signatures roster.Sign
 	if voters.GetSize() < seat.Threshold {
 		return signatures
 	}
-	digest := position.ComputeDigest(l.Scope)
+	digest, keys := position.ComputeDigest(l.Scope), l.Roster.RecoverKeys(l.KeyRecoveries).Keys
 	for voter := range voters.All() {
 		i := findVote(voter)
 		vote := &l.votes[voter][i]
-		if !vote.isVerified && !l.Roster.Keys[voter].Verify(digest, vote.Signature) {
+		if !vote.isVerified && !keys[voter].Verify(digest, vote.Signature) {
 			l.votes[voter] = slices.Delete(l.votes[voter], i, i+1)
 			continue
 		}

@@ -37,6 +37,14 @@ func (s *State) GetLastTimedIndex() uint64 {
 	return times[len(times)-1].Index
 }
 
+// GetMaxAbsence returns the limit of the logged topology, or 0 if there is none.
+func (s *State) GetMaxAbsence() time.Duration {
+	if s.topology == nil {
+		return 0
+	}
+	return s.topology.Settings.GetMaxAbsence()
+}
+
 // IsTimed reports whether the entry holds a tick or a record.
 func (e *Entry) IsTimed() bool {
 	return e.Record != nil || slices.ContainsFunc(e.Commands, func(command Command) bool { return len(command.Tick) > 0 })
@@ -136,5 +144,10 @@ func (s *State) expireIfOverdue(member *Seat) {
 	if s.isEntryBefore(3) && (s.TimeMS-s.ResumedAtMS <= maxAbsenceMS/10 || !member.IsFrozen && !s.canExclude()) {
 		return
 	}
-	member.IsExpired = member.IsExpired || member.BehindIndex != 0 && s.TimeMS-member.BehindSinceMS > maxAbsenceMS
+	if member.IsExpired || member.BehindIndex == 0 || s.TimeMS-member.BehindSinceMS <= maxAbsenceMS {
+		return
+	}
+	if member.IsExpired = true; !s.isEntryBefore(4) {
+		member.ExpiryLimitMS = maxAbsenceMS
+	}
 }

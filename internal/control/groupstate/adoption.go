@@ -32,11 +32,19 @@ func (s *State) applyAdoptions(next *topology.Topology) {
 	for _, shard := range s.Shards {
 		shard.IsClosed = true
 	}
+	if !s.isEntryBefore(4) {
+		s.restartDelays()
+		s.assumeGroupStarts(next)
+	}
 	// A tick that precedes the order in the log reports only entries from before the order's use.
 	if !s.isEntryBefore(3) {
 		for _, member := range s.Seats {
 			index = max(index, member.SettledIndex)
 		}
+	}
+	if !s.isEntryBefore(4) {
+		s.holdErasures(index)
+		s.holdPendingDeletions(index, true)
 	}
 	// A later entry was uncertified on the survivors, and a lost log may have given its slots to another request.
 	// Before format 3 that is the same key, so the request ID no longer names the slots. They stay assigned,

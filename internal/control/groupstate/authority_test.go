@@ -94,3 +94,18 @@ func TestOnlyAQuorumRestoresARevokedCredential(t *testing.T) {
 	f.requireCommands(groupstate.Command{Topology: f.approveChange(rival, func(*topology.Topology) {}).Document})
 	f.requireCommands(request)
 }
+
+func TestRevocationOfADiscardedBranchIsListedUntilItIsRepeated(t *testing.T) {
+	f := newFixture(t, testScope)
+	base, err := topology.Sign(f.topology, f.OperatorKey)
+	require.NoError(t, err)
+	approved := f.approveChange(base, setOperators)
+	revoked, err := approved.RevokeCredential("client", exchangetest.DeriveKey("a"))
+	require.NoError(t, err)
+	f.requireCommands(groupstate.Command{Topology: revoked.Document})
+	require.Equal(t, []string{"client"}, f.State.ListUndoneRevocations(f.approveChange(approved, func(*topology.Topology) {}).Topology))
+	require.Empty(t, f.State.ListUndoneRevocations(revoked.Topology))
+	require.Empty(t, f.State.ListUndoneRevocations(f.approveChange(revoked, func(draft *topology.Topology) {
+		draft.Credentials = append(draft.Credentials, topology.Credential{ID: "client", AddedVersion: draft.Version})
+	}).Topology))
+}

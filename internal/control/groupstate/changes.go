@@ -24,7 +24,7 @@ func (s *State) observeRequest(request *auth.Request) func() {
 		}
 		return s.Outcomes[GetRequestKey(request)]
 	}
-	if request == nil || findOutcome() != nil {
+	if request == nil || findOutcome() != nil || s.isRepeatedLabel(request) {
 		return func() {}
 	}
 	return func() {
@@ -32,6 +32,15 @@ func (s *State) observeRequest(request *auth.Request) func() {
 			s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{Request: request, Keys: s.ListKeys(outcome)})
 		}
 	}
+}
+
+// isRepeatedLabel reports whether request is a creation whose label has its key. Its entry records only the request ID.
+func (s *State) isRepeatedLabel(request *auth.Request) bool {
+	if request.Operation != auth.CreateKey || s.isEntryBefore(4) {
+		return false
+	}
+	placement := s.findNamePlacement(request.SplitNames()[0])
+	return placement != nil && placement.hasKeys()
 }
 
 func (s *State) recordDeletion(shard uint32, slotIndex int) {

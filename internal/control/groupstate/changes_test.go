@@ -25,9 +25,22 @@ func TestEffectsListEachAppliedChangeOnce(t *testing.T) {
 
 	changes = nil
 	for range 48 {
-		f.ClockMS += time.Hour.Milliseconds()
+		f.advanceClocks(time.Hour.Milliseconds())
 		changes = append(changes, listChanges(f.buildTick(seat.Full))...)
 	}
 	require.Equal(t, keyring.KeyDeleted, f.getKey().State)
 	require.Equal(t, []groupstate.KeyChange{{Keys: []keyring.Key{f.getKey()}}}, changes)
+}
+
+func TestRepeatedLabelWithAnotherRequestIDIsNoKeyChange(t *testing.T) {
+	f := newFixture(t, testScope)
+	countChanges := func(requestID, label string) int {
+		effects := f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{f.buildNamedStep(requestID, label, 0)}), [32]byte{})
+		require.Empty(t, effects.Errors)
+		return len(effects.KeyChanges)
+	}
+	require.Equal(t, 1, countChanges("first", "user-1"))
+	require.Zero(t, countChanges("second", "user-1"))
+	require.Equal(t, 1, countChanges("third", ""))
+	require.Equal(t, 1, countChanges("third", "user-2"), "the request labels an existing key")
 }

@@ -31,14 +31,33 @@ func (s *State) getDelayStartMS(request *auth.Request) int64 {
 
 // trackDeletion records an applied request if it schedules a deletion.
 func (s *State) trackDeletion(request *auth.Request, keyIndex int) {
+	key := getDeletionKey(request.KeyID.Shard, keyIndex)
+	delete(s.DeletionDelays, key)
 	if request.Operation != auth.ScheduleDeletion || s.isEntryBefore(2) {
 		return
 	}
+	s.markRecentDeletion(key, request.DeletionDelayMS)
+	if !s.isEntryBefore(4) {
+		s.setDeletionDelay(key, request.DeletionDelayMS)
+	}
+}
+
+func getDeletionKey(shard uint32, slotIndex int) uint64 { return uint64(shard)<<16 | uint64(slotIndex) }
+
+func isPendingDeletion(slot keyring.Slot) bool { return slot.State == keyring.KeyPendingDeletion }
+
+func (s *State) markRecentDeletion(key uint64, delayMS int64) {
 	if s.RecentDeletions == nil {
 		s.RecentDeletions = map[uint64]RecentDeletion{}
 	}
-	id := request.KeyID
-	s.RecentDeletions[uint64(id.Shard)<<16|uint64(keyIndex)] = RecentDeletion{Shard: id.Shard, Slot: uint16(keyIndex), DelayMS: request.DeletionDelayMS, Index: s.Index}
+	s.RecentDeletions[key] = RecentDeletion{Shard: uint32(key >> 16), Slot: uint16(key), DelayMS: delayMS, Index: s.Index}
+}
+
+func (s *State) setDeletionDelay(key uint64, delayMS int64) {
+	if s.DeletionDelays == nil {
+		s.DeletionDelays = map[uint64]int64{}
+	}
+	s.DeletionDelays[key] = delayMS
 }
 
 // postponeLateDeletions leaves the whole delay for a cancellation if a request was applied

@@ -68,7 +68,7 @@ func TestThreeCorruptClocksShortenNoDelay(t *testing.T) {
 				for range 3 {
 					f.applyCorruptTick(reporters, stoppedMS)
 				}
-				f.ClockMS = endMS - 1
+				f.advanceClocks(endMS - 1 - f.ClockMS)
 				for _, offset := range []time.Duration{0, 2 * time.Minute, 9 * day, 18 * day, 27 * day} {
 					f.applyCorruptTick(reporters, f.ClockMS+offset.Milliseconds())
 					require.True(t, isPending(), "%s, reporters %v, withheld for %v, clock offset %v", name, reporters, withheldTime, offset)

@@ -3,6 +3,7 @@ package groupstate
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -19,7 +20,7 @@ type Entry struct {
 	Commands []Command `cbor:"3,keyasint,omitempty"`
 }
 
-// Command has exactly one field set. Each carries its own authorization.
+// Command has exactly one field set, apart from RecoversKeys. Each carries its own authorization.
 type Command struct {
 	// Topology is a signed topology document.
 	Topology  []byte        `cbor:"1,keyasint,omitempty"`
@@ -30,6 +31,25 @@ type Command struct {
 	Freeze    *Freeze       `cbor:"6,keyasint,omitempty"`
 	Repaired  *Repaired     `cbor:"7,keyasint,omitempty"`
 	KeyOrigin *KeyOrigin    `cbor:"20,keyasint,omitempty"`
+	// ShareClaim is decoded only when it is applied, because the formats before 4 ignore this key whatever its type.
+	ShareClaim codec.RawMessage `cbor:"70,keyasint,omitzero"`
+	// RecoversKeys, whatever its value, limits Topology to its key recovery for the present roster. The formats before 4 ignore it.
+	RecoversKeys codec.RawMessage `cbor:"71,keyasint,omitzero"`
+	// GroupStart is a group's number, and is decoded like ShareClaim.
+	GroupStart codec.RawMessage `cbor:"90,keyasint,omitzero"`
+
+	// isBeforeFormat4 is set by DecodeEntry. Unlike State.Format, it is known to a member that signs the roster after the entry.
+	isBeforeFormat4 bool
+}
+
+// NewKeyRecovery returns the command that applies the key recovery in a topology document, and none of its other orders.
+func NewKeyRecovery(document []byte) Command {
+	return Command{Topology: document, RecoversKeys: codec.Marshal(true)}
+}
+
+// IsKeyRecovery reports whether the command is a result of NewKeyRecovery.
+func (c Command) IsKeyRecovery() bool {
+	return len(c.Topology) > 0 && len(c.RecoversKeys) > 0 && !c.isBeforeFormat4
 }
 
 // EncodeEntry returns the data of an entry. The record may be nil.
@@ -53,9 +73,13 @@ func DecodeEntry(data []byte) (Entry, error) {
 	if entry.Record != nil {
 		entry.Record.isLegacy = entry.Format < 3
 	}
-	for _, command := range entry.Commands {
+	for i, command := range entry.Commands {
+		entry.Commands[i].isBeforeFormat4 = entry.Format < 4
 		if command.Rotation != nil {
 			command.Rotation.isLegacy = entry.Format < 3
+		}
+		if entry.Format < 4 && slices.ContainsFunc(command.Tick, func(report Report) bool { return report.hasFlag() }) {
+			return Entry{}, fmt.Errorf("log entry of format %d has a report of format 4", entry.Format)
 		}
 	}
 	return entry, nil
@@ -86,6 +110,10 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 	if s.Format < 3 && entry.Format >= 3 {
 		s.Format3Index = s.Index
 	}
+	if s.Format < 4 && entry.Format >= 4 {
+		s.Format4Index = s.Index
+		s.startDelayClock()
+	}
 	s.Format = max(s.Format, entry.Format)
 	s.entryFormat = s.Format
 	if entry.Record != nil {
@@ -96,7 +124,7 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 		run(s.prepareCommand(&entry.Commands[i]))
 		recordChange()
 	}
-	s.applyRoster(s.advanceRoster(s.Roster, entry, logHash))
+	s.applyRoster(s.advanceRoster(s.Roster, entry, logHash), len(entry.Commands) == 1 && entry.Commands[0].IsKeyRecovery())
 	s.entryFormat = 0
 	return s.effects
 }
@@ -120,8 +148,12 @@ func (s *State) CheckRecord(record *Record) error {
 // prepareCommand validates a command and returns the function that applies it.
 func (s *State) prepareCommand(command *Command) (func(), error) {
 	switch {
+	case command.IsKeyRecovery():
+		// applyRoster makes the change.
+		_, err := s.parseTopology(command, s.Roster.Authority)
+		return func() {}, err
 	case len(command.Topology) > 0:
-		return s.prepareTopology(command.Topology)
+		return s.prepareTopology(command)
 	case command.Rotation != nil:
 		// applyRoster makes the change.
 		return func() {}, s.verifyRotation(command.Rotation, &s.Roster)
@@ -139,6 +171,10 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 		return s.prepareRepaired(command.Repaired)
 	case command.KeyOrigin != nil:
 		return s.prepareKeyOrigin(command.KeyOrigin)
+	case len(command.ShareClaim) > 0 && !s.isEntryBefore(4):
+		return s.prepareShareClaim(command.ShareClaim)
+	case len(command.GroupStart) > 0 && !s.isEntryBefore(4):
+		return s.prepareGroupStart(command.GroupStart)
 	}
 	return nil, errors.New("empty command")
 }

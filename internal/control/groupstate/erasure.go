@@ -2,6 +2,7 @@ package groupstate
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
@@ -20,20 +21,27 @@ func (shard *Shard) ListErasedSlots(epoch uint64) (slots []int) {
 }
 
 // scheduleErasures makes the next record of each shard erase the slots whose keys are all deleted,
-// including those that an entry of format 1 deleted.
+// including those that an entry of format 1 deleted. It skips those under an ErasureHold or in Shard.DeletionHolds.
 func (s *State) scheduleErasures() {
 	if s.isEntryBefore(2) {
 		return
 	}
 	for number, shard := range s.Shards {
+		shard.ErasureHolds = slices.DeleteFunc(shard.ErasureHolds, func(hold ErasureHold) bool { return hold.UntilMS <= s.DelayClockMS })
+		maps.DeleteFunc(shard.DeletionIDs, func(index int, _ []DeletionID) bool {
+			return shard.Slots[index].State == keyring.KeyDeleted && shard.DeletionHolds[index].UntilMS == 0
+		})
+		maps.DeleteFunc(shard.DeletionHolds, func(_ int, hold DeletionHold) bool { return hold.UntilMS <= s.DelayClockMS })
 		var slots []int
-		isInUse := func(index int) bool { return shard.Slots[index].State != keyring.KeyDeleted }
+		isInUse := func(index int) bool {
+			return shard.Slots[index].State != keyring.KeyDeleted || shard.DeletionHolds[index].UntilMS != 0
+		}
 		for index := range shard.Slots {
 			if isInUse(index) {
 				continue
 			}
 			slot, _ := shard.Bindings.LocateRecord(index)
-			if shard.ErasureEpochs[slot] == 0 && !slices.Contains(slots, slot) &&
+			if shard.ErasureEpochs[slot] == 0 && !shard.isErasureHeld(slot) && !slices.Contains(slots, slot) &&
 				!slices.ContainsFunc(slices.Collect(s.GetShardKeys(uint32(number)).ListRecords(slot)), isInUse) {
 				slots = append(slots, slot)
 			}

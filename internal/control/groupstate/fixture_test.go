@@ -91,10 +91,16 @@ func (f *fixture) cloneState(t testing.TB) *groupstate.State {
 	return clone
 }
 
+// advanceClocks stands for a time with punctual ticks. Adding to f.ClockMS stands for an outage.
+func (f *fixture) advanceClocks(durationMS int64) {
+	f.ClockMS += durationMS
+	f.State.DelayClockMS += durationMS
+}
+
 // runTicks advances the clocks in 20 steps, with a tick from reporters after each.
 func (f *fixture) runTicks(duration time.Duration, reporters seat.Set) {
 	for range 20 {
-		f.ClockMS += duration.Milliseconds() / 20
+		f.advanceClocks(duration.Milliseconds() / 20)
 		f.requireCommands(f.buildTick(reporters))
 	}
 }

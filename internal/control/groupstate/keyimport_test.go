@@ -46,7 +46,9 @@ func TestImportChangesNoKeyAndNoRequestIDOfTheSurvivingBranch(t *testing.T) {
 	require.Equal(t, freeCount-1, f.State.CountFreeSlots(curve.Ed25519))
 
 	order, keys := discarded.ExportKeys(sharedIndex)
-	require.Len(t, keys, 3)
+	require.Len(t, keys, 4)
+	require.Equal(t, f.keyID, keys[0].ID, "the key that the branch disabled")
+	keys = keys[1:]
 	whole, _ := discarded.ExportKeys(0)
 	for _, order := range []topology.KeyImport{order, whole} {
 		f.importKeys(order)
@@ -97,5 +99,25 @@ func TestImportAddsNoSecondRecordOfAPrivateKey(t *testing.T) {
 	f.importKeys(order)
 	for _, shard := range f.State.Shards {
 		require.Len(t, shard.Slots, 1)
+	}
+}
+
+func TestImportNamesEveryKeyOfABatchThatSpansALostShard(t *testing.T) {
+	for _, format := range []int{1, 4} {
+		f := newFixture(t, testScope)
+		require.Equal(t, 2, f.State.CountFreeSlots(curve.Ed25519))
+		survivor := f.cloneState(t)
+		f.AddShard(curve.Ed25519)
+		if format == 1 {
+			f.State.Format, f.State.Format4Index = 1, 0
+		}
+		applyCommands(t, f.State, format, f.buildRequest(auth.Request{Operation: auth.CreateKey, Route: &auth.Route{BatchSize: 3}, Scheme: keyid.Ed25519, Count: 3, RequestID: "batch"}))
+		order, keys := f.State.ExportKeys(survivor.Index)
+		require.Len(t, keys, 3)
+		f.State = survivor
+		f.importKeys(order)
+		require.Equal(t, []groupstate.ImportFailure{
+			{Count: 2, Reason: groupstate.ImportLacksBatch}, {FirstPosition: 2, Count: 1, Reason: groupstate.ImportLacksShard},
+		}, f.State.ImportReport.Failures, "format %d", format)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
-// labelLink makes the route of a label and that of the creation's request ID end at the same
+// labelLink, in an entry of format 3, makes the route of a label and that of the creation's request ID end at the same
 // key. At each step the label copies the request ID's decision, or both get the new one.
 type labelLink struct {
 	// unlabelled is the step under its request ID, or nil if the step does not concern that.
@@ -37,7 +37,7 @@ func (s *State) findLabelLink(request *auth.Request) (labelLink, error) {
 	}
 	source := s.findPlacement(unlabelled, 0, unlabelled.GetRoute().Step)
 	matches := func(creation *auth.Request) bool { return source.Outcome.BodyDigest == digestParameters(creation) }
-	if outcome := s.Outcomes[GetRequestKey(unlabelled)]; outcome != nil && outcome.ForgetAtMS == 0 && len(outcome.Slots) > 0 {
+	if outcome := s.Outcomes[GetRequestKey(unlabelled)]; outcome != nil && outcome.isFormat1Creation() {
 		source = &Placement{Outcome: Outcome{BodyDigest: digestParameters(request), Slots: outcome.Slots}, BatchSize: 1, NextGroup: s.Scope.Group}
 		matches = func(creation *auth.Request) bool {
 			return outcome.MatchesRequest(creation.BuildFormat1Batch(0, s.Scope.Group, 1))

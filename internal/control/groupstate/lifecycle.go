@@ -9,6 +9,15 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 )
 
+// UnloggedDenialError refuses a CancelRecovery without deciding it. The credential does not sign owner_signature,
+// so a member could otherwise remove it from a copy, and have the log reject the owner's own copy too.
+type UnloggedDenialError struct {
+	// Denial is not unwrapped, because prepareRequest records each *apierror.Error as a rejection.
+	Denial error
+}
+
+func (e *UnloggedDenialError) Error() string { return e.Denial.Error() }
+
 func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (func(), error) {
 	id := request.KeyID
 	key, err := s.GetShardKeys(id.Shard).FindKey(id)
@@ -18,11 +27,15 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if key.State == keyring.KeyDeleted {
 		return nil, apierror.New(apierror.KeyDeleted, "key %s is deleted", id)
 	}
-	if err := ownership.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
+	rules := ownership.Rules{IsBeforeFormat4: s.isEntryBefore(4)}
+	if err := rules.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
+		if request.Operation == auth.CancelRecovery && !s.isEntryBefore(4) {
+			return nil, &UnloggedDenialError{Denial: err}
+		}
 		return nil, err
 	}
 	if !s.isEntryBefore(2) {
-		if err := ownership.VerifyNewOwner(request, s.topology, key.Owner); err != nil {
+		if err := rules.VerifyNewOwner(request, s.topology, key.Owner); err != nil {
 			return nil, err
 		}
 	}
@@ -43,6 +56,9 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 		s.replaceSlot(id.Shard, key.Index, slot)
 		s.replaceRecovery(id.Shard, key.Index, recovery)
 		s.trackDeletion(request, key.Index)
+		s.recordDeletionID(shard, key.Index, request.Operation)
+		// CancelDeletion is the only request that changes a key under a hold.
+		delete(shard.DeletionHolds, key.Index)
 	}, err
 }
 
@@ -81,5 +97,11 @@ func (s *State) replaceSlot(number uint32, slotIndex int, slot keyring.Slot) {
 	shard := s.Shards[number]
 	shard.Slots = slices.Clone(shard.Slots)
 	shard.Slots[slotIndex] = slot
+	if !s.isEntryBefore(4) {
+		if shard.ChangeIndexes == nil {
+			shard.ChangeIndexes = map[int]uint64{}
+		}
+		shard.ChangeIndexes[slotIndex] = s.Index
+	}
 	s.effects.ChangedShards = append(s.effects.ChangedShards, number)
 }

@@ -95,9 +95,12 @@ func (r *Repaired) ComputeDigest(scope roster.Scope) [32]byte {
 }
 
 // parseTopology returns a document of this group that is signed by the given operators or their successors.
-func (s *State) parseTopology(document []byte, authority roster.Authority) (*topology.Signed, error) {
-	signed, err := topology.Parse(document, s.operatorKey)
+func (s *State) parseTopology(command *Command, authority roster.Authority) (*topology.Signed, error) {
+	signed, err := topology.Parse(command.Topology, s.operatorKey)
 	if err == nil {
+		if command.isBeforeFormat4 {
+			signed.IgnoreTransfers()
+		}
 		err = signed.CheckAuthority(authority)
 	}
 	if err != nil {
@@ -109,8 +112,8 @@ func (s *State) parseTopology(document []byte, authority roster.Authority) (*top
 	return signed, nil
 }
 
-func (s *State) prepareTopology(document []byte) (func(), error) {
-	next, err := s.parseTopology(document, s.Authority)
+func (s *State) prepareTopology(command *Command) (func(), error) {
+	next, err := s.parseTopology(command, s.Authority)
 	if err == nil {
 		err = next.CheckSuccessor(s.Authority, s.RevokedCredentials)
 	}
@@ -122,14 +125,17 @@ func (s *State) prepareTopology(document []byte) (func(), error) {
 	}
 	return func() {
 		s.applyAdoptions(next.Topology)
-		s.importKeys(next.Groups[s.Scope.Group].KeyImport)
+		s.importKeys(next)
+		if s.topology != nil && s.topology.HomeGroupCount != next.HomeGroupCount && !s.isEntryBefore(4) {
+			s.HomeChangeIndex = s.Index
+		}
 		// One operator can make a newer document that omits another's revocation.
 		if next.Authority != s.Authority {
 			s.RevokedCredentials = nil
 		}
 		s.RevokedCredentials = slices.Compact(slices.Sorted(slices.Values(append(next.ListRevocations(), s.RevokedCredentials...))))
 		s.setTopology(next)
-		s.TopologyDocument, s.Authority = document, next.Authority
+		s.TopologyDocument, s.Authority = command.Topology, next.Authority
 		for i, order := range next.Groups[s.Scope.Group].Members {
 			if member := &s.Seats[i]; order.ReadmitSerial > member.ReadmitSerial {
 				member.ReadmitSerial, member.IsExpired, member.BehindIndex = order.ReadmitSerial, false, 0
@@ -148,7 +154,7 @@ func (s *State) advanceRoster(before roster.Roster, entry Entry, logHash [32]byt
 	for _, command := range entry.Commands {
 		keys := after.Keys
 		if len(command.Topology) > 0 {
-			s.addReplacements(&after, command.Topology)
+			s.addReplacements(&after, &command)
 		} else if command.Rotation != nil && s.verifyRotation(command.Rotation, &after) == nil {
 			after.Keys[command.Rotation.Seat] = command.Rotation.NewKey
 		}
@@ -164,9 +170,13 @@ func (s *State) advanceRoster(before roster.Roster, entry Entry, logHash [32]byt
 	return after
 }
 
-func (s *State) addReplacements(members *roster.Roster, document []byte) {
-	orders, err := s.parseTopology(document, members.Authority)
+func (s *State) addReplacements(members *roster.Roster, command *Command) {
+	orders, err := s.parseTopology(command, members.Authority)
 	if err != nil {
+		return
+	}
+	if command.IsKeyRecovery() {
+		*members = members.RecoverKeys(orders.Groups[s.Scope.Group].KeyRecoveries)
 		return
 	}
 	members.Authority = orders.Authority
@@ -178,15 +188,25 @@ func (s *State) addReplacements(members *roster.Roster, document []byte) {
 }
 
 // applyRoster makes the changes that follow from rotations and replace orders.
-func (s *State) applyRoster(after roster.Roster) {
+// The machine of a replacement that a key recovery restores has already joined, so its seat is not vacant.
+func (s *State) applyRoster(after roster.Roster, isKeyRecovery bool) {
 	for i := range seat.Full.All() {
 		member := &s.Seats[i]
 		switch {
 		case after.Serials[i] != s.Roster.Serials[i]:
-			*member = Seat{Incarnation: member.Incarnation, ReadmitSerial: member.ReadmitSerial, IsVacant: true, KeySetAtMS: s.TimeMS}
+			settledIndex := member.SettledIndex
+			*member = Seat{Incarnation: member.Incarnation, ReadmitSerial: member.ReadmitSerial, IsVacant: !isKeyRecovery, KeySetAtMS: s.TimeMS}
+			// The order can be reversed, and the former machine then needs the records that it lacks.
+			if isKeyRecovery || !s.isEntryBefore(4) && s.topology != nil && s.topology.Groups[s.Scope.Group].Members[i].Replacement.SkipsShareCheck {
+				member.SettledIndex = max(settledIndex, 1)
+			}
 			// The old machine's update keys may be compromised: seal nothing more to them.
-			for _, shard := range s.Shards {
+			for number, shard := range s.Shards {
 				shard.setUpdateKey(i, upke.PublicKey{})
+				if !s.isEntryBefore(4) {
+					shard.ReplacedEpochs[i] = shard.Epoch
+				}
+				s.effects.ChangedShards = append(s.effects.ChangedShards, uint32(number))
 			}
 		case after.Keys[i] != s.Roster.Keys[i]:
 			limit := maxRetiredKeyCount
@@ -228,9 +248,13 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 		return nil, fmt.Errorf("rejoin: incarnation %d of seat %d has already ended", rejoin.Incarnation, rejoin.Seat)
 	}
 	return func() {
+		// A machine that has lost its log may still have shard files, which need the retained records.
+		if !member.needsRecords() || s.isEntryBefore(4) {
+			member.SettledIndex = s.Index
+		}
 		member.Incarnation++
 		member.RejoinNonce, member.IsVacant, member.IsExpired = rejoin.Nonce, false, false
-		member.SettledIndex, member.BehindIndex, member.MissedEpochs = s.Index, 0, 0
+		member.BehindIndex, member.MissedEpochs = 0, 0
 		s.effects.Rejoined = s.effects.Rejoined.With(rejoin.Seat)
 	}, nil
 }

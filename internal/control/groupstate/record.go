@@ -311,6 +311,7 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 			clocks = append(clocks, seal.ClockMS)
 		}
 		shard.Epoch++
+		shard.ShareClaims = nil
 		shard.RecordIndex, shard.UpdateKeys, shard.RefreshedAtMS, shard.Urgency = s.Index, updateKeys, getMedian(clocks), UrgencyNone
 		if !s.isEntryBefore(3) {
 			shard.Checksums = new(record.GetChecksums())

@@ -73,7 +73,7 @@ func TestRecoveryReplacesOnlyTheOwnersAtTheEndOfItsDelay(t *testing.T) {
 	recoverAtMS := start.Request.ExpiresAtMS + day.Milliseconds()
 	require.Equal(t, recoverAtMS, f.getKey().Recovery.RecoverAtMS)
 
-	f.ClockMS = recoverAtMS - 1
+	f.advanceClocks(recoverAtMS - 1 - f.ClockMS)
 	f.requireCommands(f.buildTick(seat.Full))
 	require.Equal(t, original, f.getKey().Owner)
 	f.ClockMS++
@@ -111,8 +111,13 @@ func TestEachChangeByAnOwnerEndsARecoveryForGood(t *testing.T) {
 		if operation == auth.SetOwner {
 			owner = original
 		}
-		f.requireRejection(apierror.PermissionDenied, f.buildOwnerRequest(operation, owner, "backup"))
-		f.requireRejection(apierror.PermissionDenied, f.buildOwnerRequest(operation, owner, "replacement"))
+		for _, signer := range []string{"backup", "replacement"} {
+			if command := f.buildOwnerRequest(operation, owner, signer); operation == auth.CancelRecovery {
+				require.ErrorContains(t, f.requireNoEffect(nil, command), "permission_denied")
+			} else {
+				f.requireRejection(apierror.PermissionDenied, command)
+			}
+		}
 		f.requireCommands(f.buildOwnerRequest(operation, owner, "laptop"))
 		require.ErrorIs(t, f.requireNoEffect(nil, start), groupstate.ErrAlreadyDecided)
 		f.runTicks(2*day, seat.Full)
@@ -166,4 +171,29 @@ func TestFormat1EntryHoldsNoOwnerSet(t *testing.T) {
 		require.Len(t, errs, 1)
 		require.ErrorContains(t, errs[0], "format 1")
 	}
+}
+
+func TestCopyWithoutTheOwnersSignatureVoidsNoCancellation(t *testing.T) {
+	for name, alterCopy := range map[string]func(*auth.Request){
+		"removed":   func(r *auth.Request) { r.OwnerSignature = nil },
+		"corrupted": func(r *auth.Request) { r.OwnerSignature = make([]byte, len(r.OwnerSignature)) },
+		"added":     func(r *auth.Request) { r.NewOwnerSignatures = [][]byte{{1}} },
+		"retyped":   func(r *auth.Request) { r.OwnerType = auth.OwnerEd25519 },
+	} {
+		f := newRecoveryFixture(t)
+		f.requireCommands(f.buildRecoveryRequest("thief"))
+		cancellation := f.buildOwnerRequest(auth.CancelRecovery, nil, "phone")
+		altered := *cancellation.Request
+		alterCopy(&altered)
+		f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Request: &altered}, cancellation}), [32]byte{})
+		require.Nil(t, f.getKey().Recovery, name)
+	}
+}
+
+func TestCancellationWithoutTheOwnersSignatureIsRejectedUnderFormat3(t *testing.T) {
+	f := newRecoveryFixture(t)
+	f.State.Format = 3
+	cancellation := f.buildOwnerRequest(auth.CancelRecovery, nil, "backup")
+	applyCommands(t, f.State, 3, cancellation)
+	require.Equal(t, apierror.PermissionDenied, f.State.FindDecision(cancellation.Request).Err.Code)
 }

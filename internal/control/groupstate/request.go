@@ -2,6 +2,7 @@ package groupstate
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -43,6 +44,8 @@ func (o *Outcome) MatchesRequest(request *auth.Request) bool {
 	return o.BodyDigest == getBodyDigest(request)
 }
 
+func (o *Outcome) isFormat1Creation() bool { return o.ForgetAtMS == 0 && len(o.Slots) > 0 }
+
 // ListKeys returns the current records of the outcome's keys.
 func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 	var keys []keyring.Key
@@ -58,9 +61,12 @@ func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 // prepareRequest returns an error only for a request that the log cannot decide.
 // It records the refusal of any other, so that no copy of it takes effect later.
 func (s *State) prepareRequest(request *auth.Request) (func(), error) {
+	// The decoders of the earlier formats ignored these fields.
 	if s.isEntryBefore(3) {
-		// The decoders of the earlier formats ignored this field.
 		request.RemoveRecoveryOwner = false
+	}
+	if s.isEntryBefore(4) {
+		request.StepOptions = auth.StepOptions{}
 	}
 	if s.isEntryBefore(2) {
 		return s.prepareFormat1Request(request)
@@ -71,12 +77,22 @@ func (s *State) prepareRequest(request *auth.Request) (func(), error) {
 	if s.FindDecision(request) != nil {
 		return nil, ErrAlreadyDecided
 	}
-	if err := request.Authenticate(s.topology); err != nil {
+	authenticate := request.Authenticate
+	if s.isEntryBefore(4) {
+		authenticate = request.AuthenticateStatement
+	}
+	if err := authenticate(s.topology); err != nil {
 		return nil, err
 	}
 	prepare := s.prepareAttempt
-	if request.Operation == auth.CreateKey {
+	switch {
+	case request.Operation == auth.CreateKey && s.isEntryBefore(4):
 		prepare = s.preparePlacement
+	case request.Operation == auth.CreateKey:
+		prepare = s.prepareStep
+	case !request.Operation.IsChange() && !s.isEntryBefore(4):
+		// Every member sees such requests, and their rejections would displace those of changes.
+		return nil, fmt.Errorf("%v is no change, so the log does not decide it", request.Operation)
 	}
 	change, err := prepare(request)
 	reason, isRejected := errors.AsType[*apierror.Error](err)

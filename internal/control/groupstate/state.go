@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -23,7 +24,7 @@ import (
 
 const (
 	// formatVersion covers entries, snapshots and the rules of ApplyEntry.
-	formatVersion = 3
+	formatVersion = 4
 	// firstFormatVersion is the oldest format that a stored log may hold.
 	firstFormatVersion = 1
 	// MaxShardCount bounds the shards of one group.
@@ -56,6 +57,8 @@ type Seat struct {
 	KeyOriginIndex uint64 `cbor:"20,keyasint,omitempty"`
 	// OriginKey is the last member key that had a KeyOrigin.
 	OriginKey roster.Key `cbor:"21,keyasint,omitzero"`
+	// ExpiryLimitMS is the maximum absence at which IsExpired was last set, or 0 if that was before format 4.
+	ExpiryLimitMS int64 `cbor:"30,keyasint,omitempty"`
 }
 
 // RetiredKey is a member key that a rotation has replaced.
@@ -107,6 +110,18 @@ type Shard struct {
 	Checksums *[seat.Count][]byte `cbor:"27,keyasint,omitempty"`
 	// Bindings is shared with the key ring: only append to it. Entries before format 3 leave it empty.
 	Bindings keyring.Bindings `cbor:"28,keyasint,omitempty"`
+	// ReplacedEpochs holds, by seat, Epoch at the seat's last replacement. Entries before format 4 leave it zero.
+	ReplacedEpochs [seat.Count]uint64 `cbor:"70,keyasint,omitzero"`
+	// ShareClaims is nil unless a member has claimed shares of a later epoch.
+	ShareClaims *ShareClaims `cbor:"71,keyasint,omitempty"`
+	// ErasureHolds ascends by FirstSlot. It is empty unless another branch of the log may use slots of this shard.
+	ErasureHolds []ErasureHold `cbor:"80,keyasint,omitempty"`
+	// ChangeIndexes holds, by index in Slots, the last entry that changed the key. Entries before format 4 leave it empty.
+	ChangeIndexes map[int]uint64 `cbor:"81,keyasint,omitempty"`
+	// DeletionHolds is indexed like Slots.
+	DeletionHolds map[int]DeletionHold `cbor:"82,keyasint,omitempty"`
+	// DeletionIDs holds, by index in Slots, the last deletions that were scheduled, in order.
+	DeletionIDs map[int][]DeletionID `cbor:"83,keyasint,omitempty"`
 
 	keyCache []keyring.CachedKey
 }
@@ -154,7 +169,7 @@ type State struct {
 	TopologyDocument []byte `cbor:"11,keyasint"`
 	// RefreshRequestIndex is the entry of the last refresh request.
 	RefreshRequestIndex uint64 `cbor:"25,keyasint,omitempty"`
-	// RequestHistories is indexed by credential ID. Entries of format 1 leave it empty.
+	// RequestHistories is indexed by getHistoryKey. Entries of format 1 leave it empty.
 	RequestHistories map[string]RequestHistory `cbor:"12,keyasint,omitempty"`
 	// RecentDeletions is indexed by shard<<16 | index in Slots.
 	RecentDeletions map[uint64]RecentDeletion `cbor:"17,keyasint,omitempty"`
@@ -170,6 +185,22 @@ type State struct {
 	KeyAnchors [seat.Count][32]byte `cbor:"42,keyasint,omitzero"`
 	// Format3Index is the index of the first entry of format 3.
 	Format3Index uint64 `cbor:"43,keyasint,omitempty"`
+	// Format4Index is the index of the first entry of format 4.
+	Format4Index uint64 `cbor:"50,keyasint,omitempty"`
+	// ImportReport is nil until an entry of format 4 imports keys.
+	ImportReport *ImportReport `cbor:"55,keyasint,omitempty"`
+	// DelayClockMS is the time through which the delays of deletions and recoveries are accounted for.
+	DelayClockMS int64 `cbor:"60,keyasint,omitempty"`
+	// DeletionDelays holds the delay of each pending deletion in ms. It is indexed like RecentDeletions.
+	DeletionDelays map[uint64]int64 `cbor:"61,keyasint,omitempty"`
+	// ForkReportIndex is the last tick that had a report with SuspectsFork.
+	ForkReportIndex uint64 `cbor:"80,keyasint,omitempty"`
+	// ForkSharedIndex is the lowest SharedIndex among those reports.
+	ForkSharedIndex uint64 `cbor:"81,keyasint,omitempty"`
+	// HomeChangeIndex is the last entry of format 4 that changed Topology.HomeGroupCount.
+	HomeChangeIndex uint64 `cbor:"90,keyasint,omitempty"`
+	// StartedGroups lists, in group 0, the added groups that may have keys.
+	StartedGroups []uint16 `cbor:"91,keyasint,omitempty"`
 
 	operatorKey roster.Key
 	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.
@@ -179,6 +210,10 @@ type State struct {
 	validSignatures map[signatureCheck]bool
 	// entryFormat is Format while ApplyEntry runs, and otherwise 0.
 	entryFormat int
+	// encodedImportReport caches EncodeImportReport, which callers without a credential can cause.
+	encodedImportReport string
+	// legacySteps holds the result of ObserveLegacySteps, like exportedKeys.LegacySteps. Only exports read it.
+	legacySteps map[RequestKey]RequestKey
 }
 
 // Effects tells the caller of ApplyEntry what changed.
@@ -189,6 +224,8 @@ type Effects struct {
 	ChangedShards []uint32
 	KeyChanges    []KeyChange
 	HasTick       bool
+	// ClaimedShards lists the shards that share claims have moved to a later epoch.
+	ClaimedShards []uint32
 	// Rejoined holds the seats that began a new incarnation.
 	Rejoined seat.Set
 	// Errors holds the reason for each part of the entry that had no effect.
@@ -206,6 +243,9 @@ func (s *State) EncodeSnapshot() []byte { return codec.Marshal(s) }
 // DecodeSnapshot loads an authenticated snapshot. The caller then supplies each
 // shard's public keys through SetPublicKeys.
 func DecodeSnapshot(snapshot []byte, operatorKey roster.Key) (*State, error) {
+	if format, _ := codec.ReadFormat(snapshot); format > formatVersion {
+		return nil, fmt.Errorf("the state snapshot has format %d, expected %d to %d; %w", format, firstFormatVersion, formatVersion, release.ErrUnknownFormat)
+	}
 	s := &State{operatorKey: operatorKey}
 	if err := codec.UnmarshalTrusted(snapshot, s); err != nil {
 		return nil, fmt.Errorf("decode the state snapshot: %w", err)
@@ -254,6 +294,7 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch,
 		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: slices.Clip(shard.Slots), Recoveries: shard.Recoveries,
 		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache,
+		Replacements: keyring.Replacements{Serials: s.Roster.Serials, Epochs: shard.ReplacedEpochs},
 	}
 }
 
@@ -281,12 +322,15 @@ func (s *State) CountFreeSlots(c curve.ID) int {
 func (s *State) GetCompactionIndex() uint64 {
 	index := s.Index
 	for _, member := range s.Seats {
-		if !member.IsVacant {
+		if member.needsRecords() {
 			index = min(index, member.SettledIndex)
 		}
 	}
 	return index
 }
+
+// needsRecords is false for a vacant seat, unless its replacement skipped the share check.
+func (m *Seat) needsRecords() bool { return !m.IsVacant || m.SettledIndex > 0 }
 
 // canExclude reports whether a quorum remains if one more seat is expired or frozen.
 func (s *State) canExclude() bool {

@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -22,10 +23,19 @@ type Report struct {
 	SettledIndex uint64
 	ClockMS      int64
 	Signature    []byte
+	// HasMissingShards keeps Seat.SettledIndex: a shard file that is put back needs the records after it.
+	HasMissingShards bool
+	// SuspectsFork says that the log may have another branch. It starts an ErasureHold.
+	SuspectsFork bool
+	// SharedIndex is an entry that such a branch has too. It is 0 without SuspectsFork.
+	SharedIndex uint64
 }
 
 // ComputeDigest returns the value to sign.
 func (r *Report) ComputeDigest(scope roster.Scope) [32]byte {
+	if r.hasFlag() {
+		return codec.ComputeDigest("report", scope, r.Seat, r.TickIndex, r.SettledIndex, r.ClockMS, r.HasMissingShards, r.SuspectsFork, r.SharedIndex)
+	}
 	return codec.ComputeDigest("report", scope, r.Seat, r.TickIndex, r.SettledIndex, r.ClockMS)
 }
 
@@ -60,14 +70,21 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 		return nil, fmt.Errorf("tick: %d reports, expected at least %d", reporters.GetSize(), seat.Threshold)
 	}
 	return func() {
+		s.observeForkReports(reports)
 		s.setTime(getMedian(clocks))
 		s.recordEntryTime(s.TimeMS)
 		behind := seat.Full
 		for _, report := range reports {
 			member := &s.Seats[report.Seat]
-			member.SettledIndex = max(member.SettledIndex, report.SettledIndex)
+			if !report.HasMissingShards {
+				member.SettledIndex = max(member.SettledIndex, report.SettledIndex)
+			}
 			if report.SettledIndex >= s.TickIndex {
 				member.BehindIndex, member.MissedEpochs, behind = 0, 0, behind.Without(report.Seat)
+				// A former machine can return with its log, and so without a rejoin.
+				if member.IsVacant && !s.isEntryBefore(4) {
+					member.IsVacant, member.SettledIndex = false, cmp.Or(member.SettledIndex, report.SettledIndex)
+				}
 				// The leader accepts the report of an expired seat only after a proof that it caught up in time.
 				member.IsExpired = member.IsExpired && s.isEntryBefore(2)
 			}
@@ -116,6 +133,9 @@ func (s *State) advanceDelays(sortedClocks []int64) {
 		earliestMS, latestMS = s.TimeMS, s.TimeMS
 	}
 	if uint64(latestMS-earliestMS) <= uint64(auth.MaxLifetime.Milliseconds()) {
+		if !s.isEntryBefore(4) {
+			s.advanceDelayClock(earliestMS, latestMS)
+		}
 		s.postponeLateDeletions(latestMS)
 		s.advanceRecoveries(earliestMS, latestMS)
 		s.completeDeletions(earliestMS)
@@ -129,6 +149,7 @@ func (s *State) completeDeletions(earliestMS int64) {
 				slot.State = keyring.KeyDeleted
 				s.replaceSlot(uint32(number), i, slot)
 				s.recordDeletion(uint32(number), i)
+				delete(s.DeletionDelays, getDeletionKey(uint32(number), i))
 			}
 		}
 	}

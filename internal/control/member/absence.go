@@ -35,7 +35,7 @@ func (a *authority) buildLogProof() LogProof {
 func (a *authority) verifyHeldIndex(index seat.Index) {
 	p := &a.peers.rows[index]
 	if a.state == nil || p.LogProof == a.verifiedProofs[index] ||
-		max(p.Certified.Index, p.LogProof.Index) > a.log.GetCertifiedIndex() || !a.state.Roster.Keys[index].IsProvenBy(p.provenKeys) {
+		max(p.Certified.Index, p.LogProof.Index) > a.log.GetCertifiedIndex() || !a.getRoster().Keys[index].IsProvenBy(p.provenKeys) {
 		return
 	}
 	if a.verifiedProofs[index], a.heldIndexes[index] = p.LogProof, 0; p.LogProof.Index <= a.log.GetBaseIndex() {
@@ -47,27 +47,65 @@ func (a *authority) verifyHeldIndex(index seat.Index) {
 	}
 }
 
-// getAbsence returns the time for which a peer that holds the log through heldIndex has lacked an entry,
-// or has been silent. This member's own times bound the log's, which omits outages, and which corrupt members can speed up.
+// getAbsence returns the absence by which this member refuses and flags a peer. No single wrong clock increases it.
 func (a *authority) getAbsence(index seat.Index, heldIndex uint64) time.Duration {
+	return a.measureAbsence(index, heldIndex, false)
+}
+
+// measureAbsence returns the time for which a peer that holds the log through heldIndex has lacked an entry,
+// or has been silent. This member's own times bound the log's, which omits outages, and which corrupt members can speed up.
+// With isWorstCase, an unconfirmed wall clock measures this member's downtime, and the age of a tick that it has applied late.
+func (a *authority) measureAbsence(index seat.Index, heldIndex uint64, isWorstCase bool) time.Duration {
 	silence := a.absences.GetAbsence(index, heldIndex)
 	startMS, isAbsent := a.state.GetAbsenceStart(index, heldIndex)
 	if !isAbsent || a.isBeingReadmitted(index) {
 		return silence
 	}
-	behindIndex := a.state.Seats[index].BehindIndex
+	behindIndex, timeMS := a.state.Seats[index].BehindIndex, a.groupClock.EstimateTimeMS(a.clock.GetUptime())
 	minAge, maxAge := a.absences.GetLagBounds(index, behindIndex)
-	if heldIndex >= behindIndex || !a.isWallClockConfirmed(1) {
+	if isWorstCase && !a.absences.CanDateTick() {
+		timeMS = max(timeMS, a.clock.GetWallTime().UnixMilli())
+	}
+	if heldIndex >= behindIndex || !isWorstCase && !a.isWallClockTrusted() {
 		minAge = 0
 	}
-	return max(silence, minAge, min(maxAge, time.Duration(a.groupClock.EstimateTimeMS(a.clock.GetUptime())-startMS)*time.Millisecond))
+	return max(silence, minAge, min(maxAge, time.Duration(timeMS-startMS)*time.Millisecond))
+}
+
+// getMaxAbsence returns a seat's limit. A raised limit does not apply to a seat that had exceeded the previous one.
+func (a *authority) getMaxAbsence(index seat.Index) time.Duration {
+	limit := a.absences.GetLimit(index, a.topology.Settings.GetMaxAbsence())
+	if member := &a.state.Seats[index]; member.IsExpired && member.ExpiryLimitMS != 0 && !a.isBeingReadmitted(index) {
+		return min(limit, time.Duration(member.ExpiryLimitMS)*time.Millisecond)
+	}
+	return limit
+}
+
+// mayBeOverdue reports whether any measurement exceeds a peer's limit, even one that depends on this member's wall clock alone.
+func (a *authority) mayBeOverdue(index seat.Index) bool {
+	heldIndex := a.heldIndexes[index]
+	return !a.isBeingReplaced(index) && (a.isExpired(index, heldIndex) || a.measureAbsence(index, heldIndex, true) > a.getMaxAbsence(index))
+}
+
+// getClockLeadMS returns the time by which this member's wall clock is ahead of a peer's, or 0 if they agree.
+func (a *authority) getClockLeadMS(index seat.Index) int64 {
+	leadMS := a.clock.GetWallTime().UnixMilli() - a.peers.rows[index].ClockMS
+	if max(leadMS, -leadMS) <= (reachableTimeout + a.topology.Settings.GetTickPeriod()).Milliseconds() {
+		return 0
+	}
+	return leadMS
+}
+
+// isWallClockTrusted reports whether 3 peers confirm that the wall clock is not ahead, or all reachable peers, at least one, agree with it.
+func (a *authority) isWallClockTrusted() bool {
+	reachable := a.peers.getReachable()
+	return a.isWallClockConfirmed(1) || reachable != 0 && reachable.Filter(func(i seat.Index) bool { return a.getClockLeadMS(i) != 0 }) == 0
 }
 
 // isWallClockConfirmed reports whether 3 peers' clocks are not behind this member's, or with
 // a direction of -1, not ahead of it. At most 3 clocks are wrong.
 func (a *authority) isWallClockConfirmed(direction int64) bool {
-	clockMS, toleranceMS := a.clock.GetWallTime().UnixMilli(), (reachableTimeout + a.topology.Settings.GetTickPeriod()).Milliseconds()
-	isConfirming := func(i seat.Index) bool { return direction*(clockMS-a.peers.rows[i].ClockMS) <= toleranceMS }
+	isConfirming := func(i seat.Index) bool { return direction*a.getClockLeadMS(i) <= 0 }
 	return a.peers.getReachable().Filter(isConfirming).GetSize() >= seat.Threshold-1
 }
 
@@ -83,9 +121,9 @@ func (a *authority) isExpired(index seat.Index, heldIndex uint64) bool {
 	}
 	member, stopIndex := &a.state.Seats[index], a.absences.GetStopIndex()
 	_, maxAge := a.absences.GetLagBounds(index, member.BehindIndex)
-	isExpiredInLog := member.IsExpired && maxAge > a.topology.Settings.GetMaxAbsence()
+	isExpiredInLog := member.IsExpired && maxAge > a.getMaxAbsence(index)
 	lacksOldEntry := isExpiredInLog && heldIndex < member.BehindIndex || member.BehindIndex != 0 && member.BehindIndex <= stopIndex && heldIndex < stopIndex
-	return lacksOldEntry && !a.isBeingReadmitted(index) || a.getAbsence(index, heldIndex) > a.topology.Settings.GetMaxAbsence()
+	return lacksOldEntry && !a.isBeingReadmitted(index) || a.getAbsence(index, heldIndex) > a.getMaxAbsence(index)
 }
 
 // getExpiredPeers returns the peers that this member refuses for their absence.
@@ -152,30 +190,30 @@ func (m *Member) observeAbsence(from seat.Index) {
 		tracker.ObservePresence(from, m.store.GetCertifiedIndex())
 	}
 	// At most 3 clocks are wrong, so one of 4 members would have overruled a wrong one.
-	if p.ReceiverState == StateExpired || 1+m.peers.getWithLog().GetSize() >= seat.Threshold {
+	// So would a peer that has run within the limit, has the same clock, and has heard this member.
+	isConfirming := p.IsIntact && !p.IsAway && m.authority.isWallClockTrusted()
+	if p.ReceiverState == StateExpired || isConfirming || 1+m.peers.getWithLog().GetSize() >= seat.Threshold {
 		tracker.ConfirmDowntime()
 	}
 }
 
-// advanceAbsences passes the orders and the last tick to the tracker, and stores its record.
+// advanceAbsences passes the orders and the limit to the tracker, and stores its record.
 func (m *Member) advanceAbsences() {
 	tracker, certifiedIndex := m.authority.absences, m.store.GetCertifiedIndex()
 	tracker.ObserveLog(m.state.GetLastTimedIndex())
 	for i := range seat.Full.All() {
 		tracker.ObserveLag(i, m.state.Seats[i].BehindIndex, false)
 		tracker.ObserveOrderSerial(i, m.topology.getOrders(i).ReadmitSerial+m.state.Roster.Serials[i], certifiedIndex)
-		if member := &m.state.Seats[i]; member.IsVacant {
+		if m.state.Seats[i].IsVacant {
 			tracker.ObservePresence(i, certifiedIndex)
-		} else if member.BehindIndex == 0 && m.state.TickIndex != m.observedTickIndex {
-			tracker.ObserveReport(i, certifiedIndex, m.getMissedTickAge())
 		}
 	}
+	tracker.ObserveLimit(m.topology.Settings.GetMaxAbsence(), m.authority.mayBeOverdue)
 	if doubted := tracker.GetDoubtedPeers(); doubted != 0 {
 		for i := range (doubted & m.peers.getAdmittedByLargestSide()).All() {
 			tracker.ObservePresence(i, certifiedIndex)
 		}
 	}
-	m.observedTickIndex = m.state.TickIndex
 	if m.lastHeartbeat == 0 {
 		return // A start that fails before its first heartbeat must not end the downtime.
 	}
@@ -184,9 +222,25 @@ func (m *Member) advanceAbsences() {
 	}
 }
 
+// observeTickReports follows each applied tick, because the last tick of a page does not show who reported in the others.
+func (m *Member) observeTickReports() {
+	tracker, tickAge := m.authority.absences, m.getMissedTickAge()
+	if limit := m.state.GetMaxAbsence(); tickAge > 0 {
+		// The member adopts a logged topology only after the whole page.
+		if m.state.GetTopologyVersion() > m.topology.Version {
+			tracker.ObserveLimit(limit, m.authority.mayBeOverdue)
+		}
+		tracker.ObservePastLimit(limit, tickAge)
+	}
+	tracker.ObserveTick(m.state.Seats[m.config.Seat].BehindIndex == 0)
+	for i := range seat.Full.Filter(func(i seat.Index) bool { return m.state.Seats[i].BehindIndex == 0 }).All() {
+		tracker.ObserveReport(i, m.store.GetCertifiedIndex(), tickAge)
+	}
+}
+
 // getMissedTickAge returns the age of the last tick if it lacks this member's report, as in a catch-up. Only the wall clock can date such a tick.
 func (m *Member) getMissedTickAge() time.Duration {
-	if m.state.Seats[m.config.Seat].BehindIndex == 0 || !m.authority.isWallClockConfirmed(1) {
+	if m.state.Seats[m.config.Seat].BehindIndex == 0 || !m.authority.isWallClockTrusted() {
 		return 0
 	}
 	return time.Duration(m.getClockMS()-m.state.TimeMS) * time.Millisecond
@@ -194,13 +248,9 @@ func (m *Member) getMissedTickAge() time.Duration {
 
 // mayReceiveLog reports whether entries may be sent to a peer. An unreachable peer gets none:
 // a paused process would read them from its socket later, and so appear not to have been absent.
-func (a *authority) mayReceiveLog(index seat.Index, hasCaughtUp bool) bool {
-	if !a.peers.isReachable(index) || a.getExclusion(index) != "" || a.absences.IsAway() {
-		return false
-	}
-	// Until this member has caught up, its group time may be stale, so its wall clock decides.
-	startMS, isAbsent := a.state.GetAbsenceStart(index, a.heldIndexes[index])
-	return hasCaughtUp || !isAbsent || a.isBeingReadmitted(index) || a.clock.GetWallTime().UnixMilli()-startMS <= a.topology.Settings.MaxAbsenceMS
+func (a *authority) mayReceiveLog(index seat.Index) bool {
+	// The entries would end the peer's absence at every other member, so a doubt withholds them.
+	return a.peers.isReachable(index) && a.getExclusion(index) == "" && !a.absences.IsAway() && !a.mayBeOverdue(index)
 }
 
 // getReportedHeldIndex includes what other members have verified of an unreachable

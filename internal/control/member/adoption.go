@@ -21,16 +21,28 @@ type detachedCounter struct{ grouplog.Counter }
 
 func (detachedCounter) GetCounter() uint64 { return 0 }
 
+// MatchesKeystore reports whether rows are the log store that the member last wrote with counter. It writes nothing.
+func MatchesKeystore(rows kv.Store, counter grouplog.Counter, scope roster.Scope, index seat.Index) (bool, error) {
+	store, err := grouplog.OpenStore(rows, counter, computeStoreIdentity(scope, index))
+	return err == nil && store.MatchesCounter(), err
+}
+
+func computeStoreIdentity(scope roster.Scope, index seat.Index) [32]byte {
+	return codec.ComputeDigest("identity", scope, index)
+}
+
 // ReadCertifiedState returns the state in the log store of a stopped member of the group. It writes nothing, and needs no secret.
 // It verifies the state's signatures from checkpoint, or trusts the store if that is nil.
-func ReadCertifiedState(rows kv.Store, scope roster.Scope, index seat.Index, operatorKey roster.Key, checkpoint *roster.Roster) (*groupstate.State, error) {
-	store, err := grouplog.OpenStore(rows, detachedCounter{}, codec.ComputeDigest("identity", scope, index))
+func ReadCertifiedState(
+	rows kv.Store, scope roster.Scope, index seat.Index, operatorKey roster.Key, checkpoint *roster.Roster, recoveries ...roster.KeyRecovery,
+) (*groupstate.State, error) {
+	store, err := grouplog.OpenStore(rows, detachedCounter{}, computeStoreIdentity(scope, index))
 	if err != nil {
 		return nil, err
 	}
 	snapshot := store.GetRow(grouplog.TableLocal, rowSnapshot)
 	if checkpoint != nil {
-		if snapshot, err = rejoin.VerifyStore(store, scope, *checkpoint); err != nil {
+		if snapshot, err = rejoin.VerifyStore(store, scope, *checkpoint, recoveries...); err != nil {
 			return nil, err
 		}
 	}
@@ -47,6 +59,12 @@ func ReadCertifiedState(rows kv.Store, scope roster.Scope, index seat.Index, ope
 	}
 	if store.HasFailed() {
 		return nil, store.Sync()
+	}
+	// Each entry authenticates the one before it. Damage before the snapshot must not prevent an import.
+	for index := state.Index; index > store.GetBaseIndex() && !store.HasFailed(); index-- {
+		if entry := store.GetEntry(index); !store.HasFailed() {
+			state.ObserveLegacySteps(entry.Data)
+		}
 	}
 	return state, nil
 }

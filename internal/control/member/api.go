@@ -64,9 +64,16 @@ type Config struct {
 	OnMemberKeys func()
 	// GetRenewalTime returns the time that clients need, after OnMemberKeys, to replace their connections.
 	GetRenewalTime func() time.Duration
+	// GetConnectedPeers returns the seats to which Network has a connection. That outlasts a stall of the peer's disk.
+	GetConnectedPeers func() seat.Set
 	// OnKeyChanges may be nil. It is called with each entry that changes keys.
 	// With isReplay, an earlier process may have reported that entry already.
 	OnKeyChanges func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)
+	// IsReplayNeeded may be nil. It reports whether a crash would lose what OnKeyChanges has done
+	// with an entry up to logIndex. The member meanwhile stores no snapshot of that index.
+	IsReplayNeeded func(logIndex uint64) bool
+	// HasRewrittenFiles is true if the process has written removed stores back. The operator may have moved the originals, and may discard these.
+	HasRewrittenFiles bool
 }
 
 // Envelope is a received control message.
@@ -111,18 +118,23 @@ type AlertName string
 
 // The alerts that a member raises.
 const (
-	AlertMemberExpired    AlertName = "member_expired"
-	AlertMemberSuperseded AlertName = "member_superseded"
-	AlertMemberOmitted    AlertName = "member_omitted"
-	AlertLogConflict      AlertName = "log_conflict"
-	AlertRestartCheck     AlertName = "restart_check_waiting"
-	AlertRefreshOverdue   AlertName = "refresh_overdue"
+	AlertMemberExpired         AlertName = "member_expired"
+	AlertMemberSuperseded      AlertName = "member_superseded"
+	AlertMemberOmitted         AlertName = "member_omitted"
+	AlertLogConflict           AlertName = "log_conflict"
+	AlertRestartCheck          AlertName = "restart_check_waiting"
+	AlertRefreshOverdue        AlertName = "refresh_overdue"
+	AlertRepairStalled         AlertName = "repair_stalled"
+	AlertSharesUnavailable     AlertName = "shares_unavailable"
+	AlertRetainedLogIncomplete AlertName = "retained_log_incomplete"
+	AlertErasurePostponed      AlertName = "erasure_postponed"
 )
 
 // AllAlertNames lists every alert.
 var AllAlertNames = []AlertName{
 	AlertMemberExpired, AlertMemberSuperseded, AlertMemberOmitted,
-	AlertLogConflict, AlertRestartCheck, AlertRefreshOverdue,
+	AlertLogConflict, AlertRestartCheck, AlertRefreshOverdue, AlertRepairStalled, AlertSharesUnavailable, AlertRetainedLogIncomplete,
+	AlertErasurePostponed,
 }
 
 // Alert is a condition that holds at present.

@@ -34,8 +34,8 @@ func (m *Member) applyEntries() {
 			return
 		}
 	}
-	if m.state.GetTopologyVersion() > m.topology.Version {
-		m.rejectMessage(m.config.Seat, m.AdoptTopology(m.state.TopologyDocument))
+	if m.state.GetTopologyVersion() > m.topology.Version || m.hasEarlierRevocations() {
+		m.rejectMessage(m.config.Seat, m.adoptLoggedTopology())
 	}
 	m.snapshots.compactLog(m.store, m.state, m.settledIndex, m.fetcher.IsFetchingBacklog(m.getUptime()))
 }
@@ -53,13 +53,18 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		if subject.IsKeygen() {
 			m.counters.GeneratedKeys += uint64(subject.SlotCount)
 		} else {
-			m.supervisor.ObserveRefresh(m.state, &record.Plan, m.getSeatsConnectedAt(m.state.Shards[subject.Shard].RefreshedAtMS), m.getCurrentSeats(), m.getUptime())
+			m.supervisor.ObserveRefresh(m.state, &record.Plan, m.getSeatsRunningAt(m.state.Shards[subject.Shard].RefreshedAtMS), m.getCurrentSeats(), m.getUptime())
 			m.counters.RefreshedKeys += uint64(subject.SlotCount)
 		}
 	}
+	for _, number := range effects.ClaimedShards {
+		m.config.Logger.Warn("continuing with the later shares of 4 members", "shard", number, "epoch", m.state.Shards[number].Epoch)
+		m.vault.ObserveRecord(number, false)
+	}
 	if effects.HasTick {
 		m.groupClock.ObserveTick(m.getUptime())
-		m.authority.absences.ObserveTick()
+		m.observeTickReports()
+		m.deleteReportedMassRestart()
 		m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
 		m.signSnapshotIfDue()
 	}
@@ -73,10 +78,17 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 	}
 	// This member's own rejoin precedes its snapshot, so another process made this one.
 	// Until the member is proven, that may have been an earlier start of this machine.
-	if m.log.IsVoting() && m.IsProven() {
+	if m.log.IsVoting() && m.IsProven() && !m.isReturningFormerMachine() {
 		m.supersession.hasOtherIncarnation = true
 	} else {
 		m.store.SetIntact(false)
 		m.startRejoin("the log has a later incarnation of this seat")
 	}
+}
+
+// isReturningFormerMachine reports whether the log gives the seat to another machine, and a pending order gives it back to this one.
+func (m *Member) isReturningFormerMachine() bool {
+	own := m.config.Seat
+	return !m.keys.HasKey(m.state.Roster.Keys[own]) && m.topology.getOrders(own).Replacement.IsPending(m.state.Roster.Serials[own]) &&
+		m.keys.HasKey(m.topology.getOrders(own).Replacement.MemberKey)
 }

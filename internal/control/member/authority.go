@@ -7,6 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // certifiedLog is the part of grouplog.Store that an authority reads.
@@ -17,7 +18,7 @@ type certifiedLog interface {
 }
 
 // authority decides which peers a member accepts: by their member keys, the operators' orders and their absence.
-// It writes only its own proofs.
+// It writes only its own proofs and cache.
 type authority struct {
 	self     seat.Index
 	clock    Clock
@@ -32,6 +33,13 @@ type authority struct {
 	// heldIndexes holds the index of each peer's last verified proof, or 0 if that proof is invalid.
 	heldIndexes    [seat.Count]uint64
 	verifiedProofs [seat.Count]LogProof
+	rosterCache    rosterCache
+}
+
+// rosterCache serves getRoster, which would otherwise hash the roster for each message.
+type rosterCache struct {
+	logged, recovered roster.Roster
+	topology          *topology.Signed
 }
 
 // getAuthorizedKey returns the key that is authorized for a seat, or zero if none is.
@@ -39,7 +47,7 @@ func (a *authority) getAuthorizedKey(index seat.Index) roster.Key {
 	if a.state == nil || a.topology.getOrders(index).Lost || a.isBeingReplaced(index) || a.getExclusion(index) != "" {
 		return roster.Key{}
 	}
-	return a.state.Roster.Keys[index]
+	return a.getRoster().Keys[index]
 }
 
 func (a *authority) isAuthorized(index seat.Index, provenKeys []roster.Key) bool {
@@ -48,7 +56,7 @@ func (a *authority) isAuthorized(index seat.Index, provenKeys []roster.Key) bool
 
 // isBeingReplaced reports whether the topology has a replace order that the log lacks.
 func (a *authority) isBeingReplaced(index seat.Index) bool {
-	return a.topology.getOrders(index).Replacement.IsPending(a.state.Roster.Serials[index])
+	return a.topology.getOrders(index).Replacement.IsPending(a.getRoster().Serials[index])
 }
 
 // getExclusion returns StateFrozen or StateExpired for a seat that is refused, and otherwise "".

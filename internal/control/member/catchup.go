@@ -1,14 +1,24 @@
 package member
 
 import (
+	"time"
+
 	"github.com/dilmun-keyvault/dilmun/internal/control/catchup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
+// Each peer may have 100 kB of invalid pages decoded per second. Their lists
+// cannot be bounded instead, because a certified entry may hold a padded topology.
+const (
+	invalidPageTimePerByte = 10 * time.Microsecond
+	invalidPageBurstTime   = 5 * time.Second
+)
+
 func (m *Member) describeLogs() catchup.Logs {
 	logs := catchup.Logs{OwnIndex: m.store.GetCertifiedIndex(), Reachable: m.peers.getReachable()}
 	logs.Voting = logs.Reachable.Filter(func(i seat.Index) bool { return m.peers.rows[i].IsVoting })
+	logs.Overdue = logs.Reachable.Filter(func(i seat.Index) bool { return m.getUptime()-m.peers.rows[i].receivedAt >= 2*heartbeatInterval })
 	for i := range seat.Count {
 		logs.CertifiedIndexes[i], logs.BaseIndexes[i] = m.peers.rows[i].Certified.Index, m.peers.rows[i].BaseIndex
 	}
@@ -28,7 +38,7 @@ func (m *Member) advanceCatchUp() {
 }
 
 func (m *Member) servePage(to seat.Index, afterIndex uint64) {
-	if !m.authority.mayReceiveLog(to, m.fetcher.HasCaughtUp()) {
+	if !m.authority.mayReceiveLog(to) {
 		return
 	}
 	if page := m.store.ReadPageAfter(afterIndex); page != nil {
@@ -37,7 +47,15 @@ func (m *Member) servePage(to seat.Index, afterIndex uint64) {
 }
 
 func (m *Member) receivePage(from seat.Index, page *grouplog.Page) {
+	p, now := &m.peers.rows[from], m.getUptime()
+	if p.pageDecodeAt > now {
+		return
+	}
 	if err := m.log.ReceivePage(page); err != nil {
+		p.pageDecodeAt = max(p.pageDecodeAt, now-invalidPageBurstTime)
+		for _, entry := range page.Entries {
+			p.pageDecodeAt += time.Duration(len(entry.Data)) * invalidPageTimePerByte
+		}
 		m.rejectMessage(from, err)
 		return
 	}
@@ -48,5 +66,9 @@ func (m *Member) receivePage(from seat.Index, page *grouplog.Page) {
 		}
 		m.state.VerifyAhead(entries)
 	}
-	m.fetcher.RecordPage(from, page.Start.Index+uint64(len(page.Entries)), page.IsFull(), m.describeLogs(), m.getUptime())
+	lastIndex := page.Start.Index + uint64(len(page.Entries))
+	if page.IsFull() {
+		m.fetcher.RecordFullPage(from, page.Start.Index, lastIndex, now)
+	}
+	m.fetcher.RecordPage(from, lastIndex, page.IsFull(), m.describeLogs(), m.getUptime())
 }

@@ -18,6 +18,10 @@ func (m *Member) buildRefreshView() *refresh.View {
 		Live: m.getLiveSeats(), Unstable: m.peers.getUnstable(m.getLiveSeats()), FilterHolders: m.filterHolders,
 		Omitted:         m.supervisor.GetDueOmissions(m.getUptime()),
 		IsRepairRunning: m.peers.getReachable().Filter(func(i seat.Index) bool { return len(m.peers.rows[i].Missing) > 0 }) != 0,
+		LostPredecessors: seat.Full.Filter(func(i seat.Index) bool {
+			orders := m.topology.getOrders(i)
+			return orders.Replacement.WasLost || orders.IsLogAbandoned()
+		}),
 	}
 }
 
@@ -42,6 +46,7 @@ func (m *Member) advanceExchanges() {
 	l := m.leadership
 	l.drivers = slices.DeleteFunc(l.drivers, func(driver *exchange.Driver) bool { return m.state.CheckSubject(driver.GetSubject()) != nil })
 	for _, driver := range l.drivers {
+		driver.Awaited, driver.AwaitTimeout = m.getAwaitedSeats(driver.GetSubject()), m.getAwaitTimeout(driver.GetAge())
 		if driver.Advance(); driver.Failure != nil {
 			m.recordFailure(driver.GetSubject(), driver.Failure)
 			return

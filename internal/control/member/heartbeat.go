@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,12 +40,27 @@ type Heartbeat struct {
 	// SettledIndex acknowledges every entry up to it, except for the shards in Missing.
 	SettledIndex uint64
 	Missing      []uint32
+	// Reachable holds the peers that the sender hears, whether or not they are authorized.
+	Reachable    seat.Set
+	Connectivity Connectivity
+	// MissingEndorsements holds the seats of the checkpoint whose endorsement the sender lacks, and Endorsements those that the receiver lacks.
+	MissingEndorsements seat.Set
+	Endorsements        [seat.Count][]byte
 
 	ReceiverKey         roster.Key
 	ReceiverIncarnation uint64
 	ReceiverNonce       [16]byte
 	// ReceiverState is StateExpired or StateFrozen if the sender refuses the receiver's seat after a recent heartbeat from it.
 	ReceiverState State
+	// ContradictedAnchor is the receiver's Certified if the sender has another certified hash at its index.
+	ContradictedAnchor *grouplog.Anchor
+	// HasUnreportedRestart asks the leader for a tick, which starts the erasure hold of a mass restart.
+	HasUnreportedRestart bool
+	RosterID             RosterID
+	// HasRewrittenFiles is that of the sender's Config.
+	HasRewrittenFiles bool
+	// Live is the sender's getLiveSeats.
+	Live seat.Set
 }
 
 func (m *Member) sendHeartbeats() { m.sendHeartbeatsTo(m.peers.seats) }
@@ -53,21 +69,26 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 	m.lastHeartbeat++
 	own := m.getOwnStatus()
 	common := Heartbeat{BootID: m.bootID, Sequence: m.lastHeartbeat, ClockMS: m.getClockMS(), State: own.State, PendingUpdates: own.PendingUpdates, TopologyID: m.topology.ID}
+	common.Reachable, common.HasRewrittenFiles = m.peers.getReachable(), m.config.HasRewrittenFiles
 	if m.replica != nil {
 		common.IsIntact, common.IsVoting = true, m.log.IsVoting() && !m.isAway()
 		common.IsAway, common.Expired = m.isAway(), m.authority.getExpiredPeers()
 		common.Seen = m.authority.absences.GetSeenSeats(m.topology.Settings.GetMaxAbsence())
 		common.Certified = m.store.GetAnchor(m.store.GetCertifiedIndex())
 		common.LogProof, common.BaseIndex = m.authority.buildLogProof(), m.store.GetBaseIndex()
-		common.HeldIndexes = m.authority.heldIndexes
+		common.HeldIndexes, common.RosterID = m.authority.heldIndexes, m.getRosterID()
 		common.SettledIndex, common.Missing = m.settledIndex, m.vault.ListMissing()
+		common.HasUnreportedRestart = m.getMassRestartIndex().Last != 0
+		common.MissingEndorsements = m.endorsements.missing
+		common.Connectivity, common.Live = m.getConnectivity(m.config.Seat), m.getLiveSeats()
 	}
 	for to := range peers.All() {
 		heartbeat := common
 		if m.replica != nil {
-			heartbeat.ReceiverKey, heartbeat.ReceiverIncarnation, heartbeat.ReceiverNonce = m.state.Roster.Keys[to], m.state.Seats[to].Incarnation, m.state.Seats[to].RejoinNonce
+			heartbeat.ReceiverKey, heartbeat.ReceiverIncarnation, heartbeat.ReceiverNonce = m.authority.getRoster().Keys[to], m.state.Seats[to].Incarnation, m.state.Seats[to].RejoinNonce
 			if m.peers.isReachable(to) {
-				heartbeat.ReceiverState = m.authority.getExclusion(to)
+				heartbeat.ReceiverState, heartbeat.Endorsements = m.authority.getExclusion(to), m.selectEndorsements(to)
+				heartbeat.ContradictedAnchor = m.findContradictedAnchor(to)
 			}
 		}
 		m.sendMessage(to, &Message{Heartbeat: &heartbeat})
@@ -84,6 +105,9 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 	if !m.peers.recordHeartbeat(envelope, heartbeat, m.authority.isPeerAuthorized(from), isAuthorized) {
 		return
 	}
+	if heartbeat.Reachable.Has(m.config.Seat) || hasRestarted || !wasReachable {
+		p.acknowledgedAt = now
+	}
 	// Only silence resets the failed fetches, because a peer can claim any boot ID.
 	if !wasReachable {
 		m.fetcher.ResetFailures(from)
@@ -96,9 +120,13 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 	m.authority.verifyHeldIndex(from)
 	m.observeAbsence(from)
 	if m.authority.isPeerAuthorized(from) {
+		m.receiveEndorsements(heartbeat)
 		p.bootID = heartbeat.BootID
 		if heartbeat.IsIntact {
 			p.intactAt = now
+		}
+		if heartbeat.Reachable.Has(m.config.Seat) {
+			m.peers.links.recordLink(from, now)
 		}
 	}
 	if hasRestarted || !wasReachable {
@@ -106,13 +134,56 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 	}
 }
 
-// getLiveSeats returns the reachable members that vote, this one included.
+// getLiveSeats returns the reachable members that vote and hear this one, this one included.
 func (m *Member) getLiveSeats() seat.Set {
-	live := m.authority.getIntactPeers().Filter(func(i seat.Index) bool { return m.peers.rows[i].IsVoting })
+	live := m.authority.getIntactPeers().Filter(func(i seat.Index) bool {
+		return m.peers.rows[i].IsVoting && m.getUptime()-m.peers.rows[i].acknowledgedAt < reachableTimeout
+	})
 	if m.log.IsVoting() {
 		live = live.With(m.config.Seat)
 	}
 	return live
+}
+
+// getRemoteLiveSeats returns the members that only this one's live peers count as live.
+func (m *Member) getRemoteLiveSeats() (reported seat.Set) {
+	live := m.getLiveSeats()
+	for i := range (live & m.peers.seats).All() {
+		reported |= m.peers.rows[i].Live
+	}
+	return (reported & m.peers.seats &^ live).Filter(func(i seat.Index) bool { return m.authority.getAuthorizedKey(i) != roster.Key{} })
+}
+
+// Connectivity counts a member's live members, and those of them that lack no shard. Each count is at most 5, which any plan satisfies.
+type Connectivity struct {
+	_                        struct{} `cbor:",toarray"`
+	LiveCount, CompleteCount int
+	// LinkCount and StableLinkCount are from linkTable.countLinks, and not limited to 5.
+	LinkCount, StableLinkCount int
+}
+
+func (m *Member) getConnectivity(index seat.Index) Connectivity {
+	if index != m.config.Seat {
+		return m.peers.rows[index].Connectivity
+	}
+	live := m.getLiveSeats()
+	complete := live.Filter(func(i seat.Index) bool {
+		if i == m.config.Seat {
+			return !m.vault.HasMissing()
+		}
+		return len(m.peers.rows[i].Missing) == 0
+	})
+	own := Connectivity{LiveCount: min(live.GetSize(), seat.Threshold+1), CompleteCount: min(complete.GetSize(), seat.Threshold+1)}
+	own.LinkCount, own.StableLinkCount = m.peers.links.countLinks(m.getUptime())
+	return own
+}
+
+// isBetterConnected reports whether candidate reaches a quorum and has a higher Connectivity than leader.
+// A participant that reaches a fifth holder refuses each plan of 4, so it must lead if the leader cannot invite a fifth.
+func (m *Member) isBetterConnected(candidate, leader seat.Index) bool {
+	offered, current := m.getConnectivity(candidate), m.getConnectivity(leader)
+	order := cmp.Or(cmp.Compare(offered.LiveCount, current.LiveCount), cmp.Compare(offered.CompleteCount, current.CompleteCount))
+	return offered.LiveCount >= seat.Threshold && (order > 0 || order == 0 && m.hasMoreLinks(candidate, leader))
 }
 
 // filterHolders returns the seats that do not report the shard as missing.

@@ -25,8 +25,19 @@ func (h host) GetReachable() seat.Set      { return h.m.authority.getIntactPeers
 func (h host) GetUnstable() seat.Set       { return h.m.peers.getUnstable(h.m.getLiveSeats()) }
 func (h host) GetLiveSeats() seat.Set      { return h.m.getLiveSeats() }
 
+func (h host) IsBetterConnected(candidate, leader seat.Index) bool {
+	return h.m.isBetterConnected(candidate, leader)
+}
+
 func (h host) GetStableHolders(shard uint32) seat.Set {
 	return h.m.filterHolders(h.GetLiveSeats()&^h.GetUnstable(), shard)
+}
+
+func (h host) GetRequiredHolders(shard uint32) seat.Set {
+	if h.m.leadership.scheduler.IsDisputed(h.GetUptime()) {
+		return h.m.filterHolders(h.GetLiveSeats(), shard)
+	}
+	return h.GetStableHolders(shard)
 }
 
 func (h host) EndsInEarlierFormat(index uint64) bool {
@@ -46,9 +57,17 @@ func (h host) HasForeignOrder(data []byte) bool {
 			return false
 		}
 		signed, err := topology.Parse(command.Topology, h.m.config.OperatorKey)
+		switch {
+		case err != nil:
+			return false
 		// The member's topology may have advanced past the entry's handover since the leader proposed it.
-		return err == nil && (!h.m.topology.HasOperatorsOf(signed) && signed.CheckHandoverBinding(h.m.topology.Authority) != nil ||
-			h.m.findForeignReplacements(signed.Topology) != 0)
+		case !h.m.topology.HasOperatorsOf(signed) && signed.CheckHandoverBinding(h.m.topology.Authority) != nil,
+			!h.m.topology.Supersedes(signed) && signed.CheckContinuity(h.m.topology.Topology) != nil:
+			return true
+		case command.IsKeyRecovery():
+			return len(entry.Commands) > 1 || !h.m.hasOwnKeyRecovery(signed.Topology)
+		}
+		return h.m.findForeignReplacements(signed.Topology) != 0
 	})
 }
 
@@ -70,6 +89,10 @@ func (h host) AdvanceRoster(before roster.Roster, data []byte, logHash [32]byte)
 }
 
 func (h host) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {
+	// Until then, the log may still get the record of the shard file.
+	if subject.IsKeygen() && h.m.IsProven() && !h.m.hasUnloggedAdoption() && h.m.state.CheckSubject(subject) == nil {
+		h.m.vault.ArchiveUnknownShard()
+	}
 	return h.m.vault.OfferUpdateKey(subject)
 }
 
@@ -78,7 +101,7 @@ func (h host) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error) {
 }
 
 func (h host) SendLogMessage(to seat.Index, message *grouplog.Message) {
-	if h.m.authority.mayReceiveLog(to, h.m.fetcher.HasCaughtUp()) {
+	if h.m.authority.mayReceiveLog(to) {
 		h.m.sendMessage(to, &Message{Log: message})
 	}
 }

@@ -16,7 +16,6 @@ import (
 	mathrand "math/rand/v2"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/catchup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
@@ -41,6 +40,7 @@ const (
 	rowTopology
 	rowUptime
 	rowAbsence
+	rowMassRestart
 )
 
 // Member is the control plane of one seat.
@@ -61,12 +61,17 @@ type Member struct {
 	outbox        []outgoing
 	counters      Counters
 	fetcher       catchup.Fetcher
+	barrier       requests.Barrier
+	// loggedKey is the last member key that logMemberKey has written.
+	loggedKey roster.Key
 	// shardEpochs caches getShardEpochs.
 	shardEpochs map[uint32]uint64
 
 	// Exactly one of rejoin and replica is set.
 	rejoin *rejoin.Attempt
 	*replica
+	// snapshotFetch is nil unless rejoin is set.
+	snapshotFetch *snapshotFetch
 }
 
 // replica is the part of a member that exists only while its disk is intact.
@@ -77,8 +82,14 @@ type replica struct {
 	// settledIndex is the index through which every applicable record is durably
 	// applied. It is an acknowledgement, so it stays 0 until the member is proven.
 	settledIndex uint64
-	// observedTickIndex is the last tick that advanceAbsences has seen.
-	observedTickIndex uint64
+	// retriedBaseIndex is the lowest base index of the log in which the vault has looked for records.
+	retriedBaseIndex uint64
+	// isCompletingRejoin is true from the installation of a snapshot until the retained log is complete.
+	isCompletingRejoin bool
+	// sourcesNeededAt is the uptime since which fewer than 3 peers can sign without the snapshot sources, or 0.
+	sourcesNeededAt time.Duration
+	// runningIndexes is requests.View.RunningIndexes.
+	runningIndexes [seat.Count]uint64
 
 	snapshots       snapshotPolicy
 	groupClock      *groupclock.Clock
@@ -88,7 +99,11 @@ type replica struct {
 	participant     exchange.Participant
 	deferredInvites []deferredInvite
 	repairs         repairs
+	scrubber        scrubber
+	endorsements    checkpointEndorsements
 	rejoinServer    rejoin.Server
+	backfill        rejoin.Backfill
+	retention       retentionMonitor
 	requests        requests.Tracker
 	// leadership is nil unless this member is the Raft leader.
 	leadership *leadership
@@ -106,9 +121,8 @@ func Open(config Config) (*Member, error) {
 		jitter: mathrand.New(mathrand.NewPCG(config.JitterSeed, uint64(config.Seat))),
 		bootID: binary.BigEndian.Uint64(bootID[:]) | 1<<63, openedAt: config.Clock.GetUptime(),
 	}
-	m.fetcher.Jitter = m.jitter
 	var err error
-	if m.store, err = grouplog.OpenStore(config.Store, config.Keystore, codec.ComputeDigest("identity", m.scope, config.Seat)); err != nil {
+	if m.store, err = grouplog.OpenStore(config.Store, config.Keystore, computeStoreIdentity(m.scope, config.Seat)); err != nil {
 		return nil, err
 	}
 	m.keys = memberkey.Load(memberkey.Config{Keystore: config.Keystore, GetUptime: config.Clock.GetUptime, OnChange: config.OnMemberKeys})
@@ -151,6 +165,7 @@ func (m *Member) openReplica() error {
 
 // startReplica replays the log from a snapshot and opens the shares.
 func (m *Member) startReplica(state *groupstate.State) {
+	m.snapshotFetch = nil
 	m.rejoin, m.replica = nil, &replica{state: state, snapshots: snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}, restartCheck: m.newRestartCheck()}
 	for state.Index < m.store.GetCertifiedIndex() {
 		m.applyToState(true)
@@ -159,7 +174,7 @@ func (m *Member) startReplica(state *groupstate.State) {
 		m.config.Ring.SetKeys(state.GetShardKeys(uint32(number)))
 	}
 	m.log = grouplog.New(grouplog.Config{
-		Scope: m.scope, Seat: m.config.Seat, Roster: state.Roster, Store: m.store,
+		Scope: m.scope, Seat: m.config.Seat, Roster: state.Roster, KeyRecoveries: m.topology.getKeyRecoveries(), Store: m.store,
 		Host: host{m}, Jitter: m.jitter, Logger: m.config.Logger,
 	})
 	m.vault = vault.Open(vault.Config{
@@ -168,10 +183,10 @@ func (m *Member) startReplica(state *groupstate.State) {
 	m.fetcher.ResetProgress()
 	m.participant = exchange.Participant{Seat: m.config.Seat, Host: host{m}}
 	m.repairs.helper = repair.Helper{Seat: m.config.Seat, Host: host{m}}
-	m.rejoinServer = rejoin.Server{State: state, Store: m.store, IsVerifiable: m.isRosterVerifiable}
+	m.rejoinServer = rejoin.Server{State: state, Store: m.store, IsVerifiable: m.isRosterVerifiable, IsReplayNeeded: m.config.IsReplayNeeded}
+	m.backfill, m.retriedBaseIndex = rejoin.Backfill{State: state, Store: m.store}, m.store.GetBaseIndex()
 	m.groupClock = groupclock.Load(state, m.store, rowUptime, m.getUptime())
 	m.authority.state, m.authority.groupClock, m.authority.absences = state, m.groupClock, m.loadAbsences()
-	m.observedTickIndex = state.TickIndex
 }
 
 // stopReplica fails the pending requests and zeroes all shares and seeds.
@@ -192,6 +207,17 @@ func (m *Member) stopReplica() {
 
 // Close fails the pending requests and zeroes the member's secrets in memory.
 func (m *Member) Close() {
+	m.transmitMessage(m.peers.seats, &Message{IsClosed: true})
+	if m.replica != nil {
+		numbers := make([]uint32, len(m.state.Shards)+1)
+		for i := range numbers {
+			numbers[i] = uint32(i)
+		}
+		// Memory has the only copy of a key that was damaged since its last scrub.
+		if err := m.config.Keystore.ScrubRecords(numbers); err != nil && !m.store.HasFailed() {
+			m.config.Logger.Error("cannot check the keystore before closing it", "error", err)
+		}
+	}
 	m.stopReplica()
 	m.keys.Erase()
 }
@@ -209,7 +235,7 @@ func (m *Member) isDue(dueAt *time.Duration, interval time.Duration) bool {
 // are most of an idle node's CPU time.
 func (m *Member) IsIdle() bool {
 	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && !m.vault.HasMissing() &&
-		!m.keys.IsRotating() && !m.state.NeedsNewMemberKey(m.config.Seat) &&
+		!m.keys.IsRotating() && !m.scrubber.isRequested() && !m.state.NeedsNewMemberKey(m.config.Seat) &&
 		m.requests.IsEmpty() && (m.leadership == nil || len(m.leadership.drivers) == 0 && !m.leadership.collector.IsRunning())
 }
 
@@ -217,6 +243,7 @@ func (m *Member) IsIdle() bool {
 // IdleTickInterval after it if IsIdle has held after every Flush since.
 func (m *Member) Tick() {
 	m.observeUptime()
+	m.logMemberKey()
 	// The member's and Raft's heartbeats are sent in one tick, so that a peer wakes up once.
 	isHeartbeatDue := m.isDue(&m.heartbeatAt, heartbeatInterval)
 	if isHeartbeatDue {
@@ -225,16 +252,21 @@ func (m *Member) Tick() {
 	if m.replica == nil {
 		return
 	}
+	if isHeartbeatDue {
+		m.recordRunningIndexes()
+	}
 	m.log.Tick(isHeartbeatDue)
 	m.groupClock.Save(m.topology.Settings.GetTickPeriod(), m.getUptime())
 	m.endorseGroupKey()
+	m.loadCheckpointEndorsements()
 	m.rotateMemberKey()
 	m.superviseLeader()
 	m.reportSupersession()
-	m.rejoinServer.DropExpiredSnapshots(m.getUptime())
-	if m.fetcher.NeedsRejoin(m.describeLogs()) && m.getRefusal() == "" {
-		m.startRejoin("the peers have compacted entries that this disk lacks")
-	}
+	m.participant.EraseExpiredAttempts(m.getUptime())
+	m.repairs.helper.EraseExpiredKeys()
+	m.advanceScrub()
+	m.rejoinServer.DropExpiredSnapshots(m.peers.getReachable()&^m.peers.getWithLog(), m.getUptime())
+	m.recoverFromCompaction()
 }
 
 // Flush processes, stores and sends what the earlier calls have produced. If
@@ -255,8 +287,11 @@ func (m *Member) Flush() (hasMore bool, err error) {
 	if m.replica == nil {
 		return false, m.releaseOutbox()
 	}
+	m.storeSnapshots()
 	m.advanceAbsences()
 	m.advanceCatchUp()
+	m.advanceBackfill()
+	m.retention.observeState(m.state, m.getUptime())
 	m.publishAuthority()
 	if !m.fetcher.IsFetchingBacklog(m.getUptime()) {
 		m.vault.ApplyNextShard()
@@ -274,6 +309,7 @@ func (m *Member) Flush() (hasMore bool, err error) {
 	m.retryInvites()
 	if !m.requests.IsEmpty() {
 		m.requests.Advance(m.buildRequestView())
+		m.sendIndexQuery()
 	}
 	m.advanceLeadership()
 	m.log.Advance()

@@ -21,13 +21,19 @@ func (m *Member) rotateMemberKey() {
 	lifetime := memberkey.GetLifetime(m.topology.Settings)
 	lifetime -= min(renewalTime, lifetime/(2*seat.Count)) * time.Duration(self)
 	commands, err := m.keys.Advance(m.state, self, memberkey.Conditions{
-		IsVoting: m.log.IsVoting(), HasQuorum: m.hasQuorum(), RenewalTime: renewalTime,
+		IsVoting: m.log.IsVoting(), HasQuorum: m.hasQuorum() || m.hasLeaderWithQuorum(), RenewalTime: renewalTime,
 		IsOld: m.filterKeysOlderThan(lifetime - renewalTime).Has(self),
 	})
 	m.store.RecordError(err)
 	for _, command := range commands {
 		m.sendCommand(command)
 	}
+}
+
+// hasLeaderWithQuorum can hold for a member that reaches no quorum itself. The leader can still log its rotation.
+func (m *Member) hasLeaderWithQuorum() bool {
+	leader, hasLeader := m.log.GetLeader()
+	return hasLeader && m.getLiveSeats().Has(leader) && m.getConnectivity(leader).LiveCount >= seat.Threshold
 }
 
 func (m *Member) filterKeysOlderThan(age time.Duration) seat.Set {

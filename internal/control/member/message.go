@@ -16,7 +16,7 @@ import (
 )
 
 // WireFormat is the version of Message.
-const WireFormat = 3
+const WireFormat = 4
 
 // Message is the payload of an Envelope. One field is set besides the format and the topology.
 type Message struct {
@@ -50,6 +50,12 @@ type Message struct {
 	TransferRequest  *rejoin.TransferRequest `cbor:"21,keyasint,omitempty"`
 	RefreshDemand    *refresh.Demand         `cbor:"30,keyasint,omitempty"`
 	SnapshotVote     *rejoin.Offer           `cbor:"32,keyasint,omitempty"`
+	ScrubRequest     *ScrubRequest           `cbor:"40,keyasint,omitempty"`
+	ScrubReport      *ScrubReport            `cbor:"41,keyasint,omitempty"`
+	IndexQuery       *IndexQuery             `cbor:"50,keyasint,omitempty"`
+	IndexAnswer      *IndexAnswer            `cbor:"51,keyasint,omitempty"`
+	// IsClosed announces that the following silence is no stall. The connection outlasts a storage failure.
+	IsClosed bool `cbor:"42,keyasint,omitempty"`
 }
 
 type outgoing struct {
@@ -75,13 +81,7 @@ func (m *Member) releaseOutbox() error {
 	outbox := m.outbox
 	m.outbox = nil
 	for _, item := range outbox {
-		item.message.Format, item.message.TopologyVersion, item.message.TopologyDigest = WireFormat, m.topology.ApprovedID.Version, m.topology.ApprovedID.Digest
-		if peers := item.to & m.peers.seats; peers != 0 {
-			payload := codec.Marshal(item.message)
-			for to := range peers.All() {
-				m.config.Network.Send(to, payload)
-			}
-		}
+		m.transmitMessage(item.to&m.peers.seats, item.message)
 	}
 	for _, item := range outbox {
 		if item.to.Has(m.config.Seat) && m.replica != nil {
@@ -89,6 +89,17 @@ func (m *Member) releaseOutbox() error {
 		}
 	}
 	return nil
+}
+
+// transmitMessage sends a message without waiting for the store.
+func (m *Member) transmitMessage(peers seat.Set, message *Message) {
+	message.Format, message.TopologyVersion, message.TopologyDigest = WireFormat, m.topology.ApprovedID.Version, m.topology.ApprovedID.Digest
+	if peers != 0 {
+		payload := codec.Marshal(message)
+		for to := range peers.All() {
+			m.config.Network.Send(to, payload)
+		}
+	}
 }
 
 // Receive handles a control message. A bad one is counted and dropped.
@@ -107,17 +118,21 @@ func (m *Member) Receive(envelope Envelope) {
 	case message.Heartbeat != nil:
 		m.receiveHeartbeat(envelope, &message)
 	case len(message.Topology) > 0:
-		m.rejectMessage(from, m.AdoptTopology(message.Topology))
+		m.rejectMessage(from, m.receiveTopology(from, message.Topology))
 	case m.isAway():
 	case m.rejoin != nil:
 		m.dispatchWhileRejoining(from, &message)
 	case message.Page != nil:
 		m.receivePage(from, message.Page)
+	case message.TransferResponse != nil:
+		m.rejectMessage(from, m.backfill.ReceiveResponse(from, message.TransferResponse, m.getUptime()))
 	case message.Freeze != nil:
 		m.queueCommand(from, &groupstate.Command{Freeze: message.Freeze})
 	case !m.topology.Includes(topology.ID{Version: message.TopologyVersion, Digest: message.TopologyDigest}):
 	case m.authority.isAuthorized(from, envelope.ProvenKeys):
 		m.dispatchAuthorized(from, &message)
+	case message.RestartQuery != nil && m.isAwaitedSnapshotSource(from):
+		m.answerRestartQuery(from, *message.RestartQuery)
 	}
 }
 
@@ -143,12 +158,20 @@ func (m *Member) dispatchWhileRejoining(from seat.Index, message *Message) {
 func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 	switch {
 	case message.Log != nil:
-		m.log.Receive(from, message.Log)
+		if err := m.checkAppendedEntries(message.Log.Raft); err != nil {
+			m.rejectMessage(from, err)
+			return
+		}
+		// Raft would repeat its appends to a member of another branch without a pause.
+		if message.Log.Raft == nil || !m.isOnOtherBranch(from) {
+			m.log.Receive(from, message.Log)
+		}
 	case message.FetchAfter != nil:
 		m.servePage(from, *message.FetchAfter)
 	case message.RestartQuery != nil:
 		m.answerRestartQuery(from, *message.RestartQuery)
 	case message.RestartAnswer != nil:
+		m.discardFormerAnswers()
 		m.restartCheck.ReceiveAnswer(from, message.RestartAnswer, m.getUptime())
 	case message.Command != nil:
 		m.receiveCommand(from, message.Command)
@@ -175,11 +198,21 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 		if m.repairs.recipient != nil {
 			m.repairs.recipient.Receive(from, message.RepairResponse)
 		}
+	case message.ScrubRequest != nil:
+		m.receiveScrubRequest(from, message.ScrubRequest)
+	case message.ScrubReport != nil:
+		m.receiveScrubReport(from, message.ScrubReport)
+	case message.IsClosed:
+		m.peers.rows[from].closedAt = m.getUptime()
+	case message.IndexQuery != nil:
+		m.answerIndexQuery(from, *message.IndexQuery)
+	case message.IndexAnswer != nil:
+		m.receiveIndexAnswer(from, message.IndexAnswer)
 	case message.SnapshotVote != nil:
 		if m.rejoinServer.ReceiveVote(from, message.SnapshotVote) {
 			m.snapshots = snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}
 		}
-	case message.TransferRequest != nil:
+	case message.TransferRequest != nil && !m.authority.mayBeOverdue(from):
 		m.sendMessage(from, &Message{TransferResponse: m.rejoinServer.HandleRequest(from, *message.TransferRequest, m.hasQuorum(), m.getUptime())})
 	}
 }

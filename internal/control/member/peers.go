@@ -15,12 +15,25 @@ type peer struct {
 	receivedAt time.Duration
 	// connectedAt is when the first heartbeat arrived after the peer's last restart or silence.
 	connectedAt time.Duration
+	// runningSince is connectedAt, but ignores each silence below maxStallTime.
+	runningSince time.Duration
+	// acknowledgedAt is when the peer last reported that it hears this member, or connectedAt if that is later.
+	acknowledgedAt time.Duration
+	// closedAt is when the peer last reported that it has closed its stores, or 0.
+	closedAt time.Duration
 	// unstableUntil is refresh.ExclusionTime after the peer last returned from a restart or silence.
 	unstableUntil time.Duration
 	// intactAt is when an authorized process with an intact disk last answered for the seat.
 	intactAt       time.Duration
 	bootID         uint64
 	topologyPushAt time.Duration
+	// topologyParseAt is the uptime before which the peer's topology documents are ignored.
+	topologyParseAt time.Duration
+	// pageDecodeAt is the uptime before which the peer's pages are ignored.
+	pageDecodeAt time.Duration
+	// confirmed is the last acknowledgement that was found on this log. awaited is an earlier
+	// one than Heartbeat's, which is kept until this log reaches it.
+	confirmed, awaited acknowledgement
 }
 
 // peerTable holds what the peers claim in their heartbeats, whether or not they are authorized.
@@ -29,6 +42,7 @@ type peerTable struct {
 	// seats holds the 6 peers.
 	seats seat.Set
 	rows  [seat.Count]peer
+	links linkTable
 }
 
 // recordHeartbeat reports false if it ignores the heartbeat. wasAuthorized and
@@ -41,6 +55,9 @@ func (t *peerTable) recordHeartbeat(envelope Envelope, heartbeat *Heartbeat, was
 	// current key, even if it claims that one's boot ID and a later sequence number.
 	if isStale || wasAuthorized && !isAuthorized {
 		return false
+	}
+	if heartbeat.BootID != p.BootID || now-p.receivedAt >= maxStallTime {
+		p.runningSince = now
 	}
 	if isNew {
 		if p.connectedAt = now; p.BootID != 0 {

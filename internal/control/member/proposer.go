@@ -3,6 +3,7 @@ package member
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
@@ -22,6 +23,10 @@ type leadership struct {
 	firstIndex uint64
 	queue      proposal.Queue
 	collector  groupclock.Collector
+	// reportRosterVersion is the roster version under which the collected reports were last verified.
+	reportRosterVersion uint64
+	// earlyTickAt is the earliest time of the next tick that a mass restart causes.
+	earlyTickAt time.Duration
 	// hasInput is set by input that arrived after the last advanceLeadership.
 	hasInput  bool
 	scheduler *refresh.Scheduler
@@ -30,6 +35,8 @@ type leadership struct {
 	// proposed holds the subjects of the records in flight, and isVoiding is true if a command in flight voids every exchange.
 	proposed  []groupstate.Subject
 	isVoiding bool
+	// scrubRound precedes the proposal of a replacement.
+	scrubRound scrubRound
 }
 
 func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
@@ -37,6 +44,9 @@ func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
 	case len(command.Topology) > 0 || len(command.Tick) > 0:
 		m.rejectMessage(from, errors.New("only the leader makes topology and tick commands"))
 	case rejoin == nil:
+		if command.Request != nil && m.holdCancellation(command.Request) {
+			m.sendCommand(&groupstate.Command{Request: command.Request})
+		}
 		m.queueCommand(from, command)
 	case m.rejoinServer.FindOffer(from, rejoin.Nonce) != nil:
 		m.sendMessage(from, &Message{SnapshotOffer: m.rejoinServer.FindOffer(from, rejoin.Nonce)})
@@ -78,22 +88,31 @@ func (m *Member) proposeEntries() {
 	l := m.leadership
 	// A topology or an adoption may change the roster or the shards.
 	l.proposed, l.isVoiding = nil, true
-	if m.canLogTopology() {
-		m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: m.topology.Document}}))
+	if m.proposeKeyRecovery() {
+		return
+	}
+	if signed := m.getLoggableTopology(); signed != nil && (!m.needsShareCheck() || m.advanceScrubRound()) {
+		m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: signed.Document}}))
 		return
 	}
 	// No slot may be assigned before the order has closed the free ones.
 	if m.hasUnloggedAdoption() {
+		// The order's share check may wait for these claims.
+		if claims := l.queue.TakeShareClaims(m.state); len(claims) > 0 {
+			m.log.ProposeEntry(groupstate.EncodeEntry(nil, claims))
+		}
 		return
 	}
 	records := m.takeRecords()
 	var commands []groupstate.Command
+	// A creation in the entry of that tick would take a held slot too.
+	expectsErasureHold := m.expectsErasureHold()
 	if reports := m.collectTick(); reports != nil {
 		commands = append(commands, groupstate.Command{Tick: reports})
 	}
 	commands = l.queue.TakeCommands(commands, &proposal.View{
 		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getLiveSeats(), IsExchangeRunning: len(l.drivers) > 0,
-		OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4),
+		OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4), ExpectsErasureHold: expectsErasureHold,
 	})
 	l.isVoiding = slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges)
 	var last *groupstate.Record

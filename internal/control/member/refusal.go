@@ -50,5 +50,9 @@ func (m *Member) publishAuthority() {
 		keys[i] = m.authority.getAuthorizedKey(i)
 	}
 	m.config.Ring.SetPeerKeys(keys)
+	if m.hasQuorumOnOtherBranch() {
+		m.config.Ring.SetServing(false)
+		return
+	}
 	m.config.Ring.SetServing(m.fetcher.MayServe() && m.maySign() && m.getRefusal() == "")
 }

@@ -23,8 +23,8 @@ func (m *Member) startRejoin(reason string) {
 	}
 	m.stopReplica()
 	m.rejoin = rejoin.StartAttempt(rejoin.Config{
-		Scope: m.scope, OperatorKey: m.config.OperatorKey, Checkpoint: m.topology.Groups[m.config.Group].Checkpoint,
-		Store: m.store,
+		Scope: m.scope, OperatorKey: m.config.OperatorKey, Checkpoint: m.getTrustedRoster(),
+		Store: m.store, KeyRecoveries: m.topology.getKeyRecoveries(),
 		SendRequest: func(to seat.Index, request *rejoin.TransferRequest) {
 			m.sendMessage(to, &Message{TransferRequest: request})
 		},
@@ -34,8 +34,13 @@ func (m *Member) startRejoin(reason string) {
 func (m *Member) advanceRejoin() {
 	now, order := m.getUptime(), m.topology.getOrders(m.config.Seat).Adoption
 	isOrdered := order.BootID == topology.BootID(m.bootID) && (m.hasShardFiles() || order.AllowsNoShares)
+	isQueryDue := m.rejoin.IsQueryDue(now)
+	if isQueryDue {
+		// A member that waits writes nothing, and must still notice that its volume has been mounted.
+		m.store.RecordError(m.store.CheckLinked())
+	}
 	switch {
-	case !m.rejoin.IsQueryDue(now):
+	case !isQueryDue || m.store.HasFailed():
 	case isOrdered && m.needsAdoption() && order.State == m.getStoredState() && m.resumeStoredLog():
 		return
 	// Earlier adopters have a log before they vote, and until then certify no rejoin.
@@ -44,19 +49,27 @@ func (m *Member) advanceRejoin() {
 	case isOrdered && order.State.Index >= m.store.GetCertifiedIndex() && m.rejoin.AdoptSurvivingState(order, now):
 		m.config.Logger.Warn("adopting a surviving state by the operator's order", "state", order.State)
 		m.store.RecordError(m.config.Witness.StoreTag(0))
+	case m.selectSnapshot(now):
+		m.config.Logger.Warn("catching up from a peer's signed snapshot")
+		m.store.RecordError(m.config.Witness.StoreTag(0))
 	default:
 		m.multicastMessage(m.peers.getWithLog(), &Message{TransferRequest: &rejoin.TransferRequest{Kind: rejoin.TransferSurvivingState}})
 	}
+	m.rejoin.Unreachable = m.peers.seats &^ m.peers.getReachable()
 	switch progress := m.rejoin.Advance(now); {
 	case progress == rejoin.Complete:
-		m.config.Logger.Info("rejoined the group", "index", m.rejoin.State.Index)
+		m.config.Logger.Info("installed the state of the group", "index", m.rejoin.State.Index)
 		m.store.SetIntact(true)
-		m.resetAbsences()
+		// Only a quorum or an order ends this member's own downtime.
+		if m.snapshotFetch == nil || m.rejoin.State.Seats[m.config.Seat].RejoinNonce == m.rejoin.Nonce {
+			m.resetAbsences()
+		}
 		m.startReplica(m.rejoin.State)
-	case progress == rejoin.TimedOut && m.store.IsIntact():
+		m.isCompletingRejoin = true
+	case progress == rejoin.TimedOut && m.store.IsIntact() && !m.rejoin.HasTarget():
 		m.config.Logger.Warn("no quorum has confirmed the rejoin; continuing with the stored log")
 		m.store.RecordError(m.openReplica())
-	case progress == rejoin.TimedOut:
+	case progress == rejoin.TimedOut || m.rejoin.AwaitsEarlierChain(m.topology.Groups[m.config.Group].Checkpoint):
 		m.startRejoin("")
 	}
 }

@@ -22,6 +22,8 @@ const (
 type repairs struct {
 	helper              repair.Helper
 	recipient           *repair.Recipient
+	timer               repair.RoundTimer
+	claims              shareClaims
 	retryAt, registerAt time.Duration
 }
 
@@ -45,6 +47,7 @@ func (m *Member) advanceRepair() {
 	if r.recipient == nil && m.getUptime() >= r.retryAt && m.fetcher.HasCaughtUp() && m.fetcher.GetLag(m.describeLogs()) <= catchup.UsualLag {
 		m.startRepair()
 	}
+	m.sendShareClaims()
 	if m.isDue(&r.registerAt, deadline.ResendInterval) {
 		unregistered := m.vault.ListUnregistered()
 		for _, number := range unregistered[:min(len(unregistered), maxRegistrationCount)] {
@@ -66,13 +69,14 @@ func (m *Member) startRepair() {
 		holders := m.filterHolders(intact, number)
 		// Peers that still apply their own backlog may lack this epoch.
 		helpers := holders.Filter(func(i seat.Index) bool { return m.peers.rows[i].SettledIndex >= m.state.Shards[number].RecordIndex })
-		if helpers.GetSize() < seat.Threshold {
+		if helpers.GetSize() < seat.Threshold || m.isClaimed(number) {
 			continue
 		}
 		for helpers.GetSize() > seat.Threshold {
 			helpers = helpers.Without(seat.Index(m.jitter.IntN(seat.Count)))
 		}
 		m.repairs.recipient = repair.StartRecipient(host{m}, m.config.Seat, number, helpers, holders)
+		m.repairs.recipient.Timeout = m.repairs.timer.GetTimeout()
 		return
 	}
 	m.repairs.retryAt = m.getUptime() + TickInterval
@@ -96,6 +100,7 @@ func (m *Member) finishRepair() {
 	default:
 		return
 	}
+	m.repairs.timer.RecordAttempt(m.repairs.recipient)
 	m.repairs.endAttempt()
 }
 

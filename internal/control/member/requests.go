@@ -13,24 +13,30 @@ import (
 // has authenticated it. Submit calls done exactly once, in this or a later call: when
 // 4 members have applied or rejected the request, within 2 s if there is no quorum, and
 // after at most 30 s otherwise. Only an error with apierror.OutcomeRejected is final.
+// A ListKeys request bypasses the log, and gets an empty reply once Config.Ring has every acknowledged key.
 func (m *Member) Submit(request *auth.Request, done func(Reply)) {
 	if m.replica == nil || m.getRefusal() != "" {
 		done(Reply{Err: apierror.New(apierror.Unavailable, "the node is %s; use another member of the group", m.getOwnStatus().State)})
 		return
 	}
+	m.holdCancellation(request)
 	m.requests.Submit(m.buildRequestView(), request, done)
 }
 
 func (m *Member) buildRequestView() *requests.View {
 	leader, hasLeader := m.log.GetLeader()
 	view := &requests.View{
-		RenewalTime: m.config.GetRenewalTime(),
-		State:       m.state, Topology: m.topology.Topology, Now: m.getUptime(), Live: m.getLiveSeats(), Intact: m.authority.getIntactPeers().With(m.config.Seat),
-		FilterHolders: m.filterHolders, SendCommand: m.sendCommand, HasLeader: hasLeader,
+		RenewalTime: m.config.GetRenewalTime(), Running: m.getRunningSeats(), RunningIndexes: m.runningIndexes, RemoteLive: m.getRemoteLiveSeats(),
+		State: m.state, Topology: m.topology.Topology, Now: m.getUptime(), Live: m.getLiveSeats(), Intact: m.authority.getIntactPeers().With(m.config.Seat),
+		FilterHolders: m.filterHolders, SendCommand: m.sendCommand, HasLeader: hasLeader, IsServing: m.config.Ring.IsServing(),
 		SendDemand: func(demand *refresh.Demand) { m.sendMessage(leader, &Message{RefreshDemand: demand}) },
 	}
+	sameBranch := (view.Intact & m.peers.seats).Filter(func(i seat.Index) bool { return !m.claimsOtherBranch(i) })
+	view.IsCurrent = func(point *requests.ReadPoint) bool {
+		return view.IsServing && m.barrier.IsPassed(point, m.state, sameBranch)
+	}
 	for i := range view.Intact.All() {
-		view.SettledIndexes[i] = m.peers.rows[i].SettledIndex
+		view.SettledIndexes[i] = m.peers.rows[i].advanceAcknowledgement(m.store)
 	}
 	view.SettledIndexes[m.config.Seat] = m.settledIndex
 	return view

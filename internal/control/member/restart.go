@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
@@ -23,6 +24,7 @@ func (m *Member) newRestartCheck() *startup.Check {
 		Seat: m.config.Seat, BootID: m.bootID, Store: m.store, Witness: m.config.Witness,
 		StartVoting: func(proof startup.Proof, tails []grouplog.Tail) {
 			m.log.StartVoting(tails)
+			m.recordMassRestart(m.restartCheck.FindMassRestartIndex())
 			m.config.Logger.Info("passed the restart check", "proof", proof, "certified_index", m.store.GetCertifiedIndex())
 			m.sendHeartbeats()
 		},
@@ -43,6 +45,7 @@ func (m *Member) buildRestartAnswer() *startup.Answer {
 	switch {
 	case m.replica != nil:
 		answer.IsComplete, answer.Tail = m.restartCheck.IsComplete(), m.log.GetTail()
+		answer.MassRestartIndex = m.getMassRestartIndex()
 	case m.store.IsIntact():
 		// The rejoin may time out, and this log then votes again.
 		answer.Tail = m.store.ReadTail()
@@ -86,10 +89,18 @@ func (m *Member) weighOrders() (abandoned, postponed seat.Set) {
 	return abandoned, withLaterLog
 }
 
+// discardFormerAnswers discards the answer of each machine that the topology or the log has replaced since.
+func (m *Member) discardFormerAnswers() {
+	for i := range m.peers.seats.All() {
+		m.restartCheck.ObserveSerial(i, m.topology.getOrders(i).Replacement.Serial+m.state.Roster.Serials[i])
+	}
+}
+
 func (m *Member) advanceRestartCheck() {
 	if m.restartCheck.IsProven() && m.log.IsVoting() || m.getRefusal() != "" {
 		return
 	}
+	m.discardFormerAnswers()
 	abandoned, postponed := m.weighOrders()
 	queried := m.restartCheck.Advance(m.getUptime(), abandoned, postponed)
 	m.multicastMessage(queried&m.peers.getReachable(), &Message{RestartQuery: &m.bootID})
@@ -109,6 +120,9 @@ func (m *Member) formatStart() string {
 func (m *Member) explainRestartCheck() (waitingFor, remedy string) {
 	silent := m.restartCheck.GetSilentPeers(m.getUptime())
 	withLaterLog, withLaterShard := m.findLaterStates()
+	if sources := m.findSnapshotSources(); sources != 0 {
+		silent, withLaterShard = silent&^sources, withLaterShard&^sources
+	}
 	switch {
 	case silent == 0 && withLaterLog != 0:
 		return fmt.Sprintf("the later logs of nodes %v", m.listNodes(withLaterLog)), "follow the remedies of those nodes"
@@ -129,12 +143,17 @@ func (m *Member) explainRestartCheck() (waitingFor, remedy string) {
 	default:
 		remedy += "; to sign until then, if this node's disk was not restored, run `dilmun node declare-intact " + m.formatStart() + "`"
 	}
-	orders := m.formatOrders(silent&^m.getAbandonedSeats(), "replace %d", " and ")
+	orders := m.formatOrders(silent&^m.getAbandonedSeats(), "replace %d --abandon-log", " and ")
 	switch later := withLaterLog | withLaterShard; {
 	case later != 0:
 		remedy += fmt.Sprintf("; no replacement ends the wait, because the disks of nodes %v show a later state than any answering log", m.listNodes(later))
 	case orders != "" && silent.GetSize() < seat.Threshold && silent.Filter(m.authority.isPeerAuthorized) == 0:
 		remedy += "; if those machines cannot return, give up what only they hold with " + orders
+		if slices.ContainsFunc(m.vault.ListMissing(), m.vault.HasLaterFile) {
+			remedy += "; this node's shard files show that they may have acknowledged changes, so keep their log.db for import-keys"
+		} else {
+			remedy += m.explainForcedReplacement(silent)
+		}
 	}
 	return waitingFor, remedy
 }

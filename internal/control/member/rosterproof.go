@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // getEndorsementRow truncates the key. A collision would only make a verifier follow the links.
@@ -22,7 +23,53 @@ func (m *Member) endorseGroupKey() {
 		return
 	}
 	if signature := m.signAsMember(rosterproof.ComputeEndorsementDigest(m.scope, groupKey.PublicKey)); signature != nil {
-		m.store.PutRow(grouplog.TableEndorsements, row, signature)
+		m.storeEndorsement(m.state.Roster.Keys[m.config.Seat], signature)
+	}
+}
+
+// checkpointEndorsements caches the stored endorsements by the keys of the topology's checkpoint. A new client trusts
+// those keys, and a member that loses its log cannot sign with its own again. So every member keeps all 7.
+type checkpointEndorsements struct {
+	keys       [seat.Count]roster.Key
+	signatures [seat.Count][]byte
+	missing    seat.Set
+}
+
+func (m *Member) storeEndorsement(memberKey roster.Key, signature []byte) {
+	m.store.PutRow(grouplog.TableEndorsements, getEndorsementRow(memberKey), signature)
+	m.endorsements = checkpointEndorsements{}
+}
+
+func (m *Member) loadCheckpointEndorsements() {
+	keys := m.topology.Groups[m.config.Group].Checkpoint.Keys
+	if _, exists := m.state.FindGroupKey(); !exists || keys == m.endorsements.keys {
+		return
+	}
+	m.endorsements.keys = keys
+	for i, key := range keys {
+		m.endorsements.signatures[i] = m.store.GetRow(grouplog.TableEndorsements, getEndorsementRow(key))
+	}
+	m.endorsements.missing = seat.Full.Filter(func(i seat.Index) bool { return m.endorsements.signatures[i] == nil })
+}
+
+// selectEndorsements returns those that a peer with the same checkpoint lacks.
+func (m *Member) selectEndorsements(to seat.Index) (signatures [seat.Count][]byte) {
+	if p := &m.peers.rows[to]; p.TopologyID == m.topology.ID {
+		for i := range (p.MissingEndorsements & seat.Full).All() {
+			signatures[i] = m.endorsements.signatures[i]
+		}
+	}
+	return signatures
+}
+
+// receiveEndorsements takes the heartbeat of an authorized peer.
+func (m *Member) receiveEndorsements(heartbeat *Heartbeat) {
+	keys := m.endorsements.keys
+	for i := range m.endorsements.missing.Filter(func(i seat.Index) bool { return len(heartbeat.Endorsements[i]) > 0 }).All() {
+		groupKey, exists := m.state.FindGroupKey()
+		if signature := heartbeat.Endorsements[i]; exists && keys[i].Verify(rosterproof.ComputeEndorsementDigest(m.scope, groupKey.PublicKey), signature) {
+			m.storeEndorsement(keys[i], signature)
+		}
 	}
 }
 

@@ -1,8 +1,10 @@
 package member
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
@@ -24,6 +26,9 @@ func loadSnapshot(store *grouplog.Store, operatorKey roster.Key) (*groupstate.St
 
 func decodeSnapshot(store *grouplog.Store, snapshot []byte, operatorKey roster.Key) (*groupstate.State, error) {
 	state, err := groupstate.DecodeSnapshot(snapshot, operatorKey)
+	if errors.Is(err, release.ErrUnknownFormat) {
+		return nil, err
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
 	}
@@ -43,19 +48,32 @@ type snapshotPolicy struct {
 	// signed is the last snapshot that a quorum has signed, or zero. A member that adopts this log starts from it.
 	signed     rejoin.Summary
 	replayCost int
+	// unstored is nil, or the unsigned snapshot of unstoredIndex that storeSnapshots has yet to store.
+	unstored      []byte
+	unstoredIndex uint64
 }
 
-// compactLog saves a snapshot if a replay would be too long, and deletes the entries that no member needs.
+// compactLog takes a snapshot if a replay would be too long, and deletes the entries that no member needs.
 func (p *snapshotPolicy) compactLog(store *grouplog.Store, state *groupstate.State, settledIndex uint64, isFetchingBacklog bool) {
 	if isFetchingBacklog && p.replayCost < 4*maxReplayCost {
 		return
 	}
-	if p.replayCost > maxReplayCost {
-		rejoin.StoreUnsignedSnapshot(store, state.EncodeSnapshot())
-		p.replayCost = 0
+	if p.replayCost > maxReplayCost && p.unstored == nil {
+		p.unstored, p.unstoredIndex, p.replayCost = state.EncodeSnapshot(), state.Index, 0
 	}
 	if target := min(state.GetCompactionIndex(), settledIndex, p.signed.Anchor.Index); target >= store.GetBaseIndex()+snapshotInterval {
 		store.CompactEntries(target)
+	}
+}
+
+// storeSnapshots stores each snapshot whose entries a restart need not replay.
+func (m *Member) storeSnapshots() {
+	if m.rejoinServer.StoreSignedSnapshot() {
+		m.snapshots = snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}
+	}
+	if p, isReplayNeeded := &m.snapshots, m.config.IsReplayNeeded; p.unstored != nil && (isReplayNeeded == nil || !isReplayNeeded(p.unstoredIndex)) {
+		rejoin.StoreUnsignedSnapshot(m.store, p.unstored)
+		p.unstored = nil
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // restartAlertDelay is the time after which a waiting restart check raises an alert.
 const restartAlertDelay = 5 * time.Second
 
+// maxListedShardCount bounds the shard numbers in one message of the status.
+const maxListedShardCount = 16
+
 // GetStatus returns a snapshot. It needs no quorum. After a storage error it reports only StateStorageFailed,
 // because a failed read returns a zero value, from which a peer's absence would be computed wrongly.
 func (m *Member) GetStatus() Status {
@@ -36,6 +39,13 @@ func (m *Member) buildStatus() Status {
 	}
 	status.Seats[m.config.Seat] = m.getOwnStatus()
 	status.WaitingFor, status.Remedy = m.explainState(status.Seats[m.config.Seat].State)
+	if status.Remedy != "" {
+		status.Remedy += m.explainKeyRecovery()
+	}
+	if needed := m.findNeededFormerMachines(); needed != 0 && status.WaitingFor != "" && !strings.Contains(status.Remedy, "--withdraw") {
+		status.Remedy = strings.TrimSuffix("if a former machine has its disks and stayed in safe custody, give it the seat back with "+m.formatOrders(needed, "replace %d --withdraw", " or ")+
+			" (--request FILE selects the machine); otherwise "+status.Remedy, "; otherwise ")
+	}
 	status.Alerts = m.listAlerts(&status.Seats)
 	if m.replica == nil {
 		return status
@@ -58,16 +68,19 @@ func (m *Member) getOwnStatus() SeatStatus {
 	if m.replica != nil {
 		epochCount, repairCount := m.vault.CountPendingEpochs(), len(m.vault.ListMissing())+len(m.vault.ListUnregistered())
 		status.PendingUpdates = epochCount + repairCount
-		lag := m.fetcher.GetLag(m.describeLogs())
+		lag, unrefutedLag := m.fetcher.GetLag(m.describeLogs()), m.getUnrefutedLag()
 		switch {
-		case m.fetcher.IsBehind(lag, m.getUptime()):
-			status.State, status.PendingUpdates = StateCatchingUp, status.PendingUpdates+int(min(lag, 1<<30))
-		case !m.fetcher.HasCaughtUp() || epochCount > 0:
+		case m.fetcher.IsBehind(lag, m.getUptime()) || unrefutedLag > 0 && m.IsProven():
+			status.State, status.PendingUpdates = StateCatchingUp, status.PendingUpdates+int(min(max(lag, unrefutedLag), 1<<30))
+		case !m.fetcher.HasCaughtUp() || epochCount > 0 || m.isBackfillPending() && m.IsProven():
 			status.State = StateCatchingUp
 		case !m.IsProven():
 			status.State = StateUnproven
 		case repairCount > 0:
 			status.State = StateRepairing
+		// Without a peer it cannot know what it has missed.
+		case m.peers.getReachable() == 0, m.isOnMinorityBranch():
+			status.State = StateCatchingUp
 		default:
 			status.State = StateCurrent
 		}
@@ -76,6 +89,10 @@ func (m *Member) getOwnStatus() SeatStatus {
 		status.State = refusal
 	}
 	return status
+}
+
+func (m *Member) getUnrefutedLag() uint64 {
+	return m.fetcher.GetUnrefutedLag(m.describeLogs(), m.peers.seats.Filter(func(i seat.Index) bool { return m.authority.getExclusion(i) == "" }))
 }
 
 func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
@@ -147,7 +164,9 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		startPeers = "follow the remedies of the members that do not vote"
 	}
 	reachableIntact := m.peers.getWithLog()
+	frozen := reachableIntact.Filter(func(i seat.Index) bool { return m.peers.rows[i].State == StateFrozen })
 	expired := m.peers.getReachable().Filter(func(i seat.Index) bool { return m.getPeerStatus(i).State == StateExpired })
+	withheld := m.peers.getReachable().Filter(func(i seat.Index) bool { return m.authority.isPeerAuthorized(i) && m.authority.mayBeOverdue(i) })
 	switch {
 	case m.topology.getOrders(m.config.Seat).Lost:
 		return "an operator order: the node was declared lost", replace + fmt.Sprintf(", or `dilmun node readmit %d` if the machine stayed in safe custody", node)
@@ -155,14 +174,28 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return "an operator order: the node was absent for longer than the limit", formatExpiryRemedy(node)
 	case m.isAway():
 		return "peers that confirm or overrule its clock, by which it was stopped for longer than the limit", startPeers + ", or " + formatExpiryRemedy(node)
+	case m.replica != nil && (state == StateFrozen && m.getForkedPeers() != 0 || m.getForkedPeers().GetSize() >= seat.Threshold):
+		return fmt.Sprintf("an operator order: nodes %v report another branch of the log", m.listNodes(m.getForkedPeers())),
+			"copy this node's log.db, which may be the only record of some keys, and follow \"A forked log\" in the runbook before you " + replace
 	case state == StateFrozen:
 		return "an operator order: the group no longer accepts this node's member key", replace
+	case state == StateRejoining && m.needsInstalledTopology():
+		return "its peers' topology, whose change of operators names no cluster",
+			"copy the newest manifest.json to its machine, run `dilmun node install` there, and restart the node"
 	case state == StateRejoining && reachableIntact.GetSize() >= seat.Threshold && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.HasKey(m.peers.rows[i].ReceiverKey) }) == 0:
 		return "the group to enroll this node's member key", replace + ", unless that order has been given"
+	case m.replica != nil && len(unreachable) > 0 && m.log.FindWithdrawnEntry() != 0:
+		return fmt.Sprintf("nodes %v, which may have applied a withdrawn replacement", unreachable),
+			startPeers + "; if they cannot return, run " + m.formatOrders(m.peers.seats&^m.peers.getReachable(), "declare-lost %d", " and ")
 	case m.isLeaderWithBlockedReplacement():
 		return m.explainBlockedReplacement()
 	case (state == StateRejoining || state == StateRepairing) && m.needsAdoption():
 		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), m.explainMissingLogs()
+	case state == StateRejoining && (reachableIntact&^frozen).GetSize() < seat.Threshold:
+		return "a quorum that certifies its rejoin",
+			fmt.Sprintf("follow the remedies of the members that have a log; if they restore no quorum, stop nodes %v, keep their disks, start any machine that replaces them, and read the status again", m.listNodes(frozen))
+	case state == StateRejoining && len(unreachable) > 0:
+		return "the other members to certify its rejoin", startPeers + ", and stop any other process that runs in this seat"
 	case state == StateRejoining:
 		return "the other members to certify its rejoin", "stop any other process that runs in this seat"
 	case m.log.GetConflicts() != 0:
@@ -173,14 +206,36 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		nodes := m.listNodes(expired)
 		return fmt.Sprintf("an operator order for nodes %v, which it needs and refuses for their absence", nodes),
 			fmt.Sprintf("run `dilmun node readmit %s`, without any machine that left safe custody", strings.Trim(fmt.Sprint(nodes), "[]"))
+	case withheld != 0 && (state == StateCurrent || state == StateUnproven):
+		nodes := m.listNodes(withheld)
+		return fmt.Sprintf("peers that confirm or overrule its clock, by which nodes %v were absent for longer than the limit", nodes),
+			fmt.Sprintf("correct the clocks, start the other members, or run `dilmun node readmit %s`, without any machine that left safe custody", strings.Trim(fmt.Sprint(nodes), "[]"))
 	case !m.log.IsVoting():
 		return m.explainRestartCheck()
 	case !m.hasQuorum():
 		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers
 	case !m.IsProven():
 		return "the certification of the log's last entries", ""
+	case m.listUnrepairableShards() != nil:
+		return fmt.Sprintf("%d other members that hold shards %v", seat.Threshold, m.listUnrepairableShards()),
+			"start every member of the group, and mount or put back the latest shard files of those that lack them"
+	case m.isBackfillPending() && m.getBackfillSources()&m.peers.getReachable() != 0:
+		return "the rest of the retained log", ""
+	case m.isBackfillPending():
+		return "the rest of the retained log", fmt.Sprintf("start or reconnect one of nodes %v", m.listNodes(m.getBackfillSources()))
 	}
 	return "", ""
+}
+
+// listUnrepairableShards returns up to maxListedShardCount of the missing shards that too few reachable peers hold.
+func (m *Member) listUnrepairableShards() (shards []uint32) {
+	intact := m.authority.getIntactPeers()
+	for _, number := range m.vault.ListMissing() {
+		if len(shards) < maxListedShardCount && m.filterHolders(intact, number).GetSize() < seat.Threshold {
+			shards = append(shards, number)
+		}
+	}
+	return shards
 }
 
 func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
@@ -194,21 +249,38 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 		return seat.Full.Filter(func(i seat.Index) bool { return seats[i].State == state })
 	}
 	raise(AlertMemberExpired, findSeats(StateExpired), "nodes %v were absent for longer than the limit and are refused")
-	raise(AlertMemberSuperseded, findSeats(StateFrozen), "the member keys of nodes %v were superseded or used by a second machine")
+	// A member that is declared lost reports itself as frozen too.
+	superseded := findSeats(StateFrozen).Filter(func(i seat.Index) bool {
+		return !m.topology.getOrders(i).Lost || m.replica != nil && m.state.Seats[i].IsFrozen
+	})
+	raise(AlertMemberSuperseded, superseded, "the member keys of nodes %v were superseded or used by a second machine")
 	if m.replica == nil {
 		return alerts
 	}
-	raise(AlertMemberOmitted, m.supervisor.GetOmittedSeats(m.getUptime()), "nodes %v are live, but their key rotation is stalled or the leader leaves them out")
-	forked := m.authority.getIntactPeers().Filter(func(i seat.Index) bool {
-		return m.log.ContradictsHash(m.peers.rows[i].Certified.Index, m.peers.rows[i].Certified.Hash)
-	})
-	raise(AlertLogConflict, forked|m.log.GetConflicts(), "nodes %v report a certified log that conflicts with this node's")
+	neglected := (m.supervisor.GetNeglectedSeats(m.getUptime()) & m.peers.seats & m.getSeatsRunningAt(m.getClockMS())).Filter(func(i seat.Index) bool { return len(m.peers.rows[i].Missing) == 0 })
+	raise(AlertMemberOmitted, m.supervisor.GetOmittedSeats(m.getUptime())|neglected, "nodes %v are live, but their key rotation is stalled or the leader leaves them out")
+	raise(AlertLogConflict, m.getForkedPeers(), "nodes %v report a certified log that conflicts with this node's")
+	if keyCount, untilMS := m.state.CountPostponedErasures(); keyCount > 0 {
+		alerts = append(alerts, Alert{Name: AlertErasurePostponed, Message: fmt.Sprintf(
+			"the shares of %d deleted keys stay until %s, because a lost branch of the log may use their slots", keyCount, time.UnixMilli(untilMS).UTC().Format(time.DateOnly))})
+	}
 	if !m.restartCheck.IsComplete() && m.getRefusal() == "" && m.getUptime()-m.openedAt > restartAlertDelay {
 		raise(AlertRestartCheck, m.restartCheck.GetSilentPeers(m.getUptime()),
 			"this node does not vote until nodes %v answer its restart check")
 	}
+	if shards := m.listUnrepairableShards(); shards != nil && m.hasQuorum() {
+		alerts = append(alerts, Alert{Name: AlertSharesUnavailable, Message: fmt.Sprintf("this node lacks shards %v, and fewer than %d reachable members hold them", shards, seat.Threshold)})
+	}
+	if m.backfill.IsStalled(m.getUptime()) {
+		raise(AlertRetainedLogIncomplete, m.getBackfillSources(), "nodes %v claim retained log entries that this node lacks, and do not send them")
+	}
+	raise(AlertRepairStalled, m.retention.stalledSeats, "nodes %v have lacked shares for over "+repairAlertDelay.String()+", and the log is not compacted meanwhile")
 	if m.isRefreshOverdue() {
-		alerts = append(alerts, Alert{Name: AlertRefreshOverdue, Message: fmt.Sprintf("the oldest share was refreshed %s ago", m.getOldestShareAge().Round(time.Second))})
+		message := fmt.Sprintf("the oldest share was refreshed %s ago", m.getOldestShareAge().Round(time.Second))
+		if leader, ok := m.log.GetLeader(); ok {
+			message += fmt.Sprintf(", and the leader is node %d", topology.GetNodeNumber(m.config.Group, leader))
+		}
+		alerts = append(alerts, Alert{Name: AlertRefreshOverdue, Message: message})
 	}
 	return alerts
 }

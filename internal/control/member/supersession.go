@@ -29,7 +29,7 @@ func (m *Member) reportSupersession() {
 	}
 	ownCurrentKey := m.keys.GetCurrentKey()
 	for i := range m.peers.getReachable().All() {
-		if p := &m.peers.rows[i]; p.IsIntact && p.Certified.Index >= m.store.GetCertifiedIndex() && !m.keys.HasKey(p.ReceiverKey) {
+		if p := &m.peers.rows[i]; p.IsIntact && p.Certified.Index >= m.store.GetCertifiedIndex() && !m.keys.HasKey(p.ReceiverKey) && !m.isNamedByKeyRecovery(p.ReceiverKey) {
 			m.sendFreeze(seat.NewSet(i), ownCurrentKey, p.ReceiverKey)
 		}
 	}

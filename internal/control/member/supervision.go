@@ -15,9 +15,14 @@ const minConnectedTime = refresh.ExclusionTime + 5*time.Second
 
 // getSeatsConnectedAt returns the members that have been live since minConnectedTime before timeMS, or none if they are no quorum.
 func (m *Member) getSeatsConnectedAt(timeMS int64) seat.Set {
+	return m.filterPresentAt(m.getLiveSeats(), timeMS, func(p *peer) time.Duration { return p.connectedAt })
+}
+
+// filterPresentAt returns the seats whose start precedes timeMS by minConnectedTime, or none if they are no quorum.
+func (m *Member) filterPresentAt(seats seat.Set, timeMS int64, getStart func(*peer) time.Duration) seat.Set {
 	age := time.Duration(max(0, m.getClockMS()-timeMS)) * time.Millisecond
-	connected := m.getLiveSeats().Filter(func(i seat.Index) bool {
-		return i == m.config.Seat || m.getUptime()-m.peers.rows[i].connectedAt-minConnectedTime > age
+	connected := seats.Filter(func(i seat.Index) bool {
+		return i == m.config.Seat || m.getUptime()-getStart(&m.peers.rows[i])-minConnectedTime > age
 	})
 	if connected.GetSize() < seat.Threshold {
 		return 0
@@ -40,6 +45,8 @@ func (m *Member) getCurrentSeats() seat.Set {
 }
 
 func (m *Member) superviseLeader() {
+	m.resendCancellations()
+	m.advanceLinkBackoffs()
 	conditions := supervision.Conditions{
 		ExpectsRefresh: m.hasQuorum() && m.isRefreshOverdue(),
 		IsFollower:     m.log.IsVoting() && !m.log.IsLeader(),
@@ -61,7 +68,7 @@ func (m *Member) superviseLeader() {
 		}
 	}
 	if m.supervisor.ShouldReplaceLeader(conditions, m.getUptime()) {
-		m.config.Logger.Warn("replacing the leader: it omits a live member or an overdue shard")
+		m.config.Logger.Warn("replacing the leader: it omits a live member, an overdue shard or a cancellation")
 		m.log.DistrustLeader()
 	}
 }

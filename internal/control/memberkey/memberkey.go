@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
@@ -99,6 +100,7 @@ func (k *Keys) reloadKeys() {
 	k.current, k.pending = k.config.Keystore.GetMemberKeys()
 	k.stepAt = k.config.GetUptime() + keyOverlap
 	k.config.OnChange()
+	erase.CollectCaches()
 }
 
 func (k *Keys) storeKeys(current, pending ed25519.PrivateKey) error {
@@ -135,11 +137,11 @@ func (k *Keys) GetCurrentKey() roster.Key { return roster.GetPublicKey(k.current
 func (k *Keys) IsRotating() bool { return k.pending != nil }
 
 // SignDigest returns nil if the keystore lacks the key.
-func (k *Keys) SignDigest(key roster.Key, digest [32]byte) []byte {
+func (k *Keys) SignDigest(key roster.Key, digest [32]byte) (signature []byte) {
 	if privateKey := k.findKey(key); privateKey != nil {
-		return ed25519.Sign(privateKey, digest[:])
+		erase.CallFrequent(func() { signature = ed25519.Sign(privateKey, digest[:]) })
 	}
-	return nil
+	return signature
 }
 
 // ObserveRoster starts the age of each key that this process has not yet seen.
@@ -202,7 +204,10 @@ func (k *Keys) Advance(state *groupstate.State, self seat.Index, conditions Cond
 }
 
 func (k *Keys) generateKey(requestIndex uint64) error {
-	_, pending, err := ed25519.GenerateKey(nil)
+	pending, err := erase.CallWithResult(func() (ed25519.PrivateKey, error) {
+		_, key, err := ed25519.GenerateKey(nil)
+		return key, err
+	})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ package proposal
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +25,10 @@ const (
 	maxCommandSize = 7 << 10
 	// queueTimeout drops a command that its sender no longer repeats.
 	queueTimeout = 8 * deadline.ResendInterval
+	// unheldSlotTimeout bounds the wait of a creation for slots that are under no groupstate.ErasureHold.
+	unheldSlotTimeout = time.Second
+	// repairedInterval separates a seat's Repaired commands for one epoch of a shard. Each voids a running exchange.
+	repairedInterval = refresh.ExclusionTime
 )
 
 // Queue holds each command once, in order of arrival. Its zero value is ready for use.
@@ -33,14 +38,22 @@ type Queue struct {
 	counts   [seat.Count]int
 	// AwaitsExchanges is true if TakeCommands has kept a command that would void a running exchange.
 	AwaitsExchanges bool
+	// repairedUntil holds the end of each running repairedInterval.
+	repairedUntil map[repairedShare]time.Duration
+}
+
+type repairedShare struct {
+	seat  seat.Index
+	shard uint32
+	epoch uint64
 }
 
 type queuedCommand struct {
 	command *groupstate.Command
 	digest  [32]byte
 	from    seat.Index
-	// receivedAt is the time of the command's last repetition.
-	receivedAt time.Duration
+	// receivedAt is the time of the command's last repetition, and queuedAt that of its arrival.
+	receivedAt, queuedAt time.Duration
 }
 
 // View is the leader's knowledge of its group at one time.
@@ -53,11 +66,18 @@ type View struct {
 	// OldKeys holds the seats whose member key may be replaced without a refresh request.
 	OldKeys           seat.Set
 	IsExchangeRunning bool
+	// ExpectsErasureHold is true while the next tick will hold the free slots.
+	ExpectsErasureHold bool
+}
+
+// FitsQueue reports whether a command is within the size limit.
+func FitsQueue(command *groupstate.Command) bool {
+	return len(codec.Marshal(command)) <= maxCommandSize
 }
 
 // AddCommand reports whether the command is new and within the limits. A repetition keeps it in the queue.
 func (q *Queue) AddCommand(from seat.Index, command *groupstate.Command, now time.Duration) bool {
-	if len(codec.Marshal(command)) > maxCommandSize {
+	if !FitsQueue(command) {
 		return false
 	}
 	digest := codec.ComputeDigest("command", command)
@@ -71,19 +91,37 @@ func (q *Queue) AddCommand(from seat.Index, command *groupstate.Command, now tim
 	if q.byDigest == nil {
 		q.byDigest = map[[32]byte]*queuedCommand{}
 	}
-	item := &queuedCommand{command: command, digest: digest, from: from, receivedAt: now}
+	item := &queuedCommand{command: command, digest: digest, from: from, receivedAt: now, queuedAt: now}
 	q.items, q.byDigest[digest] = append(q.items, item), item
 	q.counts[from]++
 	return true
 }
 
+// TakeShareClaims removes the share claims from the queue, and returns the valid ones without any other field.
+func (q *Queue) TakeShareClaims(state *groupstate.State) (commands []groupstate.Command) {
+	q.items = slices.DeleteFunc(q.items, func(item *queuedCommand) bool {
+		command := groupstate.Command{ShareClaim: item.command.ShareClaim}
+		if len(command.ShareClaim) == 0 || len(commands) == groupstate.MaxCommandCount {
+			return false
+		}
+		if state.CheckCommand(&command) == nil {
+			commands = append(commands, command)
+		}
+		delete(q.byDigest, item.digest)
+		q.counts[item.from]--
+		return true
+	})
+	return commands
+}
+
 // TakeCommands moves the valid commands from the queue to the end of commands.
 func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groupstate.Command {
 	view.Scheduler.ExhaustedCurve, q.AwaitsExchanges = 0, false
+	maps.DeleteFunc(q.repairedUntil, func(_ repairedShare, until time.Duration) bool { return until <= view.Now })
 	if len(q.items) == 0 {
 		return commands
 	}
-	freeSlots := map[curve.ID]int{}
+	freeSlots, takenSlots := map[curve.ID]int{}, map[curve.ID]int{}
 	for _, c := range curve.IDs {
 		freeSlots[c] = view.State.CountFreeSlots(c)
 	}
@@ -98,13 +136,18 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 		}
 		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey && request.Scheme.IsValid() {
 			keyCurve, slotCount := request.Scheme.GetCurve(), view.State.CountRequiredSlots(request)
-			if canGenerate && freeSlots[keyCurve] < slotCount {
+			mayWait := slotCount > 0 && view.Now-item.queuedAt < unheldSlotTimeout
+			if mayWait && view.ExpectsErasureHold {
+				return false
+			}
+			if canGenerate && (freeSlots[keyCurve] < slotCount || mayWait && view.State.NeedsUnheldSlots(keyCurve, takenSlots[keyCurve]+slotCount)) {
 				view.Scheduler.ExhaustedCurve = cmp.Or(view.Scheduler.ExhaustedCurve, keyCurve)
 				return false
 			}
 			freeSlots[keyCurve] = max(freeSlots[keyCurve]-slotCount, 0)
+			takenSlots[keyCurve] += slotCount
 		}
-		if isFresh && view.admitCommand(command) {
+		if isFresh && view.admitCommand(command) && q.admitRepaired(command.Repaired, commands, view) {
 			commands = append(commands, *command)
 		}
 		delete(q.byDigest, item.digest)
@@ -121,4 +164,23 @@ func (v *View) admitCommand(command *groupstate.Command) bool {
 		return v.OldKeys.Has(rotation.Seat) || v.Scheduler.AdmitEarlyRotation(v.State, rotation.Seat)
 	}
 	return err == nil
+}
+
+// admitRepaired records a valid command, which may be nil, and reports false within the interval of an earlier one.
+func (q *Queue) admitRepaired(repaired *groupstate.Repaired, taken []groupstate.Command, view *View) bool {
+	if repaired == nil {
+		return true
+	}
+	share := repairedShare{repaired.Seat, repaired.Shard, repaired.Epoch}
+	// A second command for the shard in one entry would have an outdated revision, and must start no interval.
+	if q.repairedUntil[share] > view.Now || slices.ContainsFunc(taken, func(other groupstate.Command) bool {
+		return other.Repaired != nil && other.Repaired.Shard == repaired.Shard
+	}) {
+		return false
+	}
+	if q.repairedUntil == nil {
+		q.repairedUntil = map[repairedShare]time.Duration{}
+	}
+	q.repairedUntil[share] = view.Now + repairedInterval
+	return true
 }

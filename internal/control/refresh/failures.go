@@ -35,6 +35,9 @@ type backoff struct {
 	retryAt      time.Duration
 }
 
+// IsDisputed reports whether the participants may count a member as stable that the leader does not.
+func (s *Scheduler) IsDisputed(now time.Duration) bool { return now < s.disputedUntil }
+
 // RecordSuccess ends the backoff of a shard whose exchange has produced a valid record.
 func (s *Scheduler) RecordSuccess(shard uint32) {
 	delete(s.backoffs, shard)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -47,6 +48,8 @@ type View struct {
 	Live seat.Set
 	// Unstable holds the peers that have just returned from a restart or silence.
 	Unstable seat.Set
+	// LostPredecessors holds the seats whose replace order says that the former machine is lost.
+	LostPredecessors seat.Set
 	// FilterHolders returns the seats that do not report the shard as missing.
 	FilterHolders func(seats seat.Set, shard uint32) seat.Set
 	// IsRepairRunning is true while a reachable peer reports a missing shard.
@@ -106,7 +109,7 @@ func (s *Scheduler) ChooseExchange(view *View) (subject groupstate.Subject, invi
 	if len(view.Unapplied) > 0 && !view.HasOverdueShard() {
 		return groupstate.Subject{}, 0, false
 	}
-	if view = new(*view); view.Now < s.disputedUntil {
+	if view = new(*view); s.IsDisputed(view.Now) {
 		view.Unstable = 0
 	}
 	// The failure of one participant stalls every exchange.
@@ -154,6 +157,10 @@ func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 		if c == s.ExhaustedCurve {
 			return -1
 		}
+		// The first such shard waits for a creation, so that reboots alone add none.
+		if view.State.NeedsUnheldSlots(c, settings.ShardSize/2) && !view.State.NeedsUnheldSlots(c, 1) {
+			return 0
+		}
 		return view.State.CountFreeSlots(c)
 	}
 	c := slices.MinFunc(curve.IDs, func(a, b curve.ID) int { return getSpareCount(a) - getSpareCount(b) })
@@ -187,7 +194,7 @@ func (s *Scheduler) chooseRefresh(view *View) (uint32, bool) {
 		case sincePaced >= evenGap:
 			return priorityScheduled
 		// An early refresh would invalidate the running repairs of the same shard.
-		case shard.Urgency == groupstate.UrgencyRepaired && !view.IsRepairRunning && sincePaced >= backlogGap:
+		case shard.Urgency == groupstate.UrgencyRepaired && !view.IsRepairRunning && sincePaced >= backlogGap && !view.needsFormerShares(shard):
 			return priorityRepaired
 		// A copy of an omitted member has opened the last record with the standing update key.
 		case view.FilterHolders(view.Omitted[number]&view.Live, number) != 0 && sincePaced >= backlogGap:
@@ -205,4 +212,14 @@ func (s *Scheduler) chooseRefresh(view *View) (uint32, bool) {
 		}
 	}
 	return best, bestPriority > priorityNone
+}
+
+// needsFormerShares reports whether machines were replaced in the shard's epoch, none is lost, and no successor has repaired the shard.
+// A refresh would then void intact shares. The first repair ends this, or successive replacements could leave 4 former machines with one epoch.
+func (v *View) needsFormerShares(shard *groupstate.Shard) bool {
+	replaced := seat.Full.Filter(func(i seat.Index) bool {
+		return v.State.Roster.Serials[i] > 0 && shard.ReplacedEpochs[i] == shard.Epoch
+	})
+	repaired := seat.Full.Filter(func(i seat.Index) bool { return shard.UpdateKeys[i] != upke.PublicKey{} })
+	return replaced != 0 && replaced&(repaired|v.LostPredecessors) == 0
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,10 +18,11 @@ import (
 )
 
 const (
-	// attemptTimeout is the time without progress after which an attempt fails.
-	attemptTimeout  = 5 * time.Second
-	queryInterval   = 250 * time.Millisecond
-	transferTimeout = 500 * time.Millisecond
+	// attemptTimeout is the time without progress after which the first attempt fails. It doubles
+	// after each attempt that has waited in vain for a response, so that no link is too slow.
+	attemptTimeout    = 5 * time.Second
+	maxAttemptTimeout = 5 * time.Minute
+	queryInterval     = 250 * time.Millisecond
 )
 
 // Config holds the parameters of StartAttempt.
@@ -28,18 +30,21 @@ type Config struct {
 	Scope       roster.Scope
 	OperatorKey roster.Key
 	// Checkpoint is the roster from which the chain of member keys is verified.
-	Checkpoint roster.Roster
+	Checkpoint    roster.Roster
+	KeyRecoveries []roster.KeyRecovery
 	// Store receives the downloaded data. Its log stays until a snapshot has been verified.
 	Store       *grouplog.Store
 	SendRequest func(to seat.Index, request *TransferRequest)
 }
 
-// Attempt downloads one snapshot, its public keys and the retained log.
+// Attempt downloads one snapshot, its public keys and the certified entries after it. Backfill downloads the entries before it.
 type Attempt struct {
 	// Nonce goes into the rejoin command.
 	Nonce [16]byte
 	// State is set once the snapshot has been verified.
 	State *groupstate.State
+	// Unreachable holds the peers whose heartbeats do not arrive, which a long response can cause. The caller updates it.
+	Unreachable seat.Set
 
 	config Config
 	// rosters holds the verified chain, starting at Config.Checkpoint.
@@ -49,22 +54,30 @@ type Attempt struct {
 	survivingStates [seat.Count]*Description
 
 	// target is set once a quorum has signed it, or an order has named it.
-	target   *Description
-	snapshot []byte
+	target *Description
+	// snapshots holds what each peer has sent of the snapshot, so that a wrong hash identifies its sender.
+	snapshots [seat.Count][]byte
 	// keyedShardCount counts the shards of State that have their public keys.
 	keyedShardCount int
 
 	// sources holds the peers that have a snapshot, and failed those that could not serve a request.
-	sources, failed               seat.Set
-	source                        seat.Index
-	queryAt, requestAt, timeoutAt time.Duration
+	sources, failed seat.Set
+	timer           deadline.RequestTimer
+	// The attempt fails once timeout has passed since progressAt.
+	queryAt, progressAt, timeout time.Duration
 }
 
 // StartAttempt begins an attempt with a new nonce. previous, which may be nil, is the attempt that has timed out.
 func StartAttempt(config Config, previous *Attempt, now time.Duration) *Attempt {
-	a := &Attempt{config: config, rosters: []roster.Roster{config.Checkpoint}, timeoutAt: now + attemptTimeout}
+	a := &Attempt{config: config, rosters: []roster.Roster{config.Checkpoint}, progressAt: now, timeout: attemptTimeout}
 	_, _ = rand.Read(a.Nonce[:]) // It never fails.
 	if previous != nil {
+		if previous.timer.IsPending() {
+			a.timeout = min(2*previous.timeout, maxAttemptTimeout)
+		}
+		if previous.rosters[0] == config.Checkpoint && previous.failed == 0 && previous.target != nil {
+			a.rosters = previous.rosters
+		}
 		// The description that has failed is dropped, so that its holder is asked again.
 		for i, state := range previous.survivingStates {
 			if state != previous.target {
@@ -103,7 +116,15 @@ func (a *Attempt) findAgreedSummary(now time.Duration) {
 }
 
 func (a *Attempt) selectTarget(target *Description, now time.Duration) {
-	a.target, a.failed, a.requestAt, a.timeoutAt = target, 0, 0, now+attemptTimeout
+	a.target, a.failed, a.progressAt = target, 0, now
+}
+
+// HasTarget reports whether a quorum has signed a snapshot for this attempt, or an order has named one.
+func (a *Attempt) HasTarget() bool { return a.target != nil }
+
+// AwaitsEarlierChain reports whether the attempt has no target and started before checkpoint, so that peers may have deleted the links that it needs.
+func (a *Attempt) AwaitsEarlierChain(checkpoint roster.Roster) bool {
+	return a.target == nil && a.rosters[0].Version < checkpoint.Version
 }
 
 func (a *Attempt) getHolders(id topology.StateID) seat.Set {
@@ -155,26 +176,35 @@ const (
 
 // Advance sends the next request, if one is due. Call IsQueryDue first.
 func (a *Attempt) Advance(now time.Duration) Progress {
-	request, isNeeded := a.getNextRequest()
-	sources := a.sources &^ a.failed
-	switch {
-	// The log before the snapshot only serves other absent members, so the attempt also completes if no peer has more of it.
-	case a.target != nil && (!isNeeded || request.Kind == TransferLog && request.Position <= a.State.Index && (sources == 0 || now > a.timeoutAt)):
+	_, isNeeded := a.getNextRequest(0)
+	// A new attempt would discard the download, and could not succeed without a peer either.
+	if a.target != nil && a.Unreachable.GetSize() == seat.Count-1 {
+		a.progressAt = now
+	}
+	switch sources := a.sources &^ a.failed &^ a.Unreachable; {
+	case a.target != nil && !isNeeded:
 		return Complete
-	case now > a.timeoutAt:
+	case now-a.progressAt > max(a.timeout, seat.Threshold*a.timer.GetTimeout()):
 		return TimedOut
-	case isNeeded && sources != 0 && now >= a.requestAt:
-		// requestAt is 0 after a response, and in the past after a timeout.
-		for hasTimedOut := a.requestAt != 0; hasTimedOut || !sources.Has(a.source); hasTimedOut = false {
-			a.source = (a.source + 1) % seat.Count
-		}
-		a.requestAt = now + transferTimeout
-		a.config.SendRequest(a.source, &request)
+	case isNeeded && sources != 0 && a.timer.IsDue(now):
+		source := a.timer.StartRequest(sources, a.countRemainingChunks(), now)
+		request, _ := a.getNextRequest(source)
+		a.config.SendRequest(source, &request)
 	}
 	return Running
 }
 
-func (a *Attempt) getNextRequest() (request TransferRequest, isNeeded bool) {
+// countRemainingChunks returns, for each peer, the number of whole chunks of the snapshot that it has yet to send.
+func (a *Attempt) countRemainingChunks() (counts [seat.Count]int) {
+	if a.target != nil && a.State == nil {
+		for i, snapshot := range a.snapshots {
+			counts[i] = int((a.target.Summary.Size - uint64(len(snapshot))) / snapshotChunkSize)
+		}
+	}
+	return counts
+}
+
+func (a *Attempt) getNextRequest(source seat.Index) (request TransferRequest, isNeeded bool) {
 	switch version := a.rosters[len(a.rosters)-1].Version; {
 	case a.target == nil:
 		newer := seat.Full.Filter(func(i seat.Index) bool { return a.offers[i] != nil && a.offers[i].Summary.RosterVersion > version })
@@ -182,16 +212,16 @@ func (a *Attempt) getNextRequest() (request TransferRequest, isNeeded bool) {
 	case version < a.target.HeadRosterVersion:
 		return TransferRequest{Kind: TransferRosterLinks, Position: version}, true
 	case a.State == nil:
-		return TransferRequest{Kind: TransferSnapshot, Position: uint64(len(a.snapshot))}, true
+		return TransferRequest{Kind: TransferSnapshot, Position: uint64(len(a.snapshots[source]))}, true
 	case a.keyedShardCount < len(a.State.Shards):
 		return TransferRequest{Kind: TransferPublicKeys, Position: uint64(a.keyedShardCount)}, true
 	default:
 		baseIndex := a.config.Store.GetBaseIndex()
-		return TransferRequest{Kind: TransferLog, Position: baseIndex}, baseIndex > a.State.GetCompactionIndex()
+		return TransferRequest{Kind: TransferLog, Position: baseIndex}, baseIndex > a.State.Index
 	}
 }
 
-// ReceiveResponse verifies and stores the response to the present request, and ignores
+// ReceiveResponse verifies and stores a response to the present request, also a late one, and ignores
 // any other. After an error the attempt continues with another peer.
 func (a *Attempt) ReceiveResponse(from seat.Index, response *TransferResponse, now time.Duration) error {
 	if response.Request.Kind == TransferSurvivingState {
@@ -204,22 +234,23 @@ func (a *Attempt) ReceiveResponse(from seat.Index, response *TransferResponse, n
 		}
 		return nil
 	}
-	if request, isNeeded := a.getNextRequest(); from != a.source || !isNeeded || request != response.Request {
+	if request, isNeeded := a.getNextRequest(from); !a.timer.IsAwaited(from) || !isNeeded || request != response.Request {
 		return nil
 	}
-	a.requestAt = 0
-	if err := a.storeResponse(response); err != nil {
+	if err := a.storeResponse(from, response); err != nil {
 		a.failed = a.failed.With(from)
+		a.timer.RecordFailure(from)
 		return err
 	}
-	a.timeoutAt = now + attemptTimeout
+	a.progressAt = now
+	a.timer.RecordResponse(from, now)
 	return nil
 }
 
-func (a *Attempt) storeResponse(response *TransferResponse) error {
+func (a *Attempt) storeResponse(from seat.Index, response *TransferResponse) error {
 	switch kind, store := response.Request.Kind, a.config.Store; {
 	case kind == TransferRosterLinks && len(response.Links) > 0:
-		if _, err := a.rosters[len(a.rosters)-1].FollowChain(a.config.Scope, response.Links); err != nil {
+		if _, err := a.rosters[len(a.rosters)-1].FollowChain(a.config.Scope, response.Links, a.config.KeyRecoveries...); err != nil {
 			return err
 		}
 		for i := range response.Links {
@@ -228,21 +259,24 @@ func (a *Attempt) storeResponse(response *TransferResponse) error {
 		}
 		return nil
 	case kind == TransferSnapshot && len(response.Data) > 0:
-		if a.snapshot == nil && a.target.IsSigned() {
-			if err := a.target.verifySignatures(a.config.Scope, a.rosters); err != nil {
+		if a.snapshots[from] == nil && a.target.IsSigned() {
+			if err := a.target.verifySignatures(a.config.Scope, a.rosters, a.config.KeyRecoveries); err != nil {
 				return err
 			}
 		}
-		if a.snapshot = append(a.snapshot, response.Data...); uint64(len(a.snapshot)) < a.target.Summary.Size {
+		if expected := min(snapshotChunkSize, a.target.Summary.Size-response.Request.Position); uint64(len(response.Data)) != expected {
+			return fmt.Errorf("the snapshot chunk has %d bytes, expected %d", len(response.Data), expected)
+		}
+		if a.snapshots[from] = append(a.snapshots[from], response.Data...); uint64(len(a.snapshots[from])) < a.target.Summary.Size {
 			return nil
 		}
-		return a.installSnapshot()
+		return a.installSnapshot(from)
 	case kind == TransferPublicKeys:
 		if err := a.State.Shards[a.keyedShardCount].SetPublicKeys(response.Data); err != nil {
 			return err
 		}
 		store.PutRow(grouplog.TablePublicKeys, response.Request.Position, response.Data)
-		a.keyedShardCount++
+		a.loadPublicKeys()
 		return nil
 	case kind == TransferLog && response.Page != nil:
 		return a.prependPage(response.Page)
@@ -250,9 +284,9 @@ func (a *Attempt) storeResponse(response *TransferResponse) error {
 	return errors.New("the peer lacks the requested data")
 }
 
-func (a *Attempt) installSnapshot() error {
-	snapshot, store := a.snapshot, a.config.Store
-	if a.snapshot = nil; sha256.Sum256(snapshot) != a.target.Summary.Hash {
+func (a *Attempt) installSnapshot(from seat.Index) error {
+	snapshot, store := a.snapshots[from], a.config.Store
+	if a.snapshots[from] = nil; sha256.Sum256(snapshot) != a.target.Summary.Hash {
 		return errors.New("the snapshot does not match the hash in its summary")
 	}
 	state, err := groupstate.DecodeSnapshot(snapshot, a.config.OperatorKey)
@@ -262,15 +296,29 @@ func (a *Attempt) installSnapshot() error {
 	if state.Index != a.target.Summary.Anchor.Index {
 		return errors.New("the snapshot is not at the index in its summary")
 	}
-	a.State = state
+	a.State, a.snapshots = state, [seat.Count][]byte{}
 	store.SetIntact(false)
 	store.ResetLog(a.target.Head)
 	storeSignedSnapshot(store, a.target, snapshot)
+	a.loadPublicKeys()
 	return nil
+}
+
+// loadPublicKeys passes over the shards whose public keys are in the store, also from an earlier attempt or process.
+func (a *Attempt) loadPublicKeys() {
+	for _, shard := range a.State.Shards[a.keyedShardCount:] {
+		if shard.SetPublicKeys(a.config.Store.GetRow(grouplog.TablePublicKeys, uint64(a.keyedShardCount))) != nil {
+			return
+		}
+		a.keyedShardCount++
+	}
 }
 
 func (a *Attempt) prependPage(page *grouplog.Page) error {
 	store := a.config.Store
+	if err := store.VerifyEarlierPage(page, a.config.Scope, a.rosters[0].Version, a.rosters[len(a.rosters)-1].Version, a.config.KeyRecoveries...); err != nil {
+		return err
+	}
 	if err := store.PrependPage(page); err != nil || a.target.Head == a.target.Summary.Anchor {
 		return err
 	}
@@ -279,7 +327,7 @@ func (a *Attempt) prependPage(page *grouplog.Page) error {
 		store.PutRow(grouplog.TableLocal, SnapshotRow, nil)
 		return errOtherBranch
 	}
-	// The page's certificates are unverified, and this member may become a survivor.
+	// The page's certificates may be unverified, and this member may become a survivor.
 	store.PutCertificate(a.target.Certificate)
 	return nil
 }

@@ -4,7 +4,7 @@
 // The other members commit a rejoin entry without that member, and 4 of them sign
 // the state after it. If fewer than 4 members have a log, an operator's order
 // names a surviving state instead: an earlier signed snapshot, and the certified entries after it.
-// Start with Attempt, the receiving side; Server is the sending side. Both are passive, and neither touches a shard file.
+// Start with Attempt and Backfill, the receiving side; Server is the sending side. All are passive, and none touches a shard file.
 package rejoin
 
 import (

@@ -14,7 +14,7 @@ import (
 const (
 	// MaxLinkCount bounds the roster links in one response.
 	MaxLinkCount      = 1024
-	snapshotChunkSize = 1 << 20
+	snapshotChunkSize = 256 << 10
 	// snapshotLifetime is how long an unused snapshot stays in memory.
 	snapshotLifetime = 30 * time.Second
 )
@@ -25,12 +25,17 @@ type Server struct {
 	Store *grouplog.Store
 	// IsVerifiable reports whether a peer can verify signatures of a roster version from its checkpoint.
 	IsVerifiable func(rosterVersion uint64) bool
+	// IsReplayNeeded may be nil. While it reports true, the signed snapshot of logIndex stays in memory.
+	IsReplayNeeded func(logIndex uint64) bool
 
 	snapshots [seat.Count]*servedSnapshot
 	// pending is the snapshot that awaits a quorum of votes under pendingRoster. votes holds each seat's last one.
 	pending       *servedSnapshot
 	pendingRoster roster.Roster
 	votes         [seat.Count]*Offer
+	// unstored describes unstoredData, a snapshot that has a quorum of votes. It is nil if there is none.
+	unstored     *Description
+	unstoredData []byte
 }
 
 type servedSnapshot struct {
@@ -57,15 +62,25 @@ func (s *Server) MakeVote(sign func(digest [32]byte) []byte) *Offer {
 
 // ReceiveVote records a result of MakeVote, also this member's. It reports whether it has stored a signed snapshot.
 func (s *Server) ReceiveVote(from seat.Index, vote *Offer) bool {
-	if s.votes[from] = vote; s.pending == nil {
+	// If each snapshot replaced a postponed one, a slow audit disk could keep all from being stored.
+	if s.votes[from] = vote; s.pending == nil || s.unstored != nil {
 		return false
 	}
 	signed := collectSignatures(&s.votes, s.pending.offer.Summary, s.State.Scope, &s.pendingRoster)
 	if signed != nil {
-		storeSignedSnapshot(s.Store, signed, s.pending.data)
-		s.pending = nil
+		s.unstored, s.unstoredData, s.pending = signed, s.pending.data, nil
 	}
-	return signed != nil
+	return s.StoreSignedSnapshot()
+}
+
+// StoreSignedSnapshot stores a snapshot that IsReplayNeeded has postponed, and reports whether it has.
+func (s *Server) StoreSignedSnapshot() bool {
+	if s.unstored == nil || s.IsReplayNeeded != nil && s.IsReplayNeeded(s.unstored.Summary.Anchor.Index) {
+		return false
+	}
+	storeSignedSnapshot(s.Store, s.unstored, s.unstoredData)
+	s.unstored, s.unstoredData = nil, nil
+	return true
 }
 
 // MakeOffer signs the present state for a peer whose rejoin entry was just applied.
@@ -84,10 +99,12 @@ func (s *Server) FindOffer(peer seat.Index, nonce [16]byte) *Offer {
 	return nil
 }
 
-// DropExpiredSnapshots frees the snapshots that no peer has read for snapshotLifetime.
-func (s *Server) DropExpiredSnapshots(now time.Duration) {
+// DropExpiredSnapshots frees the snapshots that no peer has read or waited for within snapshotLifetime.
+func (s *Server) DropExpiredSnapshots(rejoiningPeers seat.Set, now time.Duration) {
 	for i, served := range s.snapshots {
-		if served != nil && now > served.expiresAt {
+		if served != nil && rejoiningPeers.Has(seat.Index(i)) {
+			served.expiresAt = now + snapshotLifetime
+		} else if served != nil && now > served.expiresAt {
 			s.snapshots[i] = nil
 		}
 	}

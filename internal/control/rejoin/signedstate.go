@@ -53,7 +53,7 @@ func (d *Description) getStateID(scope roster.Scope) topology.StateID {
 }
 
 // verifySignatures checks the snapshot's signatures and the head's certificate. rosters is a verified chain.
-func (d *Description) verifySignatures(scope roster.Scope, rosters []roster.Roster) error {
+func (d *Description) verifySignatures(scope roster.Scope, rosters []roster.Roster, recoveries []roster.KeyRecovery) error {
 	first := d.Summary.RosterVersion - rosters[0].Version
 	if first >= uint64(len(rosters)) || !d.IsSigned() {
 		return fmt.Errorf("no snapshot is signed by a roster that follows from the checkpoint, version %d", rosters[0].Version)
@@ -66,7 +66,7 @@ func (d *Description) verifySignatures(scope roster.Scope, rosters []roster.Rost
 		signers := rosters[first]
 		for _, after := range rosters[first:] {
 			isSigner := func(members roster.Roster) bool {
-				return members.VerifyQuorum(c.Position.ComputeDigest(scope), &c.Signatures) == nil
+				return members.VerifyCertificate(scope, c, recoveries) == nil
 			}
 			if after.ComputeDigest() == c.Position.RosterDigest && (isSigner(after) || isSigner(signers)) {
 				return nil
@@ -129,17 +129,17 @@ func StoreUnsignedSnapshot(store *grouplog.Store, data []byte) {
 }
 
 // VerifyStore returns the signed snapshot of an untrusted store, if its certified log continues it.
-func VerifyStore(store *grouplog.Store, scope roster.Scope, checkpoint roster.Roster) ([]byte, error) {
+func VerifyStore(store *grouplog.Store, scope roster.Scope, checkpoint roster.Roster, recoveries ...roster.KeyRecovery) ([]byte, error) {
 	rosters := []roster.Roster{checkpoint}
 	links := store.ListRosterLinks(checkpoint.Version, math.MaxInt)
-	if _, err := checkpoint.FollowChain(scope, links); err != nil {
+	if _, err := checkpoint.FollowChain(scope, links, recoveries...); err != nil {
 		return nil, err
 	}
 	for _, link := range links {
 		rosters = append(rosters, link.Roster)
 	}
 	d, data := describeLog(store), loadSignedSnapshot(store)
-	if err := d.verifySignatures(scope, rosters); err != nil {
+	if err := d.verifySignatures(scope, rosters, recoveries); err != nil {
 		return nil, err
 	}
 	if !store.ContainsAnchor(d.Summary.Anchor) || sha256.Sum256(data) != d.Summary.Hash {

@@ -3,12 +3,16 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
+
+// keyLifetime covers all rounds of a recipient.
+const keyLifetime = 3 * roundTimeout
 
 // Helper serves one attempt per recipient at a time.
 type Helper struct {
@@ -20,13 +24,24 @@ type Helper struct {
 
 type helperAttempt struct {
 	// key is erased when the part is computed, so that no mask is used for two parts.
-	key upke.PrivateKey
+	key          upke.PrivateKey
+	keyExpiresAt time.Duration
 	// last answers a repeated request.
 	last Response
 }
 
 // Erase zeroes the ephemeral keys.
 func (h *Helper) Erase() { clear(h.attempts[:]) }
+
+// EraseExpiredKeys ends the attempts that their recipients have not continued. With the
+// other helpers' parts, a later copy of the key would give the share of the attempt's epoch.
+func (h *Helper) EraseExpiredKeys() {
+	for i := range h.attempts {
+		if attempt := &h.attempts[i]; h.Host.GetUptime() >= attempt.keyExpiresAt {
+			clear(attempt.key[:])
+		}
+	}
+}
 
 // HandleRequest answers a request of an authorized peer. It returns a refusal together with any error.
 func (h *Helper) HandleRequest(from seat.Index, request *Request) (*Response, error) {
@@ -61,12 +76,15 @@ func (h *Helper) runRound(from seat.Index, request *Request, response *Response)
 	defer secrets.Erase()
 	switch request.Round {
 	case RoundKeys:
-		attempt.key = upke.GenerateKey()
+		attempt.key, attempt.keyExpiresAt = upke.GenerateKey(), h.Host.GetUptime()+keyLifetime
 		key := attempt.key.GetPublicKey()
 		response.HelperKey = HelperKey{Key: key, Signature: h.Host.SignAsMember(session.ComputeKeyDigest(state, h.Seat, key))}
 	case RoundParts:
 		if attempt.last.Session != session || request.HelperKeys == nil {
 			return errors.New("the attempt has no helper keys")
+		}
+		if h.Host.GetUptime() >= attempt.keyExpiresAt {
+			return fmt.Errorf("the attempt's ephemeral key expired after %v", keyLifetime)
 		}
 		defer clear(attempt.key[:])
 		response.Data, err = h.sealPart(session, attempt.key, request.HelperKeys, secrets.Shares)

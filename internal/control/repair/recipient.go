@@ -21,6 +21,8 @@ const (
 // Recipient runs one attempt to rebuild a shard.
 type Recipient struct {
 	Session Session
+	// Timeout bounds each round. The caller may raise it after StartRecipient.
+	Timeout time.Duration
 
 	host Host
 	key  upke.PrivateKey
@@ -30,12 +32,12 @@ type Recipient struct {
 	responses      [seat.Count]*Response
 	shares         []byte
 
-	roundStart, sentAt time.Duration
+	roundStart, sentAt, partsDuration time.Duration
 }
 
 // StartRecipient asks 4 of the holders for self's shares at the shard's current epoch.
 func StartRecipient(host Host, self seat.Index, shard uint32, helpers, holders seat.Set) *Recipient {
-	r := &Recipient{host: host, holders: holders}
+	r := &Recipient{host: host, holders: holders, Timeout: roundTimeout}
 	r.Session = Session{Shard: shard, Epoch: host.GetState().Shards[shard].Epoch, Recipient: self, Helpers: helpers}
 	erase.Call(func() {
 		r.key = upke.GenerateKey()
@@ -68,6 +70,14 @@ func (r *Recipient) sendRequests() {
 	}
 }
 
+// getResendInterval is longer for the parts on a slow link, which their copies would fill.
+func (r *Recipient) getResendInterval() time.Duration {
+	if r.request.Round == RoundParts && r.Timeout > roundTimeout {
+		return r.Timeout / 2
+	}
+	return resendInterval
+}
+
 // Receive records a peer's response.
 func (r *Recipient) Receive(from seat.Index, response *Response) {
 	if response.Session == r.Session && response.Round == r.request.Round && r.asked.Has(from) {
@@ -81,8 +91,8 @@ func (r *Recipient) Advance() (*shardstore.Shard, error) {
 	if epoch := r.host.GetState().Shards[r.Session.Shard].Epoch; epoch != r.Session.Epoch {
 		return nil, fmt.Errorf("the shard has moved to epoch %d", epoch)
 	}
-	if now := r.host.GetUptime(); r.getSilentPeers() != 0 && now-r.roundStart < roundTimeout {
-		if now-r.sentAt >= resendInterval {
+	if now := r.host.GetUptime(); r.getSilentPeers() != 0 && now-r.roundStart < r.Timeout {
+		if now-r.sentAt >= r.getResendInterval() {
 			r.sendRequests()
 		}
 		return nil, nil
@@ -103,6 +113,7 @@ func (r *Recipient) finishRound(answered seat.Set) (*shardstore.Shard, error) {
 		}
 		r.startRound(answered, &Request{Round: RoundParts, HelperKeys: &keys})
 	case RoundParts:
+		r.partsDuration = r.host.GetUptime() - r.roundStart
 		if err := r.sumParts(); err != nil {
 			return nil, err
 		}

@@ -19,13 +19,13 @@ const (
 // exceedsCreationLimit reports whether a request must be refused before it reaches the log. One
 // that is pending or decided is never refused: it uses spare keys regardless, so its client must receive them.
 func (t *Tracker) exceedsCreationLimit(view *View, request *auth.Request) bool {
-	if request.Operation != auth.CreateKey {
+	if request.Operation != auth.CreateKey || request.FindOnly {
 		return false
 	}
 	backlog, awaitedKeyCount, signatures := 0, 0, map[string]bool{}
 	for _, pending := range t.requests {
 		other := pending.request
-		if other.Operation != auth.CreateKey || signatures[string(other.Signature)] {
+		if other.Operation != auth.CreateKey || other.FindOnly || signatures[string(other.Signature)] {
 			continue
 		}
 		signatures[string(other.Signature)] = true
@@ -34,7 +34,7 @@ func (t *Tracker) exceedsCreationLimit(view *View, request *auth.Request) bool {
 		} else {
 			backlog++
 		}
-		if route := other.GetRoute(); pending.awaitedIndex == 0 && !other.FindOnly && route.NextGroup == view.State.Scope.Group && other.Scheme.GetCurve() == request.Scheme.GetCurve() {
+		if route := other.GetRoute(); pending.awaitedIndex == 0 && !other.IsLookup() && !other.StepOptions.IsQuery && route.NextGroup == view.State.Scope.Group && other.Scheme.GetCurve() == request.Scheme.GetCurve() {
 			awaitedKeyCount += other.CountBatchKeys(route.BatchIndex, route.BatchSize)
 		}
 	}

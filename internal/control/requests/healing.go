@@ -20,8 +20,9 @@ func (pending *pendingRequest) advanceHealing(view *View, outcome *groupstate.Ou
 	number := outcome.Slots[0].Shard
 	// An entry of format 1 sets no RefreshRequestIndex.
 	shard, index := view.State.Shards[number], min(outcome.Index, view.State.RefreshRequestIndex)
+	awaited := view.Live | view.RemoteLive | view.Running | seat.Full.Filter(func(i seat.Index) bool { return view.RunningIndexes[i] >= outcome.Index })
 	// A stolen copy of these members, if it predates the entry at index, may still yield a current share.
-	pending.unhealed = view.Live.Filter(func(i seat.Index) bool { return shard.HealedIndexes[i] < index })
+	pending.unhealed = awaited.Filter(func(i seat.Index) bool { return shard.HealedIndexes[i] < index })
 	if pending.unhealed == 0 {
 		return shard.Epoch >= outcome.Epoch && view.hasQuorum()
 	}

@@ -3,6 +3,7 @@
 package requests
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -24,6 +25,11 @@ const (
 	noQuorumTimeout = 1300 * time.Millisecond
 	quorumGrace     = 500 * time.Millisecond
 	requestTimeout  = 30 * time.Second
+	// lookupTimeout ends the wait of a member that cannot tell whether a label is unused, or its list of keys is complete.
+	lookupTimeout = 5 * time.Second
+	// restrictionWait is how long a change that restricts a key waits for more than 4 acknowledgements. An SDK
+	// asks one member and then the others, and both waits must fit into its quorum timeout of 1.75 s.
+	restrictionWait = 500 * time.Millisecond
 )
 
 type pendingRequest struct {
@@ -38,6 +44,11 @@ type pendingRequest struct {
 	slots []groupstate.SlotRange
 	// unhealed holds the live members that a refresh request waits for.
 	unhealed seat.Set
+	// replyBy ends the wait for further acknowledgements. It is 0 until there are 4.
+	replyBy time.Duration
+	// awaitsBarrier is true while the state refuses the request, but may be outdated as of readPoint.
+	awaitsBarrier bool
+	readPoint     ReadPoint
 }
 
 // Reply is the outcome of a submitted request.
@@ -47,6 +58,7 @@ type Reply struct {
 	// BatchSize is that of a creation's request ID. A step of a creation that gives no Keys continues at NextGroup.
 	BatchSize uint32
 	NextGroup uint16
+	Flags     groupstate.StepFlags
 	// Err is an *apierror.Error.
 	Err error
 }
@@ -60,6 +72,12 @@ type View struct {
 	Now         time.Duration
 	// Live holds the reachable members that vote.
 	Live seat.Set
+	// Running holds those, and the members whose disk may have stalled.
+	Running seat.Set
+	// RunningIndexes holds the index of State at which each peer was last in Running, or 0 if it has stopped or failed since.
+	RunningIndexes [seat.Count]uint64
+	// RemoteLive holds the members that are live only by the reports of live peers.
+	RemoteLive seat.Set
 	// SettledIndexes holds the entry that each member has acknowledged. It counts only for the Intact members.
 	Intact         seat.Set
 	SettledIndexes [seat.Count]uint64
@@ -69,23 +87,35 @@ type View struct {
 	// SendDemand addresses the leader. It is called only if HasLeader is true.
 	SendDemand func(*refresh.Demand)
 	HasLeader  bool
+	IsServing  bool
+	// IsCurrent is Barrier.IsPassed, and false unless IsServing. A refusal that the log does not decide needs it.
+	IsCurrent func(*ReadPoint) bool
 }
 
 func (v *View) hasQuorum() bool { return v.Live.GetSize() >= seat.Threshold }
 
 // Tracker holds the pending requests. Its zero value is ready for use.
-type Tracker struct{ requests []*pendingRequest }
+type Tracker struct {
+	requests []*pendingRequest
+	// Cancellations outlive the calls that brought them.
+	Cancellations Cancellations
+}
 
 // IsEmpty reports whether no request is pending.
 func (t *Tracker) IsEmpty() bool { return len(t.requests) == 0 }
 
 // Submit refuses a request at once if the backlog is too large. Otherwise Advance or FailAll calls done.
 func (t *Tracker) Submit(view *View, request *auth.Request, done func(Reply)) {
-	if len(t.requests) >= MaxPendingCount || t.exceedsCreationLimit(view, request) {
+	if len(t.requests) >= MaxPendingCount || t.exceedsLookupLimit(view, request) || t.exceedsCreationLimit(view, request) {
 		done(Reply{Err: apierror.New(apierror.Overloaded, "%d requests are waiting for the group's log", len(t.requests))})
 		return
 	}
 	t.requests = append(t.requests, &pendingRequest{request: request, done: done, submittedAt: view.Now})
+}
+
+// exceedsLookupLimit keeps the lookups that wait at the barrier from displacing changes.
+func (t *Tracker) exceedsLookupLimit(view *View, request *auth.Request) bool {
+	return len(t.requests) >= MaxPendingCount/2 && (request.Operation == auth.ListKeys || request.FindOnly && view.State.FindOutcome(request) == nil)
 }
 
 // FailAll answers every pending request with err.
@@ -106,13 +136,19 @@ func (t *Tracker) Advance(view *View) {
 		switch age := now - pending.submittedAt; {
 		case pending.advanceReply(view):
 			pending.done(pending.reply)
+		case pending.replyBy != 0:
+			return false
 		case age > noQuorumTimeout && now-pending.quorumAt > quorumGrace:
 			pending.done(Reply{Err: apierror.New(apierror.NoQuorum,
 				"%d members of group %d are voting, and %d are needed",
 				view.Live.GetSize(), view.State.Scope.Group, seat.Threshold)})
+		case age > lookupTimeout && pending.awaitsBarrier && pending.request.FindOnly:
+			pending.done(Reply{Err: apierror.New(apierror.Unavailable, "this member has not caught up with 3 peers within %s, so it may lack label %q", lookupTimeout, pending.request.Label)})
+		case age > lookupTimeout && pending.request.Operation == auth.ListKeys:
+			pending.done(Reply{Err: apierror.New(apierror.Unavailable, "this member has not caught up with 3 peers within %s, so its list of keys may be incomplete", lookupTimeout)})
 		case age > requestTimeout && pending.unhealed != 0:
 			pending.done(Reply{Err: apierror.New(apierror.Unavailable,
-				"seats %v of group %d are live, but took part in no refresh with new keys within %s; repeat the request, or stop or replace those nodes",
+				"seats %v of group %d are live, but took part in no refresh with new keys within %s; check their links and repeat the request, or stop or replace those nodes",
 				pending.unhealed, view.State.Scope.Group, requestTimeout)})
 		case age > requestTimeout:
 			pending.done(Reply{Err: apierror.New(apierror.Unavailable, "the request was not acknowledged within %s", requestTimeout)})
@@ -125,28 +161,78 @@ func (t *Tracker) Advance(view *View) {
 
 // advanceReply reports whether pending.reply can be sent.
 func (pending *pendingRequest) advanceReply(view *View) bool {
-	// An adoption's entry can withdraw a creation of log format 2.
-	if _, isAdopting := view.State.FindUnloggedAdoption(view.Topology); isAdopting && pending.request.Operation == auth.CreateKey {
+	if pending.request.Operation == auth.ListKeys {
+		return view.IsCurrent(&pending.readPoint)
+	}
+	// An adoption's entry can withdraw a creation of log format 2, and
+	// an entry of an earlier format can apply a step that the current rules refuse.
+	_, isAdopting := view.State.FindUnloggedAdoption(view.Topology)
+	if pending.request.Operation == auth.CreateKey && (isAdopting || !view.State.HasCurrentFormat()) {
+		return false
+	}
+	if pending.awaitsBarrier && view.IsCurrent(&pending.readPoint) {
+		pending.awaitsBarrier, pending.sendAt = false, 0
+	} else if pending.awaitsBarrier && pending.request.FindOnly && view.IsServing {
 		return false
 	}
 	if pending.awaitedIndex == 0 {
 		switch decision := view.State.FindDecision(pending.request); {
 		case decision == nil:
-			// The log cannot decide a request whose credential has been revoked since.
+			// The log cannot decide every request, such as one whose credential has been revoked since.
 			if deadline.AdvanceIfDue(&pending.sendAt, view.Now, deadline.ResendInterval) {
-				pending.reply.Err = pending.request.Authenticate(view.Topology)
+				pending.reply.Err = pending.checkUndecided(view)
 				if pending.reply.Err == nil {
 					view.SendCommand(&groupstate.Command{Request: pending.request})
 				}
 			}
 			return pending.reply.Err != nil
-		case decision.Err != nil:
-			pending.awaitedIndex, pending.reply = decision.Index, Reply{Err: decision.Err}
+		case decision.Flags.IsOpen && pending.request.FindOnly && !view.IsServing:
+			pending.reply = Reply{Err: apierror.New(apierror.Unavailable, "this member is not in service, so it may lack label %q", pending.request.Label)}
+			return true
+		case decision.Flags.IsOpen && pending.request.FindOnly:
+			pending.reply, pending.awaitsBarrier = Reply{Flags: decision.Flags}, !view.IsCurrent(&pending.readPoint)
+			return !pending.awaitsBarrier
+		case decision.Flags.IsOpen && !view.hasQuorum():
+			// No route may pass to this group on the strength of this answer.
+			return false
+		case decision.Outcome == nil:
+			pending.awaitedIndex, pending.reply = decision.Index, Reply{BatchSize: decision.BatchSize, Flags: decision.Flags}
+			if decision.Err != nil {
+				pending.reply.Err = decision.Err
+			}
+		case pending.request.CheckRole(view.Topology) != nil:
+			// The request has taken effect, but its credential may no longer see the keys.
+			pending.reply = Reply{Err: pending.request.CheckRole(view.Topology)}
+			return true
 		case !pending.buildReply(view, decision):
 			return false
 		}
 	}
-	return pending.getAcknowledgers(view).GetSize() >= seat.Threshold
+	acknowledgers := pending.getAcknowledgers(view)
+	if pending.replyBy == 0 && acknowledgers.GetSize() >= seat.Threshold {
+		pending.replyBy = view.Now + restrictionWait
+	}
+	// One corrupt acknowledger and 3 members that lack the change could sign against it.
+	return pending.replyBy != 0 && (!pending.isRestriction() || acknowledgers == view.Intact || view.Now >= pending.replyBy)
+}
+
+// checkUndecided returns the reason for which the log will not decide the request, or nil.
+func (pending *pendingRequest) checkUndecided(view *View) error {
+	if err := pending.request.Authenticate(view.Topology); err != nil || pending.request.Operation != auth.CancelRecovery {
+		return err
+	}
+	unlogged, isDenied := errors.AsType[*groupstate.UnloggedDenialError](view.State.CheckCommand(&groupstate.Command{Request: pending.request}))
+	if isDenied && view.IsCurrent(&pending.readPoint) {
+		return unlogged.Denial
+	}
+	pending.awaitsBarrier = isDenied
+	return nil
+}
+
+// isRestriction reports whether the request has taken effect, and takes a use of a key from somebody.
+func (pending *pendingRequest) isRestriction() bool {
+	operations := []auth.Operation{auth.DisableKey, auth.ScheduleDeletion, auth.SetOwner, auth.CancelRecovery, auth.CancelDeletion}
+	return pending.reply.Err == nil && slices.Contains(operations, pending.request.Operation)
 }
 
 // buildReply sets the reply and the awaited index, unless a requested refresh is still to come.
@@ -160,7 +246,7 @@ func (pending *pendingRequest) buildReply(view *View, decision *groupstate.Decis
 		}
 		awaitedIndex = max(awaitedIndex, shard.RecordIndex)
 	}
-	pending.awaitedIndex, pending.reply = awaitedIndex, Reply{Keys: view.State.ListKeys(outcome), BatchSize: decision.BatchSize, NextGroup: decision.NextGroup}
+	pending.awaitedIndex, pending.reply = awaitedIndex, Reply{Keys: view.State.ListKeys(outcome), BatchSize: decision.BatchSize, NextGroup: decision.NextGroup, Flags: decision.Flags}
 	if operation := pending.request.Operation; operation == auth.CreateKey || operation == auth.RefreshKey {
 		pending.slots = outcome.Slots
 	}

@@ -119,3 +119,15 @@ func TestRequestedRefreshIsDemandedOnlyAfterTheRenewalTime(t *testing.T) {
 		require.Equal(t, expected, demandCount)
 	}
 }
+
+func TestCreationGetsNoAnswerFromALogOfAnEarlierFormat(t *testing.T) {
+	var tracker Tracker
+	view := newView(t)
+	view.State.Format = 3
+	tracker.Submit(view, newCreation(0, 1).WithStepOptions(auth.StepOptions{IsQuery: true}), func(reply Reply) { require.True(t, reply.Flags.IsOpen) })
+	tracker.Advance(view)
+	require.False(t, tracker.IsEmpty())
+	view.State.ApplyEntry(groupstate.EncodeEntry(nil, nil), [32]byte{})
+	tracker.Advance(view)
+	require.True(t, tracker.IsEmpty())
+}

@@ -15,7 +15,7 @@ type Evidence struct {
 }
 
 // FindLaterStates returns the members whose stored log, and those whose shard
-// files, are beyond state and beyond the entries of all answers.
+// files, are beyond state and beyond the entries of all answers. It omits the epochs that 4 members can claim.
 func FindLaterStates(state *groupstate.State, answers [seat.Count]*Answer) (withLaterLog, withLaterShard seat.Set) {
 	lastIndex, epochs := state.Index, map[uint32]uint64{}
 	for number, shard := range state.Shards {
@@ -29,6 +29,15 @@ func FindLaterStates(state *groupstate.State, answers [seat.Count]*Answer) (with
 			if entry, err := groupstate.DecodeEntry(stored.Data); err == nil && entry.Record != nil {
 				subject := entry.Record.Plan.Subject
 				epochs[subject.Shard] = max(epochs[subject.Shard], subject.Epoch+1)
+			}
+		}
+	}
+	withLog := answered.Filter(func(i seat.Index) bool { return answers[i].Tail.Certified.Index > 0 })
+	for number := range uint32(len(state.Shards)) {
+		for i := range withLog.All() {
+			epoch := answers[i].Evidence.Epochs[number]
+			if epoch > epochs[number] && withLog.Filter(func(j seat.Index) bool { return answers[j].Evidence.Epochs[number] == epoch }).GetSize() >= seat.Threshold {
+				epochs[number] = epoch
 			}
 		}
 	}

@@ -1,5 +1,5 @@
-// Package supervision detects a leader that omits a live member or an overdue
-// shard. An omitted member keeps its keys, so a stolen copy of them stays valid.
+// Package supervision detects a leader that omits a live member, an overdue shard or a
+// cancellation. An omitted member keeps its keys, so a stolen copy of them stays valid.
 //
 // Start with Supervisor. It is passive. Its parameter current holds the members
 // that have no reason to miss an entry.
@@ -13,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -25,6 +26,8 @@ const (
 	progressTimeout = distrustInterval / 2
 	// rotationTimeout is the time for which a member's due rotation may be missing from the log.
 	rotationTimeout = 10 * time.Second
+	// cancellationTimeout is the time for which the leader of one term may omit a cancellation.
+	cancellationTimeout = 10 * time.Second
 	// repeatDelay is the age at which a refresh that omitted a member is repeated, and repeatTimeout that at which it must have been.
 	repeatDelay, repeatTimeout = refresh.ExclusionTime, 3 * refresh.ExclusionTime
 	// A member demands that repetition itself at the age demandDelay, for one shard per demandInterval.
@@ -49,6 +52,10 @@ type Supervisor struct {
 	oldestRefreshMS int64
 	// progressAt is the last time at which oldestRefreshMS changed, or no refresh was expected.
 	progressAt, checkedAt, distrustAt, demandAt time.Duration
+	// cancellation has been omitted in cancellationTerm since cancellationAt.
+	cancellation     *auth.Request
+	cancellationTerm uint64
+	cancellationAt   time.Duration
 }
 
 type omission struct {
@@ -101,6 +108,19 @@ func (s *Supervisor) GetDueOmissions(now time.Duration) map[uint32]seat.Set {
 	return due
 }
 
+// GetLastOmission returns the connected members that the last refresh of shard omitted.
+func (s *Supervisor) GetLastOmission(shard uint32) seat.Set { return s.omissions[shard].seats }
+
+// GetNeglectedSeats returns the members that the refreshes of some shard have omitted for repeatTimeout.
+func (s *Supervisor) GetNeglectedSeats(now time.Duration) (neglected seat.Set) {
+	for _, omitted := range s.omissions {
+		if now-omitted.firstAt > repeatTimeout {
+			neglected |= omitted.seats
+		}
+	}
+	return neglected
+}
+
 // TakeDemand returns a shard whose last refresh omitted self, and that the leader has not repeated. The leader may not have heard self then.
 func (s *Supervisor) TakeDemand(self seat.Index, now time.Duration) (shard uint32, isDue bool) {
 	if !deadline.AdvanceIfDue(&s.demandAt, now, demandInterval) {
@@ -117,6 +137,13 @@ func (s *Supervisor) TakeDemand(self seat.Index, now time.Duration) (shard uint3
 // ObserveTick records the members whose reports are missing from the tick that state has just applied.
 func (s *Supervisor) ObserveTick(state *groupstate.State, current seat.Set) {
 	countOmissions(&s.tickOmissionCounts, current.Filter(func(i seat.Index) bool { return state.Seats[i].BehindIndex != 0 }))
+}
+
+// ObserveCancellation records the oldest cancellation that the leader omits, or nil.
+func (s *Supervisor) ObserveCancellation(oldest *auth.Request, term uint64, now time.Duration) {
+	if oldest != s.cancellation || term != s.cancellationTerm || now-s.checkedAt > minPause {
+		s.cancellation, s.cancellationTerm, s.cancellationAt = oldest, term, now
+	}
 }
 
 // GetOmittedSeats returns the members that the leader repeatedly omits, and this member if its rotation is stalled.
@@ -158,12 +185,7 @@ func (s *Supervisor) ShouldReplaceLeader(conditions Conditions, now time.Duratio
 	} else if now > s.ownRotationDeadline {
 		s.ownOverdue = conditions.OwnDueRotation
 	}
-	var neglected seat.Set
-	for _, omitted := range s.omissions {
-		if now-omitted.firstAt > repeatTimeout {
-			neglected |= omitted.seats & conditions.Current
-		}
-	}
+	neglected := s.GetNeglectedSeats(now) & conditions.Current
 	for i := range seat.Full.All() {
 		if !conditions.DueRotations.Has(i) || s.rotationDeadlines[i] == 0 {
 			s.rotationDeadlines[i] = now + rotationTimeout
@@ -173,5 +195,6 @@ func (s *Supervisor) ShouldReplaceLeader(conditions Conditions, now time.Duratio
 		}
 	}
 	isFailing := s.getSeatsOmittedByLeader(now) != 0 || now-s.progressAt > progressTimeout
+	isFailing = isFailing || s.cancellation != nil && now-s.cancellationAt > cancellationTimeout
 	return isFailing && conditions.IsFollower && deadline.AdvanceIfDue(&s.distrustAt, now, distrustInterval)
 }

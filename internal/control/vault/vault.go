@@ -82,16 +82,23 @@ func (v *Vault) readShards() {
 	}
 }
 
-// Close zeroes the shares in the key ring.
+// Close zeroes the shares in the key ring. It first rewrites the files that were lost since their last scrub, including that of a key generation.
 func (v *Vault) Close() {
-	for number := range v.local {
-		v.Ring.DropShares(number)
-	}
+	erase.Call(func() {
+		for number := range uint32(len(v.State.Shards) + 1) {
+			// After an error, the next Open finds the shard missing.
+			_ = v.checkFile(number)
+			v.Ring.DropShares(number)
+		}
+	})
 }
 
 // readShard reads a shard file. A lost, damaged or foreign file marks an existing shard as missing.
 func (v *Vault) readShard(number uint32) (*shardstore.Shard, error) {
 	secrets, err := v.Shards.Load(number)
+	if shardstore.IsLost(err) {
+		secrets, err = v.restoreShard(number, err)
+	}
 	// Unless the log has its update key, a file of the current epoch may be from a discarded branch of the log.
 	if shard := v.State.GetShard(number); err == nil && shard != nil && secrets.Epoch == shard.Epoch && shard.Checksums != nil && !v.isRegistered(shard, secrets) {
 		if err = v.verifyShares(shard, *shard.Checksums, secrets); err != nil {
@@ -99,7 +106,7 @@ func (v *Vault) readShard(number uint32) (*shardstore.Shard, error) {
 			secrets, err = nil, fmt.Errorf("%w: %w", shardstore.ErrCorrupt, err)
 		}
 	}
-	if err != nil && !isLost(err) {
+	if err != nil && !shardstore.IsLost(err) {
 		v.Log.RecordError(err)
 	} else if err != nil && v.State.GetShard(number) != nil {
 		v.markMissing(number, err)
@@ -110,10 +117,6 @@ func (v *Vault) readShard(number uint32) (*shardstore.Shard, error) {
 // isRegistered reports whether the log has the update key of secrets. That key depends on every record.
 func (v *Vault) isRegistered(shard *groupstate.Shard, secrets *shardstore.Shard) bool {
 	return upke.PrivateKey(secrets.UpdateKey).GetPublicKey() == shard.UpdateKeys[v.Seat]
-}
-
-func isLost(err error) bool {
-	return errors.Is(err, shardstore.ErrNotFound) || errors.Is(err, shardstore.ErrCorrupt)
 }
 
 // markMissing keeps the file: a share that opens is replaced only by a verified one.
@@ -141,7 +144,10 @@ func (v *Vault) publishShard(number uint32, secrets *shardstore.Shard) {
 func (v *Vault) ReplaceShard(number uint32, secrets *shardstore.Shard) {
 	erase.Call(func() {
 		v.publishShard(number, secrets)
-		v.saveShard(number, secrets)
+		if !v.saveShard(number, secrets) {
+			// restoreShard must not store them under the previous epoch's sealing key.
+			v.Ring.DropShares(number)
+		}
 	})
 }
 
@@ -233,7 +239,7 @@ func (v *Vault) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, erro
 		return upke.PublicKey{}, exchange.ErrNotReady
 	}
 	secrets, err := v.LoadShard(subject)
-	if subject.IsKeygen() && isLost(err) {
+	if subject.IsKeygen() && shardstore.IsLost(err) {
 		secrets, err = &shardstore.Shard{}, nil
 	}
 	if err != nil {
@@ -274,7 +280,8 @@ func (v *Vault) advanceShard(number uint32) {
 	}
 	defer secrets.Erase()
 	firstEpoch := secrets.Epoch
-	if shard := v.State.Shards[number]; firstEpoch == shard.Epoch && v.isRegistered(shard, secrets) {
+	// readShard has compared an unregistered file with the checksums.
+	if shard := v.State.Shards[number]; firstEpoch == shard.Epoch && (shard.Checksums != nil || v.isRegistered(shard, secrets)) {
 		v.publishShard(number, secrets)
 		return
 	}
@@ -334,8 +341,9 @@ func (v *Vault) listRecords(shard *groupstate.Shard, epoch uint64) ([]*groupstat
 			return nil, fmt.Errorf("the record for epoch %d is no longer retained", epoch+remaining)
 		}
 		entry, err := groupstate.DecodeEntry(v.Log.GetEntry(index).Data)
-		if err != nil || entry.Record == nil {
-			return nil, errors.Join(fmt.Errorf("log entry %d has no record", index), err)
+		// An epoch that share claims have made has no record.
+		if err != nil || entry.Record == nil || v.State.GetShard(entry.Record.Plan.Subject.Shard) != shard || entry.Record.Plan.Subject.Epoch+1 != epoch+remaining {
+			return nil, errors.Join(fmt.Errorf("log entry %d has no record for epoch %d", index, epoch+remaining), err)
 		}
 		if remaining <= maxEpochsPerStep {
 			records[remaining-1] = entry.Record

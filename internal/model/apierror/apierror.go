@@ -93,6 +93,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Attestation is set by a member that reports a rejection by its group's log.
 	Attestation *Attestation
+	// Serials is that of the member which sent the error.
+	Serials Serials
 }
 
 // unknownOutcomeNote ends the message of an error with OutcomeUnknown.

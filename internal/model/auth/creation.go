@@ -13,7 +13,7 @@ import (
 const (
 	// MaxBatchedCreateCount bounds the count of a creation that has a batch size.
 	MaxBatchedCreateCount = 100_000_000
-	// MaxRouteStep bounds how often one batch passes to another group.
+	// MaxRouteStep bounds the referrals that a client follows, and the steps of a route before log format 4.
 	MaxRouteStep = 15
 )
 
@@ -56,7 +56,7 @@ type Route struct {
 	// Group decides the step. Step 0 is at the home group.
 	Group uint16
 	Step  uint32
-	// BatchSize is a proposal in step 0 of batch 0. The home group records the first one.
+	// BatchSize is a proposal for batch 0. The step that creates its keys records it.
 	BatchIndex, BatchSize uint32
 	// NextGroup proposes where the batch goes. If it equals Group, that group creates the keys.
 	NextGroup uint16
@@ -64,7 +64,7 @@ type Route struct {
 	IsFormat1 bool
 }
 
-// IsRoot reports whether the step is the one that fixes the parameters and the batch size of the request ID.
+// IsRoot reports whether the step is the first one of batch 0.
 func (r Route) IsRoot() bool { return r.Step == 0 && r.BatchIndex == 0 }
 
 // GetRoute returns Route. Its default creates the keys in Group, at the first step.
@@ -119,10 +119,10 @@ func (r *Request) validateBatches() error {
 }
 
 // ValidateRoute checks the route of a creation against its signed fields and the topology.
-func (r *Request) ValidateRoute(t *topology.Topology) error {
+func (r *Request) ValidateRoute(t *topology.Topology, maxStep uint32) error {
 	switch route := r.GetRoute(); {
-	case route.Step > MaxRouteStep || route.Step == MaxRouteStep && route.NextGroup != route.Group:
-		return newInvalidArgument("step %d leads from group %d to group %d, expected at most %d steps", route.Step, route.Group, route.NextGroup, MaxRouteStep)
+	case route.Step > maxStep || route.Step == maxStep && route.NextGroup != route.Group:
+		return newInvalidArgument("step %d leads from group %d to group %d, expected at most %d steps", route.Step, route.Group, route.NextGroup, maxStep)
 	case route.Step == 0 && route.Group != r.GetHomeGroup(t):
 		return newInvalidArgument("step 0 is at group %d, expected the home group %d", route.Group, r.GetHomeGroup(t))
 	case route.BatchSize > MaxCreateCount || r.CountBatchKeys(route.BatchIndex, route.BatchSize) == 0 || r.BatchSize != 0 && route.BatchIndex != r.BatchIndex:

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -12,11 +11,11 @@ import (
 // GeneratedIDPrefix starts a request ID that nobody repeats. Beside a label it names no key, which saves a step.
 const GeneratedIDPrefix = "generated:"
 
-// RemoveLabel returns the step of a labelled creation as a step of its request ID, or nil if the
+// RemoveLabel returns a labelled step of log format 3 as a step of its request ID, or nil if the
 // creation has only one name. A label with another home group passes to that of the
 // request ID first; isAtOtherHome reports this extra step.
 func (r *Request) RemoveLabel(t *topology.Topology) (unlabelled *Request, isAtOtherHome bool) {
-	if r.Label == "" || r.FindOnly || strings.HasPrefix(r.RequestID, GeneratedIDPrefix) {
+	if !r.HasTwoNames() {
 		return nil, false
 	}
 	unlabelled = r.WithRoute(r.GetRoute())

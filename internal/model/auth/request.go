@@ -70,17 +70,18 @@ type Request struct {
 	BatchIndex uint32 `cbor:"21,keyasint,omitempty"`
 	// HomeGroup replaces the home group of RequestID, and is then part of that ID.
 	HomeGroup *uint16 `cbor:"22,keyasint,omitempty"`
-	// Label, with Scheme, names the one key of a creation for every credential. See also RemoveLabel.
+	// Label, with Scheme, names the one key of a creation for every credential. See also SplitNames.
 	Label string `cbor:"40,keyasint,omitempty"`
 	// FindOnly makes a creation with a Label fail unless its key exists.
 	FindOnly bool `cbor:"41,keyasint,omitempty"`
 	// RemoveRecoveryOwner permits a SetOwner whose Owner lacks the recovery owner that the key has.
 	RemoveRecoveryOwner bool `cbor:"42,keyasint,omitempty"`
-	// Route, HasGroup and KnownGroupCount are not signed. They affect where new keys go, never which keys an ID names.
-	Route *Route `cbor:"23,keyasint,omitempty"`
+	// Route, StepOptions, HasGroup and KnownGroupCount are not signed. They affect where new keys go, never which keys an ID names.
+	Route       *Route      `cbor:"23,keyasint,omitempty"`
+	StepOptions StepOptions `cbor:"43,keyasint,omitzero"`
 	// HasGroup tells a Group of 0 from none.
 	HasGroup bool `cbor:"-"`
-	// KnownGroupCount is the number of groups among which the client chose HomeGroup.
+	// KnownGroupCount is the number of groups in the client's topology, among which it chose any HomeGroup.
 	KnownGroupCount uint16 `cbor:"-"`
 }
 

@@ -130,6 +130,15 @@ func (r *Request) VerifyCredential(t *topology.Topology) error {
 
 // Authenticate checks the request's shape and the credential's signature.
 func (r *Request) Authenticate(t *topology.Topology) error {
+	err := r.AuthenticateStatement(t)
+	if err != nil && r.IsChangeWithOwnerSignatures() && r.Validate() == nil && r.verifyCoveringSignature(t) {
+		return nil
+	}
+	return err
+}
+
+// AuthenticateStatement is Authenticate for log entries before format 4, which refuse the result of SignWithOwnerSignatures.
+func (r *Request) AuthenticateStatement(t *topology.Topology) error {
 	// The statement is unambiguous only for a valid request.
 	if err := r.Validate(); err != nil {
 		return err

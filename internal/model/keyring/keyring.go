@@ -67,6 +67,8 @@ type Ring struct {
 	isServing        bool
 	isUnproven       bool
 	activeGeneration uint64
+	// latestKeys is the argument of the last SetKeys.
+	latestKeys *ShardKeys
 
 	// The fields below belong to the writer.
 	observer       GenerationObserver
@@ -190,7 +192,7 @@ func (r *Ring) SetServing(isServing bool) {
 
 // SetKeys publishes the public data of a shard.
 func (r *Ring) SetKeys(keys *ShardKeys) {
-	r.applyChange(func() { r.keys[keys.Shard] = keys })
+	r.applyChange(func() { r.keys[keys.Shard], r.latestKeys = keys, keys })
 	if observer, isKeyObserver := r.observer.(KeyObserver); isKeyObserver {
 		observer.ObserveKeys(keys.Shard)
 	}

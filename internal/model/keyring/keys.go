@@ -56,6 +56,8 @@ type ShardKeys struct {
 	// Recoveries and Cache are indexed like Slots. Cache may be shorter.
 	Recoveries map[int]*Recovery
 	Cache      []CachedKey
+	// Replacements is the zero value until a seat of the group has been replaced.
+	Replacements Replacements
 }
 
 // Key is the public record of one key. Its slices must not be modified.

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
@@ -17,23 +18,45 @@ import (
 
 var errMalformedAssertion = errors.New("a passkey's signature must be the JSON of an assertion response, with clientDataJSON, authenticatorData and signature in base64url")
 
+// parseAssertion keeps the client data as the authenticator signed it.
+func (rules Rules) parseAssertion(assertion []byte) (*protocol.ParsedCredentialAssertionData, error) {
+	// The owner identifies the credential, so any ID satisfies the parser.
+	response := protocol.CredentialAssertionResponse{}
+	response.ID, response.RawID, response.Type = "AA", []byte{0}, string(protocol.PublicKeyCredentialType)
+	var fields any = &response.AssertionResponse
+	if !rules.IsBeforeFormat4 {
+		// The outer field takes userHandle, which nothing signs or reads, and which some authenticators give as plain text.
+		fields = &struct {
+			*protocol.AuthenticatorAssertionResponse
+			UserHandle json.RawMessage `json:"userHandle"`
+		}{AuthenticatorAssertionResponse: &response.AssertionResponse}
+	}
+	if err := json.Unmarshal(assertion, fields); err != nil {
+		return nil, err
+	}
+	clientData := response.AssertionResponse.ClientDataJSON
+	if !rules.IsBeforeFormat4 {
+		// The "UTF-8 decode" of section 7.2 removes a byte order mark.
+		response.AssertionResponse.ClientDataJSON = bytes.TrimPrefix(clientData, []byte("\uFEFF"))
+	}
+	parsed, err := response.Parse()
+	if err == nil {
+		parsed.Raw.AssertionResponse.ClientDataJSON = clientData
+	}
+	return parsed, err
+}
+
 // verifyAssertion follows WebAuthn Level 3, section 7.2, with the statement's hash as the challenge. It ignores the
 // signature counter: signers keep no state per signature, and synchronized passkeys report 0.
 //
 // The log applies this function, so a change of what the library accepts is a change of the log's format.
 // testdata/verdicts.jsonl holds its verdicts in release 5de5922.
-func verifyAssertion(owner auth.Owner, statement, assertion []byte) error {
+func (rules Rules) verifyAssertion(owner auth.Owner, statement, assertion []byte) error {
 	passkey, err := owner.DecodePasskey()
 	if err != nil {
 		return err
 	}
-	// The owner identifies the credential, so any ID satisfies the parser.
-	response := protocol.CredentialAssertionResponse{}
-	response.ID, response.RawID, response.Type = "AA", []byte{0}, string(protocol.PublicKeyCredentialType)
-	if json.Unmarshal(assertion, &response.AssertionResponse) != nil {
-		return errMalformedAssertion
-	}
-	parsed, err := response.Parse()
+	parsed, err := rules.parseAssertion(assertion)
 	if err != nil {
 		return errMalformedAssertion
 	}

@@ -14,9 +14,25 @@ import (
 
 var errInvalidSignature = errors.New("the signature does not match the public key")
 
-func verifySignature(signer auth.Owner, statement, signature []byte) error {
+// Rules selects the verdicts on passkey assertions. The zero value is the current rules.
+type Rules struct {
+	// IsBeforeFormat4 refuses a userHandle that is not base64url, and client data after a byte order mark.
+	IsBeforeFormat4 bool
+}
+
+// VerifyOwner is Rules.VerifyOwner under the current rules.
+func VerifyOwner(r *auth.Request, clusterID string, owner auth.Owner) error {
+	return Rules{}.VerifyOwner(r, clusterID, owner)
+}
+
+// VerifyNewOwner is Rules.VerifyNewOwner under the current rules.
+func VerifyNewOwner(r *auth.Request, t *topology.Topology, currentOwner auth.Owner) error {
+	return Rules{}.VerifyNewOwner(r, t, currentOwner)
+}
+
+func (rules Rules) verifySignature(signer auth.Owner, statement, signature []byte) error {
 	if !signer.IsPublicKey() {
-		return verifyAssertion(signer, statement, signature)
+		return rules.verifyAssertion(signer, statement, signature)
 	}
 	if !signer.VerifySignature(statement, signature) {
 		return errInvalidSignature
@@ -25,11 +41,11 @@ func verifySignature(signer auth.Owner, statement, signature []byte) error {
 }
 
 // checkAnySigner returns nil if one of signers made one of signatures, and otherwise the distinct reasons.
-func checkAnySigner(signers [][]byte, statement []byte, signatures ...[]byte) error {
+func (rules Rules) checkAnySigner(signers [][]byte, statement []byte, signatures ...[]byte) error {
 	var reasons []string
 	for _, signer := range signers {
 		for _, signature := range signatures {
-			err := verifySignature(signer, statement, signature)
+			err := rules.verifySignature(signer, statement, signature)
 			if err == nil {
 				return nil
 			}
@@ -47,7 +63,7 @@ func newDenial(format string, args ...any) error {
 
 // VerifyOwner checks OwnerSignature against owner, the key's current owner. StartRecovery needs the recovery
 // owner. Any other request succeeds if the key has no owner or the operation does not require one.
-func VerifyOwner(r *auth.Request, clusterID string, owner auth.Owner) error {
+func (rules Rules) VerifyOwner(r *auth.Request, clusterID string, owner auth.Owner) error {
 	if !r.Operation.RequiresOwner() || len(owner) == 0 && r.Operation != auth.StartRecovery {
 		return nil
 	}
@@ -65,7 +81,7 @@ func VerifyOwner(r *auth.Request, clusterID string, owner auth.Owner) error {
 	if len(r.OwnerSignature) == 0 {
 		return newDenial("key %v has an owner, so %v requires owner_signature", r.KeyID, r.Operation)
 	}
-	if err := checkAnySigner(signers, r.BuildStatement(clusterID), r.OwnerSignature); err != nil {
+	if err := rules.checkAnySigner(signers, r.BuildStatement(clusterID), r.OwnerSignature); err != nil {
 		return newDenial("owner_signature is not a signature of this request by the %s of key %v: %v", role, r.KeyID, err)
 	}
 	return nil
@@ -73,7 +89,7 @@ func VerifyOwner(r *auth.Request, clusterID string, owner auth.Owner) error {
 
 // VerifyNewOwner checks that an authenticated request cannot lock its key: each public key or passkey
 // that it adds must have signed it, and so must one of the resulting owners. A first owner needs the operate role.
-func VerifyNewOwner(r *auth.Request, t *topology.Topology, currentOwner auth.Owner) error {
+func (rules Rules) VerifyNewOwner(r *auth.Request, t *topology.Topology, currentOwner auth.Owner) error {
 	if !r.Operation.HasNewOwner() {
 		return nil
 	}
@@ -93,12 +109,12 @@ func VerifyNewOwner(r *auth.Request, t *topology.Topology, currentOwner auth.Own
 		if len(r.NewOwnerSignatures) == 0 {
 			return newDenial("%v requires new_owner_signatures, which proves that each new owner has its private key", r.Operation)
 		}
-		if err := checkAnySigner([][]byte{signer}, statement, r.NewOwnerSignatures...); err != nil {
+		if err := rules.checkAnySigner([][]byte{signer}, statement, r.NewOwnerSignatures...); err != nil {
 			return newDenial("new_owner_signatures holds no signature of this request by the new owner %.34x, whose type is %q: %v", signer, auth.Owner(signer).GetType(), err)
 		}
 	}
 	// A retained owner may be lost, or may never have signed, because a creation needs no proof.
-	if checkAnySigner(next.Owners, statement, append(slices.Clip(r.NewOwnerSignatures), r.OwnerSignature)...) != nil {
+	if rules.checkAnySigner(next.Owners, statement, append(slices.Clip(r.NewOwnerSignatures), r.OwnerSignature)...) != nil {
 		return newDenial("none of the resulting owners has signed this request; add the signature of one to new_owner_signatures")
 	}
 	return nil

@@ -129,8 +129,8 @@ type Link struct {
 }
 
 // FollowChain verifies consecutive links, the first of which succeeds r, and
-// returns the last roster.
-func (r Roster) FollowChain(scope Scope, links []Link) (Roster, error) {
+// returns the last roster. recoveries are those of the group in the topology.
+func (r Roster) FollowChain(scope Scope, links []Link, recoveries ...KeyRecovery) (Roster, error) {
 	for i := range links {
 		link := &links[i]
 		if link.Roster.Version != r.Version+1 {
@@ -139,7 +139,7 @@ func (r Roster) FollowChain(scope Scope, links []Link) (Roster, error) {
 		if link.Roster.ComputeDigest() != link.Certificate.Position.RosterDigest {
 			return Roster{}, errors.New("the certificate of a roster link names another roster")
 		}
-		if err := r.VerifyQuorum(link.Certificate.Position.ComputeDigest(scope), &link.Certificate.Signatures); err != nil {
+		if err := r.VerifyCertificate(scope, &link.Certificate, recoveries); err != nil {
 			return Roster{}, fmt.Errorf("certificate of roster version %d: %w", link.Roster.Version, err)
 		}
 		r = link.Roster

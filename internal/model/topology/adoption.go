@@ -34,7 +34,7 @@ func (m *Member) IsLogAbandoned() bool {
 
 // KeyImport gives a group the keys that only a discarded branch of its log has assigned.
 type KeyImport struct {
-	// Index and TimeMS are those of the branch's end. Like KeyCount they only inform the approvers.
+	// Index and TimeMS are those of the branch's end. TimeMS and KeyCount only inform the approvers.
 	Index    uint64 `json:"index"`
 	TimeMS   int64  `json:"time_ms"`
 	KeyCount int    `json:"key_count"`

@@ -41,7 +41,11 @@ func (s *Signed) DraftSuccessor(superseded ...*Signed) *Topology {
 	for _, other := range superseded {
 		discarded = append(discarded, other.ListUnknownTo(s)...)
 	}
-	return s.draftSuccessorDiscarding(discarded)
+	next := s.draftSuccessorDiscarding(discarded)
+	for _, other := range superseded {
+		next.Version = max(next.Version, other.getLastRevocationVersion()+1)
+	}
+	return next
 }
 
 func (s *Signed) draftSuccessorDiscarding(discarded []ID) *Topology {
@@ -63,6 +67,16 @@ type Receipt struct {
 	IsProven bool
 	// IsLogged reports that the member has applied the topology from its group's certified log.
 	IsLogged bool
+	// FirstUnloggedVersion follows the last version that the member has applied. It is 0 without IsProven, and for an earlier release.
+	FirstUnloggedVersion uint64
 	// IsCurrent reports that the member holds the current share of every key.
 	IsCurrent bool
+	// ImportReport is the CBOR of the log's groupstate.ImportReport, or empty.
+	ImportReport string
+	// SignedRosterVersion is that of the member's signed snapshot, which no later checkpoint can verify. It is nil for an earlier release.
+	SignedRosterVersion *uint64
+	// LacksCheckpoint reports that the log of an added group without keys has not had that group's checkpoint. It is not sent to clients.
+	LacksCheckpoint bool
+	// GroupStarts is empty outside group 0, and for an earlier release.
+	GroupStarts GroupStarts
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,7 +33,17 @@ func (r *Review) DescribeChanges() (sentences []string) {
 	if len(r.revokedIDs) > 0 {
 		sentences = append(sentences, escapeText(fmt.Sprintf("Confirm the revocations of %q, each by one operator.", r.revokedIDs)))
 	}
-	for _, difference := range ListDifferences(r.Base, r.Draft) {
+	// The log applies an import again even if the base has the same one.
+	previous := r.Base.Clone()
+	for i := range min(len(previous.Groups), len(r.Draft.Groups)) {
+		if r.Draft.Groups[i].KeyImport != nil {
+			previous.Groups[i].KeyImport = nil
+		}
+	}
+	for _, difference := range ListDifferences(previous, r.Draft) {
+		if difference.Field == "transfers" {
+			continue
+		}
 		sentence := r.describeDifference(difference)
 		if sentence == "" {
 			sentence = fmt.Sprintf("Change %s from %s to %s.", difference.Field, formatValue(difference.Old), formatValue(difference.New))
@@ -42,7 +53,7 @@ func (r *Review) DescribeChanges() (sentences []string) {
 			sentences = append(sentences, sentence)
 		}
 	}
-	return sentences
+	return append(sentences, r.describeTransfers()...)
 }
 
 func (r *Review) describeDifference(difference Difference) string {
@@ -57,6 +68,10 @@ func (r *Review) describeDifference(difference Difference) string {
 		return describeOperators(next.Operators.RemoveBinding())
 	case section == "status_key":
 		return fmt.Sprintf("Let the operator directory's key %x read the status of the nodes, and nothing else, if credential %q is revoked.", next.StatusKey[:], AdminCredentialID)
+	case section == "schema_version" && next.SchemaVersion > previous.SchemaVersion:
+		return "Make the nodes refuse each later order that an earlier release signs."
+	case section == "home_group_count" && next.HomeGroupCount > 0:
+		return fmt.Sprintf("Let only the first %d groups record labels and request IDs. If the running groups use another number, these get SECOND KEYS.", next.HomeGroupCount)
 	case section == "ca_certificates":
 		return describeAuthorities(next.CACertificates)
 	case section == "credentials" && difference.Old == nil && isObject(difference.New):
@@ -73,6 +88,8 @@ func (r *Review) describeDifference(difference Difference) string {
 		checkpoint := next.Groups[index].Checkpoint
 		return fmt.Sprintf("Make clients trust these member keys of group %d, as roster version %d: %s.", index, checkpoint.Version, r.listMemberKeys(index)) +
 			r.describeCheckpointDetails(index)
+	case section == "groups" && field == "key_recoveries":
+		return r.describeKeyRecovery(index)
 	case section == "groups" && strings.HasPrefix(field, "key_import") && next.Groups[index].KeyImport == nil:
 		return fmt.Sprintf("Drop the data of the last key import of group %d.", index)
 	case section == "groups" && strings.HasPrefix(field, "key_import"):
@@ -87,6 +104,31 @@ func (r *Review) describeDifference(difference Difference) string {
 		return describeMember(number, field, next.GetMember(index), difference)
 	}
 	return ""
+}
+
+// describeKeyRecovery returns "" unless the draft appends one key recovery to those of the group.
+func (r *Review) describeKeyRecovery(group int) string {
+	previous, next := r.Base.Groups[group].KeyRecoveries, r.Draft.Groups[group].KeyRecoveries
+	if len(next) != len(previous)+1 || !slices.Equal(previous, next[:len(previous)]) {
+		return ""
+	}
+	order := next[len(previous)]
+	if order.CheckpointDigest != [32]byte{} && order.CheckpointDigest != r.Base.Groups[group].Checkpoint.ComputeDigest() {
+		return ""
+	}
+	var entries []string
+	for index, key := range order.Keys {
+		entry := fmt.Sprintf("node %d has %x", group*seat.Count+index, key[:])
+		if key == [32]byte{} {
+			entry = fmt.Sprintf("node %d is OMITTED, and must be lost or replaced", group*seat.Count+index)
+		} else if order.Serials[index] != 0 {
+			entry += fmt.Sprintf(", and its replace order %d counts as applied", order.Serials[index])
+		}
+		entries = append(entries, entry)
+	}
+	return fmt.Sprintf("RECOVER the member keys of group %d: %s. These machines receive a share of every key of the group, so compare each key with the node's output on its own machine. "+
+		"The group can then continue from roster %x, which a member's unverified status dates to %s, and lose every later change.",
+		group, strings.Join(entries, "; "), order.RosterDigest[:], time.UnixMilli(order.TimeMS).UTC().Format(time.RFC3339))
 }
 
 // listMemberKeys returns the keys of a group's checkpoint, each with its node.
@@ -120,6 +162,9 @@ func describeMember(node, field string, member *Member, difference Difference) s
 		return fmt.Sprintf("Withdraw the replacement of node %s.", node)
 	case strings.HasPrefix(field, "replacement") && order.Serial > 0:
 		sentence := fmt.Sprintf("REPLACE node %s: the machine with the member key %x receives a share of every key of its group.", node, order.MemberKey[:])
+		if order.SkipsShareCheck && member.Lost {
+			sentence += " The order says that this is a FORMER machine of the seat, which stays refused until a readmission."
+		}
 		if order.SkipsShareCheck {
 			sentence += " This happens even if fewer than 4 other members hold a shard, whose keys are then lost."
 		}
@@ -129,6 +174,8 @@ func describeMember(node, field string, member *Member, difference Difference) s
 			node, member.Adoption.State.Index)
 	case strings.HasPrefix(field, "adoption") && member.Adoption.AllowsUnsigned:
 		return fmt.Sprintf("Let node %s take the UNSIGNED state %s, whose holder may have forged the keys' owners. Changes that only the lost logs held are undone.", node, member.Adoption.State)
+	case strings.HasPrefix(field, "adoption."):
+		return fmt.Sprintf(memberSentences["adoption"], node, formatValue(convertToObject(member.Adoption)))
 	case field == "lost" && member.Lost:
 		return fmt.Sprintf("Declare node %s lost: its peers refuse it.", node)
 	case field == "lost":

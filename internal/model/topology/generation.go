@@ -8,9 +8,16 @@ func (t *Topology) GetNextGeneration() int {
 	return t.Groups[len(t.Groups)-1].Generation + 1
 }
 
-// CountHomeGroups returns the number of groups in the oldest generation. They
-// are the first groups, and record where the keys of each request ID are.
+// CountHomeGroups returns the number of the first groups, which record where the keys of each request ID are.
 func (t *Topology) CountHomeGroups() int {
+	if t.HomeGroupCount > 0 {
+		return min(t.HomeGroupCount, t.CountOldestGroups())
+	}
+	return t.CountOldestGroups()
+}
+
+// CountOldestGroups returns the number of groups in the oldest generation.
+func (t *Topology) CountOldestGroups() int {
 	count := 1
 	for count < len(t.Groups) && t.Groups[count].Generation == t.Groups[0].Generation {
 		count++
@@ -18,5 +25,5 @@ func (t *Topology) CountHomeGroups() int {
 	return count
 }
 
-// HasFormat1Groups reports whether the home groups may hold creations of format 1. No other group does.
+// HasFormat1Groups reports whether the oldest groups may hold creations of format 1. No other group does.
 func (t *Topology) HasFormat1Groups() bool { return t.Groups[0].Generation == 0 }

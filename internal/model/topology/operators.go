@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -134,35 +133,45 @@ func (c chain) hasKey(key roster.Key) bool {
 	return slices.ContainsFunc(c, func(link handover) bool { return link.Operators.HasKey(key) })
 }
 
+func (h handover) computeDigest(rootKey, previous roster.Key) roster.Key {
+	return codec.ComputeDigest("handover", rootKey, previous, h.Operators, h.AfterVersion)
+}
+
 // listDigests returns the digest of each prefix of c, from the empty one, whose digest is zero.
 func (c chain) listDigests(rootKey roster.Key) []roster.Key {
 	digests := []roster.Key{{}}
 	for index, link := range c {
-		digests = append(digests, codec.ComputeDigest("handover", rootKey, digests[index], link.Operators, link.AfterVersion))
+		digests = append(digests, link.computeDigest(rootKey, digests[index]))
 	}
 	return digests
 }
 
-// verifyLinks returns the last operators of c.
-func (c chain) verifyLinks(rootKey roster.Key) (operators OperatorSet, err error) {
-	digests := c.listDigests(rootKey)
+// verifyLinks returns the last operators of c, and the result of listDigests. It hashes no link after an invalid one.
+func (c chain) verifyLinks(rootKey roster.Key) (operators OperatorSet, digests []roster.Key, err error) {
+	digests = []roster.Key{{}}
 	for index, link := range c {
-		// The root key covers no AfterVersion, so any other value would give the same operators a second chain.
-		if index > 0 || link.AfterVersion != 0 || link.Operators.ComputeRootKey() != rootKey {
-			err = operators.getSigners(rootKey).verifyQuorum(digests[index+1], link.Approvals)
+		if err = link.Operators.Validate(); err == nil {
+			digests = append(digests, link.computeDigest(rootKey, digests[index]))
+			// The root key covers no AfterVersion, so any other value would give the same operators a second chain.
+			if index > 0 || link.AfterVersion != 0 || link.Operators.ComputeRootKey() != rootKey {
+				err = operators.getSigners(rootKey).verifyQuorum(digests[index+1], link.Approvals)
+			}
 		}
-		if err = errors.Join(err, link.Operators.Validate()); err != nil {
-			return OperatorSet{}, fmt.Errorf("the change of operators after topology version %d: %w", link.AfterVersion, err)
+		if err != nil {
+			return OperatorSet{}, nil, fmt.Errorf("the change of operators after topology version %d: %w", link.AfterVersion, err)
 		}
 		operators = link.Operators
 	}
-	return operators, nil
+	return operators, digests, nil
 }
 
 // CheckAuthority returns an error unless the operators of s are those of present,
 // or were appointed by them. Operators who were replaced can still sign a document
 // that Parse accepts, so whoever holds a topology calls this, or CheckSuccessor, before it adopts another.
 func (s *Signed) CheckAuthority(present roster.Authority) error {
+	if s.Authority.Version > present.Version && s.hasTransferFrom(present) {
+		return nil
+	}
 	index := slices.Index(s.chainDigests, present.ChainDigest)
 	if index < 0 {
 		return fmt.Errorf("topology version %d is signed by operators who have been replaced", s.Version)
@@ -175,7 +184,7 @@ func (s *Signed) CheckAuthority(present roster.Authority) error {
 
 // HasOperatorsOf reports whether the operators of s are those of other, or were appointed by them.
 func (s *Signed) HasOperatorsOf(other *Signed) bool {
-	return slices.Contains(s.chainDigests, other.Authority.ChainDigest)
+	return slices.Contains(s.chainDigests, other.Authority.ChainDigest) || s.hasTransferFrom(other.Authority)
 }
 
 // IsForgedAgainst reports whether s was approved by operators that present has replaced, and is unknown to present.

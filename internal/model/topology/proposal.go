@@ -19,6 +19,8 @@ type Proposal struct {
 	// Base is the signed document that Draft changes. It is empty for a cluster's first topology.
 	Base  json.RawMessage `json:"base,omitempty"`
 	Draft *Topology       `json:"draft"`
+	// Rivals holds the discarded documents of the transfers that Draft adds.
+	Rivals []json.RawMessage `json:"rivals,omitempty"`
 }
 
 // NewProposal proposes a copy of draft, the successor of base. If base is not nil, it binds the operators to the cluster.
@@ -26,12 +28,28 @@ func NewProposal(rootKey roster.Key, base *Signed, draft *Topology) Proposal {
 	proposal := Proposal{RootKey: rootKey, Draft: draft.Clone()}
 	if base != nil {
 		proposal.Base, proposal.Draft.Operators = base.Document, draft.Operators.BindToCluster(draft.ClusterID)
-		proposal.Draft.Version += countRemovedCredentials(base.Topology, draft)
+		proposal.Draft.Version = max(draft.Version+countRemovedCredentials(base.Topology, draft), base.getLastRevocationVersion()+1)
+		for i, credential := range draft.Credentials {
+			if credential.AddedVersion == draft.Version {
+				proposal.Draft.Credentials[i].AddedVersion = proposal.Draft.Version
+			}
+		}
+		// A node of a release drops those approvals when it merges a revocation.
+		proposal.Draft.Transfers = slices.DeleteFunc(slices.Clone(draft.Transfers), base.lacksApprovals)
 	}
 	return proposal
 }
 
-// countRemovedCredentials returns the number of versions that draft skips. A concurrent
+// getLastRevocationVersion returns the highest version that single operators can give t.
+// An order skips past it, because the log and released SDKs compare only versions.
+func (t *Topology) getLastRevocationVersion() uint64 {
+	if t.Operators.IsZero() {
+		return t.Version
+	}
+	return t.Version + uint64(len(t.Credentials))
+}
+
+// countRemovedCredentials returns the least number of versions that draft skips. A concurrent
 // revocation of such a credential takes a version, and cannot be merged into draft.
 func countRemovedCredentials(base, draft *Topology) (count uint64) {
 	for _, credential := range base.Credentials {
@@ -49,6 +67,8 @@ type Approval struct {
 	Topology []byte `json:"topology_signature,omitempty"`
 	// Handover is set by an operator of the base, if the draft has other operators.
 	Handover []byte `json:"handover_signature,omitempty"`
+	// Transfers holds, by the digest of each new transfer, the signature of one of its operators.
+	Transfers map[roster.Key][]byte `json:"transfer_signatures,omitempty"`
 }
 
 // Review is a verified proposal.
@@ -64,6 +84,9 @@ type Review struct {
 	revokedIDs                  []string
 	envelope                    envelope
 	chainDigest, approvalDigest [32]byte
+	// rivals and inheritedApprovals are indexed by the digests of the draft's new and earlier transfers.
+	rivals             map[roster.Key]*Signed
+	inheritedApprovals map[roster.Key][]Signature
 }
 
 // Verify checks the base and the draft.
@@ -91,8 +114,14 @@ func (p *Proposal) Verify() (*Review, error) {
 	if r.authority = p.Draft.Operators.ComputeFirstAuthority(); len(p.Base) > 0 {
 		expected, r.authority = base.draftSuccessorDiscarding(r.Discarded), base.Authority
 	}
+	minVersion := expected.Version + countRemovedCredentials(base.Topology, p.Draft)
+	maxVersion := max(minVersion, base.getLastRevocationVersion()+1)
+	if len(r.Discarded) > 0 {
+		// The proposal lacks the discarded documents, each of which has fewer credentials than bytes.
+		maxVersion += MaxDocumentSize
+	}
 	// A draft includes every version below its ancestors, so one that omits any could supersede documents unseen.
-	if p.Draft.Version != expected.Version+countRemovedCredentials(base.Topology, p.Draft) || !slices.Equal(p.Draft.Ancestors, expected.Ancestors) {
+	if p.Draft.Version < minVersion || p.Draft.Version > maxVersion || !slices.Equal(p.Draft.Ancestors, expected.Ancestors) {
 		return nil, fmt.Errorf("the draft of version %d does not follow its base of version %d", p.Draft.Version, base.Version)
 	}
 	if p.Draft.CACertificates != base.CACertificates && !isCanonicalPEM(p.Draft.CACertificates) {
@@ -105,6 +134,9 @@ func (p *Proposal) Verify() (*Review, error) {
 	}
 	r.envelope, r.chainDigest = outer, outer.Chain.listDigests(p.RootKey)[len(outer.Chain)]
 	r.approvalDigest = digestApproval(r.chainDigest, bodyDigest)
+	if err := r.verifyTransfers(base, p.Rivals); err != nil {
+		return nil, err
+	}
 	return r, nil
 }
 
@@ -133,14 +165,19 @@ func (r *Review) IsHandover() bool {
 
 // Approve signs the proposal with an operator's key.
 func (r *Review) Approve(key ed25519.PrivateKey) (Approval, error) {
-	approval := Approval{PublicKey: roster.GetPublicKey(key)}
+	approval := Approval{PublicKey: roster.GetPublicKey(key), Transfers: map[roster.Key][]byte{}}
 	if r.Draft.Operators.HasKey(approval.PublicKey) {
 		approval.Topology = ed25519.Sign(key, r.approvalDigest[:])
 	}
 	if r.IsHandover() && r.Base.Operators.getSigners(r.rootKey).HasKey(approval.PublicKey) {
 		approval.Handover = ed25519.Sign(key, r.chainDigest[:])
 	}
-	if approval.Topology == nil && approval.Handover == nil {
+	for digest, rival := range r.rivals {
+		if rival.Operators.HasKey(approval.PublicKey) {
+			approval.Transfers[digest] = ed25519.Sign(key, digest[:])
+		}
+	}
+	if approval.Topology == nil && approval.Handover == nil && len(approval.Transfers) == 0 {
 		return Approval{}, fmt.Errorf("the key %x belongs to no operator of this cluster", approval.PublicKey[:])
 	}
 	return approval, nil
@@ -157,6 +194,10 @@ func (r *Review) Complete(approvals []Approval) (*Signed, error) {
 		if link := &outer.Chain[len(outer.Chain)-1]; r.IsHandover() && approval.PublicKey.Verify(r.chainDigest, approval.Handover) {
 			link.Approvals = append(link.Approvals, Signature{approval.PublicKey, approval.Handover})
 		}
+	}
+	var err error
+	if outer.TransferApprovals, err = r.collectTransferApprovals(approvals); err != nil {
+		return nil, err
 	}
 	return outer.encodeAndParse(r.rootKey)
 }

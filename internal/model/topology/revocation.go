@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,7 +58,12 @@ func (s *Signed) canApplyRevocation(order revocation) bool {
 
 func (s *Signed) removeRevoked(id string) {
 	s.revoked = append(s.revoked, *s.FindCredential(id))
-	s.Topology, s.digest = s.DraftSuccessor(), codec.ComputeDigest("revocation", s.digest, id)
+	next := s.DraftSuccessor()
+	for i := range next.Groups {
+		// The log may never get the document without this revocation.
+		next.Groups[i].KeyImport = s.Groups[i].KeyImport
+	}
+	s.Topology, s.digest = next, codec.ComputeDigest("revocation", s.digest, id)
 	s.RemoveCredentials(id)
 	s.setID()
 }
@@ -94,9 +100,43 @@ func (s *Signed) addRevocations(orders ...revocation) (*Signed, error) {
 	if len(orders) == 0 {
 		return s, nil
 	}
-	outer := s.envelope
+	outer, err := s.removePadding()
+	if err != nil {
+		return nil, err
+	}
 	outer.Revocations = slices.Concat(outer.Revocations, orders)
 	return outer.encodeAndParse(s.rootKey)
+}
+
+// removePadding returns the envelope without the signatures that no check reads. Anybody can add those until no revocation fits.
+func (s *Signed) removePadding() (outer envelope, err error) {
+	outer = s.envelope
+	outer.Signature, outer.TransferApprovals = nil, nil
+	outer.Approvals, outer.Chain = s.Operators.selectSignatures(outer.Approvals), slices.Clone(outer.Chain)
+	signers := OperatorSet{}.getSigners(s.rootKey)
+	for index, link := range outer.Chain {
+		outer.Chain[index].Approvals, signers = signers.selectSignatures(link.Approvals), link.Operators
+	}
+	if len(s.Transfers) > 0 && len(s.Transfers) <= maxTransferCount {
+		all, selected := s.getTransferApprovals(), map[roster.Key][]Signature{}
+		for _, transfer := range s.Transfers {
+			digest := transfer.computeDigest(s.rootKey, s.ClusterID)
+			selected[digest] = transfer.Operators.selectSignatures(all[digest])
+		}
+		outer.TransferApprovals, err = json.Marshal(selected)
+	}
+	return outer, err
+}
+
+// selectSignatures returns the signatures that verifyQuorum can count.
+func (s OperatorSet) selectSignatures(signatures []Signature) (selected []Signature) {
+	for _, member := range s.Members {
+		index := slices.IndexFunc(signatures, func(signature Signature) bool { return signature.PublicKey == member.PublicKey })
+		if index >= 0 && len(signatures[index].Bytes) == ed25519.SignatureSize {
+			selected = append(selected, signatures[index])
+		}
+	}
+	return selected
 }
 
 // MergeRevocations returns s with those revocations of others that apply to it. It skips a nil document.
@@ -118,7 +158,7 @@ func (s *Signed) Supersedes(other *Signed) bool {
 	return s.Includes(other.ID) || s.Version > other.Version && s.Includes(other.ApprovedID) &&
 		!slices.ContainsFunc(other.revoked, func(revoked Credential) bool {
 			credential := s.FindCredential(revoked.ID)
-			return credential != nil && credential.AddedVersion == revoked.AddedVersion
+			return credential != nil && credential.AddedVersion <= revoked.AddedVersion
 		})
 }
 
@@ -128,29 +168,32 @@ func (s *Signed) CheckSuccessor(present roster.Authority, revokedIDs []string) e
 	if err := s.CheckAuthority(present); err != nil {
 		return err
 	}
-	unreplaced := s.envelope.Chain[max(0, slices.Index(s.chainDigests, present.ChainDigest)-1):]
-	for _, order := range s.envelope.Revocations {
-		if !unreplaced.hasKey(order.PublicKey) && !slices.Contains(revokedIDs, order.CredentialID) {
-			return fmt.Errorf("credential %q is revoked by an operator who has been replaced", order.CredentialID)
-		}
+	if ids := s.ListRefusedRevocations(present, revokedIDs); len(ids) > 0 {
+		return fmt.Errorf("credential %q is revoked by an operator who has been replaced", ids[0])
 	}
 	return nil
 }
 
 // MergeSuccessor returns the document that a holder of s keeps after it has received next: s
-// itself, or next with the revocations of both. It returns ErrConflict if next lacks an order of s.
+// itself, s with present operators' signatures from next, or next with the revocations of both. It returns ErrConflict if next lacks an order of s.
 func (s *Signed) MergeSuccessor(next *Signed, loggedRevocations ...string) (*Signed, error) {
 	if s.Supersedes(next) {
-		return s, nil
+		return s.replaceFormerSignatures(next)
 	}
 	if err := next.CheckSuccessor(s.Authority, append(s.ListRevocations(), loggedRevocations...)); err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(next.Transfers, next.lacksApprovals) {
+		return nil, fmt.Errorf("topology version %d lacks the approvals of a transfer that it lists", next.Version)
+	}
 	merged, err := next.MergeRevocations(s)
-	if err == nil && !merged.Supersedes(s) {
+	if err != nil {
+		return nil, err
+	}
+	if !merged.Supersedes(s) {
 		return nil, fmt.Errorf("topology version %d %w %d; `dilmun fleet push` resolves the conflict", next.Version, ErrConflict, s.Version)
 	}
-	return merged, err
+	return merged.replaceFormerSignatures(s)
 }
 
 // ErrConflict is returned by MergeSuccessor.

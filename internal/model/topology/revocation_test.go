@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,4 +64,22 @@ func TestBoundTopologyTakesNoChainedRevocation(t *testing.T) {
 	outer.ChainedRevocations = []revocation{{"client", signDigest(codec.ComputeDigest("revocation", base.digest, "client"), "a")[0]}}
 	_, err := outer.encodeAndParse(base.rootKey)
 	require.ErrorContains(t, err, "use the current binary")
+}
+
+func TestPaddedEnvelopeBlocksNoRevocation(t *testing.T) {
+	base := buildMigrated(t)
+	padding := Signature{Bytes: make([]byte, (MaxDocumentSize-len(base.Document)-200)*3/4)}
+	for name, addPadding := range map[string]func(*envelope){
+		"approvals": func(outer *envelope) { outer.Approvals = append(outer.Approvals, padding) },
+		"handover":  func(outer *envelope) { outer.Chain[0].Approvals = append(outer.Chain[0].Approvals, padding) },
+		"signature": func(outer *envelope) { outer.Signature = padding.Bytes },
+		"transfers": func(outer *envelope) { outer.TransferApprovals, _ = json.Marshal(padding) },
+	} {
+		outer := buildMigrated(t).envelope
+		addPadding(&outer)
+		padded, err := outer.encodeAndParse(base.rootKey)
+		require.NoError(t, err, name)
+		_, err = padded.RevokeCredential("client", getKey("a"))
+		require.NoError(t, err, name)
+	}
 }

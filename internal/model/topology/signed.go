@@ -21,6 +21,10 @@ const (
 // MaxDocumentSize bounds a signed document in bytes.
 const MaxDocumentSize = 3 << 20
 
+// maxEnvelopeCommaCount bounds the list elements outside the signed body. Handovers, approvals and
+// revocations have more than 40 bytes per comma, so only a padded document reaches it within MaxDocumentSize.
+const maxEnvelopeCommaCount = MaxDocumentSize / 40
+
 // Signed is a topology with the document that proves it.
 type Signed struct {
 	*Topology
@@ -50,6 +54,8 @@ type envelope struct {
 	Revocations []revocation `json:"revoked_credentials,omitempty"`
 	// ChainedRevocations are those of release 5de5922. Each signs the document before it.
 	ChainedRevocations []revocation `json:"revocations,omitempty"`
+	// TransferApprovals is decoded only when it is used, because the log formats before 4 ignore it whatever its type.
+	TransferApprovals json.RawMessage `json:"transfer_approvals,omitempty"`
 }
 
 // digestBody ignores white space, so that a change of line ends or indentation
@@ -92,6 +98,27 @@ func Sign(t *Topology, operatorKey ed25519.PrivateKey) (*Signed, error) {
 	}
 	outer.Signature = ed25519.Sign(operatorKey, digest[:])
 	return outer.encodeAndParse(roster.GetPublicKey(operatorKey))
+}
+
+// ParseReceived is Parse for a document from the network. It bounds the lists that Parse decodes before any signature is verified.
+func ParseReceived(data []byte, rootKey roster.Key) (*Signed, error) {
+	if err := CheckValueCount(data); err != nil {
+		return nil, err
+	}
+	return Parse(data, rootKey)
+}
+
+// CheckValueCount refuses a document that has more values outside its signed body than the operators can sign.
+func CheckValueCount(data []byte) error {
+	var outer struct{ Topology json.RawMessage }
+	// Parse reports an oversized document, and invalid JSON, before it decodes anything.
+	if len(data) <= MaxDocumentSize && json.Valid(data) {
+		_ = json.Unmarshal(data, &outer) // A document that is no object has no body.
+		if count := bytes.Count(data, []byte{','}) - bytes.Count(outer.Topology, []byte{','}); count > maxEnvelopeCommaCount {
+			return fmt.Errorf("the topology has %d values outside its signed body, expected at most %d", count, maxEnvelopeCommaCount)
+		}
+	}
+	return nil
 }
 
 // Parse verifies an untrusted document against the cluster's root key: the public
@@ -148,14 +175,14 @@ func (s *Signed) verifyEnvelope() (operators OperatorSet, err error) {
 	if s.digest, err = digestBody(outer.Topology); err != nil {
 		return operators, err
 	}
-	s.chainDigests = outer.Chain.listDigests(s.rootKey)
 	if outer.Format == singleOperatorFormat {
+		s.chainDigests = outer.Chain.listDigests(s.rootKey)
 		if !s.rootKey.Verify(s.digest, outer.Signature) {
 			err = errors.New("the topology is not signed by this cluster's operator key, or was edited after signing")
 		}
 		return operators, err
 	}
-	if operators, err = outer.Chain.verifyLinks(s.rootKey); err == nil {
+	if operators, s.chainDigests, err = outer.Chain.verifyLinks(s.rootKey); err == nil {
 		s.digest = digestApproval(s.chainDigests[len(outer.Chain)], s.digest)
 		err = operators.verifyQuorum(s.digest, outer.Approvals)
 	}

@@ -39,6 +39,12 @@ type Topology struct {
 	Operators OperatorSet `json:"operators,omitzero"`
 	// CACertificates is PEM. If it is set, it replaces the CA files of nodes and clients.
 	CACertificates string `json:"ca_certificates,omitempty"`
+	// SchemaVersion is 0 up to release 6f5d503. A node refuses a successor with a lower one.
+	SchemaVersion int `json:"schema_version,omitempty"`
+	// HomeGroupCount, unless it is 0, limits CountHomeGroups.
+	HomeGroupCount int `json:"home_group_count,omitempty"`
+	// Transfers resolve the conflicts of a handover with another order.
+	Transfers []Transfer `json:"transfers,omitempty"`
 	// Ancestors lists the latest documents that this one replaces, by ascending version.
 	Ancestors []ID `json:"ancestors,omitempty"`
 }
@@ -90,8 +96,32 @@ type Group struct {
 	// Generation numbers the enrollment that added the group, from 1. It is 0 for a group
 	// that may hold creations of format 1. It never changes, because request IDs depend on it.
 	Generation int `json:"generation,omitempty"`
-	// KeyImport is in one version only, and is never modified.
+	// RecordsStart is set for a group that creates no key until the log of group 0 has recorded its start. Releases up to 6f5d503 enroll no such group.
+	RecordsStart bool `json:"records_start,omitempty"`
+	// KeyImport stays in later versions until the group is known to have applied it, and is never modified.
 	KeyImport *KeyImport `json:"key_import,omitempty"`
+	// KeyRecoveries only grows, because stored certificates depend on it. Clones share it: replace it, never modify it.
+	KeyRecoveries []roster.KeyRecovery `json:"key_recoveries,omitempty"`
+}
+
+// FindKeyRecoveryAfterCheckpoint returns the last key recovery, unless the checkpoint has moved since. Its keys are then no older than the checkpoint's.
+func (g *Group) FindKeyRecoveryAfterCheckpoint() (order roster.KeyRecovery, isFound bool) {
+	if len(g.KeyRecoveries) == 0 {
+		return order, false
+	}
+	order = g.KeyRecoveries[len(g.KeyRecoveries)-1]
+	return order, order.CheckpointDigest == g.Checkpoint.ComputeDigest()
+}
+
+// HasReplacedCheckpoint reports whether g has moved on from the checkpoint of other after a key recovery, possibly to a lower version.
+func (g *Group) HasReplacedCheckpoint(other *Group) bool {
+	digest := other.Checkpoint.ComputeDigest()
+	return g.Checkpoint.ComputeDigest() != digest && slices.ContainsFunc(g.KeyRecoveries, func(order roster.KeyRecovery) bool { return order.CheckpointDigest == digest })
+}
+
+// ListNewKeyRecoveries returns the key recoveries of g that other lacks.
+func (g *Group) ListNewKeyRecoveries(other *Group) []roster.KeyRecovery {
+	return slices.DeleteFunc(slices.Clone(g.KeyRecoveries), func(order roster.KeyRecovery) bool { return slices.Contains(other.KeyRecoveries, order) })
 }
 
 // Member is the machine in one seat, and the operator's orders for that seat.
@@ -121,6 +151,9 @@ type Replacement struct {
 	IsWithdrawn bool `json:"withdrawn,omitempty"`
 	// SkipsShareCheck lets the group apply the order although fewer than 4 other members hold a shard.
 	SkipsShareCheck bool `json:"skip_share_check,omitempty"`
+	// FormerPeerAddress and WasLost describe the seat before the order, so that any copy of the operator directory can withdraw it.
+	FormerPeerAddress string `json:"former_peer_address,omitempty"`
+	WasLost           bool   `json:"was_lost,omitempty"`
 	// Roster is the group's roster when the order was made. Only a log that has had it takes the order.
 	Roster roster.Roster `json:"roster,omitzero"`
 }
@@ -211,6 +244,8 @@ func (t *Topology) Validate() error {
 		return fmt.Errorf("shard_size is %d, expected 1 to %d", settings.ShardSize, MaxShardSize)
 	case len(t.Groups) == 0 || len(t.Groups) > MaxGroupCount:
 		return fmt.Errorf("the topology has %d groups, expected 1 to %d", len(t.Groups), MaxGroupCount)
+	case t.HomeGroupCount < 0 || t.HomeGroupCount > len(t.Groups):
+		return fmt.Errorf("home_group_count is %d, expected 0 to %d", t.HomeGroupCount, len(t.Groups))
 	}
 	for node := range t.GetNodeCount() {
 		member := t.GetMember(node)

@@ -36,6 +36,12 @@ const (
 	maxDecodingTime = 100 * time.Millisecond
 )
 
+// BusyAlert is the TLS warning user_canceled, with which a busy listener drops a handshake. It tells
+// the client that the node runs, which a mere reset does not. Go's TLS client ignores it.
+const BusyAlert = "\x15\x03\x03\x00\x02\x01\x5a"
+
+const handshakeRecordType = 0x16
+
 // socket is a TCP or Unix connection.
 type socket interface {
 	net.Conn
@@ -106,6 +112,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	}
 	if !c.isAnswered.Load() {
 		if c.hasWaitedTooLong() {
+			if buffer[0] == handshakeRecordType {
+				_, _ = c.socket.Write([]byte(BusyAlert)) // The first write cannot block, and the connection is closed in any case.
+			}
 			c.evict()
 			return 0, net.ErrClosed
 		}

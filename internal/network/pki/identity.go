@@ -71,11 +71,17 @@ func (i *Identity) ReloadCertificate() (bool, error) {
 	if previous := i.keyPair.Load(); previous != nil && previous.Leaf.Equal(keyPair.Leaf) {
 		return false, nil
 	}
-	if _, err := keyPair.Leaf.Verify(x509.VerifyOptions{Roots: i.roots.pool.Load(), DNSName: GetNodeName(i.node)}); err != nil {
+	if err := i.roots.VerifyNode(keyPair.Leaf, i.node); err != nil {
 		return false, fmt.Errorf("%s is not valid for node %d; have the operator issue a new certificate: %w", i.files.CertificateFile, i.node, err)
 	}
 	i.keyPair.Store(&keyPair)
 	return true, nil
+}
+
+// VerifyNode returns an error unless a trusted CA has issued certificate for node, and it is valid now.
+func (r *Roots) VerifyNode(certificate *x509.Certificate, node int) error {
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: r.pool.Load(), DNSName: GetNodeName(node)})
+	return err
 }
 
 // GetRoots returns the trusted CA certificates.
@@ -99,7 +105,7 @@ func (i *Identity) NewPeerServerConfig() *tls.Config {
 	config := i.NewAPIServerConfig()
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		return i.roots.verifyPeer(state, "", x509.ExtKeyUsageClientAuth)
+		return i.roots.verifyHandshake(state, "", x509.ExtKeyUsageClientAuth, i.node)
 	}
 	// A ticket key would be a long-lived secret that authenticates peers.
 	config.SessionTicketsDisabled = true

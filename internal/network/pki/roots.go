@@ -14,6 +14,7 @@ import (
 type Roots struct {
 	// OnUnknownAuthority, if set, is called during a handshake with a node whose
 	// certificate has another CA. It may call ReplaceCertificates, and the handshake then continues.
+	// A peer listener passes the number of its own node.
 	OnUnknownAuthority func(node int)
 
 	pool atomic.Pointer[x509.CertPool]
@@ -67,6 +68,16 @@ func (r *Roots) verifyPeer(state tls.ConnectionState, name string, usage x509.Ex
 	return nil
 }
 
+// verifyHandshake is verifyPeer with the call of OnUnknownAuthority for node.
+func (r *Roots) verifyHandshake(state tls.ConnectionState, name string, usage x509.ExtKeyUsage, node int) error {
+	err := r.verifyPeer(state, name, usage)
+	if _, isUnknown := errors.AsType[x509.UnknownAuthorityError](err); !isUnknown || r.OnUnknownAuthority == nil {
+		return err
+	}
+	r.OnUnknownAuthority(node)
+	return r.verifyPeer(state, name, usage)
+}
+
 // AnyAuthority makes NewClientConfig accept every server. It is only for fetching
 // a topology, which is public and proves itself.
 var AnyAuthority = &Roots{}
@@ -82,11 +93,6 @@ func NewClientConfig(roots *Roots, node int) *tls.Config {
 		if roots == AnyAuthority {
 			return nil
 		}
-		err := roots.verifyPeer(state, name, x509.ExtKeyUsageServerAuth)
-		if _, isUnknown := errors.AsType[x509.UnknownAuthorityError](err); !isUnknown || roots.OnUnknownAuthority == nil {
-			return err
-		}
-		roots.OnUnknownAuthority(node)
-		return roots.verifyPeer(state, name, x509.ExtKeyUsageServerAuth)
+		return roots.verifyHandshake(state, name, x509.ExtKeyUsageServerAuth, node)
 	}}
 }

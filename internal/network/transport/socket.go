@@ -34,6 +34,8 @@ type socket struct {
 	limited *connlimit.Conn
 	// hasRead is set by each read that returns data.
 	hasRead atomic.Bool
+	// hasBusyAlert is set by a read of connlimit.BusyAlert. It belongs to the reader.
+	hasBusyAlert bool
 	// backlogTime is nil unless every read since then has filled its buffer.
 	backlogTime atomic.Pointer[time.Time]
 	// startTime precedes the TLS handshake.
@@ -90,6 +92,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if size > 0 {
 		s.hasRead.Store(true)
 	}
+	if string(buffer[:size]) == connlimit.BusyAlert {
+		s.hasBusyAlert = true
+	}
 	if size < len(buffer) {
 		s.backlogTime.Store(nil)
 	} else if s.backlogTime.Load() == nil {
@@ -115,7 +120,11 @@ func (s *socket) readNonBlocking(buffer []byte) (int, error) {
 		for {
 			size, readError = readDescriptor(descriptor, buffer[:min(len(buffer), maxTransferSize)])
 			if readError != syscall.EINTR { //nolint:errorlint // The error is never wrapped, and errors.Is takes a microsecond with cold caches.
-				return readError != syscall.EAGAIN //nolint:errorlint
+				isDrained := readError == syscall.EAGAIN //nolint:errorlint
+				if isDrained {
+					s.backlogTime.Store(nil)
+				}
+				return !isDrained
 			}
 		}
 	})

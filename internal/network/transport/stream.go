@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// ErrBusy is the error of DialStream after connlimit.BusyAlert.
+var ErrBusy = errors.New("the listener is busy and dropped the handshake")
+
 // Stream is one framed TLS connection outside the group, with the non-blocking
 // writes of a member's connection. One goroutine reads; any may send.
 type Stream struct {
@@ -36,6 +39,9 @@ func DialStream(ctx context.Context, dialer *net.Dialer, address string, config 
 		secured := tls.Client(s, config)
 		if err = secured.HandshakeContext(ctx); err == nil {
 			return AcceptStream(secured, maxUnsentSize)
+		}
+		if s.hasBusyAlert {
+			err = ErrBusy
 		}
 	}
 	conn.Close()

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
@@ -162,7 +163,7 @@ func (t *Transport) SetMemberKeys(current, pending ed25519.PrivateKey) {
 	t.memberKeys = nil
 	for _, key := range []ed25519.PrivateKey{current, pending} {
 		if len(key) > 0 {
-			t.memberKeys = append(t.memberKeys, slices.Clone(key))
+			erase.CallFrequent(func() { t.memberKeys = append(t.memberKeys, slices.Clone(key)) })
 		}
 	}
 	t.keyMutex.Unlock()

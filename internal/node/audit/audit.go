@@ -3,7 +3,7 @@
 //
 // The log is JSON Lines in rotated files of bounded total size. No caller
 // waits for it: records that the disk cannot take are dropped and counted, and
-// a crash loses the last sign records. The file is open only during a flush, so
+// a crash loses the last sign records. Changes are synced. The file is open only during a flush, so
 // it can be renamed, truncated or removed at any time.
 package audit
 
@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -27,6 +28,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 const (
@@ -49,12 +51,16 @@ const (
 
 // Config configures a Log. A zero limit selects the default.
 type Config struct {
+	// Directory belongs to the first node that uses it. Any other Node uses a subdirectory.
 	Directory    string
+	Node         int
 	MaxFileMiB   int
 	MaxFileCount int
 	Logger       *slog.Logger
 	// Topology is the base of the first differences in a new directory.
 	Topology *topology.Topology
+	// SpoolPath, unless it is empty, is a file on the volume of the member's snapshots that keeps changes while Directory stalls.
+	SpoolPath string
 }
 
 type signRecord struct {
@@ -65,15 +71,22 @@ type signRecord struct {
 // Log is safe for concurrent use.
 type Log struct {
 	directory                  string
+	fileSystem                 vfs.FS
 	logger                     *slog.Logger
 	writtenCount, droppedCount atomic.Uint64
+	spool                      spool
 
 	queueMutex  sync.Mutex
 	queue       []signRecord
 	changeLines []any
+	// flushingLines holds the changeLines that the running flush has taken.
+	flushingLines []any
 	// cursor includes changeLines.
 	cursor                     cursor
-	isFlushScheduled, isClosed bool
+	firstQueued, firstFlushing unsyncedEntry
+	// flushTimer is nil unless a flush is scheduled.
+	flushTimer *time.Timer
+	isClosed   bool
 
 	// fileMutex is taken before queueMutex.
 	fileMutex sync.Mutex
@@ -88,10 +101,16 @@ type Log struct {
 	hasFile bool
 	// hasPartialLine is true after a failed write that ended inside a line.
 	hasPartialLine bool
+	// isTailChecked is true once truncateTornLine has run.
+	isTailChecked bool
 }
 
 // Open returns a log. The directory and the file are created at the first write.
 func Open(config Config) *Log {
+	if directory := selectDirectory(config.Directory, config.Node); directory != config.Directory {
+		config.Logger.Warn("another node uses audit.directory; this node's audit log is in a subdirectory", "directory", directory)
+		config.Directory = directory
+	}
 	return newLog(&lumberjack.Logger{
 		Filename: filepath.Join(config.Directory, FileName),
 		MaxSize:  cmp.Or(config.MaxFileMiB, defaultMaxFileMiB),
@@ -101,7 +120,8 @@ func Open(config Config) *Log {
 }
 
 func newLog(file io.WriteCloser, config Config) *Log {
-	l := &Log{directory: config.Directory, file: file, logger: config.Logger, errorLog: rate.Sometimes{Interval: errorLogInterval}}
+	l := &Log{directory: config.Directory, fileSystem: vfs.OS{}, file: file, logger: config.Logger, errorLog: rate.Sometimes{Interval: errorLogInterval}}
+	l.spool.path = config.SpoolPath
 	var isStored bool
 	if l.cursor, isStored = loadCursor(config.Directory, config.Topology); isStored {
 		l.storedCursor = l.cursor
@@ -125,9 +145,8 @@ func (l *Log) AppendRecord(answer signing.AuditRecord) {
 
 // scheduleFlush requires queueMutex.
 func (l *Log) scheduleFlush() {
-	if !l.isFlushScheduled {
-		l.isFlushScheduled = true
-		time.AfterFunc(flushDelay, l.Flush)
+	if l.flushTimer == nil {
+		l.flushTimer = time.AfterFunc(flushDelay, l.Flush)
 	}
 }
 
@@ -157,10 +176,19 @@ func (l *Log) Flush() {
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
 	l.queueMutex.Lock()
-	records, lines, next := l.queue, l.changeLines, l.cursor
-	l.queue, l.changeLines, l.isFlushScheduled = l.spareQueue, nil, false
+	records, lines, next, wasScheduled := l.queue, l.changeLines, l.cursor, l.flushTimer != nil
+	l.queue, l.changeLines, l.flushTimer = l.spareQueue, nil, nil
+	l.flushingLines, l.firstFlushing, l.firstQueued = lines, l.firstQueued, unsyncedEntry{}
 	l.queueMutex.Unlock()
 
+	// A process that fails to lock the node's stores schedules no flush, so it leaves the file to the running one.
+	if wasScheduled && !l.isTailChecked {
+		l.isTailChecked = true
+		if err := truncateTornLine(filepath.Join(l.directory, FileName)); err != nil {
+			l.logger.Warn("cannot check the audit file for an incomplete last line", "error", err)
+		}
+	}
+	changeCount := len(lines)
 	lines = slices.Grow(lines, len(records))
 	for i := range records {
 		lines = append(lines, newSignLine(&records[i]))
@@ -168,14 +196,19 @@ func (l *Log) Flush() {
 	clear(records)
 	l.spareQueue = records[:0]
 	if len(lines) > 0 {
-		l.appendToFile(lines)
+		l.appendToFile(lines, changeCount)
 	}
 	if next != l.storedCursor {
 		l.storeCursor(next)
 	}
+	l.queueMutex.Lock()
+	l.flushingLines, l.firstFlushing = nil, unsyncedEntry{}
+	l.queueMutex.Unlock()
+	l.removeSpool(next)
 }
 
-func (l *Log) appendToFile(lines []any) {
+// appendToFile syncs the first changeCount lines.
+func (l *Log) appendToFile(lines []any, changeCount int) {
 	path := filepath.Join(l.directory, FileName)
 	if _, err := os.Stat(path); os.IsNotExist(err) && l.hasFile {
 		l.logger.Warn("the audit file was removed or renamed; starting a new one", "path", path)
@@ -188,14 +221,14 @@ func (l *Log) appendToFile(lines []any) {
 		// Encoding strings and numbers into memory cannot fail.
 		_ = encoder.Encode(line)
 		if bufferedCount++; buffer.Len() >= maxWriteSize || i == len(lines)-1 {
-			l.writeLines(buffer.Bytes(), bufferedCount)
+			l.writeLines(buffer.Bytes(), bufferedCount, i+1-int(bufferedCount) < changeCount)
 			buffer.Reset()
 			bufferedCount = 0
 		}
 	}
 }
 
-func (l *Log) writeLines(data []byte, lineCount uint64) {
+func (l *Log) writeLines(data []byte, lineCount uint64, needsSync bool) {
 	if l.hasPartialLine {
 		data = append([]byte{'\n'}, data...)
 	}
@@ -212,4 +245,41 @@ func (l *Log) writeLines(data []byte, lineCount uint64) {
 	}
 	l.hasFile = true
 	l.writtenCount.Add(lineCount)
+	// The next write may rotate the file.
+	if needsSync {
+		if err := l.syncFile(); err != nil {
+			l.errorLog.Do(func() { l.logger.Error("cannot sync the audit log; a power cut may lose changes", "error", err) })
+		}
+	}
+}
+
+// ownerFileName is the file with the name of the node that the directory belongs to.
+const ownerFileName = ".owner"
+
+// selectDirectory returns a directory that no other node writes to. Two nodes would overwrite each other's cursor and lines.
+func selectDirectory(directory string, node int) string {
+	name, path := fmt.Sprint("node-", node), filepath.Join(directory, ownerFileName)
+	if _, err := os.Lstat(path); err != nil {
+		// The first write reports a directory that cannot be used.
+		_ = os.MkdirAll(directory, 0o700)
+		_ = createOwnerFile(path, name)
+	}
+	if owner, err := os.ReadFile(path); err == nil && string(owner) != name {
+		return filepath.Join(directory, name)
+	}
+	return directory
+}
+
+// createOwnerFile creates path with its content in one step, and fails if path exists.
+func createOwnerFile(path, name string) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ownerFileName+"-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.WriteString(name)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Link(file.Name(), path)
 }

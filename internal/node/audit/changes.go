@@ -3,6 +3,7 @@ package audit
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // The files that hold the fields of a cursor, in JSON.
@@ -18,7 +20,7 @@ const (
 	topologyFileName = ".last-topology"
 )
 
-// cursor is the end of the recorded changes. It is stored after their lines, so a
+// cursor is the end of the recorded changes. It is stored after the sync of their lines, so a
 // process that restarts records the changes that a crash lost, and repeats few others.
 type cursor struct {
 	logIndex uint64
@@ -40,21 +42,32 @@ func loadCursor(directory string, initial *topology.Topology) (c cursor, isStore
 
 // storeCursor requires fileMutex.
 func (l *Log) storeCursor(next cursor) {
-	writeField := func(name string, value any) error {
-		data, _ := json.Marshal(value) // A number and a topology always encode.
-		return os.WriteFile(filepath.Join(l.directory, name), data, 0o600)
-	}
-	_, err := os.Stat(filepath.Join(l.directory, topologyFileName))
+	topologyPath := filepath.Join(l.directory, topologyFileName)
+	_, err := os.Stat(topologyPath)
 	if errors.Is(err, fs.ErrNotExist) || next.topology != l.storedCursor.topology {
-		err = errors.Join(os.MkdirAll(l.directory, 0o700), writeField(topologyFileName, next.topology))
+		data, _ := json.Marshal(next.topology) // A topology always encodes.
+		err = errors.Join(l.fileSystem.MakeDirectory(l.directory), vfs.ReplaceFile(l.fileSystem, topologyPath, data))
 	}
-	if err = errors.Join(err, writeField(logIndexFileName, next.logIndex)); err != nil {
+	if err = errors.Join(err, l.storeLogIndex(next.logIndex)); err != nil {
 		l.errorLog.Do(func() {
 			l.logger.Error("cannot store the cursor of the audit log; a restart may repeat records", "error", err)
 		})
 		return
 	}
 	l.storedCursor = next
+}
+
+// storeLogIndex overwrites a number of fixed width, which takes one sync and never leaves the file empty.
+func (l *Log) storeLogIndex(logIndex uint64) error {
+	path, data := filepath.Join(l.directory, logIndexFileName), fmt.Appendf(nil, "%20d", logIndex)
+	file, err := l.fileSystem.OpenFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return vfs.ReplaceFile(l.fileSystem, path, data)
+	} else if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	return errors.Join(err, file.SyncData(), file.Close())
 }
 
 // AppendKeyChanges queues the changes of one log entry without blocking. It
@@ -67,13 +80,19 @@ func (l *Log) AppendKeyChanges(logIndex uint64, changes []groupstate.KeyChange, 
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
 	if !isReplay || logIndex > l.cursor.logIndex {
-		l.cursor.logIndex = logIndex
+		// The index can decrease after a recovery order.
+		l.cursor.logIndex, l.spool.coveredIndex = logIndex, min(l.spool.coveredIndex, logIndex-1)
+		if l.firstQueued.logIndex == 0 {
+			l.firstQueued = unsyncedEntry{logIndex, time.Now()}
+		}
 		l.enqueueChanges(lines)
 	}
 }
 
-// AppendTopology queues the differences from the last recorded topology without blocking.
+// AppendTopology queues the differences from the last recorded topology without waiting for the audit disk.
+// A process calls it before AppendKeyChanges, once it has locked the node's stores.
 func (l *Log) AppendTopology(next *topology.Topology) {
+	l.spool.loadOnce.Do(l.loadSpool)
 	// Only the control plane's goroutine changes the cursor, and signing must not wait for the comparison.
 	l.queueMutex.Lock()
 	previous := l.cursor.topology
@@ -89,6 +108,9 @@ func (l *Log) AppendTopology(next *topology.Topology) {
 	defer l.queueMutex.Unlock()
 	l.cursor.topology = previous
 	l.enqueueChanges(lines)
+	if len(lines) > 0 && l.spool.path != "" {
+		time.AfterFunc(topologySpoolDelay, func() { l.writeSpool() })
+	}
 }
 
 // enqueueChanges requires queueMutex.

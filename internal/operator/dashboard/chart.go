@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -20,10 +21,14 @@ type chart struct {
 
 // newSigningView needs at least one sample.
 func newSigningView(samples []signingSample) *signingView {
+	refusalSamples := slices.Clone(samples)
+	for index, sample := range samples {
+		refusalSamples[index].IsKnown = sample.HasRefusalRate()
+	}
 	return &signingView{
 		signingSample: samples[len(samples)-1],
 		RateChart:     newChart(samples, func(sample signingSample) float64 { return sample.RatePerSecond }),
-		RefusalChart:  newChart(samples, func(sample signingSample) float64 { return sample.RefusalsPerSecond }),
+		RefusalChart:  newChart(refusalSamples, func(sample signingSample) float64 { return sample.RefusalsPerSecond }),
 		LatencyChart:  newChart(samples, func(sample signingSample) float64 { return sample.LatencyMS }),
 	}
 }

@@ -196,3 +196,14 @@ func TestOutageKeepsTheKeyCountAndTheCharts(t *testing.T) {
 	}
 	require.Contains(t, renderPage(t, d), `d="M116,100.0L117,100.0M120,100.0"`)
 }
+
+func TestRefusalsAreUnknownWhileAGroupIsUnreachable(t *testing.T) {
+	d, partial := newDashboard(t, newFleet(14), nil), newFleet(14)
+	markUnreachable(partial, 7, 8, 9, 10, 11, 12)
+	pollFleet(t, d, partial)
+	require.Contains(t, renderPage(t, d), `id="refusals">0.0/s<`)
+	markUnreachable(partial, 13)
+	pollFleet(t, d, partial)
+	require.Contains(t, renderPage(t, d), `id="refusals">unknown<`)
+	require.Contains(t, renderPage(t, d), `id="rate">0.0/s<`)
+}

@@ -1,9 +1,11 @@
 package dashboard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
 // maxSampleCount bounds the history of the charts.
@@ -13,11 +15,16 @@ const maxSampleCount = 120
 type signingSample struct {
 	// IsKnown is false unless a node that reports its signing results answered both polls.
 	IsKnown bool
+	// HasUnreachableGroup means that no node of some group answered, so that its refusals are unknown.
+	HasUnreachableGroup bool
 	// RatePerSecond counts the requests that got a signature, and RefusalsPerSecond those that got overloaded or no_quorum.
 	RatePerSecond, RefusalsPerSecond float64
 	// LatencyMS is the mean time from a signer's request to its reply, or 0 if nothing was signed.
 	LatencyMS float64
 }
+
+// HasRefusalRate reports whether RefusalsPerSecond covers every group.
+func (s signingSample) HasRefusalRate() bool { return s.IsKnown && !s.HasUnreachableGroup }
 
 // signingMeter derives samples from the nodes' counters.
 type signingMeter struct {
@@ -60,6 +67,11 @@ func (m *signingMeter) addStatus(fleet *client.FleetStatus, now time.Time) {
 			RatePerSecond:     float64(signedCount) / now.Sub(m.lastTime).Seconds(),
 			RefusalsPerSecond: float64(refusedCount) / now.Sub(m.lastTime).Seconds(),
 			LatencyMS:         signTime.Seconds() * 1000 / float64(max(partialCount, 1)),
+		}
+	}
+	for members := range slices.Chunk(fleet.Nodes, seat.Count) {
+		if !slices.ContainsFunc(members, func(node client.NodeStatus) bool { return node.Err == nil }) {
+			sample.HasUnreachableGroup = sample.IsKnown
 		}
 	}
 	m.samples = append(m.samples[max(0, len(m.samples)+1-maxSampleCount):], sample)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -117,11 +118,11 @@ func NewReport(fleet *client.FleetStatus) *Report {
 	return report
 }
 
-// adviseUpgrade replaces the remedy of the unproven members of a group with several wire versions.
+// adviseUpgrade replaces the remedy of the members that wait for peers in a group with several wire versions.
 // They cannot hear the members of another version, and so would name those as down.
 func adviseUpgrade(members []Node) {
 	for index := range members {
-		if members[index].State == client.NodeUnproven {
+		if members[index].State == client.NodeUnproven || strings.HasPrefix(members[index].Remedy, "start or reconnect") {
 			members[index].Remedy = "the members of this group have different wire versions; finish the upgrade"
 		}
 	}
@@ -176,6 +177,10 @@ func summarizeNode(status client.NodeStatus) Node {
 	}
 	// The node's own remedy applies only if it agrees with its peers on its state.
 	if status.Err == nil && status.Seats[status.Node%seat.Count].State == status.State && status.Remedy != "" {
+		return node
+	}
+	if status.IsDeclaredLost {
+		node.Remedy = fmt.Sprintf("the node is declared lost; run `dilmun node replace %d`, or `dilmun node readmit %[1]d` if the machine stayed in safe custody", node.Node)
 		return node
 	}
 	switch node.State {

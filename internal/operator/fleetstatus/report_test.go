@@ -119,3 +119,9 @@ func TestDrainWaitsForAReserveThatIsFilling(t *testing.T) {
 	require.True(t, report.Groups[0].NeedsOT)
 	require.False(t, report.Groups[1].NeedsOT)
 }
+
+func TestRemedyDuringAnUpgradeAsksToStartNoRunningNode(t *testing.T) {
+	fleet := newFleet()
+	fleet.Nodes[0].Remedy, fleet.Nodes[0].WireVersion = "start or reconnect nodes [1 2 3 4 5 6]", "2"
+	require.Contains(t, NewReport(fleet).Nodes[0].Remedy, "finish the upgrade")
+}

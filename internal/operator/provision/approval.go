@@ -45,10 +45,10 @@ type pendingOrder struct {
 
 func hashToHex(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-// computeDigest omits the topology, which a revocation may change while a proposal waits.
+// computeDigest omits the topology and the format, which a revocation may change while a proposal waits.
 func (m *Manifest) computeDigest() string {
 	rest := *m
-	rest.Topology = nil
+	rest.Topology, rest.Format = nil, formatVersion
 	data, _ := json.Marshal(rest) // The manifest was decoded from JSON.
 	return hashToHex(data)
 }
@@ -62,16 +62,31 @@ func (o *Operator) loadSingleKey() (ed25519.PrivateKey, error) {
 	return key, err
 }
 
-// signTopology is the one path to a new topology. It signs next, the successor of base,
+func (o *Operator) loadAdminPublicKey() (roster.Key, error) {
+	key, err := inputfile.LoadEd25519Key(filepath.Join(o.directory, adminKeyName))
+	if err != nil {
+		return roster.Key{}, err
+	}
+	defer clear(key)
+	return roster.GetPublicKey(key), nil
+}
+
+// signTopology is the one path to a new topology. It signs next, the successor of base that discards rivals,
 // with the key of a single operator. For several it writes a proposal and returns ErrNeedsApproval.
-func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology) error {
-	// Without a readable key file, the topology keeps its status key.
-	if key, err := inputfile.LoadEd25519Key(filepath.Join(o.directory, adminKeyName)); err == nil {
-		next.StatusKey = roster.GetPublicKey(key)
-		clear(key)
+func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology, rivals ...*topology.Signed) error {
+	if next.SchemaVersion > topology.SchemaVersion {
+		return fmt.Errorf("the topology has schema_version %d, expected at most %d; use the binary of the release that signed it", next.SchemaVersion, topology.SchemaVersion)
+	}
+	next.SchemaVersion = topology.SchemaVersion
+	if err := o.keepUnappliedImports(base, next); err != nil {
+		return err
+	}
+	// Without a readable key file, or with one from a backup, the topology keeps its status key.
+	if key, err := o.loadAdminPublicKey(); err == nil && !slices.Contains(o.Manifest.ReplacedStatusKeys, key) {
+		next.StatusKey = key
 	}
 	if !next.Operators.IsZero() {
-		return o.proposeTopology(base, next)
+		return o.proposeTopology(base, next, rivals)
 	}
 	key, err := o.loadSingleKey()
 	if err != nil {
@@ -85,13 +100,19 @@ func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology) 
 	return o.adoptTopology(signed)
 }
 
-func (o *Operator) proposeTopology(base *topology.Signed, next *topology.Topology) error {
+func (o *Operator) proposeTopology(base *topology.Signed, next *topology.Topology, rivals []*topology.Signed) error {
 	proposal := proposalFile{formatVersion, topology.NewProposal(o.Manifest.OperatorKey, base, next)}
+	if err := proposal.AddTransfers(rivals...); err != nil {
+		return err
+	}
 	review, err := proposal.Verify()
 	if err != nil {
 		return err
 	}
 	notice := o.describeReplacedProposal(review)
+	o.Manifest.DiscardedCredentials = slices.DeleteFunc(o.listUnappliedCredentials(base), func(key roster.Key) bool {
+		return slices.ContainsFunc(next.Credentials, func(credential topology.Credential) bool { return credential.PublicKey == key })
+	})
 	path := filepath.Join(o.directory, proposalName)
 	pending := pendingOrder{proposal, o.manifestDigest, o.Manifest, o.Confirmation}
 	if err := errors.Join(writeJSON(filepath.Join(o.directory, pendingName), pending, publicMode), writeJSON(path, proposal, publicMode)); err != nil {
@@ -103,6 +124,9 @@ func (o *Operator) proposeTopology(base *topology.Signed, next *topology.Topolog
 		if threshold := base.Operators.Threshold; threshold > 0 {
 			approvers += fmt.Sprintf(" and %d of the present ones", threshold)
 		}
+	}
+	if len(proposal.Rivals) > 0 {
+		approvers += ", and to a quorum of the conflicting topology's operators"
 	}
 	return fmt.Errorf("%w.%s\nSend %s to %s. Each runs `dilmun operator approve` on it. Pass their approvals to `dilmun fleet submit`", ErrNeedsApproval, notice, path, approvers)
 }
@@ -137,14 +161,26 @@ func LoadProposal(path string) (*topology.Review, error) {
 	return review, nil
 }
 
+// CheckApprovalPath returns an error if path is a file with other content than an approval.
+func CheckApprovalPath(path string) error {
+	if info, _ := os.Stat(path); info == nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return nil
+	}
+	var file approvalFile
+	if readJSON(path, &file) != nil || file.Topology == nil && file.Handover == nil {
+		return fmt.Errorf("%s exists and is no approval; name another file", path)
+	}
+	return nil
+}
+
 // SaveApproval writes an approval file.
 func SaveApproval(path string, approval topology.Approval) error {
 	return writeJSON(path, approvalFile{formatVersion, approval}, publicMode)
 }
 
 // SubmitApprovals completes the directory's proposal. held lists the nodes'
-// topologies, as for Reconcile.
-func (o *Operator) SubmitApprovals(paths []string, held []*topology.Signed) (*topology.Review, error) {
+// topologies, as for Reconcile. checkOrder runs last, with the proposal's Confirmation; after its error the proposal stays.
+func (o *Operator) SubmitApprovals(paths []string, held []*topology.Signed, checkOrder func(*topology.Review) error) (*topology.Review, error) {
 	var pending pendingOrder
 	pendingPath := filepath.Join(o.directory, pendingName)
 	if !hasFile(pendingPath) {
@@ -173,7 +209,11 @@ func (o *Operator) SubmitApprovals(paths []string, held []*topology.Signed) (*to
 		slices.ContainsFunc(held, func(other *topology.Signed) bool { return other != nil && !signed.Supersedes(other) }) {
 		return nil, errors.New("the fleet or its manifest has changed since the proposal; repeat the order's command, and have the new proposal approved")
 	}
-	o.Manifest, o.Confirmation = pending.Manifest, pending.Confirmation
+	o.Confirmation = pending.Confirmation
+	if err := checkOrder(review); err != nil {
+		return nil, fmt.Errorf("the order is not submitted, because the fleet has changed since the proposal: %w", err)
+	}
+	o.Manifest = pending.Manifest
 	if err := o.adoptTopology(signed); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +50,7 @@ func (o *Operator) GetIssuerCertificate() string {
 func (o *Operator) issueCertificate(node int, validity time.Duration) error {
 	entry := &o.Manifest.Nodes[node]
 	if entry.Request.CertificateRequest == "" {
-		return fmt.Errorf("%s lacks the request of node %d; restore the newest copy of the operator directory", manifestName, node)
+		return o.Manifest.newMissingCertificateError(node)
 	}
 	authority, err := o.loadAuthority()
 	if err != nil {
@@ -84,12 +85,9 @@ func (o *Operator) RenewCertificates(validity time.Duration) error {
 }
 
 // ReplaceAuthority makes a CA, orders that it is trusted beside the present ones,
-// and has it certify every node. Until RetireAuthorities, repeating it changes nothing.
+// and has it certify every node whose request is known. Each call makes a new one, because the key of the last may have leaked too.
 func (o *Operator) ReplaceAuthority() error {
 	return o.updateTopology(func(t *topology.Topology) error {
-		if _, err := o.loadAuthority(); err == nil && strings.Count(t.CACertificates, "-----BEGIN") > 1 {
-			return nil
-		}
 		caPEM, keyPEM, err := pki.CreateAuthority(o.Manifest.ClusterID)
 		if err != nil {
 			return err
@@ -100,7 +98,16 @@ func (o *Operator) ReplaceAuthority() error {
 		}
 		o.Manifest.CACertificate = string(caPEM) + o.Manifest.CACertificate
 		t.CACertificates = o.Manifest.CACertificate
-		return o.issueAllCertificates(pki.DefaultValidity)
+		for node := range o.GetEnrolledCount() {
+			// A restored directory may lack the request of a dead node, whose replacement needs this CA.
+			if o.Manifest.Nodes[node].Request == (Request{}) {
+				continue
+			}
+			if err := o.issueCertificate(node, pki.DefaultValidity); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
@@ -113,4 +120,30 @@ func (o *Operator) RetireAuthorities() error {
 		t.CACertificates = o.GetIssuerCertificate()
 		return nil
 	})
+}
+
+// keepAddedAuthorities makes next also trust the CAs that discarded has added, because nodes may have installed their certificates.
+// Those precede the first CA that both trust, so next has retired none of them. A CA that next has added stays the issuer.
+func (o *Operator) keepAddedAuthorities(next, discarded *topology.Topology) {
+	kept, other := splitCertificates(next.CACertificates), splitCertificates(discarded.CACertificates)
+	if own := splitCertificates(o.Manifest.CACertificate); len(kept) == 0 {
+		// The topology names no CA before the first replacement.
+		kept = own[max(0, len(own)-1):]
+	}
+	if addedCount := slices.IndexFunc(other, func(certificate string) bool { return slices.Contains(kept, certificate) }); addedCount > 0 {
+		next.CACertificates = strings.Join(slices.Insert(kept, slices.Index(kept, other[addedCount]), other[:addedCount]...), "")
+	}
+}
+
+func splitCertificates(certificatesPEM string) (certificates []string) {
+	for block, rest := pem.Decode([]byte(certificatesPEM)); block != nil; block, rest = pem.Decode(rest) {
+		certificates = append(certificates, string(pem.EncodeToMemory(block)))
+	}
+	return certificates
+}
+
+// IsRetirement reports whether next lacks a CA that previous lists.
+func IsRetirement(previous, next *topology.Topology) bool {
+	trusted := splitCertificates(next.CACertificates)
+	return slices.ContainsFunc(splitCertificates(previous.CACertificates), func(certificate string) bool { return !slices.Contains(trusted, certificate) })
 }

@@ -2,7 +2,10 @@ package provision
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -35,12 +38,25 @@ func (o *Operator) AdoptState(order topology.Adoption, bootIDs map[int]topology.
 	})
 }
 
-// ImportKeys gives a group the keys of a discarded branch of its log.
-func (o *Operator) ImportKeys(group uint16, order topology.KeyImport) error {
+// RecoverKeys makes order the group's last key recovery. It must name every admitted machine, because
+// a thief of old copies could otherwise pass for the survivors. A pending replacement names its own key.
+func (o *Operator) RecoverKeys(group uint16, order roster.KeyRecovery) error {
 	return o.updateTopology(func(t *topology.Topology) error {
-		t.Groups[group].KeyImport = &order
+		for index := range seat.Full.All() {
+			node := topology.GetNodeNumber(group, index)
+			if order.Keys[index] == (roster.Key{}) && !t.GetMember(node).Lost && o.Manifest.Nodes[node].Replaced == nil {
+				return fmt.Errorf("the order lacks the member key of node %d; add it, or run `dilmun node declare-lost %[1]d` first", node)
+			}
+		}
+		earlier := slices.DeleteFunc(slices.Clone(t.Groups[group].KeyRecoveries), func(other roster.KeyRecovery) bool { return other == order })
+		t.Groups[group].KeyRecoveries = append(earlier, order)
 		return nil
 	})
+}
+
+// ImportKeys gives a group the keys of a discarded branch of its log.
+func (o *Operator) ImportKeys(group uint16, order topology.KeyImport) error {
+	return o.updateTopology(func(t *topology.Topology) error { return groupstate.AddKeyImport(t, group, order) })
 }
 
 func (o *Operator) updateStarts(bootIDs map[int]topology.BootID, update func(t *topology.Topology, node int)) error {

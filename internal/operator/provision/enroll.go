@@ -28,9 +28,9 @@ func (m *Manifest) appendNodes(placements []Placement) error {
 
 // extendTopology appends the groups that t lacks, with roster version 0.
 func (m *Manifest) extendTopology(t *topology.Topology, authority roster.Authority) {
-	generation := t.GetNextGeneration()
+	generation, isAddition := t.GetNextGeneration(), len(t.Groups) > 0
 	for nodes := range slices.Chunk(m.Nodes[t.GetNodeCount():], seat.Count) {
-		group := topology.Group{Generation: generation, Checkpoint: roster.Roster{Authority: authority}}
+		group := topology.Group{Generation: generation, RecordsStart: isAddition, Checkpoint: roster.Roster{Authority: authority}}
 		for index, entry := range nodes {
 			entry.applyTo(&group.Members[index])
 			group.Checkpoint.Keys[index] = entry.Request.MemberKey
@@ -68,7 +68,8 @@ func (o *Operator) AddNodes(computePlacements func(*Manifest) ([]Placement, erro
 }
 
 // EnrollNodes certifies the planned nodes and adds their groups to the topology. It
-// needs the request of each. Repeated requests of enrolled nodes are ignored.
+// needs the request of each. Repeated requests of enrolled nodes are ignored,
+// and one with the enrolled member key and a new TLS key gets a certificate.
 func (o *Operator) EnrollNodes(requests []Request) error {
 	enrolledCount := o.GetEnrolledCount()
 	accepted := map[int]Request{}
@@ -76,16 +77,25 @@ func (o *Operator) EnrollNodes(requests []Request) error {
 		if err := o.validateRequest(request); err != nil {
 			return err
 		}
-		if request.Node < enrolledCount && request != o.Manifest.Nodes[request.Node].Request {
+		if enrolled := o.Manifest.Nodes[request.Node].Request; request.MemberKey == enrolled.getFirstMemberKey() {
+			request = request.replaceMemberKey(enrolled.MemberKey)
+		}
+		if request.Node < enrolledCount && request.MemberKey != o.Manifest.Nodes[request.Node].Request.MemberKey {
 			return fmt.Errorf("node %d is enrolled with other keys; remove its request, or run `dilmun node replace %[1]d --request FILE`", request.Node)
+		}
+		if node := request.Node; node < enrolledCount && request.TLSKeySerial < o.Manifest.Nodes[node].Request.TLSKeySerial {
+			return fmt.Errorf("the request of node %d has a replaced TLS key; remove the request, or remove the node's %s and run `dilmun node init` with the newest manifest", node, tlsKeyName)
 		}
 		if previous, isRepeated := accepted[request.Node]; isRepeated && previous != request {
 			return fmt.Errorf("there are two different requests for node %d; keep only that of its machine", request.Node)
 		}
 		accepted[request.Node] = request
 	}
-	for node := enrolledCount; node < len(o.Manifest.Nodes); node++ {
+	for node := range o.Manifest.Nodes {
 		request, isPresent := accepted[node]
+		if node < enrolledCount && (!isPresent || o.Manifest.IsEnrolled(request)) {
+			continue
+		}
 		if !isPresent {
 			return fmt.Errorf("the request of node %d is missing; run `dilmun node init` on %s and pass the files that it writes", node, o.Manifest.Nodes[node].Host)
 		}

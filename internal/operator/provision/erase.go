@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,15 +19,41 @@ import (
 
 // StageReplacement makes the keys of a node's successor, and returns its request.
 // It erases nothing: InstallManifest does, once the group has applied the
-// replacement. Until then, repeating it returns the same request.
+// replacement. Until then, repeating it returns the same request, unless manifest has withdrawn that.
 func (h Host) StageReplacement(manifest *Manifest, number int, options InitOptions) (Request, error) {
 	if err := manifest.ValidateNode(number); err != nil {
 		return Request{}, err
 	}
-	directory := h.getKeystoreDirectory(number, options)
-	// A request whose keystore was lost would enroll a member key that nobody has.
-	if request, err := h.loadRequest(manifest, number, stagingName); !errors.Is(err, fs.ErrNotExist) && (err != nil || hasFile(filepath.Join(directory, stagingName))) {
+	if err := (vfs.OS{}).MakeDirectory(filepath.Join(h.Directory, "nodes")); err != nil {
+		return Request{}, err
+	}
+	lock, err := h.lockNodes()
+	if err != nil {
+		return Request{}, err
+	}
+	defer lock.Close()
+	if err := h.followMovedKeystore(manifest, number); err != nil {
+		return Request{}, err
+	}
+	config := h.buildSuccessorConfig(manifest, number, options)
+	if staged, err := h.loadStagedConfig(number); err == nil && options.KeystoreRoot == "" {
+		config.KeystoreDirectory = staged.KeystoreDirectory
+	}
+	directory := config.KeystoreDirectory
+	switch request, err := h.loadRequest(manifest, number, stagingName); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
 		return request, err
+	// The keys of a withdrawn replacement were never rotated, so every copy of the disk since then has them.
+	case manifest.isWithdrawn(request), manifest.isFormerMachine(request):
+	// A request whose keystore was lost would enroll a member key that nobody has.
+	case hasFile(filepath.Join(directory, stagingName)):
+		if manifest.IsEnrolled(request) || !hasFile(filepath.Join(directory, stagingName, keystore.FileName)) {
+			return request, nil
+		}
+		// No node has run with a keystore that is still staged.
+		request.ReplacementSerial = max(request.ReplacementSerial, manifest.getNextReplacementSerial(number))
+		return request, writeJSON(h.getNodePath(number, stagingName, requestName), request, publicMode)
 	}
 	if _, err := h.loadRequest(manifest, number, ""); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Request{}, err
@@ -37,10 +64,43 @@ func (h Host) StageReplacement(manifest *Manifest, number int, options InitOptio
 		return Request{}, fmt.Errorf("%s holds a keystore that %s does not name; check --keystore-dir and --dir", directory, h.GetConfigPath(number))
 	}
 	// An interrupted run may have left a keystore whose request was never written.
-	if err := os.RemoveAll(filepath.Join(directory, stagingName)); err != nil {
+	if err := errors.Join(vfs.OS{}.Remove(h.getNodePath(number, stagingName, requestName)), os.RemoveAll(filepath.Join(directory, stagingName))); err != nil {
 		return Request{}, err
 	}
-	return h.createNode(manifest, number, options, stagingName)
+	if err := h.saveConfigSource(number, options); err != nil {
+		return Request{}, err
+	}
+	return h.createNode(manifest, config, stagingName)
+}
+
+// getNextReplacementSerial returns 1 for a node that the topology lacks.
+func (m *Manifest) getNextReplacementSerial(number int) uint64 {
+	if signed, err := m.GetTopology(); err == nil && number < signed.GetNodeCount() {
+		return signed.GetMember(number).Replacement.Serial + 1
+	}
+	return 1
+}
+
+// isWithdrawn reports whether the seat's last replace order named request, and no longer enrolls it.
+func (m *Manifest) isWithdrawn(request Request) bool {
+	signed, err := m.GetTopology()
+	return err == nil && request.Node < signed.GetNodeCount() && signed.GetMember(request.Node).Replacement.MemberKey == request.MemberKey && !m.IsEnrolled(request)
+}
+
+// lockNodes excludes other commands that stage or activate a replacement. One of them
+// could otherwise erase a keystore that another has put in place since its check.
+func (h Host) lockNodes() (io.Closer, error) {
+	lock, err := vfs.OS{}.Lock(filepath.Join(h.Directory, "nodes"))
+	if errors.Is(err, vfs.ErrLocked) {
+		return nil, fmt.Errorf("another `dilmun node install` or `dilmun node init --replace` is running in %s; repeat this command after it has ended", h.Directory)
+	}
+	return lock, err
+}
+
+// isBeingReplaced reports whether this host has the former machine of a seat whose replacement is unconfirmed.
+func (h Host) isBeingReplaced(manifest *Manifest, number int) bool {
+	request, err := h.loadRequest(manifest, number, "")
+	return err == nil && manifest.ValidateNode(number) == nil && manifest.Nodes[number].Replaced != nil && manifest.Nodes[number].Replaced.Request.CertificateRequest == request.CertificateRequest
 }
 
 // activateReplacement erases a stopped node in favour of the successor that the
@@ -53,39 +113,56 @@ func (h Host) activateReplacement(manifest *Manifest, number int) (isPending boo
 	} else if err != nil || !manifest.IsEnrolled(request) {
 		return false, err
 	}
-	config, err := node.LoadConfig(h.getNodePath(number, stagingName, configName))
+	if err := h.followMovedKeystore(manifest, number); err != nil {
+		return false, err
+	}
+	config, err := h.loadStagedConfig(number)
 	if err != nil {
 		return false, err
 	}
 	if config.OperatorPublicKey != manifest.OperatorKey {
 		return false, fmt.Errorf("the new node %d was set up with another operator_public_key than the manifest's", number)
 	}
-	// The relative paths in a staged configuration start from the node directory.
 	directory := config.KeystoreDirectory
-	if inner, err := filepath.Rel(filepath.Join(h.Directory, "nodes"), directory); err == nil && filepath.IsLocal(inner) {
-		directory = filepath.Join(h.Directory, inner)
-	}
 	staging := filepath.Join(directory, stagingName)
 	if !hasFile(staging) {
 		return false, fmt.Errorf("%s is missing; mount the volume of the keystores, or repeat `dilmun node init --replace %d`", staging, number)
 	}
 	if hasFile(filepath.Join(staging, keystore.FileName)) {
-		present, _ := node.LoadConfig(h.GetConfigPath(number))
-		if manifest.Nodes[number].Replaced != nil && (hasFile(h.getNodePath(number, dataName)) || hasFile(filepath.Join(directory, keystore.FileName))) {
+		// The node's directories may be configured or unmounted, so its configuration alone shows that it exists.
+		hasFormerNode := slices.ContainsFunc([]string{h.GetConfigPath(number), h.getNodePath(number, requestName), h.GetDataDirectory(number), filepath.Join(directory, keystore.FileName)}, hasFile)
+		if manifest.Nodes[number].Replaced != nil && hasFormerNode {
 			return true, nil
 		}
-		keystoreDirectories := []string{directory, cmp.Or(present.KeystoreDirectory, directory)}
-		if manifest.Nodes[number].KeepsFormerDisks {
-			err = h.archiveNode(number, fmt.Sprintf("%s%x", ArchivePrefix, request.MemberKey[:4]), keystoreDirectories)
+		if err := h.updateStagedConfig(manifest, config); err != nil {
+			return false, err
+		}
+		present, _ := node.LoadConfig(h.GetConfigPath(number))
+		keystoreDirectories := slices.Compact([]string{cmp.Or(present.KeystoreDirectory, directory), directory})
+		archiveName, successorArchiveName := "", fmt.Sprintf("%s%x", ArchivePrefix, request.MemberKey[:4])
+		if manifest.Nodes[number].KeepsFormerDisks || hasFormerNode && h.MayNeedShares != nil && h.MayNeedShares(number) {
+			archiveName = successorArchiveName
+			err = h.archiveNode(number, archiveName, keystoreDirectories)
+		}
+		// An interrupted run may have made the archive.
+		if archive := filepath.Join(directory, successorArchiveName); err == nil && !manifest.Nodes[number].KeepsFormerDisks && hasFile(archive) {
+			err = keystore.MarkErasable(filepath.Join(keystoreDirectories[0], successorArchiveName), archive)
 		}
 		if err == nil {
 			err = h.eraseNode(number, keystoreDirectories...)
+		}
+		if err == nil && present.DataDirectory != "" {
+			err = clearConfiguredStores(present.DataDirectory, node.ListStoreNames(present.DataDirectory, manifest.ClusterID, number), archiveName)
 		}
 		if err != nil {
 			return false, err
 		}
 	}
 	if err := moveFiles(staging, directory); err != nil {
+		return false, err
+	}
+	port, _ := os.ReadFile(h.getNodePath(number, stagingName, topologyPortName)) // A release has staged none.
+	if err := writeFile(h.getNodePath(number, topologyPortName), []byte(cmp.Or(string(port), "0")), publicMode); err != nil {
 		return false, err
 	}
 	// The staged request stays until the end, because it marks the activation as incomplete.
@@ -100,14 +177,41 @@ func (h Host) activateReplacement(manifest *Manifest, number int) (isPending boo
 	return false, errors.Join(os.RemoveAll(h.getNodePath(number, stagingName)), os.Remove(staging))
 }
 
-// ArchivePrefix starts the names of the subdirectories that keep a former machine's keystore and data. No command erases them.
-const ArchivePrefix = "abandoned-"
+// loadStagedConfig loads a copy in the node directory, from which its relative paths start.
+func (h Host) loadStagedConfig(number int) (node.Config, error) {
+	path := h.getNodePath(number, stagingName+"-"+configName)
+	if err := copyFile(h.getNodePath(number, stagingName, configName), path); err != nil {
+		return node.Config{}, err
+	}
+	config, err := node.LoadConfig(path)
+	return config, errors.Join(err, os.Remove(path))
+}
+
+// ArchivePrefix starts the names of the subdirectories that keep a former machine's keystore and data.
+const ArchivePrefix = keystore.ArchivePrefix
+
+// isNodeData reports whether an entry of the data directory belongs to the present machine. On a mount point, root owns lost+found.
+func isNodeData(name string) bool {
+	return !strings.HasPrefix(name, ArchivePrefix) && name != "lost+found"
+}
 
 // archiveNode moves a stopped node's keystores and data into subdirectories, each on its own volume.
+// It copies the files that identify the machine too, which a reversal of the replacement needs.
 func (h Host) archiveNode(number int, name string, keystoreDirectories []string) error {
-	for _, directory := range append(slices.Compact(keystoreDirectories), h.GetDataDirectory(number)) {
+	for _, file := range []string{tlsKeyName, certificateName, configName, requestName} {
+		if !hasFile(h.getNodePath(number, file)) {
+			continue
+		}
+		if err := errors.Join(vfs.OS{}.MakeDirectory(h.getNodePath(number, name)), copyFile(h.getNodePath(number, file), h.getNodePath(number, name, file))); err != nil {
+			return err
+		}
+	}
+	for _, directory := range append(keystoreDirectories, h.GetDataDirectory(number)) {
 		if !hasFile(directory) {
 			continue
+		}
+		if err := keystore.CheckUnlocked(directory); err != nil {
+			return fmt.Errorf("node %d is running; stop it first: %w", number, err)
 		}
 		lock, err := vfs.OS{}.Lock(directory)
 		if err != nil {
@@ -116,7 +220,7 @@ func (h Host) archiveNode(number int, name string, keystoreDirectories []string)
 		entries, err := os.ReadDir(directory)
 		err = errors.Join(err, lock.Close(), vfs.OS{}.MakeDirectory(filepath.Join(directory, name)))
 		for _, entry := range entries {
-			if entry.Name() == keystore.FileName || directory == h.GetDataDirectory(number) && !strings.HasPrefix(entry.Name(), ArchivePrefix) {
+			if entry.Name() == keystore.FileName || directory == h.GetDataDirectory(number) && isNodeData(entry.Name()) {
 				err = errors.Join(err, os.Rename(filepath.Join(directory, entry.Name()), filepath.Join(directory, name, entry.Name())))
 			}
 		}
@@ -127,10 +231,10 @@ func (h Host) archiveNode(number int, name string, keystoreDirectories []string)
 	return nil
 }
 
-// eraseNode destroys a stopped node's keystores, certificate and data.
+// eraseNode destroys a stopped node's keystores, certificate and data. The audit log holds no secret, and stays.
 func (h Host) eraseNode(number int, keystoreDirectories ...string) error {
 	for _, directory := range keystoreDirectories {
-		if err := eraseKeystore(directory); errors.Is(err, vfs.ErrLocked) {
+		if err := keystore.EraseFile(directory); errors.Is(err, vfs.ErrLocked) {
 			return fmt.Errorf("node %d is running; stop it first: %w", number, err)
 		} else if err != nil {
 			return err
@@ -142,11 +246,27 @@ func (h Host) eraseNode(number int, keystoreDirectories ...string) error {
 	}
 	entries, err := os.ReadDir(h.GetDataDirectory(number))
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), ArchivePrefix) {
+		if isNodeData(entry.Name()) && entry.Name() != auditName {
 			err = errors.Join(err, os.RemoveAll(h.getNodePath(number, dataName, entry.Name())))
 		}
 	}
 	return errors.Join(err, os.RemoveAll(h.getNodePath(number, certificateName)))
+}
+
+// clearConfiguredStores moves the entries names of directory into its subdirectory archiveName, or removes them if that is empty.
+// A configured data directory may hold other files, which stay.
+func clearConfiguredStores(directory string, names []string, archiveName string) (err error) {
+	for _, name := range names {
+		if archiveName == "" {
+			err = os.RemoveAll(filepath.Join(directory, name))
+		} else if err = (vfs.OS{}).MakeDirectory(filepath.Join(directory, archiveName)); err == nil {
+			err = os.Rename(filepath.Join(directory, name), filepath.Join(directory, archiveName, name))
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
 }
 
 func moveFiles(source, target string) error {
@@ -168,33 +288,4 @@ func copyFile(source, target string) error {
 	}
 	defer clear(data)
 	return writeFile(target, data, info.Mode().Perm())
-}
-
-// eraseKeystore overwrites the keystore in place before it removes it, because
-// free blocks would keep the sealing keys.
-func eraseKeystore(directory string) error {
-	path := filepath.Join(directory, keystore.FileName)
-	file, err := vfs.OS{}.OpenFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	lock, err := vfs.OS{}.Lock(directory)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	size, err := file.GetSize()
-	if err != nil {
-		return err
-	}
-	if _, err := file.WriteAt(make([]byte, size), 0); err != nil {
-		return err
-	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	return os.Remove(path)
 }

@@ -53,18 +53,26 @@ func writeJSON(path string, value any, mode os.FileMode) error {
 	return writeFile(path, append(data, '\n'), mode)
 }
 
-// readJSON decodes a file whose "format" field must be formatVersion.
+// readJSON decodes a file whose "format" field must be formatVersion, or up to manifestFormat for a manifest.
 func readJSON(path string, target any) error {
 	text, err := inputfile.ReadText(path, maxManifestSize)
 	if err != nil {
 		return err
 	}
-	var header struct{ Format int }
+	var header struct {
+		Format        int
+		CACertificate string `json:"ca_certificate"`
+	}
 	if err := json.Unmarshal(text, &header); err != nil {
 		return fmt.Errorf("%s is not valid JSON, expected a file that dilmun wrote: %w", path, err)
 	}
-	if header.Format != formatVersion {
-		return fmt.Errorf("%s has format %d, expected %d", path, header.Format, formatVersion)
+	maxFormat := formatVersion
+	// A caller that expects another file than a manifest names the field that it lacks.
+	if header.CACertificate != "" {
+		maxFormat = manifestFormat
+	}
+	if header.Format != formatVersion && header.Format != maxFormat {
+		return fmt.Errorf("%s has format %d, expected %d", path, header.Format, maxFormat)
 	}
 	if err := json.Unmarshal(text, target); err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,6 +53,15 @@ func LoadHosts(path string) ([]HostEntry, error) {
 			continue
 		}
 		entry, err := parseHostEntry(columns, fields)
+		// A run of tabs may align columns, or enclose an empty cell. Both readings must agree if both are valid.
+		if cells := strings.Split(strings.ToLower(line), "\t"); err == nil && !strings.ContainsAny(line, `,;"#`) {
+			for i := range cells {
+				cells[i] = strings.TrimSpace(cells[i])
+			}
+			if other, otherErr := parseHostEntry(columns, cells); otherErr == nil && other != entry {
+				err = errors.New("an empty cell between tabs makes the columns ambiguous; fill it, or separate the columns with commas")
+			}
+		}
 		key := HostEntry{Host: entry.Host, Zone: entry.Zone}
 		if previous := lineNumbers[key]; err == nil && previous != 0 {
 			err = fmt.Errorf("host %s repeats line %d; use the column nodes for several nodes on a host", entry.Host, previous)
@@ -143,26 +153,53 @@ func parseHostEntry(columns, fields []string) (HostEntry, error) {
 	return entry, nil
 }
 
+// normalizeHost returns one spelling for the results of ParseHost that name one host.
+func normalizeHost(host string) string {
+	if address, err := netip.ParseAddr(host); err == nil {
+		return address.Unmap().String()
+	}
+	return strings.TrimSuffix(host, ".")
+}
+
+// checkHostZone returns an error if nodes other than skippedNode run on host, and none of them in zone.
+func (m *Manifest) checkHostZone(host, zone string, skippedNode int) (err error) {
+	for node, entry := range m.Nodes {
+		if node == skippedNode || normalizeHost(entry.Host) != normalizeHost(host) {
+			continue
+		}
+		if entry.Zone == zone {
+			return nil
+		}
+		err = newZoneError(host, entry.Zone, zone)
+	}
+	return err
+}
+
+func newZoneError(host, firstZone, secondZone string) error {
+	return fmt.Errorf("host %s is in the zones %s and %s, expected one zone per host", host, firstZone, secondZone)
+}
+
 // ComputePlacements arranges hosts into new groups with one node per zone. Zones keep
 // their seats in the manifest, or take them in order of appearance. A node gets
 // the lowest ports from firstPort that are above those in use on its host.
 func (m *Manifest) ComputePlacements(entries []HostEntry, firstPort int) ([]Placement, error) {
 	var zones []string
-	nextPorts := map[string]int{}
+	nextPorts, zonesByHost := map[string]int{}, map[string]string{}
 	for node, existing := range m.Nodes {
 		if node < seat.Count {
 			zones = append(zones, existing.Zone)
 		}
 		nextPorts[existing.Host] = max(nextPorts[existing.Host], existing.Port+PortsPerNode)
 	}
+	var zoneErr error
 	hostsByZone := map[string][]string{}
-	zonesByHost := map[string]string{}
 	for _, entry := range entries {
 		// A rehearsal on one machine may use one loopback address for all zones.
-		if zone := cmp.Or(zonesByHost[entry.Host], entry.Zone); zone != entry.Zone && entry.Host != "localhost" && !net.ParseIP(entry.Host).IsLoopback() {
-			return nil, fmt.Errorf("host %s is in the zones %s and %s, expected one zone per host", entry.Host, zone, entry.Zone)
+		host := normalizeHost(entry.Host)
+		if zone := cmp.Or(zonesByHost[host], entry.Zone); zone != entry.Zone && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return nil, newZoneError(entry.Host, zone, entry.Zone)
 		}
-		zonesByHost[entry.Host] = entry.Zone
+		zonesByHost[host], zoneErr = entry.Zone, cmp.Or(zoneErr, m.checkHostZone(entry.Host, entry.Zone, -1))
 		if !slices.Contains(zones, entry.Zone) {
 			zones = append(zones, entry.Zone)
 		}
@@ -170,6 +207,9 @@ func (m *Manifest) ComputePlacements(entries []HostEntry, firstPort int) ([]Plac
 	}
 	if len(zones) != seat.Count {
 		return nil, fmt.Errorf("the cluster would have %d zones (%s), expected exactly %d", len(zones), strings.Join(zones, ", "), seat.Count)
+	}
+	if zoneErr != nil {
+		return nil, zoneErr
 	}
 	groupCount := len(hostsByZone[zones[0]])
 	for _, zone := range zones {

@@ -29,8 +29,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// formatVersion is the version of manifests and requests.
-const formatVersion = 1
+const (
+	// formatVersion is the version of requests, proposals, approvals, and the manifests up to release 6f5d503.
+	formatVersion = 1
+	// manifestFormat has the same fields. It makes those releases refuse the directory, because they would drop fields of its topology.
+	manifestFormat = 2
+)
 
 const (
 	// PortsPerNode is the number of consecutive ports of a node: peer, API and metrics.
@@ -87,6 +91,13 @@ type Request struct {
 	MemberKey roster.Key `json:"member_key"`
 	// CertificateRequest is PEM. It also serves for each renewal.
 	CertificateRequest string `json:"certificate_request"`
+	// TLSKeySerial grows with each new TLS key beside the same member key.
+	TLSKeySerial uint64 `json:"tls_key_serial,omitempty"`
+	// ReplacementSerial is the Replacement.Serial of the first order that can have enrolled these keys.
+	// It is 0 for a seat's first machine, and up to release 6f5d503.
+	ReplacementSerial uint64 `json:"replacement_serial,omitempty"`
+	// FirstMemberKey is the MemberKey of the machine's own request, in a manifest that enrolls it under a later key.
+	FirstMemberKey roster.Key `json:"first_member_key,omitzero"`
 }
 
 // Save writes the request into a directory and returns its path.
@@ -132,8 +143,16 @@ type ManifestNode struct {
 	Certificate string  `json:"certificate,omitempty"`
 	// Replaced is the seat's former machine, until the group has applied its replacement.
 	Replaced *ManifestNode `json:"replaced,omitempty"`
-	// KeepsFormerDisks is set if the former machine's log was abandoned. It may hold keys that the group lacks.
+	// WasLost is set in Replaced if that machine was declared lost.
+	WasLost bool `json:"was_lost,omitempty"`
+	// KeepsFormerDisks is set if the order abandoned the former machine's log or skipped the share check. That machine may hold keys that the group lacks.
 	KeepsFormerDisks bool `json:"keeps_former_disks,omitempty"`
+	// FormerMachines lists the seat's earlier machines, oldest first. ReverseReplacement gives one of them the seat back.
+	FormerMachines []FormerMachine `json:"former_machines,omitempty"`
+	// RecordedSerial is the seat's Replacement.Serial at the last RecordRequest. FormerMachines may lack the machines of orders up to it.
+	RecordedSerial uint64 `json:"recorded_serial,omitempty"`
+	// IsReversal is set if ReverseReplacement enrolled this machine.
+	IsReversal bool `json:"reversal,omitempty"`
 }
 
 // Manifest is all public state of a cluster. The operator keeps it in one file
@@ -150,8 +169,14 @@ type Manifest struct {
 	InitialOperators topology.OperatorSet `json:"initial_operators,omitzero"`
 	// Nodes is indexed by node number. Those beyond the topology await enrollment.
 	Nodes []ManifestNode `json:"nodes"`
+	// WithdrawnMachines holds, by node, the machine of the last withdrawn replace order. The group may have applied that order.
+	WithdrawnMachines map[int]FormerMachine `json:"withdrawn_machines,omitempty"`
 	// RevokedCredentials lists the IDs that were revoked and not added again.
 	RevokedCredentials []string `json:"revoked_credentials,omitempty"`
+	// DiscardedCredentials lists the public keys that this directory's discarded orders and proposals would have added, so that those can be repeated.
+	DiscardedCredentials []roster.Key `json:"discarded_credentials,omitempty"`
+	// ReplacedStatusKeys lists the keys that an order has replaced as the status key. No later order takes one from admin.key.
+	ReplacedStatusKeys []roster.Key `json:"replaced_status_keys,omitempty"`
 	// Topology is the signed document. It is empty until the first enrollment.
 	Topology json.RawMessage `json:"topology,omitempty"`
 }

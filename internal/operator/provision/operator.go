@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
@@ -42,20 +43,39 @@ type Operator struct {
 	Topology *topology.Signed
 	// Confirmation belongs to the present order. Set it before that is signed, so that a proposal keeps it.
 	Confirmation Confirmation
+	// MayTransfer lets Reconcile propose a resolution that needs former operators. No other order may depend on them.
+	MayTransfer bool
+	// NextCheckpoints holds, by group, verified rosters that the present order makes the checkpoints, even if they are older.
+	NextCheckpoints map[uint16]roster.Roster
+	// NodeReports is indexed by node. If it is set, Reconcile can decide more conflicts.
+	NodeReports []NodeReport
+	// LoggedIDs holds, by node, the ApprovedID of the topology that it has applied from its log. It is needed only after a key import.
+	LoggedIDs map[int]topology.ID
+	// DiscardedAddresses is set by Reconcile to the nodes of each group whose number a conflicting order has given to other machines.
+	DiscardedAddresses []string
 
 	directory string
 	lock      *os.File
 	// manifestDigest identifies the manifest file as it was last read or written.
 	manifestDigest string
+	// IgnoredReplacementNodes lists the nodes whose unconfirmed replacement the group ignores, because a discarded order has used its serial.
+	IgnoredReplacementNodes []int
+	// confirmedID is the ApprovedID of the topology at the last RecordConfirmation.
+	confirmedID topology.ID
 }
 
 // Confirmation says what confirms an order. For the zero value, 4 members of every group apply it.
 type Confirmation struct {
 	// WaitingNodes confirm an order that no quorum can apply yet, by storing it.
 	WaitingNodes []int `json:"waiting_nodes,omitempty"`
+	// IsForced marks a replacement that is submitted although fewer than 4 other members are known to hold shares.
+	IsForced bool `json:"forced,omitempty"`
 	// Without a quorum, the answering members in the group of each of ReadmittedNodes confirm the order by storing it.
 	ReadmittedNodes []int `json:"readmitted_nodes,omitempty"`
-	// ImportedKeyIDs must exist, and not be deleted, once the order is applied.
+	// UnconfirmedIDs lists the topologies that a resolution may discard only while they are unconfirmed.
+	UnconfirmedIDs []topology.ID `json:"unconfirmed_ids,omitempty"`
+	// IsKeyImport makes the order fail unless the group reports a complete import. ImportedKeyIDs holds the keys of its part.
+	IsKeyImport    bool     `json:"is_key_import,omitempty"`
 	ImportedKeyIDs []string `json:"imported_key_ids,omitempty"`
 }
 
@@ -71,7 +91,7 @@ func GetProfilePath(directory string) string { return filepath.Join(directory, p
 func CreateOperator(directory string, operators topology.OperatorSet, settings topology.Settings, placements []Placement) (*Operator, error) {
 	clusterID := strings.ToLower(rand.Text()[:16])
 	operators = operators.BindToCluster(clusterID)
-	manifest := &Manifest{Format: formatVersion, ClusterID: clusterID, InitialSettings: settings, InitialOperators: operators}
+	manifest := &Manifest{Format: manifestFormat, ClusterID: clusterID, InitialSettings: settings, InitialOperators: operators}
 	if err := operators.Validate(); err != nil && !operators.IsZero() {
 		return nil, err
 	}
@@ -158,6 +178,9 @@ func (o *Operator) Close() error { return o.lock.Close() }
 func (o *Operator) saveFiles() error {
 	if o.Topology != nil {
 		o.Manifest.Topology = o.Topology.Document
+		if o.Topology.SchemaVersion > 0 {
+			o.Manifest.Format = manifestFormat
+		}
 		o.Manifest.CACertificate = cmp.Or(o.Topology.CACertificates, o.Manifest.CACertificate)
 	}
 	o.manifestDigest = o.Manifest.computeDigest()

@@ -18,6 +18,9 @@ func (o *Operator) updateTopology(change func(*topology.Topology) error) error {
 		return ErrNotEnrolled
 	}
 	next := o.Topology.DraftSuccessor()
+	for group, checkpoint := range o.NextCheckpoints {
+		next.Groups[group].Checkpoint = checkpoint
+	}
 	if err := change(next); err != nil || reflect.DeepEqual(next, o.Topology.DraftSuccessor()) {
 		return err
 	}
@@ -48,10 +51,14 @@ func (o *Operator) SetAddress(node int, placement Placement) error {
 }
 
 func (o *Operator) moveMember(node int, member *topology.Member, placement Placement) error {
+	isMoved := normalizeHost(placement.Host) != normalizeHost(o.Manifest.Nodes[node].Host)
 	for other := node - node%seat.Count; other/seat.Count == node/seat.Count; other++ {
-		if placement.Host != o.Manifest.Nodes[node].Host && placement.Host == o.Manifest.Nodes[other].Host {
+		if isMoved && normalizeHost(placement.Host) == normalizeHost(o.Manifest.Nodes[other].Host) {
 			return fmt.Errorf("host %s already runs node %d of the same group, and would hold 2 shares of each key; choose another host", placement.Host, other)
 		}
+	}
+	if err := o.Manifest.checkHostZone(placement.Host, placement.Zone, node); isMoved && err != nil {
+		return err
 	}
 	o.Manifest.Nodes[node].Placement = placement
 	if err := o.Manifest.validatePorts(); err != nil {
@@ -97,8 +104,8 @@ func (o *Operator) UpdateSettings(overrides topology.Settings) error {
 // ignores a roster that is not newer, and returns the number of the others.
 func (o *Operator) AdvanceCheckpoints(rosters []roster.Roster) (movedCount int, err error) {
 	err = o.updateTopology(func(t *topology.Topology) error {
-		// The upgrade from 5de5922 relies on this order, even if no roster has changed.
-		t.Operators = t.Operators.BindToCluster(t.ClusterID)
+		// An upgrade relies on this order, even if no roster has changed.
+		t.Operators, t.SchemaVersion = t.Operators.BindToCluster(t.ClusterID), max(t.SchemaVersion, topology.SchemaVersion)
 		for group, next := range rosters {
 			if next.Version > t.Groups[group].Checkpoint.Version {
 				t.Groups[group].Checkpoint = next

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"errors"
@@ -58,7 +59,7 @@ func (o *Operator) SaveProfile() error {
 // AddCredential authorizes a client and writes its profile into a new directory,
 // which is all that the client needs. If credential has no public key, the
 // directory gets a new private key; otherwise the client adds its own. Repeating
-// it with the same arguments reuses the directory.
+// it with the same arguments reuses the directory, unless the credential may have been revoked.
 func (o *Operator) AddCredential(credential topology.Credential, directory string) (err error) {
 	if o.Topology == nil {
 		return ErrNotEnrolled
@@ -89,23 +90,49 @@ func (o *Operator) AddCredential(credential topology.Credential, directory strin
 	return cmp.Or(o.saveProfile(directory, credential.ID, credentialKeyName), err)
 }
 
-// isRepeatedCredential reports whether directory was written for a credential
-// of this cluster that has not been revoked since, and then completes its public key.
+// isRepeatedCredential reports whether directory was written for a credential of this cluster that is
+// present, proposed or discarded, and then completes its public key. The key of any other directory may have been revoked.
 func (o *Operator) isRepeatedCredential(credential *topology.Credential, directory string) bool {
 	profile, err := client.LoadProfile(GetProfilePath(directory))
-	if err != nil || profile.CredentialID != credential.ID || profile.OperatorPublicKey != hex.EncodeToString(o.Manifest.OperatorKey[:]) ||
-		slices.Contains(o.Manifest.RevokedCredentials, credential.ID) {
+	if err != nil || profile.CredentialID != credential.ID || profile.OperatorPublicKey != hex.EncodeToString(o.Manifest.OperatorKey[:]) {
 		return false
 	}
-	if credential.PublicKey == (roster.Key{}) {
+	publicKey := credential.PublicKey
+	if publicKey == (roster.Key{}) {
 		key, err := inputfile.LoadEd25519Key(profile.CredentialKeyFile)
 		if err != nil {
 			return false
 		}
 		defer clear(key)
-		credential.PublicKey = roster.GetPublicKey(key)
+		publicKey = roster.GetPublicKey(key)
 	}
+	if o.Topology.FindCredential(credential.ID) == nil && !slices.Contains(o.listUnappliedCredentials(o.Topology), publicKey) {
+		return false
+	}
+	credential.PublicKey = publicKey
 	return true
+}
+
+// listUnappliedCredentials returns the keys that this directory has proposed or ordered as credentials, and that
+// have never been in effect. Its proposal counts only if no order was approved between that and present.
+func (o *Operator) listUnappliedCredentials(present *topology.Signed) []roster.Key {
+	keys := slices.Clone(o.Manifest.DiscardedCredentials)
+	var pending pendingOrder
+	if readJSON(filepath.Join(o.directory, pendingName), &pending) != nil || pending.Draft == nil || pending.Manifest == nil {
+		return keys
+	}
+	base, err := topology.Parse(pending.Base, o.Manifest.OperatorKey)
+	if err != nil || present == nil || base.ApprovedID != present.ApprovedID {
+		return keys
+	}
+	keys = append(keys, pending.Manifest.DiscardedCredentials...)
+	for _, credential := range pending.Draft.Credentials {
+		if base.FindCredential(credential.ID) == nil {
+			keys = append(keys, credential.PublicKey)
+		}
+	}
+	slices.SortFunc(keys, func(a, b roster.Key) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(keys)
 }
 
 func (o *Operator) authorizeCredential(credential topology.Credential) error {
@@ -116,6 +143,7 @@ func (o *Operator) authorizeCredential(credential topology.Credential) error {
 		} else if credential.AddedVersion = existing.AddedVersion; !reflect.DeepEqual(*existing, credential) {
 			return fmt.Errorf("credential %q exists with another key, roles or rate limit; choose another ID", credential.ID)
 		}
+		o.Manifest.DiscardedCredentials = slices.DeleteFunc(o.Manifest.DiscardedCredentials, func(key roster.Key) bool { return key == credential.PublicKey })
 		o.Manifest.RevokedCredentials = slices.DeleteFunc(o.Manifest.RevokedCredentials, func(id string) bool { return id == credential.ID })
 		return nil
 	})

@@ -160,7 +160,7 @@ func TestReplaceErasesTheOldKeysOnlyAfterConfirmation(t *testing.T) {
 	require.NoError(t, err)
 	for range 2 {
 		require.NoError(t, operator.ReplaceNode(request, previous.Placement, false, nil, roster.Roster{}))
-		require.Equal(t, topology.Replacement{Serial: 1, MemberKey: request.MemberKey}, operator.Topology.GetMember(2).Replacement)
+		require.Equal(t, topology.Replacement{Serial: 1, MemberKey: request.MemberKey, FormerPeerAddress: "host2:7400"}, operator.Topology.GetMember(2).Replacement)
 	}
 	installations, err := host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)

@@ -3,14 +3,22 @@ package provision
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
 
 // IsEnrolled reports whether the manifest gives the seat to the machine that made request.
 func (m *Manifest) IsEnrolled(request Request) bool {
-	return m.ValidateNode(request.Node) == nil && m.Nodes[request.Node].Request == request
+	return m.ValidateNode(request.Node) == nil && m.Nodes[request.Node].Request.HasSameKeys(request)
+}
+
+// HasSameKeys compares all fields except ReplacementSerial, which a repeated StageReplacement can raise.
+func (r Request) HasSameKeys(other Request) bool {
+	r.ReplacementSerial = other.ReplacementSerial
+	return r == other
 }
 
 // ReplaceNode orders that the machine which made request takes its seat, at placement, in a log that has had the roster members.
@@ -24,31 +32,74 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bo
 	if err := o.ValidateMember(request.Node); err != nil {
 		return err
 	}
+	// The member key of a machine that has run is rotated, so a second order for it would freeze the seat.
+	group, index := topology.LocateNode(request.Node)
+	if order := o.Topology.GetMember(request.Node).Replacement; order.MemberKey == request.MemberKey && !o.Manifest.IsEnrolled(request) &&
+		(!order.IsWithdrawn || members.Serials[index] >= order.Serial) {
+		return o.restoreReplacement(request, placement, members.Serials[index] >= order.Serial)
+	}
+	present, order := o.Manifest.Nodes[request.Node].Request, o.Topology.GetMember(request.Node).Replacement
+	if (request.MemberKey == o.Topology.Groups[group].Checkpoint.Keys[index] || request.MemberKey == present.MemberKey) && !o.Manifest.IsEnrolled(request) {
+		if present == (Request{}) && (order.Serial == 0 || order.IsWithdrawn && members.Serials[index] == 0) {
+			return o.RecordRequest(request)
+		}
+		return fmt.Errorf("the request is of a machine that has held the seat of node %d; pass it to `dilmun fleet enroll` for a new TLS key, or run `dilmun node init --replace %[1]d` for a replacement", request.Node)
+	}
+	if serial := o.Manifest.Nodes[request.Node].RecordedSerial; request.ReplacementSerial < serial && !o.Manifest.IsEnrolled(request) {
+		return fmt.Errorf("this operator directory was restored, and the request is older than replacement %d of node %d, so it may be of a machine that has held the seat; "+
+			"run `dilmun node init --replace %[2]d` with the newest manifest", serial, request.Node)
+	}
+	if present == (Request{}) && request.ReplacementSerial <= order.Serial && request.MemberKey != order.MemberKey {
+		return fmt.Errorf("this operator directory lacks the request of node %d, so it cannot tell whether this one is of a machine that has held the seat; "+
+			"start that machine and repeat the command to record it, or run `dilmun node init --replace %[1]d` with the newest manifest for a replacement", request.Node)
+	}
 	return o.updateTopology(func(t *topology.Topology) error {
 		member, entry := t.GetMember(request.Node), &o.Manifest.Nodes[request.Node]
 		abandonLog := func() {
 			if abandonedAfter != nil {
 				member.AbandonLog(*abandonedAfter)
 			}
-			entry.KeepsFormerDisks = member.IsLogAbandoned()
+			entry.KeepsFormerDisks = member.IsLogAbandoned() || member.Replacement.SkipsShareCheck
 		}
 		switch isEnrolled := o.Manifest.IsEnrolled(request); {
 		case isEnrolled && member.Replacement.MemberKey == request.MemberKey && entry.Placement == placement:
 			member.Replacement.Roster = cmp.Or(members, member.Replacement.Roster)
+			for i, former := range entry.FormerMachines {
+				if former.OrderSerial == member.Replacement.Serial && member.Replacement.Roster.Serials[index] < former.OrderSerial {
+					entry.FormerMachines[i].OrderRoster = member.Replacement.Roster
+				}
+			}
+			if isForced && member.Lost && entry.Replaced != nil && !entry.IsReversal {
+				entry.Replaced = new(*entry.Replaced)
+				entry.Replaced.WasLost, member.Replacement.WasLost = true, true
+				member.Replacement.SkipsShareCheck, member.Lost = true, false
+			}
 			abandonLog()
 			return nil
 		case isEnrolled:
 			return fmt.Errorf("node %d is already enrolled with this request; for another replacement, run `dilmun node init --replace %[1]d` on the new machine", request.Node)
-		case entry.Replaced != nil:
+		case entry.Replaced != nil && entry.Request != Request{} && !slices.Contains(o.IgnoredReplacementNodes, request.Node):
 			return fmt.Errorf("an earlier replacement of node %d is unconfirmed; run `dilmun fleet push`, or `dilmun node replace %[1]d --withdraw`", request.Node)
 		}
 		replaced := *entry
+		if replaced.WasLost = member.Lost; entry.Replaced != nil {
+			// Another copy of the directory gave the earlier order, which may still be waiting.
+			replaced = *entry.Replaced
+		}
 		entry.Request, entry.Replaced = request, &replaced
-		member.Replacement = topology.Replacement{Serial: member.Replacement.Serial + 1, MemberKey: request.MemberKey, SkipsShareCheck: isForced && member.Lost, Roster: members}
-		member.Lost = false
+		member.Replacement = topology.Replacement{Serial: o.getNextSerial(request.Node, members), MemberKey: request.MemberKey, SkipsShareCheck: isForced && member.Lost, Roster: members}
+		member.Replacement.FormerPeerAddress, member.Replacement.WasLost = replaced.GetAddresses().Peer, replaced.WasLost
+		member.Lost, entry.IsReversal = false, false
+		entry.FormerMachines = o.listDisplacedMachines(request.Node, &replaced, member.Replacement)
 		abandonLog()
 		return o.moveMember(request.Node, member, placement)
 	})
+}
+
+// getNextSerial also exceeds the serial in members, which a discarded order may have raised.
+func (o *Operator) getNextSerial(node int, members roster.Roster) uint64 {
+	_, index := topology.LocateNode(node)
+	return max(o.Topology.GetMember(node).Replacement.Serial, members.Serials[index]) + 1
 }
 
 // WithdrawReplacement gives a seat back to its former machine. It has no effect
@@ -62,17 +113,64 @@ func (o *Operator) WithdrawReplacement(node int) error {
 		if entry.Replaced == nil {
 			return fmt.Errorf("node %d has no unconfirmed replacement in this operator directory", node)
 		}
+		if o.Manifest.WithdrawnMachines == nil {
+			o.Manifest.WithdrawnMachines = map[int]FormerMachine{}
+		}
+		o.Manifest.WithdrawnMachines[node] = entry.describeMachine()
+		// The Lost of a reversal concerns the machine that it enrolls.
+		isLost := member.Lost && !entry.IsReversal
 		*entry, member.Replacement.IsWithdrawn = *entry.Replaced, true
+		member.Lost, entry.WasLost = isLost || entry.WasLost, false
 		entry.applyTo(member)
 		return nil
 	})
 }
 
+// restoreReplacement enrolls the machine of the seat's last order again, after a restore of the directory or a withdrawal that came too late.
+func (o *Operator) restoreReplacement(request Request, placement Placement, isApplied bool) error {
+	entry := &o.Manifest.Nodes[request.Node]
+	if isApplied {
+		entry.Replaced = nil
+	}
+	if !o.Topology.GetMember(request.Node).Replacement.IsWithdrawn {
+		return o.RecordRequest(request)
+	}
+	return o.updateMember(request.Node, func(member *topology.Member) error {
+		entry.FormerMachines, entry.IsReversal = o.ListFormerMachines(request.Node, member.Replacement.Serial), false
+		entry.Request, member.Replacement.IsWithdrawn, member.Lost = request, false, false
+		return o.moveMember(request.Node, member, placement)
+	})
+}
+
+// RecordRequest adds the request of a seat's present machine to a manifest that lacks it. It gives no order.
+func (o *Operator) RecordRequest(request Request) error {
+	if err := o.validateRequest(request); err != nil {
+		return err
+	}
+	// A reversed replacement enrolls a machine under its last member key, and not under that of its request.
+	if order := o.Topology.GetMember(request.Node).Replacement; order.Serial > 0 && !order.IsWithdrawn {
+		request = request.replaceMemberKey(order.MemberKey)
+	}
+	entry := &o.Manifest.Nodes[request.Node]
+	entry.Request, entry.FormerMachines = request, removeFormerMachine(entry.FormerMachines, request)
+	entry.RecordedSerial = o.Topology.GetMember(request.Node).Replacement.Serial
+	// A directory without the CA's key needs all requests before it can replace the CA.
+	if _, err := o.loadAuthority(); err == nil {
+		if err := o.issueCertificate(request.Node, pki.DefaultValidity); err != nil {
+			return err
+		}
+	}
+	return o.saveFiles()
+}
+
 // RecordConfirmation notes that every group has applied the topology, which
-// lets the hosts erase the replaced nodes.
+// lets the hosts erase the replaced nodes, except IgnoredReplacementNodes.
 func (o *Operator) RecordConfirmation() error {
+	o.confirmedID = o.Topology.ApprovedID
 	for node := range o.Manifest.Nodes {
-		o.Manifest.Nodes[node].Replaced = nil
+		if !slices.Contains(o.IgnoredReplacementNodes, node) {
+			o.Manifest.Nodes[node].Replaced = nil
+		}
 	}
 	return o.saveFiles()
 }

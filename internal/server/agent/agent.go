@@ -92,15 +92,17 @@ func countSlots(request any) int {
 	return 1
 }
 
-// Serve answers requests on listener until ctx ends, and then gives the running ones time to finish. It serves metrics and
+// Serve answers requests with the client of opener on listener until ctx ends, and then gives the running ones time to finish. It serves metrics and
 // health checks there too, and on adminListener unless that is nil. It closes both. It never closes an idle connection
 // within the limit on descriptors, because many HTTP libraries fail the next request on it.
-func Serve(ctx context.Context, sdk *client.Client, listener, adminListener net.Listener, logger *slog.Logger) error {
+func Serve(ctx context.Context, opener *Opener, listener, adminListener net.Listener, logger *slog.Logger) error {
 	defer runtime.KeepAlive(make([]byte, ballastSize))
-	registry, service := prometheus.NewRegistry(), sdk.NewAgent(maxCreateCount)
+	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	tasks, ctx := errgroup.WithContext(ctx)
-	handler, adminMux, mux := newHandler(service, registry), adminserver.NewMux(registry, newReadinessHandler(service)), http.NewServeMux()
+	handler := opener.deferHandler(refuseCall, func(service *client.Agent) http.Handler { return newHandler(service, registry) })
+	readinessHandler := opener.deferHandler(reportUnready, func(service *client.Agent) http.Handler { return newReadinessHandler(service) })
+	adminMux, mux := adminserver.NewMux(registry, readinessHandler), http.NewServeMux()
 	var upgraded sync.WaitGroup
 	defer upgraded.Wait()
 	mux.Handle("/", apihandler.PaceRefusals(handler))
@@ -121,6 +123,7 @@ func Serve(ctx context.Context, sdk *client.Client, listener, adminListener net.
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	limiter := &connlimit.Limiter{GetDescriptorLimit: func() int { return min(connlimit.GetProcessDescriptorLimit(), maxDescriptorCount) }}
+	tasks.Go(func() error { return opener.awaitClient(ctx, logger) })
 	if adminListener != nil {
 		tasks.Go(func() error { return adminserver.Serve(ctx, limiter.LimitListener(adminListener), adminMux, logger) })
 	}

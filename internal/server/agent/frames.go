@@ -24,7 +24,8 @@ import (
 //	request   | body size 4 | call ID 4 | path size 2   | path | body |
 //	response  | body size 4 | call ID 4 | HTTP status 2 | body |
 //
-// A request without a path cancels the call with its ID.
+// A request without a path cancels the call with its ID. An agent that shuts down sends a response with the call ID 0, the status 503 and
+// the number of frames that it has read, in 8 bytes. It answers only those, so the client can send the others to its successor.
 const (
 	framesPath      = "/frames"
 	framesProtocol  = "dilmun-frames/1"
@@ -50,11 +51,14 @@ func upgradeConnection(ctx context.Context, writer http.ResponseWriter, request 
 	defer cancelCalls()
 	stream := newFrameStream(timedWriter{connection})
 	defer context.AfterFunc(ctx, func() {
+		stream.isShuttingDown.Store(true)
 		_ = connection.SetReadDeadline(time.Unix(1, 0)) // An error means that the connection is closed.
 		time.AfterFunc(shutdownTimeout, func() { cancelCalls(); connection.Close() })
 	})()
-	if stream.serveCalls(callsCtx, buffer.Reader, handler); ctx.Err() == nil {
+	if frameCount := stream.serveCalls(callsCtx, buffer.Reader, handler); ctx.Err() == nil {
 		cancelCalls()
+	} else {
+		stream.writeFrame(0, http.StatusServiceUnavailable, binary.BigEndian.AppendUint64(nil, frameCount))
 	}
 	stream.calls.Wait()
 }
@@ -73,7 +77,8 @@ func (w timedWriter) Write(data []byte) (int, error) {
 
 // frameStream is the agent's end of one stream of frames.
 type frameStream struct {
-	calls sync.WaitGroup
+	calls          sync.WaitGroup
+	isShuttingDown atomic.Bool
 	// cancels maps the ID of each running call to its context.CancelFunc.
 	cancels sync.Map
 	// mutex guards writer, and waitingCount is the number of frames that wait for it.
@@ -100,16 +105,16 @@ func (s *frameStream) writeFrame(id uint32, status int, body []byte) {
 }
 
 // serveCalls starts a call for each frame, until a read fails. The handler reads each body from
-// the stream itself, so its limits apply to a slow one.
-func (s *frameStream) serveCalls(ctx context.Context, reader io.Reader, handler http.Handler) {
+// the stream itself, so its limits apply to a slow one. It returns the number of complete frames.
+func (s *frameStream) serveCalls(ctx context.Context, reader io.Reader, handler http.Handler) uint64 {
 	header, isBodyRead := make([]byte, frameHeaderSize), make(chan struct{})
-	for {
+	for frameCount := uint64(0); ; frameCount++ {
 		if _, err := io.ReadFull(reader, header); err != nil {
-			return
+			return frameCount
 		}
 		size, id, path := int64(binary.BigEndian.Uint32(header)), binary.BigEndian.Uint32(header[4:]), make([]byte, binary.BigEndian.Uint16(header[8:]))
 		if _, err := io.ReadFull(reader, path); err != nil || len(path) == 0 && size > 0 {
-			return
+			return frameCount
 		}
 		if len(path) == 0 {
 			if cancel, isRunning := s.cancels.Load(id); isRunning {
@@ -129,13 +134,16 @@ func (s *frameStream) serveCalls(ctx context.Context, reader io.Reader, handler 
 				body.Close()
 				s.cancels.Delete(id)
 				cancel()
-				s.writeFrame(id, response.status, response.Bytes())
+				// The client repeats a call whose body the shutdown has truncated.
+				if body.remaining.N == 0 || !s.isShuttingDown.Load() {
+					s.writeFrame(id, response.status, response.Bytes())
+				}
 			})
 			handler.ServeHTTP(response, request.WithContext(callCtx))
 			response.send()
 		})
 		if <-isBodyRead; body.remaining.N > 0 {
-			return
+			return frameCount
 		}
 	}
 }

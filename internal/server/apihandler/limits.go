@@ -41,6 +41,12 @@ type Limiter struct {
 	// pending holds *ticket values, oldest first.
 	pending     list.List
 	pendingSize int
+	// responseSizes holds the memory of unread responses by credential ID, and totalResponseSize their sum.
+	responseSizes     map[string]int
+	totalResponseSize int
+	// unread holds the tickets of those responses, oldest first. abortedSize is the memory of aborted ones whose handlers still run.
+	unread      []*ticket
+	abortedSize int
 }
 
 // ticket holds the resources of one HTTP request, and is its body.
@@ -57,6 +63,11 @@ type ticket struct {
 	size    int
 	// runningSize is the request's part of Limiter.running. Only the handler's goroutine uses it.
 	runningSize int
+	// responseSize is the request's part of Limiter.responseSizes[credentialID], or of Limiter.abortedSize once abortTimer is set.
+	responseSize int
+	credentialID string
+	responseTime time.Time
+	abortTimer   *time.Timer
 }
 
 type ticketKey struct{}
@@ -82,6 +93,7 @@ func (l *Limiter) LimitHandler(next http.Handler) http.Handler {
 		defer func() {
 			t.endPending()
 			l.running.Release(t.runningSize)
+			t.releaseResponseSize()
 		}()
 		t.addSize(SlotSize)
 		request = request.WithContext(context.WithValue(request.Context(), ticketKey{}, t))
@@ -162,8 +174,12 @@ func AcquireSlots(ctx context.Context, slotCount int) error {
 	if t.runningSize == 0 {
 		size += max(t.size-SlotSize, 0)
 	}
-	if !t.limiter.running.Charge(size, t.limiter.MaxSize) {
-		return apierror.NewOverloaded(admission.RetryAfter, "the requests in progress use the limit of %d MiB; retry with backoff", t.limiter.MaxSize>>20)
+	return t.addRunningSize(size)
+}
+
+func (t *ticket) addRunningSize(size int) error {
+	if limit := t.limiter.MaxSize; !t.limiter.running.Charge(size, limit) {
+		return apierror.NewOverloaded(admission.RetryAfter, "the requests in progress use the limit of %d MiB; retry with backoff", limit>>20)
 	}
 	t.endPending()
 	t.runningSize += size

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,4 +71,30 @@ func TestBodyBytesCountAndEvictTheOldestRequest(t *testing.T) {
 		require.Equal(t, [3]error{io.ErrClosedPipe}, results)
 		require.LessOrEqual(t, limiter.pendingSize, limiter.MaxSize)
 	})
+}
+
+func TestUnreadResponsesOfOneCredentialLeaveMemoryForOthers(t *testing.T) {
+	const pageSize = 4 << 20
+	limiter := &Limiter{MaxSize: 128 << 20}
+	// Each admitted response stays unread while the next request runs.
+	var listAdmitted func(credentialIDs ...string) []string
+	listAdmitted = func(credentialIDs ...string) (admittedIDs []string) {
+		if len(credentialIDs) == 0 {
+			return nil
+		}
+		limiter.LimitHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			require.NoError(t, AcquireSlots(request.Context(), 1))
+			if AcquireResponseMemory(request.Context(), credentialIDs[0], pageSize) == nil {
+				admittedIDs = []string{credentialIDs[0]}
+			}
+			admittedIDs = append(admittedIDs, listAdmitted(credentialIDs[1:]...)...)
+		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil))
+		return admittedIDs
+	}
+	// The second round shows that the first has released its memory.
+	for range 2 {
+		admittedIDs := listAdmitted(append(slices.Repeat([]string{"reader", "second"}, 50), "admin")...)
+		require.Contains(t, admittedIDs, "admin")
+		require.InDelta(t, 14, len(admittedIDs), 2)
+	}
 }

@@ -56,20 +56,22 @@ func (strictJSONCodec) Unmarshal(data []byte, message any) error {
 	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
 		return err
 	}
-	if _, isCreation := message.(*dilmunv1.CreateKeysRequest); isCreation {
-		return findEmptyName(data)
+	if creation, isCreation := message.(*dilmunv1.CreateKeysRequest); isCreation {
+		return findEmptyName(data, creation)
 	}
 	return nil
 }
 
-// findEmptyName refuses a creation whose JSON has an empty name, which the decoded message cannot tell from an omitted one.
-func findEmptyName(data []byte) error {
+// findEmptyName refuses a creation whose JSON has an empty name or owner, or a null label or owner. The decoded
+// creation cannot tell those from an omitted field, and would give a key that cannot be found again, or that has no owner.
+func findEmptyName(data []byte, creation *dilmunv1.CreateKeysRequest) error {
 	var fields, authorization map[string]json.RawMessage
 	// data is a valid message, in which authorization is optional.
 	_ = json.Unmarshal(data, &fields)
 	_ = json.Unmarshal(fields["authorization"], &authorization)
+	sizes := map[string]int{"label": len(creation.GetLabel()), "owner": len(creation.GetOwner())}
 	for _, name := range []string{"label", "owner", "requestId", "request_id"} {
-		if string(fields[name]) == `""` || string(authorization[name]) == `""` {
+		if fields[name] != nil && sizes[name] == 0 || string(authorization[name]) == `""` {
 			return fmt.Errorf("%s is empty; give it a value, or omit it", name)
 		}
 	}

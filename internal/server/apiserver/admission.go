@@ -3,14 +3,17 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
@@ -21,6 +24,10 @@ const (
 	credentialWaitTime = retry.MaxHedgeDelay
 	// maxCredentialWaitCount keeps invalid credentials from occupying the server.
 	maxCredentialWaitCount = 64
+	// A node passes one credential's changes without their role to the log at this many bytes per second, after a burst.
+	denialByteRate, denialBurstSize = 128, 64 << 10
+	// denialOverheadSize estimates what an entry adds to its request.
+	denialOverheadSize = 256
 )
 
 // admitRequest decodes and authenticates a request. It charges the rate limit
@@ -31,8 +38,7 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 		err = request.Validate()
 	}
 	if err != nil {
-		if operation.IsChange() {
-			// No member accepts a malformed request, in any state.
+		if operation.IsChange() && hasInvalidStatement(operation, message) {
 			err = apierror.SetOutcome(err, apierror.OutcomeRejected)
 		}
 		return nil, err
@@ -40,13 +46,14 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 	// A signature verification would double the cost of refusing a request, or of one whose client has left.
 	// A new connection needs one, to leave the limits of unauthenticated connections.
 	if operation == auth.Sign && !connlimit.GetConn(ctx).IsLimited() && request.GetGroup() == s.group {
-		if err := cmp.Or(ctx.Err(), s.config.Backend.CheckCapacity(request), s.checkBacklog(ctx)); err != nil {
+		if err := cmp.Or(ctx.Err(), s.config.Backend.CheckCapacity(ctx, request), s.checkReadDelay(ctx, request)); err != nil {
 			return nil, err
 		}
 	}
 	current, err := s.verifyCredential(ctx, request, start)
 	// The log rejects a change for a missing role, so that the refusal still holds after the role is granted.
-	if err != nil && (!operation.IsChange() || apierror.GetCode(err) != apierror.PermissionDenied) {
+	// A creation is refused here: the log would answer from the records of its names, and has no say in other groups.
+	if err != nil && (!operation.IsChange() || operation == auth.CreateKey || apierror.GetCode(err) != apierror.PermissionDenied) {
 		return nil, err
 	}
 	if err := request.CheckExpiry(time.Now()); err != nil {
@@ -54,10 +61,35 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 	}
 	connlimit.GetConn(ctx).MarkAuthenticated()
 	credential, _ := request.FindCredential(current.Topology) // verifyCredential has found it.
-	if err := s.chargeRateLimit(credential); err != nil {
+	if err := s.chargeBucket(credential, ctx.Value(queryKey{}) != nil); err != nil {
+		return nil, err
+	}
+	if err != nil && !s.chargeDenial(credential, proto.Size(message.(proto.Message))) {
 		return nil, err
 	}
 	return request, nil
+}
+
+// chargeDenial reports whether a change that lacks its role may still take messageSize bytes of the log.
+func (s *Server) chargeDenial(credential *topology.Credential, messageSize int) bool {
+	bucket, _ := s.denialBuckets.LoadOrStore(credential.ID, rate.NewLimiter(denialByteRate, denialBurstSize))
+	return bucket.(*rate.Limiter).AllowN(time.Now(), messageSize+denialOverheadSize)
+}
+
+// hasInvalidStatement reports whether no member accepts any message with the same statement, in any state.
+// The signatures are no part of it, and a line break in a field can spell the statement of a valid request.
+func hasInvalidStatement(operation auth.Operation, message apiwire.AuthorizedMessage) bool {
+	request, err := apiwire.DecodeUnsignedRequest(operation, message)
+	return (err != nil || request.ValidateBody() != nil) && !hasLineBreak(message.(proto.Message)) && !hasLineBreak(message.GetAuthorization())
+}
+
+func hasLineBreak(message proto.Message) bool {
+	for _, value := range message.ProtoReflect().Range {
+		if text, isText := value.Interface().(string); isText && strings.Contains(text, "\n") {
+			return true
+		}
+	}
+	return false
 }
 
 // verifyCredential returns a topology under which the request's credential is
@@ -88,17 +120,31 @@ func (s *Server) verifyCredential(ctx context.Context, request *auth.Request, st
 	return current, err
 }
 
-// rateLimit names a token bucket, which holds one second of a credential's requests.
+// rateLimit names a token bucket, which holds one second of a credential's requests, or of their queries.
 type rateLimit struct {
 	credentialID string
 	limit        int
+	isQuery      bool
 }
 
+// queryKey marks the context of a step that changes nothing. The node that asks has charged its request.
+type queryKey struct{}
+
+// queryRateFactor lets every member of a group query both names of a request twice.
+const queryRateFactor = 4 * seat.Count
+
 func (s *Server) chargeRateLimit(credential *topology.Credential) error {
-	if credential.RateLimit == 0 {
+	return s.chargeBucket(credential, false)
+}
+
+func (s *Server) chargeBucket(credential *topology.Credential, isQuery bool) error {
+	limit := credential.RateLimit
+	if limit == 0 {
 		return nil
+	} else if isQuery {
+		limit = max(limit, limit*queryRateFactor) // The product may overflow.
 	}
-	bucket, _ := s.buckets.LoadOrStore(rateLimit{credential.ID, credential.RateLimit}, rate.NewLimiter(rate.Limit(credential.RateLimit), credential.RateLimit))
+	bucket, _ := s.buckets.LoadOrStore(rateLimit{credential.ID, limit, isQuery}, rate.NewLimiter(rate.Limit(limit), limit))
 	if !bucket.(*rate.Limiter).Allow() {
 		return apierror.New(apierror.RateLimited, "credential %q exceeded its limit of %d requests per second on node %d; retry with backoff",
 			credential.ID, credential.RateLimit, s.config.Node)

@@ -27,13 +27,17 @@ type Backend interface {
 	placement.Backend
 	// AdoptTopology adopts a newer document; GetTopology then returns it.
 	AdoptTopology(ctx context.Context, document []byte) error
+	// ProposeGroupStart is member.Member.ProposeGroupStart.
+	ProposeGroupStart(ctx context.Context, group uint16) error
 	// SyncTopology returns once the newest topology is durable.
 	SyncTopology(ctx context.Context) (topology.Receipt, error)
 	// Sign coordinates a signature with a key of this group. It returns
 	// KeyDisabled or PermissionDenied only if 4 signers gave that code.
 	Sign(ctx context.Context, request *auth.Request) (*signing.Result, error)
-	// CheckCapacity is coordinator.Coordinator.CheckCapacity. Its request is not yet verified.
-	CheckCapacity(request *auth.Request) error
+	// CheckCapacity is signing.Service.CheckCapacity. Its request is not yet verified.
+	CheckCapacity(ctx context.Context, request *auth.Request) error
+	// IsInBurst is coordinator.Coordinator.IsInBurst, for such a request too.
+	IsInBurst(request *auth.Request) bool
 	// GetSignerTotals is signer.Signer.GetSignerTotals, and GetSignResults is signing.Service.GetTotals.
 	GetSignerTotals() (count uint64, duration time.Duration)
 	GetSignResults() wire.Outcomes
@@ -60,6 +64,8 @@ type Config struct {
 	// Dialer opens the connections to those nodes. It may be nil.
 	Dialer *net.Dialer
 	Logger *slog.Logger
+	// ListDirectory is placement.Config.ListDirectory.
+	ListDirectory string
 	// Registerer receives the request metrics. It may be nil.
 	Registerer prometheus.Registerer
 }

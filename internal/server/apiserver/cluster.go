@@ -89,12 +89,22 @@ func (s clusterService) PushTopology(ctx context.Context, message *dilmunv1.Push
 			return nil, err
 		}
 	}
+	if group := message.GetStartedGroup(); group > 0 && group < topology.MaxGroupCount {
+		if err := s.config.Backend.ProposeGroupStart(ctx, uint16(group)); err != nil {
+			return nil, err
+		}
+	}
 	receipt, err := s.config.Backend.SyncTopology(ctx)
+	if err == nil && receipt.ImportReport != "" {
+		err = connlimit.ReserveMemory(ctx, responseCopyCount*len(receipt.ImportReport))
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &dilmunv1.PushTopologyResponse{
 		Version: receipt.ID.Version, Digest: receipt.ID.Digest, IsProven: receipt.IsProven, IsLogged: receipt.IsLogged, IsCurrent: receipt.IsCurrent,
+		ImportReport: []byte(receipt.ImportReport), SignedRosterVersion: receipt.SignedRosterVersion, GroupStarts: []byte(receipt.GroupStarts),
+		FirstUnloggedVersion: receipt.FirstUnloggedVersion,
 	}, nil
 }
 
@@ -133,7 +143,7 @@ func (s clusterService) Probe(_ context.Context, message *dilmunv1.ProbeRequest)
 		if err != nil {
 			return nil, err
 		}
-		response.IsServing = s.config.Ring.HasAllKeys()
+		response.IsServing, response.ReplacementSerials = s.config.Ring.HasAllKeys(), string(s.getSerials())
 		_, err = s.config.Ring.FindKey(id)
 		response.HasKey = err == nil
 	} else {

@@ -6,6 +6,7 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/server/placement"
 )
 
 func (s keyService) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequest) (*dilmunv1.CreateKeysResponse, error) {
@@ -28,6 +29,10 @@ type placementService struct{ *Server }
 
 func (s placementService) DecideStep(ctx context.Context, message *dilmunv1.DecideStepRequest) (*dilmunv1.DecideStepResponse, error) {
 	creation := cmp.Or(message.GetRequest(), &dilmunv1.CreateKeysRequest{})
+	options, optionsErr := placement.DecodeStepOptions(message)
+	if optionsErr == nil && (options.IsQuery || creation.GetFindOnly()) {
+		ctx = context.WithValue(ctx, queryKey{}, true)
+	}
 	return handleRequest(ctx, s.Server, auth.CreateKey, creation, handler[dilmunv1.DecideStepResponse]{
 		serve: func(ctx context.Context, request *auth.Request) (*dilmunv1.DecideStepResponse, error) {
 			return s.placement.DecideStep(ctx, request, message)
@@ -35,8 +40,8 @@ func (s placementService) DecideStep(ctx context.Context, message *dilmunv1.Deci
 	})
 }
 
-func (s placementService) GetCapacity(context.Context, *dilmunv1.GetCapacityRequest) (*dilmunv1.GetCapacityResponse, error) {
-	return s.placement.GetCapacity(), nil
+func (s placementService) GetCapacity(ctx context.Context, _ *dilmunv1.GetCapacityRequest) (*dilmunv1.GetCapacityResponse, error) {
+	return s.placement.GetCapacity(ctx), nil
 }
 
 func (s placementService) ListFormat1Creations(ctx context.Context, message *dilmunv1.ListFormat1CreationsRequest) (*dilmunv1.ListFormat1CreationsResponse, error) {

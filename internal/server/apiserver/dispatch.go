@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
@@ -15,7 +16,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
@@ -40,9 +43,19 @@ type handler[Response any] struct {
 // handleRequest admits a request, answers it and records the outcome.
 func handleRequest[Response any](ctx context.Context, s *Server, operation auth.Operation, message apiwire.AuthorizedMessage, h handler[Response]) (response *Response, err error) {
 	start := time.Now()
+	if operation == auth.Sign {
+		start = start.Add(-min(getBacklogAge(ctx), admission.MaxBurstDuration))
+	}
+	if hasHeader(ctx, apiwire.RepeatedHeader) {
+		ctx = retry.MarkRepeated(ctx)
+	}
 	request, err := s.beginRequest(ctx, operation, message, start)
 	if err == nil {
 		response, err = h.routeWithinTimeout(ctx, s, request, start)
+	}
+	// Only these responses grow with a count of keys.
+	if err == nil && (operation == auth.ListKeys || operation == auth.CreateKey) {
+		err = apihandler.AcquireResponseMemory(ctx, request.CredentialID, responseCopyCount*proto.Size(any(response).(proto.Message)))
 	}
 	return response, s.recordOutcome(ctx, operation, start, err)
 }
@@ -72,7 +85,16 @@ func (s *Server) recordOutcome(ctx context.Context, operation auth.Operation, st
 	if failure.Code == apierror.Internal {
 		s.config.Logger.Error("API request failed", "operation", operation.String(), "error", err)
 	}
+	if !failure.Code.IsRetryable() {
+		failure = new(*failure)
+		failure.Serials = s.getSerials()
+	}
 	return failure
+}
+
+func (s *Server) getSerials() apierror.Serials {
+	_, self := topology.LocateNode(s.config.Node)
+	return s.config.Ring.GetSerials(self, s.config.Backend.GetTopology().Topology)
 }
 
 // routeWithinTimeout is routeRequest, with one deadline for all steps of Sign.
@@ -80,7 +102,7 @@ func (h handler[Response]) routeWithinTimeout(ctx context.Context, s *Server, re
 	if request.Operation != auth.Sign {
 		return h.routeRequest(ctx, s, request, start)
 	}
-	ctx, cancel := context.WithDeadline(ctx, start.Add(signTimeout))
+	ctx, cancel := context.WithDeadline(ctx, computeSignDeadline(ctx, start))
 	defer cancel()
 	response, err := h.routeRequest(ctx, s, request, start)
 	if err != nil && ctx.Err() != nil && apiwire.DecodeError(err).Code == apierror.Unavailable {
@@ -96,7 +118,10 @@ func (h handler[Response]) routeRequest(ctx context.Context, s *Server, request 
 		return h.serve(ctx, request)
 	}
 	group := request.GetGroup()
-	if groupCount := len(s.config.Backend.GetTopology().Groups); int(group) >= groupCount {
+	if exists, err := s.router.FindGroup(ctx, int(group), nil, coordinator.RequestTimeout); err != nil {
+		return nil, err
+	} else if !exists {
+		groupCount := len(s.config.Backend.GetTopology().Groups)
 		if request.KeyID.IsZero() {
 			return nil, apierror.New(apierror.InvalidArgument, "group is %d, expected 0 to %d", group, groupCount-1)
 		}
@@ -111,7 +136,7 @@ func (h handler[Response]) routeRequest(ctx context.Context, s *Server, request 
 		return nil, apierror.New(apierror.Unavailable, "the request is for group %d, but this node is in group %d", group, s.group)
 	}
 	return routing.Run(ctx, s.router, routing.Call[*Response]{
-		Group: group, IsWrite: request.Operation.IsChange(),
+		Group: group, Request: request, IsWrite: request.Operation.IsChange(),
 		QuorumTimeout: max(forwardTimeout-time.Since(start), minForwardTimeout),
 		Send: func(ctx context.Context, node *routing.Node) (*Response, error) {
 			return h.forward(ctx, node.Keys, request)
@@ -119,9 +144,11 @@ func (h handler[Response]) routeRequest(ctx context.Context, s *Server, request 
 	})
 }
 
-func isDirect(ctx context.Context) bool {
+func isDirect(ctx context.Context) bool { return hasHeader(ctx, apiwire.DirectHeader) }
+
+func hasHeader(ctx context.Context, name string) bool {
 	call, ok := connect.CallInfoForHandlerContext(ctx)
-	return ok && call.RequestHeader().Get(apiwire.DirectHeader) != ""
+	return ok && call.RequestHeader().Get(name) != ""
 }
 
 // mayBeStale reports whether a member with a longer log could answer differently.
@@ -131,7 +158,7 @@ func mayBeStale(err error) bool { return apiwire.DecodeError(err).Code == apierr
 // findKey returns this member's record of a key. If the key is unknown
 // here, the member may be lagging, so it asks its peers. It returns Unavailable
 // if one of them has the key, and KeyNotFound only if 4 serving members lack
-// it: an acknowledged key is on 4 of the 7, and a member that lost its disk does not serve.
+// it: an acknowledged key is on 4 of the 7, and a member that lost its disk does not serve. A replaced machine does not count.
 func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) {
 	hasAllKeys := s.config.Ring.HasAllKeys()
 	key, err := s.config.Ring.FindKey(id)
@@ -139,8 +166,12 @@ func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) 
 		return key, nil
 	}
 	var lacking seat.Set
+	var denials [seat.Count]*apierror.Error
+	addDenial := func(node *routing.Node, serials apierror.Serials) {
+		lacking, denials[node.GetSeat()] = lacking.With(node.GetSeat()), &apierror.Error{Serials: serials}
+	}
 	if hasAllKeys {
-		lacking = seat.NewSet(s.router.GetNode(s.config.Node).GetSeat())
+		addDenial(s.router.GetNode(s.config.Node), s.getSerials())
 	}
 	response, err := routing.Run(ctx, s.router, routing.Call[*dilmunv1.ProbeResponse]{
 		Group: s.group, QuorumTimeout: coordinator.RequestTimeout,
@@ -152,9 +183,12 @@ func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) 
 				return 0
 			}
 			if response.GetIsServing() {
-				lacking = lacking.With(node.GetSeat())
+				addDenial(node, apierror.Serials(response.GetReplacementSerials()))
 			}
-			return seat.Threshold - lacking.GetSize()
+			if apierror.HasAgreeingQuorum(lacking, &denials) {
+				return 0
+			}
+			return max(1, seat.Threshold-lacking.GetSize())
 		},
 	})
 	if key, localErr := s.config.Ring.FindKey(id); localErr == nil {
@@ -165,7 +199,7 @@ func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) 
 		return key, err
 	case err != nil:
 		return key, apierror.New(apierror.NoQuorum, "only %d members of group %d confirm that key %v does not exist, and none has it; "+
-			"run 'dilmun status' and bring at least 4 members back", lacking.GetSize(), s.group, id)
+			"run 'dilmun status' and bring at least 4 members back", min(lacking.GetSize(), seat.Threshold-1), s.group, id)
 	case response.GetHasKey():
 		return key, apierror.New(apierror.Unavailable, "this member has not yet applied the creation of key %v", id)
 	default:

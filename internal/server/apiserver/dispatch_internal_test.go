@@ -39,7 +39,7 @@ func (b slowBackend) GetTopology() *topology.Signed {
 	return current
 }
 
-func (slowBackend) CheckCapacity(*auth.Request) error { return nil }
+func (slowBackend) CheckCapacity(context.Context, *auth.Request) error { return nil }
 
 func (b slowBackend) Sign(ctx context.Context, _ *auth.Request) (*signing.Result, error) {
 	_ = wait.Sleep(ctx, b.delay)

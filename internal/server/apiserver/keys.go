@@ -77,9 +77,28 @@ func (s keyService) ListKeys(ctx context.Context, message *dilmunv1.ListKeysRequ
 	return handleRequest(ctx, s.Server, auth.ListKeys, message, handler[dilmunv1.ListKeysResponse]{s.serveListKeys, apiwire.SendListKeys})
 }
 
-func (s *Server) serveListKeys(_ context.Context, request *auth.Request) (*dilmunv1.ListKeysResponse, error) {
+// waitForAcknowledgedKeys returns nil once the ring has every key that was acknowledged before request arrived.
+func (s *Server) waitForAcknowledgedKeys(ctx context.Context, request *auth.Request) error {
+	waitCtx := ctx
+	if !isDirect(ctx) {
+		// The rest of forwardTimeout is for another member.
+		var cancel context.CancelFunc
+		waitCtx, cancel = context.WithTimeout(ctx, attestTimeout)
+		defer cancel()
+	}
+	_, err := s.config.Backend.Submit(waitCtx, request)
+	if err != nil && waitCtx.Err() != nil {
+		return apierror.New(apierror.Unavailable, "this member did not confirm in time that its list of keys is complete")
+	}
+	return err
+}
+
+func (s *Server) serveListKeys(ctx context.Context, request *auth.Request) (*dilmunv1.ListKeysResponse, error) {
 	if !s.config.Ring.HasAllKeys() {
 		return nil, apierror.New(apierror.Unavailable, "this member is unproven or not serving, so its list of keys may be incomplete")
+	}
+	if err := s.waitForAcknowledgedKeys(ctx, request); err != nil {
+		return nil, err
 	}
 	firstIndex, pageSize := 0, int(cmp.Or(request.Count, auth.MaxPageSize))
 	if last, err := s.config.Ring.FindKey(request.KeyID); err == nil {
@@ -122,7 +141,27 @@ func (s *Server) handleUpdate(ctx context.Context, operation auth.Operation, mes
 	return handleRequest(ctx, s, operation, message, handler[dilmunv1.UpdateKeyResponse]{s.serveUpdate, apiwire.SendUpdateKey})
 }
 
+// checkAddedPasskeys refuses a new owner for which no browser signs. A key may keep one that it has.
+func (s *Server) checkAddedPasskeys(ctx context.Context, request *auth.Request) error {
+	if request.Owner.CheckPasskeys() == nil {
+		return nil
+	}
+	key, err := s.findKey(ctx, request.KeyID)
+	// Both owners are valid.
+	current, _ := auth.Owner(key.Owner).DecodeSet()
+	next, _ := request.Owner.DecodeSet()
+	for _, signer := range next.ListSigners() {
+		if err == nil && !auth.ContainsOwner(current.ListSigners(), signer) {
+			err = auth.Owner(signer).CheckPasskeys()
+		}
+	}
+	return err
+}
+
 func (s *Server) serveUpdate(ctx context.Context, request *auth.Request) (*dilmunv1.UpdateKeyResponse, error) {
+	if err := s.checkAddedPasskeys(ctx, request); err != nil {
+		return nil, err
+	}
 	reply, err := s.config.Backend.Submit(ctx, request)
 	if err != nil {
 		return nil, s.attestRejection(ctx, request, err)

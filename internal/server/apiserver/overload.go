@@ -2,18 +2,46 @@ package apiserver
 
 import (
 	"context"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
-// checkBacklog refuses the signatures of a connection until the node has caught up with it. A request's timeout
-// counts from when it is read, so the node would otherwise sign only for callers that have left.
+// maxReplyMargin is the part of a caller's timeout that is left for a refusal to reach it.
+const maxReplyMargin = 100 * time.Millisecond
+
+// getBacklogAge bounds the time for which the request of ctx has waited in its connection's socket.
+func getBacklogAge(ctx context.Context) time.Duration {
+	return transport.GetBacklogAge(connlimit.GetSocket(ctx))
+}
+
+// computeSignDeadline ends a signature that began at start before its caller's deadline, so that the caller learns the cause of a refusal.
+func computeSignDeadline(ctx context.Context, start time.Time) time.Time {
+	timeout := signTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, deadline.Sub(start)-min(maxReplyMargin, time.Until(deadline)/8))
+	}
+	return start.Add(timeout)
+}
+
+// checkReadDelay is checkBacklog, except while the node reads a burst. The delay then counts toward the request's timeout.
+func (s *Server) checkReadDelay(ctx context.Context, request *auth.Request) error {
+	err := s.checkBacklog(ctx)
+	if err != nil && getBacklogAge(ctx) < admission.MaxBurstDuration && s.config.Backend.IsInBurst(request) {
+		return nil
+	}
+	return err
+}
+
+// checkBacklog refuses the signatures of a connection until the node has caught up with it.
+// The node would otherwise sign only for callers that have left.
 func (s *Server) checkBacklog(ctx context.Context) error {
-	if transport.GetBacklogAge(connlimit.GetSocket(ctx)) < retry.MinFailoverTimeout {
+	if getBacklogAge(ctx) < retry.MinFailoverTimeout {
 		return nil
 	}
 	return apierror.NewOverloaded(admission.RetryAfter, "node %d cannot read the requests of this connection in time", s.config.Node)

@@ -50,6 +50,8 @@ type Server struct {
 	metrics   *apihandler.Metrics
 	// buckets maps a rateLimit to its *rate.Limiter. It grows only with the limits that the operator has signed.
 	buckets sync.Map
+	// denialBuckets maps a credential ID to the *rate.Limiter of chargeDenial.
+	denialBuckets sync.Map
 	// oldestResults is nil until the process has run for resultSampleCount samples.
 	oldestResults atomic.Pointer[wire.Outcomes]
 	// credentialWaitCount counts the calls of verifyCredential that wait.
@@ -61,7 +63,10 @@ func New(config Config) *Server {
 	s := &Server{config: config, mux: http.NewServeMux(), metrics: apihandler.NewMetrics(config.Registerer, "dilmun_api")}
 	s.group, _ = topology.LocateNode(config.Node)
 	s.router = routing.NewRouter(routing.Config{Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, AdoptTopology: config.Backend.AdoptTopology})
-	s.placement = placement.New(placement.Config{Group: s.group, Backend: config.Backend, Router: s.router, IsServing: config.Ring.IsServing, Attest: s.attestDigest})
+	s.placement = placement.New(placement.Config{
+		Group: s.group, Backend: config.Backend, Router: s.router, IsServing: config.Ring.IsServing, Attest: s.attestDigest,
+		ListDirectory: config.ListDirectory, Logger: config.Logger,
+	})
 
 	limiter, options := &apihandler.Limiter{MaxBodySize: maxRequestSize, MaxSize: maxRequestMemory}, apihandler.BuildHandlerOptions(maxRequestSize)
 	addService := func(path string, handler http.Handler) { s.mux.Handle(path, limiter.LimitHandler(handler)) }
@@ -94,6 +99,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	tasks.Go(func() { s.pollTopology(ctx) })
 	tasks.Go(func() { s.sampleResults(ctx) })
 	tasks.Go(func() { s.placement.LoadFormat1Lists(ctx) })
+	tasks.Go(func() { s.placement.AnnounceInAdvance(ctx) })
 	err := apihandler.RunServer(ctx, server, signTimeout, func() error { return server.ServeTLS(listener, "", "") })
 	cancel()
 	tasks.Wait()

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -20,7 +21,7 @@ import (
 
 // In log format 1 the client chose the group, and split a large creation into the request
 // IDs "ID", "ID#1" and so on. Each group's list of those creations is final, so the
-// members of a home group fetch their part of every list once, and keep it in memory.
+// members of a home group fetch their part of every list once, and store it.
 const (
 	// minFormat1BatchSize is the least size of such a batch, unless shards were smaller.
 	minFormat1BatchSize = 16
@@ -36,11 +37,30 @@ type format1Query struct {
 	Group, Home uint16
 }
 
+// format1Version holds the values of a topology on which the lists depend.
+type format1Version struct {
+	// homeCount divides the lists. homeLimit is Topology.HomeGroupCount, whose change adds the earlier placements even if homeCount stays.
+	homeCount, homeLimit int
+}
+
+type format1CacheKey struct {
+	query   format1Query
+	version format1Version
+}
+
+func (s *Service) getFormat1Key(query format1Query) format1CacheKey {
+	current := s.config.Backend.GetTopology()
+	return format1CacheKey{query, format1Version{current.CountHomeGroups(), current.HomeGroupCount}}
+}
+
 // findFormat1Batch returns the step to the keys of a batch if the request ID was used in log format 1, and otherwise nil.
 func (s *Service) findFormat1Batch(ctx context.Context, request *auth.Request, route auth.Route) (*decision, error) {
 	first, err := s.findFormat1Creation(ctx, request, 0)
 	if first == nil || err != nil {
 		return nil, err
+	}
+	if request.StepOptions.HasLegacyLabel && !first.MatchesRequest(request.BuildFormat1Batch(0, first.Group, 1)) {
+		return &decision{route: route, flags: groupstate.StepFlags{IsUnrelated: true}}, nil
 	}
 	batchSize := uint32(first.KeyCount)
 	if !first.MatchesRequest(request.BuildFormat1Batch(0, first.Group, request.CountBatchKeys(0, batchSize))) ||
@@ -48,6 +68,9 @@ func (s *Service) findFormat1Batch(ctx context.Context, request *auth.Request, r
 		return nil, newConflict("request ID %q was used with another scheme, count or owner", request.RequestID)
 	}
 	if err := s.checkFormat1Suffix(ctx, request); err != nil {
+		return nil, err
+	}
+	if err := s.checkFormat1Count(ctx, request, batchSize); err != nil {
 		return nil, err
 	}
 	// The last batch shows another count before any keys are returned.
@@ -67,6 +90,22 @@ func (s *Service) isFormat1BatchSize(keyCount int) bool {
 	return keyCount >= min(minFormat1BatchSize, s.config.Backend.GetTopology().Settings.ShardSize)
 }
 
+// checkFormat1Count refuses a count after which the earlier creation had a further batch,
+// unless the request names the group, as a client of format 1 does for each batch.
+func (s *Service) checkFormat1Count(ctx context.Context, request *auth.Request, batchSize uint32) error {
+	if request.HasGroup || request.Count%batchSize != 0 || !s.isFormat1BatchSize(int(batchSize)) {
+		return nil
+	}
+	batchIndex := request.Count / batchSize
+	creations, err := s.listFormat1Creations(ctx, request.BuildFormat1Batch(batchIndex, 0, 0).HashID())
+	for _, next := range creations {
+		if next.MatchesRequest(request.BuildFormat1Batch(batchIndex, next.Group, next.KeyCount)) {
+			return apierror.New(apierror.Conflict, "before the upgrade, request ID %q had more than %d keys; repeat its count, or name the group to get one batch", request.RequestID, request.Count)
+		}
+	}
+	return err
+}
+
 // checkFormat1Suffix refuses a request ID that may be a batch of another creation, unless the request names the group.
 func (s *Service) checkFormat1Suffix(ctx context.Context, request *auth.Request) error {
 	position := strings.LastIndexByte(request.RequestID, '#')
@@ -78,7 +117,7 @@ func (s *Service) checkFormat1Suffix(ctx context.Context, request *auth.Request)
 	creations, err := s.listFormat1Creations(ctx, whole.HashID())
 	for _, first := range creations {
 		if s.isFormat1BatchSize(first.KeyCount) && first.MatchesRequest(whole.BuildFormat1Batch(0, first.Group, first.KeyCount)) {
-			return newConflict("before the upgrade, request ID %q may have been a batch of request ID %q; name its group to get its keys", request.RequestID, whole.RequestID)
+			return apierror.New(apierror.Conflict, "before the upgrade, request ID %q may have been a batch of request ID %q; name its group to get its keys", request.RequestID, whole.RequestID)
 		}
 	}
 	return err
@@ -98,14 +137,20 @@ func (s *Service) findFormat1Creation(ctx context.Context, request *auth.Request
 		}
 		groups = append(groups, creation.Group)
 	}
-	return nil, newConflict("before the upgrade, request ID %q got different keys in the groups %v; name one of them", batch.RequestID, groups)
+	// This is no rejection, because the same statement can name group 0.
+	return nil, apierror.New(apierror.Conflict, "before the upgrade, request ID %q got different keys in the groups %v; name one of them", batch.RequestID, groups)
 }
 
 // listFormat1Creations returns the creations of a request ID in all groups.
-func (s *Service) listFormat1Creations(ctx context.Context, idHash auth.IDHash) (creations []groupstate.Format1Creation, err error) {
+func (s *Service) listFormat1Creations(ctx context.Context, idHash auth.IDHash) ([]groupstate.Format1Creation, error) {
+	return s.searchFormat1Lists(ctx, idHash.GetHomeGroup(s.config.Backend.GetTopology().Topology), idHash)
+}
+
+// searchFormat1Lists returns the entries with idHash in the lists of a home group, by ascending group.
+func (s *Service) searchFormat1Lists(ctx context.Context, home uint16, idHash auth.IDHash) (creations []groupstate.Format1Creation, err error) {
 	current := s.config.Backend.GetTopology()
-	for group := range uint16(current.CountHomeGroups()) {
-		list, err := s.getFormat1List(ctx, format1Query{Group: group, Home: idHash.GetHomeGroup(current.Topology)})
+	for group := range uint16(current.CountOldestGroups()) {
+		list, err := s.getFormat1List(ctx, s.getFormat1Key(format1Query{Group: group, Home: home}))
 		if err != nil {
 			return nil, apierror.New(apierror.Unavailable, "cannot read which request IDs group %d served before the upgrade: %v", group, err)
 		}
@@ -125,36 +170,52 @@ func (s *Service) LoadFormat1Lists(ctx context.Context) {
 			return
 		}
 		isComplete = true
-		for group := range uint16(current.CountHomeGroups()) {
-			_, err := s.getFormat1List(ctx, format1Query{Group: group, Home: s.config.Group})
+		for group := range uint16(current.CountOldestGroups()) {
+			_, err := s.getFormat1List(ctx, s.getFormat1Key(format1Query{Group: group, Home: s.config.Group}))
 			isComplete = isComplete && err == nil
 		}
 	}
 }
 
 // getFormat1List returns a list that is sorted by ID hash.
-func (s *Service) getFormat1List(ctx context.Context, query format1Query) ([]groupstate.Format1Creation, error) {
-	if query.Group == s.config.Group {
-		lists, err := s.ownFormat1Lists.getValue(ctx, struct{}{}, noExpiry, s.loadOwnFormat1Lists)
-		return lists[query.Home], err
+func (s *Service) getFormat1List(ctx context.Context, key format1CacheKey) ([]groupstate.Format1Creation, error) {
+	if key.query.Group == s.config.Group {
+		lists, err := s.ownFormat1Lists.getValue(ctx, key.version, noExpiry, s.loadOwnFormat1Lists)
+		return lists[key.query.Home], err
 	}
-	return s.format1Lists.getValue(ctx, query, noExpiry, func(ctx context.Context) (list []groupstate.Format1Creation, err error) {
+	return s.format1Lists.getValue(ctx, key, noExpiry, func(ctx context.Context) (list []groupstate.Format1Creation, err error) {
+		if stored, isStored := s.readFormat1List(key); isStored {
+			return stored, nil
+		}
 		for pageIndex := uint32(0); len(list) == int(pageIndex)*format1PageSize; pageIndex++ {
-			page, err := s.fetchFormat1Page(ctx, query, pageIndex)
+			page, err := s.fetchFormat1Page(ctx, key, pageIndex)
 			if err != nil {
 				return nil, err
 			}
 			list = append(list, page...)
 		}
+		s.writeFormat1List(key, list)
 		return list, nil
 	})
 }
 
 func (s *Service) loadOwnFormat1Lists(ctx context.Context) (map[uint16][]groupstate.Format1Creation, error) {
+	if s.config.Backend.GetTopology().HomeGroupCount > 0 {
+		if receipt, err := s.config.Backend.SyncTopology(ctx); err != nil || !receipt.IsLogged {
+			return nil, cmp.Or[error](err, apierror.New(apierror.Unavailable, "this member has not yet applied the topology with home_group_count"))
+		}
+	}
 	creations, err := s.config.Backend.ListFormat1Creations(ctx)
 	slices.SortFunc(creations, groupstate.CompareFormat1Creations)
 	current, lists := s.config.Backend.GetTopology(), map[uint16][]groupstate.Format1Creation{}
 	for _, creation := range creations {
+		if creation.IsPlacement() {
+			// Its hash does not show the name's home group.
+			for home := range uint16(current.CountHomeGroups()) {
+				lists[home] = append(lists[home], creation)
+			}
+			continue
+		}
 		home := creation.IDHash.GetHomeGroup(current.Topology)
 		lists[home] = append(lists[home], creation)
 	}
@@ -162,19 +223,22 @@ func (s *Service) loadOwnFormat1Lists(ctx context.Context) (map[uint16][]groupst
 }
 
 // digestFormat1Page is signed by the caller without creations, and by the answering member with them.
-// It covers the number of home groups, on which the division of the lists depends.
-func (s *Service) digestFormat1Page(query format1Query, pageIndex uint32, creations []byte) [32]byte {
-	current := s.config.Backend.GetTopology()
-	return codec.ComputeDigest("format-1-creations", current.ClusterID, current.CountHomeGroups(), query, pageIndex, string(creations))
+// Without a homeLimit, it is the digest of the releases.
+func (s *Service) digestFormat1Page(key format1CacheKey, pageIndex uint32, creations []byte) [32]byte {
+	digest := codec.ComputeDigest("format-1-creations", s.config.Backend.GetTopology().ClusterID, key.version.homeCount, key.query, pageIndex, string(creations))
+	if key.version.homeLimit == 0 {
+		return digest
+	}
+	return codec.ComputeDigest("format-1-home-limit", digest, key.version.homeLimit)
 }
 
-func (s *Service) fetchFormat1Page(ctx context.Context, query format1Query, pageIndex uint32) (page []groupstate.Format1Creation, err error) {
+func (s *Service) fetchFormat1Page(ctx context.Context, key format1CacheKey, pageIndex uint32) (page []groupstate.Format1Creation, err error) {
 	message := &dilmunv1.ListFormat1CreationsRequest{
-		HomeGroup: uint32(query.Home), PageIndex: pageIndex, Attestation: s.config.Attest(ctx, s.digestFormat1Page(query, pageIndex, nil)),
+		HomeGroup: uint32(key.query.Home), PageIndex: pageIndex, Attestation: s.config.Attest(ctx, s.digestFormat1Page(key, pageIndex, nil)),
 	}
-	data, err := fetchAttested(ctx, s, routing.Call[routing.Vote[[]byte]]{Group: query.Group, Send: func(ctx context.Context, node *routing.Node) (routing.Vote[[]byte], error) {
+	data, err := fetchAttested(ctx, s, routing.Call[routing.Vote[[]byte]]{Group: key.query.Group, Send: func(ctx context.Context, node *routing.Node) (routing.Vote[[]byte], error) {
 		response, err := node.Placement.ListFormat1Creations(ctx, message)
-		return routing.Vote[[]byte]{Answer: response.GetCreations(), Digest: s.digestFormat1Page(query, pageIndex, response.GetCreations()), Attestation: response.GetAttestation()}, err
+		return routing.Vote[[]byte]{Answer: response.GetCreations(), Digest: s.digestFormat1Page(key, pageIndex, response.GetCreations()), Attestation: response.GetAttestation()}, err
 	}})
 	if err == nil {
 		err = codec.UnmarshalTrusted(data, &page)
@@ -184,20 +248,20 @@ func (s *Service) fetchFormat1Page(ctx context.Context, query format1Query, page
 
 // ListFormat1Creations answers members only, because the hash of a request ID such as a user's name can be guessed.
 func (s *Service) ListFormat1Creations(ctx context.Context, message *dilmunv1.ListFormat1CreationsRequest) (*dilmunv1.ListFormat1CreationsResponse, error) {
-	query, pageIndex := format1Query{Group: s.config.Group, Home: uint16(message.GetHomeGroup())}, message.GetPageIndex()
+	key, pageIndex := s.getFormat1Key(format1Query{Group: s.config.Group, Home: uint16(message.GetHomeGroup())}), message.GetPageIndex()
 	var attestedBy roster.Key
 	if caller := int(message.GetAttestation().GetNode()); caller < s.config.Backend.GetTopology().GetNodeCount() {
 		// After an error attestedBy is zero.
-		attestedBy, _ = s.config.Router.VerifyAttestation(ctx, s.config.Router.GetNode(caller), s.digestFormat1Page(query, pageIndex, nil), message.GetAttestation())
+		attestedBy, _ = s.config.Router.VerifyAttestation(ctx, s.config.Router.GetNode(caller), s.digestFormat1Page(key, pageIndex, nil), message.GetAttestation())
 	}
 	if attestedBy == (roster.Key{}) {
 		return nil, apierror.New(apierror.Unauthenticated, "the query is not signed by a current member key, or its sender has another number of home groups")
 	}
-	list, err := s.getFormat1List(ctx, query)
+	list, err := s.getFormat1List(ctx, key)
 	if err != nil {
 		return nil, err
 	}
 	list = list[min(int(pageIndex)*format1PageSize, len(list)):]
 	data := codec.Marshal(list[:min(format1PageSize, len(list))])
-	return &dilmunv1.ListFormat1CreationsResponse{Creations: data, Attestation: s.config.Attest(ctx, s.digestFormat1Page(query, pageIndex, data))}, nil
+	return &dilmunv1.ListFormat1CreationsResponse{Creations: data, Attestation: s.config.Attest(ctx, s.digestFormat1Page(key, pageIndex, data))}, nil
 }

@@ -1,7 +1,7 @@
 // Package placement decides which group holds the keys of a creation, and finds them again.
 //
 // Start with Service.CreateKeys. Each batch of keys has a route that starts at the
-// home group of its request ID. At each step one group's log records, once and for
+// home group of its label or request ID. At each step one group's log records, once and for
 // good, either the keys or the next group. A node only proposes a step, so neither
 // its topology nor its view of the groups' health can change an earlier answer.
 // It believes another group only if 4 of its members attest the same answer.
@@ -10,6 +10,7 @@ package placement
 import (
 	"cmp"
 	"context"
+	"log/slog"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
@@ -18,6 +19,14 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
+)
+
+const (
+	// usualRouteLength is the number of steps of a route that no failure has extended.
+	usualRouteLength = 2
+	// maxPassCount bounds how often one call passes a batch on for lack of spare keys.
+	maxPassCount = 6
 )
 
 // Backend is the node's member. Its methods are called concurrently.
@@ -28,6 +37,8 @@ type Backend interface {
 	GetStatus() member.Status
 	// Submit runs a change, or one step of a creation, through the group's log. The reply's Err is the error.
 	Submit(ctx context.Context, request *auth.Request) (member.Reply, error)
+	// SyncTopology is member.Member.SyncTopology.
+	SyncTopology(ctx context.Context) (topology.Receipt, error)
 	// ListFormat1Creations is member.Member.ListFormat1Creations.
 	ListFormat1Creations(ctx context.Context) ([]groupstate.Format1Creation, error)
 }
@@ -41,16 +52,23 @@ type Config struct {
 	IsServing func() bool
 	// Attest returns this member's signature of digest, or nil.
 	Attest func(ctx context.Context, digest [32]byte) *dilmunv1.Attestation
+	// ListDirectory keeps the other groups' creations of format 1. If it is empty, each start fetches them.
+	ListDirectory string
+	Logger        *slog.Logger
 }
 
 // Service is the placement of one node. It is safe for concurrent use.
 type Service struct {
 	config Config
 	// capacities holds nil for a group whose last query failed.
-	capacities   cache[uint16, *dilmunv1.GetCapacityResponse]
-	format1Lists cache[format1Query, []groupstate.Format1Creation]
-	// ownFormat1Lists holds this group's creations of format 1, by home group.
-	ownFormat1Lists cache[struct{}, map[uint16][]groupstate.Format1Creation]
+	capacities cache[uint16, *dilmunv1.GetCapacityResponse]
+	// quorums holds the groups that have shown a quorum to checkQuorum.
+	quorums      cache[uint16, *dilmunv1.GetCapacityResponse]
+	format1Lists cache[format1CacheKey, []groupstate.Format1Creation]
+	// announcements holds the groups that have logged a topology with this one.
+	announcements cache[uint16, *dilmunv1.PushTopologyResponse]
+	// ownFormat1Lists holds this group's creations of format 1, by version and by home group.
+	ownFormat1Lists cache[format1Version, map[uint16][]groupstate.Format1Creation]
 }
 
 // New returns a service that is ready to handle requests.
@@ -59,10 +77,13 @@ func New(config Config) *Service { return &Service{config: config} }
 // CreateKeys answers an authenticated creation. If isDirect is set, the client asks the
 // members of a group itself, so it gets only the number of any other group that holds the keys.
 func (s *Service) CreateKeys(ctx context.Context, request *auth.Request, isDirect bool) (*dilmunv1.CreateKeysResponse, error) {
-	current := s.config.Backend.GetTopology()
-	home := request.GetHomeGroup(current.Topology)
-	if int(max(home, request.Group)) >= len(current.Groups) {
-		return nil, apierror.New(apierror.InvalidArgument, "group is %d, expected 0 to %d", max(home, request.Group), len(current.Groups)-1)
+	home := request.GetHomeGroup(s.config.Backend.GetTopology().Topology)
+	if exists, err := s.config.Router.FindGroup(ctx, int(max(home, request.Group)), nil, coordinator.RequestTimeout); err != nil {
+		return nil, err
+	} else if !exists && max(home, request.Group) < request.KnownGroupCount {
+		return nil, apierror.New(apierror.Unavailable, "group %d is in the client's topology, but not yet in that of group %d; run `dilmun fleet push`", max(home, request.Group), s.config.Group)
+	} else if !exists {
+		return nil, apierror.New(apierror.InvalidArgument, "group is %d, expected 0 to %d", max(home, request.Group), len(s.config.Backend.GetTopology().Groups)-1)
 	}
 	if err := request.Owner.CheckPasskeys(); err != nil {
 		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
@@ -71,10 +92,28 @@ func (s *Service) CreateKeys(ctx context.Context, request *auth.Request, isDirec
 	isBound := isDirect && request.BatchSize == 0
 	request.HasGroup = request.HasGroup || isBound
 
+	findKeys := s.followRoute
+	if request.HasTwoNames() {
+		findKeys = s.joinRoutes
+	} else if request.FindOnly {
+		findKeys = s.findLabel
+	}
+	// The keys of batch 0 fix the parameters and the batch size.
+	first := auth.Route{Group: home, BatchSize: cmp.Or(request.BatchSize, request.Count)}
+	last, err := findKeys(ctx, request, first, isDirect)
+	if apierror.GetCode(err) == apierror.Conflict && !isBound {
+		findKeys = s.findSeparateBatch
+		first.BatchSize, err = s.findSeparateBatchSize(ctx, request, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	first.BatchIndex = request.BatchIndex
 	response := &dilmunv1.CreateKeysResponse{}
-	first := auth.Route{Group: home, BatchIndex: request.BatchIndex, BatchSize: cmp.Or(request.BatchSize, request.Count)}
 	for route := first; request.CountBatchKeys(route.BatchIndex, route.BatchSize) > 0; route.BatchIndex++ {
-		last, err := s.followRoute(ctx, request, route, isDirect)
+		if last == nil || route.BatchIndex > 0 {
+			last, err = findKeys(ctx, request, route, isDirect)
+		}
 		if err == nil {
 			err = checkGroup(request, last.route.Group, isBound)
 		}
@@ -98,7 +137,12 @@ func checkGroup(request *auth.Request, group uint16, isBound bool) error {
 	case !request.HasGroup || request.Group == group:
 		return nil
 	case !request.AllowRedirect:
-		return newConflict("request ID %q has keys in group %d, but group is %d", request.RequestID, group, request.Group)
+		err := apierror.New(apierror.Conflict, "the keys of the creation with %s are in group %d, but group is %d", request.DescribeID(), group, request.Group)
+		if request.Group == 0 {
+			// The statement does not tell group 0 from none, so a copy without a group can take effect.
+			return err
+		}
+		return err.WithOutcome(apierror.OutcomeRejected)
 	case isBound:
 		return apierror.New(apierror.Redirected, "request ID %q has keys in group %d; repeat the request there", request.RequestID, group)
 	}
@@ -111,19 +155,43 @@ func newConflict(format string, args ...any) error {
 
 // followRoute returns the decision of the group that holds the keys of a batch.
 func (s *Service) followRoute(ctx context.Context, request *auth.Request, route auth.Route, isDirect bool) (*decision, error) {
-	for {
-		var next *decision
+	last := &decision{route: route}
+	for stepCount := 0; !last.hasKeys; stepCount++ {
 		var err error
-		isLocal := route.Group == s.config.Group
-		if isLocal {
-			next, err = s.decideStep(ctx, request, route)
+		if stepCount == usualRouteLength {
+			// The steps of earlier calls do not count toward maxPassCount.
+			err = s.findRouteEnd(ctx, request, last, isDirect)
 		}
-		if !isLocal || !isDirect && apierror.GetCode(err) == apierror.Unavailable {
-			next, err = s.fetchDecision(ctx, request, route, !isDirect)
+		if err == nil {
+			last, err = s.runStep(ctx, request.WithStepOptions(auth.StepOptions{IsTentative: stepCount < maxPassCount}), last.route, isDirect)
 		}
-		if err != nil || next.hasKeys {
+		if err != nil {
+			return nil, err
+		}
+	}
+	return last, nil
+}
+
+// findRouteEnd advances last to the step that has keys or is undecided. It records nothing.
+func (s *Service) findRouteEnd(ctx context.Context, request *auth.Request, last *decision, isDirect bool) error {
+	options := request.StepOptions
+	options.IsQuery = true
+	for !last.isRouteEnd() {
+		next, err := s.runStep(ctx, request.WithStepOptions(options), last.route, isDirect)
+		if err != nil {
+			return err
+		}
+		*last = *next
+	}
+	return nil
+}
+
+// runStep returns the answer of route.Group, which may be this node's.
+func (s *Service) runStep(ctx context.Context, request *auth.Request, route auth.Route, isDirect bool) (*decision, error) {
+	if route.Group == s.config.Group {
+		if next, err := s.decideStep(ctx, request, route); isDirect || apierror.GetCode(err) != apierror.Unavailable {
 			return next, err
 		}
-		route = next.route
 	}
+	return s.fetchDecision(ctx, request, route, !isDirect && !request.StepOptions.IsQuery)
 }

@@ -21,33 +21,59 @@ const (
 	capacityMaxAge = time.Second
 	// recheckTimeout is for a group that had no quorum before. It covers one silent member, whom a failover replaces.
 	recheckTimeout = 500 * time.Millisecond
+	// From maxGenerationStep on, a route passes only to a group that has enough spare keys. A member can report
+	// CanGenerate although its leader generates nothing, and each repetition would then add a step that every lookup must follow.
+	maxGenerationStep = 3
 )
+
+// isPinned reports whether the request accepts keys of only one group.
+func isPinned(request *auth.Request) bool { return request.HasGroup && !request.AllowRedirect }
 
 // selectGroup proposes the group for a batch: the first usable one of the preferred group,
 // this one and the others. No answer depends on it, because the log keeps the first proposal.
 func (s *Service) selectGroup(ctx context.Context, request *auth.Request, route auth.Route) uint16 {
-	if request.HasGroup && !request.AllowRedirect {
+	if isPinned(request) {
 		return request.Group
 	}
-	idHash := request.HashID()
-	groupCount := len(s.config.Backend.GetTopology().Groups)
-	keyCurve, keyCount := request.Scheme.GetCurve(), request.CountBatchKeys(route.BatchIndex, route.BatchSize)
-	isUsable := func(group uint16) bool { return canAssign(s.findCapacity(ctx, group), keyCurve, keyCount) }
-	if preferred := s.selectPreferredGroup(request, route, groupCount); isUsable(preferred) {
+	if preferred := s.selectPreferredGroup(request, route, len(s.config.Backend.GetTopology().Groups)); s.isUsable(ctx, request, route, preferred) {
 		return preferred
 	}
 	// Keys never move, so the batches of a full group must not all go to one alternative.
 	// Those of an unusable preferred group must not all stay at the home group either.
-	if (route.Step > 0 || route.BatchIndex == 0) && isUsable(route.Group) {
+	if (route.Step > 0 || route.BatchIndex == 0) && s.isUsable(ctx, request, route, route.Group) {
 		return route.Group
 	}
+	return s.selectFirstGroup(request, route, func(group uint16) bool { return s.isUsable(ctx, request, route, group) })
+}
+
+// selectOtherGroup is selectGroup after the log of route.Group has reported a lack of spare keys.
+func (s *Service) selectOtherGroup(ctx context.Context, request *auth.Request, route auth.Route) uint16 {
+	return s.selectFirstGroup(request, route, func(group uint16) bool { return group != route.Group && s.isUsable(ctx, request, route, group) })
+}
+
+// selectFirstGroup returns a group that matches, or else route.Group.
+func (s *Service) selectFirstGroup(request *auth.Request, route auth.Route, matches func(uint16) bool) uint16 {
+	idHash := request.HashID()
 	// The members derive the same order, so they usually propose the same command.
-	for _, group := range rand.New(rand.NewPCG(binary.BigEndian.Uint64(idHash[8:]), uint64(route.BatchIndex))).Perm(groupCount) {
-		if isUsable(uint16(group)) {
+	for _, group := range rand.New(rand.NewPCG(binary.BigEndian.Uint64(idHash[8:]), uint64(route.BatchIndex))).Perm(len(s.config.Backend.GetTopology().Groups)) {
+		if matches(uint16(group)) {
 			return uint16(group)
 		}
 	}
 	return route.Group
+}
+
+func (s *Service) isUsable(ctx context.Context, request *auth.Request, route auth.Route, group uint16) bool {
+	maxAge := capacityMaxAge
+	if route.Step > 0 {
+		// With old capacities, two full groups would pass the batch to each other.
+		maxAge = 0
+	}
+	hasCapacity := canAssign
+	if route.Step >= maxGenerationStep && group != route.Group {
+		hasCapacity = hasSpareKeys
+	}
+	return hasCapacity(s.findCapacity(ctx, group, maxAge), request.Scheme.GetCurve(), request.CountBatchKeys(route.BatchIndex, route.BatchSize))
 }
 
 // selectPreferredGroup gives every group the same share of the keys.
@@ -72,45 +98,64 @@ func (s *Service) selectPreferredGroup(request *auth.Request, route auth.Route, 
 }
 
 func canAssign(capacity *dilmunv1.GetCapacityResponse, keyCurve curve.ID, keyCount int) bool {
+	return capacity.GetCanGenerate() || hasSpareKeys(capacity, keyCurve, keyCount)
+}
+
+func hasSpareKeys(capacity *dilmunv1.GetCapacityResponse, keyCurve curve.ID, keyCount int) bool {
 	spareCount := capacity.GetSpareSecp256K1Keys()
 	if keyCurve == curve.Ed25519 {
 		spareCount = capacity.GetSpareEd25519Keys()
 	}
-	return capacity.GetCanGenerate() || int(spareCount) >= keyCount
+	return int(spareCount) >= keyCount
 }
 
 // GetCapacity returns this member's view of its group.
-func (s *Service) GetCapacity() *dilmunv1.GetCapacityResponse {
+func (s *Service) GetCapacity(ctx context.Context) *dilmunv1.GetCapacityResponse {
+	isServing := s.config.IsServing() && s.announceGroup(ctx) == nil
 	status := s.config.Backend.GetStatus()
 	isAbsent := func(view member.SeatStatus) bool {
 		return view.State != member.StateCurrent && view.State != member.StateCatchingUp && view.State != member.StateRepairing
 	}
+	reachable := seat.Full.Filter(func(index seat.Index) bool { return status.Seats[index].State != member.StateUnreachable })
 	return &dilmunv1.GetCapacityResponse{
-		IsServing: s.config.IsServing(), CanGenerate: !slices.ContainsFunc(status.Seats[:], isAbsent) && status.ShardCount < groupstate.MaxShardCount,
+		IsServing:        isServing && reachable.GetSize() >= seat.Threshold,
+		CanGenerate:      !slices.ContainsFunc(status.Seats[:], isAbsent) && status.ShardCount < groupstate.MaxShardCount,
 		SpareEd25519Keys: uint32(status.SpareEd25519Keys), SpareSecp256K1Keys: uint32(status.SpareSecp256k1Keys),
 	}
 }
 
 // findCapacity returns nil for another group of which fewer than 4 members serve.
-func (s *Service) findCapacity(ctx context.Context, group uint16) *dilmunv1.GetCapacityResponse {
+func (s *Service) findCapacity(ctx context.Context, group uint16, maxAge time.Duration) *dilmunv1.GetCapacityResponse {
 	if group == s.config.Group {
-		return s.GetCapacity()
+		return s.GetCapacity(ctx)
 	}
 	// The only error is the end of ctx, which the step reports.
-	capacity, _ := s.capacities.getValue(ctx, group, capacityMaxAge, func(ctx context.Context) (*dilmunv1.GetCapacityResponse, error) {
-		return s.fetchCapacity(ctx, group), nil
+	capacity, _ := s.capacities.getValue(ctx, group, maxAge, func(ctx context.Context) (*dilmunv1.GetCapacityResponse, error) {
+		// Keys never move, so a group that is only slow must not lose its share of them.
+		timeout := routing.DefaultQuorumTimeout
+		if last, isKnown := s.capacities.getEntry(group); isKnown && last.value == nil {
+			timeout = recheckTimeout
+		}
+		capacity, _ := s.fetchCapacity(ctx, group, timeout) // It is nil after an error.
+		return capacity, nil
 	})
 	return capacity
 }
 
-func (s *Service) fetchCapacity(ctx context.Context, group uint16) *dilmunv1.GetCapacityResponse {
-	// Keys never move, so a group that is only slow must not lose its share of them.
-	timeout := routing.DefaultQuorumTimeout
-	if last, isKnown := s.capacities.getEntry(group); isKnown && last.value == nil {
-		timeout = recheckTimeout
+// checkQuorum keeps a route from passing to a named group that could not pass it on again.
+func (s *Service) checkQuorum(ctx context.Context, group uint16) error {
+	if group == s.config.Group {
+		return nil
 	}
+	_, err := s.quorums.getValue(ctx, group, capacityMaxAge, func(ctx context.Context) (*dilmunv1.GetCapacityResponse, error) {
+		return s.fetchCapacity(ctx, group, routing.DefaultQuorumTimeout)
+	})
+	return err
+}
+
+func (s *Service) fetchCapacity(ctx context.Context, group uint16, timeout time.Duration) (*dilmunv1.GetCapacityResponse, error) {
 	var serving seat.Set
-	capacity, err := routing.Run(ctx, s.config.Router, routing.Call[*dilmunv1.GetCapacityResponse]{
+	return routing.Run(ctx, s.config.Router, routing.Call[*dilmunv1.GetCapacityResponse]{
 		Group: group, QuorumTimeout: timeout,
 		Send: func(ctx context.Context, node *routing.Node) (*dilmunv1.GetCapacityResponse, error) {
 			return node.Placement.GetCapacity(ctx, &dilmunv1.GetCapacityRequest{})
@@ -122,8 +167,4 @@ func (s *Service) fetchCapacity(ctx context.Context, group uint16) *dilmunv1.Get
 			return seat.Threshold - serving.GetSize()
 		},
 	})
-	if err != nil {
-		return nil
-	}
-	return capacity
 }

@@ -14,7 +14,7 @@ import (
 // fetchAttested returns the answer that 4 members of a group attest.
 func fetchAttested[Answer any](ctx context.Context, s *Service, call routing.Call[routing.Vote[Answer]]) (confirmed Answer, err error) {
 	var tally routing.Tally[Answer]
-	call.IsWrite = true
+	call.IsWrite, call.QuorumTimeout = true, routing.ComputeQuorumTimeout(ctx)
 	tally.RequireAgreement(s.config.Router, &call)
 	_, err = routing.Run(ctx, s.config.Router, call)
 	for i := range tally.Agreeing.All() {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -9,102 +10,132 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/keyrecord"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // decision is a group's answer to one step.
 type decision struct {
-	// route is the next step, or the same one if hasKeys is set. It has the recorded batch size.
+	// route is the next step, or the same one at the end of the route. With keys, it has their batch size.
 	route   auth.Route
 	hasKeys bool
+	flags   groupstate.StepFlags
 	// keys may be empty if the group is another node's.
 	keys []*dilmunv1.Key
 	// rejection replaces the other fields in the answer of another group.
 	rejection *apierror.Error
 }
 
+func (d *decision) isRouteEnd() bool { return d.hasKeys || d.flags.IsOpen || d.flags.IsUnrelated }
+
 // decideStep runs a step through this group's log.
 func (s *Service) decideStep(ctx context.Context, request *auth.Request, route auth.Route) (*decision, error) {
-	route.NextGroup = route.Group
-	current := s.config.Backend.GetTopology().Topology
-	if err := request.WithRoute(route).ValidateRoute(current); err != nil {
+	if request.StepOptions.IsSeparateBatch {
+		return s.querySeparateStep(ctx, request, route)
+	}
+	current, step := s.config.Backend.GetTopology().Topology, request.WithRoute(route)
+	isChosenByCaller := step.StepOptions.Names != auth.AllNames && !step.StepOptions.IsQuery
+	if !isChosenByCaller {
+		step.Route.NextGroup = route.Group
+	}
+	if err := step.ValidateStep(current); err != nil {
 		return nil, err
 	}
-	if route.Step == 0 && request.HomeGroup == nil && request.Label == "" && current.HasFormat1Groups() {
-		if found, err := s.findFormat1Batch(ctx, request, route); found != nil || err != nil {
+	names := step.SplitNames()
+	if route.Step == 0 && step.HomeGroup == nil && names[0].Label == "" && current.HasFormat1Groups() {
+		if found, err := s.findFormat1Batch(ctx, names[0], route); found != nil || err != nil {
 			return found, err
 		}
 	}
-	if !route.IsFormat1 && !request.FindOnly && route.Step < auth.MaxRouteStep {
-		var err error
-		if route.NextGroup, err = s.proposeNextGroup(ctx, request.WithRoute(route), current); err != nil {
+	if route.Step == 0 && step.HomeGroup == nil && len(names) == 1 && current.HasFormat1Groups() && current.CountOldestGroups() > 1 {
+		if found, err := s.findEarlierPlacement(ctx, step, names[0]); found != nil || err != nil {
+			return found, err
+		}
+	}
+	if !step.IsLookup() && !step.StepOptions.IsQuery {
+		if err := s.announceGroup(ctx); err != nil {
 			return nil, err
 		}
 	}
-	reply, err := s.config.Backend.Submit(ctx, request.WithRoute(route))
+	submit := s.proposeStep
+	if isChosenByCaller || route.IsFormat1 || step.IsLookup() || step.StepOptions.IsQuery {
+		submit = s.config.Backend.Submit
+	}
+	reply, err := submit(ctx, step)
 	if err != nil {
 		return nil, err
 	}
-	if len(reply.Keys) == 1 && request.Count == 1 && !request.FindOnly {
-		if err := checkUndeleted(request, reply.Keys[0]); err != nil {
-			return nil, err.WithOutcome(apierror.OutcomeRejected)
+	if len(reply.Keys) == 1 && step.Count == 1 && !step.FindOnly && !step.StepOptions.IsQuery {
+		// A pending deletion can be cancelled, and this very request may have created the key, so only a completed one is final.
+		if err := groupstate.CheckUndeleted(step, reply.Keys[0]); apierror.GetCode(err) == apierror.KeyDeleted {
+			return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
+		} else if err != nil {
+			return nil, err
 		}
 	}
-	route.BatchSize, route.NextGroup = reply.BatchSize, 0
-	if len(reply.Keys) == 0 {
-		route.Group, route.Step = reply.NextGroup, route.Step+1
+	route.NextGroup = 0
+	result := &decision{route: route, hasKeys: len(reply.Keys) > 0, flags: reply.Flags, keys: keyrecord.EncodeKeys(reply.Keys...)}
+	if result.hasKeys {
+		result.route.BatchSize = reply.BatchSize
+	} else if !result.isRouteEnd() && len(names) == 1 {
+		// After a step of two names, the caller queries each route, since either may have passed on alone.
+		result.route.Group, result.route.Step = reply.NextGroup, route.Step+1
 	}
-	return &decision{route: route, hasKeys: len(reply.Keys) > 0, keys: keyrecord.EncodeKeys(reply.Keys...)}, nil
+	return result, nil
 }
 
-// checkUndeleted keeps a repeated creation from handing out the address of a key that will never sign again.
-func checkUndeleted(request *auth.Request, key keyring.Key) *apierror.Error {
-	name := "request ID"
-	if request.Label != "" {
-		name = "label"
+// proposeStep selects the group for the keys, and submits the step with it.
+func (s *Service) proposeStep(ctx context.Context, step *auth.Request) (member.Reply, error) {
+	route, options := step.GetRoute(), step.StepOptions
+	submit := func(nextGroup uint16, isTentative bool) (member.Reply, error) {
+		route.NextGroup, options.IsTentative = nextGroup, isTentative
+		return s.config.Backend.Submit(ctx, step.WithRoute(route).WithStepOptions(options))
 	}
-	switch key.State {
-	case keyring.KeyDeleted:
-		return apierror.New(apierror.KeyDeleted, "%s names the deleted key %v; use a new %s", request.DescribeID(), key.ID, name)
-	case keyring.KeyPendingDeletion:
-		return apierror.New(apierror.KeyDisabled, "%s names key %v, which is scheduled for deletion; cancel that, or use a new %s", request.DescribeID(), key.ID, name)
+	switch {
+	case isPinned(step):
+		if err := s.checkQuorum(ctx, step.Group); err != nil {
+			return member.Reply{}, err
+		}
+		options.IsNextGroupFull = step.Group != route.Group && s.isNamedGroupFull(ctx, step, route)
+		return submit(step.Group, false)
+	case !options.IsTentative || route.Step == auth.MaxFormat4RouteStep || len(s.config.Backend.GetTopology().Groups) == 1:
+		return submit(route.Group, false)
 	}
-	return nil
+	nextGroup := s.selectGroup(ctx, step, route)
+	reply, err := submit(nextGroup, nextGroup == route.Group)
+	if err != nil || !reply.Flags.IsOpen {
+		return reply, err
+	}
+	return submit(s.selectOtherGroup(ctx, step, route), false)
 }
 
-// proposeNextGroup leads a labelled creation to the key that its request ID got in log format 1, and otherwise selects a group.
-func (s *Service) proposeNextGroup(ctx context.Context, request *auth.Request, current *topology.Topology) (uint16, error) {
-	unlabelled, isAtOtherHome := request.RemoveLabel(current)
-	if unlabelled == nil || isAtOtherHome {
-		return s.selectGroup(ctx, request, request.GetRoute()), nil
-	}
-	if unlabelled.GetRoute().Step == 0 && current.HasFormat1Groups() {
-		creation, err := s.findFormat1Creation(ctx, unlabelled, 0)
-		if err != nil {
-			return 0, err
-		}
-		if creation != nil {
-			isSameKey, err := unlabelled.CheckEarlierCreation(func(other *auth.Request) bool {
-				return creation.MatchesRequest(other.BuildFormat1Batch(0, creation.Group, 1))
-			})
-			if err != nil {
-				return 0, apierror.SetOutcome(err, apierror.OutcomeRejected)
-			} else if isSameKey {
-				return creation.Group, nil
-			}
+// isNamedGroupFull keeps a name from depending for good on a group that would reject its creation.
+func (s *Service) isNamedGroupFull(ctx context.Context, request *auth.Request, route auth.Route) bool {
+	capacity := s.findCapacity(ctx, request.Group, 0)
+	return capacity != nil && !canAssign(capacity, request.Scheme.GetCurve(), request.CountBatchKeys(route.BatchIndex, route.BatchSize))
+}
+
+// DecodeStepOptions returns the zero value if message has none.
+func DecodeStepOptions(message *dilmunv1.DecideStepRequest) (options auth.StepOptions, err error) {
+	if len(message.GetOptions()) > 0 {
+		if err := codec.Unmarshal(message.GetOptions(), &options); err != nil {
+			return options, apierror.New(apierror.InvalidArgument, "decode the options of the step: %v", err)
 		}
 	}
-	return s.selectGroup(ctx, unlabelled, unlabelled.GetRoute()), nil
+	return options, nil
 }
 
 // DecideStep answers a node of another group. request is the authenticated content of message.
 func (s *Service) DecideStep(ctx context.Context, request *auth.Request, message *dilmunv1.DecideStepRequest) (*dilmunv1.DecideStepResponse, error) {
-	route := decodeRoute(message.GetRoute())
+	route := decodeRoute(cmp.Or(message.GetFormat4Route(), message.GetRoute()))
 	if route.Group != s.config.Group {
 		return nil, apierror.New(apierror.Unavailable, "the step is for group %d, but this node is in group %d", route.Group, s.config.Group)
+	}
+	var err error
+	if request.StepOptions, err = DecodeStepOptions(message); err != nil {
+		return nil, err
 	}
 	result, err := s.decideStep(ctx, request, route)
 	if apierror.IsRejected(err) {
@@ -120,6 +151,7 @@ func (s *Service) DecideStep(ctx context.Context, request *auth.Request, message
 	}
 	return &dilmunv1.DecideStepResponse{
 		Route: encodeRoute(result.route), HasKeys: result.hasKeys, Keys: result.keys, Attestation: s.config.Attest(ctx, s.digestDecision(request, route, result)),
+		IsOpen: result.flags.IsOpen, IsLegacy: result.flags.IsLegacy, IsUnrelated: result.flags.IsUnrelated,
 	}, nil
 }
 
@@ -129,10 +161,11 @@ func (s *Service) fetchDecision(ctx context.Context, request *auth.Request, rout
 	if current := s.config.Backend.GetTopology(); int(route.Group) >= len(current.Groups) {
 		return nil, apierror.New(apierror.Unavailable, "the keys are in group %d, which is not in this node's topology version %d", route.Group, current.Version)
 	}
-	message := &dilmunv1.DecideStepRequest{Request: apiwire.EncodeCreateKeys(request), Route: encodeRoute(route), IncludesKeys: includesKeys}
+	message := &dilmunv1.DecideStepRequest{Request: apiwire.EncodeCreateKeys(request), Format4Route: encodeRoute(route), IncludesKeys: includesKeys, Options: codec.Marshal(request.StepOptions)}
 	send := func(ctx context.Context, node *routing.Node) (vote routing.Vote[*decision], err error) {
 		response, err := node.Placement.DecideStep(ctx, message)
 		vote.Answer, vote.Attestation = &decision{route: decodeRoute(response.GetRoute()), hasKeys: response.GetHasKeys(), keys: response.GetKeys()}, response.GetAttestation()
+		vote.Answer.flags = groupstate.StepFlags{IsOpen: response.GetIsOpen(), IsLegacy: response.GetIsLegacy(), IsUnrelated: response.GetIsUnrelated()}
 		if rejection, attestation := apiwire.DecodeRejection(err); rejection != nil {
 			vote.Answer, vote.Attestation, err = &decision{rejection: rejection}, attestation, nil
 		}
@@ -161,16 +194,16 @@ func (s *Service) digestDecision(request *auth.Request, route auth.Route, result
 	if result.rejection != nil {
 		answer = apiwire.DigestRejection(statement, result.rejection.Code)
 	}
-	return codec.ComputeDigest("step-attestation", route, result.route, result.hasKeys, answer)
+	return codec.ComputeDigest("step-attestation", route, request.StepOptions, result.route, result.hasKeys, result.flags, answer)
 }
 
 func encodeRoute(route auth.Route) *dilmunv1.Route {
-	return &dilmunv1.Route{Group: uint32(route.Group), Step: route.Step, BatchIndex: route.BatchIndex, BatchSize: route.BatchSize, IsFormat1: route.IsFormat1}
+	return &dilmunv1.Route{Group: uint32(route.Group), Step: route.Step, BatchIndex: route.BatchIndex, BatchSize: route.BatchSize, IsFormat1: route.IsFormat1, NextGroup: uint32(route.NextGroup)}
 }
 
 func decodeRoute(message *dilmunv1.Route) auth.Route {
 	return auth.Route{
-		Group: uint16(min(message.GetGroup(), math.MaxUint16)), Step: message.GetStep(),
+		Group: uint16(min(message.GetGroup(), math.MaxUint16)), Step: message.GetStep(), NextGroup: uint16(min(message.GetNextGroup(), math.MaxUint16)),
 		BatchIndex: message.GetBatchIndex(), BatchSize: message.GetBatchSize(), IsFormat1: message.GetIsFormat1(),
 	}
 }

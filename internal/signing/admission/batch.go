@@ -39,7 +39,7 @@ func RunBatch(requests []*auth.Request, announce func(first *auth.Request, size 
 			workers.Go(func() {
 				for next := startedCount.Add(1) - 1; next < int64(len(indexes)); next = startedCount.Add(1) - 1 {
 					err := run(indexes[next], *sharedRefusal.Load())
-					if code := apierror.GetCode(err); code == apierror.Overloaded || code == apierror.NoQuorum {
+					if IsGroupRefusal(err) {
 						sharedRefusal.Store(&err)
 					}
 				}
@@ -47,4 +47,10 @@ func RunBatch(requests []*auth.Request, announce func(first *auth.Request, size 
 		}
 	}
 	workers.Wait()
+}
+
+// IsGroupRefusal reports whether err also ends the remaining requests of its batch for that group.
+func IsGroupRefusal(err error) bool {
+	code := apierror.GetCode(err)
+	return code == apierror.Overloaded || code == apierror.NoQuorum
 }

@@ -50,6 +50,9 @@ func GetMaxCredits(scheme keyid.Scheme) int {
 	return WindowCost / Flow{Coordinator: seat.Count, Scheme: scheme}.getCost()
 }
 
+// GetMaxMemberCredits is GetMaxCredits for a member that coordinates.
+func GetMaxMemberCredits(scheme keyid.Scheme) int { return WindowCost / Flow{Scheme: scheme}.getCost() }
+
 // GetMaxBurst returns the number of a flow's requests that may wait for credits.
 func GetMaxBurst(scheme keyid.Scheme) int { return burstFactor * GetMaxCredits(scheme) }
 
@@ -113,14 +116,19 @@ func (l *Ledger) GrantCredits(flow Flow, demand int, now time.Time) int {
 		}
 	}
 	l.totalCost -= previous.cost
-	credits := max(factor*share/own.flowCount/cost, min((WindowCost-l.totalCost)/cost, 2*demand+1), 1)
+	maxBorrowed, maxCharged := 2*demand+1, demand
+	if len(l.credentials) > 1 {
+		// Uncharged credits would let many flows fill the signer's queue ahead of another credential's share.
+		maxBorrowed, maxCharged = 2*demand-1, 2*demand-1
+	}
+	credits := max(factor*share/own.flowCount/cost, min((WindowCost-l.totalCost)/cost, maxBorrowed), 1)
 	// More than one window in flight would outrun a signer's nonces for that coordinator.
 	credits = min(credits, WindowCost/cost)
 	if factor > 1 && demand > credits/2 {
 		l.starved, l.starvedTime = flow.CredentialID, now
 	}
 	// A flow's first request is free, so that many light flows leave the window to a heavy one.
-	l.grants[flow] = grant{max(min(demand, credits)-1, 0) * cost, now}
+	l.grants[flow] = grant{max(min(maxCharged, credits)-1, 0) * cost, now}
 	l.totalCost += l.grants[flow].cost
 	return credits
 }

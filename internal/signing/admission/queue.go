@@ -15,6 +15,10 @@ import (
 // RetryAfter is the delay that a refusal asks for. It keeps the retries of 400 clients to a tenth of the CPU of a slow group.
 const RetryAfter = 500 * time.Millisecond
 
+// MaxBurstDuration is the time within which the requests of a burst arrive. A backlog that still grows after it is overload.
+// It leaves the last request half of its timeout.
+const MaxBurstDuration = 800 * time.Millisecond
+
 // sheddingDivisor keeps the queue short, because at 80% load a backlog takes 5 times its own duration to drain.
 const sheddingDivisor = MemberCost
 

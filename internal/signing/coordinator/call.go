@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/policy"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 // call is one request on its coordinator.
@@ -17,6 +18,8 @@ type call struct {
 	request   *auth.Request
 	startTime time.Time
 	done      func(*Result, error)
+	// isRepeated is retry.IsRepeated.
+	isRepeated bool
 	// steps, unless it is nil, carries a task to the goroutine that waits for the result.
 	steps chan func()
 	// attempts is in order of creation, and guarded by Coordinator.mutex.
@@ -41,7 +44,7 @@ func (s *Coordinator) Sign(ctx context.Context, request *auth.Request, timeout t
 		timeout = min(timeout, time.Until(deadline))
 	}
 	finished := make(chan struct{})
-	c := &call{request: request, steps: make(chan func(), 1), done: func(finalResult *Result, finalErr error) {
+	c := &call{request: request, isRepeated: retry.IsRepeated(ctx), steps: make(chan func(), 1), done: func(finalResult *Result, finalErr error) {
 		result, err = finalResult, finalErr
 		close(finished)
 	}}
@@ -102,8 +105,14 @@ func (s *Coordinator) CheckCapacity(request *auth.Request) error {
 	if err == nil {
 		return nil
 	}
-	s.config.OnResult(request.KeyID.Scheme, 0, err)
 	return err
+}
+
+// IsInBurst reports whether request, which may be forged, belongs to a burst and not to lasting load.
+func (s *Coordinator) IsInBurst(request *auth.Request) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.IsInBurst(s.config.Scheduler.Now(), policy.Request{CredentialID: request.CredentialID, Key: request.KeyID})
 }
 
 func (s *Coordinator) finishCallLocked(action policy.Finish) {
@@ -130,6 +139,8 @@ func (s *Coordinator) finishCallLocked(action policy.Finish) {
 }
 
 func (s *Coordinator) reportResult(c *call, result *Result, err error) {
-	s.config.OnResult(c.request.KeyID.Scheme, s.config.Scheduler.Now().Sub(c.startTime), err)
+	if err == nil || !c.isRepeated {
+		s.config.OnResult(c.request.KeyID.Scheme, s.config.Scheduler.Now().Sub(c.startTime), err)
+	}
 	c.done(result, err)
 }

@@ -30,6 +30,7 @@ func sendTicketRequest(c *signingtest.Client, to seat.Index, signers seat.Set) (
 }
 
 func TestFirstAndOverlappingECDSARequestsTakeTheNearestRoundTrip(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, seat.Full)
 	c := connectRegionalClient(g)
 	for _, idleTime := range []time.Duration{2 * time.Second, time.Second, 10 * time.Minute} {
@@ -41,6 +42,7 @@ func TestFirstAndOverlappingECDSARequestsTakeTheNearestRoundTrip(t *testing.T) {
 }
 
 func TestClientsThatConnectTogetherAllGetTickets(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, seat.Full)
 	clients := []*signingtest.Client{connectRegionalClient(g)}
 	for range 40 {
@@ -70,6 +72,7 @@ func TestRequestsForTicketsBackOffWhileNoneIsIssued(t *testing.T) {
 }
 
 func TestSpareTicketsLeaveTheStockToSessions(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, seat.Full)
 	c := g.ConnectClient()
 	g.AdvanceTime(time.Second)

@@ -12,10 +12,15 @@ import (
 
 const failoverFactor = 4
 
+// minSupplyTimeout lets signers that reach each other give up a batch of VOLEs from helpers, and make their own by OT.
+const minSupplyTimeout = 500 * time.Millisecond
+
 // stallReport names the peers whose message of round a signer lacks.
 type stallReport struct {
 	missing seat.Set
 	round   byte
+	// isSilent means that those peers have sent nothing else either. Otherwise they may only be slow.
+	isSilent bool
 }
 
 // attempt is one run of a protocol, with one epoch and one signer set.
@@ -29,6 +34,8 @@ type attempt struct {
 	demand           int
 	// startTime is that of Start, and until then that of Prepare. progressTime is that of the miss, or of a later reply or report.
 	startTime, progressTime time.Time
+	// reportDeadline ends the wait for the answers to a stall query.
+	reportDeadline time.Time
 	// queueTimes holds the expected wait behind this coordinator's earlier attempts, and queueTime the lowest among the signers.
 	queueTimes [seat.Count]time.Duration
 	queueTime  time.Duration
@@ -37,8 +44,12 @@ type attempt struct {
 	awaited, pending, queued, accepted, signed seat.Set
 	outputEpochs                               [seat.Count]uint64
 	reports                                    [seat.Count]stallReport
+	// approvers holds, for each Schnorr signer, the replaced seats whose approval it needs.
+	approvers [seat.Count]seat.Set
 	// isOver is set once the attempt cannot give a signature.
 	hasMissed, isOver bool
+	// spansOutage means that the attempt has waited for a quorum, so its duration says nothing about the next one's.
+	spansOutage bool
 }
 
 // isQueued reports whether the attempt waits for admission on all its signers, which then decide when to refuse it.
@@ -49,7 +60,7 @@ func (a *attempt) getSilentSigners() seat.Set {
 	if a.awaited != 0 {
 		return a.awaited
 	}
-	return a.pending &^ a.accepted &^ a.queued
+	return (a.pending &^ a.accepted &^ a.queued).Filter(func(signer seat.Index) bool { return a.approvers[signer] == 0 })
 }
 
 // getBlockers returns the signers that may be the cause of a delay. A missing round stalls all of them.
@@ -57,7 +68,11 @@ func (a *attempt) getBlockers() seat.Set {
 	if silent := a.getSilentSigners(); silent != 0 {
 		return silent
 	}
-	return a.pending
+	blockers := a.pending
+	for signer := range a.pending.All() {
+		blockers |= a.approvers[signer]
+	}
+	return blockers
 }
 
 func (m *Machine) startAttempt(r *request, choice selection, reason retry.Reason) *attempt {
@@ -74,6 +89,7 @@ func (m *Machine) startAttempt(r *request, choice selection, reason retry.Reason
 	}
 	// Members that have just returned lack setups. One attempt per member that can be spared may abort for that reason.
 	spareCount := seat.Count - seat.Threshold - m.GetSilentMembers(retry.MinFailoverTimeout).GetSize() - r.setFailureCount
+	m.runningCounts[a.signers]++
 	r.attempts, m.attempts[a.id] = append(r.attempts, a), a
 	m.addAction(Prepare{RequestID: r.ID, AttemptID: a.id, Signers: a.signers, Reason: reason, Credits: r.flow.queue.GetLoad().Credits, HasAlternative: spareCount > 0})
 	return a
@@ -114,8 +130,13 @@ func (m *Machine) recordMiss(a *attempt) {
 	for signer := range silent.All() {
 		m.peers[signer].recordMiss(m.now)
 	}
+	for signer := range a.pending.All() {
+		a.request.addDelay(a.approvers[signer])
+		m.blameLinks(a, signer, a.approvers[signer])
+	}
 	if silent == 0 {
 		m.sendToSigners(a, a.pending&a.accepted, wire.KindStallQuery)
+		a.reportDeadline = m.now.Add(min(2*m.getRoundTrip(a.signers)+MinMemberHedgeDelay, retry.MinFailoverTimeout))
 	}
 	if silent != 0 || blockers != a.signers {
 		for signer := range blockers.All() {
@@ -126,9 +147,18 @@ func (m *Machine) recordMiss(a *attempt) {
 
 // handleStallReport blames the link to each missing peer, unless that peer is itself waiting in an earlier round.
 func (m *Machine) handleStallReport(from seat.Index, message *wire.Message) {
-	report, a := stallReport{seat.Set(message.Payload[0]), message.Payload[len(message.Payload)-1]}, m.attempts[message.AttemptID]
+	missing, a := seat.Set(message.Payload[0])&seat.Full, m.attempts[message.AttemptID]
+	// A Schnorr signer reports at the start of its wait for approvals, so only a miss blames a link.
+	if a != nil && !a.request.hasRounds() {
+		a.approvers[from] = missing & a.signers.Without(from)
+		return
+	}
+	report := stallReport{missing, message.Payload[len(message.Payload)-1], missing != 0 && message.Payload[0]&wire.FlagPeersSilent != 0}
 	if a != nil && a.signers.Has(from) && a.reports[from].round == 0 {
-		a.reports[from], a.progressTime = stallReport{report.missing, max(report.round, 1)}, m.now
+		a.reports[from], a.progressTime = stallReport{report.missing, max(report.round, 1), report.isSilent}, m.now
+		a.request.addDelay(report.missing & a.signers)
+		// A silent peer shortens the attempt's timeout.
+		m.wakeRequest(a.request, m.now)
 		for peer := range a.signers.Without(from).All() {
 			if other := a.reports[peer]; other.missing != 0 && other.round < report.round {
 				report.missing = report.missing.Without(peer)
@@ -138,20 +168,33 @@ func (m *Machine) handleStallReport(from seat.Index, message *wire.Message) {
 		}
 	}
 	m.blameLinks(a, from, report.missing)
+	for peer := range report.missing.Without(from).All() {
+		if report.isSilent {
+			m.failures.failures[seat.NewSet(from, peer)].silentTime, m.failures.lastSilentTime = m.now, m.now
+		}
+	}
+}
+
+func (a *attempt) lacksReports() bool {
+	return (a.pending & a.accepted).Filter(func(signer seat.Index) bool { return a.reports[signer].round == 0 }) != 0
 }
 
 func (a *attempt) hasMissingRound() bool {
 	return slices.ContainsFunc(a.reports[:], func(report stallReport) bool { return report.missing != 0 })
 }
 
-// getExpiryTime returns when a is replaced unless it makes progress. isExplained means that a signer has reported a missing round,
+// getExpiryTime returns when a is replaced unless it makes progress. isExplained means that a signer has reported a silent peer,
 // or ignores probes. Otherwise they may only be slow, so a gets several times its expected duration, and its successor twice that.
 func (m *Machine) getExpiryTime(a *attempt) (expiryTime time.Time, isExplained bool) {
 	t := m.getTiming(a)
-	if a.hasMissingRound() {
+	if slices.ContainsFunc(a.reports[:], func(report stallReport) bool { return report.isSilent }) {
 		return a.progressTime.Add(max(t.expected, retry.MinFailoverTimeout)), true
 	}
-	expiryTime = a.progressTime.Add(max(failoverFactor*t.expected, retry.MinFailoverTimeout) << a.request.timeoutCount)
+	timeout := max(failoverFactor*t.expected, retry.MinFailoverTimeout) << a.request.timeoutCount
+	if slices.ContainsFunc(a.reports[:], func(report stallReport) bool { return report.missing != 0 && report.round == wire.RoundCommitment }) {
+		timeout = max(timeout, minSupplyTimeout)
+	}
+	expiryTime = a.progressTime.Add(timeout)
 	for signer := range (a.getSilentSigners() & m.GetSilentMembers(0)).All() {
 		silentTime := min(m.now.Sub(m.peers[signer].silentSince), m.now.Sub(a.progressTime))
 		if earlier := m.now.Add(max(t.hedgeDelay, retry.MinFailoverTimeout) - silentTime); !earlier.After(expiryTime) {
@@ -184,6 +227,7 @@ func (m *Machine) endAttempt(a *attempt) {
 		return
 	}
 	a.isOver = true
+	m.runningCounts[a.signers]--
 	for signer := range a.pending.All() {
 		m.peers[signer].load--
 	}

@@ -20,6 +20,8 @@ type failure struct {
 	period time.Duration
 	// sequence orders the failures. It outlasts period, so that a search for an honest set continues across requests.
 	sequence int64
+	// silentTime is when one member of a pair last reported that the other sent nothing.
+	silentTime time.Time
 }
 
 func (f *failure) isActive(now time.Time) bool { return now.Sub(f.time) < f.period }
@@ -31,6 +33,8 @@ type failureTable struct {
 	// endTime is when the last failure expires.
 	endTime      time.Time
 	lastSequence int64
+	// lastSilentTime is the latest silentTime.
+	lastSilentTime time.Time
 }
 
 func (t *failureTable) addFailure(members seat.Set, minPeriod time.Duration, now time.Time) {
@@ -66,6 +70,17 @@ func (t *failureTable) getRecency(signers seat.Set, now time.Time) (recency int6
 		}
 	}
 	return recency
+}
+
+// hasSilentLink reports whether a link between signers was reported as silent within RequestTimeout, and has not carried a signature after that.
+func (t *failureTable) hasSilentLink(signers seat.Set, now time.Time) bool {
+	since := now.Add(-RequestTimeout)
+	for subset := signers; subset != 0 && t.lastSilentTime.After(since); subset = (subset - 1) & signers {
+		if t.failures[subset].silentTime.After(since) {
+			return true
+		}
+	}
+	return false
 }
 
 // getFailurePeriod returns the first period of a failure, in which a request can try several other sets.

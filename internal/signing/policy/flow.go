@@ -15,6 +15,12 @@ import (
 // initialCredits apply until a signer has replied, so that many new clients do not flood a group.
 const initialCredits = 4
 
+// A pause doubles while it yields no signature. The longest refills a bucket, which holds the tokens of one second.
+const (
+	minRateLimitPause = 100 * time.Millisecond
+	maxRateLimitPause = time.Second
+)
+
 type flowID struct {
 	credentialID string
 	scheme       keyid.Scheme
@@ -26,6 +32,31 @@ type flow struct {
 	grants [seat.Count]int
 	// announcedCount requests of a Batch have yet to arrive.
 	announcedCount int
+	arrivals
+	steady steadyLoad
+	// rateLimitDenial refuses new requests until pauseEndTime, and pauseDuration is zero after a signature.
+	rateLimitDenial *apierror.Error
+	pauseEndTime    time.Time
+	pauseDuration   time.Duration
+	lastDenialTime  time.Time
+}
+
+// recordResult pauses the flow after 4 signers have refused several requests for the rate limit. Without a pause, each token
+// that a signer's bucket gains goes to an attempt that the other signers refuse, and almost nothing is signed.
+func (f *flow) recordResult(err *apierror.Error, now time.Time) {
+	if err == nil {
+		f.pauseDuration = 0
+		f.steady.recordSignature(now)
+	} else if err.Code == apierror.Overloaded || err.Code == apierror.NoQuorum {
+		f.steady.refusalTime = now
+	} else if err.Code == apierror.RateLimited && !now.Before(f.pauseEndTime) {
+		// After an isolated denial the buckets refill without a pause.
+		if now.Sub(f.lastDenialTime) <= 2*maxRateLimitPause {
+			f.pauseDuration = min(max(2*f.pauseDuration, minRateLimitPause), maxRateLimitPause)
+			f.rateLimitDenial, f.pauseEndTime = err, now.Add(f.pauseDuration)
+		}
+		f.lastDenialTime = now
+	}
 }
 
 func (m *Machine) getFlow(id flowID) *flow {
@@ -78,6 +109,11 @@ func (m *Machine) recordGrant(a *attempt, signer seat.Index, granted int) {
 	grants := f.grants
 	slices.Sort(grants[:])
 	f.queue.SetCredits(grants[seat.Count-seat.Threshold])
+	// One attempt's latency may be that of a pause, a partition or a first contact. So a burst waits, and only its deadlines refuse it.
+	// The backlog that an outage leaves to a light flow is no burst.
+	if m.isInBurst(f, f.arrivalTime) && !f.isLight(f.arrivalTime) {
+		return
+	}
 	credits, maxBacklogTime := max(grants[seat.Count-seat.Threshold], granted), RequestTimeout
 	if !m.isClient() {
 		// A member's callers retry, so its backlog must be short enough to drain within 2 s at 80% load.

@@ -35,6 +35,8 @@ type Config struct {
 type Machine struct {
 	// outageTime is the last time at which a request waited while 4 members were missing.
 	outageTime time.Time
+	// resumeTime is the end of this coordinator's last pause. watchTime, unless it is zero, is a member's Tick after its last request, whose delay shows one.
+	resumeTime, watchTime time.Time
 	// fallbackTime is that of the last fallback.
 	fallbackTime time.Time
 
@@ -51,6 +53,9 @@ type Machine struct {
 	// lastSigners gave the last signature that had rounds. ticketSigners, unless it is empty, is the distant set whose tickets the coordinator holds.
 	lastSigners, ticketSigners seat.Set
 
+	// runningCounts holds, by signer set, the attempts that are not over.
+	runningCounts [seat.Full + 1]int
+
 	// flows grows only with the credentials that the operator has signed.
 	flows    map[flowID]*flow
 	requests map[uint64]*request
@@ -66,6 +71,7 @@ func NewMachine(config Config) *Machine {
 // HandleEvent returns the actions that the caller must execute, in order. now must not decrease.
 func (m *Machine) HandleEvent(now time.Time, event Event) []Action {
 	m.now, m.actions = now, nil
+	m.detectPause()
 	event.applyTo(m)
 	for len(m.schedule) > 0 && !m.schedule[0].wakeTime.After(now) {
 		m.advanceRequest(m.schedule[0])
@@ -73,10 +79,10 @@ func (m *Machine) HandleEvent(now time.Time, event Event) []Action {
 	return m.actions
 }
 
-// GetNextDeadline returns the time of the next Tick, or the zero time if there is no request.
+// GetNextDeadline returns the time of the next Tick, or the zero time if none is needed.
 func (m *Machine) GetNextDeadline() time.Time {
 	if len(m.schedule) == 0 {
-		return time.Time{}
+		return m.watchTime
 	}
 	return m.schedule[0].wakeTime
 }

@@ -167,10 +167,11 @@ func TestSearchForAnHonestSetContinuesAcrossRequests(t *testing.T) {
 	f, tried := newFixture(), map[seat.Set]bool{}
 	// The failures expire between the requests, so each first attempt repeats one set.
 	for range 2 {
+		firstIndex := len(f.prepares)
 		f.startRequest(keyid.ECDSA)
-		for range 18 {
-			tried[f.getLastAttempt().Signers] = true
-			f.completeAttempt(f.getLastAttempt(), false)
+		for offset := range 18 {
+			tried[f.prepares[firstIndex+offset].Signers] = true
+			f.completeAttempt(f.prepares[firstIndex+offset], false)
 		}
 		f.applyEvent(Cancellation{RequestID: f.getLastAttempt().RequestID})
 		f.now = f.now.Add(MaxFailurePeriod)

@@ -19,7 +19,7 @@ const (
 var signerSets = seat.ListSets(seat.Threshold)
 
 // rank is compared in order of its elements. The lowest is the best.
-type rank [7]int64
+type rank [9]int64
 
 // selection is the choice for one attempt. It is empty if signers is zero.
 type selection struct {
@@ -41,6 +41,8 @@ func (m *Machine) selectSigners(r *request, avoided []seat.Set) (best selection)
 	}
 	excluded := m.GetSilentMembers(0) | r.overloaded | r.declined.Filter(func(index seat.Index) bool { return r.isExcluded(seat.NewSet(index), m.now) })
 	latencies, order, proven := m.getExpectedLatencies(r), m.getTieOrder(r), m.getProvenSet(r)
+	// In a partition only 1 of the 35 sets may work, so the requests whose rounds were missing try different ones.
+	isSearching := slices.ContainsFunc(r.attempts, (*attempt).hasMissingRound)
 	var bestRank rank
 	for _, epoch := range epochs {
 		ahead := r.claimants.Filter(func(index seat.Index) bool { return r.claims[index] > epoch })
@@ -58,9 +60,11 @@ func (m *Machine) selectSigners(r *request, avoided []seat.Set) (best selection)
 			}
 			current := rank{
 				int64((signers & behind).GetSize()),
+				countTrue(signers != proven && r.hasRounds() && m.failures.hasSilentLink(signers, m.now)),
 				countTrue(signers != proven) * m.failures.getRecency(signers, m.now),
 				countTrue(signers != proven),
 				countTrue(r.setFailureCount > 0) * m.failures.failures[signers].sequence,
+				countTrue(isSearching) * int64(m.runningCounts[signers]),
 				delayCount,
 				latency,
 				position,

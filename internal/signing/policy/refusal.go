@@ -19,12 +19,12 @@ var denialCodes = []apierror.Code{
 }
 
 // decodeDenial returns nil unless payload has one of denialCodes.
-func decodeDenial(payload []byte) *apierror.Error {
+func decodeDenial(payload, serials []byte) *apierror.Error {
 	code, text, _ := strings.Cut(string(payload[:min(len(payload), maxDenialLength)]), " ")
 	if !slices.Contains(denialCodes, apierror.Code(code)) {
 		return nil
 	}
-	return &apierror.Error{Code: apierror.Code(code), Message: strings.ToValidUTF8(text, "")}
+	return &apierror.Error{Code: apierror.Code(code), Message: strings.ToValidUTF8(text, ""), Serials: apierror.Serials(serials[:min(len(serials), maxDenialLength)])}
 }
 
 // findDenial returns a denial whose code 4 members have given. Fewer may all be
@@ -34,7 +34,7 @@ func (m *Machine) findDenial(r *request) *apierror.Error {
 		agreeing := seat.Full.Filter(func(i seat.Index) bool {
 			return denial != nil && r.denials[i] != nil && r.denials[i].Code == denial.Code
 		})
-		if agreeing.GetSize() < seat.Threshold {
+		if !apierror.HasAgreeingQuorum(agreeing, &r.denials) {
 			continue
 		}
 		// The coordinator's own text cannot come from a corrupt peer.
@@ -55,10 +55,12 @@ func (m *Machine) getMissingMembers(r *request) seat.Set {
 	return missing
 }
 
-// hasQuorum reports whether some set has no missing member, and has not failed r.
+// hasQuorum reports whether some set has no missing member and no silent link, and has not failed r.
 func (m *Machine) hasQuorum(r *request) bool {
 	missing := m.getMissingMembers(r)
-	return slices.ContainsFunc(signerSets, func(signers seat.Set) bool { return signers&missing == 0 && r.exclusions[signers].count == 0 })
+	return slices.ContainsFunc(signerSets, func(signers seat.Set) bool {
+		return signers&missing == 0 && r.exclusions[signers].count == 0 && (!r.hasRounds() || !m.failures.hasSilentLink(signers, m.now))
+	})
 }
 
 // buildRefusal explains why a request got no signature in time. A quorum that has returned too late for it is no overload.

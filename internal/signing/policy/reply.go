@@ -94,7 +94,7 @@ func (m *Machine) recordDecline(a *attempt, from seat.Index, reply *wire.Message
 	r, sender := a.request, seat.NewSet(from)
 	switch reply.Status {
 	case wire.StatusDenied:
-		r.denials[from] = decodeDenial(reply.Payload)
+		r.denials[from] = decodeDenial(reply.Payload, reply.KeyRecord)
 	case wire.StatusAborted:
 		if !a.isOver {
 			m.recordSetFailure(a)
@@ -131,12 +131,15 @@ func (e Combined) applyTo(m *Machine) {
 	}
 	r := a.request
 	if !e.IsValid {
+		r.invalidSignatureCount++
 		m.recordSetFailure(a)
 		m.failAttempt(a.id, 0)
 		return
 	}
 	m.config.Budget.RecordSuccess(a.reason == retry.Hedge)
-	m.estimates[r.Key.Scheme].addSample(m.now.Sub(a.startTime), m.getTiming(a).roundTrip)
+	if !a.spansOutage {
+		m.estimates[r.Key.Scheme].addSample(m.now.Sub(a.startTime), m.getTiming(a).roundTrip)
+	}
 	// Until now the request or another member could have been the cause of a decline.
 	ahead := r.claimants.Filter(func(index seat.Index) bool { return r.claims[index] > a.epoch })
 	for member := range (r.declined | ahead).All() {

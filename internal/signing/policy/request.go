@@ -11,6 +11,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
+// A request runs up to maxSearchAttemptCount attempts at once from minSearchFailureCount invalid ECDSA signatures on. One corrupt signer causes fewer.
+const minSearchFailureCount, maxSearchAttemptCount = 3, 8
+
 // exclusion delays the next attempt with a member that has declined a request, or a set that has failed it.
 type exclusion struct {
 	count   int
@@ -32,6 +35,8 @@ type request struct {
 	timeoutCount int
 	// setFailureCount counts those that aborted or gave an invalid signature.
 	setFailureCount int
+	// invalidSignatureCount counts only the latter.
+	invalidSignatureCount int
 
 	// epoch is the highest Prepared.Epoch, and claims holds the epoch that each of claimants has reported.
 	epoch     uint64
@@ -48,6 +53,16 @@ type request struct {
 }
 
 func (r *request) hasRounds() bool { return wire.HasRounds(r.Key.Scheme) }
+
+// needsSearchAttempt reports whether r should try another set beside its running attempts. An invalid ECDSA signature
+// names no signer. Beside 3 corrupt members only 1 of the 35 sets works, and a timeout is too short to try them in sequence.
+func (r *request) needsSearchAttempt(runningCount int) bool {
+	if !r.hasRounds() || r.invalidSignatureCount < minSearchFailureCount {
+		return false
+	}
+	load := r.flow.queue.GetLoad()
+	return runningCount < min(maxSearchAttemptCount, load.Credits/max(load.RunningCount, 1))
+}
 
 func (r *request) isExcluded(members seat.Set, now time.Time) bool {
 	return len(r.exclusions) > 0 && now.Before(r.exclusions[members].endTime)
@@ -88,6 +103,7 @@ func (e Request) applyTo(m *Machine) {
 	}}
 	m.requests[e.ID], r.flow.announcedCount = r, max(r.flow.announcedCount-1, 0)
 	heap.Push(&m.schedule, r)
+	r.flow.recordRequest(m.now, e.Key.Scheme)
 	r.flow.queue.AddEntry(&r.entry)
 }
 
@@ -103,6 +119,9 @@ func (m *Machine) advanceRequest(r *request) {
 	wakeTime := m.getStartDeadline(r)
 	r.isBlocked = false
 	switch {
+	case len(r.attempts) == 0 && m.now.Before(r.flow.pauseEndTime):
+		m.finishRequest(r, 0, r.flow.rateLimitDenial)
+		return
 	case r.isShed, !m.now.Before(r.Deadline), !m.now.Before(wakeTime) && len(r.attempts) == 0:
 		m.finishRequest(r, 0, m.buildRefusal(r))
 		return
@@ -131,12 +150,17 @@ func (m *Machine) advanceAttempts(r *request) time.Duration {
 		// The timeouts start again, so that paused members can answer the attempts that they hold when they resume.
 		for _, a := range running {
 			a.progressTime = m.now
+			a.spansOutage = a.spansOutage || m.GetSilentMembers(retry.MaxHedgeDelay).GetSize() > seat.Count-seat.Threshold
 		}
 		r.isBlocked = true
 		return pollInterval
 	case len(r.attempts) == 0:
 		reason = retry.First
 	case len(running) == 0 || delay <= 0:
+	case r.needsSearchAttempt(len(running)):
+		for _, a := range running {
+			avoided = append(avoided, a.signers)
+		}
 	case !isLate:
 		return delay
 	default:
@@ -158,6 +182,9 @@ func (m *Machine) advanceAttempts(r *request) time.Duration {
 		m.expireAttempt(running[0])
 	}
 	a := m.startAttempt(r, choice, reason)
+	if r.needsSearchAttempt(len(running) + 1) {
+		return m.advanceAttempts(r)
+	}
 	return m.getHedgeTime(a).Sub(m.now)
 }
 
@@ -185,6 +212,11 @@ func (m *Machine) superviseAttempts(r *request) (running []*attempt, delay time.
 			}
 			m.recordMiss(a)
 		}
+		// A hedge that precedes the stall reports may include the signer at fault again, and so uses up the budget.
+		if remaining := a.reportDeadline.Sub(m.now); remaining > 0 && a.lacksReports() {
+			delay, isLate = min(delay, remaining), false
+			continue
+		}
 		expiryTime, _ := m.getExpiryTime(a)
 		remaining := expiryTime.Sub(m.now)
 		if remaining <= 0 && len(running) > 1 {
@@ -197,9 +229,18 @@ func (m *Machine) superviseAttempts(r *request) (running []*attempt, delay time.
 	return running, delay, isLate
 }
 
+// showsOutage reports whether 4 members are missing for r. Its declines count only once they have lasted, because a refresh causes single ones.
+func (m *Machine) showsOutage(r *request) bool {
+	missing := m.GetSilentMembers(RequestTimeout / 2)
+	if len(r.attempts) > 1 && m.now.Sub(r.attempts[0].startTime) >= retry.MaxHedgeDelay {
+		missing = m.getMissingMembers(r)
+	}
+	return missing.GetSize() > seat.Count-seat.Threshold
+}
+
 // checkBlockedRequest returns an error if r should not wait for a set to become available.
 func (m *Machine) checkBlockedRequest(r *request) *apierror.Error {
-	if m.getMissingMembers(r).GetSize() > seat.Count-seat.Threshold {
+	if m.showsOutage(r) {
 		m.outageTime = m.now
 		// The grants were for an idle group. One that returns has the backlog of every client, and perhaps their handshakes.
 		r.flow.setGrants(1)
@@ -222,7 +263,10 @@ func (m *Machine) finishRequest(r *request, validAttemptID uint64, err *apierror
 		m.endAttempt(a)
 		delete(m.attempts, a.id)
 	}
-	delete(m.requests, r.ID)
+	if delete(m.requests, r.ID); !m.isClient() {
+		m.watchTime = m.now.Add(minPauseDuration)
+	}
+	r.flow.recordResult(err, m.now)
 	heap.Remove(&m.schedule, r.heapIndex)
 	m.addAction(Finish{RequestID: r.ID, AttemptID: validAttemptID, Err: err})
 	r.flow.queue.RemoveEntry(&r.entry, err != nil && (err.Code == apierror.Overloaded || err.Code == apierror.NoQuorum))

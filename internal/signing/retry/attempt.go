@@ -1,6 +1,9 @@
 package retry
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 const (
 	// MaxHedgeDelay lets a request pass 3 silent members within its timeout.
@@ -19,3 +22,13 @@ const (
 	Failover
 	ReasonCount
 )
+
+type repeatedKey struct{}
+
+// MarkRepeated returns the context of an attempt whose request another member holds or has refused.
+func MarkRepeated(ctx context.Context) context.Context {
+	return context.WithValue(ctx, repeatedKey{}, true)
+}
+
+// IsRepeated reports whether ctx is from MarkRepeated. The metrics omit the refusal of such an attempt.
+func IsRepeated(ctx context.Context) bool { return ctx.Value(repeatedKey{}) != nil }

@@ -3,6 +3,8 @@
 package retry
 
 import (
+	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
@@ -38,12 +40,27 @@ func (b *Budget) StartFallback(isTrialDue bool) bool {
 	return (isTrialDue || successCount > 0) && count <= successCount && b.fallbackCount.CompareAndSwap(count, count+1)
 }
 
-// EndFallback records the result of a fallback.
-func (b *Budget) EndFallback(isSuccess bool) {
-	if b.fallbackSuccessCount.Add(1); !isSuccess {
+// EndFallback records the result of a fallback. A denial of the request, or its cancellation, shows no outage.
+func (b *Budget) EndFallback(err error) {
+	if err == nil {
+		b.fallbackSuccessCount.Add(1)
+	} else if code := apierror.GetCode(err); code.IsRetryable() && code != apierror.RateLimited || errors.Is(err, context.DeadlineExceeded) {
 		b.fallbackSuccessCount.Store(0)
 	}
 	b.fallbackCount.Add(-1)
+}
+
+// RunFallback calls askMember, and then EndFallback. An error other than Overloaded shows no outage if another fallback has succeeded meanwhile.
+// For example, a denial ends as NoQuorum if the client reaches no 4 members to confirm it.
+func (b *Budget) RunFallback(askMember func() error) error {
+	successCount := b.fallbackSuccessCount.Load()
+	err := askMember()
+	if err != nil && apierror.GetCode(err) != apierror.Overloaded && b.fallbackSuccessCount.Load() > successCount {
+		b.fallbackCount.Add(-1)
+	} else {
+		b.EndFallback(err)
+	}
+	return err
 }
 
 // RecordSuccess refills the budget. If an extra attempt gave the success, its cost is refunded.

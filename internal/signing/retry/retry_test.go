@@ -1,9 +1,12 @@
 package retry
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 )
 
 func countAllowed(take func() bool) (count int) {
@@ -36,11 +39,25 @@ func TestFallbacksRunOneAtATimeUntilOneSucceeds(t *testing.T) {
 	}
 	require.Zero(t, countFallbacks(false))
 	require.Equal(t, 1, countFallbacks(true))
-	budget.EndFallback(true)
+	budget.EndFallback(nil)
 	require.Equal(t, 2, countFallbacks(false))
-	budget.EndFallback(false)
+	budget.EndFallback(ErrFallback)
 	require.Zero(t, countFallbacks(true))
-	budget.EndFallback(false)
+	budget.EndFallback(ErrFallback)
 	require.Zero(t, countFallbacks(false))
 	require.Equal(t, 1, countFallbacks(true))
+}
+
+func TestOnlyAnOutageEndsTheFallbacks(t *testing.T) {
+	for err, isOutage := range map[error]bool{
+		apierror.New(apierror.KeyDisabled, "scripted"): false, apierror.New(apierror.RateLimited, "scripted"): false, context.Canceled: false,
+		apierror.New(apierror.NoQuorum, "scripted"): true, apierror.New(apierror.Overloaded, "scripted"): true, context.DeadlineExceeded: true,
+	} {
+		var budget Budget
+		require.True(t, budget.StartFallback(true))
+		budget.EndFallback(nil)
+		require.True(t, budget.StartFallback(false))
+		budget.EndFallback(err)
+		require.Equal(t, !isOutage, budget.StartFallback(false), err)
+	}
 }

@@ -17,9 +17,18 @@ func (s *Signer) HandleMessage(from seat.Index, m *wire.Message, size int) {
 		if target := s.openSession(id, &sender.earlySessionCount); target != nil {
 			sender.submitTask(&target.serializer, m.Scheme, len(m.Payload), func() { target.deliverRound(round) })
 		}
+	case m.Kind == wire.KindApprovalRequest:
+		s.answerApprovalRequest(from, m)
+	case m.Kind == wire.KindApprovalReply:
+		s.receiveApprovalReply(from, m)
 	case !sender.handleMessage(m, size):
 		s.InvalidMessages.Add(1)
 	}
+}
+
+// RecordMessage notes that a message of any kind has arrived from a member.
+func (s *Signer) RecordMessage(from seat.Index) {
+	s.messageTimes[from].Store(int64(s.Scheduler.Now().Sub(s.startTime)))
 }
 
 // ChargeMemory reserves size bytes for a message in its sender's budget.

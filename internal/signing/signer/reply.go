@@ -20,6 +20,13 @@ func (s *Session) SendRound(to seat.Index, payload []byte) bool {
 	return !s.isEnded
 }
 
+// ProbePeers stands in for a round that must wait, so that a stall report tells the wait from a failed link in both directions.
+func (s *Session) ProbePeers(peers seat.Set) {
+	for peer := range peers.All() {
+		s.owner.Send(peer, &wire.Message{Kind: wire.KindProbe})
+	}
+}
+
 // SendOutput ends the session with this signer's contribution to the signature.
 func (s *Session) SendOutput(output []byte) {
 	if !s.isEnded {
@@ -71,9 +78,14 @@ func (s *Session) finishSession(status wire.Status, payload []byte) {
 
 func (s *Session) sendReply(status wire.Status, payload []byte) {
 	s.owner.metrics.replies[status].Inc()
+	keyRecord := s.keyRecord
+	// Coordinators of earlier releases ignore this field in a denial.
+	if status == wire.StatusDenied {
+		keyRecord = []byte(s.owner.Ring.GetSerials(s.owner.Seat, s.owner.GetTopology()))
+	}
 	s.requester.send(&wire.Message{
 		Kind: wire.KindReply, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Epoch: s.Share.Epoch,
-		Status: status, KeyRecord: s.keyRecord, Payload: payload, Trailer: s.Trailer,
+		Status: status, KeyRecord: keyRecord, Payload: payload, Trailer: s.Trailer,
 		Credits: uint16(s.credits), TimeUS: s.owner.Scheduler.Now().UnixMicro(),
 	})
 }

@@ -30,6 +30,8 @@ const (
 	// earlyRoundBudget bounds the bytes of one peer's rounds that wait for their start.
 	earlyRoundBudget   = 8 << 20
 	earlyRoundOverhead = 256
+	// startSkew is the time by which a peer's session may begin before this one, and send its only message.
+	startSkew = 10 * time.Millisecond
 )
 
 // sessionID is unique only if the coordinator is honest.
@@ -85,6 +87,10 @@ type Session struct {
 	// earlyRounds arrived before Handler was set.
 	earlyRounds []bufferedRound
 	isEnded     bool
+	// hasLinkReport is set by scheduleLinkReport.
+	hasLinkReport bool
+	// approval is the last round of approval requests.
+	approval approvalRound
 }
 
 // GetCoordinatorID returns the owner of the offers that the session may use.
@@ -119,8 +125,17 @@ func (s *Session) handleControl(kind wire.Kind) {
 		s.endSession()
 	} else if s.Handler != nil {
 		round, missing := s.Handler.DescribeRound()
+		// A partition also delays the VOLEs of peers that reach each other, so a peer that sends anything is named only if no other is silent.
+		if silent := missing.Filter(s.isPeerSilent); silent != 0 {
+			missing = silent | wire.FlagPeersSilent
+			s.scheduleLinkReport(round)
+		}
 		s.requester.send(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(missing), round}})
 	}
+}
+
+func (s *Session) isPeerSilent(peer seat.Index) bool {
+	return s.owner.isSilentSince(peer, s.receiveTime.Add(-startSkew))
 }
 
 // RunTask runs task on a worker, in turn with the session's other tasks, unless
@@ -149,7 +164,7 @@ func (s *Session) startAtEpoch() {
 		owner.Scheduler.AfterFunc(epochPollInterval, func() { s.RunTask(s.startAtEpoch) })
 		return
 	}
-	key, err := s.authorizeKey(now)
+	key, err := owner.authorizeKey(s.Request, now)
 	if err != nil {
 		s.DenyRequest(err)
 		return
@@ -167,7 +182,7 @@ func (s *Session) startAtEpoch() {
 		s.DeclineAttempt(wire.StatusAhead)
 	case share.Epoch < s.Epoch:
 		s.DeclineAttempt(wire.StatusBehind)
-	default:
+	case !s.requestApprovals():
 		s.startProtocol(&key)
 	}
 }
@@ -177,12 +192,12 @@ func (s *Session) findRefusedSigners() seat.Set {
 }
 
 // authorizeKey checks the expiry, the key's state and its owner's signature.
-func (s *Session) authorizeKey(now time.Time) (keyring.Key, error) {
-	owner, id := s.owner, s.Request.KeyID
-	if err := s.Request.CheckExpiry(now); err != nil {
+func (s *Signer) authorizeKey(request *auth.Request, now time.Time) (keyring.Key, error) {
+	id := request.KeyID
+	if err := request.CheckExpiry(now); err != nil {
 		return keyring.Key{}, err
 	}
-	key, err := owner.Ring.FindKey(id)
+	key, err := s.Ring.FindKey(id)
 	switch {
 	case err != nil:
 		return key, apierror.New(apierror.KeyNotFound, "key %v does not exist; check the ID and the cluster", id)
@@ -191,7 +206,7 @@ func (s *Session) authorizeKey(now time.Time) (keyring.Key, error) {
 	case key.State != keyring.KeyEnabled:
 		return key, apierror.New(apierror.KeyDisabled, "key %v is disabled or scheduled for deletion; enable it to sign", id)
 	}
-	return key, ownership.VerifyOwner(s.Request, owner.GetTopology().ClusterID, key.Owner)
+	return key, ownership.VerifyOwner(request, s.GetTopology().ClusterID, key.Owner)
 }
 
 func (s *Session) startProtocol(key *keyring.Key) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -58,10 +59,15 @@ type Signer struct {
 	credits, slots   admission.Ledger
 	activeGeneration atomic.Uint64
 	isClosed         atomic.Bool
+	// messageTimes holds the arrival of each member's last message, as a time.Duration since startTime.
+	messageTimes [seat.Count]atomic.Int64
+	startTime    time.Time
 
 	// mutex is never held while a message is sent or a task runs.
 	mutex    sync.Mutex
 	sessions map[sessionID]*Session
+	// approvals holds the sessions that await a wire.KindApprovalReply, by the AttemptID of their request.
+	approvals map[uint64]*Session
 	// requesters has an entry for each member and each attached client.
 	requesters map[CoordinatorID]*requester
 	// credentials and sessionQueues grow only with the IDs that the operator has signed.
@@ -69,6 +75,8 @@ type Signer struct {
 	credentials   map[string]*accounts
 	// lastClientID is never reused, so no client can name the offers of another.
 	lastClientID CoordinatorID
+	// probeTime is when scheduleLinkReport last probed all peers.
+	probeTime time.Time
 }
 
 // CoordinatorID names a coordinator on one signer: the seat of a member, or a higher number for a client connection.
@@ -80,8 +88,8 @@ func (id CoordinatorID) IsClient() bool { return id >= seat.Count }
 // New returns a Signer without protocols. The caller must make it the observer of config.Ring.
 func New(config Config) *Signer {
 	s := &Signer{
-		Config: config, metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{}, sessionQueues: map[admission.Flow]*admission.Queue{},
-		requesters: map[CoordinatorID]*requester{}, credentials: map[string]*accounts{}, lastClientID: seat.Count,
+		Config: config, startTime: config.Scheduler.Now(), metrics: newMetrics(config.Registerer), sessions: map[sessionID]*Session{}, sessionQueues: map[admission.Flow]*admission.Queue{},
+		requesters: map[CoordinatorID]*requester{}, credentials: map[string]*accounts{}, lastClientID: seat.Count, approvals: map[uint64]*Session{},
 	}
 	for index := range seat.Full.All() {
 		s.peers[index] = &requester{

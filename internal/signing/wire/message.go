@@ -12,6 +12,8 @@
 //	cancel, stall query     | attempt 8 |
 //	probe, probe reply      | probe ID 8 |
 //	stall report            | attempt 8 | missing peers 1 | round 1 |
+//	approval request        | as a start, with the payload | serial sum 8 |
+//	approval reply          | attempt 8 | status 1 |
 //	report                  | Outcomes |
 //	offer request           | count 1 |
 //	offer, pairwise         | payload ... |
@@ -66,9 +68,17 @@ const (
 	KindProbeReply
 	// KindStallQuery asks a signer of a late attempt for a KindStallReport, which
 	// names its session's current round, and the signers whose message of that round is missing.
+	// After one with FlagPeersSilent, a second names all members that have ignored the signer's probe.
 	KindStallQuery
 	KindStallReport
+	// KindApprovalRequest goes from a signer to the member in a recently replaced seat of its attempt. A KindApprovalReply
+	// with the same AttemptID answers it, with StatusAccepted if that member would sign the request too.
+	KindApprovalRequest
+	KindApprovalReply
 )
+
+// FlagPeersSilent is the bit beside the seats in a stall report's missing peers. It means that they have sent no other message either since the session began.
+const FlagPeersSilent = 1 << seat.Count
 
 // IsForCoordinator reports whether a coordinator handles the kind. A signer handles the others.
 func (k Kind) IsForCoordinator() bool {
@@ -163,7 +173,9 @@ func (m *Message) AppendEncoding(data []byte) []byte {
 	}
 	data = append(slices.Grow(data, size), Version, byte(m.Kind), byte(m.Scheme))
 	switch m.Kind {
-	case KindStart:
+	case KindApprovalReply:
+		data = append(AppendUint64s(data, m.AttemptID), byte(m.Status))
+	case KindStart, KindApprovalRequest:
 		data = AppendUint64s(data, m.AttemptID, m.Epoch)
 		data = binary.BigEndian.AppendUint16(append(data, byte(m.Signers), m.encodeFlags()), m.Demand)
 		data = appendRequest(AppendUint64s(data, uint64(m.DeadlineUS)), m.Request)
@@ -190,7 +202,10 @@ func (m *Message) Decode(data []byte) bool {
 	}
 	m.Kind, m.Scheme = Kind(r.ReadUint8()), keyid.Scheme(r.ReadUint8())
 	switch m.Kind {
-	case KindStart:
+	case KindApprovalReply:
+		m.AttemptID, m.Status = r.ReadUint64(), Status(r.ReadUint8())
+		r.requireTrue(m.Status < StatusCount)
+	case KindStart, KindApprovalRequest:
 		m.AttemptID, m.Epoch = r.ReadUint64(), r.ReadUint64()
 		m.Signers = seat.Set(r.ReadUint8())
 		flags := r.ReadUint8()
@@ -221,7 +236,8 @@ func (m *Message) Decode(data []byte) bool {
 		m.Payload = r.ReadRest()
 	case KindProbe, KindProbeReply:
 		m.AttemptID = r.ReadUint64()
-		return r.IsComplete()
+		// A probe needs no scheme, but receivers index by it.
+		return r.IsComplete() && (m.Scheme == 0 || m.Scheme.IsValid())
 	default:
 		return false
 	}

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"sync"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
@@ -46,6 +47,16 @@ func (k *fileKeystore) checkOverwrite() error {
 	return k.file.CheckOverwrite()
 }
 
+// writeBlock writes source to the file without a sync, and leaves records unchanged.
+func (k *fileKeystore) writeBlock(recordIndex, slotIndex int, source *slot) error {
+	if source.state == slotValid {
+		encodeSlot(k.block[:], recordIndex, source)
+		defer clear(k.block[:])
+	}
+	_, err := k.file.WriteAt(k.block[:], getSlotOffset(recordIndex, slotIndex))
+	return err
+}
+
 // writeSlot durably replaces one slot with source, which is valid or empty.
 func (k *fileKeystore) writeSlot(recordIndex, slotIndex int, source *slot) error {
 	// An attribute or a reflink can be added while the file is open. The counter is no secret.
@@ -54,14 +65,13 @@ func (k *fileKeystore) writeSlot(recordIndex, slotIndex int, source *slot) error
 			return fmt.Errorf("update keystore record %d: %w", recordIndex, err)
 		}
 	}
-	if source.state == slotValid {
-		encodeSlot(k.block[:], recordIndex, source)
-		defer clear(k.block[:])
-	}
 	target := &k.records[recordIndex][slotIndex]
-	_, err := k.file.WriteAt(k.block[:], getSlotOffset(recordIndex, slotIndex))
+	err := k.writeBlock(recordIndex, slotIndex, source)
 	if err == nil {
 		err = k.file.SyncData()
+	}
+	if err == nil {
+		err = k.file.CheckLinked()
 	}
 	if err == nil {
 		*target = *source
@@ -106,14 +116,21 @@ func (k *fileKeystore) GetMemberKeys() (current, pending ed25519.PrivateKey) {
 	if k.records == nil {
 		return nil, nil
 	}
-	content := k.getPayload(memberKeyRecord)
-	if content[pendingFlagOffset] != 0 {
-		pending = ed25519.NewKeyFromSeed(content[ed25519.SeedSize:pendingFlagOffset])
-	}
-	return ed25519.NewKeyFromSeed(content[:ed25519.SeedSize]), pending
+	erase.Call(func() {
+		content := k.getPayload(memberKeyRecord)
+		if current = ed25519.NewKeyFromSeed(content[:ed25519.SeedSize]); content[pendingFlagOffset] != 0 {
+			pending = ed25519.NewKeyFromSeed(content[ed25519.SeedSize:pendingFlagOffset])
+		}
+	})
+	return current, pending
 }
 
-func (k *fileKeystore) SetMemberKeys(current, pending ed25519.PrivateKey) error {
+func (k *fileKeystore) SetMemberKeys(current, pending ed25519.PrivateKey) (err error) {
+	erase.Call(func() { err = k.writeMemberKeys(current, pending) })
+	return err
+}
+
+func (k *fileKeystore) writeMemberKeys(current, pending ed25519.PrivateKey) error {
 	if len(current) != ed25519.PrivateKeySize || (len(pending) != 0 && len(pending) != ed25519.PrivateKeySize) {
 		return fmt.Errorf("member keys have %d (current) and %d (pending) bytes, expected %d", len(current), len(pending), ed25519.PrivateKeySize)
 	}
@@ -202,17 +219,34 @@ func (k *fileKeystore) RetainSealingKey(shard uint32, key SealingKey) error {
 	return fmt.Errorf("the sealing key to retain for shard %d is not in the keystore", shard)
 }
 
+func (k *fileKeystore) UnlockIfMoved() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.file == nil {
+		return false
+	}
+	if err := k.file.CheckLinked(); !errors.Is(err, vfs.ErrUnlinked) || errors.Is(err, vfs.ErrRemoved) {
+		return false
+	}
+	if k.lock != nil {
+		_ = k.lock.Close() // The next Open reports a lock that is still held.
+		k.lock = nil
+	}
+	return true
+}
+
 func (k *fileKeystore) Close() error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	var err error
+	if k.lock != nil {
+		err = k.lock.Close()
+	}
+	if k.file != nil {
+		err = errors.Join(err, k.restoreRemovedFile(), k.file.Close())
+	}
 	for _, current := range k.records {
 		clear(current[:])
-	}
-	var err error
-	for _, resource := range []io.Closer{k.file, k.lock} {
-		if resource != nil {
-			err = errors.Join(err, resource.Close())
-		}
 	}
 	k.records, k.file, k.lock = nil, nil, nil
 	return err

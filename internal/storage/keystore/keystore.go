@@ -42,6 +42,11 @@ type Keystore interface {
 	// GetCounterKey returns a random MAC key that never changes.
 	GetCounterKey() [32]byte
 
+	// GetIdentity returns the last value of SetIdentity, initially zero.
+	GetIdentity() [32]byte
+	// SetIdentity stores a digest that names the keystore's node.
+	SetIdentity(identity [32]byte) error
+
 	// GetSealingKeys returns the keys of shard: none, one, or two between
 	// AddSealingKey and RetainSealingKey.
 	GetSealingKeys(shard uint32) []SealingKey
@@ -51,7 +56,15 @@ type Keystore interface {
 	// RetainSealingKey erases every key of shard except key, which must be stored.
 	RetainSealingKey(shard uint32, key SealingKey) error
 
-	// Close zeroes the keys in memory and releases the lock.
+	// ScrubRecords reads the member keys, the counter and the sealing keys of shards from the file, and rewrites
+	// the damaged ones from memory. It returns vfs.ErrUnlinked if the file is no longer in its directory.
+	ScrubRecords(shards []uint32) error
+
+	// UnlockIfMoved reports whether the file has left its path but still has a name, and if so releases
+	// the directory's lock. After that, only UnlockIfMoved and Close may be called.
+	UnlockIfMoved() bool
+
+	// Close zeroes the keys in memory and releases the lock. It puts the file back if that was removed while open.
 	Close() error
 }
 

@@ -278,7 +278,7 @@ func TestOpenClassifiesDamage(t *testing.T) {
 		block[7] = formatVersion + 1
 		updateChecksum(block)
 	})
-	require.ErrorContains(t, err, "format version is 2")
+	require.ErrorContains(t, err, "format version is 3")
 }
 
 func updateChecksum(block []byte) {

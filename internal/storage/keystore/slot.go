@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
@@ -20,7 +21,7 @@ import (
 //
 // The valid slot with the higher sequence is the newer one. The payloads are
 //
-//	record 0          counter key (32) | ignored (16)
+//	record 0          counter key (32) | ignored (16) | identity of the node, or zeros (32)
 //	record 1          current seed (32) | pending seed (32) | 1 if there is a pending key
 //	record 2          counter (8)
 //	record 3 + shard  sealing key (32)
@@ -31,15 +32,18 @@ const (
 	firstShardRecord
 )
 
+// The two versions have the same layout. The releases that wrote version 1 exit only for a keystore that they cannot open.
+const firstFormatVersion, formatVersion = 1, 2
+
 const (
 	slotMagic      = "DLMK"
-	formatVersion  = 1
 	payloadOffset  = 20
 	checksumOffset = 124
 	recordSize     = 2 * vfs.BlockSize
 	maxRecordCount = firstShardRecord + MaxShardCount
 
 	counterKeySize    = 32
+	identityOffset    = counterKeySize + 16
 	pendingFlagOffset = 2 * ed25519.SeedSize
 )
 
@@ -108,8 +112,8 @@ func decodeSlot(block []byte, recordIndex int) (slot, error) {
 	if binary.BigEndian.Uint32(block[checksumOffset:]) != crc32.Checksum(block[:checksumOffset], castagnoliTable) {
 		return slot{state: slotUnknown}, nil
 	}
-	if version := binary.BigEndian.Uint32(block[4:]); version != formatVersion {
-		return slot{}, fmt.Errorf("format version is %d, expected %d; run the release that wrote it", version, formatVersion)
+	if version := binary.BigEndian.Uint32(block[4:]); version < firstFormatVersion || version > formatVersion {
+		return slot{}, fmt.Errorf("format version is %d, expected %d to %d; %w", version, firstFormatVersion, formatVersion, release.ErrUnknownFormat)
 	}
 	if binary.BigEndian.Uint32(block[8:]) != uint32(recordIndex) {
 		return slot{state: slotUnknown}, nil

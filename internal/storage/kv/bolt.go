@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
+	"golang.org/x/sys/unix"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
@@ -23,6 +26,8 @@ const (
 	lockTimeout = time.Second
 	// corruptSuffix marks the file that MoveCorruptBolt keeps.
 	corruptSuffix = ".corrupt"
+	// replacedSuffix marks the copy of a file that another one replaced while it was open.
+	replacedSuffix = ".replaced"
 )
 
 // bucketName carries the format version. Its checksum distinguishes another
@@ -32,6 +37,10 @@ var bucketName = encodeValue(nil, []byte("dilmun-kv-v1"))
 type boltStore struct {
 	database *bbolt.DB
 	path     string
+	// file is the descriptor that database owns and locks.
+	file *os.File
+	// isAbandoned is set by a panic in Begin, after which bbolt still holds its mutexes, so that every call would block.
+	isAbandoned atomic.Bool
 
 	commitMutex sync.Mutex
 	// commitError is the first failure of a transaction. After a failed fdatasync
@@ -53,11 +62,11 @@ func OpenBolt(path string) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open log store %s: %w", path, err)
 	}
-	database, err := openDatabase(path)
+	database, file, err := openDatabase(path, newCommitLogger())
 	if err != nil {
 		return nil, fmt.Errorf("open log store %s: %w", path, err)
 	}
-	return &boltStore{database: database, path: path}, nil
+	return &boltStore{database: database, path: path, file: file}, nil
 }
 
 // MoveCorruptBolt durably renames the closed file at path, so that OpenBolt creates
@@ -75,8 +84,12 @@ func MoveCorruptBolt(path string) (string, error) {
 	return path + corruptSuffix, fileSystem.SyncDirectory(filepath.Dir(path))
 }
 
-func openDatabase(path string) (*bbolt.DB, error) {
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
+func openDatabase(path string, logger bbolt.Logger) (database *bbolt.DB, file *os.File, err error) {
+	database, err = bbolt.Open(path, 0o600, &bbolt.Options{
+		OpenFile: func(name string, flags int, mode fs.FileMode) (_ *os.File, err error) {
+			file, err = os.OpenFile(name, flags, mode)
+			return file, err
+		},
 		Timeout:  lockTimeout,
 		PageSize: pageSize,
 		// A stored freelist is rewritten by every commit, and stays long after
@@ -85,12 +98,13 @@ func openDatabase(path string) (*bbolt.DB, error) {
 		// The array allocates the lowest free pages, which limits fragmentation.
 		FreelistType: bbolt.FreelistArrayType,
 		NoStatistics: true,
+		Logger:       logger,
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	database.AllocSize = growthSize
-	return database, nil
+	return database, file, nil
 }
 
 // createBoltFile initializes a temporary file and renames it, so that a crash
@@ -111,7 +125,7 @@ func createBoltFile(path string) error {
 	if err := fileSystem.Remove(temporaryPath); err != nil {
 		return err
 	}
-	database, err := openDatabase(temporaryPath)
+	database, _, err := openDatabase(temporaryPath, nil)
 	if err != nil {
 		return err
 	}
@@ -125,24 +139,55 @@ func createBoltFile(path string) error {
 	return fileSystem.Rename(temporaryPath, path)
 }
 
-// runTransaction calls use in a transaction of begin (View or Update). The file can
+// runTransaction calls use in a transaction, and commits it if isWritable. The file can
 // be damaged after OpenBolt verified it, so bbolt's panics and faults in the
 // memory map become ErrCorrupt.
-func (s *boltStore) runTransaction(begin func(func(*bbolt.Tx) error) error, use func(*bbolt.Bucket) error) (err error) {
+func (s *boltStore) runTransaction(isWritable bool, use func(*bbolt.Bucket) error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
-		if cause := recover(); cause != nil {
+		cause := recover()
+		if failure, isCommitFailure := cause.(commitFailure); isCommitFailure {
+			err = failure.err
+		} else if cause != nil {
 			err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
 		}
 		if err != nil {
 			err = fmt.Errorf("log store %s: %w", s.path, err)
 		}
 	}()
-	return begin(func(transaction *bbolt.Tx) error { return use(transaction.Bucket(bucketName)) })
+	transaction, err := s.beginTransaction(isWritable)
+	if err != nil {
+		return err
+	}
+	// After a panic, DB.Update would instead traverse the damaged tree in a new goroutine, where no panic can be recovered.
+	defer func() { _ = transaction.Rollback() }()
+	if err := use(transaction.Bucket(bucketName)); err != nil || !isWritable {
+		return err
+	}
+	processors.PrepareLongTask()
+	if err := transaction.Commit(); err != nil {
+		return err
+	}
+	return vfs.WrapFile(s.file).CheckLinked()
+}
+
+func (s *boltStore) beginTransaction(isWritable bool) (*bbolt.Tx, error) {
+	if s.isAbandoned.Load() {
+		return nil, newCorruptError("the meta pages were damaged while the file was open")
+	}
+	hasReturned := false
+	defer func() {
+		if !hasReturned {
+			s.isAbandoned.Store(true)
+		}
+	}()
+	transaction, err := s.database.Begin(isWritable)
+	hasReturned = true
+	return transaction, err
 }
 
 func (s *boltStore) Get(key []byte) (value []byte, err error) {
-	err = s.runTransaction(s.database.View, func(bucket *bbolt.Bucket) (err error) {
+	err = s.runTransaction(false, func(bucket *bbolt.Bucket) (err error) {
 		if stored := bucket.Get(key); stored != nil {
 			value, err = decodeValue(key, stored)
 			value = bytes.Clone(value)
@@ -159,7 +204,7 @@ func (s *boltStore) Scan(start, end []byte, visit func(key, value []byte) bool) 
 		defer func() { visitPanic = recover() }()
 		return visit(key, value)
 	}
-	err := s.runTransaction(s.database.View, func(bucket *bbolt.Bucket) error {
+	err := s.runTransaction(false, func(bucket *bbolt.Bucket) error {
 		cursor := bucket.Cursor()
 		for key, stored := cursor.Seek(start); isBeforeEnd(key, end); key, stored = cursor.Next() {
 			value, err := decodeValue(key, stored)
@@ -189,9 +234,9 @@ func (s *boltStore) Commit(writes []Write) error {
 		return fmt.Errorf("%w: %w", ErrCommitFailed, s.commitError)
 	}
 	if len(writes) == 0 {
-		return nil
+		return vfs.WrapFile(s.file).CheckLinked()
 	}
-	s.commitError = s.runTransaction(s.runUpdate, func(bucket *bbolt.Bucket) error {
+	s.commitError = s.runTransaction(true, func(bucket *bbolt.Bucket) error {
 		checksumTotal := bucket.Sequence()
 		for _, write := range writes {
 			change, err := applyWrite(bucket, write)
@@ -203,21 +248,6 @@ func (s *boltStore) Commit(writes []Write) error {
 		return bucket.SetSequence(checksumTotal)
 	})
 	return s.commitError
-}
-
-// runUpdate is DB.Update with a different rollback after a panic. DB.Update would
-// traverse the damaged tree in a new goroutine, where no panic can be recovered.
-func (s *boltStore) runUpdate(update func(*bbolt.Tx) error) error {
-	transaction, err := s.database.Begin(true)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = transaction.Rollback() }()
-	if err := update(transaction); err != nil {
-		return err
-	}
-	processors.PrepareLongTask()
-	return transaction.Commit()
 }
 
 // applyWrite returns the change of the checksum total, modulo 2^64.
@@ -241,4 +271,29 @@ func applyWrite(bucket *bbolt.Bucket, write Write) (change uint64, err error) {
 	return change + getStoredChecksum(stored), bucket.Put(write.Key, stored)
 }
 
-func (s *boltStore) Close() error { return s.database.Close() }
+func (s *boltStore) Close() error {
+	err := s.restoreRemovedFile()
+	if s.isAbandoned.Load() {
+		// The memory map stays until the process ends, and would keep the lock.
+		return errors.Join(err, unix.Flock(int(s.file.Fd()), unix.LOCK_UN), s.file.Close())
+	}
+	return errors.Join(err, s.database.Close())
+}
+
+// restoreRemovedFile copies a removed file back to its path, or beside the file that has replaced it.
+func (s *boltStore) restoreRemovedFile() error {
+	fileSystem, file := vfs.OS{}, vfs.WrapFile(s.file)
+	if !errors.Is(file.CheckLinked(), vfs.ErrRemoved) {
+		return nil
+	}
+	err := vfs.CopyOpenFile(fileSystem, s.path, file)
+	if errors.Is(err, fs.ErrExist) {
+		if err = fileSystem.Remove(s.path + replacedSuffix); err == nil {
+			err = vfs.CopyOpenFile(fileSystem, s.path+replacedSuffix, file)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("restore the removed log store %s: %w", s.path, err)
+	}
+	return nil
+}

@@ -33,8 +33,9 @@ type Store interface {
 	Scan(start, end []byte, visit func(key, value []byte) bool) error
 	// Commit applies writes in order, atomically and durably. After an I/O error,
 	// all or none of writes are stored, and Commit fails until the Store is reopened.
+	// Even without writes, it returns vfs.ErrUnlinked if the file is no longer at its path.
 	Commit(writes []Write) error
-	// Close releases the Store.
+	// Close releases the Store. It puts the file back if that was removed while open.
 	Close() error
 }
 

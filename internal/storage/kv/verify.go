@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
@@ -103,7 +104,7 @@ func verifyBoltData(file io.ReaderAt, size int64) error {
 			return newCorruptError("the root page has an invalid bucket")
 		}
 		if !bytes.Equal(name, bucketName) {
-			return fmt.Errorf("unsupported format %q; run the release that wrote it", version)
+			return fmt.Errorf("unsupported format %q; %w", version, release.ErrUnknownFormat)
 		}
 		return verifier.verifyBucket(value)
 	}})

@@ -17,6 +17,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/mounttest"
 )
 
 const (
@@ -72,12 +73,7 @@ func writeVolume(t *testing.T, image []byte) loopVolume {
 }
 
 func (v loopVolume) mountImage(t *testing.T, options string) error {
-	output, err := exec.Command("mount", "-o", "loop,"+options, v.imagePath, v.root).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("%w: %s", err, output)
-	}
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(v.root, unix.MNT_DETACH)) })
-	return nil
+	return mounttest.MountFileSystem(t, v.root, "-o", "loop,"+options, v.imagePath)
 }
 
 // readImage returns the device's content. It repeats until two reads are equal,
@@ -308,10 +304,7 @@ func TestOpenIgnoresCachedDataOfFailedSyncOnExt4(t *testing.T) {
 	emptyCounterSlotOffset := int64(slotOffsets[2] + vfs.BlockSize)
 
 	backingDirectory := t.TempDir()
-	if err := unix.Mount("tmpfs", backingDirectory, "tmpfs", 0, fmt.Sprint("size=", imageSize)); err != nil {
-		t.Skipf("this environment refuses a tmpfs mount: %v", err)
-	}
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(backingDirectory, unix.MNT_DETACH)) })
+	mounttest.MountTmpfs(t, backingDirectory, imageSize)
 	volume := loopVolume{imagePath: filepath.Join(backingDirectory, "ext4.img"), root: t.TempDir()}
 	require.NoError(t, os.WriteFile(volume.imagePath, image, 0o600))
 	imageFile, err := os.OpenFile(volume.imagePath, os.O_RDWR, 0)

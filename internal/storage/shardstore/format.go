@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 )
 
@@ -72,7 +73,7 @@ func decodeHeader(data []byte) (identityDigest [32]byte, err error) {
 		return identityDigest, fmt.Errorf("%w: the header is invalid", ErrCorrupt)
 	}
 	if version != formatVersion {
-		return identityDigest, fmt.Errorf("format version is %d, expected %d; run the release that wrote it", version, formatVersion)
+		return identityDigest, fmt.Errorf("format version is %d, expected %d; %w", version, formatVersion, release.ErrUnknownFormat)
 	}
 	return digest, nil
 }

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/mounttest"
 )
 
 // xfsImageSize is the minimum of mkfs.xfs. The image is sparse.
@@ -124,10 +124,9 @@ func TestKeystoreOnAnOverlayIsRefused(t *testing.T) {
 	require.NoError(t, createStore(t, vfs.OS{}, lower, 1).keys.Close())
 	require.NoError(t, os.Mkdir(upper, 0o700))
 	require.NoError(t, os.Mkdir(work, 0o700))
-	if err := unix.Mount("overlay", merged, "overlay", 0, "lowerdir="+lower+",upperdir="+upper+",workdir="+work); err != nil {
+	if err := mounttest.MountFileSystem(t, merged, "-t", "overlay", "-o", "lowerdir="+lower+",upperdir="+upper+",workdir="+work, "overlay"); err != nil {
 		t.Skipf("this environment refuses an overlay mount: %v", err)
 	}
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(merged, unix.MNT_DETACH)) })
 	requireOpenResult(t, merged, "type 0x794c7630")
 
 	store, err := openStore(vfs.OS{}, merged)

@@ -32,6 +32,7 @@ func Open(fileSystem vfs.FS, directory string, keys keystore.Keystore, identity 
 		keys:          keys,
 		header:        encodeHeader(formatVersion, sha256.Sum256(identity)),
 		needsRecovery: map[uint32]bool{},
+		sealedFiles:   map[uint32][]byte{},
 	}
 	var err error
 	if erase.Call(func() { err = store.openDirectory() }); err != nil {
@@ -170,4 +171,11 @@ func (s *Store) findDurableKey(shard uint32, path string) (*keystore.SealingKey,
 	}
 	content.Erase()
 	return &key, nil
+}
+
+// HasIdentity reports whether the identity file in directory is intact and names identity. It writes nothing.
+func HasIdentity(fileSystem vfs.FS, directory string, identity []byte) bool {
+	store := &Store{fileSystem: fileSystem, directory: directory, header: encodeHeader(formatVersion, sha256.Sum256(identity))}
+	isIntact, _ := store.verifyHeader(identityFileName)
+	return isIntact
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +18,9 @@ type OS struct{}
 var _ FS = OS{}
 
 type osFile struct{ *os.File }
+
+// WrapFile returns file as a File.
+func WrapFile(file *os.File) File { return osFile{file} }
 
 func openOSFile(path string, flags int) (File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
@@ -124,6 +128,21 @@ func (f osFile) GetSize() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) CheckLinked() error {
+	opened, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if opened.Sys().(*syscall.Stat_t).Nlink == 0 {
+		return wrapPathError("check", f.Name(), ErrRemoved)
+	}
+	present, err := os.Stat(f.Name())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(opened, present) {
+		return wrapPathError("check", f.Name(), ErrUnlinked)
+	}
+	return err
 }
 
 // wrapPathError adds operation and path to err, and returns nil if err is nil.

@@ -21,6 +21,10 @@ var (
 	ErrLocked = errors.New("locked by another process; stop that process or configure a different path")
 	// ErrCopyOnWrite is returned by File.CheckOverwrite.
 	ErrCopyOnWrite = errors.New("the file system may keep overwritten data, so keys cannot be erased")
+	// ErrUnlinked is returned by File.CheckLinked.
+	ErrUnlinked = errors.New("the open file was removed, moved or replaced")
+	// ErrRemoved is the case of ErrUnlinked in which the file has no name left, so that closing it deletes its data.
+	ErrRemoved = fmt.Errorf("%w, and has no other name", ErrUnlinked)
 	// ErrTooLarge is returned by ReadFile for a file longer than maxSize.
 	ErrTooLarge = errors.New("file exceeds the size limit")
 )
@@ -63,6 +67,9 @@ type File interface {
 	// CheckOverwrite returns ErrCopyOnWrite, with the cause and the remedy, if a write
 	// may leave a copy of the previous or the new data in a free block or a journal.
 	CheckOverwrite() error
+	// CheckLinked returns ErrUnlinked if the path that the file was opened with no longer
+	// names it. Writes to such a file succeed, but the next start does not find them.
+	CheckLinked() error
 }
 
 // CheckAbsent returns nil if there is no file at path, and fs.ErrExist if there is one.
@@ -120,11 +127,44 @@ func ReloadFile(fileSystem FS, path string) error {
 // After an error, path has its previous content or data, and
 // path+TemporarySuffix may exist with any part of data.
 func ReplaceFile(fileSystem FS, path string, data []byte) error {
+	return replaceFile(fileSystem, path, func(file File) error {
+		_, err := file.WriteAt(data, 0)
+		return err
+	})
+}
+
+// CopyOpenFile durably copies source to path, and creates its directory. It returns fs.ErrExist if path exists.
+func CopyOpenFile(fileSystem FS, path string, source File) error {
+	size, err := source.GetSize()
+	if err == nil {
+		err = fileSystem.MakeDirectory(filepath.Dir(path))
+	}
+	if err != nil {
+		return err
+	}
+	lock, err := fileSystem.Lock(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := CheckAbsent(fileSystem, path); err != nil {
+		return err
+	}
+	return replaceFile(fileSystem, path, func(file File) error {
+		// The source may hold keys.
+		buffer := make([]byte, 16*BlockSize)
+		defer clear(buffer)
+		_, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(source, 0, size), buffer)
+		return err
+	})
+}
+
+func replaceFile(fileSystem FS, path string, writeContent func(File) error) error {
 	file, err := fileSystem.CreateFile(path + TemporarySuffix)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
+	if err = writeContent(file); err == nil {
 		err = file.Sync()
 	}
 	if err := errors.Join(err, file.Close()); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -79,11 +80,14 @@ func (n *Node) GetTopology() *topology.Signed { return n.topology.Load() }
 // AdoptTopology implements apiserver.Backend.
 func (n *Node) AdoptTopology(_ context.Context, document []byte) error {
 	next, err := topology.Parse(document, roster.GetPublicKey(operatorKey))
-	if current := n.topology.Load(); err == nil && next.Version > current.Version {
+	if current := n.topology.Load(); err == nil && next.Version > current.Version && n.Number < next.GetNodeCount() {
 		n.topology.CompareAndSwap(current, next)
 	}
 	return err
 }
+
+// ProposeGroupStart implements apiserver.Backend. No group of a test cluster has RecordsStart.
+func (n *Node) ProposeGroupStart(context.Context, uint16) error { return nil }
 
 // SyncTopology implements apiserver.Backend.
 func (n *Node) SyncTopology(context.Context) (topology.Receipt, error) {
@@ -110,7 +114,10 @@ func (n *Node) Sign(_ context.Context, request *auth.Request) (*signing.Result, 
 }
 
 // CheckCapacity implements apiserver.Backend. The node is never overloaded.
-func (n *Node) CheckCapacity(*auth.Request) error { return nil }
+func (n *Node) CheckCapacity(context.Context, *auth.Request) error { return nil }
+
+// IsInBurst implements apiserver.Backend.
+func (n *Node) IsInBurst(*auth.Request) bool { return false }
 
 // GetSignerTotals implements apiserver.Backend. The node counts nothing.
 func (n *Node) GetSignerTotals() (count uint64, duration time.Duration) { return 0, 0 }
@@ -126,6 +133,12 @@ func (n *Node) Submit(_ context.Context, request *auth.Request) (member.Reply, e
 	faults := n.getFaults()
 	if faults.Err != nil {
 		return member.Reply{}, faults.Err
+	}
+	if request.Operation == auth.ListKeys {
+		if faults.IsLagging {
+			return member.Reply{}, apierror.New(apierror.Unavailable, "this member has not caught up")
+		}
+		return member.Reply{}, nil
 	}
 	reply, err := n.group.applyRequest(request)
 	if len(reply.Keys) > 0 && faults.AlterKeys != nil {

@@ -111,6 +111,9 @@ func (g *Group) GetUptime() time.Duration { return g.uptime }
 // GetLiveSeats implements exchange.DriverHost.
 func (g *Group) GetLiveSeats() seat.Set { return seat.Full }
 
+// GetRequiredHolders implements exchange.DriverHost.
+func (g *Group) GetRequiredHolders(uint32) seat.Set { return g.StableHolders }
+
 // SendExchangeRequest implements exchange.DriverHost.
 func (g *Group) SendExchangeRequest(to seat.Index, original *exchange.Request) {
 	request := CloneValue(g.t, original)

@@ -210,3 +210,17 @@ func wrapPathError(operation Operation, path string, err error) error {
 	}
 	return &fs.PathError{Op: operation.String(), Path: path, Err: err}
 }
+
+// ZeroDurableBlocks zeroes the file at path on the device, and leaves its cached blocks.
+func (f *FS) ZeroDurableBlocks(path string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	node, err := f.findInode(path)
+	if err != nil {
+		return err
+	}
+	for index := range node.blocks {
+		node.blocks[index].durable = nil
+	}
+	return nil
+}

@@ -107,3 +107,13 @@ func (f *file) CheckOverwrite() error {
 	}
 	return nil
 }
+
+// CheckLinked is not an operation, so no fault applies to it.
+func (f *file) CheckLinked() error {
+	f.fileSystem.mutex.Lock()
+	defer f.fileSystem.mutex.Unlock()
+	if node, _ := f.fileSystem.findInode(f.path); node != f.node {
+		return vfs.ErrRemoved
+	}
+	return nil
+}

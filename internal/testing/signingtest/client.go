@@ -38,7 +38,7 @@ func (g *Group) AuthorizePeers(peers seat.Set) {
 	}
 }
 
-func (g *Group) ConnectClient() *Client {
+func (g *Group) ConnectClient(edits ...func(*coordinator.Config)) *Client {
 	g.AuthorizePeers(seat.Full)
 	c := &Client{Group: g}
 	config := coordinator.Config{Scheduler: g.EventQueue, Send: func(to seat.Index, m *wire.Message) bool {
@@ -48,6 +48,9 @@ func (g *Group) ConnectClient() *Client {
 			g.Services[to].Signer.RestoreStocks()
 		})
 	}}
+	for _, edit := range edits {
+		edit(&config)
+	}
 	c.Coordinator = coordinator.NewForClient(config)
 	for index := range seat.Full.All() {
 		c.OpenConnection(index)

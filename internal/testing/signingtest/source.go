@@ -33,6 +33,9 @@ func RunWithSource(t *testing.T, source string, tests ...func(*testing.T)) {
 	}
 }
 
+// UseDefaultSource overrides the environment, for a test whose subject is one source, or whose members and faults select it.
+func UseDefaultSource(t *testing.T) { t.Setenv(sourceVariable, "") }
+
 // IsBatchLost reports whether the network must lose an encoded message to select the source.
 func IsBatchLost(payload []byte) bool {
 	source := os.Getenv(sourceVariable)

@@ -110,7 +110,8 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 func (p *process) serveSignRequest(request *auth.Request, sentAt time.Duration, answer func(*signing.Result, error)) {
 	service := p.node.Signing
 	p.runWork(new(workQueue), apiRequestCost, func() {
-		if group := p.node.group; group.CPUSlowdown > 0 && group.now-sentAt >= retry.MinFailoverTimeout {
+		if group := p.node.group; group.CPUSlowdown > 0 && group.now-sentAt >= retry.MinFailoverTimeout &&
+			(group.now-sentAt >= admission.MaxBurstDuration || !service.Coordinator.IsInBurst(request)) {
 			answer(nil, apierror.NewOverloaded(admission.RetryAfter, "the simulated node cannot read its requests in time"))
 			return
 		}

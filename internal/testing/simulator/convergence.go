@@ -23,7 +23,7 @@ func (g *Group) IsConverged() bool {
 	}
 	for _, node := range g.Nodes {
 		status := node.GetStatus()
-		if status.Leader != leader || status.CertifiedIndex != state.Index || status.WaitingFor != "" || len(status.Alerts) > 0 ||
+		if status.Leader != leader || status.CertifiedIndex != state.Index || status.WaitingFor != "" || slices.ContainsFunc(status.Alerts, isFaultAlert) ||
 			min(status.SpareEd25519Keys, status.SpareSecp256k1Keys) <= (settings.SpareShards-1)*settings.ShardSize ||
 			slices.ContainsFunc(status.Seats[:], func(s member.SeatStatus) bool { return s.State != member.StateCurrent }) {
 			return false
@@ -97,3 +97,6 @@ func (g *Group) isKeyEnabled(id keyid.ID) bool {
 	record, _ := g.checker.state.GetShardKeys(id.Shard).FindKey(id)
 	return record.State == keyring.KeyEnabled
 }
+
+// isFaultAlert is false for the alert that outlasts a power cut by groupstate.ErasureHoldDuration.
+func isFaultAlert(alert member.Alert) bool { return alert.Name != member.AlertErasurePostponed }

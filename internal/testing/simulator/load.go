@@ -243,7 +243,7 @@ func (l *load) sendLoadRequest() {
 		if apierror.GetCode(call.Err) == apierror.Unavailable {
 			l.CountMark("fallback to a member")
 			l.sendToMembers(request, startedAt, 0, func(err error) {
-				client.budget.EndFallback(err == nil)
+				client.budget.EndFallback(err)
 				finish(err)
 			})
 		} else {

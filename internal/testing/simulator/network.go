@@ -22,6 +22,8 @@ type Network struct {
 	// The probabilities that a packet is lost, repeated, or held for up to MaxDelay.
 	LossRate, DuplicationRate, DelayRate float64
 	MaxDelay                             time.Duration
+	// BytesPerSecond[to], unless it is 0, limits each control connection to that seat. Its packets then wait in a queue.
+	BytesPerSecond [seat.Count]int
 	// Blocked[from] holds the seats that receive nothing from that seat.
 	Blocked [seat.Count]seat.Set
 	// BlockedFromClients holds the seats that exchange no message with a coordinating client.
@@ -31,6 +33,8 @@ type Network struct {
 	Intercept func(*Packet) bool
 
 	traceChecksum uint32
+	// queueEnds[from][to] is the time at which a limited connection has sent its queue.
+	queueEnds [seat.Count][seat.Count]time.Duration
 }
 
 // Packet is one message between two machines.
@@ -114,6 +118,11 @@ func (g *Group) routePacket(packet Packet) {
 	}
 	if g.Intercept != nil && !g.Intercept(&packet) || g.Blocked[packet.From.Seat].Has(packet.To.Seat) || g.drawChance(g.LossRate) {
 		return
+	}
+	if rate := g.BytesPerSecond[packet.To.Seat]; rate > 0 && !packet.IsSigning {
+		queueEnd := &g.queueEnds[packet.From.Seat][packet.To.Seat]
+		*queueEnd = max(*queueEnd, g.now) + time.Duration(len(packet.Payload))*time.Second/time.Duration(rate)
+		packet.Delay += *queueEnd - g.now
 	}
 	for isFirst := true; isFirst || g.drawChance(g.DuplicationRate); isFirst = false {
 		delayed := packet

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -38,6 +39,9 @@ type Node struct {
 	ClockOffset time.Duration
 	// MaxFlushDelay bounds the time from an input to the next Flush. Inputs in between share it.
 	MaxFlushDelay time.Duration
+	// OnKeyChanges and IsReplayNeeded are passed to the member at each start.
+	OnKeyChanges   func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)
+	IsReplayNeeded func(logIndex uint64) bool
 
 	// Ring and Signing are nil unless the node runs.
 	Ring    *keyring.Ring
@@ -48,6 +52,8 @@ type Node struct {
 	Keystore keystore.Keystore
 	// StorageError is the last error of member.Open or Flush.
 	StorageError error
+
+	isDiskStalled bool
 
 	group      *Group
 	process    *process
@@ -137,6 +143,24 @@ func (n *Node) Resume() {
 	}
 }
 
+// StallDisk is a Pause for duration in which the node's connections stay open.
+func (n *Node) StallDisk(duration time.Duration) {
+	n.Pause()
+	n.isDiskStalled = true
+	n.group.ScheduleTask(duration, func() {
+		n.isDiskStalled = false
+		n.Resume()
+	})
+}
+
+func (n *Node) getConnectedPeers() seat.Set {
+	g := n.group
+	return (seat.Full &^ g.Blocked[n.Seat]).Filter(func(i seat.Index) bool {
+		peer := g.Nodes[i]
+		return peer.IsRunning() && (!peer.process.isPaused || peer.isDiskStalled) && !g.Blocked[i].Has(n.Seat)
+	})
+}
+
 // GetStatus returns the member's status, or one with StateUnreachable if no member is open.
 func (n *Node) GetStatus() member.Status {
 	if n.Member != nil {
@@ -201,6 +225,7 @@ func (n *Node) openMember() (err error) {
 		Keystore: n.Keystore, Shards: shards, Store: auditedStore{Store: n.store, node: n}, Witness: &n.witness, Ring: n.Ring,
 		Clock: n.process, Network: n.process, Logger: slog.New(markHandler{n}), JitterSeed: n.group.Random.Uint64(),
 		OnTopology: func(signed *topology.Signed) { n.topology = signed }, OnMemberKeys: n.publishMemberKeys, GetRenewalTime: func() time.Duration { return n.group.RenewalTime },
+		OnKeyChanges: n.OnKeyChanges, IsReplayNeeded: n.IsReplayNeeded, GetConnectedPeers: n.getConnectedPeers,
 	})
 	return err
 }

@@ -147,8 +147,8 @@ func (r *run) parseSeat(text string) seat.Index {
 func (r *run) replaceAwaitedSeats(waiting seat.Index) {
 	var awaited seat.Set
 	for _, order := range orderPattern.FindAllStringSubmatch(r.seats[waiting].remedy, -1) {
-		if order[1] == "replace" {
-			awaited = awaited.With(r.parseSeat(order[2]))
+		if order[1] == "replace" && !strings.Contains(order[2], "--withdraw") {
+			awaited = awaited.With(r.parseSeat(strings.Fields(order[2])[0]))
 		}
 	}
 	unavailable := awaited | r.getDegradedSeats()

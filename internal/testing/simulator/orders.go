@@ -67,7 +67,7 @@ func (g *Group) AbandonAwaitedLog(index seat.Index) {
 // abandonAwaitedLog follows the command `node replace`.
 func (g *Group) abandonAwaitedLog(next *topology.Topology, index seat.Index) {
 	for _, node := range g.Nodes {
-		if status := node.GetStatus(); node.GetState() == member.StateUnproven && strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", index)) {
+		if status := node.GetStatus(); node.GetState() == member.StateUnproven && strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d --abandon-log`", index)) {
 			g.CountMark("log abandoned")
 			next.GetMember(int(index)).AbandonLog(status.CertifiedIndex)
 			return

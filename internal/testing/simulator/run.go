@@ -64,6 +64,10 @@ func RunSeed(t *testing.T, seed uint64) *Group {
 		earlierMarks = RunForkSeed(t, seed).Marks
 	} else if isThiefSeed(seed) {
 		earlierMarks = RunThiefSeed(t, seed).Marks
+	} else if seed%returnSeedPeriod == 9 {
+		earlierMarks = RunReturnSeed(t, seed).Marks
+	} else if seed%linkSeedPeriod == 4 {
+		earlierMarks = RunLinkSeed(t, seed).Marks
 	}
 	settings := topology.Settings{
 		RefreshIntervalMS: 12_000 + random.Int64N(18_000), MaxAbsenceMS: 60_000, SpareShards: 1, ShardSize: 4,

@@ -186,22 +186,26 @@ func (r *run) revokeCredential(seats seat.Set) {
 }
 
 // scheduleDueDeletion runs the group without faults, schedules a deletion, and stops
-// all nodes until shortly before it is due. The deletion then completes among the faults.
+// all nodes shortly before it is due. The deletion then completes among the faults.
 func (r *run) scheduleDueDeletion() {
 	for _, node := range r.Nodes {
 		node.Start()
 	}
 	r.WaitForConvergence(convergenceTimeout)
 	id := r.Nodes[0].CreateKeys(r.schemes[0], 2)[1].ID
-	deleteAt := time.UnixMilli(r.Nodes[0].RequireCall(r.newLifecycleRequest(auth.ScheduleDeletion, id)).Keys[0].DeleteAtMS)
+	// The delay counts from the expiry, and the group must run for all of it.
+	request := r.newLifecycleRequest(auth.ScheduleDeletion, id)
+	request.ExpiresAtMS = r.GetWallTime().Add(10 * time.Second).UnixMilli()
+	request.Sign(ClusterID, CredentialID, r.CredentialKey)
+	deleteAt := time.UnixMilli(r.Nodes[0].RequireCall(request).Keys[0].DeleteAtMS)
 	r.WaitUntil(convergenceTimeout, "the ticks that fix the deletion time", func() bool { return len(r.checker.state.RecentDeletions) == 0 })
-	r.WaitForConvergence(convergenceTimeout)
+	r.AdvanceTime(deleteAt.Sub(r.GetWallTime()) - r.DrawDuration(0, 5*time.Second))
 	for _, node := range r.Nodes {
 		node.Kill()
 		// The stop exceeds the maximum absence.
 		r.ReadmitSeat(node.Seat)
 	}
-	r.AdvanceTime(deleteAt.Sub(r.GetWallTime()) - r.DrawDuration(0, 5*time.Second))
+	r.AdvanceTime(r.Topology.Settings.GetMaxAbsence() + 5*time.Second)
 }
 
 // repeatCreation requires an answer to one earlier request. The checker compares it with any earlier answer.

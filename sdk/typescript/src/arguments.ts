@@ -33,10 +33,47 @@ export function readArray<Item>(name: string, value: readonly Item[] | undefined
   return Array.from(value);
 }
 
-/** Returns a copy without the fields that are null or undefined. */
-export function readObject<Fields extends object>(name: string, value: Fields): Fields {
+/** Lists the enumerable fields and the getters of value, including inherited ones. */
+export function listFieldNames(value: object): string[] {
+  const names = [];
+  for (let holder = value; holder && holder !== Object.prototype; holder = Object.getPrototypeOf(holder)) {
+    for (const [name, { enumerable, get }] of Object.entries(Object.getOwnPropertyDescriptors(holder))) {
+      // The Object.prototype of another realm has the getter __proto__.
+      if ((enumerable || get) && name !== "__proto__") names.push(name);
+    }
+  }
+  return names;
+}
+
+/**
+ * Reads each field once, and returns a copy without those that are null or undefined.
+ * It reads expectedNames even if value does not list them, as with a method or a Proxy.
+ */
+export function readObject<Fields extends object>(
+  name: string,
+  value: Fields,
+  expectedNames: readonly string[] = [],
+  isNullKept: (fieldName: string) => boolean = () => false,
+): Fields {
   checkType(Object.prototype.toString.call(value) === "[object Object]", name, value, "an object");
-  return Object.fromEntries(Object.entries(value).filter(([, field]) => field != null)) as Fields;
+  const names = [...new Set([...listFieldNames(value), ...expectedNames])];
+  const entries = names.map((fieldName) => [fieldName, value[fieldName as keyof Fields]] as const);
+  return Object.fromEntries(
+    entries.filter(([fieldName, field]) => field != null || (field === null && isNullKept(fieldName))),
+  ) as Fields;
+}
+
+/** Is readObject, but refuses a field that is not in expectedNames. */
+export function readStrictObject<Fields extends object>(
+  name: string,
+  value: Fields,
+  expectedNames: readonly string[],
+): Fields {
+  const fields = readObject(name, value, expectedNames);
+  for (const fieldName of listFieldNames(value)) {
+    checkArgument(expectedNames.includes(fieldName), `${name} has the unknown field ${describeName(fieldName)}`);
+  }
+  return fields;
 }
 
 export function readFunction(name: string, value: unknown): unknown {
@@ -97,27 +134,32 @@ const OPTION_READERS = {
   timeoutMs: readPrimitive("number"),
 };
 type OptionName = keyof typeof OPTION_READERS;
+export const OPTION_NAMES = Object.keys(OPTION_READERS);
 
 /**
- * Returns a validated copy of options. null, undefined, "" and empty bytes mean that an option is
- * absent. A name that no method has is refused: a misspelled owner would create a key without one.
+ * Returns a validated copy of options. null, undefined, "", empty bytes and an empty path mean that an option is
+ * absent. Any other option outside supportedNames is refused: an ignored path or owner would select another wallet.
  *
- * An option that is missing from OPTION_READERS makes the result never, which fails the compilation.
+ * An option that is missing from OPTION_READERS or supportedNames fails the compilation.
  */
-export function readOptions<Options extends object>(
+export function readOptions<Options extends object, Name extends keyof Options & OptionName>(
   options: Options | null | undefined,
-): keyof Options extends OptionName ? Options : never {
-  const fields = readObject("options", options ?? {}) as Record<string, unknown>;
-  for (const name of Object.keys(fields)) {
-    checkArgument(Object.hasOwn(OPTION_READERS, name), `options has the unknown field ${describeName(name)}`);
-  }
-  // Reading by name includes inherited fields and getters.
+  supportedNames: readonly Name[],
+): Pick<Options, Name> {
   const result: Record<string, unknown> = {};
-  for (const [name, readOption] of Object.entries(OPTION_READERS)) {
-    const value = (options as Record<string, unknown> | null | undefined)?.[name];
-    if (value != null) result[name] = readOption(name, value);
+  for (const [name, field] of Object.entries(
+    options == null ? {} : readStrictObject("options", options, OPTION_NAMES),
+  )) {
+    const value = OPTION_READERS[name as OptionName](name, field);
+    if (supportedNames.includes(name as Name)) result[name] = value;
+    else {
+      checkArgument(
+        value === undefined || (Array.isArray(value) && value.length === 0),
+        `this method does not support the option ${name}, only ${supportedNames.join(", ")}`,
+      );
+    }
   }
-  return result as never;
+  return result as Pick<Options, Name>;
 }
 
 /** Quotes a short identifier from the caller for an error message. */

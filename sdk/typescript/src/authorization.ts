@@ -3,13 +3,15 @@ import { hex } from "@scure/base";
 import { readBytes } from "./arguments.js";
 import type { Channel } from "./channel.js";
 import { computeSha256 } from "./crypto.js";
-import { checkArgument } from "./errors.js";
+import { DilmunError, checkArgument, checkRange } from "./errors.js";
 import { AgentService, type GetIdentityResponse } from "./generated/dilmun/v1/agent_pb.js";
 import type { OwnerSigner } from "./owner.js";
 
 /** Half of the nodes' limit, which allows for a clock error of about 2 minutes either way. */
 export const REQUEST_LIFETIME_MS = 150_000;
 const MAX_REQUEST_ID_LENGTH = 128;
+/** The nodes' limit on the signature of a passkey, which is the longest kind. */
+const MAX_OWNER_SIGNATURE_SIZE = 1 << 10;
 
 /** The fields of a signature or of a change of one key, apart from the authorization. */
 export interface RequestFields {
@@ -27,6 +29,7 @@ export interface AuthorizationOptions {
   requestId?: string;
   ownerSigner?: OwnerSigner;
   newOwnerSigners?: OwnerSigner[];
+  signal?: AbortSignal;
 }
 
 /** It is never cached, because the agent may restart with another credential. */
@@ -47,10 +50,11 @@ export function checkRequestId(requestId: string | undefined): void {
  * expiry make a repetition a copy of the same request. The statement is built here, so that no agent chooses what an owner signs.
  */
 export async function authorizeRequest<Fields extends RequestFields>(
+  channel: Channel,
   { clusterId, credentialId }: GetIdentityResponse,
   operation: string,
   fields: Fields,
-  { requestId = randomUUID(), ownerSigner, newOwnerSigners = [] }: AuthorizationOptions,
+  { requestId = randomUUID(), ownerSigner, newOwnerSigners = [], signal }: AuthorizationOptions,
 ) {
   const expiresAtMs = BigInt(Date.now() + REQUEST_LIFETIME_MS);
   // docs/api.md specifies the statement. A field with its zero value has no line.
@@ -71,8 +75,18 @@ export async function authorizeRequest<Fields extends RequestFields>(
   };
   checkArgument(!/[\r\n]/.test(clusterId + credentialId), "the agent's cluster ID or credential ID has a line break");
   const lines = Object.entries(values).map(([name, value]) => (value ? `${name}=${value}\n` : ""));
-  const signAs = async (name: string, signer: OwnerSigner) =>
-    readBytes(`the result of ${name}`, await signer(new TextEncoder().encode(`dilmun-request-v1\n${lines.join("")}`)));
+  const signAs = async (name: string, signer: OwnerSigner) => {
+    const statement = new TextEncoder().encode(`dilmun-request-v1\n${lines.join("")}`);
+    const signature = await channel.runCallback(async () => signer(statement), {
+      signal,
+      timeoutMs: Number(expiresAtMs) - Date.now(),
+      buildTimeoutError: () =>
+        new DilmunError("request_expired", `${name} did not answer within ${REQUEST_LIFETIME_MS} ms`),
+    });
+    const bytes = readBytes(`the result of ${name}`, signature);
+    checkRange(`the size of the result of ${name}`, bytes.length, 0, MAX_OWNER_SIGNATURE_SIZE);
+    return bytes;
+  };
   const ownerSignature = ownerSigner && (await signAs("ownerSigner", ownerSigner));
   const newOwnerSignatures = [];
   for (const signer of newOwnerSigners) newOwnerSignatures.push(await signAs("newOwnerSigner", signer));

@@ -2,7 +2,7 @@
 import type { SignerAsync } from "bitcoinjs-lib";
 import { readOptions } from "./arguments.js";
 import { type DilmunClient, type SignOptions, checkClient } from "./client.js";
-import { type Key, checkScheme } from "./key.js";
+import { type Key, checkNotDeleted, checkScheme } from "./key.js";
 
 /** taproot is true by default for a "bip340" key. Set it to false to sign for a key inside a script leaf. */
 export type BitcoinSignerOptions = Pick<SignOptions, "path" | "taproot" | "merkleRoot" | "ownerSigner">;
@@ -19,11 +19,18 @@ export interface BitcoinSigner extends SignerAsync {
 export function createBitcoinSigner(client: DilmunClient, key: Key, options?: BitcoinSignerOptions): BitcoinSigner {
   checkClient(client);
   checkScheme(key, "a Bitcoin signer", "ecdsa-secp256k1", "bip340");
-  const { path, taproot = key.scheme === "bip340", merkleRoot, ownerSigner } = readOptions(options);
+  checkNotDeleted(key);
+  const keyId = key.id;
+  const {
+    path,
+    taproot = key.scheme === "bip340",
+    merkleRoot,
+    ownerSigner,
+  } = readOptions(options, ["path", "taproot", "merkleRoot", "ownerSigner"]);
   const signOptions = { path, taproot, merkleRoot, ownerSigner };
-  const signHash = async (hash: Uint8Array) => (await client.sign(key.id, hash, signOptions)).bytes;
+  const signHash = async (hash: Uint8Array) => (await client.sign(keyId, hash, signOptions)).bytes;
   return {
-    publicKey: key.derivePublicKey(signOptions),
+    publicKey: key.derivePublicKey({ path, taproot, merkleRoot }),
     internalPublicKey: key.derivePublicKey({ path }),
     async sign(hash) {
       checkScheme(key, "an input that is not Taproot", "ecdsa-secp256k1");

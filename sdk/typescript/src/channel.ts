@@ -8,6 +8,7 @@ import {
   fromBinary,
   toBinary,
 } from "@bufbuild/protobuf";
+import { addAbortHandler } from "./abort.js";
 import { DilmunError, checkArgument, decodeErrorBody, getErrorMessage } from "./errors.js";
 import { type Frame, type FrameStream, STATUS_OK } from "./frames.js";
 
@@ -35,15 +36,22 @@ interface Call {
   path: string;
   body: Uint8Array;
   isIdempotent: boolean;
-  /** Set once the call has found no agent. */
+  /** The stream that has carried the request, unless the call has no agent. */
+  stream?: FrameStream;
+  /** The index of the request among the frames of stream. */
+  frameIndex: number;
+  /** Set while the call has no agent. */
   reconnectDeadlineMs?: number;
   finish(error: unknown, frame?: Frame): void;
 }
 
-/** Makes calls to an agent, and repeats them after it restarts. While #stream is set, it has carried each of #calls. */
+/** Makes calls to an agent, and repeats them after it restarts. While #stream is set, each of #calls has a stream. */
 export class Channel {
   readonly #calls = new Map<number, Call>();
+  /** Rejects each pending runCallback. */
+  readonly #callbackRejecters = new Set<(error: unknown) => void>();
   readonly #closing = new AbortController();
+  /** The stream for new calls. */
   #stream: FrameStream | undefined;
   #isConnecting = false;
   /** The reason for which the present series of attempts has not reached the agent. */
@@ -60,20 +68,60 @@ export class Channel {
   async connect(): Promise<void> {
     const stream = (this.#stream = await this.connector.openStream(this.#closing.signal));
     stream.onResponse = (frame) => this.#calls.get(frame.id)?.finish(undefined, frame);
+    stream.onShutdown = (unreadIndex) =>
+      this.#detachStream(stream, new Error("it is shutting down"), (call) => call.frameIndex >= unreadIndex);
     stream.onClose = (cause) => {
-      this.#stream = undefined;
-      for (const call of this.#calls.values()) if (!call.isIdempotent) call.finish(this.wrapFailure(cause));
-      this.#expireCalls(cause);
-      void this.#reconnect();
+      for (const call of this.#calls.values())
+        if (call.stream === stream && !call.isIdempotent) call.finish(this.wrapFailure(cause));
+      this.#detachStream(stream, cause, () => true);
     };
-    for (const [id, { path, body }] of this.#calls) stream.writeFrame(id, path, body);
+    this.#sendCalls();
+  }
+
+  /** Sends no further call on stream, and moves those of its calls that isRepeated selects to the next agent. */
+  #detachStream(stream: FrameStream, cause: Error, isRepeated: (call: Call) => boolean): void {
+    if (this.#stream === stream) this.#stream = undefined;
+    for (const call of this.#calls.values()) if (call.stream === stream && isRepeated(call)) call.stream = undefined;
+    this.#expireCalls(cause);
+    this.#sendCalls();
+  }
+
+  #sendCalls(calls = this.#listUnsentCalls()): void {
+    if (!this.#stream) return void this.#reconnect();
+    for (const [id, call] of calls) {
+      call.stream = this.#stream;
+      call.reconnectDeadlineMs = undefined;
+      call.frameIndex = this.#stream.writeFrame(id, call.path, call.body);
+    }
   }
 
   /** Fails the calls in flight, and all later ones. */
   close(): void {
-    for (const call of this.#calls.values()) call.finish(new DilmunError("invalid_argument", "the client is closed"));
+    const buildError = () => new DilmunError("invalid_argument", "the client is closed");
+    for (const call of this.#calls.values()) call.finish(buildError());
+    for (const reject of this.#callbackRejecters) reject(buildError());
     this.#closing.abort();
     this.#stream?.close();
+  }
+
+  /** Returns the result of the application's callback, unless signal, close or the timeout ends the wait. */
+  async runCallback<Result>(
+    callback: () => Promise<Result>,
+    { signal, timeoutMs, buildTimeoutError }: { signal?: AbortSignal; timeoutMs: number; buildTimeoutError(): Error },
+  ): Promise<Result> {
+    signal?.throwIfAborted();
+    checkArgument(!this.#closing.signal.aborted, "the client is closed");
+    let rejectWait!: (error: unknown) => void;
+    const interruption = new Promise<never>((_, reject) => this.#callbackRejecters.add((rejectWait = reject)));
+    const timer = setTimeout(() => rejectWait(buildTimeoutError()), timeoutMs);
+    const removeAbortHandler = addAbortHandler(signal, rejectWait);
+    try {
+      return await Promise.race([interruption, callback()]);
+    } finally {
+      clearTimeout(timer);
+      removeAbortHandler();
+      this.#callbackRejecters.delete(rejectWait);
+    }
   }
 
   /** Rejects with a DilmunError, or the reason of the signal. */
@@ -91,22 +139,26 @@ export class Channel {
     const body = toBinary(method.input, create(method.input, request));
     const id = (this.#lastId = (this.#lastId % MAX_CALL_ID) + 1);
     const response = await new Promise<Frame>((resolve, reject) => {
+      let timer: NodeJS.Timeout | undefined;
       const finish = (error: unknown, frame?: Frame) => {
         if (!this.#calls.delete(id)) return;
         clearTimeout(timer);
-        signal?.removeEventListener("abort", handleAbort);
+        removeAbortHandler();
         if (frame) return resolve(frame);
-        this.#stream?.writeFrame(id);
+        call.stream?.writeFrame(id);
         reject(error);
       };
-      const handleAbort = () => finish(signal?.reason);
-      const handleTimeout = () => finish(this.wrapFailure(this.#lastFailure ?? "no answer within the timeout"));
-      // After the event loop was blocked, it reads the responses that have arrived before it runs handleTimeout.
-      const timer = setTimeout(setImmediate, timeoutMs, handleTimeout);
-      signal?.addEventListener("abort", handleAbort);
-      this.#calls.set(id, { path, body, isIdempotent, finish });
-      if (this.#stream) this.#stream.writeFrame(id, path, body);
-      else void this.#reconnect();
+      const call: Call = { path, body, isIdempotent, frameIndex: 0, finish };
+      const handleTimeout = () =>
+        finish(this.wrapFailure((!call.stream && this.#lastFailure) || "no answer within the timeout"));
+      const removeAbortHandler = addAbortHandler(signal, finish);
+      this.#calls.set(id, call);
+      this.#sendCalls([[id, call]]);
+      // The frame is written at the next tick, so the application's synchronous work until then must not count.
+      process.nextTick(() => {
+        // After the event loop was blocked, it reads the responses that have arrived before it runs handleTimeout.
+        if (this.#calls.has(id)) timer = setTimeout(setImmediate, timeoutMs, handleTimeout);
+      });
     });
     if (response.status !== STATUS_OK) throw decodeErrorBody(response.status, response.body);
     return fromBinary(method.output, response.body);
@@ -115,7 +167,7 @@ export class Channel {
   async #reconnect(): Promise<void> {
     if (this.#isConnecting) return;
     this.#isConnecting = true;
-    while (!this.#stream && this.#calls.size > 0) {
+    while (!this.#stream && this.#listUnsentCalls().length > 0) {
       try {
         await this.connect();
       } catch (cause) {
@@ -127,8 +179,12 @@ export class Channel {
     this.#lastFailure = undefined;
   }
 
+  #listUnsentCalls(): [number, Call][] {
+    return [...this.#calls].filter(([, call]) => !call.stream);
+  }
+
   #expireCalls(cause: unknown): void {
-    for (const call of this.#calls.values()) {
+    for (const [, call] of this.#listUnsentCalls()) {
       call.reconnectDeadlineMs ??= performance.now() + this.timeoutMs;
       if (cause instanceof DilmunError || performance.now() > call.reconnectDeadlineMs)
         call.finish(this.wrapFailure(cause));

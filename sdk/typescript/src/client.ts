@@ -1,4 +1,4 @@
-import { checkType, readArray, readBytes, readObject, readOptions, readString } from "./arguments.js";
+import { OPTION_NAMES, checkType, readArray, readBytes, readObject, readOptions, readString } from "./arguments.js";
 import {
   REQUEST_LIFETIME_MS,
   type RequestFields,
@@ -30,6 +30,8 @@ const MAX_CREATE_COUNT = 1_000_000;
 const MAX_GROUP = 0xffff;
 /** The number of keys for whose creation the agent gets REQUEST_LIFETIME_MS. */
 const KEYS_PER_LIFETIME = 16_384;
+const SIGN_OPTION_NAMES = ["path", "taproot", "merkleRoot", "ownerSigner", "requestId"] as const;
+const OWNER_OPTION_NAMES = ["ownerSigner", "signal"] as const;
 
 /** A method that changes one key. Its operation is its name in snake case. */
 type ChangeMethod = Exclude<keyof typeof KeyService.method, "createKeys" | "getKey" | "listKeys" | `sign${string}`>;
@@ -155,8 +157,8 @@ export class DilmunClient {
   /** Returns the confirmed record of the key that was created with a label, or fails with "key_not_found". */
   async findKey(scheme: Scheme, label: string, options?: { signal?: AbortSignal }): Promise<Key> {
     checkSchemeName(scheme);
-    const { signal } = readOptions(options);
-    const request = { scheme, label: readOptions({ label }).label };
+    const { signal } = readOptions(options, ["signal"]);
+    const request = { scheme, label: readOptions({ label }, ["label"]).label };
     const { key } = await this.#channel.callMethod(AgentService.method.findKey, request, { signal });
     return new Key(key!, true);
   }
@@ -167,13 +169,11 @@ export class DilmunClient {
    */
   async createKeys(scheme: Scheme, count: number, options?: CreateOptions): Promise<Key[]> {
     checkSchemeName(scheme);
-    const fields = readOptions(options);
+    const fields = readOptions(options, ["label", "requestId", "owner", "ownerType", "group", "signal"]);
     for (const name of ["label", "requestId", "owner"] as const) {
       // An unset variable would otherwise give a key that cannot be found again, or that has no owner.
-      checkArgument(
-        options?.[name] == null || fields[name] !== undefined,
-        `${name} is empty; omit it, or give it a value`,
-      );
+      const isGiven = name in fields || (name !== "requestId" && options?.[name] === null);
+      checkArgument(!isGiven || fields[name] !== undefined, `${name} is empty; omit it, or give it a value`);
     }
     const { requestId, group, owner, ownerType, label, signal } = fields;
     checkRange("count", count, 1, MAX_CREATE_COUNT);
@@ -195,8 +195,8 @@ export class DilmunClient {
    * The signature has been verified under the public key to which keyId is bound.
    */
   async sign(keyId: string, message: Uint8Array, options?: SignOptions): Promise<Signature> {
-    const task = readSignInput(keyId, message, options);
-    return this.#signSender.signMessage(task, task.options.signal);
+    const { signal, ...signOptions } = readOptions(options, [...SIGN_OPTION_NAMES, "signal"]);
+    return this.#signSender.signMessage(readSignInput(keyId, message, signOptions), signal);
   }
 
   /**
@@ -205,13 +205,17 @@ export class DilmunClient {
    * inputs get the same error. The call itself rejects only if it is aborted or, before it signs, for an invalid input.
    */
   async signBatch(inputs: readonly SignInput[], options?: CallOptions): Promise<PromiseSettledResult<Signature>[]> {
-    const { signal } = readOptions(options);
+    const { signal } = readOptions(options, ["signal"]);
     inputs = readArray("inputs", inputs);
     checkRange("the number of inputs", inputs.length, 1, MAX_BATCH_SIZE);
     const tasks = inputs.map((fields, index) => {
       try {
-        const { keyId, message, ...inputOptions } = readObject("the input", fields);
-        return readSignInput(keyId, message, inputOptions);
+        const { keyId, message, ...inputOptions } = readObject("the input", fields, [
+          "keyId",
+          "message",
+          ...OPTION_NAMES,
+        ]);
+        return readSignInput(keyId, message, readOptions(inputOptions, SIGN_OPTION_NAMES));
       } catch (cause) {
         throw new DilmunError("invalid_argument", `inputs[${index}]: ${getErrorMessage(cause)}`, { cause });
       }
@@ -225,7 +229,7 @@ export class DilmunClient {
    */
   async getKey(keyId: string, options?: CallOptions): Promise<Key> {
     parseKeyId(keyId);
-    const { signal } = readOptions(options);
+    const { signal } = readOptions(options, ["signal"]);
     const { key, isConfirmed } = this.#allowsUnconfirmed
       ? await this.#channel.callMethod(AgentService.method.readKey, { keyId }, { signal })
       : { ...(await this.#channel.callMethod(KeyService.method.getKey, { keyId }, { signal })), isConfirmed: true };
@@ -234,10 +238,10 @@ export class DilmunClient {
 
   /**
    * Yields the cluster's keys in order of group, shard and slot. One member supplies
-   * each page, so the keys are not confirmed, and the latest changes may be missing.
+   * each page, so the keys are not confirmed. It first catches up with 3 peers, so a page needs a quorum.
    */
   async *listKeys(options?: ListOptions): AsyncGenerator<Key> {
-    let { afterKeyId, pageSize = MAX_PAGE_SIZE, signal } = readOptions(options);
+    let { afterKeyId, pageSize = MAX_PAGE_SIZE, signal } = readOptions(options, ["afterKeyId", "pageSize", "signal"]);
     checkRange("pageSize", pageSize, 1, MAX_PAGE_SIZE);
     let group = afterKeyId === undefined ? 0 : parseKeyId(afterKeyId).group;
     do {
@@ -250,29 +254,34 @@ export class DilmunClient {
   }
 
   /** Refreshes the shard of a key with new keys of every live member, and returns when 4 members have stored the new epoch. */
-  refreshKey(keyId: string, options?: CallOptions): Promise<Key> {
-    return this.#changeKey("refreshKey", keyId, {}, options);
+  async refreshKey(keyId: string, options?: CallOptions): Promise<Key> {
+    return this.#changeKey("refreshKey", keyId, {}, readOptions(options, ["signal"]));
   }
 
   /** Stops a key from signing. */
-  disableKey(keyId: string, options?: CallOptions): Promise<Key> {
-    return this.#changeKey("disableKey", keyId, {}, options);
+  async disableKey(keyId: string, options?: CallOptions): Promise<Key> {
+    return this.#changeKey("disableKey", keyId, {}, readOptions(options, ["signal"]));
   }
 
   /** Lets a disabled key sign again. */
-  enableKey(keyId: string, options?: CallOptions): Promise<Key> {
-    return this.#changeKey("enableKey", keyId, {}, options);
+  async enableKey(keyId: string, options?: CallOptions): Promise<Key> {
+    return this.#changeKey("enableKey", keyId, {}, readOptions(options, ["signal"]));
   }
 
   /** Disables a key now, and deletes it after delayMs, which is between 5 minutes and 365 days. */
   async scheduleDeletion(keyId: string, delayMs: number, options?: OwnerCallOptions): Promise<Key> {
     checkRange("delayMs", delayMs, MIN_DELAY_MS, MAX_DELAY_MS);
-    return this.#changeKey("scheduleDeletion", keyId, { deletionDelayMs: BigInt(delayMs) }, options);
+    return this.#changeKey(
+      "scheduleDeletion",
+      keyId,
+      { deletionDelayMs: BigInt(delayMs) },
+      readOptions(options, OWNER_OPTION_NAMES),
+    );
   }
 
   /** Cancels a pending deletion. The key stays disabled. */
-  cancelDeletion(keyId: string, options?: CallOptions): Promise<Key> {
-    return this.#changeKey("cancelDeletion", keyId, {}, options);
+  async cancelDeletion(keyId: string, options?: CallOptions): Promise<Key> {
+    return this.#changeKey("cancelDeletion", keyId, {}, readOptions(options, ["signal"]));
   }
 
   /**
@@ -292,32 +301,41 @@ export class DilmunClient {
   }
 
   /** Ends a pending recovery. ownerSigner signs as any current owner. */
-  cancelRecovery(keyId: string, options: OwnerCallOptions): Promise<Key> {
-    return this.#changeKey("cancelRecovery", keyId, {}, options);
+  async cancelRecovery(keyId: string, options: OwnerCallOptions): Promise<Key> {
+    return this.#changeKey("cancelRecovery", keyId, {}, readOptions(options, OWNER_OPTION_NAMES));
   }
 
   async #changeOwners(method: ChangeMethod, keyId: string, owner: Uint8Array, options: SetOwnerOptions): Promise<Key> {
-    const { newOwnerSigner, removeRecoveryOwner } = readOptions(options);
+    const { newOwnerSigner, removeRecoveryOwner, ...callOptions } = readOptions(options, [
+      ...OWNER_OPTION_NAMES,
+      "newOwnerSigner",
+      "removeRecoveryOwner",
+    ]);
     const fields = { owner: readBytes("owner", owner), removeRecoveryOwner };
     checkArgument(
       newOwnerSigner !== undefined,
       "options.newOwnerSigner is missing; the new owner must sign the request",
     );
-    return this.#changeKey(method, keyId, fields, options, [newOwnerSigner].flat());
+    return this.#changeKey(method, keyId, fields, callOptions, [newOwnerSigner].flat());
   }
 
   async #changeKey(
     method: ChangeMethod,
     keyId: string,
     fields: Omit<RequestFields, "keyId">,
-    options?: OwnerCallOptions,
+    { ownerSigner, signal }: OwnerCallOptions,
     newOwnerSigners?: OwnerSigner[],
   ): Promise<Key> {
-    const { ownerSigner, signal } = readOptions(options);
     parseKeyId(keyId);
     const identity = await fetchIdentity(this.#channel, signal).catch(markOutcomeUnknown);
     const operation = method.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
-    const request = await authorizeRequest(identity, operation, { ...fields, keyId }, { ownerSigner, newOwnerSigners });
+    const request = await authorizeRequest(
+      this.#channel,
+      identity,
+      operation,
+      { ...fields, keyId },
+      { ownerSigner, newOwnerSigners, signal },
+    );
     // The agent bounds a change, so the timeout only ends the wait for an agent that has stopped.
     const { key } = await this.#channel
       .callMethod(KeyService.method[method], request, { timeoutMs: REQUEST_LIFETIME_MS, signal })
@@ -327,19 +345,14 @@ export class DilmunClient {
 }
 
 function readTimeout(options: ClientOptions | undefined): number {
-  const { timeoutMs = DEFAULT_TIMEOUT_MS } = readOptions(options);
+  const { timeoutMs = DEFAULT_TIMEOUT_MS } = readOptions(options, ["timeoutMs"]);
   checkRange("timeoutMs", timeoutMs, 1, MAX_TIMEOUT_MS);
   return timeoutMs;
 }
 
 /** Returns validated copies, which let the caller reuse its buffers as soon as its call returns a promise. */
-function readSignInput(
-  keyId: string,
-  message: Uint8Array,
-  options: SignOptions | undefined,
-): SignTask & { options: SignOptions } {
+function readSignInput(keyId: string, message: Uint8Array, options: SignOptions): SignTask {
   message = readBytes("message", message);
-  options = readOptions(options);
   checkRequestId(options.requestId);
   const { scheme } = parseKeyId(keyId);
   checkArgument(

@@ -58,34 +58,35 @@ export class Key {
 
   /** Returns the public key under which sign signs with the same derivation. */
   derivePublicKey(options?: Derivation): Uint8Array {
-    const derivation = readOptions(options);
+    const derivation = readOptions(options, ["path", "taproot", "merkleRoot"]);
     if (derivation.path?.length) this.#checkChainCode();
     return derivePublicKey(this.#root, derivation);
   }
 
   /** Returns the key's addresses. That of a "bip340" key is spent by signing with taproot. */
   deriveAddresses(options?: AddressOptions): Addresses {
-    const { path, merkleRoot, bitcoinPrefix } = readOptions(options);
-    this.#checkNotDeleted();
-    const publicKey = this.derivePublicKey({ path, merkleRoot, taproot: this.scheme === "bip340" });
+    const isTaproot = this.scheme === "bip340";
+    const {
+      path,
+      taproot = isTaproot,
+      merkleRoot,
+      bitcoinPrefix,
+    } = readOptions(options as AddressOptions & Derivation, ["path", "taproot", "merkleRoot", "bitcoinPrefix"]);
+    checkArgument(
+      taproot === isTaproot,
+      `taproot is ${taproot}, expected ${isTaproot} for an address of scheme ${this.scheme}`,
+    );
+    checkNotDeleted(this);
+    const publicKey = this.derivePublicKey({ path, merkleRoot, taproot });
     return formatAddresses(this.scheme, publicKey, bitcoinPrefix);
   }
 
   /** Returns the extended public key at path of a secp256k1 key: an xpub on mainnet, otherwise a tpub. */
   formatXpub(path?: readonly number[], options?: Pick<AddressOptions, "bitcoinPrefix">): string {
-    const { bitcoinPrefix } = readOptions(options);
-    this.#checkNotDeleted();
+    const { bitcoinPrefix } = readOptions(options, ["bitcoinPrefix"]);
+    checkNotDeleted(this);
     this.#checkChainCode();
     return deriveChild(this.#root, readArray("path", path ?? []), bitcoinPrefix).publicExtendedKey;
-  }
-
-  #checkNotDeleted(): void {
-    if (this.state !== "deleted") return;
-    const remedy = "create a key with a new label";
-    throw new DilmunError(
-      "key_deleted",
-      `key ${this.id} is deleted, so funds at its addresses cannot be spent; ${remedy}`,
-    );
   }
 
   /** Nobody could sign for an address that derives from a chain code that one server chose. */
@@ -108,6 +109,12 @@ function decodeRootKey(message: KeyMessage): RootKey {
     throw new Error(`the public key in the record does not match key ID ${message.keyId}`);
   }
   return { scheme: id.scheme, compressedPublicKey, chainCode: message.chainCode };
+}
+
+export function checkNotDeleted({ id, state }: Key): void {
+  if (state !== "deleted") return;
+  const remedy = "create a key with a new label";
+  throw new DilmunError("key_deleted", `key ${id} is deleted, so funds at its addresses cannot be spent; ${remedy}`);
 }
 
 export function checkScheme(key: Key, purpose: string, ...schemes: Scheme[]): void {

@@ -1,4 +1,4 @@
-import { checkType, readArray, readBytes } from "./arguments.js";
+import { readArray, readBytes, readStrictObject } from "./arguments.js";
 import { checkArgument, checkRange } from "./errors.js";
 import { SET_TAG, getOwnerType } from "./owner.js";
 
@@ -26,13 +26,13 @@ function encodeElement(name: string, value: unknown): number[] {
 
 /** Returns a set as the owner of createKey, setOwner or startRecovery. docs/api.md specifies the encoding. */
 export function encodeOwnerSet(set: OwnerSet): Uint8Array {
-  checkType(typeof set === "object" && set !== null, "set", set, "an object");
-  const { owners, recovery, ...unknown } = set;
   // A misspelled recovery would create a key without one.
-  checkArgument(Object.keys(unknown).length === 0, "set has an unknown field, expected only owners and recovery");
+  const { owners, recovery: recoveryInput } = readStrictObject("set", set, ["owners", "recovery"]);
+  const recovery =
+    recoveryInput === undefined ? undefined : readStrictObject("recovery", recoveryInput, ["owner", "delayMs"]);
   const elements = readArray("owners", owners).map((owner, index) => encodeElement(`owners[${index}]`, owner));
   checkRange("the number of owners", elements.length, 1, MAX_OWNER_COUNT);
-  if (!recovery && elements.length === 1) return readBytes("owners[0]", owners[0]);
+  if (!recovery && elements.length === 1) return Uint8Array.from(elements[0]!.slice(1));
   if (recovery) checkRange("recovery.delayMs", recovery.delayMs, MIN_DELAY_MS, MAX_DELAY_MS);
   const header = Buffer.alloc(HEADER_SIZE, SET_TAG);
   header.writeBigUInt64BE(BigInt(recovery?.delayMs ?? 0), 1);

@@ -55,9 +55,17 @@ export interface Passkey {
 
 /** Returns a passkey as an owner. The cluster validates its relying party ID and origin. */
 export function encodePasskey(passkey: Passkey): Uint8Array {
-  const { publicKey, relyingPartyId, origin } = readObject("passkey", passkey);
+  const { publicKey, relyingPartyId, origin } = readObject("passkey", passkey, [
+    "publicKey",
+    "relyingPartyId",
+    "origin",
+  ]);
+  checkType(types.isKeyObject(publicKey), "publicKey", publicKey, "a KeyObject of node:crypto");
+  checkArgument(
+    publicKey.asymmetricKeyDetails?.namedCurve === "prime256v1",
+    "the passkey is not on P-256; create it with the algorithm ES256 (-7)",
+  );
   const point = encodeOwner(publicKey);
-  checkArgument(point.length === P256_SIZE, "the passkey is not on P-256; create it with the algorithm ES256 (-7)");
   const names = `${readString("relyingPartyId", relyingPartyId)} ${readString("origin", origin)}`;
   return Uint8Array.from([PASSKEY_TAG, ...point, ...new TextEncoder().encode(names)]);
 }

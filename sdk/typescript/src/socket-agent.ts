@@ -4,6 +4,19 @@ import type { Connector } from "./channel.js";
 import { DilmunError } from "./errors.js";
 import { FRAMES_PROTOCOL, FrameStream } from "./frames.js";
 
+type WriteCallback = (error?: NodeJS.ErrnoException | null) => void;
+
+/** Node.js destroys a socket at a failed write, and with it the unread frames of an agent that has exited. */
+function keepReadingAfterPeerClose(socket: Socket): void {
+  const [write, writev] = [socket._write.bind(socket), socket._writev!.bind(socket)];
+  // The end of the input then closes the socket.
+  function ignorePeerClose(callback: WriteCallback): WriteCallback {
+    return (error) => callback(error?.code === "EPIPE" || error?.code === "ECONNRESET" ? null : error);
+  }
+  socket._write = (chunk, encoding, callback) => write(chunk, encoding, ignorePeerClose(callback));
+  socket._writev = (chunks, callback) => writev(chunks, ignorePeerClose(callback));
+}
+
 /** Reaches `dilmun agent` at a path, or at a gRPC target such as unix:///PATH. */
 export class SocketAgent implements Connector {
   constructor(private readonly address: string) {}
@@ -20,6 +33,7 @@ export class SocketAgent implements Connector {
           reject(new DilmunError("unavailable", `it does not serve ${FRAMES_PROTOCOL}, so upgrade it to this release`));
         })
         .on("upgrade", (_, socket: Socket) => {
+          keepReadingAfterPeerClose(socket);
           const stream = new FrameStream(socket, socket, () => socket.destroy());
           socket.on("close", () => stream.onClose(new Error("it closed the connection")));
           resolve(stream);

@@ -8,7 +8,7 @@ import {
 } from "@solana/kit";
 import { readArray, readBytes, readObject, readOptions } from "./arguments.js";
 import { type DilmunClient, type SignOptions, checkClient } from "./client.js";
-import { type Key, checkScheme } from "./key.js";
+import { type Key, checkNotDeleted, checkScheme } from "./key.js";
 
 export type SolanaSignerOptions = Pick<SignOptions, "ownerSigner">;
 
@@ -20,8 +20,10 @@ export function createSolanaSigner(
 ): TransactionPartialSigner & MessagePartialSigner {
   checkClient(client);
   checkScheme(key, "a Solana signer", "ed25519");
-  const { ownerSigner } = readOptions(options);
-  const address = getAddressDecoder().decode(key.publicKey);
+  checkNotDeleted(key);
+  const keyId = key.id;
+  const { ownerSigner } = readOptions(options, ["ownerSigner"]);
+  const address = getAddressDecoder().decode(key.derivePublicKey());
 
   /** Signs the bytes in one field of each item. It validates all items before it signs any. */
   async function signItems<Item extends object>(
@@ -33,8 +35,8 @@ export function createSolanaSigner(
     const messages = readArray(name, items).map((item, index) =>
       readBytes(`${name}[${index}].${field}`, item?.[field]),
     );
-    const signOptions = { ownerSigner, signal: readObject("config", config ?? {}).abortSignal };
-    const signatures = await Promise.all(messages.map((message) => client.sign(key.id, message, signOptions)));
+    const signOptions = { ownerSigner, signal: readObject("config", config ?? {}, ["abortSignal"]).abortSignal };
+    const signatures = await Promise.all(messages.map((message) => client.sign(keyId, message, signOptions)));
     return signatures.map(({ bytes }) => ({ [address]: signatureBytes(bytes) }));
   }
 

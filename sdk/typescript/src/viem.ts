@@ -15,8 +15,16 @@ import { hashAuthorization } from "viem/utils";
 import { formatEthereumAddress } from "./address.js";
 import { readFunction, readObject, readOptions } from "./arguments.js";
 import { type DilmunClient, type SignOptions, checkClient } from "./client.js";
-import { type Key, checkScheme } from "./key.js";
-import { readAuthorization, readHex, readMessage, readTransaction, readTypedData } from "./viem-input.js";
+import { type Key, checkNotDeleted, checkScheme } from "./key.js";
+import {
+  checkRecipients,
+  readAuthorization,
+  readHex,
+  readMessage,
+  readTransaction,
+  readTypedData,
+  runEncoder,
+} from "./viem-input.js";
 
 export type ViemAccountOptions = Pick<SignOptions, "path" | "ownerSigner">;
 
@@ -27,12 +35,14 @@ export type DilmunAccount = LocalAccount<"dilmun"> & Required<Pick<LocalAccount,
 export function createViemAccount(client: DilmunClient, key: Key, options?: ViemAccountOptions): DilmunAccount {
   checkClient(client);
   checkScheme(key, "an Ethereum account", "ecdsa-secp256k1");
-  const { path, ownerSigner } = readOptions(options);
+  checkNotDeleted(key);
+  const keyId = key.id;
+  const { path, ownerSigner } = readOptions(options, ["path", "ownerSigner"]);
   const signOptions = { path, ownerSigner };
-  const publicKey = key.derivePublicKey(signOptions);
+  const publicKey = key.derivePublicKey({ path });
 
   async function signHash(hash: Hex) {
-    const { bytes, recoveryId } = await client.sign(key.id, hexToBytes(hash), signOptions);
+    const { bytes, recoveryId } = await client.sign(keyId, hexToBytes(hash), signOptions);
     return {
       r: bytesToHex(bytes.subarray(0, 32)),
       s: bytesToHex(bytes.subarray(32)),
@@ -49,11 +59,12 @@ export function createViemAccount(client: DilmunClient, key: Key, options?: Viem
     sign: async (parameters) => serializeSignature(await signHash(readHex("hash", parameters?.hash))),
     signMessage: async (parameters) =>
       serializeSignature(await signHash(hashMessage(readMessage(parameters?.message)))),
-    signTypedData: async (typedData) => serializeSignature(await signHash(hashTypedData(readTypedData(typedData)))),
+    signTypedData: async (typedData) =>
+      serializeSignature(await signHash(await runEncoder(() => hashTypedData(readTypedData(typedData))))),
     async signTransaction(input, options) {
-      const transaction = readTransaction(input);
-      const { serializer = serializeTransaction } = readObject("options", options ?? {});
+      const { serializer = serializeTransaction } = readObject("options", options ?? {}, ["serializer"]);
       readFunction("serializer", serializer);
+      const transaction = readTransaction(input, serializer !== serializeTransaction);
       // The signature covers neither an earlier signature nor the sidecars of EIP-4844.
       const signable: typeof transaction = {
         ...transaction,
@@ -64,12 +75,16 @@ export function createViemAccount(client: DilmunClient, key: Key, options?: Viem
       };
       if (transaction.type === "eip4844" || transaction.blobs || transaction.sidecars)
         Object.assign(signable, { sidecars: false });
-      const serialized = readHex("the result of serializer", await serializer(signable));
-      return serializer(transaction, await signHash(keccak256(serialized)));
+      const serialize = async (fields: typeof transaction) =>
+        readHex("the result of serializer", await runEncoder(() => serializer(fields)));
+      const serialized = await serialize(signable);
+      await checkRecipients(signable, serialize);
+      const signature = await signHash(keccak256(serialized));
+      return runEncoder(() => serializer(transaction, signature));
     },
     async signAuthorization(parameters) {
       const authorization = readAuthorization("authorization", parameters);
-      return { ...authorization, ...(await signHash(hashAuthorization(authorization))) };
+      return { ...authorization, ...(await signHash(await runEncoder(() => hashAuthorization(authorization)))) };
     },
   };
 }

@@ -117,7 +117,7 @@ const CASES: [call: (value: Untyped) => unknown, values: unknown[]][] = [
   [(value) => account.signTypedData(buildTypedData("bytes", value)), NOT_HEX],
   [(value) => account.signTypedData(buildTypedData("uint256", value)), [true, "", [], 2 ** 64]],
   [(value) => account.signTypedData(buildTypedData("bool[2]", value)), [[true], [true, "false"]]],
-  [(chainId) => account.signTypedData(buildTypedData("bool", true, { chainId })), ["1"]],
+  [(chainId) => account.signTypedData(buildTypedData("bool", true, { chainId })), ["", "one", "1.5", "-1", true]],
 ];
 
 test("each method and adapter refuses a value of the wrong type before it sends a request", async (context) => {
@@ -166,7 +166,8 @@ test("null, undefined and empty values mean that an option is absent", async () 
   const fillOptions = (value: unknown) => Object.fromEntries(names.map((name) => [name, value]));
   for (const options of [null, fillOptions(null), fillOptions(undefined), empty] as Untyped[]) {
     const other: Untyped = await cluster.openClient(options, { ...profile, seeds: null });
-    assert.equal((await other.createKey("ed25519", options === empty ? { path: [] } : options)).owner, undefined);
+    const creationOptions = options === empty ? { path: [] } : options && { ...options, owner: undefined };
+    assert.equal((await other.createKey("ed25519", creationOptions)).owner, undefined);
     assert.equal((await other.getKey(bip340Key.id, options)).id, bip340Key.id);
     assert.deepEqual((await other.sign(bip340Key.id, digest, options)).publicKey, bip340Key.publicKey);
     assert.ok((await other.listKeys(options).next()).value);

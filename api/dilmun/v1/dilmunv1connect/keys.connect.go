@@ -79,6 +79,7 @@ type KeyServiceClient interface {
 	// Sign returns a signature that the coordinator has verified.
 	Sign(context.Context, *v1.SignRequest) (*v1.SignResponse, error)
 	// SignBatch runs up to 256 Sign requests at once, for keys of any groups. Each succeeds or fails by itself.
+	// After "overloaded" or "no_quorum", the requests of that group that have not started get the same error.
 	SignBatch(context.Context, *v1.SignBatchRequest) (*v1.SignBatchResponse, error)
 	// RefreshKey refreshes the key's shard, and returns when 4 members have stored the new epoch.
 	RefreshKey(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
@@ -335,6 +336,7 @@ type KeyServiceHandler interface {
 	// Sign returns a signature that the coordinator has verified.
 	Sign(context.Context, *v1.SignRequest) (*v1.SignResponse, error)
 	// SignBatch runs up to 256 Sign requests at once, for keys of any groups. Each succeeds or fails by itself.
+	// After "overloaded" or "no_quorum", the requests of that group that have not started get the same error.
 	SignBatch(context.Context, *v1.SignBatchRequest) (*v1.SignBatchResponse, error)
 	// RefreshKey refreshes the key's shard, and returns when 4 members have stored the new epoch.
 	RefreshKey(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)

@@ -34,6 +34,8 @@ const (
 
 	// maxRefusedDialInterval applies to a node that answers, because each refusal costs it a handshake.
 	maxRefusedDialInterval = policy.MaxFailurePeriod
+	// minFilteredDialCount dials take about 3 s, which exceeds the restart of a node behind a TCP proxy.
+	minFilteredDialCount = 16
 )
 
 var errRefused = errors.New("the node refused the connection")
@@ -50,6 +52,8 @@ type link struct {
 	stream atomic.Pointer[transport.Stream]
 	// isDown applies while stream is nil.
 	isDown atomic.Bool
+	// closedDialCount counts the consecutive dials that were closed in the handshake without transport.ErrBusy.
+	closedDialCount atomic.Int64
 	// awaitsAnswer is set from a start or a probe until the next frame.
 	awaitsAnswer atomic.Bool
 }
@@ -89,8 +93,15 @@ func (l *link) recordDial(err error) {
 		l.isDown.Store(false)
 	case err == nil, errors.Is(err, context.DeadlineExceeded), isOperation && operation.Op == "dial":
 		l.isDown.Store(true)
+	case !errors.Is(err, transport.ErrBusy):
+		l.closedDialCount.Add(1)
+		return
 	}
+	l.closedDialCount.Store(0)
 }
+
+// isFiltered reports whether a firewall seems to close the direct handshakes. It may still pass HTTP.
+func (l *link) isFiltered() bool { return l.closedDialCount.Load() >= minFilteredDialCount }
 
 // openConnection puts a new connection into use. The returned channel is closed
 // when that has failed or must be renewed.

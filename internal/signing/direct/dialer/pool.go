@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,10 @@ type group struct {
 	links        [seat.Count]*link
 	isUsed       atomic.Bool
 	startDialing func()
+	// isReady is closed once 4 members are connected, or each has been dialed. dialCount counts those first dials.
+	isReady     chan struct{}
+	reportReady func()
+	dialCount   atomic.Int32
 }
 
 // NewPool returns a pool without connections. The caller must Close it.
@@ -66,7 +71,8 @@ func (p *Pool) getGroup(number uint16) *group {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.groups[number] == nil {
-		g := &group{}
+		g := &group{isReady: make(chan struct{})}
+		g.reportReady = sync.OnceFunc(func() { close(g.isReady) })
 		g.coordinator = coordinator.NewForClient(coordinator.Config{Send: g.sendMessage, Budget: p.config.GetBudget(number), HasFallback: true})
 		context.AfterFunc(p.ctx, g.coordinator.Close)
 		for index := range seat.Full.All() {
@@ -78,6 +84,12 @@ func (p *Pool) getGroup(number uint16) *group {
 		g.startDialing = sync.OnceFunc(func() {
 			for _, l := range g.links {
 				go l.maintainConnection()
+				go func() {
+					<-l.hasDialed
+					if g.dialCount.Add(1) == seat.Count || p.GetConnectedSeats(number).GetSize() >= seat.Threshold {
+						g.reportReady()
+					}
+				}()
 			}
 		})
 		p.groups[number] = g
@@ -112,10 +124,24 @@ func (p *Pool) Connect(ctx context.Context) {
 	}
 }
 
+// AwaitFirstDials waits up to timeout for the dials that a group's second signature starts. The members would
+// coordinate a new client's first burst at 4 times the cost, and refuse a part of it.
+func (p *Pool) AwaitFirstDials(ctx context.Context, group uint16, timeout time.Duration) {
+	if g := p.getGroup(group); g.isUsed.Load() && g.dialCount.Load() < seat.Count {
+		g.startDialing()
+		select {
+		case <-g.isReady:
+		case <-ctx.Done():
+		case <-time.After(timeout):
+		}
+	}
+}
+
 // PrepareSignature reports whether to call Sign. Otherwise the signers are up, but are not yet connected or refuse the connection.
 // The group's second signature starts the dials, because a process that signs once would pay 7 handshakes for nothing.
 func (p *Pool) PrepareSignature(group uint16) (isDirect bool) {
-	if g := p.getGroup(group); g.isUsed.Swap(true) {
+	g := p.getGroup(group)
+	if g.isUsed.Swap(true) {
 		g.startDialing()
 	}
 	connected := p.GetConnectedSeats(group)
@@ -123,7 +149,11 @@ func (p *Pool) PrepareSignature(group uint16) (isDirect bool) {
 		return true
 	}
 	down := p.GetDownSeats(group)
-	return down == seat.Full || connected != 0 && down.GetSize() > seat.Count-seat.Threshold
+	if down == seat.Full {
+		// Sign has no fallback while all members are silent.
+		return !slices.ContainsFunc(g.links[:], (*link).isFiltered)
+	}
+	return connected != 0 && down.GetSize() > seat.Count-seat.Threshold
 }
 
 // Sign coordinates a request, which needs no Signature. Its error may be retry.ErrFallback.

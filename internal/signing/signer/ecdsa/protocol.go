@@ -70,6 +70,7 @@ func (p *protocol) StartSession(s *signer.Session, payload []byte) {
 	}
 	s.Handler = e
 	e.openLease(&start)
+	s.ProbePeers(e.lease.Peers &^ p.GetLeaseStatus(&e.lease).Supplied)
 	e.advanceRounds()
 }
 

@@ -60,7 +60,7 @@ func TestStallReportNamesThePeerThatOmitsRoundTwo(t *testing.T) {
 func TestStallReportOfABlockedSignerHasTheEarlierRound(t *testing.T) {
 	reports := collectReports(t, false, func(e *signingtest.Envelope) bool { return e.To != 2 })
 	require.Equal(t, map[seat.Index][]byte{
-		2: {byte(seat.NewSet(corruptSeat)), wire.RoundCommitment},
+		2: {byte(seat.NewSet(corruptSeat)) | wire.FlagPeersSilent, wire.RoundCommitment},
 		3: {byte(seat.NewSet(2)), wire.RoundOpening},
 	}, reports)
 }

@@ -68,6 +68,7 @@ func TestECDSASignsWhenPrecomputationConnectsLate(t *testing.T) {
 
 // Each message overtakes those that were sent at the same time before it.
 func TestReorderedMessagesEndNoSetup(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	g.RefreshShard(keyid.ECDSA, signingtest.FirstSigners)
 	var sendTime time.Time

@@ -133,6 +133,7 @@ func preferSigners(g *signingtest.Group) {
 }
 
 func TestECDSAEachAlteredSessionField(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners.With(4))
 	g.AdvanceTime(maxFailureBurst * failureInterval)
 	alterations := listSessionAlterations()
@@ -173,6 +174,7 @@ func TestECDSAEachAlteredSessionField(t *testing.T) {
 }
 
 func TestECDSAEachAlteredPairwiseField(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	members := signingtest.FirstSigners.With(4)
 	g := newECDSAGroup(t, 1, members)
 	g.AdvanceTime(maxFailureBurst * failureInterval)
@@ -216,6 +218,7 @@ func TestECDSAEachAlteredPairwiseField(t *testing.T) {
 }
 
 func TestECDSAFailedOTCheckAbortsRunningSessions(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	affected := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
 	g.Intercept = func(e *signingtest.Envelope) bool {

@@ -74,6 +74,7 @@ func TestECDSARefillResumesWithItsConnection(t *testing.T) {
 
 // Three members return without setups, and each declines one attempt for another reason first.
 func TestECDSAAvoidsMembersWithoutSetupsAfterAnyNumberOfAttempts(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	client := connectWarmClient(g)
 	g.Killed = 0

@@ -86,7 +86,9 @@ func TestRule2UnfinishedBatchIsErasedWithoutFurtherMessages(t *testing.T) {
 		var parties []*assisted.Party
 		for member := range seat.Full.All() {
 			for _, e := range getPool(g, member).exchanges {
-				parties = append(parties, e.party.(*assisted.Party))
+				if e.source == sourceHelpers {
+					parties = append(parties, e.party.(*assisted.Party))
+				}
 			}
 		}
 		require.NotEmpty(t, parties)
@@ -124,6 +126,7 @@ func poisonVOLEs(g *signingtest.Group) (batches []*batch) {
 }
 
 func TestRule8CorruptHelperFramesNobody(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	for _, hasRule := range []bool{false, true} {
 		g := newECDSAGroup(t, 1, seat.Full)
 		signAtRate(g, 4)
@@ -166,6 +169,7 @@ func TestRule8CorruptHelperFramesNobody(t *testing.T) {
 
 // The sender passes check 7 unnamed once, and is named in the next attempt.
 func TestSenderWithAWrongInputIsNamedAfterTheChangeToOT(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, seat.Full)
 	g.Killed = seat.Full &^ signingtest.FirstSigners
 	g.Intercept = func(e *signingtest.Envelope) bool {
@@ -182,6 +186,7 @@ func TestSenderWithAWrongInputIsNamedAfterTheChangeToOT(t *testing.T) {
 }
 
 func TestRule9OffersAreLimitedInSizeRateAndMemory(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	const offerCount = 2 * startBudget
 	for _, hasRule := range []bool{false, true} {
 		g := newECDSAGroup(t, 1, seat.Full)
@@ -205,6 +210,7 @@ func TestRule9OffersAreLimitedInSizeRateAndMemory(t *testing.T) {
 }
 
 func TestReserveBridgesAnAbsenceAndEndsWithoutAWait(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	const requestCount = 150
 	g := newECDSAGroup(t, 1, seat.Full)
 	signAtRate(g, requestCount)
@@ -232,6 +238,7 @@ func TestReserveBridgesAnAbsenceAndEndsWithoutAWait(t *testing.T) {
 
 // The reserve is too old for one shard. The tokens of its sessions are for any shard.
 func TestRequestThatNeedsOTMakesNoLaterRequestUseIt(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, seat.Full)
 	addECDSAShard(g)
 	g.Killed = seat.Full &^ signingtest.FirstSigners
@@ -250,6 +257,7 @@ func TestRequestThatNeedsOTMakesNoLaterRequestUseIt(t *testing.T) {
 
 // Seat 0 has VOLEs from OT with seats 2 and 3 only. It names a sender among those, even if the helpers' VOLE fails too.
 func TestOneSignatureMixesBothSources(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	for _, isAltered := range []bool{false, true} {
 		g := newECDSAGroup(t, 1, seat.Full)
 		g.Killed = seat.Full &^ signingtest.FirstSigners
@@ -275,6 +283,7 @@ func TestOneSignatureMixesBothSources(t *testing.T) {
 }
 
 func TestRestartedMemberRebuildsItsReserve(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, seat.Full)
 	signAtRate(g, 200)
 	peers := seat.Full.Without(1)
@@ -328,6 +337,7 @@ func TestSigningContinuesDuringFrequentRefreshesOfAnotherShard(t *testing.T) {
 
 // The coordinator keeps one set of signers, whose other members will replace one that leaves.
 func TestMembersThatDoNotSignKeepAReserve(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, seat.Full)
 	signAtRate(g, 300)
 	signers := g.RequireECDSA(0).Signers
@@ -375,6 +385,7 @@ func TestFrequentRefreshesShareOneRenewal(t *testing.T) {
 
 // A failed batch costs the other members as much as one that succeeds.
 func TestSilentHelperIsProbedRarelyAndWithSmallBatches(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, seat.Full)
 	var sizes []uint16
 	g.Intercept = func(e *signingtest.Envelope) bool {

@@ -13,6 +13,7 @@ import (
 
 // Both endpoints have drawn their seeds before the refresh, and finish the batch after it.
 func TestRule2BatchThatSpansARefreshDoesNotServeItsEpoch(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, seat.Full)
 	pool, id := getPool(g, 0), wire.VOLEID{}
 	pool.updateState(func() { id.Exchange = pool.startExchangeLocked(1, minBatchSize).ID })

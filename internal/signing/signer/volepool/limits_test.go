@@ -27,6 +27,7 @@ func TestRestartAllowsOnlyFourMoreFailedChecks(t *testing.T) {
 }
 
 func TestStartedMemberRecoversFromOneFailedCheck(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	g.RestartMember(targetSeat)
 	change, isAltered := alteration{"Proof", wire.KindPairwise, kindSetupResponse, -32, true}, false

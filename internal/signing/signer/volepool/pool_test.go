@@ -211,6 +211,7 @@ func TestECDSAReleasesNoPartialForDifferentRequests(t *testing.T) {
 }
 
 func TestECDSAStartedMemberSignsAtOnce(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
 		watchSecretReuse(g)
 		for _, coordinator := range []seat.Index{0, 3} {
@@ -227,6 +228,7 @@ func TestECDSAStartedMemberSignsAtOnce(t *testing.T) {
 }
 
 func TestECDSAFirstKeyStartsTheSetups(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, 0)
 	g.Killed = seat.Full &^ signingtest.FirstSigners
 	slots := g.Shards[keyid.ECDSA].Keys.Slots
@@ -259,6 +261,7 @@ func TestECDSABurstBeyondThePool(t *testing.T) {
 
 // No VOLE from before an epoch may serve it, so only the shard's requests during one exchange wait, and the exchange needs no request.
 func TestRefreshDelaysOnlyItsShardAndByOneExchange(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	const exchangeTime = 7 * signingtest.LinkDelay
 	runWithEachSource(t, func(t *testing.T, g *signingtest.Group, members seat.Set) {
 		watchSecretReuse(g)

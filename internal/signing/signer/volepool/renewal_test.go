@@ -57,6 +57,7 @@ func renewSetups(g *signingtest.Group, members seat.Set) (batchCount int) {
 }
 
 func TestHealthyGroupMakesNoSetup(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, seat.Full)
 	g.RequireECDSA(0)
 	require.Zero(t, renewSetups(g, seat.Full))
@@ -66,6 +67,7 @@ func TestHealthyGroupMakesNoSetup(t *testing.T) {
 }
 
 func TestECDSAIdleGroupStopsRenewing(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	for range 2 {
 		require.Equal(t, 12, renewSetups(g, signingtest.FirstSigners))
@@ -86,6 +88,7 @@ func TestECDSAIdleGroupStopsRenewing(t *testing.T) {
 
 // With recorded traffic, a setup gives all its VOLEs. Its unused ones do not, and may serve other shards.
 func TestSetupIsErasedAtTheRefreshOfAShardThatItHasServed(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	addECDSAShard(g)
 	g.RequireECDSA(0)
@@ -113,6 +116,7 @@ func addECDSAShard(g *signingtest.Group) {
 }
 
 func TestECDSASessionRecoversEachLostRenewalMessage(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, signingtest.FirstSigners)
 	for _, from := range []seat.Index{targetSeat, corruptSeat} {
 		for kind := kindInvitation; kind <= kindGadgetSeeds; kind++ {
@@ -130,6 +134,7 @@ func TestECDSASessionRecoversEachLostRenewalMessage(t *testing.T) {
 }
 
 func TestECDSAOversizedVOLERequestIsAFault(t *testing.T) {
+	signingtest.UseDefaultSource(t)
 	g := newECDSAGroup(t, 1, testPair)
 	setups := listReadySetups(g, seat.NewSet(targetSeat), seat.NewSet(corruptSeat))
 	injectMessage(g, kindVOLERequest, findSenderSetup(setups).exchangeName, make([]byte, (otBatchSize+1)*vole.RequestSize))

@@ -1,10 +1,13 @@
 package volepool
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
@@ -19,6 +22,39 @@ func TestSessionFaultsWithHelpersAndWithBothSources(t *testing.T) {
 			TestECDSAReleasesNoPartialForDifferentRequests, TestECDSAMissingAcceptanceIsHedgedEarly, TestECDSAClientSignsWhileTheEpochsOfMembersDiffer,
 			requireNoHonestMemberIsBlamedForAnAlteredField,
 		)
+	}
+}
+
+func TestErasureWithEachSource(t *testing.T) {
+	for _, source := range []string{signingtest.SourceOT, signingtest.SourceBoth} {
+		signingtest.RunWithSource(t, source, requireRefreshEndsEarlierExchanges, TestRule2UnfinishedBatchIsErasedWithoutFurtherMessages)
+	}
+}
+
+// requireRefreshEndsEarlierExchanges reads from the openings, and not from the pools, which setups have served the shard.
+func requireRefreshEndsEarlierExchanges(t *testing.T) {
+	g, isNamed := newECDSAGroup(t, 1, seat.Full), map[uint64]bool{}
+	g.Intercept = func(e *signingtest.Envelope) bool {
+		if id, isFound := readNamedVOLE(e); isFound {
+			isNamed[id.Exchange] = true
+		}
+		return true
+	}
+	g.AdvanceTime(time.Second)
+	g.RequireECDSA(0)
+	setups := listSetups(g, seat.Full, seat.Full)
+	served := slices.DeleteFunc(slices.Clone(setups), func(setup testSetup) bool { return !isNamed[setup.ID] })
+	require.NotEmpty(t, served)
+	require.Less(t, len(served), len(setups))
+	g.RefreshShard(keyid.ECDSA, seat.Full)
+	requireErased(t, served)
+
+	clear(isNamed)
+	for coordinator := range seat.Full.All() {
+		g.RequireECDSA(coordinator)
+	}
+	for _, setup := range setups {
+		require.False(t, isNamed[setup.ID], "a setup from before the refresh serves the new epoch")
 	}
 }
 

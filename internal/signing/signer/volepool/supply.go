@@ -69,6 +69,20 @@ func (p *Pool) needsOTLocked(peer seat.Index) bool {
 	return !p.areHelpersAvailableLocked() || !p.links[peer].helperFailureTime.IsZero()
 }
 
+// ObserveSilence implements signer.SilenceObserver. Each batch needs all members, so the next ones count as late
+// already, and the OT setups are ready before a burst has used up the stock.
+func (p *Pool) ObserveSilence() {
+	p.updateState(func() {
+		for peer := range p.getPeers().All() {
+			if !p.needsOTLocked(peer) {
+				p.links[peer].helperFailureTime = p.getTime()
+				p.maintainLinkLocked(peer)
+				p.scheduleSweepLocked(sweepDelay)
+			}
+		}
+	})
+}
+
 // refillStockLocked starts the work that the demand for a peer's VOLEs of a generation needs.
 func (p *Pool) refillStockLocked(peer seat.Index, minGeneration uint64) {
 	link := &p.links[peer]

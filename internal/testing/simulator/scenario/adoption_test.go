@@ -146,6 +146,9 @@ func TestAdoptionDestroysNoShareOfALostRefresh(t *testing.T) {
 
 	c.DisableChecker()
 	c.orderAdoption(c.deleteLogs(lost...), lost...)
+	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
+		return message.Command == nil || len(message.Command.ShareClaim) == 0
+	})
 	c.AdvanceTime(recoveryTimeout)
 	require.Equal(t, member.StateRepairing, leader.GetState())
 	after, err := leader.ReadShard(c.keyID.Shard)
@@ -153,6 +156,9 @@ func TestAdoptionDestroysNoShareOfALostRefresh(t *testing.T) {
 	require.Equal(t, before.Shares, after.Shares)
 	require.Error(t, leader.RunCall(c.NewSignRequest(c.keyID)).Err)
 	leader.RequireSignature(c.AcknowledgedKeys[1].ID)
+	c.Intercept = nil
+	c.AdvanceTime(5 * time.Second)
+	leader.RequireSignature(c.keyID)
 }
 
 func TestUncertifiedRejoinOfAnEarlierStartFreezesNoSeat(t *testing.T) {

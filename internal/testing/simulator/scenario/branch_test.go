@@ -191,7 +191,8 @@ func TestCorruptLeaderCannotHaltTheLogWithAnOrderOfADiscardedBranch(t *testing.T
 			answer.Tail.Term++
 			answer.Tail.Entries = []grouplog.Entry{{Term: answer.Tail.Term, Data: entries[0].Data}}
 		}
-		return true
+		// Any member can win the election, and the test waits for an honest leader.
+		return p.From != corrupt || !isRaftType(message, raftpb.MsgPreVote)
 	})
 	for _, node := range c.Nodes {
 		node.Reboot()

@@ -181,6 +181,8 @@ func hasAlert(node *simulator.Node, name member.AlertName) bool {
 // getKind names a control message by its field, and by its type or round.
 func getKind(message *member.Message) string {
 	switch {
+	case message.IsClosed:
+		return "IsClosed"
 	case message.Log != nil && message.Log.Raft != nil:
 		return "Log/Raft/" + message.Log.Raft.Type.String()
 	case message.Log != nil:

@@ -17,6 +17,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/codectest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
@@ -55,6 +56,7 @@ func (c *cluster) runWithFirstPackets(visit func(kind string, p simulator.Packet
 		return true
 	}
 	c.runEveryProtocol()
+	c.startLookup(c.GetLeader(), "unused")
 
 	// Only a conflict makes a member send a Freeze. This one names no superseding key.
 	sender := c.listFollowers()[0]
@@ -62,6 +64,10 @@ func (c *cluster) runWithFirstPackets(visit func(kind string, p simulator.Packet
 	freeze := simulator.Packet{From: sender, To: c.GetLeader()}
 	freeze.SetMessage(&member.Message{Format: member.WireFormat, Freeze: &groupstate.Freeze{Seat: sender.Seat, Key: key, Signature: make([]byte, 64)}})
 	c.Intercept(&freeze)
+	// Only a stop or a storage error causes this notice.
+	closed := simulator.Packet{From: sender, To: c.GetLeader(), ProvenKeys: []roster.Key{key}}
+	closed.SetMessage(&member.Message{Format: member.WireFormat, TopologyVersion: c.Topology.ApprovedID.Version, TopologyDigest: c.Topology.ApprovedID.Digest, IsClosed: true})
+	c.Intercept(&closed)
 	c.AdvanceTime(time.Second)
 	return slices.Sorted(maps.Keys(kinds))
 }

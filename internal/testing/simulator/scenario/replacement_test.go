@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -75,4 +76,34 @@ func TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare(t *testing.T) {
 	c.PushTopology(seat.Full)
 	c.waitForState(c.Nodes[6], member.StateCurrent)
 	c.requireSignatureBy(seat.NewSet(0, 4, 5, 6), c.keyID)
+}
+
+// Seat 3 has rebooted with a damaged shard file, and waits for 3 dead machines.
+func TestPrintedAbandonmentAppliesBesideAShardWithThreeShares(t *testing.T) {
+	c := startUncheckedCluster(t)
+	waiting := c.Nodes[3]
+	killNodes(c.Nodes[:4]...)
+	require.True(t, waiting.DamageShard(c.keyID.Shard))
+	waiting.Reboot()
+	waiting.Start()
+	c.AdvanceTime(10 * time.Second)
+	for index := range seat.Index(3) {
+		require.Regexp(t, fmt.Sprintf(`replace %d --abandon-log.*shards \[%d\].*declare-lost %[1]d.*--force`, index, c.keyID.Shard), waiting.GetStatus().Remedy)
+		c.ReplaceMachine(index)
+	}
+	c.PushTopology(seat.Full)
+	startNodes(c.Nodes[:3]...)
+	c.AdvanceTime(recoveryTimeout)
+	require.Zero(t, waiting.GetStatus().Roster.Serials, "an abandonment alone gives up no shard")
+	require.Regexp(t, "--withdraw.*declare-lost 0.*--force", c.GetLeader().GetStatus().Remedy)
+
+	c.UpdateTopology(func(next *topology.Topology) {
+		for node := range 3 {
+			next.GetMember(node).Replacement.SkipsShareCheck = true
+		}
+	})
+	c.PushTopology(seat.Full)
+	c.AdvanceTime(recoveryTimeout)
+	require.Equal(t, [seat.Count]uint64{1, 1, 1}, waiting.GetStatus().Roster.Serials)
+	c.requireSignatureBy(getSeats(c.Nodes[:4]...), c.AcknowledgedKeys[1].ID)
 }

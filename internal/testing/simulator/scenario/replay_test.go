@@ -50,6 +50,13 @@ func (c *cluster) runEveryProtocol() {
 	node.WipeDataDirectory()
 	node.Start()
 	c.WaitForConvergence(supervisionTimeout)
+	c.ReplaceMachine(node.Seat).Kill()
+	c.PushTopology(seat.Full)
+	c.Nodes[node.Seat].Start()
+	c.WaitForConvergence(supervisionTimeout)
+	c.WaitUntil(supervisionTimeout, "the refreshes that follow the repairs", func() bool {
+		return !slices.ContainsFunc(c.GetCertifiedState().Shards, func(shard *groupstate.Shard) bool { return shard.Urgency != groupstate.UrgencyNone })
+	})
 	c.AdvanceTime(5 * time.Second)
 }
 

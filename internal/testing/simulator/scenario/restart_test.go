@@ -255,10 +255,6 @@ func TestFalseClaimsOfOnePeerSilenceNobody(t *testing.T) {
 				return message.Heartbeat != nil || message.RestartAnswer != nil
 			})
 			for _, node := range honest {
-				// An answer with an unserved log counts as none, and 3 rebooted members rightly wait for a silent fourth.
-				c.WaitUntil(recoveryTimeout, "at most 1 unproven member", func() bool {
-					return name != "longer certified log" || seat.Full.Filter(func(i seat.Index) bool { return !c.Nodes[i].Member.IsProven() }).GetSize() < 2
-				})
 				node.CutPower()
 				node.Start()
 				c.AdvanceTime(c.DrawDuration(0, 300*time.Millisecond))

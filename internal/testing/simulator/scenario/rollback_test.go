@@ -110,7 +110,7 @@ func TestWitnessProvesOnlyTheCopyThatRanLast(t *testing.T) {
 	c.requireUnproven(node)
 	node.RestoreBlocks(original)
 	node.Start()
-	c.waitForState(node, member.StateCurrent)
+	c.WaitUntil(recoveryTimeout, "the proof by the witness", func() bool { return node.Member != nil && node.Member.IsProven() && node.Ring.IsServing() })
 	node.Kill()
 	original = node.Disk.Clone()
 

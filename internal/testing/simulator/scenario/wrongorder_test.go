@@ -44,7 +44,7 @@ func (c *cluster) declareIntact(nodes ...*simulator.Node) {
 // replaceAwaitedMachines follows the remedy of waiting, and returns the former machines, stopped.
 func (c *cluster) replaceAwaitedMachines(waiting *simulator.Node, seats ...seat.Index) (former []*simulator.Node) {
 	for _, index := range seats {
-		require.Contains(c.t, waiting.GetStatus().Remedy, fmt.Sprintf("`dilmun node replace %d`", index))
+		require.Contains(c.t, waiting.GetStatus().Remedy, fmt.Sprintf("`dilmun node replace %d --abandon-log`", index))
 		former = append(former, c.ReplaceMachine(index))
 	}
 	killNodes(former...)
@@ -104,7 +104,7 @@ func TestAnswersOfNewMachinesProveNoMember(t *testing.T) {
 	startNodes(c.Nodes[:]...)
 	c.requireUnproven(c.Nodes[:4]...)
 	for _, node := range c.Nodes[4:] {
-		require.Contains(t, c.Nodes[0].GetStatus().Remedy, fmt.Sprintf("`dilmun node replace %d`", node.Seat))
+		require.Contains(t, c.Nodes[0].GetStatus().Remedy, fmt.Sprintf("`dilmun node replace %d --abandon-log`", node.Seat))
 		c.AbandonAwaitedLog(node.Seat)
 	}
 	c.PushTopology(seat.Full)
@@ -112,7 +112,7 @@ func TestAnswersOfNewMachinesProveNoMember(t *testing.T) {
 }
 
 // loseLogsAfterARefresh leaves seat 6, which is stopped, with the only log that has the refresh. Seats 2 to 5 adopt an earlier state.
-func (c *cluster) loseLogsAfterARefresh() {
+func (c *cluster) loseLogsAfterARefresh(damagedNodes ...*simulator.Node) {
 	lost := c.Nodes[2:6]
 	killNodes(c.Nodes[:2]...)
 	c.waitForLeader(c.Nodes[2:]...).AdvanceEpoch(c.keyID)
@@ -120,6 +120,9 @@ func (c *cluster) loseLogsAfterARefresh() {
 	killNodes(c.Nodes[:]...)
 	for _, node := range lost {
 		node.DeleteLogStore()
+	}
+	for _, node := range damagedNodes {
+		require.True(c.t, node.DamageShard(c.keyID.Shard))
 	}
 	startNodes(c.Nodes[:6]...)
 	c.AdvanceTime(5 * time.Second)
@@ -135,11 +138,12 @@ func TestAdoptionAndDeclareIntactKeepTheShardOfAnAbsentLog(t *testing.T) {
 	c.requireRecovery()
 }
 
+// Only 3 of the later files open, so the silent member has the fourth share.
 func TestReplacementEndsNoWaitWhileAShardFileIsAheadOfTheLog(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
-	c.loseLogsAfterARefresh()
+	c.loseLogsAfterARefresh(c.Nodes[5])
 	require.NotContains(t, c.Nodes[2].GetStatus().Remedy, "node replace")
-	require.Contains(t, c.Nodes[2].GetStatus().Remedy, "the disks of nodes [2 3 4 5] show a later state")
+	require.Contains(t, c.Nodes[2].GetStatus().Remedy, "the disks of nodes [2 3 4] show a later state")
 
 	informed := c.ReplaceMachine(6)
 	c.UpdateTopology(func(next *topology.Topology) { next.GetMember(6).AbandonLog(c.Nodes[2].GetStatus().CertifiedIndex) })

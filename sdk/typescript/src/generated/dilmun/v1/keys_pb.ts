@@ -801,6 +801,7 @@ export const KeyService: GenService<{
   },
   /**
    * SignBatch runs up to 256 Sign requests at once, for keys of any groups. Each succeeds or fails by itself.
+   * After "overloaded" or "no_quorum", the requests of that group that have not started get the same error.
    *
    * @generated from rpc dilmun.v1.KeyService.SignBatch
    */

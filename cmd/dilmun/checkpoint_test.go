@@ -1,0 +1,44 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+)
+
+func TestLogThatStopsAfterACheckpointHasAVerifiableSnapshot(t *testing.T) {
+	s, cluster := startLocalCluster(t, "--refresh-interval 64s")
+	s.runCommand("key refresh %s", s.createKey("ed25519").KeyID)
+	s.runCommand("fleet checkpoint")
+	require.NoError(t, cluster.StopNodes(t.Context()))
+	manifest, signed := s.loadTopology()
+	checkpoint := signed.Groups[0].Checkpoint
+	require.NotZero(t, checkpoint.Version)
+	rows, err := kv.OpenBolt(s.getPath("cluster/nodes/0/data/log.db"))
+	require.NoError(t, err)
+	defer rows.Close()
+	_, err = member.ReadCertifiedState(rows, roster.Scope{ClusterID: signed.ClusterID}, 0, manifest.OperatorKey, &checkpoint)
+	require.NoError(t, err)
+}
+
+func TestFourSignedSnapshotsPermitACheckpoint(t *testing.T) {
+	receipts := make([]client.TopologyReceipt, seat.Count)
+	findLagging := func(version uint64) ([]int, error) {
+		return findLaggingSnapshots(&topology.Topology{Groups: make([]topology.Group, 1)}, []roster.Roster{{Version: version}}, receipts)
+	}
+	for node, version := range []uint64{5, 5, 5, 4, 3} {
+		receipts[node].SignedRosterVersion = &version
+	}
+	lagging, err := findLagging(4)
+	require.NoError(t, err)
+	require.Equal(t, []int{4}, lagging)
+	_, err = findLagging(5)
+	require.ErrorContains(t, err, "check nodes [3 4]")
+}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+)
+
+// repeatChecks runs the checks of a proposal's command again, because the fleet may have changed while the
+// approvals were collected. It derives them from the proposal's changes. The nodes check the orders that name a boot ID.
+func (s *operatorSession) repeatChecks(ctx context.Context, review *topology.Review) error {
+	if ids := s.Confirmation.UnconfirmedIDs; len(ids) > 0 {
+		held, isProven, err := s.fetchHeldTopologies(ctx)
+		if err != nil {
+			return err
+		}
+		s.fetchNodeReports(ctx)
+		return s.CheckUnconfirmed(ids, held, isProven)
+	}
+	// A resolution of a conflict keeps what the nodes already hold.
+	if len(review.Discarded) > 0 {
+		return nil
+	}
+	if provision.IsRetirement(review.Base, review.Draft) {
+		if err := checkIssuer(ctx, s, review.Draft.CACertificates); err != nil {
+			return err
+		}
+	}
+	for group, base := range review.Base.Groups {
+		for _, order := range review.Draft.Groups[group].ListNewKeyRecoveries(&base) {
+			if err := s.checkKeyRecovery(ctx, uint16(group), order); err != nil {
+				return err
+			}
+		}
+	}
+	for node := range review.Base.GetNodeCount() {
+		if err := s.repeatMemberChecks(ctx, node, review.Base.GetMember(node), review.Draft.GetMember(node)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *operatorSession) repeatMemberChecks(ctx context.Context, node int, previous, next *topology.Member) error {
+	command := &nodeReplaceCommand{nodeArgument: nodeArgument{Node: node}}
+	switch order := next.Replacement; {
+	case order.IsWithdrawn && !previous.Replacement.IsWithdrawn:
+		return command.checkWithdrawal(ctx, s)
+	case order.Serial > previous.Replacement.Serial && order.SkipsShareCheck && next.Lost:
+		// Only a reversal leaves its machine declared lost.
+		return command.checkReversal(ctx, s)
+	case next.Lost && !previous.Lost:
+		return checkStopped(ctx, s, node)
+	case order.Serial > previous.Replacement.Serial && !order.SkipsShareCheck && !s.Confirmation.IsForced:
+		if err := command.checkShares(ctx, s); err != nil {
+			return err
+		}
+	}
+	if !next.IsLogAbandoned() || next.Adoption == previous.Adoption {
+		return nil
+	}
+	members, err := s.fetchGroupStatus(ctx, node)
+	if err == nil && evaluateAbandonment(members, node).certifiedIndex == nil {
+		return fmt.Errorf("the order abandons the log of node %d, but its group no longer asks for that; repeat `dilmun node replace %[1]d`", node)
+	}
+	return err
+}

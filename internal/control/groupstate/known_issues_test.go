@@ -1,0 +1,67 @@
+package groupstate_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
+)
+
+func TestCopyWithoutTheOwnersSignatureVoidsNoChangeOfOwner(t *testing.T) {
+	f := newRecoveryFixture(t)
+	owner := f.encodeOwners("backup", "phone")
+	change := f.buildOwnerRequest(auth.SetOwner, owner, "phone")
+	control := f.cloneState(t)
+	applyCommands(t, control, 4, change)
+	require.EqualValues(t, owner, control.GetShardKeys(0).GetKey(0).Owner)
+
+	stripped := *change.Request
+	stripped.OwnerSignature = nil
+	f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Request: &stripped}, change}), [32]byte{})
+	testenv.ExpectFailure(t, "A corrupt member has an owner's change rejected", func(t require.TestingT) { require.EqualValues(t, owner, f.getKey().Owner) })
+}
+
+// A corrupt leader can certify both branches just after an upgrade from release 5de5922.
+func TestBranchesOfFormat2GiveNoKeyToTwoOwners(t *testing.T) {
+	f := newFixture(t, testScope)
+	var publicKeys [][]byte
+	for _, name := range []string{"first owner", "second owner"} {
+		branch := f.cloneState(t)
+		branch.Format, branch.Format4Index = 2, 0
+		creation := f.buildRequest(auth.Request{Operation: auth.CreateKey, HomeGroup: &testScope.Group, Scheme: keyid.Ed25519, Count: 1, Owner: f.encodeOwners("", name), OwnerType: auth.OwnerEd25519})
+		require.Empty(t, branch.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 2, Commands: []groupstate.Command{creation}}), [32]byte{}).Errors)
+		publicKeys = append(publicKeys, branch.ListKeys(branch.FindOutcome(creation.Request))[0].PublicKey)
+	}
+	testenv.ExpectFailure(t, "A fork gives a key of an earlier release twice", func(t require.TestingT) { require.NotEqual(t, publicKeys[0], publicKeys[1]) })
+}
+
+// Nobody signs for the owner, as nobody can for a mistyped one.
+func TestCreationNeedsAProofOfItsOwner(t *testing.T) {
+	f := newFixture(t, testScope)
+	creation := f.buildRequest(auth.Request{Operation: auth.CreateKey, HomeGroup: &testScope.Group, Scheme: keyid.Ed25519, Count: 1, Owner: f.encodeOwners("", "mistake"), OwnerType: auth.OwnerEd25519})
+	f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{creation}), [32]byte{})
+	testenv.ExpectFailure(t, "A wrong owner in a creation locks the key", func(t require.TestingT) { require.Nil(t, f.State.FindOutcome(creation.Request)) })
+}
+
+func TestDeletionBeforeAnImportErasesNoKeyOfTheOtherBranch(t *testing.T) {
+	f := newFixture(t, testScope)
+	discarded, creation := f.cloneState(t), auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1}
+	require.Empty(t, discarded.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{f.buildRequest(creation)}), [32]byte{}).Errors)
+	order, lost := discarded.ExportKeys(f.State.Index)
+	f.requireCommands(f.buildRequest(creation))
+	other := f.State.GetShardKeys(0).GetKey(1).ID
+	require.NotEqual(t, lost[0].ID, other)
+	f.requireCommands(f.buildDeletion(other))
+	f.runTicks(2*day, seat.Full)
+	f.CommitRecord(f.RequireRecord(f.State.GetSubject(0), quorum))
+	f.importKeys(order)
+	state := f.requireKey(lost[0].ID).State
+	testenv.ExpectFailure(t, "A deletion after a fork erases another key", func(t require.TestingT) { require.Equal(t, keyring.KeyEnabled, state) })
+}

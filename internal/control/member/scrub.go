@@ -1,0 +1,87 @@
+package member
+
+import (
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+const (
+	// A periodic pass over all shards starts every scrubPassInterval, and takes one step per scrubStepInterval.
+	scrubPassInterval = time.Minute
+	scrubStepInterval = time.Second
+	// requestedScrubShardCount is the number of shards that a member reads per tick for a ScrubRequest.
+	requestedScrubShardCount = 32
+)
+
+// ScrubRequest asks a member to read all its shares from disk. The leader's boot ID and uptime make it unique.
+type ScrubRequest struct {
+	_      struct{} `cbor:",toarray"`
+	BootID uint64
+	Uptime time.Duration
+}
+
+// ScrubReport states that its sender has read from disk, after Request, every shard as of SettledIndex except those in Missing.
+type ScrubReport struct {
+	_                    struct{} `cbor:",toarray"`
+	Request              ScrubRequest
+	BootID, SettledIndex uint64
+	// Missing is in ascending order.
+	Missing []uint32
+}
+
+// scrubber is the progress of a member in reading its files again, which can be removed or damaged while it runs.
+type scrubber struct {
+	nextShard      int
+	stepAt, passAt time.Duration
+	// request is the last one, from the seat requester. report is nil until its pass is complete.
+	request   *ScrubRequest
+	requester seat.Index
+	report    *ScrubReport
+}
+
+func (s *scrubber) isRequested() bool { return s.request != nil && s.report == nil }
+
+func (m *Member) receiveScrubRequest(from seat.Index, request *ScrubRequest) {
+	switch s := &m.scrubber; {
+	case !m.isLeaderSeat(from):
+	case s.request == nil || *s.request != *request:
+		s.request, s.requester, s.report, s.nextShard = request, from, nil, 0
+	case s.report != nil:
+		m.sendMessage(from, &Message{ScrubReport: s.report})
+	}
+}
+
+func (m *Member) isLeaderSeat(index seat.Index) bool {
+	leader, isKnown := m.log.GetLeader()
+	return isKnown && leader == index
+}
+
+// advanceScrub checks that the open stores are still at their paths, and reads the next shards with their sealing keys.
+// An error fails the store, so the report is not sent.
+func (m *Member) advanceScrub() {
+	s, shardCount := &m.scrubber, len(m.state.Shards)
+	stepSize := requestedScrubShardCount
+	if !s.isRequested() {
+		if !m.isDue(&s.stepAt, scrubStepInterval) {
+			return
+		}
+		if s.nextShard >= shardCount && m.isDue(&s.passAt, scrubPassInterval) {
+			s.nextShard = 0
+		}
+		stepSize = 1 + shardCount/int(scrubPassInterval/scrubStepInterval)
+	}
+	var numbers []uint32
+	for ; s.nextShard < shardCount && len(numbers) < stepSize; s.nextShard++ {
+		numbers = append(numbers, uint32(s.nextShard))
+	}
+	m.store.RecordError(m.config.Store.Commit(nil))
+	m.store.RecordError(m.config.Keystore.ScrubRecords(numbers))
+	for _, number := range numbers {
+		m.vault.ScrubShard(number)
+	}
+	if s.isRequested() && s.nextShard >= shardCount {
+		s.report = &ScrubReport{Request: *s.request, BootID: m.bootID, SettledIndex: m.settledIndex, Missing: m.vault.ListMissing()}
+		m.sendMessage(s.requester, &Message{ScrubReport: s.report})
+	}
+}

@@ -1,0 +1,82 @@
+package member
+
+import (
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// maxStallTime is the silence after which a connected peer counts as down. Heartbeats wait for the
+// disk, so a slow one interrupts them. Such a peer counts for no quorum, but a refresh must still heal it.
+const maxStallTime = 10 * time.Second
+
+// recentStallTime covers the delay from a stall to the repetition of the refresh that it has missed.
+const recentStallTime = time.Minute
+
+// rotationAwaitTimeout keeps an exchange below the delay at which a queued rotation raises an alert.
+const rotationAwaitTimeout = 8 * time.Second
+
+// getOpenPeers returns the connected peers that last reported that they vote, and have not closed their stores since.
+func (m *Member) getOpenPeers() seat.Set {
+	return (m.peers.seats & m.config.GetConnectedPeers()).Filter(func(i seat.Index) bool {
+		p := &m.peers.rows[i]
+		// A heartbeat on another connection can arrive after the notice.
+		isClosed := p.closedAt != 0 && p.receivedAt-p.closedAt < reachableTimeout
+		// A rotation can apply before the first heartbeat that proves the new key.
+		wasAuthorized := p.bootID == p.BootID && p.receivedAt-p.intactAt < maxStallTime && m.authority.getAuthorizedKey(i) != roster.Key{}
+		return p.IsVoting && wasAuthorized && !isClosed
+	})
+}
+
+// getRunningSeats returns the live members, and the open peers that were live within maxStallTime.
+func (m *Member) getRunningSeats() seat.Set {
+	return m.getLiveSeats() | m.getOpenPeers().Filter(func(i seat.Index) bool { return m.getUptime()-m.peers.rows[i].acknowledgedAt < maxStallTime })
+}
+
+// recordRunningIndexes keeps the index of a peer whose stall exceeds maxStallTime, so that earlier refresh requests still await it.
+func (m *Member) recordRunningIndexes() {
+	running, open := m.getRunningSeats(), m.getOpenPeers()
+	for i := range m.peers.seats.All() {
+		if running.Has(i) {
+			m.runningIndexes[i] = m.state.Index
+		} else if !open.Has(i) {
+			m.runningIndexes[i] = 0
+		}
+	}
+}
+
+// getSeatsRunningAt is getSeatsConnectedAt for members that may have stalled.
+func (m *Member) getSeatsRunningAt(timeMS int64) seat.Set {
+	return m.filterPresentAt(m.getRunningSeats(), timeMS, func(p *peer) time.Duration { return p.runningSince })
+}
+
+// getAwaitedSeats returns the recently stalled members for which a refresh is repeated. It is empty
+// while a shard is overdue or nearly so, so that a corrupt member cannot delay the others beyond the interval.
+func (m *Member) getAwaitedSeats(subject groupstate.Subject) seat.Set {
+	if subject.IsKeygen() {
+		return 0
+	}
+	awaited := m.supervisor.GetLastOmission(subject.Shard)
+	if shard := m.state.Shards[subject.Shard]; shard.Urgency != groupstate.UrgencyRequested {
+		awaited |= refresh.FilterRotated(m.state, seat.Full, shard.RequestIndex).Filter(func(i seat.Index) bool { return shard.HealedIndexes[i] < shard.RequestIndex })
+	}
+	if awaited == 0 || m.buildRefreshView().HasOverdueShard() || m.getOldestShareAge()+maxStallTime > m.topology.Settings.GetRefreshInterval() {
+		return 0
+	}
+	live := m.getLiveSeats()
+	return (awaited & m.peers.seats & m.getRunningSeats()).Filter(func(i seat.Index) bool {
+		p := &m.peers.rows[i]
+		return !live.Has(i) || p.connectedAt > p.runningSince && m.getUptime()-p.connectedAt < recentStallTime
+	})
+}
+
+// getAwaitTimeout bounds one round's wait for getAwaitedSeats.
+func (m *Member) getAwaitTimeout(exchangeAge time.Duration) time.Duration {
+	if m.leadership.queue.AwaitsExchanges && exchangeAge > rotationAwaitTimeout {
+		return 0
+	}
+	return min(maxStallTime, m.topology.Settings.GetRefreshInterval()/20)
+}

@@ -1,0 +1,15 @@
+package vault
+
+// RetryMissingShards follows the arrival of earlier log entries, which may hold the records that an old shard file lacked.
+// It reports whether a missing shard has become pending.
+func (v *Vault) RetryMissingShards() (hasChanged bool) {
+	for number := range v.missing {
+		if local, hasFile := v.local[number]; hasFile {
+			if _, err := v.listRecords(v.State.Shards[number], local.epoch); err == nil {
+				delete(v.missing, number)
+				v.pending[number], hasChanged = true, true
+			}
+		}
+	}
+	return hasChanged
+}

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+)
+
+var errNeedsRestart = errors.New("removed files are written back; they may have been moved, so the node waits for its restart, or for 4 current peers whose files were not removed")
+
+// retainedFile is a second descriptor of a store's file. It keeps the content of a file that is removed while the store is closed.
+type retainedFile struct {
+	path        string
+	restoreFile func(vfs.FS, string, vfs.File) error
+	file        vfs.File
+	// needsLock is set for the keystore, whose lock tells `node install` that the node runs.
+	needsLock bool
+	lock      io.Closer
+	// isKeptAfterMove is set for the keystore. A log is not kept, because the node itself renames a corrupt one.
+	isKeptAfterMove bool
+	// isRedundant is set for log.db, which the copy beside the shards brings up to date if it was moved alone.
+	isRedundant bool
+	// wasRemoved is true from a removal until the node decides to continue.
+	wasRemoved bool
+}
+
+type retainedFiles []*retainedFile
+
+func newRetainedFiles(config *Config) retainedFiles {
+	return retainedFiles{
+		{path: filepath.Join(config.KeystoreDirectory, keystore.FileName), restoreFile: keystore.RestoreFile, needsLock: true, isKeptAfterMove: true},
+		{path: filepath.Join(config.DataDirectory, logStoreName), restoreFile: vfs.CopyOpenFile, isRedundant: true},
+		{path: filepath.Join(config.DataDirectory, shardDirectoryName, logCopyName), restoreFile: vfs.CopyOpenFile},
+	}
+}
+
+func (r *retainedFile) isRemoved() bool {
+	return r.file != nil && errors.Is(r.file.CheckLinked(), vfs.ErrRemoved)
+}
+
+// reopenFile retains the file that is now at path. If there is none, it keeps a removed file, and a moved one if isKeptAfterMove is set.
+func (r *retainedFile) reopenFile() {
+	file, err := vfs.OS{}.OpenFile(r.path)
+	isRemoved := r.isRemoved()
+	r.wasRemoved = r.wasRemoved || isRemoved
+	isKept := isRemoved || r.isKeptAfterMove && r.file != nil && errors.Is(r.file.CheckLinked(), vfs.ErrUnlinked)
+	if err == nil || !isKept {
+		r.closeFile()
+		r.file = file
+	}
+	if err == nil && r.needsLock {
+		r.lock, _ = vfs.OS{}.Lock(r.path) // Opening the keystore reports a second process.
+	}
+}
+
+func (r *retainedFile) closeFile() {
+	if r.file != nil {
+		_ = r.file.Close() // No write is pending.
+		r.file = nil
+	}
+	if r.lock != nil {
+		_ = r.lock.Close()
+		r.lock = nil
+	}
+}
+
+func (files retainedFiles) reopenFiles() {
+	for _, r := range files {
+		r.reopenFile()
+	}
+}
+
+func (files retainedFiles) closeFiles() {
+	for _, r := range files {
+		r.closeFile()
+	}
+}
+
+// restoreRemovedFiles must succeed before the stores open, because they would start an empty log.
+func (files retainedFiles) restoreRemovedFiles() error {
+	var errs []error
+	for _, r := range files {
+		if r.reopenFile(); !r.isRemoved() {
+			continue
+		}
+		if err := r.restoreFile(vfs.OS{}, r.path, r.file); err == nil {
+			// A restored keystore's former file is zeroed, and must not be copied again.
+			r.closeFile()
+			r.reopenFile()
+		} else if !errors.Is(err, fs.ErrExist) {
+			errs = append(errs, fmt.Errorf("cannot write back the removed file %s: %w", r.path, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// retainingPlane retains the files that its Shutdown has written back.
+type retainingPlane struct {
+	controlPlane
+	node *node
+}
+
+// Shutdown implements controlPlane.
+func (p retainingPlane) Shutdown(cause error) {
+	p.controlPlane.Shutdown(cause)
+	p.node.retainedFiles.reopenFiles()
+	if cause != nil {
+		p.node.retainKeystore()
+	}
+}
+
+func (n *node) openRetainingPlane() (_ controlPlane, err error) {
+	n.releaseKeystore()
+	defer func() {
+		// After a setupError, the keystore may be another node's.
+		if _, isSetupError := errors.AsType[setupError](err); err != nil && !isSetupError {
+			n.retainKeystore()
+		}
+	}()
+	defer n.retainedFiles.reopenFiles()
+	if err := n.retainedFiles.restoreRemovedFiles(); err != nil {
+		return nil, err
+	}
+	// A move to another volume looks like a removal, and opening the member outdates the moved files. The group must be able to repair them.
+	if slices.ContainsFunc(n.retainedFiles, func(r *retainedFile) bool { return r.wasRemoved && !r.isRedundant }) {
+		if n.driver.isStopping() || !n.driver.peerMonitor.HasOriginalQuorum(systemClock{}.GetUptime()) {
+			return nil, cmp.Or(n.restoreShardFiles(), errNeedsRestart)
+		}
+		n.logger.Warn("continuing with files that were written back after their removal; if they were moved, the moved ones become outdated")
+		n.hasRewrittenFiles = true
+		for _, r := range n.retainedFiles {
+			r.wasRemoved = false
+		}
+	}
+	plane, err := n.openControlPlane()
+	if err != nil {
+		return nil, err
+	}
+	return retainingPlane{plane, n}, nil
+}
+
+func (n *node) restoreShardFiles() error {
+	if n.shards == nil {
+		return nil
+	}
+	keys, err := n.openKeystore()
+	if err != nil {
+		return err
+	}
+	shards, err := shardstore.Open(vfs.OS{}, filepath.Join(n.config.DataDirectory, shardDirectoryName), keys, computeShardIdentity(n.topology.Load().ClusterID, n.config.Node))
+	if err == nil {
+		shards.InheritFiles(n.shards)
+		n.shards = shards
+		erase.Call(func() { err = shards.RestoreLostFiles() })
+	}
+	return errors.Join(err, keys.Close())
+}

@@ -1,0 +1,37 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
+)
+
+func TestThreeCorruptECDSASignersCauseNoRefusalOfAFirstRequest(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	g.SetDelay(33 * time.Millisecond)
+	g.AwaitECDSA(g.ConnectClient().StartRequest(keyid.ECDSA))
+	c := g.ConnectClient()
+	alterPsi(g, seat.NewSet(1, 3, 5))
+	err := g.AwaitOutcome(c.StartRequest(keyid.ECDSA)).Err
+	require.NoError(t, err)
+}
+
+// At a round trip of 200 ms, a request has no time for all 35 sets, so the search continues across requests.
+func TestThreeCorruptECDSASignersCauseNoRefusalOfADistantClient(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	g.SetDelay(100 * time.Millisecond)
+	g.AwaitECDSA(g.ConnectClient().StartRequest(keyid.ECDSA))
+	c := g.ConnectClient()
+	alterPsi(g, seat.NewSet(1, 3, 5))
+	refusalCount := 0
+	for ; g.AwaitOutcome(c.StartRequest(keyid.ECDSA)).Err != nil; refusalCount++ {
+		require.Less(t, refusalCount, 4)
+		g.AdvanceTime(11 * time.Second)
+	}
+	testenv.ExpectFailure(t, "Three corrupt ECDSA signers cause refusals", func(t require.TestingT) { require.Zero(t, refusalCount) })
+}

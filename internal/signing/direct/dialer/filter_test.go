@@ -1,0 +1,55 @@
+package dialer
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
+	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
+)
+
+// dialClosingListener returns the error of a handshake that gets only answer.
+func dialClosingListener(t *testing.T, answer string) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			_, _ = connection.Read(make([]byte, 16<<10))
+			_, _ = io.WriteString(connection, answer)
+			connection.Close()
+		}
+	}()
+	_, err = transport.DialStream(t.Context(), &net.Dialer{}, listener.Addr().String(), &tls.Config{ServerName: "node"}, maxClientUnsentSize)
+	require.Error(t, err)
+	return err
+}
+
+func TestClientSignsThroughAMemberAfterTheRestartOfAFirewall(t *testing.T) {
+	for answer, isDirect := range map[string]bool{"": false, connlimit.BusyAlert: true} {
+		pool := NewPool(Config{GetBudget: func(uint16) *retry.Budget { return new(retry.Budget) }})
+		t.Cleanup(pool.Close)
+		g := pool.getGroup(0)
+		g.startDialing = func() {}
+		recordDials := func(count int, err error) {
+			for _, l := range g.links {
+				for range count {
+					l.recordDial(err)
+				}
+			}
+		}
+		dialError, handshakeError := &net.OpError{Op: "dial"}, dialClosingListener(t, answer)
+		for range 2 {
+			recordDials(1, dialError)
+			recordDials(minFilteredDialCount-1, handshakeError)
+			require.True(t, pool.PrepareSignature(0))
+			recordDials(1, handshakeError)
+			require.Equal(t, isDirect, pool.PrepareSignature(0), handshakeError)
+		}
+	}
+}

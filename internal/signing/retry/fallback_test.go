@@ -1,0 +1,33 @@
+package retry
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+)
+
+func TestFailureBesideASuccessDoesNotEndTheFallbacks(t *testing.T) {
+	for _, test := range []struct {
+		code                            apierror.Code
+		hasConcurrentSuccess, isAllowed bool
+	}{{apierror.NoQuorum, true, true}, {apierror.NoQuorum, false, false}, {apierror.Overloaded, true, false}} {
+		var budget Budget
+		runSuccessfulFallback := func() {
+			require.True(t, budget.StartFallback(true))
+			require.NoError(t, budget.RunFallback(func() error { return nil }))
+		}
+		runSuccessfulFallback()
+		require.True(t, budget.StartFallback(false))
+		err := budget.RunFallback(func() error {
+			if test.hasConcurrentSuccess {
+				runSuccessfulFallback()
+			}
+			return apierror.New(test.code, "scripted")
+		})
+		require.Equal(t, test.code, apierror.GetCode(err))
+		require.Zero(t, budget.fallbackCount.Load())
+		require.Equal(t, test.isAllowed, budget.StartFallback(false), "%+v", test)
+	}
+}

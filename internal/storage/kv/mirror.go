@@ -1,0 +1,248 @@
+package kv
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+)
+
+// versionKey is reserved. Its value is the big-endian number of the last commit, and 8 random bytes that tell diverged files apart.
+var versionKey = []byte("\x00mirror")
+
+const versionSize = 16
+
+// Mirror is a Store in two bbolt files, either of which restores the other. It reads the first.
+type Mirror struct {
+	files [2]mirrorFile
+
+	commitMutex sync.Mutex
+	// commitError ends all commits, because the files may differ by the failed one.
+	commitError error
+	commitCount uint64
+}
+
+type mirrorFile struct {
+	path string
+	// store is nil if the file is missing or damaged.
+	store   Store
+	version []byte
+	// isExpected is the result of OpenMirror's checkContent.
+	isExpected bool
+	// isDamaged is set once the file has given ErrCorrupt.
+	isDamaged atomic.Bool
+}
+
+// OpenMirror opens the files at path and copyPath. If they differ, it copies one over the other: the only intact one, or
+// the only one whose content checkContent expects, or else the later of two expected ones, or else the one at path.
+// An error other than ErrCorrupt, also from checkContent, changes neither file.
+func OpenMirror(path, copyPath string, checkContent func(Store) (isExpected bool, err error), logger *slog.Logger) (*Mirror, error) {
+	m := &Mirror{}
+	first, second := &m.files[0], &m.files[1]
+	first.path, second.path = path, copyPath
+	err := errors.Join(first.openExisting(checkContent), second.openExisting(checkContent))
+	if err == nil {
+		err = m.synchronizeFiles(logger)
+	}
+	if err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	return m, nil
+}
+
+func (f *mirrorFile) openExisting(checkContent func(Store) (bool, error)) error {
+	err := vfs.CheckAbsent(vfs.OS{}, f.path)
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	store, err := OpenBolt(f.path)
+	if err == nil {
+		var checkErr error
+		f.isExpected, checkErr = checkContent(store)
+		f.version, err = store.Get(versionKey)
+		if err = errors.Join(err, checkErr); err == nil {
+			f.store = store
+			return nil
+		}
+		f.isExpected, f.version, err = false, nil, errors.Join(err, store.Close())
+	}
+	if errors.Is(f.recordDamage(err), ErrCorrupt) {
+		return nil
+	}
+	return err
+}
+
+func (f *mirrorFile) recordDamage(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		f.isDamaged.Store(true)
+	}
+	return err
+}
+
+func (f *mirrorFile) getCommitCount() uint64 {
+	if len(f.version) != versionSize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(f.version)
+}
+
+// isCopyPreferred compares commit counts only between expected files, because the count restarts with each new store.
+func (m *Mirror) isCopyPreferred() bool {
+	first, second := &m.files[0], &m.files[1]
+	if first.store == nil || second.store == nil {
+		return second.store != nil
+	}
+	return second.isExpected && (!first.isExpected || second.getCommitCount() > first.getCommitCount())
+}
+
+func (m *Mirror) synchronizeFiles(logger *slog.Logger) error {
+	source, target := &m.files[0], &m.files[1]
+	if m.isCopyPreferred() {
+		source, target = target, source
+	}
+	if m.commitCount = source.getCommitCount(); source.version != nil && bytes.Equal(source.version, target.version) && source.isExpected == target.isExpected {
+		return nil
+	}
+	err := m.moveDamagedFiles(logger)
+	if err == nil && source.store == nil {
+		source.store, err = OpenBolt(source.path)
+	}
+	if err != nil {
+		return err
+	}
+	if source.version != nil {
+		logger.Warn("restoring a file of the log store from the other", "path", target.path, "source", source.path)
+	}
+	if target.isExpected {
+		return target.commitDifference(source)
+	}
+	return target.copyFrom(source)
+}
+
+// commitDifference follows a crash or a full disk within Commit. It needs no space for a third file, and f stays intact if it fails.
+func (f *mirrorFile) commitDifference(source *mirrorFile) error {
+	var writes []Write
+	var readErr error
+	err := source.store.Scan(nil, nil, func(key, value []byte) bool {
+		var stored []byte
+		if stored, readErr = f.store.Get(key); stored == nil || !bytes.Equal(stored, value) {
+			writes = append(writes, Write{Key: key, Value: value})
+		}
+		return readErr == nil
+	})
+	if err = errors.Join(err, readErr); err != nil {
+		return err
+	}
+	err = f.store.Scan(nil, nil, func(key, _ []byte) bool {
+		var value []byte
+		if value, readErr = source.store.Get(key); value == nil {
+			writes = append(writes, Write{Key: key})
+		}
+		return readErr == nil
+	})
+	if err = errors.Join(err, readErr); err != nil {
+		return err
+	}
+	return f.store.Commit(writes)
+}
+
+// copyFrom keeps the previous file under another name.
+func (f *mirrorFile) copyFrom(source *mirrorFile) (err error) {
+	fileSystem := vfs.OS{}
+	if f.store != nil {
+		err, f.store = f.store.Close(), nil
+		if err == nil {
+			err = fileSystem.Rename(f.path, f.path+replacedSuffix)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	content, err := fileSystem.OpenFile(source.path)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	if err := vfs.CopyOpenFile(fileSystem, f.path, content); err != nil {
+		return fmt.Errorf("copy the log store to %s: %w", f.path, err)
+	}
+	f.store, err = OpenBolt(f.path)
+	return err
+}
+
+func (m *Mirror) moveDamagedFiles(logger *slog.Logger) error {
+	for i := range m.files {
+		if f := &m.files[i]; f.isDamaged.Swap(false) {
+			path, err := MoveCorruptBolt(f.path)
+			if err != nil {
+				return err
+			}
+			logger.Error("moved the corrupt log store aside", "path", path)
+		}
+	}
+	return nil
+}
+
+// MoveCorruptFiles follows ErrCorrupt and Close. It moves aside each file that gave the error, or both if the caller found their content invalid.
+func (m *Mirror) MoveCorruptFiles(logger *slog.Logger) error {
+	if !m.files[0].isDamaged.Load() && !m.files[1].isDamaged.Load() {
+		m.files[0].isDamaged.Store(true)
+		m.files[1].isDamaged.Store(true)
+	}
+	return m.moveDamagedFiles(logger)
+}
+
+// Get implements Store.
+func (m *Mirror) Get(key []byte) ([]byte, error) {
+	value, err := m.files[0].store.Get(key)
+	return value, m.files[0].recordDamage(err)
+}
+
+// Scan implements Store.
+func (m *Mirror) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return m.files[0].recordDamage(m.files[0].store.Scan(start, end, func(key, value []byte) bool {
+		return bytes.Equal(key, versionKey) || visit(key, value)
+	}))
+}
+
+// Commit implements Store. It writes both files concurrently, so after a crash either may be one commit ahead.
+func (m *Mirror) Commit(writes []Write) error {
+	if err := ValidateWrites(writes); err != nil {
+		return err
+	}
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	first, second := &m.files[0], &m.files[1]
+	if m.commitError != nil {
+		return fmt.Errorf("%w: %w", ErrCommitFailed, m.commitError)
+	} else if len(writes) == 0 {
+		return errors.Join(first.store.Commit(nil), second.store.Commit(nil))
+	}
+	m.commitCount++
+	version := make([]byte, versionSize)
+	_, _ = rand.Read(version) // It never fails.
+	binary.BigEndian.PutUint64(version, m.commitCount)
+	writes = append(slices.Clip(writes), Write{Key: versionKey, Value: version})
+	secondResult := make(chan error, 1)
+	go func() { secondResult <- second.recordDamage(second.store.Commit(writes)) }()
+	m.commitError = errors.Join(first.recordDamage(first.store.Commit(writes)), <-secondResult)
+	return m.commitError
+}
+
+// Close implements Store.
+func (m *Mirror) Close() (err error) {
+	for i := range m.files {
+		if store := m.files[i].store; store != nil {
+			err = errors.Join(err, store.Close())
+		}
+	}
+	return err
+}

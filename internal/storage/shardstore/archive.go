@@ -1,0 +1,36 @@
+package shardstore
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"path/filepath"
+
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+)
+
+// archiveNameFormat takes the shard, the epoch and a MAC of the shares, so only a repetition replaces an archive.
+const archiveNameFormat = "archive-%04d-%d-%x.sealed"
+
+// ArchiveShares durably stores the epoch and the shares of content in a file that no Save erases. Its key ends with the keystore.
+func (s *Store) ArchiveShares(shard uint32, content *Shard) error {
+	key := keystore.SealingKey(s.computeMAC("archive-key", nil))
+	defer clear(key[:])
+	digest := s.computeMAC("archive-name", content.Shares)
+	path := filepath.Join(s.directory, fmt.Sprintf(archiveNameFormat, shard, content.Epoch, digest[:8]))
+	if err := vfs.ReplaceFile(s.fileSystem, path, sealShard(&key, s.header, shard, &Shard{Epoch: content.Epoch, Shares: content.Shares})); err != nil {
+		return fmt.Errorf("archive shard %d in %s: %w", shard, s.directory, err)
+	}
+	return nil
+}
+
+func (s *Store) computeMAC(label string, data []byte) (result [32]byte) {
+	key := s.keys.GetCounterKey()
+	defer clear(key[:])
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write([]byte(label))
+	mac.Write(data)
+	mac.Sum(result[:0])
+	return result
+}

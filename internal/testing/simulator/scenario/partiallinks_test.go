@@ -1,0 +1,113 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
+)
+
+func (c *cluster) cutLinksTo(node *simulator.Node, peers seat.Set) {
+	c.BlockTraffic(getSeats(node), peers)
+	c.BlockTraffic(peers, getSeats(node))
+}
+
+// cutLinksOfTwoFollowers leaves each of them one link, to different followers, so that no member reaches both.
+func (c *cluster) cutLinksOfTwoFollowers() (followers []*simulator.Node) {
+	followers = c.listFollowers()
+	c.cutLinksTo(followers[0], seat.Full&^getSeats(followers[2]))
+	c.cutLinksTo(followers[1], seat.Full&^getSeats(followers[3]))
+	return followers
+}
+
+// trackHealedSeats returns a function that reports which seats have replaced both their member key and their update key since.
+func (c *cluster) trackHealedSeats() func() seat.Set {
+	memberKeys, updateKeys := c.GetCertifiedState().Roster.Keys, c.GetCertifiedState().Shards[c.keyID.Shard].UpdateKeys
+	return func() seat.Set {
+		state := c.GetCertifiedState()
+		return seat.Full.Filter(func(i seat.Index) bool {
+			return state.Roster.Keys[i] != memberKeys[i] && state.Shards[c.keyID.Shard].UpdateKeys[i] != updateKeys[i]
+		})
+	}
+}
+
+func TestRefreshHealsAMemberWithoutALinkToTheLeader(t *testing.T) {
+	for _, linkCount := range []int{1, 2, 5} {
+		t.Run(fmt.Sprint(linkCount, " links"), func(t *testing.T) {
+			h := startTheftWith(t, onDemandSettings)
+			followers := h.listFollowers()
+			h.copyMember(followers[5])
+			h.cutLinksTo(followers[5], seat.Full&^getSeats(followers[:linkCount]...))
+			h.AdvanceTime(12 * time.Second)
+			term := h.GetLeader().GetStatus().Term
+			epoch := followers[4].RefreshKey(h.keyID)
+			h.AdvanceTime(70 * time.Second)
+			require.Equal(t, term, h.GetLeader().GetStatus().Term)
+			h.HealPartitions()
+			h.AdvanceTime(time.Second)
+			h.requireCopiesAreUseless(epoch)
+		})
+	}
+}
+
+func TestScheduledRefreshHealsAMemberWithOneLink(t *testing.T) {
+	c := startCluster(t, linkSettings)
+	followers := c.listFollowers()
+	c.cutLinksTo(followers[0], seat.Full&^getSeats(followers[1]))
+	c.AdvanceTime(time.Second)
+	getHealedSeats := c.trackHealedSeats()
+	c.AdvanceTime(2 * linkSettings.GetRefreshInterval())
+	require.Equal(t, seat.Full, getHealedSeats())
+}
+
+func TestWipedMemberRejoinsWithoutALinkToTheLeader(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	node := c.listFollowers()[0]
+	node.Kill()
+	node.WipeDataDirectory()
+	c.cutLinksTo(node, getSeats(c.GetLeader()))
+	node.Start()
+	c.waitForState(node, member.StateCurrent)
+}
+
+func TestLeaderThatResignedDoesNotReturnForItsLinks(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	leader, followers := c.GetLeader(), c.listFollowers()
+	for index := range 3 {
+		c.cutLinksTo(followers[index], getSeats(followers[index+3]))
+	}
+	c.dropMessages(func(p *simulator.Packet, message *member.Message) bool {
+		return p.From == leader && isRaftType(message, raftpb.MsgApp)
+	})
+	followers[0].CreateKeys(keyid.Ed25519, 1)
+	require.False(t, c.RunUntil(30*time.Second, func() bool { return leader.GetStatus().Leader == int(leader.Seat) }))
+}
+
+func TestRequestedRefreshNamesAMemberThatOnlyAPeerReaches(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	epoch, followers := c.getEpoch(), c.cutLinksOfTwoFollowers()
+	c.AdvanceTime(15 * time.Second)
+	getHealedSeats := c.trackHealedSeats()
+	err := followers[4].RunCall(c.newRefreshRequest()).Err
+	require.ErrorContains(t, err, fmt.Sprintf("seats %v of group 0 are live", seat.Full&^getHealedSeats()))
+	require.LessOrEqual(t, c.getEpoch(), epoch+2)
+}
+
+func TestScheduledRefreshHealsMembersThatNoLeaderReachesTogether(t *testing.T) {
+	c := startCluster(t, linkSettings)
+	c.cutLinksOfTwoFollowers()
+	c.AdvanceTime(time.Second)
+	getHealedSeats := c.trackHealedSeats()
+	c.AdvanceTime(2 * linkSettings.GetRefreshInterval())
+	testenv.ExpectFailure(t, "Refresh omits a member if no member reaches all", func(t require.TestingT) {
+		require.Equal(t, seat.Full, getHealedSeats())
+	})
+}

@@ -1,0 +1,137 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
+)
+
+// slowDiskSettings leave time for a repeated refresh. Their tick period is below the lifetime of a member key.
+var slowDiskSettings = topology.Settings{RefreshIntervalMS: 240_000, MaxAbsenceMS: 120_000}
+
+// repeatDiskStalls lets node run for 20 ms after each stall of 1.5 s.
+func (c *cluster) repeatDiskStalls(node *simulator.Node) {
+	node.StallDisk(1500 * time.Millisecond)
+	c.ScheduleTask(1520*time.Millisecond, func() { c.repeatDiskStalls(node) })
+}
+
+func TestRequestedRefreshHealsAMemberWhoseDiskStalls(t *testing.T) {
+	h := startTheftWith(t, onDemandSettings)
+	h.AdvanceTime(10 * time.Second)
+	followers := h.listFollowers()
+	h.copyMember(followers[1])
+	followers[1].StallDisk(3 * time.Second)
+	epoch := followers[0].RefreshKey(h.keyID)
+	h.AdvanceTime(4 * time.Second)
+	h.requireCopiesAreUseless(epoch)
+}
+
+func TestScheduledRefreshHealsAMemberWithASlowDisk(t *testing.T) {
+	h := startTheftWith(t, slowDiskSettings)
+	slow := h.listFollowers()[0]
+	h.copyMember(slow)
+	h.repeatDiskStalls(slow)
+	h.AdvanceTime(slowDiskSettings.GetRefreshInterval())
+	require.Less(t, slices.Max(h.deriveSecrets(h.copies[0]).ListEpochs(slow.Seat, h.keyID.Shard)), h.getEpoch())
+}
+
+func TestWaitForASlowMemberDelaysNoRotation(t *testing.T) {
+	c := startCluster(t, slowDiskSettings)
+	leader, slow := c.GetLeader(), c.listFollowers()[0]
+	c.repeatDiskStalls(slow)
+	c.dropMessages(func(p *simulator.Packet, message *member.Message) bool {
+		return p.From == slow && message.ExchangeResponse != nil
+	})
+	term := leader.GetStatus().Term
+	for range 200 {
+		c.AdvanceTime(time.Second)
+		for _, alert := range leader.GetStatus().Alerts {
+			require.Contains(t, alert.Message, fmt.Sprintf("nodes [%d]", slow.Seat))
+		}
+	}
+	require.True(t, hasAlert(leader, member.AlertMemberOmitted))
+	require.Equal(t, term, leader.GetStatus().Term)
+}
+
+func TestRequestedRefreshHealsAMemberAfterALongStall(t *testing.T) {
+	h := startTheftWith(t, onDemandSettings)
+	h.AdvanceTime(10 * time.Second)
+	followers := h.listFollowers()
+	h.copyMember(followers[1])
+	followers[1].StallDisk(15 * time.Second)
+	epoch := followers[0].RefreshKey(h.keyID)
+	h.AdvanceTime(10 * time.Second)
+	derivedEpoch := slices.Max(h.deriveSecrets(h.copies[0]).ListEpochs(followers[1].Seat, h.keyID.Shard))
+	require.Less(t, derivedEpoch, epoch)
+}
+
+func TestRequestedRefreshHealsAMemberThatStallsAfterItsStart(t *testing.T) {
+	h := startTheftWith(t, onDemandSettings)
+	followers := h.listFollowers()
+	followers[1].Kill()
+	followers[1].Start()
+	h.AdvanceTime(2 * time.Second)
+	h.copyMember(followers[1])
+	followers[1].StallDisk(8 * time.Second)
+	epoch := followers[0].RefreshKey(h.keyID)
+	h.AdvanceTime(8 * time.Second)
+	h.requireCopiesAreUseless(epoch)
+}
+
+func TestRequestedRefreshAwaitsAMemberWhoseLastHeartbeatPrecedesItsRotation(t *testing.T) {
+	h := startTheftWith(t, onDemandSettings)
+	h.AdvanceTime(10 * time.Second)
+	requester, slow := h.listFollowers()[0], h.listFollowers()[1]
+	h.copyMember(slow)
+	h.ScheduleTask(8*time.Second, h.dropMessages(func(p *simulator.Packet, message *member.Message) bool {
+		return p.From == slow && (p.To == requester || message.ExchangeResponse != nil)
+	}))
+	epoch := requester.RefreshKey(h.keyID)
+	h.AdvanceTime(8 * time.Second)
+	h.requireCopiesAreUseless(epoch)
+}
+
+func TestRequestedRefreshNamesAMemberWhoseDiskHangs(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	followers := c.listFollowers()
+	followers[2].StallDisk(70 * time.Second)
+	request := c.AuthorizeRequest(auth.Request{Operation: auth.RefreshKey, KeyID: c.keyID})
+	// An SDK repeats the request at another member.
+	for _, node := range followers[:2] {
+		require.ErrorContains(t, node.RunCall(request).Err, fmt.Sprintf("seats %v ", seat.NewSet(followers[2].Seat)))
+	}
+	c.AdvanceTime(15 * time.Second)
+}
+
+func TestRequestedRefreshHealsAMemberThatStalledLongBefore(t *testing.T) {
+	h := startTheftWith(t, onDemandSettings)
+	followers := h.listFollowers()
+	h.copyMember(followers[1])
+	followers[1].StallDisk(20 * time.Second)
+	h.AdvanceTime(11 * time.Second)
+	epoch := followers[0].RefreshKey(h.keyID)
+	h.AdvanceTime(10 * time.Second)
+	derivedEpoch := slices.Max(h.deriveSecrets(h.copies[0]).ListEpochs(followers[1].Seat, h.keyID.Shard))
+	testenv.ExpectFailure(t, "A long disk stall escapes `key refresh`", func(t require.TestingT) { require.Less(t, derivedEpoch, epoch) })
+}
+
+func TestChangeWaitsForTheStalledDiskOfAFourthMember(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	leader, followers := c.GetLeader(), c.listFollowers()
+	killNodes(followers[:3]...)
+	c.AdvanceTime(10 * time.Second)
+	followers[3].StallDisk(2 * time.Second)
+	err := leader.RunCall(c.newCreateRequest(keyid.Ed25519, 1)).Err
+	testenv.ExpectFailure(t, "Slow disks cause a false `no_quorum`", func(t require.TestingT) { require.NoError(t, err) })
+}

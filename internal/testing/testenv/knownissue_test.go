@@ -1,0 +1,21 @@
+package testenv
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type recordingReporter struct{ failureRecorder }
+
+func (*recordingReporter) Helper()             {}
+func (*recordingReporter) Logf(string, ...any) {}
+
+func TestExpectFailureFailsOnceTheAssertionsHold(t *testing.T) {
+	var reporter recordingReporter
+	ExpectFailure(&reporter, "open", func(t require.TestingT) { require.Equal(t, 1, 2) })
+	require.Empty(t, reporter.messages)
+	ExpectFailure(&reporter, "fixed", func(t require.TestingT) { require.Equal(t, 1, 1) })
+	require.Len(t, reporter.messages, 1)
+	require.Contains(t, reporter.messages[0], `"fixed"`)
+}

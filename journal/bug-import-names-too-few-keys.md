@@ -1,0 +1,16 @@
+# An import did not name each key that lost its request ID (partly fixed)
+
+A model found both cases on real processes. The command failed in each. Another model reviewed the rules, which change only the report of format 4.
+
+| how it showed | cause | fix | test that failed before |
+| --- | --- | --- | --- |
+| A batch had keys in a surviving shard and in a lost one. Only the latter were named. | The import drops a placement with a missing key, and marked no other key. | The other keys get the reason `ImportLacksBatch`. | `TestImportNamesEveryKeyOfABatchThatSpansALostShard` |
+| A request ID of 51e2c67 was repeated in another home group before the import. Its keys were only counted. | The home group's import has no keys. | It has their positions in the part with the keys. | `TestHomeGroupNamesTheImportedKeysWhoseRequestIDItHasReused` |
+
+The batch still loses its request ID, because a partial batch would answer with too few keys.
+The first attempt at the second case compared only routes, and missed a home group that had created the keys itself.
+
+**Cost.** An import has up to 24 more bytes for each request ID of 51e2c67.
+
+**Open.** Of a repeated bulk creation of 51e2c67, only the first 16 keys are named (`TestImportNamesALaterBatchOfARepeatedCreationOfRelease51e2c67`).
+That release stored each batch under its own hash, so the state does not link a later batch to the first. The finder's script still fails for those batches.

@@ -1,0 +1,12 @@
+# A bulk creation failed under a low rate limit
+
+A model found this. With a limit of 1 request per second on 3 idle groups, a creation of 1,000 keys ended with `rate_limited` after its first batch.
+A batch needs tokens on several members at once, and the 6 parallel batches took them from each other until none had succeeded for 20 s.
+
+Batches that got `rate_limited` now continue one at a time. `TestRateLimitedBatchesDoNotStarveEachOther` failed before the fix. The model's case succeeded in 3 of 3 runs, but takes 80 to 110 s.
+
+**Open.** Concurrent calls of one credential still starve each other: at a limit of 1 per second, 1 or 2 of 6 creations of 80 keys ended with `rate_limited`. It has no test.
+
+**A failed attempt.** Another model gave each `rate_limited` batch a random backoff of up to 6 s. In the finder's script, 3 of 6 creations failed with it and 3 of 6 without it, in one run each.
+By reading, the tokens go to the repetitions within each attempt, which ask the members that have answered again. A lock per client cannot help, because the script's calls are separate processes.
+Charging a repeated statement only once would let a credential exceed its limit. No fix is complete: at 1 request per second, one of 21 callers waits for longer than the 20 s after which a creation must end.

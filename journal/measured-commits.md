@@ -1,0 +1,45 @@
+# The commits behind the manual's figures
+
+Each figure of [performance.md](../docs/performance.md) was measured on an ancestor of release 6f5d503.
+
+| run | commit |
+| --- | --- |
+| peak: 2,000/s with 30% ECDSA | fae6cb3 |
+| the same for 3 minutes | 46f5a21 |
+| 3 times the peak | fae6cb3 |
+| the same for 30 s | 46f5a21 |
+| a zone killed, with 50% ECDSA, 40 s | 46f5a21 |
+| two nodes down, one beyond its group's reserve, 20 s | 46f5a21 |
+| 1,400/s from 4 clients | 27b0cf5 |
+| 1,400/s from 400 clients, `GOGC=off` | 27b0cf5 |
+| `ecdsa.sh` and `cost.sh` | eff0c3b |
+| `overload-cells.sh \| overload.sh` | 6d709fa |
+| `recovery.sh` | 9c7fdcf |
+
+## What the bug fixes since 6f5d503 cost
+
+7 nodes and the generator ran on one idle machine of 32 cores, with 3,000 keys and 1,000 signatures/s, 30% of them ECDSA, for 25 s. The versions ran alternately, 3 times each. Nothing was invalid or refused.
+
+| measure | 6f5d503 | bb86809 |
+| --- | --- | --- |
+| CPU of the nodes per signature, in ms | 1.79, 1.74, 1.98 | 1.84, 1.93, 2.09 |
+| p99 of Ed25519, in ms | 3.3, 3.1, 3.8 | 3.2, 3.5, 4.1 |
+| p99 of ECDSA, in ms | 5.6, 5.2, 6.2 | 5.4, 5.9, 7.0 |
+
+The new code took more CPU in each pair, by 3 to 11%, but its median lies within the release's range. We did not trace the difference.
+Five more pairs, with df9b436 on a disturbed host, gave 1.65 to 2.11 ms against the release's 1.91 to 2.44, lower in each pair. So these runs show no cost beyond their noise.
+
+Three pairs with 5f0d896 gave 1.71, 1.74 and 1.57 ms against 1.71, 1.79 and 1.65. Each created key took 0.87, 0.82 and 0.87 ms against 0.80, 0.81 and 0.81, about 7% more.
+
+At f66329d the main job ran once on a shared machine of 32 cores: 28 nodes, 300,000 keys, and 2,000 signatures/s with 30% ECDSA for 3 minutes, with one node killed at the start.
+None of the 360,000 was invalid or refused, and the nodes took 1.92 ms of CPU for each.
+
+That job then ran alternately on 6f5d503 and f6c290c, 3 times each, on an idle machine. No run had an invalid or refused signature among its 360,000.
+
+| measure | 6f5d503 | f6c290c |
+| --- | --- | --- |
+| CPU of the nodes per signature, in ms | 2.35, 2.43, 2.22 | 2.21, 2.20, 2.31 |
+| CPU per created key, in ms | 0.95, 0.90, 0.87 | 0.95, 0.87, 0.94 |
+| median rate of creation, in keys/s | 21,556 | 20,214 |
+| p99 of Ed25519, in ms | 3.7, 3.3, 3.2 | 3.3, 3.1, 3.3 |
+| p99 of ECDSA, in ms | 5.8, 5.3, 5.0 | 5.3, 5.0, 5.3 |

@@ -1,0 +1,38 @@
+# Leads that nobody has settled
+
+Models that tested the fixes since 6f5d503 reported these. Each was seen once or comes from reading, and none has a test.
+
+## Possible wrong answers and false status
+
+
+## Possible outages
+
+- The independent check with seed 41 had 3 violations at f7cac17 or just before. Two ECDSA requests got `no_quorum` from exactly 4 current members, beside paused ones. One deleted key's share was not erased within 60 s, probably under an erasure hold.
+  Both refusals came at the same instant, after 370 ms, and named no paused member as silent, so the pause had probably just ended. By reading, a member refuses that early only when it sheds load, and the SDK
+  then asks no other only if its failover budget is empty. The record is gone, and 6 simulated pauses of 3 members under ECDSA load gave no refusal.
+  An earlier run of that seed, with a load average above 150 on 32 cores, had about 4,100 violations of time limits and availability. A repair outlasted its limit, so the check skipped its last phase and counted every key as lost.
+- By reading, a lookup may fail if another group pauses for 1.2 to 1.5 s.
+- Recorded loads on overloaded cores had 239 refusals with 4 intact members, and 200 late answers, among 425,000 requests. Nobody traced them.
+  Later loads within the cores' capacity had 3 among 106,000, from a [replaced seat](bug-replaced-machine-signs.md).
+- With round trips of 110 ms and 2 to 5% of packets lost between members, about 20% of sparse ECDSA requests got `overloaded`, in two runs without a control.
+- By reading, `socket-agent.ts` discards the bytes that arrive with the upgrade's answer, and `import-keys` writes no audit line for each key.
+- By reading, a firewall that passes HTTP and drops all direct handshakes without closing them makes all 7 members count as down, so the Go SDK asks none to sign.
+- The only member with all links did not become leader at a round trip of 700 ms, so its peer with one link stayed `member_omitted`. A follower with 35% packet loss caused 1 to 3 elections in 100 s.
+- By reading, a replacement counts as confirmed if the check of its roster fails, and that check can delay an order by 30 s. A crash loses audit lines if the audit disk stalls and their spool cannot be written.
+- One member at a round trip of 3 s coincided with continual changes of the leader.
+- After a second reboot of 4 members within 10 s, 35 new keys took slots that may be under an erasure hold.
+- A creation between groups of different releases fails with `invalid_argument`, which blames the client.
+- A later load had 45 refusals beside 4 intact members, and 2 answers after 2.0 to 2.1 s, among 156,000 requests. They came at restarts on busy cores.
+- Signing through a member sometimes gave `no_quorum` instead of `key_disabled`. By reading, a denial that fewer than 4 members confirm does that, and then still [stops the fallback](bug-denial-stops-fallback.md).
+- One of 40 creations got `no_capacity` beside a healthy group, while two full groups had partial links.
+- One of 20 reads got `overloaded` at a round trip of 200 ms, with 3 members paused.
+- By reading, an approved input of a Go batch still expires if the next approval alone outlasts its lifetime.
+- The status advised `--withdraw` although one shard had been refreshed since the replacement, so that the reversal could not recover it.
+- After a reversal across an upgrade, the returned machine was still `catching_up` after 8 s beside one peer, once.
+- Go's `SignBatch` keeps asking a slow owner to approve inputs whose group has already refused.
+- A resolution that [raises a used serial](bug-resolution-misreads-rival.md) freezes the discarded order's machine. In two runs that machine had the fourth share, so the replacement waited and the keys did not sign.
+  `node replace --withdraw --request FILE` refuses that machine's request. A plain `--withdraw`, which the status advises, restored signing in the one try. `node install` then refused the machine, and `node replace --request FILE` accepted its request.
+
+## Not tried
+
+Wrong clocks on real processes, real power cuts, unreadable blocks, and the limits of 4,096 shards and 255 route steps.

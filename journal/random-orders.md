@@ -1,0 +1,30 @@
+# Random orders
+
+`TestRandomOrdersUndoNothing` gives orders to 2 groups under 2 of 3 operators. They come from the original directory, from restored backups, and from each released binary.
+Between a proposal and its submission it kills members, and in half of the steps another directory gives an order to exactly those.
+It then follows the printed remedies until all nodes are `current`, and checks every name and every credential whose state a confirmed order decides.
+
+| choice | reason |
+| --- | --- |
+| Real processes | The released binaries and the commands' checks do not run in the simulator. A seed therefore fixes the choices, but not the timing. |
+| Seed 13 with 10 orders in CI | It has resolutions and a replacement, and took 30 to 40 s on 4 cores, or 96 s with the race detector. Seed 1 passed too, but took 62 s, because two submissions wait for their timeout of 20 s. |
+
+Seeds 14 and 16 to 29 passed with 20 orders each, and found no bug in the product. The first two had failed because the test did not yet follow the remedy `fleet replace-ca`.
+
+**Limits.** Its only fault is a killed process, and every node returns before a check. So it missed the [even split](bug-even-split-blocks-orders.md) and the [dropped CA](bug-resolution-drops-ca.md).
+
+## Steps for every seed
+
+Seed 13 revoked no credential and had no conflict between two current binaries, so it passed with product checks disabled. Every run now also has these steps:
+
+- Release 51e2c67 gives orders from a backup that lacks a revocation.
+- Three random members of each group get unconfirmed orders, and the others a revocation and an addition with a lower version. One operator revokes between a proposal and its submission.
+
+| disabled in the product, one run each | failure of seed 13 |
+| --- | --- |
+| `CheckContinuity` | The nodes accept the order of 51e2c67. |
+| `canSupersede` | A confirmed credential is gone. |
+| The ancestors in `Includes` | A revoked credential signs. |
+| The merge of one operator's revocations, with its check in `Supersedes` | A revoked credential signs. |
+
+No disabled check was shown to change a name's key. The steps take about 10 s. Parallel checks save about 5 s, and the package now builds each release once instead of in each test.

@@ -1,0 +1,71 @@
+package test
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// The steps in this file run with every seed of TestRandomOrdersUndoNothing, because 10 random orders rarely have them.
+
+// confirmCredentialOrder adds or revokes a credential from the original directory.
+func (o *orderTest) confirmCredentialOrder(id string, isAuthorized bool, beforeSubmission func()) {
+	commandLine := "credential revoke " + id
+	if isAuthorized {
+		commandLine = formatCredentialAddition(id)
+	}
+	source := orderSource{executable, "cluster"}
+	// A slow disk can delay the confirmation beyond the command's timeout.
+	if !o.giveOrder(source, commandLine, beforeSubmission) {
+		o.waitUntil(func() error {
+			if !o.giveOrder(source, commandLine, func() {}) {
+				return fmt.Errorf("%q is not confirmed", commandLine)
+			}
+			return nil
+		})
+	}
+	o.isAuthorized[id] = isAuthorized
+}
+
+// giveOrdersOfFirstRelease needs a single operator. That release lists no ancestors, so only the version orders its documents.
+func (o *orderTest) giveOrdersOfFirstRelease(binary string) {
+	o.confirmCredentialOrder("leaked", true, func() {})
+	source := o.restoreDirectory(binary, "cluster", "first-release")
+	o.confirmCredentialOrder("leaked", false, func() {})
+	for _, hourCount := range []int{100, 101} {
+		require.False(o.t, o.giveOrder(source, fmt.Sprintf("fleet configure --max-absence %dh", hourCount), func() {}), "the nodes have accepted the order of a released binary")
+	}
+}
+
+// giveConflictingOrders gives 3 random members of each group unconfirmed orders, and the others confirmed ones with a lower version.
+func (o *orderTest) giveConflictingOrders() {
+	random := rand.New(rand.NewPCG(*orderSeed, 1))
+	minority := random.Perm(seat.Count)[:seat.Threshold-1]
+	for _, index := range random.Perm(seat.Count)[:seat.Threshold-1] {
+		minority = append(minority, seat.Count+index)
+	}
+	for _, id := range []string{"revoked-by-quorum", "revoked-by-one"} {
+		o.confirmCredentialOrder(id, true, func() {})
+	}
+	rival := o.restoreDirectory(executable, "cluster", "minority")
+	o.setStoppedNodes(o.listNodesExcept(minority))
+	for hourCount := range 4 {
+		require.False(o.t, o.giveOrder(rival, fmt.Sprintf("fleet configure --max-absence %dh", 100+hourCount), func() {}), "a minority has confirmed an order")
+	}
+	o.setStoppedNodes(minority)
+	o.confirmCredentialOrder("revoked-by-quorum", false, func() {})
+	o.confirmCredentialOrder("added-beside-rival", true, func() {
+		// The copy leaves the original directory without the revocation.
+		if o.giveOrder(o.restoreDirectory(executable, "cluster", "one-operator"), "credential revoke revoked-by-one --operator-key bob.key", func() {}) {
+			o.isAuthorized["revoked-by-one"] = false
+		} else {
+			delete(o.isAuthorized, "revoked-by-one")
+		}
+	})
+	o.unconfirmedDirectories = append(o.unconfirmedDirectories, rival.directory)
+	o.followRemedies()
+	o.checkCredentials()
+}
