@@ -63,13 +63,22 @@ func (a *Agent) parseRequest(operation auth.Operation, message apiwire.Authorize
 		err = cmp.Or(c.completeRequest(request, nil), request.Validate())
 	}
 	if err != nil {
-		if operation.IsChange() && c.router.CheckOpen() == nil {
-			// No member accepts a malformed request, in any state.
+		if operation.IsChange() && c.router.CheckOpen() == nil && isRefusalFinal(operation, message) {
 			err = apierror.SetOutcome(err, apierror.OutcomeRejected)
 		}
 		return nil, err
 	}
 	return request, nil
+}
+
+// isRefusalFinal reports whether no other message can carry the statement of a malformed change to effect.
+// Without an expiry or an owner's signature the caller holds no statement, because the agent would choose the expiry.
+func isRefusalFinal(operation auth.Operation, message apiwire.AuthorizedMessage) bool {
+	authorization := message.GetAuthorization()
+	if authorization.GetRequestId() != "" && authorization.GetExpiresAtMs() != 0 {
+		return apiwire.HasInvalidStatement(operation, message)
+	}
+	return len(authorization.GetOwnerSignature())+len(authorization.GetNewOwnerSignatures()) == 0
 }
 
 // decodeRequest is parseRequest, and also makes sure that the client's topology has the key's group.

@@ -117,3 +117,30 @@ func TestGroupLookupCountsTowardTheTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestAgentRejectsNoStatementThatCanTakeEffect(t *testing.T) {
+	_, sdk := startCluster(t, 1)
+	agent := sdk.NewAgent(1)
+	request := &dilmunv1.UpdateKeyRequest{KeyId: createKey(t, sdk, client.Ed25519).ID, DeletionDelayMs: time.Hour.Milliseconds()}
+	built, err := agent.BuildStatement(t.Context(), &dilmunv1.BuildStatementRequest{Request: &dilmunv1.BuildStatementRequest_ScheduleDeletion{ScheduleDeletion: request}})
+	require.NoError(t, err)
+	requestID, expiresAtMS := built.Authorization.RequestId, built.Authorization.ExpiresAtMs
+	for _, malformed := range []*dilmunv1.Authorization{
+		{RequestId: requestID, ExpiresAtMs: expiresAtMS, OwnerSignature: make([]byte, 1100)},
+		{RequestId: requestID, ExpiresAtMs: expiresAtMS, NewOwnerSignatures: [][]byte{make([]byte, 1100)}},
+		{RequestId: requestID, OwnerSignature: make([]byte, 64)},
+		{ExpiresAtMs: expiresAtMS, OwnerSignature: make([]byte, 64)},
+	} {
+		request.Authorization = malformed
+		_, err = agent.ScheduleDeletion(t.Context(), request)
+		requireCode(t, client.CodeInvalidArgument, err)
+		require.False(t, client.IsRejected(err), err)
+	}
+	request.Authorization = built.Authorization
+	_, err = agent.ScheduleDeletion(t.Context(), request)
+	require.NoError(t, err)
+
+	request.DeletionDelayMs = 1
+	_, err = agent.ScheduleDeletion(t.Context(), request)
+	require.True(t, client.IsRejected(err), err)
+}

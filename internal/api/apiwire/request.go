@@ -3,6 +3,9 @@ package apiwire
 import (
 	"context"
 	"math"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
@@ -78,6 +81,22 @@ func DecodeUnsignedRequest(operation auth.Operation, message AuthorizedMessage) 
 		}
 	}
 	return request, nil
+}
+
+// HasInvalidStatement reports whether no member accepts any message with the same statement, in any state.
+// The signatures are no part of it, and a line break in a field can spell the statement of a valid request.
+func HasInvalidStatement(operation auth.Operation, message AuthorizedMessage) bool {
+	request, err := DecodeUnsignedRequest(operation, message)
+	return (err != nil || request.ValidateBody() != nil) && !hasLineBreak(message.(proto.Message)) && !hasLineBreak(message.GetAuthorization())
+}
+
+func hasLineBreak(message proto.Message) bool {
+	for _, value := range message.ProtoReflect().Range {
+		if text, isText := value.Interface().(string); isText && strings.Contains(text, "\n") {
+			return true
+		}
+	}
+	return false
 }
 
 // EncodeAuthorization returns the Authorization of a signed request.

@@ -3,7 +3,6 @@ package apiserver
 import (
 	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -38,7 +37,7 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 		err = request.Validate()
 	}
 	if err != nil {
-		if operation.IsChange() && hasInvalidStatement(operation, message) {
+		if operation.IsChange() && apiwire.HasInvalidStatement(operation, message) {
 			err = apierror.SetOutcome(err, apierror.OutcomeRejected)
 		}
 		return nil, err
@@ -74,22 +73,6 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 func (s *Server) chargeDenial(credential *topology.Credential, messageSize int) bool {
 	bucket, _ := s.denialBuckets.LoadOrStore(credential.ID, rate.NewLimiter(denialByteRate, denialBurstSize))
 	return bucket.(*rate.Limiter).AllowN(time.Now(), messageSize+denialOverheadSize)
-}
-
-// hasInvalidStatement reports whether no member accepts any message with the same statement, in any state.
-// The signatures are no part of it, and a line break in a field can spell the statement of a valid request.
-func hasInvalidStatement(operation auth.Operation, message apiwire.AuthorizedMessage) bool {
-	request, err := apiwire.DecodeUnsignedRequest(operation, message)
-	return (err != nil || request.ValidateBody() != nil) && !hasLineBreak(message.(proto.Message)) && !hasLineBreak(message.GetAuthorization())
-}
-
-func hasLineBreak(message proto.Message) bool {
-	for _, value := range message.ProtoReflect().Range {
-		if text, isText := value.Interface().(string); isText && strings.Contains(text, "\n") {
-			return true
-		}
-	}
-	return false
 }
 
 // verifyCredential returns a topology under which the request's credential is
