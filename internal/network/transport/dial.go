@@ -21,6 +21,8 @@ const (
 	maxDialBackoff = time.Second
 	// maxStartDelay bounds the wait for a peer that is paused or cut off.
 	maxStartDelay = 300 * time.Millisecond
+	// maxDialFailureCount exceeds 1, so that one late handshake of a busy peer retires no working connection.
+	maxDialFailureCount = 2
 )
 
 func (l *link) notifyDialer() {
@@ -52,10 +54,11 @@ func (l *link) getDialAddress() string {
 func (l *link) runDialer() {
 	t := l.transport
 	backoff, hasWarned, reportDial := minDialBackoff, false, sync.OnceFunc(func() { close(l.hasDialed) })
+	failureCount := 0
 	for t.ctx.Err() == nil {
 		address := l.getDialAddress()
 		if address == "" {
-			backoff, hasWarned = minDialBackoff, false
+			backoff, hasWarned, failureCount = minDialBackoff, false, 0
 			reportDial()
 			select {
 			case <-t.ctx.Done():
@@ -63,7 +66,14 @@ func (l *link) runDialer() {
 			}
 			continue
 		}
-		if err := l.dialPeer(address); err != nil && !hasWarned && backoff == maxDialBackoff && t.ctx.Err() == nil {
+		err := l.dialPeer(address)
+		if failureCount++; err == nil {
+			failureCount = 0
+		}
+		if failureCount >= maxDialFailureCount {
+			l.retireOutdatedConnections()
+		}
+		if err != nil && !hasWarned && backoff == maxDialBackoff && t.ctx.Err() == nil {
 			hasWarned = true
 			t.config.Logger.Warn("cannot connect to peer", "seat", l.peer, "channel", l.channel.String(), "address", address, "error", err)
 		}
@@ -72,6 +82,19 @@ func (l *link) runDialer() {
 		_ = wait.Sleep(t.ctx, minDialBackoff) // The loop ends after Close.
 		l.waitForRetry(address, rand.N(backoff))
 		backoff = min(2*backoff, maxDialBackoff)
+	}
+}
+
+// retireOutdatedConnections retires each connection on which this side has not proven all its keys.
+// The peer then dials, which passes a new key on if connections can be opened in only that direction.
+func (l *link) retireOutdatedConnections() {
+	keys := l.transport.getPublicKeys()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, c := range l.connections {
+		if !c.hasProvenKeys(keys) {
+			c.retire()
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
 	"net"
@@ -99,6 +100,25 @@ func TestKeyRotationLosesNoSigningMessage(t *testing.T) {
 			isReceived[binary.BigEndian.Uint32(n.receiveMessage(Signing).Payload)] = true
 		}
 		require.NotContains(t, isReceived, false)
+	}
+}
+
+func TestRotatedKeyReachesAPeerThatAcceptsNoConnection(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t)
+	first, second := g.startPair()
+	require.NoError(t, second.config.Listener.Close())
+	// The first rotation has dropped its old key, and the second has not.
+	for _, keys := range [][2]ed25519.PrivateKey{{makeKey(10), nil}, {makeKey(10), makeKey(20)}} {
+		g.authorizeKey(0, keys[0])
+		first.SetMemberKeys(keys[0], keys[1])
+		for channel := range ChannelCount {
+			waitUntil(t, func() bool {
+				return slices.ContainsFunc(second.listConnections(channel, 0), func(c *connection) bool {
+					return slices.Equal(c.remote.Keys, first.getPublicKeys())
+				})
+			})
+		}
 	}
 }
 
