@@ -7,6 +7,8 @@ Figures marked "design study" come from prototypes and models that preceded this
 a shared AMD EPYC host, Go 1.26.8, runs varying by up to 1.7 times). Models wrote this code and did the
 reviews recorded here. None of those reviews is an audit.
 
+Most commits that the bug files name were made after 6f5d503 and are now one commit, d6b95bd, so their IDs no longer resolve.
+
 ## Signing
 
 - [Schnorr signing protocol and its coordinator](signing-protocol.md)

@@ -326,6 +326,11 @@ func (c *cluster) signWithOptions(sdk *client.Client, key client.Key, options cl
 	message := make([]byte, history.DigestSize)
 	rand.Read(message)
 	signature, err := sdk.Sign(c.ctx, key.ID, message, options)
+	// A scheme outside schemes can exceed the signing deadline until the members' precomputation has ended.
+	for deadline := time.Now().Add(convergenceTimeout); !slices.Contains(schemes, key.Scheme) &&
+		client.GetErrorCode(err) == client.CodeOverloaded && time.Now().Before(deadline); time.Sleep(pollInterval) {
+		signature, err = sdk.Sign(c.ctx, key.ID, message, options)
+	}
 	if err != nil {
 		return nil, err
 	}
