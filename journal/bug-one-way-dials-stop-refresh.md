@@ -13,3 +13,4 @@ A new dial by the peer whenever it finds a connection unauthorized would also re
 `TestRotatedKeyReachesAPeerThatAcceptsNoConnection` failed before the fix. The tester's script passes with 1 and with 3 such nodes, and with a node whose own dials are dropped.
 
 The cost applies only to such a link: it is unusable for about 4 s at each rotation. In the run with dropped outgoing dials, `key refresh` raised `member_omitted` for that node.
+If neither side can dial, a link now ends soon after the next key is generated, instead of when that key applies.

@@ -34,3 +34,11 @@ Naming it in an error is possible, as a second model noted. One hung disk would 
 
 The same silence gives a change a false `no_quorum` (`TestChangeWaitsForTheStalledDiskOfAFourthMember`). No fix was tried.
 Counting running members would delay the refusal after a real pause or partition beyond the promised 2 s.
+
+## A stalled member with few links
+
+A model found on real processes that `key refresh` succeeded after 1 s while a member with only 1 or 2 links was stalled, in 6 of 6 runs. Heartbeats named only the live members,
+so the 4 or more members without a link dropped it after 1 s, and attested the success. A heartbeat now names each member that its sender awaits, and counts while its sender runs.
+
+A second model reviewed that. `TestRequestedRefreshAwaitsAStalledMemberWithOneLink` failed before the fix, which costs the wait that the members with a link already had.
+By reading, such a member still escapes a request if it stalls for over 10 s and a later request is then logged.

@@ -59,7 +59,7 @@ type Heartbeat struct {
 	RosterID             RosterID
 	// HasRewrittenFiles is that of the sender's Config.
 	HasRewrittenFiles bool
-	// Live is the sender's getLiveSeats.
+	// Live is the sender's getSeatsToHeal.
 	Live seat.Set
 }
 
@@ -80,7 +80,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 		common.SettledIndex, common.Missing = m.settledIndex, m.vault.ListMissing()
 		common.HasUnreportedRestart = m.getMassRestartIndex().Last != 0
 		common.MissingEndorsements = m.endorsements.missing
-		common.Connectivity, common.Live = m.getConnectivity(m.config.Seat), m.getLiveSeats()
+		common.Connectivity, common.Live = m.getConnectivity(m.config.Seat), m.getSeatsToHeal()
 	}
 	for to := range peers.All() {
 		heartbeat := common
@@ -145,10 +145,10 @@ func (m *Member) getLiveSeats() seat.Set {
 	return live
 }
 
-// getRemoteLiveSeats returns the members that only this one's live peers count as live.
+// getRemoteLiveSeats returns the members that this one does not count as live, but that a refresh request awaits on its running peers.
 func (m *Member) getRemoteLiveSeats() (reported seat.Set) {
 	live := m.getLiveSeats()
-	for i := range (live & m.peers.seats).All() {
+	for i := range (m.getRunningSeats() & m.peers.seats).All() {
 		reported |= m.peers.rows[i].Live
 	}
 	return (reported & m.peers.seats &^ live).Filter(func(i seat.Index) bool { return m.authority.getAuthorizedKey(i) != roster.Key{} })

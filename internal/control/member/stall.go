@@ -48,6 +48,11 @@ func (m *Member) recordRunningIndexes() {
 	}
 }
 
+// getSeatsToHeal returns the members that this one awaits for the last refresh request. Peers without a link to them await them too.
+func (m *Member) getSeatsToHeal() seat.Set {
+	return m.getRunningSeats() | m.peers.seats.Filter(func(i seat.Index) bool { return m.runningIndexes[i] >= max(m.state.RefreshRequestIndex, 1) })
+}
+
 // getSeatsRunningAt is getSeatsConnectedAt for members that may have stalled.
 func (m *Member) getSeatsRunningAt(timeMS int64) seat.Set {
 	return m.filterPresentAt(m.getRunningSeats(), timeMS, func(p *peer) time.Duration { return p.runningSince })

@@ -111,3 +111,18 @@ func TestScheduledRefreshHealsMembersThatNoLeaderReachesTogether(t *testing.T) {
 		require.Equal(t, seat.Full, getHealedSeats())
 	})
 }
+
+func TestRequestedRefreshAwaitsAStalledMemberWithOneLink(t *testing.T) {
+	for _, stallTime := range []time.Duration{3500 * time.Millisecond, 15 * time.Second} {
+		t.Run(stallTime.String(), func(t *testing.T) {
+			c := startCluster(t, onDemandSettings)
+			followers := c.listFollowers()
+			c.cutLinksTo(followers[0], seat.Full&^getSeats(c.GetLeader()))
+			c.AdvanceTime(15 * time.Second)
+			getHealedSeats := c.trackHealedSeats()
+			followers[0].StallDisk(stallTime)
+			followers[1].RefreshKey(c.keyID)
+			require.Equal(t, seat.Full, getHealedSeats())
+		})
+	}
+}
