@@ -12,5 +12,14 @@ The first attempt at the second case compared only routes, and missed a home gro
 
 **Cost.** An import has up to 24 more bytes for each request ID of 51e2c67.
 
-**Open.** Of a repeated bulk creation of 51e2c67, only the first 16 keys are named (`TestImportNamesALaterBatchOfARepeatedCreationOfRelease51e2c67`).
-That release stored each batch under its own hash, so the state does not link a later batch to the first. The finder's script still fails for those batches.
+## Later batches
+
+Of a repeated bulk creation of 51e2c67, only the first 16 keys were named. That release stored each batch under the hash of its own ID (`ID`, `ID#1`), so the state does not link a later batch to the first.
+
+**Fix.** The export takes that link from the requests in the lost log's retained entries. The importing group and the home of `ID` name a later batch if they have given `ID` other keys or another route.
+Another model reviewed the rule, which changes only the report. `TestImportNamesEachRetainedBatchOfARepeatedCreation` fails without the link.
+
+**Cost.** An import has about 100 more bytes for each later batch. A caller's own request ID `ID#1` is named too if `ID` was repeated.
+
+**Open.** A log keeps the entries that a stale member lacks, but after a restore of older disks it may have compacted the creation. Only one-way hashes of the IDs then remain,
+and the first 16 keys are named (`TestImportNamesALaterBatchOfARepeatedCreationOfRelease51e2c67`).

@@ -38,14 +38,38 @@ A log that ends between the shared index and a scheduling from before format 4 u
 **Open.** If an earlier release also ran the recovery, there is no hold, and the import only names the key (`TestImportRestoresACancellationAfterARecoveryOrderOfAnEarlierFormat`).
 Neither state then shows whether the deletion precedes the fork. Cancelling it anyway would undo every pending deletion from before the upgrade at the import of any old log. That was not built.
 
-## Open: an import undoes a deletion of an earlier release
+## An import undoes a deletion of an earlier release (partly fixed)
 
 A model showed this cost on real processes. Release 6f5d503 scheduled a deletion after a restore, and the upgrade rebooted 4 machines, which held it.
 The import of the lost log made the key `disabled`, even from `deleted`, although nobody had cancelled the deletion.
 
 An earlier release stores no index of a scheduling, and forgets a cancellation after 10 minutes. A deletion from before the fork, whose key the lost branch restored and enabled, then leaves the same two states.
 A rule that asks for evidence of the cancellation would erase that key without naming it, which is worse. Another model checked this argument, and found that it holds for the states only.
-The lost log usually retains each entry since the fork, so a fix is possible with those entries. It was not built, for lack of time.
 
-The command fails, names the key, and now says to schedule such a deletion again.
-`TestImportKeepsADeletionThatAnEarlierReleaseScheduledAfterTheFork` has both histories, and is expected to fail for this one.
+**Fix,** in format 4. The export lists each key with a `CancelDeletion` in the retained entries, or with a remembered change before them.
+A key that is not listed keeps its deletion if the list provably reaches back to the fork. There are two proofs:
+
+- The lost log has compacted nothing.
+- Both branches certified one member key at the same group time, and the lost log has forgotten no request since. Format 1 does not record what it forgets, so a group of 51e2c67 lacks this proof.
+
+A log that has applied an import gives no proof. Another model reviewed the rule before it was built.
+
+**Tests.** `TestImportKeepsADeletionThatTheLostLogProvablyDidNotCancel` fails without the fix.
+`TestImportRestoresALegacyCancellationWhateverTheLostLogRetains` fails without the comparison of the times, without the bound on forgotten requests, and without the remembered changes.
+On real processes, 6f5d503 scheduled the deletion after a restore, and the upgrade rebooted all machines. The key became `disabled` before the fix, and stayed `pending_deletion` after it. With a lost cancellation it became `disabled`. Each ran once.
+
+**Cost.** Each part of an import has up to about 320 more bytes, and 10 for each listed key.
+
+**Failed attempts.**
+
+| idea | why it would erase a key whose deletion was cancelled, or prove nothing |
+| --- | --- |
+| Trust the retained entries alone. | They reach back to the fork only if a member was stale. After a restore of older disks, the cancellation can be compacted. |
+| Compare the log's base with the index of an order or a hold. | That index can belong to a later fork, as it does in this bug. |
+| Prove a shared tick by `EntryTimes`. | The reviewing model refuted it: a record has the time of the last tick, and an outage shifts all times. |
+| Prove a shared entry by the indexes that seats reported, or by a creation at the same index. | Two branches can repeat both. |
+
+**Open.** A lost branch that has forgotten a request since the last shared member key gives no proof. With hours between rotations, that is each busy branch of over 10 minutes.
+Take a backup, a cancellation, a compaction, a member that then stops, and a restore of the backup. Unless a key was rotated or created between the backup and the compaction, the lost log and the group's state are those of the bug's history.
+There the command still makes the key `disabled`, fails, names it, and says to schedule such a deletion again.
+`TestImportKeepsADeletionThatAnEarlierReleaseScheduledAfterTheFork` has both histories without a proof, and is expected to fail for this one.

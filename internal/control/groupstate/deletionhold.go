@@ -87,10 +87,12 @@ type deletionHistory struct {
 	record    keyring.Slot
 	ids       []DeletionID
 	lastIndex uint64
+	// hasNoCancellation is true if the branch provably has no CancelDeletion of the key after the fork.
+	hasNoCancellation bool
 }
 
 // hasCancelledDeletion reports whether the branch has cancelled the deletion of the record at index, or one that an import has replaced by it.
-// A held deletion that the branch cannot list counts as cancelled, because a wrong cancellation loses no key.
+// A held deletion that the branch cannot list counts as cancelled unless the branch disproves that, because a wrong cancellation loses no key.
 func (h *deletionHistory) hasCancelledDeletion(shard *Shard, index int) bool {
 	hold, isHeld := shard.DeletionHolds[index]
 	if h.record.State == keyring.KeyDeleted || !isHeld && !isPendingDeletion(shard.Slots[index]) {
@@ -110,6 +112,9 @@ func (h *deletionHistory) hasCancelledDeletion(shard *Shard, index int) bool {
 		if slices.Contains(h.ids, id) {
 			return isHeld || id.Index != 0
 		}
+		if id.Index == 0 && h.hasNoCancellation && len(hold.ReplacedIDs) == 0 {
+			return false
+		}
 		isUnlistable := id.Index == 0 || len(h.ids) == maxDeletionIDCount && id.Index <= h.ids[0].Index
 		return isUnlistable && isHeld && h.lastIndex > hold.SharedIndex
 	})
@@ -118,6 +123,7 @@ func (h *deletionHistory) hasCancelledDeletion(shard *Shard, index int) bool {
 // restoreCancellations ends each deletion that the other branch, which ends at lastIndex, has cancelled, and reports its key.
 // The key is then disabled, or has that branch's later deletion, whose delay starts again.
 func (s *State) restoreCancellations(exported *exportedKeys, lastIndex uint64, records importedRecords) {
+	isCovered := s.isCoveredBy(exported.CancellationProof)
 	for _, run := range exported.Shards {
 		for offset, source := range run.Slots {
 			sourceIndex := int(run.FirstSlot) + offset
@@ -126,7 +132,7 @@ func (s *State) restoreCancellations(exported *exportedKeys, lastIndex uint64, r
 				continue
 			}
 			shard, key, sourceKey := s.Shards[run.Number], getDeletionKey(run.Number, imported.index), getDeletionKey(run.Number, sourceIndex)
-			history := deletionHistory{record: source, ids: exported.DeletionIDs[sourceKey], lastIndex: lastIndex}
+			history := deletionHistory{record: source, ids: exported.DeletionIDs[sourceKey], lastIndex: lastIndex, hasNoCancellation: isCovered && !exported.Cancellations[sourceKey]}
 			if slot, _ := shard.Bindings.LocateRecord(imported.index); shard.ErasureEpochs[slot] != 0 || !history.hasCancelledDeletion(shard, imported.index) {
 				continue
 			}

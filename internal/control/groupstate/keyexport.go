@@ -47,6 +47,14 @@ type exportedKeys struct {
 	LegacySteps map[RequestKey]RequestKey `cbor:"9,keyasint,omitempty"`
 	// PassPositions is in the import of a home group. It maps each pass to the position of its first key in the part that has the keys.
 	PassPositions map[RequestKey]int `cbor:"10,keyasint,omitempty"`
+	// Cancellations holds the keys in Shards whose deletion the branch may have cancelled. It is indexed like Changes.
+	Cancellations map[uint64]bool `cbor:"11,keyasint,omitempty"`
+	// CancellationProof is in every part, or in none.
+	CancellationProof *cancellationProof `cbor:"12,keyasint,omitempty"`
+	// FirstBatches maps each later batch of a creation in Format1Outcomes to its batch 0, which any part may have.
+	FirstBatches map[RequestKey]firstBatch `cbor:"13,keyasint,omitempty"`
+	// LaterBatches is in the import of the home group of each batch 0.
+	LaterBatches []laterBatch `cbor:"14,keyasint,omitempty"`
 }
 
 // exportedShard is a run of records. FirstSlot is the index of the first.
@@ -110,20 +118,25 @@ func (s *State) ExportKeys(afterIndex uint64) (order topology.KeyImport, keys []
 // branch of this log. There is at least one, and they depend only on the state and the arguments.
 func (s *State) ExportParts(afterIndex uint64, maxPartSize int) []ExportPart {
 	var contents []*exportedKeys
-	size := 0
+	size, proof := 0, s.buildCancellationProof()
+	if proof != nil {
+		maxPartSize -= len(codec.Marshal(proof))
+	}
 	startPart := func() {
 		contents, size = append(contents, &exportedKeys{
 			Placements: map[RequestKey]Placement{}, Format1Outcomes: map[RequestKey]Outcome{}, Changes: map[uint64]recordDigest{},
 			Delays: map[uint64]pendingDelay{}, DeletionIDs: map[uint64][]DeletionID{}, LegacySteps: map[RequestKey]RequestKey{},
+			Cancellations: map[uint64]bool{}, CancellationProof: proof, FirstBatches: map[RequestKey]firstBatch{},
 		}), 0
 	}
 	startPart()
-	isChanged := s.findChangedRecords(afterIndex)
+	isChanged, isCancelled := s.findChangedRecords(afterIndex), s.findPossibleCancellations()
 	items := s.listExportItems(afterIndex, isChanged)
 	s.addLegacySteps(items)
 	for _, item := range items {
-		s.addChanges(&item, isChanged)
-		itemSize := len(codec.Marshal(item)) + len(item.Format1Outcomes)*maxHomePassSize
+		s.addChanges(&item, isChanged, isCancelled)
+		s.addFirstBatches(&item)
+		itemSize := len(codec.Marshal(item)) + (len(item.Format1Outcomes)+len(item.FirstBatches))*maxHomePassSize
 		if size > 0 && itemSize > maxPartSize-size {
 			startPart()
 		}
@@ -135,6 +148,8 @@ func (s *State) ExportParts(afterIndex uint64, maxPartSize int) []ExportPart {
 		maps.Copy(last.Delays, item.Delays)
 		maps.Copy(last.DeletionIDs, item.DeletionIDs)
 		maps.Copy(last.LegacySteps, item.LegacySteps)
+		maps.Copy(last.Cancellations, item.Cancellations)
+		maps.Copy(last.FirstBatches, item.FirstBatches)
 	}
 	contents[len(contents)-1].Omission = s.describeOmission(afterIndex)
 	parts, digest := make([]ExportPart, len(contents)), codec.ComputeDigest("key-export", contents)

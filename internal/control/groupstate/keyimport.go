@@ -170,6 +170,7 @@ func (s *State) importPart(order *topology.KeyImport) error {
 		s.importPlacement(key, placement, records, report)
 	}
 	s.reportDivergedRoutes(&exported, records, report)
+	s.reportLaterBatches(&exported, records)
 	for position, record := range inOrder {
 		report.addFailure(position, record.reason)
 	}

@@ -214,6 +214,8 @@ type State struct {
 	encodedImportReport string
 	// legacySteps holds the result of ObserveLegacySteps, like exportedKeys.LegacySteps. Only exports read it.
 	legacySteps map[RequestKey]RequestKey
+	// observed is nil until ObserveEntries.
+	observed *observedLog
 }
 
 // Effects tells the caller of ApplyEntry what changed.

@@ -63,6 +63,8 @@ func (s *State) KnowsChangesAfter(index uint64) bool {
 	return !hasEarlierKeys || !s.isBeforeFormat4(index+1)
 }
 
+func (o *Outcome) isKeyChange() bool { return o.ForgetAtMS != 0 && o.Epoch == 0 }
+
 // findChangedRecords returns the records that an entry after afterIndex has changed. Of the entries
 // before format 4 it covers only the requests whose outcomes are still retained.
 func (s *State) findChangedRecords(afterIndex uint64) map[recordID]bool {
@@ -73,7 +75,7 @@ func (s *State) findChangedRecords(afterIndex uint64) map[recordID]bool {
 		}
 	}
 	for _, outcome := range s.Outcomes {
-		if outcome.Index > afterIndex && outcome.ForgetAtMS != 0 && outcome.Epoch == 0 {
+		if outcome.Index > afterIndex && outcome.isKeyChange() {
 			for _, id := range listRecordIDs(outcome.Slots) {
 				isChanged[id] = true
 			}
@@ -83,7 +85,8 @@ func (s *State) findChangedRecords(afterIndex uint64) map[recordID]bool {
 }
 
 // addChanges gives item the delays and deletions of its records, and the digest of each that isChanged holds.
-func (s *State) addChanges(item *exportedKeys, isChanged map[recordID]bool) {
+func (s *State) addChanges(item *exportedKeys, isChanged map[recordID]bool, isCancelled map[uint64]bool) {
+	item.Cancellations = map[uint64]bool{}
 	item.Changes, item.Delays, item.DeletionIDs = map[uint64]recordDigest{}, map[uint64]pendingDelay{}, map[uint64][]DeletionID{}
 	for _, run := range item.Shards {
 		for offset := range run.Slots {
@@ -97,6 +100,9 @@ func (s *State) addChanges(item *exportedKeys, isChanged map[recordID]bool) {
 			}
 			if ids := s.Shards[run.Number].DeletionIDs[index]; ids != nil {
 				item.DeletionIDs[key] = ids
+			}
+			if isCancelled[key] {
+				item.Cancellations[key] = true
 			}
 		}
 	}

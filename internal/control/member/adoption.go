@@ -61,10 +61,12 @@ func ReadCertifiedState(
 		return nil, store.Sync()
 	}
 	// Each entry authenticates the one before it. Damage before the snapshot must not prevent an import.
-	for index := state.Index; index > store.GetBaseIndex() && !store.HasFailed(); index-- {
-		if entry := store.GetEntry(index); !store.HasFailed() {
-			state.ObserveLegacySteps(entry.Data)
+	state.ObserveEntries(func(index uint64) ([]byte, bool) {
+		if index <= store.GetBaseIndex() {
+			return nil, false
 		}
-	}
+		entry := store.GetEntry(index)
+		return entry.Data, !store.HasFailed()
+	})
 	return state, nil
 }

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -152,4 +153,53 @@ func TestImportNamesALaterBatchOfARepeatedCreationOfRelease51e2c67(t *testing.T)
 	namedCount := c.cloneState(0).ImportReport.FailedKeyCount + c.cloneState(1).ImportReport.FailedKeyCount
 	require.GreaterOrEqual(t, namedCount, 16)
 	testenv.ExpectFailure(t, "An import names only the first batch of 51e2c67", func(t require.TestingT) { require.Equal(t, 17, namedCount) })
+}
+
+func TestImportNamesEachRetainedBatchOfARepeatedCreation(t *testing.T) {
+	// repetition is the group of the repeated creation, or -1 if there is none.
+	for _, scenario := range []struct{ home, repetition, maxPartSize int }{{1, -1, 1}, {0, 0, 1}, {0, 1, 1 << 20}, {1, 0, 1 << 20}, {1, 1, 1}} {
+		c := startLogCluster(t, func(config *apiserver.Config) { config.Backend = listingBackend{config.Backend.(logBackend)} })
+		for group := range 2 {
+			for c.logs[group].State.CountFreeSlots(curve.Ed25519) < 6 {
+				c.logs[group].AddShard(curve.Ed25519)
+			}
+		}
+		discarded, creation := c.cloneState(0), &auth.Request{Scheme: keyid.Ed25519, RequestID: c.findName("bulk", uint16(scenario.home))}
+		var keyIDs, expected, named []string
+		entries := map[uint64][]byte{}
+		applyBatch := func(batch *auth.Request) []string {
+			created := applyFormat1Batch(t, discarded, batch)
+			entries[discarded.Index] = codec.Marshal(groupstate.Entry{Format: 1, Commands: []groupstate.Command{{Request: batch}}})
+			return created
+		}
+		// Batch 1 precedes batch 0, and an unrelated creation separates them.
+		keyIDs = applyBatch(creation.BuildFormat1Batch(1, 0, 2))
+		applyBatch((&auth.Request{Scheme: keyid.Ed25519, RequestID: "unrelated"}).BuildFormat1Batch(1, 0, 1))
+		keyIDs = slices.Concat(keyIDs, applyBatch(creation.BuildFormat1Batch(0, 0, 2)), applyBatch(creation.BuildFormat1Batch(2, 0, 1)))
+		discarded.ObserveEntries(func(index uint64) ([]byte, bool) { return entries[index], entries[index] != nil })
+		if sdk := c.logTopology(clearGenerations); scenario.repetition >= 0 {
+			_, err := sdk.CreateKeys(t.Context(), client.Ed25519, len(keyIDs), client.CreateOptions{RequestID: creation.RequestID, Group: &scenario.repetition})
+			require.NoError(t, err)
+			expected = keyIDs
+		}
+		for _, part := range discarded.ExportParts(0, scenario.maxPartSize) {
+			hasHomeImport := false
+			c.logTopology(func(next *topology.Topology) {
+				next.Groups[1].KeyImport = nil
+				require.NoError(t, groupstate.AddKeyImport(next, 0, part.Order))
+				hasHomeImport = next.Groups[1].KeyImport != nil
+			})
+			failures := c.cloneState(0).ImportReport.Failures
+			if hasHomeImport {
+				failures = append(failures, c.cloneState(1).ImportReport.Failures...)
+			}
+			for _, failure := range failures {
+				require.Equal(t, groupstate.ImportHasNameConflict, failure.Reason)
+				for _, key := range part.Keys[failure.FirstPosition:][:failure.Count] {
+					named = append(named, key.ID.String())
+				}
+			}
+		}
+		require.ElementsMatch(t, expected, named, "%+v", scenario)
+	}
 }
