@@ -140,7 +140,7 @@ func (m *storedMember) Shutdown(cause error) {
 	if m.store != nil {
 		// Files that were moved or unmounted are not rewritten, because a refresh would then outdate the originals.
 		if err := m.store.Commit(nil); errors.Is(err, vfs.ErrUnlinked) && !errors.Is(err, vfs.ErrRemoved) {
-			n.shards = nil
+			n.shards, n.movedShards = nil, n.shards
 		}
 		errs = append(errs, m.store.Close())
 	}

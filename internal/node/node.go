@@ -69,6 +69,8 @@ type node struct {
 	driver    *driver
 	// shards is the last shard store that opened, or nil. It belongs to the driver's goroutine.
 	shards *shardstore.Store
+	// movedShards holds shards from a move of the log files until the stores open again. It belongs to the same goroutine.
+	movedShards *shardstore.Store
 	// idleKeystore is nil unless the stores are closed after an error. It belongs to the driver's goroutine.
 	idleKeystore keystore.Keystore
 	// movedKeystore is nil unless the keystore's file was moved, and none has opened since. It belongs to the same goroutine.

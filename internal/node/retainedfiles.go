@@ -6,27 +6,32 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
-var errNeedsRestart = errors.New("removed files are written back; they may have been moved, so the node waits for its restart, or for 4 current peers whose files were not removed")
+var (
+	errNeedsRestart = errors.New("removed files are written back; they may have been moved, so the node waits for its restart, or for 4 current peers whose files were not removed")
+	errDataMoved    = errors.New("the files of data_directory were renamed or unmounted; the node waits for their return, its restart, or 4 current peers whose files were not removed")
+)
 
 // retainedFile is a second descriptor of a store's file. It keeps the content of a file that is removed while the store is closed.
 type retainedFile struct {
 	path        string
 	restoreFile func(vfs.FS, string, vfs.File) error
 	file        vfs.File
+	// info identifies file under another name.
+	info fs.FileInfo
 	// needsLock is set for the keystore, whose lock tells `node install` that the node runs.
 	needsLock bool
 	lock      io.Closer
-	// isKeptAfterMove is set for the keystore. A log is not kept, because the node itself renames a corrupt one.
-	isKeptAfterMove bool
 	// isRedundant is set for log.db, which the copy beside the shards brings up to date if it was moved alone.
 	isRedundant bool
 	// wasRemoved is true from a removal until the node decides to continue.
@@ -35,11 +40,18 @@ type retainedFile struct {
 
 type retainedFiles []*retainedFile
 
+// The indexes of retainedFiles.
+const (
+	keystoreIndex = iota
+	logStoreIndex
+	logCopyIndex
+)
+
 func newRetainedFiles(config *Config) retainedFiles {
 	return retainedFiles{
-		{path: filepath.Join(config.KeystoreDirectory, keystore.FileName), restoreFile: keystore.RestoreFile, needsLock: true, isKeptAfterMove: true},
-		{path: filepath.Join(config.DataDirectory, logStoreName), restoreFile: vfs.CopyOpenFile, isRedundant: true},
-		{path: filepath.Join(config.DataDirectory, shardDirectoryName, logCopyName), restoreFile: vfs.CopyOpenFile},
+		keystoreIndex: {path: filepath.Join(config.KeystoreDirectory, keystore.FileName), restoreFile: keystore.RestoreFile, needsLock: true},
+		logStoreIndex: {path: filepath.Join(config.DataDirectory, logStoreName), restoreFile: vfs.CopyOpenFile, isRedundant: true},
+		logCopyIndex:  {path: filepath.Join(config.DataDirectory, shardDirectoryName, logCopyName), restoreFile: vfs.CopyOpenFile},
 	}
 }
 
@@ -47,15 +59,19 @@ func (r *retainedFile) isRemoved() bool {
 	return r.file != nil && errors.Is(r.file.CheckLinked(), vfs.ErrRemoved)
 }
 
-// reopenFile retains the file that is now at path. If there is none, it keeps a removed file, and a moved one if isKeptAfterMove is set.
+// isUnlinked is true if the file was removed, moved or replaced.
+func (r *retainedFile) isUnlinked() bool {
+	return r.file != nil && errors.Is(r.file.CheckLinked(), vfs.ErrUnlinked)
+}
+
+// reopenFile retains the file that is now at path. If there is none, it keeps a removed or moved file, except a log that the node itself has renamed.
 func (r *retainedFile) reopenFile() {
 	file, err := vfs.OS{}.OpenFile(r.path)
-	isRemoved := r.isRemoved()
-	r.wasRemoved = r.wasRemoved || isRemoved
-	isKept := isRemoved || r.isKeptAfterMove && r.file != nil && errors.Is(r.file.CheckLinked(), vfs.ErrUnlinked)
-	if err == nil || !isKept {
+	r.wasRemoved = r.wasRemoved || r.isRemoved()
+	if err == nil || !r.isUnlinked() || kv.IsDiscardedFile(r.path, r.info) {
 		r.closeFile()
 		r.file = file
+		r.info, _ = os.Stat(r.path) // A nil value matches no file.
 	}
 	if err == nil && r.needsLock {
 		r.lock, _ = vfs.OS{}.Lock(r.path) // Opening the keystore reports a second process.
@@ -130,9 +146,13 @@ func (n *node) openRetainingPlane() (_ controlPlane, err error) {
 	if err := n.retainedFiles.restoreRemovedFiles(); err != nil {
 		return nil, err
 	}
+	if n.retainedFiles[logCopyIndex].wasRemoved {
+		n.shards = cmp.Or(n.shards, n.movedShards)
+	}
+	mayContinue := !n.driver.isStopping() && n.driver.peerMonitor.HasOriginalQuorum(systemClock{}.GetUptime())
 	// A move to another volume looks like a removal, and opening the member outdates the moved files. The group must be able to repair them.
 	if slices.ContainsFunc(n.retainedFiles, func(r *retainedFile) bool { return r.wasRemoved && !r.isRedundant }) {
-		if n.driver.isStopping() || !n.driver.peerMonitor.HasOriginalQuorum(systemClock{}.GetUptime()) {
+		if !mayContinue {
 			return nil, cmp.Or(n.restoreShardFiles(), errNeedsRestart)
 		}
 		n.logger.Warn("continuing with files that were written back after their removal; if they were moved, the moved ones become outdated")
@@ -140,12 +160,27 @@ func (n *node) openRetainingPlane() (_ controlPlane, err error) {
 		for _, r := range n.retainedFiles {
 			r.wasRemoved = false
 		}
+	} else if n.isDataMoved() {
+		// The moved files may yet be removed, and cannot be written back once new ones are at their paths.
+		if !mayContinue || n.retainedFiles[keystoreIndex].isUnlinked() {
+			return nil, errDataMoved
+		}
+		n.logger.Warn("continuing without the renamed or unmounted files of data_directory, which become outdated")
+		n.hasRewrittenFiles = true
 	}
 	plane, err := n.openControlPlane()
 	if err != nil {
 		return nil, err
 	}
+	n.movedShards = nil
 	return retainingPlane{plane, n}, nil
+}
+
+// isDataMoved is true if both log files were moved, or the shard directory was. One log file restores the other.
+func (n *node) isDataMoved() bool {
+	logCopy := n.retainedFiles[logCopyIndex]
+	return logCopy.isUnlinked() && (n.retainedFiles[logStoreIndex].isUnlinked() ||
+		!shardstore.HasIdentity(vfs.OS{}, filepath.Dir(logCopy.path), computeShardIdentity(n.topology.Load().ClusterID, n.config.Node)))
 }
 
 func (n *node) restoreShardFiles() error {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,6 +83,14 @@ func MoveCorruptBolt(path string) (string, error) {
 		return "", err
 	}
 	return path + corruptSuffix, fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// IsDiscardedFile reports whether info is the file that this package has renamed from path, because it was corrupt or outdated.
+func IsDiscardedFile(path string, info fs.FileInfo) bool {
+	return slices.ContainsFunc([]string{corruptSuffix, replacedSuffix}, func(suffix string) bool {
+		discarded, err := os.Stat(path + suffix)
+		return err == nil && os.SameFile(discarded, info)
+	})
 }
 
 func openDatabase(path string, logger bbolt.Logger) (database *bbolt.DB, file *os.File, err error) {
