@@ -33,19 +33,22 @@ func (s *operatorSession) checkIgnoredReplacements(ctx context.Context) (err err
 	return err
 }
 
-// fetchIgnoredReplacements sets IgnoredReplacementNodes.
-func (s *operatorSession) fetchIgnoredReplacements(ctx context.Context) {
+// fetchIgnoredReplacements sets IgnoredReplacementNodes and UnverifiedReplacementNodes. It returns an error for each of the latter.
+func (s *operatorSession) fetchIgnoredReplacements(ctx context.Context) (err error) {
 	getReceipts := sync.OnceValue(func() []client.TopologyReceipt { return s.sdk.FetchTopologyReceipts(ctx) })
-	s.IgnoredReplacementNodes = nil
+	s.IgnoredReplacementNodes, s.UnverifiedReplacementNodes = nil, nil
 	for node := range s.GetEnrolledCount() {
 		if s.Manifest.Nodes[node].Replaced == nil {
 			continue
 		}
-		// checkIgnoredReplacements reports the error.
-		if isIgnored, _ := s.isReplacementIgnored(ctx, node, getReceipts); isIgnored {
+		if isIgnored, cause := s.isReplacementIgnored(ctx, node, getReceipts); cause != nil {
+			s.UnverifiedReplacementNodes = append(s.UnverifiedReplacementNodes, node)
+			err = errors.Join(err, fmt.Errorf("the replacement of node %d stays unconfirmed, so `dilmun node install` keeps its former machine; repeat `dilmun fleet push`: %w", node, cause))
+		} else if isIgnored {
 			s.IgnoredReplacementNodes = append(s.IgnoredReplacementNodes, node)
 		}
 	}
+	return err
 }
 
 // isReplacementIgnored is true only if the certified roster chain proves it.

@@ -201,7 +201,7 @@ func (s *operatorSession) pushOrder(ctx context.Context, result object, text str
 		return fmt.Errorf("%w\nThe order is saved. %s to complete it, once `dilmun status` shows 4 current members in those groups%s", err, remedy, adviseFormerRevocations(s.Topology))
 	}
 	reportUnstartedGroups(ctx, s.sdk, s.Topology, acceptedCount)
-	s.fetchIgnoredReplacements(ctx)
+	verificationErr := s.fetchIgnoredReplacements(ctx)
 	if err := s.RecordConfirmation(); err != nil {
 		return err
 	}
@@ -214,9 +214,11 @@ func (s *operatorSession) pushOrder(ctx context.Context, result object, text str
 		return err
 	}
 	if s.verifiesReplacements {
-		if err := s.checkIgnoredReplacements(ctx); err != nil {
+		if err := errors.Join(verificationErr, s.checkIgnoredReplacements(ctx)); err != nil {
 			return fmt.Errorf("the groups have applied topology version %d, but %w", s.Topology.Version, err)
 		}
+	} else if verificationErr != nil {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: %v\n", verificationErr)
 	}
 	return s.app.printOrderResult(s.Topology, acceptedCount, result, text)
 }

@@ -177,7 +177,7 @@ func (c *nodeReplaceCommand) signOrder(
 		session.replaceLostCheckpoint(ctx, group, newest)
 	}
 	if newest.Serials[c.Node%seat.Count] >= session.Topology.GetMember(c.Node).Replacement.Serial && session.Manifest.Nodes[c.Node].Replaced != nil {
-		session.fetchIgnoredReplacements(ctx)
+		_ = session.fetchIgnoredReplacements(ctx) // ReplaceNode refuses a second machine for an unverified replacement.
 	}
 	return awaitedNodes, session.ReplaceNode(request, placement, c.Force, result.certifiedIndex, newest)
 }

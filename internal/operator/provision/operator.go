@@ -60,6 +60,8 @@ type Operator struct {
 	manifestDigest string
 	// IgnoredReplacementNodes lists the nodes whose unconfirmed replacement the group ignores, because a discarded order has used its serial.
 	IgnoredReplacementNodes []int
+	// UnverifiedReplacementNodes lists the nodes whose unconfirmed replacement may be ignored, because no member has proven its roster.
+	UnverifiedReplacementNodes []int
 	// confirmedID is the ApprovedID of the topology at the last RecordConfirmation.
 	confirmedID topology.ID
 }

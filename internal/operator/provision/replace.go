@@ -164,11 +164,11 @@ func (o *Operator) RecordRequest(request Request) error {
 }
 
 // RecordConfirmation notes that every group has applied the topology, which
-// lets the hosts erase the replaced nodes, except IgnoredReplacementNodes.
+// lets the hosts erase the replaced nodes, except IgnoredReplacementNodes and UnverifiedReplacementNodes.
 func (o *Operator) RecordConfirmation() error {
 	o.confirmedID = o.Topology.ApprovedID
 	for node := range o.Manifest.Nodes {
-		if !slices.Contains(o.IgnoredReplacementNodes, node) {
+		if !slices.Contains(o.IgnoredReplacementNodes, node) && !slices.Contains(o.UnverifiedReplacementNodes, node) {
 			o.Manifest.Nodes[node].Replaced = nil
 		}
 	}
