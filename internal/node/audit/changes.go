@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -105,12 +106,24 @@ func (l *Log) AppendTopology(next *topology.Topology) {
 		previous = next
 	}
 	l.queueMutex.Lock()
-	defer l.queueMutex.Unlock()
+	hasUnflushedChange := slices.ContainsFunc(l.flushingLines, isTopologyLine) || slices.ContainsFunc(l.changeLines, isTopologyLine)
 	l.cursor.topology = previous
 	l.enqueueChanges(lines)
-	if len(lines) > 0 && l.spool.path != "" {
+	l.queueMutex.Unlock()
+	if len(lines) == 0 || l.spool.path == "" {
+		return
+	}
+	if hasUnflushedChange {
+		// The member stores next after this call, and a restart could then no longer derive the earlier change.
+		l.writeSpool()
+	} else {
 		time.AfterFunc(topologySpoolDelay, func() { l.writeSpool() })
 	}
+}
+
+func isTopologyLine(line any) bool {
+	_, isTopology := line.(topologyLine)
+	return isTopology
 }
 
 // enqueueChanges requires queueMutex.

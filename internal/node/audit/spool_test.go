@@ -96,3 +96,52 @@ func TestReversedTopologyChangeSurvivesACrashWhileTheAuditDiskStalls(t *testing.
 		}
 	})
 }
+
+func TestTopologyChangeIsSpooledBeforeItsReversalIsStored(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
+		config := newConfig(t.TempDir())
+		config.SpoolPath = filepath.Join(t.TempDir(), "spool")
+		crashed := newLog(writerFunc(io.Discard.Write), config)
+		defer crashed.Close()
+		changed, reversed := *config.Topology, *config.Topology
+		changed.Version, reversed.Version = changed.Version+1, reversed.Version+2
+		changed.Settings.ShardSize = 77
+		crashed.AppendTopology(&changed)
+		require.NoFileExists(t, config.SpoolPath, "a single change waits for no write")
+		crashed.AppendTopology(&reversed)
+
+		// No timer has run, and a restart follows.
+		var output strings.Builder
+		config.Directory = t.TempDir()
+		log := newLog(writerFunc(output.Write), config)
+		log.AppendTopology(&reversed)
+		log.Close()
+		require.Regexp(t, `^.*"change_topology".*"new":77}\n.*"change_topology".*"old":77,.*\n$`, output.String())
+	})
+}
+
+func TestChangeSurvivesACrashWhileTheAuditDiskStallsAndTheSpoolFails(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		config := newConfig(t.TempDir())
+		config.SpoolPath = filepath.Join(t.TempDir(), "absent", "spool")
+		stalled := newLog(writerFunc(writer.Write), config)
+		defer stalled.Close()
+		defer reader.Close()
+		stalled.AppendKeyChanges(5, testChanges, false)
+		time.Sleep(maxSyncDelay)
+		stalled.IsSyncPending(5)
+		synctest.Wait()
+
+		var output strings.Builder
+		config.Directory = t.TempDir()
+		log := newLog(writerFunc(output.Write), config)
+		log.AppendTopology(config.Topology)
+		// Otherwise a snapshot has replaced the entry.
+		if stalled.IsSyncPending(5) {
+			log.AppendKeyChanges(5, testChanges, true)
+		}
+		log.Close()
+		testenv.ExpectFailure(t, "A crash loses audit lines if their spool fails too", func(t require.TestingT) { require.Contains(t, output.String(), `"log_index":5,`) })
+	})
+}
