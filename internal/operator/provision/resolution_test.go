@@ -171,6 +171,22 @@ func TestResolutionRepeatsAReplacementWhoseSerialTheRivalUsed(t *testing.T) {
 	require.Equal(t, topology.Replacement{Serial: 2, MemberKey: roster.Key{1}}, operator.Topology.GetMember(1).Replacement)
 }
 
+// Only nodes 0 to 3 of group 0 run. A member refuses a machine whose seat has a pending order, and the leader waits for 4 other holders.
+func TestResolutionLeavesTheFourthShareInService(t *testing.T) {
+	operator, _ := createEnrolledCluster(t)
+	base := signSuccessor(t, operator, operator.Topology, func(next *topology.Topology) { next.Groups = append(next.Groups, next.Groups[0]) })
+	own, rival := signSuccessor(t, operator, base, newReplacement(1)), signSuccessor(t, operator, base, newReplacement(2))
+	require.NoError(t, operator.adoptTopology(own))
+	held, isProven := make([]*topology.Signed, 2*seat.Count), make([]bool, 2*seat.Count)
+	for index := range seat.Threshold {
+		held[index], held[seat.Count+index], isProven[index], isProven[seat.Count+index] = rival, own, true, true
+	}
+	_, err := operator.Reconcile(held, isProven)
+	require.NoError(t, err)
+	isRefused := operator.Topology.GetMember(1).Replacement.IsPending(rival.GetMember(1).Replacement.Serial)
+	testenv.ExpectFailure(t, "A resolution freezes the fourth member", func(t require.TestingT) { require.False(t, isRefused) })
+}
+
 // newReplacement returns an order that replaces node 1.
 func newReplacement(keyByte byte) func(*topology.Topology) {
 	return func(next *topology.Topology) {
