@@ -17,7 +17,8 @@ A model found it on real processes, with ext4 on a device that drops unflushed w
 **A stalled audit disk.** After 5 s snapshots are stored again, because recovery depends on them, and a crash then lost the waiting lines. They now go to a spool file in the data directory first, which the next start queues.
 `TestChangeStaysReplayableWhileTheAuditDiskStalls` failed before. During the stall, each snapshot after new changes rewrites all waiting lines.
 
-**What remains.** If the spool cannot be written either, the node logs that and stores the snapshot.
+**What remains.** If the spool cannot be written either, the node logs that and stores the snapshot, and a crash loses the lines. `TestChangeSurvivesACrashWhileTheAuditDiskStallsAndTheSpoolFails` is expected to fail.
+Only the log entries could then keep them. Postponing the snapshot for that would let the audit disk stop rejoins and checkpoints, which `TestFailedSpoolPostponesNoSnapshot` forbids.
 A file system that zeroes blocks in the middle of unsynced data can still leave an invalid sign line.
 
 **Tests.** `TestPowerCutLosesOnlyTheLastSignLines` fails without the sync and without the truncation, and `TestNoSnapshotHidesAChangeThatTheAuditLogMayLose` without the postponement of signed snapshots.
@@ -28,4 +29,7 @@ A postponed snapshot now stays until it is stored. `TestLaterSnapshotDisplacesNo
 
 **The spool omitted topology lines.** A model added and revoked a credential during a stall, and killed the node. Its restart compared only the newest topology with the cursor, and recorded neither change.
 The spool now also holds those lines and their topology. It is written 1 s after a change of the topology if lines are still waiting, because no replay repeats such a change.
-`TestReversedTopologyChangeSurvivesACrashWhileTheAuditDiskStalls` failed before, and the finder's script passes. A change, its reversal and a crash within that second still leave no line.
+`TestReversedTopologyChangeSurvivesACrashWhileTheAuditDiskStalls` failed before, and the finder's script passes.
+
+**A change, its reversal and a crash within that second left no line.** A model found that by reading. A change that finds unflushed topology lines now writes the spool itself, before the member stores the new topology.
+`TestTopologyChangeIsSpooledBeforeItsReversalIsStored` failed before. Such a change costs the control plane 2 syncs on the data volume, and the encoding of all waiting lines. It did not run on real processes.

@@ -25,9 +25,22 @@ By reading, the check misses a discarded machine if the kept side has withdrawn 
 A model found that `fleet push` reported an ignored replacement only after the manifest had recorded it as confirmed. `node install` on the same host then erased or archived the machine with the fourth share.
 
 Every order now verifies the unconfirmed replacements before it records its confirmation. An ignored one stays unconfirmed, and `node replace` accepts a new machine for its seat, because that is the remedy.
-That costs one more search of the roster chain for each replacement. If no member proves the roster within 30 s, the replacement still counts as confirmed.
+That costs one more search of the roster chain for each replacement.
 
 The finder's script passes. `TestIgnoredReplacementStaysUnconfirmedAndAllowsAnother` covers the manifest.
+
+A model then read that the check dropped its error. A replacement counted as confirmed if no member proved its roster, as after an interrupt or 30 s without an answer.
+It now stays unconfirmed, and `node replace` accepts no further machine for it. The commands that verify replacements fail, and other orders warn. The cost is one more `fleet push`.
+`TestUnverifiedReplacementStaysUnconfirmed` fails without that. The fault was not shown on real processes.
+
+## Open: a resolution freezes the fourth member
+
+A model saw this twice on real processes. A raised serial is a new replace order, so the members refuse the discarded order's machine at once. The leader keeps the order out of the log until 4 others hold the shares.
+If that machine had the fourth share, the keys do not sign meanwhile. No share is lost, and `node replace --withdraw` restored signing in the one try.
+
+No fix was built. The resolution is one document, which raises the serial or does not. If it does not, the discarded machine keeps signing, which is the worse bug above.
+If it waits for the share check, the conflict blocks every order in the fleet, including the recovery orders that would bring other holders back.
+`TestResolutionLeavesTheFourthShareInService` is expected to fail. It checks the resolution's order, not the signing.
 
 ## Unsent replacements hid a confirmed one
 

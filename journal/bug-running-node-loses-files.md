@@ -44,6 +44,14 @@ On 7 real nodes, one run each of these passed: the finder's script, `shred -u` a
 The cost is that a renamed keystore stays locked, and a lazily unmounted volume busy, until the node stops. Moving a renamed keystore on to another volume now [leaves a copy](bug-move-to-another-volume.md), as a direct move does.
 A file that is damaged while renamed and then renamed back is not repaired, because another process may have updated it.
 
-**Open: a data directory that is renamed and then removed.** A model ran `mv`, and `rm -r` 2 s later, on 7 real nodes, once. All were `rejoining`, and the key did not sign after a restart.
-The keystore's fix does not carry over, and no other was tried. The node opens an empty directory after 3 s, and a kept descriptor of a log would write back a removed `log.db.corrupt`.
-`TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack` is expected to fail.
+**A data directory that is renamed and then removed.** A model ran `mv`, and `rm -r` 2 s later, on 7 real nodes. All were `rejoining`, and the key did not sign after a restart.
+A node that noticed the renaming dropped its log descriptors and the shard files in its memory, and opened the empty path after 3 s.
+
+It now keeps both, and writes nothing while the files have a name. A later removal is handled like any other. It opens the empty path only under the [rule for removals](bug-move-to-another-volume.md), so at most 3 members give up their files.
+One renamed log file needs no wait, because the other restores it. A log that the node itself has renamed to `.corrupt` or `.replaced` is not kept. Another model reviewed the design.
+
+`TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack` was an expected failure, and now passes. `node/renameddata_test.go` also checks the shares and the log, a removal in several steps, and corrupt logs.
+On 7 real nodes the finder's steps lost the key before the fix. After it, one run each of these passed: those steps, a removal after 10 s on 4 nodes, the shard directory alone, a stop right after the removal, renaming back, and one node that rejoins by itself.
+
+The cost is that such a node is `storage_failed` instead of `rejoining` without those 4 peers, and that a lazily unmounted volume stays busy meanwhile.
+A kill within 3 s of the removal still precedes the write-back. Files that others have replaced at their paths are not kept.

@@ -18,7 +18,7 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - By reading, `socket-agent.ts` discards the bytes that arrive with the upgrade's answer, and `import-keys` writes no audit line for each key.
 - By reading, a firewall that passes HTTP and drops all direct handshakes without closing them makes all 7 members count as down, so the Go SDK asks none to sign.
 - The only member with all links did not become leader at a round trip of 700 ms, so its peer with one link stayed `member_omitted`. A follower with 35% packet loss caused 1 to 3 elections in 100 s.
-- By reading, a replacement counts as confirmed if the check of its roster fails, and that check can delay an order by 30 s. A crash loses audit lines if the audit disk stalls and their spool cannot be written.
+- By reading, the check of a replacement's roster can delay an order by 30 s.
 - One member at a round trip of 3 s coincided with continual changes of the leader.
 - After a second reboot of 4 members within 10 s, 35 new keys took slots that may be under an erasure hold.
 - A creation between groups of different releases fails with `invalid_argument`, which blames the client.
@@ -30,8 +30,8 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - The status advised `--withdraw` although one shard had been refreshed since the replacement, so that the reversal could not recover it.
 - After a reversal across an upgrade, the returned machine was still `catching_up` after 8 s beside one peer, once.
 - Go's `SignBatch` keeps asking a slow owner to approve inputs whose group has already refused.
-- A resolution that [raises a used serial](bug-resolution-misreads-rival.md) freezes the discarded order's machine. In two runs that machine had the fourth share, so the replacement waited and the keys did not sign.
-  `node replace --withdraw --request FILE` refuses that machine's request. A plain `--withdraw`, which the status advises, restored signing in the one try. `node install` then refused the machine, and `node replace --request FILE` accepted its request.
+- After a resolution that [froze the fourth member](bug-resolution-misreads-rival.md#open-a-resolution-freezes-the-fourth-member), `node replace --withdraw --request FILE` refuses that machine's request.
+  After a plain `--withdraw`, `node install` refused the machine, and `node replace --request FILE` accepted its request.
 
 ## Not tried
 

@@ -738,3 +738,4 @@ The suite omits ECDSA there for that reason, but this test and `TestAnyOwnerSign
 
 Where the suite omits ECDSA, `signWithOptions` now repeats an ECDSA request that gets `overloaded`. The assertions on authorization stay, and so does everything in CI's plain step.
 A second model checked it, and judged it acceptable for a wrong test, but **weaker** under the race detector and below 16 cores. It would have preferred a first signature with another key as a precondition.
+| Write back a data directory that is renamed and then removed | The expected failure in `TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack` must now pass. | Stricter. Its workload stays. |
