@@ -15,9 +15,13 @@ func (n *node) listFormerKeystores() []string {
 	return directories
 }
 
+func (n *node) waitUntilReady(ctx context.Context) error {
+	return wait.Until(ctx, watchInterval, func() (bool, error) { return n.isReady(n.driver.getStatus()), nil })
+}
+
 // eraseFormerKeystores completes the erasures that `node install` has postponed, once this node holds every share of their seat.
 func (n *node) eraseFormerKeystores(ctx context.Context) {
-	if len(n.listFormerKeystores()) == 0 || wait.Until(ctx, watchInterval, func() (bool, error) { return n.isReady(n.driver.getStatus()), nil }) != nil {
+	if len(n.listFormerKeystores()) == 0 || n.waitUntilReady(ctx) != nil {
 		return
 	}
 	// An operator may have moved files or removed a marker during the wait.

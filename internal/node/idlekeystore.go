@@ -20,6 +20,7 @@ func (n *node) openKeystore() (keystore.Keystore, error) {
 // retainKeystore keeps the keys in memory while the stores are closed, so that releaseKeystore can repair the file.
 func (n *node) retainKeystore() {
 	n.idleKeystore, _ = n.openKeystore() // The next attempt to open the stores reports an error.
+	n.recordWriteBack()
 }
 
 // releaseKeystore rewrites the slots that were damaged since retainKeystore, and closes the keystore unless it is still moved.

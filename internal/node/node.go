@@ -75,6 +75,10 @@ type node struct {
 	idleKeystore keystore.Keystore
 	// movedKeystore is nil unless the keystore's file was moved, and none has opened since. It belongs to the same goroutine.
 	movedKeystore keystore.Keystore
+	// writeBackPath is the file of the writeBackRecord, or empty without a witness directory.
+	writeBackPath string
+	// writtenBackKeystore is the result of findWrittenBackKeystore.
+	writtenBackKeystore *writeBackRecord
 	// audit is nil if the audit log is disabled.
 	audit *audit.Log
 }
@@ -116,6 +120,7 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 	defer n.retainedFiles.closeFiles()
 	defer n.closeMovedKeystore()
 	defer n.releaseKeystore()
+	n.writtenBackKeystore = n.findWrittenBackKeystore()
 	err = n.driver.tryOpenPlane()
 	if _, isSetupError := errors.AsType[setupError](err); isSetupError || errors.Is(err, release.ErrUnknownFormat) {
 		return err
@@ -146,6 +151,9 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 	}
 	if n.witness, err = config.openWitness(initialTopology.ClusterID, logger); err != nil {
 		return nil, err
+	}
+	if witness, ok := n.witness.(*startup.FileWitness); ok {
+		n.writeBackPath = witness.GetPath() + writeBackSuffix
 	}
 	peerListener, err := n.openListener("peer_listen", config.PeerListen)
 	if err != nil {
@@ -219,6 +227,7 @@ func (n *node) serve(ctx context.Context) error {
 	tasks.Go(func() error { return server.Serve(ctx, apiListener, n.identity.NewAPIServerConfig()) })
 	tasks.Go(func() error { n.watchFiles(ctx); return nil })
 	tasks.Go(func() error { n.eraseFormerKeystores(ctx); return nil })
+	tasks.Go(func() error { n.eraseWrittenBackKeystore(ctx, n.writtenBackKeystore); return nil })
 	tasks.Go(func() error { n.fetchAuthorities(ctx); return nil })
 	n.logger.Info("node started", "group", n.group, "seat", n.seat, "api_listen", n.config.APIListen, "peer_listen", n.config.PeerListen)
 	return tasks.Wait()

@@ -129,7 +129,7 @@ type retainingPlane struct {
 func (p retainingPlane) Shutdown(cause error) {
 	p.controlPlane.Shutdown(cause)
 	p.node.retainedFiles.reopenFiles()
-	if cause != nil {
+	if cause != nil || p.node.retainedFiles[keystoreIndex].wasRemoved {
 		p.node.retainKeystore()
 	}
 }

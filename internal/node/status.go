@@ -76,7 +76,7 @@ func (d *driver) describeFailure() member.Status {
 	status.Remedy = fmt.Sprintf("free disk space or repair the disk; the node reopens its stores every %s", d.reopenInterval)
 	if errors.Is(d.lastError, errNeedsRestart) {
 		status.Remedy = "if you moved the files, stop the node and mount or configure their new volume; then, or if they were removed, restart it; " +
-			"once a moved node is current, shred the keystore that it wrote back to the old volume, which keeps earlier shares, but never the one that it now uses"
+			"once a moved node is current, shred the keystore that it wrote back to the old volume if that is still there, because it keeps earlier shares, but never the one that it now uses"
 	} else if errors.Is(d.lastError, errDataMoved) {
 		status.Remedy = "put the files back, or stop the node and mount or configure their new location; do not remove them while the node is stopped"
 	}

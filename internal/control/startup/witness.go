@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -129,6 +130,9 @@ func (w *FileWitness) StoreTag(tag uint64) error {
 	}
 	return nil
 }
+
+// GetPath returns the path of the file.
+func (w *FileWitness) GetPath() string { return filepath.Join(w.directory.Name(), w.name) }
 
 // Close releases the directory. The file stays.
 func (w *FileWitness) Close() error { return w.directory.Close() }
