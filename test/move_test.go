@@ -83,6 +83,16 @@ func TestGroupResumesAfterARemovalOnFourMembers(t *testing.T) {
 }
 
 func TestMoveLeavesNoEarlierShareOnTheOldVolume(t *testing.T) {
+	require.False(t, hasEarlierShareAfterMove(t, false))
+}
+
+func TestMoveLeavesNoEarlierShareOnAnUnmountedVolume(t *testing.T) {
+	hasEarlierShare := hasEarlierShareAfterMove(t, true)
+	testenv.ExpectFailure(t, "Moving a running node's files leaves earlier shares", func(t require.TestingT) { require.False(t, hasEarlierShare) })
+}
+
+// hasEarlierShareAfterMove moves the files of a running node, restarts it, refreshes a key, and opens the old volume.
+func hasEarlierShareAfterMove(t *testing.T, isUnmounted bool) bool {
 	c := startCluster(t, localcluster.Options{})
 	keys := c.createKeys(1)
 	c.waitForEpochs(keys, allNodes...)
@@ -97,6 +107,11 @@ func TestMoveLeavesNoEarlierShareOnTheOldVolume(t *testing.T) {
 	c.applyFault(history.ActionResume, 0)
 	c.waitForRemedy(0, "^if you moved the files.*shred the keystore")
 	c.applyFault(history.ActionKill, 0)
+	if isUnmounted {
+		require.NoError(t, os.Rename(former.keystoreDirectory, former.keystoreDirectory+".unmounted"))
+		former.keystoreDirectory += ".unmounted"
+		formerKeystorePath = filepath.Join(former.keystoreDirectory, keystore.FileName)
+	}
 
 	config := c.readFile(c.GetConfigPath(0))
 	for name, directory := range map[string]string{"data_directory": moved.dataDirectory, "keystore_directory": moved.keystoreDirectory} {
@@ -107,12 +122,12 @@ func TestMoveLeavesNoEarlierShareOnTheOldVolume(t *testing.T) {
 	c.waitForRecovery()
 	c.refreshKeys(keys, 1)
 	c.waitForEpochs(keys, allNodes...)
+	c.waitForLog(0, "the keystore that was written back before a move")
 	c.applyFault(history.ActionKill, 0)
 
-	hasEarlierShare := false
 	if _, err := os.Stat(formerKeystorePath); err == nil {
 		_, err = c.openShard(former, keys[0])
-		hasEarlierShare = err == nil
+		return err == nil
 	}
-	testenv.ExpectFailure(t, "Moving a running node's files leaves earlier shares", func(t require.TestingT) { require.False(t, hasEarlierShare) })
+	return false
 }
