@@ -180,6 +180,8 @@ func describeMember(node, field string, member *Member, difference Difference) s
 		return fmt.Sprintf("Declare node %s lost: its peers refuse it.", node)
 	case field == "lost":
 		return fmt.Sprintf("No longer treat node %s as lost.", node)
+	case field == "readmit_serial" && member.Lost && difference.New != nil:
+		return fmt.Sprintf("Set the readmission serial of node %s to %s. The node STAYS declared lost until `dilmun node readmit %[1]s`.", node, formatValue(difference.New))
 	case memberSentences[field] != "" && difference.New != nil:
 		return fmt.Sprintf(memberSentences[field], node, formatValue(difference.New))
 	}

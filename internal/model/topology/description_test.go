@@ -22,3 +22,9 @@ func TestDescriptionWarnsOfASecondAdoption(t *testing.T) {
 	require.Len(t, changes, 1)
 	require.Contains(t, changes[0], "Changes that only the lost logs held are undone")
 }
+
+func TestDescriptionClaimsNoReadmissionOfALostNode(t *testing.T) {
+	base := applyChange(t, buildMigrated(t), func(next *Topology) { next.GetMember(6).Lost = true }, "a", "b")
+	changes := proposeChange(t, base, func(next *Topology) { next.GetMember(6).ReadmitSerial++ }).DescribeChanges()
+	require.Equal(t, []string{"Set the readmission serial of node 6 to 1. The node STAYS declared lost until `dilmun node readmit 6`."}, changes)
+}

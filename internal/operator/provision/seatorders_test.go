@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/node"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestBackupWithUnsentReplacementsCertifiesNoReplacedMachine(t *testing.T) {
@@ -59,6 +60,25 @@ func TestResolutionDiscardsOnlyAnUnsentReadmission(t *testing.T) {
 			require.EqualValues(t, test.expectedSerial, operator.Topology.GetMember(6).ReadmitSerial)
 		})
 	}
+}
+
+// A rival readmits node 6 on 2 receipts. Both cases give the resolution the same orders for that node.
+func TestResolutionKeepsTheReadmissionOfALostNode(t *testing.T) {
+	declareLost := func(next *topology.Topology) { next.GetMember(6).Lost = true }
+	isLostAfterResolution := func(sharedOrder, keptOrder func(*topology.Topology)) bool {
+		operator, _ := createEnrolledCluster(t)
+		base := signSuccessor(t, operator, operator.Topology, sharedOrder)
+		kept := signSuccessor(t, operator, base, keptOrder)
+		rival := signSuccessor(t, operator, base, func(next *topology.Topology) { next.GetMember(6).ReadmitSerial, next.GetMember(6).Lost = 1, false })
+		require.NoError(t, operator.adoptTopology(kept))
+		_, err := operator.Reconcile([]*topology.Signed{rival, rival, kept, kept, kept, kept, nil}, slices.Repeat([]bool{true}, seat.Count))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, operator.Topology.GetMember(6).ReadmitSerial)
+		return operator.Topology.GetMember(6).Lost
+	}
+	require.True(t, isLostAfterResolution(changeSettings, declareLost), "the readmission did not know of this declaration")
+	isLost := isLostAfterResolution(declareLost, changeSettings)
+	testenv.ExpectFailure(t, "A resolution undoes the readmission of a lost node", func(t require.TestingT) { require.False(t, isLost) })
 }
 
 // Group 0 does not answer, so the resolution withdraws the backup's last order in place of the confirmed one.
