@@ -19,13 +19,20 @@ A waiting node could keep signing from memory, like one that is cut off. That wa
 **Limits.** A restart on the old volume, also after a crash, counts as the operator's choice of it. A refresh between the copy and the removal outdates the copy, as it must any backup.
 A waiting node has no roster, so it accepts heartbeats on their TLS certificate alone, and a corrupt or replaced machine can be one of the 4.
 
-## Open: earlier shares stay on the old volume
+## Partly open: earlier shares stay on the old volume
 
 A model moved the files of 4 running nodes, restarted them on the new volume and refreshed a key. The files that they had written back still signed with the earlier epoch, against P3.
-`TestMoveLeavesNoEarlierShareOnTheOldVolume` is expected to fail. The remedy now says to shred that keystore, which is no fix. Another model checked this argument:
+`TestMoveLeavesNoEarlierShareOnAnUnmountedVolume` is expected to fail. The remedy says to shred that keystore, which is no fix. Another model checked this argument:
 
 - The node must write the files back, and cannot erase them when it stops. A move and a removal give it the same events, and after a removal those files are its only shares.
 - Sealing them with a key on tmpfs would lose them at a reboot.
 - The restarted node cannot reach an old volume that is unmounted, or hidden by the new one.
 
-For an old path that stays reachable, a fix is possible and was not built: record the path beside the keystore, and erase the unlocked file there once the moved node is current.
+**Fix for an old path that stays reachable.** The node records the keystore that it wrote back beside its witness: the path, the file's inode and time, and a digest of its keys.
+The next process erases that file once it is current and has synced its own files. It does so only if the file is unchanged, unlocked and not its own, and if its own keystore had exactly those keys at its start.
+Without the last condition, a group that restarts on older backups would erase the only keys of a later shard. Another model read the change, and asked for the sync.
+
+`TestMoveLeavesNoEarlierShareOnTheOldVolume` was an expected failure, and now passes. `node/writtenback_test.go` covers the conditions.
+A move of 4 real nodes left 4 keystores before the fix, and none after it. A restart on the old paths, and a refresh between the copy and the removal, erased nothing. Each ran once.
+
+The old keystore also stays after a reboot, which removes the record, and if a shard changed between the copy and the start that becomes current. The cost is that the old volume is no backup once the moved node is current.

@@ -42,6 +42,16 @@ No fix was built. The resolution is one document, which raises the serial or doe
 If it waits for the share check, the conflict blocks every order in the fleet, including the recovery orders that would bring other holders back.
 `TestResolutionLeavesTheFourthShareInService` is expected to fail. It checks the resolution's order, not the signing.
 
+## Open: a resolution undoes the readmission of a lost node
+
+A model showed it on real processes. `node readmit` of a node that was declared lost exited with 0 on 2 receipts, and another directory gave an order to 4 other members.
+The resolution kept the readmission's serial and the declaration, and printed "Readmit node 6". The node stayed `frozen` until a second `node readmit`.
+
+Clearing the declaration is unsafe. The resolution sees the same orders for that node if the kept side declared it lost after the fork, as for a theft, and the rival readmitted it after an absence.
+Only a new field in the signed topology, with the version of each declaration, would tell them apart. That was not built.
+`TestResolutionKeepsTheReadmissionOfALostNode` requires the refusal in that case, and is expected to fail in the finder's.
+The description now says that the node stays declared lost, which is no fix (`TestDescriptionClaimsNoReadmissionOfALostNode`).
+
 ## Unsent replacements hid a confirmed one
 
 A discarded order with a higher serial overwrote the kept one, and the directory took its own unapplied serials for known. `fleet renew` then certified the replaced machine.

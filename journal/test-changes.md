@@ -730,6 +730,8 @@ It did not read 6449a2f, which only turns the expected failure for a renamed key
 | a1474e7 | Mounts move to a private namespace. | As strict: sizes, options and assertions stay. The tests also skip if that namespace is denied. |
 | 264644d, 22535e3, ec2fd57 | Each release is built once, a helper is extracted, and a known issue's title changes. | As strict. |
 | 988dcd4 | `TestOrdersFailWhileADiscardedReplacementKeepsItsSeat` adds a credential, and requires that the replacement stays unconfirmed. | Stricter: no line is removed. |
+| Write back a data directory that is renamed and then removed | The expected failure in `TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack` must now pass. | Stricter. Its workload stays. |
+| Change a test: a move leaves no share on a reachable volume | The expected failure in `TestMoveLeavesNoEarlierShareOnTheOldVolume` must now pass, after a wait for the erasure. A new case with an unmounted volume is expected to fail. | Stricter. Its workload stays. A second model asked for this form. |
 
 ## ECDSA under the race detector
 
@@ -738,4 +740,3 @@ The suite omits ECDSA there for that reason, but this test and `TestAnyOwnerSign
 
 Where the suite omits ECDSA, `signWithOptions` now repeats an ECDSA request that gets `overloaded`. The assertions on authorization stay, and so does everything in CI's plain step.
 A second model checked it, and judged it acceptable for a wrong test, but **weaker** under the race detector and below 16 cores. It would have preferred a first signature with another key as a precondition.
-| Write back a data directory that is renamed and then removed | The expected failure in `TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack` must now pass. | Stricter. Its workload stays. |
