@@ -148,13 +148,15 @@ func (m *Machine) recordMiss(a *attempt) {
 // handleStallReport blames the link to each missing peer, unless that peer is itself waiting in an earlier round.
 func (m *Machine) handleStallReport(from seat.Index, message *wire.Message) {
 	missing, a := seat.Set(message.Payload[0])&seat.Full, m.attempts[message.AttemptID]
-	// A Schnorr signer reports at the start of its wait for approvals, so only a miss blames a link.
-	if a != nil && !a.request.hasRounds() {
-		a.approvers[from] = missing & a.signers.Without(from)
+	// A Schnorr signer reports at the start of its wait for approvals, so only a miss or a report of silent peers blames a link.
+	if a != nil && !a.request.hasRounds() && message.Payload[0]&wire.FlagPeersSilent == 0 {
+		if a.signers.Has(from) {
+			a.approvers[from] = missing & a.signers.Without(from)
+		}
 		return
 	}
 	report := stallReport{missing, message.Payload[len(message.Payload)-1], missing != 0 && message.Payload[0]&wire.FlagPeersSilent != 0}
-	if a != nil && a.signers.Has(from) && a.reports[from].round == 0 {
+	if a != nil && a.request.hasRounds() && a.signers.Has(from) && a.reports[from].round == 0 {
 		a.reports[from], a.progressTime = stallReport{report.missing, max(report.round, 1), report.isSilent}, m.now
 		a.request.addDelay(report.missing & a.signers)
 		// A silent peer shortens the attempt's timeout.
@@ -178,6 +180,8 @@ func (m *Machine) handleStallReport(from seat.Index, message *wire.Message) {
 func (a *attempt) lacksReports() bool {
 	return (a.pending & a.accepted).Filter(func(signer seat.Index) bool { return a.reports[signer].round == 0 }) != 0
 }
+
+func (a *attempt) awaitsApproval() bool { return a.approvers != [seat.Count]seat.Set{} }
 
 func (a *attempt) hasMissingRound() bool {
 	return slices.ContainsFunc(a.reports[:], func(report stallReport) bool { return report.missing != 0 })

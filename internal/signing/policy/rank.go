@@ -43,6 +43,7 @@ func (m *Machine) selectSigners(r *request, avoided []seat.Set) (best selection)
 	latencies, order, proven := m.getExpectedLatencies(r), m.getTieOrder(r), m.getProvenSet(r)
 	// In a partition only 1 of the 35 sets may work, so the requests whose rounds were missing try different ones.
 	isSearching := slices.ContainsFunc(r.attempts, (*attempt).hasMissingRound)
+	needsLinks := r.hasRounds() || slices.ContainsFunc(r.attempts, (*attempt).awaitsApproval)
 	var bestRank rank
 	for _, epoch := range epochs {
 		ahead := r.claimants.Filter(func(index seat.Index) bool { return r.claims[index] > epoch })
@@ -60,7 +61,7 @@ func (m *Machine) selectSigners(r *request, avoided []seat.Set) (best selection)
 			}
 			current := rank{
 				int64((signers & behind).GetSize()),
-				countTrue(signers != proven && r.hasRounds() && m.failures.hasSilentLink(signers, m.now)),
+				countTrue(signers != proven && needsLinks && m.failures.hasSilentLink(signers, m.now)),
 				countTrue(signers != proven) * m.failures.getRecency(signers, m.now),
 				countTrue(signers != proven),
 				countTrue(r.setFailureCount > 0) * m.failures.failures[signers].sequence,

@@ -164,7 +164,8 @@ func (m *Machine) advanceAttempts(r *request) time.Duration {
 	case !isLate:
 		return delay
 	default:
-		if !r.attempts[len(r.attempts)-1].isOver {
+		// An attempt that awaits an approval over a silent link is not merely slow, so its successor needs no hedge budget.
+		if last := r.attempts[len(r.attempts)-1]; !last.isOver && (!last.awaitsApproval() || !m.failures.hasSilentLink(last.signers, m.now)) {
 			if reason = retry.Hedge; r.flow.queue.GetLoad().IsCongested() {
 				return delay
 			}

@@ -48,6 +48,7 @@ func (s *Session) requestApprovals() (isLacking bool) {
 			}
 		})
 	})
+	s.scheduleLinkReport(0, replaced)
 	s.reportPendingApprovals()
 	request := &wire.Message{
 		Kind: wire.KindApprovalRequest, Scheme: s.id.scheme, AttemptID: id, Epoch: s.Epoch, Signers: s.Signers, Request: s.Request,

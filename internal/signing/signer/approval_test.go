@@ -177,3 +177,23 @@ func TestFourMembersSignInAPartitionAfterAllSeatsWereReplaced(t *testing.T) {
 	}
 	require.Zero(t, refusalCount)
 }
+
+func TestDistantMembersSignSchnorrAtTheStartOfAPartitionAfterAllSeatsWereReplaced(t *testing.T) {
+	const scheme = keyid.Ed25519
+	for _, roundTrip := range []time.Duration{120 * time.Millisecond, 200 * time.Millisecond} {
+		for seed, majority := range seat.ListSets(seat.Threshold)[:6] {
+			g := signingtest.NewGroup(t, uint64(seed))
+			g.RefreshShard(scheme, seat.Full)
+			publishReplacement(g, scheme, seat.Full, 0, 1, 2, 3, 4, 5, 6)
+			g.SetDelay(roundTrip / 2)
+			c := g.ConnectClient()
+			for range 10 {
+				c.RequireSignature(scheme)
+			}
+			g.Intercept = func(e *signingtest.Envelope) bool {
+				return e.From == signingtest.ClientSeat || e.To == signingtest.ClientSeat || majority.Has(e.From) == majority.Has(e.To)
+			}
+			require.NoError(t, g.AwaitOutcome(c.StartRequest(scheme)).Err, "round trip %v, majority %v", roundTrip, majority)
+		}
+	}
+}

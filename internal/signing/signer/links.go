@@ -21,9 +21,9 @@ func (s *Signer) isSilentSince(peer seat.Index, since time.Time) bool {
 	return time.Duration(s.messageTimes[peer].Load()) < since.Sub(s.startTime)
 }
 
-// scheduleLinkReport probes all members, and reports the silent ones after probeTimeout, also if the session has ended.
+// scheduleLinkReport probes all members, and after probeTimeout reports the silent ones if one of neededPeers is among them, also if the session has ended.
 // In a partition only 1 of the 35 sets may work, and a distant coordinator has the time to try 3. Sessions share the probes.
-func (s *Session) scheduleLinkReport(round byte) {
+func (s *Session) scheduleLinkReport(round byte, neededPeers seat.Set) {
 	if s.hasLinkReport {
 		return
 	}
@@ -42,8 +42,10 @@ func (s *Session) scheduleLinkReport(round byte) {
 	owner.Scheduler.AfterFunc(probeTimeout-now.Sub(probeTime), func() {
 		silent := peers.Filter(func(peer seat.Index) bool { return owner.isSilentSince(peer, probeTime) })
 		// After a pause of this process, the answers may be unread.
-		if silent != 0 && !owner.IsClosed() && owner.Scheduler.Now().Sub(probeTime) < probeTimeout+retry.MinFailoverTimeout {
-			forEachProtocol(owner, func(observer SilenceObserver) { observer.ObserveSilence() })
+		if silent&neededPeers != 0 && !owner.IsClosed() && owner.Scheduler.Now().Sub(probeTime) < probeTimeout+retry.MinFailoverTimeout {
+			if wire.HasRounds(s.id.scheme) {
+				forEachProtocol(owner, func(observer SilenceObserver) { observer.ObserveSilence() })
+			}
 			s.requester.send(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(silent | wire.FlagPeersSilent), round}})
 		}
 	})

@@ -128,7 +128,7 @@ func (s *Session) handleControl(kind wire.Kind) {
 		// A partition also delays the VOLEs of peers that reach each other, so a peer that sends anything is named only if no other is silent.
 		if silent := missing.Filter(s.isPeerSilent); silent != 0 {
 			missing = silent | wire.FlagPeersSilent
-			s.scheduleLinkReport(round)
+			s.scheduleLinkReport(round, seat.Full)
 		}
 		s.requester.send(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(missing), round}})
 	}

@@ -68,7 +68,7 @@ const (
 	KindProbeReply
 	// KindStallQuery asks a signer of a late attempt for a KindStallReport, which
 	// names its session's current round, and the signers whose message of that round is missing.
-	// After one with FlagPeersSilent, a second names all members that have ignored the signer's probe.
+	// After one with FlagPeersSilent, or a wait for a silent approver, a second names all members that have ignored the signer's probe.
 	KindStallQuery
 	KindStallReport
 	// KindApprovalRequest goes from a signer to the member in a recently replaced seat of its attempt. A KindApprovalReply
