@@ -18,4 +18,13 @@ The tests are in `client/unconfirmed_test.go`, and each failed without its fix.
 and a node that lacks one of those answers `unavailable`. `TestNamedCreationInAnUnpushedGroupGetsNoFinalError` failed before that.
 
 **Open.** A model that tested this noted that the wait breaks the promise that a creation needs only two groups (`TestFirstKeyOfAnAddedGroupNeedsNoOtherGroup`).
-Without it, a group that missed the addition denies the key for good. Letting only group 0 confirm an absent group would shorten the wait to that group, but every list of keys would then need it. That was not tried.
+Without it, a group that missed the addition denies the key for good.
+Each group that can confirm an absent group must have logged the addition before the first key.
+
+**Attempt.** Only group 0 confirmed an absent group, and the first key waited only for group 0. That test then passed, and `TestOldGroupsKnowAnAddedGroupBeforeItHasAKey` failed, because it asserts the wait. The change was not kept:
+
+- An SDK up to 6f5d503 believes the newest topology among the nodes that answer. A group that missed the addition would give it a final `key_not_found` for an existing key, so a refusal would become a wrong answer.
+- The first key still needed group 0, and `key_not_found` for an absent group now needed it too.
+
+A fix for current SDKs exists, and was not built: all home groups confirm an absent group, and any one of them records a start, so the creation's own home group suffices.
+That error would then need every home group, and released SDKs would still get the wrong answer. A second model checked this argument.

@@ -69,5 +69,26 @@ A key whose creation no log has cannot sign, although its shares exist (`TestGro
 - The private key is the slot's secret plus a tweak, which hashes the creation's name and owner. Shares and key ID do not give it. Derived keys also need the shard's chain seed.
 - A customer's records could supply the tweak. But nothing could show the key's present owner and state, so such a recovery could sign for a former owner.
 
-A third model reviewed that again. It shows only that no recovery keeps every acknowledged change, and a further copy of the log only moves the case.
-An order that rebuilds a log from the shares and the customers' records, and gives up the later changes as `adopt-state` does, is possible. It is a new protocol, and was not attempted.
+A third model reviewed that again. It shows only that no recovery from today's files keeps every acknowledged change: a history with a later `SetOwner` or `DisableKey` leaves the same shard files and keystores as one without.
+An order that rebuilds a log from the customers' records, and gives up the later changes as `adopt-state` does, is possible. It was not built, because it would return a key to its former owner.
+
+### Attempt: the records in the shard files
+
+A model built a prototype of about 450 lines with its tests, and a second model reviewed the design. Before it acknowledged a change, each member wrote the shard's public keys, key records and names into the shard file.
+A member without a log rebuilt a state from its own files, and `adopt-state` named that state's hash. `recover-keys` and the share claims then ran unchanged. It ran only in the simulator.
+
+| case after the loss of all 7 logs | result |
+| --- | --- |
+| `TestGroupSignsAfterTheLossOfEveryLog`, with those two orders | The group signed, refreshed and created keys. |
+| A disabled key, and a repeated request ID | Both held. |
+| A replay of an earlier `EnableKey` | The disabled key signed. Storing each credential's latest expiry fixed that. |
+| All members stop during creations | At least 4 rebuilt the same state in 20 of 20 runs. The reviewer had expected fewer. |
+| 3 members missed a `DisableKey`, and a fourth has its earlier data directory | **The disabled key signed.** The earlier file still opens, and no log shows its age. |
+| The same, with a new sealing key for each change | The key stayed disabled. But each change then **destroyed the shares** in an earlier copy of the data directory, which today last until the refresh. |
+| 3 disks are lost, and one of the other 4 members missed a creation | **Nothing signed.** Only 3 states matched, and nothing proves one member's records to another. |
+| The 3 members that missed a change adopt first | The remedy of the other 4 offered that stale state, as an unsigned one. |
+
+The reviewer also found, by reading, that the rebuilt roster revives the checkpoint's old member keys until `recover-keys`.
+The prototype did not cover an old surviving log or a lost shard, and added a write with 2 syncs to each acknowledgement. It was not kept, because it could revive a disabled key and still left 4 intact shares unusable.
+
+This does not show that no fix exists. A next design would have 4 members sign each shard's records with every change, and put the recovered member keys into the rebuilt state. That needs new formats of the log and the shard file, and was not built.

@@ -45,4 +45,7 @@ unreachable. It fails on 6f5d503 with each of its 3 seeds. So do `TestRefusalsOf
   a group B that is cut off from A sees the same whether or not A has used the ID, and must apply a `DisableKey` if not. A home group for such IDs would make each disabling and cancellation depend on a second group.
   Asking the reachable groups could not give `rejected`. Both changes are what the credential signed, and a repetition of either has no effect.
 - A log cannot verify another group's step. So a corrupt member that sees a signed creation can give its unused label a new key. The client then gets `conflict`. `TestCorruptMemberCannotGiveAnUnusedLabelANewKey` is expected to fail.
-  A fix is possible, and was not tried: the step could carry the other group's attestations. Each log would then have to follow every other group's roster.
+  The label's home group cannot tell from its log whether the request ID has a key elsewhere. In an attempt, only the request ID's home group gave new keys to a creation with both names.
+  That stopped the test's attack, but such a creation timed out while that group had no spare keys, and could never be placed in an added group. It was not kept.
+  A fix exists, and was not built. A second model, which checked this argument, proposed it: 4 members of the deciding group each follow the request ID's route and sign its step, and the log verifies that under its own roster.
+  It needs a new log rule, a new peer message and one more round trip.

@@ -44,5 +44,20 @@ Refusing all quorums of mixed releases would still leave 4 released machines, an
 Another model checked that argument, and it holds. In the first case the 3 stale members would have to withhold an error that is right if the fourth answer comes from the present machine, and they cannot know whom the SDK asks.
 In the second, no process that knows of the replacement runs new code.
 
-**Open: distant members.** A model found on real processes that with all 7 seats replaced and round trips of 100 ms, 1 of 160 Schnorr requests got `no_quorum` at the start of 3 of 5 partitions. Two controls had none.
-By reading, each set of signers that fails costs the approval's round trip too, and the search exceeds the timeout. It has no test of its own, and no fix was tried.
+**Distant members.** A model found on real processes that with all 7 seats replaced and round trips of 100 ms, 1 of 160 Schnorr requests got `no_quorum` at the start of 3 of 5 partitions. Two controls had none.
+A signer reported only the links within its set, and each set that failed cost 300 to 600 ms, so the search exceeded the timeout.
+
+A signer that asks for approvals now probes its peers, and sends [ECDSA's second report](bug-four-members-refuse.md) if an approver is silent. The coordinator ranks the sets with a silent link last,
+and replaces such an attempt without the hedge budget. A second model reviewed the change, and had a Schnorr report start no OT setups.
+
+| simulated splits of 35 that refuse one request, at a round trip of | 100 ms | 120 ms | 150 ms | 200 ms |
+| --- | --- | --- | --- | --- |
+| Before | 0 | 25 | 33 | 33 |
+| Probes only after 300 ms of silence | 0 | 25 | 0 | 33 |
+| Probes at once | 0 | 3 | 0 | 33 |
+| Also the rank, and no hedge budget | 0 | 0 | 0 | 0 |
+
+`TestDistantMembersSignSchnorrAtTheStartOfAPartitionAfterAllSeatsWereReplaced` failed before. At 100 ms the simulation never refused, but its slowest request fell from 1.38 s to 0.78 s.
+The finder's case was not repeated on real processes.
+
+The cost, until the shard's refresh, is 6 probes per signer and 300 ms. At round trips above 300 ms a working approver counts as silent, so more attempts may start. Up to 480 ms, the slowest simulated request took as long as before.
