@@ -197,15 +197,21 @@ func TestTwoAbsencesDoNotAddUp(t *testing.T) {
 	c.forceSigners(keys, 0, 1, 2, 6)
 }
 
+// The second absence includes the restart and the readmission of the other members, so it is timed from the kill.
 func TestPresenceWithoutQuorumIsNoAbsence(t *testing.T) {
-	c, keys := startClusterWithExpiry(t)
-	c.returnWithoutQuorum(keys, maxAbsence/5)
-	time.Sleep(maxAbsence)
+	const limit, absence, minQuorumTime = 2 * maxAbsence, 4 * maxAbsence / 3, maxAbsence / 2
+	c := startCluster(t, localcluster.Options{Settings: topology.Settings{MaxAbsenceMS: limit.Milliseconds()}})
+	keys := c.createKeys(1)
+	c.waitForEpochs(keys, allNodes...)
+	c.returnWithoutQuorum(keys, limit/5)
+	time.Sleep(limit)
 	c.applyFault(history.ActionKill, 6)
+	killTime := time.Now()
 	c.applyFault(history.ActionStart, 1, 2, 3, 4, 5)
 	c.requireCommand(nil, "node", "readmit", "1", "2", "3", "4", "5")
-	time.Sleep(maxAbsence / 2)
+	time.Sleep(max(absence-time.Since(killTime), minQuorumTime))
 	c.applyFault(history.ActionStart, 6)
+	t.Logf("node 6 was stopped for %v, and max_absence is %v", time.Since(killTime), limit)
 	c.waitForRecovery()
 	c.forceSigners(keys, 0, 1, 2, 6)
 }
