@@ -73,3 +73,18 @@ func TestHandoverStaysAcceptedWhenALaterOneArrives(t *testing.T) {
 		require.Equal(t, i == 0, host{m}.HasForeignOrder(entry), "the member holds document %d", i)
 	}
 }
+
+// The status and each election timeout ask about the uncertified entry, whose topology can have several megabytes.
+func TestEntryIsParsedForAWithdrawalOnlyWhileOneIsPending(t *testing.T) {
+	rootKey, documents := listUnboundHandovers(t, 1)
+	entry := groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: documents[0].Document}})
+	m := &Member{config: Config{OperatorKey: rootKey}, topology: &topologyStore{Signed: documents[0]}, replica: &replica{log: &grouplog.Log{}}}
+	countAllocations := func() float64 {
+		return testing.AllocsPerRun(10, func() { host{m}.HasWithdrawnOrder(entry) })
+	}
+	require.Zero(t, countAllocations(), "no order is withdrawn")
+	m.topology.getOrders(1).Replacement = topology.Replacement{Serial: 1, IsWithdrawn: true}
+	require.Positive(t, countAllocations(), "the entry may hold the withdrawn order")
+	m.log.Roster.Serials[1] = 1
+	require.Zero(t, countAllocations(), "the log has applied the withdrawn order")
+}

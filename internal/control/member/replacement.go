@@ -85,9 +85,14 @@ func (h host) HasOwnReplacement(data []byte) bool {
 }
 
 func (h host) HasWithdrawnOrder(data []byte) bool {
-	return h.m.filterReplacements(data, func(i seat.Index, order topology.Replacement) bool {
-		newest := h.m.topology.getOrders(i).Replacement
-		return newest.IsWithdrawn && newest.Serial >= order.Serial
+	m := h.m
+	// Each status asks, and parsing a large topology that often would stall the member.
+	withdrawn := seat.Full.Filter(func(i seat.Index) bool {
+		newest := m.topology.getOrders(i).Replacement
+		return newest.IsWithdrawn && newest.Serial > m.log.Roster.Serials[i]
+	})
+	return withdrawn != 0 && m.filterReplacements(data, func(i seat.Index, order topology.Replacement) bool {
+		return withdrawn.Has(i) && m.topology.getOrders(i).Replacement.Serial >= order.Serial
 	}) != 0
 }
 
