@@ -72,7 +72,7 @@ func (e *execution[Response]) selectError() error {
 		selected = cmp.Or(selected, unavailable, apierror.New(apierror.Unavailable, "node %d at %s did not answer in time", e.OnlyNode.Number, e.OnlyNode.Address))
 	}
 	switch isLate := selected == nil || selected.Code == apierror.Overloaded; {
-	case (selected == nil || selected.Code == apierror.NoQuorum) && e.hasMemberTimeout():
+	case (isLate || selected.Code == apierror.NoQuorum) && e.hasMemberTimeout():
 		return e.lastUnavailable
 	case !isLate && e.OnlyNode == nil && !selected.Code.IsRetryable():
 		// handleResult would have returned an error that 4 members confirm.

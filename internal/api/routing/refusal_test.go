@@ -84,3 +84,22 @@ func TestTimeoutOfTheMembersIsNoOutage(t *testing.T) {
 		require.ErrorContains(t, err, "a seat took part in no refresh")
 	})
 }
+
+// Two members shed a creation that the other five have admitted, and key generation outlasts their timeout.
+func TestTimeoutOfTheMembersBesideOverloadedOnesIsNoOutage(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
+		// The order of the attempts is random.
+		for range 20 {
+			_, err := routing.Run(t.Context(), newProbedRouter(t, 0, 0), routing.Call[struct{}]{
+				IsWrite: true,
+				Send: func(ctx context.Context, node *routing.Node) (struct{}, error) {
+					if node.GetSeat() < 2 {
+						return struct{}{}, apierror.New(apierror.Overloaded, "4 requests are waiting")
+					}
+					return struct{}{}, cmp.Or(wait.Sleep(ctx, 30*time.Second), error(apierror.New(apierror.Unavailable, "the request was not acknowledged")))
+				},
+			})
+			require.Equal(t, apierror.Unavailable, apierror.GetCode(err), "%v", err)
+		}
+	})
+}
