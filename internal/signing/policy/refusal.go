@@ -63,9 +63,14 @@ func (m *Machine) hasQuorum(r *request) bool {
 	})
 }
 
+// isShedByOutage reports whether a client has shed r while its flow still had the single credit of an outage. No 4 signers have granted more since.
+func (m *Machine) isShedByOutage(r *request) bool {
+	return r.isShed && m.isClient() && m.now.Sub(m.outageTime) < RequestTimeout && r.flow.queue.GetLoad().Credits == 1
+}
+
 // buildRefusal explains why a request got no signature in time. A quorum that has returned too late for it is no overload.
 func (m *Machine) buildRefusal(r *request) *apierror.Error {
-	if m.hasQuorum(r) && !r.startTime.Before(m.outageTime) {
+	if m.hasQuorum(r) && !r.startTime.Before(m.outageTime) && !m.isShedByOutage(r) {
 		return apierror.NewOverloaded(admission.RetryAfter, "group %d cannot sign all %v requests of credential %q in time", r.Key.Group, r.Key.Scheme, r.CredentialID)
 	}
 	detail := ""
