@@ -740,3 +740,11 @@ The suite omits ECDSA there for that reason, but this test and `TestAnyOwnerSign
 
 Where the suite omits ECDSA, `signWithOptions` now repeats an ECDSA request that gets `overloaded`. The assertions on authorization stay, and so does everything in CI's plain step.
 A second model checked it, and judged it acceptable for a wrong test, but **weaker** under the race detector and below 16 cores. It would have preferred a first signature with another key as a precondition.
+
+## An absence that exceeded its limit
+
+CI failed in `TestPresenceWithoutQuorumIsNoAbsence` under the race detector. The test stopped a member, restarted and readmitted 5 others, slept for 5 s, and required that member's admission.
+In a reproduction with two clusters on 4 cores, the restart and the command took 5 s, so the member was stopped for 10.4 s of a `max_absence` of 10 s. Its expiry was right.
+
+The replacement has the same steps and assertions. **Its `max_absence` is 20 s,** and the first absence and the presence have doubled with it. The second absence is timed from the kill:
+it is at least two thirds of the limit, where it was at least half, and still lasts 5 s beyond the readmission. A second model checked it, and judged it as strict.
