@@ -100,7 +100,7 @@ func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*S
 		timeout -= time.Since(dialStart).Truncate(time.Millisecond)
 	}
 	if !c.isDirect() || !c.direct.PrepareSignature(group) {
-		return c.signThroughMember(ctx, *request, timeout, 0)
+		return c.signThroughMember(ctx, *request, timeout, 0, func() {})
 	}
 	// The refusal leaves the caller as much of the timeout as that of a member does.
 	startTime, directTimeout := time.Now(), max(timeout-routing.DefaultQuorumTimeout+coordinator.RequestTimeout, timeout/2)
@@ -110,8 +110,8 @@ func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*S
 	}
 	var signature *Signature
 	if err = cmp.Or(c.router.CheckOpen(), err); errors.Is(err, retry.ErrFallback) {
-		err = c.router.GetBudget(group).RunFallback(func() (err error) {
-			signature, err = c.signThroughMember(ctx, *request, timeout-time.Since(startTime), c.direct.GetDownSeats(group))
+		err = c.router.GetBudget(group).RunFallback(func(recordDenial func()) (err error) {
+			signature, err = c.signThroughMember(ctx, *request, timeout-time.Since(startTime), c.direct.GetDownSeats(group), recordDenial)
 			return err
 		})
 		// Only a signature or a denial overrides the policy's result.
@@ -137,8 +137,8 @@ func newSignature(id keyid.ID, result *coordinator.Result) *Signature {
 	return signature
 }
 
-// signThroughMember takes a copy of the request, because it adds the credential's signature.
-func (c *Client) signThroughMember(ctx context.Context, unsigned auth.Request, timeout time.Duration, excluded seat.Set) (*Signature, error) {
+// signThroughMember takes a copy of the request, because it adds the credential's signature. It calls recordDenial for each member that denies the request.
+func (c *Client) signThroughMember(ctx context.Context, unsigned auth.Request, timeout time.Duration, excluded seat.Set, recordDenial func()) (*Signature, error) {
 	request := &unsigned
 	c.signRequest(request)
 	return runCall(ctx, c, request, routing.Call[*Signature]{
@@ -146,6 +146,9 @@ func (c *Client) signThroughMember(ctx context.Context, unsigned auth.Request, t
 		Send: func(ctx context.Context, node *routing.Node) (*Signature, error) {
 			response, err := apiwire.SendSign(ctx, node.Keys, request)
 			if err != nil {
+				if code := apiwire.DecodeError(err).Code; !code.IsRetryable() && code != apierror.Internal {
+					recordDenial()
+				}
 				return nil, err
 			}
 			signature := &Signature{

@@ -50,11 +50,21 @@ func (b *Budget) EndFallback(err error) {
 	b.fallbackCount.Add(-1)
 }
 
-// RunFallback calls askMember, and then EndFallback. An error other than Overloaded shows no outage if another fallback has succeeded meanwhile.
-// For example, a denial ends as NoQuorum if the client reaches no 4 members to confirm it.
-func (b *Budget) RunFallback(askMember func() error) error {
+// RunFallback calls askMember, and EndFallback once. An error other than Overloaded shows no outage if another fallback has succeeded meanwhile.
+//
+// askMember calls recordDenial, from any goroutine, when a member denies the request. That ends the fallback as a success, because a
+// client that reaches no 4 members to confirm the denial waits until its timeout and gets NoQuorum, although its members are in service.
+func (b *Budget) RunFallback(askMember func(recordDenial func()) error) error {
+	var isEnded atomic.Bool
 	successCount := b.fallbackSuccessCount.Load()
-	err := askMember()
+	err := askMember(func() {
+		if !isEnded.Swap(true) {
+			b.EndFallback(nil)
+		}
+	})
+	if isEnded.Swap(true) {
+		return err
+	}
 	if err != nil && apierror.GetCode(err) != apierror.Overloaded && b.fallbackSuccessCount.Load() > successCount {
 		b.fallbackCount.Add(-1)
 	} else {
