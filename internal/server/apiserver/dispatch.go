@@ -176,7 +176,12 @@ func (s *Server) findKey(ctx context.Context, id keyid.ID) (keyring.Key, error) 
 	response, err := routing.Run(ctx, s.router, routing.Call[*dilmunv1.ProbeResponse]{
 		Group: s.group, QuorumTimeout: coordinator.RequestTimeout,
 		Send: func(ctx context.Context, node *routing.Node) (*dilmunv1.ProbeResponse, error) {
-			return node.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{KeyId: id.String()})
+			response, err := node.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{KeyId: id.String()})
+			if err == nil && !response.GetIsServing() && !response.GetHasKey() {
+				// As a success, it would count the member as responsive, and an outage as overload.
+				return nil, apierror.New(apierror.Unavailable, "the member is not in service")
+			}
+			return response, err
 		},
 		Collect: func(node *routing.Node, response *dilmunv1.ProbeResponse) (missingCount int) {
 			if response.GetHasKey() {
