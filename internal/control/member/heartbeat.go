@@ -105,8 +105,10 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 	if !m.peers.recordHeartbeat(envelope, heartbeat, m.authority.isPeerAuthorized(from), isAuthorized) {
 		return
 	}
-	if heartbeat.Reachable.Has(m.config.Seat) || hasRestarted || !wasReachable {
+	if hasRestarted || !wasReachable {
 		p.acknowledgedAt = now
+	} else if heartbeat.Reachable.Has(m.config.Seat) {
+		m.peers.recordAcknowledgement(from)
 	}
 	// Only silence resets the failed fetches, because a peer can claim any boot ID.
 	if !wasReachable {

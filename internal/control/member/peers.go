@@ -21,7 +21,7 @@ type peer struct {
 	acknowledgedAt time.Duration
 	// closedAt is when the peer last reported that it has closed its stores, or 0.
 	closedAt time.Duration
-	// unstableUntil is refresh.ExclusionTime after the peer last returned from a restart or silence.
+	// unstableUntil is refresh.ExclusionTime after the peer last returned from a restart, or from a silence in either direction.
 	unstableUntil time.Duration
 	// intactAt is when an authorized process with an intact disk last answered for the seat.
 	intactAt       time.Duration
@@ -66,6 +66,17 @@ func (t *peerTable) recordHeartbeat(envelope Envelope, heartbeat *Heartbeat, was
 	}
 	p.Heartbeat, p.provenKeys, p.receivedAt = *heartbeat, envelope.ProvenKeys, now
 	return true
+}
+
+// recordAcknowledgement records that the peer hears this member. After a gap it is unstable, as after a silence,
+// because a peer that keeps losing inbound packets would otherwise block each plan of 4. The gap must exceed
+// what a pause below reachableTimeout causes, whose first heartbeat may acknowledge nobody.
+func (t *peerTable) recordAcknowledgement(index seat.Index) {
+	p, now := &t.rows[index], t.clock.GetUptime()
+	if now-p.acknowledgedAt >= reachableTimeout+2*heartbeatInterval {
+		p.unstableUntil = now + refresh.ExclusionTime
+	}
+	p.acknowledgedAt = now
 }
 
 func (t *peerTable) isReachable(index seat.Index) bool {

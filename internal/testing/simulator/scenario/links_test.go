@@ -162,3 +162,22 @@ func TestTicksSurviveRotationsDuringTheirCollection(t *testing.T) {
 	require.Greater(t, len(tickIndexes), 5)
 	require.Zero(t, c.Marks["log: a part of a log entry had no effect"])
 }
+
+// The member hears its peers for 3 s of every 6 s and never receives an exchange's request, while all of its own messages arrive.
+func TestFifthMemberWithInboundStallsDoesNotDelayRefresh(t *testing.T) {
+	c := startCluster(t, linkSettings)
+	followers := c.listFollowers()
+	killNodes(followers[:2]...)
+	c.AdvanceTime(10 * time.Second)
+	refusalCount := 0
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		if response := message.ExchangeResponse; response != nil && response.IsRefusal {
+			refusalCount++
+		}
+		return p.To != followers[2] || message.ExchangeRequest == nil && c.GetTime()%(6*time.Second) < 3*time.Second
+	})
+	c.AdvanceTime(15 * time.Second)
+	refusalCount = 0
+	c.requireTimelyRefresh()
+	require.Zero(t, refusalCount)
+}
