@@ -36,6 +36,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // listDirectoryName holds the request IDs that other groups served in log format 1.
@@ -113,6 +114,10 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 		return err
 	}
 	defer n.close()
+	// `node install` tests this lock, because the stores' locks do not cover renamed files. Opening the keystore reports a second process.
+	if lock, err := (vfs.OS{}).Lock(config.TLS.KeyFile); err == nil {
+		defer lock.Close()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go n.handleHangups(ctx, hangups)

@@ -138,6 +138,9 @@ func (h Host) activateReplacement(manifest *Manifest, number int) (isPending boo
 			return false, err
 		}
 		present, _ := node.LoadConfig(h.GetConfigPath(number))
+		if err := checkNodeStopped(number, cmp.Or(present.TLS.KeyFile, h.getNodePath(number, tlsKeyName))); err != nil {
+			return false, err
+		}
 		keystoreDirectories := slices.Compact([]string{cmp.Or(present.KeystoreDirectory, directory), directory})
 		archiveName, successorArchiveName := "", fmt.Sprintf("%s%x", ArchivePrefix, request.MemberKey[:4])
 		if manifest.Nodes[number].KeepsFormerDisks || hasFormerNode && h.MayNeedShares != nil && h.MayNeedShares(number) {
@@ -175,6 +178,18 @@ func (h Host) activateReplacement(manifest *Manifest, number int) (isPending boo
 		return false, err
 	}
 	return false, errors.Join(os.RemoveAll(h.getNodePath(number, stagingName)), os.Remove(staging))
+}
+
+// checkNodeStopped returns an error if a process has locked tlsKeyPath, as a node does until it exits.
+func checkNodeStopped(number int, tlsKeyPath string) error {
+	lock, err := vfs.OS{}.Lock(tlsKeyPath)
+	if err == nil {
+		return lock.Close()
+	}
+	if errors.Is(err, vfs.ErrLocked) {
+		return fmt.Errorf("node %d is running; stop it first: %w", number, err)
+	}
+	return nil // The stores' locks decide for a file that is missing or unreadable.
 }
 
 // loadStagedConfig loads a copy in the node directory, from which its relative paths start.

@@ -127,3 +127,23 @@ func TestKeysOfAWithdrawnReplacementAreNotStagedAgain(t *testing.T) {
 	require.NotEqual(t, withdrawn.MemberKey, next.MemberKey)
 	require.NotEqual(t, withdrawn.CertificateRequest, next.CertificateRequest)
 }
+
+func TestInstallRefusesARunningNodeWhoseKeystoreWasRenamed(t *testing.T) {
+	operator, host := createEnrolledCluster(t)
+	orderReplacement(t, operator, host, nil)
+	require.NoError(t, operator.RecordConfirmation())
+	config := loadNodeConfig(t, host, 2)
+	logPath := filepath.Join(host.GetDataDirectory(2), "log.db")
+	require.NoError(t, os.WriteFile(logPath, nil, 0o600))
+	require.NoError(t, os.Rename(filepath.Join(config.KeystoreDirectory, keystore.FileName), filepath.Join(t.TempDir(), "moved")))
+	nodeLock, err := vfs.OS{}.Lock(config.TLS.KeyFile)
+	require.NoError(t, err)
+	_, err = host.InstallManifest(loadSavedManifest(t, operator))
+	require.ErrorContains(t, err, "node 2 is running")
+	require.FileExists(t, logPath)
+
+	require.NoError(t, nodeLock.Close())
+	_, err = host.InstallManifest(loadSavedManifest(t, operator))
+	require.NoError(t, err)
+	require.NoFileExists(t, logPath)
+}
