@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -95,24 +96,32 @@ func presentsKeyOf(ctx context.Context, session *operatorSession, request provis
 }
 
 // fetchUnauthenticatedTopologies asks the members of group 0 without verifying their certificates, which may have expired.
-// The result has only successors of own, and is indexed by node.
-func fetchUnauthenticatedTopologies(ctx context.Context, own *topology.Signed) []*topology.Signed {
+// held has only successors of own, and is indexed by node. rivals has the other distinct documents, which may be replayed.
+func fetchUnauthenticatedTopologies(ctx context.Context, own *topology.Signed) (held, rivals []*topology.Signed) {
 	ctx, cancel := context.WithTimeout(ctx, replaceAnswerTimeout)
 	defer cancel()
 	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, GetTopology: func() *topology.Signed { return own }})
 	defer router.Close()
-	held := make([]*topology.Signed, seat.Count)
+	held, others := make([]*topology.Signed, seat.Count), make([]*topology.Signed, seat.Count)
 	var requests sync.WaitGroup
 	for node := range held {
 		requests.Go(func() {
 			response, _ := router.GetNode(node).Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{}) // After an error the document is empty.
 			signed, err := topology.ParseReceived(response.GetDocument(), own.GetRootKey())
-			if err == nil && signed.ClusterID == own.ClusterID && signed.Supersedes(own) && !signed.HasOlderSchema(own.Topology) &&
-				errors.Join(signed.CheckSuccessor(own.Authority, own.ListRevocations()), signed.CheckHandoverBinding(own.Authority)) == nil {
+			switch {
+			case err != nil || signed.ClusterID != own.ClusterID || signed.HasOlderSchema(own.Topology) || signed.CheckHandoverBinding(own.Authority) != nil:
+			case !signed.Supersedes(own):
+				others[node] = signed
+			case signed.CheckSuccessor(own.Authority, own.ListRevocations()) == nil:
 				held[node] = signed
 			}
 		})
 	}
 	requests.Wait()
-	return held
+	for _, signed := range others {
+		if signed != nil && !slices.ContainsFunc(rivals, func(rival *topology.Signed) bool { return rival.ID == signed.ID }) {
+			rivals = append(rivals, signed)
+		}
+	}
+	return held, rivals
 }

@@ -93,7 +93,8 @@ func fetchRevocationHolders(ctx context.Context, sdk *client.Client, signed *top
 	if len(signed.ListFormerRevocations()) == 0 {
 		return nil, nil, nil
 	}
-	return fetchNodeTopologies(ctx, sdk, signed, false)
+	held, isProven, _, err = fetchNodeTopologies(ctx, sdk, signed, false)
+	return held, isProven, err
 }
 
 func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) error {

@@ -178,7 +178,7 @@ func (fleetPushCommand) Run(ctx context.Context, app *application) error {
 		return err
 	}
 	if session.isOwnOrderDiscarded {
-		return errors.New("repeat the commands of the discarded orders, or `dilmun fleet push` to go on without them")
+		return errors.New("repeat the commands of the discarded orders, or `dilmun fleet push` to go on without them" + session.describeKeptReadmissions())
 	}
 	session.afterConfirmation = func() error {
 		return errors.Join(session.checkWithdrawnOrders(ctx), session.checkHandoverReceipts(ctx))

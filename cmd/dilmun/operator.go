@@ -76,13 +76,39 @@ func (s *operatorSession) fetchHeldTopologies(ctx context.Context) (held []*topo
 	if s.Topology == nil {
 		return nil, nil, nil
 	}
-	held, isProven, err = fetchNodeTopologies(ctx, s.sdk, s.Topology, s.MayTransfer)
+	held, isProven, rivals, err := fetchNodeTopologies(ctx, s.sdk, s.Topology, s.MayTransfer)
+	for _, rival := range rivals {
+		if !s.CanTrustAuthorities(rival) {
+			continue
+		}
+		// The rival supplies only CAs and addresses. It counts as held only if an authenticated node reports it.
+		sdk, err := s.app.openClientFrom(ctx, rival)
+		if err != nil {
+			return nil, nil, err
+		}
+		nextHeld, isNextProven, _, err := fetchNodeTopologies(ctx, sdk, s.Topology, s.MayTransfer)
+		if err == nil && slices.Contains(isNextProven, true) {
+			s.sdk, held, isProven = sdk, nextHeld, isNextProven
+			break
+		}
+		sdk.Close()
+	}
 	s.savedTopology, s.heldTopologies = s.Topology, held
 	return held, isProven, err
 }
 
-// fetchNodeTopologies returns each node's topology, unless that is forged against own.
-func fetchNodeTopologies(ctx context.Context, sdk *client.Client, own *topology.Signed, mayTransfer bool) (held []*topology.Signed, isProven []bool, err error) {
+// openClientFrom returns a client that starts from signed in place of the profile's topology.
+func (a *application) openClientFrom(ctx context.Context, signed *topology.Signed) (*client.Client, error) {
+	profile, err := a.loadProfile()
+	if err != nil {
+		return nil, err
+	}
+	profile.TopologyDocument, profile.LastTopology = signed.Document, nil
+	return client.New(ctx, profile, client.Options{})
+}
+
+// fetchNodeTopologies returns each node's topology, unless that is forged against own. rivals is as for fetchUnauthenticatedTopologies, if no node answers sdk.
+func fetchNodeTopologies(ctx context.Context, sdk *client.Client, own *topology.Signed, mayTransfer bool) (held []*topology.Signed, isProven []bool, rivals []*topology.Signed, err error) {
 	receipts := sdk.FetchTopologyReceipts(ctx)
 	known := map[topology.ID]*topology.Signed{own.ID: own}
 	held, isProven = make([]*topology.Signed, len(receipts)), make([]bool, len(receipts))
@@ -97,7 +123,7 @@ func fetchNodeTopologies(ctx context.Context, sdk *client.Client, own *topology.
 			}
 			signed, err := topology.Parse(fetched.Document, own.GetRootKey())
 			if err != nil {
-				return nil, nil, err
+				return nil, nil, nil, err
 			}
 			known[signed.ID] = signed
 		}
@@ -106,10 +132,12 @@ func fetchNodeTopologies(ctx context.Context, sdk *client.Client, own *topology.
 		}
 	}
 	if !slices.ContainsFunc(receipts, func(receipt client.TopologyReceipt) bool { return receipt.Err == nil }) {
-		copy(held, fetchUnauthenticatedTopologies(ctx, own))
+		var successors []*topology.Signed
+		successors, rivals = fetchUnauthenticatedTopologies(ctx, own)
+		copy(held, successors)
 	}
 	provision.RemoveForgeries(own, held, isProven, mayTransfer)
-	return held, isProven, nil
+	return held, isProven, rivals, nil
 }
 
 // reconcileTopology follows the nodes, because the directory may have been restored from a backup, or another copy
@@ -132,12 +160,20 @@ func (s *operatorSession) reconcileTopology(ctx context.Context) error {
 		s.isOwnOrderDiscarded, err = s.Reconcile(held, isProven)
 	}
 	if s.isOwnOrderDiscarded {
-		fmt.Fprintf(os.Stderr, "dilmun: warning: this directory's unconfirmed orders up to topology version %d conflict with another copy's, and are discarded\n", ownVersion)
+		fmt.Fprintf(os.Stderr, "dilmun: warning: this directory's unconfirmed orders up to topology version %d conflict with another copy's, and are discarded%s\n", ownVersion, s.describeKeptReadmissions())
 	}
 	if len(s.DiscardedAddresses) > 0 && (err == nil || errors.Is(err, provision.ErrNeedsApproval)) {
 		fmt.Fprintf(os.Stderr, "dilmun: warning: stop the nodes at %v and keep their disks, because a conflicting order has given their group numbers to other machines\n", s.DiscardedAddresses)
 	}
 	return err
+}
+
+// describeKeptReadmissions returns the end of a sentence about discarded orders.
+func (s *operatorSession) describeKeptReadmissions() string {
+	if len(s.KeptReadmissionNodes) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", except the readmission of nodes %v, which may have been confirmed and TAKES EFFECT; `dilmun node declare-lost` undoes it", s.KeptReadmissionNodes)
 }
 
 // fetchNodeReports sets NodeReports.

@@ -49,3 +49,22 @@ func TestUnpushedGroupIsInstalledAgainAfterAHandoverThatLackedIt(t *testing.T) {
 	_, err := f.tryCommand("node install --manifest restored/manifest.json --dir %s", f.getHost(0))
 	testenv.ExpectFailure(t, "A handover misses an unpushed group", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestRestoredDirectoryWithASavedOrderReachesNodesOfANewCA(t *testing.T) {
+	t.Parallel()
+	f := planFleet(t)
+	f.enrollGroup()
+	restored := f.copyOperatorDirectory("restored")
+	f.runOrder("fleet replace-ca")
+	f.killGroup(0)
+	restored.saveOrder("fleet configure --spare-shards 3")
+	for machine := range seat.Count {
+		f.installHost(machine)
+	}
+	f.runCommand("fleet wait --all")
+	restored.runOrder("fleet push")
+	_, confirmed := f.loadTopology()
+	_, resolved := restored.loadTopology()
+	require.Equal(t, confirmed.CACertificates, resolved.CACertificates)
+	require.Equal(t, confirmed.Settings, resolved.Settings)
+}

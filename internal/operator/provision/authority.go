@@ -135,6 +135,21 @@ func (o *Operator) keepAddedAuthorities(next, discarded *topology.Topology) {
 	}
 }
 
+// CanTrustAuthorities reports whether the CAs of rival, a document from an unauthenticated source, may authenticate the nodes.
+// The directory's operators must have approved it, the directory must not know it, and it must list no CA that the directory may have retired.
+func (o *Operator) CanTrustAuthorities(rival *topology.Signed) bool {
+	if rival.CACertificates == "" || !rival.HasOperatorsOf(o.Topology) || o.Topology.Includes(rival.ApprovedID) {
+		return false
+	}
+	if o.Topology.CACertificates == "" {
+		return true
+	}
+	// A resolution would trust the added CAs too.
+	merged := *o.Topology.Topology
+	o.keepAddedAuthorities(&merged, rival.Topology)
+	return merged.CACertificates != o.Topology.CACertificates && !IsRetirement(rival.Topology, &merged)
+}
+
 func splitCertificates(certificatesPEM string) (certificates []string) {
 	for block, rest := pem.Decode([]byte(certificatesPEM)); block != nil; block, rest = pem.Decode(rest) {
 		certificates = append(certificates, string(pem.EncodeToMemory(block)))

@@ -53,6 +53,8 @@ type Operator struct {
 	LoggedIDs map[int]topology.ID
 	// DiscardedAddresses is set by Reconcile to the nodes of each group whose number a conflicting order has given to other machines.
 	DiscardedAddresses []string
+	// KeptReadmissionNodes is set by Reconcile to the nodes whose readmission it takes from a discarded order.
+	KeptReadmissionNodes []int
 
 	directory string
 	lock      *os.File

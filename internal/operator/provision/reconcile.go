@@ -80,6 +80,7 @@ func (o *Operator) Reconcile(held []*topology.Signed, isProven []bool) (isOwnDis
 		o.recordDiscardedAddresses(kept, rival)
 		next.RemoveCredentials(o.listRivalRevocations(kept, rival, held, isProven)...)
 	}
+	o.KeptReadmissionNodes = listReadmittedNodes(kept.Topology, next)
 	if next.CountHomeGroups() > homeCount {
 		next.HomeGroupCount = homeCount
 	}

@@ -16,39 +16,17 @@ import (
 func TestFormerRevocationIsSignedAgainOnlyIfAGroupHoldsIt(t *testing.T) {
 	operator, _ := createEnrolledCluster(t)
 	require.NoError(t, operator.AddCredential(topology.Credential{ID: "other", PublicKey: roster.Key{1}}, t.TempDir()+"/other"))
-	singleKey, err := operator.loadSingleKey()
+	base := signHandover(t, operator, operator.Topology, "a", "b", "c")
+	revoked, err := base.RevokeCredential(AdminCredentialID, deriveOperatorKey("a"))
 	require.NoError(t, err)
-	getKey := func(name string) ed25519.PrivateKey { return exchangetest.DeriveKey(name, 0) }
-	handOver := func(base *topology.Signed, names ...string) *topology.Signed {
-		draft := base.DraftSuccessor()
-		draft.Operators = topology.OperatorSet{Threshold: 2}
-		for _, name := range names {
-			draft.Operators.Members = append(draft.Operators.Members, topology.Operator{Name: name, PublicKey: roster.GetPublicKey(getKey(name))})
-		}
-		proposal := topology.NewProposal(operator.Manifest.OperatorKey, base, draft)
-		review, err := proposal.Verify()
-		require.NoError(t, err)
-		var approvals []topology.Approval
-		for _, key := range []ed25519.PrivateKey{singleKey, getKey("b"), getKey("c")} {
-			if approval, err := review.Approve(key); err == nil {
-				approvals = append(approvals, approval)
-			}
-		}
-		signed, err := review.Complete(approvals)
-		require.NoError(t, err)
-		return signed
-	}
-	base := handOver(operator.Topology, "a", "b", "c")
-	revoked, err := base.RevokeCredential(AdminCredentialID, getKey("a"))
-	require.NoError(t, err)
-	handover := handOver(base, "b", "c", "d")
+	handover := signHandover(t, operator, base, "b", "c", "d")
 	merged, err := handover.MergeRevocations(revoked)
 	require.NoError(t, err)
 
 	for _, holderCount := range []int{seat.Threshold - 1, seat.Threshold} {
 		held := slices.Repeat([]*topology.Signed{handover}, 2*seat.Count)
 		copy(held[seat.Count:], slices.Repeat([]*topology.Signed{merged}, holderCount))
-		signed, err := RevokeWithOneKey(merged, "other", getKey("b"), held, slices.Repeat([]bool{true}, len(held)))
+		signed, err := RevokeWithOneKey(merged, "other", deriveOperatorKey("b"), held, slices.Repeat([]bool{true}, len(held)))
 		require.NoError(t, err)
 		require.Nil(t, signed.FindCredential("other"))
 		require.Equal(t, holderCount == seat.Threshold, signed.FindCredential(AdminCredentialID) == nil)
@@ -57,4 +35,29 @@ func TestFormerRevocationIsSignedAgainOnlyIfAGroupHoldsIt(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, kept.Credentials, "a holder keeps both revocations")
 	}
+}
+
+func deriveOperatorKey(name string) ed25519.PrivateKey { return exchangetest.DeriveKey(name, 0) }
+
+// signHandover appoints the operators names, with the approvals of the single operator, "b" and "c".
+func signHandover(t *testing.T, operator *Operator, base *topology.Signed, names ...string) *topology.Signed {
+	singleKey, err := operator.loadSingleKey()
+	require.NoError(t, err)
+	draft := base.DraftSuccessor()
+	draft.Operators = topology.OperatorSet{Threshold: 2}
+	for _, name := range names {
+		draft.Operators.Members = append(draft.Operators.Members, topology.Operator{Name: name, PublicKey: roster.GetPublicKey(deriveOperatorKey(name))})
+	}
+	proposal := topology.NewProposal(operator.Manifest.OperatorKey, base, draft)
+	review, err := proposal.Verify()
+	require.NoError(t, err)
+	var approvals []topology.Approval
+	for _, key := range []ed25519.PrivateKey{singleKey, deriveOperatorKey("b"), deriveOperatorKey("c")} {
+		if approval, err := review.Approve(key); err == nil {
+			approvals = append(approvals, approval)
+		}
+	}
+	signed, err := review.Complete(approvals)
+	require.NoError(t, err)
+	return signed
 }

@@ -60,3 +60,13 @@ func isUnsentReadmission(node int, keptSerial uint64, rival *topology.Signed, he
 	}
 	return possibleHolderCount < MinStorageReceiptCount && hasQuorum(held, isProven, func(signed *topology.Signed) bool { return !rival.Includes(signed.ApprovedID) })
 }
+
+// listReadmittedNodes returns the nodes of base whose absence next ends.
+func listReadmittedNodes(base, next *topology.Topology) (nodes []int) {
+	for node := range base.GetNodeCount() {
+		if member := next.GetMember(node); member.ReadmitSerial > base.GetMember(node).ReadmitSerial && !member.Lost {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}

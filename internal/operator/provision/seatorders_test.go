@@ -62,6 +62,20 @@ func TestResolutionDiscardsOnlyAnUnsentReadmission(t *testing.T) {
 	}
 }
 
+func TestResolutionReportsAKeptReadmission(t *testing.T) {
+	for answerCount, expectedNodes := range map[int][]int{5: {6}, 6: nil} {
+		operator, _ := createEnrolledCluster(t)
+		confirmed := signSuccessor(t, operator, operator.Topology, changeSettings)
+		require.NoError(t, operator.ReadmitNode(6))
+		held := make([]*topology.Signed, seat.Count)
+		copy(held, slices.Repeat([]*topology.Signed{confirmed}, answerCount))
+		isOwnDiscarded, err := operator.Reconcile(held, slices.Repeat([]bool{true}, seat.Count))
+		require.NoError(t, err)
+		require.True(t, isOwnDiscarded)
+		require.Equal(t, expectedNodes, operator.KeptReadmissionNodes)
+	}
+}
+
 // A rival readmits node 6 on 2 receipts. Both cases give the resolution the same orders for that node.
 func TestResolutionKeepsTheReadmissionOfALostNode(t *testing.T) {
 	declareLost := func(next *topology.Topology) { next.GetMember(6).Lost = true }
