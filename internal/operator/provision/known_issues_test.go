@@ -34,3 +34,34 @@ func TestResolutionKeepsAnUnconfirmedRevocationOfAnApprovedOrder(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, operator.Topology.FindCredential(AdminCredentialID))
 }
+
+// Node 6 is lost, and no member has applied either order.
+func TestPushResolvesATieOfTwoHandovers(t *testing.T) {
+	operator, _ := createEnrolledCluster(t)
+	base := signHandover(t, operator, operator.Topology, "a", "b", "c")
+	own, rival := signHandover(t, operator, base, "b", "c", "d"), signHandover(t, operator, base, "b", "c", "e")
+	require.NoError(t, operator.adoptTopology(own))
+	held := []*topology.Signed{own, own, own, rival, rival, rival, nil}
+	isProven := append(slices.Repeat([]bool{true}, seat.Count-1), false)
+	operator.MayTransfer, operator.NodeReports = true, make([]NodeReport, seat.Count)
+	for node, signed := range held[:seat.Count-1] {
+		operator.NodeReports[node].UnloggedID = signed.ID
+	}
+	RemoveForgeries(own, held, isProven, true)
+	_, err := operator.Reconcile(held, isProven)
+	testenv.ExpectFailure(t, "A tie between two changes of operators blocks every order", func(t require.TestingT) { require.ErrorIs(t, err, ErrNeedsApproval) })
+}
+
+// The backup has a second CA. The fleet makes a third and retires both, while the backup saves 2 orders.
+func TestRestoredDirectoryTrustsTheCAOfAConflictingRetirement(t *testing.T) {
+	operator, _ := createEnrolledCluster(t)
+	require.NoError(t, operator.ReplaceAuthority())
+	backup := openBackup(t, operator)
+	require.NoError(t, operator.ReplaceAuthority())
+	require.NoError(t, operator.RetireAuthorities())
+	require.NoError(t, backup.ReadmitNode(5))
+	require.NoError(t, backup.ReadmitNode(6))
+	require.Equal(t, operator.Topology.Version, backup.Topology.Version)
+	isTrusted := backup.CanTrustAuthorities(operator.Topology)
+	testenv.ExpectFailure(t, "Saved orders lock a restored directory out after `retire-ca`", func(t require.TestingT) { require.True(t, isTrusted) })
+}
