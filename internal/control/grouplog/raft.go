@@ -1,6 +1,7 @@
 package grouplog
 
 import (
+	"cmp"
 	"io"
 	"log"
 	"slices"
@@ -60,6 +61,8 @@ type consensus struct {
 	progressAt time.Duration
 	// grants holds the last vote that each peer has granted to this member.
 	grants [seat.Count]*RaftMessage
+	// firstDisputedTerm is the first term since the last leader in which this member's voters disagreed on boot IDs, or 0.
+	firstDisputedTerm uint64
 }
 
 // IsVoting reports whether StartVoting has been called.
@@ -273,6 +276,12 @@ func (l *Log) countGrant(from seat.Index, grant *RaftMessage) {
 		}
 		return
 	}
+	if voters.GetSize() >= seat.Threshold && l.leaderID == raft.None {
+		// Each campaign restarts the voters' timers, so a repeated dispute must leave them time to campaign.
+		if l.firstDisputedTerm = cmp.Or(l.firstDisputedTerm, term); l.firstDisputedTerm < term {
+			l.scheduleElection(2 * electionTimeout)
+		}
+	}
 }
 
 func (l *Log) agreeOnBootIDs(voters seat.Set) bool {
@@ -305,7 +314,7 @@ func (l *Log) saveReady(ready raft.Ready) {
 		}
 		l.leaderID = ready.Lead
 		if leader, ok := l.GetLeader(); ok {
-			l.distrustEnd = 0
+			l.distrustEnd, l.firstDisputedTerm = 0, 0
 			l.Logger.Info("new leader", "leader_seat", leader)
 		}
 	}
