@@ -55,3 +55,23 @@ On 7 real nodes the finder's steps lost the key before the fix. After it, one ru
 
 The cost is that such a node is `storage_failed` instead of `rejoining` without those 4 peers, and that a lazily unmounted volume stays busy meanwhile.
 A kill within 3 s of the removal still precedes the write-back. Files that others have replaced at their paths are not kept.
+
+**Hard links, returned files and symbolic links.** Another model showed three more losses on 7 real nodes. A second model reviewed the fixes.
+
+| trigger | cause | fix | test |
+| --- | --- | --- | --- |
+| `cp -al data`, a refresh, `rm -r data` | The logs kept a name, so the removal counted as a renaming, beside outdated shard files. | A log counts as removed once `/proc/self/fd` marks its opened link as deleted, also at a stop. | `TestRemovedDirectoryIsWrittenBackDespiteHardLinksToItsLogs` |
+| Shard files removed while their directory or one log was renamed | The node reopened its stores without the shard files in its memory. | It keeps them unless another log is at the path. Only a stored sealing key lets it write one, so no erased share returns. | `TestShardFileIsRestoredOnlyBesideAnOriginalLog` |
+| `rm -r` of the target of a symbolic link | `mkdir` fails on a dangling link. | A write-back creates the target. A start still refuses such a link, because its volume may be unmounted. | `TestRemovedTargetOfASymlinkIsWrittenBack` |
+
+Each test fails without its fix, and the finder's script passes for each case. The cost is that a move by `ln` and `rm` now leads to a write-back and a wait, like a move to another volume.
+As with a plain path, a write-back after a lazy unmount lands under the mount point. macOS still takes the first trigger for a renaming.
+
+**Open: both logs are overwritten.** The same model ran `shred -u` on the logs of all 7 nodes. They wrote the overwritten content back and stayed `rejoining`. No fix was built, for these reasons:
+
+- Shard files and sealing keys are in memory as bytes, but the log is not. bbolt maps the file, so the second descriptor and the map show the overwritten pages.
+- `shred` overwrites before it removes, so a copy at the first sign of a fault can be too late.
+- A third file is shredded with the other two. An unnamed one would escape, but adds a third write and sync to each commit.
+
+A fix is possible: that unnamed file, or a copy of every row in memory. Both change the commit path, and there was no time to test that.
+`TestLogSurvivesTheShreddingOfBothFiles` is expected to fail. It also checks that the shares are written back.

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack(t *testing.T) {
@@ -75,6 +77,25 @@ func (f storedFiles) stopNode() {
 	f.node.retainedFiles.closeFiles()
 }
 
+// restartNode requires that the node waits after its write-back, and that its reopened stores have the shard.
+func (f storedFiles) restartNode(t *testing.T) storedFiles {
+	_, err := f.node.openRetainingPlane()
+	require.ErrorIs(t, err, errNeedsRestart)
+	f.stopNode()
+	f = openStoredFiles(t, f.root)
+	t.Cleanup(func() { f.closeStores(nil) })
+	shard, err := f.node.shards.Load(0)
+	require.NoError(t, err)
+	require.Equal(t, "shares", string(shard.Shares))
+	return f
+}
+
+func (f storedFiles) requireStoredRow(t require.TestingT) {
+	value, err := f.store.Get(storedRow.Key)
+	require.NoError(t, err)
+	require.Equal(t, storedRow.Value, value)
+}
+
 func TestRenamedFilesKeepTheirSharesAndLogAfterTheirRemoval(t *testing.T) {
 	for _, name := range []string{".", "data", "data/shards"} {
 		t.Run(name, func(t *testing.T) {
@@ -88,18 +109,7 @@ func TestRenamedFilesKeepTheirSharesAndLogAfterTheirRemoval(t *testing.T) {
 				require.NoDirExists(t, oldPath)
 			}
 			require.NoError(t, os.RemoveAll(newPath))
-			_, err := f.node.openRetainingPlane()
-			require.ErrorIs(t, err, errNeedsRestart)
-			f.stopNode()
-
-			f = openStoredFiles(t, f.root)
-			defer f.closeStores(nil)
-			shard, err := f.node.shards.Load(0)
-			require.NoError(t, err)
-			require.Equal(t, "shares", string(shard.Shares))
-			value, err := f.store.Get(storedRow.Key)
-			require.NoError(t, err)
-			require.Equal(t, storedRow.Value, value)
+			f.restartNode(t).requireStoredRow(t)
 		})
 	}
 }
@@ -144,4 +154,81 @@ func TestCorruptLogsAreNeitherAwaitedNorWrittenBack(t *testing.T) {
 		require.NoError(t, f.node.retainedFiles.restoreRemovedFiles())
 		require.NoFileExists(t, path)
 	}
+}
+
+func TestRemovedDirectoryIsWrittenBackDespiteHardLinksToItsLogs(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells a removed hard link from a renamed one")
+	}
+	for _, cause := range []error{vfs.ErrUnlinked, nil} {
+		f := createStoredFiles(t)
+		for _, path := range []string{f.logPath, f.copyPath} {
+			require.NoError(t, os.Link(path, filepath.Join(f.root, filepath.Base(path))))
+		}
+		require.NoError(t, os.RemoveAll(f.node.config.DataDirectory))
+		if f.closeStores(cause); cause == nil {
+			require.FileExists(t, filepath.Join(filepath.Dir(f.copyPath), shardstore.GetFileName(0)))
+		}
+		f.restartNode(t).requireStoredRow(t)
+	}
+}
+
+func TestShardFileIsRestoredOnlyBesideAnOriginalLog(t *testing.T) {
+	for _, name := range []string{"data", "data/log.db", "data/shards/log-copy.db", "replaced"} {
+		t.Run(name, func(t *testing.T) {
+			f, isReplaced := createStoredFiles(t), name == "replaced"
+			path := filepath.Join(f.root, name)
+			if isReplaced {
+				path = f.node.config.DataDirectory
+			}
+			require.NoError(t, os.Rename(path, path+".renamed"))
+			f.closeStores(vfs.ErrUnlinked)
+			if isReplaced {
+				require.NoError(t, os.CopyFS(path, os.DirFS(path+".renamed")))
+			} else if name == "data" {
+				require.NoError(t, os.Rename(path+".renamed", path))
+			}
+			shardPath := filepath.Join(filepath.Dir(f.copyPath), shardstore.GetFileName(0))
+			require.NoError(t, os.Remove(shardPath))
+
+			f.node.releaseKeystore()
+			require.NoError(t, f.node.retainedFiles.restoreRemovedFiles())
+			f.node.reclaimMovedShards()
+			require.NoError(t, f.node.restoreShardFiles())
+			if isReplaced {
+				require.NoFileExists(t, shardPath)
+			} else {
+				require.FileExists(t, shardPath)
+			}
+		})
+	}
+}
+
+func TestRemovedTargetOfASymlinkIsWrittenBack(t *testing.T) {
+	for _, name := range []string{".", "keystore", "data", "data/shards"} {
+		t.Run(name, func(t *testing.T) {
+			f := createStoredFiles(t)
+			path, volume := filepath.Join(f.root, name), t.TempDir()
+			target := filepath.Join(volume, "target")
+			require.NoError(t, os.Rename(path, target))
+			require.NoError(t, os.Symlink(target, path))
+			require.NoError(t, os.RemoveAll(volume))
+			require.Error(t, vfs.OS{}.MakeDirectory(path))
+			f.closeStores(vfs.ErrRemoved)
+			f.restartNode(t).requireStoredRow(t)
+			require.DirExists(t, target)
+		})
+	}
+}
+
+func TestLogSurvivesTheShreddingOfBothFiles(t *testing.T) {
+	f := createStoredFiles(t)
+	require.NoError(t, os.Rename(f.node.config.DataDirectory, f.node.config.DataDirectory+".renamed"))
+	f.closeStores(vfs.ErrUnlinked)
+	for _, r := range f.node.retainedFiles[logStoreIndex:] {
+		_, err := r.file.WriteAt(make([]byte, r.info.Size()), 0)
+		require.NoError(t, err)
+	}
+	require.NoError(t, os.RemoveAll(f.node.config.DataDirectory+".renamed"))
+	testenv.ExpectFailure(t, "A running node does not rewrite two overwritten logs", f.restartNode(t).requireStoredRow)
 }

@@ -36,6 +36,8 @@ type retainedFile struct {
 	isRedundant bool
 	// wasRemoved is true from a removal until the node decides to continue.
 	wasRemoved bool
+	// wasReplaced is true from the discovery of another file at path until the stores open.
+	wasReplaced bool
 }
 
 type retainedFiles []*retainedFile
@@ -55,8 +57,10 @@ func newRetainedFiles(config *Config) retainedFiles {
 	}
 }
 
+// isRemoved ignores the other hard links of a log, because the shard files beside them may be outdated.
+// Those of the keystore count, because its write-back zeroes the file.
 func (r *retainedFile) isRemoved() bool {
-	return r.file != nil && errors.Is(r.file.CheckLinked(), vfs.ErrRemoved)
+	return r.isUnlinked() && (errors.Is(r.file.CheckLinked(), vfs.ErrRemoved) || !r.needsLock && vfs.IsOpenedLinkRemoved(r.file))
 }
 
 // isUnlinked is true if the file was removed, moved or replaced.
@@ -68,6 +72,7 @@ func (r *retainedFile) isUnlinked() bool {
 func (r *retainedFile) reopenFile() {
 	file, err := vfs.OS{}.OpenFile(r.path)
 	r.wasRemoved = r.wasRemoved || r.isRemoved()
+	r.wasReplaced = r.wasReplaced || err == nil && r.isUnlinked() && !r.isRemoved()
 	if err == nil || !r.isUnlinked() || kv.IsDiscardedFile(r.path, r.info) {
 		r.closeFile()
 		r.file = file
@@ -129,6 +134,16 @@ type retainingPlane struct {
 func (p retainingPlane) Shutdown(cause error) {
 	p.controlPlane.Shutdown(cause)
 	p.node.retainedFiles.reopenFiles()
+	// The stores do not write back a log that has another hard link, and no attempt to reopen them follows a stop.
+	if cause == nil && p.node.movedShards != nil && p.node.retainedFiles[logCopyIndex].isRemoved() {
+		err := p.node.retainedFiles.restoreRemovedFiles()
+		if p.node.reclaimMovedShards(); err == nil {
+			err = p.node.restoreShardFiles()
+		}
+		if err != nil {
+			p.node.logger.Error("cannot write back the removed files", "error", err)
+		}
+	}
 	if cause != nil || p.node.retainedFiles[keystoreIndex].wasRemoved {
 		p.node.retainKeystore()
 	}
@@ -146,9 +161,7 @@ func (n *node) openRetainingPlane() (_ controlPlane, err error) {
 	if err := n.retainedFiles.restoreRemovedFiles(); err != nil {
 		return nil, err
 	}
-	if n.retainedFiles[logCopyIndex].wasRemoved {
-		n.shards = cmp.Or(n.shards, n.movedShards)
-	}
+	n.reclaimMovedShards()
 	mayContinue := !n.driver.isStopping() && n.driver.peerMonitor.HasOriginalQuorum(systemClock{}.GetUptime())
 	// A move to another volume looks like a removal, and opening the member outdates the moved files. The group must be able to repair them.
 	if slices.ContainsFunc(n.retainedFiles, func(r *retainedFile) bool { return r.wasRemoved && !r.isRedundant }) {
@@ -173,7 +186,19 @@ func (n *node) openRetainingPlane() (_ controlPlane, err error) {
 		return nil, err
 	}
 	n.movedShards = nil
+	n.retainedFiles.reopenFiles()
+	for _, r := range n.retainedFiles {
+		r.wasReplaced = false
+	}
 	return retainingPlane{plane, n}, nil
+}
+
+// reclaimMovedShards lets the node rewrite the shard files of movedShards, unless the originals may be in another directory, where a refresh would outdate them.
+func (n *node) reclaimMovedShards() {
+	logStore, logCopy := n.retainedFiles[logStoreIndex], n.retainedFiles[logCopyIndex]
+	if logCopy.wasRemoved || !logStore.wasReplaced && !logCopy.wasReplaced && !n.isDataMoved() {
+		n.shards = cmp.Or(n.shards, n.movedShards)
+	}
 }
 
 // isDataMoved is true if both log files were moved, or the shard directory was. One log file restores the other.

@@ -74,6 +74,28 @@ func (o OS) MakeDirectory(directory string) error {
 	return nil
 }
 
+// maxSymlinkCount is the limit of Linux for one path.
+const maxSymlinkCount = 40
+
+// resolveSymlinks follows the symbolic links in path to a depth of maxDepth. Their targets need not exist.
+func resolveSymlinks(path string, maxDepth int) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	} else if !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+		return path
+	}
+	parent := resolveSymlinks(filepath.Dir(path), maxDepth)
+	path = filepath.Join(parent, filepath.Base(path))
+	target, err := os.Readlink(path)
+	if err != nil || maxDepth == 0 {
+		return path
+	}
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(parent, target)
+	}
+	return resolveSymlinks(filepath.Clean(target), maxDepth-1)
+}
+
 // ListDirectory implements FS.
 func (OS) ListDirectory(directory string) ([]string, error) {
 	entries, err := os.ReadDir(directory)

@@ -133,11 +133,15 @@ func ReplaceFile(fileSystem FS, path string, data []byte) error {
 	})
 }
 
-// CopyOpenFile durably copies source to path, and creates its directory. It returns fs.ErrExist if path exists.
+// CopyOpenFile durably copies source to path, and creates its directory, also behind a dangling symbolic link. It returns fs.ErrExist if path exists.
 func CopyOpenFile(fileSystem FS, path string, source File) error {
 	size, err := source.GetSize()
 	if err == nil {
 		err = fileSystem.MakeDirectory(filepath.Dir(path))
+	}
+	if _, isOSFile := source.(osFile); isOSFile && errors.Is(err, fs.ErrExist) {
+		// MakeDirectory refuses a dangling symbolic link, because its target may be on an unmounted volume.
+		err = fileSystem.MakeDirectory(resolveSymlinks(filepath.Dir(path), maxSymlinkCount))
 	}
 	if err != nil {
 		return err
