@@ -19,6 +19,8 @@ type peer struct {
 	runningSince time.Duration
 	// acknowledgedAt is when the peer last reported that it hears this member, or connectedAt if that is later.
 	acknowledgedAt time.Duration
+	// openAt is when the peer last counted as running or open.
+	openAt time.Duration
 	// closedAt is when the peer last reported that it has closed its stores, or 0.
 	closedAt time.Duration
 	// unstableUntil is refresh.ExclusionTime after the peer last returned from a restart, or from a silence in either direction.

@@ -13,6 +13,9 @@ import (
 // disk, so a slow one interrupts them. Such a peer counts for no quorum, but a refresh must still heal it.
 const maxStallTime = 10 * time.Second
 
+// maxReconnectTime covers the replacement of a connection that only one side can dial, with one repeated dial.
+const maxReconnectTime = 4 * time.Second
+
 // recentStallTime covers the delay from a stall to the repetition of the refresh that it has missed.
 const recentStallTime = time.Minute
 
@@ -40,9 +43,13 @@ func (m *Member) getRunningSeats() seat.Set {
 func (m *Member) recordRunningIndexes() {
 	running, open := m.getRunningSeats(), m.getOpenPeers()
 	for i := range m.peers.seats.All() {
+		p := &m.peers.rows[i]
+		if (running | open).Has(i) {
+			p.openAt = m.getUptime()
+		}
 		if running.Has(i) {
 			m.runningIndexes[i] = m.state.Index
-		} else if !open.Has(i) {
+		} else if m.getUptime()-p.openAt > maxReconnectTime {
 			m.runningIndexes[i] = 0
 		}
 	}

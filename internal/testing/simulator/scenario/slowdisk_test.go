@@ -135,3 +135,14 @@ func TestChangeWaitsForTheStalledDiskOfAFourthMember(t *testing.T) {
 	err := leader.RunCall(c.newCreateRequest(keyid.Ed25519, 1)).Err
 	testenv.ExpectFailure(t, "Slow disks cause a false `no_quorum`", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestRequestedRefreshAwaitsAStalledMemberThatReconnects(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	c.AdvanceTime(10 * time.Second)
+	followers, getHealedSeats := c.listFollowers(), c.trackHealedSeats()
+	followers[0].StallDisk(7 * time.Second)
+	c.ScheduleTask(2*time.Second, func() { c.cutLinksTo(followers[0], seat.Full) })
+	c.ScheduleTask(3*time.Second, c.HealPartitions)
+	followers[1].RefreshKey(c.keyID)
+	require.Equal(t, seat.Full, getHealedSeats())
+}
