@@ -42,3 +42,9 @@ so the 4 or more members without a link dropped it after 1 s, and attested the s
 
 A second model reviewed that. `TestRequestedRefreshAwaitsAStalledMemberWithOneLink` failed before the fix, which costs the wait that the members with a link already had.
 By reading, such a member still escapes a request if it stalls for over 10 s and a later request is then logged.
+
+## A stalled member that reconnects
+
+A model found on real processes that `key refresh` succeeded without a stalled member whose [own dials are dropped](bug-one-way-dials-stop-refresh.md), at a round trip of 200 ms. Its peers forgot it while they replaced its connections.
+They now keep awaiting it for 4 s after a disconnection, so a member that fails during the request delays the answer by that much. A second model reviewed the change.
+`TestRequestedRefreshAwaitsAStalledMemberThatReconnects` failed before it. The tester's script passed with a first value of 2 s.

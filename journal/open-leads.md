@@ -4,9 +4,15 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 
 ## Possible wrong answers and false status
 
+- An import undid a later deletion of 6f5d503 in 3 of 3 runs, although the lost branch lasted under 2 minutes. That is a known issue, but the proof that should have applied failed for an unknown reason.
+- A wiped member that its peers had flagged as `expired` rejoined once without an order. A script for that case stayed expired.
+- With the new CLI on a group of 6f5d503, a replaced node stayed unreachable under the old binary, once.
 
 ## Possible outages
 
+- Recorded loads on saturated cores had 712 refused signatures, 83 late answers and 6 unserved reads or changes among 202,000 requests. Nobody proved that the saturation caused them.
+- With all 7 nodes paused for 400 ms in every 500, one change and one lookup got `no_quorum`.
+- Four nodes that returned to their old files after an incomplete move stayed `unproven`. Nobody tried the remedy.
 - The independent check with seed 41 had 3 violations at f7cac17 or just before. Two ECDSA requests got `no_quorum` from exactly 4 current members, beside paused ones. One deleted key's share was not erased within 60 s, probably under an erasure hold.
   Both refusals came at the same instant, after 370 ms, and named no paused member as silent, so the pause had probably just ended. By reading, a member refuses that early only when it sheds load, and the SDK
   then asks no other only if its failover budget is empty. The record is gone, and 6 simulated pauses of 3 members under ECDSA load gave no refusal.

@@ -748,3 +748,15 @@ In a reproduction with two clusters on 4 cores, the restart and the command took
 
 The replacement has the same steps and assertions. **Its `max_absence` is 20 s,** and the first absence and the presence have doubled with it. The second absence is timed from the kill:
 it is at least two thirds of the limit, where it was at least half, and still lasts 5 s beyond the readmission. A second model checked it, and judged it as strict.
+
+## Real processes apart from the simulator
+
+CI failed in four tests of `./test` under the race detector. That package gives each of 8 clusters 4 of the 32 cores, but ran beside 7 other packages, among them the scenarios, which take 4,900 s of CPU time there.
+`TestP2SavedRefreshIsDurableAndFinal` needs 3.4 cores under the race detector, and failed 2 of 3 runs with 2. `TestCreationOverloadIsRefusedAndTakesNoUnclaimedKey` fails with about 1.7. Both are unchanged.
+
+This is a **change of CI's parallelism**: `./internal/...` now runs before `./test` in the plain build, and under the race detector only the single-threaded tests of the coordinator run beside it.
+No test, limit, workload or seed is dropped or changed. A second model checked the plan.
+
+## Changed signatures
+
+A test of the fallback budget passes a callback with one more parameter, and `revocation_test.go` shares an extracted helper. No assertion changes. No second model checked these two.
