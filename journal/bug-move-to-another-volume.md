@@ -35,4 +35,7 @@ Without the last condition, a group that restarts on older backups would erase t
 `TestMoveLeavesNoEarlierShareOnTheOldVolume` was an expected failure, and now passes. `node/writtenback_test.go` covers the conditions.
 A move of 4 real nodes left 4 keystores before the fix, and none after it. A restart on the old paths, and a refresh between the copy and the removal, erased nothing. Each ran once.
 
-The old keystore also stays after a reboot, which removes the record, and if a shard changed between the copy and the start that becomes current. The cost is that the old volume is no backup once the moved node is current.
+Another model showed on real processes that a moved node which caught up, and was restarted before it was ready, left the old keystore: its keys no longer matched the record.
+A node that matched at its start now stores its own digest when it stops (`TestMovedKeystoreIsRecognizedAfterARefreshAndAStop`). Storing only the match was rejected, because an older backup could be restored before the next start.
+
+The old keystore also stays after a reboot, which removes the record, if a shard changed between the copy and the first start on the new volume, and if the node is killed between a later change and becoming ready. The cost is that the old volume is no backup once the moved node is current.

@@ -124,6 +124,7 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 	n.retainedFiles = newRetainedFiles(&n.config)
 	defer n.retainedFiles.closeFiles()
 	defer n.closeMovedKeystore()
+	defer n.updateWriteBackRecord()
 	defer n.releaseKeystore()
 	n.writtenBackKeystore = n.findWrittenBackKeystore()
 	err = n.driver.tryOpenPlane()

@@ -25,7 +25,7 @@ type writeBackRecord struct {
 	Directory string `json:"directory"`
 	// FileVersion is the result of getKeystoreVersion.
 	FileVersion string `json:"file_version"`
-	// KeyDigest is the result of computeKeyDigest.
+	// KeyDigest is the result of computeKeyDigest for that keystore, or for its moved copy at the last stop.
 	KeyDigest [sha256.Size]byte `json:"key_digest"`
 }
 
@@ -67,19 +67,45 @@ func (n *node) recordWriteBack() {
 	directory, pathErr := filepath.Abs(n.config.KeystoreDirectory)
 	version, err := getKeystoreVersion(directory)
 	if err = errors.Join(pathErr, err); err == nil {
-		data, _ := json.Marshal(writeBackRecord{directory, version, computeKeyDigest(n.idleKeystore)}) // Strings and bytes always encode.
-		err = vfs.ReplaceFile(vfs.OS{}, n.writeBackPath, data)
+		err = n.saveWriteBackRecord(writeBackRecord{directory, version, computeKeyDigest(n.idleKeystore)})
 	}
 	if err != nil {
 		n.logger.Warn("cannot record the keystore that was written back; after a move, shred it", "error", err)
 	}
 }
 
+func (n *node) saveWriteBackRecord(record writeBackRecord) error {
+	data, _ := json.Marshal(record) // Strings and bytes always encode.
+	return vfs.ReplaceFile(vfs.OS{}, n.writeBackPath, data)
+}
+
+func (n *node) loadWriteBackRecord() (record writeBackRecord, isFound bool) {
+	data, err := os.ReadFile(n.writeBackPath)
+	isFound = err == nil && json.Unmarshal(data, &record) == nil
+	return record, isFound
+}
+
+// updateWriteBackRecord runs at a stop, so that the next start recognizes this keystore although a refresh has changed its keys.
+func (n *node) updateWriteBackRecord() {
+	record, isFound := n.loadWriteBackRecord()
+	if !isFound || n.writtenBackKeystore == nil || record != *n.writtenBackKeystore {
+		return
+	}
+	keys, err := n.openKeystore()
+	if err == nil {
+		record.KeyDigest = computeKeyDigest(keys)
+		err = errors.Join(keys.Close(), n.saveWriteBackRecord(record))
+	}
+	if err != nil {
+		n.logger.Warn("cannot update the record of the keystore that was written back", "error", err)
+	}
+}
+
 // findWrittenBackKeystore runs before the member opens. It returns the record of an earlier process, if that
 // describes another file with exactly the keys of this node's keystore. A keystore from an older backup may lack some.
 func (n *node) findWrittenBackKeystore() *writeBackRecord {
-	var record writeBackRecord
-	if data, err := os.ReadFile(n.writeBackPath); err != nil || json.Unmarshal(data, &record) != nil {
+	record, isFound := n.loadWriteBackRecord()
+	if !isFound {
 		return nil
 	}
 	keys, err := n.openKeystore()

@@ -48,6 +48,22 @@ func TestMovedNodeErasesTheKeystoreThatItWroteBack(t *testing.T) {
 	}
 }
 
+func TestMovedKeystoreIsRecognizedAfterARefreshAndAStop(t *testing.T) {
+	for _, isMatched := range []bool{true, false} {
+		m := moveKeystore(t, vfs.ErrRemoved, func(storedFiles) {})
+		if isMatched {
+			m.writtenBackKeystore = m.findWrittenBackKeystore()
+		}
+		keys, err := m.openKeystore()
+		require.NoError(t, err)
+		_, err = keys.AddSealingKey(1)
+		require.NoError(t, err)
+		require.NoError(t, keys.Close())
+		m.updateWriteBackRecord()
+		require.Equal(t, isMatched, m.findWrittenBackKeystore() != nil)
+	}
+}
+
 func TestWrittenBackKeystoreWithALaterKeyStays(t *testing.T) {
 	for _, shard := range []uint32{0, 1} {
 		m := moveKeystore(t, vfs.ErrRemoved, func(f storedFiles) {
