@@ -264,3 +264,12 @@ func (a *authority) getReportedHeldIndex(index seat.Index) uint64 {
 	}
 	return heldIndex
 }
+
+// listRelayedHeldIndexes passes the reported indexes on to members that reach neither a seat nor one of its peers.
+// Peers return each index to its sender, so a false one beyond the certified log would hide an absence indefinitely.
+func (a *authority) listRelayedHeldIndexes() (heldIndexes [seat.Count]uint64) {
+	for i := range a.peers.seats.All() {
+		heldIndexes[i] = min(a.getReportedHeldIndex(i), a.log.GetCertifiedIndex())
+	}
+	return heldIndexes
+}

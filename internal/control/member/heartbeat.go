@@ -32,7 +32,7 @@ type Heartbeat struct {
 	Certified grouplog.Anchor
 	LogProof  LogProof
 	BaseIndex uint64
-	// HeldIndexes holds the sender's authority.heldIndexes.
+	// HeldIndexes is the sender's authority.listRelayedHeldIndexes.
 	HeldIndexes [seat.Count]uint64
 	// IsAway, Seen and Expired are from the sender's absence.Tracker and authority.getExpiredPeers.
 	IsAway        bool
@@ -76,7 +76,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 		common.Seen = m.authority.absences.GetSeenSeats(m.topology.Settings.GetMaxAbsence())
 		common.Certified = m.store.GetAnchor(m.store.GetCertifiedIndex())
 		common.LogProof, common.BaseIndex = m.authority.buildLogProof(), m.store.GetBaseIndex()
-		common.HeldIndexes, common.RosterID = m.authority.heldIndexes, m.getRosterID()
+		common.HeldIndexes, common.RosterID = m.authority.listRelayedHeldIndexes(), m.getRosterID()
 		common.SettledIndex, common.Missing = m.settledIndex, m.vault.ListMissing()
 		common.HasUnreportedRestart = m.getMassRestartIndex().Last != 0
 		common.MissingEndorsements = m.endorsements.missing
