@@ -73,6 +73,7 @@ type attemptResult[Response any] struct {
 	node     *Node
 	response Response
 	err      error
+	duration time.Duration
 }
 
 // execution is the state of one Run. Only Run's goroutine uses it.
@@ -92,6 +93,8 @@ type execution[Response any] struct {
 	failures [seat.Count]*apierror.Error
 	// lastUnavailable is the newest Unavailable of any seat.
 	lastUnavailable *apierror.Error
+	// timeoutFailure is the first Unavailable that ended an attempt after memberTimeout.
+	timeoutFailure *apierror.Error
 	// width is the number of timely attempts to keep in flight.
 	width         int
 	responseCount int
@@ -227,7 +230,7 @@ func (e *execution[Response]) startAttempts() {
 		e.failoverTimer.Reset(failoverDelay)
 		go func() {
 			response, err := e.Send(ctx, node)
-			e.results <- attemptResult[Response]{node, response, err}
+			e.results <- attemptResult[Response]{node, response, err, time.Since(now)}
 		}()
 	}
 }
@@ -272,6 +275,9 @@ func (e *execution[Response]) handleResult(result attemptResult[Response]) (isDo
 	if failure.Code == apierror.Unavailable {
 		failure = apierror.New(failure.Code, "node %d at %s: %s", node.Number, node.Address, failure.Message)
 		e.lastUnavailable = failure
+		if e.timeoutFailure == nil && result.duration >= memberTimeout {
+			e.timeoutFailure = failure
+		}
 	}
 	e.failures[index] = failure
 	if e.throttle != nil && failure.Code == apierror.Overloaded {

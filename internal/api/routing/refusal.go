@@ -73,7 +73,7 @@ func (e *execution[Response]) selectError() error {
 	}
 	switch isLate := selected == nil || selected.Code == apierror.Overloaded; {
 	case (isLate || selected.Code == apierror.NoQuorum) && e.hasMemberTimeout():
-		return e.lastUnavailable
+		return cmp.Or(e.timeoutFailure, e.lastUnavailable)
 	case !isLate && e.OnlyNode == nil && !selected.Code.IsRetryable():
 		// handleResult would have returned an error that 4 members confirm.
 		return e.buildNoQuorumError(selected)
@@ -89,7 +89,11 @@ func (e *execution[Response]) selectError() error {
 
 // hasMemberTimeout reports whether a write had a quorum until its members gave up with an error that names the cause.
 func (e *execution[Response]) hasMemberTimeout() bool {
-	return e.IsWrite && e.QuorumTimeout < memberTimeout && time.Since(e.startTime) >= memberTimeout && e.countFailures(apierror.Unavailable) > 0 && !e.hasQuorum()
+	if !e.IsWrite || e.QuorumTimeout >= memberTimeout || time.Since(e.startTime) < memberTimeout {
+		return false
+	}
+	// hasQuorum counts a member that has timed out again once its next attempt is late.
+	return e.timeoutFailure != nil || e.countFailures(apierror.Unavailable) > 0 && !e.hasQuorum()
 }
 
 // preferNoQuorum replaces an Overloaded in the second half of the timeout by another member's NoQuorum.

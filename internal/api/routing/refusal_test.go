@@ -103,3 +103,40 @@ func TestTimeoutOfTheMembersBesideOverloadedOnesIsNoOutage(t *testing.T) {
 		}
 	})
 }
+
+// The call repeats the request at each member that has timed out, and ends while those attempts are in flight.
+func TestRepeatedAttemptsDoNotHideTheTimeoutOfTheMembers(t *testing.T) {
+	for name, otherResults := range map[string][]error{
+		"all time out":   nil,
+		"two confirm":    {nil, nil},
+		"one is down":    {apierror.New(apierror.Unavailable, "connection refused")},
+		"one is cut off": {apierror.New(apierror.NoQuorum, "2 members are voting")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testenv.RunInBubble(t, func(t *testing.T) {
+				// The order of the attempts and the backoff are random.
+				for range 20 {
+					var confirmed seat.Set
+					var attemptCount atomic.Int64
+					_, err := routing.Run(t.Context(), newProbedRouter(t, 0, 0), routing.Call[struct{}]{
+						IsWrite: true,
+						Send: func(ctx context.Context, node *routing.Node) (struct{}, error) {
+							if int(node.GetSeat()) < len(otherResults) {
+								return struct{}{}, otherResults[node.GetSeat()]
+							}
+							// Each repetition is late before the next member times out.
+							timeout := 30*time.Second + time.Duration(attemptCount.Add(1))*200*time.Millisecond
+							return struct{}{}, cmp.Or(wait.Sleep(ctx, timeout), error(apierror.New(apierror.Unavailable, "a seat took part in no refresh")))
+						},
+						Collect: func(node *routing.Node, _ struct{}) int {
+							confirmed = confirmed.With(node.GetSeat())
+							return seat.Threshold - confirmed.GetSize()
+						},
+					})
+					require.Equal(t, apierror.Unavailable, apierror.GetCode(err), "%v", err)
+					require.ErrorContains(t, err, "a seat took part in no refresh")
+				}
+			})
+		})
+	}
+}
