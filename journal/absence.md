@@ -63,8 +63,8 @@ The log's `IsExpired` is no longer final: a current report clears it, and a lead
 So one corrupt member can readmit an expired one by passing it the log. That holds for every design in which one peer
 can serve a catch-up that the next quorum honours, and is in `docs/security.md`.
 
-While the member is down, only peers that saw its return know of it. They tell the others in heartbeats, for the status only.
-If all of them restart, status flags the member early, until it returns.
+While the member is down, only peers that saw its return know of it. They tell the others in heartbeats, for the status only, and the others [pass it on](bug-false-expiry-behind-a-follower.md).
+If all that know of it restart, status flags the member early, until it returns.
 
 ## Checks
 
