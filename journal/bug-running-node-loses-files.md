@@ -75,3 +75,8 @@ As with a plain path, a write-back after a lazy unmount lands under the mount po
 
 A fix is possible: that unnamed file, or a copy of every row in memory. Both change the commit path, and there was no time to test that.
 `TestLogSurvivesTheShreddingOfBothFiles` is expected to fail. It also checks that the shares are written back.
+
+## A stop right after the removal of a symbolic link's target
+
+A model found that the fix for dangling links missed a stop that came before the node noticed the removal. The logs were written back, the shard files were not, and all 7 nodes stayed `repairing`.
+A stop now writes the shard files back after every removal of the log's copy, which costs one more read of them. `TestStopWritesBackTheShardsOfARemovedSymlinkTarget` failed before that.

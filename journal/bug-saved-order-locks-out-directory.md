@@ -18,3 +18,5 @@ The holder of its key who also blocks every node can pose as the nodes to the op
 By reading, the lockout remains if the backup had already replaced a CA, the fleet has replaced and retired its CAs since, and the saved orders have reached the fleet's version.
 The two documents then share no CA, and a directory keeps no list of retired ones. So it cannot tell a new CA from a leaked one that it has retired, which a replayed document of an old branch would restore.
 `TestRestoredDirectoryTrustsTheCAOfAConflictingRetirement` is expected to fail. Restoring the backup again ends the lockout.
+
+A tester (a model) then found that `credential revoke --operator-key` lacks this retry, so it fails in that state until `fleet push`. That stays open, without an attempt or a test of its own.

@@ -221,6 +221,17 @@ func TestRemovedTargetOfASymlinkIsWrittenBack(t *testing.T) {
 	}
 }
 
+func TestStopWritesBackTheShardsOfARemovedSymlinkTarget(t *testing.T) {
+	f := createStoredFiles(t)
+	target := filepath.Join(t.TempDir(), "target")
+	require.NoError(t, os.Rename(f.node.config.DataDirectory, target))
+	require.NoError(t, os.Symlink(target, f.node.config.DataDirectory))
+	require.NoError(t, os.RemoveAll(target))
+	f.closeStores(nil)
+	require.FileExists(t, filepath.Join(target, shardDirectoryName, shardstore.GetFileName(0)))
+	f.restartNode(t).requireStoredRow(t)
+}
+
 func TestLogSurvivesTheShreddingOfBothFiles(t *testing.T) {
 	f := createStoredFiles(t)
 	require.NoError(t, os.Rename(f.node.config.DataDirectory, f.node.config.DataDirectory+".renamed"))

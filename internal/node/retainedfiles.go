@@ -134,8 +134,8 @@ type retainingPlane struct {
 func (p retainingPlane) Shutdown(cause error) {
 	p.controlPlane.Shutdown(cause)
 	p.node.retainedFiles.reopenFiles()
-	// The stores do not write back a log that has another hard link, and no attempt to reopen them follows a stop.
-	if cause == nil && p.node.movedShards != nil && p.node.retainedFiles[logCopyIndex].isRemoved() {
+	// The stores write back no log that has another hard link, and no shard file behind a dangling symbolic link. No attempt to reopen them follows a stop.
+	if cause == nil && p.node.retainedFiles[logCopyIndex].wasRemoved {
 		err := p.node.retainedFiles.restoreRemovedFiles()
 		if p.node.reclaimMovedShards(); err == nil {
 			err = p.node.restoreShardFiles()
