@@ -232,6 +232,15 @@ func TestStopWritesBackTheShardsOfARemovedSymlinkTarget(t *testing.T) {
 	f.restartNode(t).requireStoredRow(t)
 }
 
+func TestStopWritesBackAShardBesideARenamedLog(t *testing.T) {
+	f := createStoredFiles(t)
+	shardPath := filepath.Join(filepath.Dir(f.copyPath), shardstore.GetFileName(0))
+	require.NoError(t, os.Remove(shardPath))
+	require.NoError(t, os.Rename(f.logPath, f.logPath+".renamed"))
+	f.closeStores(nil)
+	require.FileExists(t, shardPath)
+}
+
 func TestLogSurvivesTheShreddingOfBothFiles(t *testing.T) {
 	f := createStoredFiles(t)
 	require.NoError(t, os.Rename(f.node.config.DataDirectory, f.node.config.DataDirectory+".renamed"))

@@ -134,8 +134,9 @@ type retainingPlane struct {
 func (p retainingPlane) Shutdown(cause error) {
 	p.controlPlane.Shutdown(cause)
 	p.node.retainedFiles.reopenFiles()
-	// The stores write back no log that has another hard link, and no shard file behind a dangling symbolic link. No attempt to reopen them follows a stop.
-	if cause == nil && p.node.retainedFiles[logCopyIndex].wasRemoved {
+	// The stores write back no log that has another hard link, and no shard file behind a dangling symbolic link
+	// or beside a renamed log. No attempt to reopen them follows a stop.
+	if cause == nil && (p.node.retainedFiles[logCopyIndex].wasRemoved || p.node.movedShards != nil) {
 		err := p.node.retainedFiles.restoreRemovedFiles()
 		if p.node.reclaimMovedShards(); err == nil {
 			err = p.node.restoreShardFiles()
