@@ -81,3 +81,8 @@ A fix is possible: that unnamed file, or a copy of every row in memory. Both cha
 A model found that the fix for dangling links missed a stop that came before the node noticed the removal. The logs were written back, the shard files were not, and all 7 nodes stayed `repairing`.
 A stop now writes the shard files back after every removal of the log's copy, which costs one more read of them. `TestStopWritesBackTheShardsOfARemovedSymlinkTarget` failed before that.
 The same model found that such a stop also lost removed shard files if only `log.db` was renamed. It now follows the rule of a reopening there too (`TestStopWritesBackAShardBesideARenamedLog`, which failed before).
+
+## A removal beside a renamed keystore
+
+That model also renamed the keystores of 7 running nodes, removed their data, and returned the keystores after the stop. The keys were lost, because the write-back opened the keystore by its path.
+It now reads the sealing keys of the renamed one from memory, and erases none in that file. `TestRemovedShardsAreWrittenBackBesideARenamedKeystore` failed before the fix, which costs nothing.

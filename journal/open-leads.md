@@ -8,6 +8,10 @@ Models that tested the fixes since 6f5d503 reported these. Each was seen once or
 - A wiped member that its peers had flagged as `expired` rejoined once without an order. A script for that case stayed expired.
 - With the new CLI on a group of 6f5d503, a replaced node stayed unreachable under the old binary, once.
 
+## Possible lost keys
+
+- Once, 7 running nodes lost their keys when their data directories were renamed, the shard files there removed, and the rest copied back. A node writes nothing back beside a replaced log.
+
 ## Possible outages
 
 - Recorded loads on saturated cores had 712 refused signatures, 83 late answers and 6 unserved reads or changes among 202,000 requests. Nobody proved that the saturation caused them.

@@ -17,6 +17,15 @@ func (k retainingKeystore) Close() error {
 	return nil
 }
 
+// borrowedKeystore lets a write-back read the sealing keys of movedKeystore. It erases none, because another process may use that file.
+type borrowedKeystore struct{ keystore.Keystore }
+
+// RetainSealingKey implements keystore.Keystore.
+func (borrowedKeystore) RetainSealingKey(uint32, keystore.SealingKey) error { return nil }
+
+// Close implements keystore.Keystore.
+func (borrowedKeystore) Close() error { return nil }
+
 // closeMovedKeystore zeroes the keys of movedKeystore in memory. It first writes the file back if that was removed.
 func (n *node) closeMovedKeystore() {
 	if n.movedKeystore == nil {

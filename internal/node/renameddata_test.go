@@ -241,6 +241,25 @@ func TestStopWritesBackAShardBesideARenamedLog(t *testing.T) {
 	require.FileExists(t, shardPath)
 }
 
+func TestRemovedShardsAreWrittenBackBesideARenamedKeystore(t *testing.T) {
+	f := createStoredFiles(t)
+	directory := f.node.config.KeystoreDirectory
+	require.NoError(t, os.Rename(directory, directory+".renamed"))
+	f.closeStores(vfs.ErrUnlinked)
+	require.NoError(t, os.RemoveAll(f.node.config.DataDirectory))
+	for range 2 {
+		_, err := f.node.openRetainingPlane()
+		require.ErrorIs(t, err, errNeedsRestart)
+	}
+	f.stopNode()
+	require.NoError(t, os.Rename(directory+".renamed", directory))
+	f = openStoredFiles(t, f.root)
+	defer f.closeStores(nil)
+	_, err := f.node.shards.Load(0)
+	require.NoError(t, err)
+	f.requireStoredRow(t)
+}
+
 func TestLogSurvivesTheShreddingOfBothFiles(t *testing.T) {
 	f := createStoredFiles(t)
 	require.NoError(t, os.Rename(f.node.config.DataDirectory, f.node.config.DataDirectory+".renamed"))

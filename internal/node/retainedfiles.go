@@ -214,7 +214,9 @@ func (n *node) restoreShardFiles() error {
 		return nil
 	}
 	keys, err := n.openKeystore()
-	if err != nil {
+	if err != nil && n.movedKeystore != nil {
+		keys = borrowedKeystore{n.movedKeystore}
+	} else if err != nil {
 		return err
 	}
 	shards, err := shardstore.Open(vfs.OS{}, filepath.Join(n.config.DataDirectory, shardDirectoryName), keys, computeShardIdentity(n.topology.Load().ClusterID, n.config.Node))
