@@ -48,3 +48,5 @@ By reading, such a member still escapes a request if it stalls for over 10 s and
 A model found on real processes that `key refresh` succeeded without a stalled member whose [own dials are dropped](bug-one-way-dials-stop-refresh.md), at a round trip of 200 ms. Its peers forgot it while they replaced its connections.
 They now keep awaiting it for 4 s after a disconnection, so a member that fails during the request delays the answer by that much. A second model reviewed the change.
 `TestRequestedRefreshAwaitsAStalledMemberThatReconnects` failed before it. The tester's script passed with a first value of 2 s.
+
+The first form kept awaiting any peer for 4 s. A member with a full disk reopens its stores every 3 s, so it was awaited for good, and `key refresh` failed. Two tests on real processes showed that. The 4 s now apply only to a disconnected peer.

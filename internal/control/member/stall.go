@@ -41,7 +41,7 @@ func (m *Member) getRunningSeats() seat.Set {
 
 // recordRunningIndexes keeps the index of a peer whose stall exceeds maxStallTime, so that earlier refresh requests still await it.
 func (m *Member) recordRunningIndexes() {
-	running, open := m.getRunningSeats(), m.getOpenPeers()
+	running, open, connected := m.getRunningSeats(), m.getOpenPeers(), m.config.GetConnectedPeers()
 	for i := range m.peers.seats.All() {
 		p := &m.peers.rows[i]
 		if (running | open).Has(i) {
@@ -49,7 +49,7 @@ func (m *Member) recordRunningIndexes() {
 		}
 		if running.Has(i) {
 			m.runningIndexes[i] = m.state.Index
-		} else if m.getUptime()-p.openAt > maxReconnectTime {
+		} else if connected.Has(i) && !open.Has(i) || m.getUptime()-p.openAt > maxReconnectTime {
 			m.runningIndexes[i] = 0
 		}
 	}
