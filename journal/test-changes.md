@@ -730,15 +730,15 @@ It did not read 6449a2f, which only turns the expected failure for a renamed key
 | a1474e7 | Mounts move to a private namespace. | As strict: sizes, options and assertions stay. The tests also skip if that namespace is denied. |
 | 264644d, 22535e3, ec2fd57 | Each release is built once, a helper is extracted, and a known issue's title changes. | As strict. |
 | 988dcd4 | `TestOrdersFailWhileADiscardedReplacementKeepsItsSeat` adds a credential, and requires that the replacement stays unconfirmed. | Stricter: no line is removed. |
-| Write back a data directory that is renamed and then removed | The expected failure in `TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack` must now pass. | Stricter. Its workload stays. |
-| Change a test: a move leaves no share on a reachable volume | The expected failure in `TestMoveLeavesNoEarlierShareOnTheOldVolume` must now pass, after a wait for the erasure. A new case with an unmounted volume is expected to fail. | Stricter. Its workload stays. A second model asked for this form. |
+| c0c3d95 | The expected failure in `TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack` must now pass. | Stricter. Its workload stays. |
+| bc58023 | The expected failure in `TestMoveLeavesNoEarlierShareOnTheOldVolume` must now pass, after a wait for the erasure. A new case with an unmounted volume is expected to fail. | Stricter. Its workload stays. A second model asked for this form. |
 
 ## ECDSA under the race detector
 
 CI failed in the first ECDSA signature of `TestSignersRefuseAlteredAssertions`, with `overloaded`. Under the race detector that signature takes at least 1.2 s of the 1.75 s timeout, while the members precompute; later ones take 30 to 150 ms.
 The suite omits ECDSA there for that reason, but this test and `TestAnyOwnerSignsAndCancelsARecovery` use it regardless, so they demanded a latency that an instrumented build does not have.
 
-Where the suite omits ECDSA, `signWithOptions` now repeats an ECDSA request that gets `overloaded`. The assertions on authorization stay, and so does everything in CI's plain step.
+Where the suite omits ECDSA, `signWithOptions` now repeats an ECDSA request that gets `overloaded` (0a5e8e5). The assertions on authorization stay, and so does everything in CI's plain step.
 A second model checked it, and judged it acceptable for a wrong test, but **weaker** under the race detector and below 16 cores. It would have preferred a first signature with another key as a precondition.
 
 ## An absence that exceeded its limit
@@ -746,7 +746,7 @@ A second model checked it, and judged it acceptable for a wrong test, but **weak
 CI failed in `TestPresenceWithoutQuorumIsNoAbsence` under the race detector. The test stopped a member, restarted and readmitted 5 others, slept for 5 s, and required that member's admission.
 In a reproduction with two clusters on 4 cores, the restart and the command took 5 s, so the member was stopped for 10.4 s of a `max_absence` of 10 s. Its expiry was right.
 
-The replacement has the same steps and assertions. **Its `max_absence` is 20 s,** and the first absence and the presence have doubled with it. The second absence is timed from the kill:
+The replacement (dab6bc3) has the same steps and assertions. **Its `max_absence` is 20 s,** and the first absence and the presence have doubled with it. The second absence is timed from the kill:
 it is at least two thirds of the limit, where it was at least half, and still lasts 5 s beyond the readmission. A second model checked it, and judged it as strict.
 
 ## Real processes apart from the simulator
@@ -754,9 +754,10 @@ it is at least two thirds of the limit, where it was at least half, and still la
 CI failed in four tests of `./test` under the race detector. That package gives each of 8 clusters 4 of the 32 cores, but ran beside 7 other packages, among them the scenarios, which take 4,900 s of CPU time there.
 `TestP2SavedRefreshIsDurableAndFinal` needs 3.4 cores under the race detector, and failed 2 of 3 runs with 2. `TestCreationOverloadIsRefusedAndTakesNoUnclaimedKey` fails with about 1.7. Both are unchanged.
 
-This is a **change of CI's parallelism**: `./internal/...` now runs before `./test` in the plain build, and under the race detector only the single-threaded tests of the coordinator run beside it.
+88a15fa is a **change of CI's parallelism**: `./internal/...` now runs before `./test` in the plain build, and under the race detector only the single-threaded tests of the coordinator run beside it.
 No test, limit, workload or seed is dropped or changed. A second model checked the plan.
 
 ## Changed signatures
 
-A test of the fallback budget passes a callback with one more parameter, and `revocation_test.go` shares an extracted helper. No assertion changes. No second model checked these two.
+A test of the fallback budget passes a callback with one more parameter (380a267). `revocation_test.go` and `renameddata_test.go` share extracted helpers (c1a1603, 4b7d791).
+A model that wrote none of them read the removed lines, and found no assertion changed.
