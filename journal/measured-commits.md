@@ -43,3 +43,13 @@ That job then ran alternately on 6f5d503 and f6c290c, 3 times each, on an idle m
 | median rate of creation, in keys/s | 21,556 | 20,214 |
 | p99 of Ed25519, in ms | 3.7, 3.3, 3.2 | 3.3, 3.1, 3.3 |
 | p99 of ECDSA, in ms | 5.8, 5.3, 5.0 | 5.3, 5.0, 5.3 |
+
+The same comparison with 39e61e9, again without an invalid or refused signature. The host was noisier, and the new code was **slower in each pair**, by about 8% of CPU time in the median. We did not trace the difference.
+
+| measure | 6f5d503 | 39e61e9 |
+| --- | --- | --- |
+| CPU of the nodes per signature, in ms | 2.29, 2.72, 2.66 | 2.86, 2.92, 2.87 |
+| CPU per created key, in ms | 0.94, 0.97, 0.95 | 1.04, 1.02, 1.04 |
+| median rate of creation, in keys/s | 20,611 | 19,102 |
+| p99 of Ed25519, in ms | 3.4, 4.0, 3.9 | 4.5, 4.2, 4.5 |
+| p99 of ECDSA, in ms | 5.4, 6.2, 6.2 | 7.0, 6.7, 7.1 |

@@ -754,8 +754,8 @@ it is at least two thirds of the limit, where it was at least half, and still la
 CI failed in four tests of `./test` under the race detector. That package gives each of 8 clusters 4 of the 32 cores, but ran beside 7 other packages, among them the scenarios, which take 4,900 s of CPU time there.
 `TestP2SavedRefreshIsDurableAndFinal` needs 3.4 cores under the race detector, and failed 2 of 3 runs with 2. `TestCreationOverloadIsRefusedAndTakesNoUnclaimedKey` fails with about 1.7. Both are unchanged.
 
-88a15fa is a **change of CI's parallelism**: `./internal/...` now runs before `./test` in the plain build, and under the race detector only the single-threaded tests of the coordinator run beside it.
-No test, limit, workload or seed is dropped or changed. A second model checked the plan.
+This is a **change of CI's parallelism**: under the race detector, only `cmd/dilmun` and the coordinator's tests now run beside `./test`, with about one core each. No test, limit, workload or seed is dropped or changed.
+A second model checked the first form (88a15fa), which also separated the plain build and ran `cmd/dilmun` later. That would have taken about 39 minutes, so the plain step is as it was. No second model checked this last form.
 
 ## Changed signatures
 
