@@ -1,6 +1,6 @@
 module github.com/dilmun-keyvault/dilmun/api/tools
 
-go 1.26.8
+go 1.27.3
 
 tool (
 	connectrpc.com/connect/cmd/protoc-gen-connect-go

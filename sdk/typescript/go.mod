@@ -2,4 +2,4 @@
 // repository root out of node_modules.
 module github.com/dilmun-keyvault/dilmun/sdk/typescript
 
-go 1.26.8
+go 1.27.3

@@ -1,7 +1,7 @@
 // This module keeps the chains' libraries out of the server's dependencies.
 module github.com/dilmun-keyvault/dilmun/test/chains
 
-go 1.26.8
+go 1.27.3
 
 replace github.com/dilmun-keyvault/dilmun => ../..
 
