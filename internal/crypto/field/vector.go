@@ -56,12 +56,12 @@ func (v *VectorField) SetField(f Field) {
 
 // Lookup sets each lane of z to the entry of table at that lane's secret index.
 func (z *Vector) Lookup(table *VectorTable, indexes *[LaneCount]uint32) {
-	selector := archsimd.LoadUint32x8(indexes)
+	selector := archsimd.LoadUint32x8Array(indexes)
 	// Permute reads only bits 0 to 2 of an index.
 	isUpper := selector.AsInt32x8().Greater(archsimd.BroadcastInt32x8(LaneCount - 1)).ToInt32x8().AsUint32x8()
 	for i := range z {
-		lower := archsimd.LoadUint32x8Slice(table[i][:]).Permute(selector)
-		upper := archsimd.LoadUint32x8Slice(table[i][LaneCount:]).Permute(selector)
+		lower := archsimd.LoadUint32x8(table[i][:]).Permute(selector)
+		upper := archsimd.LoadUint32x8(table[i][LaneCount:]).Permute(selector)
 		z[i] = lower.Xor(lower.Xor(upper).And(isUpper))
 	}
 }
@@ -70,7 +70,7 @@ func (z *Vector) Lookup(table *VectorTable, indexes *[LaneCount]uint32) {
 func (v *VectorField) Store(z *[LaneCount]Element, x *Vector) {
 	var limbs [limbCount][LaneCount]uint32
 	for i := range x {
-		x[i].Store(&limbs[i])
+		x[i].StoreArray(&limbs[i])
 	}
 	// The compiler uses SSE in scalar code, which is slow until the upper bits are clear.
 	archsimd.ClearAVXUpperBits()
@@ -90,7 +90,7 @@ func (v *VectorField) Store(z *[LaneCount]Element, x *Vector) {
 
 // Select sets z = x in the lanes where masks is all ones, and z = y where it is zero.
 func (z *Vector) Select(x, y *Vector, masks *[LaneCount]uint32) {
-	mask := archsimd.LoadUint32x8(masks)
+	mask := archsimd.LoadUint32x8Array(masks)
 	for i := range z {
 		z[i] = y[i].Xor(x[i].Xor(y[i]).And(mask))
 	}
@@ -170,13 +170,13 @@ func (v *VectorField) Multiply(z, x, y *Vector) {
 	c9 := carry.Mul(high).Add(c8.ShiftRight(width))
 	// Column 0 is then below 2^54, column 1 below 2^47, column 8 below 2^29, and the others below 2^34.
 	c0, c1 := c[0].Add(c9.Mul(low)), c[1].Add(c9.Mul(high))
-	z[0] = c0.And(mask).TruncateToUint32()
-	z[1] = c1.And(mask).Add(c0.ShiftRight(width)).TruncateToUint32()
-	z[2] = c[2].And(mask).Add(c1.ShiftRight(width)).TruncateToUint32()
-	z[3] = c[3].And(mask).Add(c[2].ShiftRight(width)).TruncateToUint32()
-	z[4] = c[4].And(mask).Add(c[3].ShiftRight(width)).TruncateToUint32()
-	z[5] = c[5].And(mask).Add(c[4].ShiftRight(width)).TruncateToUint32()
-	z[6] = c[6].And(mask).Add(c[5].ShiftRight(width)).TruncateToUint32()
-	z[7] = c[7].And(mask).Add(c[6].ShiftRight(width)).TruncateToUint32()
-	z[8] = c8.And(mask).Add(c[7].ShiftRight(width)).TruncateToUint32()
+	z[0] = c0.And(mask).TruncToUint32()
+	z[1] = c1.And(mask).Add(c0.ShiftRight(width)).TruncToUint32()
+	z[2] = c[2].And(mask).Add(c1.ShiftRight(width)).TruncToUint32()
+	z[3] = c[3].And(mask).Add(c[2].ShiftRight(width)).TruncToUint32()
+	z[4] = c[4].And(mask).Add(c[3].ShiftRight(width)).TruncToUint32()
+	z[5] = c[5].And(mask).Add(c[4].ShiftRight(width)).TruncToUint32()
+	z[6] = c[6].And(mask).Add(c[5].ShiftRight(width)).TruncToUint32()
+	z[7] = c[7].And(mask).Add(c[6].ShiftRight(width)).TruncToUint32()
+	z[8] = c8.And(mask).Add(c[7].ShiftRight(width)).TruncToUint32()
 }

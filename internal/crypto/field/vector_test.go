@@ -101,7 +101,7 @@ func requireBoundedLimbs(t *testing.T, x *field.Vector) {
 	t.Helper()
 	for i := range x {
 		var limbs [field.LaneCount]uint32
-		x[i].Store(&limbs)
+		x[i].StoreArray(&limbs)
 		if largest := slices.Max(limbs[:]); largest >= limbBound {
 			t.Fatalf("limb %d is %d, expected less than %d", i, largest, limbBound)
 		}

@@ -8,7 +8,7 @@ import "simd/archsimd"
 type half = archsimd.Uint64x8
 
 func loadHalf(v *Vector, index uint) archsimd.Uint8x64 {
-	return archsimd.LoadUint8x64((*[64]byte)(v[index%2*64:]))
+	return archsimd.LoadUint8x64Array((*[64]byte)(v[index%2*64:]))
 }
 
 // addLeavesAVX512 defers the carries. One pass sums the words modulo 2^64, and a
@@ -36,8 +36,8 @@ func addLeavesAVX512(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, we
 			sum, activeShift = sum.Add(sum).Add(complement(odd0.Add(odd1).Add(odd2.Add(odd3)), 0)), shift
 		}
 		store := func(s *Sums, wrapped, upper half) {
-			wrapped.Store((*[8]uint64)(s.Low[i%2*8:]))
-			upper.Add(wrapped.Sub(upper.ShiftLeft(shift)).ShiftRight(shift)).ShiftRight(shift).Store((*[8]uint64)(s.High[i%2*8:]))
+			wrapped.StoreArray((*[8]uint64)(s.Low[i%2*8:]))
+			upper.Add(wrapped.Sub(upper.ShiftLeft(shift)).ShiftRight(shift)).ShiftRight(shift).StoreArray((*[8]uint64)(s.High[i%2*8:]))
 		}
 		store(totals, wrappedTotal, total)
 		store(weighted, wrappedSum, sum)

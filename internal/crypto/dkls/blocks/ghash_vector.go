@@ -20,10 +20,10 @@ var byteReversal = func() (indexes [4 * BlockSize]int8) {
 
 // multiplyElements returns a * b * x^-128.
 func multiplyElements(a, b archsimd.Uint64x2) archsimd.Uint64x2 {
-	low, middle, high := a.CarrylessMultiply(0, 0, b), a.CarrylessMultiply(0, 1, b).Xor(a.CarrylessMultiply(1, 0, b)), a.CarrylessMultiply(1, 1, b)
+	low, middle, high := a.CarrylessMultiplyEven(b), a.CarrylessMultiplyEvenOdd(b).Xor(a.CarrylessMultiplyOddEven(b)), a.CarrylessMultiplyOdd(b)
 	polynomial := archsimd.BroadcastUint64x2(polynomialHigh)
-	middle = middle.Xor(low.SelectFromPair(1, 0, low)).Xor(low.CarrylessMultiply(0, 0, polynomial))
-	return high.Xor(middle.SelectFromPair(1, 0, middle)).Xor(middle.CarrylessMultiply(0, 0, polynomial))
+	middle = middle.Xor(low.ConcatPermuteScalars(1, 0, low)).Xor(low.CarrylessMultiplyEven(polynomial))
+	return high.Xor(middle.ConcatPermuteScalars(1, 0, middle)).Xor(middle.CarrylessMultiplyEven(polynomial))
 }
 
 func hashColumnsAVX512(output []Vector, inputs *[ColumnLength][]Vector, key Block) {
@@ -31,26 +31,26 @@ func hashColumnsAVX512(output []Vector, inputs *[ColumnLength][]Vector, key Bloc
 	var encrypted [1]Vector
 	p.roundKeys.expandKeyAVX2(&key)
 	p.encryptAVX2(encrypted[:], encrypted[:], Tweak{}, 0)
-	point := loadBlock(&encrypted[0], 0).PermuteOrZero(archsimd.LoadInt8x16Slice(byteReversal[:])).AsUint64x2()
+	point := loadBlock(&encrypted[0], 0).PermuteOrZero(archsimd.LoadInt8x16(byteReversal[:])).AsUint64x2()
 	low, high := point.GetElem(0), point.GetElem(1)
 	overflow := high >> 63
 	point = point.SetElem(0, low<<1^overflow).SetElem(1, (high<<1|low>>63)^polynomialHigh&-overflow)
 	var keys [ColumnLength][8]uint64
 	for i, power := ColumnLength-1, point; i >= 0; i-- {
 		power = multiplyElements(power, point)
-		archsimd.BroadcastUint64x8(power.GetElem(0)).InterleaveLoGrouped(archsimd.BroadcastUint64x8(power.GetElem(1))).Store(&keys[i])
+		archsimd.BroadcastUint64x8(power.GetElem(0)).InterleaveLoGrouped(archsimd.BroadcastUint64x8(power.GetElem(1))).StoreArray(&keys[i])
 	}
-	reversal, polynomial := archsimd.LoadInt8x64(&byteReversal), archsimd.BroadcastUint64x8(polynomialHigh)
+	reversal, polynomial := archsimd.LoadInt8x64Array(&byteReversal), archsimd.BroadcastUint64x8(polynomialHigh)
 	for j := range uint(2 * len(output)) {
 		var low, middle, high half
 		for i := range inputs {
-			a, b := loadHalf(&inputs[i][j/2], j).PermuteOrZeroGrouped(reversal).AsUint64x8(), archsimd.LoadUint64x8(&keys[i])
-			low, high = low.Xor(a.CarrylessMultiplyGrouped(0, 0, b)), high.Xor(a.CarrylessMultiplyGrouped(1, 1, b))
-			middle = middle.Xor(a.CarrylessMultiplyGrouped(0, 1, b).Xor(a.CarrylessMultiplyGrouped(1, 0, b)))
+			a, b := loadHalf(&inputs[i][j/2], j).PermuteOrZeroGrouped(reversal).AsUint64x8(), archsimd.LoadUint64x8Array(&keys[i])
+			low, high = low.Xor(a.CarrylessMultiplyEven(b)), high.Xor(a.CarrylessMultiplyOdd(b))
+			middle = middle.Xor(a.CarrylessMultiplyEvenOdd(b).Xor(a.CarrylessMultiplyOddEven(b)))
 		}
-		middle = middle.Xor(low.SelectFromPairGrouped(1, 0, low)).Xor(low.CarrylessMultiplyGrouped(0, 0, polynomial))
-		high = high.Xor(middle.SelectFromPairGrouped(1, 0, middle)).Xor(middle.CarrylessMultiplyGrouped(0, 0, polynomial))
-		high.AsUint8x64().PermuteOrZeroGrouped(reversal).StoreSlice(output[j/2][j%2*64:])
+		middle = middle.Xor(low.ConcatPermuteScalarsGrouped(1, 0, low)).Xor(low.CarrylessMultiplyEven(polynomial))
+		high = high.Xor(middle.ConcatPermuteScalarsGrouped(1, 0, middle)).Xor(middle.CarrylessMultiplyEven(polynomial))
+		high.AsUint8x64().PermuteOrZeroGrouped(reversal).Store(output[j/2][j%2*64:])
 	}
 	archsimd.ClearAVXUpperBits()
 }

@@ -25,24 +25,24 @@ type roundKeys [roundCount + 1][8]uint32
 var laneIndexes = [wordCount]uint64{0, 0, 0, 1, 0, 2, 0, 3, 0, 4, 0, 5, 0, 6, 0, 7}
 
 func loadBlock(v *Vector, lane uint) archsimd.Uint8x16 {
-	return archsimd.LoadUint8x16((*Block)(v[lane%LaneCount*BlockSize:]))
+	return archsimd.LoadUint8x16Array((*Block)(v[lane%LaneCount*BlockSize:]))
 }
 
 func storeBlock(v *Vector, lane uint, value archsimd.Uint8x16) {
-	value.Store((*Block)(v[lane%LaneCount*BlockSize:]))
+	value.StoreArray((*Block)(v[lane%LaneCount*BlockSize:]))
 }
 
 // expandKeyAVX2 is the key expansion of FIPS 197, section 5.2.
 func (k *roundKeys) expandKeyAVX2(key *Block) {
 	var zero archsimd.Uint8x16
-	words := archsimd.LoadUint8x16(key)
+	words := archsimd.LoadUint8x16Array(key)
 	for round, constant := range [roundCount + 1]uint32{1, 2, 4, 8, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36} {
 		for offset := 0; offset < len(k[round]); offset += 4 {
-			words.AsUint32x4().StoreSlice(k[round][offset:])
+			words.AsUint32x4().Store(k[round][offset:])
 		}
 		substituted := words.AsUint32x4().AESRoundKeyGenAssist(0).PermuteScalars(3, 3, 3, 3).Xor(archsimd.BroadcastUint32x4(constant))
-		words = words.Xor(words.ConcatShiftBytesRight(12, zero))
-		words = words.Xor(words.ConcatShiftBytesRight(8, zero)).Xor(substituted.AsUint8x16())
+		words = words.Xor(words.ConcatShiftBytesRight(zero, 12))
+		words = words.Xor(words.ConcatShiftBytesRight(zero, 8)).Xor(substituted.AsUint8x16())
 	}
 }
 
@@ -59,17 +59,17 @@ func (p *Permutation) encryptVectors(output, input []Vector, tweak Tweak, hashMa
 func (p *Permutation) encryptVAES(output, input []Vector, tweak Tweak, hashMask uint64) {
 	mask := archsimd.BroadcastUint64x4(hashMask).AsUint8x32()
 	base := archsimd.BroadcastUint64x4(tweak.Sequence).InterleaveLoGrouped(archsimd.BroadcastUint64x4(tweak.getHighWord())).AsUint8x32()
-	load := func(round int) archsimd.Uint32x8 { return archsimd.LoadUint32x8Slice(p.roundKeys[round][:]) }
+	load := func(round int) archsimd.Uint32x8 { return archsimd.LoadUint32x8(p.roundKeys[round][:]) }
 	k0, k1, k2, k3, k4, k5 := load(0).AsUint8x32(), load(1), load(2), load(3), load(4), load(5)
 	k6, k7, k8, k9, k10 := load(6), load(7), load(8), load(9), load(10)
 	output = output[:len(input)]
 	for part := range VectorSize / 32 {
-		tweaks := archsimd.LoadUint64x4Slice(laneIndexes[4*part:]).AsUint8x32().And(mask).Xor(base)
+		tweaks := archsimd.LoadUint64x4(laneIndexes[4*part:]).AsUint8x32().And(mask).Xor(base)
 		for i := range input {
-			z := archsimd.LoadUint8x32Slice(input[i][32*part:]).Xor(tweaks)
+			z := archsimd.LoadUint8x32(input[i][32*part:]).Xor(tweaks)
 			z.Xor(k0).AESEncryptOneRound(k1).AESEncryptOneRound(k2).AESEncryptOneRound(k3).
 				AESEncryptOneRound(k4).AESEncryptOneRound(k5).AESEncryptOneRound(k6).AESEncryptOneRound(k7).
-				AESEncryptOneRound(k8).AESEncryptOneRound(k9).AESEncryptLastRound(k10).Xor(z.And(mask)).StoreSlice(output[i][32*part:])
+				AESEncryptOneRound(k8).AESEncryptOneRound(k9).AESEncryptLastRound(k10).Xor(z.And(mask)).Store(output[i][32*part:])
 		}
 	}
 	// The compiler uses SSE in scalar code, which is slow until the upper bits are clear.
@@ -81,20 +81,20 @@ func (p *Permutation) encryptAVX2(output, input []Vector, tweak Tweak, hashMask 
 	base := archsimd.BroadcastUint64x2(tweak.Sequence).SetElem(1, tweak.getHighWord()).AsUint8x16()
 	var tweaks Vector
 	for lane := range uint(LaneCount) {
-		storeBlock(&tweaks, lane, archsimd.LoadUint64x2Slice(laneIndexes[2*lane:]).AsUint8x16().And(mask).Xor(base))
+		storeBlock(&tweaks, lane, archsimd.LoadUint64x2(laneIndexes[2*lane:]).AsUint8x16().And(mask).Xor(base))
 	}
 	for i := range input {
 		source, target := &input[i], &output[i]
 		load := func(lane uint) archsimd.Uint8x16 { return loadBlock(source, lane).Xor(loadBlock(&tweaks, lane)) }
-		first := archsimd.LoadUint32x4Slice(p.roundKeys[0][:]).AsUint8x16()
+		first := archsimd.LoadUint32x4(p.roundKeys[0][:]).AsUint8x16()
 		a, b, c, d := load(0).Xor(first), load(1).Xor(first), load(2).Xor(first), load(3).Xor(first)
 		e, f, g, h := load(4).Xor(first), load(5).Xor(first), load(6).Xor(first), load(7).Xor(first)
 		for round := 1; round < roundCount; round++ {
-			key := archsimd.LoadUint32x4Slice(p.roundKeys[round][:])
+			key := archsimd.LoadUint32x4(p.roundKeys[round][:])
 			a, b, c, d = a.AESEncryptOneRound(key), b.AESEncryptOneRound(key), c.AESEncryptOneRound(key), d.AESEncryptOneRound(key)
 			e, f, g, h = e.AESEncryptOneRound(key), f.AESEncryptOneRound(key), g.AESEncryptOneRound(key), h.AESEncryptOneRound(key)
 		}
-		last := archsimd.LoadUint32x4Slice(p.roundKeys[roundCount][:])
+		last := archsimd.LoadUint32x4(p.roundKeys[roundCount][:])
 		store := func(lane uint, state archsimd.Uint8x16) {
 			storeBlock(target, lane, state.AESEncryptLastRound(last).Xor(load(lane).And(mask)))
 		}
