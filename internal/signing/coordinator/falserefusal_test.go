@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
@@ -31,4 +32,25 @@ func TestOneDeclineTurnsNoOverloadIntoAnOutage(t *testing.T) {
 	}
 	require.Positive(t, codeCounts[apierror.Overloaded])
 	require.LessOrEqual(t, codeCounts[apierror.NoQuorum], 1, "only the declined request may lack a quorum")
+}
+
+// Slow signatures of the past are no queued work, so they must not shorten the time of a later request.
+func TestIdleGroupSignsUntilTheDeadlineAfterSlowRequests(t *testing.T) {
+	signingtest.RunClientTest(t, func(_ *testing.T, g *signingtest.Group, c *signingtest.Client, scheme keyid.Scheme) {
+		signDuringPause := func(pauseDuration time.Duration) {
+			resumeTime := g.Now().Add(pauseDuration)
+			g.Intercept = func(e *signingtest.Envelope) bool {
+				if connection := c.Connections[e.To%seat.Count]; e.To.IsValid() && g.Now().Before(resumeTime) {
+					g.AfterFunc(resumeTime.Sub(g.Now()), func() { connection.Receive(e.Encode()) })
+					return false
+				}
+				return true
+			}
+			c.RequireSignature(scheme)
+		}
+		for range 30 {
+			signDuringPause(280 * time.Millisecond)
+		}
+		signDuringPause(1350 * time.Millisecond)
+	})
 }

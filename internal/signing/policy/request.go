@@ -107,9 +107,12 @@ func (e Request) applyTo(m *Machine) {
 	r.flow.queue.AddEntry(&r.entry)
 }
 
-// getStartDeadline returns the time after which a new attempt would finish too late.
-// The bound keeps an outdated estimate from preventing the attempts that would correct it.
+// getStartDeadline returns the time after which no attempt starts. An attempt that will probably finish too late
+// is omitted only while other work waits for its credit. The bound lets attempts correct an outdated estimate.
 func (m *Machine) getStartDeadline(r *request) time.Time {
+	if r.flow.queue.GetLoad().WaitingCount == 0 {
+		return r.Deadline
+	}
 	e := &m.estimates[r.Key.Scheme]
 	return r.Deadline.Add(-min((e.roundTrip+e.mean)*3/2, r.Deadline.Sub(r.startTime)/2))
 }
