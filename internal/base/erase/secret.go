@@ -16,7 +16,8 @@ var isCollectionScheduled atomic.Bool
 
 // Call runs operation, and erases its registers and stack before it returns. The
 // heap objects that operation has allocated and dropped are erased by a garbage
-// collection that starts within collectionDelay. Goroutines that it starts are not covered.
+// collection that starts within collectionDelay. A goroutine that it starts is covered
+// until it ends, and only then erased, so operation must start no long-lived one.
 func Call(operation func()) {
 	secret.Do(operation)
 	if !secret.Enabled() {

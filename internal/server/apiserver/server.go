@@ -88,7 +88,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // gives the running requests time to finish. It closes listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	server := apihandler.NewServer(apihandler.PaceRefusals(s), s.config.Logger)
-	// Go 1.26 restarts its own idle timer when an HTTP/2 connection closes with open
+	// net/http restarts its own idle timer when an HTTP/2 connection closes with open
 	// streams, and the timer then keeps the connection's memory for the whole timeout.
 	server.TLSConfig, server.WriteTimeout, server.ConnState = tlsConfig.Clone(), writeTimeout, newIdleCloser()
 	ctx, cancel := context.WithCancel(ctx)
