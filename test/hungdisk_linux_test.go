@@ -10,12 +10,14 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/mounttest"
 )
@@ -105,4 +107,18 @@ func TestHungDisksAreReported(t *testing.T) {
 	code, _ := c.fetchAdminPage(0, "/readyz")
 	require.Equal(t, http.StatusOK, code)
 	c.waitForLog(0, `alert cleared.*control_plane_stalled`)
+}
+
+func TestChangeWaitsForAFrozenDiskOfTheFourthMember(t *testing.T) {
+	const freezeDuration = 2500 * time.Millisecond
+	c := createCluster(t, localcluster.Options{})
+	mountVolume(t, c.GetDataDirectory(3))
+	c.startAll()
+	key := c.createKeys(1)[0]
+	c.applyFault(history.ActionKill, 4, 5, 6)
+	c.waitUntil(func() error { _, err := c.sdk.DisableKey(c.ctx, key.ID); return err })
+
+	defer time.AfterFunc(freezeDuration, freezeVolume(t, c.GetDataDirectory(3))).Stop()
+	_, err := c.sdk.EnableKey(c.ctx, key.ID)
+	require.NoError(t, err)
 }

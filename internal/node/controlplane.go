@@ -101,9 +101,10 @@ func (m *storedMember) open() error {
 		Keystore: m.keystore, Shards: shards, Store: m.store, Witness: n.witness, Ring: n.ring,
 		Clock: systemClock{}, Network: controlNetwork{n.transport}, Logger: n.logger, JitterSeed: rand.Uint64(),
 		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges, GetRenewalTime: n.direct.GetRenewalTime,
-		GetConnectedPeers: func() seat.Set { return n.transport.GetConnectedPeers(transport.Control) },
-		IsReplayNeeded:    func(logIndex uint64) bool { return n.audit != nil && n.audit.IsSyncPending(logIndex) },
-		HasRewrittenFiles: n.hasRewrittenFiles,
+		GetResponsivePeers: func() seat.Set { return n.transport.GetResponsivePeers(transport.Control) },
+		GetConnectedPeers:  func() seat.Set { return n.transport.GetConnectedPeers(transport.Control) },
+		IsReplayNeeded:     func(logIndex uint64) bool { return n.audit != nil && n.audit.IsSyncPending(logIndex) },
+		HasRewrittenFiles:  n.hasRewrittenFiles,
 	})
 	if err != nil {
 		return err

@@ -66,6 +66,8 @@ type Config struct {
 	GetRenewalTime func() time.Duration
 	// GetConnectedPeers returns the seats to which Network has a connection. That outlasts a stall of the peer's disk.
 	GetConnectedPeers func() seat.Set
+	// GetResponsivePeers returns those of them whose process has sent anything within 1.5 s.
+	GetResponsivePeers func() seat.Set
 	// OnKeyChanges may be nil. It is called with each entry that changes keys.
 	// With isReplay, an earlier process may have reported that entry already.
 	OnKeyChanges func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)

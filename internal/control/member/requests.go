@@ -11,7 +11,7 @@ import (
 
 // Submit runs a create, refresh or lifecycle request through the log. The caller
 // has authenticated it. Submit calls done exactly once, in this or a later call: when
-// 4 members have applied or rejected the request, within 2 s if there is no quorum, and
+// 4 members have applied or rejected the request, within 2 s if fewer than 4 members run, and
 // after at most 30 s otherwise. Only an error with apierror.OutcomeRejected is final.
 // A ListKeys request bypasses the log, and gets an empty reply once Config.Ring has every acknowledged key.
 func (m *Member) Submit(request *auth.Request, done func(Reply)) {
@@ -26,7 +26,7 @@ func (m *Member) Submit(request *auth.Request, done func(Reply)) {
 func (m *Member) buildRequestView() *requests.View {
 	leader, hasLeader := m.log.GetLeader()
 	view := &requests.View{
-		RenewalTime: m.config.GetRenewalTime(), Running: m.getRunningSeats(), RunningIndexes: m.runningIndexes, RemoteLive: m.getRemoteLiveSeats(),
+		RenewalTime: m.config.GetRenewalTime(), Running: m.getRunningSeats(), Stalled: m.getStalledPeers(), RunningIndexes: m.runningIndexes, RemoteLive: m.getRemoteLiveSeats(),
 		State: m.state, Topology: m.topology.Topology, Now: m.getUptime(), Live: m.getLiveSeats(), Intact: m.authority.getIntactPeers().With(m.config.Seat),
 		FilterHolders: m.filterHolders, SendCommand: m.sendCommand, HasLeader: hasLeader, IsServing: m.config.Ring.IsServing(),
 		SendDemand: func(demand *refresh.Demand) { m.sendMessage(leader, &Message{RefreshDemand: demand}) },

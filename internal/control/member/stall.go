@@ -39,6 +39,13 @@ func (m *Member) getRunningSeats() seat.Set {
 	return m.getLiveSeats() | m.getOpenPeers().Filter(func(i seat.Index) bool { return m.getUptime()-m.peers.rows[i].acknowledgedAt < maxStallTime })
 }
 
+// getStalledPeers returns the running peers whose process responds, while their heartbeats are missing or have only just resumed.
+func (m *Member) getStalledPeers() seat.Set {
+	return (m.getRunningSeats() & m.peers.seats & m.config.GetResponsivePeers()).Filter(func(i seat.Index) bool {
+		return !m.peers.isReachable(i) || m.getUptime()-m.peers.rows[i].connectedAt < reachableTimeout
+	})
+}
+
 // recordRunningIndexes keeps the index of a peer whose stall exceeds maxStallTime, so that earlier refresh requests still await it.
 func (m *Member) recordRunningIndexes() {
 	running, open, connected := m.getRunningSeats(), m.getOpenPeers(), m.config.GetConnectedPeers()

@@ -74,6 +74,8 @@ type View struct {
 	Live seat.Set
 	// Running holds those, and the members whose disk may have stalled.
 	Running seat.Set
+	// Stalled holds the running peers that are known to wait for their disk or CPU. A request waits for them.
+	Stalled seat.Set
 	// RunningIndexes holds the index of State at which each peer was last in Running, or 0 if it has stopped or failed since.
 	RunningIndexes [seat.Count]uint64
 	// RemoteLive holds the members that are live only by the reports of live peers.
@@ -93,6 +95,8 @@ type View struct {
 }
 
 func (v *View) hasQuorum() bool { return v.Live.GetSize() >= seat.Threshold }
+
+func (v *View) expectsQuorum() bool { return (v.Live | v.Stalled).GetSize() >= seat.Threshold }
 
 // Tracker holds the pending requests. Its zero value is ready for use.
 type Tracker struct {
@@ -138,7 +142,7 @@ func (t *Tracker) Advance(view *View) {
 			pending.done(pending.reply)
 		case pending.replyBy != 0:
 			return false
-		case age > noQuorumTimeout && now-pending.quorumAt > quorumGrace:
+		case age > noQuorumTimeout && now-pending.quorumAt > quorumGrace && !view.expectsQuorum():
 			pending.done(Reply{Err: apierror.New(apierror.NoQuorum,
 				"%d members of group %d are voting, and %d are needed",
 				view.Live.GetSize(), view.State.Scope.Group, seat.Threshold)})

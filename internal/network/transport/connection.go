@@ -36,7 +36,6 @@ type connection struct {
 	address string
 	// isRetired is true once this side has sent its last frame.
 	isRetired       bool
-	hasSent         bool
 	silentTicks     int
 	supersededTicks int
 }
@@ -56,7 +55,6 @@ func (c *connection) hasProvenKeys(keys []roster.Key) bool {
 
 // queueFrame encrypts payload into the socket's buffer, unless that holds maxUnsentSize bytes.
 func (c *connection) queueFrame(payload []byte, maxUnsentSize int) bool {
-	c.hasSent = true
 	return c.socket.getUnsentSize() < maxUnsentSize && c.writer.writeFrame(payload) == nil
 }
 

@@ -81,6 +81,15 @@ func (l *link) isConnected() bool {
 	return len(l.appendTargets(nil)) > 0
 }
 
+// isResponsive reports whether a connection in use has received a byte within 1.5 heartbeat periods.
+func (l *link) isResponsive() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.appendTargets(nil), func(c *connection) bool {
+		return c.socket.getSilence() < l.transport.config.TickInterval*3/2
+	})
+}
+
 func (l *link) setAddress(address string) {
 	l.mutex.Lock()
 	hasChanged := l.address != address
@@ -173,10 +182,9 @@ func (l *link) checkConnections() {
 		// The sides may disagree on which connection is newest, so only the lower seat decides.
 		case c.supersededTicks >= retireAfterTicks && l.transport.config.Seat < l.peer:
 			c.retire()
-		case !c.hasSent:
+		default:
 			c.queueFrame(nil, l.channel.GetMaxMessageSize())
 			c.socket.flush()
 		}
-		c.hasSent = false
 	}
 }

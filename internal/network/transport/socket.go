@@ -34,6 +34,8 @@ type socket struct {
 	limited *connlimit.Conn
 	// hasRead is set by each read that returns data.
 	hasRead atomic.Bool
+	// readUptime is the time of the last such read, since processStartTime.
+	readUptime atomic.Int64
 	// hasBusyAlert is set by a read of connlimit.BusyAlert. It belongs to the reader.
 	hasBusyAlert bool
 	// backlogTime is nil unless every read since then has filled its buffer.
@@ -91,6 +93,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	size, err := read(buffer)
 	if size > 0 {
 		s.hasRead.Store(true)
+		s.readUptime.Store(int64(time.Since(processStartTime)))
 	}
 	if string(buffer[:size]) == connlimit.BusyAlert {
 		s.hasBusyAlert = true
@@ -262,4 +265,11 @@ func (s *socket) isDraining() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.unsentSize > 0 && !s.isClosed
+}
+
+var processStartTime = time.Now()
+
+// getSilence returns the time since the last read that returned data.
+func (s *socket) getSilence() time.Duration {
+	return time.Since(processStartTime) - time.Duration(s.readUptime.Load())
 }

@@ -199,6 +199,12 @@ func (t *Transport) GetConnectedPeers(channel Channel) seat.Set {
 	})
 }
 
+// GetResponsivePeers returns the connected seats whose last heartbeat is not overdue. Those
+// heartbeats never wait for a disk, so they tell a stalled control plane from a paused or unreachable process.
+func (t *Transport) GetResponsivePeers(channel Channel) seat.Set {
+	return t.GetConnectedPeers(channel).Filter(func(peer seat.Index) bool { return t.getLink(channel, peer).isResponsive() })
+}
+
 // GetCounters returns the live counters of a channel.
 func (t *Transport) GetCounters(channel Channel) *Counters { return &t.counters[channel] }
 

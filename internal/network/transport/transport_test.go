@@ -263,6 +263,21 @@ func TestDeadConnectionIsReplacedAndIdleOneIsKept(t *testing.T) {
 	second.receiveMessage(Signing)
 }
 
+func TestSilentPeerIsUnresponsiveBeforeItIsDisconnected(t *testing.T) {
+	t.Parallel()
+	g := newTestGroup(t)
+	first, second := g.startNode(0, makeKey(0)), g.startNode(1, makeKey(1))
+	r := startRelay(t, second.getAddress())
+	first.dialAddress(1, r.listener.Addr().String())
+	first.waitForPeer(1)
+	waitUntil(t, func() bool { return first.GetResponsivePeers(Control).Has(1) })
+	original := first.listConnections(Control, 1)[0]
+
+	r.generation.Add(1)
+	waitUntil(t, func() bool { return first.GetResponsivePeers(Control) == 0 })
+	require.True(t, slices.Equal([]*connection{original}, first.listConnections(Control, 1)))
+}
+
 func TestAddressChangeTakesEffect(t *testing.T) {
 	t.Parallel()
 	g := newTestGroup(t)

@@ -225,7 +225,7 @@ func (n *Node) openMember() (err error) {
 		Keystore: n.Keystore, Shards: shards, Store: auditedStore{Store: n.store, node: n}, Witness: &n.witness, Ring: n.Ring,
 		Clock: n.process, Network: n.process, Logger: slog.New(markHandler{n}), JitterSeed: n.group.Random.Uint64(),
 		OnTopology: func(signed *topology.Signed) { n.topology = signed }, OnMemberKeys: n.publishMemberKeys, GetRenewalTime: func() time.Duration { return n.group.RenewalTime },
-		OnKeyChanges: n.OnKeyChanges, IsReplayNeeded: n.IsReplayNeeded, GetConnectedPeers: n.getConnectedPeers,
+		OnKeyChanges: n.OnKeyChanges, IsReplayNeeded: n.IsReplayNeeded, GetConnectedPeers: n.getConnectedPeers, GetResponsivePeers: n.getConnectedPeers,
 	})
 	return err
 }

@@ -127,13 +127,27 @@ func TestRequestedRefreshHealsAMemberThatStalledLongBefore(t *testing.T) {
 }
 
 func TestChangeWaitsForTheStalledDiskOfAFourthMember(t *testing.T) {
-	c := startCluster(t, onDemandSettings)
-	leader, followers := c.GetLeader(), c.listFollowers()
-	killNodes(followers[:3]...)
-	c.AdvanceTime(10 * time.Second)
-	followers[3].StallDisk(2 * time.Second)
-	err := leader.RunCall(c.newCreateRequest(keyid.Ed25519, 1)).Err
-	testenv.ExpectFailure(t, "Slow disks cause a false `no_quorum`", func(t require.TestingT) { require.NoError(t, err) })
+	for _, stallDuration := range []time.Duration{2 * time.Second, 8 * time.Second} {
+		for name, selectNodes := range map[string]func(leader, follower *simulator.Node) (asked, stalled *simulator.Node){
+			"follower":     func(leader, follower *simulator.Node) (_, _ *simulator.Node) { return leader, follower },
+			"leader":       func(leader, follower *simulator.Node) (_, _ *simulator.Node) { return follower, leader },
+			"asked member": func(_, follower *simulator.Node) (_, _ *simulator.Node) { return follower, follower },
+		} {
+			t.Run(fmt.Sprint(name, " for ", stallDuration), func(t *testing.T) {
+				c := startCluster(t, onDemandSettings)
+				followers := c.listFollowers()
+				asked, stalled := selectNodes(c.GetLeader(), followers[3])
+				killNodes(followers[:3]...)
+				c.AdvanceTime(10 * time.Second)
+				if asked == stalled {
+					c.ScheduleTask(time.Microsecond, func() { stalled.StallDisk(stallDuration) })
+				} else {
+					stalled.StallDisk(stallDuration)
+				}
+				require.NoError(t, asked.RunCall(c.newCreateRequest(keyid.Ed25519, 1)).Err)
+			})
+		}
+	}
 }
 
 func TestRequestedRefreshAwaitsAStalledMemberThatReconnects(t *testing.T) {
