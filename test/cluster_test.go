@@ -71,7 +71,6 @@ func createCluster(t *testing.T, options localcluster.Options) *cluster {
 	if testing.Short() {
 		t.Skip("-short skips the tests on real processes")
 	}
-	t.Parallel()
 	// The test imports every package of the binary but this one. Reading it makes it an input of the test cache.
 	_, err := os.ReadDir(commandDirectory)
 	require.NoError(t, err)
@@ -81,10 +80,9 @@ func createCluster(t *testing.T, options localcluster.Options) *cluster {
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-cleanupMargin))
 		t.Cleanup(cancel)
 	}
-	require.NoError(t, clusterSlots.Acquire(ctx, 1))
-	t.Cleanup(func() { clusterSlots.Release(1) })
+	options.Executable = corePool.ReserveCores(ctx, t)
 
-	options.Directory, options.Executable = cmp.Or(options.Directory, filepath.Join(t.TempDir(), "cluster")), executable
+	options.Directory = cmp.Or(options.Directory, filepath.Join(t.TempDir(), "cluster"))
 	options.Settings.ShardSize = cmp.Or(options.Settings.ShardSize, testShardSize)
 	options.Settings.SpareShards = cmp.Or(options.Settings.SpareShards, testSpareShards)
 	local, err := localcluster.CreateCluster(options)

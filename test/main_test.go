@@ -1,7 +1,7 @@
 // Package test runs the dilmun binary as real node processes, and checks the
 // service's promises from outside. docs/testing.md says how to run them.
 //
-// Each test has its own cluster. A failed test prints the end of each node's
+// Each test has its own cluster, on its own cores. A failed test prints the end of each node's
 // log; `go test -artifacts` keeps the whole logs.
 package test
 
@@ -10,32 +10,22 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"runtime"
 	"syscall"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/processtest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 const commandDirectory = "../cmd/dilmun"
 
-// The cores that one cluster gets, so that parallel tests do not overload each other's nodes.
-const (
-	schnorrCoreCount = 2
-	ecdsaCoreCount   = 5
-	raceCoreCount    = 4
-	// minECDSACoreCount is the size of a machine on which a group renews its
-	// ECDSA setups well within answerLimit, beside the tests of other packages.
-	minECDSACoreCount = 16
-)
+// minECDSACoreCount is the size of a machine on which a group renews its ECDSA setups well within answerLimit.
+const minECDSACoreCount = 4
 
-var isECDSAForced = flag.Bool("ecdsa", false, "use ECDSA in all tests on any machine; a small one then runs one cluster at a time")
+var isECDSAForced = flag.Bool("ecdsa", false, "use ECDSA in all tests, also below 4 cores or with the race detector")
 
 var (
 	// executable is the dilmun binary, with the race detector if the test has it.
@@ -43,8 +33,8 @@ var (
 	// suiteContext ends on SIGINT or SIGTERM. Nodes have their own sessions, and would outlive the test.
 	suiteContext context.Context
 	// schemes holds the schemes with which this machine can keep answerLimit.
-	schemes      = []keyid.Scheme{keyid.Ed25519, keyid.BIP340}
-	clusterSlots *semaphore.Weighted
+	schemes  = []keyid.Scheme{keyid.Ed25519, keyid.BIP340}
+	corePool *processtest.CorePool
 )
 
 func TestMain(m *testing.M) {
@@ -61,20 +51,15 @@ func runSuite(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	executable = filepath.Join(directory, "dilmun")
-	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", testenv.HasRaceDetector()), "-o", executable, commandDirectory)
-	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("build the dilmun binary: %w\n%s", err, output)
+	if executable, err = processtest.BuildBinary(directory, testenv.HasRaceDetector()); err != nil {
+		return err
 	}
-	coreCount := runtime.GOMAXPROCS(0)
-	clusterCount := max(coreCount/schnorrCoreCount, 2)
-	if testenv.HasRaceDetector() {
-		clusterCount = max(coreCount/raceCoreCount, 2)
+	if corePool, err = processtest.NewCorePool(executable); err != nil {
+		return err
 	}
-	if *isECDSAForced || coreCount >= minECDSACoreCount && !testenv.HasRaceDetector() {
-		schemes, clusterCount = keyid.Schemes, max(coreCount/ecdsaCoreCount, 1)
+	if *isECDSAForced || runtime.GOMAXPROCS(0) >= minECDSACoreCount && !testenv.HasRaceDetector() {
+		schemes = keyid.Schemes
 	}
-	clusterSlots = semaphore.NewWeighted(int64(clusterCount))
 	var stop context.CancelFunc
 	suiteContext, stop = signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -15,7 +15,7 @@ import (
 )
 
 func TestDemoVerifiesAndCleansUp(t *testing.T) {
-	s := newShell(t)
+	s := newClusterShell(t)
 	steps := runJSON[object](s, "demo")
 	require.Equal(t, object{"step": "done", "signature_count": float64(3 * demoKeysPerScheme * len(keyid.Schemes))}, steps[len(steps)-1])
 	entries, err := os.ReadDir(s.directory)

@@ -98,7 +98,7 @@ func planFleet(t *testing.T) *testFleet {
 		t.Skip("the test needs all of 127.0.0.0/8 on the loopback interface")
 	}
 	f := &testFleet{
-		shell:         newShell(t).useProfile("operator/profile.json"),
+		shell:         newClusterShell(t).useProfile("operator/profile.json"),
 		addressPrefix: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256)),
 		processes:     map[int]*exec.Cmd{},
 	}

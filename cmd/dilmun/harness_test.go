@@ -19,6 +19,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/processtest"
 )
 
 const (
@@ -27,8 +28,11 @@ const (
 	testDigest   = "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f"
 )
 
-// executable is the dilmun binary that TestMain builds.
-var executable string
+var (
+	// executable is the dilmun binary that TestMain builds.
+	executable string
+	corePool   *processtest.CorePool
+)
 
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "dilmun-test-")
@@ -36,20 +40,27 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(directory)
-	executable = filepath.Join(directory, "dilmun")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", executable, ".").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("go build: %v\n%s", err, output))
+	if executable, err = processtest.BuildBinary(directory, false); err != nil {
+		panic(err)
+	}
+	if corePool, err = processtest.NewCorePool(executable); err != nil {
+		panic(err)
 	}
 	m.Run()
 }
 
 // shell runs the binary in one working directory, with one profile.
 type shell struct {
-	t                  *testing.T
-	directory, profile string
+	t                              *testing.T
+	executable, directory, profile string
 }
 
-func newShell(t *testing.T) shell { return shell{t: t, directory: t.TempDir()} }
+func newShell(t *testing.T) shell { return shell{t: t, executable: executable, directory: t.TempDir()} }
+
+// newClusterShell marks the test as parallel, and returns a shell whose commands and nodes have their own cores.
+func newClusterShell(t *testing.T) shell {
+	return shell{t: t, executable: corePool.ReserveCores(t.Context(), t), directory: t.TempDir()}
+}
 
 func (s shell) useProfile(path string) shell {
 	s.profile = path
@@ -62,7 +73,7 @@ func (s shell) getPath(elements ...string) string {
 
 // newCommand splits commandLine at spaces.
 func (s shell) newCommand(commandLine string, args ...any) *exec.Cmd {
-	command := exec.Command(executable, strings.Fields(fmt.Sprintf(commandLine, args...))...)
+	command := exec.Command(s.executable, strings.Fields(fmt.Sprintf(commandLine, args...))...)
 	command.Dir = s.directory
 	command.Env = append(os.Environ(), "DILMUN_PROFILE="+s.profile, "TMPDIR="+s.directory)
 	return command
@@ -112,9 +123,9 @@ const smallShards = "--shard-size 16 --spare-shards 2"
 // startLocalCluster runs a cluster in the subdirectory "cluster" until the test ends.
 func startLocalCluster(t *testing.T, flags string) (shell, *localcluster.Cluster) {
 	t.Helper()
-	s := newShell(t).useProfile("cluster/profile.json")
+	s := newClusterShell(t).useProfile("cluster/profile.json")
 	t.Cleanup(func() {
-		cluster, err := localcluster.Open(s.getPath("cluster"), executable)
+		cluster, err := localcluster.Open(s.getPath("cluster"), s.executable)
 		require.NoError(t, err)
 		require.NoError(t, cluster.StopNodes(context.Background()))
 		for node := 0; t.Failed() && node < cluster.GetNodeCount(); node++ {
@@ -122,7 +133,7 @@ func startLocalCluster(t *testing.T, flags string) (shell, *localcluster.Cluster
 		}
 	})
 	s.runCommand("cluster up --dir cluster %s %s", smallShards, flags)
-	cluster, err := localcluster.Open(s.getPath("cluster"), executable)
+	cluster, err := localcluster.Open(s.getPath("cluster"), s.executable)
 	require.NoError(t, err)
 	return s, cluster
 }

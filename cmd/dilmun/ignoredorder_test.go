@@ -14,7 +14,6 @@ import (
 
 // Group 1 applies one directory's replacement of node 9, and is down while the other directory's replacement resolves the conflict.
 func TestOrdersFailWhileADiscardedReplacementKeepsItsSeat(t *testing.T) {
-	t.Parallel()
 	f := planFleet(t)
 	f.enrollGroup()
 	f.addGroup("add-groups")

@@ -36,7 +36,9 @@ func TestClientCommands(t *testing.T) {
 		"schemes": checkSchemes, "derivation": checkDerivation, "paging": checkPaging,
 		"lifecycle": checkLifecycle, "owners": checkOwners, "owner sets": checkOwnerSets, "credentials": checkCredentials,
 	} {
-		t.Run(name, func(t *testing.T) { check(shell{t: t, directory: s.directory, profile: s.profile}) })
+		t.Run(name, func(t *testing.T) {
+			check(shell{t: t, executable: s.executable, directory: s.directory, profile: s.profile})
+		})
 	}
 }
 

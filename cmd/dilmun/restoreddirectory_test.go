@@ -15,7 +15,6 @@ import (
 
 // The profile has a foreign CA, so it refuses every node's certificate, as it would after their expiry.
 func TestRestoredDirectoryRenewsCertificatesThatItRefuses(t *testing.T) {
-	t.Parallel()
 	f := planFleet(t)
 	f.enrollGroup()
 	restored := f.copyOperatorDirectory("restored")
@@ -32,7 +31,6 @@ func TestRestoredDirectoryRenewsCertificatesThatItRefuses(t *testing.T) {
 
 // The restored directory cannot know of the unpushed group, whose topology voids the handover.
 func TestUnpushedGroupIsInstalledAgainAfterAHandoverThatLackedIt(t *testing.T) {
-	t.Parallel()
 	f := planFleet(t)
 	f.enrollGroup()
 	f.planGroup("add-groups")
@@ -51,7 +49,6 @@ func TestUnpushedGroupIsInstalledAgainAfterAHandoverThatLackedIt(t *testing.T) {
 }
 
 func TestRestoredDirectoryWithASavedOrderReachesNodesOfANewCA(t *testing.T) {
-	t.Parallel()
 	f := planFleet(t)
 	f.enrollGroup()
 	restored := f.copyOperatorDirectory("restored")

@@ -40,7 +40,6 @@ func (s shell) saveOrder(commandLine string) {
 }
 
 func TestChecksOfAnOrderFindARunningNode(t *testing.T) {
-	t.Parallel()
 	f := startFleet(t)
 	f.runOrder("fleet replace-ca")
 	declaring, retiring := f.copyOperatorDirectory("declaring"), f.copyOperatorDirectory("retiring")
@@ -78,7 +77,6 @@ func TestChecksOfAnOrderFindARunningNode(t *testing.T) {
 }
 
 func TestResolutionThatTakesOverAGroupIsPushed(t *testing.T) {
-	t.Parallel()
 	f := planFleet(t)
 	f.enrollGroup()
 	other, installations := f.copyOperatorDirectory("other"), f.killGroup(0)
@@ -90,7 +88,6 @@ func TestResolutionThatTakesOverAGroupIsPushed(t *testing.T) {
 }
 
 func TestRevocationSendsNoSavedOrderAgainstARunningNode(t *testing.T) {
-	t.Parallel()
 	f := startFleet(t)
 	installations := f.killGroup(0)
 	f.saveOrder("node declare-lost 6")
@@ -102,7 +99,6 @@ func TestRevocationSendsNoSavedOrderAgainstARunningNode(t *testing.T) {
 }
 
 func TestDiscardedGroupServesNoCreation(t *testing.T) {
-	t.Parallel()
 	f := startFleet(t)
 	enrollGroup := func(directory string, firstMachine int) (installations []provision.Installation) {
 		s := f.useProfile(directory + "/profile.json")
@@ -145,7 +141,6 @@ func TestDiscardedGroupServesNoCreation(t *testing.T) {
 
 // The directory trusts only the new CA, so it gets answers from 3 members.
 func TestSavedRetirementCutsOffNoMajority(t *testing.T) {
-	t.Parallel()
 	f := planFleet(t)
 	f.enrollGroup()
 	f.runOrder("fleet replace-ca")

@@ -8,7 +8,6 @@ import (
 
 // Nodes 0 to 2 hold two unconfirmed orders, nodes 3 to 5 a confirmed one, and node 6 is lost.
 func TestPushResolvesATieWithSeveralUnconfirmedOrders(t *testing.T) {
-	t.Parallel()
 	f := planFleet(t)
 	f.enrollGroup()
 	other, sdk := f.copyOperatorDirectory("other"), f.openClient()
