@@ -4,6 +4,8 @@
 # is reproducible and its binary static.
 set -euo pipefail
 
+source "$(dirname "$0")/toolchain.env"
+
 readonly module=github.com/dilmun-keyvault/dilmun
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT

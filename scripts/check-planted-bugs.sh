@@ -9,11 +9,12 @@
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/.." && pwd)
+source "$root/scripts/toolchain.env"
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 [ $# -gt 0 ] || set -- "$root"/internal/testing/simulator/testdata/planted/*.patch
 
-processes=${PROCESSES:-$(getconf _NPROCESSORS_ONLN)}
+processes=${PROCESSES:-$(nproc)}
 
 build_simulator() {
 	local output=$build_directory/$(basename "$1" .patch) source_file=$root/$(sed -n 's|^+++ b/||p' "$1")

@@ -1,0 +1,53 @@
+// Package sample has one test for each kind of failure.
+package sample
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+type code string
+
+var errRefusal = errors.New("no_quorum: 1 members of group 0 are voting")
+
+func TestPass(*testing.T) {}
+
+func TestRefusal(t *testing.T) { require.NoError(t, errRefusal) }
+
+func TestSecondRefusal(t *testing.T) { require.NoError(t, errRefusal) }
+
+func TestRefusalInSubtest(t *testing.T) { t.Run("a/b", TestRefusal) }
+
+func TestRefusalInsteadOfDenial(t *testing.T) {
+	require.Equal(t, code("key_disabled"), code("overloaded"))
+}
+
+func TestLateAnswer(t *testing.T) { require.LessOrEqual(t, 2500*time.Millisecond, 2*time.Second) }
+
+func TestWrongEpoch(t *testing.T) { require.Less(t, 3, 2, "%v", errRefusal) }
+
+func TestSuccessInsteadOfRefusal(t *testing.T) { require.Equal(t, code("no_quorum"), code("")) }
+
+func TestInvalidSignature(t *testing.T) { require.NoError(t, errors.New("invalid signature")) }
+
+func TestRefusalAndFatal(t *testing.T) {
+	assert.NoError(t, errRefusal)
+	t.Fatal("a key is lost")
+}
+
+func TestRefusalAndRaceOfANode(t *testing.T) {
+	t.Log("WARNING: DATA RACE")
+	require.NoError(t, errRefusal)
+}
+
+func TestRaceOutsideATest(*testing.T) { fmt.Println("WARNING: DATA RACE") }
+
+func TestPanic(*testing.T) { panic("index out of range") }
+
+func TestExit(*testing.T) { os.Exit(3) }
