@@ -1,12 +1,7 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, forbidigo, misspell, nilerr, unconvert, wastedassign]
-  settings:
-    forbidigo:
-      forbid:
-        - pattern: ^synctest\.Test$
-          msg: it can abort under the race detector; call testenv.RunInBubble
+  enable: [bodyclose, copyloopvar, errorlint, misspell, nilerr, unconvert, wastedassign]
   exclusions:
     generated: strict
     presets: [std-error-handling]

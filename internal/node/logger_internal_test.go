@@ -5,15 +5,14 @@ import (
 	"io"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestBlockedLogDestinationBlocksNoCaller(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		const lineCount = 50_000
 		reader, writer := io.Pipe()
 		logger, flushLog := newLogger(writer, slog.LevelInfo, 0)

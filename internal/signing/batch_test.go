@@ -16,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/ecdsa"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // The clock is simulated, so no input may fail, however busy the machine is. The round trip is 200 ms.
@@ -31,7 +30,7 @@ func TestLargestBatchSucceedsWholeAtTheFirstAttempt(t *testing.T) {
 				sender = g.ConnectClient().Coordinator
 				announce = sender.AnnounceBatch
 			}
-			testenv.RunInBubble(t, func(t *testing.T) { requireWholeBatch(t, g, scheme, sender, announce) })
+			synctest.Test(t, func(t *testing.T) { requireWholeBatch(t, g, scheme, sender, announce) })
 		}
 	}
 }

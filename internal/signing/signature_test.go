@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
@@ -22,7 +23,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/scheduler"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestEverySetOfFourSigns(t *testing.T) {
@@ -204,7 +204,7 @@ func TestSameSeedGivesSameMessages(t *testing.T) {
 
 // TestConcurrentRequestsDuringRefresh runs the default Scheduler, for the race detector.
 func TestConcurrentRequestsDuringRefresh(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		g := signingtest.StartGroup(t, nil, scheduler.System{})
 		var clients sync.WaitGroup
 		for client := range 28 {

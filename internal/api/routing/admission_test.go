@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,13 +12,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // The first attempt fails with firstCode, the second is refused as overloaded, and the third succeeds.
 func TestWriteIsOverloadedOnlyIfNoMemberMayHaveAdmittedIt(t *testing.T) {
 	for _, firstCode := range []apierror.Code{apierror.Overloaded, apierror.Unavailable} {
-		testenv.RunInBubble(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			current := &topology.Signed{Topology: &topology.Topology{Groups: make([]topology.Group, 1)}}
 			router := routing.NewRouter(routing.Config{GetTopology: func() *topology.Signed { return current }})
 			defer router.Close()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestNodeNoticesTheAlertOfABusyListener(t *testing.T) {
@@ -42,7 +42,7 @@ func TestNodeNoticesTheAlertOfABusyListener(t *testing.T) {
 // Each member fails every attempt, and those from busyCount on are down.
 func TestDroppedHandshakesAreOverloadAndNoOutage(t *testing.T) {
 	for busyCount, expectedCode := range map[int]apierror.Code{7: apierror.Overloaded, 4: apierror.Overloaded, 3: apierror.NoQuorum} {
-		testenv.RunInBubble(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			current := &topology.Signed{Topology: &topology.Topology{Groups: make([]topology.Group, 1)}}
 			router := NewRouter(Config{GetTopology: func() *topology.Signed { return current }})
 			defer router.Close()

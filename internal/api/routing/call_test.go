@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // scenario is a row of retry-scenarios.json, which describes its fields.
@@ -32,7 +32,7 @@ func TestRetryAndDenialScenarios(t *testing.T) {
 	require.NoError(t, json.Unmarshal(data, &table))
 	require.NotEmpty(t, table.Scenarios)
 	for _, s := range table.Scenarios {
-		t.Run(s.Name, func(t *testing.T) { testenv.RunInBubble(t, s.checkCall) })
+		t.Run(s.Name, func(t *testing.T) { synctest.Test(t, s.checkCall) })
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -16,7 +17,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 const topologyDelay = 100 * time.Millisecond
@@ -50,7 +50,7 @@ func newPollingRouter(t *testing.T) (*routing.Router, *topologySource) {
 }
 
 func TestConcurrentLookupsOfAMissingGroupSharePolls(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		router, source := newPollingRouter(t)
 		var lookups sync.WaitGroup
 		for index := range 1500 {
@@ -66,7 +66,7 @@ func TestConcurrentLookupsOfAMissingGroupSharePolls(t *testing.T) {
 }
 
 func TestPollThatPrecedesALookupDeniesNoGroup(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		router, source := newPollingRouter(t)
 		go func() { _, _ = router.FindGroup(t.Context(), 1, nil, time.Second) }()
 		time.Sleep(topologyDelay / 2)
@@ -78,7 +78,7 @@ func TestPollThatPrecedesALookupDeniesNoGroup(t *testing.T) {
 }
 
 func TestEachLookupOfASharedPollHasItsOwnTimeout(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		router, _ := newPollingRouter(t)
 		var lookups sync.WaitGroup
 		for _, timeout := range []time.Duration{time.Second, topologyDelay / 2, time.Second} {

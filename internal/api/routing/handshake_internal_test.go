@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +21,7 @@ import (
 // All listeners are busy. 3 send their alerts at once, and the others only after the call's timeout.
 func TestLateHandshakesOfABusyGroupAreNoOutage(t *testing.T) {
 	var err error
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		current := &topology.Signed{Topology: &topology.Topology{Groups: make([]topology.Group, 1)}}
 		router := NewRouter(Config{GetTopology: func() *topology.Signed { return current }})
 		defer router.Close()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // pausedProbe answers no Probe between pauseTime and recoveryTime.
@@ -42,7 +42,7 @@ func newFailingSender(code apierror.Code) sendFunction {
 func TestUnresponsiveMemberGetsNoRequestUntilItAnswersAProbe(t *testing.T) {
 	for name, sendToFaulty := range map[string]sendFunction{"silent": sendWithoutAnswer, "failed": newFailingSender(apierror.Unavailable)} {
 		t.Run(name, func(t *testing.T) {
-			testenv.RunInBubble(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				router := newProbedRouter(t, 0, 0)
 				recoveryTime := time.Now().Add(time.Minute)
 				router.GetNode(0).Cluster = pausedProbe{recoveryTime: recoveryTime}
@@ -70,7 +70,7 @@ func TestUnresponsiveMemberGetsNoRequestUntilItAnswersAProbe(t *testing.T) {
 func TestGroupThatSignsNothingGetsABoundedNumberOfExtraAttempts(t *testing.T) {
 	for name, send := range map[string]sendFunction{"late": sendWithoutAnswer, "no_quorum": newFailingSender(apierror.NoQuorum)} {
 		t.Run(name, func(t *testing.T) {
-			testenv.RunInBubble(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				const callCount = 500
 				router := newProbedRouter(t, 0, 0)
 				var attemptCount atomic.Int64
@@ -129,6 +129,6 @@ func TestWriteEndsEarlyOnlyWithoutAQuorum(t *testing.T) {
 			require.Empty(t, code)
 		},
 	} {
-		t.Run(name, func(t *testing.T) { testenv.RunInBubble(t, check) })
+		t.Run(name, func(t *testing.T) { synctest.Test(t, check) })
 	}
 }

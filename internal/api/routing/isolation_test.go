@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -13,13 +14,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestOutageOfAnotherGroupPreventsNoFailover(t *testing.T) {
 	for name, send := range map[string]sendFunction{"late": sendWithoutAnswer, "no_quorum": newFailingSender(apierror.NoQuorum)} {
 		t.Run(name, func(t *testing.T) {
-			testenv.RunInBubble(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				router := newProbedRouter(t, 0, 0)
 				for range 500 {
 					_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{NeedsOtherGroups: true, Send: send})
@@ -40,7 +40,7 @@ func TestOutageOfAnotherGroupPreventsNoFailover(t *testing.T) {
 }
 
 func TestWriteReportsNoQuorumBeforeItsCallersDeadline(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), routing.DefaultQuorumTimeout-time.Millisecond)
 		defer cancel()
 		_, err := routing.Run(ctx, newProbedRouter(t, 0, 0), routing.Call[struct{}]{
@@ -51,7 +51,7 @@ func TestWriteReportsNoQuorumBeforeItsCallersDeadline(t *testing.T) {
 }
 
 func TestLookupLeavesPausedMembersDuringAnOutageOfAnotherGroup(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		router := newProbedRouter(t, 0, 0)
 		pauseTime := time.Now().Add(time.Hour)
 		for number := range 3 {
@@ -78,7 +78,7 @@ func TestLookupLeavesPausedMembersDuringAnOutageOfAnotherGroup(t *testing.T) {
 func TestDistantClientLearnsOfTheOutageOfAnotherGroup(t *testing.T) {
 	// The delay is one round trip of 250 ms, or the 3 round trips of 150 ms of a new connection.
 	for _, delay := range []time.Duration{250 * time.Millisecond, 450 * time.Millisecond} {
-		testenv.RunInBubble(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			memberRouter := newProbedRouter(t, seat.Count, 0)
 			_, err := routing.Run(t.Context(), newProbedRouter(t, 0, delay), routing.Call[struct{}]{NeedsOtherGroups: true, Send: func(ctx context.Context, _ *routing.Node) (struct{}, error) {
 				response, err := routing.Run(ctx, memberRouter, routing.Call[struct{}]{
@@ -94,7 +94,7 @@ func TestDistantClientLearnsOfTheOutageOfAnotherGroup(t *testing.T) {
 
 // The members answer each probe after 200 ms, so none ignores them.
 func TestLookupsOfADistantClientLeaveTheFailoversOfOtherCalls(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		router := newProbedRouter(t, 0, 200*time.Millisecond)
 		var lookups sync.WaitGroup
 		for range 1000 {
@@ -110,7 +110,7 @@ func TestLookupsOfADistantClientLeaveTheFailoversOfOtherCalls(t *testing.T) {
 }
 
 func TestLookupOutlastsAShortPauseOfAnotherGroup(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), routing.DefaultQuorumTimeout)
 		defer cancel()
 		// The pause takes 1 s, and each answer 100 ms more.

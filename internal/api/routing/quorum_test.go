@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -17,7 +18,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // delayedProbe answers Probe after delay.
@@ -69,7 +69,7 @@ func TestLateCallIsNoQuorumOnlyIfFourMembersAreMissing(t *testing.T) {
 	} {
 		for pausedCount, expectedCode := range map[int]apierror.Code{0: test.codeWithQuorum, 3: test.codeWithQuorum, 4: apierror.NoQuorum} {
 			t.Run(fmt.Sprintf("%s with %d paused", name, pausedCount), func(t *testing.T) {
-				testenv.RunInBubble(t, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
 					router, call := newProbedRouter(t, pausedCount, 400*time.Millisecond), test.call
 					call.Send = sendWithoutAnswer
 					for round := range 3 {
@@ -89,7 +89,7 @@ func TestLateCallIsNoQuorumOnlyIfFourMembersAreMissing(t *testing.T) {
 }
 
 func TestMemberOutOfServiceCompletesNoQuorum(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		router := newProbedRouter(t, 3, 0)
 		router.GetNode(6).Cluster = delayedProbe{isOutOfService: true}
 		_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{Send: sendWithoutAnswer})
@@ -100,7 +100,7 @@ func TestMemberOutOfServiceCompletesNoQuorum(t *testing.T) {
 // Three members are cut off, and the others need 800 ms to sign without them. Each router has used up its hedges.
 func TestFailoverAsksAMemberThatAnswersItsProbe(t *testing.T) {
 	for range 100 {
-		testenv.RunInBubble(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			router := newProbedRouter(t, 3, 0)
 			for router.GetBudget(0).TakeHedge() {
 			}
@@ -118,7 +118,7 @@ func TestFailoverAsksAMemberThatAnswersItsProbe(t *testing.T) {
 }
 
 func TestWriteWaitsForMembersThatRefuseItAndAnswerNoProbeInTime(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		const timeout = 10 * time.Second
 		admissionTime := time.Now().Add(2 * timeout)
 		_, err := routing.Run(t.Context(), newProbedRouter(t, 0, timeout), routing.Call[struct{}]{
@@ -135,7 +135,7 @@ func TestWriteWaitsForMembersThatRefuseItAndAnswerNoProbeInTime(t *testing.T) {
 }
 
 func TestOutageOfOneGroupLeavesAnotherItsFailovers(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		router := newProbedRouter(t, 3, 0)
 		for range 300 {
 			_, err := routing.Run(t.Context(), router, routing.Call[struct{}]{

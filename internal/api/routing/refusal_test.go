@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,11 +15,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestMemberThatWasAskedLateTurnsNoOutageIntoOverload(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		current := &topology.Signed{Topology: &topology.Topology{Groups: make([]topology.Group, 1)}}
 		router := routing.NewRouter(routing.Config{GetTopology: func() *topology.Signed { return current }})
 		defer router.Close()
@@ -40,7 +40,7 @@ func TestMemberThatWasAskedLateTurnsNoOutageIntoOverload(t *testing.T) {
 
 // Three members are paused, and three answer each repetition at once. The first response of the fourth is late, and disagrees.
 func TestWriteWaitsForASlowFourthMember(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		const slowSeat = seat.Count - 1
 		var responders, agreeing seat.Set
 		answerTime := time.Now().Add(10 * time.Second)
@@ -68,7 +68,7 @@ func TestWriteWaitsForASlowFourthMember(t *testing.T) {
 
 // One member is down, and one is cut off. The others give up after their own timeout, as in a refresh beside a stalled member.
 func TestTimeoutOfTheMembersIsNoOutage(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		_, err := routing.Run(t.Context(), newProbedRouter(t, 0, 0), routing.Call[struct{}]{
 			IsWrite: true,
 			Send: func(ctx context.Context, node *routing.Node) (struct{}, error) {
@@ -87,7 +87,7 @@ func TestTimeoutOfTheMembersIsNoOutage(t *testing.T) {
 
 // Two members shed a creation that the other five have admitted, and key generation outlasts their timeout.
 func TestTimeoutOfTheMembersBesideOverloadedOnesIsNoOutage(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		// The order of the attempts is random.
 		for range 20 {
 			_, err := routing.Run(t.Context(), newProbedRouter(t, 0, 0), routing.Call[struct{}]{
@@ -113,7 +113,7 @@ func TestRepeatedAttemptsDoNotHideTheTimeoutOfTheMembers(t *testing.T) {
 		"one is cut off": {apierror.New(apierror.NoQuorum, "2 members are voting")},
 	} {
 		t.Run(name, func(t *testing.T) {
-			testenv.RunInBubble(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				// The order of the attempts and the backoff are random.
 				for range 20 {
 					var confirmed seat.Set

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // signAtInterval starts callCount calls for the key in slot, and returns how many succeeded.
@@ -54,7 +54,7 @@ func newLimitedSender(refusedCount *atomic.Int64) sendFunction {
 
 // The group is offered 10 times its capacity.
 func TestClientRefusesItsSurplusWithoutAskingAMember(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		router := newProbedRouter(t, 0, 0)
 		var refusedCount atomic.Int64
 		otherKeyCount := make(chan int)
@@ -71,7 +71,7 @@ func TestClientRefusesItsSurplusWithoutAskingAMember(t *testing.T) {
 }
 
 func TestRefusalsOfThreeMembersThrottleNoBurst(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		const callCount = 1000
 		router := newProbedRouter(t, 0, 0)
 		require.Less(t, signAtInterval(t, router, 0, callCount, 0, func(ctx context.Context, node *routing.Node) (struct{}, error) {
@@ -86,7 +86,7 @@ func TestRefusalsOfThreeMembersThrottleNoBurst(t *testing.T) {
 
 func TestHotKeysThrottleNoBatchOfAnotherKey(t *testing.T) {
 	for hotKeyCount, batchSize := range map[uint16]int{1: admission.GetMaxMemberCredits(keyid.Ed25519), 4: 16} {
-		testenv.RunInBubble(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			router, send := newProbedRouter(t, 0, 0), newLimitedSender(new(atomic.Int64))
 			var floods sync.WaitGroup
 			for slot := range hotKeyCount {

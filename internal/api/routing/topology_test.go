@@ -3,17 +3,17 @@ package routing_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestVersionThatRevocationsMayHideIsFetchedOnce(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		current := &topology.Signed{Topology: &topology.Topology{Version: 3, Groups: make([]topology.Group, 1)}, ApprovedID: topology.ID{Version: 1}}
 		router := routing.NewRouter(routing.Config{GetTopology: func() *topology.Signed { return current }, AdoptTopology: func(context.Context, []byte) error { return nil }})
 		defer router.Close()

@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestUntilEndsWithTheConditionItsErrorOrTheContext(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		errExpected, startTime := errors.New("expected"), time.Now()
 		require.NoError(t, Until(t.Context(), time.Second, func() (bool, error) { return time.Since(startTime) > time.Second, nil }))
 		require.Equal(t, 2*time.Second, time.Since(startTime))

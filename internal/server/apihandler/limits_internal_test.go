@@ -15,11 +15,10 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		limiter := &Limiter{MaxSize: SlotSize}
 		serveRequest := func(connection net.Conn, handle func(context.Context)) {
 			request := httptest.NewRequestWithContext(connlimit.AttachConn(t.Context(), connection), http.MethodPost, "/", nil)
@@ -52,7 +51,7 @@ func TestEvictionClosesOnlyTheBlockedUnauthenticatedConnection(t *testing.T) {
 }
 
 func TestBodyBytesCountAndEvictTheOldestRequest(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		const bodySize = 4 * SlotSize
 		limiter := &Limiter{MaxBodySize: 2 * bodySize, MaxSize: 2*sizePerBodyByte*bodySize + 3*SlotSize}
 		var senders [3]net.Conn

@@ -6,17 +6,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestOnlyAFloodOfHTTP1RefusalsIsDelayed(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var status int
 		handler := PaceRefusals(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(status) }))
 		measureDelay := func(httpVersion, nextStatus int) time.Duration {
@@ -36,7 +36,7 @@ func TestOnlyAFloodOfHTTP1RefusalsIsDelayed(t *testing.T) {
 
 // Each client repeats a refused request after one round trip, so 500 of them would send 50,000 per second.
 func TestClientsThatRetryAtOnceCauseFewRefusalsPerSecond(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		const clientCount, roundTrip, durationS = 500, 10 * time.Millisecond, 2
 		handler := PaceRefusals(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusTooManyRequests) }))
 		var refusalCount atomic.Int64

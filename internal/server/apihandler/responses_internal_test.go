@@ -13,13 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestOldUnreadResponsesAreAbortedForAnotherCredential(t *testing.T) {
 	const pageSize, requestCount = 4 << 20, 100
 	for _, credentialCount := range []int{2, 8, requestCount} {
-		testenv.RunInBubble(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			limiter := &Limiter{MaxSize: 128 << 20}
 			var connections []net.Conn
 			// An admitted response blocks in its write until the connection is closed.

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 var newCredentialKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -48,7 +48,7 @@ func admitStatusRequest(t *testing.T, server *Server, credentialID string) error
 }
 
 func TestLaggingNodeWaitsForANewCredential(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		server := newLaggingServer()
 		require.NoError(t, admitStatusRequest(t, server, "new"))
 
@@ -65,7 +65,7 @@ func TestLaggingNodeWaitsForANewCredential(t *testing.T) {
 }
 
 func TestNewCredentialGetsNoFinalErrorBeyondTheWaitLimit(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		server, results := newLaggingServer(), make([]error, auth.MaxBatchSize)
 		var calls sync.WaitGroup
 		for i := range results {
@@ -91,7 +91,7 @@ func TestLaggingNodeWaitsForAChangedCredential(t *testing.T) {
 		"other roles": {ID: "new", PublicKey: roster.GetPublicKey(newCredentialKey)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			testenv.RunInBubble(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				require.NoError(t, admitStatusRequest(t, newLaggingServer(old), "new"))
 			})
 		})

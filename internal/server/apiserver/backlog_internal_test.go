@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestConnectionWithABacklogIsRefusedUntilItIsDrained(t *testing.T) {
@@ -31,7 +31,7 @@ func TestConnectionWithABacklogIsRefusedUntilItIsDrained(t *testing.T) {
 	_, err = io.WriteString(sender, "abc")
 	require.NoError(t, err)
 
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		s, ctx := &Server{}, connlimit.AttachConn(t.Context(), tls.Server(receiver, nil))
 		readAndCheck := func(bufferSize int, delay time.Duration) error {
 			size, err := receiver.Read(make([]byte, bufferSize))

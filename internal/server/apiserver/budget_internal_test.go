@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,11 +14,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestFewChangesWithoutTheirRoleReachTheLog(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		publicKey := roster.GetPublicKey(newCredentialKey)
 		server := &Server{config: Config{Backend: laggingBackend{adoptionTime: time.Now().Add(24 * time.Hour), oldCredentials: []topology.Credential{
 			{ID: "reader", PublicKey: publicKey, Roles: []topology.Role{topology.RoleRead}},

@@ -6,6 +6,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // slowBackend fails Sign with code after delay, or like the coordinator at the deadline of ctx.
@@ -65,7 +65,7 @@ func TestCredentialWaitCountsAgainstTheSignTimeout(t *testing.T) {
 		"key lookup":    {keyID: keyid.New(0, 9, 0, keyid.Ed25519, nil), code: apierror.NoQuorum},
 	} {
 		t.Run(name, func(t *testing.T) {
-			testenv.RunInBubble(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				defer time.Sleep(time.Minute) // The dials end.
 				start, ring := time.Now(), keyring.New()
 				ring.SetKeys(shard)

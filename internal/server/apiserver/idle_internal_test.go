@@ -4,15 +4,14 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestOnlyAnIdleConnectionIsClosed(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		connection, _ := net.Pipe()
 		setState := newIdleCloser()
 		setState(connection, http.StateIdle)

@@ -2,12 +2,12 @@ package apiserver
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 type resultsBackend struct {
@@ -18,7 +18,7 @@ type resultsBackend struct {
 func (b resultsBackend) GetSignResults() wire.Outcomes { return b.totals }
 
 func TestRecentResultsForgetRefusalsAfterAMinute(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		totals := wire.Outcomes{Overloaded: 9}
 		server := &Server{config: Config{Backend: resultsBackend{totals: totals}}}
 		go server.sampleResults(t.Context())

@@ -3,6 +3,7 @@ package admission
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +12,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestLedgerSharesTheWindow(t *testing.T) {
@@ -119,7 +119,7 @@ func TestForcedEntryRunsWithoutACredit(t *testing.T) {
 }
 
 func TestBatchKeepsOneWindowInFlightAndStopsAtARefusal(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var requests []*auth.Request
 		for index := range 4 * GetMaxCredits(keyid.ECDSA) {
 			requests = append(requests, &auth.Request{KeyID: keyid.ID{Group: uint16(index % 2), Scheme: keyid.ECDSA}})

@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,13 +15,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // The signers answer probes and nothing else. The API server would take Unavailable for a reason to forward the request.
 func TestRefusalAtTheCallersDeadlineNamesItsCause(t *testing.T) {
 	request := signingtest.NewGroup(t, 1).NewRequest(keyid.Ed25519, 0)
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var c *coordinator.Coordinator
 		c = coordinator.NewForClient(coordinator.Config{Send: func(to seat.Index, _ *wire.Message) bool {
 			c.HandleMessage(to, &wire.Message{Kind: wire.KindProbeReply})
@@ -39,7 +39,7 @@ func TestRefusalAtTheCallersDeadlineNamesItsCause(t *testing.T) {
 // 3 signers deny the request, 3 are silent, and one has closed its connection. Redials have used all hedges.
 func TestUnconfirmedDenialFallsBackToAMember(t *testing.T) {
 	request := signingtest.NewGroup(t, 1).NewRequest(keyid.ECDSA, 0)
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var c *coordinator.Coordinator
 		budget := new(retry.Budget)
 		for budget.TakeHedge() {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +19,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/direct"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // newLinkToPausedNode returns a link to a node that accepts each connection, and then reads nothing.
@@ -63,7 +63,7 @@ func TestSilentConnectionOutlastsAPauseAndIsThenClosed(t *testing.T) {
 	l := newLinkToPausedNode(t)
 	stream, err := transport.DialStream(t.Context(), &net.Dialer{}, l.getAddress(), pki.NewClientConfig(pki.AnyAuthority, 0), maxClientUnsentSize)
 	require.NoError(t, err)
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		startTime := time.Now()

@@ -18,7 +18,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/noncestore"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // firstClientID is the ID of the first client that a signer attaches.
@@ -44,7 +43,7 @@ func getActiveGeneration(g *signingtest.Group, scheme keyid.Scheme) uint64 {
 }
 
 func TestNonceAnswersOnceUnderConcurrency(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		g := signingtest.StartGroup(t, nil, scheduler.System{})
 		time.Sleep(time.Second)
 		var statusCounts [wire.StatusCount]atomic.Int64
