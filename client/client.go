@@ -191,7 +191,14 @@ func (c *Client) signRequest(request *auth.Request) {
 	request.Sign(c.topology.Load().ClusterID, c.credentialID, c.credentialKey)
 }
 
-// completeRequest is authorize without the credential's signature.
+// coverOwnerSignatures replaces the credential's signature of a change, so that no member can alter the owners' signatures.
+func (c *Client) coverOwnerSignatures(request *auth.Request) {
+	if request.IsChangeWithOwnerSignatures() {
+		request.SignWithOwnerSignatures(c.topology.Load().ClusterID, c.credentialKey)
+	}
+}
+
+// completeRequest is authorizeRequest without the credential's signature.
 func (c *Client) completeRequest(request *auth.Request, owner crypto.Signer) error {
 	if err := c.router.CheckOpen(); err != nil {
 		return err

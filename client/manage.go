@@ -37,18 +37,7 @@ func (c *Client) readKey(ctx context.Context, request *auth.Request) (*Key, erro
 
 // fetchKey sends an authorized read or change of one key. Only a read has a result with its error: that of fetchConfirmedKeys.
 func (c *Client) fetchKey(ctx context.Context, request *auth.Request) (*Key, error) {
-	if request.IsChangeWithOwnerSignatures() {
-		covered := new(*request)
-		covered.SignWithOwnerSignatures(c.topology.Load().ClusterID, c.credentialKey)
-		// Members of releases up to 6f5d503 accept only the signature of the statement.
-		if key, err := c.sendKeyRequest(ctx, covered); err == nil || apierror.GetCode(err) != apierror.Unauthenticated {
-			return key, err
-		}
-	}
-	return c.sendKeyRequest(ctx, request)
-}
-
-func (c *Client) sendKeyRequest(ctx context.Context, request *auth.Request) (*Key, error) {
+	c.coverOwnerSignatures(request)
 	keys, err := c.fetchConfirmedKeys(ctx, request, false, func(ctx context.Context, node *routing.Node) ([]*dilmunv1.Key, *dilmunv1.Attestation, error) {
 		if request.Operation == auth.GetKey {
 			response, err := apiwire.SendGetKey(ctx, node.Keys, request)
