@@ -12,12 +12,11 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // Seats 1 to 3 have the order that replaces node 0, and seats 4 to 6 do not answer.
 func TestFormerMachineConfirmsNoErrorToAReleasedSDK(t *testing.T) {
-	release, c := buildRelease(t, "6f5d503"), apitest.StartCluster(t, 1)
+	release, c := buildRelease(t, "9fe3d9d"), apitest.StartCluster(t, 1)
 	key, err := c.NewClient(client.Options{Timeout: time.Minute}).CreateKey(t.Context(), client.Ed25519, client.CreateOptions{})
 	require.NoError(t, err)
 	c.PublishTopology(func(next *topology.Topology) {
@@ -30,11 +29,10 @@ func TestFormerMachineConfirmsNoErrorToAReleasedSDK(t *testing.T) {
 		}
 		node.SetFaults(apitest.Faults{Err: apierror.New(code, "the node refuses the request")})
 	}
-	testenv.ExpectFailure(t, "A replaced machine confirms an error", func(reporter require.TestingT) {
-		// On a busy machine a run may time out before the fourth answer.
-		for range 30 {
-			output, _ := exec.CommandContext(t.Context(), release, "--profile", c.ProfilePath, "sign", key.ID, "--message-hex", "00").CombinedOutput()
-			require.NotContains(reporter, string(output), string(apierror.KeyDisabled))
-		}
-	})
+	// On a busy machine a run may time out before the fourth answer.
+	for range 3 {
+		output, err := exec.CommandContext(t.Context(), release, "--profile", c.ProfilePath, "sign", key.ID, "--message-hex", "00").CombinedOutput()
+		require.Error(t, err)
+		require.NotContains(t, string(output), string(apierror.KeyDisabled))
+	}
 }

@@ -50,7 +50,7 @@ func TestRevocationHidesNoApprovedOrderFromAReleasedSDK(t *testing.T) {
 	for _, node := range c.Nodes {
 		require.NoError(t, node.AdoptTopology(t.Context(), approved.Document))
 	}
-	release := buildRelease(t, "6f5d503")
+	release := buildRelease(t, "9fe3d9d")
 	readKey := func(held *topology.Signed) ([]byte, error) {
 		require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(c.ProfilePath), "topology.json"), held.Document, 0o600))
 		return exec.CommandContext(t.Context(), release, "--profile", c.ProfilePath, "key", "get", key.ID).CombinedOutput()

@@ -21,11 +21,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestReleasedAgentDropsALostRoster(t *testing.T) {
-	release, c := buildRelease(t, "6f5d503"), apitest.StartCluster(t, 1)
+	release, c := buildRelease(t, "9fe3d9d"), apitest.StartCluster(t, 1)
 	c.Groups[0].RotateMemberKey(0)
 	sdk := c.NewClient(client.Options{Timeout: time.Minute})
 	key, err := sdk.CreateKey(t.Context(), client.Ed25519, client.CreateOptions{})
@@ -60,10 +59,8 @@ func TestReleasedAgentDropsALostRoster(t *testing.T) {
 	c.PublishTopology(func(next *topology.Topology) {
 		next.Groups[0].Checkpoint, next.GetMember(0).Adoption = recovered, adoption
 	})
-	testenv.ExpectFailure(t, "A released SDK keeps lost member keys", func(reporter require.TestingT) {
-		_, err := agent.GetKey(t.Context(), &dilmunv1.GetKeyRequest{KeyId: key.ID})
-		require.NoError(reporter, err)
-	})
+	_, err = agent.GetKey(t.Context(), &dilmunv1.GetKeyRequest{KeyId: key.ID})
+	require.NoError(t, err)
 	_, err = sdk.GetKey(t.Context(), key.ID)
 	require.NoError(t, err)
 }

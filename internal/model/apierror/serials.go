@@ -9,7 +9,7 @@ import (
 )
 
 // Serials lists the serial of each seat's last replacement as a member knows it, with commas between them.
-// It is empty if the member is of an earlier release, or has no log.
+// It is empty if the member has no shard, and so cannot report them.
 type Serials string
 
 // FormatSerials returns the Serials of values.

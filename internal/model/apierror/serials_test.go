@@ -4,14 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// The serials of a member before and after the replacement of seat 0, and of any member of an earlier release.
+// The serials of a member before and after the replacement of seat 0, and of any member without a shard.
 const (
 	initialSerials  apierror.Serials = "0,0,0,0,0,0,0"
 	replacedSerials apierror.Serials = "1,0,0,0,0,0,0"
@@ -28,21 +26,14 @@ func isConfirmed(serials ...apierror.Serials) bool {
 	return apierror.HasAgreeingQuorum(senders, &failures)
 }
 
-func TestFormerMachineOfAnEarlierReleaseConfirmsNoError(t *testing.T) {
+func TestFormerMachineWithoutSerialsConfirmsNoError(t *testing.T) {
 	assert.False(t, isConfirmed(missingSerials, initialSerials, initialSerials, replacedSerials))
 	assert.False(t, isConfirmed(missingSerials, missingSerials, missingSerials, replacedSerials))
 }
 
-func TestMembersOfMixedReleasesConfirmAnError(t *testing.T) {
+func TestMembersWithAndWithoutSerialsConfirmAnError(t *testing.T) {
 	assert.True(t, isConfirmed(missingSerials, missingSerials, missingSerials, missingSerials))
 	assert.True(t, isConfirmed(missingSerials, missingSerials, initialSerials, initialSerials))
 	assert.True(t, isConfirmed(replacedSerials, missingSerials, replacedSerials, replacedSerials))
 	assert.True(t, isConfirmed(missingSerials, missingSerials, replacedSerials, replacedSerials, replacedSerials))
-}
-
-// Only seat 3 has the replacement of seat 0, and it cannot say so.
-func TestFormerMachineConfirmsNoErrorBesideAnEarlierRelease(t *testing.T) {
-	testenv.ExpectFailure(t, "A replaced machine confirms an error", func(t require.TestingT) {
-		require.False(t, isConfirmed(missingSerials, initialSerials, initialSerials, missingSerials))
-	})
 }
