@@ -109,6 +109,8 @@ func newNetwork(t testing.TB, live seat.Set) *network {
 
 func (h *testNode) GetUptime() time.Duration        { return h.network.uptime }
 func (h *testNode) EndsInEarlierFormat(uint64) bool { return false }
+func (h *testNode) HasCurrentFormat([]byte) bool    { return true }
+func (h *testNode) IsPastBarrier(uint64) bool       { return true }
 func (h *testNode) GetUnstable() seat.Set           { return 0 }
 
 func (h *testNode) IsBetterConnected(_, _ seat.Index) bool { return false }
@@ -130,7 +132,7 @@ func (h *testNode) SignWith(key roster.Key, digest [32]byte) []byte {
 	return ed25519.Sign(privateKeys[found], digest[:])
 }
 
-func (h *testNode) AdvanceRoster(before roster.Roster, data []byte, _ [32]byte) roster.Roster {
+func (h *testNode) AdvanceRoster(before roster.Roster, data []byte, _ [32]byte, _ bool) roster.Roster {
 	if slices.Equal(data, rotationData) {
 		before.Version++
 		before.Keys[0] = roster.GetPublicKey(privateKeys[seat.Count])

@@ -35,8 +35,13 @@ type Host interface {
 	SendLogMessage(to seat.Index, message *Message)
 	// SignWith signs with the private half of key, or returns nil if the keystore lacks it.
 	SignWith(key roster.Key, digest [32]byte) []byte
-	// AdvanceRoster returns the roster after an entry, whose running hash is logHash. It depends on nothing else.
-	AdvanceRoster(before roster.Roster, data []byte, logHash [32]byte) roster.Roster
+	// AdvanceRoster returns the roster after an entry, whose running hash is logHash. It depends on nothing but its arguments.
+	// isPastBarrier says whether that entry or an earlier one has the current format.
+	AdvanceRoster(before roster.Roster, data []byte, logHash [32]byte, isPastBarrier bool) roster.Roster
+	// HasCurrentFormat reports whether data is an entry of StoreFormat.
+	HasCurrentFormat(data []byte) bool
+	// IsPastBarrier reports whether the stored log through index, which is at least the certified index, has such an entry.
+	IsPastBarrier(index uint64) bool
 	// EndsInEarlierFormat reports whether the uncertified entries through index leave the rules of an
 	// earlier format in effect. This member then signs nothing, so that no leader can go on using those rules.
 	EndsInEarlierFormat(index uint64) bool

@@ -143,14 +143,15 @@ func (l *Log) ReceivePage(page *Page) error {
 		return fmt.Errorf("the page has %d bytes, expected at most %d", size, maxPageSize)
 	}
 	next := &candidate{anchors: anchors[skipped:], entries: page.Entries[skipped:]}
-	before := l.Roster
+	before, isPastBarrier := l.Roster, l.Host.IsPastBarrier(certified.Index)
 	verifications, failure := errgroup.WithContext(context.Background())
 	verifications.SetLimit(processors.GetMaxCount())
 	for i, entry := range next.entries {
 		if failure.Err() != nil {
 			break
 		}
-		after := l.Host.AdvanceRoster(before, entry.Data, next.anchors[i+1].Hash)
+		isPastBarrier = isPastBarrier || l.Host.HasCurrentFormat(entry.Data)
+		after := l.Host.AdvanceRoster(before, entry.Data, next.anchors[i+1].Hash, isPastBarrier)
 		if after == before && i < len(next.entries)-1 {
 			continue
 		}

@@ -13,9 +13,9 @@ import (
 )
 
 // StoreFormat is the format of the log's entries, because a release would apply a later entry as an empty one.
-const StoreFormat = 4
+const StoreFormat = 5
 
-// firstStoreFormat has the same rows, and entries of the formats 1 to 3.
+// The formats from firstStoreFormat on have the same rows.
 const firstStoreFormat = 1
 
 // Table is the first byte of a row's key; a big-endian 64-bit number follows.
@@ -128,8 +128,8 @@ type Store struct {
 // detect a rollback of either.
 func OpenStore(rows kv.Store, counter Counter, identity [32]byte) (*Store, error) {
 	s := &Store{rows: rows, counter: counter, unsynced: map[string][]byte{}}
-	if format, isFound := codec.ReadFormat(s.GetRow(tableHeader, 0)); isFound && format != firstStoreFormat && format != StoreFormat {
-		return nil, fmt.Errorf("the log store has format %d, expected %d or %d; %w", format, firstStoreFormat, StoreFormat, release.ErrUnknownFormat)
+	if format, isFound := codec.ReadFormat(s.GetRow(tableHeader, 0)); isFound && (format < firstStoreFormat || format > StoreFormat) {
+		return nil, fmt.Errorf("the log store has format %d, expected %d to %d; %w", format, firstStoreFormat, StoreFormat, release.ErrUnknownFormat)
 	}
 	s.header = header{Identity: identity}
 	s.LoadRow(tableHeader, 0, &s.header)

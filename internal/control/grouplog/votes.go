@@ -66,7 +66,7 @@ func (l *Log) castVote() {
 			break
 		}
 		data := l.Store.GetEntry(l.frontier + 1).Data
-		after := l.Host.AdvanceRoster(l.Roster, data, l.Store.GetAnchor(l.frontier+1).Hash)
+		after := l.Host.AdvanceRoster(l.Roster, data, l.Store.GetAnchor(l.frontier+1).Hash, l.Host.IsPastBarrier(l.frontier+1))
 		if after != l.Roster && l.Host.HasForeignOrder(data) || after.Serials[l.Seat] > l.Roster.RecoverKeys(l.KeyRecoveries).Serials[l.Seat] {
 			break
 		}

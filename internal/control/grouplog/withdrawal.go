@@ -1,7 +1,7 @@
 package grouplog
 
 // discardWithdrawnEntry removes an uncertified replacement that the operators have since withdrawn, so that the next
-// leader does not commit it. Only the empty entries of elections can follow it, because a leader proposes on a certified log.
+// leader does not commit it. Only entries without a command can follow it, because a leader proposes commands on a certified log.
 //
 // Another member may have committed the entry on this one's acknowledgement. That is safe, because only a certificate
 // applies an entry. A member that has committed the entry may have signed it, so it keeps it while a certificate is possible.
@@ -24,10 +24,8 @@ func (l *Log) discardWithdrawnEntry() {
 // FindWithdrawnEntry returns the index of an uncertified replacement that the operators have withdrawn, or 0.
 func (l *Log) FindWithdrawnEntry() uint64 {
 	for index := l.Store.GetLastIndex(); index > l.Store.header.Certified; index-- {
-		if data := l.Store.GetEntry(index).Data; len(data) > 0 && l.Host.HasWithdrawnOrder(data) {
+		if l.Host.HasWithdrawnOrder(l.Store.GetEntry(index).Data) {
 			return index
-		} else if len(data) > 0 {
-			break
 		}
 	}
 	return 0

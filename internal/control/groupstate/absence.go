@@ -23,7 +23,7 @@ type EntryTime struct {
 	TimeMS int64
 }
 
-// getEntryTimes gives the time 0 to the entries that have no recorded time, which are those of format 1.
+// getEntryTimes gives the time 0 to the entries that have no recorded time.
 func (s *State) getEntryTimes() []EntryTime {
 	if len(s.EntryTimes) == 0 {
 		return []EntryTime{{Index: s.TickIndex}}
@@ -51,11 +51,11 @@ func (e *Entry) IsTimed() bool {
 }
 
 // recordEntryTime runs for each tick and record, before it marks any seat as behind.
-func (s *State) recordEntryTime(timeMS int64) {
-	if s.isEntryBefore(2) || s.topology == nil {
+func (s *State) recordEntryTime() {
+	if s.topology == nil {
 		return
 	}
-	timeMS = s.getAbsenceTime(timeMS)
+	timeMS := s.TimeMS
 	maxAbsenceMS, times := s.topology.Settings.MaxAbsenceMS, s.getEntryTimes()
 	if last := len(times) - 1; times[last].Index == s.Index {
 		times = times[:last]
@@ -103,25 +103,11 @@ func (s *State) GetAbsenceStart(index seat.Index, heldIndex uint64) (timeMS int6
 	return max(member.BehindSinceMS, times[next].TimeMS), true
 }
 
-// getAbsenceTime returns the time that an entry with the median clock clockMS has for absences.
-func (s *State) getAbsenceTime(clockMS int64) int64 {
-	if s.isEntryBefore(3) {
-		return clockMS
-	}
-	return s.TimeMS
-}
-
 // moveAbsences precedes a change of the group time to timeMS. A change that exceeds the time between two ticks is
 // an outage or a jump of the clocks, and the start of each absence moves with it. Package absence measures outages.
 func (s *State) moveAbsences(timeMS int64) {
 	offsetMS := timeMS - s.TimeMS
-	if s.isEntryBefore(3) {
-		if offsetMS > s.topology.Settings.MaxAbsenceMS/4 {
-			s.ResumedAtMS = timeMS
-		}
-		s.ResumedAtMS = min(s.ResumedAtMS, timeMS)
-	}
-	if s.isEntryBefore(3) || max(offsetMS, -offsetMS) <= (2*s.topology.Settings.GetTickPeriod()+time.Second).Milliseconds() {
+	if max(offsetMS, -offsetMS) <= (2*s.topology.Settings.GetTickPeriod() + time.Second).Milliseconds() {
 		offsetMS = 0
 	}
 	for i := range s.EntryTimes {
@@ -132,22 +118,16 @@ func (s *State) moveAbsences(timeMS int64) {
 	}
 }
 
-func (s *State) markBehind(index seat.Index, timeMS int64) {
+func (s *State) markBehind(index seat.Index) {
 	if member := &s.Seats[index]; member.BehindIndex == 0 && !member.IsVacant {
-		member.BehindIndex, member.BehindSinceMS = s.Index, s.getAbsenceTime(timeMS)
+		member.BehindIndex, member.BehindSinceMS = s.Index, s.TimeMS
 	}
 }
 
 func (s *State) expireIfOverdue(member *Seat) {
 	maxAbsenceMS := s.topology.Settings.MaxAbsenceMS
-	// Formats 1 and 2 expired nobody just after an outage, and left 4 members.
-	if s.isEntryBefore(3) && (s.TimeMS-s.ResumedAtMS <= maxAbsenceMS/10 || !member.IsFrozen && !s.canExclude()) {
-		return
-	}
 	if member.IsExpired || member.BehindIndex == 0 || s.TimeMS-member.BehindSinceMS <= maxAbsenceMS {
 		return
 	}
-	if member.IsExpired = true; !s.isEntryBefore(4) {
-		member.ExpiryLimitMS = maxAbsenceMS
-	}
+	member.IsExpired, member.ExpiryLimitMS = true, maxAbsenceMS
 }

@@ -26,21 +26,13 @@ func TestByteOrderMarkAndTextUserHandleAreAcceptedFromFormat4On(t *testing.T) {
 			return command
 		}
 		// The first request has the assertion of a new owner, and the second that of the current one.
-		old, current := newFixture(t, testScope), newFixture(t, testScope)
+		current := newFixture(t, testScope)
 		for range 2 {
 			passkey.ClientDataPrefix, passkey.UserHandle = variant.prefix, variant.userHandle
-			command := buildCommand(old)
-			require.Empty(t, old.applyFormat3(command))
-			require.Equal(t, apierror.PermissionDenied, old.State.FindDecision(command.Request).Err.Code)
-
-			command = buildCommand(current)
+			command := buildCommand(current)
 			current.requireCommands(command)
 			require.Nil(t, current.State.FindDecision(command.Request).Err)
 			require.EqualValues(t, passkey.Owner, current.getKey().Owner)
-
-			passkey.ClientDataPrefix, passkey.UserHandle = "", ""
-			require.Empty(t, old.applyFormat3(buildCommand(old)))
-			require.EqualValues(t, passkey.Owner, old.getKey().Owner)
 		}
 		passkey.ClientDataPrefix = "\uFEFF\uFEFF"
 		command := buildCommand(current)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
@@ -27,14 +26,4 @@ func TestCopyWithOtherOwnerSignaturesVoidsNoChange(t *testing.T) {
 			require.NotNil(t, f.State.FindDecision(change.Request).Outcome, "%s in %v", name, change.Request.Operation)
 		}
 	}
-}
-
-func TestEntryOfFormat3RefusesASignatureThatCoversTheOwners(t *testing.T) {
-	f := newRecoveryFixture(t)
-	f.State.Format = 3
-	change := f.buildOwnerRequest(auth.SetOwner, f.encodeOwners("backup", "phone"), "phone")
-	change.Request.SignWithOwnerSignatures(testScope.ClusterID, credentialKey)
-	errs := f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 3, Commands: []groupstate.Command{change}}), [32]byte{}).Errors
-	require.Len(t, errs, 1)
-	require.ErrorContains(t, errs[0], "unauthenticated")
 }

@@ -2,7 +2,6 @@ package groupstate
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -13,8 +12,8 @@ import (
 
 // Placement is a group's permanent decision on a batch of a creation: the keys in
 // Outcome.Slots, or else the next group. Outcome.BodyDigest covers the scheme, the count and the owner
-// of the keys. In a placement without keys, only entries before format 4 read it and BatchSize.
-// From format 4 it is then the key in State.Placements that the batch's keys would have.
+// of the keys. In a placement without keys, it is the key in State.Placements that the batch's keys would have,
+// unless the placement was converted from an earlier format.
 //
 // A batch starts at its home group and follows NextGroup, so its keys are those
 // at the end of that route, whichever topology, client or node took part.
@@ -23,6 +22,10 @@ type Placement struct {
 	Outcome   Outcome
 	BatchSize uint32
 	NextGroup uint16
+	// IsIndependent says that the name got its keys without regard to the creation's other name. Only a conversion sets it.
+	IsIndependent bool
+	// HasUnboundKeys says that the entry at Outcome.Index assigned keys without a tweak. Only a conversion sets it.
+	HasUnboundKeys bool
 }
 
 // finalStep stands for the step in the key of a placement that has keys. A
@@ -61,7 +64,7 @@ func digestCreation(request *auth.Request) [32]byte {
 func (s *State) findPlacement(request *auth.Request, batchIndex, step uint32) *Placement {
 	pass, keys := s.Placements[getPlacementKey(request, batchIndex, encodeStep(step))], s.Placements[getPlacementKey(request, batchIndex, finalStep)]
 	// Only an import adds a step that is newer than the keys, and it must not lead the name away from them.
-	if pass == nil || keys != nil && keys.Outcome.Index < pass.Outcome.Index && !s.isEntryBefore(4) {
+	if pass == nil || keys != nil && keys.Outcome.Index < pass.Outcome.Index {
 		return keys
 	}
 	return pass
@@ -84,16 +87,6 @@ func NewLabelNotFound(request *auth.Request) *apierror.Error {
 	return apierror.New(apierror.KeyNotFound, "no %v key has the %s", request.Scheme, request.DescribeID())
 }
 
-func (p *Placement) checkRequest(request *auth.Request) *apierror.Error {
-	if p.Outcome.BodyDigest != digestParameters(request) && p.Outcome.BodyDigest != [16]byte{} && !request.FindOnly {
-		return newParametersConflict(request)
-	}
-	if route := request.GetRoute(); !route.IsRoot() && route.BatchSize != p.BatchSize && request.Label == "" {
-		return p.newBatchSizeConflict(request)
-	}
-	return nil
-}
-
 func (s *State) findFormat1Decision(request *auth.Request) *Decision {
 	route := request.GetRoute()
 	batch := request.BuildFormat1Batch(route.BatchIndex, s.Scope.Group, request.CountBatchKeys(route.BatchIndex, route.BatchSize))
@@ -101,57 +94,6 @@ func (s *State) findFormat1Decision(request *auth.Request) *Decision {
 		return &Decision{Index: outcome.Index, Outcome: outcome, BatchSize: route.BatchSize}
 	}
 	return &Decision{Err: apierror.New(apierror.Unavailable, "this member has not applied the creation with request ID %q", batch.RequestID)}
-}
-
-// findCreationDecision is the part of FindDecision that is particular to a creation.
-func (s *State) findCreationDecision(request *auth.Request) *Decision {
-	if !s.isEntryBefore(4) {
-		return s.findStepDecision(request)
-	}
-	route := request.GetRoute()
-	if route.IsFormat1 {
-		return s.findFormat1Decision(request)
-	}
-	placement := s.findPlacement(request, route.BatchIndex, route.Step)
-	if placement == nil {
-		return nil
-	}
-	if err := placement.checkRequest(request); err != nil {
-		return &Decision{Index: placement.Outcome.Index, Err: err.WithOutcome(apierror.OutcomeRejected)}
-	}
-	return &Decision{Index: placement.Outcome.Index, Outcome: &placement.Outcome, BatchSize: placement.BatchSize, NextGroup: placement.NextGroup}
-}
-
-// checkPlacement is checkStep for an entry of format 2 or 3.
-func (s *State) checkPlacement(request *auth.Request) error {
-	if err := s.checkAttempt(request); err != nil {
-		return err
-	}
-	if request.FindOnly {
-		return NewLabelNotFound(request)
-	}
-	route := request.GetRoute()
-	if int(route.NextGroup) >= len(s.topology.Groups) {
-		// This is no rejection: the proposer's topology may be on its way into the log.
-		return fmt.Errorf("creation: group %d is not in topology version %d", route.NextGroup, s.topology.Version)
-	}
-	if err := request.ValidateRoute(s.topology, auth.MaxRouteStep); err != nil {
-		return err
-	}
-	if request.Group != 0 && !request.AllowRedirect && route.NextGroup != request.Group {
-		return apierror.New(apierror.InvalidArgument, "the request names group %d, not group %d", request.Group, route.NextGroup)
-	}
-	if route.Step > 0 || route.IsRoot() {
-		return nil
-	}
-	root := s.findPlacement(request, 0, 0)
-	if root == nil {
-		return newMissingBatchConflict(request)
-	}
-	if err := root.checkRequest(request); err != nil {
-		return err
-	}
-	return nil
 }
 
 // CountRequiredSlots returns the number of spare keys that applying an untrusted request would take.
@@ -167,51 +109,18 @@ func (s *State) CountRequiredSlots(request *auth.Request) int {
 	return request.CountBatchKeys(route.BatchIndex, route.BatchSize)
 }
 
-// preparePlacement is prepareStep for an entry of format 2 or 3.
-func (s *State) preparePlacement(request *auth.Request) (func(), error) {
-	if err := s.checkPlacement(request); err != nil {
-		return nil, err
-	}
-	link, err := s.findLabelLink(request)
-	if err != nil {
-		return nil, err
-	}
-	route, assignSlots := request.GetRoute(), func() {}
-	placement := Placement{Outcome: Outcome{BodyDigest: digestParameters(request)}, BatchSize: route.BatchSize, NextGroup: route.NextGroup}
-	if link.source != nil {
-		placement = *link.source
-	} else if route.NextGroup == s.Scope.Group {
-		assignSlots, err = s.prepareSlots(request, request.CountBatchKeys(route.BatchIndex, route.BatchSize), &placement.Outcome)
-	}
-	return func() {
-		assignSlots()
-		placement.Outcome.Index = s.Index
-		s.recordPlacement(request, &placement)
-		s.recordLabelLink(link, request.Label, &placement)
-	}, err
-}
-
 func (s *State) recordPlacement(request *auth.Request, placement *Placement) {
 	route := request.GetRoute()
 	step := encodeStep(route.Step)
 	if placement.NextGroup == s.Scope.Group {
 		step = finalStep
-	} else if !s.isEntryBefore(4) {
+	} else {
 		placement.Outcome.BodyDigest = getPlacementKey(request, route.BatchIndex, finalStep)
 	}
 	if s.Placements == nil {
 		s.Placements = map[RequestKey]*Placement{}
 	}
 	s.Placements[getPlacementKey(request, route.BatchIndex, step)] = placement
-}
-
-// prepareFormat1Creation leaves the outcome without slots if the request is redirected.
-func (s *State) prepareFormat1Creation(request *auth.Request, outcome *Outcome) (func(), error) {
-	assignSlots, err := s.prepareSlots(request, int(request.Count), outcome)
-	if err != nil && request.AllowRedirect {
-		return func() {}, nil
-	}
-	return assignSlots, err
 }
 
 func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outcome) (func(), error) {
@@ -230,10 +139,8 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 			first := uint16(len(shard.Slots))
 			outcome.Slots = append(outcome.Slots, SlotRange{Shard: uint32(number), FirstSlot: first, Count: uint16(count)})
 			shard.Slots = append(shard.Slots, slices.Repeat([]keyring.Slot{{Scheme: request.Scheme, Owner: request.Owner}}, count)...)
-			if !s.isEntryBefore(3) {
-				shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: digestCreation(request), FirstIndex: first, FirstSlot: first, Count: uint16(count)})
-				s.GetShardKeys(uint32(number)).FillCache(int(first), count)
-			}
+			shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: digestCreation(request), FirstIndex: first, FirstSlot: first, Count: uint16(count)})
+			s.GetShardKeys(uint32(number)).FillCache(int(first), count)
 			s.effects.ChangedShards = append(s.effects.ChangedShards, uint32(number))
 			remaining -= count
 		}
@@ -269,7 +176,7 @@ func CompareFormat1Creations(a, b Format1Creation) int {
 
 // ListFormat1Creations returns the creations that their home group may not know, in any order, or false while entries of format 1 can add more.
 func (s *State) ListFormat1Creations() (creations []Format1Creation, isFinal bool) {
-	if s.Format == firstFormatVersion {
+	if !s.HasCurrentFormat() {
 		return nil, false
 	}
 	for key, outcome := range s.Outcomes {

@@ -37,22 +37,6 @@ func TestGroupCreatesABatchOnceAtAnyStep(t *testing.T) {
 	require.EqualValues(t, 1, f.State.FindDecision(f.buildStep(auth.Route{}).Request).NextGroup)
 }
 
-func TestFormat3RejectsStepsOutsideTheRoute(t *testing.T) {
-	requireRejection := func(group uint16, code apierror.Code, route auth.Route) {
-		f := newFixture(t, roster.Scope{ClusterID: testScope.ClusterID, Group: group})
-		command, expected := f.buildStep(route), f.cloneState(t)
-		require.Empty(t, f.applyFormat3(command))
-		require.Equal(t, expected.Placements, f.cloneState(t).Placements)
-		decision := f.State.FindDecision(command.Request)
-		require.Equal(t, code, decision.Err.Code)
-		require.True(t, apierror.IsRejected(decision.Err))
-	}
-	requireRejection(1, apierror.InvalidArgument, auth.Route{NextGroup: 1})
-	requireRejection(0, apierror.Conflict, auth.Route{BatchIndex: 1})
-	requireRejection(0, apierror.InvalidArgument, auth.Route{BatchIndex: 2})
-	requireRejection(0, apierror.InvalidArgument, auth.Route{Step: auth.MaxRouteStep, NextGroup: 1})
-}
-
 func TestLogRejectsStepsOutsideTheRoute(t *testing.T) {
 	f := newFixture(t, roster.Scope{ClusterID: testScope.ClusterID, Group: 1})
 	require.ErrorContains(t, f.requireNoEffect(nil, f.buildStep(auth.Route{NextGroup: 1})), "expected the home group 0")

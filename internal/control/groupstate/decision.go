@@ -59,7 +59,7 @@ type Decision struct {
 type StepFlags struct {
 	// IsOpen says that the step is undecided: it is a query or a lookup of a label, or it is tentative and the group lacks spare keys.
 	IsOpen bool
-	// IsLegacy says that the name got its keys before format 4.
+	// IsLegacy is Placement.IsIndependent.
 	IsLegacy bool
 	// IsUnrelated says that the request ID does not concern the key of the label.
 	IsUnrelated bool
@@ -71,7 +71,7 @@ func getBodyDigest(request *auth.Request) [16]byte {
 }
 
 // getRejectionKey separates the steps of a creation: the rejection of one says nothing about another.
-// name is an element of listNames.
+// name is an element of SplitNames.
 func getRejectionKey(request, name *auth.Request) [16]byte {
 	if request.Operation != auth.CreateKey {
 		return getBodyDigest(request)
@@ -90,17 +90,10 @@ func getTentativeKey(request *auth.Request) [16]byte {
 	return [16]byte(digest[:])
 }
 
-func (s *State) listNames(request *auth.Request) []*auth.Request {
-	if s.isEntryBefore(4) {
-		return []*auth.Request{request}
-	}
-	return request.SplitNames()
-}
-
 // getHistoryKey returns the key in RequestHistories. Creations have a history of
 // their own, so that their rejections void no other change. A credential ID has no space.
 func (s *State) getHistoryKey(request *auth.Request) string {
-	if request.Operation != auth.CreateKey || s.isEntryBefore(4) {
+	if request.Operation != auth.CreateKey {
 		return request.CredentialID
 	}
 	return request.CredentialID + " create"
@@ -114,7 +107,7 @@ func (h *RequestHistory) findRejection(request *auth.Request, key [16]byte) (rej
 // FindDecision returns the answer to an authenticated request, or nil if the request
 // has yet to go through the log. No entry applies a request that has a decision.
 func (s *State) FindDecision(request *auth.Request) *Decision {
-	if request.Operation == auth.CreateKey && request.FindOnly && !s.isEntryBefore(4) {
+	if request.Operation == auth.CreateKey && request.FindOnly {
 		// The log never decides a lookup, or the role read could fill it.
 		return cmp.Or(s.findStepDecision(request), &Decision{Flags: StepFlags{IsOpen: true}})
 	}
@@ -124,7 +117,7 @@ func (s *State) FindDecision(request *auth.Request) *Decision {
 		histories = append(histories, s.RequestHistories[request.CredentialID])
 	}
 	var forgottenThroughMS int64
-	for _, name := range s.listNames(request) {
+	for _, name := range request.SplitNames() {
 		key := getRejectionKey(request, name)
 		for _, history := range histories {
 			forgottenThroughMS = max(forgottenThroughMS, history.ForgottenThroughMS)
@@ -139,7 +132,7 @@ func (s *State) FindDecision(request *auth.Request) *Decision {
 	isForgotten := request.ExpiresAtMS <= forgottenThroughMS
 	if request.Operation == auth.CreateKey {
 		// A forgotten request may have been rejected at this step, so it must reach no later one.
-		if decision := s.findCreationDecision(request); decision != nil && (!isForgotten || !decision.leadsToLaterStep(request)) {
+		if decision := s.findStepDecision(request); decision != nil && (!isForgotten || !decision.leadsToLaterStep(request)) {
 			return decision
 		}
 	} else if outcome := s.FindOutcome(request); outcome != nil && request.ExpiresAtMS <= outcome.ForgetAtMS-retentionMS {
@@ -151,7 +144,7 @@ func (s *State) FindDecision(request *auth.Request) *Decision {
 			"expires_at_ms is %d, and the group keeps no outcomes of credential %q through %d ms; check the clocks, and sign the request again",
 			request.ExpiresAtMS, request.CredentialID, forgottenThroughMS)}
 	}
-	if options := request.StepOptions; request.Operation == auth.CreateKey && !s.isEntryBefore(4) && (options.IsQuery || options.IsTentative) {
+	if options := request.StepOptions; request.Operation == auth.CreateKey && (options.IsQuery || options.IsTentative) {
 		if _, isFull := histories[0].findRejection(request, getTentativeKey(request)); isFull || options.IsQuery {
 			return &Decision{Flags: StepFlags{IsOpen: true}}
 		}
@@ -166,7 +159,7 @@ func (d *Decision) leadsToLaterStep(request *auth.Request) bool {
 // selectRejectionKey returns the key under which an undecided request is rejected. That of a creation
 // belongs to a step without a placement, so no copy of the request can have passed it.
 func (s *State) selectRejectionKey(request *auth.Request, reason *apierror.Error) [16]byte {
-	if request.Operation != auth.CreateKey || s.isEntryBefore(4) {
+	if request.Operation != auth.CreateKey {
 		return getRejectionKey(request, request)
 	}
 	if request.StepOptions.IsTentative && reason.Code == apierror.NoCapacity {

@@ -12,20 +12,6 @@ import (
 // maxTickLateness is the time that a tick may take beyond its period, for an election and the collection of reports.
 const maxTickLateness = 3 * time.Second
 
-// startDelayClock runs at the first entry of format 4. Earlier formats did not store the delay
-// of a deletion, so its remaining time stands for it.
-func (s *State) startDelayClock() {
-	s.DelayClockMS = s.TimeMS
-	for number, shard := range s.Shards {
-		for i, slot := range shard.Slots {
-			if isPendingDeletion(slot) {
-				key := getDeletionKey(uint32(number), i)
-				s.setDeletionDelay(key, max(auth.MinDeletionDelay.Milliseconds(), slot.DeleteAtMS-s.TimeMS, s.RecentDeletions[key].DelayMS))
-			}
-		}
-	}
-}
-
 // advanceDelayClock excludes from each delay the time in which the group logged no tick, and so could log no cancellation.
 // Each tick counts for at most its period and maxTickLateness, so a delay also ends if all ticks are late.
 func (s *State) advanceDelayClock(earliestMS, latestMS int64) {

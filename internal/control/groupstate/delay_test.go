@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -104,22 +103,4 @@ func TestAdoptionRestartsEachDelay(t *testing.T) {
 		f.runTicks(day+2*time.Hour, seat.Full)
 		require.Zero(t, f.getRemainingDelay())
 	})
-}
-
-func TestOutageCountsInFormat3AndNotAfterIt(t *testing.T) {
-	f := newFixture(t, testScope)
-	f.State.Format = 3
-	applyFormat3 := func(command groupstate.Command) {
-		require.Empty(t, f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 3, Commands: []groupstate.Command{command}}), [32]byte{}).Errors)
-	}
-	applyFormat3(f.buildKeyRequest(auth.ScheduleDeletion))
-	applyFormat3(f.buildTick(seat.Full))
-	applyFormat3(f.buildTick(seat.Full))
-	f.ClockMS += (f.getRemainingDelay() - time.Hour).Milliseconds()
-	applyFormat3(f.buildTick(seat.Full))
-	require.Equal(t, time.Hour, f.getRemainingDelay())
-	require.Empty(t, f.State.DeletionDelays)
-
-	f.applyTickAfter(3 * day)
-	require.Equal(t, time.Hour-countedTickTime, f.getRemainingDelay())
 }

@@ -23,9 +23,6 @@ type RecentDeletion struct {
 // sent after its signed expiry.
 func (s *State) getDelayStartMS(request *auth.Request) int64 {
 	startMS := request.ExpiresAtMS
-	if s.isEntryBefore(2) && request.DeletionDelayMS < auth.MinDeletionDelay.Milliseconds() {
-		startMS -= auth.MaxLifetime.Milliseconds()
-	}
 	return max(startMS, s.TimeMS+s.topology.Settings.GetTickPeriod().Milliseconds())
 }
 
@@ -33,13 +30,11 @@ func (s *State) getDelayStartMS(request *auth.Request) int64 {
 func (s *State) trackDeletion(request *auth.Request, keyIndex int) {
 	key := getDeletionKey(request.KeyID.Shard, keyIndex)
 	delete(s.DeletionDelays, key)
-	if request.Operation != auth.ScheduleDeletion || s.isEntryBefore(2) {
+	if request.Operation != auth.ScheduleDeletion {
 		return
 	}
 	s.markRecentDeletion(key, request.DeletionDelayMS)
-	if !s.isEntryBefore(4) {
-		s.setDeletionDelay(key, request.DeletionDelayMS)
-	}
+	s.setDeletionDelay(key, request.DeletionDelayMS)
 }
 
 func getDeletionKey(shard uint32, slotIndex int) uint64 { return uint64(shard)<<16 | uint64(slotIndex) }

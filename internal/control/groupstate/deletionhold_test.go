@@ -24,7 +24,7 @@ func (f *fixture) loseBranchDuringDeletion(t *testing.T, isCancelled bool) topol
 	f.requireCommands(f.buildDeletion(f.keyID))
 	discarded, sharedIndex := f.cloneState(t), f.State.Index
 	if isCancelled {
-		applyCommands(t, discarded, 4, f.buildKeyRequest(auth.CancelDeletion))
+		applyCommands(t, discarded, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion))
 	}
 	f.requireCommands(f.buildTopology(func(group *topology.Group) {
 		group.Members[0].Adoption.State = topology.StateID{Index: sharedIndex, Digest: strings.Repeat("1", 64)}
@@ -75,7 +75,7 @@ func TestImportRestoresACancelledDeletionAfterAForkWithoutAnOrder(t *testing.T) 
 	f.requireCommands(f.buildDeletion(f.keyID))
 	f.requireCommands(f.buildTick(seat.Full))
 	discarded := f.cloneState(t)
-	applyCommands(t, discarded, 4, f.buildKeyRequest(auth.CancelDeletion))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion))
 	f.requireCommands(f.buildForkTick())
 	f.runTicks(10*day, seat.Full)
 	order, _ := discarded.ExportKeys(0)
@@ -97,9 +97,9 @@ func TestImportOfALongerBranchCancelsNoDeletionBetweenTwoOrders(t *testing.T) {
 	f.requireCommands(f.buildTick(seat.Full))
 	f.requireCommands(f.buildDeletion(f.keyID))
 	discarded := f.cloneState(t)
-	applyCommands(t, discarded, 4, f.buildKeyRequest(auth.CancelDeletion))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion))
 	for range 10 {
-		applyCommands(t, discarded, 4, f.buildKeyRequest(auth.EnableKey))
+		applyCommands(t, discarded, groupstate.FormatVersion, f.buildKeyRequest(auth.EnableKey))
 	}
 	order, _ := discarded.ExportKeys(0)
 	f.requireCommands(f.buildKeyRequest(auth.CancelDeletion))
@@ -113,10 +113,10 @@ func TestImportRestoresADeletionThatTheLostBranchPostponed(t *testing.T) {
 	f.requireCommands(f.buildTick(seat.Full))
 	f.requireCommands(f.buildDeletion(f.keyID))
 	discarded, sharedIndex := f.cloneState(t), f.State.Index
-	applyCommands(t, discarded, 4, f.buildKeyRequest(auth.CancelDeletion))
-	applyCommands(t, discarded, 4, f.buildDeletion(f.keyID))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildDeletion(f.keyID))
 	postponement, _ := discarded.ExportKeys(0)
-	applyCommands(t, discarded, 4, f.buildKeyRequest(auth.CancelDeletion))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion))
 	cancellation, _ := discarded.ExportKeys(0)
 	f.requireCommands(f.buildTopology(func(group *topology.Group) {
 		group.Members[0].Adoption.State = topology.StateID{Index: sharedIndex, Digest: strings.Repeat("1", 64)}
@@ -138,10 +138,10 @@ func TestImportRestoresACancellationBeforeManyLaterDeletions(t *testing.T) {
 	f.requireCommands(f.buildTick(seat.Full))
 	f.requireCommands(f.buildDeletion(f.keyID))
 	discarded, sharedIndex := f.cloneState(t), f.State.Index
-	applyCommands(t, discarded, 4, f.buildKeyRequest(auth.CancelDeletion))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion))
 	for range 16 {
-		applyCommands(t, discarded, 4, f.buildDeletion(f.keyID))
-		applyCommands(t, discarded, 4, f.buildKeyRequest(auth.CancelDeletion))
+		applyCommands(t, discarded, groupstate.FormatVersion, f.buildDeletion(f.keyID))
+		applyCommands(t, discarded, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion))
 	}
 	f.requireCommands(f.buildTopology(func(group *topology.Group) {
 		group.Members[0].Adoption.State = topology.StateID{Index: sharedIndex, Digest: strings.Repeat("1", 64)}
@@ -157,9 +157,9 @@ func TestImportRestoresACancellationAfterTheImportOfAnotherBranch(t *testing.T) 
 		f.requireCommands(f.buildTick(seat.Full))
 		f.requireCommands(f.buildDeletion(f.keyID))
 		cancelled, rescheduled := f.cloneState(t), f.cloneState(t)
-		applyCommands(t, cancelled, 4, f.buildKeyRequest(auth.CancelDeletion))
-		applyCommands(t, rescheduled, 4, f.buildKeyRequest(auth.CancelDeletion))
-		applyCommands(t, rescheduled, 4, f.buildDeletion(f.keyID))
+		applyCommands(t, cancelled, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion))
+		applyCommands(t, rescheduled, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion))
+		applyCommands(t, rescheduled, groupstate.FormatVersion, f.buildDeletion(f.keyID))
 		adopted := topology.StateID{Index: f.State.Index, Digest: strings.Repeat("1", 64)}
 		f.requireCommands(f.buildTopology(func(group *topology.Group) { group.Members[0].Adoption.State = adopted }))
 		if hasEarlierImport {
@@ -205,9 +205,9 @@ func TestImportRestoresACancellationAfterAnUnnoticedFork(t *testing.T) {
 	f := newFixture(t, testScope)
 	f.requireCommands(f.buildDeletion(f.keyID))
 	cancelled := f.cloneState(t)
-	applyCommands(t, cancelled, 4, f.buildKeyRequest(auth.CancelDeletion))
+	applyCommands(t, cancelled, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion))
 	postponed := f.cloneState(t)
-	applyCommands(t, postponed, 4, f.buildKeyRequest(auth.CancelDeletion), f.buildLongDeletion())
+	applyCommands(t, postponed, groupstate.FormatVersion, f.buildKeyRequest(auth.CancelDeletion), f.buildLongDeletion())
 	f.importTwice(postponed)
 	f.runTicks(10*day, seat.Full)
 	require.Equal(t, keyring.KeyPendingDeletion, f.getKey().State)
@@ -223,7 +223,6 @@ func TestImportRestoresACancellationOfAnEarlierFormat(t *testing.T) {
 	for commandCount, expected := range []keyring.KeyState{keyring.KeyDeleted, keyring.KeyDisabled, keyring.KeyPendingDeletion} {
 		for format := 1; format <= 3; format++ {
 			f := newFixture(t, testScope)
-			f.State.Format, f.State.Format4Index = format, 0
 			stale := f.cloneState(t)
 			applyCommands(t, f.State, format, f.buildDeletion(f.keyID))
 			discarded, adopted := f.cloneState(t), topology.StateID{Index: f.State.Index, Digest: strings.Repeat("1", 64)}
@@ -241,7 +240,6 @@ func TestImportRestoresACancellationOfAnEarlierFormat(t *testing.T) {
 
 func TestImportRestoresACancellationAfterARecoveryOrderOfAnEarlierFormat(t *testing.T) {
 	f := newFixture(t, testScope)
-	f.State.Format, f.State.Format4Index = 3, 0
 	applyCommands(t, f.State, 3, f.buildDeletion(f.keyID))
 	discarded, adopted := f.cloneState(t), topology.StateID{Index: f.State.Index, Digest: strings.Repeat("1", 64)}
 	applyCommands(t, discarded, 3, f.buildKeyRequest(auth.CancelDeletion))

@@ -3,7 +3,6 @@ package groupstate
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -23,38 +22,34 @@ type Entry struct {
 // Command has exactly one field set, apart from RecoversKeys. Each carries its own authorization.
 type Command struct {
 	// Topology is a signed topology document.
-	Topology  []byte        `cbor:"1,keyasint,omitempty"`
-	Tick      []Report      `cbor:"2,keyasint,omitempty"`
-	Request   *auth.Request `cbor:"3,keyasint,omitempty"`
-	Rotation  *Rotation     `cbor:"4,keyasint,omitempty"`
-	Rejoin    *Rejoin       `cbor:"5,keyasint,omitempty"`
-	Freeze    *Freeze       `cbor:"6,keyasint,omitempty"`
-	Repaired  *Repaired     `cbor:"7,keyasint,omitempty"`
-	KeyOrigin *KeyOrigin    `cbor:"20,keyasint,omitempty"`
-	// ShareClaim is decoded only when it is applied, because the formats before 4 ignore this key whatever its type.
-	ShareClaim codec.RawMessage `cbor:"70,keyasint,omitzero"`
-	// RecoversKeys, whatever its value, limits Topology to its key recovery for the present roster. The formats before 4 ignore it.
-	RecoversKeys codec.RawMessage `cbor:"71,keyasint,omitzero"`
-	// GroupStart is a group's number, and is decoded like ShareClaim.
-	GroupStart codec.RawMessage `cbor:"90,keyasint,omitzero"`
-
-	// isBeforeFormat4 is set by DecodeEntry. Unlike State.Format, it is known to a member that signs the roster after the entry.
-	isBeforeFormat4 bool
+	Topology   []byte        `cbor:"1,keyasint,omitempty"`
+	Tick       []Report      `cbor:"2,keyasint,omitempty"`
+	Request    *auth.Request `cbor:"3,keyasint,omitempty"`
+	Rotation   *Rotation     `cbor:"4,keyasint,omitempty"`
+	Rejoin     *Rejoin       `cbor:"5,keyasint,omitempty"`
+	Freeze     *Freeze       `cbor:"6,keyasint,omitempty"`
+	Repaired   *Repaired     `cbor:"7,keyasint,omitempty"`
+	KeyOrigin  *KeyOrigin    `cbor:"20,keyasint,omitempty"`
+	ShareClaim *ShareClaim   `cbor:"70,keyasint,omitempty"`
+	// RecoversKeys limits Topology to its key recovery for the present roster.
+	RecoversKeys bool `cbor:"71,keyasint,omitempty"`
+	// GroupStart is the number of an added group that may have keys from now on.
+	GroupStart *uint16 `cbor:"90,keyasint,omitempty"`
 }
 
 // NewKeyRecovery returns the command that applies the key recovery in a topology document, and none of its other orders.
 func NewKeyRecovery(document []byte) Command {
-	return Command{Topology: document, RecoversKeys: codec.Marshal(true)}
+	return Command{Topology: document, RecoversKeys: true}
 }
 
 // IsKeyRecovery reports whether the command is a result of NewKeyRecovery.
 func (c Command) IsKeyRecovery() bool {
-	return len(c.Topology) > 0 && len(c.RecoversKeys) > 0 && !c.isBeforeFormat4
+	return len(c.Topology) > 0 && c.RecoversKeys
 }
 
 // EncodeEntry returns the data of an entry. The record may be nil.
 func EncodeEntry(record *Record, commands []Command) []byte {
-	return codec.Marshal(Entry{Format: formatVersion, Record: record, Commands: commands})
+	return codec.Marshal(Entry{Format: FormatVersion, Record: record, Commands: commands})
 }
 
 // DecodeEntry decodes untrusted data. Raft's empty entries decode as empty.
@@ -66,33 +61,15 @@ func DecodeEntry(data []byte) (Entry, error) {
 	if err := codec.Unmarshal(data, &entry); err != nil {
 		return Entry{}, fmt.Errorf("decode log entry: %w", err)
 	}
-	if entry.Format < firstFormatVersion || entry.Format > formatVersion || len(entry.Commands) > MaxCommandCount {
-		return Entry{}, fmt.Errorf("log entry has format %d and %d commands, expected format %d to %d and at most %d",
-			entry.Format, len(entry.Commands), firstFormatVersion, formatVersion, MaxCommandCount)
-	}
-	if entry.Record != nil {
-		entry.Record.isLegacy = entry.Format < 3
-	}
-	for i, command := range entry.Commands {
-		entry.Commands[i].isBeforeFormat4 = entry.Format < 4
-		if command.Rotation != nil {
-			command.Rotation.isLegacy = entry.Format < 3
-		}
-		if entry.Format < 4 && slices.ContainsFunc(command.Tick, func(report Report) bool { return report.hasFlag() }) {
-			return Entry{}, fmt.Errorf("log entry of format %d has a report of format 4", entry.Format)
-		}
+	if entry.Format != FormatVersion || len(entry.Commands) > MaxCommandCount {
+		return Entry{}, fmt.Errorf("log entry has format %d and %d commands, expected format %d and at most %d",
+			entry.Format, len(entry.Commands), FormatVersion, MaxCommandCount)
 	}
 	return entry, nil
 }
 
-// HasCurrentFormat reports whether data is an entry that ends the rules of all earlier formats.
-func HasCurrentFormat(data []byte) bool {
-	entry, _ := DecodeEntry(data) // A malformed entry is empty.
-	return entry.Format == formatVersion
-}
-
-// HasCurrentFormat reports whether the rules of all earlier formats have ended.
-func (s *State) HasCurrentFormat() bool { return s.Format == formatVersion }
+// HasCurrentFormat is false for the view of an earlier state, which lacks all names and requests.
+func (s *State) HasCurrentFormat() bool { return s.Format == FormatVersion }
 
 // ApplyEntry applies the entry at s.Index+1. logHash is the log's running hash after it.
 func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
@@ -107,15 +84,6 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 	}
 	entry, err := DecodeEntry(data)
 	run(func() {}, err)
-	if s.Format < 3 && entry.Format >= 3 {
-		s.Format3Index = s.Index
-	}
-	if s.Format < 4 && entry.Format >= 4 {
-		s.Format4Index = s.Index
-		s.startDelayClock()
-	}
-	s.Format = max(s.Format, entry.Format)
-	s.entryFormat = s.Format
 	if entry.Record != nil {
 		run(s.prepareRecord(entry.Record))
 	}
@@ -125,13 +93,8 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 		recordChange()
 	}
 	s.applyRoster(s.advanceRoster(s.Roster, entry, logHash), len(entry.Commands) == 1 && entry.Commands[0].IsKeyRecovery())
-	s.entryFormat = 0
 	return s.effects
 }
-
-// isEntryBefore reports whether ApplyEntry is applying an entry of an earlier format. Some
-// members applied it with that format's rules, so the others must as well.
-func (s *State) isEntryBefore(format int) bool { return s.entryFormat != 0 && s.entryFormat < format }
 
 // CheckCommand returns the error that ApplyEntry would report for a command, and changes nothing.
 func (s *State) CheckCommand(command *Command) error {
@@ -171,10 +134,10 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 		return s.prepareRepaired(command.Repaired)
 	case command.KeyOrigin != nil:
 		return s.prepareKeyOrigin(command.KeyOrigin)
-	case len(command.ShareClaim) > 0 && !s.isEntryBefore(4):
+	case command.ShareClaim != nil:
 		return s.prepareShareClaim(command.ShareClaim)
-	case len(command.GroupStart) > 0 && !s.isEntryBefore(4):
-		return s.prepareGroupStart(command.GroupStart)
+	case command.GroupStart != nil:
+		return s.prepareGroupStart(*command.GroupStart)
 	}
 	return nil, errors.New("empty command")
 }

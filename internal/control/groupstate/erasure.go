@@ -20,12 +20,9 @@ func (shard *Shard) ListErasedSlots(epoch uint64) (slots []int) {
 	return slots
 }
 
-// scheduleErasures makes the next record of each shard erase the slots whose keys are all deleted,
-// including those that an entry of format 1 deleted. It skips those under an ErasureHold or in Shard.DeletionHolds.
+// scheduleErasures makes the next record of each shard erase the slots whose keys are all deleted.
+// It skips those under an ErasureHold or in Shard.DeletionHolds.
 func (s *State) scheduleErasures() {
-	if s.isEntryBefore(2) {
-		return
-	}
 	for number, shard := range s.Shards {
 		shard.ErasureHolds = slices.DeleteFunc(shard.ErasureHolds, func(hold ErasureHold) bool { return hold.UntilMS <= s.DelayClockMS })
 		maps.DeleteFunc(shard.DeletionIDs, func(index int, _ []DeletionID) bool {

@@ -5,12 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/sharingtest"
@@ -50,26 +48,4 @@ func TestRefreshErasesDeletedKeysUntilTheShardIsEmpty(t *testing.T) {
 		}
 		f.requireRefreshErases(number, erasedSlots...)
 	}
-}
-
-func TestKeyDeletedUnderFormat1IsErasedAfterTheUpgrade(t *testing.T) {
-	f := newFixture(t, testScope)
-	f.requireCommands(f.buildDeletion(f.keyID))
-	f.State.Format = 1
-	applyFormat1 := func(entry groupstate.Entry) {
-		entry.Format = 1
-		require.Empty(t, f.State.ApplyEntry(codec.Marshal(entry), [32]byte{}).Errors)
-	}
-	before := f.State.GetSubject(0)
-	for range 3 {
-		f.ClockMS += day.Milliseconds()
-		applyFormat1(groupstate.Entry{Commands: []groupstate.Command{f.buildTick(seat.Full)}})
-	}
-	require.Equal(t, keyring.KeyDeleted, f.getKey().State)
-	require.Equal(t, before, f.State.GetSubject(0), "records of format 1 still apply")
-	require.Empty(t, f.State.Shards[0].ListErasedSlots(before.Epoch+1))
-
-	// A leader runs a tick before its first exchange.
-	f.requireCommands(f.buildTick(seat.Full))
-	f.requireRefreshErases(0, 0)
 }

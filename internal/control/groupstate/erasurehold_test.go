@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -59,11 +58,9 @@ func TestErasureOfASlotThatAnotherBranchMayUseIsPostponed(t *testing.T) {
 	}
 }
 
-func TestForkFlagIsSignedAndNeedsFormat4(t *testing.T) {
+func TestForkFlagIsSigned(t *testing.T) {
 	f := newFixture(t, testScope)
 	tick := f.buildForkTick()
-	_, err := groupstate.DecodeEntry(codec.Marshal(groupstate.Entry{Format: 3, Commands: []groupstate.Command{tick}}))
-	require.Error(t, err)
 	tick.Tick[0].SuspectsFork, tick.Tick[0].HasMissingShards = false, true
 	require.Error(t, f.State.CheckCommand(&tick))
 	tick.Tick[0].HasMissingShards = false

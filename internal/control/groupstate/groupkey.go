@@ -35,15 +35,12 @@ func (s *State) GetNewShardSize(c curve.ID, shardSize int) int {
 }
 
 func (s *State) getMaxShardSize(c curve.ID) int {
-	if s.isEntryBefore(2) {
-		return topology.MaxShardSize
-	}
 	return s.GetNewShardSize(c, topology.MaxShardSize)
 }
 
 // reserveGroupKey takes the shard's last slot, if that is free and the group has no group key.
 func (s *State) reserveGroupKey(shard *Shard) {
-	if s.isEntryBefore(2) || shard.Curve != curve.Ed25519 || shard.countFreeSlots() == 0 {
+	if shard.Curve != curve.Ed25519 || shard.countFreeSlots() == 0 {
 		return
 	}
 	if _, exists := s.FindGroupKey(); !exists {

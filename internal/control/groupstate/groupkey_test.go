@@ -16,18 +16,17 @@ import (
 
 func TestGroupKeyTakesOneFreeEd25519SlotThatNoRequestGets(t *testing.T) {
 	lastKey := bytes.Repeat([]byte{1}, 32)
-	s := &State{entryFormat: 1, Shards: []*Shard{
+	s := &State{Shards: []*Shard{
 		{Curve: curve.Secp256k1, SlotCount: 2},
 		{Curve: curve.Ed25519, SlotCount: 2, Slots: make([]keyring.Slot, 2)},
 		{Curve: curve.Ed25519, SlotCount: 2, PublicKeys: slices.Concat(make([]byte, 32), lastKey)},
 		{Curve: curve.Ed25519, SlotCount: 2},
 	}}
-	for _, expectedCount := range []int{4, 3, 3} {
+	for _, expectedCount := range []int{3, 3} {
 		for _, shard := range s.Shards {
 			s.reserveGroupKey(shard)
 		}
 		require.Equal(t, expectedCount, s.CountFreeSlots(curve.Ed25519))
-		s.entryFormat = 0
 	}
 	key, _ := s.FindGroupKey()
 	require.Equal(t, GroupKey{Shard: 2, Slot: 1, PublicKey: roster.Key(lastKey)}, key)

@@ -4,16 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // prepareGroupStart needs no signature, because a false record only makes orders wait for that group.
-func (s *State) prepareGroupStart(data []byte) (func(), error) {
-	var group uint16
-	if err := codec.Unmarshal(data, &group); err != nil {
-		return nil, err
-	}
+func (s *State) prepareGroupStart(group uint16) (func(), error) {
 	if s.Scope.Group != 0 || int(group) >= len(s.topology.Groups) || slices.Contains(s.StartedGroups, group) {
 		return nil, fmt.Errorf("group start: group %d is unknown or has started, or this is not the log of group 0", group)
 	}

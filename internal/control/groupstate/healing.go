@@ -39,11 +39,9 @@ func (s *State) NeedsNewMemberKey(index seat.Index) bool {
 }
 
 func (s *State) requestRefresh(shard *Shard) {
-	if !s.isEntryBefore(2) {
-		s.RefreshRequestIndex = s.Index
-		if shard.Urgency != UrgencyRequested {
-			shard.RequestIndex = s.Index
-		}
+	s.RefreshRequestIndex = s.Index
+	if shard.Urgency != UrgencyRequested {
+		shard.RequestIndex = s.Index
 	}
 	shard.Urgency = UrgencyRequested
 }
@@ -66,7 +64,7 @@ func (s *State) prepareKeyOrigin(origin *KeyOrigin) (func(), error) {
 	}, nil
 }
 
-// recordHealing skips a key generation, which in format 2 stays at revision 0 and so may use older offers.
+// recordHealing skips a key generation: a refresh request waits for a refresh.
 func (s *State) recordHealing(shard *Shard, plan *Plan) {
 	if plan.Subject.IsKeygen() {
 		return

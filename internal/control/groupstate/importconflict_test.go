@@ -14,7 +14,7 @@ import (
 func TestImportReportsANameThatOneBranchPassedToAnotherGroup(t *testing.T) {
 	f := newFixture(t, testScope)
 	discarded, sharedIndex := f.cloneState(t), f.State.Index
-	applyCommands(t, discarded, 4, f.buildNamedStep("", "passed-here", 0), f.buildNamedStep("", "passed-there", 1))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildNamedStep("", "passed-here", 0), f.buildNamedStep("", "passed-there", 1))
 	f.requireCommands(f.buildNamedStep("", "passed-here", 1), f.buildNamedStep("", "passed-there", 0))
 	for range 2 {
 		f.importBranch(discarded, sharedIndex)
@@ -28,7 +28,7 @@ func TestImportReportsNoPassThatBothBranchesHave(t *testing.T) {
 	f.requireCommands(f.buildNamedStep("", "returned", 1))
 	discarded, sharedIndex, returned := f.cloneState(t), f.State.Index, f.buildNamedStep("", "returned", 0)
 	returned.Request.Route.Step = 2
-	applyCommands(t, discarded, 4, returned)
+	applyCommands(t, discarded, groupstate.FormatVersion, returned)
 	for range 2 {
 		f.importBranch(discarded, sharedIndex)
 		require.Equal(t, &groupstate.ImportReport{Part: f.State.ImportReport.Part}, f.State.ImportReport)
@@ -40,7 +40,7 @@ func TestImportGivesNoKeyASecondLabel(t *testing.T) {
 	f := newFixture(t, testScope)
 	f.requireCommands(f.buildNamedStep("signup", "", 0))
 	discarded, sharedIndex := f.cloneState(t), f.State.Index
-	applyCommands(t, discarded, 4, f.buildNamedStep("signup", "alice", 0))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildNamedStep("signup", "alice", 0))
 	f.requireCommands(f.buildNamedStep("signup", "bob", 0))
 	f.importBranch(discarded, sharedIndex)
 	require.Equal(t, 1, f.State.ImportReport.RouteConflictCount)
@@ -53,11 +53,10 @@ func TestImportNamesTheKeyWithTwoLabels(t *testing.T) {
 	for _, format := range []int{3, 4} {
 		f := newFixture(t, testScope)
 		f.AddShard(curve.Ed25519)
-		f.State.Format, f.State.Format4Index = 3, 0
 		applyCommands(t, f.State, format, f.buildNamedStep("contested", "", 0), f.buildNamedStep("uncontested", "", 0), f.buildNamedStep("labelled", "dave", 0))
 		discarded, sharedIndex := f.cloneState(t), f.State.Index
 		applyCommands(t, discarded, format, f.buildNamedStep("contested", "alice", 0), f.buildNamedStep("uncontested", "carol", 0))
-		applyCommands(t, discarded, 4, f.buildNamedStep("dave-there", "dave", 0))
+		applyCommands(t, discarded, groupstate.FormatVersion, f.buildNamedStep("dave-there", "dave", 0))
 		f.requireCommands(f.buildNamedStep("contested", "bob", 0), f.buildNamedStep("dave-here", "dave", 0))
 		reasons := map[keyid.ID]groupstate.ImportReason{}
 		for _, part := range discarded.ExportParts(sharedIndex, 1) {

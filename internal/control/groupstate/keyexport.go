@@ -179,7 +179,7 @@ func (s *State) listExportItems(afterIndex uint64, isChanged map[recordID]bool) 
 	}) {
 		placement := s.Placements[key]
 		// A label record of format 3 has the index 0.
-		isNew := placement.Outcome.Index > afterIndex || placement.Outcome.Index == 0 && s.isBeforeFormat4(afterIndex)
+		isNew := placement.Outcome.Index > afterIndex || placement.Outcome.Index == 0 && afterIndex < s.ChangesKnownFromIndex
 		if placement.hasKeys() {
 			batch := getBatch(placement.Outcome.Slots)
 			batch.names, batch.isNew = append(batch.names, key), isNew

@@ -29,7 +29,11 @@ func (f *fixture) buildNamedStep(requestID, label string, nextGroup uint16) grou
 
 func applyCommands(t *testing.T, state *groupstate.State, format int, commands ...groupstate.Command) {
 	t.Helper()
-	require.Empty(t, state.ApplyEntry(codec.Marshal(groupstate.Entry{Format: format, Commands: commands}), [32]byte{}).Errors)
+	if format < 4 {
+		exchangetest.ApplyEarlierEntry(t, state, format, commands...)
+	} else {
+		require.Empty(t, state.ApplyEntry(groupstate.EncodeEntry(nil, commands), [32]byte{}).Errors)
+	}
 }
 
 func (f *fixture) findKeyID(state *groupstate.State, requestID, label string) keyid.ID {
@@ -49,7 +53,6 @@ func TestImportRestoresEveryKindOfName(t *testing.T) {
 	for _, formats := range [][2]int{{1, 3}, {2, 3}, {3, 3}, {1, 4}, {2, 4}, {4, 4}} {
 		f := newFixture(t, testScope)
 		f.AddShard(curve.Ed25519)
-		f.State.Format, f.State.Format4Index = formats[0], 0
 		applyCommands(t, f.State, formats[0], f.buildNamedStep("older", "", 0))
 		discarded, sharedIndex := f.cloneState(t), f.State.Index
 		labelling := f.buildNamedStep("older", "later", 0)
@@ -76,7 +79,7 @@ func TestImportRestoresMoreThan8192Names(t *testing.T) {
 	discarded, sharedIndex := f.cloneState(t), f.State.Index
 	const userCount = 4100
 	for user := range userCount {
-		applyCommands(t, discarded, 4, f.buildNamedStep(fmt.Sprint("signup-", user), fmt.Sprint("user-", user), 0))
+		applyCommands(t, discarded, groupstate.FormatVersion, f.buildNamedStep(fmt.Sprint("signup-", user), fmt.Sprint("user-", user), 0))
 	}
 	require.Greater(t, len(discarded.Placements), codec.MaxElementCount)
 	f.importBranch(discarded, sharedIndex)
@@ -90,7 +93,7 @@ func TestImportRestoresMoreThan8192Names(t *testing.T) {
 func TestImportedRouteLeadsNoNameAwayFromItsKey(t *testing.T) {
 	f := newFixture(t, testScope)
 	discarded, sharedIndex := f.cloneState(t), f.State.Index
-	applyCommands(t, discarded, 4, f.buildNamedStep("", "user", 1))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildNamedStep("", "user", 1))
 	f.requireCommands(f.buildNamedStep("", "user", 0))
 	expected := f.findKeyID(f.State, "", "user")
 	f.importBranch(discarded, sharedIndex)
@@ -103,7 +106,7 @@ func TestImportAppliesItsPartsInSequence(t *testing.T) {
 	discarded, sharedIndex := f.cloneState(t), f.State.Index
 	returned := f.buildNamedStep("", "returned", 0)
 	returned.Request.Route.Step = 2
-	applyCommands(t, discarded, 4, f.buildNamedStep("", "first", 0), f.buildNamedStep("", "returned", 1), returned, f.buildNamedStep("signup", "last", 0))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildNamedStep("", "first", 0), f.buildNamedStep("", "returned", 1), returned, f.buildNamedStep("signup", "last", 0))
 	const maxPartSize = 200
 	parts := discarded.ExportParts(sharedIndex, maxPartSize)
 	require.Equal(t, parts, discarded.ExportParts(sharedIndex, maxPartSize))
@@ -126,11 +129,10 @@ func TestImportAppliesItsPartsInSequence(t *testing.T) {
 func TestImportReportsWhatItCannotRestore(t *testing.T) {
 	f := newFixture(t, testScope)
 	f.AddShard(curve.Ed25519)
-	f.State.Format = 2
 	discarded, sharedIndex := f.cloneState(t), f.State.Index
 	applyCommands(t, discarded, 2, f.buildNamedStep("untweaked", "", 0))
 	applyCommands(t, f.State, 2, f.buildNamedStep("other", "", 0))
-	applyCommands(t, discarded, 4, f.buildNamedStep("", "deleted", 0), f.buildNamedStep("signup", "repeated", 0))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildNamedStep("", "deleted", 0), f.buildNamedStep("signup", "repeated", 0))
 	f.requireCommands(f.buildNamedStep("", "deleted", 0), f.buildNamedStep("", "filler", 0), f.buildNamedStep("", "repeated", 0), f.buildNamedStep("signup", "second", 0))
 	deleted := f.findKeyID(f.State, "", "deleted")
 	f.State.Shards[deleted.Shard].Slots[deleted.Slot].State = keyring.KeyDeleted
@@ -149,23 +151,6 @@ func TestImportReportsWhatItCannotRestore(t *testing.T) {
 	require.Equal(t, []groupstate.ImportFailure{{Count: 1, Reason: groupstate.ImportLacksShard}}, f.State.ImportReport.Failures)
 }
 
-func TestRevocationKeepsAKeyImportFromFormat4On(t *testing.T) {
-	for format, isImported := range map[int]bool{3: false, 4: true} {
-		f := newFixture(t, testScope)
-		discarded, creation := f.cloneState(t), f.buildNamedStep("lost", "", 0)
-		applyCommands(t, discarded, 4, creation)
-		order, _ := discarded.ExportKeys(f.State.Index)
-		base, err := topology.Sign(f.topology, f.OperatorKey)
-		require.NoError(t, err)
-		approved := f.approveChange(f.approveChange(base, setOperators), func(next *topology.Topology) { next.Groups[0].KeyImport = &order })
-		revoked, err := approved.RevokeCredential("client", exchangetest.DeriveKey("a"))
-		require.NoError(t, err)
-		f.State.Format = format
-		applyCommands(t, f.State, format, groupstate.Command{Topology: revoked.Document})
-		require.Equal(t, isImported, f.State.FindOutcome(creation.Request) != nil, "format %d", format)
-	}
-}
-
 func TestImportRestoresOrNamesEachRequestIDOfFormat1(t *testing.T) {
 	var homes []uint16
 	for number := range 6 {
@@ -173,7 +158,6 @@ func TestImportRestoresOrNamesEachRequestIDOfFormat1(t *testing.T) {
 		f.topology.Groups[1].Generation = f.topology.Groups[0].Generation
 		f.requireCommands(f.buildTopology(func(*topology.Group) {}))
 		discarded, sharedIndex, creation := f.cloneState(t), f.State.Index, f.buildNamedStep(requestID, "", 0)
-		discarded.Format, discarded.Format4Index = 1, 0
 		applyCommands(t, discarded, 1, creation)
 		home := creation.Request.GetHomeGroup(f.topology)
 		for range 2 {
@@ -193,7 +177,6 @@ func TestImportRestoresARequestIDOfFormat1AfterAChangeOfOwner(t *testing.T) {
 	repeatCreation := func(changesOwner bool) *apierror.Error {
 		f := newFixture(t, testScope)
 		discarded, sharedIndex := f.cloneState(t), f.State.Index
-		discarded.Format, discarded.Format4Index = 1, 0
 		applyCommands(t, discarded, 1, f.buildNamedStep("lost", "", 0))
 		keyID := discarded.GetShardKeys(0).GetKey(1).ID
 		if changesOwner {
@@ -209,7 +192,6 @@ func TestImportRestoresARequestIDOfFormat1AfterAChangeOfOwner(t *testing.T) {
 func TestImportedRequestIDOfFormat1KeepsItsFirstOwner(t *testing.T) {
 	f := newFixture(t, testScope)
 	discarded, sharedIndex, owner := f.cloneState(t), f.State.Index, f.encodeOwners("", "phone")
-	discarded.Format, discarded.Format4Index = 1, 0
 	applyCommands(t, discarded, 1, f.buildNamedStep("lost", "", 0))
 	keyID := discarded.GetShardKeys(0).GetKey(1).ID
 	applyCommands(t, discarded, 1, f.buildRequest(auth.Request{Operation: auth.SetOwner, KeyID: keyID, Owner: owner}))

@@ -73,11 +73,8 @@ func (s *State) importKeys(next *topology.Signed) {
 	case order == nil && s.ImportReport != nil:
 		s.ImportReport.Failures = nil
 	case order == nil:
-	case !s.isEntryBefore(4):
+	default:
 		err = s.importPart(order)
-	// Before format 4, a revocation removed the order from the topology.
-	case !s.isEntryBefore(3) && len(next.ListRevocations()) == 0:
-		s.importFormat3Keys(order)
 	}
 	if err != nil {
 		s.effects.Errors = append(s.effects.Errors, fmt.Errorf("key import: %w", err))
@@ -281,6 +278,7 @@ func (s *State) importPlacement(key RequestKey, placement Placement, records imp
 		if s.Placements == nil {
 			s.Placements = map[RequestKey]*Placement{}
 		}
+		placement.IsIndependent, placement.HasUnboundKeys = false, false
 		placement.Outcome.Index, s.Placements[key] = s.Index, &placement
 	case placement.hasKeys() && !slices.Equal(present.Outcome.Slots, placement.Outcome.Slots):
 		records.markFailure(source, ImportHasNameConflict)
@@ -299,49 +297,6 @@ func (r *ImportReport) addFailure(position int, reason ImportReason) {
 		r.Failures[last].Count++
 	} else {
 		r.Failures = append(r.Failures, ImportFailure{FirstPosition: position, Count: 1, Reason: reason})
-	}
-}
-
-// importFormat3Keys is importKeys for an entry of format 3. It imports only the placements of the keys that it adds.
-func (s *State) importFormat3Keys(order *topology.KeyImport) {
-	var exported struct {
-		Shards     []exportedShard          `cbor:"1,keyasint"`
-		Placements map[RequestKey]Placement `cbor:"2,keyasint"`
-	}
-	if err := codec.Unmarshal(order.Data, &exported); err != nil {
-		s.effects.Errors = append(s.effects.Errors, fmt.Errorf("key import: %w", err))
-		return
-	}
-	// indexes maps the shard and the index of each added key on its branch to its index here.
-	indexes := map[[2]int]int{}
-	for _, source := range exported.Shards {
-		for offset := range source.Slots {
-			if index, isAdded := s.importKey(&source, offset); isAdded {
-				indexes[[2]int{int(source.Number), int(source.FirstSlot) + offset}] = index
-			}
-		}
-	}
-	moveRange := func(slots *SlotRange) bool {
-		first := indexes[[2]int{int(slots.Shard), int(slots.FirstSlot)}]
-		for offset := range max(int(slots.Count), 1) {
-			if index, isAdded := indexes[[2]int{int(slots.Shard), int(slots.FirstSlot) + offset}]; !isAdded || index != first+offset {
-				return false
-			}
-		}
-		slots.FirstSlot = uint16(first)
-		return true
-	}
-	for key, placement := range exported.Placements {
-		isAdded := s.Placements[key] == nil && len(placement.Outcome.Slots) > 0
-		for i := range placement.Outcome.Slots {
-			isAdded = isAdded && moveRange(&placement.Outcome.Slots[i])
-		}
-		if isAdded {
-			if s.Placements == nil {
-				s.Placements = map[RequestKey]*Placement{}
-			}
-			placement.Outcome.Index, s.Placements[key] = s.Index, &placement
-		}
 	}
 }
 

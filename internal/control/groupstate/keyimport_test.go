@@ -109,7 +109,6 @@ func TestImportNamesEveryKeyOfABatchThatSpansALostShard(t *testing.T) {
 		survivor := f.cloneState(t)
 		f.AddShard(curve.Ed25519)
 		if format == 1 {
-			f.State.Format, f.State.Format4Index = 1, 0
 		}
 		applyCommands(t, f.State, format, f.buildRequest(auth.Request{Operation: auth.CreateKey, Route: &auth.Route{BatchSize: 3}, Scheme: keyid.Ed25519, Count: 3, RequestID: "batch"}))
 		order, keys := f.State.ExportKeys(survivor.Index)

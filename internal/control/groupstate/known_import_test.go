@@ -16,7 +16,6 @@ import (
 func TestImportReportsANameThatAnEarlierReleasePassedToAnotherGroup(t *testing.T) {
 	countImportFailures := func(format int) int {
 		f := newFixture(t, testScope)
-		f.State.Format, f.State.Format4Index = 3, 0
 		discarded, sharedIndex := f.cloneState(t), f.State.Index
 		applyCommands(t, discarded, format, f.buildNamedStep("", "alice", 0))
 		applyCommands(t, f.State, format, f.buildNamedStep("", "alice", 1))
@@ -31,7 +30,6 @@ func TestImportReportsANameThatAnEarlierReleasePassedToAnotherGroup(t *testing.T
 func TestImportKeepsADeletionThatAnEarlierReleaseScheduledAfterTheFork(t *testing.T) {
 	importLostBranch := func(isCancelled bool) keyring.KeyState {
 		f := newFixture(t, testScope)
-		f.State.Format, f.State.Format4Index = 3, 0
 		discarded := f.cloneState(t)
 		applyCommands(t, f.State, 3, f.buildDeletion(f.keyID))
 		if isCancelled {

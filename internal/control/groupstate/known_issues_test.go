@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
@@ -19,7 +19,7 @@ func TestCopyWithoutTheOwnersSignatureVoidsNoChangeOfOwner(t *testing.T) {
 	owner := f.encodeOwners("backup", "phone")
 	change := f.buildOwnerRequest(auth.SetOwner, owner, "phone")
 	control := f.cloneState(t)
-	applyCommands(t, control, 4, change)
+	applyCommands(t, control, groupstate.FormatVersion, change)
 	require.EqualValues(t, owner, control.GetShardKeys(0).GetKey(0).Owner)
 
 	stripped := *change.Request
@@ -34,9 +34,8 @@ func TestBranchesOfFormat2GiveNoKeyToTwoOwners(t *testing.T) {
 	var publicKeys [][]byte
 	for _, name := range []string{"first owner", "second owner"} {
 		branch := f.cloneState(t)
-		branch.Format, branch.Format4Index = 2, 0
 		creation := f.buildRequest(auth.Request{Operation: auth.CreateKey, HomeGroup: &testScope.Group, Scheme: keyid.Ed25519, Count: 1, Owner: f.encodeOwners("", name), OwnerType: auth.OwnerEd25519})
-		require.Empty(t, branch.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 2, Commands: []groupstate.Command{creation}}), [32]byte{}).Errors)
+		exchangetest.ApplyEarlierEntry(t, branch, 2, creation)
 		publicKeys = append(publicKeys, branch.ListKeys(branch.FindOutcome(creation.Request))[0].PublicKey)
 	}
 	testenv.ExpectFailure(t, "A fork gives a key of an earlier release twice", func(t require.TestingT) { require.NotEqual(t, publicKeys[0], publicKeys[1]) })

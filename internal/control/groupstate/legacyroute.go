@@ -8,8 +8,7 @@ import (
 
 // ObserveLegacySteps lets exports relate the keys of a name to its passes, for the creations in an applied entry of format 2 or 3.
 // Those formats store the two under unrelated hashes.
-func (s *State) ObserveLegacySteps(data []byte) {
-	entry, _ := DecodeEntry(data) // A malformed entry is empty.
+func (s *State) ObserveLegacySteps(entry Entry) {
 	if entry.Format < 2 || entry.Format > 3 || s.topology == nil {
 		return
 	}

@@ -27,17 +27,15 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if key.State == keyring.KeyDeleted {
 		return nil, apierror.New(apierror.KeyDeleted, "key %s is deleted", id)
 	}
-	rules := ownership.Rules{IsBeforeFormat4: s.isEntryBefore(4)}
+	rules := ownership.Rules{}
 	if err := rules.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
-		if request.Operation == auth.CancelRecovery && !s.isEntryBefore(4) {
+		if request.Operation == auth.CancelRecovery {
 			return nil, &UnloggedDenialError{Denial: err}
 		}
 		return nil, err
 	}
-	if !s.isEntryBefore(2) {
-		if err := rules.VerifyNewOwner(request, s.topology, key.Owner); err != nil {
-			return nil, err
-		}
+	if err := rules.VerifyNewOwner(request, s.topology, key.Owner); err != nil {
+		return nil, err
 	}
 	outcome.Slots = []SlotRange{{Shard: id.Shard, FirstSlot: uint16(key.Index), Count: 1}}
 	// A retry may carry a later expiry than the copy that was applied.
@@ -74,7 +72,7 @@ func (s *State) changeSlot(slot keyring.Slot, request *auth.Request) (keyring.Sl
 	case auth.EnableKey:
 		slot.State = keyring.KeyEnabled
 	case auth.SetOwner:
-		if err := request.CheckRecoveryOwner(slot.Owner); err != nil && !s.isEntryBefore(3) {
+		if err := request.CheckRecoveryOwner(slot.Owner); err != nil {
 			return slot, err
 		}
 		slot.Owner = request.Owner
@@ -97,11 +95,9 @@ func (s *State) replaceSlot(number uint32, slotIndex int, slot keyring.Slot) {
 	shard := s.Shards[number]
 	shard.Slots = slices.Clone(shard.Slots)
 	shard.Slots[slotIndex] = slot
-	if !s.isEntryBefore(4) {
-		if shard.ChangeIndexes == nil {
-			shard.ChangeIndexes = map[int]uint64{}
-		}
-		shard.ChangeIndexes[slotIndex] = s.Index
+	if shard.ChangeIndexes == nil {
+		shard.ChangeIndexes = map[int]uint64{}
 	}
+	shard.ChangeIndexes[slotIndex] = s.Index
 	s.effects.ChangedShards = append(s.effects.ChangedShards, number)
 }

@@ -23,16 +23,11 @@ type Rotation struct {
 	Seat      seat.Index
 	NewKey    roster.Key
 	Signature []byte
-	// isLegacy is set by DecodeEntry for an entry of format 1 or 2.
-	isLegacy bool
 }
 
 // ComputeDigest returns the value to sign. anchor is the seat's entry in Roster.KeyAnchors. Without
 // it, a thief could replay rotations on a branch of the log, and add later stolen keys to an old roster.
 func (r *Rotation) ComputeDigest(scope roster.Scope, anchor [32]byte) [32]byte {
-	if r.isLegacy {
-		return codec.ComputeDigest("rotation", scope, r.Seat, r.NewKey)
-	}
 	return codec.ComputeDigest("rotation", scope, r.Seat, r.NewKey, anchor)
 }
 
@@ -56,7 +51,7 @@ type Rejoin struct {
 	Signature   []byte
 }
 
-// ComputeDigest returns the value to sign. previousNonce is the seat's RejoinNonce, or zero before format 3. Without it,
+// ComputeDigest returns the value to sign. previousNonce is the seat's RejoinNonce. Without it,
 // a leader could obtain a command for a future incarnation, and freeze the seat with it after the rejoin.
 func (r *Rejoin) ComputeDigest(scope roster.Scope, previousNonce [16]byte) [32]byte {
 	if previousNonce == [16]byte{} {
@@ -98,9 +93,6 @@ func (r *Repaired) ComputeDigest(scope roster.Scope) [32]byte {
 func (s *State) parseTopology(command *Command, authority roster.Authority) (*topology.Signed, error) {
 	signed, err := topology.Parse(command.Topology, s.operatorKey)
 	if err == nil {
-		if command.isBeforeFormat4 {
-			signed.IgnoreTransfers()
-		}
 		err = signed.CheckAuthority(authority)
 	}
 	if err != nil {
@@ -126,7 +118,7 @@ func (s *State) prepareTopology(command *Command) (func(), error) {
 	return func() {
 		s.applyAdoptions(next.Topology)
 		s.importKeys(next)
-		if s.topology != nil && s.topology.HomeGroupCount != next.HomeGroupCount && !s.isEntryBefore(4) {
+		if s.topology != nil && s.topology.HomeGroupCount != next.HomeGroupCount {
 			s.HomeChangeIndex = s.Index
 		}
 		// One operator can make a newer document that omits another's revocation.
@@ -159,7 +151,7 @@ func (s *State) advanceRoster(before roster.Roster, entry Entry, logHash [32]byt
 			after.Keys[command.Rotation.Seat] = command.Rotation.NewKey
 		}
 		for i := range keys {
-			if after.Keys[i] != keys[i] && entry.Format >= 3 {
+			if after.Keys[i] != keys[i] {
 				after.KeyAnchors[i] = logHash
 			}
 		}
@@ -197,28 +189,20 @@ func (s *State) applyRoster(after roster.Roster, isKeyRecovery bool) {
 			settledIndex := member.SettledIndex
 			*member = Seat{Incarnation: member.Incarnation, ReadmitSerial: member.ReadmitSerial, IsVacant: !isKeyRecovery, KeySetAtMS: s.TimeMS}
 			// The order can be reversed, and the former machine then needs the records that it lacks.
-			if isKeyRecovery || !s.isEntryBefore(4) && s.topology != nil && s.topology.Groups[s.Scope.Group].Members[i].Replacement.SkipsShareCheck {
+			if isKeyRecovery || s.topology != nil && s.topology.Groups[s.Scope.Group].Members[i].Replacement.SkipsShareCheck {
 				member.SettledIndex = max(settledIndex, 1)
 			}
 			// The old machine's update keys may be compromised: seal nothing more to them.
 			for number, shard := range s.Shards {
 				shard.setUpdateKey(i, upke.PublicKey{})
-				if !s.isEntryBefore(4) {
-					shard.ReplacedEpochs[i] = shard.Epoch
-				}
+				shard.ReplacedEpochs[i] = shard.Epoch
 				s.effects.ChangedShards = append(s.effects.ChangedShards, uint32(number))
 			}
 		case after.Keys[i] != s.Roster.Keys[i]:
-			limit := maxRetiredKeyCount
-			if s.isEntryBefore(3) {
-				limit = 128
+			if len(member.RetiredKeys) == 2*maxRetiredKeyCount {
+				member.RetiredKeys = slices.Delete(member.RetiredKeys, maxRetiredKeyCount, maxRetiredKeyCount+1)
 			}
-			if len(member.RetiredKeys) == 2*limit {
-				member.RetiredKeys = slices.Delete(member.RetiredKeys, limit, limit+1)
-			}
-			if len(member.RetiredKeys) < limit || !s.isEntryBefore(2) {
-				member.RetiredKeys = append(member.RetiredKeys, RetiredKey{Key: s.Roster.Keys[i], RetiredAtMS: s.TimeMS})
-			}
+			member.RetiredKeys = append(member.RetiredKeys, RetiredKey{Key: s.Roster.Keys[i], RetiredAtMS: s.TimeMS})
 			member.KeySetAtMS = s.TimeMS
 		}
 	}
@@ -233,7 +217,7 @@ func (shard *Shard) setUpdateKey(member seat.Index, key upke.PublicKey) {
 
 func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 	var previousNonce [16]byte
-	if rejoin.Seat.IsValid() && !s.isEntryBefore(3) {
+	if rejoin.Seat.IsValid() {
 		previousNonce = s.Seats[rejoin.Seat].RejoinNonce
 	}
 	if err := s.verifySeatSignature(&s.Roster, rejoin.Seat, rejoin.ComputeDigest(s.Scope, previousNonce), rejoin.Signature); err != nil {
@@ -241,15 +225,15 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 	}
 	member := &s.Seats[rejoin.Seat]
 	// Wrong clocks can set IsExpired. The leader and the members that serve the snapshot measure the absence themselves.
-	if member.IsExpired && s.isEntryBefore(3) || member.IsFrozen {
-		return nil, fmt.Errorf("rejoin: seat %d is expired or frozen", rejoin.Seat)
+	if member.IsFrozen {
+		return nil, fmt.Errorf("rejoin: seat %d is frozen", rejoin.Seat)
 	}
 	if rejoin.Incarnation != member.Incarnation || rejoin.Nonce == member.RejoinNonce {
 		return nil, fmt.Errorf("rejoin: incarnation %d of seat %d has already ended", rejoin.Incarnation, rejoin.Seat)
 	}
 	return func() {
 		// A machine that has lost its log may still have shard files, which need the retained records.
-		if !member.needsRecords() || s.isEntryBefore(4) {
+		if !member.needsRecords() {
 			member.SettledIndex = s.Index
 		}
 		member.Incarnation++

@@ -19,21 +19,20 @@ type observedLog struct {
 }
 
 // ObserveEntries gives exports the entries from s.Index down to the first for which readEntry returns false.
-func (s *State) ObserveEntries(readEntry func(index uint64) (data []byte, isFound bool)) {
+func (s *State) ObserveEntries(readEntry func(index uint64) (entry Entry, isFound bool)) {
 	observed := &observedLog{baseIndex: s.Index, cancelledIDs: map[keyid.ID]bool{}, firstBatches: map[RequestKey]RequestKey{}}
 	for ; observed.baseIndex > 0; observed.baseIndex-- {
-		data, isFound := readEntry(observed.baseIndex)
+		entry, isFound := readEntry(observed.baseIndex)
 		if !isFound {
 			break
 		}
-		s.ObserveLegacySteps(data)
-		entry, _ := DecodeEntry(data) // A malformed entry is empty, as it is for ApplyEntry.
+		s.ObserveLegacySteps(entry)
 		for _, command := range entry.Commands {
 			switch request := command.Request; {
 			case request == nil:
 			case request.Operation == auth.CancelDeletion:
 				observed.cancelledIDs[request.KeyID] = true
-			case request.Operation == auth.CreateKey && entry.Format == firstFormatVersion:
+			case request.Operation == auth.CreateKey && entry.Format == 1:
 				observed.addFormat1Batch(request)
 			}
 		}

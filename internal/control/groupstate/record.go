@@ -95,14 +95,14 @@ type Record struct {
 	KeyVector []byte
 	// Seals holds each participant's seal, in order of seat.
 	Seals []Seal
-	// isLegacy is set by DecodeEntry for an entry of format 1 or 2.
-	isLegacy bool
+	// IsUnscaled is in no entry. Package migration sets it for a stored record that scaled no update key.
+	IsUnscaled bool `cbor:"-"`
 }
 
 // ScalesUpdateKey reports whether a seat's update key is scaled before it is advanced.
 // A participant signs its own commitments, but those of an absent member may all be signed by corrupt ones.
 func (r *Record) ScalesUpdateKey(holder seat.Index) bool {
-	return !r.isLegacy && !r.Plan.Participants.Has(holder)
+	return !r.IsUnscaled && !r.Plan.Participants.Has(holder)
 }
 
 // ListCommitments returns the commitments of the seeds that a seat holds.
@@ -128,9 +128,6 @@ func DeriveWeightSeed(keyVector []byte) [32]byte { return codec.ComputeDigest("w
 // getGroupRevision is the part of Subject.Revision that all shards share. It grows with each rotation and
 // rejoin, so that neither an offered update key nor a sealed record outlives a member key or a data directory.
 func (s *State) getGroupRevision() uint64 {
-	if s.isEntryBefore(3) {
-		return 0
-	}
 	revision := s.Roster.Version
 	for i := range s.Seats {
 		revision += s.Seats[i].Incarnation
@@ -273,9 +270,6 @@ func (s *State) advanceUpdateKeys(record *Record) (keys [seat.Count]upke.PublicK
 }
 
 func (s *State) prepareRecord(record *Record) (func(), error) {
-	if record.isLegacy && !s.isEntryBefore(3) {
-		return nil, fmt.Errorf("the record has a format before 3, and the log has format %d", s.Format)
-	}
 	if err := s.CheckPlan(&record.Plan); err != nil {
 		return nil, err
 	}
@@ -313,12 +307,10 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 		shard.Epoch++
 		shard.ShareClaims = nil
 		shard.RecordIndex, shard.UpdateKeys, shard.RefreshedAtMS, shard.Urgency = s.Index, updateKeys, getMedian(clocks), UrgencyNone
-		if !s.isEntryBefore(3) {
-			shard.Checksums = new(record.GetChecksums())
-		}
-		s.recordEntryTime(shard.RefreshedAtMS)
+		shard.Checksums = new(record.GetChecksums())
+		s.recordEntryTime()
 		for absent := range (seat.Full &^ record.Plan.Participants).All() {
-			s.markBehind(absent, shard.RefreshedAtMS)
+			s.markBehind(absent)
 			s.Seats[absent].MissedEpochs++
 		}
 		s.recordHealing(shard, &record.Plan)

@@ -7,11 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
@@ -146,10 +144,6 @@ func TestOwnerChangesNeedTheirSignatures(t *testing.T) {
 	require.ErrorIs(t, f.requireNoEffect(nil, early), groupstate.ErrAlreadyDecided)
 
 	removal := f.buildOwnerRequest(auth.SetOwner, f.encodeOwners("", "phone", "tablet"), "phone", "tablet")
-	stored := f.cloneState(t)
-	stored.Format = 2
-	stored.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 2, Commands: []groupstate.Command{removal}}), [32]byte{})
-	require.Equal(t, f.encodeOwners("", "phone", "tablet"), stored.GetShardKeys(0).GetKey(0).Owner, "an entry of format 2 needs no remove_recovery_owner")
 	f.requireRejection(apierror.InvalidArgument, removal)
 	removal.Request.RemoveRecoveryOwner, removal.Request.NewOwnerSignatures = true, nil
 	f.requireCommands(f.signOwnerRequest(removal, "phone", "tablet"))
@@ -157,20 +151,6 @@ func TestOwnerChangesNeedTheirSignatures(t *testing.T) {
 	f.requireRejection(apierror.PermissionDenied, f.buildRecoveryRequest("watch"))
 	ownerless := newFixture(t, testScope)
 	ownerless.requireRejection(apierror.PermissionDenied, ownerless.buildRecoveryRequest("watch"))
-}
-
-func TestFormat1EntryHoldsNoOwnerSet(t *testing.T) {
-	f := newFixture(t, testScope)
-	for _, request := range []auth.Request{
-		{Operation: auth.SetOwner, KeyID: f.keyID, Owner: f.encodeOwners("backup", "phone")},
-		{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, Owner: f.encodeOwners("backup", "phone")},
-		{Operation: auth.DisableKey, KeyID: f.keyID, OwnerSignature: make([]byte, 73)},
-	} {
-		f.State.Format = 1
-		errs := f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 1, Commands: []groupstate.Command{f.buildRequest(request)}}), [32]byte{}).Errors
-		require.Len(t, errs, 1)
-		require.ErrorContains(t, errs[0], "format 1")
-	}
 }
 
 func TestCopyWithoutTheOwnersSignatureVoidsNoCancellation(t *testing.T) {
@@ -188,12 +168,4 @@ func TestCopyWithoutTheOwnersSignatureVoidsNoCancellation(t *testing.T) {
 		f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Request: &altered}, cancellation}), [32]byte{})
 		require.Nil(t, f.getKey().Recovery, name)
 	}
-}
-
-func TestCancellationWithoutTheOwnersSignatureIsRejectedUnderFormat3(t *testing.T) {
-	f := newRecoveryFixture(t)
-	f.State.Format = 3
-	cancellation := f.buildOwnerRequest(auth.CancelRecovery, nil, "backup")
-	applyCommands(t, f.State, 3, cancellation)
-	require.Equal(t, apierror.PermissionDenied, f.State.FindDecision(cancellation.Request).Err.Code)
 }

@@ -61,36 +61,20 @@ func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 // prepareRequest returns an error only for a request that the log cannot decide.
 // It records the refusal of any other, so that no copy of it takes effect later.
 func (s *State) prepareRequest(request *auth.Request) (func(), error) {
-	// The decoders of the earlier formats ignored these fields.
-	if s.isEntryBefore(3) {
-		request.RemoveRecoveryOwner = false
-	}
-	if s.isEntryBefore(4) {
-		request.StepOptions = auth.StepOptions{}
-	}
-	if s.isEntryBefore(2) {
-		return s.prepareFormat1Request(request)
-	}
 	if err := s.checkGroup(request); err != nil {
 		return nil, err
 	}
 	if s.FindDecision(request) != nil {
 		return nil, ErrAlreadyDecided
 	}
-	authenticate := request.Authenticate
-	if s.isEntryBefore(4) {
-		authenticate = request.AuthenticateStatement
-	}
-	if err := authenticate(s.topology); err != nil {
+	if err := request.Authenticate(s.topology); err != nil {
 		return nil, err
 	}
 	prepare := s.prepareAttempt
 	switch {
-	case request.Operation == auth.CreateKey && s.isEntryBefore(4):
-		prepare = s.preparePlacement
 	case request.Operation == auth.CreateKey:
 		prepare = s.prepareStep
-	case !request.Operation.IsChange() && !s.isEntryBefore(4):
+	case !request.Operation.IsChange():
 		// Every member sees such requests, and their rejections would displace those of changes.
 		return nil, fmt.Errorf("%v is no change, so the log does not decide it", request.Operation)
 	}
@@ -107,20 +91,6 @@ func (s *State) prepareRequest(request *auth.Request) (func(), error) {
 	}, nil
 }
 
-// prepareFormat1Request leaves no record of a refusal.
-func (s *State) prepareFormat1Request(request *auth.Request) (func(), error) {
-	if s.Outcomes[GetRequestKey(request)] != nil {
-		return nil, ErrAlreadyDecided
-	}
-	if err := request.AuthenticateFormat1(s.topology); err != nil {
-		return nil, err
-	}
-	if err := s.checkGroup(request); err != nil {
-		return nil, err
-	}
-	return s.prepareAttempt(request)
-}
-
 func (s *State) checkGroup(request *auth.Request) error {
 	if request.GetGroup() != s.Scope.Group {
 		return apierror.New(apierror.InvalidArgument, "the request is for group %d, not group %d", request.GetGroup(), s.Scope.Group)
@@ -133,7 +103,7 @@ func (s *State) checkAttempt(request *auth.Request) error {
 	if err := request.CheckRole(s.topology); err != nil {
 		return err
 	}
-	if err := request.CheckOwnerType(); err != nil && !s.isEntryBefore(2) {
+	if err := request.CheckOwnerType(); err != nil {
 		return err
 	}
 	if request.ExpiresAtMS < s.TimeMS {
@@ -145,7 +115,7 @@ func (s *State) checkAttempt(request *auth.Request) error {
 // FindOutcome returns what a request with this body has done, or nil.
 func (s *State) FindOutcome(request *auth.Request) *Outcome {
 	if request.Operation == auth.CreateKey {
-		if decision := s.findCreationDecision(request); decision != nil {
+		if decision := s.findStepDecision(request); decision != nil {
 			return decision.Outcome
 		}
 	} else if outcome := s.Outcomes[GetRequestKey(request)]; outcome != nil && outcome.MatchesRequest(request) {
@@ -167,11 +137,7 @@ func (s *State) prepareAttempt(request *auth.Request) (func(), error) {
 		return nil, err
 	}
 	outcome := &Outcome{BodyDigest: getBodyDigest(request), Index: s.Index}
-	prepare := s.prepareKeyOperation
-	if request.Operation == auth.CreateKey {
-		prepare = s.prepareFormat1Creation
-	}
-	change, err := prepare(request, outcome)
+	change, err := s.prepareKeyOperation(request, outcome)
 	return func() {
 		change()
 		s.Outcomes[key] = outcome

@@ -72,11 +72,7 @@ func (s *State) HasShareClaim(holder seat.Index, number uint32) bool {
 	return claims != nil && claims.Subject == s.GetSubject(number) && len(claims.Checksums[holder]) > 0
 }
 
-func (s *State) prepareShareClaim(data []byte) (func(), error) {
-	claim := &ShareClaim{}
-	if err := codec.Unmarshal(data, claim); err != nil {
-		return nil, fmt.Errorf("share claim: %w", err)
-	}
+func (s *State) prepareShareClaim(claim *ShareClaim) (func(), error) {
 	subject := claim.Subject
 	if err := errors.Join(s.CheckSubject(subject), s.verifySeatSignature(&s.Roster, claim.Seat, claim.ComputeDigest(s.Scope), claim.Signature)); err != nil {
 		return nil, err

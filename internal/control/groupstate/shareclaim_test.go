@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -30,7 +29,7 @@ func (f *fixture) buildShareClaim(holder seat.Index, changes ...func(*groupstate
 		change(claim)
 	}
 	claim.Signature = f.Members[holder].SignAsMember(claim.ComputeDigest(f.State.Scope))
-	return groupstate.Command{ShareClaim: codec.Marshal(claim)}
+	return groupstate.Command{ShareClaim: claim}
 }
 
 func (f *fixture) applyShareClaims(holders ...seat.Index) {
@@ -94,15 +93,4 @@ func TestShareClaimCountsOnlyForItsSubject(t *testing.T) {
 	require.Error(t, f.requireNoEffect(nil, withheld))
 	f.applyShareClaims(3)
 	require.EqualValues(t, 1, f.State.Shards[0].Epoch)
-}
-
-func TestShareClaimHasNoEffectBeforeFormat4(t *testing.T) {
-	f := newFixture(t, testScope)
-	f.discardRefreshes(func() {})
-	f.State.Format = 3
-	require.NotEmpty(t, f.applyFormat3(f.buildShareClaim(0)))
-	require.Nil(t, f.State.Shards[0].ShareClaims)
-	tick := f.buildTick(seat.Full)
-	tick.ShareClaim = codec.Marshal("another type")
-	require.Empty(t, f.applyFormat3(tick))
 }

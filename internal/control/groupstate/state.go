@@ -13,7 +13,6 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -23,10 +22,8 @@ import (
 )
 
 const (
-	// formatVersion covers entries, snapshots and the rules of ApplyEntry.
-	formatVersion = 4
-	// firstFormatVersion is the oldest format that a stored log may hold.
-	firstFormatVersion = 1
+	// FormatVersion covers entries, snapshots and the rules of ApplyEntry. Package migration reads the earlier formats.
+	FormatVersion = 5
 	// MaxShardCount bounds the shards of one group.
 	MaxShardCount = 4096
 )
@@ -57,7 +54,7 @@ type Seat struct {
 	KeyOriginIndex uint64 `cbor:"20,keyasint,omitempty"`
 	// OriginKey is the last member key that had a KeyOrigin.
 	OriginKey roster.Key `cbor:"21,keyasint,omitzero"`
-	// ExpiryLimitMS is the maximum absence at which IsExpired was last set, or 0 if that was before format 4.
+	// ExpiryLimitMS is the maximum absence at which IsExpired was last set, or 0 if that is unknown.
 	ExpiryLimitMS int64 `cbor:"30,keyasint,omitempty"`
 }
 
@@ -106,17 +103,17 @@ type Shard struct {
 	HasGroupKey bool `cbor:"25,keyasint,omitempty"`
 	// Recoveries is indexed like Slots. It is shared with the key ring: replace it, never modify it.
 	Recoveries map[int]*keyring.Recovery `cbor:"26,keyasint,omitempty"`
-	// Checksums are those of the record that made this epoch, or nil if its format is before 3.
+	// Checksums are those of the record that made this epoch, or nil if they are unknown.
 	Checksums *[seat.Count][]byte `cbor:"27,keyasint,omitempty"`
-	// Bindings is shared with the key ring: only append to it. Entries before format 3 leave it empty.
+	// Bindings is shared with the key ring: only append to it. A key without a tweak has none.
 	Bindings keyring.Bindings `cbor:"28,keyasint,omitempty"`
-	// ReplacedEpochs holds, by seat, Epoch at the seat's last replacement. Entries before format 4 leave it zero.
+	// ReplacedEpochs holds, by seat, Epoch at the seat's last replacement.
 	ReplacedEpochs [seat.Count]uint64 `cbor:"70,keyasint,omitzero"`
 	// ShareClaims is nil unless a member has claimed shares of a later epoch.
 	ShareClaims *ShareClaims `cbor:"71,keyasint,omitempty"`
 	// ErasureHolds ascends by FirstSlot. It is empty unless another branch of the log may use slots of this shard.
 	ErasureHolds []ErasureHold `cbor:"80,keyasint,omitempty"`
-	// ChangeIndexes holds, by index in Slots, the last entry that changed the key. Entries before format 4 leave it empty.
+	// ChangeIndexes holds, by index in Slots, the last entry that changed the key.
 	ChangeIndexes map[int]uint64 `cbor:"81,keyasint,omitempty"`
 	// DeletionHolds is indexed like Slots.
 	DeletionHolds map[int]DeletionHold `cbor:"82,keyasint,omitempty"`
@@ -151,8 +148,7 @@ const (
 // State is the result of applying the log through Index. All times are group
 // time: the median of the members' signed clocks, in Unix milliseconds.
 type State struct {
-	// Format is the highest format of an applied entry. It selects the rules
-	// for every later entry, so a leader cannot return to earlier ones.
+	// Format is FormatVersion, except in the read-only view that package migration gives of an earlier state.
 	Format int              `cbor:"1,keyasint"`
 	Scope  roster.Scope     `cbor:"2,keyasint"`
 	Index  uint64           `cbor:"3,keyasint"`
@@ -162,20 +158,18 @@ type State struct {
 	// Outcomes remembers the creations of format 1 permanently, and other requests until they expire.
 	Outcomes map[RequestKey]*Outcome `cbor:"7,keyasint"`
 	// TimeMS and TickIndex belong to the last tick.
-	TimeMS    int64  `cbor:"8,keyasint"`
-	TickIndex uint64 `cbor:"9,keyasint"`
-	// ResumedAtMS is the time of the first tick after a long gap.
-	ResumedAtMS      int64  `cbor:"10,keyasint"`
+	TimeMS           int64  `cbor:"8,keyasint"`
+	TickIndex        uint64 `cbor:"9,keyasint"`
 	TopologyDocument []byte `cbor:"11,keyasint"`
 	// RefreshRequestIndex is the entry of the last refresh request.
 	RefreshRequestIndex uint64 `cbor:"25,keyasint,omitempty"`
-	// RequestHistories is indexed by getHistoryKey. Entries of format 1 leave it empty.
+	// RequestHistories is indexed by getHistoryKey.
 	RequestHistories map[string]RequestHistory `cbor:"12,keyasint,omitempty"`
 	// RecentDeletions is indexed by shard<<16 | index in Slots.
 	RecentDeletions map[uint64]RecentDeletion `cbor:"17,keyasint,omitempty"`
 	// EntryTimes ascends by index, and covers the entries that some seat has not reported.
 	EntryTimes []EntryTime `cbor:"20,keyasint,omitempty"`
-	// Placements remembers the steps of creations permanently. Entries of format 1 leave it empty.
+	// Placements remembers the steps of creations permanently.
 	Placements map[RequestKey]*Placement `cbor:"30,keyasint,omitempty"`
 	// Authority is Roster.Authority, which the encoding of a roster omits.
 	Authority roster.Authority `cbor:"40,keyasint,omitzero"`
@@ -183,11 +177,9 @@ type State struct {
 	RevokedCredentials []string `cbor:"41,keyasint,omitempty"`
 	// KeyAnchors is Roster.KeyAnchors, which the encoding of a roster omits.
 	KeyAnchors [seat.Count][32]byte `cbor:"42,keyasint,omitzero"`
-	// Format3Index is the index of the first entry of format 3.
-	Format3Index uint64 `cbor:"43,keyasint,omitempty"`
-	// Format4Index is the index of the first entry of format 4.
-	Format4Index uint64 `cbor:"50,keyasint,omitempty"`
-	// ImportReport is nil until an entry of format 4 imports keys.
+	// ChangesKnownFromIndex is the first entry that Shard.ChangeIndexes covers.
+	ChangesKnownFromIndex uint64 `cbor:"50,keyasint,omitempty"`
+	// ImportReport is nil until an entry imports keys.
 	ImportReport *ImportReport `cbor:"55,keyasint,omitempty"`
 	// DelayClockMS is the time through which the delays of deletions and recoveries are accounted for.
 	DelayClockMS int64 `cbor:"60,keyasint,omitempty"`
@@ -197,7 +189,7 @@ type State struct {
 	ForkReportIndex uint64 `cbor:"80,keyasint,omitempty"`
 	// ForkSharedIndex is the lowest SharedIndex among those reports.
 	ForkSharedIndex uint64 `cbor:"81,keyasint,omitempty"`
-	// HomeChangeIndex is the last entry of format 4 that changed Topology.HomeGroupCount.
+	// HomeChangeIndex is the last entry that changed Topology.HomeGroupCount.
 	HomeChangeIndex uint64 `cbor:"90,keyasint,omitempty"`
 	// StartedGroups lists, in group 0, the added groups that may have keys.
 	StartedGroups []uint16 `cbor:"91,keyasint,omitempty"`
@@ -208,8 +200,6 @@ type State struct {
 	effects  Effects
 	// validSignatures holds the result of VerifyAhead. It changes no outcome.
 	validSignatures map[signatureCheck]bool
-	// entryFormat is Format while ApplyEntry runs, and otherwise 0.
-	entryFormat int
 	// encodedImportReport caches EncodeImportReport, which callers without a credential can cause.
 	encodedImportReport string
 	// legacySteps holds the result of ObserveLegacySteps, like exportedKeys.LegacySteps. Only exports read it.
@@ -236,7 +226,7 @@ type Effects struct {
 
 // New returns the state of a new group.
 func New(scope roster.Scope, genesis roster.Roster, operatorKey roster.Key) *State {
-	return &State{Format: firstFormatVersion, Scope: scope, Roster: genesis, Authority: genesis.Authority, Outcomes: map[RequestKey]*Outcome{}, operatorKey: operatorKey}
+	return &State{Format: FormatVersion, Scope: scope, Roster: genesis, Authority: genesis.Authority, Outcomes: map[RequestKey]*Outcome{}, operatorKey: operatorKey}
 }
 
 // EncodeSnapshot returns the same bytes on every member.
@@ -245,15 +235,12 @@ func (s *State) EncodeSnapshot() []byte { return codec.Marshal(s) }
 // DecodeSnapshot loads an authenticated snapshot. The caller then supplies each
 // shard's public keys through SetPublicKeys.
 func DecodeSnapshot(snapshot []byte, operatorKey roster.Key) (*State, error) {
-	if format, _ := codec.ReadFormat(snapshot); format > formatVersion {
-		return nil, fmt.Errorf("the state snapshot has format %d, expected %d to %d; %w", format, firstFormatVersion, formatVersion, release.ErrUnknownFormat)
-	}
 	s := &State{operatorKey: operatorKey}
 	if err := codec.UnmarshalTrusted(snapshot, s); err != nil {
 		return nil, fmt.Errorf("decode the state snapshot: %w", err)
 	}
-	if s.Format < firstFormatVersion || s.Format > formatVersion {
-		return nil, fmt.Errorf("the state snapshot has format %d, expected %d to %d", s.Format, firstFormatVersion, formatVersion)
+	if s.Format != FormatVersion {
+		return nil, fmt.Errorf("the state snapshot has format %d, expected %d", s.Format, FormatVersion)
 	}
 	if s.Outcomes == nil || slices.Contains(s.Shards, nil) || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
 		return nil, errors.New("the state snapshot has a null shard or outcome")
@@ -299,6 +286,9 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 		Replacements: keyring.Replacements{Serials: s.Roster.Serials, Epochs: shard.ReplacedEpochs},
 	}
 }
+
+// SetTopology attaches the parsed TopologyDocument, without RevokedCredentials, to a converted state.
+func (s *State) SetTopology(logged *topology.Topology) { s.topology = logged }
 
 // GetTopologyVersion returns the version of the topology in the log, or 0.
 func (s *State) GetTopologyVersion() uint64 {

@@ -10,7 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
-// These are the rules for the steps of a creation from log format 4 on. A label and a request ID each have a
+// These are the rules for the steps of a creation. A label and a request ID each have a
 // route of their own. A step that passes to another group fixes nothing else. One entry gives the keys to all
 // names of a creation, in the group where their routes end, so a creation takes effect wholly or not at all.
 
@@ -22,12 +22,6 @@ func (p *Placement) countKeys() (count uint32) {
 	}
 	return count
 }
-
-func (s *State) isBeforeFormat4(index uint64) bool {
-	return s.Format4Index == 0 || index < s.Format4Index
-}
-
-func (s *State) isLegacyPlacement(p *Placement) bool { return s.isBeforeFormat4(p.Outcome.Index) }
 
 // hasBinding reports whether the first key of slots was created in format 3 or later.
 func (s *State) hasBinding(slots SlotRange) bool {
@@ -94,7 +88,7 @@ func (s *State) findStepDecision(request *auth.Request) *Decision {
 	if isOpen {
 		return nil
 	}
-	decision := &Decision{Index: last.Outcome.Index, Outcome: &last.Outcome, BatchSize: last.BatchSize, NextGroup: last.NextGroup, Flags: StepFlags{IsLegacy: s.isLegacyPlacement(last)}}
+	decision := &Decision{Index: last.Outcome.Index, Outcome: &last.Outcome, BatchSize: last.BatchSize, NextGroup: last.NextGroup, Flags: StepFlags{IsLegacy: last.IsIndependent}}
 	if first := last.Outcome.Slots[0]; request.IsLookup() {
 		// Every later batch looks up batch 0, and needs none of its records.
 		first.Count = 1
@@ -127,7 +121,7 @@ func (s *State) isUnrelatedID(request, name *auth.Request, placement *Placement)
 		return false
 	}
 	// Format 2 recorded no request ID beside a label, so the ID takes the key of its first label at any later time.
-	if !s.isLegacyPlacement(placement) && s.hasBinding(placement.Outcome.Slots[0]) {
+	if !placement.IsIndependent && s.hasBinding(placement.Outcome.Slots[0]) {
 		return false
 	}
 	return placement.Outcome.BodyDigest != digestParameters(name) || s.findOtherLabel(request, name) != nil
@@ -222,7 +216,7 @@ func (s *State) prepareStep(request *auth.Request) (func(), error) {
 	}
 	return func() {
 		assignSlots()
-		placement.Outcome.Index = s.Index
+		placement.Outcome.Index, placement.IsIndependent, placement.HasUnboundKeys = s.Index, false, false
 		for _, name := range open {
 			s.recordPlacement(name, new(placement))
 		}

@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 )
 
 func TestRefusalsOfOtherOperationsVoidNoChange(t *testing.T) {
@@ -37,19 +37,6 @@ func TestRefusalsOfOtherOperationsVoidNoChange(t *testing.T) {
 	}
 }
 
-func (f *fixture) applyFormat3(commands ...groupstate.Command) []error {
-	f.State.Format, f.State.Format4Index = 3, 0
-	return f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 3, Commands: commands}), [32]byte{}).Errors
-}
-
-func TestFormat3IgnoresStepOptions(t *testing.T) {
-	f := newFixture(t, testScope)
-	command := f.buildStep(auth.Route{})
-	command.Request.StepOptions = auth.StepOptions{Names: auth.LabelOnly, IsQuery: true}
-	require.Empty(t, f.applyFormat3(command))
-	require.Len(t, f.State.FindOutcome(f.buildStep(auth.Route{}).Request).Slots, 1)
-}
-
 func TestEachStepHasItsOwnPlacement(t *testing.T) {
 	f := newFixture(t, testScope)
 	f.requireCommands(f.buildStep(auth.Route{Step: 16, NextGroup: 1}))
@@ -61,8 +48,7 @@ func TestEachStepHasItsOwnPlacement(t *testing.T) {
 func TestRequestIDOfFormat1GetsNoSecondKey(t *testing.T) {
 	f := newFixture(t, testScope)
 	creation := auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, RequestID: "released"}
-	f.State.Format = 1
-	require.Empty(t, f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 1, Commands: []groupstate.Command{f.buildRequest(creation)}}), [32]byte{}).Errors)
+	exchangetest.ApplyEarlierEntry(t, f.State, 1, f.buildRequest(creation))
 	f.requireCommands()
 	for _, creation.Label = range []string{"", "user"} {
 		require.ErrorContains(t, f.requireNoEffect(nil, f.buildRequest(creation)), "lacks IsFormat1")

@@ -15,28 +15,26 @@ import (
 // Report is one member's part of a tick: the periodic command that sets the
 // group time, measures absence and allows compaction.
 type Report struct {
-	_    struct{} `cbor:",toarray"`
-	Seat seat.Index
+	Seat seat.Index `cbor:"1,keyasint"`
 	// TickIndex is the index of the previous tick, so that a report counts once.
-	TickIndex uint64
+	TickIndex uint64 `cbor:"2,keyasint"`
 	// SettledIndex is the index through which the member has applied every record that it can.
-	SettledIndex uint64
-	ClockMS      int64
-	Signature    []byte
+	SettledIndex uint64 `cbor:"3,keyasint"`
+	ClockMS      int64  `cbor:"4,keyasint"`
+	Signature    []byte `cbor:"5,keyasint"`
 	// HasMissingShards keeps Seat.SettledIndex: a shard file that is put back needs the records after it.
-	HasMissingShards bool
+	HasMissingShards bool `cbor:"6,keyasint,omitempty"`
 	// SuspectsFork says that the log may have another branch. It starts an ErasureHold.
-	SuspectsFork bool
+	SuspectsFork bool `cbor:"7,keyasint,omitempty"`
 	// SharedIndex is an entry that such a branch has too. It is 0 without SuspectsFork.
-	SharedIndex uint64
+	SharedIndex uint64 `cbor:"8,keyasint,omitempty"`
 }
 
-// ComputeDigest returns the value to sign.
+// ComputeDigest returns the value to sign, which covers every other field.
 func (r *Report) ComputeDigest(scope roster.Scope) [32]byte {
-	if r.hasFlag() {
-		return codec.ComputeDigest("report", scope, r.Seat, r.TickIndex, r.SettledIndex, r.ClockMS, r.HasMissingShards, r.SuspectsFork, r.SharedIndex)
-	}
-	return codec.ComputeDigest("report", scope, r.Seat, r.TickIndex, r.SettledIndex, r.ClockMS)
+	unsigned := *r
+	unsigned.Signature = nil
+	return codec.ComputeDigest("report", scope, unsigned)
 }
 
 // CheckReport returns an error unless the report can be part of the next tick.
@@ -72,7 +70,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 	return func() {
 		s.observeForkReports(reports)
 		s.setTime(getMedian(clocks))
-		s.recordEntryTime(s.TimeMS)
+		s.recordEntryTime()
 		behind := seat.Full
 		for _, report := range reports {
 			member := &s.Seats[report.Seat]
@@ -82,15 +80,15 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 			if report.SettledIndex >= s.TickIndex {
 				member.BehindIndex, member.MissedEpochs, behind = 0, 0, behind.Without(report.Seat)
 				// A former machine can return with its log, and so without a rejoin.
-				if member.IsVacant && !s.isEntryBefore(4) {
+				if member.IsVacant {
 					member.IsVacant, member.SettledIndex = false, cmp.Or(member.SettledIndex, report.SettledIndex)
 				}
 				// The leader accepts the report of an expired seat only after a proof that it caught up in time.
-				member.IsExpired = member.IsExpired && s.isEntryBefore(2)
+				member.IsExpired = false
 			}
 		}
 		for i := range behind.All() {
-			s.markBehind(i, s.TimeMS)
+			s.markBehind(i)
 			s.expireIfOverdue(&s.Seats[i])
 		}
 		s.advanceDelays(clocks)
@@ -129,13 +127,8 @@ func (s *State) setTime(timeMS int64) {
 // after one. Delays wait while the two are far apart, so that one corrupt clock cannot postpone them for good.
 func (s *State) advanceDelays(sortedClocks []int64) {
 	earliestMS, latestMS := sortedClocks[len(sortedClocks)-seat.Threshold], sortedClocks[seat.Threshold-1]
-	if s.isEntryBefore(3) {
-		earliestMS, latestMS = s.TimeMS, s.TimeMS
-	}
 	if uint64(latestMS-earliestMS) <= uint64(auth.MaxLifetime.Milliseconds()) {
-		if !s.isEntryBefore(4) {
-			s.advanceDelayClock(earliestMS, latestMS)
-		}
+		s.advanceDelayClock(earliestMS, latestMS)
 		s.postponeLateDeletions(latestMS)
 		s.advanceRecoveries(earliestMS, latestMS)
 		s.completeDeletions(earliestMS)

@@ -11,7 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 )
 
-func TestTransferAppliesOnlyInAnEntryOfFormat4(t *testing.T) {
+func TestTransferAppliesOnlyInAnEntryOfTheCurrentFormat(t *testing.T) {
 	f := newFixture(t, testScope)
 	base, err := topology.Sign(f.topology, f.OperatorKey)
 	require.NoError(t, err)
@@ -39,7 +39,7 @@ func TestTransferAppliesOnlyInAnEntryOfFormat4(t *testing.T) {
 	united := completeProposal(handedOver, handedOver.DraftSuccessor(rival), rival)
 
 	for index, expected := range []*topology.Signed{rival, united} {
-		f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 3 + index, Commands: []groupstate.Command{{Topology: united.Document}}}), [32]byte{})
+		f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 4 + index, Commands: []groupstate.Command{{Topology: united.Document}}}), [32]byte{})
 		require.Equal(t, expected.Version, f.State.GetTopologyVersion())
 		require.Equal(t, expected.Authority, f.State.Roster.Authority)
 	}

@@ -58,9 +58,9 @@ func (s *State) ListUndoneRevocations(current *topology.Topology) (ids []string)
 
 // KnowsChangesAfter reports whether an export has every key that was changed after index.
 func (s *State) KnowsChangesAfter(index uint64) bool {
-	hasEarlierKeys := slices.ContainsFunc(slices.Collect(maps.Values(s.Placements)), s.isLegacyPlacement) ||
+	hasEarlierKeys := slices.ContainsFunc(slices.Collect(maps.Values(s.Placements)), func(p *Placement) bool { return p.IsIndependent }) ||
 		slices.ContainsFunc(slices.Collect(maps.Values(s.Outcomes)), (*Outcome).isFormat1Creation)
-	return !hasEarlierKeys || !s.isBeforeFormat4(index+1)
+	return !hasEarlierKeys || index+1 >= s.ChangesKnownFromIndex
 }
 
 func (o *Outcome) isKeyChange() bool { return o.ForgetAtMS != 0 && o.Epoch == 0 }

@@ -18,7 +18,6 @@ func TestImportRestoresOrNamesAChangeOfTheOtherBranch(t *testing.T) {
 	for _, format := range []int{3, 4} {
 		f := newFixture(t, testScope)
 		discarded := f.cloneState(t)
-		discarded.Format = format
 		applyCommands(t, discarded, format, f.buildKeyRequest(auth.DisableKey))
 		order, keys := discarded.ExportKeys(f.State.Index)
 		f.importKeys(order)
@@ -60,12 +59,11 @@ func TestImportNamesNoChangeOfTheSurvivingBranch(t *testing.T) {
 
 func TestImportNamesAChangeOfAKeyOfFormat1(t *testing.T) {
 	f := newFixture(t, testScope)
-	f.State.Format, f.State.Format4Index = 1, 0
 	applyCommands(t, f.State, 1, f.buildNamedStep("older", "", 0))
 	f.requireCommands()
 	f.keyID = f.State.GetShardKeys(0).GetKey(1).ID
 	discarded := f.cloneState(t)
-	applyCommands(t, discarded, 4, f.buildKeyRequest(auth.DisableKey))
+	applyCommands(t, discarded, groupstate.FormatVersion, f.buildKeyRequest(auth.DisableKey))
 	order, keys := discarded.ExportKeys(f.State.Index)
 	f.importKeys(order)
 	require.Equal(t, undoneChange, f.State.ImportReport.Failures)

@@ -6,7 +6,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/absence"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -42,7 +42,7 @@ func (a *authority) verifyHeldIndex(index seat.Index) {
 		return
 	}
 	data := a.log.GetEntry(p.LogProof.Index).Data
-	if entry, err := groupstate.DecodeEntry(data); err == nil && entry.IsTimed() && p.LogProof == computeLogProof(index, p.LogProof.Index, data) {
+	if entry, err := migration.DecodeEntry(data); err == nil && entry.IsTimed() && p.LogProof == computeLogProof(index, p.LogProof.Index, data) {
 		a.heldIndexes[index] = p.LogProof.Index
 	}
 }

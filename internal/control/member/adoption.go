@@ -4,6 +4,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -46,27 +47,29 @@ func ReadCertifiedState(
 			return nil, err
 		}
 	}
-	state, err := decodeSnapshot(store, snapshot, operatorKey)
+	applier, err := decodeSnapshot(store, snapshot, operatorKey)
 	if err != nil {
 		return nil, err
 	}
+	state := applier.State
 	// No entry is applied before all match the running hash.
 	for next := state.Index + 1; next <= store.GetCertifiedIndex(); next++ {
 		store.GetEntry(next)
 	}
 	for state.Index < store.GetCertifiedIndex() && !store.HasFailed() {
-		state.ApplyEntry(store.GetEntry(state.Index+1).Data, store.GetAnchor(state.Index+1).Hash)
+		applier.ApplyEntry(store.GetEntry(state.Index+1).Data, store.GetAnchor(state.Index+1).Hash)
 	}
 	if store.HasFailed() {
 		return nil, store.Sync()
 	}
+	applier.CrossBarrier()
 	// Each entry authenticates the one before it. Damage before the snapshot must not prevent an import.
-	state.ObserveEntries(func(index uint64) ([]byte, bool) {
+	state.ObserveEntries(func(index uint64) (groupstate.Entry, bool) {
 		if index <= store.GetBaseIndex() {
-			return nil, false
+			return groupstate.Entry{}, false
 		}
-		entry := store.GetEntry(index)
-		return entry.Data, !store.HasFailed()
+		entry, _ := migration.DecodeEntry(store.GetEntry(index).Data) // A malformed entry is empty.
+		return entry, !store.HasFailed()
 	})
 	return state, nil
 }

@@ -8,7 +8,7 @@ import (
 // applyToState applies the next certified entry to the public state.
 func (m *Member) applyToState(isReplay bool) groupstate.Effects {
 	data := m.store.GetEntry(m.state.Index + 1).Data
-	effects := m.state.ApplyEntry(data, m.store.GetAnchor(m.state.Index+1).Hash)
+	effects := m.applier.ApplyEntry(data, m.store.GetAnchor(m.state.Index+1).Hash)
 	m.snapshots.replayCost += 1 + len(data)/200
 	for _, change := range effects.KeyChanges {
 		m.snapshots.replayCost += len(change.Keys) / 8
@@ -37,7 +37,7 @@ func (m *Member) applyEntries() {
 	if m.state.GetTopologyVersion() > m.topology.Version || m.hasEarlierRevocations() {
 		m.rejectMessage(m.config.Seat, m.adoptLoggedTopology())
 	}
-	m.snapshots.compactLog(m.store, m.state, m.settledIndex, m.fetcher.IsFetchingBacklog(m.getUptime()))
+	m.snapshots.compactLog(m.store, m.applier, m.settledIndex, m.fetcher.IsFetchingBacklog(m.getUptime()))
 }
 
 func (m *Member) handleEffects(effects groupstate.Effects) {
@@ -69,7 +69,7 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		m.signSnapshotIfDue()
 	}
 	for index := range effects.Rejoined.Without(m.config.Seat).All() {
-		if m.peers.isReachable(index) && !m.peers.rows[index].IsIntact {
+		if m.state.HasCurrentFormat() && m.peers.isReachable(index) && !m.peers.rows[index].IsIntact {
 			m.sendMessage(index, &Message{SnapshotOffer: m.rejoinServer.MakeOffer(index, m.signAsMember, m.getUptime())})
 		}
 	}

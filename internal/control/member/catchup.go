@@ -64,7 +64,7 @@ func (m *Member) receivePage(from seat.Index, page *grouplog.Page) {
 		for _, entry := range page.Entries[m.state.Index-start:] {
 			entries = append(entries, entry.Data)
 		}
-		m.state.VerifyAhead(entries)
+		m.applier.VerifyAhead(entries)
 	}
 	lastIndex := page.Start.Index + uint64(len(page.Entries))
 	if page.IsFull() {

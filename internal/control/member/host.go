@@ -7,6 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -40,18 +41,8 @@ func (h host) GetRequiredHolders(shard uint32) seat.Set {
 	return h.GetStableHolders(shard)
 }
 
-func (h host) EndsInEarlierFormat(index uint64) bool {
-	for ; !h.m.state.HasCurrentFormat() && index > h.m.state.Index; index-- {
-		// Each election adds an empty entry.
-		if data := h.m.store.GetEntry(index).Data; len(data) > 0 {
-			return !groupstate.HasCurrentFormat(data)
-		}
-	}
-	return false
-}
-
 func (h host) HasForeignOrder(data []byte) bool {
-	entry, _ := groupstate.DecodeEntry(data) // A malformed entry is empty.
+	entry, _ := migration.DecodeEntry(data) // A malformed entry is empty.
 	return slices.ContainsFunc(entry.Commands, func(command groupstate.Command) bool {
 		if len(command.Topology) == 0 {
 			return false
@@ -83,10 +74,6 @@ func (h host) SignWith(key roster.Key, digest [32]byte) []byte {
 	return h.m.keys.SignDigest(key, digest)
 }
 func (h host) SignAsMember(digest [32]byte) []byte { return h.m.signAsMember(digest) }
-
-func (h host) AdvanceRoster(before roster.Roster, data []byte, logHash [32]byte) roster.Roster {
-	return h.m.state.AdvanceRoster(before, data, logHash)
-}
 
 func (h host) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {
 	// Until then, the log may still get the record of the shard file.

@@ -23,6 +23,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/memberkey"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
@@ -76,9 +77,11 @@ type Member struct {
 
 // replica is the part of a member that exists only while its disk is intact.
 type replica struct {
-	state *groupstate.State
-	log   *grouplog.Log
-	vault *vault.Vault
+	// state is applier.State.
+	state   *groupstate.State
+	applier *migration.Applier
+	log     *grouplog.Log
+	vault   *vault.Vault
 	// settledIndex is the index through which every applicable record is durably
 	// applied. It is an acknowledgement, so it stays 0 until the member is proven.
 	settledIndex uint64
@@ -149,24 +152,25 @@ func (m *Member) openReplica() error {
 		m.keys.HasKey(group.Checkpoint.Keys[m.config.Seat]) && group.Members[m.config.Seat].Replacement.Serial == 0
 	if isNewGroup {
 		m.store.SetIntact(true)
-		m.store.PutRow(grouplog.TableLocal, rowSnapshot, groupstate.New(m.scope, group.Checkpoint, m.config.OperatorKey).EncodeSnapshot())
+		m.store.PutRow(grouplog.TableLocal, rowSnapshot, migration.New(m.scope, group.Checkpoint, m.config.OperatorKey).EncodeSnapshot())
 	}
 	if !m.store.IsIntact() {
 		m.startRejoin("the data directory is empty, or does not match the keystore's write counter")
 		return nil
 	}
-	state, err := loadSnapshot(m.store, m.config.OperatorKey)
+	applier, err := loadSnapshot(m.store, m.config.OperatorKey)
 	if err != nil {
 		return errors.Join(m.store.Sync(), err)
 	}
-	m.startReplica(state)
+	m.startReplica(applier)
 	return nil
 }
 
 // startReplica replays the log from a snapshot and opens the shares.
-func (m *Member) startReplica(state *groupstate.State) {
+func (m *Member) startReplica(applier *migration.Applier) {
+	state := applier.State
 	m.snapshotFetch = nil
-	m.rejoin, m.replica = nil, &replica{state: state, snapshots: snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}, restartCheck: m.newRestartCheck()}
+	m.rejoin, m.replica = nil, &replica{state: state, applier: applier, snapshots: snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}, restartCheck: m.newRestartCheck()}
 	for state.Index < m.store.GetCertifiedIndex() {
 		m.applyToState(true)
 	}
@@ -183,7 +187,7 @@ func (m *Member) startReplica(state *groupstate.State) {
 	m.fetcher.ResetProgress()
 	m.participant = exchange.Participant{Seat: m.config.Seat, Host: host{m}}
 	m.repairs.helper = repair.Helper{Seat: m.config.Seat, Host: host{m}}
-	m.rejoinServer = rejoin.Server{State: state, Store: m.store, IsVerifiable: m.isRosterVerifiable, IsReplayNeeded: m.config.IsReplayNeeded}
+	m.rejoinServer = rejoin.Server{Applier: applier, Store: m.store, IsVerifiable: m.isRosterVerifiable, IsReplayNeeded: m.config.IsReplayNeeded}
 	m.backfill, m.retriedBaseIndex = rejoin.Backfill{State: state, Store: m.store}, m.store.GetBaseIndex()
 	m.groupClock = groupclock.Load(state, m.store, rowUptime, m.getUptime())
 	m.authority.state, m.authority.groupClock, m.authority.absences = state, m.groupClock, m.loadAbsences()

@@ -16,7 +16,7 @@ import (
 )
 
 // WireFormat is the version of Message.
-const WireFormat = 4
+const WireFormat = 5
 
 // Message is the payload of an Envelope. One field is set besides the format and the topology.
 type Message struct {

@@ -69,8 +69,8 @@ func (m *Member) advanceLeadership() {
 	}
 	if m.leadership == nil {
 		m.leadership = &leadership{firstIndex: m.store.GetLastIndex(), scheduler: refresh.NewScheduler(m.config.Seat, IdleTickInterval)}
-		// The members certify an entry of an earlier format only once a current one follows it.
-		if (host{m}).EndsInEarlierFormat(m.store.GetLastIndex()) {
+		// This entry is the barrier. No other is proposed before it has been applied.
+		if !(host{m}).IsPastBarrier(m.store.GetLastIndex()) {
 			m.log.ProposeEntry(groupstate.EncodeEntry(nil, nil))
 		}
 	}

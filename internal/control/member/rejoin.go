@@ -58,13 +58,13 @@ func (m *Member) advanceRejoin() {
 	m.rejoin.Unreachable = m.peers.seats &^ m.peers.getReachable()
 	switch progress := m.rejoin.Advance(now); {
 	case progress == rejoin.Complete:
-		m.config.Logger.Info("installed the state of the group", "index", m.rejoin.State.Index)
+		m.config.Logger.Info("installed the state of the group", "index", m.rejoin.Applier.State.Index)
 		m.store.SetIntact(true)
 		// Only a quorum or an order ends this member's own downtime.
-		if m.snapshotFetch == nil || m.rejoin.State.Seats[m.config.Seat].RejoinNonce == m.rejoin.Nonce {
+		if m.snapshotFetch == nil || m.rejoin.Applier.State.Seats[m.config.Seat].RejoinNonce == m.rejoin.Nonce {
 			m.resetAbsences()
 		}
-		m.startReplica(m.rejoin.State)
+		m.startReplica(m.rejoin.Applier)
 		m.isCompletingRejoin = true
 	case progress == rejoin.TimedOut && m.store.IsIntact() && !m.rejoin.HasTarget():
 		m.config.Logger.Warn("no quorum has confirmed the rejoin; continuing with the stored log")
@@ -90,14 +90,14 @@ func (m *Member) sendRejoinCommands() {
 // resumeStoredLog continues with a log that does not match the keystore, if it
 // is whole. It is the operator's remedy when too few members remain to certify a rejoin.
 func (m *Member) resumeStoredLog() bool {
-	state, err := loadSnapshot(m.store, m.config.OperatorKey)
+	applier, err := loadSnapshot(m.store, m.config.OperatorKey)
 	if err != nil {
 		return false
 	}
 	m.config.Logger.Warn("continuing with the stored log by the operator's order", "certified_index", m.store.GetCertifiedIndex())
 	m.store.RecordError(m.config.Witness.StoreTag(0))
 	m.store.SetIntact(true)
-	m.startReplica(state)
+	m.startReplica(applier)
 	return true
 }
 

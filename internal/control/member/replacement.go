@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -62,7 +63,7 @@ func (m *Member) receiveScrubReport(from seat.Index, report *ScrubReport) {
 
 // filterReplacements returns the seats for which an entry has a pending replace order that matches.
 func (m *Member) filterReplacements(data []byte, matches func(seat.Index, topology.Replacement) bool) (seats seat.Set) {
-	entry, _ := groupstate.DecodeEntry(data) // A malformed entry is empty.
+	entry, _ := migration.DecodeEntry(data) // A malformed entry is empty.
 	for _, command := range entry.Commands {
 		if len(command.Topology) == 0 || command.IsKeyRecovery() {
 			continue

@@ -3,7 +3,6 @@ package member
 import (
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -39,7 +38,7 @@ func (m *Member) sendShareClaims() {
 				c.subjects = map[uint32]groupstate.Subject{}
 			}
 			c.subjects[number], claim.Signature = claim.Subject, m.signAsMember(claim.ComputeDigest(m.scope))
-			m.sendCommand(&groupstate.Command{ShareClaim: codec.Marshal(claim)})
+			m.sendCommand(&groupstate.Command{ShareClaim: claim})
 		}
 	}
 }

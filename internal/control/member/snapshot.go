@@ -6,7 +6,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -20,27 +20,28 @@ const (
 	snapshotInterval = 8
 )
 
-func loadSnapshot(store *grouplog.Store, operatorKey roster.Key) (*groupstate.State, error) {
+func loadSnapshot(store *grouplog.Store, operatorKey roster.Key) (*migration.Applier, error) {
 	return decodeSnapshot(store, store.GetRow(grouplog.TableLocal, rowSnapshot), operatorKey)
 }
 
-func decodeSnapshot(store *grouplog.Store, snapshot []byte, operatorKey roster.Key) (*groupstate.State, error) {
-	state, err := groupstate.DecodeSnapshot(snapshot, operatorKey)
+func decodeSnapshot(store *grouplog.Store, snapshot []byte, operatorKey roster.Key) (*migration.Applier, error) {
+	applier, err := migration.DecodeSnapshot(snapshot, operatorKey)
 	if errors.Is(err, release.ErrUnknownFormat) {
 		return nil, err
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
 	}
+	state := applier.State
 	if state.Index < store.GetBaseIndex() || state.Index > store.GetCertifiedIndex() {
 		return nil, fmt.Errorf("%w: the snapshot at index %d is outside the certified log", kv.ErrCorrupt, state.Index)
 	}
-	for number, shard := range state.Shards {
-		if err := shard.SetPublicKeys(store.GetRow(grouplog.TablePublicKeys, uint64(number))); err != nil {
+	for number := range state.Shards {
+		if err := applier.SetPublicKeys(number, store.GetRow(grouplog.TablePublicKeys, uint64(number))); err != nil {
 			return nil, fmt.Errorf("%w: shard %d: %w", kv.ErrCorrupt, number, err)
 		}
 	}
-	return state, nil
+	return applier, nil
 }
 
 // snapshotPolicy tracks the stored snapshot, from which a restart replays the log.
@@ -54,12 +55,13 @@ type snapshotPolicy struct {
 }
 
 // compactLog takes a snapshot if a replay would be too long, and deletes the entries that no member needs.
-func (p *snapshotPolicy) compactLog(store *grouplog.Store, state *groupstate.State, settledIndex uint64, isFetchingBacklog bool) {
+func (p *snapshotPolicy) compactLog(store *grouplog.Store, applier *migration.Applier, settledIndex uint64, isFetchingBacklog bool) {
+	state := applier.State
 	if isFetchingBacklog && p.replayCost < 4*maxReplayCost {
 		return
 	}
 	if p.replayCost > maxReplayCost && p.unstored == nil {
-		p.unstored, p.unstoredIndex, p.replayCost = state.EncodeSnapshot(), state.Index, 0
+		p.unstored, p.unstoredIndex, p.replayCost = applier.EncodeSnapshot(), state.Index, 0
 	}
 	if target := min(state.GetCompactionIndex(), settledIndex, p.signed.Anchor.Index); target >= store.GetBaseIndex()+snapshotInterval {
 		store.CompactEntries(target)
@@ -81,7 +83,7 @@ func (m *Member) storeSnapshots() {
 func (m *Member) signSnapshotIfDue() {
 	signed, index := &m.snapshots.signed, m.state.Index
 	isDue := signed.Size == 0 || index/snapshotInterval > signed.Anchor.Index/snapshotInterval || signed.RosterVersion != m.state.Roster.Version
-	if isDue && m.store.GetCertifiedIndex() <= index+snapshotInterval && !m.fetcher.IsFetchingBacklog(m.getUptime()) {
+	if isDue && m.state.HasCurrentFormat() && m.store.GetCertifiedIndex() <= index+snapshotInterval && !m.fetcher.IsFetchingBacklog(m.getUptime()) {
 		m.multicastMessage(seat.Full, &Message{SnapshotVote: m.rejoinServer.MakeVote(m.signAsMember)})
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
@@ -163,7 +162,7 @@ func (m *Member) needsInstalledTopology() bool {
 
 // ProposeGroupStart sends the leader the record of a group's start once, unless the log would refuse it.
 func (m *Member) ProposeGroupStart(group uint16) {
-	if command := (&groupstate.Command{GroupStart: codec.Marshal(group)}); m.replica != nil && m.state.CheckCommand(command) == nil {
+	if command := (&groupstate.Command{GroupStart: &group}); m.replica != nil && m.state.CheckCommand(command) == nil {
 		m.sendCommand(command)
 	}
 }

@@ -101,7 +101,7 @@ func (q *Queue) AddCommand(from seat.Index, command *groupstate.Command, now tim
 func (q *Queue) TakeShareClaims(state *groupstate.State) (commands []groupstate.Command) {
 	q.items = slices.DeleteFunc(q.items, func(item *queuedCommand) bool {
 		command := groupstate.Command{ShareClaim: item.command.ShareClaim}
-		if len(command.ShareClaim) == 0 || len(commands) == groupstate.MaxCommandCount {
+		if command.ShareClaim == nil || len(commands) == groupstate.MaxCommandCount {
 			return false
 		}
 		if state.CheckCommand(&command) == nil {

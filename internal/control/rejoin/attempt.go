@@ -11,7 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -41,8 +41,8 @@ type Config struct {
 type Attempt struct {
 	// Nonce goes into the rejoin command.
 	Nonce [16]byte
-	// State is set once the snapshot has been verified.
-	State *groupstate.State
+	// Applier is set once the snapshot has been verified.
+	Applier *migration.Applier
 	// Unreachable holds the peers whose heartbeats do not arrive, which a long response can cause. The caller updates it.
 	Unreachable seat.Set
 
@@ -167,7 +167,7 @@ func (a *Attempt) AdoptSurvivingState(order topology.Adoption, now time.Duration
 // Progress is the result of Advance.
 type Progress int
 
-// After Complete the caller may start from Attempt.State, and after TimedOut it starts another attempt.
+// After Complete the caller may start from Attempt.Applier, and after TimedOut it starts another attempt.
 const (
 	Running Progress = iota
 	Complete
@@ -196,7 +196,7 @@ func (a *Attempt) Advance(now time.Duration) Progress {
 
 // countRemainingChunks returns, for each peer, the number of whole chunks of the snapshot that it has yet to send.
 func (a *Attempt) countRemainingChunks() (counts [seat.Count]int) {
-	if a.target != nil && a.State == nil {
+	if a.target != nil && a.Applier == nil {
 		for i, snapshot := range a.snapshots {
 			counts[i] = int((a.target.Summary.Size - uint64(len(snapshot))) / snapshotChunkSize)
 		}
@@ -211,13 +211,13 @@ func (a *Attempt) getNextRequest(source seat.Index) (request TransferRequest, is
 		return TransferRequest{Kind: TransferRosterLinks, Position: version}, newer.GetSize() >= seat.Threshold
 	case version < a.target.HeadRosterVersion:
 		return TransferRequest{Kind: TransferRosterLinks, Position: version}, true
-	case a.State == nil:
+	case a.Applier == nil:
 		return TransferRequest{Kind: TransferSnapshot, Position: uint64(len(a.snapshots[source]))}, true
-	case a.keyedShardCount < len(a.State.Shards):
+	case a.keyedShardCount < len(a.Applier.State.Shards):
 		return TransferRequest{Kind: TransferPublicKeys, Position: uint64(a.keyedShardCount)}, true
 	default:
 		baseIndex := a.config.Store.GetBaseIndex()
-		return TransferRequest{Kind: TransferLog, Position: baseIndex}, baseIndex > a.State.Index
+		return TransferRequest{Kind: TransferLog, Position: baseIndex}, baseIndex > a.Applier.State.Index
 	}
 }
 
@@ -272,7 +272,7 @@ func (a *Attempt) storeResponse(from seat.Index, response *TransferResponse) err
 		}
 		return a.installSnapshot(from)
 	case kind == TransferPublicKeys:
-		if err := a.State.Shards[a.keyedShardCount].SetPublicKeys(response.Data); err != nil {
+		if err := a.Applier.SetPublicKeys(a.keyedShardCount, response.Data); err != nil {
 			return err
 		}
 		store.PutRow(grouplog.TablePublicKeys, response.Request.Position, response.Data)
@@ -289,14 +289,14 @@ func (a *Attempt) installSnapshot(from seat.Index) error {
 	if a.snapshots[from] = nil; sha256.Sum256(snapshot) != a.target.Summary.Hash {
 		return errors.New("the snapshot does not match the hash in its summary")
 	}
-	state, err := groupstate.DecodeSnapshot(snapshot, a.config.OperatorKey)
+	applier, err := migration.DecodeSnapshot(snapshot, a.config.OperatorKey)
 	if err != nil {
 		return err
 	}
-	if state.Index != a.target.Summary.Anchor.Index {
+	if applier.State.Index != a.target.Summary.Anchor.Index {
 		return errors.New("the snapshot is not at the index in its summary")
 	}
-	a.State, a.snapshots = state, [seat.Count][]byte{}
+	a.Applier, a.snapshots = applier, [seat.Count][]byte{}
 	store.SetIntact(false)
 	store.ResetLog(a.target.Head)
 	storeSignedSnapshot(store, a.target, snapshot)
@@ -306,8 +306,8 @@ func (a *Attempt) installSnapshot(from seat.Index) error {
 
 // loadPublicKeys passes over the shards whose public keys are in the store, also from an earlier attempt or process.
 func (a *Attempt) loadPublicKeys() {
-	for _, shard := range a.State.Shards[a.keyedShardCount:] {
-		if shard.SetPublicKeys(a.config.Store.GetRow(grouplog.TablePublicKeys, uint64(a.keyedShardCount))) != nil {
+	for range a.Applier.State.Shards[a.keyedShardCount:] {
+		if a.Applier.SetPublicKeys(a.keyedShardCount, a.config.Store.GetRow(grouplog.TablePublicKeys, uint64(a.keyedShardCount))) != nil {
 			return
 		}
 		a.keyedShardCount++
@@ -322,8 +322,8 @@ func (a *Attempt) prependPage(page *grouplog.Page) error {
 	if err := store.PrependPage(page); err != nil || a.target.Head == a.target.Summary.Anchor {
 		return err
 	}
-	if store.GetBaseIndex() <= a.State.Index && !store.ContainsAnchor(a.target.Summary.Anchor) {
-		a.State, a.keyedShardCount = nil, 0
+	if store.GetBaseIndex() <= a.Applier.State.Index && !store.ContainsAnchor(a.target.Summary.Anchor) {
+		a.Applier, a.keyedShardCount = nil, 0
 		store.PutRow(grouplog.TableLocal, SnapshotRow, nil)
 		return errOtherBranch
 	}

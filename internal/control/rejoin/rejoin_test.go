@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -51,7 +52,7 @@ func newFixture(t *testing.T) *fixture {
 		f.keys[i] = exchangetest.DeriveKey("member", uint64(i))
 		members.Keys[i] = roster.GetPublicKey(f.keys[i])
 	}
-	f.server = Server{State: groupstate.New(roster.Scope{}, members, roster.Key{}), Store: openStore(t)}
+	f.server = Server{Applier: &migration.Applier{State: groupstate.New(roster.Scope{}, members, roster.Key{})}, Store: openStore(t)}
 	f.server.State.Index = 5
 	f.server.Store.ResetLog(grouplog.Anchor{Index: 5, Term: 1})
 	f.Attempt = StartAttempt(Config{Checkpoint: members, Store: openStore(t)}, nil, 0)

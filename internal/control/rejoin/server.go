@@ -6,7 +6,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -21,7 +21,7 @@ const (
 
 // Server keeps one snapshot for each rejoining peer, and answers its requests.
 type Server struct {
-	State *groupstate.State
+	*migration.Applier
 	Store *grouplog.Store
 	// IsVerifiable reports whether a peer can verify signatures of a roster version from its checkpoint.
 	IsVerifiable func(rosterVersion uint64) bool
@@ -45,7 +45,7 @@ type servedSnapshot struct {
 }
 
 func (s *Server) takeSnapshot(nonce [16]byte, now time.Duration) *servedSnapshot {
-	data := s.State.EncodeSnapshot()
+	data := s.EncodeSnapshot()
 	summary := Summary{
 		Nonce: nonce, Anchor: s.Store.GetAnchor(s.State.Index),
 		RosterVersion: s.State.Roster.Version, Size: uint64(len(data)), Hash: sha256.Sum256(data),

@@ -168,10 +168,9 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 	if pending.request.Operation == auth.ListKeys {
 		return view.IsCurrent(&pending.readPoint)
 	}
-	// An adoption's entry can withdraw a creation of log format 2, and
-	// an entry of an earlier format can apply a step that the current rules refuse.
+	// An adoption's entry can withdraw a creation of log format 2. A state of an earlier format has no decisions.
 	_, isAdopting := view.State.FindUnloggedAdoption(view.Topology)
-	if pending.request.Operation == auth.CreateKey && (isAdopting || !view.State.HasCurrentFormat()) {
+	if pending.request.Operation == auth.CreateKey && isAdopting || !view.State.HasCurrentFormat() {
 		return false
 	}
 	if pending.awaitsBarrier && view.IsCurrent(&pending.readPoint) {

@@ -127,7 +127,7 @@ func TestCreationGetsNoAnswerFromALogOfAnEarlierFormat(t *testing.T) {
 	tracker.Submit(view, newCreation(0, 1).WithStepOptions(auth.StepOptions{IsQuery: true}), func(reply Reply) { require.True(t, reply.Flags.IsOpen) })
 	tracker.Advance(view)
 	require.False(t, tracker.IsEmpty())
-	view.State.ApplyEntry(groupstate.EncodeEntry(nil, nil), [32]byte{})
+	view.State.Format = groupstate.FormatVersion
 	tracker.Advance(view)
 	require.True(t, tracker.IsEmpty())
 }

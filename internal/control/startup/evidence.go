@@ -2,6 +2,7 @@ package startup
 
 import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -26,7 +27,7 @@ func FindLaterStates(state *groupstate.State, answers [seat.Count]*Answer) (with
 		tail := &answers[i].Tail
 		lastIndex = max(lastIndex, tail.Certified.Index+uint64(len(tail.Entries)))
 		for _, stored := range tail.Entries {
-			if entry, err := groupstate.DecodeEntry(stored.Data); err == nil && entry.Record != nil {
+			if entry, err := migration.DecodeEntry(stored.Data); err == nil && entry.Record != nil {
 				subject := entry.Record.Plan.Subject
 				epochs[subject.Shard] = max(epochs[subject.Shard], subject.Epoch+1)
 			}

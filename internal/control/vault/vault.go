@@ -21,6 +21,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -340,7 +341,7 @@ func (v *Vault) listRecords(shard *groupstate.Shard, epoch uint64) ([]*groupstat
 		if index <= v.Log.GetBaseIndex() {
 			return nil, fmt.Errorf("the record for epoch %d is no longer retained", epoch+remaining)
 		}
-		entry, err := groupstate.DecodeEntry(v.Log.GetEntry(index).Data)
+		entry, err := migration.DecodeEntry(v.Log.GetEntry(index).Data)
 		// An epoch that share claims have made has no record.
 		if err != nil || entry.Record == nil || v.State.GetShard(entry.Record.Plan.Subject.Shard) != shard || entry.Record.Plan.Subject.Epoch+1 != epoch+remaining {
 			return nil, errors.Join(fmt.Errorf("log entry %d has no record for epoch %d", index, epoch+remaining), err)

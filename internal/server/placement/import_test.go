@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -16,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apiserver"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
@@ -112,8 +112,7 @@ func (c *logCluster) cloneState(group int) *groupstate.State {
 func applyFormat1Batch(t *testing.T, state *groupstate.State, batch *auth.Request) (keyIDs []string) {
 	batch.ExpiresAtMS = time.Now().Add(time.Minute).UnixMilli()
 	batch.Sign(apitest.ClusterID, apitest.CredentialID, apitest.DeriveKey(apitest.CredentialID))
-	state.Format, state.Format4Index = 1, 0
-	require.Empty(t, state.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 1, Commands: []groupstate.Command{{Request: batch}}}), [32]byte{}).Errors)
+	exchangetest.ApplyEarlierEntry(t, state, 1, groupstate.Command{Request: batch})
 	for _, key := range state.ListKeys(state.Outcomes[groupstate.GetRequestKey(batch)]) {
 		keyIDs = append(keyIDs, key.ID.String())
 	}
@@ -166,17 +165,17 @@ func TestImportNamesEachRetainedBatchOfARepeatedCreation(t *testing.T) {
 		}
 		discarded, creation := c.cloneState(0), &auth.Request{Scheme: keyid.Ed25519, RequestID: c.findName("bulk", uint16(scenario.home))}
 		var keyIDs, expected, named []string
-		entries := map[uint64][]byte{}
+		entries := map[uint64]groupstate.Entry{}
 		applyBatch := func(batch *auth.Request) []string {
 			created := applyFormat1Batch(t, discarded, batch)
-			entries[discarded.Index] = codec.Marshal(groupstate.Entry{Format: 1, Commands: []groupstate.Command{{Request: batch}}})
+			entries[discarded.Index] = groupstate.Entry{Format: 1, Commands: []groupstate.Command{{Request: batch}}}
 			return created
 		}
 		// Batch 1 precedes batch 0, and an unrelated creation separates them.
 		keyIDs = applyBatch(creation.BuildFormat1Batch(1, 0, 2))
 		applyBatch((&auth.Request{Scheme: keyid.Ed25519, RequestID: "unrelated"}).BuildFormat1Batch(1, 0, 1))
 		keyIDs = slices.Concat(keyIDs, applyBatch(creation.BuildFormat1Batch(0, 0, 2)), applyBatch(creation.BuildFormat1Batch(2, 0, 1)))
-		discarded.ObserveEntries(func(index uint64) ([]byte, bool) { return entries[index], entries[index] != nil })
+		discarded.ObserveEntries(func(index uint64) (groupstate.Entry, bool) { return entries[index], entries[index].Format != 0 })
 		if sdk := c.logTopology(clearGenerations); scenario.repetition >= 0 {
 			_, err := sdk.CreateKeys(t.Context(), client.Ed25519, len(keyIDs), client.CreateOptions{RequestID: creation.RequestID, Group: &scenario.repetition})
 			require.NoError(t, err)

@@ -21,6 +21,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
@@ -59,7 +60,6 @@ func TestRejectedCreationsLeaveTheLabelForAnExistingKey(t *testing.T) {
 // applyEarlierStep has group 0, whose log must have no later format, record the first step of a creation.
 func (c *logCluster) applyEarlierStep(format int, request auth.Request, nextGroup uint16) {
 	home := &c.logs[0]
-	home.State.Format, home.State.Format4Index = format, 0
 	request.Operation, request.Scheme, request.Count = auth.CreateKey, cmp.Or(request.Scheme, keyid.Ed25519), 1
 	request.ExpiresAtMS, request.Route = time.Now().UnixMilli(), &auth.Route{BatchSize: 1, NextGroup: nextGroup}
 	if request.Owner != nil {
@@ -67,9 +67,8 @@ func (c *logCluster) applyEarlierStep(format int, request auth.Request, nextGrou
 	}
 	request.Sign(apitest.ClusterID, apitest.CredentialID, apitest.DeriveKey(apitest.CredentialID))
 	placementCount := len(home.State.Placements)
-	require.Empty(c.t, home.applyCommand(format, &groupstate.Command{Request: &request}))
+	exchangetest.ApplyEarlierEntry(c.t, home.State, format, groupstate.Command{Request: &request})
 	require.Greater(c.t, len(home.State.Placements), placementCount)
-	require.Equal(c.t, format, home.State.Format)
 }
 
 func TestRequestIDKeepsTheLabelsAndSchemesOfEarlierFormats(t *testing.T) {

@@ -169,6 +169,11 @@ func (g *Group) RequireRecord(subject groupstate.Subject, invited seat.Set) *gro
 // CommitRecord applies a record to the state, and to the shares of every member that it is sealed to.
 func (g *Group) CommitRecord(record *groupstate.Record) {
 	require.Empty(g.t, g.State.ApplyEntry(groupstate.EncodeEntry(record, nil), [32]byte{}).Errors)
+	g.UpdateShares(record)
+}
+
+// UpdateShares applies a record that the state has applied to the shares of every member that it is sealed to.
+func (g *Group) UpdateShares(record *groupstate.Record) {
 	number := record.Plan.Subject.Shard
 	for i, member := range g.Members {
 		if g.State.Shards[number].UpdateKeys[i] == (upke.PublicKey{}) {

@@ -147,7 +147,7 @@ func TestAdoptionDestroysNoShareOfALostRefresh(t *testing.T) {
 	c.DisableChecker()
 	c.orderAdoption(c.deleteLogs(lost...), lost...)
 	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
-		return message.Command == nil || len(message.Command.ShareClaim) == 0
+		return message.Command == nil || message.Command.ShareClaim == nil
 	})
 	c.AdvanceTime(recoveryTimeout)
 	require.Equal(t, member.StateRepairing, leader.GetState())

@@ -27,7 +27,7 @@ func TestAllMembersHoldAShardAfterItsLostRefreshesWereClaimed(t *testing.T) {
 	state := c.deleteLogs(lost...)
 	hasClaim := false
 	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
-		isClaim := message.Command != nil && len(message.Command.ShareClaim) > 0
+		isClaim := message.Command != nil && message.Command.ShareClaim != nil
 		hasClaim = hasClaim || isClaim
 		return !isClaim
 	})

@@ -1,4 +1,4 @@
-package groupstate_test
+package format4_test
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -22,9 +22,9 @@ func TestFormat1EntriesKeepTheirRulesForRequests(t *testing.T) {
 	setOwner := auth.Request{Operation: auth.SetOwner, KeyID: f.keyID, Owner: owner}
 	f.requireRejection(apierror.PermissionDenied, f.buildRequest(setOwner))
 
-	applyFormat1 := func(command groupstate.Command) []error {
+	applyFormat1 := func(command format4.Command) []error {
 		f.State.Format, f.State.RequestHistories = 1, nil
-		errs := f.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: 1, Commands: []groupstate.Command{command}}), [32]byte{}).Errors
+		errs := f.State.ApplyEntry(codec.Marshal(format4.Entry{Format: 1, Commands: []format4.Command{command}}), [32]byte{}).Errors
 		require.Empty(t, f.State.RequestHistories)
 		return errs
 	}

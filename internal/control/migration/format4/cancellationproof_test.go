@@ -1,4 +1,4 @@
-package groupstate_test
+package format4_test
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -35,9 +35,9 @@ func (fork legacyFork) importLostBranch(t *testing.T) keyring.KeyState {
 	f := newFixture(t, testScope)
 	f.State.Format, f.State.Format4Index = 3, 0
 	entries := map[uint64][]byte{}
-	applyEntry := func(commands ...groupstate.Command) {
+	applyEntry := func(commands ...format4.Command) {
 		applyCommands(t, f.State, 3, commands...)
-		entries[f.State.Index] = codec.Marshal(groupstate.Entry{Format: 3, Commands: commands})
+		entries[f.State.Index] = codec.Marshal(format4.Entry{Format: 3, Commands: commands})
 	}
 	applyLaterTick := func(delay time.Duration) {
 		f.ClockMS += delay.Milliseconds()
@@ -61,7 +61,7 @@ func (fork legacyFork) importLostBranch(t *testing.T) keyring.KeyState {
 	if fork.hasForgotten {
 		applyLaterTick(time.Hour)
 	}
-	var replacement []groupstate.Command
+	var replacement []format4.Command
 	if fork.isReplaced {
 		replacement = append(replacement, f.buildTopology(func(group *topology.Group) {
 			group.Members[6].Replacement = topology.Replacement{Serial: 1, MemberKey: roster.Key{1}}

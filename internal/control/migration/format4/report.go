@@ -1,4 +1,4 @@
-package groupstate
+package format4
 
 import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"

@@ -1,4 +1,4 @@
-package groupstate_test
+package format4_test
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
 )
 
 func TestImportReportsADivergedRouteOfAnEarlierFormatFromItsEntry(t *testing.T) {
@@ -17,7 +17,7 @@ func TestImportReportsADivergedRouteOfAnEarlierFormatFromItsEntry(t *testing.T) 
 		applyCommands(t, f.State, format, f.buildNamedStep("", "returned", 1))
 		discarded, sharedIndex, returned := f.cloneState(t), f.State.Index, f.buildNamedStep("", "returned", 0)
 		returned.Request.Route.Step = 2
-		data := codec.Marshal(groupstate.Entry{Format: format, Commands: []groupstate.Command{
+		data := codec.Marshal(format4.Entry{Format: format, Commands: []format4.Command{
 			f.buildNamedStep("", "passed-here", 0), f.buildNamedStep("", "passed-there", 1), f.buildNamedStep("", "passed-twice", 1), returned,
 		}})
 		require.Empty(t, discarded.ApplyEntry(data, [32]byte{}).Errors)
@@ -25,7 +25,7 @@ func TestImportReportsADivergedRouteOfAnEarlierFormatFromItsEntry(t *testing.T) 
 		applyCommands(t, f.State, 3, f.buildNamedStep("", "passed-here", 1), f.buildNamedStep("", "passed-there", 0), f.buildNamedStep("", "passed-twice", 1))
 		for range 2 {
 			f.importBranch(discarded, sharedIndex)
-			require.Equal(t, []groupstate.ImportFailure{{Count: 1, Reason: groupstate.ImportHasNameConflict}}, f.State.ImportReport.Failures)
+			require.Equal(t, []format4.ImportFailure{{Count: 1, Reason: format4.ImportHasNameConflict}}, f.State.ImportReport.Failures)
 			require.Equal(t, 1, f.State.ImportReport.RouteConflictCount)
 		}
 	}

@@ -1,0 +1,150 @@
+package migration
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
+)
+
+// This file is the whole conversion from format 4 to format 5. All members must compute the same state, so each function
+// depends on the earlier state alone: no clock, no order of a map, and nothing that a previous call left in the target.
+
+// convertState runs once, at the barrier. The earlier state is discarded afterwards.
+func convertState(earlier *format4.State, state *groupstate.State) {
+	earlier.CompleteFormats()
+	convertView(earlier, state)
+	convertRequests(earlier, state)
+	state.Format = groupstate.FormatVersion
+}
+
+// convertView sets what a member needs to sign, to catch up and to authorize its peers. It runs
+// after each entry before the barrier, so its cost must not grow with the number of keys.
+func convertView(earlier *format4.State, state *groupstate.State) {
+	state.Format, state.Index = earlier.Format, earlier.Index
+	state.Roster, state.Authority, state.KeyAnchors = earlier.Roster, earlier.Authority, earlier.KeyAnchors
+	state.TopologyDocument, state.RevokedCredentials = earlier.TopologyDocument, earlier.RevokedCredentials
+	state.SetTopology(earlier.GetTopology())
+	state.HomeChangeIndex, state.StartedGroups = earlier.HomeChangeIndex, earlier.StartedGroups
+	state.TimeMS, state.TickIndex, state.RefreshRequestIndex = earlier.TimeMS, earlier.TickIndex, earlier.RefreshRequestIndex
+	state.EntryTimes = convertSlice(earlier.EntryTimes, func(time format4.EntryTime) groupstate.EntryTime {
+		return groupstate.EntryTime{Index: time.Index, TimeMS: time.TimeMS}
+	})
+	state.DelayClockMS = earlier.DelayClockMS
+	state.ForkReportIndex, state.ForkSharedIndex = earlier.ForkReportIndex, earlier.ForkSharedIndex
+	for i := range earlier.Seats {
+		state.Seats[i] = convertSeat(&earlier.Seats[i])
+	}
+	for number, shard := range earlier.Shards {
+		if number == len(state.Shards) {
+			state.Shards = append(state.Shards, convertGeneration(shard))
+		}
+		convertShard(shard, state.Shards[number])
+	}
+}
+
+func convertSeat(member *format4.Seat) groupstate.Seat {
+	return groupstate.Seat{
+		Incarnation: member.Incarnation, RejoinNonce: member.RejoinNonce, IsVacant: member.IsVacant, IsFrozen: member.IsFrozen,
+		IsExpired: member.IsExpired, ExpiryLimitMS: member.ExpiryLimitMS, ReadmitSerial: member.ReadmitSerial,
+		SettledIndex: member.SettledIndex, BehindIndex: member.BehindIndex, BehindSinceMS: member.BehindSinceMS, MissedEpochs: member.MissedEpochs,
+		KeySetAtMS: member.KeySetAtMS, KeyOriginIndex: member.KeyOriginIndex, OriginKey: member.OriginKey,
+		RetiredKeys: convertSlice(member.RetiredKeys, func(retired format4.RetiredKey) groupstate.RetiredKey {
+			return groupstate.RetiredKey{Key: retired.Key, RetiredAtMS: retired.RetiredAtMS}
+		}),
+	}
+}
+
+// convertGeneration returns a shard with the fields that never change.
+func convertGeneration(earlier *format4.Shard) *groupstate.Shard {
+	shard := &groupstate.Shard{
+		Curve: earlier.Curve, SlotCount: earlier.SlotCount, WeightSeed: earlier.WeightSeed, ChainSeed: earlier.ChainSeed, PublicKeysHash: earlier.PublicKeysHash,
+	}
+	// It fails only for a decoded snapshot, whose keys Applier.SetPublicKeys supplies.
+	_ = shard.SetPublicKeys(earlier.PublicKeys)
+	return shard
+}
+
+func convertShard(earlier *format4.Shard, shard *groupstate.Shard) {
+	shard.Epoch, shard.RecordIndex, shard.Revision = earlier.Epoch, earlier.RecordIndex, earlier.Revision
+	shard.UpdateKeys, shard.Checksums, shard.KeyChecksum = earlier.UpdateKeys, earlier.Checksums, earlier.KeyChecksum
+	shard.RefreshedAtMS, shard.Urgency, shard.RequestIndex = earlier.RefreshedAtMS, groupstate.Urgency(earlier.Urgency), earlier.RequestIndex
+	shard.HealedIndexes, shard.ReplacedEpochs = earlier.HealedIndexes, earlier.ReplacedEpochs
+	shard.Slots, shard.Bindings, shard.Recoveries = earlier.Slots, earlier.Bindings, earlier.Recoveries
+	shard.IsClosed, shard.HasGroupKey, shard.ErasureEpochs = earlier.IsClosed, earlier.HasGroupKey, earlier.ErasureEpochs
+	shard.ShareClaims = nil
+	if claims := earlier.ShareClaims; claims != nil {
+		shard.ShareClaims = &groupstate.ShareClaims{Subject: convertSubject(claims.Subject), Digests: claims.Digests, Checksums: claims.Checksums}
+	}
+	shard.ErasureHolds = convertSlice(earlier.ErasureHolds, func(hold format4.ErasureHold) groupstate.ErasureHold {
+		return groupstate.ErasureHold{FirstSlot: hold.FirstSlot, UntilMS: hold.UntilMS}
+	})
+}
+
+// convertRequests sets what only the rules for requests, deletions and imports read.
+func convertRequests(earlier *format4.State, state *groupstate.State) {
+	state.Outcomes = make(map[groupstate.RequestKey]*groupstate.Outcome, len(earlier.Outcomes))
+	for key, outcome := range earlier.Outcomes {
+		state.Outcomes[groupstate.RequestKey(key)] = new(convertOutcome(outcome))
+	}
+	state.Placements = make(map[groupstate.RequestKey]*groupstate.Placement, len(earlier.Placements))
+	for key, placement := range earlier.Placements {
+		index, hasKeys := placement.Outcome.Index, len(placement.Outcome.Slots) > 0
+		state.Placements[groupstate.RequestKey(key)] = &groupstate.Placement{
+			Outcome: convertOutcome(&placement.Outcome), BatchSize: placement.BatchSize, NextGroup: placement.NextGroup,
+			IsIndependent: hasKeys && index < earlier.Format4Index, HasUnboundKeys: hasKeys && (earlier.Format3Index == 0 || index < earlier.Format3Index),
+		}
+	}
+	state.RequestHistories = convertMap(earlier.RequestHistories, func(history format4.RequestHistory) groupstate.RequestHistory {
+		return groupstate.RequestHistory{
+			LatestExpiryMS: history.LatestExpiryMS, ForgottenThroughMS: history.ForgottenThroughMS,
+			Rejections: convertMap(history.Rejections, func(rejection format4.Rejection) groupstate.Rejection {
+				return groupstate.Rejection{ExpiresAtMS: rejection.ExpiresAtMS, Index: rejection.Index, Code: rejection.Code}
+			}),
+		}
+	})
+	state.DeletionDelays = earlier.DeletionDelays
+	state.RecentDeletions = convertMap(earlier.RecentDeletions, func(deletion format4.RecentDeletion) groupstate.RecentDeletion {
+		return groupstate.RecentDeletion{Shard: deletion.Shard, Slot: deletion.Slot, DelayMS: deletion.DelayMS, Index: deletion.Index}
+	})
+	convertImports(earlier, state)
+}
+
+func convertOutcome(outcome *format4.Outcome) groupstate.Outcome {
+	return groupstate.Outcome{
+		BodyDigest: outcome.BodyDigest, Index: outcome.Index, Epoch: outcome.Epoch, ForgetAtMS: outcome.ForgetAtMS,
+		Slots: convertSlice(outcome.Slots, func(slots format4.SlotRange) groupstate.SlotRange {
+			return groupstate.SlotRange{Shard: slots.Shard, FirstSlot: slots.FirstSlot, Count: slots.Count}
+		}),
+	}
+}
+
+// convertImports copies the fields that serve key imports, whose encoding is the same in both formats.
+func convertImports(earlier *format4.State, state *groupstate.State) {
+	copyEncoded := func(source, target any) { _ = codec.UnmarshalTrusted(codec.Marshal(source), target) }
+	state.ChangesKnownFromIndex = earlier.Format4Index
+	copyEncoded(earlier.ImportReport, &state.ImportReport)
+	for number, shard := range earlier.Shards {
+		state.Shards[number].ChangeIndexes = shard.ChangeIndexes
+		copyEncoded(shard.DeletionHolds, &state.Shards[number].DeletionHolds)
+		copyEncoded(shard.DeletionIDs, &state.Shards[number].DeletionIDs)
+	}
+}
+
+func convertSlice[Earlier, Current any](elements []Earlier, convert func(Earlier) Current) []Current {
+	if len(elements) == 0 {
+		return nil
+	}
+	converted := make([]Current, len(elements))
+	for i, element := range elements {
+		converted[i] = convert(element)
+	}
+	return converted
+}
+
+func convertMap[Key comparable, Earlier, Current any](values map[Key]Earlier, convert func(Earlier) Current) map[Key]Current {
+	converted := make(map[Key]Current, len(values))
+	for key, value := range values {
+		converted[key] = convert(value)
+	}
+	return converted
+}

@@ -1,0 +1,238 @@
+package format4_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
+)
+
+var (
+	testScope     = roster.Scope{ClusterID: "cluster"}
+	quorum        = seat.NewSet(0, 1, 2, 3)
+	credentialKey = exchangetest.DeriveKey("credential")
+)
+
+// fixture is a state with a topology, a tick, one Ed25519 shard and one key.
+type fixture struct {
+	*exchangetest.Group
+	State        *format4.State
+	t            testing.TB
+	topology     *topology.Topology
+	keyID        keyid.ID
+	requestCount int
+}
+
+func newFixture(t testing.TB, scope roster.Scope) *fixture {
+	f := &fixture{Group: exchangetest.NewGroup(t, scope), t: t}
+	f.State = format4.New(scope, f.Group.State.Roster, roster.GetPublicKey(f.OperatorKey))
+	f.topology = &topology.Topology{
+		ClusterID: scope.ClusterID, Settings: topology.NewSettings(), Groups: []topology.Group{{Generation: 1}, {Generation: 2}},
+		Credentials: []topology.Credential{{ID: "client", PublicKey: roster.GetPublicKey(credentialKey), Roles: topology.AllRoles}},
+	}
+	for node := range f.topology.GetNodeCount() {
+		*f.topology.GetMember(node) = topology.Member{PeerAddress: "peer.invalid:1", APIAddress: "api.invalid:1"}
+	}
+	f.requireCommands(f.buildTopology(func(*topology.Group) {}), f.buildTick(seat.Full))
+	f.AddShard(curve.Ed25519)
+	f.requireCommands(f.buildRequest(auth.Request{Operation: auth.CreateKey, Group: scope.Group, HomeGroup: &scope.Group, Scheme: keyid.Ed25519, Count: 1}))
+	f.keyID = f.getKey().ID
+	return f
+}
+
+func (f *fixture) getKey() keyring.Key { return f.State.GetShardKeys(0).GetKey(0) }
+
+func (f *fixture) requireCommands(commands ...format4.Command) {
+	f.t.Helper()
+	require.Empty(f.t, f.State.ApplyEntry(format4.EncodeEntry(nil, commands), [32]byte{}).Errors)
+}
+
+// requireNoEffect applies an entry, and returns its first error.
+func (f *fixture) requireNoEffect(record *format4.Record, commands ...format4.Command) error {
+	f.t.Helper()
+	expected := f.cloneState(f.t)
+	expected.Index++
+	errs := f.State.ApplyEntry(format4.EncodeEntry(record, commands), [32]byte{}).Errors
+	require.NotEmpty(f.t, errs)
+	require.Equal(f.t, expected.EncodeSnapshot(), f.State.EncodeSnapshot())
+	return errs[0]
+}
+
+// requireRejection applies a request, which must be recorded as rejected and change nothing else.
+func (f *fixture) requireRejection(code apierror.Code, command format4.Command) {
+	f.t.Helper()
+	expected := f.cloneState(f.t)
+	f.requireCommands(command)
+	expected.Index, expected.RequestHistories = expected.Index+1, f.State.RequestHistories
+	require.Equal(f.t, expected.EncodeSnapshot(), f.State.EncodeSnapshot())
+	decision := f.cloneState(f.t).FindDecision(command.Request)
+	require.Equal(f.t, f.State.Index, decision.Index)
+	require.Equal(f.t, code, decision.Err.Code)
+	require.True(f.t, apierror.IsRejected(decision.Err))
+}
+
+func (f *fixture) cloneState(t testing.TB) *format4.State {
+	clone, err := format4.DecodeSnapshot(f.State.EncodeSnapshot(), roster.GetPublicKey(f.OperatorKey))
+	require.NoError(t, err)
+	for i, shard := range clone.Shards {
+		require.NoError(t, shard.SetPublicKeys(f.State.Shards[i].PublicKeys))
+	}
+	return clone
+}
+
+// advanceClocks stands for a time with punctual ticks. Adding to f.ClockMS stands for an outage.
+func (f *fixture) advanceClocks(durationMS int64) {
+	f.ClockMS += durationMS
+	f.State.DelayClockMS += durationMS
+}
+
+// runTicks advances the clocks in 20 steps, with a tick from reporters after each.
+func (f *fixture) runTicks(duration time.Duration, reporters seat.Set) {
+	for range 20 {
+		f.advanceClocks(duration.Milliseconds() / 20)
+		f.requireCommands(f.buildTick(reporters))
+	}
+}
+
+func (f *fixture) buildTopology(change func(*topology.Group)) format4.Command {
+	f.topology = f.topology.Clone()
+	f.topology.Version++
+	change(&f.topology.Groups[f.State.Scope.Group])
+	signed, err := topology.Sign(f.topology, f.OperatorKey)
+	require.NoError(f.t, err)
+	return format4.Command{Topology: signed.Document}
+}
+
+func (f *fixture) buildReport(reporter seat.Index, clockMS int64) format4.Report {
+	report := format4.Report{Seat: reporter, TickIndex: f.State.TickIndex, SettledIndex: f.State.Index, ClockMS: clockMS}
+	report.Signature = f.Members[reporter].SignAsMember(report.ComputeDigest(f.State.Scope))
+	return report
+}
+
+func (f *fixture) buildTick(reporters seat.Set) (command format4.Command) {
+	for i := range reporters.All() {
+		command.Tick = append(command.Tick, f.buildReport(i, f.ClockMS))
+	}
+	return command
+}
+
+func (f *fixture) buildRequest(request auth.Request) format4.Command {
+	if f.requestCount++; request.RequestID == "" {
+		request.RequestID = fmt.Sprint("request-", f.requestCount)
+	}
+	request.ExpiresAtMS = f.ClockMS + time.Minute.Milliseconds()
+	request.Sign(f.State.Scope.ClusterID, "client", credentialKey)
+	return format4.Command{Request: &request}
+}
+
+func (f *fixture) buildRotation(index seat.Index, newKey roster.Key) format4.Command {
+	rotation := &format4.Rotation{Seat: index, NewKey: newKey}
+	rotation.Signature = f.Members[index].SignAsMember(rotation.ComputeDigest(f.State.Scope, f.State.KeyAnchors[index]))
+	return format4.Command{Rotation: rotation}
+}
+
+func (f *fixture) rotateKey(index seat.Index) {
+	next := exchangetest.DeriveKey("rotation", f.State.Index)
+	f.requireCommands(f.buildRotation(index, roster.GetPublicKey(next)))
+	f.Members[index].Key = next
+}
+
+func (f *fixture) buildRejoin(index seat.Index) format4.Command {
+	rejoin := &format4.Rejoin{Seat: index, Incarnation: f.State.Seats[index].Incarnation, Nonce: [16]byte{1, byte(f.State.Index)}}
+	rejoin.Signature = f.Members[index].SignAsMember(rejoin.ComputeDigest(f.State.Scope, f.State.Seats[index].RejoinNonce))
+	return format4.Command{Rejoin: rejoin}
+}
+
+// buildFreeze signs with the member's present key.
+func (f *fixture) buildFreeze(index seat.Index, supersedingKey roster.Key) format4.Command {
+	freeze := &format4.Freeze{Seat: index, Key: roster.GetPublicKey(f.Members[index].Key), SupersedingKey: supersedingKey}
+	freeze.Signature = f.Members[index].SignAsMember(freeze.ComputeDigest(f.State.Scope))
+	return format4.Command{Freeze: freeze}
+}
+
+func (f *fixture) buildRepaired(index seat.Index) format4.Command {
+	shard := f.State.Shards[0]
+	repaired := &format4.Repaired{Seat: index, Epoch: shard.Epoch, Revision: shard.Revision, UpdateKey: upke.GenerateKey().GetPublicKey()}
+	repaired.Signature = f.Members[index].SignAsMember(repaired.ComputeDigest(f.State.Scope))
+	return format4.Command{Repaired: repaired}
+}
+
+// listEntries returns one valid next entry of each kind.
+func (f *fixture) listEntries() map[string][]byte {
+	entries := map[string][]byte{
+		"refresh": format4.EncodeEntry(f.RequireRecord(f.State.GetSubject(0), quorum), nil),
+		"keygen":  format4.EncodeEntry(f.RequireRecord(f.GetKeygenSubject(curve.Secp256k1), seat.Full), nil),
+	}
+	for name, command := range map[string]format4.Command{
+		"topology": f.buildTopology(func(group *topology.Group) {
+			group.Members[6].Replacement = topology.Replacement{Serial: 1, MemberKey: roster.Key{1}}
+		}),
+		"tick":     f.buildTick(quorum),
+		"create":   f.buildRequest(auth.Request{Operation: auth.CreateKey, Group: f.State.Scope.Group, Scheme: keyid.Ed25519, Count: 2}),
+		"deletion": f.buildRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: f.keyID, DeletionDelayMS: auth.MinDeletionDelay.Milliseconds()}),
+		"rotation": f.buildRotation(1, roster.Key{2}),
+		"rejoin":   f.buildRejoin(2),
+		"freeze":   f.buildFreeze(3, f.State.Roster.Keys[3]),
+		"repaired": f.buildRepaired(4),
+	} {
+		entries[name] = format4.EncodeEntry(nil, []format4.Command{command})
+	}
+	return entries
+}
+
+// The following methods run the members' exchanges on the view that package migration gives of f.State.
+
+func (f *fixture) updateView() {
+	applier, err := migration.DecodeSnapshot(f.State.EncodeSnapshot(), roster.GetPublicKey(f.OperatorKey))
+	require.NoError(f.t, err)
+	for number, shard := range f.State.Shards {
+		require.NoError(f.t, applier.SetPublicKeys(number, shard.PublicKeys))
+	}
+	f.Group.State = applier.State
+}
+
+// recodeValue copies a value to a type with the same encoding.
+func recodeValue[Target any](t testing.TB, source any) *Target {
+	var target Target
+	require.NoError(t, codec.Unmarshal(codec.Marshal(source), &target))
+	return &target
+}
+
+func (f *fixture) GetKeygenSubject(c curve.ID) format4.Subject {
+	return f.State.GetKeygenSubject(c, exchangetest.SlotCount)
+}
+
+func (f *fixture) RequireRecord(subject format4.Subject, invited seat.Set) *format4.Record {
+	f.updateView()
+	sealed, err := f.RunExchange(*recodeValue[groupstate.Subject](f.t, subject), invited)
+	require.NoError(f.t, err)
+	record := recodeValue[format4.Record](f.t, sealed)
+	require.NoError(f.t, f.State.CheckRecord(record))
+	return record
+}
+
+func (f *fixture) CommitRecord(record *format4.Record) {
+	require.Empty(f.t, f.State.ApplyEntry(format4.EncodeEntry(record, nil), [32]byte{}).Errors)
+	f.updateView()
+	f.UpdateShares(recodeValue[groupstate.Record](f.t, record))
+}
+
+func (f *fixture) AddShard(c curve.ID) {
+	f.CommitRecord(f.RequireRecord(f.GetKeygenSubject(c), seat.Full))
+}

@@ -1,0 +1,251 @@
+package format4_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
+)
+
+// buildNamedStep returns the first step of a creation. An empty requestID names no key.
+func (f *fixture) buildNamedStep(requestID, label string, nextGroup uint16) format4.Command {
+	if requestID == "" {
+		requestID = auth.GeneratedIDPrefix + label
+	}
+	route := &auth.Route{BatchSize: 1, NextGroup: nextGroup}
+	return f.buildRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, RequestID: requestID, Label: label, Route: route})
+}
+
+func applyCommands(t *testing.T, state *format4.State, format int, commands ...format4.Command) {
+	t.Helper()
+	require.Empty(t, state.ApplyEntry(codec.Marshal(format4.Entry{Format: format, Commands: commands}), [32]byte{}).Errors)
+}
+
+func (f *fixture) findKeyID(state *format4.State, requestID, label string) keyid.ID {
+	f.t.Helper()
+	outcome := state.FindOutcome(f.buildNamedStep(requestID, label, 0).Request)
+	require.NotNil(f.t, outcome, "request ID %q, label %q", requestID, label)
+	require.NotEmpty(f.t, outcome.Slots)
+	return state.ListKeys(outcome)[0].ID
+}
+
+func (f *fixture) importBranch(branch *format4.State, sharedIndex uint64) {
+	order, _ := branch.ExportKeys(sharedIndex)
+	f.importKeys(order)
+}
+
+func TestImportRestoresEveryKindOfName(t *testing.T) {
+	for _, formats := range [][2]int{{1, 3}, {2, 3}, {3, 3}, {1, 4}, {2, 4}, {4, 4}} {
+		f := newFixture(t, testScope)
+		f.AddShard(curve.Ed25519)
+		f.State.Format, f.State.Format4Index = formats[0], 0
+		applyCommands(t, f.State, formats[0], f.buildNamedStep("older", "", 0))
+		discarded, sharedIndex := f.cloneState(t), f.State.Index
+		labelling := f.buildNamedStep("older", "later", 0)
+		labelling.Request.Route.IsFormat1 = formats == [2]int{1, 4}
+		applyCommands(t, discarded, formats[1], labelling, f.buildNamedStep("signup", "alice", 0), f.buildNamedStep("", "elsewhere", 1))
+		f.requireCommands(f.buildNamedStep("", "survivor", 0))
+		for range 2 {
+			f.importBranch(discarded, sharedIndex)
+			for _, label := range []string{"later", "alice"} {
+				require.Equal(t, f.findKeyID(discarded, "", label), f.findKeyID(f.State, "", label), formats)
+			}
+			require.Equal(t, f.findKeyID(discarded, "signup", ""), f.findKeyID(f.State, "signup", "alice"))
+			require.Equal(t, apierror.Conflict, f.State.FindDecision(f.buildNamedStep("signup", "bob", 0).Request).Err.Code)
+			require.EqualValues(t, 1, f.State.FindDecision(f.buildNamedStep("", "elsewhere", 0).Request).NextGroup)
+		}
+	}
+}
+
+func TestImportRestoresMoreThan8192Names(t *testing.T) {
+	f := newFixture(t, testScope)
+	for range 5 {
+		f.CommitRecord(f.RequireRecord(f.State.GetKeygenSubject(curve.Ed25519, 1024), seat.Full))
+	}
+	discarded, sharedIndex := f.cloneState(t), f.State.Index
+	const userCount = 4100
+	for user := range userCount {
+		applyCommands(t, discarded, 4, f.buildNamedStep(fmt.Sprint("signup-", user), fmt.Sprint("user-", user), 0))
+	}
+	require.Greater(t, len(discarded.Placements), codec.MaxElementCount)
+	f.importBranch(discarded, sharedIndex)
+	for user := range userCount {
+		requestID, label := fmt.Sprint("signup-", user), fmt.Sprint("user-", user)
+		require.Equal(t, f.findKeyID(discarded, requestID, label), f.findKeyID(f.State, requestID, label))
+	}
+	require.Equal(t, discarded.CountFreeSlots(curve.Ed25519), f.State.CountFreeSlots(curve.Ed25519))
+}
+
+func TestImportedRouteLeadsNoNameAwayFromItsKey(t *testing.T) {
+	f := newFixture(t, testScope)
+	discarded, sharedIndex := f.cloneState(t), f.State.Index
+	applyCommands(t, discarded, 4, f.buildNamedStep("", "user", 1))
+	f.requireCommands(f.buildNamedStep("", "user", 0))
+	expected := f.findKeyID(f.State, "", "user")
+	f.importBranch(discarded, sharedIndex)
+	require.Equal(t, expected, f.findKeyID(f.State, "", "user"))
+}
+
+func TestImportAppliesItsPartsInSequence(t *testing.T) {
+	f := newFixture(t, testScope)
+	f.AddShard(curve.Ed25519)
+	discarded, sharedIndex := f.cloneState(t), f.State.Index
+	returned := f.buildNamedStep("", "returned", 0)
+	returned.Request.Route.Step = 2
+	applyCommands(t, discarded, 4, f.buildNamedStep("", "first", 0), f.buildNamedStep("", "returned", 1), returned, f.buildNamedStep("signup", "last", 0))
+	const maxPartSize = 200
+	parts := discarded.ExportParts(sharedIndex, maxPartSize)
+	require.Equal(t, parts, discarded.ExportParts(sharedIndex, maxPartSize))
+	require.Greater(t, len(parts), 2)
+	f.importKeys(parts[0].Order)
+	f.importKeys(parts[2].Order)
+	require.Equal(t, parts[0].ID, f.State.ImportReport.Part)
+	for _, part := range parts {
+		for range 2 {
+			f.importKeys(part.Order)
+			require.Equal(t, part.ID, f.cloneState(t).ImportReport.Part)
+		}
+	}
+	require.Equal(t, &format4.ImportReport{Part: parts[len(parts)-1].ID}, f.State.ImportReport)
+	require.Len(t, f.State.Placements, len(discarded.Placements))
+	require.EqualValues(t, 1, f.State.FindDecision(f.buildNamedStep("", "returned", 0).Request).NextGroup)
+	require.Equal(t, f.findKeyID(discarded, "signup", "last"), f.findKeyID(f.State, "signup", "last"))
+}
+
+func TestImportReportsWhatItCannotRestore(t *testing.T) {
+	f := newFixture(t, testScope)
+	f.AddShard(curve.Ed25519)
+	f.State.Format = 2
+	discarded, sharedIndex := f.cloneState(t), f.State.Index
+	applyCommands(t, discarded, 2, f.buildNamedStep("untweaked", "", 0))
+	applyCommands(t, f.State, 2, f.buildNamedStep("other", "", 0))
+	applyCommands(t, discarded, 4, f.buildNamedStep("", "deleted", 0), f.buildNamedStep("signup", "repeated", 0))
+	f.requireCommands(f.buildNamedStep("", "deleted", 0), f.buildNamedStep("", "filler", 0), f.buildNamedStep("", "repeated", 0), f.buildNamedStep("signup", "second", 0))
+	deleted := f.findKeyID(f.State, "", "deleted")
+	f.State.Shards[deleted.Shard].Slots[deleted.Slot].State = keyring.KeyDeleted
+
+	f.importBranch(discarded, sharedIndex)
+	require.Equal(t, []format4.ImportFailure{
+		{FirstPosition: 0, Count: 1, Reason: format4.ImportIsReassigned},
+		{FirstPosition: 1, Count: 1, Reason: format4.ImportIsDeleted},
+		{FirstPosition: 2, Count: 1, Reason: format4.ImportHasNameConflict},
+	}, f.State.ImportReport.Failures)
+	require.Equal(t, 3, f.State.ImportReport.FailedKeyCount)
+	require.Equal(t, 1, f.State.ImportReport.RouteConflictCount)
+	require.Nil(t, f.State.FindOutcome(f.buildNamedStep("untweaked", "", 0).Request))
+
+	f.importBranch(newFixture(t, testScope).State, 0)
+	require.Equal(t, []format4.ImportFailure{{Count: 1, Reason: format4.ImportLacksShard}}, f.State.ImportReport.Failures)
+}
+
+func TestRevocationKeepsAKeyImportFromFormat4On(t *testing.T) {
+	for format, isImported := range map[int]bool{3: false, 4: true} {
+		f := newFixture(t, testScope)
+		discarded, creation := f.cloneState(t), f.buildNamedStep("lost", "", 0)
+		applyCommands(t, discarded, 4, creation)
+		order, _ := discarded.ExportKeys(f.State.Index)
+		base, err := topology.Sign(f.topology, f.OperatorKey)
+		require.NoError(t, err)
+		approved := f.approveChange(f.approveChange(base, setOperators), func(next *topology.Topology) { next.Groups[0].KeyImport = &order })
+		revoked, err := approved.RevokeCredential("client", exchangetest.DeriveKey("a"))
+		require.NoError(t, err)
+		f.State.Format = format
+		applyCommands(t, f.State, format, format4.Command{Topology: revoked.Document})
+		require.Equal(t, isImported, f.State.FindOutcome(creation.Request) != nil, "format %d", format)
+	}
+}
+
+func TestImportRestoresOrNamesEachRequestIDOfFormat1(t *testing.T) {
+	var homes []uint16
+	for number := range 6 {
+		f, requestID := newFixture(t, testScope), fmt.Sprint("lost-", number)
+		f.topology.Groups[1].Generation = f.topology.Groups[0].Generation
+		f.requireCommands(f.buildTopology(func(*topology.Group) {}))
+		discarded, sharedIndex, creation := f.cloneState(t), f.State.Index, f.buildNamedStep(requestID, "", 0)
+		discarded.Format, discarded.Format4Index = 1, 0
+		applyCommands(t, discarded, 1, creation)
+		home := creation.Request.GetHomeGroup(f.topology)
+		for range 2 {
+			f.importBranch(discarded, sharedIndex)
+			require.Equal(t, discarded.GetShardKeys(0).GetKey(1).ID, f.findKeyID(f.State, requestID, ""))
+			require.Zero(t, f.State.ImportReport.FailedKeyCount)
+		}
+		order, _ := discarded.ExportKeys(sharedIndex)
+		require.NoError(t, format4.AddKeyImport(f.topology, 0, order))
+		require.Equal(t, home != 0, f.topology.Groups[1].KeyImport != nil)
+		homes = append(homes, home)
+	}
+	require.Subset(t, homes, []uint16{0, 1})
+}
+
+func TestImportRestoresARequestIDOfFormat1AfterAChangeOfOwner(t *testing.T) {
+	repeatCreation := func(changesOwner bool) *apierror.Error {
+		f := newFixture(t, testScope)
+		discarded, sharedIndex := f.cloneState(t), f.State.Index
+		discarded.Format, discarded.Format4Index = 1, 0
+		applyCommands(t, discarded, 1, f.buildNamedStep("lost", "", 0))
+		keyID := discarded.GetShardKeys(0).GetKey(1).ID
+		if changesOwner {
+			applyCommands(t, discarded, 1, f.buildRequest(auth.Request{Operation: auth.SetOwner, KeyID: keyID, Owner: f.encodeOwners("", "phone")}))
+		}
+		f.importBranch(discarded, sharedIndex)
+		return f.State.FindDecision(f.buildNamedStep("lost", "", 0).Request).Err
+	}
+	require.Nil(t, repeatCreation(false))
+	require.Nil(t, repeatCreation(true))
+}
+
+func TestImportedRequestIDOfFormat1KeepsItsFirstOwner(t *testing.T) {
+	f := newFixture(t, testScope)
+	discarded, sharedIndex, owner := f.cloneState(t), f.State.Index, f.encodeOwners("", "phone")
+	discarded.Format, discarded.Format4Index = 1, 0
+	applyCommands(t, discarded, 1, f.buildNamedStep("lost", "", 0))
+	keyID := discarded.GetShardKeys(0).GetKey(1).ID
+	applyCommands(t, discarded, 1, f.buildRequest(auth.Request{Operation: auth.SetOwner, KeyID: keyID, Owner: owner}))
+	f.importBranch(discarded, sharedIndex)
+	repetition := f.buildNamedStep("lost", "", 0).Request
+	repetition.Owner = owner
+	require.NotNil(t, f.State.FindDecision(repetition).Err)
+	f.requireCommands(f.buildNamedStep("lost", "alice", 0))
+	require.Equal(t, keyID, f.findKeyID(f.State, "", "alice"))
+}
+
+func TestImportNamesEachOfManySeparateFailures(t *testing.T) {
+	f := newFixture(t, testScope)
+	for range 3 {
+		f.CommitRecord(f.RequireRecord(f.State.GetKeygenSubject(curve.Ed25519, 1024), seat.Full))
+		f.requireCommands(f.buildRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 700}))
+	}
+	discarded := f.cloneState(t)
+	for _, shard := range f.State.Shards {
+		for index := 0; index < len(shard.Slots); index += 2 {
+			shard.Slots[index].State = keyring.KeyDeleted
+		}
+	}
+	countNamedKeys := func(state *format4.State) (keyCount int) {
+		var report format4.ImportReport
+		require.NoError(t, codec.UnmarshalTrusted([]byte(state.EncodeImportReport()), &report))
+		for _, failure := range report.Failures {
+			keyCount += failure.Count
+		}
+		return keyCount
+	}
+	f.importBranch(discarded, 0)
+	require.Greater(t, f.State.ImportReport.FailedKeyCount, 1024)
+	for _, state := range []*format4.State{f.State, f.cloneState(t)} {
+		require.Equal(t, state.ImportReport.FailedKeyCount, countNamedKeys(state))
+	}
+	f.requireCommands(f.buildTopology(func(group *topology.Group) { group.KeyImport = nil }))
+	require.Zero(t, countNamedKeys(f.State))
+}

@@ -1,0 +1,287 @@
+package format4
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// Seat.RetiredKeys keeps the maxRetiredKeyCount oldest keys, which a thief cannot rotate out
+// of the list, and as many of the newest, because each refresh request retires a key.
+// By default 840 keys are retired within the absence limit.
+const maxRetiredKeyCount = 1024
+
+// Rotation replaces a member key. It is signed with the key that it replaces.
+type Rotation struct {
+	_         struct{} `cbor:",toarray"`
+	Seat      seat.Index
+	NewKey    roster.Key
+	Signature []byte
+	// isLegacy is set by DecodeEntry for an entry of format 1 or 2.
+	isLegacy bool
+}
+
+// ComputeDigest returns the value to sign. anchor is the seat's entry in Roster.KeyAnchors. Without
+// it, a thief could replay rotations on a branch of the log, and add later stolen keys to an old roster.
+func (r *Rotation) ComputeDigest(scope roster.Scope, anchor [32]byte) [32]byte {
+	if r.isLegacy {
+		return codec.ComputeDigest("rotation", scope, r.Seat, r.NewKey)
+	}
+	return codec.ComputeDigest("rotation", scope, r.Seat, r.NewKey, anchor)
+}
+
+func (s *State) verifyRotation(r *Rotation, members *roster.Roster) error {
+	// Another seat may hold NewKey: it could otherwise block the rotation by taking the key first.
+	if !r.Seat.IsValid() || r.NewKey == (roster.Key{}) || r.NewKey == members.Keys[r.Seat] {
+		return errors.New("rotation: the seat is invalid, or the new member key is zero or unchanged")
+	}
+	return s.verifySeatSignature(members, r.Seat, r.ComputeDigest(s.Scope, members.KeyAnchors[r.Seat]), r.Signature)
+}
+
+// Rejoin starts a new incarnation of a member whose disk is empty or old.
+// Whatever the earlier one voted for or acknowledged is decided before this
+// entry commits, so the seat can keep its Raft ID.
+type Rejoin struct {
+	_    struct{} `cbor:",toarray"`
+	Seat seat.Index
+	// Incarnation is the one that ends.
+	Incarnation uint64
+	Nonce       [16]byte
+	Signature   []byte
+}
+
+// ComputeDigest returns the value to sign. previousNonce is the seat's RejoinNonce, or zero before format 3. Without it,
+// a leader could obtain a command for a future incarnation, and freeze the seat with it after the rejoin.
+func (r *Rejoin) ComputeDigest(scope roster.Scope, previousNonce [16]byte) [32]byte {
+	if previousNonce == [16]byte{} {
+		return codec.ComputeDigest("rejoin", scope, r.Seat, r.Incarnation, r.Nonce)
+	}
+	return codec.ComputeDigest("rejoin", scope, r.Seat, r.Incarnation, r.Nonce, previousNonce)
+}
+
+// Freeze reports that two machines use one seat. Key signs it. It is either the
+// current key, and equal to SupersedingKey, or one that SupersedingKey replaced.
+type Freeze struct {
+	_                   struct{} `cbor:",toarray"`
+	Seat                seat.Index
+	Key, SupersedingKey roster.Key
+	Signature           []byte
+}
+
+// ComputeDigest returns the value to sign.
+func (f *Freeze) ComputeDigest(scope roster.Scope) [32]byte {
+	return codec.ComputeDigest("freeze", scope, f.Seat, f.Key, f.SupersedingKey)
+}
+
+// Repaired registers the update key of a rebuilt share.
+type Repaired struct {
+	_               struct{} `cbor:",toarray"`
+	Seat            seat.Index
+	Shard           uint32
+	Epoch, Revision uint64
+	UpdateKey       upke.PublicKey
+	Signature       []byte
+}
+
+// ComputeDigest returns the value to sign.
+func (r *Repaired) ComputeDigest(scope roster.Scope) [32]byte {
+	return codec.ComputeDigest("repaired", scope, r.Seat, r.Shard, r.Epoch, r.Revision, r.UpdateKey)
+}
+
+// parseTopology returns a document of this group that is signed by the given operators or their successors.
+func (s *State) parseTopology(command *Command, authority roster.Authority) (*topology.Signed, error) {
+	signed, err := topology.Parse(command.Topology, s.operatorKey)
+	if err == nil {
+		if command.isBeforeFormat4 {
+			signed.IgnoreTransfers()
+		}
+		err = signed.CheckAuthority(authority)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if signed.ClusterID != s.Scope.ClusterID || int(s.Scope.Group) >= len(signed.Groups) {
+		return nil, fmt.Errorf("the topology of cluster %q does not contain this group", signed.ClusterID)
+	}
+	return signed, nil
+}
+
+func (s *State) prepareTopology(command *Command) (func(), error) {
+	next, err := s.parseTopology(command, s.Authority)
+	if err == nil {
+		err = next.CheckSuccessor(s.Authority, s.RevokedCredentials)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if s.topology != nil && next.Version <= s.topology.Version {
+		return nil, fmt.Errorf("topology version %d is not newer than %d", next.Version, s.topology.Version)
+	}
+	return func() {
+		s.applyAdoptions(next.Topology)
+		s.importKeys(next)
+		if s.topology != nil && s.topology.HomeGroupCount != next.HomeGroupCount && !s.isEntryBefore(4) {
+			s.HomeChangeIndex = s.Index
+		}
+		// One operator can make a newer document that omits another's revocation.
+		if next.Authority != s.Authority {
+			s.RevokedCredentials = nil
+		}
+		s.RevokedCredentials = slices.Compact(slices.Sorted(slices.Values(append(next.ListRevocations(), s.RevokedCredentials...))))
+		s.setTopology(next)
+		s.TopologyDocument, s.Authority = command.Topology, next.Authority
+		for i, order := range next.Groups[s.Scope.Group].Members {
+			if member := &s.Seats[i]; order.ReadmitSerial > member.ReadmitSerial {
+				member.ReadmitSerial, member.IsExpired, member.BehindIndex = order.ReadmitSerial, false, 0
+			}
+		}
+	}, nil
+}
+
+func (s *State) setTopology(signed *topology.Signed) {
+	s.topology = signed.Clone()
+	s.topology.RemoveCredentials(s.RevokedCredentials...)
+}
+
+func (s *State) advanceRoster(before roster.Roster, entry Entry, logHash [32]byte) roster.Roster {
+	after := before
+	for _, command := range entry.Commands {
+		keys := after.Keys
+		if len(command.Topology) > 0 {
+			s.addReplacements(&after, &command)
+		} else if command.Rotation != nil && s.verifyRotation(command.Rotation, &after) == nil {
+			after.Keys[command.Rotation.Seat] = command.Rotation.NewKey
+		}
+		for i := range keys {
+			if after.Keys[i] != keys[i] && entry.Format >= 3 {
+				after.KeyAnchors[i] = logHash
+			}
+		}
+	}
+	if after != before {
+		after.Version++
+	}
+	return after
+}
+
+func (s *State) addReplacements(members *roster.Roster, command *Command) {
+	orders, err := s.parseTopology(command, members.Authority)
+	if err != nil {
+		return
+	}
+	if command.IsKeyRecovery() {
+		*members = members.RecoverKeys(orders.Groups[s.Scope.Group].KeyRecoveries)
+		return
+	}
+	members.Authority = orders.Authority
+	for i, member := range orders.Groups[s.Scope.Group].Members {
+		if order := member.Replacement; order.IsPending(members.Serials[i]) {
+			members.Keys[i], members.Serials[i] = order.MemberKey, order.Serial
+		}
+	}
+}
+
+// applyRoster makes the changes that follow from rotations and replace orders.
+// The machine of a replacement that a key recovery restores has already joined, so its seat is not vacant.
+func (s *State) applyRoster(after roster.Roster, isKeyRecovery bool) {
+	for i := range seat.Full.All() {
+		member := &s.Seats[i]
+		switch {
+		case after.Serials[i] != s.Roster.Serials[i]:
+			settledIndex := member.SettledIndex
+			*member = Seat{Incarnation: member.Incarnation, ReadmitSerial: member.ReadmitSerial, IsVacant: !isKeyRecovery, KeySetAtMS: s.TimeMS}
+			// The order can be reversed, and the former machine then needs the records that it lacks.
+			if isKeyRecovery || !s.isEntryBefore(4) && s.topology != nil && s.topology.Groups[s.Scope.Group].Members[i].Replacement.SkipsShareCheck {
+				member.SettledIndex = max(settledIndex, 1)
+			}
+			// The old machine's update keys may be compromised: seal nothing more to them.
+			for number, shard := range s.Shards {
+				shard.setUpdateKey(i, upke.PublicKey{})
+				if !s.isEntryBefore(4) {
+					shard.ReplacedEpochs[i] = shard.Epoch
+				}
+				s.effects.ChangedShards = append(s.effects.ChangedShards, uint32(number))
+			}
+		case after.Keys[i] != s.Roster.Keys[i]:
+			limit := maxRetiredKeyCount
+			if s.isEntryBefore(3) {
+				limit = 128
+			}
+			if len(member.RetiredKeys) == 2*limit {
+				member.RetiredKeys = slices.Delete(member.RetiredKeys, limit, limit+1)
+			}
+			if len(member.RetiredKeys) < limit || !s.isEntryBefore(2) {
+				member.RetiredKeys = append(member.RetiredKeys, RetiredKey{Key: s.Roster.Keys[i], RetiredAtMS: s.TimeMS})
+			}
+			member.KeySetAtMS = s.TimeMS
+		}
+	}
+	s.Roster, s.Authority, s.KeyAnchors = after, after.Authority, after.KeyAnchors
+}
+
+func (shard *Shard) setUpdateKey(member seat.Index, key upke.PublicKey) {
+	shard.UpdateKeys[member] = key
+	shard.Revision++
+	shard.Urgency = max(shard.Urgency, UrgencyRepaired)
+}
+
+func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
+	var previousNonce [16]byte
+	if rejoin.Seat.IsValid() && !s.isEntryBefore(3) {
+		previousNonce = s.Seats[rejoin.Seat].RejoinNonce
+	}
+	if err := s.verifySeatSignature(&s.Roster, rejoin.Seat, rejoin.ComputeDigest(s.Scope, previousNonce), rejoin.Signature); err != nil {
+		return nil, err
+	}
+	member := &s.Seats[rejoin.Seat]
+	// Wrong clocks can set IsExpired. The leader and the members that serve the snapshot measure the absence themselves.
+	if member.IsExpired && s.isEntryBefore(3) || member.IsFrozen {
+		return nil, fmt.Errorf("rejoin: seat %d is expired or frozen", rejoin.Seat)
+	}
+	if rejoin.Incarnation != member.Incarnation || rejoin.Nonce == member.RejoinNonce {
+		return nil, fmt.Errorf("rejoin: incarnation %d of seat %d has already ended", rejoin.Incarnation, rejoin.Seat)
+	}
+	return func() {
+		// A machine that has lost its log may still have shard files, which need the retained records.
+		if !member.needsRecords() || s.isEntryBefore(4) {
+			member.SettledIndex = s.Index
+		}
+		member.Incarnation++
+		member.RejoinNonce, member.IsVacant, member.IsExpired = rejoin.Nonce, false, false
+		member.BehindIndex, member.MissedEpochs = 0, 0
+		s.effects.Rejoined = s.effects.Rejoined.With(rejoin.Seat)
+	}, nil
+}
+
+func (s *State) prepareFreeze(freeze *Freeze) (func(), error) {
+	if !freeze.Seat.IsValid() || !freeze.Key.Verify(freeze.ComputeDigest(s.Scope), freeze.Signature) {
+		return nil, errors.New("freeze: invalid seat or signature")
+	}
+	member, current := &s.Seats[freeze.Seat], s.Roster.Keys[freeze.Seat]
+	findRetired := func(key roster.Key) int {
+		return slices.IndexFunc(member.RetiredKeys, func(retired RetiredKey) bool { return retired.Key == key })
+	}
+	signerIndex := findRetired(freeze.Key)
+	isProven := freeze.SupersedingKey == current && (freeze.Key == current || signerIndex >= 0) ||
+		signerIndex >= 0 && findRetired(freeze.SupersedingKey) > signerIndex
+	if !isProven || member.IsFrozen || !s.canExclude() {
+		return nil, fmt.Errorf("freeze: no new conflict is proven for seat %d, or only a quorum remains", freeze.Seat)
+	}
+	return func() { member.IsFrozen = true }, nil
+}
+
+func (s *State) prepareRepaired(repaired *Repaired) (func(), error) {
+	shard := s.GetShard(repaired.Shard)
+	if shard == nil || shard.Epoch != repaired.Epoch || shard.Revision != repaired.Revision {
+		return nil, fmt.Errorf("repaired: shard %d is not at epoch %d, revision %d", repaired.Shard, repaired.Epoch, repaired.Revision)
+	}
+	err := errors.Join(repaired.UpdateKey.Validate(),
+		s.verifySeatSignature(&s.Roster, repaired.Seat, repaired.ComputeDigest(s.Scope), repaired.Signature))
+	return func() { shard.setUpdateKey(repaired.Seat, repaired.UpdateKey) }, err
+}

@@ -1,0 +1,262 @@
+package format4
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+)
+
+// These are the rules for the steps of a creation from log format 4 on. A label and a request ID each have a
+// route of their own. A step that passes to another group fixes nothing else. One entry gives the keys to all
+// names of a creation, in the group where their routes end, so a creation takes effect wholly or not at all.
+
+func (p *Placement) hasKeys() bool { return len(p.Outcome.Slots) > 0 }
+
+func (p *Placement) countKeys() (count uint32) {
+	for _, slots := range p.Outcome.Slots {
+		count += uint32(slots.Count)
+	}
+	return count
+}
+
+func (s *State) isBeforeFormat4(index uint64) bool {
+	return s.Format4Index == 0 || index < s.Format4Index
+}
+
+func (s *State) isLegacyPlacement(p *Placement) bool { return s.isBeforeFormat4(p.Outcome.Index) }
+
+// hasBinding reports whether the first key of slots was created in format 3 or later.
+func (s *State) hasBinding(slots SlotRange) bool {
+	_, digest := s.Shards[slots.Shard].Bindings.LocateRecord(int(slots.FirstSlot))
+	return digest != [32]byte{}
+}
+
+// findNamePlacement returns the decision on a result of SplitNames, or nil.
+func (s *State) findNamePlacement(name *auth.Request) *Placement {
+	route := name.GetRoute()
+	if !route.IsFormat1 {
+		return s.convertFormat1Digest(name, s.findPlacement(name, route.BatchIndex, route.Step))
+	}
+	if outcome := s.findFormat1Decision(name).Outcome; outcome != nil {
+		return &Placement{Outcome: Outcome{BodyDigest: digestParameters(name), Index: outcome.Index, Slots: outcome.Slots}, BatchSize: route.BatchSize, NextGroup: s.Scope.Group}
+	}
+	return nil
+}
+
+// convertFormat1Digest returns placement, or a copy with the result of digestParameters if it is an imported creation of format 1 that name repeats.
+// An import keeps the digest of that format, because the state lacks the first owner.
+func (s *State) convertFormat1Digest(name *auth.Request, placement *Placement) *Placement {
+	if placement == nil || name.Label != "" || !placement.Outcome.MatchesRequest(name.BuildFormat1Batch(0, s.Scope.Group, int(name.Count))) {
+		return placement
+	}
+	converted := *placement
+	converted.Outcome.BodyDigest = digestParameters(name)
+	return &converted
+}
+
+// findStepDecision returns what the placements say about a step, or nil if the log has yet to decide it.
+// The BatchSize of a conflict is the number of keys that the name has.
+func (s *State) findStepDecision(request *auth.Request) *Decision {
+	var last *Placement
+	isOpen := false
+	for _, name := range request.SplitNames() {
+		placement := s.findNamePlacement(name)
+		switch {
+		case placement == nil && name.GetRoute().IsFormat1:
+			return s.findFormat1Decision(name)
+		case placement == nil:
+			isOpen = true
+			continue
+		case !placement.hasKeys():
+			return &Decision{Index: placement.Outcome.Index, Outcome: &placement.Outcome, NextGroup: placement.NextGroup}
+		case s.isUnrelatedID(request, name, placement):
+			return &Decision{Index: placement.Outcome.Index, Flags: StepFlags{IsUnrelated: true}}
+		}
+		err := s.checkNamedKeys(request, name, placement)
+		if err == nil && last != nil && !slices.Equal(last.Outcome.Slots, placement.Outcome.Slots) {
+			err = NewSplitNamesError(request)
+		}
+		if last == nil || placement.Outcome.Index > last.Outcome.Index {
+			last = placement
+		}
+		if err != nil {
+			index := last.Outcome.Index
+			if record := s.findOtherLabel(request, name); record != nil {
+				index = max(index, record.Outcome.Index)
+			}
+			return &Decision{Index: index, Err: err.WithOutcome(apierror.OutcomeRejected), BatchSize: placement.countKeys()}
+		}
+	}
+	if isOpen {
+		return nil
+	}
+	decision := &Decision{Index: last.Outcome.Index, Outcome: &last.Outcome, BatchSize: last.BatchSize, NextGroup: last.NextGroup, Flags: StepFlags{IsLegacy: s.isLegacyPlacement(last)}}
+	if first := last.Outcome.Slots[0]; request.IsLookup() {
+		// Every later batch looks up batch 0, and needs none of its records.
+		first.Count = 1
+		decision.Outcome = &Outcome{Index: last.Outcome.Index, Slots: []SlotRange{first}}
+	}
+	return decision
+}
+
+// NewSplitNamesError returns the conflict of a creation whose label and request ID have different keys.
+func NewSplitNamesError(request *auth.Request) *apierror.Error {
+	return apierror.New(apierror.Conflict, "request ID %q and label %q name different keys; a creation with either name alone returns its key", request.RequestID, request.Label)
+}
+
+// findOtherLabel returns the label record of name, if that is a request ID that has a label other than the request's.
+func (s *State) findOtherLabel(request, name *auth.Request) *Placement {
+	if name.Label == request.Label {
+		return nil
+	}
+	key, expected := getLabelRecord(name, request.Label)
+	if actual := s.Placements[key]; actual != nil && actual.Outcome.BodyDigest != expected.Outcome.BodyDigest {
+		return actual
+	}
+	return nil
+}
+
+// isUnrelatedID reports whether the label got a key of its own on purpose. Before
+// format 4, it did if the request ID had a key with another scheme or label, and in format 2 with another owner or count.
+func (s *State) isUnrelatedID(request, name *auth.Request, placement *Placement) bool {
+	if !request.StepOptions.HasLegacyLabel || name.Label == request.Label {
+		return false
+	}
+	// Format 2 recorded no request ID beside a label, so the ID takes the key of its first label at any later time.
+	if !s.isLegacyPlacement(placement) && s.hasBinding(placement.Outcome.Slots[0]) {
+		return false
+	}
+	return placement.Outcome.BodyDigest != digestParameters(name) || s.findOtherLabel(request, name) != nil
+}
+
+// checkNamedKeys returns the reason for which the request can never have the keys of one of its names.
+func (s *State) checkNamedKeys(request, name *auth.Request, placement *Placement) *apierror.Error {
+	switch route := name.GetRoute(); {
+	case placement.Outcome.BodyDigest != digestParameters(name) && !name.FindOnly:
+		return newParametersConflict(name)
+	case max(route.BatchIndex, name.BatchIndex) > 0 && route.BatchSize != placement.BatchSize:
+		return placement.newBatchSizeConflict(name)
+	case s.findOtherLabel(request, name) != nil:
+		return apierror.New(apierror.Conflict, "request ID %q was used with another label; use a new request ID for label %q", request.RequestID, request.Label)
+	}
+	return nil
+}
+
+// checkStep returns the reason to reject an undecided step, other than the state of keys. A defect in
+// a field that nobody signs is no *apierror.Error, or any member could have a request rejected.
+func (s *State) checkStep(request *auth.Request) error {
+	if err := request.ValidateStep(s.topology); err != nil {
+		return errors.New("creation: " + err.Error())
+	}
+	if s.omitsFormat1Flag(request) {
+		return fmt.Errorf("creation: request ID %q has keys of log format 1 in this group, but the route lacks IsFormat1", request.RequestID)
+	}
+	if err := s.checkAttempt(request); err != nil {
+		return err
+	}
+	switch route := request.GetRoute(); {
+	case request.IsLookup():
+		return newMissingBatchConflict(request)
+	case int(route.NextGroup) >= len(s.topology.Groups):
+		return fmt.Errorf("creation: group %d is not in topology version %d", route.NextGroup, s.topology.Version)
+	case request.Group != 0 && !request.AllowRedirect && route.NextGroup != request.Group:
+		return fmt.Errorf("creation: the request names group %d, not group %d", request.Group, route.NextGroup)
+	case request.StepOptions.Names != auth.AllNames && route.NextGroup == route.Group:
+		return errors.New("creation: a step of one of two names cannot assign a key")
+	case route.Step > 0 || route.IsRoot():
+		return nil
+	}
+	root := s.findPlacement(request, 0, 0)
+	if root == nil {
+		return newMissingBatchConflict(request)
+	}
+	if err := s.checkNamedKeys(request, request, root); err != nil && root.hasKeys() {
+		return err
+	}
+	return nil
+}
+
+// omitsFormat1Flag reports whether the step would give new keys or a route to a request ID that got keys here in log format 1.
+func (s *State) omitsFormat1Flag(request *auth.Request) bool {
+	open, _ := s.splitOpenNames(request)
+	return slices.ContainsFunc(open, func(name *auth.Request) bool {
+		outcome := s.Outcomes[GetRequestKey(name)]
+		return name.HomeGroup == nil && outcome != nil && outcome.isFormat1Creation()
+	})
+}
+
+// splitOpenNames returns the names of an undecided step that have no placement, and the keys of any other.
+func (s *State) splitOpenNames(request *auth.Request) (open []*auth.Request, source *Placement) {
+	for _, name := range request.SplitNames() {
+		if placement := s.findNamePlacement(name); placement != nil {
+			source = placement
+		} else {
+			open = append(open, name)
+		}
+	}
+	return open, source
+}
+
+func (s *State) prepareStep(request *auth.Request) (func(), error) {
+	err := s.checkStep(request)
+	if err != nil {
+		return nil, err
+	}
+	route, assignSlots := request.GetRoute(), func() {}
+	placement := Placement{BatchSize: route.BatchSize, NextGroup: route.NextGroup}
+	open, source := s.splitOpenNames(request)
+	switch {
+	case source != nil && route.NextGroup != route.Group && request.Group != 0 && !request.AllowRedirect:
+		return nil, fmt.Errorf("creation: the request names group %d, but its key is in group %d", request.Group, route.Group)
+	case source != nil:
+		placement, err = *source, CheckUndeleted(request, s.ListKeys(&source.Outcome)[0])
+	case request.StepOptions.IsNextGroupFull && request.Group != 0 && !request.AllowRedirect && route.NextGroup != route.Group:
+		return nil, apierror.New(apierror.NoCapacity, "group %d has too few spare %s keys; generating more needs all 7 members", request.Group, request.Scheme.GetCurve())
+	case route.NextGroup == route.Group:
+		placement.Outcome.BodyDigest = digestParameters(request)
+		assignSlots, err = s.prepareSlots(request, request.CountBatchKeys(route.BatchIndex, route.BatchSize), &placement.Outcome)
+	}
+	return func() {
+		assignSlots()
+		placement.Outcome.Index = s.Index
+		for _, name := range open {
+			s.recordPlacement(name, new(placement))
+		}
+		if placement.hasKeys() {
+			s.recordLabel(request)
+		}
+	}, err
+}
+
+// recordLabel sets the label record of a request ID whose step has keys.
+func (s *State) recordLabel(request *auth.Request) {
+	names := request.SplitNames()
+	key, record := getLabelRecord(names[len(names)-1], request.Label)
+	if request.HasTwoNames() {
+		record.Outcome.Index, s.Placements[key] = s.Index, record
+	} else if request.Label == "" && request.HomeGroup == nil && request.GetRoute().BatchIndex == 0 {
+		// Before format 4, a step without keys wrote the record too.
+		delete(s.Placements, key)
+	}
+}
+
+// CheckUndeleted keeps a creation from handing out the address of a key that will never sign again.
+func CheckUndeleted(request *auth.Request, key keyring.Key) error {
+	name, kind := request.DescribeID(), "request ID"
+	if request.HasTwoNames() {
+		name, kind = fmt.Sprintf("%s or request ID %q", name, request.RequestID), "label and request ID"
+	} else if request.Label != "" {
+		kind = "label"
+	}
+	switch key.State {
+	case keyring.KeyDeleted:
+		return apierror.New(apierror.KeyDeleted, "%s names the deleted key %v; use a new %s", name, key.ID, kind)
+	case keyring.KeyPendingDeletion:
+		return apierror.New(apierror.KeyDisabled, "%s names key %v, which is scheduled for deletion; cancel that, or use a new %s", name, key.ID, kind)
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package format4
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// Report is one member's part of a tick: the periodic command that sets the
+// group time, measures absence and allows compaction.
+type Report struct {
+	_    struct{} `cbor:",toarray"`
+	Seat seat.Index
+	// TickIndex is the index of the previous tick, so that a report counts once.
+	TickIndex uint64
+	// SettledIndex is the index through which the member has applied every record that it can.
+	SettledIndex uint64
+	ClockMS      int64
+	Signature    []byte
+	// HasMissingShards keeps Seat.SettledIndex: a shard file that is put back needs the records after it.
+	HasMissingShards bool
+	// SuspectsFork says that the log may have another branch. It starts an ErasureHold.
+	SuspectsFork bool
+	// SharedIndex is an entry that such a branch has too. It is 0 without SuspectsFork.
+	SharedIndex uint64
+}
+
+// ComputeDigest returns the value to sign.
+func (r *Report) ComputeDigest(scope roster.Scope) [32]byte {
+	if r.hasFlag() {
+		return codec.ComputeDigest("report", scope, r.Seat, r.TickIndex, r.SettledIndex, r.ClockMS, r.HasMissingShards, r.SuspectsFork, r.SharedIndex)
+	}
+	return codec.ComputeDigest("report", scope, r.Seat, r.TickIndex, r.SettledIndex, r.ClockMS)
+}
+
+// CheckReport returns an error unless the report can be part of the next tick.
+func (s *State) CheckReport(report *Report) error {
+	if report.TickIndex != s.TickIndex || report.SettledIndex > s.Index {
+		return fmt.Errorf("report: tick index %d or settled index %d does not fit the log", report.TickIndex, report.SettledIndex)
+	}
+	return s.verifySeatSignature(&s.Roster, report.Seat, report.ComputeDigest(s.Scope), report.Signature)
+}
+
+// getMedian returns the lower median. Among 4 or more clocks, one cannot move
+// it outside the range of the others.
+func getMedian(clocks []int64) int64 {
+	slices.Sort(clocks)
+	return clocks[(len(clocks)-1)/2]
+}
+
+func (s *State) prepareTick(reports []Report) (func(), error) {
+	var reporters seat.Set
+	var clocks []int64
+	for i := range reports {
+		if err := s.CheckReport(&reports[i]); err != nil {
+			return nil, err
+		}
+		reporters, clocks = reporters.With(reports[i].Seat), append(clocks, reports[i].ClockMS)
+		if reporters.GetSize() != len(clocks) {
+			return nil, fmt.Errorf("tick: seat %d reports twice", reports[i].Seat)
+		}
+	}
+	if reporters.GetSize() < seat.Threshold {
+		return nil, fmt.Errorf("tick: %d reports, expected at least %d", reporters.GetSize(), seat.Threshold)
+	}
+	return func() {
+		s.observeForkReports(reports)
+		s.setTime(getMedian(clocks))
+		s.recordEntryTime(s.TimeMS)
+		behind := seat.Full
+		for _, report := range reports {
+			member := &s.Seats[report.Seat]
+			if !report.HasMissingShards {
+				member.SettledIndex = max(member.SettledIndex, report.SettledIndex)
+			}
+			if report.SettledIndex >= s.TickIndex {
+				member.BehindIndex, member.MissedEpochs, behind = 0, 0, behind.Without(report.Seat)
+				// A former machine can return with its log, and so without a rejoin.
+				if member.IsVacant && !s.isEntryBefore(4) {
+					member.IsVacant, member.SettledIndex = false, cmp.Or(member.SettledIndex, report.SettledIndex)
+				}
+				// The leader accepts the report of an expired seat only after a proof that it caught up in time.
+				member.IsExpired = member.IsExpired && s.isEntryBefore(2)
+			}
+		}
+		for i := range behind.All() {
+			s.markBehind(i, s.TimeMS)
+			s.expireIfOverdue(&s.Seats[i])
+		}
+		s.advanceDelays(clocks)
+		s.TickIndex, s.effects.HasTick = s.Index, true
+		// A group of the first release has no slot that was generated for the purpose.
+		for _, shard := range s.Shards {
+			s.reserveGroupKey(shard)
+		}
+		s.scheduleErasures()
+		s.forgetExpiredRequests()
+	}, nil
+}
+
+func (s *State) setTime(timeMS int64) {
+	maxAbsenceMS := s.topology.Settings.MaxAbsenceMS
+	s.moveAbsences(timeMS)
+	// Group time follows the clocks backwards too; otherwise one jump into
+	// the future would suspend refresh and rotation until that date.
+	s.TimeMS = timeMS
+	for _, shard := range s.Shards {
+		shard.RefreshedAtMS = min(shard.RefreshedAtMS, timeMS)
+	}
+	for i := range s.Seats {
+		member := &s.Seats[i]
+		if s.TickIndex == 0 || member.KeySetAtMS > timeMS {
+			member.KeySetAtMS = timeMS
+		}
+		// The holder of an older key has expired, and needs an operator order anyway.
+		member.RetiredKeys = slices.DeleteFunc(member.RetiredKeys, func(retired RetiredKey) bool {
+			return timeMS-retired.RetiredAtMS > maxAbsenceMS
+		})
+	}
+}
+
+// advanceDelays counts each delay from a clock that is not before an honest one, and ends it by a clock that is not
+// after one. Delays wait while the two are far apart, so that one corrupt clock cannot postpone them for good.
+func (s *State) advanceDelays(sortedClocks []int64) {
+	earliestMS, latestMS := sortedClocks[len(sortedClocks)-seat.Threshold], sortedClocks[seat.Threshold-1]
+	if s.isEntryBefore(3) {
+		earliestMS, latestMS = s.TimeMS, s.TimeMS
+	}
+	if uint64(latestMS-earliestMS) <= uint64(auth.MaxLifetime.Milliseconds()) {
+		if !s.isEntryBefore(4) {
+			s.advanceDelayClock(earliestMS, latestMS)
+		}
+		s.postponeLateDeletions(latestMS)
+		s.advanceRecoveries(earliestMS, latestMS)
+		s.completeDeletions(earliestMS)
+	}
+}
+
+func (s *State) completeDeletions(earliestMS int64) {
+	for number, shard := range s.Shards {
+		for i := range shard.Slots {
+			if slot := shard.Slots[i]; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS <= earliestMS {
+				slot.State = keyring.KeyDeleted
+				s.replaceSlot(uint32(number), i, slot)
+				s.recordDeletion(uint32(number), i)
+				delete(s.DeletionDelays, getDeletionKey(uint32(number), i))
+			}
+		}
+	}
+}

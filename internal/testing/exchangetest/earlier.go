@@ -1,0 +1,44 @@
+package exchangetest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+)
+
+// ApplyEarlierEntry treats state, which descends from NewGroup, as that of a log of an earlier format.
+// It applies the commands by that format's rules, requires that each has an effect, and converts the result.
+func ApplyEarlierEntry(t testing.TB, state *groupstate.State, format int, commands ...groupstate.Command) {
+	t.Helper()
+	operatorKey, source := roster.GetPublicKey(DeriveKey("operator")), *state
+	source.Format, source.Placements, source.ChangesKnownFromIndex = format, nil, 0
+	earlier, err := format4.DecodeSnapshot(codec.Marshal(&source), operatorKey)
+	require.NoError(t, err)
+	earlier.Placements = map[format4.RequestKey]*format4.Placement{}
+	for key, placement := range state.Placements {
+		copied := &format4.Placement{BatchSize: placement.BatchSize, NextGroup: placement.NextGroup}
+		require.NoError(t, codec.Unmarshal(codec.Marshal(placement.Outcome), &copied.Outcome))
+		earlier.Placements[format4.RequestKey(key)] = copied
+	}
+	if format >= 3 {
+		earlier.Format3Index = 1
+	}
+	for number, shard := range state.Shards {
+		require.NoError(t, earlier.Shards[number].SetPublicKeys(shard.PublicKeys))
+	}
+	require.Empty(t, earlier.ApplyEntry(codec.Marshal(groupstate.Entry{Format: format, Commands: commands}), [32]byte{}).Errors)
+
+	applier, err := migration.DecodeSnapshot(earlier.EncodeSnapshot(), operatorKey)
+	require.NoError(t, err)
+	for number, shard := range state.Shards {
+		require.NoError(t, applier.SetPublicKeys(number, shard.PublicKeys))
+	}
+	applier.CrossBarrier()
+	*state = *applier.State
+}
