@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -59,6 +60,7 @@ type checker struct {
 	// history is indexed by log index, and state is the result of applying it.
 	history []certifiedEntry
 	state   *groupstate.State
+	applier *migration.Applier
 	// snapshotHashes covers state at every index, and storedSnapshots what the members wrote.
 	snapshotHashes  map[[32]byte]bool
 	storedSnapshots []storedSnapshot
@@ -79,13 +81,14 @@ type checker struct {
 func newChecker(g *Group, isEnabled bool) *checker {
 	c := &checker{
 		group: g, isEnabled: isEnabled, leaders: map[uint64]seat.Index{}, proposals: map[entryID]proposal{}, history: make([]certifiedEntry, 1),
-		state:  groupstate.New(g.GetScope(), g.Topology.Groups[0].Checkpoint, roster.GetPublicKey(g.OperatorKey)),
-		epochs: map[epochID]*epochRecord{}, createdKeys: map[string][]keyring.Key{}, nonces: map[[32]byte]bool{},
+		applier: migration.New(g.GetScope(), g.Topology.Groups[0].Checkpoint, roster.GetPublicKey(g.OperatorKey)),
+		epochs:  map[epochID]*epochRecord{}, createdKeys: map[string][]keyring.Key{}, nonces: map[[32]byte]bool{},
 	}
 	c.mayLackData = func(seat.Index) bool { return true }
 	c.changes.revocations = map[string]uint64{}
+	c.state = c.applier.State
 	c.offers.subjects = map[[16]byte]groupstate.Subject{}
-	c.snapshotHashes = map[[32]byte]bool{sha256.Sum256(c.state.EncodeSnapshot()): true}
+	c.snapshotHashes = map[[32]byte]bool{sha256.Sum256(c.applier.EncodeSnapshot()): true}
 	return c
 }
 
@@ -208,7 +211,7 @@ func (c *checker) applyEntry(id entryID) {
 		term: id.term, shards: shards, topologyVersion: c.state.GetTopologyVersion(),
 		certifiedAt: c.group.now, hasTime: effects.HasTick || effects.Record != nil,
 	})
-	c.snapshotHashes[sha256.Sum256(c.state.EncodeSnapshot())] = true
+	c.snapshotHashes[sha256.Sum256(c.applier.EncodeSnapshot())] = true
 	c.checkChanges(c.proposals[id].data)
 
 	countMark := func(name string, hasOccurred bool) {

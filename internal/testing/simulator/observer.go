@@ -39,13 +39,13 @@ func (g *Group) RecordTranscript() *adversary.Transcript {
 // applyObservedEntry applies an entry to the checker's state.
 func (c *checker) applyObservedEntry(data []byte, logHash [32]byte) groupstate.Effects {
 	if c.onRecord == nil {
-		return c.state.ApplyEntry(data, logHash)
+		return c.applier.ApplyEntry(data, logHash)
 	}
 	standingKeys := map[uint32][seat.Count]upke.PublicKey{}
 	for number, shard := range c.state.Shards {
 		standingKeys[uint32(number)] = shard.UpdateKeys
 	}
-	effects := c.state.ApplyEntry(data, logHash)
+	effects := c.applier.ApplyEntry(data, logHash)
 	if record := effects.Record; record != nil {
 		c.onRecord(record, standingKeys[record.Plan.Subject.Shard])
 	}
