@@ -94,6 +94,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 ## Tests
 
 - [The simulator](simulator.md)
+- [CI on slow hosts](ci-on-slow-hosts.md)
 - [Overload in the simulator](simulator-load.md)
 - [A thief in the random seeds](thief.md)
 - [Fault coverage](fault-coverage.md)

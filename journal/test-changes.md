@@ -761,3 +761,12 @@ A second model checked the first form (88a15fa), which also separated the plain 
 
 A test of the fallback budget passes a callback with one more parameter (380a267). `revocation_test.go` and `renameddata_test.go` share extracted helpers (c1a1603, 4b7d791).
 A model that wrote none of them read the removed lines, and found no assertion changed.
+
+## Since 9fe3d9d
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 4df3323 | `TestChangeWaitsForTheStalledDiskOfAFourthMember` is no expected failure, and has 5 more cases. | Stricter. |
+| f43d077 | Each cluster of `./test` and `cmd/dilmun` has [5 cores of its own](ci-on-slow-hosts.md). Those of `cmd/dilmun` run in parallel. ECDSA is tested from 4 cores instead of 16. | No assertion, limit or workload changed. There is less contention between clusters, which no test specifies. Stricter on 4 to 15 cores. |
+| de4b988 | With the race detector, a test that ends with a refusal or a late answer is inconclusive. The scripted simulations and `cmd/dilmun` no longer run with it. | **Weaker with the race detector, on purpose.** The run without it asserts every deadline and refusal. The simulations have one goroutine, and the binary of `cmd/dilmun` never had the detector. |
+| 50a0a11 | Bubbles run on all threads again, because Go 1.27 has fixed [their race](#the-race-detector-in-a-synctest-bubble). `TestRunInBubbleWithConcurrentTimers` passed 30 times without the workaround, and goes with it. | Stricter. |

@@ -1,0 +1,25 @@
+# CI on slow hosts
+
+**Problem.** Eleven different tests had failed CI. The errors that were kept are `overloaded` and `no_quorum`. The clusters of `./test` shared all cores with
+each other and with the simulator, and the run with the race detector asserted deadlines of code that it makes about 10 times as slow.
+
+| option | result |
+| --- | --- |
+| Repeat a failed test | Rejected: it hides the product's false refusals. |
+| Scale the product's timeouts under the race detector | Rejected: that is a test-only path in the server, and about 100 constants. |
+| An exception in each test that has failed | That was the practice. Each exception came one refused commit late. |
+| Repeat refused calls in the tests' client | It covers neither the CLI nor the tests that expect a refusal, which would each wait for the whole timeout. |
+| **Own cores for each cluster, and one rule for the race detector** | Chosen. |
+
+`scripts/test.sh` runs the CPU-bound packages, then the other libraries, then each package of real processes alone. `processtest.CorePool` binds each cluster to 5 cores.
+`racereport` fails on a data race, a crash, or any failure that is not a refusal or a late answer, and bounds the share of those.
+Its cost is that a test that ends with a refusal does not reach its later assertions in that run. The run without the race detector has them all.
+
+## Two false refusals of the product
+
+**Slow requests shortened later deadlines.** A coordinator started no attempt within 1.5 times its mean latency of the deadline. After 30 requests of 280 ms, an idle
+group therefore refused one whose signers resumed 0.3 s before the deadline. The margin now applies only while a request of the same flow waits for a credit, because only then does a late attempt cost another its turn.
+
+**A stalled disk looked like a lost member.** Control heartbeats wait for the disk, so a change got `no_quorum` after a stall of 2 s. Counting every connected peer would have delayed
+the true `no_quorum` beside paused members from 1.5 s to 5 s. The transport now sends its own heartbeat every second, and no longer only on idle links. A peer whose transport answers
+while its control plane does not is awaited for up to 10 s. A second model reviewed both rules.
