@@ -1,0 +1,261 @@
+// Package chunkstore keeps immutable files, called chunks, under the hashes of
+// their contents, and a few replaceable pointer files that say which chunks matter.
+//
+// Start with Store. A chunk gets its name only after its content is durable, so
+// a crash leaves it whole or absent. Deleted chunks stay in free blocks, so never store a secret.
+package chunkstore
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+)
+
+const (
+	// DirectoryName is the name of the store's directory within the shard directory.
+	DirectoryName = "chunks"
+	// MaxChunkSize bounds a chunk in bytes. A snapshot of a log format before 5 is one chunk.
+	MaxChunkSize   = 1 << 30
+	maxPointerSize = 16 << 20
+)
+
+// ErrDamaged is returned for a chunk or pointer file that is missing or does not match its hash.
+var ErrDamaged = errors.New("the file is missing or damaged")
+
+// Store is a directory of chunks. Only ReadRange may run concurrently with another method.
+type Store struct {
+	fileSystem vfs.FS
+	directory  string
+	// intact holds the chunks that this Store has read or written, and not found to be missing or damaged since.
+	intact map[[32]byte]bool
+}
+
+// New returns the store in directory, and does no I/O. The first write creates directory, whose parent must exist.
+func New(fileSystem vfs.FS, directory string) *Store {
+	return &Store{fileSystem: fileSystem, directory: directory, intact: map[[32]byte]bool{}}
+}
+
+func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
+
+func (s *Store) readFile(name string, maxSize uint64) ([]byte, error) {
+	data, err := vfs.ReadFile(s.fileSystem, s.getPath(name), int64(min(maxSize, MaxChunkSize)))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrTooLarge) {
+		return nil, fmt.Errorf("%w: %s", ErrDamaged, s.getPath(name))
+	}
+	return data, err
+}
+
+// ReadChunk implements ReadFunc.
+func (s *Store) ReadChunk(ref Ref) ([]byte, error) {
+	delete(s.intact, ref.Hash)
+	data, err := s.readFile(ref.GetFileName(), ref.Size)
+	if err != nil {
+		return nil, err
+	}
+	if ComputeRef(data) != ref {
+		return nil, fmt.Errorf("%w: %s", ErrDamaged, s.getPath(ref.GetFileName()))
+	}
+	s.intact[ref.Hash] = true
+	return data, nil
+}
+
+// IsKnownIntact reports whether this Store has read or written the chunk, and has seen no damage since. It does no I/O.
+func (s *Store) IsKnownIntact(ref Ref) bool { return s.intact[ref.Hash] }
+
+// VerifyChunk reads a chunk from the device, and returns the error of ReadChunk.
+func (s *Store) VerifyChunk(ref Ref) error {
+	if err := s.dropCache(ref.GetFileName()); err != nil {
+		return err
+	}
+	_, err := s.ReadChunk(ref)
+	return err
+}
+
+// dropCache needs no sync, because each file was synced before it got its name.
+func (s *Store) dropCache(name string) error {
+	file, err := s.fileSystem.OpenFile(s.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.DropCache(), file.Close())
+}
+
+// ReadRange returns up to maxSize unverified bytes of a chunk from offset, or nil if the store lacks them.
+func (s *Store) ReadRange(ref Ref, offset, maxSize uint64) ([]byte, error) {
+	file, err := s.fileSystem.OpenFile(s.getPath(ref.GetFileName()))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.GetSize()
+	if err != nil || uint64(size) != ref.Size || offset >= ref.Size {
+		return nil, err
+	}
+	data := make([]byte, min(maxSize, ref.Size-offset))
+	if _, err := file.ReadAt(data, int64(offset)); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// WriteChunk writes a chunk unless it is known to be intact. Its name is durable after Sync or WritePointer.
+func (s *Store) WriteChunk(chunk *Chunk) error {
+	known := chunk.ref.Load()
+	if known != nil && s.intact[known.Hash] {
+		return nil
+	}
+	data := chunk.Encode()
+	ref := chunk.GetRef()
+	switch {
+	case s.intact[ref.Hash]:
+		return nil
+	case known != nil && ComputeRef(data) != ref:
+		return fmt.Errorf("chunk %s has changed in memory", ref.GetFileName())
+	}
+	if err := s.writeFile(ref.GetFileName(), data); err != nil {
+		return err
+	}
+	s.intact[ref.Hash] = true
+	return nil
+}
+
+// WriteTree durably writes the chunks of tree that are not known to be intact.
+func (s *Store) WriteTree(tree *Tree) error {
+	for chunk := range tree.All() {
+		if err := s.WriteChunk(chunk); err != nil {
+			return err
+		}
+	}
+	return s.Sync()
+}
+
+func (s *Store) writeFile(name string, data []byte) error {
+	path := s.getPath(name)
+	file, err := s.fileSystem.CreateFile(path + vfs.TemporarySuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = s.createDirectory(); err == nil {
+			file, err = s.fileSystem.CreateFile(path + vfs.TemporarySuffix)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return s.fileSystem.Rename(path+vfs.TemporarySuffix, path)
+}
+
+// createDirectory creates no parent, because a missing one may be on an unmounted volume.
+func (s *Store) createDirectory() error {
+	if _, err := s.fileSystem.ListDirectory(filepath.Dir(s.directory)); err != nil {
+		return err
+	}
+	return s.fileSystem.MakeDirectory(s.directory)
+}
+
+// Sync makes the names of all written chunks durable, also those from an earlier process.
+func (s *Store) Sync() error { return s.fileSystem.SyncDirectory(s.directory) }
+
+// ScrubChunk reads a chunk from the device, and durably rewrites it if that fails. It reports whether it has.
+func (s *Store) ScrubChunk(chunk *Chunk) (isRewritten bool, err error) {
+	if s.VerifyChunk(chunk.GetRef()) == nil {
+		return false, nil
+	}
+	delete(s.intact, chunk.GetRef().Hash)
+	if err := s.WriteChunk(chunk); err != nil {
+		return false, err
+	}
+	return true, s.Sync()
+}
+
+// WritePointer atomically and durably sets the pointer file name, which is no hexadecimal hash. The chunks
+// that were written before are durable first. The file has data, and then its SHA-256.
+func (s *Store) WritePointer(name string, data []byte) error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	checksum := sha256.Sum256(data)
+	return vfs.ReplaceFile(s.fileSystem, s.getPath(name), slices.Concat(data, checksum[:]))
+}
+
+// ReadPointer returns the data of WritePointer from the device, or ErrDamaged.
+func (s *Store) ReadPointer(name string) ([]byte, error) {
+	if err := s.dropCache(name); err != nil {
+		return nil, err
+	}
+	content, err := s.readFile(name, maxPointerSize)
+	if err != nil {
+		return nil, err
+	}
+	size := len(content) - sha256.Size
+	if size < 0 || sha256.Sum256(content[:size]) != [32]byte(content[size:]) {
+		return nil, fmt.Errorf("%w: %s", ErrDamaged, s.getPath(name))
+	}
+	return content[:size], nil
+}
+
+// Listing is the content of a store's directory at one time.
+type Listing struct {
+	// PointerNames is sorted.
+	PointerNames []string
+	chunks       map[[32]byte]bool
+	temporaries  []string
+}
+
+// ListFiles reads the directory. A chunk that it lacks is no longer known to be intact, so WriteChunk writes it again.
+func (s *Store) ListFiles() (*Listing, error) {
+	names, err := s.fileSystem.ListDirectory(s.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	listing := &Listing{chunks: make(map[[32]byte]bool, len(names))}
+	for _, name := range names {
+		if strings.HasSuffix(name, vfs.TemporarySuffix) {
+			listing.temporaries = append(listing.temporaries, name)
+		} else if hash, err := hex.DecodeString(name); err == nil && len(hash) == sha256.Size {
+			listing.chunks[[32]byte(hash)] = true
+		} else {
+			listing.PointerNames = append(listing.PointerNames, name)
+		}
+	}
+	for hash := range s.intact {
+		if !listing.chunks[hash] {
+			delete(s.intact, hash)
+		}
+	}
+	return listing, nil
+}
+
+// RemoveGarbage deletes the temporary files of listing, and its chunks that are not in live. It need not be durable.
+func (s *Store) RemoveGarbage(listing *Listing, live map[[32]byte]bool) error {
+	names := slices.Clone(listing.temporaries)
+	for hash := range listing.chunks {
+		if !live[hash] {
+			delete(s.intact, hash)
+			names = append(names, Ref{Hash: hash}.GetFileName())
+		}
+	}
+	// The order is fixed, so that a simulated fault is reproducible.
+	slices.Sort(names)
+	for _, name := range names {
+		if err := s.fileSystem.Remove(s.getPath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
