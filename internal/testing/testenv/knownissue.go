@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Reporter is the part of testing.TB that ExpectFailure uses.
+// Reporter is the part of testing.TB that ExpectFailure and ExpectLimit use.
 type Reporter interface {
 	Helper()
 	Logf(format string, args ...any)
@@ -21,16 +21,28 @@ type Reporter interface {
 // runAssertions are expected, so a test whose setup fails on t still fails.
 func ExpectFailure(t Reporter, issue string, runAssertions func(t require.TestingT)) {
 	t.Helper()
+	expectFailedAssertion(t, fmt.Sprintf("known issue %q", issue), "ExpectFailure and the entry in README.md", runAssertions)
+}
+
+// ExpectLimit is ExpectFailure for a behaviour that no design with the same quorums can provide.
+// limit is the title under "Known limits" in docs/security.md, which has the argument.
+func ExpectLimit(t Reporter, limit string, runAssertions func(t require.TestingT)) {
+	t.Helper()
+	expectFailedAssertion(t, fmt.Sprintf("known limit %q", limit), "ExpectLimit and the entry in docs/security.md", runAssertions)
+}
+
+func expectFailedAssertion(t Reporter, subject, references string, runAssertions func(t require.TestingT)) {
+	t.Helper()
 	var recorder failureRecorder
 	// FailNow ends the goroutine.
 	var group sync.WaitGroup
 	group.Go(func() { runAssertions(&recorder) })
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		t.Errorf("the known issue %q does not show; if it is fixed, remove ExpectFailure and the entry in README.md", issue)
+		t.Errorf("the %s does not show; if it is fixed, remove %s", subject, references)
 		return
 	}
-	t.Logf("expected failure of the known issue %q:%s", issue, strings.Join(recorder.messages, ""))
+	t.Logf("expected failure of the %s:%s", subject, strings.Join(recorder.messages, ""))
 }
 
 type failureRecorder struct{ messages []string }

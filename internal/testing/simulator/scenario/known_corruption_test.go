@@ -88,7 +88,7 @@ func TestCorruptMemberCannotGiveARequestIDTwoKeys(t *testing.T) {
 	c.runOnBothSides(func(honest *simulator.Node) { created = honest.RequireCall(request).Keys[0].ID }, func(honest *simulator.Node) {
 		honest.RunCall(c.newCreateRequest(keyid.Ed25519, 1))
 		repetition := honest.RunCall(c.AuthorizeRequest(*request))
-		testenv.ExpectFailure(t, "Corrupt members fork the log", func(t require.TestingT) {
+		testenv.ExpectLimit(t, "Corrupt members fork the log", func(t require.TestingT) {
 			if repetition.Err == nil {
 				require.Equal(t, created.String(), repetition.Keys[0].ID.String())
 			}
@@ -117,7 +117,7 @@ func TestCorruptMemberCannotDestroyAShardInARefresh(t *testing.T) {
 			maxKeyCount = max(maxKeyCount, countMatchingKeys(t, c.GetCertifiedState().Shards[c.keyID.Shard], shares, members))
 		}
 	}
-	testenv.ExpectFailure(t, "Corrupt members destroy a shard in a refresh", func(t require.TestingT) {
+	testenv.ExpectLimit(t, "Corrupt members destroy a shard in a refresh", func(t require.TestingT) {
 		require.Positive(t, maxKeyCount, "no 4 of the 6 honest members hold shares of the keys")
 	})
 }
@@ -184,7 +184,7 @@ func TestReplacedMemberKeyCannotFreezeItsSeat(t *testing.T) {
 	c.ForgeMessage(sender, leader, getMemberKey(sender), member.Message{Freeze: freeze})
 	c.AdvanceTime(5 * time.Second)
 	state := target.GetState()
-	testenv.ExpectFailure(t, "A replaced member key freezes its seat", func(t require.TestingT) { require.Equal(t, member.StateCurrent, state) })
+	testenv.ExpectLimit(t, "A replaced member key freezes its seat", func(t require.TestingT) { require.Equal(t, member.StateCurrent, state) })
 }
 
 // The order names the roster of the member that is cut off, as it does if no current member answers `node replace`.
@@ -207,7 +207,7 @@ func TestReplaceOrderWithAnOldRosterIsNotCertifiedOnABranch(t *testing.T) {
 	order := groupstate.Command{Topology: h.Topology.Document}
 	h.Topology = earlier
 	isCertified := h.certifyOnBranch(cutOff, getSeats(copied...), memberKeys, []groupstate.Command{order})
-	testenv.ExpectFailure(t, "A replace order can name an old roster", func(t require.TestingT) {
+	testenv.ExpectLimit(t, "A replace order can name an old roster", func(t require.TestingT) {
 		require.False(t, isCertified, "the branch has the new machine's member key beside 3 stolen ones")
 	})
 }
@@ -283,7 +283,7 @@ func TestCorruptMemberCannotReadmitAnExpiredOne(t *testing.T) {
 		return true
 	})
 	isAdmitted := c.RunUntil(recoveryTimeout, isAuthorized)
-	testenv.ExpectFailure(t, "A corrupt member readmits an expired one", func(t require.TestingT) {
+	testenv.ExpectLimit(t, "A corrupt member readmits an expired one", func(t require.TestingT) {
 		require.False(t, isAdmitted, "an honest member admits the expired one without an order")
 	})
 }

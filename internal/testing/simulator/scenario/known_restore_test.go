@@ -15,7 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
-// startUncheckedCluster is for tests of open bugs, which the checker would report before their assertions run.
+// startUncheckedCluster is for tests of open bugs and known limits, which the checker would report before their assertions run.
 func startUncheckedCluster(t *testing.T) *cluster {
 	c := startCluster(t, onDemandSettings)
 	c.AdvanceTime(time.Second)
@@ -33,10 +33,10 @@ func (c *cluster) expectSigningFailure(issue string, node *simulator.Node) {
 	testenv.ExpectFailure(c.t, issue, func(t require.TestingT) { require.NoError(t, err) })
 }
 
-// expectDisabledKeyToSign asserts that node refuses the disabled keyID, which the known issue prevents.
-func (c *cluster) expectDisabledKeyToSign(issue string, node *simulator.Node) {
+// expectDisabledKeyToSign asserts that node refuses the disabled keyID, which the known limit prevents.
+func (c *cluster) expectDisabledKeyToSign(limit string, node *simulator.Node) {
 	err := node.RunCall(c.NewSignRequest(c.keyID)).Err
-	testenv.ExpectFailure(c.t, issue, func(t require.TestingT) { require.Error(t, err, "the disabled key signs") })
+	testenv.ExpectLimit(c.t, limit, func(t require.TestingT) { require.Error(t, err, "the disabled key signs") })
 }
 
 // requireEqualEpochs requires that the shard files of nodes hold keyID's shard in one epoch.
@@ -77,7 +77,29 @@ func TestRequestIDKeepsItsKeyAfterAnUnnoticedRestore(t *testing.T) {
 	c.AdvanceTime(5 * time.Second)
 	c.Nodes[0].RunCall(c.newCreateRequest(keyid.Ed25519, 1))
 	repetition := c.Nodes[0].RunCall(c.AuthorizeRequest(*request))
-	testenv.ExpectFailure(t, "An unnoticed restore forks the log", func(t require.TestingT) {
+	testenv.ExpectLimit(t, "A memory snapshot forks the log", func(t require.TestingT) {
+		if repetition.Err == nil {
+			require.Equal(t, created.ID.String(), repetition.Keys[0].ID.String())
+		}
+	})
+}
+
+// The copy passes the restart check with answers of seats 0 to 2, which could therefore know that the original is outdated.
+func TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun(t *testing.T) {
+	c := startUncheckedCluster(t)
+	request, restoreOriginal := c.newCreateRequest(keyid.Ed25519, 1), c.Nodes[3].SaveMachine()
+	c.Nodes[3].Reboot()
+	c.Nodes[3].Start()
+	c.WaitUntil(recoveryTimeout, "the restart check of the copy", func() bool { return c.Nodes[3].Member.IsProven() })
+	killNodes(c.Nodes[:3]...)
+	created := c.waitForLeader(c.Nodes[3:]...).RequireCall(request).Keys[0]
+	killNodes(c.Nodes[:]...)
+	restoreOriginal()
+	startNodes(c.Nodes[:4]...)
+	c.AdvanceTime(5 * time.Second)
+	c.Nodes[0].RunCall(c.newCreateRequest(keyid.Ed25519, 1))
+	repetition := c.Nodes[0].RunCall(c.AuthorizeRequest(*request))
+	testenv.ExpectFailure(t, "A node forks the log after its copy has run", func(t require.TestingT) {
 		if repetition.Err == nil {
 			require.Equal(t, created.ID.String(), repetition.Keys[0].ID.String())
 		}
