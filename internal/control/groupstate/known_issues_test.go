@@ -38,7 +38,7 @@ func TestBranchesOfFormat2GiveNoKeyToTwoOwners(t *testing.T) {
 		exchangetest.ApplyEarlierEntry(t, branch, 2, creation)
 		publicKeys = append(publicKeys, branch.ListKeys(branch.FindOutcome(creation.Request))[0].PublicKey)
 	}
-	testenv.ExpectFailure(t, "A fork gives a key of an earlier release twice", func(t require.TestingT) { require.NotEqual(t, publicKeys[0], publicKeys[1]) })
+	testenv.ExpectLimit(t, "A fork gives a key of an earlier release twice", func(t require.TestingT) { require.NotEqual(t, publicKeys[0], publicKeys[1]) })
 }
 
 // Nobody signs for the owner, as nobody can for a mistyped one.

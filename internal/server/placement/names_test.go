@@ -181,7 +181,7 @@ func TestRequestIDOfAChangeConflictsInEveryGroup(t *testing.T) {
 		errs = append(errs, c.sendChange(signChange(auth.Request{Operation: auth.DisableKey, KeyID: id})))
 	}
 	require.NoError(t, errs[0])
-	testenv.ExpectFailure(t, "The request ID of a change holds in one group", func(t require.TestingT) { require.Error(t, errs[1]) })
+	testenv.ExpectLimit(t, "The request ID of a change holds in one group", func(t require.TestingT) { require.Error(t, errs[1]) })
 }
 
 func signChange(request auth.Request) *auth.Request {

@@ -44,7 +44,7 @@ func TestImportGivesNoKeyASecondLabel(t *testing.T) {
 	f.requireCommands(f.buildNamedStep("signup", "bob", 0))
 	f.importBranch(discarded, sharedIndex)
 	require.Equal(t, 1, f.State.ImportReport.RouteConflictCount)
-	testenv.ExpectFailure(t, "An import gives a key a second label", func(t require.TestingT) {
+	testenv.ExpectLimit(t, "A restored key can have two labels", func(t require.TestingT) {
 		require.Nil(t, f.State.FindOutcome(f.buildNamedStep("", "alice", 0).Request))
 	})
 }

@@ -1,0 +1,62 @@
+# Bugs that have no fix, reviewed again
+
+A model's review found no fix for 13 known issues with quorums of 4 of 7. A second model, which wrote none of the arguments, tried to refute each by reading the control plane.
+It built no prototype. Twelve arguments held, and one held only in part. Those that held are now [known limits](../docs/security.md#limits-without-a-fix).
+Their tests keep their assertions, under `testenv.ExpectLimit`. The tables list only attempts that the linked files lack.
+
+## The argument that failed in part
+
+"An unnoticed restore forks the log" had two triggers. [Its argument](bug-restored-disks.md) covers a memory snapshot, but not an original that starts after its copy has run.
+
+The copy has no witness, so 4 proven peers or all 6 answer its restart check. Any 3 peers include one of those. The stale members that fork with the original therefore had the information, and did not store it.
+`TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` shows the fork. It stays a known issue. This fix was not built:
+
+1. The log store has a start number. A member without a witness stores one above its own and above those in its peers' answers, and sends it in its queries, signed with its member key.
+2. A peer stores the highest number of each seat before it answers. Only an answer that repeats the member's number counts. A rejoin takes a new number in the same way.
+3. Heartbeats carry the sender's number, and the receiver's signed one. A peer accepts no log message under a lower number than it has stored. A member that sees a higher number of its own seat drops its witness.
+
+That prevents the fork. An original that reaches none of those peers could still give a client a Schnorr partial signature, because those signers exchange no message.
+It costs one more round in the restart check. A directory that is put back after a wrong one has started also loses its witness.
+
+## Restored disks and devices
+
+| limit | attempt | result |
+| --- | --- | --- |
+| [A recovery order undoes changes](bug-restored-disks.md) | Disable every key at the order, since a refusal is better than a wrong answer. | The operator must then enable each key with no more knowledge, and a lost change of owner stays lost. |
+| | Store each change in further files. | It makes the loss rarer. An abandoned machine takes all its files with it. |
+| [A false `declare-intact`](bug-restored-disks.md) | Accept the order only if the 3 peers confirm the member's last write counter. | They left before the change, so the restored disk has the counter that they know. |
+| [A memory snapshot](bug-restored-disks.md) | Use the start numbers above. | The resumed machine never started again, so no peer has a later number. |
+| | Read the hypervisor's generation ID. | It is state outside the machine, like a TPM counter. Only some hypervisors change it, so it would be no guarantee. |
+| [A device keeps erased shares](bug-device-keeps-erased-keys.md) | Derive the sealing keys from a secret that an operator enters at each boot. | A kept block and that secret still give the share, unless the secret changes with each refresh. A power cut would also need an operator. |
+
+## Corrupt members
+
+| limit | attempt | result |
+| --- | --- | --- |
+| [Signing against a change](bug-acknowledgements.md) | Sign only after 4 peers have recently confirmed the log. | That needs 5 members, against P6. With 3 peers, the corrupt one confirms it. |
+| [A fork](bug-corrupt-member-forks.md) | Acknowledge a creation at all 7 members, since the threat model lets a corrupt member halt creations. | Request IDs would hold, and no other change would. Each member that is down would stop all creations of its group, which is 30% of the time with 5% of the servers down. Spare keys exist to avoid that. |
+| | Wait for 5 acknowledgements only while 5 members are reachable. | Each side of the partition reaches 4. |
+| [A destroyed shard](bug-corrupt-member-forks.md) | In a refresh of 4, let each participant split its new shares among the other 6, encrypted. | The absent side must keep its decryption key past its own refreshes, and the corrupt member's parts need a proof of encryption for each of 1,024 keys. It might cover one corrupt member. It is a new protocol without a security argument, and does nothing against 3. |
+| | Keep the earlier share until a fifth member has the record. | It breaks P3, and P7 for as long as 3 members are down. |
+| [A frozen seat](bug-stolen-member-keys.md) | Ignore the proof if the seat has reported in every tick since that key was replaced. | A thief that took the seat of an absent member reports in every tick too. |
+| | Let a frozen seat sign until its shares are outdated. | Its holder may be the thief, and the next refresh ends it anyway. |
+| [A readmission](bug-stolen-member-keys.md) | Require 2 witnesses of a catch-up, or 4 against 3 corrupt members. | A member that caught up from its only reachable peer on day 6 would be refused on day 8. That narrows P4. It would protect no share, because the corrupt member can pass on the records, which the expired one can open. |
+| [An old roster](bug-stolen-member-keys.md) | Require 5 members that attest the roster. | It stops 3 stolen keys beside one member, and also every replacement after the loss of 3 machines (P5). |
+| | Let the operator directory remember the newest roster that it has seen. | The thief needs only a roster that is newer than the last command. |
+
+## Names
+
+| limit | attempt | result |
+| --- | --- | --- |
+| [An earlier release's key, twice](bug-fork-gives-old-key-twice.md) | Apply no uncertified creation of an old format after the upgrade. | Members that are down may have certified and applied it, so the rule itself would fork the log. |
+| [Two labels](bug-import-omits-names.md) | Restore the second label as a permanent `conflict`, so that it gives neither a shared nor an empty wallet. | Both users already have the address. One would lose the acknowledged name of a funded wallet, against P8, and nothing would be undone. |
+| [The request ID of a change](bug-names-split-wallets.md) | Reserve the ID in its home group first. | It works, and does not depend on the quorum size. But an outage of that group would block a cancellation while the key's group completes the deletion. That trades a lost key for the detection of a caller's mistake. |
+| | Scope the ID to its key, so that no reuse is a `conflict`. | It is consistent, but removes a documented check. |
+
+## Three more known issues
+
+| issue | verdict |
+| --- | --- |
+| [A withdrawn replacement can still apply](bug-withdrawal-applies-replacement.md) | It loses no data: the share check precedes the entry, and the former machine keeps its disks. It gives no wrong answer, because the command fails and names the cause. Four signatures cannot be revoked, so no rule cancels that entry. Only the remedy could be shorter, if the command went on to the reversal by itself. |
+| [A corrupt member halts refresh and changes](bug-corrupt-member-halts-refresh.md) | It only refuses, with an alert, and the threat model allows it. No deletion completes against a cancellation meanwhile, and a revocation needs no log. The window for copies grows until the member is declared lost. |
+| [Three corrupt ECDSA signers cause refusals](bug-three-corrupt-ecdsa-signers.md) | It only refuses, because a library verifies each signature before it is returned. |
