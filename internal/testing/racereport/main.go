@@ -24,7 +24,9 @@ var (
 	// refusalPattern matches the error of a call that should have succeeded, or have given a final error.
 	refusalPattern = regexp.MustCompile(`^Received unexpected error:(?s:.*)(\b(overloaded|no_quorum|unavailable): |deadline exceeded)` +
 		`|^Not equal:(?s:.*)actual +: "(overloaded|no_quorum|unavailable)"`)
-	// latenessPattern matches a failed comparison of two durations.
+	// wrongResultPattern finds a wrong result that an error names beside a refusal.
+	wrongResultPattern = regexp.MustCompile(`invalid|mismatch|violation|corrupt`)
+	// latenessPattern matches a duration above its bound.
 	latenessPattern = regexp.MustCompile(`^"[0-9.hm]+[nµm]?s" is not less than (or equal to )?"[0-9.hm]+[nµm]?s"`)
 )
 
@@ -35,17 +37,32 @@ type testID struct{ packageName, test string }
 
 type testOutput struct {
 	text strings.Builder
-	// errorCount counts the calls of Error and Fatal.
-	errorCount int
+	// failures holds the text of each call of Error or Fatal.
+	failures []string
 }
 
-// isInconclusive reports whether every failure of a test is a refusal or a timeout.
+func (o *testOutput) addEvent(e event) {
+	o.text.WriteString(e.Output)
+	if e.OutputType == "error" {
+		o.failures = append(o.failures, e.Output)
+	} else if e.OutputType == "error-continue" && len(o.failures) > 0 {
+		o.failures[len(o.failures)-1] += e.Output
+	}
+}
+
+// findRefusal returns the error of a failed assertion if it is a refusal or a late answer, and otherwise "".
+func findRefusal(failure string) string {
+	match := failurePattern.FindStringSubmatch(failure)
+	if match == nil || wrongResultPattern.MatchString(match[1]) || !refusalPattern.MatchString(match[1]) && !latenessPattern.MatchString(match[1]) {
+		return ""
+	}
+	return strings.Join(strings.Fields(match[1]), " ")
+}
+
+// isInconclusive reports whether every failure of a test is a refusal or a late answer.
 func (o *testOutput) isInconclusive() bool {
-	failures := failurePattern.FindAllStringSubmatch(o.text.String(), -1)
-	return len(failures) > 0 && len(failures) == o.errorCount && !crashPattern.MatchString(o.text.String()) &&
-		!slices.ContainsFunc(failures, func(failure []string) bool {
-			return !refusalPattern.MatchString(failure[1]) && !latenessPattern.MatchString(failure[1])
-		})
+	return len(o.failures) > 0 && !crashPattern.MatchString(o.text.String()) &&
+		!slices.ContainsFunc(o.failures, func(failure string) bool { return findRefusal(failure) == "" })
 }
 
 type packageResult struct{ testCount, inconclusiveCount, failedCount int }
@@ -81,10 +98,7 @@ func writeReport(input io.Reader, output io.Writer) (hasPassed bool, err error) 
 			delete(results, e.Package)
 			continue
 		case e.Action == "output":
-			if current.text.WriteString(e.Output); e.OutputType == "error" {
-				current.errorCount++
-			}
-			if crashPattern.MatchString(e.Output) {
+			if current.addEvent(e); crashPattern.MatchString(e.Output) {
 				fmt.Fprintf(output, "%s %s: %s", e.Package, e.Test, e.Output)
 				result.failedCount++
 			}
@@ -106,10 +120,10 @@ func writeReport(input io.Reader, output io.Writer) (hasPassed bool, err error) 
 		default:
 			result.testCount++
 			switch {
-			case e.Action == "pass", current.errorCount == 0 && hasFailedSubtest[id]:
+			case e.Action == "pass", len(current.failures) == 0 && hasFailedSubtest[id]:
 			case current.isInconclusive():
 				result.inconclusiveCount++
-				fmt.Fprintf(output, "inconclusive: %s: %s\n", e.Test, strings.Join(strings.Fields(failurePattern.FindStringSubmatch(current.text.String())[1]), " "))
+				fmt.Fprintf(output, "inconclusive: %s: %s\n", e.Test, findRefusal(current.failures[0]))
 			default:
 				result.failedCount++
 				fmt.Fprint(output, current.text.String())

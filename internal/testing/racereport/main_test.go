@@ -17,6 +17,7 @@ func TestOnlyAFewRefusalsAndTimeoutsAreTolerated(t *testing.T) {
 		"Pass": true, "Refusal": true, "RefusalInSubtest": true, "RefusalInsteadOfDenial": true, "LateAnswer": true,
 		"WrongEpoch": false, "SuccessInsteadOfRefusal": false, "InvalidSignature": false, "RefusalAndFatal": false,
 		"RefusalAndRaceOfANode": false, "RaceOutsideATest": false, "Panic": false,
+		"InvalidSignatureBesideARefusal": false, "WrongEpochAfterALoggedRefusal": false,
 		"Refusal|Exit": false, "Refusal|InvalidSignature": false, "Refusal|SecondRefusal": false,
 	} {
 		// The exit status is that of the sample's tests.

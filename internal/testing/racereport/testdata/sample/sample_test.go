@@ -36,6 +36,15 @@ func TestSuccessInsteadOfRefusal(t *testing.T) { require.Equal(t, code("no_quoru
 
 func TestInvalidSignature(t *testing.T) { require.NoError(t, errors.New("invalid signature")) }
 
+func TestInvalidSignatureBesideARefusal(t *testing.T) {
+	require.NoError(t, errors.Join(errors.New("invalid signature"), errRefusal))
+}
+
+func TestWrongEpochAfterALoggedRefusal(t *testing.T) {
+	t.Logf("expected failure:\n\tError: \tReceived unexpected error:\n%v", errRefusal)
+	require.Less(t, 3, 2)
+}
+
 func TestRefusalAndFatal(t *testing.T) {
 	assert.NoError(t, errRefusal)
 	t.Fatal("a key is lost")
