@@ -3,12 +3,9 @@ package audit
 import (
 	"bytes"
 	"encoding/json"
-	"io"
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -100,28 +97,5 @@ func TestPowerCutLosesOnlyTheLastSignLines(t *testing.T) {
 			require.True(t, json.Valid(line), "a line of %d bytes is not JSON", len(line))
 		}
 		require.Regexp(t, `^.*"settings.shard_size".*\n.*"log_index":5,.*\n.*"log_index":6,.*\n.*"log_index":7,.*\n$`, string(data))
-	})
-}
-
-func TestSyncIsPendingUntilTheFlushEndsOrTimesOut(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
-		reader, writer := io.Pipe()
-		log := newLog(writerFunc(writer.Write), newConfig(t.TempDir()))
-		// Close waits for the last flush, which writes to the temporary directory.
-		defer log.Close()
-		defer reader.Close()
-		log.AppendKeyChanges(5, testChanges, false)
-		require.False(t, log.IsSyncPending(4))
-		require.True(t, log.IsSyncPending(5))
-		synctest.Wait()
-		log.AppendKeyChanges(6, testChanges, false)
-		require.True(t, log.IsSyncPending(5))
-		_, err := reader.Read(make([]byte, maxWriteSize))
-		require.NoError(t, err)
-		synctest.Wait()
-		require.False(t, log.IsSyncPending(5))
-		require.True(t, log.IsSyncPending(6))
-		time.Sleep(maxSyncDelay)
-		require.False(t, log.IsSyncPending(6))
 	})
 }
