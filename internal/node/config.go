@@ -69,9 +69,10 @@ type AuditConfig struct {
 	Disabled bool `toml:"disabled,omitempty"`
 	// Directory defaults to the subdirectory "audit" of the data directory.
 	Directory string `toml:"directory,omitempty"`
-	// MaxFileMiB and MaxFileCount bound the disk space; 0 selects the default.
-	MaxFileMiB   int `toml:"max_file_mib,omitempty"`
-	MaxFileCount int `toml:"max_file_count,omitempty"`
+	// MaxFileMiB and the counts of files bound the disk space; 0 selects the default.
+	MaxFileMiB         int `toml:"max_file_mib,omitempty"`
+	MaxFileCount       int `toml:"max_file_count,omitempty"`
+	MaxChangeFileCount int `toml:"max_change_file_count,omitempty"`
 }
 
 // LoadConfig reads and validates a configuration file, and makes its paths absolute.
@@ -156,6 +157,9 @@ func (c Config) Validate() error {
 	}
 	if c.Audit.MaxFileMiB < 0 || c.Audit.MaxFileCount < 0 || c.Audit.MaxFileCount == 1 {
 		return fmt.Errorf("audit.max_file_mib is %d and audit.max_file_count is %d, expected at least 1 and 2", c.Audit.MaxFileMiB, c.Audit.MaxFileCount)
+	}
+	if c.Audit.MaxChangeFileCount < 0 || c.Audit.MaxChangeFileCount == 1 {
+		return fmt.Errorf("audit.max_change_file_count is %d, expected at least 2", c.Audit.MaxChangeFileCount)
 	}
 	if _, err := c.newDialer(); err != nil {
 		return err

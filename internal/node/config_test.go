@@ -55,6 +55,7 @@ func TestInvalidConfigNamesTheKey(t *testing.T) {
 		{"[tls]", "log_level = 'verbose'\n[tls]", "log_level"},
 		{"[tls]", "source_address = '10.0.0.1:1'\n[tls]", "source_address"},
 		{"[tls]", "[audit]\nmax_file_count = 1\n[tls]", "audit.max_file_count"},
+		{"[tls]", "[audit]\nmax_change_file_count = 1\n[tls]", "audit.max_change_file_count"},
 	} {
 		_, err := loadConfigText(t, strings.Replace(readExampleConfig(t), test.original, test.replacement, 1))
 		require.ErrorContains(t, err, test.expected)

@@ -96,14 +96,19 @@ func (m *storedMember) open() error {
 	if m.store, err = kv.OpenMirror(logPath, copyPath, matchesKeystore, n.logger); err != nil {
 		return fmt.Errorf("cannot open the log store: %w", err)
 	}
+	var store kv.Store = m.store
+	if n.audit != nil {
+		if store, err = n.audit.WrapStore(store); err != nil {
+			return fmt.Errorf("cannot read the audit lines in the log store: %w", err)
+		}
+	}
 	m.Member, err = member.Open(member.Config{
 		Group: n.group, Seat: n.seat, OperatorKey: n.config.OperatorPublicKey, Topology: current,
-		Keystore: m.keystore, Shards: shards, Store: m.store, Witness: n.witness, Ring: n.ring,
+		Keystore: m.keystore, Shards: shards, Store: store, Witness: n.witness, Ring: n.ring,
 		Clock: systemClock{}, Network: controlNetwork{n.transport}, Logger: n.logger, JitterSeed: rand.Uint64(),
 		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges, GetRenewalTime: n.direct.GetRenewalTime,
 		GetResponsivePeers: func() seat.Set { return n.transport.GetResponsivePeers(transport.Control) },
 		GetConnectedPeers:  func() seat.Set { return n.transport.GetConnectedPeers(transport.Control) },
-		IsReplayNeeded:     func(logIndex uint64) bool { return n.audit != nil && n.audit.IsSyncPending(logIndex) },
 		HasRewrittenFiles:  n.hasRewrittenFiles,
 	})
 	if err != nil {

@@ -55,6 +55,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if n.audit != nil {
 		w.writeCounter("audit_records_total", "Records written to the audit log.", n.audit.GetWrittenCount())
 		w.writeCounter("audit_dropped_records_total", "Audit records lost to a full queue or a write error.", n.audit.GetDroppedCount())
+		w.writeGauge("audit_change_delay_seconds", "Time for which the oldest change has waited for the audit disk.", n.audit.GetChangeDelay().Seconds())
+		for series, count := range n.audit.GetDeletedCounts() {
+			w.addLabel("series", series).writeCounter("audit_deleted_records_total", "Records in the audit files that rotation has deleted.", count)
+		}
 	}
 }
 

@@ -187,7 +187,8 @@ func (n *node) newSigningService() *signing.Service {
 		n.audit = audit.Open(audit.Config{
 			Directory: cmp.Or(settings.Directory, filepath.Join(n.config.DataDirectory, auditDirectoryName)),
 			SpoolPath: filepath.Join(n.config.DataDirectory, "audit-spool.json"),
-			Node:      n.config.Node, MaxFileMiB: settings.MaxFileMiB, MaxFileCount: settings.MaxFileCount, Logger: n.logger, Topology: n.topology.Load().Topology,
+			Node:      n.config.Node, MaxFileMiB: settings.MaxFileMiB, MaxFileCount: settings.MaxFileCount, MaxChangeFileCount: settings.MaxChangeFileCount,
+			Logger: n.logger, Topology: n.topology.Load().Topology,
 		})
 		config.Audit = n.audit.AppendRecord
 	}

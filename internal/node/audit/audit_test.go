@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -38,7 +39,19 @@ func newConfig(directory string) Config {
 type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+func (writerFunc) Sync() error                      { return nil }
 func (writerFunc) Close() error                     { return nil }
+
+// openWithWriter returns a log that passes to write what it would append to any file.
+func openWithWriter(config Config, write writerFunc) *Log {
+	log := Open(config)
+	log.replaceOpenFile(func(string) (appendableFile, error) { return write, nil })
+	return log
+}
+
+func (l *Log) replaceOpenFile(openFile func(path string) (appendableFile, error)) {
+	l.allLines.openFile, l.keyLines.openFile, l.orderLines.openFile = openFile, openFile, openFile
+}
 
 func TestRecordIsWrittenWithoutClose(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "audit")
@@ -52,7 +65,7 @@ func TestRecordIsWrittenWithoutClose(t *testing.T) {
 	var stored signLine
 	require.NoError(t, json.Unmarshal(data, &stored))
 	require.Equal(t, signLine{
-		header: header{Version: 2, Time: stored.Time, Event: "sign"}, Credential: "wallet", RequestID: "r\n1", KeyID: testRecord.KeyID.String(),
+		header: header{Version: 2, Time: stored.Time, Event: "sign", Sequence: 1}, Credential: "wallet", RequestID: "r\n1", KeyID: testRecord.KeyID.String(),
 		MessageSHA256: "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad", Epoch: 9, Coordinator: 9, Outcome: "signed",
 	}, stored)
 }
@@ -81,7 +94,7 @@ func TestRotationBoundsFiles(t *testing.T) {
 
 func TestStalledDiskDropsRecordsWithoutBlocking(t *testing.T) {
 	reader, writer := io.Pipe()
-	log := newLog(writerFunc(writer.Write), newConfig(t.TempDir()))
+	log := openWithWriter(newConfig(t.TempDir()), writer.Write)
 	const recordCount = 2*maxQueuedRecords + 1
 	for range recordCount {
 		log.AppendRecord(testRecord)
@@ -93,21 +106,22 @@ func TestStalledDiskDropsRecordsWithoutBlocking(t *testing.T) {
 }
 
 func TestFailedWriteIsCountedAndDoesNotDamageNextLine(t *testing.T) {
-	var file bytes.Buffer
-	log := newLog(writerFunc(func(data []byte) (int, error) {
-		if file.Len() == 0 {
-			file.Write(data[:10])
-			return 10, syscall.ENOSPC
-		}
-		return file.Write(data)
-	}), newConfig(t.TempDir()))
+	config := newConfig(t.TempDir())
+	log := openWithWriter(config, func(data []byte) (int, error) {
+		return 10, errors.Join(syscall.ENOSPC, os.WriteFile(filepath.Join(config.Directory, FileName), data[:10], 0o600))
+	})
 	log.AppendRecord(testRecord)
 	log.Flush()
+	log.fileMutex.Lock()
+	log.replaceOpenFile(openForAppending)
+	log.fileMutex.Unlock()
 	log.AppendRecord(testRecord)
 	log.Close()
 
 	require.EqualValues(t, 1, log.GetDroppedCount())
-	require.True(t, json.Valid([]byte(strings.Split(file.String(), "\n")[1])))
+	var stored signLine
+	require.NoError(t, json.Unmarshal([]byte(readFiles(t, config.Directory, "audit*")), &stored))
+	require.EqualValues(t, 2, stored.Sequence)
 }
 
 func TestRestartRecordsOnlyTheChangesThatTheLogLacks(t *testing.T) {
@@ -130,12 +144,12 @@ func TestRestartRecordsOnlyTheChangesThatTheLogLacks(t *testing.T) {
 	}
 	data, err := os.ReadFile(filepath.Join(config.Directory, FileName))
 	require.NoError(t, err)
-	require.Regexp(t, `^.*"log_index":5,.*\n.*"topology_version":2,"field":"settings.shard_size","old":0,"new":8}\n.*"log_index":6,.*\n$`, string(data))
+	require.Regexp(t, `^.*"log_index":5,.*\n.*"topology_version":2,"previous_topology_version":1,"field":"settings.shard_size","old":0,"new":8}\n.*"log_index":6,.*\n$`, string(data))
 }
 
 func TestSignRecordsDisplaceNoChange(t *testing.T) {
 	var file bytes.Buffer
-	log := newLog(writerFunc(file.Write), newConfig(t.TempDir()))
+	log := openWithWriter(newConfig(t.TempDir()), file.Write)
 	log.fileMutex.Lock()
 	for range maxQueuedRecords + 1 {
 		log.AppendRecord(testRecord)

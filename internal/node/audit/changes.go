@@ -1,137 +1,184 @@
 package audit
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
-// The files that hold the fields of a cursor, in JSON.
-const (
-	logIndexFileName = ".last-log-index"
-	topologyFileName = ".last-topology"
-)
+// maxQueuedChanges bounds the lines that wait for the audit disk, in memory and in the log store.
+const maxQueuedChanges = 1 << 18
 
-// cursor is the end of the recorded changes. It is stored after the sync of their lines, so a
-// process that restarts records the changes that a crash lost, and repeats few others.
-type cursor struct {
-	logIndex uint64
-	topology *topology.Topology
+// batch is the lines of one log entry or one topology. It is immutable, and stored in the log store until they are synced.
+type batch struct {
+	// Sequence belongs to the last line, and LogIndex to the cursor after it.
+	Sequence  uint64 `cbor:"1,keyasint"`
+	LogIndex  uint64 `cbor:"2,keyasint"`
+	LineCount int    `cbor:"3,keyasint"`
+	Lines     []byte `cbor:"4,keyasint"`
+	// Topology is the JSON form of the topology that the lines lead to, or nil for changes of keys.
+	Topology []byte `cbor:"5,keyasint,omitempty"`
+
+	queuedAt time.Time
+	// isOverflow is true for the line that stands for the dropped ones after it.
+	isOverflow bool
 }
 
-// loadCursor starts at initial for a directory without a valid cursor of that cluster.
-func loadCursor(directory string, initial *topology.Topology) (c cursor, isStored bool) {
-	readField := func(name string, value any) bool {
-		data, err := os.ReadFile(filepath.Join(directory, name))
-		return err == nil && json.Unmarshal(data, value) == nil
-	}
-	if !readField(topologyFileName, &c.topology) || c.topology == nil || c.topology.ClusterID != initial.ClusterID {
-		return cursor{topology: initial}, false
-	}
-	readField(logIndexFileName, &c.logIndex)
-	return c, true
+func (l *Log) getCursor() cursor {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	return l.cursor
 }
 
-// storeCursor requires fileMutex.
-func (l *Log) storeCursor(next cursor) {
-	topologyPath := filepath.Join(l.directory, topologyFileName)
-	_, err := os.Stat(topologyPath)
-	if errors.Is(err, fs.ErrNotExist) || next.topology != l.storedCursor.topology {
-		data, _ := json.Marshal(next.topology) // A topology always encodes.
-		err = errors.Join(l.fileSystem.MakeDirectory(l.directory), vfs.ReplaceFile(l.fileSystem, topologyPath, data))
-	}
-	if err = errors.Join(err, l.storeLogIndex(next.logIndex)); err != nil {
-		l.errorLog.Do(func() {
-			l.logger.Error("cannot store the cursor of the audit log; a restart may repeat records", "error", err)
-		})
-		return
-	}
-	l.storedCursor = next
-}
-
-// storeLogIndex overwrites a number of fixed width, which takes one sync and never leaves the file empty.
-func (l *Log) storeLogIndex(logIndex uint64) error {
-	path, data := filepath.Join(l.directory, logIndexFileName), fmt.Appendf(nil, "%20d", logIndex)
-	file, err := l.fileSystem.OpenFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return vfs.ReplaceFile(l.fileSystem, path, data)
-	} else if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(data, 0)
-	return errors.Join(err, file.SyncData(), file.Close())
-}
-
-// AppendKeyChanges queues the changes of one log entry without blocking. It
+// AppendKeyChanges queues the changes of one log entry without waiting for the audit disk. It
 // skips an entry that a starting member replays, unless the log lacks it.
 func (l *Log) AppendKeyChanges(logIndex uint64, changes []groupstate.KeyChange, isReplay bool) {
-	var lines []any
+	if isReplay && logIndex <= l.getCursor().logIndex {
+		return
+	}
+	var lines []changeLine
 	for _, change := range changes {
 		lines = appendKeyLines(lines, logIndex, change)
 	}
-	l.queueMutex.Lock()
-	defer l.queueMutex.Unlock()
-	if !isReplay || logIndex > l.cursor.logIndex {
-		// The index can decrease after a recovery order.
-		l.cursor.logIndex, l.spool.coveredIndex = logIndex, min(l.spool.coveredIndex, logIndex-1)
-		if l.firstQueued.logIndex == 0 {
-			l.firstQueued = unsyncedEntry{logIndex, time.Now()}
-		}
-		l.enqueueChanges(lines)
-	}
+	// The index can decrease after a recovery order.
+	l.enqueueChanges(lines, logIndex, nil)
+}
+
+// AppendRejoin records that the member continues from a peer's state at logIndex, without the entries that led to it.
+func (l *Log) AppendRejoin(logIndex uint64) {
+	l.enqueueChanges([]changeLine{&skipLine{newHeader(eventSkipChanges, time.Now()), logIndex, causeRejoin}}, logIndex, nil)
 }
 
 // AppendTopology queues the differences from the last recorded topology without waiting for the audit disk.
-// A process calls it before AppendKeyChanges, once it has locked the node's stores.
 func (l *Log) AppendTopology(next *topology.Topology) {
-	l.spool.loadOnce.Do(l.loadSpool)
-	// Only the control plane's goroutine changes the cursor, and signing must not wait for the comparison.
-	l.queueMutex.Lock()
-	previous := l.cursor.topology
-	l.queueMutex.Unlock()
-	var lines []any
-	if next.Version >= previous.Version {
-		for _, difference := range topology.ListDifferences(previous, next) {
-			lines = append(lines, topologyLine{newHeader(eventChangeTopology, time.Now()), next.Version, difference})
-		}
-		previous = next
-	}
-	l.queueMutex.Lock()
-	hasUnflushedChange := slices.ContainsFunc(l.flushingLines, isTopologyLine) || slices.ContainsFunc(l.changeLines, isTopologyLine)
-	l.cursor.topology = previous
-	l.enqueueChanges(lines)
-	l.queueMutex.Unlock()
-	if len(lines) == 0 || l.spool.path == "" {
+	previous := l.getCursor()
+	if next.Version < previous.topology.Version {
 		return
 	}
-	if hasUnflushedChange {
-		// The member stores next after this call, and a restart could then no longer derive the earlier change.
-		l.writeSpool()
-	} else {
-		time.AfterFunc(topologySpoolDelay, func() { l.writeSpool() })
+	var lines []changeLine
+	for _, difference := range topology.ListDifferences(previous.topology, next) {
+		lines = append(lines, &topologyLine{newHeader(eventChangeTopology, time.Now()), next.Version, previous.topology.Version, difference})
 	}
+	l.enqueueChanges(lines, previous.logIndex, next)
 }
 
-func isTopologyLine(line any) bool {
-	_, isTopology := line.(topologyLine)
-	return isTopology
+// encodeBatch numbers lines after previousSequence.
+func (l *Log) encodeBatch(lines []changeLine, previousSequence, logIndex uint64) *batch {
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	for i, line := range lines {
+		line.setOrigin(l.node, previousSequence+uint64(i)+1)
+		_ = encoder.Encode(line) // Lines always encode.
+	}
+	return &batch{Sequence: previousSequence + uint64(len(lines)), LogIndex: logIndex, LineCount: len(lines), Lines: buffer.Bytes()}
 }
 
-// enqueueChanges requires queueMutex.
-func (l *Log) enqueueChanges(lines []any) {
-	if l.isClosed || len(l.changeLines) >= maxQueuedChanges {
+// enqueueChanges moves the cursor to logIndex, and to nextTopology unless that is nil.
+func (l *Log) enqueueChanges(lines []changeLine, logIndex uint64, nextTopology *topology.Topology) {
+	// Signing must not wait for the encoding.
+	next := l.getCursor()
+	encoded := l.encodeBatch(lines, next.sequence, logIndex)
+	if nextTopology != nil {
+		next.topology = nextTopology
+		encoded.Topology, _ = json.Marshal(nextTopology) // A topology always encodes.
+	}
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	switch {
+	case len(lines) == 0:
+	case l.isClosed:
 		l.droppedCount.Add(uint64(len(lines)))
 		return
+	// Changes of keys displace no order, because only operators can give one.
+	case l.queuedChangeCount < maxQueuedChanges || nextTopology != nil:
+		l.enqueueBatch(encoded)
+	default:
+		l.droppedCount.Add(uint64(len(lines)))
+		if !l.batches[len(l.batches)-1].isOverflow {
+			overflow := l.encodeBatch([]changeLine{&skipLine{newHeader(eventSkipChanges, time.Now()), logIndex, causeFullQueue}}, next.sequence, next.logIndex)
+			overflow.isOverflow = true
+			l.enqueueBatch(overflow)
+			next.sequence++
+		}
 	}
-	l.changeLines = append(l.changeLines, lines...)
+	next.logIndex, next.sequence = logIndex, next.sequence+uint64(len(lines))
+	l.cursor = next
 	l.scheduleFlush()
+}
+
+// enqueueBatch requires queueMutex.
+func (l *Log) enqueueBatch(queued *batch) {
+	queued.queuedAt = time.Now()
+	l.batches, l.queuedChangeCount = append(l.batches, queued), l.queuedChangeCount+queued.LineCount
+}
+
+// GetChangeDelay returns the time for which the oldest unsynced change has waited, or 0.
+func (l *Log) GetChangeDelay() time.Duration {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	if len(l.batches) == 0 {
+		return 0
+	}
+	return time.Since(l.batches[0].queuedAt)
+}
+
+// flushChanges syncs the queued changes and then the cursor. It requires fileMutex.
+func (l *Log) flushChanges() {
+	l.queueMutex.Lock()
+	batches, next, isSpoolQueued := l.batches, l.cursor, l.isSpoolQueued
+	l.queueMutex.Unlock()
+	err := errors.Join(
+		l.syncBatches(l.keyLines, batches, func(b *batch) bool { return b.Topology == nil }),
+		l.syncBatches(l.orderLines, batches, func(b *batch) bool { return b.Topology != nil }),
+		l.syncBatches(l.allLines, batches, func(*batch) bool { return true }),
+	)
+	if err == nil {
+		err = l.storeCursor(next)
+	}
+	if err == nil && isSpoolQueued {
+		l.removeSpool()
+	}
+	if err != nil {
+		l.errorLog.Do(func() { l.logger.Error("cannot write the audit log; changes wait in the log store", "error", err) })
+		return
+	}
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	for _, written := range batches {
+		l.queuedChangeCount -= written.LineCount
+		l.writtenCount.Add(uint64(written.LineCount))
+	}
+	l.batches = slices.Clone(l.batches[len(batches):])
+}
+
+// syncBatches appends the batches that satisfy isIncluded and that destination lacks.
+func (l *Log) syncBatches(destination *series, batches []*batch, isIncluded func(*batch) bool) error {
+	defer l.buffer.Reset()
+	batches = selectBatchesAfter(batches, destination.syncedSequence)
+	for i, next := range batches {
+		if isIncluded(next) {
+			l.buffer.Write(next.Lines)
+		}
+		if l.buffer.Len() < maxWriteSize && i < len(batches)-1 {
+			continue
+		}
+		if l.buffer.Len() > 0 {
+			if err := destination.appendLines(l.buffer.Bytes(), true); err != nil {
+				return err
+			}
+		}
+		l.buffer.Reset()
+		destination.syncedSequence = next.Sequence
+	}
+	return nil
+}
+
+func selectBatchesAfter(batches []*batch, sequence uint64) []*batch {
+	return batches[sort.Search(len(batches), func(i int) bool { return batches[i].Sequence > sequence }):]
 }

@@ -40,6 +40,18 @@ func (r syncRecorder) CreateFile(path string) (vfs.File, error) {
 	return recordedFile{file, path, r.synced}, err
 }
 
+type recordedAppendableFile struct {
+	appendableFile
+	recorder recordedFile
+}
+
+func (f recordedAppendableFile) Sync() error { return f.recorder.Sync() }
+
+func (r syncRecorder) openForAppending(path string) (appendableFile, error) {
+	file, err := openForAppending(path)
+	return recordedAppendableFile{file, recordedFile{path: path, synced: r.synced}}, err
+}
+
 func (r syncRecorder) Rename(oldPath, newPath string) error {
 	r.synced[newPath] = r.synced[oldPath]
 	return r.OS.Rename(oldPath, newPath)
@@ -54,7 +66,7 @@ func (f recordedFile) SyncData() (err error) {
 
 // cutPower keeps the size of each file, and replaces its unsynced bytes with NUL.
 func (r syncRecorder) cutPower(t *testing.T, directory string) {
-	for _, name := range []string{FileName, logIndexFileName, topologyFileName} {
+	for _, name := range []string{FileName, ChangeFileName, OrderFileName, logIndexFileName, topologyFileName} {
 		path := filepath.Join(directory, name)
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -67,11 +79,8 @@ func TestPowerCutLosesOnlyTheLastSignLines(t *testing.T) {
 	// The clock of the bubble starts no flush between those of the test.
 	testenv.RunInBubble(t, func(t *testing.T) {
 		config, disk := newConfig(t.TempDir()), syncRecorder{synced: map[string][]byte{}}
-		path := filepath.Join(config.Directory, FileName)
-		file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-		require.NoError(t, err)
-		defer file.Close()
-		log := newLog(writerFunc(file.Write), config)
+		log := Open(config)
+		log.replaceOpenFile(disk.openForAppending)
 		log.fileSystem = disk
 		config.Topology = &topology.Topology{ClusterID: "test", Version: 2, Settings: topology.Settings{ShardSize: 8}}
 		log.AppendTopology(config.Topology)
@@ -86,16 +95,17 @@ func TestPowerCutLosesOnlyTheLastSignLines(t *testing.T) {
 		disk.cutPower(t, config.Directory)
 
 		// The member's snapshot includes entry 5.
-		log = newLog(writerFunc(file.Write), config)
+		log = Open(config)
 		log.AppendTopology(config.Topology)
 		log.AppendKeyChanges(6, testChanges, true)
 		log.AppendKeyChanges(7, testChanges, true)
 		log.Close()
-		data, err := os.ReadFile(path)
+		data, err := os.ReadFile(filepath.Join(config.Directory, FileName))
 		require.NoError(t, err)
 		for line := range bytes.Lines(data) {
 			require.True(t, json.Valid(line), "a line of %d bytes is not JSON", len(line))
 		}
 		require.Regexp(t, `^.*"settings.shard_size".*\n.*"log_index":5,.*\n.*"log_index":6,.*\n.*"log_index":7,.*\n$`, string(data))
+		require.Equal(t, string(data), readFiles(t, config.Directory, OrderFileName)+readFiles(t, config.Directory, ChangeFileName))
 	})
 }

@@ -18,6 +18,7 @@ const (
 	eventCompleteDeletion = "complete_deletion"
 	eventCompleteRecovery = "complete_recovery"
 	eventChangeTopology   = "change_topology"
+	eventSkipChanges      = "skip_changes"
 )
 
 // header starts every line. docs/configuration.md describes the fields.
@@ -25,7 +26,17 @@ type header struct {
 	Version int       `json:"v"`
 	Time    time.Time `json:"time"`
 	Event   string    `json:"event"`
+	Node    int       `json:"node"`
+	// Sequence counts from 1: the sign lines of a process, or all other lines of a directory. It includes dropped lines.
+	Sequence uint64 `json:"sequence"`
 }
+
+// changeLine is a pointer to a line that is no signLine.
+type changeLine interface {
+	setOrigin(node int, sequence uint64)
+}
+
+func (h *header) setOrigin(node int, sequence uint64) { h.Node, h.Sequence = node, sequence }
 
 func newHeader(event string, eventTime time.Time) header {
 	return header{Version: formatVersion, Time: eventTime.UTC(), Event: event}
@@ -46,12 +57,13 @@ type signLine struct {
 	Outcome     string `json:"outcome"`
 }
 
-func newSignLine(r *signRecord) signLine {
+func newSignLine(r *signRecord, node int) signLine {
 	line := signLine{
 		header: newHeader(eventSign, r.time), Credential: r.CredentialID, RequestID: r.RequestID, KeyID: r.KeyID.String(),
 		MessageSHA256: hex.EncodeToString(r.MessageHash[:]), Epoch: r.Epoch, Coordinator: -1, Outcome: r.Outcome,
 		Taproot: r.Taproot, MerkleRoot: hex.EncodeToString(r.MerkleRoot),
 	}
+	line.setOrigin(node, r.sequence)
 	if len(r.Path) > 0 {
 		line.Path = bip32.FormatPath(r.Path)
 	}
@@ -75,7 +87,7 @@ type keyLine struct {
 }
 
 // appendKeyLines appends one line for each key of change.
-func appendKeyLines(lines []any, logIndex uint64, change groupstate.KeyChange) []any {
+func appendKeyLines(lines []changeLine, logIndex uint64, change groupstate.KeyChange) []changeLine {
 	line := keyLine{header: newHeader(eventCompleteDeletion, time.Now()), LogIndex: logIndex}
 	if request := change.Request; request != nil {
 		line.Event, line.Credential, line.RequestID = request.Operation.String(), request.CredentialID, request.RequestID
@@ -85,7 +97,7 @@ func appendKeyLines(lines []any, logIndex uint64, change groupstate.KeyChange) [
 	for _, key := range keyrecord.EncodeKeys(change.Keys...) {
 		line.KeyID, line.State, line.Owner, line.DeleteAtMS = key.GetKeyId(), key.GetState(), hex.EncodeToString(key.GetOwner()), key.GetDeleteAtMs()
 		line.PendingOwner, line.RecoverAtMS = hex.EncodeToString(key.GetPendingOwner()), key.GetRecoverAtMs()
-		lines = append(lines, line)
+		lines = append(lines, new(line))
 	}
 	return lines
 }
@@ -93,5 +105,20 @@ func appendKeyLines(lines []any, logIndex uint64, change groupstate.KeyChange) [
 type topologyLine struct {
 	header
 	TopologyVersion uint64 `json:"topology_version"`
+	// PreviousVersion shows whether the node has skipped versions.
+	PreviousVersion uint64 `json:"previous_topology_version"`
 	topology.Difference
+}
+
+// The causes of a skipLine.
+const (
+	causeRejoin    = "rejoin"
+	causeFullQueue = "full_queue"
+)
+
+// skipLine says that changes are missing between the lines before and after it.
+type skipLine struct {
+	header
+	LogIndex uint64 `json:"log_index"`
+	Cause    string `json:"cause"`
 }
