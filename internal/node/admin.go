@@ -34,8 +34,8 @@ func (n *node) isReady(status member.Status) bool {
 }
 
 func (n *node) reportReadiness(w http.ResponseWriter, _ *http.Request) {
-	status := n.driver.getStatus()
-	if !n.isReady(status) {
+	status := n.getStatus()
+	if !n.isReady(status) || n.identity.CheckCertificate() != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	fmt.Fprintln(w, status.Seats[n.seat].State)

@@ -22,7 +22,7 @@ type backend struct{ node *node }
 
 func (b backend) GetTopology() *topology.Signed { return b.node.topology.Load() }
 
-func (b backend) GetStatus() member.Status { return b.node.driver.getStatus() }
+func (b backend) GetStatus() member.Status { return b.node.getStatus() }
 
 func (b backend) Sign(ctx context.Context, request *auth.Request) (*signing.Result, error) {
 	return b.node.signing.Sign(ctx, request)

@@ -22,7 +22,7 @@ var (
 		member.StateCurrent, member.StateCatchingUp, member.StateUnproven, member.StateRejoining, member.StateRepairing,
 		member.StateExpired, member.StateFrozen, member.StateUnreachable, member.StateStorageFailed, StateStalled,
 	}
-	allAlertNames = append(slices.Clone(member.AllAlertNames), AlertStorageFailed, AlertControlPlaneStalled)
+	allAlertNames = append(slices.Clone(member.AllAlertNames), AlertStorageFailed, AlertControlPlaneStalled, AlertCertificateInvalid)
 )
 
 func (n *node) registerMetrics() {
@@ -39,7 +39,7 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	n := c.node
 	w := metricWriter{metrics: metrics, labels: prometheus.Labels{"node": strconv.Itoa(n.config.Node), "group": strconv.Itoa(int(n.group))}}
-	status, settings := n.driver.getStatus(), n.topology.Load().Settings
+	status, settings := n.getStatus(), n.topology.Load().Settings
 	w.writeSeats(&status, n.group, time.Duration(settings.MaxAbsenceMS)*time.Millisecond)
 	w.writeStatus(&status, n.seat)
 	w.writeTransport(n.transport)

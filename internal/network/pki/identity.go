@@ -4,11 +4,17 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 )
+
+// CertificateRemedy tells the operator what to do about a node whose certificate is refused.
+const CertificateRemedy = "check the clocks; if they are right, run `dilmun fleet renew`, copy manifest.json to the node's machine, and run `dilmun node install` there"
+
+const checkInterval = time.Second
 
 // Files names the TLS files of one node.
 type Files struct {
@@ -23,6 +29,12 @@ type Identity struct {
 	node    int
 	roots   *Roots
 	keyPair atomic.Pointer[tls.Certificate]
+
+	// checkMutex guards the last result of CheckCertificate.
+	checkMutex  sync.Mutex
+	checkedLeaf *x509.Certificate
+	checkTime   time.Time
+	checkErr    error
 }
 
 // LoadKeyPair returns certificatePEM with the private key in a file, which it must certify.
@@ -82,6 +94,17 @@ func (i *Identity) ReloadCertificate() (bool, error) {
 func (r *Roots) VerifyNode(certificate *x509.Certificate, node int) error {
 	_, err := certificate.Verify(x509.VerifyOptions{Roots: r.pool.Load(), DNSName: GetNodeName(node)})
 	return err
+}
+
+// CheckCertificate returns the reason for which a client with the same roots and clock refuses the certificate
+// in use, or nil. It verifies once per checkInterval, because callers without a credential cause it.
+func (i *Identity) CheckCertificate() error {
+	i.checkMutex.Lock()
+	defer i.checkMutex.Unlock()
+	if leaf := i.keyPair.Load().Leaf; leaf != i.checkedLeaf || time.Since(i.checkTime) >= checkInterval {
+		i.checkedLeaf, i.checkTime, i.checkErr = leaf, time.Now(), i.roots.VerifyNode(leaf, i.node)
+	}
+	return i.checkErr
 }
 
 // GetRoots returns the trusted CA certificates.
