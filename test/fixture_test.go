@@ -13,7 +13,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,30 +31,21 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/fixturetest"
 )
 
 var fixtureOutputPath = flag.String("write-fixture", "", "the `archive` that TestWriteFixture writes, relative to this package")
 
 // A fixture is an archive of a stopped local cluster, with a list of fixtureKey.
 const (
-	fixturePattern  = "testdata/*.tar.zst"
-	fixtureKeysName = "expected-keys.json"
-	maxFixtureSize  = 512 << 10
+	fixturePattern = "testdata/*.tar.zst"
+	maxFixtureSize = 512 << 10
 
-	laggingNode      = 6
-	missedEpochCount = 3
+	laggingNode      = fixturetest.LaggingNode
+	missedEpochCount = fixturetest.MissedEpochCount
 )
 
-// fixtureKey is a key as the binary that wrote the fixture reported it.
-type fixtureKey struct {
-	client.Key
-	// The key was created with either RequestID or Label.
-	RequestID, Label string
-	// Xpub is empty for Ed25519.
-	Xpub string
-	// OwnerKey is the owner's private key in PKCS #8, or empty.
-	OwnerKey []byte
-}
+type fixtureKey = fixturetest.Key
 
 func TestWriteFixture(t *testing.T) {
 	if *fixtureOutputPath == "" {
@@ -96,7 +86,7 @@ func TestWriteFixture(t *testing.T) {
 	c.waitForEpochs(listKeyRecords(keys), listOtherNodes(laggingNode)...)
 	require.NoError(t, c.StopNodes(c.ctx))
 
-	writeJSONFile(t, filepath.Join(c.GetDirectory(), fixtureKeysName), keys)
+	writeJSONFile(t, filepath.Join(c.GetDirectory(), fixturetest.KeysName), keys)
 	for _, node := range allNodes {
 		// The log names paths of this machine.
 		require.Empty(t, crashPattern.FindString(c.readLog(node)))
@@ -115,29 +105,6 @@ func compressDirectory(t *testing.T, directory string) []byte {
 	writer := tar.NewWriter(compressor)
 	require.NoError(t, errors.Join(writer.AddFS(os.DirFS(directory)), writer.Close(), compressor.Close()))
 	return archive.Bytes()
-}
-
-func extractArchive(t *testing.T, path, directory string) {
-	file, err := os.Open(path)
-	require.NoError(t, err)
-	defer file.Close()
-	decompressor, err := zstd.NewReader(file)
-	require.NoError(t, err)
-	defer decompressor.Close()
-	root, err := os.OpenRoot(directory)
-	require.NoError(t, err)
-	defer root.Close()
-	reader := tar.NewReader(decompressor)
-	for header, err := reader.Next(); !errors.Is(err, io.EOF); header, err = reader.Next() {
-		require.NoError(t, err)
-		if header.Typeflag == tar.TypeDir {
-			require.NoError(t, root.MkdirAll(header.Name, 0o700))
-			continue
-		}
-		content, err := io.ReadAll(reader)
-		require.NoError(t, err)
-		require.NoError(t, root.WriteFile(header.Name, content, 0o600))
-	}
 }
 
 func (c *cluster) createFixtureKey(scheme keyid.Scheme, owner crypto.Signer) fixtureKey {
@@ -263,11 +230,8 @@ func checkFixture(t *testing.T, path string) {
 // extractFixture returns the cluster's directory, with free addresses and with
 // certificates of a new authority, so that none has expired.
 func extractFixture(t *testing.T, path string) (directory string, keys []fixtureKey) {
-	directory = t.TempDir()
-	extractArchive(t, path, directory)
-	text, err := os.ReadFile(filepath.Join(directory, fixtureKeysName))
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(text, &keys))
+	fixture := fixturetest.Extract(t, path)
+	directory, keys = fixture.Directory, fixture.Keys
 
 	manifest, err := provision.LoadManifest(provision.GetManifestPath(directory))
 	require.NoError(t, err)

@@ -105,7 +105,7 @@ func (s *Store) ResetLog(base Anchor) {
 	for _, table := range []Table{tableLinks, tableData, tableCertificates} {
 		s.deleteRows(table, 0, s.GetLastIndex()+1)
 	}
-	s.links, s.retainedBytes = nil, 0
+	s.links, s.retainedBytes, s.header.UpgradeIndex = nil, 0, 0
 	s.header.Base, s.header.Certified, s.header.Commit = base, base.Index, base.Index
 	s.header.Term, s.header.Vote = max(s.header.Term, base.Term), 0
 }

@@ -95,6 +95,8 @@ type header struct {
 	// copies of a store that have diverged.
 	Tag         uint64 `cbor:"10,keyasint,omitempty"`
 	PreviousTag uint64 `cbor:"11,keyasint,omitempty"`
+	// UpgradeIndex is Certified at the time at which Format was raised.
+	UpgradeIndex uint64 `cbor:"12,keyasint,omitempty"`
 }
 
 // Counter is the write counter in the keystore.
@@ -133,7 +135,9 @@ func OpenStore(rows kv.Store, counter Counter, identity [32]byte) (*Store, error
 	}
 	s.header = header{Identity: identity}
 	s.LoadRow(tableHeader, 0, &s.header)
-	s.header.Format = StoreFormat
+	if s.header.Format != StoreFormat {
+		s.header.Format, s.header.UpgradeIndex = StoreFormat, s.header.Certified
+	}
 	switch {
 	case s.err != nil:
 		return nil, s.err
@@ -269,6 +273,9 @@ func (s *Store) SetIntact(isIntact bool) {
 
 // GetCounter returns the number of the last Sync.
 func (s *Store) GetCounter() uint64 { return s.header.Counter }
+
+// GetUpgradeIndex returns the last entry that an earlier release has certified in this log, or 0.
+func (s *Store) GetUpgradeIndex() uint64 { return s.header.UpgradeIndex }
 
 // GetTerm returns the current Raft term.
 func (s *Store) GetTerm() uint64 { return s.header.Term }

@@ -45,3 +45,14 @@ func TestMemberThatCommittedADiscardedEntryFollowsTheCertifiedRival(t *testing.T
 	n.certifyEntries(leader, []byte("next"))
 	require.Equal(t, leader.getCertified(), former.getCertified())
 }
+
+// The first leader after an upgrade appends the barrier to an uncertified log.
+func TestWithdrawnEntryIsFoundBeforeTheBarrier(t *testing.T) {
+	leader := newNetwork(t, seat.Full).electLeader(0)
+	index := leader.Store.GetLastIndex() + 1
+	leader.ProposeEntry([]byte("replacement"))
+	leader.ProposeEntry([]byte("barrier"))
+	leader.flushLog()
+	leader.holdsWithdrawal = true
+	require.Equal(t, index, leader.FindWithdrawnEntry())
+}

@@ -19,6 +19,9 @@ import (
 type Applier struct {
 	// State keeps its address. Before the barrier it is a read-only view without names and requests, whose HasCurrentFormat is false.
 	State *groupstate.State
+	// UpgradeIndex is the last entry that an earlier release has applied on this member. No entry through it
+	// is the barrier, although a corrupt leader may have logged one that now decodes as such.
+	UpgradeIndex uint64
 	// earlier is nil from the barrier on.
 	earlier *format4.State
 }
@@ -71,7 +74,7 @@ func (a *Applier) EncodeSnapshot() []byte {
 
 // ApplyEntry applies the entry at State.Index+1. logHash is the log's running hash after it.
 func (a *Applier) ApplyEntry(data []byte, logHash [32]byte) groupstate.Effects {
-	if a.earlier != nil && HasCurrentFormat(data) {
+	if a.earlier != nil && a.State.Index >= a.UpgradeIndex && HasCurrentFormat(data) {
 		a.CrossBarrier()
 	}
 	if a.earlier == nil {

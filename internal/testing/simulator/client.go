@@ -58,7 +58,7 @@ func (g *Group) AuthorizeRequest(request auth.Request) *auth.Request {
 		request.RequestID = fmt.Sprint("request-", g.requestCount)
 	}
 	request.ExpiresAtMS = g.GetWallTime().Add(requestLifetime).UnixMilli()
-	request.Sign(ClusterID, CredentialID, g.CredentialKey)
+	request.Sign(g.Topology.ClusterID, g.credentialID, g.CredentialKey)
 	return &request
 }
 

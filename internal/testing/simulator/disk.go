@@ -72,7 +72,7 @@ func (n *Node) SaveMachine() (reset func()) {
 // CloneMachine returns a second, stopped machine for the seat, with a block-level copy of the disks.
 func (n *Node) CloneMachine() *Node {
 	clone := n.group.addMachine(n.Seat)
-	clone.Disk, clone.audit = n.Disk.Clone(), diskAudit{versions: slices.Clone(n.audit.versions)}
+	clone.Disk, clone.shardIdentity, clone.audit = n.Disk.Clone(), n.shardIdentity, diskAudit{versions: slices.Clone(n.audit.versions)}
 	return clone
 }
 
@@ -105,7 +105,7 @@ func (n *Node) readShardFrom(disk *memfs.FS, shard uint32) (*shardstore.Shard, e
 		return nil, err
 	}
 	defer keys.Close()
-	shards, err := shardstore.Open(disk, ShardDirectory, keys, []byte{byte(n.Seat)})
+	shards, err := shardstore.Open(disk, ShardDirectory, keys, n.shardIdentity)
 	if err != nil {
 		return nil, err
 	}

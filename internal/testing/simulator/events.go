@@ -10,7 +10,7 @@ import (
 func (g *Group) GetTime() time.Duration { return g.now }
 
 // GetWallTime returns the correct wall time, which clients use.
-func (g *Group) GetWallTime() time.Time { return startTime.Add(g.now) }
+func (g *Group) GetWallTime() time.Time { return g.startTime.Add(g.now) }
 
 // ScheduleTask runs task after delay.
 func (g *Group) ScheduleTask(delay time.Duration, task func()) { g.addEvent(delay, task) }

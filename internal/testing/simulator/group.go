@@ -37,8 +37,6 @@ const (
 // logVariable names the environment variable that prints every node's log and every fault.
 const logVariable = "DILMUN_SIMULATOR_LOG"
 
-var startTime = time.Unix(1_800_000_000, 0)
-
 // Options configures NewGroup.
 type Options struct {
 	Seed uint64
@@ -70,10 +68,12 @@ type Group struct {
 	Network
 
 	// ownerKeys holds the owners that keys may have.
-	ownerKeys [2]ed25519.PrivateKey
-	t         *testing.T
-	now       time.Duration
-	events    eventqueue.Queue
+	ownerKeys    [2]ed25519.PrivateKey
+	credentialID string
+	t            *testing.T
+	startTime    time.Time
+	now          time.Duration
+	events       eventqueue.Queue
 	// machines holds, per seat, every node that claims it.
 	machines     [seat.Count][]*Node
 	checker      *checker
@@ -86,6 +86,7 @@ type Group struct {
 func NewGroup(t *testing.T, options Options) *Group {
 	cryptotest.SetGlobalRandom(t, options.Seed)
 	g := &Group{t: t, Random: rand.New(rand.NewPCG(options.Seed, 1)), Marks: map[string]int{}}
+	g.credentialID, g.startTime = CredentialID, time.Unix(1_800_000_000, 0)
 	g.Latency, g.Jitter = 500*time.Microsecond, 500*time.Microsecond
 	if os.Getenv(logVariable) != "" {
 		g.logOutput = os.Stdout
@@ -129,7 +130,7 @@ func (g *Group) generateKey() ed25519.PrivateKey {
 }
 
 // GetScope returns the scope of the members' signatures.
-func (g *Group) GetScope() roster.Scope { return roster.Scope{ClusterID: ClusterID} }
+func (g *Group) GetScope() roster.Scope { return roster.Scope{ClusterID: g.Topology.ClusterID} }
 
 // GetLeader returns the running node that leads the highest term, or nil.
 func (g *Group) GetLeader() *Node {

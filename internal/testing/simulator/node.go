@@ -62,10 +62,12 @@ type Node struct {
 	topology   *topology.Signed
 	provenKeys []roster.Key
 	audit      diskAudit
+
+	shardIdentity []byte
 }
 
 func (g *Group) addMachine(index seat.Index) *Node {
-	node := &Node{Seat: index, group: g, MaxFlushDelay: time.Millisecond}
+	node := &Node{Seat: index, group: g, MaxFlushDelay: time.Millisecond, shardIdentity: []byte{byte(index)}}
 	g.machines[index] = append(g.machines[index], node)
 	return node
 }
@@ -212,7 +214,7 @@ func (n *Node) openMember() (err error) {
 		return err
 	}
 	n.publishMemberKeys()
-	shards, err := shardstore.Open(auditedFS{FS: n.Disk, node: n}, ShardDirectory, n.Keystore, []byte{byte(n.Seat)})
+	shards, err := shardstore.Open(auditedFS{FS: n.Disk, node: n}, ShardDirectory, n.Keystore, n.shardIdentity)
 	if err != nil {
 		return err
 	}

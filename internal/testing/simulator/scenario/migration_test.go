@@ -1,0 +1,243 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/fixturetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
+)
+
+const (
+	// migrationTime includes the first tick and the first signed snapshot after the barrier.
+	migrationTime          = 4 * time.Second
+	minMigrationWriteCount = 20
+	markRejoinStart        = "log: rejoining the group as a new incarnation"
+)
+
+// migratedCluster is a fixture's cluster, which the current members have yet to open.
+type migratedCluster struct {
+	*cluster
+	keys []fixturetest.Key
+}
+
+// runOnFixtures passes test a function that loads a fresh copy of each released format's fixture.
+func runOnFixtures(t *testing.T, test func(t *testing.T, loadCluster func(seed uint64) migratedCluster)) {
+	for format := 1; format <= 4; format++ {
+		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
+			fixture := fixturetest.Extract(t, fmt.Sprintf("../../../../test/testdata/format-%d.tar.zst", format))
+			test(t, func(seed uint64) migratedCluster {
+				c := migratedCluster{&cluster{Group: simulator.LoadGroup(t, fixture, seed), t: t}, fixture.Keys}
+				c.keyID = c.parseKeyID(fixture.Keys[0])
+				return c
+			})
+		})
+	}
+}
+
+func (c migratedCluster) parseKeyID(key fixturetest.Key) keyid.ID {
+	id, err := keyid.Parse(key.ID)
+	require.NoError(c.t, err)
+	return id
+}
+
+func isRaftMessage(_ *simulator.Packet, message *member.Message) bool {
+	return message.Log != nil && message.Log.Raft != nil
+}
+
+// isSettled reports whether the nodes follow a leader at one index, with all their shares.
+func isSettled(nodes ...*simulator.Node) bool {
+	first := nodes[0].GetStatus()
+	return !slices.ContainsFunc(nodes, func(node *simulator.Node) bool {
+		status := node.GetStatus()
+		return node.GetState() != member.StateCurrent || status.Leader < 0 || status.CertifiedIndex != first.CertifiedIndex || status.Seats[node.Seat].PendingUpdates > 0
+	})
+}
+
+// requireRecords requires that node has the record of each key, and its share at the fixture's epoch or a later one.
+func (c migratedCluster) requireRecords(node *simulator.Node) {
+	c.t.Helper()
+	for _, expected := range c.keys {
+		key, err := node.Ring.FindKey(c.parseKeyID(expected))
+		require.NoError(c.t, err)
+		// The API omits the parity of a BIP340 key.
+		require.Equal(c.t, expected.PublicKey, key.PublicKey[len(key.PublicKey)-len(expected.PublicKey):])
+		require.Equal(c.t, map[client.KeyState]keyring.KeyState{client.KeyEnabled: keyring.KeyEnabled, client.KeyDisabled: keyring.KeyDisabled}[expected.State], key.State)
+		require.Equal(c.t, string(expected.Owner), string(key.Owner))
+		require.Equal(c.t, expected.Recovery != nil, key.Recovery != nil)
+		share, err := node.Ring.DescribeShare(key.ID)
+		require.NoError(c.t, err)
+		require.GreaterOrEqual(c.t, share.Epoch, expected.Epoch)
+	}
+}
+
+// requireWholeData requires each key's record and name, and a share on every member, which a member holds only if it matches the log's checksum.
+// It also signs, unless the test intercepts packets.
+func (c migratedCluster) requireWholeData() {
+	c.t.Helper()
+	c.WaitUntil(recoveryTimeout, "all members to be current", func() bool { return isSettled(c.Nodes[:]...) })
+	for _, node := range c.Nodes {
+		c.requireRecords(node)
+	}
+	for _, expected := range c.keys {
+		// Only package placement finds a request ID of format 1. TestFixturesOpenWithCurrentBinary covers those.
+		if c.Topology.HasFormat1Groups() {
+			break
+		}
+		creation := auth.Request{Operation: auth.CreateKey, Scheme: expected.Scheme, Count: 1, RequestID: expected.RequestID, Label: expected.Label, Owner: expected.Owner}
+		require.Equal(c.t, expected.ID, c.Nodes[fixturetest.LaggingNode].RequireCall(c.AuthorizeRequest(creation)).Keys[0].ID.String())
+	}
+	if c.Intercept == nil {
+		c.requireSignatureBy(seat.NewSet(0, 1, 2, 3), c.keyID)
+		c.requireSignatureBy(seat.NewSet(3, 4, 5, 6), c.keyID)
+	}
+}
+
+// Each node loses power during one of its own writes, and starts again. The 6 nodes
+// with equal logs divide the writes among them. The next test covers each write of the lagging one.
+func TestFixturesSurviveAPowerCutAtEachWriteOfTheMigration(t *testing.T) {
+	runOnFixtures(t, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+		for firstWrite, cutCount := 0, 1; cutCount > 0; firstWrite += fixturetest.LaggingNode {
+			c := loadCluster(uint64(firstWrite))
+			// The setups of ECDSA write nothing, and would double the test's time.
+			c.Intercept = func(p *simulator.Packet) bool { return !p.IsSigning }
+			for index, node := range c.Nodes {
+				node.Disk.SchedulePowerLoss(firstWrite + index)
+				node.Start()
+			}
+			cutCount = 0
+			for range migrationTime / heartbeatInterval {
+				c.AdvanceTime(heartbeatInterval)
+				for _, node := range c.Nodes {
+					if !node.IsRunning() {
+						cutCount++
+						node.Start()
+					}
+				}
+			}
+			for _, node := range c.Nodes {
+				node.Disk.SchedulePowerLoss(math.MaxInt32)
+			}
+			// This start reads what the migration has stored.
+			c.Nodes[0].CutPower()
+			c.Nodes[0].Start()
+			c.requireWholeData()
+			require.Zero(t, c.Marks[markMissingShard]+c.Marks[markRejoinStart], "a repair or a rejoin would hide a loss after write %d", firstWrite)
+			require.True(t, cutCount > 0 || firstWrite > minMigrationWriteCount, "only %d writes were interrupted", firstWrite)
+		}
+	})
+}
+
+func TestLaggingMemberCrossesTheBarrierFromOnePeer(t *testing.T) {
+	runOnFixtures(t, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+		c := loadCluster(1)
+		peers, lagging := c.Nodes[:fixturetest.LaggingNode], c.Nodes[fixturetest.LaggingNode]
+		// The restart checks of the others need all 7 members. The lagging one then returns to its stored files.
+		resetLagging := lagging.SaveMachine()
+		c.dropMessages(isRaftMessage)
+		startNodes(c.Nodes[:]...)
+		c.AdvanceTime(3 * time.Second)
+		resetLagging()
+		c.Intercept = nil
+		c.WaitUntil(recoveryTimeout, "6 current members", func() bool { return isSettled(peers...) })
+		epoch := peers[0].RefreshKey(c.keyID)
+		created := peers[0].CreateKeys(keyid.Ed25519, 1)[0]
+		c.AdvanceTime(time.Second)
+		killNodes(peers[1:]...)
+
+		hasCaughtUp := func() bool {
+			status := lagging.GetStatus()
+			return status.CertifiedIndex == peers[0].GetStatus().CertifiedIndex && status.Seats[lagging.Seat].PendingUpdates == 0
+		}
+		for writeCount, isCut := 0, true; isCut; writeCount++ {
+			resetLagging()
+			lagging.Disk.SchedulePowerLoss(writeCount)
+			lagging.Start()
+			c.WaitUntil(recoveryTimeout, "a power cut or the catch-up", func() bool { return !lagging.IsRunning() || hasCaughtUp() })
+			isCut = !lagging.IsRunning()
+			require.True(t, isCut || writeCount > minMigrationWriteCount, "only %d writes were interrupted", writeCount)
+			lagging.Kill()
+			lagging.Start()
+			c.WaitUntil(recoveryTimeout, "the catch-up", hasCaughtUp)
+			require.Equal(t, peers[0].GetStatus().Roster, lagging.GetStatus().Roster)
+			_, err := lagging.Ring.FindKey(created.ID)
+			require.NoError(t, err)
+			shard, err := lagging.ReadShard(c.keyID.Shard)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, shard.Epoch, epoch)
+		}
+		startNodes(peers...)
+		c.requireWholeData()
+		require.Zero(t, c.Marks[markMissingShard]+c.Marks[markRejoinStart])
+	})
+}
+
+func TestMembersSignBeforeTheBarrier(t *testing.T) {
+	runOnFixtures(t, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+		c := loadCluster(1)
+		c.dropMessages(isRaftMessage)
+		startNodes(c.Nodes[:]...)
+		c.AdvanceTime(5 * time.Second)
+		for _, node := range c.Nodes {
+			require.Negative(t, node.GetStatus().Leader)
+			c.requireRecords(node)
+		}
+		c.requireSignatureBy(seat.NewSet(3, 4, 5, 6), c.keyID)
+
+		// The view of the earlier state has no names, which must not make a used one look free.
+		lookup := c.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: c.keys[0].Scheme, Count: 1, RequestID: c.keys[0].RequestID})
+		call := c.Nodes[0].RunCall(lookup.WithStepOptions(auth.StepOptions{IsQuery: true}))
+		require.Error(t, call.Err)
+		require.False(t, apierror.IsRejected(call.Err))
+		c.Intercept = nil
+		c.requireWholeData()
+	})
+}
+
+func TestMemberWithoutItsDataRejoinsDuringTheMigration(t *testing.T) {
+	runOnFixtures(t, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+		c := loadCluster(1)
+		c.Nodes[2].WipeDataDirectory()
+		startNodes(c.Nodes[:]...)
+		c.requireWholeData()
+	})
+}
+
+// The snapshot of format 4 is signed, and entries follow it. The earlier releases signed none.
+func TestMembersAdoptASnapshotOfAnEarlierFormat(t *testing.T) {
+	runOnFixtures(t, func(t *testing.T, loadCluster func(uint64) migratedCluster) {
+		c := loadCluster(1)
+		lost := c.Nodes[:4]
+		for _, node := range lost {
+			node.DeleteLogStore()
+		}
+		startNodes(c.Nodes[:]...)
+		c.AdvanceTime(3 * time.Second)
+		var state topology.StateID
+		require.NoError(t, state.UnmarshalText([]byte(regexp.MustCompile("[0-9]+:[0-9a-f]{64}").FindString(lost[0].GetStatus().Remedy))))
+		next := c.Topology.DraftSuccessor()
+		for index, node := range lost {
+			next.GetMember(index).Adoption = topology.Adoption{BootID: node.GetStatus().BootID, State: state, AllowsUnsigned: !strings.HasSuffix(t.Name(), "format=4")}
+		}
+		var err error
+		c.Topology, err = topology.Sign(next, c.OperatorKey)
+		require.NoError(t, err)
+		c.PushTopology(seat.Full)
+		c.requireWholeData()
+	})
+}
