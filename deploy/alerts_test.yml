@@ -7,15 +7,33 @@ tests:
       - {series: 'dilmun_serving{job="dilmun", instance="n1", group="0", node="1"}', values: 0x30}
       - {series: 'dilmun_transport_unauthorized_messages_total{job="dilmun", instance="n1", group="0", node="1", channel="signing"}', values: 0+5x30}
       - {series: 'dilmun_certified_index{job="dilmun", instance="n0", group="0", node="0"}', values: 100x30}
+      - {series: 'dilmun_certified_index{job="dilmun", instance="n2", group="0", node="2"}', values: 100x30}
+      - {series: 'dilmun_certified_index{job="dilmun", instance="n3", group="0", node="3"}', values: 100x30}
+      - {series: 'dilmun_certified_index{job="dilmun", instance="n4", group="0", node="4"}', values: 100x30}
       - {series: 'dilmun_certified_index{job="dilmun", instance="n1", group="0", node="1"}', values: 0x30}
       - {series: 'dilmun_quorum_margin{job="dilmun", instance="n0", group="0", node="0"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n2", group="0", node="2"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n3", group="0", node="3"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n4", group="0", node="4"}', values: 3x30}
       - {series: 'dilmun_quorum_margin{job="dilmun", instance="n1", group="0", node="1"}', values: -4x30}
       - {series: 'dilmun_has_leader{job="dilmun", instance="n0", group="0", node="0"}', values: 1x30}
+      - {series: 'dilmun_has_leader{job="dilmun", instance="n2", group="0", node="2"}', values: 1x30}
+      - {series: 'dilmun_has_leader{job="dilmun", instance="n3", group="0", node="3"}', values: 1x30}
+      - {series: 'dilmun_has_leader{job="dilmun", instance="n4", group="0", node="4"}', values: 1x30}
       - {series: 'dilmun_has_leader{job="dilmun", instance="n1", group="0", node="1"}', values: 0x30}
       - {series: 'dilmun_spare_keys{job="dilmun", instance="n0", group="0", node="0", curve="ed25519"}', values: 8192x30}
+      - {series: 'dilmun_spare_keys{job="dilmun", instance="n2", group="0", node="2", curve="ed25519"}', values: 8192x30}
+      - {series: 'dilmun_spare_keys{job="dilmun", instance="n3", group="0", node="3", curve="ed25519"}', values: 8192x30}
+      - {series: 'dilmun_spare_keys{job="dilmun", instance="n4", group="0", node="4", curve="ed25519"}', values: 8192x30}
       - {series: 'dilmun_spare_keys{job="dilmun", instance="n1", group="0", node="1", curve="ed25519"}', values: 0x30}
       - {series: 'dilmun_oldest_share_age_seconds{job="dilmun", instance="n0", group="0", node="0"}', values: 10800x30}
+      - {series: 'dilmun_oldest_share_age_seconds{job="dilmun", instance="n2", group="0", node="2"}', values: 10800x30}
+      - {series: 'dilmun_oldest_share_age_seconds{job="dilmun", instance="n3", group="0", node="3"}', values: 10800x30}
+      - {series: 'dilmun_oldest_share_age_seconds{job="dilmun", instance="n4", group="0", node="4"}', values: 10800x30}
       - {series: 'dilmun_refresh_interval_seconds{job="dilmun", instance="n0", group="0", node="0"}', values: 14400x30}
+      - {series: 'dilmun_refresh_interval_seconds{job="dilmun", instance="n2", group="0", node="2"}', values: 14400x30}
+      - {series: 'dilmun_refresh_interval_seconds{job="dilmun", instance="n3", group="0", node="3"}', values: 14400x30}
+      - {series: 'dilmun_refresh_interval_seconds{job="dilmun", instance="n4", group="0", node="4"}', values: 14400x30}
       - {series: 'dilmun_oldest_share_age_seconds{job="dilmun", instance="n1", group="0", node="1"}', values: 99999x30}
       - {series: 'dilmun_refresh_interval_seconds{job="dilmun", instance="n1", group="0", node="1"}', values: 14400x30}
       - {series: 'dilmun_certificate_expiry_timestamp_seconds{job="dilmun", instance="n0", group="0", node="0"}', values: 2678400x30}
@@ -32,6 +50,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'dilmun_quorum_margin{job="dilmun", instance="n0", group="0", node="0"}', values: 3x10 2x4 3x15}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n2", group="0", node="2"}', values: 3x10 2x4 3x15}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n3", group="0", node="3"}', values: 3x10 2x4 3x15}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n4", group="0", node="4"}', values: 3x10 2x4 3x15}
       - {series: 'up{job="dilmun", instance="n1"}', values: 1x10 0x4 1x15}
     promql_expr_test:
       - expr: *firing
@@ -42,6 +63,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'dilmun_quorum_margin{job="dilmun", instance="n0", group="0", node="0"}', values: 2x19 0x4 -1x10}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n2", group="0", node="2"}', values: 2x19 0x4 -1x10}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n3", group="0", node="3"}', values: 2x19 0x4 -1x10}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n4", group="0", node="4"}', values: 2x19 0x4 -1x10}
       - {series: 'dilmun_has_leader{job="dilmun", instance="n0", group="0", node="0"}', values: 1x24 0x10}
       - {series: 'up{job="dilmun", instance="n1"}', values: 0x40}
       - {series: 'up{job="other", instance="n2"}', values: 0x40}
@@ -67,7 +91,13 @@ tests:
     interval: 1m
     input_series:
       - {series: 'dilmun_quorum_margin{job="dilmun", instance="n0", group="0", node="0"}', values: 3x4 stale}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n2", group="0", node="2"}', values: 3x4 stale}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n3", group="0", node="3"}', values: 3x4 stale}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n4", group="0", node="4"}', values: 3x4 stale}
       - {series: 'dilmun_quorum_margin{job="dilmun", instance="n7", group="1", node="7"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n9", group="1", node="9"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n10", group="1", node="10"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n11", group="1", node="11"}', values: 3x30}
     promql_expr_test:
       - expr: *firing
         eval_time: 4m
@@ -170,6 +200,14 @@ tests:
       - {series: 'dilmun_certified_index{job="dilmun", instance="n7", group="1", node="7"}', values: 5x30}
       - {series: 'dilmun_spare_keys{job="dilmun", instance="n0", group="0", node="0", curve="ed25519"}', values: 0x30}
       - {series: 'dilmun_spare_keys{job="dilmun", instance="n7", group="1", node="7", curve="ed25519"}', values: 8192x20 0x10}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n0", group="0", node="0"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n2", group="0", node="2"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n3", group="0", node="3"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n4", group="0", node="4"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n7", group="1", node="7"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n9", group="1", node="9"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n10", group="1", node="10"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n11", group="1", node="11"}', values: 3x30}
     promql_expr_test:
       - expr: *firing
         eval_time: 20m
@@ -228,7 +266,13 @@ tests:
     interval: 1m
     input_series:
       - {series: 'dilmun_quorum_margin{job="dilmun", instance="n0", group="0", node="0"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n2", group="0", node="2"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n3", group="0", node="3"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n4", group="0", node="4"}', values: 3x30}
       - {series: 'dilmun_quorum_margin{job="dilmun", instance="n7", group="1", node="7"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n9", group="1", node="9"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n10", group="1", node="10"}', values: 3x30}
+      - {series: 'dilmun_quorum_margin{job="dilmun", instance="n11", group="1", node="11"}', values: 3x30}
       - {series: 'dilmun_serving{job="dilmun", instance="n0", group="0", node="0"}', values: 1x30}
       - {series: 'dilmun_serving{job="dilmun", instance="n1", group="0", node="1"}', values: 1x30}
       - {series: 'dilmun_serving{job="dilmun", instance="n7", group="1", node="7"}', values: 1x30}
@@ -276,3 +320,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="DilmunCertificateRenewalDue"}', value: 1}
           - {labels: '{alertname="DilmunCertificateExpiresSoon"}', value: 1}
+
+  - name: an audit disk stalls, old changes are deleted, and a certificate is refused
+    interval: 1m
+    input_series:
+      - {series: 'dilmun_audit_change_delay_seconds{job="dilmun", instance="n0", group="0", node="0"}', values: 0.2x5 0+60x5}
+      - {series: 'dilmun_audit_deleted_records_total{job="dilmun", instance="n0", group="0", node="0", series="audit"}', values: 0+50000x10}
+      - {series: 'dilmun_audit_deleted_records_total{job="dilmun", instance="n0", group="0", node="0", series="changes"}', values: 0x5 50000x5}
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="certificate_invalid"}', values: 0x5 1x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="DilmunAuditLogStalled"}', value: 1}
+          - {labels: '{alertname="DilmunAuditChangesDeleted"}', value: 1}
+          - {labels: '{alertname="DilmunCertificateInvalid"}', value: 1}
