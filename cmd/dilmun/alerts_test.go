@@ -44,11 +44,16 @@ func findCaptures(pattern, text string) (captures []string) {
 	return captures
 }
 
-func TestAlertRulesPassPromtool(t *testing.T) {
+func findPromtool(t *testing.T) string {
 	executable, err := exec.LookPath("promtool")
 	if err != nil {
 		t.Skip("promtool is not on PATH; Debian's package prometheus has it")
 	}
+	return executable
+}
+
+func TestAlertRulesPassPromtool(t *testing.T) {
+	executable := findPromtool(t)
 	for _, arguments := range []string{"check config prometheus.example.yml", "test rules alerts_test.yml"} {
 		command := exec.Command(executable, strings.Fields(arguments)...)
 		command.Dir = filepath.Join(repositoryRoot, "deploy")
@@ -76,7 +81,7 @@ func TestHealthyNodeExportsEverySeriesOfTheAlertRules(t *testing.T) {
 	selectorPattern := regexp.MustCompile(`(?:^|[^:\w])(dilmun_\w+)(?:\{(.*?)\})?`)
 	for _, rule := range loadAlertRules(t) {
 		selectors := selectorPattern.FindAllStringSubmatch(rule.Expr, -1)
-		require.True(t, len(selectors) > 0 || strings.HasPrefix(rule.Expr, "up{"), "no selector in %s", rule.Expr)
+		require.True(t, len(selectors) > 0 || strings.Contains(rule.Expr, "(up{") || strings.Contains(rule.Expr, ":dilmun_"), "no selector in %s", rule.Expr)
 
 		// Each series needs the labels that the rule groups by or prints, except those that Prometheus adds.
 		labelNames := findCaptures(`\$labels\.(\w+)`, rule.Annotations["summary"])
