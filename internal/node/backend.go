@@ -7,6 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -67,6 +68,9 @@ func (b backend) AdoptTopology(ctx context.Context, document []byte) error {
 	_, err = callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(struct{}, error)) {
 		finish(struct{}{}, plane.AdoptSignedTopology(signed))
 	})
+	if apierror.GetCode(err) == apierror.Unavailable {
+		b.node.observeUnadoptedTopology(signed.Version)
+	}
 	return err
 }
 

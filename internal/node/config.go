@@ -2,11 +2,13 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -45,6 +47,8 @@ type Config struct {
 
 	DataDirectory     string `toml:"data_directory"`
 	KeystoreDirectory string `toml:"keystore_directory"`
+	// RescueDirectory receives a copy of files that go missing while the node runs. See getRescueDirectory for its default.
+	RescueDirectory string `toml:"rescue_directory,omitempty"`
 	// WitnessDirectory is on tmpfs. It defaults to startup.GetDefaultWitnessDirectory.
 	WitnessDirectory string `toml:"witness_directory,omitempty"`
 	// AllowCopyOnWrite accepts a keystore on a file system that keeps overwritten
@@ -62,6 +66,9 @@ type Config struct {
 
 	TLS   pki.Files   `toml:"tls"`
 	Audit AuditConfig `toml:"audit,omitempty"`
+
+	// fileDirectory is the directory of the file that LoadConfig has read.
+	fileDirectory string
 }
 
 // AuditConfig configures the record of the signing requests that this node took part in.
@@ -86,7 +93,7 @@ func LoadConfig(path string) (Config, error) {
 		return Config{}, err
 	}
 	// An absent node key must not select node 0.
-	config := Config{Format: configFormat, Node: -1}
+	config := Config{Format: configFormat, Node: -1, fileDirectory: directory}
 	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&config)
 	// Another format explains any unknown key.
 	if config.Format != configFormat {
@@ -95,7 +102,7 @@ func LoadConfig(path string) (Config, error) {
 		return Config{}, fmt.Errorf("%s: %w", path, describeDecodeError(err))
 	}
 	for _, field := range []*string{
-		&config.DataDirectory, &config.KeystoreDirectory, &config.WitnessDirectory, &config.TopologyFile, &config.Audit.Directory,
+		&config.DataDirectory, &config.KeystoreDirectory, &config.RescueDirectory, &config.WitnessDirectory, &config.TopologyFile, &config.Audit.Directory,
 		&config.TLS.CAFile, &config.TLS.CertificateFile, &config.TLS.KeyFile,
 	} {
 		if *field != "" && !filepath.IsAbs(*field) {
@@ -149,8 +156,11 @@ func (c Config) Validate() error {
 			return fmt.Errorf("%s is missing", path.key)
 		}
 	}
-	if relative, err := filepath.Rel(c.DataDirectory, c.KeystoreDirectory); err == nil && filepath.IsLocal(relative) {
+	if isInside(c.KeystoreDirectory, c.DataDirectory) {
 		return errors.New("keystore_directory is inside data_directory; move it out, so that a restored data directory does not restore the keystore")
+	}
+	if isInside(c.RescueDirectory, c.DataDirectory) || isInside(c.RescueDirectory, c.KeystoreDirectory) {
+		return errors.New("rescue_directory is inside data_directory or keystore_directory; move it out, so that it stays when those are moved or removed")
 	}
 	if c.OperatorPublicKey == (roster.Key{}) {
 		return errors.New("operator_public_key is missing")
@@ -166,6 +176,17 @@ func (c Config) Validate() error {
 	}
 	_, err := c.parseLogLevel()
 	return err
+}
+
+func isInside(path, directory string) bool {
+	relative, err := filepath.Rel(directory, path)
+	return path != "" && err == nil && filepath.IsLocal(relative)
+}
+
+// getRescueDirectory defaults to the directory that systemd's StateDirectory= has made, and else to one beside the configuration file.
+func (c Config) getRescueDirectory() string {
+	stateDirectory, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	return cmp.Or(c.RescueDirectory, stateDirectory, filepath.Join(c.fileDirectory, "rescue"))
 }
 
 func (c Config) parseLogLevel() (slog.Level, error) {

@@ -35,6 +35,7 @@ func TestExampleConfigLoadsAndRoundTrips(t *testing.T) {
 	require.NoError(t, err)
 	reloaded, err := loadConfigText(t, string(text))
 	require.NoError(t, err)
+	config.fileDirectory = reloaded.fileDirectory
 	require.Equal(t, config, reloaded)
 }
 
@@ -49,6 +50,7 @@ func TestInvalidConfigNamesTheKey(t *testing.T) {
 		{"10.0.5.2:7400", "7400", "peer_listen"},
 		{`admin_listen = "127.0.0.1:7402"`, "enable_pprof = true", "admin_listen"},
 		{"dilmun/keystore", "dilmun/data/keystore", "inside data_directory"},
+		{"[tls]", "rescue_directory = '/var/lib/dilmun/data/rescue'\n[tls]", "rescue_directory is inside"},
 		{"d75a98", "", "64 hex digits"},
 		{"operator_public_key", "#", "operator_public_key is missing"},
 		{"topology_file", "#", "topology_file is missing"},

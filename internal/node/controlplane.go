@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,18 +24,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
-// The entries of the data directory.
-const (
-	logStoreName       = "log.db"
-	shardDirectoryName = "shards"
-	auditDirectoryName = "audit"
-	// logCopyName is in the shard directory, because the shards are unusable without a log that has their epochs.
-	logCopyName = "log-copy.db"
-)
+const auditDirectoryName = "audit"
 
 // setupError is a failure to open the stores that a retry does not cure. At
 // start-up it ends the process.
@@ -51,20 +47,23 @@ type storedMember struct {
 
 // openControlPlane opens the stores and the member. It runs on the driver's goroutine.
 func (n *node) openControlPlane() (controlPlane, error) {
+	if n.files != nil {
+		if err := n.resolveMissingFiles(); err != nil {
+			return nil, err
+		}
+	}
 	// A volume can disappear while the node runs, and leave its mount point on tmpfs.
 	if !n.config.AllowCopyOnWrite {
 		if err := checkMachine(&n.config, os.DirFS("/")); err != nil {
 			return nil, setupError{err}
 		}
 	}
-	keys, err := n.openKeystore()
-	if err != nil {
-		return nil, setupError{fmt.Errorf("cannot open the keystore in %s: %w", n.config.KeystoreDirectory, err)}
+	if n.files == nil {
+		if err := n.openFiles(); err != nil {
+			return nil, err
+		}
 	}
-	m := &storedMember{node: n, keystore: keys}
-	if err := m.checkKeystoreIdentity(); err != nil {
-		return nil, errors.Join(err, keys.Close())
-	}
+	m := &storedMember{node: n, keystore: n.files.Keystore}
 	// Peers stay connected even if the other stores do not open.
 	m.publishMemberKeys()
 	if err := m.open(); err != nil {
@@ -74,27 +73,44 @@ func (n *node) openControlPlane() (controlPlane, error) {
 	return m, nil
 }
 
-func (m *storedMember) open() error {
-	n := m.node
-	current := n.topology.Load()
-	// The identity check comes first, so that another node's log store stays untouched.
-	shards, err := shardstore.Open(vfs.OS{}, filepath.Join(n.config.DataDirectory, shardDirectoryName), m.keystore, computeShardIdentity(current.ClusterID, n.config.Node))
+func (n *node) openFiles() error {
+	clusterID := n.topology.Load().ClusterID
+	files, err := nodestore.Open(nodestore.Config{
+		KeystoreDirectory: n.config.KeystoreDirectory, DataDirectory: n.config.DataDirectory, RescueDirectory: n.getRescueDirectory(),
+		Identity: computeShardIdentity(clusterID, n.config.Node), KeystoreOptions: keystore.Options{AllowCopyOnWrite: n.config.AllowCopyOnWrite}, Logger: n.logger,
+		MatchesKeystore: func(rows kv.Store, keys keystore.Keystore) (bool, error) {
+			return member.MatchesKeystore(rows, keys, roster.Scope{ClusterID: clusterID, Group: n.group}, n.seat)
+		},
+	})
+	if err != nil {
+		return n.classifyOpenError(err)
+	}
+	if err := n.checkKeystoreIdentity(files.Keystore); err != nil {
+		return errors.Join(err, files.Close())
+	}
+	n.files = files
+	return nil
+}
+
+// getRescueDirectory lets several nodes share rescue_directory.
+func (n *node) getRescueDirectory() string {
+	return filepath.Join(n.config.getRescueDirectory(), fmt.Sprintf("%s-%d", url.PathEscape(n.topology.Load().ClusterID), n.config.Node))
+}
+
+func (n *node) classifyOpenError(err error) error {
 	if errors.Is(err, shardstore.ErrIdentityMismatch) {
 		return setupError{fmt.Errorf("%s: %w", n.config.DataDirectory, err)}
+	} else if errors.Is(err, nodestore.ErrKeystore) {
+		return setupError{err}
 	}
-	if err != nil {
-		return fmt.Errorf("cannot open the shard store: %w", err)
-	}
-	if n.shards != nil {
-		shards.InheritFiles(n.shards)
-	}
-	n.shards = shards
-	matchesKeystore := func(rows kv.Store) (bool, error) {
-		return member.MatchesKeystore(rows, m.keystore, roster.Scope{ClusterID: current.ClusterID, Group: n.group}, n.seat)
-	}
-	logPath, copyPath := filepath.Join(n.config.DataDirectory, logStoreName), filepath.Join(n.config.DataDirectory, shardDirectoryName, logCopyName)
-	if m.store, err = kv.OpenMirror(logPath, copyPath, matchesKeystore, n.logger); err != nil {
-		return fmt.Errorf("cannot open the log store: %w", err)
+	return err
+}
+
+func (m *storedMember) open() (err error) {
+	n := m.node
+	current := n.topology.Load()
+	if m.store, err = n.files.OpenStores(); err != nil {
+		return n.classifyOpenError(err)
 	}
 	var store kv.Store = m.store
 	if n.audit != nil {
@@ -104,12 +120,12 @@ func (m *storedMember) open() error {
 	}
 	m.Member, err = member.Open(member.Config{
 		Group: n.group, Seat: n.seat, OperatorKey: n.config.OperatorPublicKey, Topology: current,
-		Keystore: m.keystore, Shards: shards, Store: store, Witness: n.witness, Ring: n.ring,
+		Keystore: m.keystore, Shards: n.files.Shards, Store: store, Witness: n.witness, Ring: n.ring,
 		Clock: systemClock{}, Network: controlNetwork{n.transport}, Logger: n.logger, JitterSeed: rand.Uint64(),
 		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges, GetRenewalTime: n.direct.GetRenewalTime,
 		GetResponsivePeers: func() seat.Set { return n.transport.GetResponsivePeers(transport.Control) },
 		GetConnectedPeers:  func() seat.Set { return n.transport.GetConnectedPeers(transport.Control) },
-		HasRewrittenFiles:  n.hasRewrittenFiles,
+		HasDiscardedFiles:  n.hasDiscardedFiles,
 	})
 	if err != nil {
 		return err
@@ -125,16 +141,33 @@ func computeShardIdentity(clusterID string, number int) []byte {
 
 // ListStoreNames returns the entries of directory that hold the log and the shards of node number, or nil unless they are provably that node's.
 func ListStoreNames(directory, clusterID string, number int) (names []string) {
-	if !shardstore.HasIdentity(vfs.OS{}, filepath.Join(directory, shardDirectoryName), computeShardIdentity(clusterID, number)) {
+	if !shardstore.HasIdentity(vfs.OS{}, filepath.Join(directory, nodestore.ShardDirectoryName), computeShardIdentity(clusterID, number)) {
 		return nil
 	}
 	files, _ := vfs.OS{}.ListDirectory(directory)
 	// The shard directory comes last, because a repetition needs its identity file.
-	return append(slices.DeleteFunc(files, func(name string) bool { return !strings.HasPrefix(name, logStoreName) }), shardDirectoryName)
+	return append(slices.DeleteFunc(files, func(name string) bool { return !strings.HasPrefix(name, nodestore.LogName) }), nodestore.ShardDirectoryName)
 }
 
 // Shutdown implements controlPlane.
 func (m *storedMember) Shutdown(cause error) {
+	n := m.node
+	if m.Member != nil {
+		n.certifiedAnchor = m.GetCertifiedAnchor()
+	}
+	isMissing := cause != nil && n.files.CheckPaths() != nil
+	if isMissing && m.Member != nil && (errors.Is(cause, vfs.ErrUnlinked) || errors.Is(cause, fs.ErrNotExist)) {
+		m.Suspend()
+		n.suspendedMember = m
+	} else {
+		m.close(cause)
+	}
+	if isMissing {
+		_ = n.holdMissingFiles(n.files.RepairFiles()) // The next attempt to reopen the stores repeats it, and reports an error.
+	}
+}
+
+func (m *storedMember) close(cause error) {
 	n := m.node
 	n.ring.SetServing(false)
 	var errs []error
@@ -144,17 +177,9 @@ func (m *storedMember) Shutdown(cause error) {
 		m.Close()
 	}
 	if m.store != nil {
-		// Files that were moved or unmounted are not rewritten, because a refresh would then outdate the originals.
-		if err := m.store.Commit(nil); errors.Is(err, vfs.ErrUnlinked) && !errors.Is(err, vfs.ErrRemoved) {
-			n.shards, n.movedShards = nil, n.shards
-		}
-		errs = append(errs, m.store.Close())
+		errs = append(errs, n.files.CloseLog(m.store, cause))
 	}
-	if m.store != nil && errors.Is(cause, kv.ErrCorrupt) {
-		// The member then finds the other file, or an empty log with which it rejoins. Its shards stay.
-		errs = append(errs, m.store.MoveCorruptFiles(n.logger.With("error", cause)))
-	}
-	if err := errors.Join(append(errs, m.keystore.Close())...); err != nil {
+	if err := errors.Join(errs...); err != nil {
 		n.logger.Error("cannot close the stores", "error", err)
 	}
 }

@@ -51,8 +51,10 @@ type controlPlane interface {
 
 // driver owns the one goroutine that uses the control plane. It queues the inputs, and runs the event loop in real time.
 type driver struct {
-	seat           seat.Index
-	openPlane      func() (controlPlane, error)
+	seat      seat.Index
+	openPlane func() (controlPlane, error)
+	// observeMessage receives the messages while plane is nil.
+	observeMessage func(member.Envelope)
 	logger         *slog.Logger
 	reopenInterval time.Duration
 
@@ -69,13 +71,11 @@ type driver struct {
 	loop      *eventloop.Loop
 	plane     controlPlane
 	lastError error
-	// peerMonitor receives the messages while plane is nil.
-	peerMonitor member.PeerMonitor
 }
 
-func newDriver(self seat.Index, openPlane func() (controlPlane, error), logger *slog.Logger) *driver {
+func newDriver(self seat.Index, openPlane func() (controlPlane, error), observeMessage func(member.Envelope), logger *slog.Logger) *driver {
 	d := &driver{
-		seat: self, openPlane: openPlane, logger: logger, reopenInterval: eventloop.ReopenInterval,
+		seat: self, openPlane: openPlane, observeMessage: observeMessage, logger: logger, reopenInterval: eventloop.ReopenInterval,
 		messages: make(chan member.Envelope, seat.Count*maxQueuedBytesPerPeer/minMessageCost),
 		calls:    make(chan func(controlPlane), maxQueuedCalls),
 		stopping: make(chan struct{}), stopped: make(chan struct{}),
@@ -110,7 +110,7 @@ func (d *driver) handleFailure(err error) {
 		d.plane.Shutdown(err)
 	}
 	if d.lastError == nil || d.lastError.Error() != err.Error() {
-		d.logger.Error("storage failed; this node does not sign until its stores reopen", "error", err)
+		d.logger.Error("storage failed; this node takes no part in its group's log until its stores reopen", "error", err)
 	}
 	d.storageErrorCount.Add(1)
 	d.plane, d.lastError = nil, err
@@ -125,15 +125,6 @@ func (d *driver) stop() {
 	<-d.stopped
 }
 
-func (d *driver) isStopping() bool {
-	select {
-	case <-d.stopping:
-		return true
-	default:
-		return false
-	}
-}
-
 func (d *driver) run() {
 	defer close(d.stopped)
 	timer := time.NewTimer(0)
@@ -146,9 +137,9 @@ func (d *driver) run() {
 		}
 		select {
 		case <-d.stopping:
-			// After a storage error a shard's only copy may be in memory, and only open stores write it back.
-			if d.plane != nil || d.loop.OpenMember() == nil {
+			if d.plane != nil {
 				d.plane.Shutdown(nil)
+				d.plane = nil
 			}
 			return
 		case <-timer.C:
@@ -196,7 +187,7 @@ func (d *driver) deliverMessage(envelope member.Envelope) {
 	if d.plane != nil {
 		d.plane.Receive(envelope)
 	} else {
-		d.peerMonitor.ObserveMessage(envelope, systemClock{}.GetUptime())
+		d.observeMessage(envelope)
 	}
 }
 

@@ -21,10 +21,13 @@ func (n *node) waitUntilReady(ctx context.Context) error {
 
 // eraseFormerKeystores completes the erasures that `node install` has postponed, once this node holds every share of their seat.
 func (n *node) eraseFormerKeystores(ctx context.Context) {
-	if len(n.listFormerKeystores()) == 0 || n.waitUntilReady(ctx) != nil {
+	if n.waitUntilReady(ctx) != nil {
 		return
 	}
-	// An operator may have moved files or removed a marker during the wait.
+	_, err := callControlPlane(ctx, n.driver, func(_ controlPlane, finish func(struct{}, error)) { finish(struct{}{}, n.files.EraseFormerCopies()) })
+	if err != nil && ctx.Err() == nil {
+		n.logger.Error("cannot erase the rescue copy of a former machine; shred its keystore", "directory", n.getRescueDirectory(), "error", err)
+	}
 	for _, directory := range n.listFormerKeystores() {
 		if err := keystore.EraseFile(directory); err != nil {
 			n.logger.Error("cannot erase the keystore of a former machine; shred it", "directory", directory, "error", err)

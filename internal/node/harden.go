@@ -1,11 +1,23 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 )
+
+// checkRescueDirectory refuses a directory that could never take a keystore. A full or failing disk may recover before it must.
+func checkRescueDirectory(directory string) error {
+	err := keystore.CheckDirectory(directory)
+	if err == nil || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) || errors.Is(err, unix.EIO) {
+		return nil
+	}
+	return fmt.Errorf("cannot use rescue_directory; set it to a writable directory on ext4 or XFS, outside data_directory and keystore_directory: %w", err)
+}
 
 // hardenProcess keeps the process's memory out of core dumps, away from other
 // processes of the same user and, where permitted, out of swap.

@@ -34,7 +34,7 @@ func lockMemory() error {
 // checkMachine refuses a machine on which a reboot erases the node's shares, or hibernation writes them to disk.
 // root holds /proc and /sys.
 func checkMachine(config *Config, root fs.FS) error {
-	for _, directory := range []string{config.KeystoreDirectory, config.DataDirectory} {
+	for _, directory := range []string{config.KeystoreDirectory, config.DataDirectory, config.getRescueDirectory()} {
 		var status unix.Statfs_t
 		// The node creates a missing directory on the file system of its nearest ancestor. Opening it reports any other error.
 		for path := directory; unix.Statfs(path, &status) != nil && path != filepath.Dir(path); {

@@ -6,15 +6,16 @@ import (
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 )
 
-func (m *storedMember) computeIdentity() [32]byte {
-	return [32]byte(computeShardIdentity(m.node.topology.Load().ClusterID, m.node.config.Node))
+func (n *node) computeIdentity() [32]byte {
+	return [32]byte(computeShardIdentity(n.topology.Load().ClusterID, n.config.Node))
 }
 
-func (m *storedMember) checkKeystoreIdentity() error {
-	if identity := m.keystore.GetIdentity(); identity != [32]byte{} && identity != m.computeIdentity() {
-		return setupError{fmt.Errorf("%s: the keystore belongs to another node; set keystore_directory to that of node %d", m.node.config.KeystoreDirectory, m.node.config.Node)}
+func (n *node) checkKeystoreIdentity(keys keystore.Keystore) error {
+	if identity := keys.GetIdentity(); identity != [32]byte{} && identity != n.computeIdentity() {
+		return setupError{fmt.Errorf("%s: the keystore belongs to another node; set keystore_directory to that of node %d", n.config.KeystoreDirectory, n.config.Node)}
 	}
 	return nil
 }
@@ -31,5 +32,5 @@ func (m *storedMember) bindKeystore() error {
 	if !slices.ContainsFunc([]ed25519.PrivateKey{current, pending}, func(key ed25519.PrivateKey) bool { return key != nil && roster.GetPublicKey(key) == rosterKey }) {
 		return nil
 	}
-	return m.keystore.SetIdentity(m.computeIdentity())
+	return m.keystore.SetIdentity(m.node.computeIdentity())
 }

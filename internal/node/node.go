@@ -18,6 +18,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/base/release"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -34,15 +35,14 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/ecdsa"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // listDirectoryName holds the request IDs that other groups served in log format 1.
 const listDirectoryName = "format-1"
 
-// node holds the parts of a running server. All fields are set before any goroutine starts.
+// node holds the parts of a running server. Unless noted, its fields are set before any goroutine starts.
 type node struct {
 	config   Config
 	group    uint16
@@ -52,9 +52,6 @@ type node struct {
 	dialer   *net.Dialer
 	registry *prometheus.Registry
 	topology atomic.Pointer[topology.Signed]
-	// retainedFiles and hasRewrittenFiles belong to the goroutine of the driver.
-	retainedFiles     retainedFiles
-	hasRewrittenFiles bool
 	// topologyParser is a semaphore of capacity 1.
 	topologyParser chan struct{}
 	// unknownAuthorities holds the argument of one call of reportUnknownAuthority.
@@ -68,20 +65,17 @@ type node struct {
 	signing   *signing.Service
 	direct    *directserver.Server
 	driver    *driver
-	// shards is the last shard store that opened, or nil. It belongs to the driver's goroutine.
-	shards *shardstore.Store
-	// movedShards holds shards from a move of the log files until the stores open again. It belongs to the same goroutine.
-	movedShards *shardstore.Store
-	// idleKeystore is nil unless the stores are closed after an error. It belongs to the driver's goroutine.
-	idleKeystore keystore.Keystore
-	// movedKeystore is nil unless the keystore's file was moved, and none has opened since. It belongs to the same goroutine.
-	movedKeystore keystore.Keystore
-	// writeBackPath is the file of the writeBackRecord, or empty without a witness directory.
-	writeBackPath string
-	// writtenBackKeystore is the result of findWrittenBackKeystore.
-	writtenBackKeystore *writeBackRecord
 	// audit is nil if the audit log is disabled.
 	audit *audit.Log
+
+	// The fields below belong to the driver's goroutine. files is nil until the keystore has opened.
+	files *nodestore.Files
+	// certifiedAnchor is that of the last member that was shut down.
+	certifiedAnchor grouplog.Anchor
+	// suspension and suspendedMember are nil unless files are missing. That member's key ring still serves.
+	suspension        *suspension
+	suspendedMember   *storedMember
+	hasDiscardedFiles bool
 }
 
 // Run serves until ctx ends, and then finishes the requests in progress. It
@@ -121,12 +115,7 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go n.handleHangups(ctx, hangups)
-	n.retainedFiles = newRetainedFiles(&n.config)
-	defer n.retainedFiles.closeFiles()
-	defer n.closeMovedKeystore()
-	defer n.updateWriteBackRecord()
-	defer n.releaseKeystore()
-	n.writtenBackKeystore = n.findWrittenBackKeystore()
+	defer n.saveAndCloseFiles()
 	err = n.driver.tryOpenPlane()
 	if _, isSetupError := errors.AsType[setupError](err); isSetupError || errors.Is(err, release.ErrUnknownFormat) {
 		return err
@@ -158,14 +147,16 @@ func newNode(config Config, logger *slog.Logger) (*node, error) {
 	if n.witness, err = config.openWitness(initialTopology.ClusterID, logger); err != nil {
 		return nil, err
 	}
-	if witness, ok := n.witness.(*startup.FileWitness); ok {
-		n.writeBackPath = witness.GetPath() + writeBackSuffix
+	if !config.AllowCopyOnWrite {
+		if err := checkRescueDirectory(n.getRescueDirectory()); err != nil {
+			return nil, err
+		}
 	}
 	peerListener, err := n.openListener("peer_listen", config.PeerListen)
 	if err != nil {
 		return nil, err
 	}
-	n.driver = newDriver(n.seat, n.openRetainingPlane, logger)
+	n.driver = newDriver(n.seat, n.openControlPlane, n.observeMessage, logger)
 	n.transport = transport.New(transport.Config{
 		Scope: roster.Scope{ClusterID: initialTopology.ClusterID, Group: n.group}, Seat: n.seat,
 		Identity: n.identity, Listener: peerListener, Dialer: n.dialer,
@@ -234,7 +225,6 @@ func (n *node) serve(ctx context.Context) error {
 	tasks.Go(func() error { return server.Serve(ctx, apiListener, n.identity.NewAPIServerConfig()) })
 	tasks.Go(func() error { n.watchFiles(ctx); return nil })
 	tasks.Go(func() error { n.eraseFormerKeystores(ctx); return nil })
-	tasks.Go(func() error { n.eraseWrittenBackKeystore(ctx, n.writtenBackKeystore); return nil })
 	tasks.Go(func() error { n.fetchAuthorities(ctx); return nil })
 	n.logger.Info("node started", "group", n.group, "seat", n.seat, "api_listen", n.config.APIListen, "peer_listen", n.config.PeerListen)
 	return tasks.Wait()

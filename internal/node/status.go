@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // The conditions that a member cannot report itself.
@@ -74,11 +75,9 @@ func (d *driver) describeFailure() member.Status {
 	d.overrideState(&status, member.StateStorageFailed, member.Alert{Name: AlertStorageFailed, Message: d.lastError.Error()})
 	status.WaitingFor = "working storage: " + d.lastError.Error()
 	status.Remedy = fmt.Sprintf("free disk space or repair the disk; the node reopens its stores every %s", d.reopenInterval)
-	if errors.Is(d.lastError, errNeedsRestart) {
-		status.Remedy = "if you moved the files, stop the node and mount or configure their new volume; then, or if they were removed, restart it; " +
-			"once a moved node is current, shred the keystore that it wrote back to the old volume if that is still there, because it keeps earlier shares, but never the one that it now uses"
-	} else if errors.Is(d.lastError, errDataMoved) {
-		status.Remedy = "put the files back, or stop the node and mount or configure their new location; do not remove them while the node is stopped"
+	if errors.Is(d.lastError, errMissingFiles) || errors.Is(d.lastError, vfs.ErrUnlinked) {
+		status.Remedy = "put the files back at their paths; or if you moved them, configure their new paths and restart the node; " +
+			"or if they were removed, restart the node, which restores them from its rescue_directory or its peers"
 	}
 	return status
 }

@@ -74,8 +74,8 @@ type Config struct {
 	// IsReplayNeeded may be nil. It reports whether a crash would lose what OnKeyChanges has done
 	// with an entry up to logIndex. The member meanwhile stores no snapshot of that index.
 	IsReplayNeeded func(logIndex uint64) bool
-	// HasRewrittenFiles is true if the process has written removed stores back. The operator may have moved the originals, and may discard these.
-	HasRewrittenFiles bool
+	// HasDiscardedFiles is true if the process has continued without files that went missing. The operator may have moved those, and may discard the present ones.
+	HasDiscardedFiles bool
 }
 
 // Envelope is a received control message.

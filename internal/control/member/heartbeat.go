@@ -57,8 +57,6 @@ type Heartbeat struct {
 	// HasUnreportedRestart asks the leader for a tick, which starts the erasure hold of a mass restart.
 	HasUnreportedRestart bool
 	RosterID             RosterID
-	// HasRewrittenFiles is that of the sender's Config.
-	HasRewrittenFiles bool
 	// Live is the sender's getSeatsToHeal.
 	Live seat.Set
 }
@@ -69,7 +67,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 	m.lastHeartbeat++
 	own := m.getOwnStatus()
 	common := Heartbeat{BootID: m.bootID, Sequence: m.lastHeartbeat, ClockMS: m.getClockMS(), State: own.State, PendingUpdates: own.PendingUpdates, TopologyID: m.topology.ID}
-	common.Reachable, common.HasRewrittenFiles = m.peers.getReachable(), m.config.HasRewrittenFiles
+	common.Reachable = m.peers.getReachable()
 	if m.replica != nil {
 		common.IsIntact, common.IsVoting = true, m.log.IsVoting() && !m.isAway()
 		common.IsAway, common.Expired = m.isAway(), m.authority.getExpiredPeers()

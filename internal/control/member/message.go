@@ -34,6 +34,8 @@ type Message struct {
 	Freeze           *groupstate.Freeze       `cbor:"6,keyasint,omitempty"`
 	SnapshotOffer    *rejoin.Offer            `cbor:"7,keyasint,omitempty"`
 	TransferResponse *rejoin.TransferResponse `cbor:"8,keyasint,omitempty"`
+	HoldingQuery     *HoldingQuery            `cbor:"190,keyasint,omitempty"`
+	HoldingProof     *HoldingID               `cbor:"191,keyasint,omitempty"`
 
 	// The fields below need the sender's current member key.
 	Log              *grouplog.Message       `cbor:"9,keyasint,omitempty"`
@@ -126,6 +128,8 @@ func (m *Member) Receive(envelope Envelope) {
 		m.receivePage(from, message.Page)
 	case message.TransferResponse != nil:
 		m.rejectMessage(from, m.backfill.ReceiveResponse(from, message.TransferResponse, m.getUptime()))
+	case message.HoldingQuery != nil:
+		m.scrubber.queueQuery(from, message.HoldingQuery)
 	case message.Freeze != nil:
 		m.queueCommand(from, &groupstate.Command{Freeze: message.Freeze})
 	case !m.topology.Includes(topology.ID{Version: message.TopologyVersion, Digest: message.TopologyDigest}):

@@ -10,7 +10,7 @@ const (
 	// A periodic pass over all shards starts every scrubPassInterval, and takes one step per scrubStepInterval.
 	scrubPassInterval = time.Minute
 	scrubStepInterval = time.Second
-	// requestedScrubShardCount is the number of shards that a member reads per tick for a ScrubRequest.
+	// requestedScrubShardCount is the number of shards that a member reads per tick for a ScrubRequest or a HoldingQuery.
 	requestedScrubShardCount = 32
 )
 
@@ -38,9 +38,21 @@ type scrubber struct {
 	request   *ScrubRequest
 	requester seat.Index
 	report    *ScrubReport
+	// waitingQueries holds each peer's last query until a pass starts for it, and passQueries until that pass is complete.
+	waitingQueries, passQueries map[seat.Index]*HoldingQuery
+	queryPassAt                 time.Duration
 }
 
-func (s *scrubber) isRequested() bool { return s.request != nil && s.report == nil }
+func (s *scrubber) isRequested() bool { return s.isReportDue() || len(s.passQueries) > 0 }
+
+func (s *scrubber) isReportDue() bool { return s.request != nil && s.report == nil }
+
+func (s *scrubber) queueQuery(from seat.Index, query *HoldingQuery) {
+	if s.waitingQueries == nil {
+		s.waitingQueries = map[seat.Index]*HoldingQuery{}
+	}
+	s.waitingQueries[from] = query
+}
 
 func (m *Member) receiveScrubRequest(from seat.Index, request *ScrubRequest) {
 	switch s := &m.scrubber; {
@@ -61,6 +73,9 @@ func (m *Member) isLeaderSeat(index seat.Index) bool {
 // An error fails the store, so the report is not sent.
 func (m *Member) advanceScrub() {
 	s, shardCount := &m.scrubber, len(m.state.Shards)
+	if len(s.waitingQueries) > 0 && !s.isRequested() && m.isDue(&s.queryPassAt, GetHoldingInterval(shardCount)) {
+		s.passQueries, s.waitingQueries, s.nextShard = s.waitingQueries, nil, 0
+	}
 	stepSize := requestedScrubShardCount
 	if !s.isRequested() {
 		if !m.isDue(&s.stepAt, scrubStepInterval) {
@@ -81,7 +96,20 @@ func (m *Member) advanceScrub() {
 		m.vault.ScrubShard(number)
 	}
 	if s.isRequested() && s.nextShard >= shardCount {
+		m.completeRequestedScrub()
+	}
+}
+
+func (m *Member) completeRequestedScrub() {
+	s := &m.scrubber
+	if s.isReportDue() {
 		s.report = &ScrubReport{Request: *s.request, BootID: m.bootID, SettledIndex: m.settledIndex, Missing: m.vault.ListMissing()}
 		m.sendMessage(s.requester, &Message{ScrubReport: s.report})
 	}
+	for from := range seat.Full.All() {
+		if query := s.passQueries[from]; query != nil {
+			m.answerHoldingQuery(from, query)
+		}
+	}
+	s.passQueries = nil
 }

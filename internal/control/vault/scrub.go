@@ -6,7 +6,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 // ScrubShard reads the file of a current shard from the device. If the shard is still current afterwards, and the store has not failed, its shares are on disk.
@@ -41,8 +40,8 @@ func (v *Vault) restoreShard(number uint32, cause error) (*shardstore.Shard, err
 	if v.missing[number] {
 		return nil, cause
 	}
-	// If the log's file still exists under another name or mount, so do the shard files, and the path leads to another directory.
-	if err := v.Log.CheckLinked(); err != nil && !errors.Is(err, vfs.ErrRemoved) {
+	// Without the log's files, the path may lead to another directory, such as a mount point.
+	if err := v.Log.CheckLinked(); err != nil {
 		return nil, err
 	}
 	if err := v.Shards.RestoreFile(number); shardstore.IsLost(err) {

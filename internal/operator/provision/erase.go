@@ -225,9 +225,6 @@ func (h Host) archiveNode(number int, name string, keystoreDirectories []string)
 		if !hasFile(directory) {
 			continue
 		}
-		if err := keystore.CheckUnlocked(directory); err != nil {
-			return fmt.Errorf("node %d is running; stop it first: %w", number, err)
-		}
 		lock, err := vfs.OS{}.Lock(directory)
 		if err != nil {
 			return fmt.Errorf("node %d may be running; stop it first: %w", number, err)

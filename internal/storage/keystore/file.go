@@ -27,6 +27,8 @@ type fileKeystore struct {
 	file vfs.File
 	// records holds pointers so that growing the slice copies no key.
 	records []*record
+	// isFileErased is set by EraseRemovedFile.
+	isFileErased bool
 	// block is the write buffer. It is zero between writes.
 	block [vfs.BlockSize]byte
 }
@@ -40,20 +42,20 @@ func (k *fileKeystore) getPayload(recordIndex int) *payload {
 	return &current[current.findNewestSlot()].payload
 }
 
-func (k *fileKeystore) checkOverwrite() error {
+func (k *fileKeystore) checkOverwrite(file vfs.File) error {
 	if k.options.AllowCopyOnWrite {
 		return nil
 	}
-	return k.file.CheckOverwrite()
+	return file.CheckOverwrite()
 }
 
-// writeBlock writes source to the file without a sync, and leaves records unchanged.
-func (k *fileKeystore) writeBlock(recordIndex, slotIndex int, source *slot) error {
+// writeBlock writes source to file without a sync, and leaves records unchanged.
+func (k *fileKeystore) writeBlock(file vfs.File, recordIndex, slotIndex int, source *slot) error {
 	if source.state == slotValid {
 		encodeSlot(k.block[:], recordIndex, source)
 		defer clear(k.block[:])
 	}
-	_, err := k.file.WriteAt(k.block[:], getSlotOffset(recordIndex, slotIndex))
+	_, err := file.WriteAt(k.block[:], getSlotOffset(recordIndex, slotIndex))
 	return err
 }
 
@@ -61,12 +63,12 @@ func (k *fileKeystore) writeBlock(recordIndex, slotIndex int, source *slot) erro
 func (k *fileKeystore) writeSlot(recordIndex, slotIndex int, source *slot) error {
 	// An attribute or a reflink can be added while the file is open. The counter is no secret.
 	if recordIndex != counterRecord {
-		if err := k.checkOverwrite(); err != nil {
+		if err := k.checkOverwrite(k.file); err != nil {
 			return fmt.Errorf("update keystore record %d: %w", recordIndex, err)
 		}
 	}
 	target := &k.records[recordIndex][slotIndex]
-	err := k.writeBlock(recordIndex, slotIndex, source)
+	err := k.writeBlock(k.file, recordIndex, slotIndex, source)
 	if err == nil {
 		err = k.file.SyncData()
 	}
@@ -219,22 +221,6 @@ func (k *fileKeystore) RetainSealingKey(shard uint32, key SealingKey) error {
 	return fmt.Errorf("the sealing key to retain for shard %d is not in the keystore", shard)
 }
 
-func (k *fileKeystore) UnlockIfMoved() bool {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if k.file == nil {
-		return false
-	}
-	if err := k.file.CheckLinked(); !errors.Is(err, vfs.ErrUnlinked) || errors.Is(err, vfs.ErrRemoved) {
-		return false
-	}
-	if k.lock != nil {
-		_ = k.lock.Close() // The next Open reports a lock that is still held.
-		k.lock = nil
-	}
-	return true
-}
-
 func (k *fileKeystore) Close() error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -243,7 +229,7 @@ func (k *fileKeystore) Close() error {
 		err = k.lock.Close()
 	}
 	if k.file != nil {
-		err = errors.Join(err, k.restoreRemovedFile(), k.file.Close())
+		err = errors.Join(err, k.file.Close())
 	}
 	for _, current := range k.records {
 		clear(current[:])

@@ -1,8 +1,6 @@
 package keystore
 
 import (
-	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -49,40 +47,4 @@ func ListErasableArchives(directory string) (archiveDirectories []string, err er
 		}
 	}
 	return archiveDirectories, err
-}
-
-// EraseFile overwrites the closed keystore in directory before it removes it, because
-// free blocks would keep the sealing keys.
-func EraseFile(directory string) error {
-	path := filepath.Join(directory, FileName)
-	file, err := vfs.OS{}.OpenFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	lock, err := vfs.OS{}.Lock(directory)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if err := CheckUnlocked(directory); err != nil {
-		return err
-	}
-	if err := zeroFile(file); err != nil {
-		return err
-	}
-	return os.Remove(path)
-}
-
-// CheckUnlocked returns vfs.ErrLocked if a node has locked the keystore file in directory. It keeps that lock while its stores are closed.
-func CheckUnlocked(directory string) error {
-	lock, err := vfs.OS{}.Lock(filepath.Join(directory, FileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return lock.Close()
 }

@@ -60,11 +60,18 @@ type Keystore interface {
 	// the damaged ones from memory. It returns vfs.ErrUnlinked if the file is no longer in its directory.
 	ScrubRecords(shards []uint32) error
 
-	// UnlockIfMoved reports whether the file has left its path but still has a name, and if so releases
-	// the directory's lock. After that, only UnlockIfMoved and Close may be called.
-	UnlockIfMoved() bool
+	// RepairFile follows an error. It scrubs every record, and completes an interrupted erasure as Open does.
+	RepairFile() error
+	// CheckLinked returns vfs.ErrUnlinked if the file is no longer at its path.
+	CheckLinked() error
 
-	// Close zeroes the keys in memory and releases the lock. It puts the file back if that was removed while open.
+	// WriteCopy atomically creates a keystore in directory from the keys in memory. If one exists, the error matches fs.ErrExist.
+	// No refresh erases the copy's sealing keys, so the caller must, with EraseFile.
+	WriteCopy(directory string, hasSealingKeys bool) error
+	// EraseRemovedFile zeroes the open file if it has no name left, because free blocks would keep the keys. Those in memory stay.
+	EraseRemovedFile() error
+
+	// Close zeroes the keys in memory and releases the lock.
 	Close() error
 }
 

@@ -76,7 +76,7 @@ func (k *fileKeystore) openFile() (err error) {
 	if k.file, err = k.fileSystem.OpenFile(filepath.Join(k.directory, FileName)); err != nil {
 		return err
 	}
-	if err := k.checkOverwrite(); err != nil {
+	if err := k.checkOverwrite(k.file); err != nil {
 		return err
 	}
 	if err := vfs.Reload(k.file); err != nil {

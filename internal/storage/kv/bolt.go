@@ -27,7 +27,7 @@ const (
 	lockTimeout = time.Second
 	// corruptSuffix marks the file that MoveCorruptBolt keeps.
 	corruptSuffix = ".corrupt"
-	// replacedSuffix marks the copy of a file that another one replaced while it was open.
+	// replacedSuffix marks an intact file that a Mirror has replaced with the other one.
 	replacedSuffix = ".replaced"
 )
 
@@ -85,10 +85,11 @@ func MoveCorruptBolt(path string) (string, error) {
 	return path + corruptSuffix, fileSystem.SyncDirectory(filepath.Dir(path))
 }
 
-// IsDiscardedFile reports whether info is the file that this package has renamed from path, because it was corrupt or outdated.
-func IsDiscardedFile(path string, info fs.FileInfo) bool {
+// IsDiscardedFile reports whether this package has renamed file since it was opened, because it was corrupt or outdated.
+func IsDiscardedFile(file *os.File) bool {
+	info, _ := file.Stat() // A nil value matches no file.
 	return slices.ContainsFunc([]string{corruptSuffix, replacedSuffix}, func(suffix string) bool {
-		discarded, err := os.Stat(path + suffix)
+		discarded, err := os.Stat(file.Name() + suffix)
 		return err == nil && os.SameFile(discarded, info)
 	})
 }
@@ -281,28 +282,9 @@ func applyWrite(bucket *bbolt.Bucket, write Write) (change uint64, err error) {
 }
 
 func (s *boltStore) Close() error {
-	err := s.restoreRemovedFile()
 	if s.isAbandoned.Load() {
 		// The memory map stays until the process ends, and would keep the lock.
-		return errors.Join(err, unix.Flock(int(s.file.Fd()), unix.LOCK_UN), s.file.Close())
+		return errors.Join(unix.Flock(int(s.file.Fd()), unix.LOCK_UN), s.file.Close())
 	}
-	return errors.Join(err, s.database.Close())
-}
-
-// restoreRemovedFile copies a removed file back to its path, or beside the file that has replaced it.
-func (s *boltStore) restoreRemovedFile() error {
-	fileSystem, file := vfs.OS{}, vfs.WrapFile(s.file)
-	if !errors.Is(file.CheckLinked(), vfs.ErrRemoved) {
-		return nil
-	}
-	err := vfs.CopyOpenFile(fileSystem, s.path, file)
-	if errors.Is(err, fs.ErrExist) {
-		if err = fileSystem.Remove(s.path + replacedSuffix); err == nil {
-			err = vfs.CopyOpenFile(fileSystem, s.path+replacedSuffix, file)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("restore the removed log store %s: %w", s.path, err)
-	}
-	return nil
+	return s.database.Close()
 }

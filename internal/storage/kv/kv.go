@@ -35,7 +35,7 @@ type Store interface {
 	// all or none of writes are stored, and Commit fails until the Store is reopened.
 	// Even without writes, it returns vfs.ErrUnlinked if the file is no longer at its path.
 	Commit(writes []Write) error
-	// Close releases the Store. It puts the file back if that was removed while open.
+	// Close releases the Store.
 	Close() error
 }
 

@@ -58,6 +58,18 @@ func OpenMirror(path, copyPath string, checkContent func(Store) (isExpected bool
 	return m, nil
 }
 
+// RestoreFile replaces the closed file at path with the one at sourcePath if OpenMirror would prefer that.
+func RestoreFile(path, sourcePath string, checkContent func(Store) (isExpected bool, err error), logger *slog.Logger) error {
+	m := &Mirror{}
+	target, source := &m.files[0], &m.files[1]
+	target.path, source.path = path, sourcePath
+	err := errors.Join(target.openExisting(checkContent), source.openExisting(checkContent))
+	if err == nil && m.isCopyPreferred() {
+		err = m.synchronizeFiles(logger)
+	}
+	return errors.Join(err, m.Close())
+}
+
 func (f *mirrorFile) openExisting(checkContent func(Store) (bool, error)) error {
 	err := vfs.CheckAbsent(vfs.OS{}, f.path)
 	if !errors.Is(err, fs.ErrExist) {

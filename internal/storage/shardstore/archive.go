@@ -13,15 +13,22 @@ import (
 // archiveNameFormat takes the shard, the epoch and a MAC of the shares, so only a repetition replaces an archive.
 const archiveNameFormat = "archive-%04d-%d-%x.sealed"
 
+// archiveNamePattern matches the results of archiveNameFormat.
+const archiveNamePattern = "archive-*.sealed"
+
 // ArchiveShares durably stores the epoch and the shares of content in a file that no Save erases. Its key ends with the keystore.
 func (s *Store) ArchiveShares(shard uint32, content *Shard) error {
 	key := keystore.SealingKey(s.computeMAC("archive-key", nil))
 	defer clear(key[:])
 	digest := s.computeMAC("archive-name", content.Shares)
-	path := filepath.Join(s.directory, fmt.Sprintf(archiveNameFormat, shard, content.Epoch, digest[:8]))
-	if err := vfs.ReplaceFile(s.fileSystem, path, sealShard(&key, s.header, shard, &Shard{Epoch: content.Epoch, Shares: content.Shares})); err != nil {
+	name := fmt.Sprintf(archiveNameFormat, shard, content.Epoch, digest[:8])
+	file := sealShard(&key, s.header, shard, &Shard{Epoch: content.Epoch, Shares: content.Shares})
+	if err := vfs.ReplaceFile(s.fileSystem, filepath.Join(s.directory, name), file); err != nil {
 		return fmt.Errorf("archive shard %d in %s: %w", shard, s.directory, err)
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.archives[name] = file
 	return nil
 }
 

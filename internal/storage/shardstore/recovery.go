@@ -33,6 +33,7 @@ func Open(fileSystem vfs.FS, directory string, keys keystore.Keystore, identity 
 		header:        encodeHeader(formatVersion, sha256.Sum256(identity)),
 		needsRecovery: map[uint32]bool{},
 		sealedFiles:   map[uint32][]byte{},
+		archives:      map[string][]byte{},
 	}
 	var err error
 	if erase.Call(func() { err = store.openDirectory() }); err != nil {
@@ -52,8 +53,8 @@ func (s *Store) openDirectory() error {
 	var shardFileNames []string
 	for _, name := range names {
 		finalName, isTemporary := strings.CutSuffix(name, vfs.TemporarySuffix)
-		var shard uint32
-		if _, err := fmt.Sscanf(finalName, fileNameFormat, &shard); err != nil || shard >= keystore.MaxShardCount || finalName != GetFileName(shard) {
+		shard, isShardFile := ParseFileName(finalName)
+		if !isShardFile {
 			continue
 		}
 		shardFileNames = append(shardFileNames, name)

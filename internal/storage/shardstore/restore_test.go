@@ -25,7 +25,7 @@ func TestRemovedFileIsRestoredAfterAFullDiskHasClosedTheStore(t *testing.T) {
 	require.ErrorIs(t, closed.RestoreFile(0), syscall.ENOSPC)
 	fileSystem.SetFull(false)
 	store := reopenStore(t, fileSystem)
-	store.InheritFiles(closed)
+	require.NoError(t, store.RetainFiles(closed))
 	require.NoError(t, store.RestoreFile(0))
 	require.EqualValues(t, 1, loadEpoch(t, store, 0))
 }

@@ -10,11 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path/filepath"
-	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
@@ -45,10 +42,18 @@ type Store struct {
 	needsRecovery map[uint32]bool
 	// sealedFiles holds, for RestoreFile, the last file of each shard that was stored or has opened. Its sealing key erases it like the one on disk.
 	sealedFiles map[uint32][]byte
+	// archives holds, for WriteFiles, the files of ArchiveShares by name.
+	archives map[string][]byte
 }
 
 // GetFileName returns the name of the file of shard.
 func GetFileName(shard uint32) string { return fmt.Sprintf(fileNameFormat, shard) }
+
+// ParseFileName returns the shard whose file has name.
+func ParseFileName(name string) (shard uint32, isShardFile bool) {
+	_, err := fmt.Sscanf(name, fileNameFormat, &shard)
+	return shard, err == nil && shard < keystore.MaxShardCount && name == GetFileName(shard)
+}
 
 func (s *Store) getPath(shard uint32) string { return filepath.Join(s.directory, GetFileName(shard)) }
 
@@ -101,74 +106,8 @@ func (s *Store) DropCache(shard uint32) error {
 	return errors.Join(file.DropCache(), file.Close())
 }
 
-// RestoreFile replaces the lost or damaged file of shard with the one of the last Load or Save, or returns ErrNotFound if there was none.
-// The sealing key stays, so the original file still opens if it was only moved or unmounted, and the next Save erases both.
-// It returns ErrIdentityMismatch if the directory is now another node's.
-func (s *Store) RestoreFile(shard uint32) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	content, key, err := s.unsealFile(shard, s.sealedFiles[shard])
-	content.Erase()
-	if clear(key[:]); err != nil {
-		return fmt.Errorf("restore shard %d: %w", shard, ErrNotFound)
-	}
-	if err := s.fileSystem.MakeDirectory(s.directory); err != nil {
-		return err
-	}
-	names, err := s.fileSystem.ListDirectory(s.directory)
-	if err == nil {
-		err = s.bindIdentity(names)
-	}
-	if err != nil {
-		return err
-	}
-	err = vfs.ReplaceFile(s.fileSystem, s.getPath(shard), s.sealedFiles[shard])
-	if errors.Is(err, syscall.ENOSPC) && s.overwriteFile(shard) {
-		return nil
-	}
-	return err
-}
-
 // IsLost reports whether err stands for an absent or damaged file.
 func IsLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) }
-
-// RestoreLostFiles calls RestoreFile for each shard that is in memory, and whose file is absent, damaged or unreadable.
-func (s *Store) RestoreLostFiles() error {
-	s.mutex.Lock()
-	shards := slices.Sorted(maps.Keys(s.sealedFiles))
-	s.mutex.Unlock()
-	for _, shard := range shards {
-		content, err := s.Load(shard)
-		content.Erase()
-		if IsLost(err) || errors.Is(err, syscall.EIO) {
-			err = s.RestoreFile(shard)
-		}
-		if err != nil && !IsLost(err) {
-			return err
-		}
-	}
-	return nil
-}
-
-// overwriteFile reports whether it has restored a damaged file in its own blocks.
-func (s *Store) overwriteFile(shard uint32) bool {
-	file, err := s.fileSystem.OpenFile(s.getPath(shard))
-	if err != nil {
-		return false
-	}
-	_, writeErr := file.WriteAt(s.sealedFiles[shard], 0)
-	size, sizeErr := file.GetSize()
-	return errors.Join(writeErr, sizeErr, file.Sync(), file.Close()) == nil && size == int64(len(s.sealedFiles[shard]))
-}
-
-// InheritFiles lets RestoreFile use the files that previous, which a storage error has closed, had in memory.
-func (s *Store) InheritFiles(previous *Store) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	files := maps.Clone(previous.sealedFiles)
-	maps.Copy(files, s.sealedFiles)
-	s.sealedFiles = files
-}
 
 func (s *Store) writeShard(shard uint32, content *Shard) error {
 	key, err := s.keys.AddSealingKey(shard)

@@ -74,6 +74,11 @@ func (o OS) MakeDirectory(directory string) error {
 	return nil
 }
 
+// MakeLinkedDirectory is MakeDirectory, but it also creates the target of a dangling symbolic link.
+func (o OS) MakeLinkedDirectory(directory string) error {
+	return o.MakeDirectory(resolveSymlinks(directory, maxSymlinkCount))
+}
+
 // maxSymlinkCount is the limit of Linux for one path.
 const maxSymlinkCount = 40
 

@@ -11,6 +11,3 @@ func (f osFile) SyncData() error { return f.Sync() }
 
 // DropCache has no effect: macOS has no posix_fadvise.
 func (osFile) DropCache() error { return nil }
-
-// IsOpenedLinkRemoved is false, because macOS does not tell a removed hard link from a renamed one.
-func IsOpenedLinkRemoved(File) bool { return false }

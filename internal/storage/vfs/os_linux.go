@@ -2,9 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"fmt"
-	"os"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -22,14 +19,4 @@ func (f osFile) SyncData() error {
 
 func (f osFile) DropCache() error {
 	return wrapPathError("fadvise", f.Name(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
-}
-
-// IsOpenedLinkRemoved reports whether the hard link through which file was opened is removed, under its original or a later name.
-func IsOpenedLinkRemoved(file File) bool {
-	opened, isOSFile := file.(osFile)
-	if !isOSFile {
-		return false
-	}
-	target, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", opened.Fd())) // Without /proc, the link counts as renamed.
-	return strings.HasSuffix(target, " (deleted)")
 }

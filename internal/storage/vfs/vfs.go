@@ -133,15 +133,11 @@ func ReplaceFile(fileSystem FS, path string, data []byte) error {
 	})
 }
 
-// CopyOpenFile durably copies source to path, and creates its directory, also behind a dangling symbolic link. It returns fs.ErrExist if path exists.
+// CopyOpenFile durably copies source to path, and creates its directory. It returns fs.ErrExist if path exists.
 func CopyOpenFile(fileSystem FS, path string, source File) error {
 	size, err := source.GetSize()
 	if err == nil {
 		err = fileSystem.MakeDirectory(filepath.Dir(path))
-	}
-	if _, isOSFile := source.(osFile); isOSFile && errors.Is(err, fs.ErrExist) {
-		// MakeDirectory refuses a dangling symbolic link, because its target may be on an unmounted volume.
-		err = fileSystem.MakeDirectory(resolveSymlinks(filepath.Dir(path), maxSymlinkCount))
 	}
 	if err != nil {
 		return err
@@ -155,10 +151,7 @@ func CopyOpenFile(fileSystem FS, path string, source File) error {
 		return err
 	}
 	return replaceFile(fileSystem, path, func(file File) error {
-		// The source may hold keys.
-		buffer := make([]byte, 16*BlockSize)
-		defer clear(buffer)
-		_, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(source, 0, size), buffer)
+		_, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(source, 0, size), make([]byte, 16*BlockSize))
 		return err
 	})
 }

@@ -1,0 +1,171 @@
+package nodestore
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+)
+
+// A rescue copy is a subdirectory of Config.RescueDirectory, named by a digest of its keystore's counter key.
+// Each of its parts can be absent, and the last holds no share.
+const (
+	dataPartName      = "data"
+	keystorePartName  = "keystore"
+	memberKeyPartName = "member-key"
+)
+
+func (c Config) getCopyDirectory(keys keystore.Keystore) string {
+	var digest [32]byte
+	erase.Call(func() {
+		counterKey := keys.GetCounterKey()
+		digest = sha256.Sum256(append([]byte("dilmun/v1/rescue-copy"), counterKey[:]...))
+	})
+	return filepath.Join(c.RescueDirectory, fmt.Sprintf("%x", digest[:8]))
+}
+
+// Loss tells which files exist only in the process. A field is the cause, or nil.
+type Loss struct{ Keystore, Data error }
+
+// GetError returns nil if nothing is lost.
+func (l Loss) GetError() error { return errors.Join(l.Keystore, l.Data) }
+
+// RepairFiles rewrites from memory the keys and shard files that are damaged at their paths, and returns what it could not. The stores must be idle.
+func (f *Files) RepairFiles() Loss {
+	loss := Loss{Keystore: f.Keystore.RepairFile(), Data: f.checkDataPaths()}
+	if loss.Data == nil && f.Shards != nil {
+		loss.Data = f.Shards.RestoreLostFiles()
+	}
+	return loss
+}
+
+// WriteRescueCopy durably copies the data, and a lost keystore. A repetition adds what is missing, so the stores must stay idle until EraseRescueCopy.
+func (f *Files) WriteRescueCopy(loss Loss) error {
+	shardDirectory := filepath.Join(f.copyDirectory, dataPartName, ShardDirectoryName)
+	// A keystore replaces the one of an earlier copy of the files, so the shard files that it opens precede it.
+	if f.Shards != nil {
+		if err := f.writePart(ShardDirectoryName, func() error { return f.Shards.WriteFiles(shardDirectory) }); err != nil {
+			return err
+		}
+	}
+	var errs []error
+	if loss.Keystore != nil {
+		errs = append(errs, f.writeKeystore(keystorePartName))
+	}
+	for i, file := range f.logs {
+		if file != nil {
+			errs = append(errs, f.writePart(logNames[i], func() error { return copyLog(filepath.Join(f.copyDirectory, dataPartName, logNames[i]), file) }))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (f *Files) writePart(name string, write func() error) error {
+	if f.rescuedParts[name] {
+		return nil
+	}
+	if err := write(); err != nil {
+		return fmt.Errorf("cannot write the rescue copy: %w", err)
+	}
+	f.rescuedParts[name] = true
+	return nil
+}
+
+func (f *Files) writeKeystore(partName string) error {
+	directory := filepath.Join(f.copyDirectory, partName)
+	err := f.writePart(partName, func() error {
+		// An attempt can fail after its renaming.
+		if err := keystore.EraseFile(directory); err != nil {
+			return err
+		}
+		return f.Keystore.WriteCopy(directory, partName == keystorePartName)
+	})
+	if err != nil {
+		return err
+	}
+	return f.Keystore.EraseRemovedFile()
+}
+
+// copyLog leaves no incomplete file, which would keep the volume full.
+func copyLog(path string, source *os.File) error {
+	fileSystem := vfs.OS{}
+	if err := fileSystem.Remove(path); err != nil {
+		return err
+	}
+	return errors.Join(vfs.CopyOpenFile(fileSystem, path, vfs.WrapFile(source)), fileSystem.Remove(path+vfs.TemporarySuffix))
+}
+
+// ReduceRescueCopy erases the copy's shares and logs. Of a lost keystore it keeps the member key, without which the node would need a replacement.
+func (f *Files) ReduceRescueCopy(loss Loss) error {
+	if loss.Keystore == nil {
+		return f.EraseRescueCopy()
+	}
+	if err := f.writeKeystore(memberKeyPartName); err != nil {
+		return err
+	}
+	f.rescuedParts = map[string]bool{memberKeyPartName: true}
+	return eraseParts(f.copyDirectory, keystorePartName, dataPartName)
+}
+
+// EraseRescueCopy durably erases the copy, if there is one.
+func (f *Files) EraseRescueCopy() error {
+	clear(f.rescuedParts)
+	return eraseCopy(f.copyDirectory)
+}
+
+func eraseCopy(directory string) error {
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := eraseParts(directory, keystorePartName, memberKeyPartName, dataPartName); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(directory); err != nil {
+		return err
+	}
+	return vfs.OS{}.SyncDirectory(filepath.Dir(directory))
+}
+
+func eraseParts(copyDirectory string, partNames ...string) error {
+	for _, name := range partNames {
+		directory := filepath.Join(copyDirectory, name)
+		err := keystore.EraseFile(directory)
+		if err == nil {
+			err = os.RemoveAll(directory)
+		}
+		if err != nil {
+			return fmt.Errorf("cannot erase the rescue copy: %w", err)
+		}
+	}
+	return nil
+}
+
+// EraseFormerCopies erases the rescue copies of the seat's former machines.
+func (f *Files) EraseFormerCopies() error {
+	directories, err := f.config.listCopies()
+	for _, directory := range directories {
+		if directory != f.copyDirectory {
+			err = errors.Join(err, eraseCopy(directory))
+		}
+	}
+	return err
+}
+
+func (c Config) listCopies() (directories []string, err error) {
+	entries, err := os.ReadDir(c.RescueDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("cannot look for a rescue copy: %w", err)
+	}
+	for _, entry := range entries {
+		if entry.IsDir() {
+			directories = append(directories, filepath.Join(c.RescueDirectory, entry.Name()))
+		}
+	}
+	return directories, nil
+}
