@@ -16,7 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/mounttest"
 )
 
-func TestFilesThatAreRemovedDuringAStorageFailureAreWrittenBack(t *testing.T) {
+func TestFilesThatAreRemovedDuringAStorageFailureAreRescued(t *testing.T) {
 	const node = 3
 	c := createCluster(t, localcluster.Options{})
 	directory := c.GetDataDirectory(node)
@@ -41,6 +41,10 @@ func TestFilesThatAreRemovedDuringAStorageFailureAreWrittenBack(t *testing.T) {
 	time.Sleep(eventloop.ReopenInterval)
 
 	require.NoError(t, os.Remove(fillerPath))
+	c.waitForRemedy(node, missingFilesRemedy)
+	c.applyFault(history.ActionKill, 0, 1, 2)
+	require.NoError(t, c.StopNode(c.ctx, node))
+	c.applyFault(history.ActionStart, 0, 1, 2, node)
 	c.waitForEpochs(keys, allNodes...)
 	c.waitForRecovery()
 	status, err := c.sdk.GetNodeStatus(c.ctx, node)

@@ -63,7 +63,7 @@ func (p *fakePlane) GetStatus() member.Status {
 
 func openFakeDriver(t *testing.T) (*driver, *fakePlane) {
 	plane := &fakePlane{}
-	d := newDriver(0, plane.open, discardLogger)
+	d := newDriver(0, plane.open, func(member.Envelope) {}, discardLogger)
 	d.reopenInterval = member.TickInterval
 	require.NoError(t, d.tryOpenPlane())
 	return d, plane
@@ -136,16 +136,4 @@ func TestStalledDriverDoesNotBlockReaders(t *testing.T) {
 		require.ErrorIs(t, callNoOperation(ctx, d), context.Canceled)
 	}
 	require.Equal(t, apierror.Overloaded, apierror.GetCode(callNoOperation(t.Context(), d)))
-}
-
-// After a storage error, a shard's only copy may be in memory.
-func TestStopReopensTheStoresOnce(t *testing.T) {
-	d, plane := openFakeDriver(t)
-	d.reopenInterval = time.Hour
-	plane.isDiskFull.Store(true)
-	require.Error(t, d.tryOpenPlane())
-	d.start()
-	plane.isDiskFull.Store(false)
-	d.stop()
-	require.EqualValues(t, 2, plane.shutdownCount.Load())
 }

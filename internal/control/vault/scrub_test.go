@@ -52,19 +52,20 @@ func requireStoredShares(t *testing.T, v *Vault) {
 	require.Equal(t, testShares, stored.Shares)
 }
 
-func TestRemovedDataDirectoryGetsItsShardFilesBack(t *testing.T) {
-	v, directory := openVault(t, "own")
-	require.NoError(t, os.RemoveAll(directory))
-	v.Log.RecordError(v.Log.CheckLinked())
-	v.Close()
+// requireHeldShares requires that directory is still absent, and that a rescue copy in its place has the shares.
+func requireHeldShares(t *testing.T, v *Vault, directory string) {
+	require.NoDirExists(t, directory)
+	require.NoError(t, v.Shards.WriteFiles(filepath.Join(directory, "shards")))
 	requireStoredShares(t, v)
 }
 
-func TestCloseRewritesShardFilesThatWereRemovedSinceTheLastScrub(t *testing.T) {
-	v, directory := openVault(t, "own")
-	require.NoError(t, os.RemoveAll(directory))
-	v.Close()
-	requireStoredShares(t, v)
+func TestSharesOfARemovedDataDirectoryStayInMemory(t *testing.T) {
+	for _, closeVault := range []func(*Vault){closeAfterScrub, (*Vault).Close} {
+		v, directory := openVault(t, "own")
+		require.NoError(t, os.RemoveAll(directory))
+		closeVault(v)
+		requireHeldShares(t, v, directory)
+	}
 }
 
 // A move stands for an unmount.
@@ -99,5 +100,5 @@ func TestRemovalDuringASaveKeepsThePreviousEpoch(t *testing.T) {
 	v.ReplaceShard(0, &shardstore.Shard{Epoch: 2, Shares: make([]byte, 32)})
 	require.True(t, v.Log.HasFailed())
 	v.Close()
-	requireStoredShares(t, v)
+	requireHeldShares(t, v, directory)
 }

@@ -2,6 +2,7 @@ package keystore
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,7 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
-func TestCloseRestoresARemovedKeystoreAndZeroesTheOriginal(t *testing.T) {
+func TestRemovedKeystoreIsCopiedAndZeroed(t *testing.T) {
 	directory, options := filepath.Join(t.TempDir(), "keystore"), Options{AllowCopyOnWrite: true}
 	_, err := Create(vfs.OS{}, directory)
 	require.NoError(t, err)
@@ -25,6 +26,9 @@ func TestCloseRestoresARemovedKeystoreAndZeroesTheOriginal(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(directory))
 	require.ErrorIs(t, store.ScrubRecords(nil), vfs.ErrUnlinked)
+	require.NoError(t, store.EraseRemovedFile())
+	require.NoError(t, store.WriteCopy(directory, true))
+	require.ErrorIs(t, store.WriteCopy(directory, true), os.ErrExist)
 	require.NoError(t, store.Close())
 
 	store, err = Open(vfs.OS{}, directory, options)
@@ -36,29 +40,31 @@ func TestCloseRestoresARemovedKeystoreAndZeroesTheOriginal(t *testing.T) {
 	require.False(t, containsKeyPart(content, key[:]))
 }
 
-// renameFailer leaves the temporary file of a replacement behind.
+// renameFailer leaves the temporary file of a copy behind.
 type renameFailer struct{ vfs.OS }
 
 func (renameFailer) Rename(string, string) error { return os.ErrPermission }
 
-func TestFailedRestoreLeavesNoCopyOfTheKeys(t *testing.T) {
-	directory := t.TempDir()
+func (renameFailer) Remove(string) error { return nil }
+
+func TestFailedCopyLeavesNoKey(t *testing.T) {
+	directory, copyDirectory := t.TempDir(), t.TempDir()
 	_, err := Create(vfs.OS{}, directory)
 	require.NoError(t, err)
 	store, err := Open(renameFailer{}, directory, Options{AllowCopyOnWrite: true})
 	require.NoError(t, err)
+	defer store.Close()
 	key := addSealingKey(t, store, 0)
-	require.NoError(t, os.Remove(filepath.Join(directory, FileName)))
-	require.ErrorIs(t, store.Close(), os.ErrPermission)
+	require.ErrorIs(t, store.WriteCopy(copyDirectory, true), os.ErrPermission)
 
-	content, err := os.ReadFile(filepath.Join(directory, FileName+vfs.TemporarySuffix))
+	content, err := os.ReadFile(filepath.Join(copyDirectory, FileName+vfs.TemporarySuffix))
 	require.NoError(t, err)
 	require.NotEmpty(t, content)
 	require.False(t, containsKeyPart(content, key[:]))
 }
 
 // `shred -u` overwrites, truncates and removes a file.
-func TestCloseRestoresAKeystoreThatWasDamagedAndRemoved(t *testing.T) {
+func TestKeystoreThatWasDamagedAndRemovedIsCopiedFromMemory(t *testing.T) {
 	for name, content := range map[string][]byte{"truncated": nil, "overwritten": bytes.Repeat([]byte{0xa5}, 50*recordSize)} {
 		t.Run(name, func(t *testing.T) {
 			directory, options := t.TempDir(), Options{AllowCopyOnWrite: true}
@@ -73,9 +79,10 @@ func TestCloseRestoresAKeystoreThatWasDamagedAndRemoved(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, content, 0o600))
 			require.NoError(t, os.Remove(path))
 			require.ErrorIs(t, store.ScrubRecords([]uint32{40}), vfs.ErrRemoved)
-			require.NoError(t, store.Close())
+			copyDirectory := t.TempDir()
+			require.NoError(t, errors.Join(store.WriteCopy(copyDirectory, true), store.Close()))
 
-			store, err = Open(vfs.OS{}, directory, options)
+			store, err = Open(vfs.OS{}, copyDirectory, options)
 			require.NoError(t, err)
 			defer store.Close()
 			memberKey, _ := store.GetMemberKeys()
@@ -114,9 +121,10 @@ func TestRemovalDuringARepairLosesNoKey(t *testing.T) {
 	require.ErrorIs(t, store.ScrubRecords(nil), vfs.ErrRemoved)
 	opened.file = opened.file.(removingFile).File
 	require.NoError(t, original.Truncate(0))
-	require.NoError(t, store.Close())
+	copyDirectory := t.TempDir()
+	require.NoError(t, errors.Join(store.WriteCopy(copyDirectory, true), store.Close()))
 
-	store, err = Open(vfs.OS{}, directory, options)
+	store, err = Open(vfs.OS{}, copyDirectory, options)
 	require.NoError(t, err)
 	defer store.Close()
 	require.Equal(t, counterKey, store.GetCounterKey())

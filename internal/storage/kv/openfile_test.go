@@ -22,28 +22,19 @@ func openWrittenBolt(t *testing.T) (store kv.Store, path string) {
 	return store, path
 }
 
-func TestCloseKeepsAFileThatLostItsName(t *testing.T) {
-	for name, test := range map[string]struct {
-		unlink     func(path string) error
-		keptSuffix string
-	}{
-		"file removed":      {os.Remove, ""},
-		"directory removed": {func(path string) error { return os.RemoveAll(filepath.Dir(path)) }, ""},
-		"file moved":        {func(path string) error { return os.Rename(path, path+".moved") }, ".moved"},
-		"file replaced":     {func(path string) error { return vfs.ReplaceFile(vfs.OS{}, path, nil) }, ".replaced"},
+func TestCommitFailsOnceThePathNamesNoOrAnotherFile(t *testing.T) {
+	for name, unlink := range map[string]func(path string) error{
+		"file removed":      os.Remove,
+		"directory removed": func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+		"file moved":        func(path string) error { return os.Rename(path, path+".moved") },
+		"file replaced":     func(path string) error { return vfs.ReplaceFile(vfs.OS{}, path, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			store, path := openWrittenBolt(t)
-			expected := readAll(t, store)
-			require.NoError(t, test.unlink(path))
+			require.NoError(t, unlink(path))
 			require.ErrorIs(t, store.Commit(nil), vfs.ErrUnlinked)
 			require.ErrorIs(t, store.Commit(oneWrite), vfs.ErrUnlinked)
 			require.NoError(t, store.Close())
-
-			kept, err := kv.OpenBolt(path + test.keptSuffix)
-			require.NoError(t, err)
-			defer kept.Close()
-			require.Equal(t, expected, readAll(t, kept))
 		})
 	}
 }
