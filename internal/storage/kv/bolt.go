@@ -42,6 +42,8 @@ type boltStore struct {
 	file *os.File
 	// isAbandoned is set by a panic in Begin, after which bbolt still holds its mutexes, so that every call would block.
 	isAbandoned atomic.Bool
+	// unlockedSize is the size of the map in the last call of unlockMap.
+	unlockedSize atomic.Int64
 
 	commitMutex sync.Mutex
 	// commitError is the first failure of a transaction. After a failed fdatasync
@@ -171,6 +173,7 @@ func (s *boltStore) runTransaction(isWritable bool, use func(*bbolt.Bucket) erro
 	}
 	// After a panic, DB.Update would instead traverse the damaged tree in a new goroutine, where no panic can be recovered.
 	defer func() { _ = transaction.Rollback() }()
+	s.unlockMap(transaction)
 	if err := use(transaction.Bucket(bucketName)); err != nil || !isWritable {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
@@ -43,12 +44,10 @@ type mirrorFile struct {
 
 // OpenMirror opens the files at path and copyPath. If they differ, it copies one over the other: the only intact one, or
 // the only one whose content checkContent expects, or else the later of two expected ones, or else the one at path.
-// An error other than ErrCorrupt, also from checkContent, changes neither file.
+// A file that gives EIO counts as damaged if the other is expected. Any other error but ErrCorrupt, also from checkContent, changes neither file.
 func OpenMirror(path, copyPath string, checkContent func(Store) (isExpected bool, err error), logger *slog.Logger) (*Mirror, error) {
 	m := &Mirror{}
-	first, second := &m.files[0], &m.files[1]
-	first.path, second.path = path, copyPath
-	err := errors.Join(first.openExisting(checkContent), second.openExisting(checkContent))
+	err := m.openFiles(path, copyPath, checkContent)
 	if err == nil {
 		err = m.synchronizeFiles(logger)
 	}
@@ -61,13 +60,23 @@ func OpenMirror(path, copyPath string, checkContent func(Store) (isExpected bool
 // RestoreFile replaces the closed file at path with the one at sourcePath if OpenMirror would prefer that.
 func RestoreFile(path, sourcePath string, checkContent func(Store) (isExpected bool, err error), logger *slog.Logger) error {
 	m := &Mirror{}
-	target, source := &m.files[0], &m.files[1]
-	target.path, source.path = path, sourcePath
-	err := errors.Join(target.openExisting(checkContent), source.openExisting(checkContent))
+	err := m.openFiles(path, sourcePath, checkContent)
 	if err == nil && m.isCopyPreferred() {
 		err = m.synchronizeFiles(logger)
 	}
 	return errors.Join(err, m.Close())
+}
+
+func (m *Mirror) openFiles(path, copyPath string, checkContent func(Store) (bool, error)) error {
+	m.files[0].path, m.files[1].path = path, copyPath
+	errs := []error{m.files[0].openExisting(checkContent), m.files[1].openExisting(checkContent)}
+	for i, err := range errs {
+		if errors.Is(err, syscall.EIO) && m.files[1-i].isExpected {
+			m.files[i].isDamaged.Store(true)
+			return nil
+		}
+	}
+	return errors.Join(errs...)
 }
 
 func (f *mirrorFile) openExisting(checkContent func(Store) (bool, error)) error {

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -174,5 +176,40 @@ func TestMirrorSurvivesAPowerLossWithinACommit(t *testing.T) {
 			}
 			paths.requireValue(t, expected)
 		}
+	}
+}
+
+// failReads gives EIO for the files at indexes, which OpenMirror checks in order.
+func failReads(indexes ...int) func(kv.Store) (bool, error) {
+	index := -1
+	return func(store kv.Store) (bool, error) {
+		if index++; slices.Contains(indexes, index) {
+			return false, syscall.EIO
+		}
+		return checkValue(store)
+	}
+}
+
+func TestMirrorRestoresAnUnreadableFileFromAnExpectedOne(t *testing.T) {
+	for index := range 2 {
+		paths := newMirrorPaths(t)
+		paths.commitValue(t, "value")
+		mirror, err := kv.OpenMirror(paths[0], paths[1], failReads(index), discardingLogger)
+		require.NoError(t, err)
+		require.NoError(t, mirror.Close())
+		require.FileExists(t, paths[index]+".corrupt")
+		paths.requireValue(t, "value")
+	}
+}
+
+// The error may be transient, and the unreadable file the only one that matches the keystore.
+func TestMirrorKeepsAnUnreadableFileWithoutAnExpectedOne(t *testing.T) {
+	for value, indexes := range map[string][]int{"value": {0, 1}, "unexpected": {0}} {
+		paths := newMirrorPaths(t)
+		paths.commitValue(t, value)
+		_, err := kv.OpenMirror(paths[0], paths[1], failReads(indexes...), discardingLogger)
+		require.ErrorIs(t, err, syscall.EIO)
+		require.NoFileExists(t, paths[0]+".corrupt")
+		paths.requireValue(t, value)
 	}
 }
