@@ -1,314 +1,255 @@
-// Package absence measures the absences that the log cannot: those during which a
-// member misses no entry, because its group has no quorum. Start with Tracker. It is passive.
+// Package absence decides which seats a member admits. Start with Tracker. It is passive.
 //
-// A member measures the silence of a peer with its monotonic clock, while it runs itself. The
-// wall clock measures only its own downtime, and any peer that has heard it since overrules that.
+// There is one rule: a seat is admitted while the newest evidence of its presence is within the limit.
+// Evidence is an order, a heartbeat of a seat that is still admitted, a peer's Statement or Receipt about
+// another seat, or a report in the log. A seat's word about itself is none. No evidence is younger than
+// the first tick that its source lacks, so members that are cut off from the log cannot renew each other.
 package absence
 
 import (
-	"cmp"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 const (
-	// pauseTimeout is the time between two calls of AdvanceClock that shows a pause. For as
-	// long after a pause, heartbeats do not count, because they may have waited in a socket.
-	pauseTimeout = time.Second
 	// unknownAge exceeds every maximum absence, and leaves room for additions.
 	unknownAge = 100 * 365 * 24 * time.Hour
+	// settleTime is the time in which every running peer sends a heartbeat.
+	settleTime = time.Second
 )
 
-// Record is the durable part of a Tracker.
-type Record struct {
-	// ClockMS is the wall clock when the record was stored.
-	ClockMS int64                  `cbor:"1,keyasint"`
-	Seats   [seat.Count]seatRecord `cbor:"2,keyasint"`
-	// Unseen holds the seats, this one included, that no member has reported as seen since this
-	// member was last stopped or paused for longer than the limit. An order removes a peer.
-	Unseen seat.Set `cbor:"3,keyasint"`
-	// Evidence is what shows that stop, until an order or a peer admits this member.
-	Evidence evidence `cbor:"4,keyasint"`
-	// Doubted holds the peers whose silence began before this member's last order, and so may be its own absence.
-	Doubted seat.Set `cbor:"5,keyasint"`
-	// StopIndex is the last tick or record before that stop, and so is older than the limit.
-	StopIndex uint64 `cbor:"6,keyasint"`
-	// Lags bounds the absences that the log measures.
-	Lags [seat.Count]lagRecord `cbor:"7,keyasint"`
-	// MayClockLag is true unless 3 peers confirmed that ClockMS was not behind. If it was, the next downtime is overstated.
-	MayClockLag bool `cbor:"8,keyasint,omitempty"`
-	// Limit is the maximum absence at the last ObserveLimit. SeatLimits holds an earlier, lower one that a seat has exceeded, or 0.
-	Limit      time.Duration             `cbor:"9,keyasint,omitempty"`
-	SeatLimits [seat.Count]time.Duration `cbor:"10,keyasint,omitzero"`
+// Clock supplies a wall clock, which may be wrong, and a monotonic uptime, which includes pauses.
+type Clock interface {
+	GetWallTime() time.Time
+	GetUptime() time.Duration
 }
 
-// lagRecord has times that include this member's pauses and downtime.
-type lagRecord struct {
+// evidence is the newest that a member has of one seat. The younger of its two dates counts.
+type evidence struct {
+	// presentAt is an uptime at or after which the seat was present.
+	presentAt time.Duration
+	// clockMS is a wall time at which it was present, or 0. It becomes presentAt once the clocks agree.
+	clockMS int64
+	// receivedAt is the uptime at which the evidence arrived, without this member's downtime. No clock makes it younger.
+	receivedAt time.Duration
+	// tickIndex is the last tick that the seat and its witness both held.
+	tickIndex uint64
+	// limit is the maximum absence under which the seat was last admitted, so that a raised one ends no expiry.
+	limit time.Duration
+	// orderSerial is the highest that has counted.
+	orderSerial uint64
+}
+
+// Statement is the part of a heartbeat that carries evidence.
+type Statement struct {
 	_ struct{} `cbor:",toarray"`
-	// BehindIndex is the oldest entry that the seat lacks by the log, or 0. MinAge is the time since this member learned of it.
-	BehindIndex uint64
-	MinAge      time.Duration
-	// MaxAge is the time since this member last reported for a tick while the seat lacked nothing.
-	MaxAge time.Duration
+	// AgreedClockMS is 0 unless the sender has seen 4 clocks agree.
+	AgreedClockMS int64
+	// TickIndex is the sender's last tick.
+	TickIndex uint64
+	// Admitted holds the seats that the sender admits. Of each, AgesMS has the age of the evidence, and TickLags how far its tick index is below TickIndex.
+	Admitted         seat.Set
+	AgesMS, TickLags [seat.Count]uint64
 }
 
-type evidence int
-
-const (
-	evidenceNone evidence = iota
-	evidenceOwnClock
-	evidencePeers
-	// evidencePause is from the monotonic clock, so no peer overrules it.
-	evidencePause
-)
-
-type seatRecord struct {
-	_ struct{} `cbor:",toarray"`
-	// OrderSerial changes with each order that admits the seat.
-	OrderSerial uint64
-	// Silence is this member's running time since the seat was last present or admitted,
-	// and LogIndex this member's certified index at that time.
-	Silence  time.Duration
-	LogIndex uint64
-	// HeartbeatAge also includes this member's pauses and downtime, and no order resets it.
-	HeartbeatAge time.Duration
-}
-
-// Tracker is one member's measurement of its own absence and of its peers' silence.
+// Tracker holds one member's evidence of all 7 seats.
 type Tracker struct {
-	record Record
-	self   seat.Index
-	// isUrgent is true while the record has a change that must not wait for the next period.
-	isUrgent                       bool
-	advancedAt, savedAt, trustedAt time.Duration
-	// reportedAt is when this member last made a report or applied a tick. The reports in the last tick are not older than tickReportedAt.
-	reportedAt, tickReportedAt time.Duration
-	// hasReported is true from a report of this process until the next tick, and isTickRecent if that tick followed it promptly.
-	hasReported, isTickRecent bool
+	self     seat.Index
+	clock    wallClock
+	settings topology.Settings
+	seats    [seat.Count]evidence
+	ticks    tickTimes
+	// receipts holds, by signer, the last receipt for this member.
+	receipts [seat.Count]*Receipt
+	// settledAt is the uptime by which the peers have sent the evidence that this member missed.
+	settledAt, advancedAt time.Duration
+	// savedAt and savedOffsetMS describe the last record. isUrgent is true if the next must not wait for the period.
+	savedAt       time.Duration
+	savedOffsetMS int64
+	isUrgent      bool
 }
 
-// NewTracker continues a stored record, which is zero at the first start.
-func NewTracker(self seat.Index, stored Record, settings topology.Settings, uptime time.Duration, clockMS int64) *Tracker {
-	t := &Tracker{record: stored, self: self, advancedAt: uptime, reportedAt: uptime, isUrgent: true}
-	if stored.ClockMS == 0 || clockMS < stored.ClockMS {
-		t.addToAges(unknownAge)
-		t.reduceMinLags(unknownAge)
-		return t
+// GetAge returns the age of the newest evidence of a seat. Without any, it returns the time for which this member has had none.
+func (t *Tracker) GetAge(index seat.Index) time.Duration {
+	if age := t.computeAge(index); age < unknownAge {
+		return age
 	}
-	downtime := time.Duration(min(clockMS-stored.ClockMS, unknownAge.Milliseconds())) * time.Millisecond
-	t.addToAges(downtime)
-	// The member may have run for a tick period after it stored the record.
-	if downtime-settings.GetTickPeriod() > t.GetLimit(self, settings.GetMaxAbsence()) {
-		t.record.Unseen, t.record.Evidence = seat.Full, max(stored.Evidence, evidenceOwnClock)
-		// StopIndex covers this downtime, unless a peer overrules it.
-		t.reduceMinLags(downtime)
-	} else if stored.MayClockLag {
-		t.reduceMinLags(downtime)
-	}
-	return t
+	return t.clock.GetUptime() - t.seats[index].receivedAt
 }
 
-func (t *Tracker) reduceMinLags(excess time.Duration) {
-	for i := range t.record.Lags {
-		t.record.Lags[i].MinAge = max(t.record.Lags[i].MinAge-excess, 0)
+func (t *Tracker) computeAge(index seat.Index) time.Duration {
+	e, now := &t.seats[index], t.clock.GetUptime()
+	if e.clockMS == 0 {
+		return now - e.presentAt
 	}
+	return min(now-e.presentAt, max(now-e.receivedAt, t.clock.computeAge(e.clockMS)))
 }
 
-// ObserveLag records the oldest entry that a seat lacks by the log, or 0. isReporting is true if this member is reporting for the next tick.
-func (t *Tracker) ObserveLag(index seat.Index, behindIndex uint64, isReporting bool) {
-	lag := &t.record.Lags[index]
-	if lag.BehindIndex != behindIndex {
-		lag.BehindIndex, lag.MinAge = behindIndex, 0
+// isWithin allows for a tick period, which is the resolution of reports, receipts and the stored record.
+func (t *Tracker) isWithin(age, limit time.Duration) bool {
+	return age <= min(limit, t.settings.GetMaxAbsence())+t.settings.GetTickPeriod()
+}
+
+// IsAdmitted reports whether the evidence of a seat is within the limit.
+func (t *Tracker) IsAdmitted(index seat.Index) bool {
+	return t.isWithin(t.computeAge(index), t.seats[index].limit)
+}
+
+// IsSettled reports whether the peers have had the time to send the evidence that this member missed in a stop, a pause or a catch-up.
+func (t *Tracker) IsSettled() bool {
+	now := t.clock.GetUptime()
+	return now >= t.settledAt && now-t.advancedAt <= settleTime
+}
+
+// IsExpired reports whether a seat is not admitted, and neither a wrong clock nor a late heartbeat can be the cause.
+func (t *Tracker) IsExpired(index seat.Index) bool {
+	now := t.clock.GetUptime()
+	if t.IsAdmitted(index) || !t.IsSettled() {
+		return false
 	}
-	if isReporting {
-		if t.reportedAt, t.hasReported = t.advancedAt, true; behindIndex == 0 {
-			lag.MaxAge = 0
+	// Up to 3 members whose clocks are ahead agree too, but each of them then measures a downtime beyond the limit.
+	downtime := t.computeAge(t.self) - (now - t.seats[t.self].receivedAt)
+	return t.clock.isAgreed || !t.isWithin(now-t.seats[index].receivedAt, t.seats[index].limit) || t.isWithin(downtime, t.seats[t.self].limit) && t.clock.isUnanimous()
+}
+
+// Advance adopts the settings, and dates the evidence once the clocks agree. Call it at least every settleTime.
+func (t *Tracker) Advance(settings topology.Settings) {
+	now, wasAgreed := t.clock.GetUptime(), t.clock.isAgreed
+	t.settings = settings
+	t.clock.advance(settings)
+	if now-t.advancedAt > settleTime || t.clock.isAgreed != wasAgreed {
+		t.settledAt = now + settleTime
+	}
+	t.advancedAt = now
+	for i := range seat.Full.All() {
+		e := &t.seats[i]
+		if t.clock.isAgreed && e.clockMS != 0 {
+			e.presentAt, e.clockMS = now-t.computeAge(i), 0
+		}
+		if limit := settings.GetMaxAbsence(); e.limit != limit && (limit < e.limit || t.IsAdmitted(i)) {
+			e.limit, t.isUrgent = limit, true
 		}
 	}
 }
 
-// ObserveTick follows each tick that this member applies. hasOwnReport is true if the tick contains its report.
-func (t *Tracker) ObserveTick(hasOwnReport bool) {
-	t.isTickRecent, t.hasReported = hasOwnReport && t.hasReported && t.advancedAt-t.reportedAt <= 2*pauseTimeout, false
-	t.tickReportedAt, t.reportedAt = t.reportedAt, t.advancedAt
-}
-
-// CanDateTick reports whether the uptime since the last tick is that tick's age. It is not after a restart or a catch-up.
-func (t *Tracker) CanDateTick() bool { return t.isTickRecent }
-
-// GetLimit returns the maximum absence of a seat, given the topology's.
-func (t *Tracker) GetLimit(index seat.Index, limit time.Duration) time.Duration {
-	return min(limit, cmp.Or(t.record.SeatLimits[index], t.record.Limit, limit))
-}
-
-// ObserveLimit adopts the topology's maximum absence. A seat for which isOverdue holds, or that was not heard within the previous limit, keeps that one until it is present.
-func (t *Tracker) ObserveLimit(limit time.Duration, isOverdue func(seat.Index) bool) {
-	if previous := t.record.Limit; previous != 0 && previous < limit {
-		for i := range seat.Full.Without(t.self).All() {
-			if age := t.record.Seats[i].HeartbeatAge; isOverdue(i) || previous < age && age < unknownAge {
-				t.record.SeatLimits[i] = t.GetLimit(i, limit)
-			}
-		}
+// addAge records that a seat was admitted and present age ago, and held no tick after tickIndex.
+func (t *Tracker) addAge(index seat.Index, age time.Duration, tickIndex uint64) {
+	e, now, previous := &t.seats[index], t.clock.GetUptime(), t.computeAge(index)
+	if timeMS, isBehind := t.ticks.findNext(tickIndex); isBehind {
+		age = max(age, t.clock.computeAge(timeMS))
 	}
-	t.isUrgent, t.record.Limit = t.isUrgent || t.record.Limit != limit, limit
-}
-
-// ObserveReport is ObservePresence for a seat that has reported in the last tick. An outage can separate a report from its tick by any time.
-// tickAge dates a tick in which this member took no part, and is otherwise 0.
-func (t *Tracker) ObserveReport(index seat.Index, logIndex uint64, tickAge time.Duration) {
-	silence := min(t.record.Seats[index].Silence, max(t.advancedAt-t.tickReportedAt, tickAge))
-	t.ObservePresence(index, logIndex)
-	t.record.Seats[index].Silence = silence
-}
-
-// ObservePastLimit reports that limit was in effect age ago. It replaces the earlier limit of each seat that was then within that one.
-func (t *Tracker) ObservePastLimit(limit, age time.Duration) {
-	for i, earlier := range t.record.SeatLimits {
-		if earlier != 0 && earlier < limit && t.record.Seats[i].HeartbeatAge-age <= earlier {
-			t.record.SeatLimits[i], t.isUrgent = 0, true
-		}
-	}
-}
-
-// GetLagBounds returns the least and the greatest time for which a seat can have lacked the entry at behindIndex, if this member's wall clock is right.
-func (t *Tracker) GetLagBounds(index seat.Index, behindIndex uint64) (minAge, maxAge time.Duration) {
-	if lag := &t.record.Lags[index]; lag.BehindIndex == behindIndex {
-		minAge = lag.MinAge
-	}
-	return minAge, t.record.Lags[index].MaxAge
-}
-
-func (t *Tracker) addToAges(elapsed time.Duration) {
-	for i := range t.record.Seats {
-		t.record.Seats[i].HeartbeatAge = min(t.record.Seats[i].HeartbeatAge+elapsed, unknownAge)
-		lag := &t.record.Lags[i]
-		lag.MinAge, lag.MaxAge = min(lag.MinAge+elapsed, unknownAge), min(lag.MaxAge+elapsed, unknownAge)
-	}
-}
-
-// AdvanceClock must precede all input, so that a member notices its pause before it acts.
-func (t *Tracker) AdvanceClock(uptime, maxAbsence time.Duration) {
-	elapsed := uptime - t.advancedAt
-	t.advancedAt = uptime
-	t.addToAges(elapsed)
-	if elapsed > pauseTimeout {
-		t.trustedAt = uptime + pauseTimeout
-		if elapsed > maxAbsence {
-			t.record.Unseen, t.record.Evidence, t.isUrgent = seat.Full, evidencePause, true
-		}
+	if !t.isWithin(age, unknownAge) {
 		return
 	}
-	for i := range seat.Full.Without(t.self).All() {
-		t.record.Seats[i].Silence += elapsed
+	if e.limit = t.settings.GetMaxAbsence(); now-age > e.presentAt {
+		e.presentAt, e.receivedAt, e.tickIndex = now-age, max(e.receivedAt, now-age), tickIndex
+		t.isUrgent = t.isUrgent || previous-age > t.settings.GetTickPeriod()+settleTime
 	}
 }
 
-// ObserveHeartbeat records the sender's GetSeenSeats. isAdmitted is true if this member admits the sender, and that is not away.
-func (t *Tracker) ObserveHeartbeat(from seat.Index, seen seat.Set, isAdmitted bool) {
-	if t.advancedAt < t.trustedAt {
+// addTime is addAge for evidence that only a wall clock dates, and that was made under limit.
+func (t *Tracker) addTime(index seat.Index, clockMS int64, tickIndex uint64, limit time.Duration) {
+	if timeMS, isBehind := t.ticks.findNext(tickIndex); isBehind {
+		clockMS = min(clockMS, timeMS)
+	}
+	e, age, previous := &t.seats[index], t.clock.computeAge(clockMS), t.computeAge(index)
+	// Until the clocks agree, the later time is the better one whatever they show.
+	isNewer := age < previous || e.clockMS != 0 && clockMS > e.clockMS && age < unknownAge
+	if clockMS <= 0 || clockMS == e.clockMS || !isNewer || t.IsAdmitted(index) && !t.isWithin(age, limit) {
 		return
 	}
-	if seen.Has(from) || isAdmitted {
-		// After a crash, an outdated age would deny that the peer was heard.
-		t.isUrgent = t.isUrgent || t.record.Seats[from].HeartbeatAge > 2*pauseTimeout
-		t.record.Seats[from].HeartbeatAge = 0
-	}
-	if t.record.Evidence == evidencePause {
-		seen = seen.Without(t.self)
-	} else if seen.Has(t.self) && t.IsAway() {
-		// The clock was wrong, or the disk was restored.
-		seen, t.record.Evidence, t.record.StopIndex = seat.Full, evidenceNone, 0
-	}
-	t.isUrgent = t.isUrgent || t.record.Unseen&seen != 0
-	t.record.Unseen &^= seen
+	e.clockMS, e.receivedAt, e.tickIndex, e.limit = clockMS, t.clock.GetUptime(), tickIndex, limit
+	t.isUrgent = t.isUrgent || previous-age > t.settings.GetTickPeriod()+settleTime
 }
 
-// ObservePresence ends the silence of an admitted seat. logIndex is this member's certified index.
-func (t *Tracker) ObservePresence(index seat.Index, logIndex uint64) {
-	r := &t.record.Seats[index]
-	t.isUrgent = t.isUrgent || r.Silence > 2*pauseTimeout
-	r.Silence, r.LogIndex, t.record.Doubted = 0, logIndex, t.record.Doubted.Without(index)
-	t.record.SeatLimits[index] = 0
+// AddOrder counts an order for a seat once. serial grows with each order.
+func (t *Tracker) AddOrder(index seat.Index, serial uint64) {
+	if e := &t.seats[index]; serial > e.orderSerial {
+		e.orderSerial, t.isUrgent = serial, true
+		t.AddPresence(index)
+	}
 }
 
-// ObserveOrderSerial starts the seat's absence anew if the serial has changed.
-func (t *Tracker) ObserveOrderSerial(index seat.Index, serial, logIndex uint64) {
-	if t.record.Seats[index].OrderSerial == serial {
+// AddLoggedOrder keeps an order that the log already has from counting. It may be of any age.
+func (t *Tracker) AddLoggedOrder(index seat.Index, serial uint64) {
+	t.seats[index].orderSerial = max(t.seats[index].orderSerial, serial)
+}
+
+// AddPresence admits a seat that needs no evidence now.
+func (t *Tracker) AddPresence(index seat.Index) { t.addAge(index, 0, t.ticks.getLastIndex()) }
+
+// AddContact records a heartbeat that took at most delay, of a peer that holds the tick at tickIndex.
+// That needs no proof, because an admitted peer may fetch the log.
+func (t *Tracker) AddContact(from seat.Index, delay time.Duration, tickIndex uint64) {
+	if t.IsAdmitted(from) && t.ticks.covers(tickIndex) {
+		t.addAge(from, delay, tickIndex)
+	}
+}
+
+// AddStatement records what a peer says about subjects. Its heartbeat took at most delay, and it holds no tick after tickIndex.
+func (t *Tracker) AddStatement(from seat.Index, statement *Statement, subjects seat.Set, delay time.Duration, tickIndex uint64) {
+	if !t.ticks.covers(tickIndex) {
 		return
 	}
-	t.record.Seats[index].OrderSerial, t.isUrgent = serial, true
-	if index != t.self {
-		t.record.Unseen = t.record.Unseen.Without(index)
-		t.ObservePresence(index, logIndex)
+	for i := range (statement.Admitted & subjects & seat.Full).Without(from).All() {
+		// The age was rounded down, and must not shrink on its way around the group.
+		ageMS := min(statement.AgesMS[i], uint64(unknownAge.Milliseconds())) + 1
+		t.addAge(i, time.Duration(ageMS)*time.Millisecond+delay, min(tickIndex, statement.TickIndex-min(statement.TickLags[i], statement.TickIndex)))
+	}
+}
+
+// AddClock records the clocks in a peer's heartbeat, which took at most delay if isDated.
+func (t *Tracker) AddClock(from seat.Index, clockMS int64, statement *Statement, delay time.Duration, isDated bool) {
+	t.clock.addReading(from, clockMS, statement.AgreedClockMS, isDated && delay <= t.clock.tolerance)
+}
+
+// AddTick records a tick that this member has applied, and that was made under limit.
+// oldestIndex is the oldest entry that any seat lacks by the log.
+func (t *Tracker) AddTick(index uint64, timeMS int64, reporters seat.Set, limit time.Duration, oldestIndex uint64) {
+	for i := range reporters.All() {
+		t.addTime(i, timeMS, index, limit)
+	}
+	if index <= t.ticks.getLastIndex() {
 		return
 	}
-	// This member stays unseen, so a peer that has been away since the same order requires another.
-	t.record.Evidence, t.record.Doubted = evidenceNone, seat.Full.Without(t.self)
-}
-
-// GetDoubtedPeers returns the peers for whose presence this member accepts another member's word.
-func (t *Tracker) GetDoubtedPeers() seat.Set { return t.record.Doubted }
-
-// ObserveLog records the index of the last tick or record. The log does not grow while this member is away.
-func (t *Tracker) ObserveLog(timedIndex uint64) {
-	if t.IsAway() {
-		t.record.StopIndex = timedIndex
+	t.ticks.add(index, timeMS, t.settings.GetMaxAbsence(), oldestIndex)
+	if reporters.Has(t.self) {
+		t.receipts = [seat.Count]*Receipt{}
+		return
 	}
-}
-
-// GetStopIndex returns an entry that is older than the limit by a confirmed stop of this member, or 0.
-func (t *Tracker) GetStopIndex() uint64 {
-	if t.record.Evidence == evidenceOwnClock {
-		return 0
+	// This member lacked the tick, so its own evidence is capped like that of any witness.
+	if t.clock.computeAge(timeMS) > t.settings.GetTickPeriod()+settleTime {
+		t.settledAt = t.clock.GetUptime() + settleTime
 	}
-	return t.record.StopIndex
-}
-
-// ConfirmDowntime reports that the peers agree with this member's wall clock.
-func (t *Tracker) ConfirmDowntime() {
-	if t.record.Evidence == evidenceOwnClock {
-		t.record.Evidence = evidencePeers
-	}
-}
-
-// IsAway reports whether this member was stopped or paused for longer than the limit, as far as it knows.
-func (t *Tracker) IsAway() bool { return t.record.Evidence != evidenceNone }
-
-// GetSeenSeats returns the peers with a heartbeat within the limit, and this member unless it is unseen.
-func (t *Tracker) GetSeenSeats(maxAbsence time.Duration) seat.Set {
-	return seat.Full.Filter(func(i seat.Index) bool {
-		if i == t.self {
-			return !t.record.Unseen.Has(i)
+	for i := range (seat.Full &^ reporters).Without(t.self).All() {
+		nextMS, isBehind := t.ticks.findNext(t.seats[i].tickIndex)
+		if age := t.clock.computeAge(nextMS); isBehind && t.computeAge(i) < age && age < unknownAge {
+			t.seats[i].presentAt, t.seats[i].clockMS = -unknownAge, nextMS
 		}
-		return t.record.Seats[i].HeartbeatAge <= t.GetLimit(i, maxAbsence)
-	})
-}
-
-// GetAbsence returns the absence of a seat that holds the log through heldIndex.
-// A seat with an entry that this member cannot have sent has been present elsewhere.
-func (t *Tracker) GetAbsence(index seat.Index, heldIndex uint64) time.Duration {
-	if r := &t.record.Seats[index]; heldIndex <= r.LogIndex {
-		return r.Silence
 	}
-	return 0
 }
 
-// IsUnseen reports whether a seat has been absent throughout a confirmed stop of this member beyond the limit.
-func (t *Tracker) IsUnseen(index seat.Index) bool {
-	return t.record.Unseen.Has(index) && t.record.Evidence != evidenceOwnClock && (index != t.self || t.IsAway())
-}
-
-// TakeRecord returns the encoded record if it must be stored: once per period, and at once after a jump of the wall clock.
-func (t *Tracker) TakeRecord(period time.Duration, clockMS int64, mayClockLag bool) []byte {
-	clockChangeMS := clockMS - t.record.ClockMS
-	if !t.isUrgent && t.advancedAt-t.savedAt < period && clockChangeMS >= 0 && clockChangeMS < period.Milliseconds() {
-		return nil
+// BuildStatement returns this member's evidence for its heartbeats.
+func (t *Tracker) BuildStatement() Statement {
+	statement := Statement{TickIndex: t.ticks.getLastIndex(), Admitted: seat.Full.Filter(t.IsAdmitted)}
+	if t.clock.isAgreed {
+		statement.AgreedClockMS = t.clock.getClockMS()
 	}
-	// A clock that is set back may have overstated the last downtime.
-	t.reduceMinLags(time.Duration(min(max(-clockChangeMS, 0), unknownAge.Milliseconds())) * time.Millisecond)
-	t.record.ClockMS, t.record.MayClockLag, t.savedAt, t.isUrgent = clockMS, mayClockLag, t.advancedAt, false
-	return codec.Marshal(t.record)
+	for i := range statement.Admitted.All() {
+		statement.AgesMS[i] = uint64(t.computeAge(i).Milliseconds())
+		statement.TickLags[i] = statement.TickIndex - min(t.seats[i].tickIndex, statement.TickIndex)
+	}
+	return statement
+}
+
+// getPresenceMS returns the wall time of a seat's newest evidence, or 0.
+func (t *Tracker) getPresenceMS(index seat.Index) int64 {
+	e := &t.seats[index]
+	age := t.clock.GetUptime() - e.presentAt
+	if age >= unknownAge || t.computeAge(index) < age {
+		return e.clockMS
+	}
+	return t.clock.getClockMS() - age.Milliseconds()
 }

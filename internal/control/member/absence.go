@@ -6,270 +6,191 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/absence"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
-	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// LogProof shows that a seat holds the tick or record at Index, and does not disclose it. Only a seat that passes
-// mayReceiveLog can compute Digest, because the entry contains signatures. The running hash is no proof: roster links publish it.
-type LogProof struct {
-	_      struct{} `cbor:",toarray"`
-	Index  uint64
-	Digest [32]byte
+// Presence is the part of a heartbeat from which package absence takes its evidence.
+type Presence struct {
+	_ struct{} `cbor:",toarray"`
+	// Uptime is the sender's. Echo is the receiver's, by its last heartbeat and the time since, and so bounds this one's delay.
+	Uptime, Echo time.Duration
+	// EchoBootID names the process of Echo, or is 0.
+	EchoBootID uint64
+	Statement  absence.Statement
+	// Receipts holds the sender's by signer, and Receipt is the receiver's.
+	Receipts [seat.Count]*absence.Receipt
+	Receipt  *absence.Receipt
 }
 
-func computeLogProof(holder seat.Index, index uint64, data []byte) LogProof {
-	return LogProof{Index: index, Digest: codec.ComputeDigest("log-proof", holder, index, data)}
+// issuedReceipt is the last receipt for a peer, and the version of the roster under which it was signed.
+type issuedReceipt struct {
+	*absence.Receipt
+	rosterVersion uint64
 }
 
-// buildLogProof returns zero unless the log counts this member as behind, because peers otherwise measure no absence.
-func (a *authority) buildLogProof() LogProof {
-	index := a.state.GetLastTimedIndex()
-	if a.state.Seats[a.self].BehindIndex == 0 || index <= a.log.GetBaseIndex() {
-		return LogProof{}
-	}
-	return computeLogProof(a.self, index, a.log.GetEntry(index).Data)
-}
-
-// verifyHeldIndex sets a peer's held index from its last heartbeat, once this member has the peer's certified log.
-func (a *authority) verifyHeldIndex(index seat.Index) {
-	p := &a.peers.rows[index]
-	if a.state == nil || p.LogProof == a.verifiedProofs[index] ||
-		max(p.Certified.Index, p.LogProof.Index) > a.log.GetCertifiedIndex() || !a.getRoster().Keys[index].IsProvenBy(p.provenKeys) {
-		return
-	}
-	if a.verifiedProofs[index], a.heldIndexes[index] = p.LogProof, 0; p.LogProof.Index <= a.log.GetBaseIndex() {
-		return
-	}
-	data := a.log.GetEntry(p.LogProof.Index).Data
-	if entry, err := migration.DecodeEntry(data); err == nil && entry.IsTimed() && p.LogProof == computeLogProof(index, p.LogProof.Index, data) {
-		a.heldIndexes[index] = p.LogProof.Index
-	}
-}
-
-// getAbsence returns the absence by which this member refuses and flags a peer. No single wrong clock increases it.
-func (a *authority) getAbsence(index seat.Index, heldIndex uint64) time.Duration {
-	return a.measureAbsence(index, heldIndex, false)
-}
-
-// measureAbsence returns the time for which a peer that holds the log through heldIndex has lacked an entry,
-// or has been silent. This member's own times bound the log's, which omits outages, and which corrupt members can speed up.
-// With isWorstCase, an unconfirmed wall clock measures this member's downtime, and the age of a tick that it has applied late.
-func (a *authority) measureAbsence(index seat.Index, heldIndex uint64, isWorstCase bool) time.Duration {
-	silence := a.absences.GetAbsence(index, heldIndex)
-	startMS, isAbsent := a.state.GetAbsenceStart(index, heldIndex)
-	if !isAbsent || a.isBeingReadmitted(index) {
-		return silence
-	}
-	behindIndex, timeMS := a.state.Seats[index].BehindIndex, a.groupClock.EstimateTimeMS(a.clock.GetUptime())
-	minAge, maxAge := a.absences.GetLagBounds(index, behindIndex)
-	if isWorstCase && !a.absences.CanDateTick() {
-		timeMS = max(timeMS, a.clock.GetWallTime().UnixMilli())
-	}
-	if heldIndex >= behindIndex || !isWorstCase && !a.isWallClockTrusted() {
-		minAge = 0
-	}
-	return max(silence, minAge, min(maxAge, time.Duration(timeMS-startMS)*time.Millisecond))
-}
-
-// getMaxAbsence returns a seat's limit. A raised limit does not apply to a seat that had exceeded the previous one.
-func (a *authority) getMaxAbsence(index seat.Index) time.Duration {
-	limit := a.absences.GetLimit(index, a.topology.Settings.GetMaxAbsence())
-	if member := &a.state.Seats[index]; member.IsExpired && member.ExpiryLimitMS != 0 && !a.isBeingReadmitted(index) {
-		return min(limit, time.Duration(member.ExpiryLimitMS)*time.Millisecond)
-	}
-	return limit
-}
-
-// mayBeOverdue reports whether any measurement exceeds a peer's limit, even one that depends on this member's wall clock alone.
-func (a *authority) mayBeOverdue(index seat.Index) bool {
-	heldIndex := a.heldIndexes[index]
-	return !a.isBeingReplaced(index) && (a.isExpired(index, heldIndex) || a.measureAbsence(index, heldIndex, true) > a.getMaxAbsence(index))
-}
-
-// getClockLeadMS returns the time by which this member's wall clock is ahead of a peer's, or 0 if they agree.
-func (a *authority) getClockLeadMS(index seat.Index) int64 {
-	leadMS := a.clock.GetWallTime().UnixMilli() - a.peers.rows[index].ClockMS
-	if max(leadMS, -leadMS) <= (reachableTimeout + a.topology.Settings.GetTickPeriod()).Milliseconds() {
-		return 0
-	}
-	return leadMS
-}
-
-// isWallClockTrusted reports whether 3 peers confirm that the wall clock is not ahead, or all reachable peers, at least one, agree with it.
-func (a *authority) isWallClockTrusted() bool {
-	reachable := a.peers.getReachable()
-	return a.isWallClockConfirmed(1) || reachable != 0 && reachable.Filter(func(i seat.Index) bool { return a.getClockLeadMS(i) != 0 }) == 0
-}
-
-// isWallClockConfirmed reports whether 3 peers' clocks are not behind this member's, or with
-// a direction of -1, not ahead of it. At most 3 clocks are wrong.
-func (a *authority) isWallClockConfirmed(direction int64) bool {
-	isConfirming := func(i seat.Index) bool { return direction*a.getClockLeadMS(i) <= 0 }
-	return a.peers.getReachable().Filter(isConfirming).GetSize() >= seat.Threshold-1
-}
-
-// isBeingReadmitted reports whether the topology has a readmit order that the log lacks.
-func (a *authority) isBeingReadmitted(index seat.Index) bool {
-	return a.topology.getOrders(index).ReadmitSerial > a.state.Seats[index].ReadmitSerial
-}
-
-// isExpired reports whether a seat that holds the log through heldIndex is refused for its absence. It needs no quorum.
-func (a *authority) isExpired(index seat.Index, heldIndex uint64) bool {
-	if isUnseen := a.absences.IsUnseen(index); isUnseen || index == a.self {
-		return isUnseen
-	}
-	member, stopIndex := &a.state.Seats[index], a.absences.GetStopIndex()
-	_, maxAge := a.absences.GetLagBounds(index, member.BehindIndex)
-	isExpiredInLog := member.IsExpired && maxAge > a.getMaxAbsence(index)
-	lacksOldEntry := isExpiredInLog && heldIndex < member.BehindIndex || member.BehindIndex != 0 && member.BehindIndex <= stopIndex && heldIndex < stopIndex
-	return lacksOldEntry && !a.isBeingReadmitted(index) || a.getAbsence(index, heldIndex) > a.getMaxAbsence(index)
-}
-
-// getExpiredPeers returns the peers that this member refuses for their absence.
-func (a *authority) getExpiredPeers() seat.Set {
-	return a.peers.seats.Filter(func(i seat.Index) bool { return a.getExclusion(i) == StateExpired })
-}
-
-// isExpiredBy reports whether a peer's refusal of this member prevails. After a partition without a quorum
-// each side refuses the other. The longer log decides then, or else the side that refuses fewer members.
-func (a *authority) isExpiredBy(index seat.Index) bool {
-	p, certifiedIndex := &a.peers.rows[index], a.log.GetCertifiedIndex()
-	if p.ReceiverState != StateExpired || p.Certified.Index != certifiedIndex || a.state == nil {
-		return p.ReceiverState == StateExpired && (a.state == nil || p.Certified.Index > certifiedIndex)
-	}
-	expired := a.getExpiredPeers()
-	return !expired.Has(index) || p.Expired.GetSize() <= expired.GetSize()
-}
-
-// getAdmittedByLargestSide returns the seats that the peers which refuse the fewest have seen and admit, other than themselves.
-func (t *peerTable) getAdmittedByLargestSide() (admitted seat.Set) {
-	fewest := seat.Count
-	for i := range t.getWithLog().All() {
-		p := &t.rows[i]
-		if !p.IsAway && p.Expired.GetSize() < fewest {
-			admitted, fewest = 0, p.Expired.GetSize()
-		}
-		if p.Expired.GetSize() == fewest {
-			admitted |= p.Seen.Without(i) &^ p.Expired
-		}
-	}
-	return admitted
+// resetAbsences follows a rejoin. The stored evidence belongs to the replaced log, so the last tick and the peers must supply it.
+func (m *Member) resetAbsences() {
+	m.store.PutRow(grouplog.TableLocal, rowEvidence, codec.Marshal(absence.Record{}))
 }
 
 func (m *Member) loadAbsences() *absence.Tracker {
 	var stored absence.Record
-	m.store.LoadRow(grouplog.TableLocal, rowAbsence, &stored)
-	return absence.NewTracker(m.config.Seat, stored, m.topology.Settings, m.getUptime(), m.getClockMS())
-}
-
-// resetAbsences follows a rejoin. The stored record belongs to the replaced log, and its downtime would date the new one's entries.
-func (m *Member) resetAbsences() {
+	if !m.store.LoadRow(grouplog.TableLocal, rowEvidence, &stored) {
+		stored = m.convertAbsences()
+	}
+	tracker := absence.NewTracker(m.config.Seat, m.config.Clock, m.topology.Settings, stored, m.state.TickIndex, m.state.TimeMS)
+	m.addTick(tracker)
 	m.store.PutRow(grouplog.TableLocal, rowAbsence, nil)
+	m.store.PutRow(grouplog.TableLocal, rowEvidence, tracker.TakeRecord())
+	return tracker
 }
 
-// isAway reports whether this member was stopped or paused for too long. It then handles only heartbeats and topologies.
-func (m *Member) isAway() bool { return m.replica != nil && m.authority.absences.IsAway() }
+// convertAbsences returns the evidence in a store of format 4 or earlier.
+func (m *Member) convertAbsences() absence.Record {
+	var earlier absence.Format4Record
+	if m.store.LoadRow(grouplog.TableLocal, rowAbsence, &earlier) {
+		return earlier.Convert(m.config.Seat, m.topology.Settings)
+	}
+	var record absence.Record
+	for i, logged := range m.state.Seats {
+		if logged.BehindIndex != 0 && !logged.IsExpired {
+			record.Seats[i] = absence.SeatRecord{PresenceMS: logged.BehindSinceMS, Limit: m.topology.Settings.GetMaxAbsence()}
+		}
+	}
+	return record
+}
 
-// observeUptime precedes all input.
-func (m *Member) observeUptime() {
-	if m.replica != nil {
-		m.authority.absences.AdvanceClock(m.getUptime(), m.topology.Settings.GetMaxAbsence())
+// addTick must follow each applied tick, because the last one of a page does not show who reported in the others.
+func (m *Member) addTick(tracker *absence.Tracker) {
+	oldestIndex, reporters := m.state.TickIndex, seat.Set(0)
+	for i := range seat.Full.All() {
+		if behindIndex := m.state.Seats[i].BehindIndex; behindIndex != 0 {
+			oldestIndex = min(oldestIndex, behindIndex)
+		} else {
+			reporters = reporters.With(i)
+		}
+	}
+	tracker.AddTick(m.state.TickIndex, m.state.TimeMS, reporters, m.state.GetMaxAbsence(), oldestIndex)
+}
+
+// advanceAbsences passes the orders and the settings to the tracker, and stores its record.
+func (m *Member) advanceAbsences() {
+	tracker := m.authority.absences
+	tracker.Advance(m.topology.Settings)
+	for i := range seat.Full.All() {
+		orders, logged := m.topology.getOrders(i), &m.state.Seats[i]
+		tracker.AddLoggedOrder(i, logged.ReadmitSerial+m.state.Roster.Serials[i])
+		tracker.AddOrder(i, orders.ReadmitSerial+orders.Replacement.Serial)
+		if m.state.TickIndex == 0 || logged.IsVacant || m.authority.isBeingReplaced(i) {
+			tracker.AddPresence(i)
+		}
+	}
+	if record := tracker.TakeRecord(); record != nil {
+		m.store.PutRow(grouplog.TableLocal, rowEvidence, record)
 	}
 }
 
-// observeAbsence records the last heartbeat of a peer.
-func (m *Member) observeAbsence(from seat.Index) {
+// buildPresence returns the part of a heartbeat that is the same for every peer.
+func (m *Member) buildPresence() Presence {
+	presence := Presence{Uptime: m.getUptime()}
+	if m.replica != nil {
+		presence.Statement, presence.Receipts = m.authority.absences.BuildStatement(), m.authority.absences.GetReceipts()
+	}
+	return presence
+}
+
+// addressPresence adds the part for one peer. That gets a receipt while the log does not show its presence.
+func (m *Member) addressPresence(presence *Presence, to seat.Index) {
+	if !m.peers.isReachable(to) {
+		return
+	}
+	p, now := &m.peers.rows[to], m.getUptime()
+	presence.EchoBootID, presence.Echo = p.BootID, p.Presence.Uptime+now-p.receivedAt
+	if m.replica == nil || !m.authority.isPeerAuthorized(to) ||
+		m.state.Seats[to].BehindIndex == 0 && m.groupClock.GetTimeSinceTick(now) <= 2*m.topology.Settings.GetTickPeriod() && m.hasAppliedTick {
+		return
+	}
+	issued := &m.issuedReceipts[to]
+	if issued.rosterVersion != m.state.Roster.Version {
+		*issued = issuedReceipt{rosterVersion: m.state.Roster.Version}
+	}
+	if receipt := m.authority.absences.BuildReceipt(to, issued.Receipt); receipt != nil {
+		receipt.Signature = m.signAsMember(receipt.ComputeDigest(m.scope, m.config.Seat, to))
+		issued.Receipt = receipt
+	}
+	presence.Receipt = issued.Receipt
+}
+
+// receivePresence takes the evidence from the last heartbeat of a peer.
+func (m *Member) receivePresence(from seat.Index) {
 	if m.replica == nil {
 		return
 	}
 	p, tracker := &m.peers.rows[from], m.authority.absences
-	isAdmitted := m.authority.isPeerAuthorized(from) && !p.IsAway
-	tracker.ObserveHeartbeat(from, p.Seen, isAdmitted)
-	if isAdmitted {
-		tracker.ObservePresence(from, m.store.GetCertifiedIndex())
+	presence, statement, now := &p.Presence, &p.Presence.Statement, m.getUptime()
+	isDated := presence.EchoBootID == m.bootID && presence.Echo >= m.openedAt
+	delay := now - min(presence.Echo, now)
+	tracker.AddClock(from, p.ClockMS, statement, delay, isDated)
+	if !m.isWitness(from) || !m.authority.getRoster().Keys[from].IsProvenBy(p.provenKeys) {
+		// A member that lags cannot check its peers' keys, and its own admission gives it nothing from them.
+		if isDated {
+			tracker.AddStatement(from, statement, seat.NewSet(m.config.Seat), delay, statement.TickIndex)
+		}
+		return
 	}
-	// At most 3 clocks are wrong, so one of 4 members would have overruled a wrong one.
-	// So would a peer that has run within the limit, has the same clock, and has heard this member.
-	isConfirming := p.IsIntact && !p.IsAway && m.authority.isWallClockTrusted()
-	if p.ReceiverState == StateExpired || isConfirming || 1+m.peers.getWithLog().GetSize() >= seat.Threshold {
-		tracker.ConfirmDowntime()
+	m.receiveReceipts(from)
+	if presence.Receipt != nil {
+		tracker.StoreReceipt(from, presence.Receipt)
+	}
+	if isDated {
+		tracker.AddContact(from, delay, max(statement.TickIndex, m.getReportedIndex(from)))
+		tracker.AddStatement(from, statement, seat.Full, delay, m.boundTickIndex(from, statement.TickIndex))
 	}
 }
 
-// advanceAbsences passes the orders and the limit to the tracker, and stores its record.
-func (m *Member) advanceAbsences() {
-	tracker, certifiedIndex := m.authority.absences, m.store.GetCertifiedIndex()
-	tracker.ObserveLog(m.state.GetLastTimedIndex())
-	for i := range seat.Full.All() {
-		tracker.ObserveLag(i, m.state.Seats[i].BehindIndex, false)
-		tracker.ObserveOrderSerial(i, m.topology.getOrders(i).ReadmitSerial+m.state.Roster.Serials[i], certifiedIndex)
-		if m.state.Seats[i].IsVacant {
-			tracker.ObservePresence(i, certifiedIndex)
+func (m *Member) receiveReceipts(subject seat.Index) {
+	p, tracker := &m.peers.rows[subject], m.authority.absences
+	if !tracker.NeedsReceipt(subject) || p.Presence.Receipts == [seat.Count]*absence.Receipt{} || !m.isDue(&p.receiptCheckAt, heartbeatInterval/2) {
+		return
+	}
+	for signer := range seat.Full.Without(subject).Filter(m.isWitness).All() {
+		receipt := p.Presence.Receipts[signer]
+		if receipt != nil && m.authority.getRoster().Keys[signer].Verify(receipt.ComputeDigest(m.scope, signer, subject), receipt.Signature) {
+			tracker.AddReceipt(subject, receipt, m.boundTickIndex(signer, receipt.TickIndex))
 		}
 	}
-	tracker.ObserveLimit(m.topology.Settings.GetMaxAbsence(), m.authority.mayBeOverdue)
-	if doubted := tracker.GetDoubtedPeers(); doubted != 0 {
-		for i := range (doubted & m.peers.getAdmittedByLargestSide()).All() {
-			tracker.ObservePresence(i, certifiedIndex)
-		}
-	}
-	if m.lastHeartbeat == 0 {
-		return // A start that fails before its first heartbeat must not end the downtime.
-	}
-	if record := tracker.TakeRecord(m.topology.Settings.GetTickPeriod(), m.getClockMS(), !m.authority.isWallClockConfirmed(-1)); record != nil {
-		m.store.PutRow(grouplog.TableLocal, rowAbsence, record)
-	}
 }
 
-// observeTickReports follows each applied tick, because the last tick of a page does not show who reported in the others.
-func (m *Member) observeTickReports() {
-	tracker, tickAge := m.authority.absences, m.getMissedTickAge()
-	if limit := m.state.GetMaxAbsence(); tickAge > 0 {
-		// The member adopts a logged topology only after the whole page.
-		if m.state.GetTopologyVersion() > m.topology.Version {
-			tracker.ObserveLimit(limit, m.authority.mayBeOverdue)
-		}
-		tracker.ObservePastLimit(limit, tickAge)
-	}
-	tracker.ObserveTick(m.state.Seats[m.config.Seat].BehindIndex == 0)
-	for i := range seat.Full.Filter(func(i seat.Index) bool { return m.state.Seats[i].BehindIndex == 0 }).All() {
-		tracker.ObserveReport(i, m.store.GetCertifiedIndex(), tickAge)
-	}
+// isWitness reports whether the holder of a seat's member key may give evidence of other seats.
+// It need not be admitted: members that have run without a quorum have only each other.
+func (m *Member) isWitness(index seat.Index) bool {
+	return !m.topology.getOrders(index).Lost && !m.authority.isBeingReplaced(index) && !m.state.Seats[index].IsFrozen
 }
 
-// getMissedTickAge returns the age of the last tick if it lacks this member's report, as in a catch-up. Only the wall clock can date such a tick.
-func (m *Member) getMissedTickAge() time.Duration {
-	if m.state.Seats[m.config.Seat].BehindIndex == 0 || !m.authority.isWallClockTrusted() {
-		return 0
+// getReportedIndex returns the index through which the log shows that a seat holds its ticks.
+func (m *Member) getReportedIndex(index seat.Index) uint64 {
+	if behindIndex := m.state.Seats[index].BehindIndex; behindIndex != 0 {
+		return behindIndex - 1
 	}
-	return time.Duration(m.getClockMS()-m.state.TimeMS) * time.Millisecond
+	return m.state.TickIndex
 }
 
-// mayReceiveLog reports whether entries may be sent to a peer. An unreachable peer gets none:
-// a paused process would read them from its socket later, and so appear not to have been absent.
+// boundTickIndex returns the tick that a witness is believed to hold. Copies of two expired members could otherwise admit each other.
+func (m *Member) boundTickIndex(witness seat.Index, claimedIndex uint64) uint64 {
+	if m.authority.absences.IsAdmitted(witness) {
+		return claimedIndex
+	}
+	return min(claimedIndex, m.getReportedIndex(witness))
+}
+
+// isExpiredBy reports whether a peer's refusal of this member counts. It does not if the peer itself lags or was cut off, and this member has evidence.
+func (a *authority) isExpiredBy(index seat.Index) bool {
+	p, certifiedIndex := &a.peers.rows[index], a.log.GetCertifiedIndex()
+	return p.ReceiverState == StateExpired &&
+		(a.state == nil || !a.absences.IsAdmitted(a.self) || p.Certified.Index > certifiedIndex || p.Certified.Index == certifiedIndex && a.absences.IsAdmitted(index))
+}
+
+// mayReceiveLog reports whether entries may be sent to a peer. An unreachable one gets none, because it may have expired when it reads them.
 func (a *authority) mayReceiveLog(index seat.Index) bool {
-	// The entries would end the peer's absence at every other member, so a doubt withholds them.
-	return a.peers.isReachable(index) && a.getExclusion(index) == "" && !a.absences.IsAway() && !a.mayBeOverdue(index)
-}
-
-// getReportedHeldIndex includes what other members have verified of an unreachable
-// seat, so that the status does not flag it too early. No decision depends on it.
-func (a *authority) getReportedHeldIndex(index seat.Index) uint64 {
-	heldIndex := a.heldIndexes[index]
-	if !a.peers.isReachable(index) {
-		for i := range a.getIntactPeers().All() {
-			heldIndex = max(heldIndex, a.peers.rows[i].HeldIndexes[index])
-		}
-	}
-	return heldIndex
-}
-
-// listRelayedHeldIndexes passes the reported indexes on to members that reach neither a seat nor one of its peers.
-// Peers return each index to its sender, so a false one beyond the certified log would hide an absence indefinitely.
-func (a *authority) listRelayedHeldIndexes() (heldIndexes [seat.Count]uint64) {
-	for i := range a.peers.seats.All() {
-		heldIndexes[i] = min(a.getReportedHeldIndex(i), a.log.GetCertifiedIndex())
-	}
-	return heldIndexes
+	return a.peers.isReachable(index) && a.getExclusion(index) == ""
 }

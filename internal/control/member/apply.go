@@ -63,7 +63,8 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 	}
 	if effects.HasTick {
 		m.groupClock.ObserveTick(m.getUptime())
-		m.observeTickReports()
+		m.hasAppliedTick = true
+		m.addTick(m.authority.absences)
 		m.deleteReportedMassRestart()
 		m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
 		m.signSnapshotIfDue()

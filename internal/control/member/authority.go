@@ -2,8 +2,6 @@ package member
 
 import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/absence"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
-	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -12,28 +10,21 @@ import (
 
 // certifiedLog is the part of grouplog.Store that an authority reads.
 type certifiedLog interface {
-	GetBaseIndex() uint64
 	GetCertifiedIndex() uint64
-	GetEntry(index uint64) grouplog.Entry
 }
 
 // authority decides which peers a member accepts: by their member keys, the operators' orders and their absence.
-// It writes only its own proofs and cache.
+// It writes only its own cache.
 type authority struct {
 	self     seat.Index
-	clock    Clock
 	log      certifiedLog
 	topology *topologyStore
 	peers    *peerTable
-	// state, groupClock and absences are nil while the member rejoins. No peer is authorized then.
-	state      *groupstate.State
-	groupClock *groupclock.Clock
-	absences   *absence.Tracker
+	// state and absences are nil while the member rejoins. No peer is authorized then.
+	state    *groupstate.State
+	absences *absence.Tracker
 
-	// heldIndexes holds the index of each peer's last verified proof, or 0 if that proof is invalid.
-	heldIndexes    [seat.Count]uint64
-	verifiedProofs [seat.Count]LogProof
-	rosterCache    rosterCache
+	rosterCache rosterCache
 }
 
 // rosterCache serves getRoster, which would otherwise hash the roster for each message.
@@ -59,21 +50,19 @@ func (a *authority) isBeingReplaced(index seat.Index) bool {
 	return a.topology.getOrders(index).Replacement.IsPending(a.getRoster().Serials[index])
 }
 
-// getExclusion returns StateFrozen or StateExpired for a seat that is refused, and otherwise "".
+// getExclusion returns the state of a seat that is refused, and otherwise "". StateUnproven is a lack of evidence that a wrong clock may cause.
 func (a *authority) getExclusion(index seat.Index) State {
-	return a.computeExclusion(index, a.heldIndexes[index])
-}
-
-func (a *authority) computeExclusion(index seat.Index, heldIndex uint64) State {
 	switch {
 	case a.isBeingReplaced(index):
 		return ""
 	case a.state.Seats[index].IsFrozen:
 		return StateFrozen
-	case a.isExpired(index, heldIndex):
+	case a.absences.IsAdmitted(index):
+		return ""
+	case a.absences.IsExpired(index):
 		return StateExpired
 	}
-	return ""
+	return StateUnproven
 }
 
 func (a *authority) isPeerAuthorized(index seat.Index) bool {

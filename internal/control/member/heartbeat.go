@@ -30,13 +30,8 @@ type Heartbeat struct {
 	TopologyID       topology.ID
 
 	Certified grouplog.Anchor
-	LogProof  LogProof
 	BaseIndex uint64
-	// HeldIndexes is the sender's authority.listRelayedHeldIndexes.
-	HeldIndexes [seat.Count]uint64
-	// IsAway, Seen and Expired are from the sender's absence.Tracker and authority.getExpiredPeers.
-	IsAway        bool
-	Seen, Expired seat.Set
+	Presence  Presence
 	// SettledIndex acknowledges every entry up to it, except for the shards in Missing.
 	SettledIndex uint64
 	Missing      []uint32
@@ -50,7 +45,7 @@ type Heartbeat struct {
 	ReceiverKey         roster.Key
 	ReceiverIncarnation uint64
 	ReceiverNonce       [16]byte
-	// ReceiverState is StateExpired or StateFrozen if the sender refuses the receiver's seat after a recent heartbeat from it.
+	// ReceiverState is the sender's authority.getExclusion of the receiver, after a recent heartbeat from it.
 	ReceiverState State
 	// ContradictedAnchor is the receiver's Certified if the sender has another certified hash at its index.
 	ContradictedAnchor *grouplog.Anchor
@@ -68,13 +63,11 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 	own := m.getOwnStatus()
 	common := Heartbeat{BootID: m.bootID, Sequence: m.lastHeartbeat, ClockMS: m.getClockMS(), State: own.State, PendingUpdates: own.PendingUpdates, TopologyID: m.topology.ID}
 	common.Reachable = m.peers.getReachable()
+	common.Presence = m.buildPresence()
 	if m.replica != nil {
-		common.IsIntact, common.IsVoting = true, m.log.IsVoting() && !m.isAway()
-		common.IsAway, common.Expired = m.isAway(), m.authority.getExpiredPeers()
-		common.Seen = m.authority.absences.GetSeenSeats(m.topology.Settings.GetMaxAbsence())
+		common.IsIntact, common.IsVoting = true, m.log.IsVoting() && m.authority.absences.IsAdmitted(m.config.Seat)
 		common.Certified = m.store.GetAnchor(m.store.GetCertifiedIndex())
-		common.LogProof, common.BaseIndex = m.authority.buildLogProof(), m.store.GetBaseIndex()
-		common.HeldIndexes, common.RosterID = m.authority.listRelayedHeldIndexes(), m.getRosterID()
+		common.BaseIndex, common.RosterID = m.store.GetBaseIndex(), m.getRosterID()
 		common.SettledIndex, common.Missing = m.settledIndex, m.vault.ListMissing()
 		common.HasUnreportedRestart = m.getMassRestartIndex().Last != 0
 		common.MissingEndorsements = m.endorsements.missing
@@ -82,6 +75,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 	}
 	for to := range peers.All() {
 		heartbeat := common
+		m.addressPresence(&heartbeat.Presence, to)
 		if m.replica != nil {
 			heartbeat.ReceiverKey, heartbeat.ReceiverIncarnation, heartbeat.ReceiverNonce = m.authority.getRoster().Keys[to], m.state.Seats[to].Incarnation, m.state.Seats[to].RejoinNonce
 			if m.peers.isReachable(to) {
@@ -117,8 +111,7 @@ func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 			driver.ObserveRestart(from)
 		}
 	}
-	m.authority.verifyHeldIndex(from)
-	m.observeAbsence(from)
+	m.receivePresence(from)
 	if m.authority.isPeerAuthorized(from) {
 		m.receiveEndorsements(heartbeat)
 		p.bootID = heartbeat.BootID

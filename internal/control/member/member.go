@@ -40,8 +40,10 @@ const (
 	rowSnapshot uint64 = rejoin.SnapshotRow + iota
 	rowTopology
 	rowUptime
+	// rowAbsence holds an absence.Format4Record until it is converted.
 	rowAbsence
 	rowMassRestart
+	rowEvidence
 )
 
 // Member is the control plane of one seat.
@@ -91,6 +93,9 @@ type replica struct {
 	isCompletingRejoin bool
 	// sourcesNeededAt is the uptime since which fewer than 3 peers can sign without the snapshot sources, or 0.
 	sourcesNeededAt time.Duration
+	// hasAppliedTick is false until this process applies a tick that is no replay.
+	hasAppliedTick bool
+	issuedReceipts [seat.Count]issuedReceipt
 	// runningIndexes is requests.View.RunningIndexes.
 	runningIndexes [seat.Count]uint64
 
@@ -135,7 +140,7 @@ func Open(config Config) (*Member, error) {
 	}
 	config.OnTopology(m.topology.Signed)
 	m.peers = &peerTable{clock: config.Clock, seats: seat.Full.Without(config.Seat)}
-	m.authority = &authority{self: config.Seat, clock: config.Clock, log: m.store, topology: m.topology, peers: m.peers}
+	m.authority = &authority{self: config.Seat, log: m.store, topology: m.topology, peers: m.peers}
 	if err := m.openReplica(); err != nil {
 		return nil, err
 	}
@@ -190,7 +195,8 @@ func (m *Member) startReplica(applier *migration.Applier) {
 	m.rejoinServer = rejoin.Server{Applier: applier, Store: m.store, IsVerifiable: m.isRosterVerifiable, IsReplayNeeded: m.config.IsReplayNeeded}
 	m.backfill, m.retriedBaseIndex = rejoin.Backfill{State: state, Store: m.store}, m.store.GetBaseIndex()
 	m.groupClock = groupclock.Load(state, m.store, rowUptime, m.getUptime())
-	m.authority.state, m.authority.groupClock, m.authority.absences = state, m.groupClock, m.loadAbsences()
+	m.authority.state, m.authority.absences = state, m.loadAbsences()
+	m.advanceAbsences()
 }
 
 // stopReplica fails the pending requests and zeroes all shares and seeds.
@@ -206,7 +212,7 @@ func (m *Member) stopReplica() {
 	m.repairs.erase()
 	m.vault.Close()
 	m.counters.AppliedEpochs += m.vault.AppliedEpochs
-	m.replica, m.authority.state, m.authority.groupClock, m.authority.absences = nil, nil, nil, nil
+	m.replica, m.authority.state, m.authority.absences = nil, nil, nil
 }
 
 // Close fails the pending requests and zeroes the member's secrets in memory.
@@ -246,7 +252,6 @@ func (m *Member) IsIdle() bool {
 // Tick advances the timers. Call it TickInterval after the last call, or
 // IdleTickInterval after it if IsIdle has held after every Flush since.
 func (m *Member) Tick() {
-	m.observeUptime()
 	m.logMemberKey()
 	// The member's and Raft's heartbeats are sent in one tick, so that a peer wakes up once.
 	isHeartbeatDue := m.isDue(&m.heartbeatAt, heartbeatInterval)
@@ -277,7 +282,6 @@ func (m *Member) Tick() {
 // hasMore is true, call it again without waiting for input. After an error, call
 // Close, reopen the stores and call Open.
 func (m *Member) Flush() (hasMore bool, err error) {
-	m.observeUptime()
 	if m.rejoin != nil {
 		m.advanceRejoin()
 	}

@@ -115,13 +115,11 @@ func (m *Member) Receive(envelope Envelope) {
 		m.rejectMessage(envelope.From, err)
 		return
 	}
-	m.observeUptime()
 	switch from := envelope.From; {
 	case message.Heartbeat != nil:
 		m.receiveHeartbeat(envelope, &message)
 	case len(message.Topology) > 0:
 		m.rejectMessage(from, m.receiveTopology(from, message.Topology))
-	case m.isAway():
 	case m.rejoin != nil:
 		m.dispatchWhileRejoining(from, &message)
 	case message.Page != nil:
@@ -216,7 +214,7 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 		if m.rejoinServer.ReceiveVote(from, message.SnapshotVote) {
 			m.snapshots = snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}
 		}
-	case message.TransferRequest != nil && !m.authority.mayBeOverdue(from):
+	case message.TransferRequest != nil:
 		m.sendMessage(from, &Message{TransferResponse: m.rejoinServer.HandleRequest(from, *message.TransferRequest, m.hasQuorum(), m.getUptime())})
 	}
 }

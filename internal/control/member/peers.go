@@ -33,6 +33,8 @@ type peer struct {
 	topologyParseAt time.Duration
 	// pageDecodeAt is the uptime before which the peer's pages are ignored.
 	pageDecodeAt time.Duration
+	// receiptCheckAt is the uptime before which the peer's receipts are not verified.
+	receiptCheckAt time.Duration
 	// confirmed is the last acknowledgement that was found on this log. awaited is an earlier
 	// one than Heartbeat's, which is kept until this log reaches it.
 	confirmed, awaited acknowledgement

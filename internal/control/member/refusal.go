@@ -13,11 +13,10 @@ func (m *Member) getRefusal() State {
 	var certifiedIndex uint64
 	if m.replica != nil {
 		certifiedIndex = m.store.GetCertifiedIndex()
-		if exclusion := m.authority.getExclusion(self); exclusion != "" {
+		if exclusion := m.authority.getExclusion(self); exclusion == StateUnproven && m.peers.getReachable().Filter(m.authority.isExpiredBy) != 0 {
+			return StateExpired
+		} else if exclusion != "" {
 			return exclusion
-		}
-		if m.isAway() {
-			return StateUnproven
 		}
 		if m.supersession.hasOtherIncarnation || !m.keys.HasKey(m.authority.getAuthorizedKey(self)) {
 			return StateFrozen
@@ -46,7 +45,6 @@ func (m *Member) getRefusal() State {
 func (m *Member) publishAuthority() {
 	var keys [seat.Count]roster.Key
 	for i := range seat.Full.All() {
-		m.authority.verifyHeldIndex(i)
 		keys[i] = m.authority.getAuthorizedKey(i)
 	}
 	m.config.Ring.SetPeerKeys(keys)

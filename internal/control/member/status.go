@@ -98,17 +98,13 @@ func (m *Member) getUnrefutedLag() uint64 {
 func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 	status := SeatStatus{State: StateUnreachable}
 	if m.replica != nil {
-		heldIndex := m.authority.getReportedHeldIndex(index)
 		// The entries that this member missed may have ended the peer's absence. Until it has them, it refuses the peer without flagging it.
-		isUpToDate := m.fetcher.IsUpToDate(m.getUptime())
+		isUpToDate := m.fetcher.IsUpToDate(m.getUptime()) && m.authority.absences.IsSettled()
 		if status.PendingUpdates = m.state.Seats[index].MissedEpochs; isUpToDate {
-			status.Absence = m.authority.getAbsence(index, heldIndex)
+			status.Absence = m.authority.absences.GetAge(index)
 		}
-		if exclusion := m.authority.computeExclusion(index, heldIndex); exclusion != "" {
-			// A peer whose refusal of this member prevails was silent because this member was cut off.
-			// A member that a quorum accepts flags it all the same, or neither side would ask for an order.
-			isOverruled := m.peers.isReachable(index) && m.authority.isExpiredBy(index) && m.getRefusal() != ""
-			if exclusion != StateExpired || isUpToDate && !isOverruled {
+		if exclusion := m.authority.getExclusion(index); exclusion != "" {
+			if exclusion == StateFrozen || exclusion == StateExpired && isUpToDate {
 				status.State = exclusion
 			}
 			return status
@@ -166,13 +162,15 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 	reachableIntact := m.peers.getWithLog()
 	frozen := reachableIntact.Filter(func(i seat.Index) bool { return m.peers.rows[i].State == StateFrozen })
 	expired := m.peers.getReachable().Filter(func(i seat.Index) bool { return m.getPeerStatus(i).State == StateExpired })
-	withheld := m.peers.getReachable().Filter(func(i seat.Index) bool { return m.authority.isPeerAuthorized(i) && m.authority.mayBeOverdue(i) })
+	withheld := m.peers.getReachable().Filter(func(i seat.Index) bool {
+		return m.replica != nil && m.authority.absences.IsSettled() && m.authority.getExclusion(i) == StateUnproven
+	})
 	switch {
 	case m.topology.getOrders(m.config.Seat).Lost:
 		return "an operator order: the node was declared lost", replace + fmt.Sprintf(", or `dilmun node readmit %d` if the machine stayed in safe custody", node)
 	case state == StateExpired:
 		return "an operator order: the node was absent for longer than the limit", formatExpiryRemedy(node)
-	case m.isAway():
+	case m.replica != nil && m.authority.getExclusion(m.config.Seat) == StateUnproven:
 		return "peers that confirm or overrule its clock, by which it was stopped for longer than the limit", startPeers + ", or " + formatExpiryRemedy(node)
 	case m.replica != nil && (state == StateFrozen && m.getForkedPeers() != 0 || m.getForkedPeers().GetSize() >= seat.Threshold):
 		return fmt.Sprintf("an operator order: nodes %v report another branch of the log", m.listNodes(m.getForkedPeers())),

@@ -1,12 +1,22 @@
 package member
 
 import (
+	"math"
+	"time"
+
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
+const (
+	// maxApplyDelay is the time by which a member may apply a tick after the leader, and still report when that asks.
+	maxApplyDelay = time.Second
+	// maxClockLead is the time by which a member's clock may exceed the group's without an outage.
+	maxClockLead = 3 * time.Second
+)
+
 func (m *Member) sendReport(leader seat.Index, tickIndex uint64) {
-	if tickIndex != m.state.TickIndex || len(m.listOmittedCancellations()) > 0 {
+	if tickIndex != m.state.TickIndex || len(m.listOmittedCancellations()) > 0 || m.isReportEarly() {
 		return
 	}
 	// The order restarts each delay, because a lost entry may have cancelled it. No tick may end one first.
@@ -14,13 +24,18 @@ func (m *Member) sendReport(leader seat.Index, tickIndex uint64) {
 	if m.hasUnloggedAdoption() && m.state.HasDueDelay(clockMS) {
 		return
 	}
-	for i := range seat.Full.All() {
-		m.authority.absences.ObserveLag(i, m.state.Seats[i].BehindIndex, true)
-	}
 	report := &groupstate.Report{Seat: m.config.Seat, TickIndex: tickIndex, SettledIndex: m.settledIndex, ClockMS: clockMS, HasMissingShards: m.vault.HasMissing()}
 	report.SuspectsFork, report.SharedIndex = m.describePossibleFork()
 	report.Signature = m.signAsMember(report.ComputeDigest(m.scope))
 	m.sendMessage(leader, &Message{Report: report})
+}
+
+// isReportEarly reports whether a tick now could count more time toward a delay than has passed since the last one.
+// Each tick needs an honest report, so corrupt clocks cannot replay an outage as a quick series of punctual ticks.
+func (m *Member) isReportEarly() bool {
+	elapsed := m.groupClock.GetTimeSinceTick(m.getUptime())
+	return m.hasAppliedTick && elapsed < m.topology.Settings.GetTickPeriod()-maxApplyDelay &&
+		m.getClockMS()-m.state.DelayClockMS > (elapsed+maxClockLead).Milliseconds() && m.state.HasDueDelay(math.MaxInt64)
 }
 
 func (m *Member) receiveReport(from seat.Index, report *groupstate.Report) {

@@ -1,0 +1,46 @@
+package absence
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+// maxTickCount bounds tickTimes, whose resolution is the maximum absence divided by it.
+const maxTickCount = 1000
+
+// tickTimes dates the ticks that some seat lacks. It ascends by index, and is never empty.
+// Each row stands for the ticks after the previous one. The first stands for all earlier ones, which may be far older.
+type tickTimes []tickTime
+
+type tickTime struct {
+	_      struct{} `cbor:",toarray"`
+	Index  uint64
+	TimeMS int64
+}
+
+func (t tickTimes) getLastIndex() uint64 { return t[len(t)-1].Index }
+
+// covers reports whether findNext is exact for index.
+func (t tickTimes) covers(index uint64) bool { return index >= t[0].Index }
+
+// findNext returns a time that is not before the first tick after index. isBehind is false if there is no such tick.
+func (t tickTimes) findNext(index uint64) (timeMS int64, isBehind bool) {
+	next := sort.Search(len(t), func(i int) bool { return t[i].Index > index })
+	if next == len(t) {
+		return 0, false
+	}
+	return t[next].TimeMS, true
+}
+
+func (t *tickTimes) add(index uint64, timeMS int64, limit time.Duration, oldestIndex uint64) {
+	rows, resolutionMS := *t, max(1, limit.Milliseconds()/maxTickCount)
+	if last := len(rows) - 1; last > 0 && rows[last].TimeMS/resolutionMS == timeMS/resolutionMS {
+		rows = rows[:last]
+	}
+	rows = append(rows, tickTime{Index: index, TimeMS: timeMS})
+	for len(rows) > 2 && (rows[1].Index < oldestIndex || len(rows) > maxTickCount+2) {
+		rows = slices.Delete(rows, 0, 1)
+	}
+	*t = rows
+}
