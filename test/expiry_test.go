@@ -104,7 +104,9 @@ func TestExpiryWithoutQuorum(t *testing.T) {
 	c.waitForEpochs(keys, absent)
 	c.applyFault(history.ActionStart, 1, 2)
 	c.waitForState(client.NodeExpired, 1, 2)
-	c.requireCommand(nil, "node", "readmit", "1", "2")
+	// The peer has run alone, so it has no evidence either.
+	c.waitForState(client.NodeExpired, peer)
+	c.requireCommand(nil, "node", "readmit", strconv.Itoa(peer), "1", "2")
 	c.waitForEpochs(keys, 1, 2)
 	c.requireSignatures(keys, peer, 1, 2, absent)
 }

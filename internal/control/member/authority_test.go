@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/absence"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
-	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -25,26 +23,32 @@ type fixture struct {
 	uptime time.Duration
 }
 
-func (f *fixture) GetUptime() time.Duration                 { return f.uptime }
-func (f *fixture) GetWallTime() time.Time                   { return time.UnixMilli(0).Add(f.uptime) }
-func (f *fixture) GetCertifiedIndex() uint64                { return 1 }
-func (f *fixture) LoadRow(grouplog.Table, uint64, any) bool { return false }
-func (f *fixture) PutRow(grouplog.Table, uint64, []byte)    {}
+func (f *fixture) GetUptime() time.Duration  { return f.uptime }
+func (f *fixture) GetWallTime() time.Time    { return time.UnixMilli(0).Add(f.uptime) }
+func (f *fixture) GetCertifiedIndex() uint64 { return 1 }
 
 func newFixture(t *testing.T) *fixture {
 	f, state := &fixture{}, exchangetest.NewGroup(t, roster.Scope{}).State
 	f.authority = &authority{
-		clock: f, log: f, state: state, groupClock: groupclock.Load(state, f, 0, 0), peers: &peerTable{clock: f, seats: seat.Full.Without(0)},
-		absences: absence.NewTracker(0, absence.Record{}, topology.NewSettings(), 0, 0),
+		log: f, state: state, peers: &peerTable{clock: f, seats: seat.Full.Without(0)},
+		absences: absence.NewTracker(0, f, topology.NewSettings(), absence.Record{}, 0, 0),
 		topology: &topologyStore{Signed: &topology.Signed{Topology: &topology.Topology{Settings: topology.NewSettings(), Groups: make([]topology.Group, 1)}}},
 	}
+	f.absences.AddPresence(testPeer)
 	return f
 }
 
+// advanceTime ends with a second in which the member runs.
+func (f *fixture) advanceTime(duration time.Duration) {
+	f.uptime += duration - time.Second
+	f.absences.Advance(f.topology.Settings)
+	f.uptime += time.Second
+}
+
 func TestAuthorityRefusesPeersByOrderLogAndAbsence(t *testing.T) {
-	missEntry := func(f *fixture) { f.state.Seats[testPeer].BehindIndex, f.uptime = 1, topology.DefaultMaxAbsence }
-	waitLonger := func(f *fixture) { f.uptime += time.Millisecond }
-	readmit := func(f *fixture) { f.topology.getOrders(testPeer).ReadmitSerial = 1 }
+	missEntry := func(f *fixture) { f.advanceTime(topology.DefaultMaxAbsence) }
+	waitLonger := func(f *fixture) { f.advanceTime(f.topology.Settings.GetTickPeriod() + time.Millisecond) }
+	readmit := func(f *fixture) { f.absences.AddOrder(testPeer, 1) }
 	freeze := func(f *fixture) { f.state.Seats[testPeer].IsFrozen = true }
 	type changes []func(*fixture)
 	for name, test := range map[string]struct {
@@ -56,7 +60,7 @@ func TestAuthorityRefusesPeersByOrderLogAndAbsence(t *testing.T) {
 		"absent for the limit":  {changes: changes{missEntry}, isAuthorized: true},
 		"absent for longer":     {changes: changes{missEntry, waitLonger}, expected: StateExpired},
 		"readmitted":            {changes: changes{missEntry, waitLonger, readmit}, isAuthorized: true},
-		"caught up":             {changes: changes{missEntry, waitLonger, func(f *fixture) { f.heldIndexes[testPeer] = 1 }}, isAuthorized: true},
+		"caught up":             {changes: changes{missEntry, func(f *fixture) { f.absences.AddContact(testPeer, 0, 0) }, waitLonger}, isAuthorized: true},
 		"frozen and readmitted": {changes: changes{freeze, readmit}, expected: StateFrozen},
 		"declared lost":         {changes: changes{func(f *fixture) { f.topology.getOrders(testPeer).Lost = true }}},
 	} {

@@ -29,6 +29,11 @@ func (h sentHeartbeat) hasPayload(payload []byte) bool {
 	return h.Heartbeat != nil && len(payload) > 0 && &h.payload[0] == &payload[0]
 }
 
+// isAway reports whether the sender of a heartbeat has a log, and no evidence of its own presence.
+func isAway(sender seat.Index, heartbeat *member.Heartbeat) bool {
+	return heartbeat.IsIntact && !heartbeat.Presence.Statement.Admitted.Has(sender)
+}
+
 // absenceAudit measures each seat's absence in true time, for both directions of P4.
 type absenceAudit struct {
 	// decoded is the last heartbeat of any member. lastSent is indexed by sender and receiver.
@@ -116,20 +121,28 @@ func (c *checker) checkOwnAbsence(index seat.Index, heartbeat *member.Heartbeat)
 		g.CountMark("stop beyond the maximum absence")
 		own.awaitsOrder, own.awaitedSerial = true, c.getOrderSerial(index)
 	}
-	own.hasLongStop = own.hasLongStop && heartbeat.IsAway || stopTime > settings.GetMaxAbsence()-tolerance
+	own.hasLongStop = own.hasLongStop && isAway(index, heartbeat) || stopTime > settings.GetMaxAbsence()-tolerance
 	if own.sentAt, own.heartbeat = g.now, heartbeat; own.topologyVersion != g.Topology.Version && g.Nodes[index].topology.Version == g.Topology.Version {
 		own.topologyVersion = g.Topology.Version
 	}
 	switch {
 	case c.mayLackData(index) || len(g.machines[index]) > 1:
 		own.awaitsOrder, own.hasLongStop = false, true
-	case heartbeat.IsAway && heartbeat.State == member.StateExpired && !own.hasLongStop && heartbeat.Seen.Without(index).GetSize() >= seat.Threshold-1 &&
+	case isAway(index, heartbeat) && heartbeat.State == member.StateExpired && !own.hasLongStop && c.countRecentPeers(index) >= seat.Threshold-1 &&
 		c.isLagWithinLimit(c.listTimedEntries(heartbeat.Certified.Index+1, c.state.Index)) &&
 		!slices.ContainsFunc(audit.links[index][:], func(link linkAudit) bool { return link.hasLongSilence }):
 		c.reportViolation("P4: seat %d shows itself as expired without a long stop", index)
-	case own.awaitsOrder && own.awaitedSerial == c.getOrderSerial(index) && audit.wrongClocks == 0 && heartbeat.IsIntact && !heartbeat.IsAway:
+	case own.awaitsOrder && own.awaitedSerial == c.getOrderSerial(index) && audit.wrongClocks == 0 && heartbeat.IsIntact && !isAway(index, heartbeat):
 		c.reportViolation("P4: seat %d admits itself after a stop beyond the maximum absence", index)
 	}
+}
+
+// countRecentPeers counts the peers with which a seat has exchanged heartbeats clearly within the maximum absence.
+func (c *checker) countRecentPeers(index seat.Index) int {
+	links, earliest := &c.absences.links, c.group.now-c.group.Topology.Settings.GetMaxAbsence()+2*absenceTolerance
+	return seat.Full.Without(index).Filter(func(i seat.Index) bool {
+		return min(links[index][i].deliveredAt, links[i][index].deliveredAt) > earliest
+	}).GetSize()
 }
 
 // observeDelivery runs after a member has received a control message.
@@ -150,7 +163,7 @@ func (c *checker) observeDelivery(packet *Packet) {
 	hasForgotten := c.mayLackData(packet.To.Seat) && link.receiver != packet.To.process
 	link.hasLongSilence = link.hasLongSilence || g.now-link.deliveredAt > g.Topology.Settings.GetMaxAbsence()-2*absenceTolerance || hasForgotten
 	// The key ring is as old as the last flush, and the limit may have passed since.
-	if !sent.IsAway && packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys) &&
+	if !isAway(from, sent.Heartbeat) && packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys) &&
 		(!link.hasLongSilence || !slices.Contains([]member.State{member.StateExpired, member.StateUnreachable}, packet.To.GetStatus().Seats[from].State)) {
 		link.deliveredAt, link.receiver, link.hasLongSilence = g.now, packet.To.process, false
 	}
@@ -203,7 +216,7 @@ func (c *checker) checkAdmission(packet *Packet, sent *member.Heartbeat, status 
 	case overdue == nil || status.Seats[from].State == member.StateFrozen:
 	case overdue.serial != c.getOrderSerial(from):
 		c.absences.overdue[from] = nil
-	case overdue.observers.Has(packet.To.Seat) && c.state.Index == overdue.lastIndex && sent.LogProof.Index == 0 &&
+	case overdue.observers.Has(packet.To.Seat) && c.state.Index == overdue.lastIndex &&
 		c.absences.activities[packet.To.Seat].currentSince < c.group.now-c.group.Topology.Settings.GetMaxAbsence():
 		c.reportViolation("P4: seat %d admits seat %d, whose silence beyond the maximum absence it has observed", packet.To.Seat, from)
 	case overdue.index != 0 && c.absences.wrongClocks == 0 && status.CertifiedIndex >= overdue.index && sent.Certified.Index < overdue.index:

@@ -86,20 +86,21 @@ func TestExpiredMemberCannotClaimALaterIndex(t *testing.T) {
 	expired := followers[0]
 	expired.Kill()
 	c.AdvanceTime(maxAbsence + 5*time.Second)
-	// The member repeats the position and the proof of another one, which is behind and within the limit.
+	// The member repeats the position and the receipts of another one, which is behind and within the limit.
 	var announced member.Heartbeat
+	noReceipts := announced.Presence.Receipts
 	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
 		switch heartbeat := message.Heartbeat; {
 		case p.To == expired && (message.Log != nil || message.Page != nil):
 			require.Fail(t, "an expired member received a part of the log", getKind(message))
-		case p.From == followers[1] && heartbeat != nil && heartbeat.LogProof.Index != 0:
+		case p.From == followers[1] && heartbeat != nil && heartbeat.Presence.Receipts != noReceipts:
 			announced = *heartbeat
 		case p.From == expired && heartbeat != nil:
-			heartbeat.Certified, heartbeat.LogProof = announced.Certified, announced.LogProof
+			heartbeat.Certified, heartbeat.Presence.Statement, heartbeat.Presence.Receipts = announced.Certified, announced.Presence.Statement, announced.Presence.Receipts
 		}
 		return p.From != followers[1] || message.Report == nil
 	})
-	c.WaitUntil(recoveryTimeout, "a proof", func() bool { return announced.LogProof.Index != 0 })
+	c.WaitUntil(recoveryTimeout, "a receipt", func() bool { return announced.Presence.Receipts != noReceipts })
 	c.requireRefusal(expired, leader)
 }
 

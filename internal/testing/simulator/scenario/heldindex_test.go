@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
@@ -40,7 +41,8 @@ func TestFalseHeldIndexDoesNotOutlastItsSender(t *testing.T) {
 	stopped.Kill()
 	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
 		if message.Heartbeat != nil && p.From == corrupt {
-			message.Heartbeat.HeldIndexes[stopped.Seat] = math.MaxUint64
+			statement := &message.Heartbeat.Presence.Statement
+			statement.Admitted, statement.TickIndex, statement.AgesMS, statement.TickLags = seat.Full, math.MaxUint64, [seat.Count]uint64{}, [seat.Count]uint64{}
 		}
 		return true
 	})

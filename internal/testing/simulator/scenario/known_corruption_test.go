@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
@@ -265,20 +264,10 @@ func TestCorruptMemberCannotReadmitAnExpiredOne(t *testing.T) {
 		return followers[2].Ring.IsPeerAuthorized(expired.Seat, []roster.Key{c.GetCertifiedState().Roster.Keys[expired.Seat]})
 	}
 	require.False(t, isAuthorized())
-	var proof member.LogProof
-	var certified grouplog.Anchor
 	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
 		if p.From == corrupt && message.Heartbeat != nil {
-			certified = message.Heartbeat.Certified
-		}
-		for offset, entry := range listEntries(message) {
-			if appended := message.Log.Raft; p.To == corrupt && entry.IsTimed() {
-				proof.Index = appended.Index + 1 + uint64(offset)
-				proof.Digest = codec.ComputeDigest("log-proof", expired.Seat, proof.Index, appended.Entries[offset].Data)
-			}
-		}
-		if heartbeat := message.Heartbeat; p.From == expired && heartbeat != nil && proof.Index != 0 {
-			heartbeat.Certified, heartbeat.LogProof, heartbeat.IsAway, heartbeat.Seen = certified, proof, false, seat.Full
+			statement := &message.Heartbeat.Presence.Statement
+			statement.Admitted = statement.Admitted.With(expired.Seat)
 		}
 		return true
 	})

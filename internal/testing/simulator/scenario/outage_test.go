@@ -223,7 +223,7 @@ func TestThreeMembersThatClaimExpiriesDoNotStopTheOthers(t *testing.T) {
 	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
 		if heartbeat := message.Heartbeat; heartbeat != nil && corrupt.Has(p.From.Seat) {
 			heartbeat.Certified.Index += 10
-			heartbeat.ReceiverState, heartbeat.Seen, heartbeat.Expired = member.StateExpired, 0, 0
+			heartbeat.ReceiverState, heartbeat.Presence.Statement.Admitted = member.StateExpired, 0
 		}
 		return true
 	})
@@ -234,8 +234,8 @@ func TestThreeMembersThatClaimExpiriesDoNotStopTheOthers(t *testing.T) {
 	c.requireSignatureBy(getSeats(honest...), c.keyID)
 }
 
-// Each side is accepted by 3 members, so neither counts as expired itself.
-func TestTwoSidesThatRefuseEachOtherAskForAnOrder(t *testing.T) {
+// Each side has been heard by the 2 members that reach both.
+func TestTwoSidesWithoutALinkNeedNoOrder(t *testing.T) {
 	c := startCluster(t, expirySettings)
 	killNodes(c.Nodes[:5]...)
 	for _, node := range c.Nodes[:4] {
@@ -249,8 +249,8 @@ func TestTwoSidesThatRefuseEachOtherAskForAnOrder(t *testing.T) {
 	c.AdvanceTime(longAbsence)
 	stop()
 	c.AdvanceTime(2 * time.Second)
-	require.Contains(t, c.Nodes[0].GetStatus().Remedy, "`dilmun node readmit 2 3", c.FormatStatus())
-	require.Contains(t, c.Nodes[2].GetStatus().Remedy, "`dilmun node readmit 0 1")
+	c.readmitNodes(c.Nodes[4])
+	c.requireRecovery()
 }
 
 func TestClockThatIsCorrectedDuringARestartExpiresNobody(t *testing.T) {
@@ -350,11 +350,11 @@ func TestFailedStartEndsNoDowntime(t *testing.T) {
 	}
 }
 
-// Three peers admit the rebooted member, so it is not expired. Its restart check needs the fourth, which has not heard it within the limit.
+// Three peers have heard the rebooted member. Its restart check needs the fourth, which has not heard it within the limit.
 // The log makes no progress, so no new entry shows that the member was present.
-func TestUnprovenMemberNamesItsReadmissionIfAnAwaitedPeerRefusesIt(t *testing.T) {
+func TestPeerAdmitsARebootedMemberThatOnlyOthersHaveHeard(t *testing.T) {
 	c := startCluster(t, expirySettings)
-	followers := c.listFollowers()
+	leader, followers := c.GetLeader(), c.listFollowers()
 	rebooted, observer := followers[0], followers[1]
 	followers[2].Kill()
 	followers[3].Kill()
@@ -365,9 +365,7 @@ func TestUnprovenMemberNamesItsReadmissionIfAnAwaitedPeerRefusesIt(t *testing.T)
 	c.AdvanceTime(maxAbsence * 3 / 2)
 	c.HealPartitions()
 	c.AdvanceTime(5 * time.Second)
-	require.Equal(t, member.StateUnproven, rebooted.GetState(), c.FormatStatus())
-	require.Contains(t, rebooted.GetStatus().Remedy, fmt.Sprintf("`dilmun node readmit %d`", rebooted.Seat))
+	require.Equal(t, member.StateCurrent, rebooted.GetState(), c.FormatStatus())
 	resumeLog()
-	c.readmitNodes(rebooted)
-	c.waitForState(rebooted, member.StateCurrent)
+	c.waitForLeader(rebooted, observer, followers[4], followers[5], leader).RefreshKey(c.keyID)
 }

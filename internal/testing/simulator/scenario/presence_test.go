@@ -10,7 +10,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func (c *cluster) setMaxAbsence(limit time.Duration) {
@@ -129,7 +128,7 @@ func TestPeerThatMissedATimelyRaiseAppliesTheNewLimit(t *testing.T) {
 	c.waitForState(absent, member.StateCurrent)
 }
 
-// The stopped members have no measurement of the isolated one, and accept its word that it has run.
+// The stopped members have no measurement of the isolated one, which has run all the time.
 func TestReadmissionOfStoppedMembersReadmitsNoIsolatedOne(t *testing.T) {
 	c := startCluster(t, expirySettings)
 	c.DisableChecker()
@@ -142,12 +141,10 @@ func TestReadmissionOfStoppedMembersReadmitsNoIsolatedOne(t *testing.T) {
 	c.requireExpired(stopped...)
 	c.readmitNodes(stopped...)
 	c.AdvanceTime(10 * time.Second)
-	testenv.ExpectFailure(t, "Readmitted members admit one that was cut off", func(t require.TestingT) {
-		require.Equal(t, member.StateExpired, isolated.GetState())
-	})
+	c.requireExpired(isolated)
 }
 
-// The tick that would date the peers' log needs the lagging member, so a peer with a correct clock must serve it, or the status must name the order.
+// The tick that would date the peers' log needs the lagging member, so the peers must serve it without an order.
 func TestRestartedPeersWithWrongClocksAndOneLaggingMemberRecover(t *testing.T) {
 	for wrongCount := range 4 {
 		t.Run(fmt.Sprint(wrongCount), func(t *testing.T) {
@@ -161,10 +158,6 @@ func TestRestartedPeersWithWrongClocksAndOneLaggingMemberRecover(t *testing.T) {
 			}
 			startNodes(c.Nodes[:4]...)
 			c.requireNoExpiry(5 * time.Second)
-			if wrongCount == len(peers) {
-				require.Contains(t, peers[0].GetStatus().Remedy, "`dilmun node readmit 3`")
-				c.readmitNodes(lagging)
-			}
 			tickIndex := c.GetCertifiedState().TickIndex
 			c.WaitUntil(recoveryTimeout, "a tick", func() bool { return c.GetCertifiedState().TickIndex > tickIndex })
 			if wrongCount < len(peers) {
@@ -205,7 +198,8 @@ func TestLateMemberIsFlaggedBesideOnePeer(t *testing.T) {
 			startNodes(peer, late)
 			c.requireExpired(late)
 			require.Equal(t, member.StateExpired, peer.GetStatus().Seats[late.Seat].State)
-			require.NotEqual(t, member.StateExpired, peer.GetState())
+			// Without a quorum, the peer was itself alone or stopped for longer than the limit.
+			require.Equal(t, quorumTime == 0, peer.GetState() == member.StateExpired)
 		})
 	}
 }
