@@ -29,6 +29,6 @@ echo "== go install"
 # GIT_ALLOW_PROTOCOL makes git fail, and not use the network, if the URL is not rewritten.
 GOBIN="$work_directory/bin" GOPRIVATE=$module GIT_ALLOW_PROTOCOL=file GIT_CONFIG_COUNT=1 \
   GIT_CONFIG_KEY_0="url.file://$work_directory/repository.insteadOf" GIT_CONFIG_VALUE_0="https://$module" \
-  go install "$module/cmd/dilmun@$(git -C repository rev-parse HEAD)"
+  GOEXPERIMENT=runtimesecret,simd go install "$module/cmd/dilmun@$(git -C repository rev-parse HEAD)"
 bin/dilmun version
 bin/dilmun demo

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/node"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
@@ -34,6 +35,9 @@ type nodeRunCommand struct {
 func (c *nodeRunCommand) Run(ctx context.Context) error {
 	config, err := node.LoadConfig(c.Config)
 	if err != nil {
+		return err
+	}
+	if err := checkBuild(config, erase.IsBuilt); err != nil {
 		return err
 	}
 	return node.Run(ctx, config)

@@ -2,6 +2,9 @@
 
 package erase
 
+// IsBuilt reports whether the build has GOEXPERIMENT=runtimesecret.
+const IsBuilt = false
+
 // Call runs operation, and erases nothing in this build.
 func Call(operation func()) { operation() }
 

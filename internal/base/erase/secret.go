@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// IsBuilt reports whether the build has GOEXPERIMENT=runtimesecret.
+const IsBuilt = true
+
 // collectionDelay bounds the life of a heap copy, and the rate of forced garbage collections.
 const collectionDelay = time.Second
 

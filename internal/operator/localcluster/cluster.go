@@ -66,7 +66,7 @@ func Open(directory, executable string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !hasMarker(directory) {
+	if !IsClusterDirectory(directory) {
 		return nil, fmt.Errorf("%w in %s; `dilmun cluster up --dir D` creates one", ErrNotFound, directory)
 	}
 	if executable == "" {
@@ -81,7 +81,8 @@ func Open(directory, executable string) (*Cluster, error) {
 	return &Cluster{Host: provision.Host{Directory: directory}, executable: executable, manifest: manifest}, nil
 }
 
-func hasMarker(directory string) bool {
+// IsClusterDirectory reports whether directory is that of a local cluster.
+func IsClusterDirectory(directory string) bool {
 	_, err := os.Stat(filepath.Join(directory, markerName))
 	return err == nil
 }

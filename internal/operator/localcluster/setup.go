@@ -29,7 +29,7 @@ func CreateCluster(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	defer operator.Close()
-	if !hasMarker(directory) {
+	if !IsClusterDirectory(directory) {
 		return nil, fmt.Errorf("%s is the operator directory of a fleet; choose another directory", directory)
 	}
 	if err := resizeCluster(operator, options.NodeCount); err != nil {
