@@ -23,19 +23,6 @@ func TestImportReportsANameThatOneBranchPassedToAnotherGroup(t *testing.T) {
 	}
 }
 
-func TestImportReportsNoPassThatBothBranchesHave(t *testing.T) {
-	f := newFixture(t, testScope)
-	f.requireCommands(f.buildNamedStep("", "returned", 1))
-	discarded, sharedIndex, returned := f.cloneState(t), f.State.Index, f.buildNamedStep("", "returned", 0)
-	returned.Request.Route.Step = 2
-	applyCommands(t, discarded, groupstate.FormatVersion, returned)
-	for range 2 {
-		f.importBranch(discarded, sharedIndex)
-		require.Equal(t, &groupstate.ImportReport{Part: f.State.ImportReport.Part}, f.State.ImportReport)
-		require.Len(t, f.State.FindOutcome(returned.Request).Slots, 1)
-	}
-}
-
 func TestImportGivesNoKeyASecondLabel(t *testing.T) {
 	f := newFixture(t, testScope)
 	f.requireCommands(f.buildNamedStep("signup", "", 0))

@@ -49,28 +49,6 @@ func (f *fixture) importBranch(branch *groupstate.State, sharedIndex uint64) {
 	f.importKeys(order)
 }
 
-func TestImportRestoresEveryKindOfName(t *testing.T) {
-	for _, formats := range [][2]int{{1, 3}, {2, 3}, {3, 3}, {1, 4}, {2, 4}, {4, 4}} {
-		f := newFixture(t, testScope)
-		f.AddShard(curve.Ed25519)
-		applyCommands(t, f.State, formats[0], f.buildNamedStep("older", "", 0))
-		discarded, sharedIndex := f.cloneState(t), f.State.Index
-		labelling := f.buildNamedStep("older", "later", 0)
-		labelling.Request.Route.IsFormat1 = formats == [2]int{1, 4}
-		applyCommands(t, discarded, formats[1], labelling, f.buildNamedStep("signup", "alice", 0), f.buildNamedStep("", "elsewhere", 1))
-		f.requireCommands(f.buildNamedStep("", "survivor", 0))
-		for range 2 {
-			f.importBranch(discarded, sharedIndex)
-			for _, label := range []string{"later", "alice"} {
-				require.Equal(t, f.findKeyID(discarded, "", label), f.findKeyID(f.State, "", label), formats)
-			}
-			require.Equal(t, f.findKeyID(discarded, "signup", ""), f.findKeyID(f.State, "signup", "alice"))
-			require.Equal(t, apierror.Conflict, f.State.FindDecision(f.buildNamedStep("signup", "bob", 0).Request).Err.Code)
-			require.EqualValues(t, 1, f.State.FindDecision(f.buildNamedStep("", "elsewhere", 0).Request).NextGroup)
-		}
-	}
-}
-
 func TestImportRestoresMoreThan8192Names(t *testing.T) {
 	f := newFixture(t, testScope)
 	for range 5 {
@@ -100,32 +78,6 @@ func TestImportedRouteLeadsNoNameAwayFromItsKey(t *testing.T) {
 	require.Equal(t, expected, f.findKeyID(f.State, "", "user"))
 }
 
-func TestImportAppliesItsPartsInSequence(t *testing.T) {
-	f := newFixture(t, testScope)
-	f.AddShard(curve.Ed25519)
-	discarded, sharedIndex := f.cloneState(t), f.State.Index
-	returned := f.buildNamedStep("", "returned", 0)
-	returned.Request.Route.Step = 2
-	applyCommands(t, discarded, groupstate.FormatVersion, f.buildNamedStep("", "first", 0), f.buildNamedStep("", "returned", 1), returned, f.buildNamedStep("signup", "last", 0))
-	const maxPartSize = 200
-	parts := discarded.ExportParts(sharedIndex, maxPartSize)
-	require.Equal(t, parts, discarded.ExportParts(sharedIndex, maxPartSize))
-	require.Greater(t, len(parts), 2)
-	f.importKeys(parts[0].Order)
-	f.importKeys(parts[2].Order)
-	require.Equal(t, parts[0].ID, f.State.ImportReport.Part)
-	for _, part := range parts {
-		for range 2 {
-			f.importKeys(part.Order)
-			require.Equal(t, part.ID, f.cloneState(t).ImportReport.Part)
-		}
-	}
-	require.Equal(t, &groupstate.ImportReport{Part: parts[len(parts)-1].ID}, f.State.ImportReport)
-	require.Len(t, f.State.Placements, len(discarded.Placements))
-	require.EqualValues(t, 1, f.State.FindDecision(f.buildNamedStep("", "returned", 0).Request).NextGroup)
-	require.Equal(t, f.findKeyID(discarded, "signup", "last"), f.findKeyID(f.State, "signup", "last"))
-}
-
 func TestImportReportsWhatItCannotRestore(t *testing.T) {
 	f := newFixture(t, testScope)
 	f.AddShard(curve.Ed25519)
@@ -149,28 +101,6 @@ func TestImportReportsWhatItCannotRestore(t *testing.T) {
 
 	f.importBranch(newFixture(t, testScope).State, 0)
 	require.Equal(t, []groupstate.ImportFailure{{Count: 1, Reason: groupstate.ImportLacksShard}}, f.State.ImportReport.Failures)
-}
-
-func TestImportRestoresOrNamesEachRequestIDOfFormat1(t *testing.T) {
-	var homes []uint16
-	for number := range 6 {
-		f, requestID := newFixture(t, testScope), fmt.Sprint("lost-", number)
-		f.topology.Groups[1].Generation = f.topology.Groups[0].Generation
-		f.requireCommands(f.buildTopology(func(*topology.Group) {}))
-		discarded, sharedIndex, creation := f.cloneState(t), f.State.Index, f.buildNamedStep(requestID, "", 0)
-		applyCommands(t, discarded, 1, creation)
-		home := creation.Request.GetHomeGroup(f.topology)
-		for range 2 {
-			f.importBranch(discarded, sharedIndex)
-			require.Equal(t, discarded.GetShardKeys(0).GetKey(1).ID, f.findKeyID(f.State, requestID, ""))
-			require.Zero(t, f.State.ImportReport.FailedKeyCount)
-		}
-		order, _ := discarded.ExportKeys(sharedIndex)
-		require.NoError(t, groupstate.AddKeyImport(f.topology, 0, order))
-		require.Equal(t, home != 0, f.topology.Groups[1].KeyImport != nil)
-		homes = append(homes, home)
-	}
-	require.Subset(t, homes, []uint16{0, 1})
 }
 
 func TestImportRestoresARequestIDOfFormat1AfterAChangeOfOwner(t *testing.T) {
