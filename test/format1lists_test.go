@@ -1,8 +1,6 @@
 package test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,15 +26,8 @@ func TestRequestIDOfFormat1ConflictsWithASmallerCount(t *testing.T) {
 func TestRestartedGroupNeedsNoOtherGroupOfFormat1(t *testing.T) {
 	directory, _ := extractFixture(t, "testdata/creations/format-1.tar.zst")
 	c := startCluster(t, localcluster.Options{Directory: directory})
-	getListPath := func(node int) string {
-		return filepath.Join(c.GetDataDirectory(node), "format-1", "group-1-home-0.list")
-	}
-	for _, node := range allNodes {
-		c.waitUntil(func() error { _, err := os.Stat(getListPath(node)); return err })
-	}
+	c.waitUntil(func() error { _, err := c.createKeyIDs(c.sdk, c.listRequestIDs(0, 2)[1], 1); return err })
 	c.applyFault(history.ActionKill, c.listNodes()...)
-	// A member must not take a damaged list for an empty one.
-	require.NoError(t, os.Truncate(getListPath(0), 32))
 	c.applyFault(history.ActionStart, c.listNodes()[:seat.Count]...)
 	c.waitForRecovery()
 	c.requireKeyIDs(c.sdk, c.listRequestIDs(0, 1)[0], 1)

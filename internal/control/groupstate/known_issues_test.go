@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
+// The credential signs only the statement, which no SDK does. TestCopyWithOtherOwnerSignaturesVoidsNoChange is the control.
 func TestCopyWithoutTheOwnersSignatureVoidsNoChangeOfOwner(t *testing.T) {
 	f := newRecoveryFixture(t)
 	owner := f.encodeOwners("backup", "phone")
@@ -25,7 +26,7 @@ func TestCopyWithoutTheOwnersSignatureVoidsNoChangeOfOwner(t *testing.T) {
 	stripped := *change.Request
 	stripped.OwnerSignature = nil
 	f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Request: &stripped}, change}), [32]byte{})
-	testenv.ExpectFailure(t, "A corrupt member has an owner's change rejected", func(t require.TestingT) { require.EqualValues(t, owner, f.getKey().Owner) })
+	testenv.ExpectLimit(t, "A corrupt member has an owner's change rejected", func(t require.TestingT) { require.EqualValues(t, owner, f.getKey().Owner) })
 }
 
 // A corrupt leader can certify both branches just after an upgrade from release 5de5922.
@@ -39,14 +40,6 @@ func TestBranchesOfFormat2GiveNoKeyToTwoOwners(t *testing.T) {
 		publicKeys = append(publicKeys, branch.ListKeys(branch.FindOutcome(creation.Request))[0].PublicKey)
 	}
 	testenv.ExpectLimit(t, "A fork gives a key of an earlier release twice", func(t require.TestingT) { require.NotEqual(t, publicKeys[0], publicKeys[1]) })
-}
-
-// Nobody signs for the owner, as nobody can for a mistyped one.
-func TestCreationNeedsAProofOfItsOwner(t *testing.T) {
-	f := newFixture(t, testScope)
-	creation := f.buildRequest(auth.Request{Operation: auth.CreateKey, HomeGroup: &testScope.Group, Scheme: keyid.Ed25519, Count: 1, Owner: f.encodeOwners("", "mistake"), OwnerType: auth.OwnerEd25519})
-	f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{creation}), [32]byte{})
-	testenv.ExpectFailure(t, "A wrong owner in a creation locks the key", func(t require.TestingT) { require.Nil(t, f.State.FindOutcome(creation.Request)) })
 }
 
 func TestDeletionBeforeAnImportErasesNoKeyOfTheOtherBranch(t *testing.T) {

@@ -50,10 +50,9 @@ func TestRequestIDOfFormat1GetsNoSecondKey(t *testing.T) {
 	creation := auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, RequestID: "released"}
 	exchangetest.ApplyEarlierEntry(t, f.State, 1, f.buildRequest(creation))
 	f.requireCommands()
-	for _, creation.Label = range []string{"", "user"} {
-		require.ErrorContains(t, f.requireNoEffect(nil, f.buildRequest(creation)), "lacks IsFormat1")
-	}
-	creation.Route = &auth.Route{BatchSize: 1, IsFormat1: true}
+	require.Empty(t, f.State.Outcomes)
+	require.ErrorIs(t, f.requireNoEffect(nil, f.buildRequest(creation)), groupstate.ErrAlreadyDecided)
+	creation.Label = "user"
 	f.requireCommands(f.buildRequest(creation))
 	require.Equal(t, []groupstate.SlotRange{{FirstSlot: 1, Count: 1}}, f.State.FindOutcome(f.buildRequest(creation).Request).Slots)
 }

@@ -1,7 +1,6 @@
 package placement_test
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,9 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/server/apiserver"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // logTopology gives the next version of the topology to every node and log, and returns a client that has it.
@@ -34,16 +31,6 @@ func (c *logCluster) logTopology(change func(*topology.Topology)) *client.Client
 	return sdk
 }
 
-// listingBackend lists the creations of the real state.
-type listingBackend struct{ logBackend }
-
-func (b listingBackend) ListFormat1Creations(context.Context) ([]groupstate.Format1Creation, error) {
-	b.log.Lock()
-	defer b.log.Unlock()
-	creations, _ := b.log.State.ListFormat1Creations()
-	return creations, nil
-}
-
 func clearGenerations(next *topology.Topology) {
 	for group := range next.Groups {
 		next.Groups[group].Generation = 0
@@ -51,7 +38,7 @@ func clearGenerations(next *topology.Topology) {
 }
 
 func TestLabelOfAnUnpushedGroupKeepsItsKey(t *testing.T) {
-	c := startLogCluster(t, func(config *apiserver.Config) { config.Backend = listingBackend{config.Backend.(logBackend)} })
+	c := startLogCluster(t)
 	createKeys := func(sdk *client.Client) (keyIDs []string) {
 		for i := range 8 {
 			name := fmt.Sprint("user-", i)
@@ -95,28 +82,9 @@ func TestGroupWithMoreHomesThanAnotherDecidesNoNewLabel(t *testing.T) {
 	require.True(t, client.GetErrorCode(err).IsRetryable(), "%v", err)
 }
 
-func TestGroupThatLacksAnUnpushedOneKeepsItsLabel(t *testing.T) {
-	c := startLogCluster(t)
-	options := client.CreateOptions{Label: c.findName("user", 1)}
-	expected, err := c.sdk.CreateKey(t.Context(), client.Ed25519, options)
-	require.NoError(t, err)
-	reduced := c.SignTopology(func(next *topology.Topology) { next.Groups = next.Groups[:1]; clearGenerations(next) })
-	for _, node := range c.Nodes[:seat.Count] {
-		require.NoError(t, node.AdoptTopology(t.Context(), reduced.Document))
-	}
-	c.logs[0].Lock()
-	errs := c.logs[0].applyCommand(currentFormat, &groupstate.Command{Topology: reduced.Document})
-	c.logs[0].Unlock()
-	require.Empty(t, errs)
-	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(c.ProfilePath), "topology.json"), reduced.Document, 0o600))
-	actual, err := c.NewClient(longTimeout).CreateKey(t.Context(), client.Ed25519, options)
-	require.NoError(t, err)
-	testenv.ExpectFailure(t, "An unpushed group of 51e2c67 gives a label a second key", func(t require.TestingT) { require.Equal(t, expected.ID, actual.ID) })
-}
-
 // The old groups count 2 homes before and after the order, and have their lists before it.
 func TestLabelThatAnUnpushedGroupForwardedKeepsItsKey(t *testing.T) {
-	c := startLogCluster(t, func(config *apiserver.Config) { config.Backend = listingBackend{config.Backend.(logBackend)} })
+	c := startLogCluster(t)
 	createKeys := func(sdk *client.Client, prefix string, group *int) (keyIDs []string) {
 		for i := range 8 {
 			key, err := sdk.CreateKey(t.Context(), client.Ed25519, client.CreateOptions{Label: fmt.Sprint(prefix, i), Group: group})

@@ -147,10 +147,11 @@ func TestLabelNeedsOnlyItsHomeAndTheGroupOfItsKey(t *testing.T) {
 	expected := c.requireKeyID(client.CreateOptions{RequestID: c.findName("signup", fullGroup), Label: direct, Group: new(0)})
 	c.requireRejection(client.CodeNoCapacity, client.CreateOptions{Label: passed, Group: new(fullGroup)})
 	c.requireKeyID(client.CreateOptions{Label: passed})
+	c.waitForShortcut(auth.Request{Label: passed})
 	c.setGroupNetwork(fullGroup, apitest.Refusing)
 	require.Equal(t, expected, c.requireKeyID(client.CreateOptions{Label: direct}))
 	_, err := c.NewClient(client.Options{}).FindKey(t.Context(), client.Ed25519, passed)
-	testenv.ExpectFailure(t, "A name needs every group on its route", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 func TestCreationAvoidsAGroupWhoseMembersCannotReachEachOther(t *testing.T) {

@@ -3,7 +3,6 @@ package placement_test
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,13 +12,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
 )
@@ -57,47 +56,26 @@ func TestNodeRejectsTheKeyOfThreeCorruptMembersOfAnotherGroup(t *testing.T) {
 	}
 }
 
-func TestHomeGroupFindsFormat1CreationsOnEveryPageThatThreeMembersHide(t *testing.T) {
-	cluster := apitest.StartCluster(t, 2)
-	var creations []groupstate.Format1Creation
-	requestIDs := map[auth.IDHash]string{}
-	for i := range 20_000 {
-		request := auth.Request{CredentialID: apitest.CredentialID, RequestID: fmt.Sprint("user-", i)}
-		if request.GetHomeGroup(cluster.Nodes[0].GetTopology().Topology) == 0 {
-			creations, requestIDs[request.HashID()] = append(creations, groupstate.Format1Creation{IDHash: request.HashID(), Group: 1, KeyCount: 1}), request.RequestID
-		}
-	}
-	for _, node := range cluster.Nodes[seat.Count+3:] {
-		node.SetFaults(apitest.Faults{Format1Creations: creations})
-	}
-	cluster.PublishTopology(func(next *topology.Topology) { next.Groups[0].Generation, next.Groups[1].Generation = 0, 0 })
-
-	sdk := cluster.NewClient(longTimeout)
-	sorted := slices.SortedFunc(slices.Values(creations), groupstate.CompareFormat1Creations)
-	for _, index := range []int{0, len(sorted) / 2, len(sorted) - 1} {
-		// No request has the zero body digest of these creations.
-		_, err := sdk.CreateKey(t.Context(), client.Ed25519, client.CreateOptions{RequestID: requestIDs[sorted[index].IDHash]})
-		require.Equal(t, client.CodeConflict, client.GetErrorCode(err), err)
-	}
-	require.Zero(t, cluster.Groups[0].CountKeys()+cluster.Groups[1].CountKeys())
-}
-
 func TestPlacementServiceRefusesUnauthorizedAndMalformedCalls(t *testing.T) {
 	cluster := apitest.StartCluster(t, 1)
 	transport := &http.Transport{TLSClientConfig: pki.NewClientConfig(cluster.Roots, 0), ForceAttemptHTTP2: true}
 	defer transport.CloseIdleConnections()
 	service := dilmunv1connect.NewPlacementServiceClient(&http.Client{Transport: transport}, "https://"+cluster.Nodes[0].Address)
 	for _, attestation := range []*dilmunv1.Attestation{nil, {Node: 1, Signature: make([]byte, 64)}, {Node: 1000}} {
-		_, err := service.ListFormat1Creations(t.Context(), &dilmunv1.ListFormat1CreationsRequest{Attestation: attestation})
+		_, err := service.GetNamePage(t.Context(), &dilmunv1.GetNamePageRequest{PageId: codec.Marshal(groupstate.NamePageID{}), Attestation: attestation})
 		require.Equal(t, apierror.Unauthenticated, apiwire.DecodeError(err).Code)
 	}
-	_, err := service.DecideStep(t.Context(), &dilmunv1.DecideStepRequest{})
+	_, err := service.EndorseStep(t.Context(), &dilmunv1.DecideStepRequest{})
+	require.Equal(t, apierror.Unauthenticated, apiwire.DecodeError(err).Code)
+	_, err = service.DecideStep(t.Context(), &dilmunv1.DecideStepRequest{})
 	require.Equal(t, apierror.Unauthenticated, apiwire.DecodeError(err).Code)
 
 	request := &auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, RequestID: "r", ExpiresAtMS: time.Now().Add(time.Minute).UnixMilli()}
 	request.Sign(apitest.ClusterID, apitest.CredentialID, apitest.DeriveKey(apitest.CredentialID))
 	for _, route := range []*dilmunv1.Route{nil, {BatchSize: 1, BatchIndex: 1}, {BatchSize: 1, Step: 1 << 31}, {BatchSize: 1 << 31}} {
 		_, err := service.DecideStep(t.Context(), &dilmunv1.DecideStepRequest{Request: apiwire.EncodeCreateKeys(request), Route: route})
+		require.Equal(t, apierror.InvalidArgument, apiwire.DecodeError(err).Code, route)
+		_, err = service.EndorseStep(t.Context(), &dilmunv1.DecideStepRequest{Request: apiwire.EncodeCreateKeys(request), Route: route})
 		require.Equal(t, apierror.InvalidArgument, apiwire.DecodeError(err).Code, route)
 	}
 	require.Zero(t, cluster.Groups[0].CountKeys())
