@@ -103,6 +103,8 @@ func (a *Agent) BuildStatement(ctx context.Context, message *dilmunv1.BuildState
 	switch {
 	case message.GetSign() != nil:
 		request, err = a.decodeRequest(ctx, auth.Sign, message.GetSign())
+	case message.GetCreateKeys() != nil:
+		request, err = a.decodeRequest(ctx, auth.CreateKey, message.GetCreateKeys())
 	case message.GetScheduleDeletion() != nil:
 		request, err = a.decodeRequest(ctx, auth.ScheduleDeletion, message.GetScheduleDeletion())
 	case message.GetSetOwner() != nil:
@@ -112,7 +114,7 @@ func (a *Agent) BuildStatement(ctx context.Context, message *dilmunv1.BuildState
 	case message.GetCancelRecovery() != nil:
 		request, err = a.decodeRequest(ctx, auth.CancelRecovery, message.GetCancelRecovery())
 	default:
-		err = apierror.New(apierror.InvalidArgument, "the request is empty, expected one of sign, schedule_deletion, set_owner, start_recovery and cancel_recovery")
+		err = apierror.New(apierror.InvalidArgument, "the request is empty, expected one of sign, create_keys, schedule_deletion, set_owner, start_recovery and cancel_recovery")
 	}
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -13,17 +14,22 @@ import (
 )
 
 // prepareCreation refuses the fields that the Client sets for each batch, and lets request pass validation with any count.
+// It sets the batch size of the statement that owners sign.
 func (a *Agent) prepareCreation(request *auth.Request) error {
 	switch {
 	case request.Count > a.maxCreateCount:
 		return apierror.New(apierror.InvalidArgument, "count is %d, expected 1 to %d through the agent", request.Count, a.maxCreateCount)
-	case request.BatchSize != 0 || request.BatchIndex != 0 || request.HomeGroup != nil || request.KnownGroupCount != 0 || request.AllowRedirect || request.ExpiresAtMS != 0:
+	case request.BatchSize != 0 || request.BatchIndex != 0 || request.HomeGroup != nil || request.KnownGroupCount != 0 || request.AllowRedirect ||
+		request.ExpiresAtMS != 0 && len(request.NewOwnerSignatures) == 0:
 		return apierror.New(apierror.InvalidArgument,
-			"the agent sets batch_size, batch_index, home_group, known_group_count, allow_redirect and expires_at_ms of a creation itself; omit them")
+			"the agent sets batch_size, batch_index, home_group, known_group_count and allow_redirect of a creation itself, and expires_at_ms unless owners sign it; omit them")
 	case request.FindOnly && request.HasGroup:
 		return apierror.New(apierror.InvalidArgument, "find_only selects a key by its scheme and label alone; omit group")
 	}
-	request.BatchSize = auth.MaxCreateCount
+	if request.Label != "" && request.RequestID == "" {
+		request.RequestID = auth.GeneratedIDPrefix + rand.Text()
+	}
+	request.BatchSize = min(request.Count, auth.MaxCreateCount)
 	return nil
 }
 
@@ -74,7 +80,14 @@ func (a *Agent) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequ
 	if request.HasGroup {
 		options.Group = new(int(request.Group))
 	}
-	keys, err := a.client.CreateKeys(ctx, request.Scheme, int(request.Count), options)
+	var addOwnerSignatures func(*auth.Request) error
+	if len(request.NewOwnerSignatures) > 0 {
+		addOwnerSignatures = func(first *auth.Request) error {
+			first.BatchSize, first.ExpiresAtMS, first.NewOwnerSignatures = request.BatchSize, request.ExpiresAtMS, request.NewOwnerSignatures
+			return nil
+		}
+	}
+	keys, err := a.client.createKeys(ctx, request.Scheme, int(request.Count), options, addOwnerSignatures)
 	if err != nil {
 		return nil, setUnknownOutcome(err)
 	}

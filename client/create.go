@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -46,6 +47,9 @@ type CreateOptions struct {
 	Owner []byte
 	// OwnerType is the type of Owner. Without it, an Owner that could be a secp256k1 key is refused.
 	OwnerType OwnerType
+	// OwnerSigners sign the creation, so that a mistaken Owner locks no key. Pass every owner and recovery
+	// owner that can sign now. Without Owner, they become the owners.
+	OwnerSigners []crypto.Signer
 	// Group puts all keys into one group. By default they are spread over all groups.
 	Group *int
 	// OnProgress receives each confirmed batch with the index of its first key.
@@ -60,6 +64,8 @@ type creation struct {
 	client *Client
 	// template is the request for batch 0. Without a request ID, each batch is a creation of its own.
 	template auth.Request
+	// addOwnerSignatures may be nil. The first batch gets them, and the others wait for its success.
+	addOwnerSignatures func(*auth.Request) error
 	// firstHome is the home group of batch 0 if there is no request ID.
 	firstHome int
 	// successCount is the number of batches that have succeeded.
@@ -96,11 +102,23 @@ func (c *Client) FindKey(ctx context.Context, scheme Scheme, label string) (*Key
 // returned key, and have attested that they created it for this request. After
 // an error some batches may exist; repeat the call with the same RequestID.
 func (c *Client) CreateKeys(ctx context.Context, scheme Scheme, count int, options CreateOptions) ([]Key, error) {
+	if len(options.OwnerSigners) == 0 {
+		return c.createKeys(ctx, scheme, count, options, nil)
+	}
+	owner, err := selectOwner(options.Owner, options.OwnerSigners)
+	if err != nil {
+		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
+	}
+	options.Owner, options.OwnerType = owner, cmp.Or(options.OwnerType, owner.GetType())
+	return c.createKeys(ctx, scheme, count, options, func(request *auth.Request) error { return c.signAsNewOwners(request, options.OwnerSigners) })
+}
+
+func (c *Client) createKeys(ctx context.Context, scheme Scheme, count int, options CreateOptions, addOwnerSignatures func(*auth.Request) error) ([]Key, error) {
 	if count < 1 || count > MaxCreateCount {
 		return nil, apierror.New(apierror.InvalidArgument, "count is %d, expected 1 to %d", count, MaxCreateCount)
 	}
 	groupCount := c.GetGroupCount()
-	creation := &creation{client: c, firstHome: mathrand.N(groupCount), template: auth.Request{
+	creation := &creation{client: c, addOwnerSignatures: addOwnerSignatures, firstHome: mathrand.N(groupCount), template: auth.Request{
 		Operation: auth.CreateKey, Scheme: scheme, Count: uint32(count), Owner: slices.Clone(options.Owner), OwnerType: options.OwnerType, RequestID: options.RequestID,
 		Label: options.Label,
 	}}
@@ -133,7 +151,7 @@ func (c *Client) CreateKeys(ctx context.Context, scheme Scheme, count int, optio
 		return len(batch), nil
 	}
 	nextIndex := 0
-	if options.RequestID != "" || count <= batchSize {
+	if options.RequestID != "" || count <= batchSize || addOwnerSignatures != nil {
 		// The first use of a request ID has fixed its batch size, which batch 0 shows.
 		keyCount, err := runBatch(ctx, 0)
 		if err != nil {
@@ -235,9 +253,15 @@ func (r groupReferral) Error() string { return fmt.Sprintf("the keys are in grou
 
 // fetchBatch asks the home group, and then the group to which a member refers it.
 func (c *creation) fetchBatch(ctx context.Context, request auth.Request, hasAlternative bool) ([]Key, error) {
-	if err := c.client.authorizeRequest(&request, nil); err != nil {
+	err := c.client.completeRequest(&request, nil)
+	if err == nil && c.addOwnerSignatures != nil && c.successCount.Load() == 0 {
+		err = c.addOwnerSignatures(&request)
+	}
+	if err != nil {
 		return nil, err
 	}
+	c.client.signRequest(&request)
+	c.client.coverOwnerSignatures(&request)
 	group := request.GetHomeGroup(c.client.topology.Load().Topology)
 	for step := range uint32(auth.MaxRouteStep) {
 		start := time.Now()

@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
@@ -124,10 +125,41 @@ func (c *Client) changeOwners(ctx context.Context, operation auth.Operation, key
 	if err != nil {
 		return nil, apierror.SetOutcome(err, apierror.OutcomeRejected)
 	}
-	for _, newOwner := range newOwners {
-		if err := request.SignAsNewOwner(c.topology.Load().ClusterID, newOwner); err != nil {
-			return nil, fmt.Errorf("the new owner key did not sign the request: %w", err)
-		}
+	if err := c.signAsNewOwners(request, newOwners); err != nil {
+		return nil, err
 	}
 	return c.fetchKey(ctx, request)
+}
+
+func (c *Client) signAsNewOwners(request *auth.Request, signers []crypto.Signer) error {
+	for _, signer := range signers {
+		if err := request.SignAsNewOwner(c.topology.Load().ClusterID, signer); err != nil {
+			return fmt.Errorf("the new owner key did not sign the request: %w", err)
+		}
+	}
+	return nil
+}
+
+// selectOwner returns the owner of a creation that signers sign: stated if it contains them all, or their set if it is empty.
+func selectOwner(stated auth.Owner, signers []crypto.Signer) (auth.Owner, error) {
+	if slices.ContainsFunc(signers, func(signer crypto.Signer) bool { return isAbsent(signer) }) {
+		return nil, apierror.New(apierror.InvalidArgument, "OwnerSigners has a nil element")
+	}
+	if len(stated) == 0 {
+		return encodeNewOwner(nil, signers)
+	}
+	set, err := stated.DecodeSet()
+	if err != nil {
+		return nil, err
+	}
+	for _, signer := range signers {
+		element, err := getSignerOwner(signer)
+		if err != nil {
+			return nil, err
+		}
+		if !auth.ContainsOwner(set.ListSigners(), element) {
+			return nil, apierror.New(apierror.InvalidArgument, "the signer %.34x is no owner or recovery owner of the new keys, which are %.34x", []byte(element), set.ListSigners())
+		}
+	}
+	return stated, nil
 }

@@ -7,14 +7,19 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"encoding/hex"
+	"io"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"github.com/stretchr/testify/require"
 
+	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 )
 
@@ -95,4 +100,64 @@ func TestAmbiguousOwnerNeedsAType(t *testing.T) {
 		require.NoError(t, err, "a repetition creates nothing, so it needs no type")
 		require.Equal(t, key.ID, repeated.ID)
 	}
+}
+
+func TestCreationWithASignerLocksNoKey(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	publicKey, owner, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	mistake, _, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	signer := &countingSigner{Signer: owner, publicKey: mistake}
+	_, err = c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{Label: "user", Owner: mistake, OwnerSigners: []crypto.Signer{owner}})
+	require.Equal(t, client.CodeInvalidArgument, client.GetErrorCode(err), err)
+	_, err = c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{Label: "user", OwnerSigners: []crypto.Signer{signer}})
+	require.Equal(t, client.CodePermissionDenied, client.GetErrorCode(err), err)
+	require.True(t, client.IsRejected(err))
+
+	// The owner signs once for several batches.
+	signer = &countingSigner{Signer: owner, publicKey: publicKey}
+	keys, err := c.sdk.CreateKeys(c.ctx, client.Ed25519, testShardSize+1, client.CreateOptions{OwnerSigners: []crypto.Signer{signer}})
+	require.NoError(t, err)
+	require.Equal(t, 1, signer.signCount)
+	_, err = c.signWithOptions(c.sdk, keys[testShardSize], client.SignOptions{Owner: owner})
+	require.NoError(t, err)
+
+	agent, creation := c.startAgent(), &dilmunv1.CreateKeysRequest{Scheme: "ed25519", Count: 1, Label: "user", OwnerType: "ed25519"}
+	for _, creation.Owner = range [][]byte{mistake, publicKey} {
+		creation.Authorization = nil
+		prepared, err := agent.BuildStatement(c.ctx, &dilmunv1.BuildStatementRequest{Request: &dilmunv1.BuildStatementRequest_CreateKeys{CreateKeys: creation}})
+		require.NoError(t, err)
+		creation.Authorization = prepared.Authorization
+		creation.Authorization.NewOwnerSignatures = [][]byte{ed25519.Sign(owner, []byte(prepared.Statement))}
+		if _, err = agent.CreateKeys(c.ctx, creation); mistake.Equal(ed25519.PublicKey(creation.Owner)) {
+			requireAgentError(t, err, apierror.PermissionDenied, apierror.OutcomeRejected)
+		} else {
+			require.NoError(t, err)
+		}
+	}
+
+	path := filepath.Join(t.TempDir(), "owner.key")
+	encoded, err := pki.EncodePrivateKey(owner)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, encoded, 0o600))
+	_, stderr, _ := c.runCommand("key", "create", "--scheme=ed25519", "--new-owner-key", path, "--owner", hex.EncodeToString(mistake))
+	require.Contains(t, stderr, "--new-owner-key has the public key")
+	var created struct{ Owner string }
+	c.requireCommand(&created, "key", "create", "--scheme=ed25519", "--label=user", "--new-owner-key", path)
+	require.Equal(t, hex.EncodeToString(publicKey), created.Owner)
+}
+
+// countingSigner reports publicKey, which may be that of another private key.
+type countingSigner struct {
+	crypto.Signer
+	publicKey ed25519.PublicKey
+	signCount int
+}
+
+func (s *countingSigner) Public() crypto.PublicKey { return s.publicKey }
+
+func (s *countingSigner) Sign(random io.Reader, statement []byte, options crypto.SignerOpts) ([]byte, error) {
+	s.signCount++
+	return s.Signer.Sign(random, statement, options)
 }

@@ -40,6 +40,7 @@ type keyCreateCommand struct {
 	Scheme schemeFlag `required:"" placeholder:"S" help:"ed25519, bip340 or ecdsa-secp256k1."`
 	Count  int        `default:"1" help:"Number of keys."`
 	ownerSetFlags
+	newOwnerKeyFlags
 	OwnerType string `placeholder:"T" help:"ed25519 or p256: the type of an --owner in hex."`
 	Label     string `placeholder:"TEXT" help:"A permanent name for one key, such as a user ID, by which any credential finds it."`
 	RequestID string `placeholder:"ID" help:"Makes the command idempotent: a repetition prints the same keys in the same order. With --label, it labels the key that it names."`
@@ -47,7 +48,7 @@ type keyCreateCommand struct {
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
-	owner, ownerType, err := c.encodeForCreation(client.OwnerType(strings.ToLower(c.OwnerType)))
+	owner, ownerType, err := c.encodeForCreation(c.newOwnerKeyFlags, client.OwnerType(strings.ToLower(c.OwnerType)))
 	if err != nil {
 		return err
 	}
@@ -58,7 +59,7 @@ func (c *keyCreateCommand) Run(ctx context.Context, app *application, sdk *clien
 	var sorter batchSorter
 	_, err = sdk.CreateKeys(ctx, c.Scheme.scheme, c.Count, client.CreateOptions{
 		RequestID: c.RequestID, Label: c.Label, Group: c.Group, DiscardKeys: true,
-		Owner: owner, OwnerType: ownerType,
+		Owner: owner, OwnerType: ownerType, OwnerSigners: c.listSigners(),
 		OnProgress: func(firstIndex int, keys []client.Key) {
 			// Without a request ID, no repetition could print a batch that waits behind a failed one.
 			if c.RequestID != "" {

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,7 +23,8 @@ type ownerSetFlags struct {
 	RecoveryDelay *time.Duration  `placeholder:"168h" help:"Time during which an owner can cancel a recovery; at least 5m."`
 }
 
-func (f ownerSetFlags) buildSet() client.OwnerSet {
+// buildSet makes the signers the owners if there is no --owner.
+func (f ownerSetFlags) buildSet(signers newOwnerKeyFlags) (client.OwnerSet, error) {
 	set := client.OwnerSet{RecoveryOwner: f.RecoveryOwner.encoded}
 	for _, owner := range f.Owner {
 		set.Owners = append(set.Owners, owner.encoded)
@@ -31,13 +34,25 @@ func (f ownerSetFlags) buildSet() client.OwnerSet {
 	} else if len(set.RecoveryOwner) > 0 {
 		set.RecoveryDelay = defaultRecoveryDelay
 	}
-	return set
+	for _, key := range signers.NewOwnerKey {
+		switch {
+		case auth.ContainsOwner(set.ListSigners(), key.encoded):
+		case len(f.Owner) == 0:
+			set.Owners = append(set.Owners, key.encoded)
+		default:
+			return set, fmt.Errorf("--new-owner-key has the public key %x, but --owner is %x", key.encoded, set.Owners)
+		}
+	}
+	return set, nil
 }
 
-// encodeForCreation returns the owner of new keys and its type. No signature proves
-// the type of an owner in hex, so a set takes one only if statedType is that type.
-func (f ownerSetFlags) encodeForCreation(statedType client.OwnerType) ([]byte, client.OwnerType, error) {
-	set := f.buildSet()
+// encodeForCreation returns the owner of new keys and its type. Only a signature proves
+// the type of an owner in hex, so a set takes one that does not sign only if statedType is that type.
+func (f ownerSetFlags) encodeForCreation(signers newOwnerKeyFlags, statedType client.OwnerType) ([]byte, client.OwnerType, error) {
+	set, err := f.buildSet(signers)
+	if err != nil {
+		return nil, "", err
+	}
 	if len(set.ListSigners()) == 0 && f.RecoveryDelay == nil {
 		return nil, statedType, nil
 	}
@@ -45,11 +60,14 @@ func (f ownerSetFlags) encodeForCreation(statedType client.OwnerType) ([]byte, c
 	if err != nil {
 		return nil, "", err
 	}
-	if len(set.ListSigners()) == 1 {
+	if len(set.ListSigners()) == 1 && len(signers.NewOwnerKey) > 0 {
+		return owner, statedType, nil
+	} else if len(set.ListSigners()) == 1 {
 		return owner, cmp.Or(statedType, f.Owner[0].ownerType), nil
 	}
 	for _, element := range append([]publicKeyFlag{f.RecoveryOwner}, f.Owner...) {
-		if encoded := auth.Owner(element.encoded); encoded.IsPublicKey() && cmp.Or(element.ownerType, statedType) != encoded.GetType() {
+		isSigner := slices.ContainsFunc(signers.NewOwnerKey, func(key privateKeyFlag) bool { return bytes.Equal(key.encoded, element.encoded) })
+		if encoded := auth.Owner(element.encoded); encoded.IsPublicKey() && !isSigner && cmp.Or(element.ownerType, statedType) != encoded.GetType() {
 			return nil, "", fmt.Errorf("the owner %x is in hex; pass it as a PEM file, or confirm its type with --owner-type %s", element.encoded, encoded.GetType())
 		}
 	}
@@ -78,21 +96,15 @@ type keySetOwnerCommand struct {
 }
 
 func (c *keySetOwnerCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
-	set := c.buildSet()
+	set, err := c.buildSet(c.newOwnerKeyFlags)
+	if err != nil {
+		return err
+	}
 	if set.RemoveRecoveryOwner = c.RemoveRecoveryOwner; c.RemoveRecoveryOwner && len(set.RecoveryOwner) > 0 {
 		return errors.New("--recovery-owner and --remove-recovery-owner cannot be used together")
 	}
 	if len(c.NewOwnerKey) == 0 && !auth.ContainsOwner(set.Owners, c.OwnerKey.encoded) {
 		return errNoNewOwnerKey
-	}
-	for _, key := range c.NewOwnerKey {
-		switch {
-		case auth.ContainsOwner(set.ListSigners(), key.encoded):
-		case len(c.Owner) == 0:
-			set.Owners = append(set.Owners, key.encoded)
-		default:
-			return fmt.Errorf("--new-owner-key has the public key %x, but --owner is %x", key.encoded, set.Owners)
-		}
 	}
 	key, err := sdk.SetOwners(ctx, c.KeyID, set, c.OwnerKey.signer, c.listSigners()...)
 	if err != nil && strings.Contains(err.Error(), "remove_recovery_owner") {

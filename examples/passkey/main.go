@@ -8,6 +8,7 @@ package main
 
 import (
 	"context"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/x509"
@@ -100,7 +101,7 @@ func (b *backend) handleOperation(w http.ResponseWriter, r *http.Request) {
 
 func (b *backend) runOperation(ctx context.Context, user browser, operation string, request walletRequest) (any, error) {
 	if operation == "create" {
-		return formatWallet(b.createWallet(ctx, request))
+		return formatWallet(b.createWallet(ctx, user, request))
 	}
 	key, err := b.vault.FindKey(ctx, client.Ed25519, request.User)
 	if err != nil {
@@ -130,7 +131,7 @@ func (b *backend) runOperation(ctx context.Context, user browser, operation stri
 	return formatWallet(key, nil)
 }
 
-func (b *backend) createWallet(ctx context.Context, request walletRequest) (*client.Key, error) {
+func (b *backend) createWallet(ctx context.Context, user browser, request walletRequest) (*client.Key, error) {
 	passkey, err := b.parsePasskey(request.NewPasskey)
 	if err != nil {
 		return nil, err
@@ -144,7 +145,9 @@ func (b *backend) createWallet(ctx context.Context, request walletRequest) (*cli
 	if err != nil {
 		return nil, err
 	}
-	return b.vault.CreateKey(ctx, client.Ed25519, client.CreateOptions{Label: request.User, Owner: owner})
+	// The signatures show that the user can sign for the wallet and recover it, before it has an address.
+	signers := []crypto.Signer{user.newPasskeySigner("newPasskey", passkey), recoverySigner{user, request.RecoveryKey}}
+	return b.vault.CreateKey(ctx, client.Ed25519, client.CreateOptions{Label: request.User, Owner: owner, OwnerSigners: signers})
 }
 
 func (b *backend) parsePasskey(subjectPublicKeyInfo []byte) (client.Passkey, error) {

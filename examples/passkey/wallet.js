@@ -50,6 +50,11 @@ async function importRecoveryCode(code) {
   }
 }
 
+const buildSigners = (recoveryPrivateKey, newPasskey) => ({
+  recoveryCode: (statement) => crypto.subtle.sign("Ed25519", recoveryPrivateKey, encodeText(statement)),
+  newPasskey: (statement) => signWithPasskey(statement, newPasskey),
+});
+
 // Sends an operation, signs each statement that the backend asks for, and returns the result.
 async function callBackend(user, operation, fields, signers) {
   const response = await fetch(`/wallet/${operation}`, { method: "POST", body: JSON.stringify({ user, ...fields }) });
@@ -119,7 +124,8 @@ const operations = {
     let wallet = await findWallet(user);
     if (!wallet) {
       creation = await prepareCreation(user, creation);
-      wallet = await callBackend(user, "create", creation).catch((error) => {
+      const { privateKey } = await importRecoveryCode(localStorage.getItem(`code:${user}`));
+      wallet = await callBackend(user, "create", creation, buildSigners(privateKey, creation.newPasskey)).catch((error) => {
         if (!error.message.startsWith("conflict")) throw error;
         return callBackend(user, "show");
       });
@@ -151,10 +157,7 @@ const operations = {
     // The handle changes with the owner and with a pending recovery, so the new passkey replaces neither's.
     const newPasskey = getPublicKey(await createPasskey(user, `${wallet.keyId} ${wallet.passkey} ${wallet.newPasskey}`));
     localStorage.setItem(`recovery:${user}`, newPasskey);
-    return callBackend(user, "recover", { newPasskey }, {
-      recoveryCode: (statement) => crypto.subtle.sign("Ed25519", privateKey, encodeText(statement)),
-      newPasskey: (statement) => signWithPasskey(statement, newPasskey),
-    });
+    return callBackend(user, "recover", { newPasskey }, buildSigners(privateKey, newPasskey));
   },
   cancel: (user) => callAsOwner(user, "cancel"),
 };

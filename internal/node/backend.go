@@ -92,10 +92,23 @@ func (b backend) Submit(ctx context.Context, request *auth.Request) (member.Repl
 	})
 }
 
-func (b backend) ListFormat1Creations(ctx context.Context) ([]groupstate.Format1Creation, error) {
-	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func([]groupstate.Format1Creation, error)) {
-		finish(plane.ListFormat1Creations())
+func (b backend) ReadState(ctx context.Context, read func(*groupstate.State) error) error {
+	_, err := callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(struct{}, error)) {
+		state, err := plane.GetState()
+		if err == nil {
+			err = read(state)
+		}
+		finish(struct{}{}, err)
 	})
+	return err
+}
+
+func (b backend) ProposeCommand(ctx context.Context, command *groupstate.Command) error {
+	_, err := callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(struct{}, error)) {
+		plane.ProposeCommand(command)
+		finish(struct{}{}, nil)
+	})
+	return err
 }
 
 func (b backend) ListRosterLinks(ctx context.Context, afterVersion uint64) ([]roster.Link, error) {

@@ -37,7 +37,8 @@ type controlPlane interface {
 	eventloop.Member
 	Receive(member.Envelope)
 	Submit(*auth.Request, func(member.Reply))
-	ListFormat1Creations() ([]groupstate.Format1Creation, error)
+	GetState() (*groupstate.State, error)
+	ProposeCommand(*groupstate.Command)
 	GetStatus() member.Status
 	AdoptSignedTopology(*topology.Signed) error
 	ProposeGroupStart(group uint16)

@@ -39,9 +39,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
-// listDirectoryName holds the request IDs that other groups served in log format 1.
-const listDirectoryName = "format-1"
-
 // node holds the parts of a running server. Unless noted, its fields are set before any goroutine starts.
 type node struct {
 	config   Config
@@ -212,7 +209,7 @@ func (n *node) serve(ctx context.Context) error {
 	defer apiListener.Close()
 	server := apiserver.New(apiserver.Config{
 		Node: n.config.Node, Backend: backend{n}, Ring: n.ring, Direct: n.direct, Roots: n.identity.GetRoots(),
-		Dialer: n.dialer, Logger: n.logger, Registerer: n.registry, ListDirectory: filepath.Join(n.config.DataDirectory, listDirectoryName),
+		Dialer: n.dialer, Logger: n.logger, Registerer: n.registry, DataDirectory: n.config.DataDirectory,
 	})
 	tasks, ctx := errgroup.WithContext(ctx)
 	if n.config.AdminListen != "" {

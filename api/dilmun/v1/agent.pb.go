@@ -127,6 +127,7 @@ type BuildStatementRequest struct {
 	//	*BuildStatementRequest_SetOwner
 	//	*BuildStatementRequest_StartRecovery
 	//	*BuildStatementRequest_CancelRecovery
+	//	*BuildStatementRequest_CreateKeys
 	Request       isBuildStatementRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -214,6 +215,15 @@ func (x *BuildStatementRequest) GetCancelRecovery() *UpdateKeyRequest {
 	return nil
 }
 
+func (x *BuildStatementRequest) GetCreateKeys() *CreateKeysRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BuildStatementRequest_CreateKeys); ok {
+			return x.CreateKeys
+		}
+	}
+	return nil
+}
+
 type isBuildStatementRequest_Request interface {
 	isBuildStatementRequest_Request()
 }
@@ -238,6 +248,10 @@ type BuildStatementRequest_CancelRecovery struct {
 	CancelRecovery *UpdateKeyRequest `protobuf:"bytes,5,opt,name=cancel_recovery,json=cancelRecovery,proto3,oneof"`
 }
 
+type BuildStatementRequest_CreateKeys struct {
+	CreateKeys *CreateKeysRequest `protobuf:"bytes,6,opt,name=create_keys,json=createKeys,proto3,oneof"`
+}
+
 func (*BuildStatementRequest_Sign) isBuildStatementRequest_Request() {}
 
 func (*BuildStatementRequest_ScheduleDeletion) isBuildStatementRequest_Request() {}
@@ -247,6 +261,8 @@ func (*BuildStatementRequest_SetOwner) isBuildStatementRequest_Request() {}
 func (*BuildStatementRequest_StartRecovery) isBuildStatementRequest_Request() {}
 
 func (*BuildStatementRequest_CancelRecovery) isBuildStatementRequest_Request() {}
+
+func (*BuildStatementRequest_CreateKeys) isBuildStatementRequest_Request() {}
 
 type BuildStatementResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -426,13 +442,15 @@ const file_dilmun_v1_agent_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
 	"\rcredential_id\x18\x02 \x01(\tR\fcredentialId\x12\x1f\n" +
 	"\vgroup_count\x18\x03 \x01(\rR\n" +
-	"groupCount\"\xe6\x02\n" +
+	"groupCount\"\xa7\x03\n" +
 	"\x15BuildStatementRequest\x12,\n" +
 	"\x04sign\x18\x01 \x01(\v2\x16.dilmun.v1.SignRequestH\x00R\x04sign\x12J\n" +
 	"\x11schedule_deletion\x18\x02 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\x10scheduleDeletion\x12:\n" +
 	"\tset_owner\x18\x03 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\bsetOwner\x12D\n" +
 	"\x0estart_recovery\x18\x04 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\rstartRecovery\x12F\n" +
-	"\x0fcancel_recovery\x18\x05 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\x0ecancelRecoveryB\t\n" +
+	"\x0fcancel_recovery\x18\x05 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\x0ecancelRecovery\x12?\n" +
+	"\vcreate_keys\x18\x06 \x01(\v2\x1c.dilmun.v1.CreateKeysRequestH\x00R\n" +
+	"createKeysB\t\n" +
 	"\arequest\"v\n" +
 	"\x16BuildStatementResponse\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\tR\tstatement\x12>\n" +
@@ -472,10 +490,11 @@ var file_dilmun_v1_agent_proto_goTypes = []any{
 	(*ReadKeyResponse)(nil),        // 5: dilmun.v1.ReadKeyResponse
 	(*SignRequest)(nil),            // 6: dilmun.v1.SignRequest
 	(*UpdateKeyRequest)(nil),       // 7: dilmun.v1.UpdateKeyRequest
-	(*Authorization)(nil),          // 8: dilmun.v1.Authorization
-	(*Key)(nil),                    // 9: dilmun.v1.Key
-	(*GetKeyRequest)(nil),          // 10: dilmun.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),         // 11: dilmun.v1.GetKeyResponse
+	(*CreateKeysRequest)(nil),      // 8: dilmun.v1.CreateKeysRequest
+	(*Authorization)(nil),          // 9: dilmun.v1.Authorization
+	(*Key)(nil),                    // 10: dilmun.v1.Key
+	(*GetKeyRequest)(nil),          // 11: dilmun.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),         // 12: dilmun.v1.GetKeyResponse
 }
 var file_dilmun_v1_agent_proto_depIdxs = []int32{
 	6,  // 0: dilmun.v1.BuildStatementRequest.sign:type_name -> dilmun.v1.SignRequest
@@ -483,21 +502,22 @@ var file_dilmun_v1_agent_proto_depIdxs = []int32{
 	7,  // 2: dilmun.v1.BuildStatementRequest.set_owner:type_name -> dilmun.v1.UpdateKeyRequest
 	7,  // 3: dilmun.v1.BuildStatementRequest.start_recovery:type_name -> dilmun.v1.UpdateKeyRequest
 	7,  // 4: dilmun.v1.BuildStatementRequest.cancel_recovery:type_name -> dilmun.v1.UpdateKeyRequest
-	8,  // 5: dilmun.v1.BuildStatementResponse.authorization:type_name -> dilmun.v1.Authorization
-	9,  // 6: dilmun.v1.ReadKeyResponse.key:type_name -> dilmun.v1.Key
-	0,  // 7: dilmun.v1.AgentService.GetIdentity:input_type -> dilmun.v1.GetIdentityRequest
-	2,  // 8: dilmun.v1.AgentService.BuildStatement:input_type -> dilmun.v1.BuildStatementRequest
-	4,  // 9: dilmun.v1.AgentService.FindKey:input_type -> dilmun.v1.FindKeyRequest
-	10, // 10: dilmun.v1.AgentService.ReadKey:input_type -> dilmun.v1.GetKeyRequest
-	1,  // 11: dilmun.v1.AgentService.GetIdentity:output_type -> dilmun.v1.GetIdentityResponse
-	3,  // 12: dilmun.v1.AgentService.BuildStatement:output_type -> dilmun.v1.BuildStatementResponse
-	11, // 13: dilmun.v1.AgentService.FindKey:output_type -> dilmun.v1.GetKeyResponse
-	5,  // 14: dilmun.v1.AgentService.ReadKey:output_type -> dilmun.v1.ReadKeyResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 5: dilmun.v1.BuildStatementRequest.create_keys:type_name -> dilmun.v1.CreateKeysRequest
+	9,  // 6: dilmun.v1.BuildStatementResponse.authorization:type_name -> dilmun.v1.Authorization
+	10, // 7: dilmun.v1.ReadKeyResponse.key:type_name -> dilmun.v1.Key
+	0,  // 8: dilmun.v1.AgentService.GetIdentity:input_type -> dilmun.v1.GetIdentityRequest
+	2,  // 9: dilmun.v1.AgentService.BuildStatement:input_type -> dilmun.v1.BuildStatementRequest
+	4,  // 10: dilmun.v1.AgentService.FindKey:input_type -> dilmun.v1.FindKeyRequest
+	11, // 11: dilmun.v1.AgentService.ReadKey:input_type -> dilmun.v1.GetKeyRequest
+	1,  // 12: dilmun.v1.AgentService.GetIdentity:output_type -> dilmun.v1.GetIdentityResponse
+	3,  // 13: dilmun.v1.AgentService.BuildStatement:output_type -> dilmun.v1.BuildStatementResponse
+	12, // 14: dilmun.v1.AgentService.FindKey:output_type -> dilmun.v1.GetKeyResponse
+	5,  // 15: dilmun.v1.AgentService.ReadKey:output_type -> dilmun.v1.ReadKeyResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_agent_proto_init() }
@@ -512,6 +532,7 @@ func file_dilmun_v1_agent_proto_init() {
 		(*BuildStatementRequest_SetOwner)(nil),
 		(*BuildStatementRequest_StartRecovery)(nil),
 		(*BuildStatementRequest_CancelRecovery)(nil),
+		(*BuildStatementRequest_CreateKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

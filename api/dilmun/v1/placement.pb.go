@@ -30,9 +30,7 @@ type Route struct {
 	Step       uint32                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	BatchIndex uint32                 `protobuf:"varint,3,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
 	BatchSize  uint32                 `protobuf:"varint,4,opt,name=batch_size,json=batchSize,proto3" json:"batch_size,omitempty"`
-	// The group created the batch in log format 1.
-	IsFormat1 bool `protobuf:"varint,5,opt,name=is_format1,json=isFormat1,proto3" json:"is_format1,omitempty"`
-	// The group to which a step of one of two names passes.
+	// The group to which a step of one of two names passes, or to which a shortcut leads.
 	NextGroup     uint32 `protobuf:"varint,6,opt,name=next_group,json=nextGroup,proto3" json:"next_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -96,13 +94,6 @@ func (x *Route) GetBatchSize() uint32 {
 	return 0
 }
 
-func (x *Route) GetIsFormat1() bool {
-	if x != nil {
-		return x.IsFormat1
-	}
-	return false
-}
-
 func (x *Route) GetNextGroup() uint32 {
 	if x != nil {
 		return x.NextGroup
@@ -113,12 +104,10 @@ func (x *Route) GetNextGroup() uint32 {
 type DecideStepRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Request      *CreateKeysRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Route        *Route                 `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	IncludesKeys bool                   `protobuf:"varint,3,opt,name=includes_keys,json=includesKeys,proto3" json:"includes_keys,omitempty"`
 	// The CBOR of auth.StepOptions, or empty for its zero value.
-	Options []byte `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
-	// Replaces route, so that a node that would ignore the options refuses the step.
-	Format4Route  *Route `protobuf:"bytes,5,opt,name=format4_route,json=format4Route,proto3" json:"format4_route,omitempty"`
+	Options       []byte `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	Route         *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,13 +149,6 @@ func (x *DecideStepRequest) GetRequest() *CreateKeysRequest {
 	return nil
 }
 
-func (x *DecideStepRequest) GetRoute() *Route {
-	if x != nil {
-		return x.Route
-	}
-	return nil
-}
-
 func (x *DecideStepRequest) GetIncludesKeys() bool {
 	if x != nil {
 		return x.IncludesKeys
@@ -181,9 +163,9 @@ func (x *DecideStepRequest) GetOptions() []byte {
 	return nil
 }
 
-func (x *DecideStepRequest) GetFormat4Route() *Route {
+func (x *DecideStepRequest) GetRoute() *Route {
 	if x != nil {
-		return x.Format4Route
+		return x.Route
 	}
 	return nil
 }
@@ -200,7 +182,9 @@ type DecideStepResponse struct {
 	// The name got its keys before log format 4.
 	IsLegacy bool `protobuf:"varint,6,opt,name=is_legacy,json=isLegacy,proto3" json:"is_legacy,omitempty"`
 	// The request ID does not concern the key of the label.
-	IsUnrelated   bool `protobuf:"varint,7,opt,name=is_unrelated,json=isUnrelated,proto3" json:"is_unrelated,omitempty"`
+	IsUnrelated bool `protobuf:"varint,7,opt,name=is_unrelated,json=isUnrelated,proto3" json:"is_unrelated,omitempty"`
+	// The request ID got the keys in log format 1.
+	IsFormat1     bool `protobuf:"varint,8,opt,name=is_format1,json=isFormat1,proto3" json:"is_format1,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +268,57 @@ func (x *DecideStepResponse) GetIsUnrelated() bool {
 	return false
 }
 
+func (x *DecideStepResponse) GetIsFormat1() bool {
+	if x != nil {
+		return x.IsFormat1
+	}
+	return false
+}
+
+type EndorseStepResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attestation   *Attestation           `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndorseStepResponse) Reset() {
+	*x = EndorseStepResponse{}
+	mi := &file_dilmun_v1_placement_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndorseStepResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndorseStepResponse) ProtoMessage() {}
+
+func (x *EndorseStepResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_placement_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndorseStepResponse.ProtoReflect.Descriptor instead.
+func (*EndorseStepResponse) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EndorseStepResponse) GetAttestation() *Attestation {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 type GetCapacityRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -292,7 +327,7 @@ type GetCapacityRequest struct {
 
 func (x *GetCapacityRequest) Reset() {
 	*x = GetCapacityRequest{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[3]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +339,7 @@ func (x *GetCapacityRequest) String() string {
 func (*GetCapacityRequest) ProtoMessage() {}
 
 func (x *GetCapacityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[3]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +352,7 @@ func (x *GetCapacityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCapacityRequest.ProtoReflect.Descriptor instead.
 func (*GetCapacityRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{3}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{4}
 }
 
 type GetCapacityResponse struct {
@@ -332,7 +367,7 @@ type GetCapacityResponse struct {
 
 func (x *GetCapacityResponse) Reset() {
 	*x = GetCapacityResponse{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +379,7 @@ func (x *GetCapacityResponse) String() string {
 func (*GetCapacityResponse) ProtoMessage() {}
 
 func (x *GetCapacityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[4]
+	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +392,7 @@ func (x *GetCapacityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCapacityResponse.ProtoReflect.Descriptor instead.
 func (*GetCapacityResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{4}
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetCapacityResponse) GetIsServing() bool {
@@ -388,32 +423,31 @@ func (x *GetCapacityResponse) GetSpareSecp256K1Keys() uint32 {
 	return 0
 }
 
-type ListFormat1CreationsRequest struct {
+type GetNamePageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Selects the request IDs of one home group.
-	HomeGroup uint32 `protobuf:"varint,1,opt,name=home_group,json=homeGroup,proto3" json:"home_group,omitempty"`
-	PageIndex uint32 `protobuf:"varint,2,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
+	// The CBOR of groupstate.NamePageID.
+	PageId []byte `protobuf:"bytes,1,opt,name=page_id,json=pageId,proto3" json:"page_id,omitempty"`
 	// The calling member's signature of the query.
-	Attestation   *Attestation `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Attestation   *Attestation `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListFormat1CreationsRequest) Reset() {
-	*x = ListFormat1CreationsRequest{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
+func (x *GetNamePageRequest) Reset() {
+	*x = GetNamePageRequest{}
+	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListFormat1CreationsRequest) String() string {
+func (x *GetNamePageRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListFormat1CreationsRequest) ProtoMessage() {}
+func (*GetNamePageRequest) ProtoMessage() {}
 
-func (x *ListFormat1CreationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[5]
+func (x *GetNamePageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,56 +458,49 @@ func (x *ListFormat1CreationsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListFormat1CreationsRequest.ProtoReflect.Descriptor instead.
-func (*ListFormat1CreationsRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{5}
+// Deprecated: Use GetNamePageRequest.ProtoReflect.Descriptor instead.
+func (*GetNamePageRequest) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ListFormat1CreationsRequest) GetHomeGroup() uint32 {
+func (x *GetNamePageRequest) GetPageId() []byte {
 	if x != nil {
-		return x.HomeGroup
+		return x.PageId
 	}
-	return 0
+	return nil
 }
 
-func (x *ListFormat1CreationsRequest) GetPageIndex() uint32 {
-	if x != nil {
-		return x.PageIndex
-	}
-	return 0
-}
-
-func (x *ListFormat1CreationsRequest) GetAttestation() *Attestation {
+func (x *GetNamePageRequest) GetAttestation() *Attestation {
 	if x != nil {
 		return x.Attestation
 	}
 	return nil
 }
 
-type ListFormat1CreationsResponse struct {
+type GetNamePageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A CBOR array, which is empty after the last page.
-	Creations     []byte       `protobuf:"bytes,1,opt,name=creations,proto3" json:"creations,omitempty"`
+	// The CBOR of groupstate.NamePage.
+	Page          []byte       `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	Attestation   *Attestation `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListFormat1CreationsResponse) Reset() {
-	*x = ListFormat1CreationsResponse{}
-	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
+func (x *GetNamePageResponse) Reset() {
+	*x = GetNamePageResponse{}
+	mi := &file_dilmun_v1_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListFormat1CreationsResponse) String() string {
+func (x *GetNamePageResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListFormat1CreationsResponse) ProtoMessage() {}
+func (*GetNamePageResponse) ProtoMessage() {}
 
-func (x *ListFormat1CreationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_placement_proto_msgTypes[6]
+func (x *GetNamePageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,19 +511,19 @@ func (x *ListFormat1CreationsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListFormat1CreationsResponse.ProtoReflect.Descriptor instead.
-func (*ListFormat1CreationsResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{6}
+// Deprecated: Use GetNamePageResponse.ProtoReflect.Descriptor instead.
+func (*GetNamePageResponse) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_placement_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ListFormat1CreationsResponse) GetCreations() []byte {
+func (x *GetNamePageResponse) GetPage() []byte {
 	if x != nil {
-		return x.Creations
+		return x.Page
 	}
 	return nil
 }
 
-func (x *ListFormat1CreationsResponse) GetAttestation() *Attestation {
+func (x *GetNamePageResponse) GetAttestation() *Attestation {
 	if x != nil {
 		return x.Attestation
 	}
@@ -507,7 +534,7 @@ var File_dilmun_v1_placement_proto protoreflect.FileDescriptor
 
 const file_dilmun_v1_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x19dilmun/v1/placement.proto\x12\tdilmun.v1\x1a\x14dilmun/v1/keys.proto\"\xaf\x01\n" +
+	"\x19dilmun/v1/placement.proto\x12\tdilmun.v1\x1a\x14dilmun/v1/keys.proto\"\x96\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x1f\n" +
@@ -516,15 +543,12 @@ const file_dilmun_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"batch_size\x18\x04 \x01(\rR\tbatchSize\x12\x1d\n" +
 	"\n" +
-	"is_format1\x18\x05 \x01(\bR\tisFormat1\x12\x1d\n" +
-	"\n" +
-	"next_group\x18\x06 \x01(\rR\tnextGroup\"\xe9\x01\n" +
+	"next_group\x18\x06 \x01(\rR\tnextGroupJ\x04\b\x05\x10\x06\"\xb8\x01\n" +
 	"\x11DecideStepRequest\x126\n" +
-	"\arequest\x18\x01 \x01(\v2\x1c.dilmun.v1.CreateKeysRequestR\arequest\x12&\n" +
-	"\x05route\x18\x02 \x01(\v2\x10.dilmun.v1.RouteR\x05route\x12#\n" +
+	"\arequest\x18\x01 \x01(\v2\x1c.dilmun.v1.CreateKeysRequestR\arequest\x12#\n" +
 	"\rincludes_keys\x18\x03 \x01(\bR\fincludesKeys\x12\x18\n" +
-	"\aoptions\x18\x04 \x01(\fR\aoptions\x125\n" +
-	"\rformat4_route\x18\x05 \x01(\v2\x10.dilmun.v1.RouteR\fformat4Route\"\x8e\x02\n" +
+	"\aoptions\x18\x04 \x01(\fR\aoptions\x12&\n" +
+	"\x05route\x18\x05 \x01(\v2\x10.dilmun.v1.RouteR\x05routeJ\x04\b\x02\x10\x03\"\xad\x02\n" +
 	"\x12DecideStepResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.dilmun.v1.RouteR\x05route\x12\x19\n" +
 	"\bhas_keys\x18\x02 \x01(\bR\ahasKeys\x12\"\n" +
@@ -532,28 +556,30 @@ const file_dilmun_v1_placement_proto_rawDesc = "" +
 	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12\x17\n" +
 	"\ais_open\x18\x05 \x01(\bR\x06isOpen\x12\x1b\n" +
 	"\tis_legacy\x18\x06 \x01(\bR\bisLegacy\x12!\n" +
-	"\fis_unrelated\x18\a \x01(\bR\visUnrelated\"\x14\n" +
+	"\fis_unrelated\x18\a \x01(\bR\visUnrelated\x12\x1d\n" +
+	"\n" +
+	"is_format1\x18\b \x01(\bR\tisFormat1\"O\n" +
+	"\x13EndorseStepResponse\x128\n" +
+	"\vattestation\x18\x01 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"\x14\n" +
 	"\x12GetCapacityRequest\"\xb7\x01\n" +
 	"\x13GetCapacityResponse\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12!\n" +
 	"\fcan_generate\x18\x02 \x01(\bR\vcanGenerate\x12,\n" +
 	"\x12spare_ed25519_keys\x18\x03 \x01(\rR\x10spareEd25519Keys\x120\n" +
-	"\x14spare_secp256k1_keys\x18\x04 \x01(\rR\x12spareSecp256k1Keys\"\x95\x01\n" +
-	"\x1bListFormat1CreationsRequest\x12\x1d\n" +
-	"\n" +
-	"home_group\x18\x01 \x01(\rR\thomeGroup\x12\x1d\n" +
-	"\n" +
-	"page_index\x18\x02 \x01(\rR\tpageIndex\x128\n" +
-	"\vattestation\x18\x03 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"v\n" +
-	"\x1cListFormat1CreationsResponse\x12\x1c\n" +
-	"\tcreations\x18\x01 \x01(\fR\tcreations\x128\n" +
-	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\x94\x02\n" +
+	"\x14spare_secp256k1_keys\x18\x04 \x01(\rR\x12spareSecp256k1Keys\"g\n" +
+	"\x12GetNamePageRequest\x12\x17\n" +
+	"\apage_id\x18\x01 \x01(\fR\x06pageId\x128\n" +
+	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\"c\n" +
+	"\x13GetNamePageResponse\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x128\n" +
+	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\xc6\x02\n" +
 	"\x10PlacementService\x12I\n" +
 	"\n" +
 	"DecideStep\x12\x1c.dilmun.v1.DecideStepRequest\x1a\x1d.dilmun.v1.DecideStepResponse\x12L\n" +
-	"\vGetCapacity\x12\x1d.dilmun.v1.GetCapacityRequest\x1a\x1e.dilmun.v1.GetCapacityResponse\x12g\n" +
-	"\x14ListFormat1Creations\x12&.dilmun.v1.ListFormat1CreationsRequest\x1a'.dilmun.v1.ListFormat1CreationsResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
+	"\vGetCapacity\x12\x1d.dilmun.v1.GetCapacityRequest\x1a\x1e.dilmun.v1.GetCapacityResponse\x12K\n" +
+	"\vEndorseStep\x12\x1c.dilmun.v1.DecideStepRequest\x1a\x1e.dilmun.v1.EndorseStepResponse\x12L\n" +
+	"\vGetNamePage\x12\x1d.dilmun.v1.GetNamePageRequest\x1a\x1e.dilmun.v1.GetNamePageResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
 
 var (
 	file_dilmun_v1_placement_proto_rawDescOnce sync.Once
@@ -567,36 +593,39 @@ func file_dilmun_v1_placement_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_placement_proto_rawDescData
 }
 
-var file_dilmun_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_dilmun_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_dilmun_v1_placement_proto_goTypes = []any{
-	(*Route)(nil),                        // 0: dilmun.v1.Route
-	(*DecideStepRequest)(nil),            // 1: dilmun.v1.DecideStepRequest
-	(*DecideStepResponse)(nil),           // 2: dilmun.v1.DecideStepResponse
-	(*GetCapacityRequest)(nil),           // 3: dilmun.v1.GetCapacityRequest
-	(*GetCapacityResponse)(nil),          // 4: dilmun.v1.GetCapacityResponse
-	(*ListFormat1CreationsRequest)(nil),  // 5: dilmun.v1.ListFormat1CreationsRequest
-	(*ListFormat1CreationsResponse)(nil), // 6: dilmun.v1.ListFormat1CreationsResponse
-	(*CreateKeysRequest)(nil),            // 7: dilmun.v1.CreateKeysRequest
-	(*Key)(nil),                          // 8: dilmun.v1.Key
-	(*Attestation)(nil),                  // 9: dilmun.v1.Attestation
+	(*Route)(nil),               // 0: dilmun.v1.Route
+	(*DecideStepRequest)(nil),   // 1: dilmun.v1.DecideStepRequest
+	(*DecideStepResponse)(nil),  // 2: dilmun.v1.DecideStepResponse
+	(*EndorseStepResponse)(nil), // 3: dilmun.v1.EndorseStepResponse
+	(*GetCapacityRequest)(nil),  // 4: dilmun.v1.GetCapacityRequest
+	(*GetCapacityResponse)(nil), // 5: dilmun.v1.GetCapacityResponse
+	(*GetNamePageRequest)(nil),  // 6: dilmun.v1.GetNamePageRequest
+	(*GetNamePageResponse)(nil), // 7: dilmun.v1.GetNamePageResponse
+	(*CreateKeysRequest)(nil),   // 8: dilmun.v1.CreateKeysRequest
+	(*Key)(nil),                 // 9: dilmun.v1.Key
+	(*Attestation)(nil),         // 10: dilmun.v1.Attestation
 }
 var file_dilmun_v1_placement_proto_depIdxs = []int32{
-	7,  // 0: dilmun.v1.DecideStepRequest.request:type_name -> dilmun.v1.CreateKeysRequest
+	8,  // 0: dilmun.v1.DecideStepRequest.request:type_name -> dilmun.v1.CreateKeysRequest
 	0,  // 1: dilmun.v1.DecideStepRequest.route:type_name -> dilmun.v1.Route
-	0,  // 2: dilmun.v1.DecideStepRequest.format4_route:type_name -> dilmun.v1.Route
-	0,  // 3: dilmun.v1.DecideStepResponse.route:type_name -> dilmun.v1.Route
-	8,  // 4: dilmun.v1.DecideStepResponse.keys:type_name -> dilmun.v1.Key
-	9,  // 5: dilmun.v1.DecideStepResponse.attestation:type_name -> dilmun.v1.Attestation
-	9,  // 6: dilmun.v1.ListFormat1CreationsRequest.attestation:type_name -> dilmun.v1.Attestation
-	9,  // 7: dilmun.v1.ListFormat1CreationsResponse.attestation:type_name -> dilmun.v1.Attestation
+	0,  // 2: dilmun.v1.DecideStepResponse.route:type_name -> dilmun.v1.Route
+	9,  // 3: dilmun.v1.DecideStepResponse.keys:type_name -> dilmun.v1.Key
+	10, // 4: dilmun.v1.DecideStepResponse.attestation:type_name -> dilmun.v1.Attestation
+	10, // 5: dilmun.v1.EndorseStepResponse.attestation:type_name -> dilmun.v1.Attestation
+	10, // 6: dilmun.v1.GetNamePageRequest.attestation:type_name -> dilmun.v1.Attestation
+	10, // 7: dilmun.v1.GetNamePageResponse.attestation:type_name -> dilmun.v1.Attestation
 	1,  // 8: dilmun.v1.PlacementService.DecideStep:input_type -> dilmun.v1.DecideStepRequest
-	3,  // 9: dilmun.v1.PlacementService.GetCapacity:input_type -> dilmun.v1.GetCapacityRequest
-	5,  // 10: dilmun.v1.PlacementService.ListFormat1Creations:input_type -> dilmun.v1.ListFormat1CreationsRequest
-	2,  // 11: dilmun.v1.PlacementService.DecideStep:output_type -> dilmun.v1.DecideStepResponse
-	4,  // 12: dilmun.v1.PlacementService.GetCapacity:output_type -> dilmun.v1.GetCapacityResponse
-	6,  // 13: dilmun.v1.PlacementService.ListFormat1Creations:output_type -> dilmun.v1.ListFormat1CreationsResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
+	4,  // 9: dilmun.v1.PlacementService.GetCapacity:input_type -> dilmun.v1.GetCapacityRequest
+	1,  // 10: dilmun.v1.PlacementService.EndorseStep:input_type -> dilmun.v1.DecideStepRequest
+	6,  // 11: dilmun.v1.PlacementService.GetNamePage:input_type -> dilmun.v1.GetNamePageRequest
+	2,  // 12: dilmun.v1.PlacementService.DecideStep:output_type -> dilmun.v1.DecideStepResponse
+	5,  // 13: dilmun.v1.PlacementService.GetCapacity:output_type -> dilmun.v1.GetCapacityResponse
+	3,  // 14: dilmun.v1.PlacementService.EndorseStep:output_type -> dilmun.v1.EndorseStepResponse
+	7,  // 15: dilmun.v1.PlacementService.GetNamePage:output_type -> dilmun.v1.GetNamePageResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -614,7 +643,7 @@ func file_dilmun_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_placement_proto_rawDesc), len(file_dilmun_v1_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

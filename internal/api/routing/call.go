@@ -48,6 +48,8 @@ type Call[Response any] struct {
 	// NeedsOtherGroups means that a member may be late, or report NoQuorum, because of another
 	// group. Such calls have their own budget, and that error does not count against the member.
 	NeedsOtherGroups bool
+	// InitialWidth is the number of members that are asked at once before the first response. Zero selects 1.
+	InitialWidth int
 	// Request may be nil. If it is a signature, the call may get Overloaded without an attempt while its group refuses others.
 	Request *auth.Request
 	// Send makes one attempt. It is called concurrently.
@@ -144,7 +146,7 @@ func runAttempts[Response any](ctx context.Context, router *Router, call Call[Re
 	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	e := &execution[Response]{
-		Call: call, router: router, budget: router.GetBudget(call.Group), startTime: startTime, ctx: attemptCtx, width: 1,
+		Call: call, router: router, budget: router.GetBudget(call.Group), startTime: startTime, ctx: attemptCtx, width: max(call.InitialWidth, 1),
 		results: make(chan attemptResult[Response], seat.Count), failoverTimer: time.NewTimer(failoverDelay),
 	}
 	defer e.failoverTimer.Stop()

@@ -1,7 +1,6 @@
 package groupstate
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -26,6 +25,8 @@ type Placement struct {
 	IsIndependent bool
 	// HasUnboundKeys says that the entry at Outcome.Index assigned keys without a tweak. Only a conversion sets it.
 	HasUnboundKeys bool
+	// IsShortcut says that NextGroup has the keys, so the route continues there at auth.KeysStep.
+	IsShortcut bool
 }
 
 // finalStep stands for the step in the key of a placement that has keys. A
@@ -60,14 +61,26 @@ func digestCreation(request *auth.Request) [32]byte {
 	return codec.ComputeDigest("key-creation", getPlacementKey(request, request.GetRoute().BatchIndex, finalStep), request.Scheme, string(request.Owner))
 }
 
-// findPlacement returns the decision on a step, or nil. It never changes once it exists.
-func (s *State) findPlacement(request *auth.Request, batchIndex, step uint32) *Placement {
-	pass, keys := s.Placements[getPlacementKey(request, batchIndex, encodeStep(step))], s.Placements[getPlacementKey(request, batchIndex, finalStep)]
-	// Only an import adds a step that is newer than the keys, and it must not lead the name away from them.
+// findRecordedStep returns what this group has decided at a step of a name, without regard to shortcuts, or nil. It never changes once it exists.
+func (s *State) findRecordedStep(name *auth.Request, batchIndex, step uint32) *Placement {
+	pass, keys := s.Placements[getPlacementKey(name, batchIndex, encodeStep(step))], s.Placements[getPlacementKey(name, batchIndex, finalStep)]
+	// An earlier format or a restore can have added a step after the keys, and it must not lead the name away from them.
 	if pass == nil || keys != nil && keys.Outcome.Index < pass.Outcome.Index {
 		return keys
 	}
 	return pass
+}
+
+// SetPlacement is the only writer of State.Placements. placement is nil to remove a record, and is never modified afterwards.
+func (s *State) SetPlacement(key RequestKey, placement *Placement) {
+	if placement == nil {
+		delete(s.Placements, key)
+		return
+	}
+	if s.Placements == nil {
+		s.Placements = map[RequestKey]*Placement{}
+	}
+	s.Placements[key] = placement
 }
 
 func newParametersConflict(request *auth.Request) *apierror.Error {
@@ -87,19 +100,10 @@ func NewLabelNotFound(request *auth.Request) *apierror.Error {
 	return apierror.New(apierror.KeyNotFound, "no %v key has the %s", request.Scheme, request.DescribeID())
 }
 
-func (s *State) findFormat1Decision(request *auth.Request) *Decision {
-	route := request.GetRoute()
-	batch := request.BuildFormat1Batch(route.BatchIndex, s.Scope.Group, request.CountBatchKeys(route.BatchIndex, route.BatchSize))
-	if outcome := s.Outcomes[GetRequestKey(batch)]; outcome != nil && outcome.MatchesRequest(batch) && len(outcome.Slots) > 0 {
-		return &Decision{Index: outcome.Index, Outcome: outcome, BatchSize: route.BatchSize}
-	}
-	return &Decision{Err: apierror.New(apierror.Unavailable, "this member has not applied the creation with request ID %q", batch.RequestID)}
-}
-
 // CountRequiredSlots returns the number of spare keys that applying an untrusted request would take.
 func (s *State) CountRequiredSlots(request *auth.Request) int {
 	route := request.GetRoute()
-	if request.Operation != auth.CreateKey || route.NextGroup != s.Scope.Group || s.topology == nil ||
+	if request.Operation != auth.CreateKey || route.NextGroup != s.Scope.Group || s.topology == nil || request.StepOptions.IsShortcut ||
 		request.ValidateBody() != nil || s.FindDecision(request) != nil || s.checkStep(request) != nil {
 		return 0
 	}
@@ -117,10 +121,7 @@ func (s *State) recordPlacement(request *auth.Request, placement *Placement) {
 	} else {
 		placement.Outcome.BodyDigest = getPlacementKey(request, route.BatchIndex, finalStep)
 	}
-	if s.Placements == nil {
-		s.Placements = map[RequestKey]*Placement{}
-	}
-	s.Placements[getPlacementKey(request, route.BatchIndex, step)] = placement
+	s.SetPlacement(getPlacementKey(request, route.BatchIndex, step), placement)
 }
 
 func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outcome) (func(), error) {
@@ -145,54 +146,4 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 			remaining -= count
 		}
 	}, nil
-}
-
-// Format1Creation is a creation that an entry of format 1 applied. Its client chose the group, and no other group knows of it.
-type Format1Creation struct {
-	_          struct{} `cbor:",toarray"`
-	IDHash     auth.IDHash
-	BodyDigest [16]byte
-	Group      uint16
-	KeyCount   int
-}
-
-// IsPlacement reports whether c stands for a later creation before State.HomeChangeIndex. Its IDHash is then a result of HashPlacement.
-func (c Format1Creation) IsPlacement() bool { return c.KeyCount == 0 }
-
-// HashPlacement identifies the keys of a batch of a result of SplitNames.
-func HashPlacement(name *auth.Request, batchIndex uint32) auth.IDHash {
-	return auth.IDHash(getPlacementKey(name, batchIndex, finalStep))
-}
-
-// MatchesRequest reports whether batch, a result of BuildFormat1Batch, has the body of the creation.
-func (c Format1Creation) MatchesRequest(batch *auth.Request) bool {
-	return c.BodyDigest == getBodyDigest(batch)
-}
-
-// CompareFormat1Creations orders creations by their ID hashes.
-func CompareFormat1Creations(a, b Format1Creation) int {
-	return bytes.Compare(a.IDHash[:], b.IDHash[:])
-}
-
-// ListFormat1Creations returns the creations that their home group may not know, in any order, or false while entries of format 1 can add more.
-func (s *State) ListFormat1Creations() (creations []Format1Creation, isFinal bool) {
-	if !s.HasCurrentFormat() {
-		return nil, false
-	}
-	for key, outcome := range s.Outcomes {
-		if !outcome.isFormat1Creation() {
-			continue
-		}
-		creation := Format1Creation{IDHash: auth.IDHash(key), BodyDigest: outcome.BodyDigest, Group: s.Scope.Group}
-		for _, slots := range outcome.Slots {
-			creation.KeyCount += int(slots.Count)
-		}
-		creations = append(creations, creation)
-	}
-	for key, placement := range s.Placements {
-		if placement.hasKeys() && placement.Outcome.Index <= s.HomeChangeIndex {
-			creations = append(creations, Format1Creation{IDHash: auth.IDHash(key), Group: s.Scope.Group})
-		}
-	}
-	return creations, true
 }

@@ -63,6 +63,14 @@ type StepFlags struct {
 	IsLegacy bool
 	// IsUnrelated says that the request ID does not concern the key of the label.
 	IsUnrelated bool
+	// IsFormat1 says that the request ID got the keys in format 1. Unless the request has a label, its count is unchecked.
+	IsFormat1 bool `cbor:",omitempty"`
+	// IsShortcut is that of the Placement. It and the following flags are for the member's own node, which sends them to no other.
+	IsShortcut bool `cbor:"-"`
+	// NeedsEndorsement says that the step is undecided, and lacks a valid Endorsement.
+	NeedsEndorsement bool `cbor:"-"`
+	// NeedsConversion says that the log must first have the pages of ListMissingNamePages.
+	NeedsConversion bool `cbor:"-"`
 }
 
 func getBodyDigest(request *auth.Request) [16]byte {
@@ -80,7 +88,8 @@ func getRejectionKey(request, name *auth.Request) [16]byte {
 	if name.Label != request.Label {
 		domain = "request-id-step-rejection"
 	}
-	digest := codec.ComputeDigest(domain, getBodyDigest(request), route.BatchIndex, route.Step, route.IsFormat1)
+	// The last value keeps the keys of the rejections that format 4 has recorded.
+	digest := codec.ComputeDigest(domain, getBodyDigest(request), route.BatchIndex, route.Step, false)
 	return [16]byte(digest[:])
 }
 
@@ -107,7 +116,13 @@ func (h *RequestHistory) findRejection(request *auth.Request, key [16]byte) (rej
 // FindDecision returns the answer to an authenticated request, or nil if the request
 // has yet to go through the log. No entry applies a request that has a decision.
 func (s *State) FindDecision(request *auth.Request) *Decision {
-	if request.Operation == auth.CreateKey && request.FindOnly {
+	switch {
+	case request.Operation != auth.CreateKey:
+	case s.awaitsConversion(request):
+		return &Decision{Flags: StepFlags{NeedsConversion: true}}
+	case request.StepOptions.IsShortcut:
+		return s.findShortcutDecision(request)
+	case request.FindOnly:
 		// The log never decides a lookup, or the role read could fill it.
 		return cmp.Or(s.findStepDecision(request), &Decision{Flags: StepFlags{IsOpen: true}})
 	}

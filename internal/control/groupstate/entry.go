@@ -34,7 +34,8 @@ type Command struct {
 	// RecoversKeys limits Topology to its key recovery for the present roster.
 	RecoversKeys bool `cbor:"71,keyasint,omitempty"`
 	// GroupStart is the number of an added group that may have keys from now on.
-	GroupStart *uint16 `cbor:"90,keyasint,omitempty"`
+	GroupStart *uint16           `cbor:"90,keyasint,omitempty"`
+	NamePage   *EndorsedNamePage `cbor:"170,keyasint,omitempty"`
 }
 
 // NewKeyRecovery returns the command that applies the key recovery in a topology document, and none of its other orders.
@@ -126,6 +127,8 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 		return s.prepareTick(command.Tick)
 	case command.Request != nil:
 		return s.prepareRequest(command.Request)
+	case command.NamePage != nil:
+		return s.prepareNamePage(command.NamePage)
 	case command.Rejoin != nil:
 		return s.prepareRejoin(command.Rejoin)
 	case command.Freeze != nil:

@@ -72,6 +72,8 @@ func (s *State) prepareRequest(request *auth.Request) (func(), error) {
 	}
 	prepare := s.prepareAttempt
 	switch {
+	case request.Operation == auth.CreateKey && request.StepOptions.IsShortcut:
+		return s.prepareShortcut(request)
 	case request.Operation == auth.CreateKey:
 		prepare = s.prepareStep
 	case !request.Operation.IsChange():

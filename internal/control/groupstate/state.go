@@ -15,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -155,7 +156,7 @@ type State struct {
 	Roster roster.Roster    `cbor:"4,keyasint"`
 	Seats  [seat.Count]Seat `cbor:"5,keyasint"`
 	Shards []*Shard         `cbor:"6,keyasint"`
-	// Outcomes remembers the creations of format 1 permanently, and other requests until they expire.
+	// Outcomes remembers the changes other than creations until they expire.
 	Outcomes map[RequestKey]*Outcome `cbor:"7,keyasint"`
 	// TimeMS and TickIndex belong to the last tick.
 	TimeMS           int64  `cbor:"8,keyasint"`
@@ -193,6 +194,9 @@ type State struct {
 	HomeChangeIndex uint64 `cbor:"90,keyasint,omitempty"`
 	// StartedGroups lists, in group 0, the added groups that may have keys.
 	StartedGroups []uint16 `cbor:"91,keyasint,omitempty"`
+	// Format1IDs holds, in ascending order, the request IDs that got keys here in log format 1. Only the conversion sets it.
+	Format1IDs     []auth.IDHash  `cbor:"170,keyasint,omitempty"`
+	NameConversion NameConversion `cbor:"171,keyasint,omitzero"`
 
 	operatorKey roster.Key
 	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.

@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 )
 
 // These are the rules for the steps of a creation. A label and a request ID each have a
@@ -32,43 +34,35 @@ func (s *State) hasBinding(slots SlotRange) bool {
 // findNamePlacement returns the decision on a result of SplitNames, or nil.
 func (s *State) findNamePlacement(name *auth.Request) *Placement {
 	route := name.GetRoute()
-	if !route.IsFormat1 {
-		return s.convertFormat1Digest(name, s.findPlacement(name, route.BatchIndex, route.Step))
+	if route.Step == 0 {
+		return s.findFirstStep(name, route.BatchIndex)
 	}
-	if outcome := s.findFormat1Decision(name).Outcome; outcome != nil {
-		return &Placement{Outcome: Outcome{BodyDigest: digestParameters(name), Index: outcome.Index, Slots: outcome.Slots}, BatchSize: route.BatchSize, NextGroup: s.Scope.Group}
-	}
-	return nil
-}
-
-// convertFormat1Digest returns placement, or a copy with the result of digestParameters if it is an imported creation of format 1 that name repeats.
-// An import keeps the digest of that format, because the state lacks the first owner.
-func (s *State) convertFormat1Digest(name *auth.Request, placement *Placement) *Placement {
-	if placement == nil || name.Label != "" || !placement.Outcome.MatchesRequest(name.BuildFormat1Batch(0, s.Scope.Group, int(name.Count))) {
-		return placement
-	}
-	converted := *placement
-	converted.Outcome.BodyDigest = digestParameters(name)
-	return &converted
+	return s.findRecordedStep(name, route.BatchIndex, route.Step)
 }
 
 // findStepDecision returns what the placements say about a step, or nil if the log has yet to decide it.
-// The BatchSize of a conflict is the number of keys that the name has.
 func (s *State) findStepDecision(request *auth.Request) *Decision {
 	var last *Placement
-	isOpen := false
+	isOpen, isFormat1 := false, false
 	for _, name := range request.SplitNames() {
 		placement := s.findNamePlacement(name)
+		if converted := s.convertFormat1Digest(name, placement); converted != nil {
+			placement, isFormat1 = converted, true
+		}
 		switch {
-		case placement == nil && name.GetRoute().IsFormat1:
-			return s.findFormat1Decision(name)
 		case placement == nil:
 			isOpen = true
 			continue
+		case placement.NextGroup == ambiguousGroup:
+			return &Decision{Index: placement.Outcome.Index, Err: s.newAmbiguityConflict(name)}
 		case !placement.hasKeys():
-			return &Decision{Index: placement.Outcome.Index, Outcome: &placement.Outcome, NextGroup: placement.NextGroup}
+			return &Decision{Index: placement.Outcome.Index, Outcome: &placement.Outcome, NextGroup: placement.NextGroup, Flags: StepFlags{IsShortcut: placement.IsShortcut}}
 		case s.isUnrelatedID(request, name, placement):
 			return &Decision{Index: placement.Outcome.Index, Flags: StepFlags{IsUnrelated: true}}
+		case isFormat1 && request.Label == "":
+			// The count may include further batches, which only the node can find.
+			last = placement
+			continue
 		}
 		err := s.checkNamedKeys(request, name, placement)
 		if err == nil && last != nil && !slices.Equal(last.Outcome.Slots, placement.Outcome.Slots) {
@@ -82,13 +76,13 @@ func (s *State) findStepDecision(request *auth.Request) *Decision {
 			if record := s.findOtherLabel(request, name); record != nil {
 				index = max(index, record.Outcome.Index)
 			}
-			return &Decision{Index: index, Err: err.WithOutcome(apierror.OutcomeRejected), BatchSize: placement.countKeys()}
+			return &Decision{Index: index, Err: err.WithOutcome(apierror.OutcomeRejected)}
 		}
 	}
 	if isOpen {
 		return nil
 	}
-	decision := &Decision{Index: last.Outcome.Index, Outcome: &last.Outcome, BatchSize: last.BatchSize, NextGroup: last.NextGroup, Flags: StepFlags{IsLegacy: last.IsIndependent}}
+	decision := &Decision{Index: last.Outcome.Index, Outcome: &last.Outcome, BatchSize: last.BatchSize, NextGroup: last.NextGroup, Flags: StepFlags{IsLegacy: last.IsIndependent, IsFormat1: isFormat1}}
 	if first := last.Outcome.Slots[0]; request.IsLookup() {
 		// Every later batch looks up batch 0, and needs none of its records.
 		first.Count = 1
@@ -146,9 +140,6 @@ func (s *State) checkStep(request *auth.Request) error {
 	if err := request.ValidateStep(s.topology); err != nil {
 		return errors.New("creation: " + err.Error())
 	}
-	if s.omitsFormat1Flag(request) {
-		return fmt.Errorf("creation: request ID %q has keys of log format 1 in this group, but the route lacks IsFormat1", request.RequestID)
-	}
 	if err := s.checkAttempt(request); err != nil {
 		return err
 	}
@@ -164,7 +155,7 @@ func (s *State) checkStep(request *auth.Request) error {
 	case route.Step > 0 || route.IsRoot():
 		return nil
 	}
-	root := s.findPlacement(request, 0, 0)
+	root := s.findFirstStep(request, 0)
 	if root == nil {
 		return newMissingBatchConflict(request)
 	}
@@ -174,20 +165,11 @@ func (s *State) checkStep(request *auth.Request) error {
 	return nil
 }
 
-// omitsFormat1Flag reports whether the step would give new keys or a route to a request ID that got keys here in log format 1.
-func (s *State) omitsFormat1Flag(request *auth.Request) bool {
-	open, _ := s.splitOpenNames(request)
-	return slices.ContainsFunc(open, func(name *auth.Request) bool {
-		outcome := s.Outcomes[GetRequestKey(name)]
-		return name.HomeGroup == nil && outcome != nil && outcome.isFormat1Creation()
-	})
-}
-
 // splitOpenNames returns the names of an undecided step that have no placement, and the keys of any other.
 func (s *State) splitOpenNames(request *auth.Request) (open []*auth.Request, source *Placement) {
 	for _, name := range request.SplitNames() {
 		if placement := s.findNamePlacement(name); placement != nil {
-			source = placement
+			source = cmp.Or(s.convertFormat1Digest(name, placement), placement)
 		} else {
 			open = append(open, name)
 		}
@@ -196,7 +178,11 @@ func (s *State) splitOpenNames(request *auth.Request) (open []*auth.Request, sou
 }
 
 func (s *State) prepareStep(request *auth.Request) (func(), error) {
-	err := s.checkStep(request)
+	// A step without a valid endorsement is not even rejected.
+	err := cmp.Or(s.checkEndorsement(request), s.checkStep(request))
+	if err == nil {
+		err = s.checkOwnerSignatures(request)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -226,15 +212,25 @@ func (s *State) prepareStep(request *auth.Request) (func(), error) {
 	}, err
 }
 
+// checkOwnerSignatures gives a rejection only if the credential has signed the owners' signatures. Any member can add one to another copy.
+func (s *State) checkOwnerSignatures(request *auth.Request) error {
+	err := ownership.VerifyCreation(request, s.Scope.ClusterID)
+	if err != nil && !request.CoversOwnerSignatures(s.topology) {
+		return &UnloggedDenialError{Denial: err}
+	}
+	return err
+}
+
 // recordLabel sets the label record of a request ID whose step has keys.
 func (s *State) recordLabel(request *auth.Request) {
 	names := request.SplitNames()
 	key, record := getLabelRecord(names[len(names)-1], request.Label)
 	if request.HasTwoNames() {
-		record.Outcome.Index, s.Placements[key] = s.Index, record
-	} else if request.Label == "" && request.HomeGroup == nil && request.GetRoute().BatchIndex == 0 {
+		record.Outcome.Index = s.Index
+		s.SetPlacement(key, record)
+	} else if request.Label == "" && request.HomeGroup == nil && request.GetRoute().BatchIndex == 0 && s.Placements[key] != nil {
 		// Before format 4, a step without keys wrote the record too.
-		delete(s.Placements, key)
+		s.SetPlacement(key, nil)
 	}
 }
 

@@ -53,12 +53,17 @@ func (m *Member) sendCommand(command *groupstate.Command) {
 	}
 }
 
-// ListFormat1Creations returns the final list of the group's creations of log format 1, in any order.
-func (m *Member) ListFormat1Creations() ([]groupstate.Format1Creation, error) {
-	if m.replica != nil {
-		if creations, isFinal := m.state.ListFormat1Creations(); isFinal {
-			return creations, nil
-		}
+// ProposeCommand sends a command toward the log once. The caller reads the state to learn whether it took effect.
+func (m *Member) ProposeCommand(command *groupstate.Command) {
+	if m.replica != nil && m.getRefusal() == "" {
+		m.sendCommand(command)
 	}
-	return nil, apierror.New(apierror.Unavailable, "this member has not yet applied a log entry of the current format")
+}
+
+// GetState returns the applied state, once that has its names and a topology. The caller must not keep or modify it.
+func (m *Member) GetState() (*groupstate.State, error) {
+	if m.replica == nil || !m.state.HasCurrentFormat() || m.state.GetTopologyVersion() == 0 {
+		return nil, apierror.New(apierror.Unavailable, "this member has not yet applied a log entry of the current format")
+	}
+	return m.state, nil
 }

@@ -94,6 +94,7 @@ func convertRequests(earlier *format4.State, state *groupstate.State) {
 			IsIndependent: hasKeys && index < earlier.Format4Index, HasUnboundKeys: hasKeys && (earlier.Format3Index == 0 || index < earlier.Format3Index),
 		}
 	}
+	state.ConvertFormat1Creations()
 	state.RequestHistories = convertMap(earlier.RequestHistories, func(history format4.RequestHistory) groupstate.RequestHistory {
 		return groupstate.RequestHistory{
 			LatestExpiryMS: history.LatestExpiryMS, ForgottenThroughMS: history.ForgottenThroughMS,

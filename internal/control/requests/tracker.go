@@ -183,6 +183,10 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 		case decision == nil:
 			// The log cannot decide every request, such as one whose credential has been revoked since.
 			if deadline.AdvanceIfDue(&pending.sendAt, view.Now, deadline.ResendInterval) {
+				if view.State.NeedsEndorsement(pending.request) {
+					pending.reply = Reply{Flags: groupstate.StepFlags{NeedsEndorsement: true}}
+					return true
+				}
 				pending.reply.Err = pending.checkUndecided(view)
 				if pending.reply.Err == nil {
 					view.SendCommand(&groupstate.Command{Request: pending.request})
@@ -221,7 +225,9 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 
 // checkUndecided returns the reason for which the log will not decide the request, or nil.
 func (pending *pendingRequest) checkUndecided(view *View) error {
-	if err := pending.request.Authenticate(view.Topology); err != nil || pending.request.Operation != auth.CancelRecovery {
+	operation := pending.request.Operation
+	mayBeDenied := operation == auth.CancelRecovery || operation == auth.CreateKey && len(pending.request.NewOwnerSignatures) > 0
+	if err := pending.request.Authenticate(view.Topology); err != nil || !mayBeDenied {
 		return err
 	}
 	unlogged, isDenied := errors.AsType[*groupstate.UnloggedDenialError](view.State.CheckCommand(&groupstate.Command{Request: pending.request}))

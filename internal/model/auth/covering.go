@@ -10,6 +10,9 @@ const coveringHeader = "dilmun-owner-signatures-v1\n"
 
 // IsChangeWithOwnerSignatures reports whether the request may use SignWithOwnerSignatures.
 func (r *Request) IsChangeWithOwnerSignatures() bool {
+	if r.Operation == CreateKey {
+		return len(r.NewOwnerSignatures) > 0
+	}
 	return r.Operation.IsChange() && r.Operation.RequiresOwner() && len(r.OwnerSignature)+len(r.NewOwnerSignatures) > 0
 }
 
@@ -27,7 +30,8 @@ func (r *Request) SignWithOwnerSignatures(clusterID string, key ed25519.PrivateK
 	r.Signature = ed25519.Sign(key, r.buildCoveringText(clusterID))
 }
 
-func (r *Request) verifyCoveringSignature(t *topology.Topology) bool {
+// CoversOwnerSignatures reports whether Signature is a valid result of SignWithOwnerSignatures.
+func (r *Request) CoversOwnerSignatures(t *topology.Topology) bool {
 	credential := t.FindCredential(r.CredentialID)
 	return credential != nil && ed25519.Verify(credential.PublicKey[:], r.buildCoveringText(t.ClusterID), r.Signature)
 }

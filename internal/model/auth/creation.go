@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"regexp"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -60,7 +61,7 @@ type Route struct {
 	BatchIndex, BatchSize uint32
 	// NextGroup proposes where the batch goes. If it equals Group, that group creates the keys.
 	NextGroup uint16
-	// IsFormat1 asks for keys that the group created in log format 1, and changes nothing.
+	// IsFormat1 is read only by the rules of log formats 2 to 4.
 	IsFormat1 bool
 }
 
@@ -95,6 +96,19 @@ func (r *Request) BuildFormat1Batch(batchIndex uint32, group uint16, count int) 
 	}
 	return batch
 }
+
+// BuildFormat1Query returns an unsigned query for the request ID under which a client of log format 1 sent
+// the batch batchIndex of r. For batch 0 it removes the suffix of a later batch, if r's request ID has one.
+func (r *Request) BuildFormat1Query(batchIndex uint32) *Request {
+	query := r.BuildFormat1Batch(batchIndex, r.Group, 1)
+	query.HasGroup, query.ExpiresAtMS, query.StepOptions.IsQuery = r.HasGroup, r.ExpiresAtMS, true
+	if match := format1BatchPattern.FindStringSubmatch(r.RequestID); batchIndex == 0 && match != nil {
+		query.RequestID = match[1]
+	}
+	return query
+}
+
+var format1BatchPattern = regexp.MustCompile(`^(.+)#[1-9][0-9]*$`)
 
 func (r *Request) validateBatches() error {
 	switch {

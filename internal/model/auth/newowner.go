@@ -102,8 +102,8 @@ func (r *Request) validateNewOwnerSignatures() error {
 		size += len(signature)
 	}
 	switch {
-	case count > 0 && !r.Operation.HasNewOwner():
-		return newInvalidArgument("%v does not accept new_owner_signatures", r.Operation)
+	case count > 0 && !r.Operation.HasNewOwner() && (r.Operation != CreateKey || len(r.Owner) == 0):
+		return newInvalidArgument("%v does not accept new_owner_signatures without a new owner", r.Operation)
 	case count > MaxOwnerCount+1 || size > maxProofSize:
 		return newInvalidArgument("new_owner_signatures has %d signatures of %d bytes in all, expected at most %d and %d", count, size, MaxOwnerCount+1, maxProofSize)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
 // Limits on the fields of a Request.
@@ -62,7 +63,7 @@ type Request struct {
 	OwnerSignature []byte `cbor:"17,keyasint,omitempty"`
 	// OwnerType is the type that the client states for Owner.
 	OwnerType OwnerType `cbor:"18,keyasint,omitempty"`
-	// NewOwnerSignatures holds the statement's signature by each public key or passkey that Owner adds to a key.
+	// NewOwnerSignatures holds the statement's signature by each public key or passkey that Owner adds to a key. In a creation, each is optional.
 	NewOwnerSignatures [][]byte `cbor:"19,keyasint,omitempty"`
 
 	// BatchSize, unless it is 0, makes CreateKey return only the batch BatchIndex of its Count keys.
@@ -79,6 +80,8 @@ type Request struct {
 	// Route, StepOptions, HasGroup and KnownGroupCount are not signed. They affect where new keys go, never which keys an ID names.
 	Route       *Route      `cbor:"23,keyasint,omitempty"`
 	StepOptions StepOptions `cbor:"43,keyasint,omitzero"`
+	// Endorsement holds members' signatures which state that the routes of a creation lead to this step. See groupstate.DigestStep.
+	Endorsement *roster.Signatures `cbor:"170,keyasint,omitempty"`
 	// HasGroup tells a Group of 0 from none.
 	HasGroup bool `cbor:"-"`
 	// KnownGroupCount is the number of groups in the client's topology, among which it chose any HomeGroup.

@@ -131,7 +131,7 @@ func (r *Request) VerifyCredential(t *topology.Topology) error {
 // Authenticate checks the request's shape and the credential's signature.
 func (r *Request) Authenticate(t *topology.Topology) error {
 	err := r.AuthenticateStatement(t)
-	if err != nil && r.IsChangeWithOwnerSignatures() && r.Validate() == nil && r.verifyCoveringSignature(t) {
+	if err != nil && r.IsChangeWithOwnerSignatures() && r.Validate() == nil && r.CoversOwnerSignatures(t) {
 		return nil
 	}
 	return err

@@ -6,8 +6,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// MaxFormat4RouteStep bounds the steps of one route, to which every failed creation can add some.
-const MaxFormat4RouteStep = 255
+const (
+	// MaxFormat4RouteStep bounds the steps of one route, to which every failed creation can add some.
+	MaxFormat4RouteStep = 255
+	// KeysStep is the step to which a shortcut leads. No log of any format has passed a name on at it.
+	KeysStep = MaxFormat4RouteStep + 1
+)
 
 // NameSelector selects the routes that a step concerns, if the creation has two names. The numbers are stored in the log.
 type NameSelector uint8
@@ -19,10 +23,10 @@ const (
 	RequestIDOnly
 )
 
-// StepOptions extends Route from log format 4 on. Nodes choose it, and nobody signs it.
+// StepOptions extends Route. Nodes choose it, and nobody signs it.
 type StepOptions struct {
 	Names NameSelector `cbor:"1,keyasint,omitempty"`
-	// IDStep is the step of the request ID if Route.Step is that of the label. Route.IsFormat1 always concerns the request ID.
+	// IDStep is the step of the request ID if Route.Step is that of the label.
 	IDStep uint32 `cbor:"2,keyasint,omitempty"`
 	// IsQuery asks for the decision on the step, and changes nothing.
 	IsQuery bool `cbor:"3,keyasint,omitempty"`
@@ -32,8 +36,12 @@ type StepOptions struct {
 	HasLegacyLabel bool `cbor:"5,keyasint,omitempty"`
 	// IsNextGroupFull has a creation that names Route.NextGroup rejected before its name passes there.
 	IsNextGroupFull bool `cbor:"6,keyasint,omitempty"`
-	// IsSeparateBatch makes a query between nodes concern the request ID that BuildFormat1Batch gives the batch. No log decides it.
-	IsSeparateBatch bool `cbor:"7,keyasint,omitempty"`
+	// IsFormat1Batch makes a query between nodes concern the result of BuildFormat1Query. No log decides it.
+	IsFormat1Batch bool `cbor:"7,keyasint,omitempty"`
+	// IsShortcut has the home group record that the name's keys are in Route.NextGroup.
+	IsShortcut bool `cbor:"170,keyasint,omitempty"`
+	// SkipsShortcut makes a query follow every step of the route.
+	SkipsShortcut bool `cbor:"171,keyasint,omitempty"`
 }
 
 // WithStepOptions returns a copy of r with the given options.
@@ -70,14 +78,17 @@ func (r *Request) SplitNames() []*Request {
 
 // ValidateStep checks the routes of a step against the signed fields and the topology.
 func (r *Request) ValidateStep(t *topology.Topology) error {
-	route := r.GetRoute()
-	if r.StepOptions.Names > RequestIDOnly || r.StepOptions.IsSeparateBatch || r.BatchIndex > 0 && route.BatchSize != r.BatchSize && !route.IsFormat1 {
-		return newInvalidArgument("the request has no step with name selector %d and batch size %d", r.StepOptions.Names, route.BatchSize)
+	route, options := r.GetRoute(), r.StepOptions
+	if options.Names > RequestIDOnly || options.IsFormat1Batch || options.SkipsShortcut && !options.IsQuery || r.BatchIndex > 0 && route.BatchSize != r.BatchSize {
+		return newInvalidArgument("the request has no step with the options %+v and batch size %d", options, route.BatchSize)
 	}
 	for _, name := range r.SplitNames() {
 		batch := name.WithRoute(name.GetRoute())
 		if route.BatchIndex == 0 {
 			batch.BatchIndex = 0 // Every batch may look up batch 0.
+		}
+		if batch.Route.Step == KeysStep {
+			batch.Route.Step = MaxFormat4RouteStep
 		}
 		if err := batch.ValidateRoute(t, MaxFormat4RouteStep); err != nil {
 			return err

@@ -113,9 +113,27 @@ func (rules Rules) VerifyNewOwner(r *auth.Request, t *topology.Topology, current
 			return newDenial("new_owner_signatures holds no signature of this request by the new owner %.34x, whose type is %q: %v", signer, auth.Owner(signer).GetType(), err)
 		}
 	}
-	// A retained owner may be lost, or may never have signed, because a creation needs no proof.
+	// A retained owner may be lost, or may never have signed, because its signature of the creation is optional.
 	if rules.checkAnySigner(next.Owners, statement, append(slices.Clip(r.NewOwnerSignatures), r.OwnerSignature)...) != nil {
 		return newDenial("none of the resulting owners has signed this request; add the signature of one to new_owner_signatures")
+	}
+	return nil
+}
+
+// VerifyCreation checks that each of a valid creation's NewOwnerSignatures is by an owner or the recovery owner of its keys.
+func VerifyCreation(r *auth.Request, clusterID string) error {
+	if len(r.NewOwnerSignatures) == 0 {
+		return nil
+	}
+	set, err := r.Owner.DecodeSet()
+	if err != nil {
+		return err
+	}
+	statement := r.BuildStatement(clusterID)
+	for index, signature := range r.NewOwnerSignatures {
+		if err := (Rules{}).checkAnySigner(set.ListSigners(), statement, signature); err != nil {
+			return newDenial("new_owner_signatures[%d] is no signature of this request by any element of owner: %v", index, err)
+		}
 	}
 	return nil
 }

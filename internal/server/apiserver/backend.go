@@ -64,8 +64,8 @@ type Config struct {
 	// Dialer opens the connections to those nodes. It may be nil.
 	Dialer *net.Dialer
 	Logger *slog.Logger
-	// ListDirectory is placement.Config.ListDirectory.
-	ListDirectory string
+	// DataDirectory is placement.Config.DataDirectory.
+	DataDirectory string
 	// Registerer receives the request metrics. It may be nil.
 	Registerer prometheus.Registerer
 }

@@ -44,6 +44,15 @@ func (s placementService) GetCapacity(ctx context.Context, _ *dilmunv1.GetCapaci
 	return s.placement.GetCapacity(ctx), nil
 }
 
-func (s placementService) ListFormat1Creations(ctx context.Context, message *dilmunv1.ListFormat1CreationsRequest) (*dilmunv1.ListFormat1CreationsResponse, error) {
-	return s.placement.ListFormat1Creations(ctx, message)
+func (s placementService) EndorseStep(ctx context.Context, message *dilmunv1.DecideStepRequest) (*dilmunv1.EndorseStepResponse, error) {
+	creation := cmp.Or(message.GetRequest(), &dilmunv1.CreateKeysRequest{})
+	return handleRequest(context.WithValue(ctx, queryKey{}, true), s.Server, auth.CreateKey, creation, handler[dilmunv1.EndorseStepResponse]{
+		serve: func(ctx context.Context, request *auth.Request) (*dilmunv1.EndorseStepResponse, error) {
+			return s.placement.EndorseStep(ctx, request, message)
+		},
+	})
+}
+
+func (s placementService) GetNamePage(ctx context.Context, message *dilmunv1.GetNamePageRequest) (*dilmunv1.GetNamePageResponse, error) {
+	return s.placement.GetNamePage(ctx, message)
 }

@@ -65,7 +65,7 @@ func New(config Config) *Server {
 	s.router = routing.NewRouter(routing.Config{Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, AdoptTopology: config.Backend.AdoptTopology})
 	s.placement = placement.New(placement.Config{
 		Group: s.group, Backend: config.Backend, Router: s.router, IsServing: config.Ring.IsServing, Attest: s.attestDigest,
-		ListDirectory: config.ListDirectory, Logger: config.Logger,
+		DataDirectory: config.DataDirectory, Logger: config.Logger,
 	})
 
 	limiter, options := &apihandler.Limiter{MaxBodySize: maxRequestSize, MaxSize: maxRequestMemory}, apihandler.BuildHandlerOptions(maxRequestSize)
@@ -98,7 +98,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	}
 	tasks.Go(func() { s.pollTopology(ctx) })
 	tasks.Go(func() { s.sampleResults(ctx) })
-	tasks.Go(func() { s.placement.LoadFormat1Lists(ctx) })
+	tasks.Go(func() { s.placement.ConvertNamesInAdvance(ctx) })
 	tasks.Go(func() { s.placement.AnnounceInAdvance(ctx) })
 	err := apihandler.RunServer(ctx, server, signTimeout, func() error { return server.ServeTLS(listener, "", "") })
 	cancel()

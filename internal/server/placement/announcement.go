@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +21,7 @@ import (
 )
 
 const (
-	// startMarkerName is a file beside Config.ListDirectory. It names the cluster and the group once announceGroup has succeeded in a group with RecordsStart.
+	// startMarkerName is a file in Config.DataDirectory. It names the cluster and the group once announceGroup has succeeded in a group with RecordsStart.
 	startMarkerName   = "start-recorded"
 	startTimeout      = 5 * time.Second
 	startPollInterval = 20 * time.Millisecond
@@ -36,7 +35,7 @@ func (s *Service) announceGroup(ctx context.Context) error {
 	}
 	// A key does not show the record, because one corrupt member can create it.
 	_, err := s.announcements.getValue(ctx, s.config.Group, noExpiry, func(ctx context.Context) (*dilmunv1.PushTopologyResponse, error) {
-		path := filepath.Join(filepath.Dir(s.config.ListDirectory), startMarkerName)
+		path := filepath.Join(s.config.DataDirectory, startMarkerName)
 		marker := fmt.Sprintln(s.config.Backend.GetTopology().ClusterID, s.config.Group)
 		if stored, _ := os.ReadFile(path); string(stored) == marker {
 			return nil, nil
@@ -58,7 +57,7 @@ func (s *Service) announceGroup(ctx context.Context) error {
 
 // AnnounceInAdvance runs announceGroup once this group has a key, so that no member depends on group 0 later. It returns after that, or when ctx ends.
 func (s *Service) AnnounceInAdvance(ctx context.Context) {
-	for wait.Sleep(ctx, format1RetryDelay) == nil && s.config.Backend.GetTopology().Groups[s.config.Group].RecordsStart {
+	for wait.Sleep(ctx, backgroundRetryDelay) == nil && s.config.Backend.GetTopology().Groups[s.config.Group].RecordsStart {
 		if s.config.Backend.GetStatus().KeyCount > 0 && s.announceGroup(ctx) == nil {
 			return
 		}
@@ -110,7 +109,7 @@ func (s *Service) pushToEarlierGroups(ctx context.Context, receipts []topology.R
 			continue
 		}
 		pushes.Go(func() error {
-			_, err := s.announcements.getValue(ctx, group, math.MaxInt64, func(ctx context.Context) (*dilmunv1.PushTopologyResponse, error) {
+			_, err := s.announcements.getValue(ctx, group, noExpiry, func(ctx context.Context) (*dilmunv1.PushTopologyResponse, error) {
 				return s.pushTopology(ctx, group, current.Document)
 			})
 			if err != nil {

@@ -50,6 +50,13 @@ func (l *groupLog) applyCommand(format int, command *groupstate.Command) []error
 	return l.State.ApplyEntry(codec.Marshal(groupstate.Entry{Format: format, Commands: []groupstate.Command{*command}}), [32]byte{}).Errors
 }
 
+// proposeCommand is applyCommand in the current format, for a caller that does not hold the mutex.
+func (l *groupLog) proposeCommand(command *groupstate.Command) []error {
+	l.Lock()
+	defer l.Unlock()
+	return l.applyCommand(currentFormat, command)
+}
+
 type logBackend struct {
 	apiserver.Backend
 	log *groupLog
@@ -59,6 +66,17 @@ func (b logBackend) GetStatus() member.Status {
 	status := b.Backend.GetStatus()
 	status.ShardCount = 0
 	return status
+}
+
+func (b logBackend) ReadState(_ context.Context, read func(*groupstate.State) error) error {
+	b.log.Lock()
+	defer b.log.Unlock()
+	return read(b.log.State)
+}
+
+func (b logBackend) ProposeCommand(_ context.Context, command *groupstate.Command) error {
+	b.log.proposeCommand(command)
+	return nil
 }
 
 func (b logBackend) Submit(_ context.Context, request *auth.Request) (member.Reply, error) {
@@ -112,6 +130,11 @@ func startLogCluster(t *testing.T, changes ...func(*apiserver.Config)) *logClust
 	current := c.Nodes[0].GetTopology()
 	for group := range c.logs {
 		c.logs[group].Group = exchangetest.NewGroup(t, roster.Scope{ClusterID: apitest.ClusterID, Group: uint16(group)})
+		// The log verifies the endorsements that the API servers sign.
+		for i, member := range c.logs[group].Members {
+			member.Key = c.Groups[group].GetMemberKey(seat.Index(i))
+			c.logs[group].State.Roster.Keys[i] = roster.GetPublicKey(member.Key)
+		}
 		require.Empty(t, c.logs[group].applyCommand(currentFormat, &groupstate.Command{Topology: current.Document}))
 	}
 	for _, credential := range current.Credentials {

@@ -8,14 +8,17 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
-// findLabel is followRoute for a request with FindOnly. It writes to no log. A member reports
+// findLabel is followRoute for a request with FindOnly. It records no step. A member reports
 // such a step as open only after requests.Barrier has shown that it lacks no acknowledged one.
 func (s *Service) findLabel(ctx context.Context, request *auth.Request, route auth.Route, isDirect bool) (*decision, error) {
 	for {
 		next, err := s.runStep(ctx, request, route, isDirect)
 		switch {
-		case err != nil || next.hasKeys:
-			return next, err
+		case err != nil:
+			return nil, err
+		case next.hasKeys:
+			s.shortenRoute(ctx, request, next.route)
+			return next, nil
 		case next.flags.IsOpen:
 			return nil, groupstate.NewLabelNotFound(request).WithOutcome(apierror.OutcomeRejected)
 		}

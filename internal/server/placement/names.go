@@ -36,6 +36,11 @@ func (s *Service) joinRoutes(ctx context.Context, request *auth.Request, first a
 				return nil, err
 			}
 		}
+		if id.flags.IsFormat1 {
+			if err := s.checkFormat1Suffix(ctx, request); err != nil {
+				return nil, err
+			}
+		}
 		// The shorter route follows the longer one, so that concurrent creations agree on the group.
 		anchor, follower := label, id
 		if !label.hasKeys && (id.hasKeys || id.route.Step > label.route.Step) {
@@ -52,11 +57,14 @@ func (s *Service) joinRoutes(ctx context.Context, request *auth.Request, first a
 		case id.flags.IsUnrelated:
 			return submitStep(label.route, auth.StepOptions{Names: auth.LabelOnly})
 		case follower.route.Group == target:
-			route := label.route
-			route.IsFormat1 = id.route.IsFormat1
-			joined, err := submitStep(route, auth.StepOptions{IDStep: id.route.Step, IsTentative: !anchor.hasKeys && attempt < maxPassCount})
-			if err != nil || joined.hasKeys {
-				return joined, err
+			joined, err := submitStep(label.route, auth.StepOptions{IDStep: id.route.Step, IsTentative: !anchor.hasKeys && attempt < maxPassCount})
+			if err != nil {
+				return nil, err
+			} else if joined.hasKeys {
+				for _, end := range []*routeEnd{label, id} {
+					s.shortenRoute(ctx, request.WithStepOptions(auth.StepOptions{Names: end.names}), end.route)
+				}
+				return joined, nil
 			}
 			label.flags.IsOpen, id.flags.IsOpen = false, false
 		case follower.hasKeys:

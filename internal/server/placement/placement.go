@@ -4,7 +4,8 @@
 // home group of its label or request ID. At each step one group's log records, once and for
 // good, either the keys or the next group. A node only proposes a step, so neither
 // its topology nor its view of the groups' health can change an earlier answer.
-// It believes another group only if 4 of its members attest the same answer.
+// It believes another group only if 4 of its members attest the same answer, and a
+// log believes one only if 4 of its own members endorse that.
 package placement
 
 import (
@@ -18,6 +19,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
 )
@@ -39,8 +41,10 @@ type Backend interface {
 	Submit(ctx context.Context, request *auth.Request) (member.Reply, error)
 	// SyncTopology is member.Member.SyncTopology.
 	SyncTopology(ctx context.Context) (topology.Receipt, error)
-	// ListFormat1Creations is member.Member.ListFormat1Creations.
-	ListFormat1Creations(ctx context.Context) ([]groupstate.Format1Creation, error)
+	// ReadState calls read with the result of member.Member.GetState, which it must not keep or modify.
+	ReadState(ctx context.Context, read func(*groupstate.State) error) error
+	// ProposeCommand is member.Member.ProposeCommand.
+	ProposeCommand(ctx context.Context, command *groupstate.Command) error
 }
 
 // Config holds everything that a Service uses.
@@ -52,8 +56,8 @@ type Config struct {
 	IsServing func() bool
 	// Attest returns this member's signature of digest, or nil.
 	Attest func(ctx context.Context, digest [32]byte) *dilmunv1.Attestation
-	// ListDirectory keeps the other groups' creations of format 1. If it is empty, each start fetches them.
-	ListDirectory string
+	// DataDirectory holds the file startMarkerName.
+	DataDirectory string
 	Logger        *slog.Logger
 }
 
@@ -63,12 +67,17 @@ type Service struct {
 	// capacities holds nil for a group whose last query failed.
 	capacities cache[uint16, *dilmunv1.GetCapacityResponse]
 	// quorums holds the groups that have shown a quorum to checkQuorum.
-	quorums      cache[uint16, *dilmunv1.GetCapacityResponse]
-	format1Lists cache[format1CacheKey, []groupstate.Format1Creation]
+	quorums cache[uint16, *dilmunv1.GetCapacityResponse]
 	// announcements holds the groups that have logged a topology with this one.
 	announcements cache[uint16, *dilmunv1.PushTopologyResponse]
-	// ownFormat1Lists holds this group's creations of format 1, by version and by home group.
-	ownFormat1Lists cache[format1Version, map[uint16][]groupstate.Format1Creation]
+	// namePages holds this group's pages by the ID of the first.
+	namePages cache[groupstate.NamePageID, []groupstate.NamePage]
+	// conversion lets concurrent calls share one run of convertNames.
+	conversion cache[struct{}, struct{}]
+}
+
+func (s *Service) getScope() roster.Scope {
+	return roster.Scope{ClusterID: s.config.Backend.GetTopology().ClusterID, Group: s.config.Group}
 }
 
 // New returns a service that is ready to handle requests.
@@ -101,9 +110,8 @@ func (s *Service) CreateKeys(ctx context.Context, request *auth.Request, isDirec
 	// The keys of batch 0 fix the parameters and the batch size.
 	first := auth.Route{Group: home, BatchSize: cmp.Or(request.BatchSize, request.Count)}
 	last, err := findKeys(ctx, request, first, isDirect)
-	if apierror.GetCode(err) == apierror.Conflict && !isBound {
-		findKeys = s.findSeparateBatch
-		first.BatchSize, err = s.findSeparateBatchSize(ctx, request, err)
+	if err == nil && last.flags.IsFormat1 && request.Label == "" {
+		findKeys, err = s.findFormat1Batch, s.checkFormat1Creation(ctx, request, last.route.BatchSize)
 	}
 	if err != nil {
 		return nil, err
@@ -111,7 +119,7 @@ func (s *Service) CreateKeys(ctx context.Context, request *auth.Request, isDirec
 	first.BatchIndex = request.BatchIndex
 	response := &dilmunv1.CreateKeysResponse{}
 	for route := first; request.CountBatchKeys(route.BatchIndex, route.BatchSize) > 0; route.BatchIndex++ {
-		if last == nil || route.BatchIndex > 0 {
+		if route.BatchIndex > 0 {
 			last, err = findKeys(ctx, request, route, isDirect)
 		}
 		if err == nil {
@@ -169,6 +177,7 @@ func (s *Service) followRoute(ctx context.Context, request *auth.Request, route 
 			return nil, err
 		}
 	}
+	s.shortenRoute(ctx, request, last.route)
 	return last, nil
 }
 
@@ -193,5 +202,5 @@ func (s *Service) runStep(ctx context.Context, request *auth.Request, route auth
 			return next, err
 		}
 	}
-	return s.fetchDecision(ctx, request, route, !isDirect && !request.StepOptions.IsQuery)
+	return s.fetchDecision(ctx, request, route, !isDirect && (!request.StepOptions.IsQuery || request.StepOptions.IsFormat1Batch))
 }

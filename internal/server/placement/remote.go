@@ -3,24 +3,34 @@ package placement
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
-// fetchAttested returns the answer that 4 members of a group attest.
-func fetchAttested[Answer any](ctx context.Context, s *Service, call routing.Call[routing.Vote[Answer]]) (confirmed Answer, err error) {
+const (
+	// backgroundRetryDelay separates the attempts of the work that no request waits for.
+	backgroundRetryDelay = time.Second
+	// noExpiry is the maxAge of a cached value that never changes.
+	noExpiry = time.Duration(math.MaxInt64)
+)
+
+// fetchAttested returns the answer that 4 members of a group attest, and their signatures.
+func fetchAttested[Answer any](ctx context.Context, s *Service, call routing.Call[routing.Vote[Answer]]) (confirmed Answer, signatures *roster.Signatures, err error) {
 	var tally routing.Tally[Answer]
 	call.IsWrite, call.QuorumTimeout = true, routing.ComputeQuorumTimeout(ctx)
 	tally.RequireAgreement(s.config.Router, &call)
 	_, err = routing.Run(ctx, s.config.Router, call)
+	signatures = new(roster.Signatures)
 	for i := range tally.Agreeing.All() {
-		confirmed = tally.Votes[i].Answer
+		confirmed, signatures[i] = tally.Votes[i].Answer, tally.Votes[i].Attestation.GetSignature()
 	}
-	return confirmed, err
+	return confirmed, signatures, err
 }
 
 // cache holds the last successful result of a load for each key. Concurrent callers share one load.

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"context"
 	"math"
 
@@ -15,6 +14,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
+
+// maxSubmitCount bounds the attempts of submitStep. A rotation of a member key can void each endorsement.
+const maxSubmitCount = 5
 
 // decision is a group's answer to one step.
 type decision struct {
@@ -32,27 +34,16 @@ func (d *decision) isRouteEnd() bool { return d.hasKeys || d.flags.IsOpen || d.f
 
 // decideStep runs a step through this group's log.
 func (s *Service) decideStep(ctx context.Context, request *auth.Request, route auth.Route) (*decision, error) {
-	if request.StepOptions.IsSeparateBatch {
-		return s.querySeparateStep(ctx, request, route)
+	if request.StepOptions.IsFormat1Batch {
+		return s.queryFormat1Batch(ctx, request, route)
 	}
 	current, step := s.config.Backend.GetTopology().Topology, request.WithRoute(route)
-	isChosenByCaller := step.StepOptions.Names != auth.AllNames && !step.StepOptions.IsQuery
+	isChosenByCaller := (step.StepOptions.Names != auth.AllNames || step.StepOptions.IsShortcut) && !step.StepOptions.IsQuery
 	if !isChosenByCaller {
 		step.Route.NextGroup = route.Group
 	}
 	if err := step.ValidateStep(current); err != nil {
 		return nil, err
-	}
-	names := step.SplitNames()
-	if route.Step == 0 && step.HomeGroup == nil && names[0].Label == "" && current.HasFormat1Groups() {
-		if found, err := s.findFormat1Batch(ctx, names[0], route); found != nil || err != nil {
-			return found, err
-		}
-	}
-	if route.Step == 0 && step.HomeGroup == nil && len(names) == 1 && current.HasFormat1Groups() && current.CountOldestGroups() > 1 {
-		if found, err := s.findEarlierPlacement(ctx, step, names[0]); found != nil || err != nil {
-			return found, err
-		}
 	}
 	if !step.IsLookup() && !step.StepOptions.IsQuery {
 		if err := s.announceGroup(ctx); err != nil {
@@ -60,8 +51,8 @@ func (s *Service) decideStep(ctx context.Context, request *auth.Request, route a
 		}
 	}
 	submit := s.proposeStep
-	if isChosenByCaller || route.IsFormat1 || step.IsLookup() || step.StepOptions.IsQuery {
-		submit = s.config.Backend.Submit
+	if isChosenByCaller || step.IsLookup() || step.StepOptions.IsQuery {
+		submit = s.submitStep
 	}
 	reply, err := submit(ctx, step)
 	if err != nil {
@@ -79,9 +70,12 @@ func (s *Service) decideStep(ctx context.Context, request *auth.Request, route a
 	result := &decision{route: route, hasKeys: len(reply.Keys) > 0, flags: reply.Flags, keys: keyrecord.EncodeKeys(reply.Keys...)}
 	if result.hasKeys {
 		result.route.BatchSize = reply.BatchSize
-	} else if !result.isRouteEnd() && len(names) == 1 {
+	} else if !result.isRouteEnd() && len(step.SplitNames()) == 1 {
 		// After a step of two names, the caller queries each route, since either may have passed on alone.
 		result.route.Group, result.route.Step = reply.NextGroup, route.Step+1
+		if reply.Flags.IsShortcut {
+			result.route.Step = auth.KeysStep
+		}
 	}
 	return result, nil
 }
@@ -91,7 +85,7 @@ func (s *Service) proposeStep(ctx context.Context, step *auth.Request) (member.R
 	route, options := step.GetRoute(), step.StepOptions
 	submit := func(nextGroup uint16, isTentative bool) (member.Reply, error) {
 		route.NextGroup, options.IsTentative = nextGroup, isTentative
-		return s.config.Backend.Submit(ctx, step.WithRoute(route).WithStepOptions(options))
+		return s.submitStep(ctx, step.WithRoute(route).WithStepOptions(options))
 	}
 	switch {
 	case isPinned(step):
@@ -100,7 +94,7 @@ func (s *Service) proposeStep(ctx context.Context, step *auth.Request) (member.R
 		}
 		options.IsNextGroupFull = step.Group != route.Group && s.isNamedGroupFull(ctx, step, route)
 		return submit(step.Group, false)
-	case !options.IsTentative || route.Step == auth.MaxFormat4RouteStep || len(s.config.Backend.GetTopology().Groups) == 1:
+	case !options.IsTentative || max(route.Step, options.IDStep) >= auth.MaxFormat4RouteStep || len(s.config.Backend.GetTopology().Groups) == 1:
 		return submit(route.Group, false)
 	}
 	nextGroup := s.selectGroup(ctx, step, route)
@@ -109,6 +103,27 @@ func (s *Service) proposeStep(ctx context.Context, step *auth.Request) (member.R
 		return reply, err
 	}
 	return submit(s.selectOtherGroup(ctx, step, route), false)
+}
+
+// submitStep is Backend.Submit, and supplies what the log needs before it can decide the step.
+func (s *Service) submitStep(ctx context.Context, step *auth.Request) (member.Reply, error) {
+	for range maxSubmitCount {
+		reply, err := s.config.Backend.Submit(ctx, step)
+		switch {
+		case err != nil:
+		case reply.Flags.NeedsConversion:
+			err = s.convertNames(ctx)
+		case reply.Flags.NeedsEndorsement:
+			step = new(*step)
+			step.Endorsement, err = s.collectStepEndorsement(ctx, step)
+		default:
+			return reply, nil
+		}
+		if err != nil {
+			return member.Reply{}, err
+		}
+	}
+	return member.Reply{}, apierror.New(apierror.Unavailable, "this member's roster has not matched the members' endorsements of the step in %d attempts", maxSubmitCount)
 }
 
 // isNamedGroupFull keeps a name from depending for good on a group that would reject its creation.
@@ -127,14 +142,23 @@ func DecodeStepOptions(message *dilmunv1.DecideStepRequest) (options auth.StepOp
 	return options, nil
 }
 
+// decodeStep sets the options of request, which is the authenticated content of message, and returns its route.
+func (s *Service) decodeStep(request *auth.Request, message *dilmunv1.DecideStepRequest) (route auth.Route, err error) {
+	if route = decodeRoute(message.GetRoute()); route.Group != s.config.Group {
+		return route, apierror.New(apierror.Unavailable, "the step is for group %d, but this node is in group %d", route.Group, s.config.Group)
+	}
+	request.StepOptions, err = DecodeStepOptions(message)
+	return route, err
+}
+
+func encodeStep(request *auth.Request, route auth.Route) *dilmunv1.DecideStepRequest {
+	return &dilmunv1.DecideStepRequest{Request: apiwire.EncodeCreateKeys(request), Route: encodeRoute(route), Options: codec.Marshal(request.StepOptions)}
+}
+
 // DecideStep answers a node of another group. request is the authenticated content of message.
 func (s *Service) DecideStep(ctx context.Context, request *auth.Request, message *dilmunv1.DecideStepRequest) (*dilmunv1.DecideStepResponse, error) {
-	route := decodeRoute(cmp.Or(message.GetFormat4Route(), message.GetRoute()))
-	if route.Group != s.config.Group {
-		return nil, apierror.New(apierror.Unavailable, "the step is for group %d, but this node is in group %d", route.Group, s.config.Group)
-	}
-	var err error
-	if request.StepOptions, err = DecodeStepOptions(message); err != nil {
+	route, err := s.decodeStep(request, message)
+	if err != nil {
 		return nil, err
 	}
 	result, err := s.decideStep(ctx, request, route)
@@ -151,7 +175,7 @@ func (s *Service) DecideStep(ctx context.Context, request *auth.Request, message
 	}
 	return &dilmunv1.DecideStepResponse{
 		Route: encodeRoute(result.route), HasKeys: result.hasKeys, Keys: result.keys, Attestation: s.config.Attest(ctx, s.digestDecision(request, route, result)),
-		IsOpen: result.flags.IsOpen, IsLegacy: result.flags.IsLegacy, IsUnrelated: result.flags.IsUnrelated,
+		IsOpen: result.flags.IsOpen, IsLegacy: result.flags.IsLegacy, IsUnrelated: result.flags.IsUnrelated, IsFormat1: result.flags.IsFormat1,
 	}, nil
 }
 
@@ -161,11 +185,12 @@ func (s *Service) fetchDecision(ctx context.Context, request *auth.Request, rout
 	if current := s.config.Backend.GetTopology(); int(route.Group) >= len(current.Groups) {
 		return nil, apierror.New(apierror.Unavailable, "the keys are in group %d, which is not in this node's topology version %d", route.Group, current.Version)
 	}
-	message := &dilmunv1.DecideStepRequest{Request: apiwire.EncodeCreateKeys(request), Format4Route: encodeRoute(route), IncludesKeys: includesKeys, Options: codec.Marshal(request.StepOptions)}
+	message := encodeStep(request, route)
+	message.IncludesKeys = includesKeys
 	send := func(ctx context.Context, node *routing.Node) (vote routing.Vote[*decision], err error) {
 		response, err := node.Placement.DecideStep(ctx, message)
 		vote.Answer, vote.Attestation = &decision{route: decodeRoute(response.GetRoute()), hasKeys: response.GetHasKeys(), keys: response.GetKeys()}, response.GetAttestation()
-		vote.Answer.flags = groupstate.StepFlags{IsOpen: response.GetIsOpen(), IsLegacy: response.GetIsLegacy(), IsUnrelated: response.GetIsUnrelated()}
+		vote.Answer.flags = groupstate.StepFlags{IsOpen: response.GetIsOpen(), IsLegacy: response.GetIsLegacy(), IsUnrelated: response.GetIsUnrelated(), IsFormat1: response.GetIsFormat1()}
 		if rejection, attestation := apiwire.DecodeRejection(err); rejection != nil {
 			vote.Answer, vote.Attestation, err = &decision{rejection: rejection}, attestation, nil
 		}
@@ -178,7 +203,7 @@ func (s *Service) fetchDecision(ctx context.Context, request *auth.Request, rout
 		vote.Digest = s.digestDecision(request, route, vote.Answer)
 		return vote, err
 	}
-	result, err := fetchAttested(ctx, s, routing.Call[routing.Vote[*decision]]{Group: route.Group, IsSheddable: route.IsRoot(), Send: send})
+	result, _, err := fetchAttested(ctx, s, routing.Call[routing.Vote[*decision]]{Group: route.Group, IsSheddable: route.IsRoot(), NeedsOtherGroups: route.Step > 0 && !request.StepOptions.IsQuery, Send: send})
 	if err != nil {
 		return nil, apierror.SetOutcome(err, apierror.OutcomeUnknown)
 	}
@@ -198,12 +223,12 @@ func (s *Service) digestDecision(request *auth.Request, route auth.Route, result
 }
 
 func encodeRoute(route auth.Route) *dilmunv1.Route {
-	return &dilmunv1.Route{Group: uint32(route.Group), Step: route.Step, BatchIndex: route.BatchIndex, BatchSize: route.BatchSize, IsFormat1: route.IsFormat1, NextGroup: uint32(route.NextGroup)}
+	return &dilmunv1.Route{Group: uint32(route.Group), Step: route.Step, BatchIndex: route.BatchIndex, BatchSize: route.BatchSize, NextGroup: uint32(route.NextGroup)}
 }
 
 func decodeRoute(message *dilmunv1.Route) auth.Route {
 	return auth.Route{
 		Group: uint16(min(message.GetGroup(), math.MaxUint16)), Step: message.GetStep(), NextGroup: uint16(min(message.GetNextGroup(), math.MaxUint16)),
-		BatchIndex: message.GetBatchIndex(), BatchSize: message.GetBatchSize(), IsFormat1: message.GetIsFormat1(),
+		BatchIndex: message.GetBatchIndex(), BatchSize: message.GetBatchSize(),
 	}
 }

@@ -61,6 +61,13 @@ func (g *Group) SetCapacity(slotCount int) {
 	g.capacity = slotCount
 }
 
+// GetMemberKey returns the current member key of a seat.
+func (g *Group) GetMemberKey(index seat.Index) ed25519.PrivateKey {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.memberKeys[index]
+}
+
 // CountKeys returns the number of assigned slots.
 func (g *Group) CountKeys() int {
 	g.mutex.Lock()

@@ -36,8 +36,6 @@ type Faults struct {
 	AlterKeys      func([]keyring.Key) []keyring.Key
 	// MemberKey, if set, signs the attestations, which claim roster version 0.
 	MemberKey ed25519.PrivateKey
-	// Format1Creations is the result of ListFormat1Creations.
-	Format1Creations []groupstate.Format1Creation
 	// AlterStatus changes the result of GetStatus.
 	AlterStatus func(*member.Status)
 }
@@ -147,9 +145,14 @@ func (n *Node) Submit(_ context.Context, request *auth.Request) (member.Reply, e
 	return reply, err
 }
 
-// ListFormat1Creations implements apiserver.Backend.
-func (n *Node) ListFormat1Creations(context.Context) ([]groupstate.Format1Creation, error) {
-	return slices.Clone(n.getFaults().Format1Creations), nil
+// ReadState implements apiserver.Backend. The group has no log.
+func (n *Node) ReadState(context.Context, func(*groupstate.State) error) error {
+	return errors.ErrUnsupported
+}
+
+// ProposeCommand implements apiserver.Backend.
+func (n *Node) ProposeCommand(context.Context, *groupstate.Command) error {
+	return errors.ErrUnsupported
 }
 
 // GetStatus implements apiserver.Backend.

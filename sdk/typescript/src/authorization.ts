@@ -10,13 +10,20 @@ import type { OwnerSigner } from "./owner.js";
 /** Half of the nodes' limit, which allows for a clock error of about 2 minutes either way. */
 export const REQUEST_LIFETIME_MS = 150_000;
 const MAX_REQUEST_ID_LENGTH = 128;
+/** Owners sign the first batch of a creation, to which the agent gives at most this size. */
+const MAX_CREATION_BATCH_SIZE = 1024;
 /** The nodes' limit on the signature of a passkey, which is the longest kind. */
 const MAX_OWNER_SIGNATURE_SIZE = 1 << 10;
 
-/** The fields of a signature or of a change of one key, apart from the authorization. */
+/** The fields of a signature, a creation or a change of one key, apart from the authorization. */
 export interface RequestFields {
-  keyId: string;
+  keyId?: string;
+  group?: number;
+  scheme?: string;
+  count?: number;
+  label?: string;
   owner?: Uint8Array;
+  ownerType?: string;
   removeRecoveryOwner?: boolean;
   deletionDelayMs?: bigint;
   message?: Uint8Array;
@@ -65,7 +72,13 @@ export async function authorizeRequest<Fields extends RequestFields>(
     request_id: requestId,
     operation,
     key_id: fields.keyId,
+    group: fields.group,
+    scheme: fields.scheme,
+    count: fields.count,
+    batch_size: fields.count && Math.min(fields.count, MAX_CREATION_BATCH_SIZE),
+    label: fields.label,
     owner: fields.owner && hex.encode(fields.owner),
+    owner_type: fields.ownerType,
     remove_recovery_owner: fields.removeRecoveryOwner,
     deletion_delay_ms: fields.deletionDelayMs,
     message_sha256: fields.message && hex.encode(computeSha256(fields.message)),
@@ -74,6 +87,7 @@ export async function authorizeRequest<Fields extends RequestFields>(
     path: fields.path?.join("/"),
   };
   checkArgument(!/[\r\n]/.test(clusterId + credentialId), "the agent's cluster ID or credential ID has a line break");
+  checkArgument(!/[\r\n]/.test(`${fields.label}${fields.ownerType}`), "label or ownerType has a line break");
   const lines = Object.entries(values).map(([name, value]) => (value ? `${name}=${value}\n` : ""));
   const signAs = async (name: string, signer: OwnerSigner) => {
     const statement = new TextEncoder().encode(`dilmun-request-v1\n${lines.join("")}`);

@@ -1,3 +1,4 @@
+import { randomUUID } from "node:crypto";
 import { OPTION_NAMES, checkType, readArray, readBytes, readObject, readOptions, readString } from "./arguments.js";
 import {
   REQUEST_LIFETIME_MS,
@@ -63,6 +64,8 @@ export interface CreateOptions extends CallOptions {
   owner?: Uint8Array;
   /** The type of owner. Without it, an owner that could be a secp256k1 key is refused. */
   ownerType?: OwnerType;
+  /** Signers of owner's elements. They sign the creation, so that a mistaken owner locks no key. Pass all that can sign now. */
+  newOwnerSigner?: OwnerSigner | readonly OwnerSigner[];
   /** Puts all keys into one group. By default they are spread over all groups. */
   group?: number;
 }
@@ -169,7 +172,15 @@ export class DilmunClient {
    */
   async createKeys(scheme: Scheme, count: number, options?: CreateOptions): Promise<Key[]> {
     checkSchemeName(scheme);
-    const fields = readOptions(options, ["label", "requestId", "owner", "ownerType", "group", "signal"]);
+    const fields = readOptions(options, [
+      "label",
+      "requestId",
+      "owner",
+      "ownerType",
+      "newOwnerSigner",
+      "group",
+      "signal",
+    ]);
     for (const name of ["label", "requestId", "owner"] as const) {
       // An unset variable would otherwise give a key that cannot be found again, or that has no owner.
       const isGiven = name in fields || (name !== "requestId" && options?.[name] === null);
@@ -179,11 +190,21 @@ export class DilmunClient {
     checkRange("count", count, 1, MAX_CREATE_COUNT);
     checkRange("group", group ?? 0, 0, MAX_GROUP);
     checkRequestId(requestId);
+    const newOwnerSigners = [fields.newOwnerSigner ?? []].flat();
+    const isSigned = newOwnerSigners.length > 0;
+    checkArgument(!isSigned || owner !== undefined, "newOwnerSigner needs the option owner");
     // Under another credential, the request ID would name other keys.
-    const credentialId = requestId && (await fetchIdentity(this.#channel, signal)).credentialId;
-    const request = { scheme, count, group, owner, ownerType, label, authorization: { credentialId, requestId } };
+    const identity = requestId || isSigned ? await fetchIdentity(this.#channel, signal) : undefined;
+    const creation = { scheme, count, group, owner, ownerType, label };
+    const request = isSigned
+      ? await authorizeRequest(this.#channel, identity!, "create_keys", creation, {
+          requestId: requestId ?? `generated:${randomUUID()}`,
+          newOwnerSigners,
+          signal,
+        })
+      : { ...creation, authorization: { credentialId: identity?.credentialId, requestId } };
     const timeoutMs = REQUEST_LIFETIME_MS * Math.ceil(count / KEYS_PER_LIFETIME);
-    const isIdempotent = (requestId ?? label) !== undefined;
+    const isIdempotent = isSigned || (requestId ?? label) !== undefined;
     const { keys } = await this.#channel
       .callMethod(KeyService.method.createKeys, request, { timeoutMs, signal, isIdempotent })
       .catch(markOutcomeUnknown);

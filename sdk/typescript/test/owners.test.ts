@@ -98,3 +98,26 @@ test("a set or a passkey that is not what its caller meant is refused", () => {
   const { publicKey } = generateKeyPairSync("ed25519");
   assert.throws(() => encodePasskey({ publicKey, relyingPartyId: "a.com", origin: "https://a.com" }), /ES256/);
 });
+
+test("a creation is rejected unless each of its signers is an owner", async (t) => {
+  const vault = await DilmunClient.open(cluster.profilePath);
+  t.after(() => vault.close());
+  const [phone, backup, mistake] = [generatePasskey(), generateOwner(), generateOwner()];
+  const newOwnerSigner = [phone.ownerSigner, backup.ownerSigner];
+  const encodeSet = (owner: Uint8Array) => encodeOwnerSet({ owners: [phone.owner], recovery: { owner, delayMs } });
+  await assertRefusal(vault.createKey("ed25519", { newOwnerSigner }), "invalid_argument");
+  await assertRefusal(
+    vault.createKey("ed25519", { label: "signed", owner: encodeSet(mistake.owner), newOwnerSigner }),
+    "permission_denied",
+  );
+  const key = await vault.createKey("ed25519", { label: "signed", owner: encodeSet(backup.owner), newOwnerSigner });
+  await vault.sign(key.id, message, { ownerSigner: phone.ownerSigner });
+
+  const options = { owner: backup.owner, ownerType: "ed25519", group: 0, requestId: "signed" } as const;
+  const signed = await vault.createKeys("bip340", 1025, { ...options, newOwnerSigner: backup.ownerSigner });
+  const repeated = await vault.createKeys("bip340", 1025, options);
+  assert.deepEqual(
+    repeated.map(({ id }) => id),
+    signed.map(({ id }) => id),
+  );
+});

@@ -41,9 +41,12 @@ const (
 	// PlacementServiceGetCapacityProcedure is the fully-qualified name of the PlacementService's
 	// GetCapacity RPC.
 	PlacementServiceGetCapacityProcedure = "/dilmun.v1.PlacementService/GetCapacity"
-	// PlacementServiceListFormat1CreationsProcedure is the fully-qualified name of the
-	// PlacementService's ListFormat1Creations RPC.
-	PlacementServiceListFormat1CreationsProcedure = "/dilmun.v1.PlacementService/ListFormat1Creations"
+	// PlacementServiceEndorseStepProcedure is the fully-qualified name of the PlacementService's
+	// EndorseStep RPC.
+	PlacementServiceEndorseStepProcedure = "/dilmun.v1.PlacementService/EndorseStep"
+	// PlacementServiceGetNamePageProcedure is the fully-qualified name of the PlacementService's
+	// GetNamePage RPC.
+	PlacementServiceGetNamePageProcedure = "/dilmun.v1.PlacementService/GetNamePage"
 )
 
 // PlacementServiceClient is a client for the dilmun.v1.PlacementService service.
@@ -52,8 +55,11 @@ type PlacementServiceClient interface {
 	DecideStep(context.Context, *v1.DecideStepRequest) (*v1.DecideStepResponse, error)
 	// GetCapacity says how many keys the group can assign. It waits for neither the log nor the disk.
 	GetCapacity(context.Context, *v1.GetCapacityRequest) (*v1.GetCapacityResponse, error)
-	// ListFormat1Creations returns one page of the creations that the group applied in log format 1.
-	ListFormat1Creations(context.Context, *v1.ListFormat1CreationsRequest) (*v1.ListFormat1CreationsResponse, error)
+	// EndorseStep has a member of the step's group follow the routes that lead to it, and sign that for its log.
+	EndorseStep(context.Context, *v1.DecideStepRequest) (*v1.EndorseStepResponse, error)
+	// GetNamePage returns names that got keys in a group without their home group's knowledge. A member
+	// of that group answers from its state, and one of the home group from the attestations of 4 of those.
+	GetNamePage(context.Context, *v1.GetNamePageRequest) (*v1.GetNamePageResponse, error)
 }
 
 // NewPlacementServiceClient constructs a client for the dilmun.v1.PlacementService service. By
@@ -79,10 +85,16 @@ func NewPlacementServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(placementServiceMethods.ByName("GetCapacity")),
 			connect.WithClientOptions(opts...),
 		),
-		listFormat1Creations: connect.NewClient[v1.ListFormat1CreationsRequest, v1.ListFormat1CreationsResponse](
+		endorseStep: connect.NewClient[v1.DecideStepRequest, v1.EndorseStepResponse](
 			httpClient,
-			baseURL+PlacementServiceListFormat1CreationsProcedure,
-			connect.WithSchema(placementServiceMethods.ByName("ListFormat1Creations")),
+			baseURL+PlacementServiceEndorseStepProcedure,
+			connect.WithSchema(placementServiceMethods.ByName("EndorseStep")),
+			connect.WithClientOptions(opts...),
+		),
+		getNamePage: connect.NewClient[v1.GetNamePageRequest, v1.GetNamePageResponse](
+			httpClient,
+			baseURL+PlacementServiceGetNamePageProcedure,
+			connect.WithSchema(placementServiceMethods.ByName("GetNamePage")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -90,9 +102,10 @@ func NewPlacementServiceClient(httpClient connect.HTTPClient, baseURL string, op
 
 // placementServiceClient implements PlacementServiceClient.
 type placementServiceClient struct {
-	decideStep           *connect.Client[v1.DecideStepRequest, v1.DecideStepResponse]
-	getCapacity          *connect.Client[v1.GetCapacityRequest, v1.GetCapacityResponse]
-	listFormat1Creations *connect.Client[v1.ListFormat1CreationsRequest, v1.ListFormat1CreationsResponse]
+	decideStep  *connect.Client[v1.DecideStepRequest, v1.DecideStepResponse]
+	getCapacity *connect.Client[v1.GetCapacityRequest, v1.GetCapacityResponse]
+	endorseStep *connect.Client[v1.DecideStepRequest, v1.EndorseStepResponse]
+	getNamePage *connect.Client[v1.GetNamePageRequest, v1.GetNamePageResponse]
 }
 
 // DecideStep calls dilmun.v1.PlacementService.DecideStep.
@@ -113,9 +126,18 @@ func (c *placementServiceClient) GetCapacity(ctx context.Context, req *v1.GetCap
 	return nil, err
 }
 
-// ListFormat1Creations calls dilmun.v1.PlacementService.ListFormat1Creations.
-func (c *placementServiceClient) ListFormat1Creations(ctx context.Context, req *v1.ListFormat1CreationsRequest) (*v1.ListFormat1CreationsResponse, error) {
-	response, err := c.listFormat1Creations.CallUnary(ctx, connect.NewRequest(req))
+// EndorseStep calls dilmun.v1.PlacementService.EndorseStep.
+func (c *placementServiceClient) EndorseStep(ctx context.Context, req *v1.DecideStepRequest) (*v1.EndorseStepResponse, error) {
+	response, err := c.endorseStep.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetNamePage calls dilmun.v1.PlacementService.GetNamePage.
+func (c *placementServiceClient) GetNamePage(ctx context.Context, req *v1.GetNamePageRequest) (*v1.GetNamePageResponse, error) {
+	response, err := c.getNamePage.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -128,8 +150,11 @@ type PlacementServiceHandler interface {
 	DecideStep(context.Context, *v1.DecideStepRequest) (*v1.DecideStepResponse, error)
 	// GetCapacity says how many keys the group can assign. It waits for neither the log nor the disk.
 	GetCapacity(context.Context, *v1.GetCapacityRequest) (*v1.GetCapacityResponse, error)
-	// ListFormat1Creations returns one page of the creations that the group applied in log format 1.
-	ListFormat1Creations(context.Context, *v1.ListFormat1CreationsRequest) (*v1.ListFormat1CreationsResponse, error)
+	// EndorseStep has a member of the step's group follow the routes that lead to it, and sign that for its log.
+	EndorseStep(context.Context, *v1.DecideStepRequest) (*v1.EndorseStepResponse, error)
+	// GetNamePage returns names that got keys in a group without their home group's knowledge. A member
+	// of that group answers from its state, and one of the home group from the attestations of 4 of those.
+	GetNamePage(context.Context, *v1.GetNamePageRequest) (*v1.GetNamePageResponse, error)
 }
 
 // NewPlacementServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -151,10 +176,16 @@ func NewPlacementServiceHandler(svc PlacementServiceHandler, opts ...connect.Han
 		connect.WithSchema(placementServiceMethods.ByName("GetCapacity")),
 		connect.WithHandlerOptions(opts...),
 	)
-	placementServiceListFormat1CreationsHandler := connect.NewUnaryHandlerSimple(
-		PlacementServiceListFormat1CreationsProcedure,
-		svc.ListFormat1Creations,
-		connect.WithSchema(placementServiceMethods.ByName("ListFormat1Creations")),
+	placementServiceEndorseStepHandler := connect.NewUnaryHandlerSimple(
+		PlacementServiceEndorseStepProcedure,
+		svc.EndorseStep,
+		connect.WithSchema(placementServiceMethods.ByName("EndorseStep")),
+		connect.WithHandlerOptions(opts...),
+	)
+	placementServiceGetNamePageHandler := connect.NewUnaryHandlerSimple(
+		PlacementServiceGetNamePageProcedure,
+		svc.GetNamePage,
+		connect.WithSchema(placementServiceMethods.ByName("GetNamePage")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/dilmun.v1.PlacementService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -163,8 +194,10 @@ func NewPlacementServiceHandler(svc PlacementServiceHandler, opts ...connect.Han
 			placementServiceDecideStepHandler.ServeHTTP(w, r)
 		case PlacementServiceGetCapacityProcedure:
 			placementServiceGetCapacityHandler.ServeHTTP(w, r)
-		case PlacementServiceListFormat1CreationsProcedure:
-			placementServiceListFormat1CreationsHandler.ServeHTTP(w, r)
+		case PlacementServiceEndorseStepProcedure:
+			placementServiceEndorseStepHandler.ServeHTTP(w, r)
+		case PlacementServiceGetNamePageProcedure:
+			placementServiceGetNamePageHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -182,6 +215,10 @@ func (UnimplementedPlacementServiceHandler) GetCapacity(context.Context, *v1.Get
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.PlacementService.GetCapacity is not implemented"))
 }
 
-func (UnimplementedPlacementServiceHandler) ListFormat1Creations(context.Context, *v1.ListFormat1CreationsRequest) (*v1.ListFormat1CreationsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.PlacementService.ListFormat1Creations is not implemented"))
+func (UnimplementedPlacementServiceHandler) EndorseStep(context.Context, *v1.DecideStepRequest) (*v1.EndorseStepResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.PlacementService.EndorseStep is not implemented"))
+}
+
+func (UnimplementedPlacementServiceHandler) GetNamePage(context.Context, *v1.GetNamePageRequest) (*v1.GetNamePageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.PlacementService.GetNamePage is not implemented"))
 }

@@ -71,6 +71,9 @@ func (s *State) prepareRequest(request *auth.Request) (func(), error) {
 	if s.isEntryBefore(2) {
 		return s.prepareFormat1Request(request)
 	}
+	if request.Operation == auth.CreateKey && len(request.NewOwnerSignatures) > 0 {
+		return nil, errors.New("a creation before format 5 has no owners' signatures")
+	}
 	if err := s.checkGroup(request); err != nil {
 		return nil, err
 	}

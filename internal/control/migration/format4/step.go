@@ -8,6 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // These are the rules for the steps of a creation from log format 4 on. A label and a request ID each have a
@@ -149,7 +150,7 @@ func (s *State) checkNamedKeys(request, name *auth.Request, placement *Placement
 // checkStep returns the reason to reject an undecided step, other than the state of keys. A defect in
 // a field that nobody signs is no *apierror.Error, or any member could have a request rejected.
 func (s *State) checkStep(request *auth.Request) error {
-	if err := request.ValidateStep(s.topology); err != nil {
+	if err := validateStep(request, s.topology); err != nil {
 		return errors.New("creation: " + err.Error())
 	}
 	if s.omitsFormat1Flag(request) {
@@ -257,6 +258,24 @@ func CheckUndeleted(request *auth.Request, key keyring.Key) error {
 		return apierror.New(apierror.KeyDeleted, "%s names the deleted key %v; use a new %s", name, key.ID, kind)
 	case keyring.KeyPendingDeletion:
 		return apierror.New(apierror.KeyDisabled, "%s names key %v, which is scheduled for deletion; cancel that, or use a new %s", name, key.ID, kind)
+	}
+	return nil
+}
+
+// validateStep checks the routes of a step against the signed fields and the topology.
+func validateStep(r *auth.Request, t *topology.Topology) error {
+	route := r.GetRoute()
+	if r.StepOptions.Names > auth.RequestIDOnly || r.StepOptions.IsFormat1Batch || r.BatchIndex > 0 && route.BatchSize != r.BatchSize && !route.IsFormat1 {
+		return apierror.New(apierror.InvalidArgument, "the request has no step with name selector %d and batch size %d", r.StepOptions.Names, route.BatchSize)
+	}
+	for _, name := range r.SplitNames() {
+		batch := name.WithRoute(name.GetRoute())
+		if route.BatchIndex == 0 {
+			batch.BatchIndex = 0 // Every batch may look up batch 0.
+		}
+		if err := batch.ValidateRoute(t, auth.MaxFormat4RouteStep); err != nil {
+			return err
+		}
 	}
 	return nil
 }
