@@ -72,6 +72,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Authorization, and what a client believes](authorization.md)
 - [Final errors of changes](final-errors.md)
 - [Placement of created keys](key-placement.md)
+- [Endorsed steps, shortcuts and the conversion of early names](endorsed-steps.md)
 - [Labels, request IDs and owners that lost money](wallet-names.md)
 - [Owner types and proof of possession](owners.md)
 - [Passkeys, owner sets and recovery](passkeys-and-recovery.md)
