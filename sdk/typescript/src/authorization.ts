@@ -15,15 +15,19 @@ const MAX_CREATION_BATCH_SIZE = 1024;
 /** The nodes' limit on the signature of a passkey, which is the longest kind. */
 const MAX_OWNER_SIGNATURE_SIZE = 1 << 10;
 
-/** The fields of a signature, a creation or a change of one key, apart from the authorization. */
-export interface RequestFields {
-  keyId?: string;
+/** The fields that only a creation has. */
+interface CreationFields {
   group?: number;
   scheme?: string;
   count?: number;
   label?: string;
-  owner?: Uint8Array;
   ownerType?: string;
+}
+
+/** The fields of a signature or of a change of one key, apart from the authorization. */
+export interface RequestFields {
+  keyId: string;
+  owner?: Uint8Array;
   removeRecoveryOwner?: boolean;
   deletionDelayMs?: bigint;
   message?: Uint8Array;
@@ -56,7 +60,7 @@ export function checkRequestId(requestId: string | undefined): void {
  * Returns a request that lacks only the credential's signature, which the agent adds. Its fixed credential, request ID and
  * expiry make a repetition a copy of the same request. The statement is built here, so that no agent chooses what an owner signs.
  */
-export async function authorizeRequest<Fields extends RequestFields>(
+export async function authorizeRequest<Fields extends Partial<RequestFields> & CreationFields>(
   channel: Channel,
   { clusterId, credentialId }: GetIdentityResponse,
   operation: string,
