@@ -125,6 +125,7 @@ func (m *storedMember) open() (err error) {
 		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges, GetRenewalTime: n.direct.GetRenewalTime,
 		GetResponsivePeers: func() seat.Set { return n.transport.GetResponsivePeers(transport.Control) },
 		GetConnectedPeers:  func() seat.Set { return n.transport.GetConnectedPeers(transport.Control) },
+		GetFreeBytes:       n.getFreeBytes,
 		HasDiscardedFiles:  n.hasDiscardedFiles,
 	})
 	if err != nil {
@@ -251,4 +252,10 @@ func (c Config) openWitness(clusterID string, logger *slog.Logger) (startup.Witn
 	}
 	logger.Warn("cannot keep a witness, so each restart waits for the peers as after a reboot; set witness_directory to a directory on tmpfs", "error", err)
 	return &startup.MemoryWitness{}, nil
+}
+
+// getFreeBytes reports no space if the directory cannot be read. The next write then reports the cause.
+func (n *node) getFreeBytes() int64 {
+	freeBytes, _ := vfs.GetFreeBytes(n.config.DataDirectory)
+	return freeBytes
 }

@@ -68,6 +68,8 @@ type Config struct {
 	GetConnectedPeers func() seat.Set
 	// GetResponsivePeers returns those of them whose process has sent anything within 1.5 s.
 	GetResponsivePeers func() seat.Set
+	// GetFreeBytes returns the free space of the data directory.
+	GetFreeBytes func() int64
 	// OnKeyChanges may be nil. It is called with each entry that changes keys.
 	// With isReplay, an earlier process may have reported that entry already.
 	OnKeyChanges func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)
@@ -126,6 +128,7 @@ const (
 	AlertLogConflict           AlertName = "log_conflict"
 	AlertRestartCheck          AlertName = "restart_check_waiting"
 	AlertRefreshOverdue        AlertName = "refresh_overdue"
+	AlertDiskReserve           AlertName = "disk_reserve"
 	AlertRepairStalled         AlertName = "repair_stalled"
 	AlertSharesUnavailable     AlertName = "shares_unavailable"
 	AlertRetainedLogIncomplete AlertName = "retained_log_incomplete"

@@ -52,6 +52,8 @@ type Heartbeat struct {
 	// HasUnreportedRestart asks the leader for a tick, which starts the erasure hold of a mass restart.
 	HasUnreportedRestart bool
 	RosterID             RosterID
+	// IsWithinReserve is true while the sender refuses entries for lack of disk space.
+	IsWithinReserve bool
 	// Live is the sender's getSeatsToHeal.
 	Live seat.Set
 }
@@ -70,7 +72,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 		common.BaseIndex, common.RosterID = m.store.GetBaseIndex(), m.getRosterID()
 		common.SettledIndex, common.Missing = m.settledIndex, m.vault.ListMissing()
 		common.HasUnreportedRestart = m.getMassRestartIndex().Last != 0
-		common.MissingEndorsements = m.endorsements.missing
+		common.MissingEndorsements, common.IsWithinReserve = m.endorsements.missing, m.isWithinReserve
 		common.Connectivity, common.Live = m.getConnectivity(m.config.Seat), m.getSeatsToHeal()
 	}
 	for to := range peers.All() {

@@ -93,6 +93,8 @@ type replica struct {
 	isCompletingRejoin bool
 	// sourcesNeededAt is the uptime since which fewer than 3 peers can sign without the snapshot sources, or 0.
 	sourcesNeededAt time.Duration
+	// isWithinReserve is the last result of measureFreeSpace.
+	isWithinReserve bool
 	// hasAppliedTick is false until this process applies a tick that is no replay.
 	hasAppliedTick bool
 	issuedReceipts [seat.Count]issuedReceipt
@@ -263,6 +265,7 @@ func (m *Member) Tick() {
 	}
 	if isHeartbeatDue {
 		m.recordRunningIndexes()
+		m.measureFreeSpace()
 	}
 	m.log.Tick(isHeartbeatDue)
 	m.groupClock.Save(m.topology.Settings.GetTickPeriod(), m.getUptime())

@@ -160,7 +160,7 @@ func (m *Member) dispatchWhileRejoining(from seat.Index, message *Message) {
 func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 	switch {
 	case message.Log != nil:
-		if err := m.checkAppendedEntries(message.Log.Raft); err != nil {
+		if err := m.admitAppend(&m.peers.rows[from], message.Log.Raft); err != nil {
 			m.rejectMessage(from, err)
 			return
 		}
@@ -173,6 +173,10 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 	case message.RestartQuery != nil:
 		m.answerRestartQuery(from, *message.RestartQuery)
 	case message.RestartAnswer != nil:
+		if err := m.chargeDecoding(&m.peers.rows[from], message.RestartAnswer.Tail.Entries); err != nil {
+			m.rejectMessage(from, err)
+			return
+		}
 		m.discardFormerAnswers()
 		m.restartCheck.ReceiveAnswer(from, message.RestartAnswer, m.getUptime())
 	case message.Command != nil:

@@ -10,15 +10,29 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// checkAppendedEntries refuses an entry that no honest leader makes, and that each member would decode again at every replay.
-// Earlier releases stored such entries, so it checks only those after the first one of the current format. appended may be nil.
-func (m *Member) checkAppendedEntries(appended *grouplog.RaftMessage) error {
-	if appended == nil || !m.state.HasCurrentFormat() {
-		return nil
-	}
-	if appended.Index < m.state.Index {
+// admitAppend returns an error if a Raft message of a peer must be dropped. appended may be nil.
+func (m *Member) admitAppend(p *peer, appended *grouplog.RaftMessage) error {
+	if appended != nil && appended.Index < m.state.Index {
 		// Raft answers such a message with its commit index, and stores no entry of it.
 		appended.Entries = nil
+	}
+	if appended == nil || len(appended.Entries) == 0 {
+		return nil
+	}
+	if err := m.chargeDecoding(p, appended.Entries); err != nil {
+		return err
+	}
+	if err := m.checkAppendedEntries(appended); err != nil {
+		return err
+	}
+	return m.chargeReserve(p, appended)
+}
+
+// checkAppendedEntries refuses an entry that no honest leader makes, and that each member would decode again at every replay.
+// Earlier releases stored such entries, so it checks only those after the first one of the current format.
+func (m *Member) checkAppendedEntries(appended *grouplog.RaftMessage) error {
+	if !m.state.HasCurrentFormat() {
+		return nil
 	}
 	for _, stored := range appended.Entries {
 		entry, _ := groupstate.DecodeEntry(stored.Data) // A malformed entry is empty.

@@ -33,6 +33,11 @@ type peer struct {
 	topologyParseAt time.Duration
 	// pageDecodeAt is the uptime before which the peer's pages are ignored.
 	pageDecodeAt time.Duration
+	// entryDecodeAt is the uptime before which the peer's uncertified entries are ignored.
+	entryDecodeAt time.Duration
+	// smallEntryAt, largeEntryAt and orderVersion are the peer's use of the reserve of disk space.
+	smallEntryAt, largeEntryAt time.Duration
+	orderVersion               uint64
 	// receiptCheckAt is the uptime before which the peer's receipts are not verified.
 	receiptCheckAt time.Duration
 	// confirmed is the last acknowledgement that was found on this log. awaited is an earlier

@@ -103,6 +103,12 @@ func (m *Member) proposeEntries() {
 		}
 		return
 	}
+	if m.isGroupWithinReserve() {
+		if reports := m.collectTick(); reports != nil {
+			m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Tick: reports}}))
+		}
+		return
+	}
 	records := m.takeRecords()
 	var commands []groupstate.Command
 	// A creation in the entry of that tick would take a held slot too.

@@ -273,6 +273,10 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 		raise(AlertRetainedLogIncomplete, m.getBackfillSources(), "nodes %v claim retained log entries that this node lacks, and do not send them")
 	}
 	raise(AlertRepairStalled, m.retention.stalledSeats, "nodes %v have lacked shares for over "+repairAlertDelay.String()+", and the log is not compacted meanwhile")
+	if m.isWithinReserve {
+		alerts = append(alerts, Alert{Name: AlertDiskReserve, Message: fmt.Sprintf(
+			"the data directory is nearly full beside a retained log of %d bytes, so this node refuses changes and refreshes from the leader", m.store.GetRetainedBytes())})
+	}
 	if m.isRefreshOverdue() {
 		message := fmt.Sprintf("the oldest share was refreshed %s ago", m.getOldestShareAge().Round(time.Second))
 		if leader, ok := m.log.GetLeader(); ok {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -39,6 +40,8 @@ type Node struct {
 	ClockOffset time.Duration
 	// MaxFlushDelay bounds the time from an input to the next Flush. Inputs in between share it.
 	MaxFlushDelay time.Duration
+	// GetFreeBytes is the free space that the member sees. Disk has no capacity.
+	GetFreeBytes func() int64
 	// OnKeyChanges and IsReplayNeeded are passed to the member at each start.
 	OnKeyChanges   func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)
 	IsReplayNeeded func(logIndex uint64) bool
@@ -67,7 +70,7 @@ type Node struct {
 }
 
 func (g *Group) addMachine(index seat.Index) *Node {
-	node := &Node{Seat: index, group: g, MaxFlushDelay: time.Millisecond, shardIdentity: []byte{byte(index)}}
+	node := &Node{Seat: index, group: g, MaxFlushDelay: time.Millisecond, GetFreeBytes: func() int64 { return math.MaxInt64 }, shardIdentity: []byte{byte(index)}}
 	g.machines[index] = append(g.machines[index], node)
 	return node
 }
@@ -228,6 +231,7 @@ func (n *Node) openMember() (err error) {
 		Clock: n.process, Network: n.process, Logger: slog.New(markHandler{n}), JitterSeed: n.group.Random.Uint64(),
 		OnTopology: func(signed *topology.Signed) { n.topology = signed }, OnMemberKeys: n.publishMemberKeys, GetRenewalTime: func() time.Duration { return n.group.RenewalTime },
 		OnKeyChanges: n.OnKeyChanges, IsReplayNeeded: n.IsReplayNeeded, GetConnectedPeers: n.getConnectedPeers, GetResponsivePeers: n.getConnectedPeers,
+		GetFreeBytes: func() int64 { return n.GetFreeBytes() },
 	})
 	return err
 }
