@@ -14,7 +14,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // buildCostlyEntry returns 210 kB that take about 100 times as much memory to decode.
@@ -62,7 +61,5 @@ func TestMemberDecodesFewInvalidAppendsOfAPeer(t *testing.T) {
 	}
 	c.AdvanceTime(member.IdleTickInterval)
 	runtime.ReadMemStats(&after)
-	testenv.ExpectFailure(t, "A corrupt member slows a peer with costly entries", func(t require.TestingT) {
-		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(maxAllocationFactor*messageCount*len(entry.Data)))
-	})
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(maxAllocationFactor*messageCount*len(entry.Data)))
 }

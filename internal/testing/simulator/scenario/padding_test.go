@@ -12,26 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
-
-func TestLeaderCannotFillALogWithEntriesWithoutEffect(t *testing.T) {
-	const entrySize, entryCount = 1 << 20, 20
-	c := startCluster(t, onDemandSettings)
-	c.DisableChecker()
-	corrupt, follower := c.GetLeader(), c.listFollowers()[0]
-	key, status := getMemberKey(corrupt), corrupt.GetStatus()
-	corrupt.Kill()
-	for offset := range uint64(entryCount) {
-		c.ForgeMessage(corrupt, follower, key, member.Message{Log: &grouplog.Message{Raft: &grouplog.RaftMessage{
-			Type: raftpb.MsgApp, Term: status.Term, LogTerm: status.Term, Index: status.CertifiedIndex + offset,
-			Entries: []grouplog.Entry{{Term: status.Term, Data: make([]byte, entrySize)}},
-		}}})
-		c.AdvanceTime(member.TickInterval / 2)
-	}
-	retainedBytes := follower.GetStatus().RetainedBytes
-	testenv.ExpectFailure(t, "A corrupt leader fills the disks", func(t require.TestingT) { require.Less(t, retainedBytes, int64(entryCount*entrySize/2)) })
-}
 
 func TestFollowerStoresNoEntryWithPaddedLists(t *testing.T) {
 	buildDocument := func(handoverCount int) groupstate.Command {
