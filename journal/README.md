@@ -55,7 +55,8 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [How a member with an empty or old disk returns](rejoin.md)
 - [Recovery orders that may be wrong](recovery-orders.md)
 - [Signatures for an adopted state](signed-state.md)
-- [Measuring absence](absence.md)
+- [Measuring absence](absence.md), replaced by [admission by evidence](admission-by-evidence.md)
+- [What a corrupt leader may consume](leader-budgets.md)
 - [The cost of catching up](catch-up-cost.md)
 - [What the control plane costs](control-plane-cost.md)
 - [Splitting the member](member-split.md)

@@ -1,5 +1,7 @@
 # Measuring absence
 
+This describes the releases up to 9fe3d9d. [Admission by evidence](admission-by-evidence.md) has replaced it.
+
 ## Problem
 
 P4 admits a member after an absence of up to `max_absence`, and refuses it after a longer one. Release 51e2c67 failed in both

@@ -1,6 +1,6 @@
 # An expired member returns without an order, or a member expires early
 
-Models found these as testers (bugs 4.1 and 4.2). Each broke P4.
+Models found these as testers (bugs 4.1 and 4.2). Each broke P4. [Admission by evidence](admission-by-evidence.md) has since replaced this rule, and fixed the open case.
 
 ## The rule
 

@@ -1,6 +1,7 @@
 # Open bugs with wrong clocks
 
 Models found these by comparing the documents with the promises. Another model wrote the tests and the arguments of the first two.
+[Admission by evidence](admission-by-evidence.md) has since fixed the two about absence.
 
 ## A reset clock hides an absence during an outage
 

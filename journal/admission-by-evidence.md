@@ -1,0 +1,55 @@
+# Admission needs evidence
+
+## Problem
+
+Up to 9fe3d9d, a seat was admitted unless one of [three measurements](absence.md) refused it. Models found five more bugs after many patches:
+
+| bug | cause |
+| --- | --- |
+| An expired member got all shares once its data directory was emptied. | Its rejoin reset the log's measurement, and a leader that had been down had none of its own. |
+| Readmitted members admitted one that was cut off. | They had no measurement, and believed its own word. |
+| A reset clock hid an outage of the group. | Only the member measured its downtime. |
+| A stale peer with a reset clock served an expired member. | It believed its own clock. |
+| Simulator seed 920836 showed a member as `expired` that lacked no old entry. | Not traced. The code that dated entries is gone. |
+
+In the first three, a missing measurement meant admission. Now it means refusal. [architecture.md](../docs/architecture.md#return-of-a-member) has the rule.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Only logged reports | P4 promises a catch-up without a quorum. |
+| Only ages that admitted peers pass on | A member that one peer saw in time is refused while that peer is down. Members that were readmitted together admit nobody else. |
+| Only signed receipts | Every age would depend on wall clocks, and a jump of all clocks would expire an absent member. |
+| Ages, receipts and reports, all capped by the first tick that their source lacks | **Chosen.** |
+
+[absence.md](absence.md#options) had rejected ages and receipts for three reasons. Each has an answer:
+
+- An age loses the latency of each hop. A heartbeat now echoes the receiver's uptime, so the receiver adds an upper bound of the delay. That also dates heartbeats that waited in a paused process's socket.
+- Two members renew each other for ever. The cap ends that while the log runs. Without any quorum they are present, as `TestPresenceWithoutAQuorumIsNoAbsence` requires.
+- Member keys rotate. That needs a quorum, which then has the signer's ages. So only current keys count.
+
+A member no longer proves which tick it holds. An admitted one may fetch the log anyway, and the claim of any other is bounded by its last logged report.
+
+## Review
+
+A second model reviewed the design, and found three faults:
+
+| finding | answer |
+| --- | --- |
+| A paused virtual machine understates an age, and all peers would take its word. | An age carries the seat's tick index, and each receiver caps it by its own table (`TestPeerWithAnUnderstatedAgeReadmitsNoMember`). |
+| Heartbeats need only a TLS key. | Evidence of another seat needs the sender's member key. Evidence of the receiver does not, because a restored member cannot check its peers' keys. |
+| A receipt that is dated by the latest clock lets its subject choose the date. | A member writes the agreed clock or its own, and uses the latest only to read. |
+
+It also asked that an order which a peer learns late gives no second limit (`TestOrderThatAPeerLearnsLateGivesNoSecondLimit`). That holds once the log has the order. Without any quorum, such a peer still dates the order by its own return.
+
+## Cost
+
+- A member that ran alone beyond the limit needs an order. It cannot be told from one whose clock was reset. All its peers need one then too.
+- Two restarted members do not serve each other while one clock is ahead, until it is corrected or 4 members run.
+- Two sides of a partition in which neither has a quorum now meet again without an order. They have missed nothing.
+- Without a quorum, a member signs up to 2 receipts per peer and tick period.
+- The code is not shorter: the package and its adapter have about 780 lines, against 590. The log loses about 130.
+
+One corrupt member can still readmit an expired one, and [two cases with reset clocks](../docs/security.md#limits-without-a-fix) remain.
+Using the majority of the reachable clocks would end one of them, but 3 clocks that are ahead would then stop a restarted quorum.
