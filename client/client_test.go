@@ -275,13 +275,13 @@ func TestStatusWorksWithoutQuorum(t *testing.T) {
 		node.SetNetwork(apitest.Refusing)
 	}
 	cluster.Nodes[0].SetFaults(apitest.Faults{AlterStatus: func(status *member.Status) {
-		status.CertifiedIndex, status.OldestShareAge = 9, time.Minute
+		status.CertifiedIndex, status.ShardCount, status.OldestShareAge = 9, 1, time.Minute
 		status.Seats[1].State, status.Seats[2].State, status.Seats[3].PendingUpdates = member.StateExpired, member.StateExpired, 18
 	}})
-	cluster.Nodes[1].SetFaults(apitest.Faults{AlterStatus: func(status *member.Status) { status.OldestShareAge = time.Hour }})
+	cluster.Nodes[1].SetFaults(apitest.Faults{AlterStatus: func(status *member.Status) { status.ShardCount, status.OldestShareAge = 1, time.Hour }})
 	fleet, err := sdk.GetStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, time.Minute, fleet.OldestShareAge)
+	require.Equal(t, time.Hour, fleet.OldestShareAge, "a higher index proves nothing")
 	for node, expected := range []client.SeatStatus{
 		{State: client.NodeCurrent}, {State: client.NodeExpired}, {State: client.NodeExpired}, {State: client.NodeUnreachable, PendingUpdates: 18},
 	} {

@@ -133,7 +133,8 @@ func TestMeterHandlesRestartedUnreachableAndAddedNodes(t *testing.T) {
 	require.Equal(t, []signingSample{{}}, meter.samples)
 	// Node 0 makes 60 partial signatures, node 1 restarts and makes 20, node 2 fails and node 3 returns.
 	addStatus(14, []uint64{1060, 20, 0, 5000, 0, 0, 0, 5000}, 2)
-	require.Equal(t, []signingSample{{}, {IsKnown: true, RatePerSecond: 4, RefusalsPerSecond: 4, LatencyMS: 3}}, meter.samples)
+	addStatus(14, []uint64{1120, 40, 0, 5000, 0, 0, 0, 5000}, 2)
+	require.Equal(t, []signingSample{{}, {}, {IsKnown: true, RatePerSecond: 4, RefusalsPerSecond: 4, LatencyMS: 3}}, meter.samples)
 
 	for range 2 * maxSampleCount {
 		addStatus(7, nil)
@@ -184,6 +185,7 @@ func TestOutageKeepsTheKeyCountAndTheCharts(t *testing.T) {
 	require.Contains(t, renderPage(t, d), "at least 75,000 keys assigned")
 
 	pollFleet(t, d, newFleet(14))
+	pollFleet(t, d, newFleet(14))
 	pollFleet(t, d, partial)
 	body := renderPage(t, d)
 	require.Contains(t, body, ">150,000 keys assigned")
@@ -194,16 +196,22 @@ func TestOutageKeepsTheKeyCountAndTheCharts(t *testing.T) {
 		pollFleet(t, d, fleet)
 		require.Contains(t, renderPage(t, d), ">150,000 keys assigned")
 	}
-	require.Contains(t, renderPage(t, d), `d="M116,100.0L117,100.0M120,100.0"`)
+	for range 3 {
+		pollFleet(t, d, newFleet(14))
+	}
+	require.Contains(t, renderPage(t, d), `d="M113,100.0M119,100.0L120,100.0"`)
 }
 
 func TestRefusalsAreUnknownWhileAGroupIsUnreachable(t *testing.T) {
 	d, partial := newDashboard(t, newFleet(14), nil), newFleet(14)
-	markUnreachable(partial, 7, 8, 9, 10, 11, 12)
+	markUnreachable(partial, 7, 8, 9)
+	pollFleet(t, d, partial)
 	pollFleet(t, d, partial)
 	require.Contains(t, renderPage(t, d), `id="refusals">0.0/s<`)
-	markUnreachable(partial, 13)
+	partial = newFleet(14)
+	markUnreachable(partial, 7, 8, 9, 10, 11, 12, 13)
+	pollFleet(t, d, partial)
 	pollFleet(t, d, partial)
 	require.Contains(t, renderPage(t, d), `id="refusals">unknown<`)
-	require.Contains(t, renderPage(t, d), `id="rate">0.0/s<`)
+	require.Contains(t, renderPage(t, d), `id="rate">unknown<`)
 }

@@ -14,7 +14,7 @@ import (
 func newFleet(states ...client.NodeState) *client.FleetStatus {
 	fleet := &client.FleetStatus{}
 	for node := range 14 {
-		status := client.NodeStatus{Node: node, Group: node / 7, Leader: node/7*7 + 6, SpareEd25519Keys: 1, SpareSecp256k1Keys: 1}
+		status := client.NodeStatus{Node: node, Group: node / 7, Leader: node/7*7 + 6, ShardCount: 1, SpareEd25519Keys: 1, SpareSecp256k1Keys: 1}
 		if status.State = client.NodeCurrent; node < len(states) {
 			status.State = states[node]
 		}
@@ -62,7 +62,9 @@ func TestCheckReadyNeedsQuorumLeaderAndSpareKeys(t *testing.T) {
 	require.ErrorContains(t, NewReport(newFleet(current, current, current, current, current, current, unreachable)).CheckReady(), "group 0 has no leader")
 
 	fleet := newFleet()
-	fleet.Nodes[9].CertifiedIndex, fleet.Nodes[9].SpareSecp256k1Keys = 1, 0
+	for node := 7; node < 11; node++ {
+		fleet.Nodes[node].SpareSecp256k1Keys = 0
+	}
 	require.ErrorContains(t, NewReport(fleet).CheckReady(), "group 1 lacks spare keys")
 }
 
