@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -52,10 +54,12 @@ type SignResults struct {
 	Signed     uint64 `json:"signed"`
 	Overloaded uint64 `json:"overloaded"`
 	NoQuorum   uint64 `json:"no_quorum"`
+	// RateLimitDenials counts no requests: several signers deny one, and an SDK then refuses others itself.
+	RateLimitDenials uint64 `json:"rate_limit_denials"`
 }
 
 func decodeSignResults(message *dilmunv1.SignResults) SignResults {
-	return SignResults{Signed: message.GetSigned(), Overloaded: message.GetOverloaded(), NoQuorum: message.GetNoQuorum()}
+	return SignResults{Signed: message.GetSigned(), Overloaded: message.GetOverloaded(), NoQuorum: message.GetNoQuorum(), RateLimitDenials: message.GetRateLimitDenials()}
 }
 
 // Counters count a node's events since it started.
@@ -79,6 +83,8 @@ type NodeStatus struct {
 	// Err says why the node did not answer. If it is set, SeatStatus is what
 	// the node's peers know, and the fields below are zero.
 	Err error
+	// HasInvalidCertificate reports that Err is this client's refusal of the node's TLS certificate.
+	HasInvalidCertificate bool
 
 	// Seats is the node's view of the 7 members of its group.
 	Seats []SeatStatus
@@ -93,8 +99,13 @@ type NodeStatus struct {
 	OldestShareAge                                       time.Duration
 	RetainedBytes                                        int64
 	Counters                                             Counters
-	// RecentSignResults covers about the last minute.
+	// RecentSignResults covers RecentPeriod, which is about a minute, or the life of the process.
+	// RecentPeers lists the other members that the node has heard in that time.
 	RecentSignResults SignResults
+	RecentPeriod      time.Duration
+	RecentPeers       []int
+	// IsDraining reports a lease of LeaseDrain.
+	IsDraining bool
 	// Members work together only if their WireVersion is equal. A node of the
 	// first release reports no Release, no WireVersion and no SignResults.
 	Release, WireVersion string
@@ -170,35 +181,55 @@ func (c *Client) GetStatus(ctx context.Context) (*FleetStatus, error) {
 	return fleet, nil
 }
 
-// mergeGroupStatus completes each member's status from the members with the
-// longest certified log, and returns their oldest share age.
+// mergeGroupStatus completes each member's status from its peers' views, and returns the group's oldest share age. A favorable
+// view counts only if 4 members share it, or all that answer. So 3 members neither hide a condition, nor overrule 4 others.
 func mergeGroupStatus(members []NodeStatus) (oldestShareAge time.Duration) {
-	var newestIndex uint64
-	for _, member := range members {
-		newestIndex = max(newestIndex, member.CertifiedIndex)
+	// A member without shards has no log, and knows nothing about its peers.
+	reporters := slices.DeleteFunc(slices.Clone(members), func(member NodeStatus) bool { return member.Err != nil || member.ShardCount == 0 })
+	for i := range members {
+		members[i].mergeViews(i, reporters)
 	}
-	for _, reporter := range members {
-		if reporter.Err != nil || reporter.CertifiedIndex < newestIndex {
-			continue
-		}
-		oldestShareAge = max(oldestShareAge, reporter.OldestShareAge)
-		for i, view := range reporter.Seats {
-			member := &members[i]
-			isRefused := view.State == NodeExpired || view.State == NodeFrozen
-			if isRefused {
-				member.State = view.State
-			}
-			isCutOff := view.State == NodeUnreachable && member.WaitingFor != "" && member.CertifiedIndex < newestIndex
-			if isCutOff && member.State == NodeCurrent {
-				member.State = NodeCatchingUp
-			}
-			// These members do not know what they have missed.
-			if isRefused || isCutOff || member.Err != nil || member.State == NodeStalled || member.State == NodeStorageFailed {
-				member.PendingUpdates, member.Absence = max(member.PendingUpdates, view.PendingUpdates), max(member.Absence, view.Absence)
-			}
+	var ages []time.Duration
+	for _, reporter := range reporters {
+		ages = append(ages, reporter.OldestShareAge)
+	}
+	return seat.SelectQuorumLowest(ages)
+}
+
+// mergeViews completes the status of the member in seat index. reporters may include it.
+func (s *NodeStatus) mergeViews(index int, reporters []NodeStatus) {
+	var expiredCount, frozenCount, cutOffCount int
+	var pendingCounts []int
+	var absences []time.Duration
+	for _, reporter := range reporters {
+		view := reporter.Seats[index]
+		pendingCounts, absences = append(pendingCounts, view.PendingUpdates), append(absences, view.Absence)
+		switch {
+		case view.State == NodeExpired:
+			expiredCount++
+		case view.State == NodeFrozen:
+			frozenCount++
+		case view.State == NodeUnreachable && s.WaitingFor != "" && s.CertifiedIndex < reporter.CertifiedIndex:
+			cutOffCount++
 		}
 	}
-	return oldestShareAge
+	isBelieved := func(viewCount int) bool { return viewCount > 0 && len(reporters)-viewCount < seat.Threshold }
+	isRefused, isCutOff := isBelieved(expiredCount+frozenCount), isBelieved(cutOffCount)
+	switch {
+	case isRefused && frozenCount > expiredCount:
+		s.State = NodeFrozen
+	case isRefused:
+		s.State = NodeExpired
+	case isCutOff && s.State == NodeCurrent:
+		s.State = NodeCatchingUp
+	}
+	// A member does not measure its own absence, and these members do not know what they have missed.
+	if s.State != NodeCurrent {
+		s.Absence = max(s.Absence, seat.SelectQuorumLowest(absences))
+	}
+	if isRefused || isCutOff || s.Err != nil || s.State == NodeStalled || s.State == NodeStorageFailed {
+		s.PendingUpdates = max(s.PendingUpdates, seat.SelectQuorumLowest(pendingCounts))
+	}
 }
 
 func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.Request) NodeStatus {
@@ -207,6 +238,7 @@ func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.
 	status := NodeStatus{Node: number, Group: int(group), Zone: member.Zone, Address: member.APIAddress, IsDeclaredLost: member.Lost, Leader: -1}
 	response, err := askNode(ctx, c, number, func(ctx context.Context, node *routing.Node) (*dilmunv1.GetStatusResponse, error) {
 		response, err := node.Cluster.GetStatus(ctx, &dilmunv1.GetStatusRequest{Authorization: apiwire.EncodeAuthorization(request)})
+		_, status.HasInvalidCertificate = errors.AsType[*tls.CertificateVerificationError](err)
 		if err == nil && len(response.GetSeats()) != seat.Count {
 			err = apierror.New(apierror.Unavailable, "the status has %d seats, expected %d", len(response.GetSeats()), seat.Count)
 		}
@@ -232,6 +264,10 @@ func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.
 	status.OldestShareAge, status.RetainedBytes = time.Duration(response.GetOldestShareAgeMs())*time.Millisecond, response.GetRetainedBytes()
 	status.Release, status.WireVersion, status.ECDSASource = response.GetRelease(), response.GetWireVersion(), response.GetEcdsaSource()
 	status.RecentSignResults = decodeSignResults(response.GetRecentSignResults())
+	status.RecentPeriod, status.IsDraining = time.Duration(response.GetRecentPeriodMs())*time.Millisecond, response.GetIsDraining()
+	for _, peer := range response.GetRecentPeers() {
+		status.RecentPeers = append(status.RecentPeers, int(peer))
+	}
 	counters := response.GetCounters()
 	status.Counters = Counters{
 		AppliedEpochs: counters.GetAppliedEpochs(), RefreshedKeys: counters.GetRefreshedKeys(),

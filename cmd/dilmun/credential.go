@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
@@ -23,18 +22,16 @@ type credentialCommand struct {
 
 type credentialAddCommand struct {
 	ID              string        `arg:"" help:"A name for the credential."`
-	Roles           []string      `name:"role" required:"" placeholder:"ROLE" help:"Roles, separated by commas: create, sign, read, operate."`
+	Roles           []string      `name:"role" required:"" placeholder:"ROLE" help:"Roles, separated by commas: create, sign, read, operate, monitor."`
 	RateLimit       int           `placeholder:"N" help:"Requests per second that each node accepts. The default is unlimited."`
 	OutputDirectory string        `name:"out" required:"" type:"path" placeholder:"DIR" help:"A new directory for the client's profile and key."`
 	PublicKey       publicKeyFlag `placeholder:"HEX|FILE" help:"Authorize this Ed25519 key, and make none. The client adds its private key to the directory as credential.key."`
 }
 
 func (c *credentialAddCommand) Run(ctx context.Context, session *operatorSession) error {
-	credential := topology.Credential{ID: c.ID, RateLimit: c.RateLimit}
+	credential := topology.Credential{ID: c.ID, Roles: []topology.Role{}, RateLimit: c.RateLimit}
 	for _, name := range c.Roles {
-		if role := topology.Role(strings.ToLower(strings.TrimSpace(name))); !slices.Contains(credential.Roles, role) {
-			credential.Roles = append(credential.Roles, role)
-		}
+		credential.AddRole(topology.Role(strings.ToLower(strings.TrimSpace(name))))
 	}
 	if publicKey := c.PublicKey.encoded; len(publicKey) == ed25519.PublicKeySize {
 		credential.PublicKey = roster.Key(publicKey)
@@ -141,6 +138,7 @@ func (credentialListCommand) Run(ctx context.Context, app *application, sdk *cli
 		return err
 	}
 	for _, credential := range signed.Credentials {
+		credential.Roles, credential.IsMonitor = credential.ListRoles(), false
 		limit := "no rate limit"
 		if credential.RateLimit > 0 {
 			limit = fmt.Sprintf("%d requests/s per node", credential.RateLimit)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -29,7 +30,7 @@ func TestDashboardFollowsARealCluster(t *testing.T) {
 	s.runCommand("credential add signer --role sign --out signer")
 	s.useProfile("signer/profile.json").requireFailure("shows the roles", "dashboard --listen 127.0.0.1:0")
 
-	s.runCommand("credential add viewer --role read --out viewer")
+	s.runCommand("credential add viewer --role monitor --out viewer")
 	command := s.useProfile("viewer/profile.json").newCommand("dashboard --json --listen 127.0.0.1:0 --interval 1s")
 	command.Stderr = os.Stderr
 	stdout, err := command.StdoutPipe()
@@ -58,4 +59,20 @@ func TestDashboardFollowsARealCluster(t *testing.T) {
 	}
 	killNodes(t, cluster, 0, 1, 2, 3)
 	waitForPage(`(?s)No quorum in group 0.*dilmun node replace 3.*a quorum: 3 members are voting`)
+}
+
+func TestMonitorReadsOnlyTheStatus(t *testing.T) {
+	s, _ := startLocalCluster(t, "")
+	key := runJSON[keyResult](s, "key create --scheme bip340 --label wallet")[0]
+	s.requireFailure("expected one of [create sign read operate monitor]", "credential add viewer --role observer --out other")
+	s.runCommand("credential add viewer --role monitor --out viewer")
+	require.Regexp(t, `viewer .* \[monitor\]`, s.runCommand("credential list"))
+	monitor := s.useProfile("viewer/profile.json")
+	require.Len(t, monitor.getStatus().Nodes, 7)
+	for _, commandLine := range []string{
+		"key list", "key get " + key.KeyID, "key find --scheme bip340 --label wallet", "key create --scheme bip340 --label wallet",
+		"key disable " + key.KeyID, "sign --message-hex " + strings.Repeat("00", 32) + " " + key.KeyID, "node drain 0",
+	} {
+		monitor.requireFailure("has the roles [monitor]", "%s", commandLine)
+	}
 }

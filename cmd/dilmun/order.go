@@ -28,10 +28,16 @@ func (c *nodeDrainCommand) Run(ctx context.Context, app *application, sdk *clien
 	if c.Node < 0 || c.Node >= sdk.GetNodeCount() {
 		return fmt.Errorf("node %d does not exist, expected 0 to %d", c.Node, sdk.GetNodeCount()-1)
 	}
-	if err := fleetstatus.WaitUntil(ctx, sdk, c.Timeout, func(report *fleetstatus.Report) error { return report.CheckDrain(c.Node) }); err != nil {
-		return fmt.Errorf("node %d must keep running until the other members are back: %w", c.Node, err)
+	hasLease, err := fleetstatus.DrainNode(ctx, sdk, c.Node, c.Timeout)
+	if err != nil {
+		return fmt.Errorf("node %d must keep running: %w", c.Node, err)
 	}
-	return app.printResult(object{"node": c.Node}, "Node %d may stop: at least %d other members of its group are current.", c.Node, fleetstatus.DrainThreshold)
+	result := object{"node": c.Node, "leased": hasLease}
+	if !hasLease {
+		return app.printResult(result, "At least %d other members of its group are current. Node %d does not answer, and holds no lease; repeat this command if it starts before you stop it.",
+			fleetstatus.DrainThreshold, c.Node)
+	}
+	return app.printResult(result, "Node %d may stop within %.0f minutes: at least %d other members of its group are current.", c.Node, fleetstatus.StopWindow.Minutes(), fleetstatus.DrainThreshold)
 }
 
 type placementFlags struct {

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -47,7 +46,7 @@ func formatReport(report *fleetstatus.Report, listsHealthyNodes bool) string {
 		if group.IsKnown() {
 			counts = fmt.Sprintf("%d\t%d\t%d", group.KeyCount, group.SpareEd25519Keys, group.SpareSecp256k1Keys)
 		}
-		if slices.ContainsFunc(report.ListMembers(group.Group), func(node fleetstatus.Node) bool { return node.WireVersion != "" }) {
+		if group.HasRefusedPercent() {
 			refused = fmt.Sprintf("%.1f%%", group.GetRefusedPercent())
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", group.Group, current, leader, counts, refused)
@@ -58,7 +57,7 @@ func formatReport(report *fleetstatus.Report, listsHealthyNodes bool) string {
 		notes.WriteString(note)
 		group, lag := report.Groups[node.Group], "unknown\tunknown"
 		if group.IsKnown() {
-			lag = fmt.Sprintf("%d\t%s", node.PendingUpdates, fleetstatus.FormatSeconds(node.AbsenceSeconds))
+			lag = fmt.Sprintf("%d\t%s", node.PendingUpdates, node.FormatAbsence())
 		}
 		if listsHealthyNodes || note != "" || node.State != client.NodeCurrent || group.HasMixedVersions {
 			fmt.Fprintf(table, "%s%d\t%d\t%s\t%s\t%s\t%s\t%s\n", header, node.Node, node.Group, node.Zone, node.Address, node.State, lag, node.FormatVersion())
@@ -85,6 +84,9 @@ func formatGroupNote(group fleetstatus.Group) (note string) {
 		note = fmt.Sprintf("\nIn the last minute group %d signed %d requests, and refused %d as overloaded and %d as no_quorum.\n",
 			group.Group, results.Signed, results.Overloaded, results.NoQuorum)
 	}
+	if group.IsRateLimited() {
+		note += fmt.Sprintf("\nIn the last minute a credential exceeded its rate limit in group %d.\n", group.Group)
+	}
 	if group.HasMixedVersions {
 		note += fmt.Sprintf("\nGroup %d has members of different wire versions, which cannot work together. Finish its upgrade.\n", group.Group)
 	}
@@ -94,6 +96,9 @@ func formatGroupNote(group fleetstatus.Group) (note string) {
 // formatNote returns what blocks a node and what the operator can do, or "".
 func formatNote(node fleetstatus.Node) string {
 	fields := []field{{"  error", node.Error}, {"  waits for", node.WaitingFor}}
+	if node.IsDraining {
+		fields = append(fields, field{"  lease", "`node drain` lets it stop, so other drains do not count it"})
+	}
 	for _, alert := range node.Alerts {
 		fields = append(fields, field{"  alert", alert.Name + ": " + alert.Message})
 	}

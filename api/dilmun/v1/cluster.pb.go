@@ -65,6 +65,95 @@ func (x *GetStatusRequest) GetAuthorization() *Authorization {
 	return nil
 }
 
+type DrainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Authorization *Authorization         `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
+	// The number of the node that is asked.
+	Node          uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainRequest) Reset() {
+	*x = DrainRequest{}
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainRequest) ProtoMessage() {}
+
+func (x *DrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
+func (*DrainRequest) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DrainRequest) GetAuthorization() *Authorization {
+	if x != nil {
+		return x.Authorization
+	}
+	return nil
+}
+
+func (x *DrainRequest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+type DrainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainResponse) Reset() {
+	*x = DrainResponse{}
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainResponse) ProtoMessage() {}
+
+func (x *DrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
+func (*DrainResponse) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
 // SeatStatus is what a node knows of one member of its group.
 type SeatStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -79,7 +168,7 @@ type SeatStatus struct {
 
 func (x *SeatStatus) Reset() {
 	*x = SeatStatus{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[1]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -91,7 +180,7 @@ func (x *SeatStatus) String() string {
 func (*SeatStatus) ProtoMessage() {}
 
 func (x *SeatStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[1]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -104,7 +193,7 @@ func (x *SeatStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatStatus.ProtoReflect.Descriptor instead.
 func (*SeatStatus) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{1}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SeatStatus) GetState() string {
@@ -139,7 +228,7 @@ type Alert struct {
 
 func (x *Alert) Reset() {
 	*x = Alert{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[2]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +240,7 @@ func (x *Alert) String() string {
 func (*Alert) ProtoMessage() {}
 
 func (x *Alert) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[2]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +253,7 @@ func (x *Alert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alert.ProtoReflect.Descriptor instead.
 func (*Alert) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Alert) GetName() string {
@@ -184,17 +273,19 @@ func (x *Alert) GetMessage() string {
 // SignResults counts signing requests, however many attempts each took. A request
 // counts on one member of its group: its coordinator, or the one that its client reports to.
 type SignResults struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signed        uint64                 `protobuf:"varint,1,opt,name=signed,proto3" json:"signed,omitempty"`
-	Overloaded    uint64                 `protobuf:"varint,2,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
-	NoQuorum      uint64                 `protobuf:"varint,3,opt,name=no_quorum,json=noQuorum,proto3" json:"no_quorum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Signed     uint64                 `protobuf:"varint,1,opt,name=signed,proto3" json:"signed,omitempty"`
+	Overloaded uint64                 `protobuf:"varint,2,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	NoQuorum   uint64                 `protobuf:"varint,3,opt,name=no_quorum,json=noQuorum,proto3" json:"no_quorum,omitempty"`
+	// This node's denials for a rate limit. They count no requests: several signers deny one, and an SDK then refuses others itself.
+	RateLimitDenials uint64 `protobuf:"varint,4,opt,name=rate_limit_denials,json=rateLimitDenials,proto3" json:"rate_limit_denials,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SignResults) Reset() {
 	*x = SignResults{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[3]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +297,7 @@ func (x *SignResults) String() string {
 func (*SignResults) ProtoMessage() {}
 
 func (x *SignResults) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[3]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +310,7 @@ func (x *SignResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignResults.ProtoReflect.Descriptor instead.
 func (*SignResults) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SignResults) GetSigned() uint64 {
@@ -243,6 +334,13 @@ func (x *SignResults) GetNoQuorum() uint64 {
 	return 0
 }
 
+func (x *SignResults) GetRateLimitDenials() uint64 {
+	if x != nil {
+		return x.RateLimitDenials
+	}
+	return 0
+}
+
 // Counters count events since the node started.
 type Counters struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -262,7 +360,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[4]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +372,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[4]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +385,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Counters) GetAppliedEpochs() uint64 {
@@ -377,14 +475,19 @@ type GetStatusResponse struct {
 	WireVersion string `protobuf:"bytes,20,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
 	// The source of ECDSA's multiplications: "helpers", "filling" while their reserve is not full, or
 	// "reserve_or_ot" while a member is missing or faulty. It is empty on releases before the helpers.
-	EcdsaSource   string `protobuf:"bytes,30,opt,name=ecdsa_source,json=ecdsaSource,proto3" json:"ecdsa_source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EcdsaSource string `protobuf:"bytes,30,opt,name=ecdsa_source,json=ecdsaSource,proto3" json:"ecdsa_source,omitempty"`
+	// Whether a lease of LeaseDrain runs.
+	IsDraining bool `protobuf:"varint,31,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The time that recent_sign_results covers, and the peers that ran during it. They show whether a member's results are lost.
+	RecentPeriodMs int64    `protobuf:"varint,32,opt,name=recent_period_ms,json=recentPeriodMs,proto3" json:"recent_period_ms,omitempty"`
+	RecentPeers    []uint32 `protobuf:"varint,33,rep,packed,name=recent_peers,json=recentPeers,proto3" json:"recent_peers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[5]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +499,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[5]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +512,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetStatusResponse) GetNode() uint32 {
@@ -559,6 +662,27 @@ func (x *GetStatusResponse) GetEcdsaSource() string {
 	return ""
 }
 
+func (x *GetStatusResponse) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetRecentPeriodMs() int64 {
+	if x != nil {
+		return x.RecentPeriodMs
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRecentPeers() []uint32 {
+	if x != nil {
+		return x.RecentPeers
+	}
+	return nil
+}
+
 type GetTopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The document is omitted unless its version is higher than this.
@@ -569,7 +693,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[6]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +705,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[6]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +718,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetTopologyRequest) GetKnownVersion() uint64 {
@@ -614,7 +738,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[7]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +750,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[7]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +763,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetTopologyResponse) GetVersion() uint64 {
@@ -669,7 +793,7 @@ type PushTopologyRequest struct {
 
 func (x *PushTopologyRequest) Reset() {
 	*x = PushTopologyRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[8]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +805,7 @@ func (x *PushTopologyRequest) String() string {
 func (*PushTopologyRequest) ProtoMessage() {}
 
 func (x *PushTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[8]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +818,7 @@ func (x *PushTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushTopologyRequest.ProtoReflect.Descriptor instead.
 func (*PushTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PushTopologyRequest) GetDocument() []byte {
@@ -744,7 +868,7 @@ type PushTopologyResponse struct {
 
 func (x *PushTopologyResponse) Reset() {
 	*x = PushTopologyResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[9]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +880,7 @@ func (x *PushTopologyResponse) String() string {
 func (*PushTopologyResponse) ProtoMessage() {}
 
 func (x *PushTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[9]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +893,7 @@ func (x *PushTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushTopologyResponse.ProtoReflect.Descriptor instead.
 func (*PushTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PushTopologyResponse) GetVersion() uint64 {
@@ -844,7 +968,7 @@ type ListRosterLinksRequest struct {
 
 func (x *ListRosterLinksRequest) Reset() {
 	*x = ListRosterLinksRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[10]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +980,7 @@ func (x *ListRosterLinksRequest) String() string {
 func (*ListRosterLinksRequest) ProtoMessage() {}
 
 func (x *ListRosterLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[10]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +993,7 @@ func (x *ListRosterLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRosterLinksRequest.ProtoReflect.Descriptor instead.
 func (*ListRosterLinksRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRosterLinksRequest) GetAfterVersion() uint64 {
@@ -889,7 +1013,7 @@ type ListRosterLinksResponse struct {
 
 func (x *ListRosterLinksResponse) Reset() {
 	*x = ListRosterLinksResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[11]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1025,7 @@ func (x *ListRosterLinksResponse) String() string {
 func (*ListRosterLinksResponse) ProtoMessage() {}
 
 func (x *ListRosterLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[11]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1038,7 @@ func (x *ListRosterLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRosterLinksResponse.ProtoReflect.Descriptor instead.
 func (*ListRosterLinksResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRosterLinksResponse) GetLinks() [][]byte {
@@ -934,7 +1058,7 @@ type ProveRosterRequest struct {
 
 func (x *ProveRosterRequest) Reset() {
 	*x = ProveRosterRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1070,7 @@ func (x *ProveRosterRequest) String() string {
 func (*ProveRosterRequest) ProtoMessage() {}
 
 func (x *ProveRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[12]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1083,7 @@ func (x *ProveRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRosterRequest.ProtoReflect.Descriptor instead.
 func (*ProveRosterRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProveRosterRequest) GetMemberKey() []byte {
@@ -979,7 +1103,7 @@ type ProveRosterResponse struct {
 
 func (x *ProveRosterResponse) Reset() {
 	*x = ProveRosterResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[13]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1115,7 @@ func (x *ProveRosterResponse) String() string {
 func (*ProveRosterResponse) ProtoMessage() {}
 
 func (x *ProveRosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[13]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1128,7 @@ func (x *ProveRosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRosterResponse.ProtoReflect.Descriptor instead.
 func (*ProveRosterResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProveRosterResponse) GetPart() []byte {
@@ -1024,7 +1148,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[14]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1160,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[14]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1173,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeRequest) GetKeyId() string {
@@ -1073,7 +1197,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[15]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1209,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[15]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1222,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeResponse) GetIsServing() bool {
@@ -1128,7 +1252,11 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x17dilmun/v1/cluster.proto\x12\tdilmun.v1\x1a\x14dilmun/v1/keys.proto\"R\n" +
 	"\x10GetStatusRequest\x12>\n" +
-	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\"j\n" +
+	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\"b\n" +
+	"\fDrainRequest\x12>\n" +
+	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\"\x0f\n" +
+	"\rDrainResponse\"j\n" +
 	"\n" +
 	"SeatStatus\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12'\n" +
@@ -1137,13 +1265,14 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"absence_ms\x18\x03 \x01(\x03R\tabsenceMs\"5\n" +
 	"\x05Alert\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"b\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x90\x01\n" +
 	"\vSignResults\x12\x16\n" +
 	"\x06signed\x18\x01 \x01(\x04R\x06signed\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x02 \x01(\x04R\n" +
 	"overloaded\x12\x1b\n" +
-	"\tno_quorum\x18\x03 \x01(\x04R\bnoQuorum\"\xc5\x02\n" +
+	"\tno_quorum\x18\x03 \x01(\x04R\bnoQuorum\x12,\n" +
+	"\x12rate_limit_denials\x18\x04 \x01(\x04R\x10rateLimitDenials\"\xc5\x02\n" +
 	"\bCounters\x12%\n" +
 	"\x0eapplied_epochs\x18\x01 \x01(\x04R\rappliedEpochs\x12%\n" +
 	"\x0erefreshed_keys\x18\x02 \x01(\x04R\rrefreshedKeys\x12%\n" +
@@ -1155,7 +1284,7 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\fsign_time_us\x18\x06 \x01(\x04R\n" +
 	"signTimeUs\x12\x1e\n" +
 	"\vcpu_time_us\x18\a \x01(\x04R\tcpuTimeUs\x129\n" +
-	"\fsign_results\x18\b \x01(\v2\x16.dilmun.v1.SignResultsR\vsignResults\"\xab\x06\n" +
+	"\fsign_results\x18\b \x01(\v2\x16.dilmun.v1.SignResultsR\vsignResults\"\x99\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12+\n" +
 	"\x05seats\x18\x02 \x03(\v2\x15.dilmun.v1.SeatStatusR\x05seats\x12\x1f\n" +
@@ -1180,7 +1309,11 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\x13recent_sign_results\x18\x12 \x01(\v2\x16.dilmun.v1.SignResultsR\x11recentSignResults\x12\x18\n" +
 	"\arelease\x18\x13 \x01(\tR\arelease\x12!\n" +
 	"\fwire_version\x18\x14 \x01(\tR\vwireVersion\x12!\n" +
-	"\fecdsa_source\x18\x1e \x01(\tR\vecdsaSource\"9\n" +
+	"\fecdsa_source\x18\x1e \x01(\tR\vecdsaSource\x12\x1f\n" +
+	"\vis_draining\x18\x1f \x01(\bR\n" +
+	"isDraining\x12(\n" +
+	"\x10recent_period_ms\x18  \x01(\x03R\x0erecentPeriodMs\x12!\n" +
+	"\frecent_peers\x18! \x03(\rR\vrecentPeers\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"K\n" +
 	"\x13GetTopologyResponse\x12\x18\n" +
@@ -1217,9 +1350,12 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12\x17\n" +
 	"\ahas_key\x18\x02 \x01(\bR\x06hasKey\x12/\n" +
-	"\x13replacement_serials\x18\x03 \x01(\tR\x12replacementSerials2\xdb\x03\n" +
+	"\x13replacement_serials\x18\x03 \x01(\tR\x12replacementSerials2\xde\x04\n" +
 	"\x0eClusterService\x12F\n" +
-	"\tGetStatus\x12\x1b.dilmun.v1.GetStatusRequest\x1a\x1c.dilmun.v1.GetStatusResponse\x12L\n" +
+	"\tGetStatus\x12\x1b.dilmun.v1.GetStatusRequest\x1a\x1c.dilmun.v1.GetStatusResponse\x12?\n" +
+	"\n" +
+	"LeaseDrain\x12\x17.dilmun.v1.DrainRequest\x1a\x18.dilmun.v1.DrainResponse\x12@\n" +
+	"\vCancelDrain\x12\x17.dilmun.v1.DrainRequest\x1a\x18.dilmun.v1.DrainResponse\x12L\n" +
 	"\vGetTopology\x12\x1d.dilmun.v1.GetTopologyRequest\x1a\x1e.dilmun.v1.GetTopologyResponse\x12O\n" +
 	"\fPushTopology\x12\x1e.dilmun.v1.PushTopologyRequest\x1a\x1f.dilmun.v1.PushTopologyResponse\x12X\n" +
 	"\x0fListRosterLinks\x12!.dilmun.v1.ListRosterLinksRequest\x1a\".dilmun.v1.ListRosterLinksResponse\x12L\n" +
@@ -1238,50 +1374,57 @@ func file_dilmun_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_cluster_proto_rawDescData
 }
 
-var file_dilmun_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_dilmun_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_dilmun_v1_cluster_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),        // 0: dilmun.v1.GetStatusRequest
-	(*SeatStatus)(nil),              // 1: dilmun.v1.SeatStatus
-	(*Alert)(nil),                   // 2: dilmun.v1.Alert
-	(*SignResults)(nil),             // 3: dilmun.v1.SignResults
-	(*Counters)(nil),                // 4: dilmun.v1.Counters
-	(*GetStatusResponse)(nil),       // 5: dilmun.v1.GetStatusResponse
-	(*GetTopologyRequest)(nil),      // 6: dilmun.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),     // 7: dilmun.v1.GetTopologyResponse
-	(*PushTopologyRequest)(nil),     // 8: dilmun.v1.PushTopologyRequest
-	(*PushTopologyResponse)(nil),    // 9: dilmun.v1.PushTopologyResponse
-	(*ListRosterLinksRequest)(nil),  // 10: dilmun.v1.ListRosterLinksRequest
-	(*ListRosterLinksResponse)(nil), // 11: dilmun.v1.ListRosterLinksResponse
-	(*ProveRosterRequest)(nil),      // 12: dilmun.v1.ProveRosterRequest
-	(*ProveRosterResponse)(nil),     // 13: dilmun.v1.ProveRosterResponse
-	(*ProbeRequest)(nil),            // 14: dilmun.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 15: dilmun.v1.ProbeResponse
-	(*Authorization)(nil),           // 16: dilmun.v1.Authorization
+	(*DrainRequest)(nil),            // 1: dilmun.v1.DrainRequest
+	(*DrainResponse)(nil),           // 2: dilmun.v1.DrainResponse
+	(*SeatStatus)(nil),              // 3: dilmun.v1.SeatStatus
+	(*Alert)(nil),                   // 4: dilmun.v1.Alert
+	(*SignResults)(nil),             // 5: dilmun.v1.SignResults
+	(*Counters)(nil),                // 6: dilmun.v1.Counters
+	(*GetStatusResponse)(nil),       // 7: dilmun.v1.GetStatusResponse
+	(*GetTopologyRequest)(nil),      // 8: dilmun.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),     // 9: dilmun.v1.GetTopologyResponse
+	(*PushTopologyRequest)(nil),     // 10: dilmun.v1.PushTopologyRequest
+	(*PushTopologyResponse)(nil),    // 11: dilmun.v1.PushTopologyResponse
+	(*ListRosterLinksRequest)(nil),  // 12: dilmun.v1.ListRosterLinksRequest
+	(*ListRosterLinksResponse)(nil), // 13: dilmun.v1.ListRosterLinksResponse
+	(*ProveRosterRequest)(nil),      // 14: dilmun.v1.ProveRosterRequest
+	(*ProveRosterResponse)(nil),     // 15: dilmun.v1.ProveRosterResponse
+	(*ProbeRequest)(nil),            // 16: dilmun.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 17: dilmun.v1.ProbeResponse
+	(*Authorization)(nil),           // 18: dilmun.v1.Authorization
 }
 var file_dilmun_v1_cluster_proto_depIdxs = []int32{
-	16, // 0: dilmun.v1.GetStatusRequest.authorization:type_name -> dilmun.v1.Authorization
-	3,  // 1: dilmun.v1.Counters.sign_results:type_name -> dilmun.v1.SignResults
-	1,  // 2: dilmun.v1.GetStatusResponse.seats:type_name -> dilmun.v1.SeatStatus
-	2,  // 3: dilmun.v1.GetStatusResponse.alerts:type_name -> dilmun.v1.Alert
-	4,  // 4: dilmun.v1.GetStatusResponse.counters:type_name -> dilmun.v1.Counters
-	3,  // 5: dilmun.v1.GetStatusResponse.recent_sign_results:type_name -> dilmun.v1.SignResults
-	0,  // 6: dilmun.v1.ClusterService.GetStatus:input_type -> dilmun.v1.GetStatusRequest
-	6,  // 7: dilmun.v1.ClusterService.GetTopology:input_type -> dilmun.v1.GetTopologyRequest
-	8,  // 8: dilmun.v1.ClusterService.PushTopology:input_type -> dilmun.v1.PushTopologyRequest
-	10, // 9: dilmun.v1.ClusterService.ListRosterLinks:input_type -> dilmun.v1.ListRosterLinksRequest
-	12, // 10: dilmun.v1.ClusterService.ProveRoster:input_type -> dilmun.v1.ProveRosterRequest
-	14, // 11: dilmun.v1.ClusterService.Probe:input_type -> dilmun.v1.ProbeRequest
-	5,  // 12: dilmun.v1.ClusterService.GetStatus:output_type -> dilmun.v1.GetStatusResponse
-	7,  // 13: dilmun.v1.ClusterService.GetTopology:output_type -> dilmun.v1.GetTopologyResponse
-	9,  // 14: dilmun.v1.ClusterService.PushTopology:output_type -> dilmun.v1.PushTopologyResponse
-	11, // 15: dilmun.v1.ClusterService.ListRosterLinks:output_type -> dilmun.v1.ListRosterLinksResponse
-	13, // 16: dilmun.v1.ClusterService.ProveRoster:output_type -> dilmun.v1.ProveRosterResponse
-	15, // 17: dilmun.v1.ClusterService.Probe:output_type -> dilmun.v1.ProbeResponse
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	18, // 0: dilmun.v1.GetStatusRequest.authorization:type_name -> dilmun.v1.Authorization
+	18, // 1: dilmun.v1.DrainRequest.authorization:type_name -> dilmun.v1.Authorization
+	5,  // 2: dilmun.v1.Counters.sign_results:type_name -> dilmun.v1.SignResults
+	3,  // 3: dilmun.v1.GetStatusResponse.seats:type_name -> dilmun.v1.SeatStatus
+	4,  // 4: dilmun.v1.GetStatusResponse.alerts:type_name -> dilmun.v1.Alert
+	6,  // 5: dilmun.v1.GetStatusResponse.counters:type_name -> dilmun.v1.Counters
+	5,  // 6: dilmun.v1.GetStatusResponse.recent_sign_results:type_name -> dilmun.v1.SignResults
+	0,  // 7: dilmun.v1.ClusterService.GetStatus:input_type -> dilmun.v1.GetStatusRequest
+	1,  // 8: dilmun.v1.ClusterService.LeaseDrain:input_type -> dilmun.v1.DrainRequest
+	1,  // 9: dilmun.v1.ClusterService.CancelDrain:input_type -> dilmun.v1.DrainRequest
+	8,  // 10: dilmun.v1.ClusterService.GetTopology:input_type -> dilmun.v1.GetTopologyRequest
+	10, // 11: dilmun.v1.ClusterService.PushTopology:input_type -> dilmun.v1.PushTopologyRequest
+	12, // 12: dilmun.v1.ClusterService.ListRosterLinks:input_type -> dilmun.v1.ListRosterLinksRequest
+	14, // 13: dilmun.v1.ClusterService.ProveRoster:input_type -> dilmun.v1.ProveRosterRequest
+	16, // 14: dilmun.v1.ClusterService.Probe:input_type -> dilmun.v1.ProbeRequest
+	7,  // 15: dilmun.v1.ClusterService.GetStatus:output_type -> dilmun.v1.GetStatusResponse
+	2,  // 16: dilmun.v1.ClusterService.LeaseDrain:output_type -> dilmun.v1.DrainResponse
+	2,  // 17: dilmun.v1.ClusterService.CancelDrain:output_type -> dilmun.v1.DrainResponse
+	9,  // 18: dilmun.v1.ClusterService.GetTopology:output_type -> dilmun.v1.GetTopologyResponse
+	11, // 19: dilmun.v1.ClusterService.PushTopology:output_type -> dilmun.v1.PushTopologyResponse
+	13, // 20: dilmun.v1.ClusterService.ListRosterLinks:output_type -> dilmun.v1.ListRosterLinksResponse
+	15, // 21: dilmun.v1.ClusterService.ProveRoster:output_type -> dilmun.v1.ProveRosterResponse
+	17, // 22: dilmun.v1.ClusterService.Probe:output_type -> dilmun.v1.ProbeResponse
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_cluster_proto_init() }
@@ -1290,14 +1433,14 @@ func file_dilmun_v1_cluster_proto_init() {
 		return
 	}
 	file_dilmun_v1_keys_proto_init()
-	file_dilmun_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_dilmun_v1_cluster_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_cluster_proto_rawDesc), len(file_dilmun_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +25,9 @@ const (
 	// TopologyVersionHeader on a response names the node's topology version.
 	TopologyVersionHeader = "Dilmun-Topology-Version"
 )
+
+// DrainLeaseDuration is the time after which a node ends a lease of LeaseDrain.
+const DrainLeaseDuration = 7 * time.Minute
 
 // AuthorizedMessage is a request message that carries an Authorization.
 type AuthorizedMessage interface {
@@ -62,6 +66,8 @@ func DecodeUnsignedRequest(operation auth.Operation, message AuthorizedMessage) 
 		keyID = m.KeyId
 	case *dilmunv1.ListKeysRequest:
 		keyID, group, request.Count = m.KeyId, m.Group, m.Count
+	case *dilmunv1.DrainRequest:
+		request.Node = new(m.GetNode())
 	case *dilmunv1.SignRequest:
 		keyID, request.Message, request.Taproot, request.MerkleRoot, request.Path = m.KeyId, m.Message, m.Taproot, m.MerkleRoot, m.Path
 	case *dilmunv1.UpdateKeyRequest:

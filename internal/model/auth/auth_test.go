@@ -89,6 +89,7 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 		"BatchIndex":          {uint32(1)},
 		"HomeGroup":           {new(uint16(0)), new(uint16(1))},
 		"Label":               {"user"},
+		"Node":                {new(uint32(0)), new(uint32(1))},
 		"FindOnly":            {true},
 		"RemoveRecoveryOwner": {true},
 		"AllowRedirect":       {true, false},

@@ -24,6 +24,8 @@ const (
 	GetStatus
 	StartRecovery
 	CancelRecovery
+	LeaseDrain
+	CancelDrain
 )
 
 // fieldSet is a bit mask of the fields of Request that depend on the operation.
@@ -48,6 +50,7 @@ const (
 	fieldLabel
 	fieldFindOnly
 	fieldRemoveRecoveryOwner
+	fieldNode
 )
 
 type operationRule struct {
@@ -71,6 +74,8 @@ var operationRules = [...]operationRule{
 	GetStatus:        {"get_status", topology.RoleRead, 0, 0},
 	StartRecovery:    {"start_recovery", topology.RoleSign, fieldKeyID | fieldOwner, fieldOwnerType},
 	CancelRecovery:   {"cancel_recovery", topology.RoleSign, fieldKeyID, 0},
+	LeaseDrain:       {"lease_drain", topology.RoleRead, fieldNode, 0},
+	CancelDrain:      {"cancel_drain", topology.RoleRead, fieldNode, 0},
 }
 
 // IsValid reports whether o is a defined operation.
@@ -88,6 +93,9 @@ func (o Operation) String() string {
 func (o Operation) IsChange() bool {
 	return o.IsValid() && o != Sign && operationRules[o].role != topology.RoleRead
 }
+
+// IsForNode reports whether the operation concerns the node that is asked, and no key.
+func (o Operation) IsForNode() bool { return o == GetStatus || o == LeaseDrain || o == CancelDrain }
 
 // RequiresOwner reports whether the operation needs the signature of the key's
 // owner, if the key has one. An operator can disable a key alone, but cannot

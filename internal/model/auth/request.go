@@ -77,6 +77,8 @@ type Request struct {
 	FindOnly bool `cbor:"41,keyasint,omitempty"`
 	// RemoveRecoveryOwner permits a SetOwner whose Owner lacks the recovery owner that the key has.
 	RemoveRecoveryOwner bool `cbor:"42,keyasint,omitempty"`
+	// Node is the node of LeaseDrain and CancelDrain. It has no encoding, so a log of any format finds those requests invalid.
+	Node *uint32 `cbor:"-"`
 	// Route, StepOptions, HasGroup and KnownGroupCount are not signed. They affect where new keys go, never which keys an ID names.
 	Route       *Route      `cbor:"23,keyasint,omitempty"`
 	StepOptions StepOptions `cbor:"43,keyasint,omitzero"`
@@ -102,7 +104,7 @@ func (r *Request) GetGroup() uint16 {
 // fieldNames is indexed by bit position in a fieldSet.
 var fieldNames = [...]string{
 	"key_id", "group", "scheme", "count", "allow_redirect", "owner", "deletion_delay_ms", "message", "taproot", "merkle_root", "path", "owner_type",
-	"batch_size", "batch_index", "home_group", "label", "find_only", "remove_recovery_owner",
+	"batch_size", "batch_index", "home_group", "label", "find_only", "remove_recovery_owner", "node",
 }
 
 func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(s))] }
@@ -112,7 +114,7 @@ func (r *Request) getPresentFields() fieldSet {
 	for position, isPresent := range [len(fieldNames)]bool{
 		!r.KeyID.IsZero(), r.Group != 0, r.Scheme != 0, r.Count != 0, r.AllowRedirect, len(r.Owner) > 0,
 		r.DeletionDelayMS != 0, len(r.Message) > 0, r.Taproot, len(r.MerkleRoot) > 0, len(r.Path) > 0, r.OwnerType != "",
-		r.BatchSize != 0, r.BatchIndex != 0, r.HomeGroup != nil, r.Label != "", r.FindOnly, r.RemoveRecoveryOwner,
+		r.BatchSize != 0, r.BatchIndex != 0, r.HomeGroup != nil, r.Label != "", r.FindOnly, r.RemoveRecoveryOwner, r.Node != nil,
 	} {
 		if isPresent {
 			present |= 1 << position

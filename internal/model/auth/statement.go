@@ -54,6 +54,9 @@ func (r *Request) appendBody(body []byte) []byte {
 	if r.Group != 0 {
 		body = appendNumber(body, "group", int64(r.Group))
 	}
+	if r.Node != nil {
+		body = appendNumber(body, "node", int64(*r.Node))
+	}
 	if r.Scheme != 0 {
 		body = appendText(body, "scheme", r.Scheme.String())
 	}
@@ -120,10 +123,13 @@ func (r *Request) Sign(clusterID, credentialID string, key ed25519.PrivateKey) {
 	r.Signature = ed25519.Sign(key, r.BuildStatement(clusterID))
 }
 
-// VerifyCredential is Authenticate and CheckRole. The result depends on no clock.
+// VerifyCredential is Authenticate and CheckRole, but also lets a monitor read the status. The result depends on no clock.
 func (r *Request) VerifyCredential(t *topology.Topology) error {
 	if err := r.Authenticate(t); err != nil {
 		return err
+	}
+	if credential := t.FindCredential(r.CredentialID); r.Operation == GetStatus && credential != nil && credential.IsMonitor {
+		return nil
 	}
 	return r.CheckRole(t)
 }
@@ -170,10 +176,10 @@ func (r *Request) CheckRole(t *topology.Topology) error {
 	return checkRole(credential, r.Operation)
 }
 
-// FindCredential returns the request's credential, which for GetStatus may be the topology's status key.
+// FindCredential returns the request's credential, which for an operation on a node may be the topology's status key.
 func (r *Request) FindCredential(t *topology.Topology) (*topology.Credential, error) {
 	credential, err := findCredential(t, r.CredentialID)
-	if err != nil && r.Operation == GetStatus && r.CredentialID == topology.AdminCredentialID && t.StatusKey != (roster.Key{}) {
+	if err != nil && r.Operation.IsForNode() && r.CredentialID == topology.AdminCredentialID && t.StatusKey != (roster.Key{}) {
 		return &topology.Credential{ID: r.CredentialID, PublicKey: t.StatusKey, Roles: []topology.Role{topology.RoleRead}}, nil
 	}
 	return credential, err
@@ -189,7 +195,7 @@ func findCredential(t *topology.Topology, id string) (*topology.Credential, erro
 func checkRole(credential *topology.Credential, operation Operation) error {
 	if role := operationRules[operation].role; !slices.Contains(credential.Roles, role) {
 		return apierror.New(apierror.PermissionDenied,
-			"%v requires the role %q, but credential %q has the roles %v", operation, role, credential.ID, credential.Roles)
+			"%v requires the role %q, but credential %q has the roles %v", operation, role, credential.ID, credential.ListRoles())
 	}
 	return nil
 }

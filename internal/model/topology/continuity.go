@@ -3,7 +3,7 @@ package topology
 import "fmt"
 
 // SchemaVersion is the value of Topology.SchemaVersion that this release signs. Raise it with each new field.
-const SchemaVersion = 1
+const SchemaVersion = 2
 
 // getSchemaLevel orders the releases that can have signed t. Each drops the fields that it does not know.
 func (t *Topology) getSchemaLevel() int {

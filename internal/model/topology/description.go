@@ -67,7 +67,7 @@ func (r *Review) describeDifference(difference Difference) string {
 	case section == "operators":
 		return describeOperators(next.Operators.RemoveBinding())
 	case section == "status_key":
-		return fmt.Sprintf("Let the operator directory's key %x read the status of the nodes, and nothing else, if credential %q is revoked.", next.StatusKey[:], AdminCredentialID)
+		return fmt.Sprintf("Let the operator directory's key %x read the status of the nodes and drain them, and nothing else, if credential %q is revoked.", next.StatusKey[:], AdminCredentialID)
 	case section == "schema_version" && next.SchemaVersion > previous.SchemaVersion:
 		return "Make the nodes refuse each later order that an earlier release signs."
 	case section == "home_group_count" && next.HomeGroupCount > 0:
@@ -77,7 +77,7 @@ func (r *Review) describeDifference(difference Difference) string {
 	case section == "credentials" && difference.Old == nil && isObject(difference.New):
 		credential := next.FindCredential(rest)
 		return fmt.Sprintf("Add credential %q with the roles %v for ALL keys, and the public key %x (rate limit %d).",
-			rest, credential.Roles, credential.PublicKey[:], credential.RateLimit)
+			rest, credential.ListRoles(), credential.PublicKey[:], credential.RateLimit)
 	case section == "credentials" && difference.New == nil && isObject(difference.Old):
 		return fmt.Sprintf("Revoke credential %q.", rest)
 	case difference.Field == "settings.refresh_interval_ms":

@@ -172,9 +172,11 @@ const (
 	RoleSign    Role = "sign"
 	RoleRead    Role = "read"
 	RoleOperate Role = "operate"
+	// RoleMonitor allows only the status, which RoleRead allows too.
+	RoleMonitor Role = "monitor"
 )
 
-// AllRoles lists every role.
+// AllRoles lists the roles that Credential.Roles may hold. Together they allow every operation.
 var AllRoles = []Role{RoleCreate, RoleSign, RoleRead, RoleOperate}
 
 // AdminCredentialID is the credential of the operator directory.
@@ -185,10 +187,29 @@ type Credential struct {
 	ID        string     `json:"id"`
 	PublicKey roster.Key `json:"public_key"`
 	Roles     []Role     `json:"roles"`
+	// IsMonitor stands for RoleMonitor. Released SDKs and the earlier log formats refuse a whole topology with another name in Roles.
+	IsMonitor bool `json:"monitor,omitempty"`
 	// RateLimit is the number of requests per second that each node accepts; 0 is unlimited.
 	RateLimit int `json:"rate_limit,omitempty"`
 	// AddedVersion is the version that added the credential. A revocation signs it, and so spares a later credential with the same ID.
 	AddedVersion uint64 `json:"added_version,omitempty"`
+}
+
+// AddRole gives the credential a role, which Topology.Validate checks.
+func (c *Credential) AddRole(role Role) {
+	if role == RoleMonitor {
+		c.IsMonitor = true
+	} else if !slices.Contains(c.Roles, role) {
+		c.Roles = append(c.Roles, role)
+	}
+}
+
+// ListRoles returns Roles, and RoleMonitor if the credential has it.
+func (c *Credential) ListRoles() []Role {
+	if c.IsMonitor {
+		return append(slices.Clip(c.Roles), RoleMonitor)
+	}
+	return c.Roles
 }
 
 // GetNodeNumber returns the number of the node in a seat of a group.
@@ -266,7 +287,7 @@ func (t *Topology) Validate() error {
 		}
 		for _, role := range credential.Roles {
 			if !slices.Contains(AllRoles, role) {
-				return fmt.Errorf("credential %q has the unknown role %q, expected one of %v", credential.ID, role, AllRoles)
+				return fmt.Errorf("credential %q has the unknown role %q, expected one of %v", credential.ID, role, append(slices.Clip(AllRoles), RoleMonitor))
 			}
 		}
 	}

@@ -27,6 +27,8 @@ var groupConditions = []struct {
 		func(g groupView) bool { return g.GetQuorumMargin() == 0 }},
 	{banner{"no-spares", severitySerious, "No spare keys on a curve in %s. Creating keys there needs all 7 members."},
 		func(g groupView) bool { return g.IsKnown() && !g.HasSpareKeys() }},
+	{banner{"rate-limit", severityWarning, "A credential exceeded its rate limit in %s in the last minute."},
+		func(g groupView) bool { return g.IsRateLimited() }},
 	{banner{"mixed-versions", severityWarning, "Members of different wire versions in %s. They cannot work together; finish the upgrade."},
 		func(g groupView) bool { return g.HasMixedVersions }},
 }

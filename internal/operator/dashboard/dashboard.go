@@ -41,7 +41,7 @@ type Dashboard struct {
 	page   atomic.Pointer[page]
 	// meter and keyCounts belong to the goroutine of PollStatus.
 	meter signingMeter
-	// keyCounts holds the highest key count that each group has reported. A group never loses a key.
+	// keyCounts holds the last key count of each group. Without a quorum it never falls, because a stale member lacks keys.
 	keyCounts map[int]int
 }
 
@@ -80,7 +80,9 @@ func (d *Dashboard) updatePage(ctx context.Context, now time.Time) {
 		d.meter.addStatus(fleet, now)
 		report := fleetstatus.NewReport(fleet)
 		for _, group := range report.Groups {
-			if group.IsKnown() {
+			if group.IsKnown() && group.GetQuorumMargin() >= 0 {
+				d.keyCounts[group.Group] = group.KeyCount
+			} else if group.IsKnown() {
 				d.keyCounts[group.Group] = max(d.keyCounts[group.Group], group.KeyCount)
 			}
 		}

@@ -6,19 +6,17 @@ import (
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
-
-// DrainThreshold is the number of other current members at which a node may
-// stop. The group then still signs after one more failure.
-const DrainThreshold = seat.Threshold + 1
 
 // noNode excludes no member from checkCount.
 const noNode = -1
 
 func (n Node) describeState() string {
 	text := fmt.Sprintf("node %d is %s", n.Node, n.State)
+	if n.IsDraining && isCurrent(n) {
+		text = fmt.Sprintf("node %d is draining, until it stops or its lease ends", n.Node)
+	}
 	if n.WaitingFor != "" {
 		text += ", waiting for: " + n.WaitingFor
 	}
@@ -77,20 +75,6 @@ func (r *Report) CheckSpareKeys(minCount int) error {
 		}
 	}
 	return nil
-}
-
-// CheckDrain returns an error unless DrainThreshold other members of the node's
-// group are current, have one wire version and wait for nothing, such as their own restart check.
-// It also waits for ECDSA reserves that are filling, which bridge the node's absence. node must be in the report.
-func (r *Report) CheckDrain(node int) error {
-	for _, other := range r.ListMembers(r.Nodes[node].Group) {
-		if other.Node != node && other.ECDSASource == apiwire.SourceFilling {
-			return fmt.Errorf("node %d is filling its reserve for ECDSA", other.Node)
-		}
-	}
-	return r.checkCount(r.Nodes[node].Group, node, DrainThreshold, "other current members", func(other Node) bool {
-		return isCurrent(other) && other.WaitingFor == ""
-	})
 }
 
 // CheckReplace returns an error unless enough other members hold every share to

@@ -12,16 +12,12 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
 
-const (
-	minPollInterval = 100 * time.Millisecond
-	// maxRefusedPercent is also the threshold of DilmunRequestsRefused in deploy/alerts.yml.
-	maxRefusedPercent = 1
-)
+const minPollInterval = 100 * time.Millisecond
 
 // Node is one node's own status, completed with what its peers know.
 type Node struct {
@@ -34,6 +30,10 @@ type Node struct {
 	// IsReachable is false if the node gave no answer. Its state is then
 	// unreachable, unless its peers report it as expired or frozen.
 	IsReachable bool `json:"reachable"`
+	// IsHidden reports that the node gave no answer, although its peers hear it.
+	IsHidden bool `json:"heard_only_by_peers,omitempty"`
+	// IsDraining reports that `node drain` has a lease on the node, which may stop at any time.
+	IsDraining bool `json:"draining,omitempty"`
 	// AbsenceSeconds is the age of the oldest entry that the node has not applied.
 	AbsenceSeconds float64 `json:"absence_s"`
 	// Release and WireVersion are empty if the node did not answer, or is of the first release.
@@ -47,46 +47,13 @@ type Node struct {
 	Error           string         `json:"error,omitempty"`
 }
 
-// Group is the state of a group. Its key counts and share age are those of the
-// member with the longest certified log.
-type Group struct {
-	Group          int `json:"group"`
-	ReachableCount int `json:"reachable_count"`
-	// CurrentCount is the size of the largest set of current members with one wire version.
-	CurrentCount int `json:"current_count"`
-	// HasMixedVersions is true if the members that answered differ in their wire version.
-	HasMixedVersions bool `json:"mixed_wire_versions"`
-	// NeedsOT is true if some member gets no new ECDSA multiplications from the helpers.
-	NeedsOT bool `json:"ecdsa_needs_ot"`
-	// RecentSignResults covers about the last minute, on the members that answered.
-	RecentSignResults client.SignResults `json:"recent_sign_results"`
-	// Leader is the node that reports itself as the leader, or -1.
-	Leader             int `json:"leader"`
-	ShardCount         int `json:"shard_count"`
-	KeyCount           int `json:"key_count"`
-	SpareEd25519Keys   int `json:"spare_ed25519_keys"`
-	SpareSecp256k1Keys int `json:"spare_secp256k1_keys"`
-	// OldestShareAgeSeconds is the time since the refresh of the shard that was refreshed longest ago.
-	OldestShareAgeSeconds float64 `json:"oldest_share_age_s"`
+// FormatAbsence returns AbsenceSeconds, or "unknown" for a node that is not current if no member has measured that.
+func (n Node) FormatAbsence() string {
+	if !isCurrent(n) && n.AbsenceSeconds < 1 {
+		return "unknown"
+	}
+	return FormatSeconds(n.AbsenceSeconds)
 }
-
-// IsKnown reports whether a member with shards answered. Otherwise the key counts,
-// the share age and the absence of its members are unknown.
-func (g Group) IsKnown() bool { return g.ShardCount > 0 }
-
-// GetQuorumMargin returns the number of current members that may fail before
-// the group stops signing. It is negative without a quorum.
-func (g Group) GetQuorumMargin() int { return g.CurrentCount - seat.Threshold }
-
-// GetRefusedPercent returns the share of the recent signing requests that were refused, from 0 to 100.
-func (g Group) GetRefusedPercent() float64 {
-	results := g.RecentSignResults
-	refusedCount := results.Overloaded + results.NoQuorum
-	return 100 * float64(refusedCount) / float64(max(refusedCount+results.Signed, 1))
-}
-
-// IsRefusing reports whether so many recent signing requests were refused that an operator should look.
-func (g Group) IsRefusing() bool { return g.GetRefusedPercent() > maxRefusedPercent }
 
 // Report is the state of a cluster. Nodes and Groups are indexed by number.
 type Report struct {
@@ -104,10 +71,10 @@ func FormatSeconds(seconds float64) string { return (time.Duration(seconds) * ti
 // NewReport summarizes the result of client.Client.GetStatus.
 func NewReport(fleet *client.FleetStatus) *Report {
 	report := &Report{OldestShareAgeSeconds: fleet.OldestShareAge.Seconds(), HasSingleOperator: fleet.HasSingleOperator}
-	for _, status := range fleet.Nodes {
-		report.Nodes = append(report.Nodes, summarizeNode(status))
-	}
 	for members := range slices.Chunk(fleet.Nodes, seat.Count) {
+		for _, status := range members {
+			report.Nodes = append(report.Nodes, summarizeNode(status, isHidden(status, members)))
+		}
 		group := summarizeGroup(members)
 		group.CurrentCount = len(selectCompatibleNodes(report.ListMembers(group.Group), isCurrent))
 		if group.HasMixedVersions {
@@ -143,11 +110,15 @@ func FetchReport(ctx context.Context, cluster *client.Client) (*Report, error) {
 // ErrTimeout is returned by WaitUntil, together with the last error of its check.
 var ErrTimeout = errors.New("timed out")
 
+// getPollInterval grows with the cluster, so that polling costs it little.
+func getPollInterval(nodeCount int) time.Duration {
+	return max(minPollInterval, time.Duration(nodeCount)*time.Millisecond)
+}
+
 // WaitUntil fetches reports until check returns nil. It checks at least once.
 func WaitUntil(ctx context.Context, cluster *client.Client, timeout time.Duration, check func(*Report) error) error {
 	deadline := time.Now().Add(timeout)
-	// The interval grows with the cluster, so that polling costs it little.
-	interval := max(minPollInterval, time.Duration(cluster.GetNodeCount())*time.Millisecond)
+	interval := getPollInterval(cluster.GetNodeCount())
 	for {
 		report, err := FetchReport(ctx, cluster)
 		if err != nil {
@@ -165,12 +136,12 @@ func WaitUntil(ctx context.Context, cluster *client.Client, timeout time.Duratio
 	}
 }
 
-func summarizeNode(status client.NodeStatus) Node {
+func summarizeNode(status client.NodeStatus, isHidden bool) Node {
 	node := Node{
 		Node: status.Node, Group: status.Group, State: status.State, PendingUpdates: status.PendingUpdates,
 		Zone: status.Zone, Address: status.Address, IsReachable: status.Err == nil, AbsenceSeconds: status.Absence.Seconds(),
 		Release: status.Release, WireVersion: status.WireVersion, ECDSASource: status.ECDSASource,
-		TopologyVersion: status.TopologyVersion, WaitingFor: status.WaitingFor, Remedy: status.Remedy, Alerts: status.Alerts,
+		TopologyVersion: status.TopologyVersion, WaitingFor: status.WaitingFor, Remedy: status.Remedy, Alerts: status.Alerts, IsDraining: status.IsDraining, IsHidden: isHidden,
 	}
 	if status.Err != nil {
 		node.Error = status.Err.Error()
@@ -190,33 +161,9 @@ func summarizeNode(status client.NodeStatus) Node {
 		node.Remedy = fmt.Sprintf("two machines used this member key; run `dilmun node replace %d`", node.Node)
 	case client.NodeUnreachable:
 		node.Remedy = fmt.Sprintf("start the node; if its machine or keystore is lost, run `dilmun node replace %d`", node.Node)
+		if status.HasInvalidCertificate {
+			node.Remedy = "the node runs, but this machine refuses its certificate; " + pki.CertificateRemedy
+		}
 	}
 	return node
-}
-
-func summarizeGroup(members []client.NodeStatus) Group {
-	group := Group{Group: members[0].Group, Leader: -1}
-	var newest client.NodeStatus
-	var leaderTerm uint64
-	for _, member := range members {
-		if member.Err != nil {
-			continue
-		}
-		group.HasMixedVersions = group.HasMixedVersions || group.ReachableCount > 0 && member.WireVersion != newest.WireVersion
-		group.NeedsOT = group.NeedsOT || member.ECDSASource == apiwire.SourceReserveOrOT
-		group.ReachableCount++
-		group.RecentSignResults.Signed += member.RecentSignResults.Signed
-		group.RecentSignResults.Overloaded += member.RecentSignResults.Overloaded
-		group.RecentSignResults.NoQuorum += member.RecentSignResults.NoQuorum
-		if member.CertifiedIndex >= newest.CertifiedIndex {
-			newest = member
-		}
-		if member.Leader == member.Node && member.Term >= leaderTerm {
-			group.Leader, leaderTerm = member.Node, member.Term
-		}
-	}
-	group.ShardCount, group.KeyCount = newest.ShardCount, newest.KeyCount
-	group.SpareEd25519Keys, group.SpareSecp256k1Keys = newest.SpareEd25519Keys, newest.SpareSecp256k1Keys
-	group.OldestShareAgeSeconds = newest.OldestShareAge.Seconds()
-	return group
 }

@@ -61,6 +61,9 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 	connlimit.GetConn(ctx).MarkAuthenticated()
 	credential, _ := request.FindCredential(current.Topology) // verifyCredential has found it.
 	if err := s.chargeBucket(credential, ctx.Value(queryKey{}) != nil); err != nil {
+		if operation == auth.Sign {
+			s.rateLimitDenialCount.Add(1)
+		}
 		return nil, err
 	}
 	if err != nil && !s.chargeDenial(credential, proto.Size(message.(proto.Message))) {
@@ -116,8 +119,13 @@ type queryKey struct{}
 // queryRateFactor lets every member of a group query both names of a request twice.
 const queryRateFactor = 4 * seat.Count
 
+// chargeRateLimit charges a signing request of a direct connection.
 func (s *Server) chargeRateLimit(credential *topology.Credential) error {
-	return s.chargeBucket(credential, false)
+	err := s.chargeBucket(credential, false)
+	if err != nil {
+		s.rateLimitDenialCount.Add(1)
+	}
+	return err
 }
 
 func (s *Server) chargeBucket(credential *topology.Credential, isQuery bool) error {

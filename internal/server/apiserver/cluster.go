@@ -21,8 +21,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// clusterService implements dilmunv1connect.ClusterServiceHandler. Only
-// GetStatus needs a credential: the other methods carry public data that proves itself.
+// clusterService implements dilmunv1connect.ClusterServiceHandler. Only GetStatus
+// and the methods of drain.go need a credential: the other methods carry public data that proves itself.
 type clusterService struct{ *Server }
 
 func (s clusterService) GetStatus(ctx context.Context, message *dilmunv1.GetStatusRequest) (*dilmunv1.GetStatusResponse, error) {
@@ -40,7 +40,6 @@ func (s *Server) serveStatus(context.Context, *auth.Request) (*dilmunv1.GetStatu
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		return nil, err
 	}
-	baseline, totals := s.oldestResults.Load(), s.config.Backend.GetSignResults()
 	signatureCount, signTime := s.config.Backend.GetSignerTotals()
 	response := &dilmunv1.GetStatusResponse{
 		Node: uint32(s.config.Node), WaitingFor: status.WaitingFor, Remedy: status.Remedy,
@@ -50,14 +49,15 @@ func (s *Server) serveStatus(context.Context, *auth.Request) (*dilmunv1.GetStatu
 		ShardCount: uint32(status.ShardCount), KeyCount: uint32(status.KeyCount),
 		SpareEd25519Keys: uint32(status.SpareEd25519Keys), SpareSecp256K1Keys: uint32(status.SpareSecp256k1Keys),
 		OldestShareAgeMs: status.OldestShareAge.Milliseconds(), RetainedBytes: status.RetainedBytes,
-		RecentSignResults: encodeResultsSince(baseline, totals),
+		IsDraining: s.drainLeases.isHeld(time.Now()),
 		Counters: &dilmunv1.Counters{
 			AppliedEpochs: status.Counters.AppliedEpochs, RefreshedKeys: status.Counters.RefreshedKeys,
 			GeneratedKeys: status.Counters.GeneratedKeys, RepairedShards: status.Counters.RepairedShards,
-			Signatures: signatureCount, SignTimeUs: uint64(signTime.Microseconds()), SignResults: encodeResultsSince(nil, totals),
+			Signatures: signatureCount, SignTimeUs: uint64(signTime.Microseconds()),
 			CpuTimeUs: uint64(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Microseconds()),
 		},
 	}
+	s.addSignResults(response, &status)
 	if status.Leader >= 0 {
 		response.Leader = int32(topology.GetNodeNumber(s.group, seat.Index(status.Leader)))
 	}

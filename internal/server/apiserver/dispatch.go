@@ -63,8 +63,8 @@ func handleRequest[Response any](ctx context.Context, s *Server, operation auth.
 // beginRequest admits a request that arrived at start, and gives it a slot. It must run on the handler's goroutine.
 func (s *Server) beginRequest(ctx context.Context, operation auth.Operation, message apiwire.AuthorizedMessage, start time.Time) (*auth.Request, error) {
 	request, err := s.admitRequest(ctx, operation, message, start)
-	// GetStatus needs no slot, so that an overloaded node answers it.
-	if err == nil && operation != auth.GetStatus {
+	// An operation on this node needs no slot, so that an overloaded node answers it.
+	if err == nil && !operation.IsForNode() {
 		err = apihandler.AcquireSlots(ctx, 1)
 	}
 	return request, err

@@ -21,7 +21,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/server/apihandler"
 	"github.com/dilmun-keyvault/dilmun/internal/server/placement"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
 const (
@@ -52,8 +51,11 @@ type Server struct {
 	buckets sync.Map
 	// denialBuckets maps a credential ID to the *rate.Limiter of chargeDenial.
 	denialBuckets sync.Map
-	// oldestResults is nil until the process has run for resultSampleCount samples.
-	oldestResults atomic.Pointer[wire.Outcomes]
+	// resultSamples holds up to resultSampleCount samples, oldest first. It is never empty.
+	resultSamples atomic.Pointer[[]resultSample]
+	// rateLimitDenialCount counts the signing requests that got RateLimited.
+	rateLimitDenialCount atomic.Uint64
+	drainLeases          drainLeases
 	// credentialWaitCount counts the calls of verifyCredential that wait.
 	credentialWaitCount atomic.Int64
 }
@@ -61,6 +63,7 @@ type Server struct {
 // New returns a server that is ready to handle requests.
 func New(config Config) *Server {
 	s := &Server{config: config, mux: http.NewServeMux(), metrics: apihandler.NewMetrics(config.Registerer, "dilmun_api")}
+	s.resultSamples.Store(&[]resultSample{{time: time.Now()}})
 	s.group, _ = topology.LocateNode(config.Node)
 	s.router = routing.NewRouter(routing.Config{Roots: config.Roots, Dialer: config.Dialer, GetTopology: config.Backend.GetTopology, AdoptTopology: config.Backend.AdoptTopology})
 	s.placement = placement.New(placement.Config{

@@ -36,6 +36,12 @@ const (
 	// ClusterServiceGetStatusProcedure is the fully-qualified name of the ClusterService's GetStatus
 	// RPC.
 	ClusterServiceGetStatusProcedure = "/dilmun.v1.ClusterService/GetStatus"
+	// ClusterServiceLeaseDrainProcedure is the fully-qualified name of the ClusterService's LeaseDrain
+	// RPC.
+	ClusterServiceLeaseDrainProcedure = "/dilmun.v1.ClusterService/LeaseDrain"
+	// ClusterServiceCancelDrainProcedure is the fully-qualified name of the ClusterService's
+	// CancelDrain RPC.
+	ClusterServiceCancelDrainProcedure = "/dilmun.v1.ClusterService/CancelDrain"
 	// ClusterServiceGetTopologyProcedure is the fully-qualified name of the ClusterService's
 	// GetTopology RPC.
 	ClusterServiceGetTopologyProcedure = "/dilmun.v1.ClusterService/GetTopology"
@@ -56,6 +62,11 @@ const (
 type ClusterServiceClient interface {
 	// GetStatus returns the node's status and its view of its group.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// LeaseDrain makes this process report is_draining for 7 minutes, and changes nothing else.
+	// `dilmun node drain` counts no such node, so concurrent calls cannot rely on each other's nodes.
+	LeaseDrain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error)
+	// CancelDrain ends the lease that has the same credential and request ID.
+	CancelDrain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error)
 	// GetTopology returns the node's topology, which the operator has signed.
 	GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error)
 	// PushTopology makes the node adopt a topology if the operator has signed it and it
@@ -85,6 +96,18 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ClusterServiceGetStatusProcedure,
 			connect.WithSchema(clusterServiceMethods.ByName("GetStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		leaseDrain: connect.NewClient[v1.DrainRequest, v1.DrainResponse](
+			httpClient,
+			baseURL+ClusterServiceLeaseDrainProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("LeaseDrain")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelDrain: connect.NewClient[v1.DrainRequest, v1.DrainResponse](
+			httpClient,
+			baseURL+ClusterServiceCancelDrainProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("CancelDrain")),
 			connect.WithClientOptions(opts...),
 		),
 		getTopology: connect.NewClient[v1.GetTopologyRequest, v1.GetTopologyResponse](
@@ -123,6 +146,8 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 // clusterServiceClient implements ClusterServiceClient.
 type clusterServiceClient struct {
 	getStatus       *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	leaseDrain      *connect.Client[v1.DrainRequest, v1.DrainResponse]
+	cancelDrain     *connect.Client[v1.DrainRequest, v1.DrainResponse]
 	getTopology     *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
 	pushTopology    *connect.Client[v1.PushTopologyRequest, v1.PushTopologyResponse]
 	listRosterLinks *connect.Client[v1.ListRosterLinksRequest, v1.ListRosterLinksResponse]
@@ -133,6 +158,24 @@ type clusterServiceClient struct {
 // GetStatus calls dilmun.v1.ClusterService.GetStatus.
 func (c *clusterServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LeaseDrain calls dilmun.v1.ClusterService.LeaseDrain.
+func (c *clusterServiceClient) LeaseDrain(ctx context.Context, req *v1.DrainRequest) (*v1.DrainResponse, error) {
+	response, err := c.leaseDrain.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelDrain calls dilmun.v1.ClusterService.CancelDrain.
+func (c *clusterServiceClient) CancelDrain(ctx context.Context, req *v1.DrainRequest) (*v1.DrainResponse, error) {
+	response, err := c.cancelDrain.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -188,6 +231,11 @@ func (c *clusterServiceClient) Probe(ctx context.Context, req *v1.ProbeRequest) 
 type ClusterServiceHandler interface {
 	// GetStatus returns the node's status and its view of its group.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// LeaseDrain makes this process report is_draining for 7 minutes, and changes nothing else.
+	// `dilmun node drain` counts no such node, so concurrent calls cannot rely on each other's nodes.
+	LeaseDrain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error)
+	// CancelDrain ends the lease that has the same credential and request ID.
+	CancelDrain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error)
 	// GetTopology returns the node's topology, which the operator has signed.
 	GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error)
 	// PushTopology makes the node adopt a topology if the operator has signed it and it
@@ -213,6 +261,18 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		ClusterServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(clusterServiceMethods.ByName("GetStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceLeaseDrainHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceLeaseDrainProcedure,
+		svc.LeaseDrain,
+		connect.WithSchema(clusterServiceMethods.ByName("LeaseDrain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceCancelDrainHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceCancelDrainProcedure,
+		svc.CancelDrain,
+		connect.WithSchema(clusterServiceMethods.ByName("CancelDrain")),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterServiceGetTopologyHandler := connect.NewUnaryHandlerSimple(
@@ -249,6 +309,10 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		switch r.URL.Path {
 		case ClusterServiceGetStatusProcedure:
 			clusterServiceGetStatusHandler.ServeHTTP(w, r)
+		case ClusterServiceLeaseDrainProcedure:
+			clusterServiceLeaseDrainHandler.ServeHTTP(w, r)
+		case ClusterServiceCancelDrainProcedure:
+			clusterServiceCancelDrainHandler.ServeHTTP(w, r)
 		case ClusterServiceGetTopologyProcedure:
 			clusterServiceGetTopologyHandler.ServeHTTP(w, r)
 		case ClusterServicePushTopologyProcedure:
@@ -270,6 +334,14 @@ type UnimplementedClusterServiceHandler struct{}
 
 func (UnimplementedClusterServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.ClusterService.GetStatus is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) LeaseDrain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.ClusterService.LeaseDrain is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) CancelDrain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.ClusterService.CancelDrain is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) GetTopology(context.Context, *v1.GetTopologyRequest) (*v1.GetTopologyResponse, error) {
