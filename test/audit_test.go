@@ -112,6 +112,39 @@ func TestEveryMemberAuditsChangesAndOrders(t *testing.T) {
 	}
 }
 
+func TestAuditLogMarksTheChangesThatARejoinSkips(t *testing.T) {
+	const node = 0
+	c := startCluster(t, localcluster.Options{})
+	c.createKeys(1)
+	c.applyFault(history.ActionKill, node)
+	c.applyFault(history.ActionWipeDisk, node)
+	c.applyFault(history.ActionStart, node)
+	c.waitForAuditLines(node, "event", "skip_changes", []string{"node", "cause"}, "0 rejoin")
+}
+
+func TestChangesSurviveACrashWhileTheAuditDiskFails(t *testing.T) {
+	const node = 0
+	c := startCluster(t, localcluster.Options{})
+	keys := c.createKeys(1)
+	c.waitForAuditLines(node, "key_id", keys[0].ID, []string{"event"}, "create_keys")
+	// No file can be written while a directory has its name.
+	path := c.getAuditPath(node)
+	require.NoError(t, os.Rename(path, path+".saved"))
+	require.NoError(t, os.Mkdir(path, 0o700))
+	_, err := c.sdk.DisableKey(c.ctx, keys[0].ID)
+	require.NoError(t, err)
+	c.requireCommand(nil, "credential", "add", "wallet", "--role", "sign", "--out", filepath.Join(t.TempDir(), "wallet"))
+	c.requireCommand(nil, "credential", "revoke", "wallet")
+	c.waitForLog(node, "cannot write the audit log")
+	c.refreshKeys(keys[1:], 3)
+	c.waitForEpochs(keys, node)
+	c.applyFault(history.ActionKill, node)
+	require.NoError(t, os.Remove(path))
+	c.applyFault(history.ActionStart, node)
+	c.waitForAuditLines(node, "event", "disable_key", []string{"key_id"}, keys[0].ID)
+	c.waitForAuditLines(node, "field", "credentials.wallet", []string{"topology_version"}, "2", "3")
+}
+
 func TestAuditLogSurvivesRemovalRotationAndSIGHUP(t *testing.T) {
 	const node = 0
 	c := startCluster(t, localcluster.Options{})

@@ -125,6 +125,7 @@ func (m *storedMember) open() (err error) {
 		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges, GetRenewalTime: n.direct.GetRenewalTime,
 		GetResponsivePeers: func() seat.Set { return n.transport.GetResponsivePeers(transport.Control) },
 		GetConnectedPeers:  func() seat.Set { return n.transport.GetConnectedPeers(transport.Control) },
+		OnStateInstalled:   n.recordRejoin,
 		GetFreeBytes:       n.getFreeBytes,
 		HasDiscardedFiles:  n.hasDiscardedFiles,
 	})
@@ -202,6 +203,12 @@ func (m *storedMember) publishMemberKeys() {
 func (n *node) recordKeyChanges(logIndex uint64, changes []groupstate.KeyChange, isReplay bool) {
 	if n.audit != nil {
 		n.audit.AppendKeyChanges(logIndex, changes, isReplay)
+	}
+}
+
+func (n *node) recordRejoin(logIndex uint64) {
+	if n.audit != nil {
+		n.audit.AppendRejoin(logIndex)
 	}
 }
 

@@ -73,6 +73,8 @@ type Config struct {
 	// OnKeyChanges may be nil. It is called with each entry that changes keys.
 	// With isReplay, an earlier process may have reported that entry already.
 	OnKeyChanges func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)
+	// OnStateInstalled may be nil. It is called when the member continues from a peer's state, whose entries OnKeyChanges does not get.
+	OnStateInstalled func(logIndex uint64)
 	// IsReplayNeeded may be nil. It reports whether a crash would lose what OnKeyChanges has done
 	// with an entry up to logIndex. The member meanwhile stores no snapshot of that index.
 	IsReplayNeeded func(logIndex uint64) bool

@@ -64,6 +64,9 @@ func (m *Member) advanceRejoin() {
 		if m.snapshotFetch == nil || m.rejoin.Applier.State.Seats[m.config.Seat].RejoinNonce == m.rejoin.Nonce {
 			m.resetAbsences()
 		}
+		if report := m.config.OnStateInstalled; report != nil {
+			report(m.rejoin.Applier.State.Index)
+		}
 		m.startReplica(m.rejoin.Applier)
 		m.isCompletingRejoin = true
 	case progress == rejoin.TimedOut && m.store.IsIntact() && !m.rejoin.HasTarget():
