@@ -8,6 +8,7 @@ import (
 // applyToState applies the next certified entry to the public state.
 func (m *Member) applyToState(isReplay bool) groupstate.Effects {
 	data := m.store.GetEntry(m.state.Index + 1).Data
+	m.applier.UpgradeIndex = m.store.GetUpgradeIndex()
 	effects := m.applier.ApplyEntry(data, m.store.GetAnchor(m.state.Index+1).Hash)
 	m.snapshots.replayCost += 1 + len(data)/200
 	for _, change := range effects.KeyChanges {

@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -12,6 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -19,7 +24,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/fixturetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
@@ -240,4 +247,48 @@ func TestMembersAdoptASnapshotOfAnEarlierFormat(t *testing.T) {
 		c.PushTopology(seat.Full)
 		c.requireWholeData()
 	})
+}
+
+// A corrupt leader has logged an entry of format 5 under the earlier release, whose members applied it as an empty one.
+func TestMemberReplaysItsEarlierLogPastAFalseBarrier(t *testing.T) {
+	c := migratedCluster{}
+	fixture := fixturetest.Extract(t, "../../../../test/testdata/format-4.tar.zst")
+	c.cluster = &cluster{Group: simulator.LoadGroup(t, fixture, 1), t: t}
+	id, node := c.parseKeyID(fixture.Keys[0]), c.Nodes[0]
+	rows, err := memkv.Open(node.Disk, simulator.LogStorePath)
+	require.NoError(t, err)
+	buildKey := func(table byte, number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{table}, number) }
+	loadRow := func(table byte, number uint64, target any) {
+		value, err := rows.Get(buildKey(table, number))
+		require.NoError(t, errors.Join(err, codec.Unmarshal(value, target)))
+	}
+	const commitKey, certifiedKey = 6, 7
+	var header map[int]any
+	var link struct {
+		_    struct{} `cbor:",toarray"`
+		Term uint64
+		Hash [32]byte
+		Size int
+	}
+	loadRow('h', 0, &header)
+	loadRow('l', header[certifiedKey].(uint64), &link)
+	anchor := grouplog.Anchor{Index: header[certifiedKey].(uint64), Term: link.Term, Hash: link.Hash}
+	change := groupstate.Command{Request: c.AuthorizeRequest(auth.Request{Operation: auth.DisableKey, KeyID: id})}
+	for _, entry := range []groupstate.Entry{{Format: 5}, {Format: 4, Commands: []groupstate.Command{change}}} {
+		data := codec.Marshal(entry)
+		anchor = anchor.AppendEntry(grouplog.Entry{Term: anchor.Term, Data: data})
+		link.Hash, link.Size, header[commitKey], header[certifiedKey] = anchor.Hash, len(data), anchor.Index, anchor.Index
+		require.NoError(t, rows.Commit([]kv.Write{
+			{Key: buildKey('l', anchor.Index), Value: codec.Marshal(link)}, {Key: buildKey('d', anchor.Index), Value: data}, {Key: buildKey('h', 0), Value: codec.Marshal(header)},
+		}))
+	}
+	require.NoError(t, rows.Close())
+	for range 2 {
+		node.Kill()
+		node.Start()
+		c.AdvanceTime(time.Second)
+		key, err := node.Ring.FindKey(id)
+		require.NoError(t, err)
+		require.Equal(t, keyring.KeyDisabled, key.State)
+	}
 }
