@@ -3,13 +3,17 @@ package main
 import (
 	"crypto/ed25519"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/node"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
@@ -61,4 +65,37 @@ func TestFleetOfRelease5de5922RefusesTheHandoverOfAnotherFleet(t *testing.T) {
 	require.Contains(t, f.submitProposal("alice", "bob"), "Bind the present operators to this cluster")
 	f.requireRefusedByNodes("have been replaced", f.replayHandover())
 	require.Len(t, runJSON[topology.OperatorSet](f.shell, "operator list")[0].Members, 3)
+}
+
+// Six hosts have the topology with a handover that release 5de5922 signed, and the checkpoint moves.
+// The host of node 0 has the earlier topology, and loses its log.
+func TestNodeRejoinsAfterAHandoverOfRelease5de5922(t *testing.T) {
+	f := planFleet(t)
+	removeBinding(f)
+	f.enrollGroup()
+	document := f.replayHandover()
+	var installations []provision.Installation
+	for number := range seat.Count {
+		installations = append(installations, f.killNode(number))
+		config, err := node.LoadConfig(installations[number].ConfigPath)
+		require.NoError(t, err)
+		if number == 0 {
+			require.NoError(t, os.Remove(filepath.Join(config.DataDirectory, "log.db")))
+			require.NoError(t, os.Remove(filepath.Join(config.DataDirectory, "shards", "log-copy.db")))
+		} else {
+			require.NoError(t, os.WriteFile(config.TopologyFile, document, 0o600))
+		}
+	}
+	f.startNodes(installations[1:])
+	for number := 1; number < seat.Count; number++ {
+		f.waitForState(number, client.NodeCurrent)
+	}
+	_, signed := f.loadTopology()
+	require.Eventually(t, func() bool {
+		return fetchNewestRoster(t.Context(), signed, 0, []client.NodeStatus{{Node: 1, RosterVersion: 2}}).Version == 2
+	}, waitTimeout, pollInterval, "two rotations")
+	f.proposeOrder("fleet checkpoint")
+	f.submitProposal("tester1", "tester2")
+	f.startNodes(installations[:1])
+	f.waitForState(0, client.NodeCurrent)
 }

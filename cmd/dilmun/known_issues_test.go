@@ -17,7 +17,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/node"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // After `node adopt-state`, the checkpoint can be a roster that the adopted log has not had.
@@ -47,47 +46,6 @@ func TestOrderSucceedsBesideAGroupThatNeverStarted(t *testing.T) {
 		require.ErrorContains(t, err, "group 1")
 	}
 	require.NoError(t, err)
-}
-
-// Six hosts have the topology with a handover that release 5de5922 signed, and the checkpoint moves.
-// The host of node 0 has the earlier topology, and loses its log.
-func TestNodeRejoinsAfterAHandoverOfRelease5de5922(t *testing.T) {
-	f := planFleet(t)
-	removeBinding(f)
-	f.enrollGroup()
-	document := f.replayHandover()
-	var installations []provision.Installation
-	for number := range seat.Count {
-		installations = append(installations, f.killNode(number))
-		config, err := node.LoadConfig(installations[number].ConfigPath)
-		require.NoError(t, err)
-		if number == 0 {
-			require.NoError(t, os.Remove(filepath.Join(config.DataDirectory, "log.db")))
-			require.NoError(t, os.Remove(filepath.Join(config.DataDirectory, "shards", "log-copy.db")))
-		} else {
-			require.NoError(t, os.WriteFile(config.TopologyFile, document, 0o600))
-		}
-	}
-	f.startNodes(installations[1:])
-	for number := 1; number < seat.Count; number++ {
-		f.waitForState(number, client.NodeCurrent)
-	}
-	_, signed := f.loadTopology()
-	require.Eventually(t, func() bool {
-		return fetchNewestRoster(t.Context(), signed, 0, []client.NodeStatus{{Node: 1, RosterVersion: 2}}).Version == 2
-	}, waitTimeout, pollInterval, "two rotations")
-	f.proposeOrder("fleet checkpoint")
-	f.submitProposal("tester1", "tester2")
-	f.startNodes(installations[:1])
-	// A node that accepts the topology completes its second attempt, which starts after 5 s.
-	var isResolved bool
-	for deadline := time.Now().Add(8 * time.Second); !isResolved && time.Now().Before(deadline); time.Sleep(time.Second) {
-		status := f.getStatus().Nodes[0]
-		isResolved = status.State == client.NodeCurrent || strings.Contains(status.Remedy, "node install")
-	}
-	require.True(t, isResolved, "node 0 is not current, and its remedy does not name `node install`")
-	state := f.getStatus().Nodes[0].State
-	testenv.ExpectFailure(t, "A rejoin after a handover of 5de5922 needs `node install`", func(t require.TestingT) { require.Equal(t, client.NodeCurrent, state) })
 }
 
 // Node 3 serves its API on a port that the topology does not name, so only its peers reach it.

@@ -65,6 +65,7 @@ type Member struct {
 	counters      Counters
 	fetcher       catchup.Fetcher
 	barrier       requests.Barrier
+	rosterInquiry rosterInquiry
 	// loggedKey is the last member key that logMemberKey has written.
 	loggedKey roster.Key
 	// shardEpochs caches getShardEpochs.

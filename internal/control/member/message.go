@@ -11,6 +11,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -36,6 +38,8 @@ type Message struct {
 	TransferResponse *rejoin.TransferResponse `cbor:"8,keyasint,omitempty"`
 	HoldingQuery     *HoldingQuery            `cbor:"190,keyasint,omitempty"`
 	HoldingProof     *HoldingID               `cbor:"191,keyasint,omitempty"`
+	RosterQuery      *roster.Key              `cbor:"100,keyasint,omitempty"`
+	RosterAnswer     *rosterproof.Part        `cbor:"101,keyasint,omitempty"`
 
 	// The fields below need the sender's current member key.
 	Log              *grouplog.Message       `cbor:"9,keyasint,omitempty"`
@@ -120,6 +124,10 @@ func (m *Member) Receive(envelope Envelope) {
 		m.receiveHeartbeat(envelope, &message)
 	case len(message.Topology) > 0:
 		m.rejectMessage(from, m.receiveTopology(from, message.Topology))
+	case message.RosterQuery != nil:
+		m.answerRosterQuery(from, *message.RosterQuery)
+	case message.RosterAnswer != nil:
+		m.rejectMessage(from, m.receiveRosterAnswer(from, message.RosterAnswer))
 	case m.rejoin != nil:
 		m.dispatchWhileRejoining(from, &message)
 	case message.Page != nil:

@@ -52,8 +52,9 @@ func (t *topologyStore) loadTopology() error {
 	return nil
 }
 
-// adoptDocument reports whether the document has replaced the present topology. logged and loggedRevocations are from the certified log.
-func (t *topologyStore) adoptDocument(signed *topology.Signed, logged roster.Authority, loggedRevocations []string, needsContinuity bool) (isNew bool, err error) {
+// adoptDocument reports whether the document has replaced the present topology. trusted is known to be
+// this cluster's, and loggedRevocations are from the certified log.
+func (t *topologyStore) adoptDocument(signed *topology.Signed, trusted roster.Authority, loggedRevocations []string, needsContinuity bool) (isNew bool, err error) {
 	if signed.ClusterID != t.scope.ClusterID || len(signed.Groups) <= int(t.scope.Group) {
 		return false, fmt.Errorf("the topology is for cluster %q with %d groups, expected cluster %q with group %d",
 			signed.ClusterID, len(signed.Groups), t.scope.ClusterID, t.scope.Group)
@@ -63,7 +64,7 @@ func (t *topologyStore) adoptDocument(signed *topology.Signed, logged roster.Aut
 	} else if errors.Is(err, topology.ErrConflict) {
 		return false, apierror.New(apierror.Conflict, "%v", err)
 	} else if err == nil {
-		if err = signed.CheckHandoverBinding(t.Authority, logged); err != nil {
+		if err = signed.CheckHandoverBinding(t.Authority, trusted); err != nil {
 			t.unboundID = signed.ID
 		}
 	}
@@ -136,12 +137,17 @@ func (m *Member) AdoptSignedTopology(signed *topology.Signed) error {
 }
 
 func (m *Member) replaceTopology(signed *topology.Signed, needsContinuity bool) error {
-	var logged roster.Authority
+	var trusted roster.Authority
 	var loggedRevocations []string
 	if m.replica != nil {
-		logged, loggedRevocations = m.state.Authority, m.state.RevokedCredentials
+		trusted, loggedRevocations = m.state.Authority, m.state.RevokedCredentials
+	} else if m.isHeldByProvenQuorum(signed.ID) {
+		trusted = signed.Authority
 	}
-	if isNew, err := m.topology.adoptDocument(signed, logged, loggedRevocations, needsContinuity); !isNew {
+	if isNew, err := m.topology.adoptDocument(signed, trusted, loggedRevocations, needsContinuity); !isNew {
+		if m.topology.unboundID == signed.ID {
+			m.sendRosterQueries()
+		}
 		return err
 	}
 	if m.replica != nil {
@@ -154,7 +160,7 @@ func (m *Member) replaceTopology(signed *topology.Signed, needsContinuity bool) 
 	return nil
 }
 
-// needsInstalledTopology reports whether a peer holds a topology that this member accepts only from its topology file.
+// needsInstalledTopology reports whether a peer holds a topology that this member has refused, and accepts from its topology file.
 func (m *Member) needsInstalledTopology() bool {
 	id := m.topology.unboundID
 	return id.Version > m.topology.Version && m.peers.getReachable().Filter(func(i seat.Index) bool { return m.peers.rows[i].TopologyID == id }) != 0
