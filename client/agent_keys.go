@@ -48,6 +48,7 @@ func encodeKeys(keys ...Key) []*dilmunv1.Key {
 		messages[i] = &dilmunv1.Key{
 			KeyId: key.ID, Scheme: key.Scheme.String(), PublicKey: key.PublicKey, HasOddY: apiwire.HasOddY(key.Scheme, key.root.PublicKey),
 			Epoch: key.Epoch, State: string(key.State), Owner: key.Owner, OwnerType: string(key.OwnerType),
+			UnhealedNodes: encodeNodes(key.UnhealedNodes), UnhealedRunningNodes: encodeNodes(key.UnhealedRunningNodes),
 		}
 		if key.IsConfirmed {
 			messages[i].ChainCode = key.root.ChainCode

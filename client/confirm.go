@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
@@ -71,14 +72,23 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 }
 
 // mergeReports returns one of the agreeing reports, with each key confirmed and at its highest epoch.
+// A node is unhealed if any of them says so, because the attestation does not cover that.
 func mergeReports(tally *routing.Tally[keyReport]) (merged keyReport) {
 	merged = tally.Votes[bits.TrailingZeros8(uint8(tally.Agreeing))].Answer
 	for i := range tally.Agreeing.All() {
 		for k, key := range tally.Votes[i].Answer.keys {
 			merged.keys[k].IsConfirmed, merged.keys[k].Epoch = true, max(merged.keys[k].Epoch, key.Epoch)
+			merged.keys[k].UnhealedNodes = mergeNodes(merged.keys[k].UnhealedNodes, key.UnhealedNodes)
+			merged.keys[k].UnhealedRunningNodes = mergeNodes(merged.keys[k].UnhealedRunningNodes, key.UnhealedRunningNodes)
 		}
 	}
 	return merged
+}
+
+func mergeNodes(first, second []int) []int {
+	nodes := slices.Concat(first, second)
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // decodeRequestedKeys decodes messages and checks that they answer request.

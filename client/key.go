@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -10,6 +11,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
 )
 
@@ -68,8 +71,28 @@ type Key struct {
 	OwnerType OwnerType
 	// Recovery is nil unless a recovery is pending.
 	Recovery *Recovery
+	// UnhealedNodes is set only by RefreshKey. It lists the nodes that took no part with new keys, so that an earlier copy
+	// of them still gives their shares. UnhealedRunningNodes lists those of them that are not down or refused.
+	UnhealedNodes, UnhealedRunningNodes []int
 
 	root walletkey.Root
+}
+
+// decodeNodes returns, in order, the nodes of a group that numbers has.
+func decodeNodes(group uint16, numbers []uint32) (nodes []int) {
+	for i := range seat.Full.All() {
+		if node := topology.GetNodeNumber(group, i); slices.Contains(numbers, uint32(node)) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func encodeNodes(nodes []int) (numbers []uint32) {
+	for _, node := range nodes {
+		numbers = append(numbers, uint32(node))
+	}
+	return numbers
 }
 
 func decodeKeys(group uint16, messages []*dilmunv1.Key) ([]Key, error) {
@@ -85,6 +108,7 @@ func decodeKeys(group uint16, messages []*dilmunv1.Key) ([]Key, error) {
 		keys[i] = Key{
 			ID: message.GetKeyId(), Scheme: id.Scheme, PublicKey: id.Scheme.FormatPublicKey(compressed),
 			Epoch: message.GetEpoch(), State: KeyState(message.GetState()), Owner: message.GetOwner(), OwnerType: auth.Owner(message.GetOwner()).GetType(),
+			UnhealedNodes: decodeNodes(group, message.GetUnhealedNodes()), UnhealedRunningNodes: decodeNodes(group, message.GetUnhealedRunningNodes()),
 			root: walletkey.Root{Scheme: id.Scheme, PublicKey: compressed, ChainCode: message.GetChainCode()},
 		}
 		if len(message.GetPendingOwner()) > 0 {

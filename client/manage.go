@@ -70,7 +70,7 @@ func (c *Client) updateKey(ctx context.Context, keyID string, request *auth.Requ
 
 // RefreshKey refreshes the shard of a key now, with new keys of every live member, so
 // that earlier copies of them are useless for it. It returns when 4 members have
-// stored the new epoch.
+// stored the new epoch. Key.UnhealedNodes lists the other members.
 func (c *Client) RefreshKey(ctx context.Context, keyID string) (*Key, error) {
 	return c.updateKey(ctx, keyID, &auth.Request{Operation: auth.RefreshKey}, nil)
 }

@@ -27,4 +27,11 @@ func TestCopyFromBeforeKeyRefreshObtainsNoShare(t *testing.T) {
 	c.waitForState(client.NodeFrozen, node)
 	require.Equal(t, keys[0].Epoch, c.readShard(node, keys[0]).Epoch)
 	c.requireSignatures(keys)
+
+	// A refused node is named, and fails no refresh.
+	var refreshed struct {
+		UnhealedNodes []int `json:"unhealed_nodes"`
+	}
+	c.requireCommand(&refreshed, "key", "refresh", keys[0].ID)
+	require.Equal(t, []int{node}, refreshed.UnhealedNodes)
 }

@@ -74,6 +74,10 @@ func TestHungDisksAreReported(t *testing.T) {
 	})
 	c.waitForState(client.NodeStalled, hungNodes...)
 	c.refreshKeys(keys, 1)
+	stdout, stderr, err := c.runCommand("key", "refresh", keys[0].ID)
+	require.Error(t, err)
+	require.Contains(t, stdout, "nodes [0 1 2]")
+	require.Contains(t, stderr, "nodes [0 1 2] run and took no part")
 	for _, node := range hungNodes {
 		code, page := c.fetchAdminPage(node, "/readyz")
 		require.Equal(t, http.StatusServiceUnavailable, code)
@@ -91,7 +95,7 @@ func TestHungDisksAreReported(t *testing.T) {
 		}
 		return nil
 	})
-	stdout, _, _ := c.runCommand("status")
+	stdout, _, _ = c.runCommand("status")
 	require.Contains(t, stdout, "4 of 7 nodes are current")
 	report, err := fleetstatus.FetchReport(c.ctx, c.sdk)
 	require.NoError(t, err)

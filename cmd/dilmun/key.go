@@ -17,7 +17,7 @@ type keyCommand struct {
 	Find           keyFindCommand           `cmd:"" help:"Show the key that has a label."`
 	Derive         keyDeriveCommand         `cmd:"" help:"Show the public key, addresses and xpub of a derived or Taproot key."`
 	List           keyListCommand           `cmd:"" help:"List keys."`
-	Refresh        keyOperationCommand      `cmd:"" help:"Refresh a key's shard now."`
+	Refresh        keyRefreshCommand        `cmd:"" help:"Refresh a key's shard now."`
 	Disable        keyOperationCommand      `cmd:"" help:"Stop a key from signing."`
 	Enable         keyOperationCommand      `cmd:"" help:"Let a disabled key sign again."`
 	Delete         keyDeleteCommand         `cmd:"" help:"Disable a key now, and delete it after a delay."`
@@ -98,7 +98,6 @@ type keyArgument struct {
 // keyOperations holds, by name, the commands whose only argument is a key.
 var keyOperations = map[string]func(*client.Client, context.Context, string) (*client.Key, error){
 	"get":             (*client.Client).GetKey,
-	"refresh":         (*client.Client).RefreshKey,
 	"disable":         (*client.Client).DisableKey,
 	"enable":          (*client.Client).EnableKey,
 	"cancel-deletion": (*client.Client).CancelDeletion,

@@ -224,9 +224,13 @@ type Key struct {
 	// The value that a pending recovery gives to owner; empty if there is none.
 	PendingOwner []byte `protobuf:"bytes,11,opt,name=pending_owner,json=pendingOwner,proto3" json:"pending_owner,omitempty"`
 	// The Unix time after which the next tick of the log completes that recovery.
-	RecoverAtMs   int64 `protobuf:"varint,12,opt,name=recover_at_ms,json=recoverAtMs,proto3" json:"recover_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoverAtMs int64 `protobuf:"varint,12,opt,name=recover_at_ms,json=recoverAtMs,proto3" json:"recover_at_ms,omitempty"`
+	// RefreshKey only: the nodes that took no part with new keys, so that an earlier copy of them still gives their shares.
+	UnhealedNodes []uint32 `protobuf:"varint,13,rep,packed,name=unhealed_nodes,json=unhealedNodes,proto3" json:"unhealed_nodes,omitempty"`
+	// Those of unhealed_nodes that are not down or refused, such as one whose disk has stalled.
+	UnhealedRunningNodes []uint32 `protobuf:"varint,14,rep,packed,name=unhealed_running_nodes,json=unhealedRunningNodes,proto3" json:"unhealed_running_nodes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Key) Reset() {
@@ -341,6 +345,20 @@ func (x *Key) GetRecoverAtMs() int64 {
 		return x.RecoverAtMs
 	}
 	return 0
+}
+
+func (x *Key) GetUnhealedNodes() []uint32 {
+	if x != nil {
+		return x.UnhealedNodes
+	}
+	return nil
+}
+
+func (x *Key) GetUnhealedRunningNodes() []uint32 {
+	if x != nil {
+		return x.UnhealedRunningNodes
+	}
+	return nil
 }
 
 // Attestation is a member's signature of the keys in a response or of a rejection, bound to the request.
@@ -1369,7 +1387,7 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x128\n" +
 	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\xda\x02\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\xb7\x03\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\tR\x06scheme\x12\x1d\n" +
@@ -1387,7 +1405,9 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"owner_type\x18\n" +
 	" \x01(\tR\townerType\x12#\n" +
 	"\rpending_owner\x18\v \x01(\fR\fpendingOwner\x12\"\n" +
-	"\rrecover_at_ms\x18\f \x01(\x03R\vrecoverAtMs\"f\n" +
+	"\rrecover_at_ms\x18\f \x01(\x03R\vrecoverAtMs\x12%\n" +
+	"\x0eunhealed_nodes\x18\r \x03(\rR\runhealedNodes\x124\n" +
+	"\x16unhealed_running_nodes\x18\x0e \x03(\rR\x14unhealedRunningNodes\"f\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x1c\n" +

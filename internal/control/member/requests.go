@@ -27,7 +27,7 @@ func (m *Member) buildRequestView() *requests.View {
 	leader, hasLeader := m.log.GetLeader()
 	view := &requests.View{
 		RenewalTime: m.config.GetRenewalTime(), Running: m.getRunningSeats(), Stalled: m.getStalledPeers(), RunningIndexes: m.runningIndexes, RemoteLive: m.getRemoteLiveSeats(),
-		State: m.state, Topology: m.topology.Topology, Now: m.getUptime(), Live: m.getLiveSeats(), Intact: m.authority.getIntactPeers().With(m.config.Seat),
+		Responsive: m.getResponsiveSeats(), State: m.state, Topology: m.topology.Topology, Now: m.getUptime(), Live: m.getLiveSeats(), Intact: m.authority.getIntactPeers().With(m.config.Seat),
 		FilterHolders: m.filterHolders, SendCommand: m.sendCommand, HasLeader: hasLeader, IsServing: m.config.Ring.IsServing(),
 		SendDemand: func(demand *refresh.Demand) { m.sendMessage(leader, &Message{RefreshDemand: demand}) },
 	}

@@ -46,6 +46,11 @@ func (m *Member) getStalledPeers() seat.Set {
 	})
 }
 
+// getResponsiveSeats returns this member, and the peers that it does not refuse and whose process responds.
+func (m *Member) getResponsiveSeats() seat.Set {
+	return (m.peers.seats & m.config.GetResponsivePeers()).Filter(func(i seat.Index) bool { return m.authority.getAuthorizedKey(i) != roster.Key{} }).With(m.config.Seat)
+}
+
 // recordRunningIndexes keeps the index of a peer whose stall exceeds maxStallTime, so that earlier refresh requests still await it.
 func (m *Member) recordRunningIndexes() {
 	running, open, connected := m.getRunningSeats(), m.getOpenPeers(), m.config.GetConnectedPeers()

@@ -21,8 +21,7 @@ func (pending *pendingRequest) advanceHealing(view *View, outcome *groupstate.Ou
 	// An entry of format 1 sets no RefreshRequestIndex.
 	shard, index := view.State.Shards[number], min(outcome.Index, view.State.RefreshRequestIndex)
 	awaited := view.Live | view.RemoteLive | view.Running | seat.Full.Filter(func(i seat.Index) bool { return view.RunningIndexes[i] >= outcome.Index })
-	// A stolen copy of these members, if it predates the entry at index, may still yield a current share.
-	pending.unhealed = awaited.Filter(func(i seat.Index) bool { return shard.HealedIndexes[i] < index })
+	pending.unhealed = awaited & findUnhealed(view.State, outcome)
 	if pending.unhealed == 0 {
 		return shard.Epoch >= outcome.Epoch && view.hasQuorum()
 	}
@@ -36,4 +35,10 @@ func (pending *pendingRequest) advanceHealing(view *View, outcome *groupstate.Ou
 		view.SendDemand(&refresh.Demand{Shard: number, Epoch: shard.Epoch})
 	}
 	return false
+}
+
+// findUnhealed returns the seats of which a stolen copy, if it predates a refresh request, may still yield a current share.
+func findUnhealed(state *groupstate.State, outcome *groupstate.Outcome) seat.Set {
+	shard, index := state.Shards[outcome.Slots[0].Shard], min(outcome.Index, state.RefreshRequestIndex)
+	return seat.Full.Filter(func(i seat.Index) bool { return shard.HealedIndexes[i] < index })
 }

@@ -59,6 +59,8 @@ type Reply struct {
 	BatchSize uint32
 	NextGroup uint16
 	Flags     groupstate.StepFlags
+	// Unhealed holds the seats that a requested refresh has not healed, and UnhealedRunning those of them that are in View.Responsive.
+	Unhealed, UnhealedRunning seat.Set
 	// Err is an *apierror.Error.
 	Err error
 }
@@ -76,6 +78,8 @@ type View struct {
 	Running seat.Set
 	// Stalled holds the running peers that are known to wait for their disk or CPU. A request waits for them.
 	Stalled seat.Set
+	// Responsive holds the members that are not refused, and whose process responds, whatever their disk does.
+	Responsive seat.Set
 	// RunningIndexes holds the index of State at which each peer was last in Running, or 0 if it has stopped or failed since.
 	RunningIndexes [seat.Count]uint64
 	// RemoteLive holds the members that are live only by the reports of live peers.
@@ -256,6 +260,10 @@ func (pending *pendingRequest) buildReply(view *View, decision *groupstate.Decis
 		awaitedIndex = max(awaitedIndex, shard.RecordIndex)
 	}
 	pending.awaitedIndex, pending.reply = awaitedIndex, Reply{Keys: view.State.ListKeys(outcome), BatchSize: decision.BatchSize, NextGroup: decision.NextGroup, Flags: decision.Flags}
+	if outcome.Epoch != 0 {
+		pending.reply.Unhealed = findUnhealed(view.State, outcome)
+		pending.reply.UnhealedRunning = pending.reply.Unhealed & view.Responsive
+	}
 	if operation := pending.request.Operation; operation == auth.CreateKey || operation == auth.RefreshKey {
 		pending.slots = outcome.Slots
 	}

@@ -171,5 +171,11 @@ func (s *Server) serveUpdate(ctx context.Context, request *auth.Request) (*dilmu
 		return nil, apierror.New(apierror.Internal, "%v returned %d keys, expected 1", request.Operation, len(keys))
 	}
 	messages := keyrecord.EncodeKeys(keys...)
+	for i := range reply.Unhealed.All() {
+		node := uint32(topology.GetNodeNumber(request.KeyID.Group, i))
+		if messages[0].UnhealedNodes = append(messages[0].UnhealedNodes, node); reply.UnhealedRunning.Has(i) {
+			messages[0].UnhealedRunningNodes = append(messages[0].UnhealedRunningNodes, node)
+		}
+	}
 	return &dilmunv1.UpdateKeyResponse{Key: messages[0], Attestation: s.attestKeys(ctx, request, messages)}, nil
 }

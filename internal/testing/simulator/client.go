@@ -37,6 +37,8 @@ type Call struct {
 	Keys    []keyring.Key
 	Result  *signing.Result
 	Latency time.Duration
+	// Unhealed and UnhealedRunning answer a RefreshKey request.
+	Unhealed, UnhealedRunning seat.Set
 
 	group *Group
 	// seat answers the request. It is clientSeat in a direct call.
@@ -99,7 +101,10 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 		case n.Member == nil:
 			answer(nil, nil, errConnectionLost)
 		default:
-			n.Member.Submit(request, func(reply member.Reply) { answer(reply.Keys, nil, reply.Err) })
+			n.Member.Submit(request, func(reply member.Reply) {
+				call.Unhealed, call.UnhealedRunning = reply.Unhealed, reply.UnhealedRunning
+				answer(reply.Keys, nil, reply.Err)
+			})
 			n.ScheduleFlush()
 		}
 	})

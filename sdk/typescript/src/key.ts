@@ -31,6 +31,10 @@ export class Key {
   readonly ownerType: OwnerType | undefined;
   /** A pending recovery: the value that owner gets, and the earliest time of that. */
   readonly recovery: { owner: Uint8Array; recoverAt: Date } | undefined;
+  /** After refreshKey: the nodes that took no part with new keys, so that an earlier copy of them still gives their shares. */
+  readonly unhealedNodes: number[];
+  /** Those of unhealedNodes that are not down or refused, such as one whose disk has stalled. */
+  readonly unhealedRunningNodes: number[];
   readonly #root: RootKey;
 
   /**
@@ -50,6 +54,8 @@ export class Key {
     this.deleteAt = message.deleteAtMs ? new Date(Number(message.deleteAtMs)) : undefined;
     this.owner = message.owner.length > 0 ? Uint8Array.from(message.owner) : undefined;
     this.ownerType = getOwnerType(message.owner);
+    this.unhealedNodes = [...message.unhealedNodes];
+    this.unhealedRunningNodes = [...message.unhealedRunningNodes];
     this.recovery =
       message.pendingOwner.length > 0
         ? { owner: Uint8Array.from(message.pendingOwner), recoverAt: new Date(Number(message.recoverAtMs)) }

@@ -48,5 +48,7 @@ test("calls return to resumed members, and fail over from 3 killed ones", async 
   await cluster.runCommand("fleet", "wait", "--all");
   await cluster.signalNodes("SIGKILL", [4, 5, 6]);
   await assertSigners([0, 1, 2, 3]);
+  const refreshed = await client.refreshKey(keys[0]!.id);
+  assert.deepEqual([refreshed.unhealedNodes, refreshed.unhealedRunningNodes], [[4, 5, 6], []]);
   assert.equal((await client.disableKey(keys[0]!.id)).state, "disabled");
 });

@@ -14,7 +14,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // slowDiskSettings leave time for a repeated refresh. Their tick period is below the lifetime of a member key.
@@ -114,16 +113,21 @@ func TestRequestedRefreshNamesAMemberWhoseDiskHangs(t *testing.T) {
 	c.AdvanceTime(15 * time.Second)
 }
 
-func TestRequestedRefreshHealsAMemberThatStalledLongBefore(t *testing.T) {
+// Nothing can heal a member without its disk, so the reply must name it. It also names the member that is down.
+func TestRequestedRefreshHealsOrNamesAMemberThatStalledLongBefore(t *testing.T) {
 	h := startTheftWith(t, onDemandSettings)
 	followers := h.listFollowers()
 	h.copyMember(followers[1])
 	followers[1].StallDisk(20 * time.Second)
 	h.AdvanceTime(11 * time.Second)
-	epoch := followers[0].RefreshKey(h.keyID)
+	followers[2].Kill()
+	reply := followers[0].RequireCall(h.newRefreshRequest())
+	require.Equal(t, getSeats(followers[1], followers[2]), reply.Unhealed)
+	require.Equal(t, getSeats(followers[1]), reply.UnhealedRunning)
 	h.AdvanceTime(10 * time.Second)
-	derivedEpoch := slices.Max(h.deriveSecrets(h.copies[0]).ListEpochs(followers[1].Seat, h.keyID.Shard))
-	testenv.ExpectFailure(t, "A long disk stall escapes `key refresh`", func(t require.TestingT) { require.Less(t, derivedEpoch, epoch) })
+	reply = followers[0].RequireCall(h.newRefreshRequest())
+	require.Equal(t, getSeats(followers[2]), reply.Unhealed)
+	require.Less(t, slices.Max(h.deriveSecrets(h.copies[0]).ListEpochs(followers[1].Seat, h.keyID.Shard)), reply.Keys[0].Epoch)
 }
 
 func TestChangeWaitsForTheStalledDiskOfAFourthMember(t *testing.T) {
