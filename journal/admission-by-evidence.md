@@ -43,6 +43,12 @@ A second model reviewed the design, and found three faults:
 
 It also asked that an order which a peer learns late gives no second limit (`TestOrderThatAPeerLearnsLateGivesNoSecondLimit`). That holds once the log has the order. Without any quorum, such a peer still dates the order by its own return.
 
+## Wrong guesses
+
+- The cap first used a tick's own time. In seed 930294 on befd787, a tick was certified 9 s after its reports, and expired a member that had been present until then. A tick now has the time at which the member applied it, or that of the next tick (`TestTickThatIsCertifiedLateExpiresNobody`).
+- Three clocks that were set back flagged the other seats, after heartbeats in transit had admitted their own. Evidence from the future now flags nobody without 4 clocks.
+- In seed 930088, a member crashed between applying a page and its next heartbeat, and expired 3 s later. A catch-up that no peer has heard of is no evidence, so the checker now uses the last index that a peer has received.
+
 ## Cost
 
 - A member that ran alone beyond the limit needs an order. It cannot be told from one whose clock was reset. All its peers need one then too.

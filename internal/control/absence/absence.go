@@ -109,9 +109,12 @@ func (t *Tracker) IsExpired(index seat.Index) bool {
 	if t.IsAdmitted(index) || !t.IsSettled() {
 		return false
 	}
-	// Up to 3 members whose clocks are ahead agree too, but each of them then measures a downtime beyond the limit.
+	if t.clock.isAgreed || !t.isWithin(now-t.seats[index].receivedAt, t.seats[index].limit) {
+		return true
+	}
+	// Up to 3 wrong clocks are unanimous too. They then put the evidence in the future, or measure a downtime beyond the limit.
 	downtime := t.computeAge(t.self) - (now - t.seats[t.self].receivedAt)
-	return t.clock.isAgreed || !t.isWithin(now-t.seats[index].receivedAt, t.seats[index].limit) || t.isWithin(downtime, t.seats[t.self].limit) && t.clock.isUnanimous()
+	return t.clock.isUnanimous() && t.computeAge(index) < unknownAge && t.isWithin(downtime, t.seats[t.self].limit)
 }
 
 // Advance adopts the settings, and dates the evidence once the clocks agree. Call it at least every settleTime.
@@ -151,13 +154,16 @@ func (t *Tracker) addAge(index seat.Index, age time.Duration, tickIndex uint64) 
 
 // addTime is addAge for evidence that only a wall clock dates, and that was made under limit.
 func (t *Tracker) addTime(index seat.Index, clockMS int64, tickIndex uint64, limit time.Duration) {
+	if t.clock.computeAge(clockMS) == unknownAge {
+		return
+	}
 	if timeMS, isBehind := t.ticks.findNext(tickIndex); isBehind {
 		clockMS = min(clockMS, timeMS)
 	}
 	e, age, previous := &t.seats[index], t.clock.computeAge(clockMS), t.computeAge(index)
 	// Until the clocks agree, the later time is the better one whatever they show.
 	isNewer := age < previous || e.clockMS != 0 && clockMS > e.clockMS && age < unknownAge
-	if clockMS <= 0 || clockMS == e.clockMS || !isNewer || t.IsAdmitted(index) && !t.isWithin(age, limit) {
+	if clockMS == e.clockMS || !isNewer || t.IsAdmitted(index) && !t.isWithin(age, limit) {
 		return
 	}
 	e.clockMS, e.receivedAt, e.tickIndex, e.limit = clockMS, t.clock.GetUptime(), tickIndex, limit
@@ -214,7 +220,10 @@ func (t *Tracker) AddTick(index uint64, timeMS int64, reporters seat.Set, limit 
 	if index <= t.ticks.getLastIndex() {
 		return
 	}
-	t.ticks.add(index, timeMS, t.settings.GetMaxAbsence(), oldestIndex)
+	if !reporters.Has(t.self) {
+		t.ticks.boundLast(timeMS)
+	}
+	t.ticks.add(index, max(timeMS, t.clock.getClockMS()), t.settings.GetMaxAbsence(), oldestIndex)
 	if reporters.Has(t.self) {
 		t.receipts = [seat.Count]*Receipt{}
 		return

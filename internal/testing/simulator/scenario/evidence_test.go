@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/absence"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
@@ -229,4 +230,22 @@ func TestResetClocksHideNoOutage(t *testing.T) {
 			testenv.ExpectLimit(t, "Reset clocks hide an outage", func(t require.TestingT) { require.False(t, isAdmitted) })
 		})
 	}
+}
+
+// The reports of a tick precede an outage of the log, and its certificate follows it. The member stops just before that, and its peer has no report in the tick.
+func TestTickThatIsCertifiedLateExpiresNobody(t *testing.T) {
+	c := startCluster(t, expirySettings)
+	absent, peer, isProposed := c.listFollowers()[0], c.listFollowers()[1], false
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		isProposed = isProposed || slices.ContainsFunc(listEntries(message), func(entry groupstate.Entry) bool {
+			return len(entry.Commands) > 0 && len(entry.Commands[0].Tick) == seat.Count-2
+		})
+		return (message.Report == nil || p.From != absent && p.From != peer) && (!isProposed || message.Log == nil || message.Log.Vote == nil)
+	})
+	require.True(t, c.RunUntil(recoveryTimeout, func() bool { return isProposed }))
+	c.AdvanceTime(longAbsence)
+	absent.Kill()
+	c.Intercept = nil
+	c.requireNoExpiry(maxAbsence / 2)
+	c.requireRecovery()
 }
