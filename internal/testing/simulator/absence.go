@@ -42,6 +42,8 @@ type absenceAudit struct {
 	// heardAt is when a member last received a message from the seat, and heardSerial the sum of the serials of its orders in the log then.
 	heardAt     [seat.Count]time.Duration
 	heardSerial [seat.Count]uint64
+	// announcedIndexes holds the certified index in the seat's last heartbeat that a member could date and has admitted.
+	announcedIndexes [seat.Count]uint64
 	// overdue is set when a seat returns too late.
 	overdue [seat.Count]*overdueReturn
 	// wrongClocks holds the seats that ever ran with a clock error. They may admit a seat, and must expire none.
@@ -166,6 +168,9 @@ func (c *checker) observeDelivery(packet *Packet) {
 	if !isAway(from, sent.Heartbeat) && packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys) &&
 		(!link.hasLongSilence || !slices.Contains([]member.State{member.StateExpired, member.StateUnreachable}, packet.To.GetStatus().Seats[from].State)) {
 		link.deliveredAt, link.receiver, link.hasLongSilence = g.now, packet.To.process, false
+		if sent.Presence.EchoBootID != 0 {
+			audit.announcedIndexes[from] = sent.Certified.Index
+		}
 	}
 	if audit.overdue[from] == nil && link.deliveredAt == g.now {
 		return
@@ -176,7 +181,7 @@ func (c *checker) observeDelivery(packet *Packet) {
 	case status.Seats[from].State != member.StateExpired || sent.State == member.StateExpired && link.deliveredAt == g.now:
 		c.checkAdmission(packet, sent.Heartbeat, &status)
 	case sent.State != member.StateExpired && !link.hasLongSilence && status.Roster.Keys[from].IsProvenBy(packet.ProvenKeys):
-		c.checkExpiry(packet, sent.Certified.Index, status.CertifiedIndex)
+		c.checkExpiry(packet, min(sent.Certified.Index, audit.announcedIndexes[from]), status.CertifiedIndex)
 	}
 }
 
