@@ -1,4 +1,4 @@
-# A member with a slow disk was never healed (partly fixed)
+# A member with a slow disk was never healed
 
 A model found it on real processes. With an fsync of 0.2 s, a member took part in no refresh, so an old copy of its disks gave its current shares. `key refresh` succeeded without it, also after one stall of 3 s.
 
@@ -29,8 +29,9 @@ a request makes each member rotate, and a peer did not count as running between 
 Four tests in `slowdisk_test.go` failed before. The script passed 6 of 6 runs on busy cores, but also 5 of 5 just before the fix, so only the simulator shows that this gap is closed.
 A disk that hangs for good now fails the requests of its first 10 s, which makes `TestHungDisksAreReported` 45 s longer. So does a lost announcement.
 
-**Open.** A member that was silent for 10 s before the request counts as down (`TestRequestedRefreshHealsAMemberThatStalledLongBefore`). Nothing can heal it without its disk.
-Naming it in an error is possible, as a second model noted. One hung disk would then fail every request until an operator acts, which S9 and `TestHungDisksAreReported` forbid.
+**A long stall.** A member that was silent for 10 s before the request counts as down, and nothing can heal it without its disk.
+An error of the API would let one hung disk fail every request until an operator acts. So the reply lists each node that was not healed, and those whose process responds.
+Only `key refresh` fails for the latter, after 3 attempts, because a node that has just started takes part in a later one.
 
 The same silence gives a change a false `no_quorum` (`TestChangeWaitsForTheStalledDiskOfAFourthMember`). No fix was tried.
 Counting running members would delay the refusal after a real pause or partition beyond the promised 2 s.

@@ -60,10 +60,7 @@ func (m *Member) advanceRejoin() {
 	case progress == rejoin.Complete:
 		m.config.Logger.Info("installed the state of the group", "index", m.rejoin.Applier.State.Index)
 		m.store.SetIntact(true)
-		// Only a quorum or an order ends this member's own downtime.
-		if m.snapshotFetch == nil || m.rejoin.Applier.State.Seats[m.config.Seat].RejoinNonce == m.rejoin.Nonce {
-			m.resetAbsences()
-		}
+		m.resetAbsences()
 		if report := m.config.OnStateInstalled; report != nil {
 			report(m.rejoin.Applier.State.Index)
 		}
