@@ -23,6 +23,8 @@ const (
 	StopWindow = 5 * time.Minute
 	// maxLeaseAge leaves a lease time for StopWindow, and as much slack as it has used.
 	maxLeaseAge = (apiwire.DrainLeaseDuration - StopWindow) / 2
+	// maxLeaseAttempts ends a call whose node answers, but refuses the lease.
+	maxLeaseAttempts = 3
 )
 
 // CheckDrain returns an error unless DrainThreshold other members of the node's group say that they are
@@ -72,7 +74,7 @@ func (l *drainLease) takeLease(ctx context.Context) error {
 	err := l.cluster.LeaseDrain(ctx, l.node, l.id)
 	if err != nil {
 		l.cancelLease(ctx)
-		return fmt.Errorf("cannot take the lease; drain a node of an earlier release with that release's binary: %w", err)
+		return fmt.Errorf("cannot take the lease: %w; a node of an earlier release needs that release's `node drain`", err)
 	}
 	return nil
 }
@@ -95,7 +97,7 @@ func DrainNode(ctx context.Context, cluster DrainCluster, node int, timeout time
 			lease.cancelLease(ctx)
 		}
 	}()
-	for followsLease := false; ; {
+	for followsLease, failureCount := false, 0; ; {
 		fetchTime := time.Now()
 		fleet, err := cluster.GetStatus(ctx)
 		if err != nil {
@@ -119,7 +121,7 @@ func DrainNode(ctx context.Context, cluster DrainCluster, node int, timeout time
 			if err = lease.takeLease(ctx); err == nil {
 				followsLease = true
 				continue
-			} else if !client.GetErrorCode(err).IsRetryable() {
+			} else if failureCount++; failureCount == maxLeaseAttempts {
 				return false, err
 			}
 		}

@@ -114,6 +114,20 @@ func TestDrainRepeatsALeaseThatARestartHasEnded(t *testing.T) {
 	})
 }
 
+type refusingCluster struct{ *leaseCluster }
+
+func (refusingCluster) LeaseDrain(context.Context, int, string) error {
+	return errors.New("404 Not Found")
+}
+
+func TestDrainFailsSoonIfItsNodeGivesNoLease(t *testing.T) {
+	testenv.RunInBubble(t, func(t *testing.T) {
+		_, err := DrainNode(t.Context(), refusingCluster{newLeaseCluster(1)}, 0, time.Hour)
+		require.ErrorContains(t, err, "cannot take the lease: 404 Not Found")
+		require.NotErrorIs(t, err, ErrTimeout)
+	})
+}
+
 func TestNodeThatOnlyItsPeersHearIsNotDrained(t *testing.T) {
 	fleet := newFleet(unreachable)
 	require.NoError(t, NewReport(fleet).CheckDrain(0))
