@@ -92,6 +92,9 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Binding operators to their cluster, and revocations beside orders](cluster-binding.md)
 - [Dashboard, alerts and releases](operations.md)
 - [What the operator is told: hung disks and the audit log](audit-log-changes.md)
+- [Audit files that signing cannot erase](audit-files.md)
+- [A lease for `node drain`](drain-lease.md)
+- [Monitoring that believes no single member](monitoring-trust.md)
 
 ## Tests
 

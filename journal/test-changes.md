@@ -770,3 +770,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | f43d077 | Each cluster of `./test` and `cmd/dilmun` has [5 cores of its own](ci-on-slow-hosts.md). Those of `cmd/dilmun` run in parallel. ECDSA is tested from 4 cores instead of 16. | No assertion, limit or workload changed. There is less contention between clusters, which no test specifies. Stricter on 4 to 15 cores. |
 | de4b988 | With the race detector, a test that ends with a refusal or a late answer is inconclusive. The scripted simulations and `cmd/dilmun` no longer run with it. | **Weaker with the race detector, on purpose.** The run without it asserts every deadline and refusal. The simulations have one goroutine, and the binary of `cmd/dilmun` never had the detector. |
 | 50a0a11 | Bubbles run on all threads again, because Go 1.27 has fixed [their race](#the-race-detector-in-a-synctest-bubble). `TestRunInBubbleWithConcurrentTimers` passed 30 times without the workaround, and goes with it. | Stricter. |
+| 408d767 | The audit spool is deleted with `TestChangeStaysReplayableWhileTheAuditDiskStalls`, `TestFailedSpoolPostponesNoSnapshot`, `TestReversedTopologyChangeSurvivesACrashWhileTheAuditDiskStalls`, `TestTopologyChangeIsSpooledBeforeItsReversalIsStored`, `TestChangeSurvivesACrashWhileTheAuditDiskStallsAndTheSpoolFails` and `TestSyncIsPendingUntilTheFlushEndsOrTimesOut`. Their sequences are in `node/audit/store_test.go` of a1ecf01. | As strict, by a second model's check. The expected failure is now an assertion. |
+| 5a9eda7 | The groups of `deploy/alerts_test.yml` have 4 members where they export a margin, because fewer now raise an alert. | Every expected alert is the same. |
+| 760840a | `TestStatusWorksWithoutQuorum` of the SDK and `TestCheckReadyNeedsQuorumLeaderAndSpareKeys` expected the figures of the member with the highest index. `TestMeterHandlesRestartedUnreachableAndAddedNodes`, `TestOutageKeepsTheKeyCountAndTheCharts` and `TestRefusalsAreUnknownWhileAGroupIsUnreachable` expected partial sums. | They pinned [wrong figures](monitoring-trust.md), and now expect the fourth best, or an unknown one. |
