@@ -48,21 +48,19 @@ func (c *cluster) requireFormatRefusal(binary string, node int) (isUnchanged boo
 	return maps.Equal(before, readFiles())
 }
 
-func TestEachReleaseRefusesUpgradedData(t *testing.T) {
+func TestLastReleaseRefusesUpgradedData(t *testing.T) {
 	if testing.Short() {
 		t.Skip("-short skips the tests on real processes")
 	}
-	releases, directory := []string{buildRelease(t, "51e2c67"), buildRelease(t, "5de5922"), buildRelease(t, "6f5d503")}, filepath.Join(t.TempDir(), "cluster")
+	release, directory := buildRelease(t, "9fe3d9d"), filepath.Join(t.TempDir(), "cluster")
 	for _, arguments := range [][]string{{"cluster", "up", "--shard-size", "16", "--spare-shards", "1"}, {"cluster", "down"}} {
-		output, err := exec.CommandContext(suiteContext, releases[0], append(arguments, "--dir", directory)...).CombinedOutput()
+		output, err := exec.CommandContext(suiteContext, release, append(arguments, "--dir", directory)...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
 	c := startCluster(t, localcluster.Options{Directory: directory})
 	keys := c.createKeys(1)
 	require.NoError(t, c.StopNode(c.ctx, 0))
-	for _, release := range releases {
-		require.True(t, c.requireFormatRefusal(release, 0), "%s changed a file", release)
-	}
+	require.True(t, c.requireFormatRefusal(release, 0), "the release changed a file")
 	require.NoError(t, c.StartNode(c.ctx, 0))
 	c.waitForRecovery()
 	c.forceSigners(keys, 0, 1, 2, 3)

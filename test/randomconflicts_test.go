@@ -17,7 +17,7 @@ func (o *orderTest) confirmCredentialOrder(id string, isAuthorized bool, beforeS
 	if isAuthorized {
 		commandLine = formatCredentialAddition(id)
 	}
-	source := orderSource{executable, "cluster"}
+	source := "cluster"
 	// A slow disk can delay the confirmation beyond the command's timeout.
 	if !o.giveOrder(source, commandLine, beforeSubmission) {
 		o.waitUntil(func() error {
@@ -30,16 +30,6 @@ func (o *orderTest) confirmCredentialOrder(id string, isAuthorized bool, beforeS
 	o.isAuthorized[id] = isAuthorized
 }
 
-// giveOrdersOfFirstRelease needs a single operator. That release lists no ancestors, so only the version orders its documents.
-func (o *orderTest) giveOrdersOfFirstRelease(binary string) {
-	o.confirmCredentialOrder("leaked", true, func() {})
-	source := o.restoreDirectory(binary, "cluster", "first-release")
-	o.confirmCredentialOrder("leaked", false, func() {})
-	for _, hourCount := range []int{100, 101} {
-		require.False(o.t, o.giveOrder(source, fmt.Sprintf("fleet configure --max-absence %dh", hourCount), func() {}), "the nodes have accepted the order of a released binary")
-	}
-}
-
 // giveConflictingOrders gives 3 random members of each group unconfirmed orders, and the others confirmed ones with a lower version.
 func (o *orderTest) giveConflictingOrders() {
 	random := rand.New(rand.NewPCG(*orderSeed, 1))
@@ -50,7 +40,7 @@ func (o *orderTest) giveConflictingOrders() {
 	for _, id := range []string{"revoked-by-quorum", "revoked-by-one"} {
 		o.confirmCredentialOrder(id, true, func() {})
 	}
-	rival := o.restoreDirectory(executable, "cluster", "minority")
+	rival := o.restoreDirectory("cluster", "minority")
 	o.setStoppedNodes(o.listNodesExcept(minority))
 	for hourCount := range 4 {
 		require.False(o.t, o.giveOrder(rival, fmt.Sprintf("fleet configure --max-absence %dh", 100+hourCount), func() {}), "a minority has confirmed an order")
@@ -59,13 +49,13 @@ func (o *orderTest) giveConflictingOrders() {
 	o.confirmCredentialOrder("revoked-by-quorum", false, func() {})
 	o.confirmCredentialOrder("added-beside-rival", true, func() {
 		// The copy leaves the original directory without the revocation.
-		if o.giveOrder(o.restoreDirectory(executable, "cluster", "one-operator"), "credential revoke revoked-by-one --operator-key bob.key", func() {}) {
+		if o.giveOrder(o.restoreDirectory("cluster", "one-operator"), "credential revoke revoked-by-one --operator-key bob.key", func() {}) {
 			o.isAuthorized["revoked-by-one"] = false
 		} else {
 			delete(o.isAuthorized, "revoked-by-one")
 		}
 	})
-	o.unconfirmedDirectories = append(o.unconfirmedDirectories, rival.directory)
+	o.unconfirmedDirectories = append(o.unconfirmedDirectories, rival)
 	o.followRemedies()
 	o.checkCredentials()
 }

@@ -56,30 +56,26 @@ type orderTest struct {
 	groupKeys  []client.Key
 }
 
-// orderSource is a binary and the operator directory in which it runs.
-type orderSource struct{ executable, directory string }
-
 // The seed selects the orders, their sources and the faults. The timing of the processes still varies.
 func TestRandomOrdersUndoNothing(t *testing.T) {
-	// The first source is the original directory. Each other one runs in a restored backup.
-	executables := []string{executable, executable, buildRelease(t, "51e2c67"), buildRelease(t, "5de5922"), buildRelease(t, "6f5d503")}
-	o := startOrderTest(t, executables[2])
-	sourceIndexes := []int{0, 0, 0, 0, 1, 1, 1, 2, 3, 4}
+	o := startOrderTest(t)
+	// Source 0 is the original directory, and source 1 a restored backup.
+	sourceIndexes := []int{0, 0, 0, 0, 1, 1, 1, 1, 1, 1}
 	for step := range *orderCount {
 		if step%len(sourceIndexes) == 0 {
 			o.random.Shuffle(len(sourceIndexes), func(i, j int) { sourceIndexes[i], sourceIndexes[j] = sourceIndexes[j], sourceIndexes[i] })
 		}
 		o.backups = append(o.backups, o.copyOperatorDirectory("cluster", fmt.Sprint("backup-", step)))
-		source := orderSource{executable, "cluster"}
-		if index := sourceIndexes[step%len(sourceIndexes)]; index > 0 {
-			source = o.restoreBackup(executables[index], fmt.Sprint("restored-", step))
+		source := "cluster"
+		if sourceIndexes[step%len(sourceIndexes)] > 0 {
+			source = o.restoreBackup(fmt.Sprint("restored-", step))
 		}
 		stoppedNodes, hasRival := o.selectStoppedNodes(), o.random.IntN(2) == 0
 		o.giveRandomOrder(source, func() {
 			if hasRival {
 				// Another directory reaches only the nodes that the submission misses.
 				o.setStoppedNodes(o.listNodesExcept(stoppedNodes))
-				o.giveRandomOrder(o.restoreBackup(executable, fmt.Sprint("rival-", step)), func() {})
+				o.giveRandomOrder(o.restoreBackup(fmt.Sprint("rival-", step)), func() {})
 			}
 			hasRival = false
 			o.setStoppedNodes(stoppedNodes)
@@ -94,7 +90,7 @@ func TestRandomOrdersUndoNothing(t *testing.T) {
 	o.checkNames(*orderCount)
 }
 
-func startOrderTest(t *testing.T, firstRelease string) *orderTest {
+func startOrderTest(t *testing.T) *orderTest {
 	options := localcluster.Options{Directory: filepath.Join(t.TempDir(), "cluster"), Executable: executable}
 	options.Settings.ShardSize, options.Settings.SpareShards = testShardSize, testSpareShards
 	if *orderSeed%2 == 1 {
@@ -117,14 +113,14 @@ func startOrderTest(t *testing.T, firstRelease string) *orderTest {
 		require.NoError(t, err)
 		o.operatorFlags[name] = fmt.Sprintf(" --operator %s=%x", name, key[:])
 	}
-	source := orderSource{executable, "cluster"}
+	source := "cluster"
 	for index := range 4 {
 		id := fmt.Sprint("initial-", index)
 		require.True(t, o.giveOrder(source, formatCredentialAddition(id), func() {}))
 		o.isAuthorized[id] = true
 	}
-	o.giveOrdersOfFirstRelease(firstRelease)
-	// Release 51e2c67 reads only a backup from before the handover.
+	o.confirmCredentialOrder("leaked", true, func() {})
+	o.confirmCredentialOrder("leaked", false, func() {})
 	o.backups = []string{o.copyOperatorDirectory("cluster", "backup-single")}
 	require.True(t, o.giveOrder(source, o.formatHandover("carol"), func() {}))
 	return o
@@ -151,26 +147,22 @@ func (o *orderTest) copyOperatorDirectory(source, target string) string {
 	return target
 }
 
-func (o *orderTest) restoreBackup(binary, directory string) orderSource {
-	return o.restoreDirectory(binary, o.backups[max(0, o.random.IntN(len(o.backups)+1)-1)], directory)
+func (o *orderTest) restoreBackup(directory string) string {
+	return o.restoreDirectory(o.backups[max(0, o.random.IntN(len(o.backups)+1)-1)], directory)
 }
 
-// restoreDirectory gives a released binary the manifest format of a backup from before the upgrade.
-func (o *orderTest) restoreDirectory(binary, backup, directory string) orderSource {
+func (o *orderTest) restoreDirectory(backup, directory string) string {
 	o.t.Logf("restore %s as %s", backup, o.copyOperatorDirectory(backup, directory))
-	if path := provision.GetManifestPath(filepath.Join(o.workingDirectory, directory)); binary != executable {
-		require.NoError(o.t, os.WriteFile(path, []byte(strings.Replace(string(o.readFile(path)), `"format": 2`, `"format": 1`, 1)), 0o600))
-	}
-	return orderSource{binary, directory}
+	return directory
 }
 
-func (o *orderTest) runFrom(source orderSource, commandLine string) (output string, exitCode int) {
-	command := exec.CommandContext(o.ctx, source.executable, strings.Fields(commandLine)...)
-	command.Dir, command.Env = o.workingDirectory, append(os.Environ(), "DILMUN_PROFILE="+provision.GetProfilePath(source.directory))
+func (o *orderTest) runFrom(source, commandLine string) (output string, exitCode int) {
+	command := exec.CommandContext(o.ctx, executable, strings.Fields(commandLine)...)
+	command.Dir, command.Env = o.workingDirectory, append(os.Environ(), "DILMUN_PROFILE="+provision.GetProfilePath(source))
 	data, err := command.CombinedOutput()
 	exitCode = command.ProcessState.ExitCode()
 	if exitCode != 0 || !strings.HasPrefix(commandLine, "operator approve") {
-		o.t.Logf("%s (released binary: %t): %.60s: exit status %d\n%.700s", source.directory, source.executable != executable, commandLine, exitCode, data)
+		o.t.Logf("%s: %.60s: exit status %d\n%.700s", source, commandLine, exitCode, data)
 	}
 	require.GreaterOrEqual(o.t, exitCode, 0, "%v", err)
 	require.Empty(o.t, crashPattern.Find(data))
@@ -179,22 +171,20 @@ func (o *orderTest) runFrom(source orderSource, commandLine string) (output stri
 
 // giveOrder reports whether the order exited with 0. It first completes a resolution, or a replacement
 // of the CA, that the command asks for. beforeSubmission runs between each proposal and its submission.
-func (o *orderTest) giveOrder(source orderSource, commandLine string, beforeSubmission func()) bool {
+func (o *orderTest) giveOrder(source, commandLine string, beforeSubmission func()) bool {
 	for range 4 {
 		output, exitCode := o.runFrom(source, commandLine)
 		if strings.Contains(output, "or run `dilmun fleet replace-ca`") && o.giveOrder(source, "fleet replace-ca", func() {}) {
 			continue
 		}
 		if exitCode != approvalExitCode {
-			// Release 51e2c67 exits with 0 also if no node accepts the order.
-			return exitCode == 0 && !strings.Contains(output, "\n0 of 14 nodes accepted")
+			return exitCode == 0
 		}
 		for _, name := range []string{"alice", "bob"} {
-			o.runFrom(source, fmt.Sprintf("operator approve %s/proposal.json --key %s.key --out %[1]s/%[2]s.approval --yes", source.directory, name))
+			o.runFrom(source, fmt.Sprintf("operator approve %s/proposal.json --key %s.key --out %[1]s/%[2]s.approval --yes", source, name))
 		}
 		beforeSubmission()
-		_, exitCode = o.runFrom(source, fmt.Sprintf("fleet submit %s/alice.approval %[1]s/bob.approval", source.directory))
-		require.False(o.t, exitCode == 0 && source.executable != executable, "the nodes have accepted the order of a released binary")
+		_, exitCode = o.runFrom(source, fmt.Sprintf("fleet submit %s/alice.approval %[1]s/bob.approval", source))
 		if exitCode != 0 || !strings.Contains(output, "must resolve first") {
 			return exitCode == 0
 		}
@@ -203,7 +193,7 @@ func (o *orderTest) giveOrder(source orderSource, commandLine string, beforeSubm
 	return false
 }
 
-func (o *orderTest) giveRandomOrder(source orderSource, beforeSubmission func()) {
+func (o *orderTest) giveRandomOrder(source string, beforeSubmission func()) {
 	o.orderIndex++
 	addedID, revokedID := fmt.Sprint("added-", o.orderIndex), fmt.Sprint("initial-", o.random.IntN(4))
 	if id := fmt.Sprint("added-", o.random.IntN(o.orderIndex)); o.isAuthorized[id] {
@@ -229,8 +219,8 @@ func (o *orderTest) giveRandomOrder(source orderSource, beforeSubmission func())
 		o.applyFault(history.ActionKill, node)
 	}
 	isConfirmed := o.giveOrder(source, commandLine, beforeSubmission)
-	if !isConfirmed && source.directory != "cluster" {
-		o.unconfirmedDirectories = append(o.unconfirmedDirectories, source.directory)
+	if !isConfirmed && source != "cluster" {
+		o.unconfirmedDirectories = append(o.unconfirmedDirectories, source)
 	}
 	switch isRevocation := strings.HasPrefix(commandLine, "credential revoke"); {
 	case isRevocation && isConfirmed:
@@ -266,16 +256,16 @@ func (o *orderTest) listNodesExcept(nodes []int) []int {
 
 // followRemedies does what failed orders and the status print, until a push succeeds and all nodes are current with one topology.
 func (o *orderTest) followRemedies() {
-	source := orderSource{executable, "cluster"}
+	source := "cluster"
 	o.setStoppedNodes(nil)
 	for _, directory := range o.unconfirmedDirectories {
-		o.giveOrder(orderSource{executable, directory}, "fleet push", func() {})
+		o.giveOrder(directory, "fleet push", func() {})
 	}
 	o.unconfirmedDirectories = nil
 	o.waitUntil(func() error {
 		o.setStoppedNodes(nil)
 		isPushed := o.giveOrder(source, "fleet push", func() {})
-		sdk := o.openProfile(source.directory)
+		sdk := o.openProfile(source)
 		defer sdk.Close()
 		report, err := fleetstatus.FetchReport(o.ctx, sdk)
 		if err != nil {

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,18 +49,12 @@ func buildRelease(t *testing.T, releaseCommit string) string {
 	return path
 }
 
-func TestUpgradeFromTheReleaseUnderLoad(t *testing.T) { upgradeUnderLoad(t, "51e2c67") }
-
-func TestUpgradeFromTheSecondReleaseUnderLoad(t *testing.T) { upgradeUnderLoad(t, "5de5922") }
-
-func TestUpgradeFromTheThirdReleaseUnderLoad(t *testing.T) { upgradeUnderLoad(t, "6f5d503") }
-
-// The release's binary makes the cluster and its keys, and is the client throughout.
-func upgradeUnderLoad(t *testing.T, releaseCommit string) {
+// The last release's binary makes the cluster and its keys, and is the client throughout. One member lags.
+func TestUpgradeUnderLoad(t *testing.T) {
 	if testing.Short() {
 		t.Skip("-short skips the tests on real processes")
 	}
-	release, directory := buildRelease(t, releaseCommit), t.TempDir()
+	release, directory := buildRelease(t, "9fe3d9d"), t.TempDir()
 	newReleaseCommand := func(format string, args ...any) *exec.Cmd {
 		command := exec.CommandContext(suiteContext, release, strings.Fields(fmt.Sprintf(format, args...))...)
 		command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), "DILMUN_PROFILE=cluster/profile.json"), os.Stderr
@@ -76,7 +71,7 @@ func upgradeUnderLoad(t *testing.T, releaseCommit string) {
 		output, err := exec.Command(executable, "cluster", "down", "--dir", filepath.Join(directory, "cluster")).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	})
-	runRelease("cluster up --dir cluster --shard-size %d --spare-shards %d --refresh-interval 20s", testShardSize, testSpareShards)
+	runRelease("cluster up --dir cluster --shard-size %d --spare-shards %d --refresh-interval 20s", testShardSize, 4*testSpareShards)
 	runRelease("cluster down --dir cluster")
 	c := createCluster(t, localcluster.Options{Directory: filepath.Join(directory, "cluster")})
 	runRelease("cluster up --dir cluster")
@@ -97,8 +92,33 @@ func upgradeUnderLoad(t *testing.T, releaseCommit string) {
 		return nil
 	})
 
+	// The lagging member misses a creation, a refresh and the rotation of all other member keys.
+	require.NoError(t, c.StopNode(c.ctx, laggingNode))
+	var missed struct {
+		KeyID string `json:"key_id"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(runRelease("key create --scheme ed25519 --label missed --json")), &missed))
+	runRelease("key refresh %s", missed.KeyID)
+
+	// acknowledgedLines holds, by request ID, the output of each creation that succeeded during the upgrade.
+	acknowledgedLines := map[string]string{}
+	creationContext, stopCreations := context.WithCancel(c.ctx)
+	var creations sync.WaitGroup
+	defer creations.Wait()
+	defer stopCreations()
+	creations.Go(func() {
+		for index := 0; creationContext.Err() == nil; index++ {
+			requestID := fmt.Sprint("during-", index)
+			if output, err := newReleaseCommand("key create --scheme ed25519 --request-id %s --json", requestID).Output(); err == nil {
+				acknowledgedLines[requestID] = string(output)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
+	time.Sleep(time.Second)
+
 	// The steps of docs/operations.md.
-	for _, nodes := range [][]int{allNodes[:3], allNodes[3:]} {
+	for _, nodes := range [][]int{allNodes[:3], allNodes[3:laggingNode]} {
 		var tasks errgroup.Group
 		for _, node := range nodes {
 			tasks.Go(func() error { return errors.Join(c.StopNode(c.ctx, node), c.StartNode(c.ctx, node)) })
@@ -106,7 +126,15 @@ func upgradeUnderLoad(t *testing.T, releaseCommit string) {
 		require.NoError(t, tasks.Wait())
 		time.Sleep(2 * time.Second)
 	}
+	// The barrier and further entries precede its return.
+	c.waitUntil(func() error {
+		_, err := c.sdk.RefreshKey(c.ctx, missed.KeyID)
+		return err
+	})
+	require.NoError(t, c.StartNode(c.ctx, laggingNode))
 	c.waitForRecovery()
+	stopCreations()
+	creations.Wait()
 	require.NoError(t, load.Wait(), "bench fails on an invalid signature")
 	logLongestGap(t, filepath.Join(directory, "history.jsonl"))
 
@@ -119,6 +147,18 @@ func upgradeUnderLoad(t *testing.T, releaseCommit string) {
 		}
 		keys = append(keys, repeated...)
 	}
+	require.NotEmpty(t, acknowledgedLines)
+	for requestID, line := range acknowledgedLines {
+		key, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{RequestID: requestID})
+		require.NoError(t, err)
+		require.Contains(t, line, key.ID)
+		keys = append(keys, *key)
+	}
+	labelled, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{Label: "missed"})
+	require.NoError(t, err)
+	require.Equal(t, missed.KeyID, labelled.ID)
+	c.forceSigners([]client.Key{*labelled, keys[0]}, 0, 1, 2, laggingNode)
+	c.waitForRecovery()
 	c.refreshKeys(keys, 1)
 	c.waitUntil(func() error {
 		_, err := c.signAndVerify(c.sdk, keys[len(keys)-1])
@@ -127,6 +167,7 @@ func upgradeUnderLoad(t *testing.T, releaseCommit string) {
 	c.requireSignatures(keys)
 	for _, node := range allNodes {
 		require.NotContains(t, c.readLog(node), "rejoin", "node %d", node)
+		require.NotContains(t, c.readLog(node), "needs repair", "node %d", node)
 	}
 
 	// The released client creates keys that are bound to their creation, and verifies their signatures.
@@ -138,22 +179,14 @@ func upgradeUnderLoad(t *testing.T, releaseCommit string) {
 		runRelease("sign %s --message-hex %064d", created.KeyID, 0)
 	}
 
-	// The first release cannot read the topology of several operators, and keeps its own.
+	// It also follows the orders of the current binary.
 	c.requireCommand(nil, "credential", "add", "released", "--role", "sign,read", "--out", filepath.Join(directory, "released"))
 	c.migrateOperators()
 	for _, key := range []client.Key{keys[0], keys[len(keys)-1]} {
 		runRelease("--profile released/profile.json sign %s --message-hex %064d", key.ID, 0)
 		require.Contains(t, runRelease("--profile released/profile.json key get %s", key.ID), key.ID)
 	}
-	if releaseCommit == "5de5922" {
-		// This release verifies a topology that is bound to its cluster and has a revocation, also as its first one.
-		c.requireCommand(nil, "credential", "revoke", "released", "--operator-key", filepath.Join(c.GetDirectory(), "alice.key"))
-		c.requireCommand(nil, "fleet", "push")
-		require.Contains(t, string(c.readFile(c.loadProfile().TopologyFile)), "revoked_credentials")
-		runRelease("sign %s --message-hex %064d", keys[0].ID, 0)
-		c.runOrder("fleet", "configure", "--spare-shards", "7")
-		require.Contains(t, runRelease("--profile released/profile.json operator list"), "alice")
-	}
+	require.Contains(t, runRelease("--profile released/profile.json operator list"), "alice")
 }
 
 // migrateOperators replaces the single operator by 2 of 3, whose keys are in the cluster's directory.

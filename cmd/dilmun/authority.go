@@ -109,7 +109,7 @@ func fetchUnauthenticatedTopologies(ctx context.Context, own *topology.Signed) (
 			response, _ := router.GetNode(node).Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{}) // After an error the document is empty.
 			signed, err := topology.ParseReceived(response.GetDocument(), own.GetRootKey())
 			switch {
-			case err != nil || signed.ClusterID != own.ClusterID || signed.HasOlderSchema(own.Topology) || signed.CheckHandoverBinding(own.Authority) != nil:
+			case err != nil || signed.ClusterID != own.ClusterID || signed.CheckHandoverBinding(own.Authority) != nil:
 			case !signed.Supersedes(own):
 				others[node] = signed
 			case signed.CheckSuccessor(own.Authority, own.ListRevocations()) == nil:

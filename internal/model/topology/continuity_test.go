@@ -6,13 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSuccessorKeepsTheSchemaAndTheHomeGroups(t *testing.T) {
-	releases := []*Topology{{}, {Ancestors: []ID{{}}}, {Ancestors: []ID{{}}, StatusKey: operatorPublicKey}, {SchemaVersion: SchemaVersion}}
-	for i, present := range releases {
-		for j, next := range releases {
-			require.Equal(t, j >= i, next.CheckContinuity(present) == nil, "release %d after release %d", j, i)
-		}
-	}
+func TestSuccessorKeepsTheHomeGroups(t *testing.T) {
 	buildTopology := func(homeGroupCount int, generations ...int) *Topology {
 		result := &Topology{HomeGroupCount: homeGroupCount}
 		for _, generation := range generations {

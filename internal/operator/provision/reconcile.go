@@ -21,13 +21,9 @@ var ErrUndecidedConflict = errors.New("two copies of the operator directory sign
 // acknowledged, and signs a successor of all. isOwnDiscarded reports that the
 // directory's own last orders were not kept.
 func (o *Operator) Reconcile(held []*topology.Signed, isProven []bool) (isOwnDiscarded bool, err error) {
-	var heads, downgrades []*topology.Signed
+	var heads []*topology.Signed
 	for _, signed := range append([]*topology.Signed{o.Topology}, held...) {
-		switch {
-		case signed == nil:
-		case isRefusedDowngrade(signed, held, isProven):
-			downgrades = append(downgrades, signed)
-		case !slices.ContainsFunc(heads, func(head *topology.Signed) bool { return isSuccessor(head, signed) }):
+		if signed != nil && !slices.ContainsFunc(heads, func(head *topology.Signed) bool { return isSuccessor(head, signed) }) {
 			heads = append(slices.DeleteFunc(heads, func(head *topology.Signed) bool { return isSuccessor(signed, head) }), signed)
 		}
 	}
@@ -41,10 +37,9 @@ func (o *Operator) Reconcile(held []*topology.Signed, isProven []bool) (isOwnDis
 	if index < 0 {
 		index = o.breakTie(heads, held, isProven)
 	}
-	if index < 0 || isUndecidedDowngrade(heads[index], held, isProven) {
+	if index < 0 {
 		return false, ErrUndecidedConflict
 	}
-	heads = append(heads, downgrades...)
 	kept, err := heads[index].MergeRevocations(heads...)
 	if err != nil {
 		return false, err
@@ -119,18 +114,6 @@ func hasQuorum(held []*topology.Signed, isProven []bool, matches func(*topology.
 		}
 	}
 	return false
-}
-
-// isRefusedDowngrade reports whether an earlier release has signed candidate, and a group refuses it.
-func isRefusedDowngrade(candidate *topology.Signed, held []*topology.Signed, isProven []bool) bool {
-	return hasQuorum(held, isProven, func(signed *topology.Signed) bool { return candidate.HasOlderSchema(signed.Topology) })
-}
-
-// isUndecidedDowngrade reports whether a node refuses candidate as an earlier release's, and no group is known to hold it.
-// It may have been acknowledged by members that do not answer, or it may have dropped fields.
-func isUndecidedDowngrade(candidate *topology.Signed, held []*topology.Signed, isProven []bool) bool {
-	return slices.ContainsFunc(held, func(signed *topology.Signed) bool { return signed != nil && candidate.HasOlderSchema(signed.Topology) }) &&
-		!hasQuorum(held, isProven, func(signed *topology.Signed) bool { return !candidate.HasOlderSchema(signed.Topology) })
 }
 
 // FindHomeGroupLimit returns the largest number of home groups that no group is known to refuse. Its arguments are those of Reconcile.

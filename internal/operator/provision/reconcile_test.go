@@ -52,22 +52,6 @@ func TestReconcileKeepsTheHomeGroupsBesideAnUnpushedGroup(t *testing.T) {
 	requireAcceptedBy(t, operator.Topology, pushed, unpushed)
 }
 
-func TestReconcileDiscardsAnOrderOfAnEarlierRelease(t *testing.T) {
-	for _, holderCount := range []int{0, 3} {
-		operator, _ := createEnrolledCluster(t)
-		require.NoError(t, operator.ReplaceAuthority())
-		present := operator.Topology
-		downgrade := signAsFirstRelease(t, operator, func(next *topology.Topology) { next.CACertificates = "" })
-		held := slices.Repeat([]*topology.Signed{present}, seat.Count)
-		copy(held, slices.Repeat([]*topology.Signed{downgrade}, holderCount))
-		isOwnDiscarded, err := operator.Reconcile(held, slices.Repeat([]bool{true}, seat.Count))
-		require.NoError(t, err)
-		require.True(t, isOwnDiscarded)
-		require.Equal(t, present.CACertificates, operator.Topology.CACertificates)
-		requireAcceptedBy(t, operator.Topology, present, downgrade)
-	}
-}
-
 func TestManifestOfTheReleasesIsReadAndSavedInTheNextFormat(t *testing.T) {
 	operator, _ := createEnrolledCluster(t)
 	operator.Manifest.Format = formatVersion
@@ -75,16 +59,6 @@ func TestManifestOfTheReleasesIsReadAndSavedInTheNextFormat(t *testing.T) {
 	require.NoError(t, operator.loadFiles())
 	require.NoError(t, operator.UpdateSettings(topology.Settings{SpareShards: 3}))
 	require.Equal(t, manifestFormat, loadSavedManifest(t, operator).Format)
-}
-
-// The members that do not answer may have acknowledged the earlier release's order.
-func TestReconcileDiscardsNoOrderOfAnEarlierReleaseWithoutAQuorum(t *testing.T) {
-	operator, _ := createEnrolledCluster(t)
-	present := operator.Topology
-	downgrade := signAsFirstRelease(t, operator, func(next *topology.Topology) { next.Credentials = nil })
-	_, err := operator.Reconcile([]*topology.Signed{present, present, present}, []bool{true, true, true})
-	require.ErrorIs(t, err, ErrUndecidedConflict)
-	require.Equal(t, downgrade.ID, operator.Topology.ID)
 }
 
 func signSuccessor(t *testing.T, operator *Operator, base *topology.Signed, change func(*topology.Topology)) *topology.Signed {
