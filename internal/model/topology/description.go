@@ -69,7 +69,7 @@ func (r *Review) describeDifference(difference Difference) string {
 	case section == "status_key":
 		return fmt.Sprintf("Let the operator directory's key %x read the status of the nodes and drain them, and nothing else, if credential %q is revoked.", next.StatusKey[:], AdminCredentialID)
 	case section == "schema_version" && next.SchemaVersion > previous.SchemaVersion:
-		return "Make the nodes refuse each later order that an earlier release signs."
+		return "Make the binaries of earlier releases refuse to sign a successor."
 	case section == "home_group_count" && next.HomeGroupCount > 0:
 		return fmt.Sprintf("Let only the first %d groups record labels and request IDs. If the running groups use another number, these get SECOND KEYS.", next.HomeGroupCount)
 	case section == "ca_certificates":

@@ -39,7 +39,7 @@ type Topology struct {
 	Operators OperatorSet `json:"operators,omitzero"`
 	// CACertificates is PEM. If it is set, it replaces the CA files of nodes and clients.
 	CACertificates string `json:"ca_certificates,omitempty"`
-	// SchemaVersion is 0 up to release 6f5d503. A node refuses a successor with a lower one.
+	// SchemaVersion is 0 up to release 6f5d503. A binary signs no successor of a topology with a higher one than its own.
 	SchemaVersion int `json:"schema_version,omitempty"`
 	// HomeGroupCount, unless it is 0, limits CountHomeGroups.
 	HomeGroupCount int `json:"home_group_count,omitempty"`
