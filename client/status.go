@@ -216,6 +216,8 @@ func (s *NodeStatus) mergeViews(index int, reporters []NodeStatus) {
 	isBelieved := func(viewCount int) bool { return viewCount > 0 && len(reporters)-viewCount < seat.Threshold }
 	isRefused, isCutOff := isBelieved(expiredCount+frozenCount), isBelieved(cutOffCount)
 	switch {
+	case s.State == NodeRejoining && frozenCount > expiredCount:
+		// The peers repeat the state of a replaced machine until they hear its successor, which itself reports a frozen seat.
 	case isRefused && frozenCount > expiredCount:
 		s.State = NodeFrozen
 	case isRefused:
