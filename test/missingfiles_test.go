@@ -16,6 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 const missingFilesRemedy = "^put the files back"
@@ -103,6 +104,9 @@ func TestGroupSignsAfterARemovalOnFourMembers(t *testing.T) {
 	}
 	time.Sleep(eventloop.ReopenInterval)
 	c.forceSigners(keys, 0, 1, 2, 3)
+	status, err := c.sdk.GetNodeStatus(c.ctx, 0)
+	require.NoError(t, err)
+	testenv.ExpectLimit(t, "Changes wait for missing files", func(t require.TestingT) { require.Equal(t, client.NodeCurrent, status.State) })
 	for _, key := range keys {
 		var signature struct{ Signature string }
 		c.requireCommand(&signature, "sign", key.ID, "--message-hex", fmt.Sprintf("%064x", 1))

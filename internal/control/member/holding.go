@@ -101,6 +101,10 @@ func (s *HolderSurvey) ObserveMessage(envelope Envelope, now time.Duration) {
 		return
 	}
 	s.TopologyVersion = max(s.TopologyVersion, message.TopologyVersion)
+	if message.Heartbeat != nil {
+		// Only this one includes a revocation by one operator.
+		s.TopologyVersion = max(s.TopologyVersion, message.Heartbeat.TopologyID.Version)
+	}
 	if id := message.HoldingProof; id != nil && id.Nonce == s.nonce && id.Uptime <= now {
 		s.provers, s.provenAt[envelope.From] = s.provers.With(envelope.From), max(s.provenAt[envelope.From], id.Uptime)
 	}

@@ -7,6 +7,7 @@
 package nodestore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -138,7 +139,7 @@ func (f *Files) replaceLog(index int, file *os.File) {
 }
 
 // CheckPaths returns an error unless the configured paths still lead to the files that are held.
-func (f *Files) CheckPaths() error { return errors.Join(f.Keystore.CheckLinked(), f.checkDataPaths()) }
+func (f *Files) CheckPaths() error { return cmp.Or(f.Keystore.CheckLinked(), f.checkDataPaths()) }
 
 // checkDataPaths needs the shard directory and one log, which restores the other.
 func (f *Files) checkDataPaths() error {
