@@ -4,35 +4,36 @@ import (
 	"context"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 )
 
-func (n *node) listFormerKeystores() []string {
-	directories, err := keystore.ListErasableArchives(n.config.KeystoreDirectory)
-	if err != nil {
-		n.logger.Warn("cannot list the keystores of former machines", "error", err)
-	}
-	return directories
-}
-
-func (n *node) waitUntilReady(ctx context.Context) error {
-	return wait.Until(ctx, watchInterval, func() (bool, error) { return n.isReady(n.driver.getStatus()), nil })
+// LocateFormerMachine names the archived files of a machine that was node number.
+func LocateFormerMachine(keystoreDirectory, dataDirectory, clusterID string, number int) nodestore.FormerMachine {
+	return nodestore.FormerMachine{KeystoreDirectory: keystoreDirectory, DataDirectory: dataDirectory, Identity: computeShardIdentity(clusterID, number)}
 }
 
 // eraseFormerKeystores completes the erasures that `node install` has postponed, once this node holds every share of their seat.
 func (n *node) eraseFormerKeystores(ctx context.Context) {
-	if n.waitUntilReady(ctx) != nil {
-		return
+	// It fails only when ctx ends.
+	_ = wait.Until(ctx, watchInterval, func() (bool, error) {
+		isDone, _ := callControlPlane(ctx, n.driver, func(plane controlPlane, finish func(bool, error)) {
+			state, err := plane.GetState()
+			isReady := err == nil && n.isReady(plane.GetStatus())
+			if isReady {
+				n.files.EraseFormerKeystores(state.Roster.Serials[n.seat], countReplacedShards(state, n.seat))
+			}
+			finish(isReady, nil)
+		})
+		return isDone, nil
+	})
+}
+
+// countReplacedShards returns the number of shards that the group had at the last replacement of a seat.
+func countReplacedShards(state *groupstate.State, index seat.Index) (count int) {
+	for count < len(state.Shards) && state.Shards[count].ReplacedEpochs[index] != 0 {
+		count++
 	}
-	_, err := callControlPlane(ctx, n.driver, func(_ controlPlane, finish func(struct{}, error)) { finish(struct{}{}, n.files.EraseFormerCopies()) })
-	if err != nil && ctx.Err() == nil {
-		n.logger.Error("cannot erase the rescue copy of a former machine; shred its keystore", "directory", n.getRescueDirectory(), "error", err)
-	}
-	for _, directory := range n.listFormerKeystores() {
-		if err := keystore.EraseFile(directory); err != nil {
-			n.logger.Error("cannot erase the keystore of a former machine; shred it", "directory", directory, "error", err)
-		} else {
-			n.logger.Info("erased the keystore of a former machine", "directory", directory)
-		}
-	}
+	return count
 }

@@ -861,7 +861,9 @@ type PushTopologyResponse struct {
 	// A proven node has applied no topology from this version on. Earlier releases omit it.
 	FirstUnloggedVersion uint64 `protobuf:"varint,8,opt,name=first_unlogged_version,json=firstUnloggedVersion,proto3" json:"first_unlogged_version,omitempty"`
 	// From a member of group 0, one byte per group: 1 if its log has recorded that group's start.
-	GroupStarts   []byte `protobuf:"bytes,20,opt,name=group_starts,json=groupStarts,proto3" json:"group_starts,omitempty"`
+	GroupStarts []byte `protobuf:"bytes,20,opt,name=group_starts,json=groupStarts,proto3" json:"group_starts,omitempty"`
+	// The number of shards that the group has.
+	ShardCount    uint32 `protobuf:"varint,21,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +959,13 @@ func (x *PushTopologyResponse) GetGroupStarts() []byte {
 		return x.GroupStarts
 	}
 	return nil
+}
+
+func (x *PushTopologyResponse) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 type ListRosterLinksRequest struct {
@@ -1322,7 +1331,7 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\x13PushTopologyRequest\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\fR\bdocument\x12\x19\n" +
 	"\bis_query\x18\x02 \x01(\bR\aisQuery\x12#\n" +
-	"\rstarted_group\x18\x03 \x01(\rR\fstartedGroup\"\xf2\x02\n" +
+	"\rstarted_group\x18\x03 \x01(\rR\fstartedGroup\"\x93\x03\n" +
 	"\x14PushTopologyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x1b\n" +
@@ -1333,7 +1342,9 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\rimport_report\x18\x06 \x01(\fR\fimportReport\x127\n" +
 	"\x15signed_roster_version\x18\a \x01(\x04H\x00R\x13signedRosterVersion\x88\x01\x01\x124\n" +
 	"\x16first_unlogged_version\x18\b \x01(\x04R\x14firstUnloggedVersion\x12!\n" +
-	"\fgroup_starts\x18\x14 \x01(\fR\vgroupStartsB\x18\n" +
+	"\fgroup_starts\x18\x14 \x01(\fR\vgroupStarts\x12\x1f\n" +
+	"\vshard_count\x18\x15 \x01(\rR\n" +
+	"shardCountB\x18\n" +
 	"\x16_signed_roster_version\"=\n" +
 	"\x16ListRosterLinksRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"/\n" +

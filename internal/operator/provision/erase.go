@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/node"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
@@ -142,22 +143,7 @@ func (h Host) activateReplacement(manifest *Manifest, number int) (isPending boo
 			return false, err
 		}
 		keystoreDirectories := slices.Compact([]string{cmp.Or(present.KeystoreDirectory, directory), directory})
-		archiveName, successorArchiveName := "", fmt.Sprintf("%s%x", ArchivePrefix, request.MemberKey[:4])
-		if manifest.Nodes[number].KeepsFormerDisks || hasFormerNode && h.MayNeedShares != nil && h.MayNeedShares(number) {
-			archiveName = successorArchiveName
-			err = h.archiveNode(number, archiveName, keystoreDirectories)
-		}
-		// An interrupted run may have made the archive.
-		if archive := filepath.Join(directory, successorArchiveName); err == nil && !manifest.Nodes[number].KeepsFormerDisks && hasFile(archive) {
-			err = keystore.MarkErasable(filepath.Join(keystoreDirectories[0], successorArchiveName), archive)
-		}
-		if err == nil {
-			err = h.eraseNode(number, keystoreDirectories...)
-		}
-		if err == nil && present.DataDirectory != "" {
-			err = clearConfiguredStores(present.DataDirectory, node.ListStoreNames(present.DataDirectory, manifest.ClusterID, number), archiveName)
-		}
-		if err != nil {
+		if err := h.retireNode(manifest, request, hasFormerNode, present.DataDirectory, keystoreDirectories); err != nil {
 			return false, err
 		}
 	}
@@ -178,6 +164,37 @@ func (h Host) activateReplacement(manifest *Manifest, number int) (isPending boo
 		return false, err
 	}
 	return false, errors.Join(os.RemoveAll(h.getNodePath(number, stagingName)), os.Remove(staging))
+}
+
+// retireNode erases the former machine of request's seat, or archives what the group may need of it.
+// The first of keystoreDirectories is that machine's, and the last the successor's. dataDirectory is empty unless it is configured.
+func (h Host) retireNode(manifest *Manifest, request Request, hasFormerNode bool, dataDirectory string, keystoreDirectories []string) (err error) {
+	number, keepsDisks := request.Node, manifest.Nodes[request.Node].KeepsFormerDisks
+	shardCount, isHeld := 0, !keepsDisks
+	if hasFormerNode && h.CountHeldShards != nil {
+		shardCount, isHeld = h.CountHeldShards(number)
+	}
+	archiveName, successorArchiveName := "", fmt.Sprintf("%s%x", ArchivePrefix, request.MemberKey[:4])
+	if keepsDisks || !isHeld {
+		archiveName = successorArchiveName
+		err = h.archiveNode(number, archiveName, keystoreDirectories)
+	}
+	// An interrupted run may have made the archive.
+	archive, directory := filepath.Join(keystoreDirectories[0], successorArchiveName), keystoreDirectories[len(keystoreDirectories)-1]
+	if err == nil && hasFile(filepath.Join(directory, successorArchiveName)) {
+		err = nodestore.MarkErasable(directory, archive)
+	}
+	if err == nil {
+		err = h.eraseNode(number, keystoreDirectories...)
+	}
+	if err == nil && dataDirectory != "" {
+		err = clearConfiguredStores(dataDirectory, node.ListStoreNames(dataDirectory, manifest.ClusterID, number), archiveName)
+	}
+	if err == nil && isHeld && shardCount > 0 {
+		dataArchive := filepath.Join(cmp.Or(dataDirectory, h.GetDataDirectory(number)), successorArchiveName)
+		_, err = node.LocateFormerMachine(archive, dataArchive, manifest.ClusterID, number).EraseHeldShares(shardCount)
+	}
+	return err
 }
 
 // checkNodeStopped returns an error if a process has locked tlsKeyPath, as a node does until it exits.
@@ -203,7 +220,7 @@ func (h Host) loadStagedConfig(number int) (node.Config, error) {
 }
 
 // ArchivePrefix starts the names of the subdirectories that keep a former machine's keystore and data.
-const ArchivePrefix = keystore.ArchivePrefix
+const ArchivePrefix = nodestore.ArchivePrefix
 
 // isNodeData reports whether an entry of the data directory belongs to the present machine. On a mount point, root owns lost+found.
 func isNodeData(name string) bool {

@@ -43,8 +43,9 @@ const defaultMetricsHost = "127.0.0.1"
 type Host struct {
 	// Directory is absolute.
 	Directory string
-	// MayNeedShares, if set, is called just before InstallManifest would erase a replaced node. If it returns true, that node is archived instead.
-	MayNeedShares func(node int) bool
+	// CountHeldShards, if set, is called just before InstallManifest would erase a replaced node. Unless 4 other
+	// members hold all the group's shardCount shards, that node is archived instead. shardCount is 0 if it is unknown.
+	CountHeldShards func(node int) (shardCount int, isHeld bool)
 }
 
 // InitOptions are the parts of a node's configuration that the manifest does not determine.

@@ -104,7 +104,7 @@ func (s clusterService) PushTopology(ctx context.Context, message *dilmunv1.Push
 	return &dilmunv1.PushTopologyResponse{
 		Version: receipt.ID.Version, Digest: receipt.ID.Digest, IsProven: receipt.IsProven, IsLogged: receipt.IsLogged, IsCurrent: receipt.IsCurrent,
 		ImportReport: []byte(receipt.ImportReport), SignedRosterVersion: receipt.SignedRosterVersion, GroupStarts: []byte(receipt.GroupStarts),
-		FirstUnloggedVersion: receipt.FirstUnloggedVersion,
+		FirstUnloggedVersion: receipt.FirstUnloggedVersion, ShardCount: uint32(s.config.Backend.GetStatus().ShardCount),
 	}, nil
 }
 

@@ -32,6 +32,16 @@ func EraseFile(directory string) error {
 	return errors.Join(fileSystem.SyncDirectory(directory), erasePath(fileSystem, temporaryPath))
 }
 
+func (k *fileKeystore) EraseSealingKeys(shard uint32) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	recordIndex := firstShardRecord + int(shard)
+	if recordIndex >= len(k.records) {
+		return nil
+	}
+	return errors.Join(k.eraseSlot(recordIndex, 0), k.eraseSlot(recordIndex, 1))
+}
+
 func (k *fileKeystore) EraseRemovedFile() error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()

@@ -55,6 +55,8 @@ type Keystore interface {
 	AddSealingKey(shard uint32) (SealingKey, error)
 	// RetainSealingKey erases every key of shard except key, which must be stored.
 	RetainSealingKey(shard uint32, key SealingKey) error
+	// EraseSealingKeys erases every key of shard.
+	EraseSealingKeys(shard uint32) error
 
 	// ScrubRecords reads the member keys, the counter and the sealing keys of shards from the file, and rewrites
 	// the damaged ones from memory. It returns vfs.ErrUnlinked if the file is no longer in its directory.

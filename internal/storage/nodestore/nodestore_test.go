@@ -445,7 +445,8 @@ func TestSuccessorNeitherUsesNorErasesAFormerCopyAtItsStart(t *testing.T) {
 	n.startProcess()
 	require.Empty(t, n.ListEpochs())
 	require.True(t, containsKey(n.config.RescueDirectory, sealingKey))
-	require.NoError(t, n.EraseFormerCopies())
+	n.EraseFormerKeystores(1, 1)
+	require.Len(t, listFiles(n.config.RescueDirectory), 1)
 	require.False(t, containsKey(n.config.RescueDirectory, sealingKey))
 }
 
@@ -459,4 +460,18 @@ func TestFilesThatNoMemberHasReadAreRescued(t *testing.T) {
 	n.restartProcess()
 	n.requireEpoch(1)
 	require.True(t, n.HasArchives())
+}
+
+func TestRenamedKeystoreKeepsItsKeysWhenAnotherOpensAtItsPath(t *testing.T) {
+	n := newTestNode(t)
+	path := n.renameAway("keystore")
+	_, err := keystore.Create(vfs.OS{}, n.config.KeystoreDirectory)
+	require.NoError(t, err)
+	require.True(t, n.HasFilesAtPaths())
+	n.rescueFiles()
+	n.restartProcess()
+	require.Empty(t, n.ListEpochs())
+	n.config.KeystoreDirectory = path
+	n.restartProcess()
+	n.requireEpoch(1)
 }

@@ -146,17 +146,6 @@ func eraseParts(copyDirectory string, partNames ...string) error {
 	return nil
 }
 
-// EraseFormerCopies erases the rescue copies of the seat's former machines.
-func (f *Files) EraseFormerCopies() error {
-	directories, err := f.config.listCopies()
-	for _, directory := range directories {
-		if directory != f.copyDirectory {
-			err = errors.Join(err, eraseCopy(directory))
-		}
-	}
-	return err
-}
-
 func (c Config) listCopies() (directories []string, err error) {
 	entries, err := os.ReadDir(c.RescueDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

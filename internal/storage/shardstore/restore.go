@@ -63,6 +63,16 @@ func (s *Store) ListEpochs() map[uint32]uint64 {
 	return epochs
 }
 
+// HasNoShares reports whether the file of shard opens, and has only the update key of an unfinished key generation.
+func (s *Store) HasNoShares(shard uint32) (isEmpty bool) {
+	erase.Call(func() {
+		content, err := s.Load(shard)
+		isEmpty = err == nil && content.Epoch == 0
+		content.Erase()
+	})
+	return isEmpty
+}
+
 // HasArchives reports whether an archive is in memory.
 func (s *Store) HasArchives() bool {
 	s.mutex.Lock()

@@ -1,0 +1,150 @@
+package nodestore
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
+)
+
+// Key generation needs all 7 seats. So each shard that a group had when it replaced a machine was generated with that
+// machine, and 4 current members make its share redundant. Only lost logs had the shards that it has beyond those.
+
+// ArchivePrefix starts the names of the subdirectories that keep the keystore and the data of a seat's former machine.
+const ArchivePrefix = "abandoned-"
+
+const (
+	// erasableMarkerName is in an archive of the successor's keystore directory. It is empty, or holds the path of the archive with the keystore.
+	erasableMarkerName = "erase-when-current"
+	// lostShardsMarkerName is beside a keystore that has only the keys of shards that the group lacks. Later shards may reuse their numbers.
+	lostShardsMarkerName = "has-lost-shards"
+)
+
+// FormerMachine names the closed files of a machine that its group has replaced.
+type FormerMachine struct {
+	KeystoreDirectory, DataDirectory string
+	// Identity is that of shardstore.Open.
+	Identity []byte
+}
+
+// MarkErasable records in the successor's keystoreDirectory that archiveDirectory is from the seat's present replacement.
+func MarkErasable(keystoreDirectory, archiveDirectory string) (err error) {
+	var content string
+	markerDirectory := filepath.Join(keystoreDirectory, filepath.Base(archiveDirectory))
+	if archiveDirectory != markerDirectory {
+		if content, err = filepath.Abs(archiveDirectory); err != nil {
+			return err
+		}
+	}
+	return vfs.ReplaceFile(vfs.OS{}, filepath.Join(markerDirectory, erasableMarkerName), []byte(content))
+}
+
+// EraseHeldShares erases the keystore, given that the group holds the shardCount shards that it had at the replacement.
+// If the machine has shares of other shards, it erases only the sealing keys of those shardCount, and reports isKept.
+func (m FormerMachine) EraseHeldShares(shardCount int) (isKept bool, err error) {
+	markerPath := filepath.Join(m.KeystoreDirectory, lostShardsMarkerName)
+	if _, err := os.Stat(markerPath); err == nil {
+		return hasKeystore(m.KeystoreDirectory), nil
+	}
+	keys, err := keystore.Open(vfs.OS{}, m.KeystoreDirectory, keystore.Options{AllowCopyOnWrite: true})
+	if isKeystoreLost(err) {
+		return false, keystore.EraseFile(m.KeystoreDirectory)
+	} else if err != nil {
+		return false, err
+	}
+	if isKept, err = m.hasOtherShares(keys, shardCount); isKept {
+		for shard := range uint32(shardCount) {
+			err = errors.Join(err, keys.EraseSealingKeys(shard))
+		}
+	}
+	if err = errors.Join(err, keys.Close()); err != nil {
+		return true, err
+	} else if isKept {
+		return true, vfs.ReplaceFile(vfs.OS{}, markerPath, nil)
+	}
+	return false, keystore.EraseFile(m.KeystoreDirectory)
+}
+
+// hasOtherShares counts every sealing key from shardCount on, unless its file opens and belongs to an unfinished key generation.
+func (m FormerMachine) hasOtherShares(keys keystore.Keystore, shardCount int) (bool, error) {
+	var shards *shardstore.Store
+	if directory := filepath.Join(m.DataDirectory, ShardDirectoryName); shardstore.HasIdentity(vfs.OS{}, directory, m.Identity) {
+		var err error
+		if shards, err = shardstore.Open(vfs.OS{}, directory, keys, m.Identity); err == nil {
+			err = shards.RetainFiles(nil)
+		}
+		if err != nil || shards.HasArchives() {
+			return err == nil, err
+		}
+	}
+	for shard := uint32(shardCount); shard < keystore.MaxShardCount; shard++ {
+		sealingKeys := keys.GetSealingKeys(shard)
+		if clear(sealingKeys); len(sealingKeys) > 0 && (shards == nil || !shards.HasNoShares(shard)) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// EraseFormerKeystores applies EraseHeldShares to the archives in the keystore directory, and to the rescue copies of other keystores.
+// It logs each result, because an operator has to erase what it cannot.
+func (f *Files) EraseFormerKeystores(replacementSerial uint64, shardCount int) {
+	eraseShares := func(keystoreDirectory, dataDirectory string) (isErased bool) {
+		logger := f.config.Logger.With("directory", keystoreDirectory)
+		isKept, err := FormerMachine{keystoreDirectory, dataDirectory, f.config.Identity}.EraseHeldShares(shardCount)
+		switch {
+		case err != nil:
+			logger.Error("cannot erase the keystore of a former machine; shred it", "error", err)
+		case isKept:
+			logger.Warn("the keystore of a former machine stays, with only the shares of shards that the group lacks")
+		default:
+			logger.Info("erased the keystore of a former machine")
+		}
+		return err == nil && !isKept
+	}
+	archives, archiveErr := f.listArchives(replacementSerial)
+	for _, archive := range archives {
+		eraseShares(archive, f.getDataPath(filepath.Base(archive)))
+	}
+	copies, err := f.config.listCopies()
+	for _, directory := range copies {
+		if directory != f.copyDirectory && eraseShares(filepath.Join(directory, keystorePartName), filepath.Join(directory, dataPartName)) {
+			err = errors.Join(err, eraseCopy(directory))
+		}
+	}
+	if err = errors.Join(archiveErr, err); err != nil {
+		f.config.Logger.Error("cannot list or remove the files of former machines", "error", err)
+	}
+}
+
+// listArchives returns the archives with a keystore. It omits one that is linked to this node's, as it may be after the reversal of a replacement.
+func (f *Files) listArchives(replacementSerial uint64) (archives []string, err error) {
+	own, err := os.Stat(filepath.Join(f.config.KeystoreDirectory, keystore.FileName))
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(f.config.KeystoreDirectory)
+	for _, entry := range entries {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), ArchivePrefix) {
+			continue
+		}
+		path := filepath.Join(f.config.KeystoreDirectory, entry.Name())
+		marker, markerErr := os.ReadFile(filepath.Join(path, erasableMarkerName))
+		if filepath.Base(string(marker)) == entry.Name() {
+			path = string(marker)
+		}
+		switch archived, err := os.Lstat(filepath.Join(path, keystore.FileName)); {
+		case err != nil || !archived.Mode().IsRegular() || os.SameFile(own, archived):
+		// Earlier releases marked no archive of an abandonment. It may precede the last replacement, whose shard count then does not apply.
+		case markerErr != nil && replacementSerial != 1:
+			f.config.Logger.Warn("the keystore of an unknown former machine stays; shred it unless it has shards that the group lacks", "directory", path)
+		default:
+			archives = append(archives, path)
+		}
+	}
+	return archives, err
+}
