@@ -105,7 +105,13 @@ func TestKeyOfAForkedLogIsImportedWithItsOwnerAndRequestID(t *testing.T) {
 		require.Len(t, paths, 1)
 		return paths[0]
 	}
-	findArchive(c.GetKeystoreDirectory(4), keystore.FileName)
+	// The group has every shard, so the lost key needs only the former machine's log.
+	c.waitUntil(func() error {
+		if paths, _ := filepath.Glob(filepath.Join(c.GetKeystoreDirectory(4), provision.ArchivePrefix+"*", keystore.FileName)); len(paths) > 0 {
+			return fmt.Errorf("the former keystores %v remain", paths)
+		}
+		return nil
+	})
 	logPath := findArchive(c.GetDataDirectory(4), "log.db")
 	_, stderr, err := c.runCommand("node", "import-keys", "5", logPath)
 	require.Error(t, err)

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,8 +10,8 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 func TestInstallKeepsTheOptionsOfStagingBesideALateSetting(t *testing.T) {
@@ -30,56 +31,78 @@ func TestInstallKeepsTheOptionsOfStagingBesideALateSetting(t *testing.T) {
 	require.Equal(t, expected, loadNodeConfig(t, host, 2))
 }
 
-// installWithArchive returns the keystore directory of node 2 after a replacement whose peers do not answer.
-func installWithArchive(t *testing.T, abandonedAfter *uint64) string {
-	operator, host := createEnrolledCluster(t)
-	host.MayNeedShares = func(int) bool { return true }
-	orderReplacement(t, operator, host, abandonedAfter)
-	require.NoError(t, operator.RecordConfirmation())
-	_, err := host.InstallManifest(loadSavedManifest(t, operator))
+func holdNoShards(int) (int, bool) { return 0, false }
+
+func listArchivedKeystores(t *testing.T, directory string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, ArchivePrefix+"*", keystore.FileName))
 	require.NoError(t, err)
-	return host.GetKeystoreDirectory(2)
+	return paths
 }
 
-func listErasableArchives(t *testing.T, directory string) []string {
-	archives, err := keystore.ListErasableArchives(directory)
-	require.NoError(t, err)
-	return archives
-}
+func TestAbandonmentLeavesNoEarlierShareOnTheHost(t *testing.T) {
+	for name, test := range map[string]struct {
+		heldCount         int
+		isHeld            bool
+		expectedKeyCounts []int
+	}{
+		"the group holds both shards": {heldCount: 2, isHeld: true},
+		"the group lacks the second":  {heldCount: 1, isHeld: true, expectedKeyCounts: []int{0, 1}},
+		"its members do not answer":   {expectedKeyCounts: []int{1, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			operator, host := createEnrolledCluster(t)
+			options := keystore.Options{AllowCopyOnWrite: true}
+			keys, err := keystore.Open(vfs.OS{}, host.GetKeystoreDirectory(2), options)
+			require.NoError(t, err)
+			for shard := range uint32(2) {
+				_, err = keys.AddSealingKey(shard)
+				require.NoError(t, err)
+			}
+			require.NoError(t, keys.Close())
+			host.CountHeldShards = func(int) (int, bool) { return test.heldCount, test.isHeld }
+			orderReplacement(t, operator, host, new(uint64(5)))
+			require.NoError(t, operator.RecordConfirmation())
+			_, err = host.InstallManifest(loadSavedManifest(t, operator))
+			require.NoError(t, err)
 
-func TestArchiveIsErasableUnlessItsKeystoreIsInUse(t *testing.T) {
-	directory := installWithArchive(t, nil)
-	archives := listErasableArchives(t, directory)
-	require.Len(t, archives, 1)
-	ownPath := filepath.Join(directory, keystore.FileName)
-	for _, createLink := range []func(string, string) error{os.Link, os.Symlink} {
-		require.NoError(t, os.Remove(ownPath))
-		require.NoError(t, createLink(filepath.Join(archives[0], keystore.FileName), ownPath))
-		require.Empty(t, listErasableArchives(t, directory))
+			var keyCounts []int
+			for _, path := range listArchivedKeystores(t, host.GetKeystoreDirectory(2)) {
+				keys, err = keystore.Open(vfs.OS{}, filepath.Dir(path), options)
+				require.NoError(t, err)
+				keyCounts = append(keyCounts, len(keys.GetSealingKeys(0)), len(keys.GetSealingKeys(1)))
+				require.NoError(t, keys.Close())
+			}
+			require.Equal(t, test.expectedKeyCounts, keyCounts)
+		})
 	}
 }
 
-// The former machine may hold keys that the group lacks, so its successor must not erase it merely because it is current.
-func TestAbandonmentLeavesNoEarlierShareOnTheHost(t *testing.T) {
-	directory := installWithArchive(t, new(uint64(5)))
-	require.Empty(t, listErasableArchives(t, directory))
-	paths, err := filepath.Glob(filepath.Join(directory, ArchivePrefix+"*", keystore.FileName))
+// requireErasureBySuccessor requires that node 2 has an archived keystore in directory, and erases it once it is current.
+func requireErasureBySuccessor(t *testing.T, host Host, directory string) {
+	require.Len(t, listArchivedKeystores(t, directory), 1)
+	config := loadNodeConfig(t, host, 2)
+	files, err := nodestore.Open(nodestore.Config{
+		KeystoreDirectory: config.KeystoreDirectory, DataDirectory: config.DataDirectory, RescueDirectory: t.TempDir(),
+		KeystoreOptions: keystore.Options{AllowCopyOnWrite: true}, Logger: slog.New(slog.DiscardHandler),
+	})
 	require.NoError(t, err)
-	testenv.ExpectFailure(t, "A former keystore stays beside its successor", func(t require.TestingT) { require.Empty(t, paths) })
+	defer files.Close()
+	files.EraseFormerKeystores(2, 1)
+	require.Empty(t, listArchivedKeystores(t, directory))
 }
 
-func TestRepeatedInstallMarksTheArchiveOfAFailedOne(t *testing.T) {
+func TestSuccessorErasesTheArchiveOfAFailedInstall(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	orderReplacement(t, operator, host, nil)
 	require.NoError(t, operator.RecordConfirmation())
 	lock, err := vfs.OS{}.Lock(host.GetDataDirectory(2))
 	require.NoError(t, err)
-	_, err = Host{Directory: host.Directory, MayNeedShares: func(int) bool { return true }}.InstallManifest(loadSavedManifest(t, operator))
+	_, err = Host{Directory: host.Directory, CountHeldShards: holdNoShards}.InstallManifest(loadSavedManifest(t, operator))
 	require.ErrorIs(t, err, vfs.ErrLocked)
 	require.NoError(t, lock.Close())
 	_, err = host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
-	require.Len(t, listErasableArchives(t, host.GetKeystoreDirectory(2)), 1)
+	requireErasureBySuccessor(t, host, host.GetKeystoreDirectory(2))
 }
 
 func TestInstallFollowsAKeystoreDirectoryThatWasMovedAfterStaging(t *testing.T) {
@@ -100,7 +123,7 @@ func TestInstallFollowsAKeystoreDirectoryThatWasMovedAfterStaging(t *testing.T) 
 
 func TestArchiveInAnotherKeystoreDirectoryIsErasable(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
-	host.MayNeedShares = func(int) bool { return true }
+	host.CountHeldShards = holdNoShards
 	_, err := host.StageReplacement(operator.Manifest, 2, InitOptions{KeystoreRoot: t.TempDir()})
 	require.NoError(t, err)
 	orderReplacement(t, operator, host, nil)
@@ -109,16 +132,14 @@ func TestArchiveInAnotherKeystoreDirectoryIsErasable(t *testing.T) {
 	require.NoError(t, err)
 	directory := loadNodeConfig(t, host, 2).KeystoreDirectory
 	require.NotEqual(t, host.GetKeystoreDirectory(2), directory)
-	archives := listErasableArchives(t, directory)
-	require.Len(t, archives, 1)
-	require.Equal(t, host.GetKeystoreDirectory(2), filepath.Dir(archives[0]))
+	requireErasureBySuccessor(t, host, host.GetKeystoreDirectory(2))
 }
 
 // The node's user can neither move nor empty that directory, which belongs to root.
 func TestInstallLeavesLostAndFoundInPlace(t *testing.T) {
 	for _, isArchived := range []bool{false, true} {
 		operator, host := createEnrolledCluster(t)
-		host.MayNeedShares = func(int) bool { return isArchived }
+		host.CountHeldShards = func(int) (int, bool) { return 0, !isArchived }
 		path := filepath.Join(host.GetDataDirectory(2), "lost+found", "#12")
 		require.NoError(t, os.MkdirAll(path, 0o700))
 		orderReplacement(t, operator, host, nil)
