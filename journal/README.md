@@ -65,6 +65,9 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 
 - [Storage and erasure](storage.md)
 - [Erasing deleted keys, overwritten blocks and copies in memory](erasure.md)
+- [Files that go missing under a running node](missing-files.md)
+- [Erasing a former machine's keystore](former-keystores.md)
+- [What a node locks in memory](locked-memory.md)
 - [Transport between members](transport.md)
 - [Limits on unauthenticated connections](connection-limits.md)
 
