@@ -773,3 +773,5 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 408d767 | The audit spool is deleted with `TestChangeStaysReplayableWhileTheAuditDiskStalls`, `TestFailedSpoolPostponesNoSnapshot`, `TestReversedTopologyChangeSurvivesACrashWhileTheAuditDiskStalls`, `TestTopologyChangeIsSpooledBeforeItsReversalIsStored`, `TestChangeSurvivesACrashWhileTheAuditDiskStallsAndTheSpoolFails` and `TestSyncIsPendingUntilTheFlushEndsOrTimesOut`. Their sequences are in `node/audit/store_test.go` of a1ecf01. | As strict, by a second model's check. The expected failure is now an assertion. |
 | 5a9eda7 | The groups of `deploy/alerts_test.yml` have 4 members where they export a margin, because fewer now raise an alert. | Every expected alert is the same. |
 | 760840a | `TestStatusWorksWithoutQuorum` of the SDK and `TestCheckReadyNeedsQuorumLeaderAndSpareKeys` expected the figures of the member with the highest index. `TestMeterHandlesRestartedUnreachableAndAddedNodes`, `TestOutageKeepsTheKeyCountAndTheCharts` and `TestRefusalsAreUnknownWhileAGroupIsUnreachable` expected partial sums. | They pinned [wrong figures](monitoring-trust.md), and now expect the fourth best, or an unknown one. |
+| 7eaad79 | The write-back's tests give way to those of the [rescue copy](missing-files.md), in `storage/nodestore` and `test/missingfiles_test.go`; a8ebfa7 adds those of the proof. Removed or renamed: `TestCloseKeepsAFileThatLostItsName`, `TestCloseRestoresAKeystoreThatWasDamagedAndRemoved`, `TestCloseRestoresARemovedKeystoreAndZeroesTheOriginal`, `TestCloseRewritesShardFilesThatWereRemovedSinceTheLastScrub`, `TestCorruptLogsAreNeitherAwaitedNorWrittenBack`, `TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack`, `TestFailedRestoreLeavesNoCopyOfTheKeys`, `TestFilesThatAreRemovedDuringAStorageFailureAreWrittenBack`, `TestGroupResumesAfterARemovalOnFourMembers`, `TestKeystoreThatIsRenamedAndThenRemovedIsWrittenBack`, `TestKeystoreThatIsRenamedBackOpens`, `TestMoveLeavesNoEarlierShareOnAnUnmountedVolume`, `TestMoveLeavesNoEarlierShareOnTheOldVolume`, `TestMovedKeystoreIsClosedWhenAnotherOpens`, `TestMovedKeystoreIsRecognizedAfterARefreshAndAStop`, `TestMovedKeystoreIsRestoredFromMemoryAfterItsRemoval`, `TestMovedNodeErasesTheKeystoreThatItWroteBack`, `TestNodeDoesNotWaitForOneRenamedLogOrAReturnedDirectory`, `TestPeerMonitorNeedsRecentHeartbeatsOfFourCompletePeers`, `TestRemovalOfARenamedDirectoryMayTakeSeveralAttempts`, `TestRemovedDataDirectoryGetsItsShardFilesBack`, `TestRemovedDirectoryIsWrittenBackDespiteHardLinksToItsLogs`, `TestRemovedShardsAreWrittenBackBesideARenamedKeystore`, `TestRemovedTargetOfASymlinkIsWrittenBack`, `TestRenamedFilesKeepTheirSharesAndLogAfterTheirRemoval`, `TestRetainedKeystoreCannotBeErased`, `TestSealingKeyThatIsDamagedDuringAStorageFailureIsRewritten`, `TestShardFileIsRestoredOnlyBesideAnOriginalLog`, `TestStopReopensTheStoresOnce`, `TestStopWritesBackAShardBesideARenamedLog`, `TestStopWritesBackTheShardsOfARemovedSymlinkTarget`, `TestWrittenBackKeystoreThatIsUsedStays`, `TestWrittenBackKeystoreWithALaterKeyStays`. | Every fault sequence remains, but files now return at the next start. **Weaker in two places:** after a removal on 4 members the test requires signatures, and leaving `storage_failed` is a known limit; and a node whose keystore was removed during a storage failure is restarted. A second model checked the change. |
+| c5ecce6 | `TestAbandonmentLeavesNoEarlierShareOnTheHost` is no expected failure, and the import of a forked log follows the [erasure of the former keystore](former-keystores.md). Renamed or moved: `TestArchiveIsErasableUnlessItsKeystoreIsInUse`, `TestRepeatedInstallMarksTheArchiveOfAFailedOne`. | Stricter. |
