@@ -139,8 +139,11 @@ func TestPasskeyExampleKeepsTheRecoveryCodeOfALostResponse(t *testing.T) {
 	phone.evaluateScript(`const send = fetch; window.fetch = async (url, options) => {
 		const response = await send(url, options);
 		if (!url.endsWith("create")) return response;
-		await response.text();
-		throw new Error("the response is lost");
+		// The statements arrive, and the wallet does not.
+		return new Response(response.body.pipeThrough(new TransformStream({ transform(chunk, controller) {
+			if (new TextDecoder().decode(chunk).includes('"address"')) throw new Error("the response is lost");
+			controller.enqueue(chunk);
+		} })));
 	}; ""`)
 	require.Equal(t, "the response is lost", phone.pressButton("create")["error"])
 	code := phone.evaluateScript(`getElement("code").value`)
