@@ -130,7 +130,7 @@ func TestMemberWithoutFilesStopsSigningAtALaterTopology(t *testing.T) {
 	_, _, _ = c.runCommand("credential", "add", "other", "--role", "sign", "--out", filepath.Join(t.TempDir(), "other"))
 	c.waitUntil(func() error {
 		if _, err := c.trySign(c.sdk, keys[0]); client.GetErrorCode(err) != client.CodeNoQuorum {
-			return fmt.Errorf("the error is %v, expected no_quorum", err)
+			return fmt.Errorf("the error code is %q, expected no_quorum", client.GetErrorCode(err))
 		}
 		return nil
 	})
@@ -151,7 +151,9 @@ func TestGroupResumesWhenFilesReturnToTheirPaths(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, keys := startClusterWithKeys(t)
-			c.changeFiles(allNodes, func(node int) { require.NoError(t, os.Rename(c.GetDataDirectory(node), c.GetDataDirectory(node)+".old")) })
+			c.changeFiles(allNodes, func(node int) {
+				require.NoError(t, os.Rename(c.GetDataDirectory(node), c.GetDataDirectory(node)+".old"))
+			})
 			c.changeFiles(allNodes, func(node int) {
 				path := c.GetDataDirectory(node)
 				require.NoError(t, os.RemoveAll(path)) // The audit log creates its directory again.
