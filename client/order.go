@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -20,7 +21,7 @@ const (
 	// orderTimeout bounds the wait for members that have a topology but have not confirmed it.
 	orderTimeout      = 20 * time.Second
 	orderPollInterval = 100 * time.Millisecond
-	// A document above largeDocumentSize, such as a key import, is sent only to a node that lacks it.
+	// A document above largeDocumentSize, such as one that restores keys, is sent only to a node that lacks it.
 	largeDocumentSize = 256 << 10
 	// largeOrderTimeout replaces orderTimeout for such a document. A member gives no receipt while it parses one.
 	largeOrderTimeout = time.Minute
@@ -59,7 +60,7 @@ func (c *Client) fetchReceipt(ctx context.Context, number int, request *dilmunv1
 	return TopologyReceipt{Err: err, Receipt: topology.Receipt{
 		ID:       topology.ID{Version: response.GetVersion(), Digest: response.GetDigest()},
 		IsProven: response.GetIsProven(), IsLogged: response.GetIsLogged(), IsCurrent: response.GetIsCurrent(), FirstUnloggedVersion: response.GetFirstUnloggedVersion(),
-		ImportReport: string(response.GetImportReport()), SignedRosterVersion: getSignedRosterVersion(response), GroupStarts: topology.GroupStarts(response.GetGroupStarts()),
+		SignedRosterVersion: getSignedRosterVersion(response), GroupStarts: topology.GroupStarts(response.GetGroupStarts()),
 	}}
 }
 
@@ -212,4 +213,16 @@ func getSignedRosterVersion(response *dilmunv1.PushTopologyResponse) *uint64 {
 		return nil
 	}
 	return response.SignedRosterVersion
+}
+
+// CompareBranch asks one node which keys and names of a lost branch its group lacks. Both encodings are internal to `dilmun node restore-keys`.
+func (c *Client) CompareBranch(ctx context.Context, number int, part []byte) ([]byte, error) {
+	request := &auth.Request{Operation: auth.GetStatus}
+	if err := c.authorizeRequest(request, nil); err != nil {
+		return nil, err
+	}
+	response, err := askNode(ctx, c, number, func(ctx context.Context, node *routing.Node) (*dilmunv1.CompareBranchResponse, error) {
+		return node.Cluster.CompareBranch(ctx, &dilmunv1.CompareBranchRequest{Authorization: apiwire.EncodeAuthorization(request), Part: part})
+	})
+	return response.GetComparison(), err
 }

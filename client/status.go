@@ -11,8 +11,10 @@ import (
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -111,6 +113,8 @@ type NodeStatus struct {
 	Release, WireVersion string
 	// ECDSASource is "helpers", "filling" while their reserve is not full, or "reserve_or_ot" while a member is missing or faulty.
 	ECDSASource string
+	// Recovery is what `dilmun fleet recover` reads.
+	Recovery recovery.Status
 }
 
 // FleetStatus describes every node.
@@ -269,6 +273,9 @@ func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.
 	status.RecentPeriod, status.IsDraining = time.Duration(response.GetRecentPeriodMs())*time.Millisecond, response.GetIsDraining()
 	for _, peer := range response.GetRecentPeers() {
 		status.RecentPeers = append(status.RecentPeers, int(peer))
+	}
+	if codec.Unmarshal(response.GetRecovery(), &status.Recovery) != nil {
+		status.Recovery = recovery.Status{}
 	}
 	counters := response.GetCounters()
 	status.Counters = Counters{

@@ -165,6 +165,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Members of group {{ $labels.group }} hold conflicting certified logs."
+      - alert: DilmunLogHalted
+        expr: max by (job, group) (dilmun_alert{name="log_halted"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} has a quorum, but its log makes no progress."
       - alert: DilmunMemberOmitted
         expr: max by (job, group) (avg_over_time(dilmun_alert{name="member_omitted"}[15m]) > 0.1)
         labels: {severity: warning}
@@ -249,7 +255,19 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Group {{ $labels.group }} keeps the shares of deleted keys, because a lost branch of its log may use their slots."
+          summary: "Group {{ $labels.group }} keeps the shares of deleted keys, because fewer than 5 members run, or a lost branch of its log may use their slots."
+      - alert: DilmunDelaysSuspended
+        expr: max by (job, group) (dilmun_alert{name="delays_suspended"} == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} suspends deletions and owner recoveries until its abandoned members return."
+      - alert: DilmunDelaysCancelled
+        expr: max by (job, group) (dilmun_alert{name="delays_cancelled"} == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of a log has ended deletions or owner recoveries in group {{ $labels.group }}."
       - alert: DilmunControlPlaneStalled
         expr: max without (alertname, severity) (dilmun_alert{name="control_plane_stalled"} == 1)
         for: 1m

@@ -142,15 +142,21 @@ tests:
           - {labels: '{alertname="DilmunRetainedLogIncomplete"}', value: 1}
           - {labels: '{alertname="DilmunSharesUnavailable"}', value: 1}
 
-  - name: an erasure is postponed
+  - name: a log is halted, or a recovery order has left something to do
     interval: 1m
     input_series:
       - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="erasure_postponed"}', values: 1x10}
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="log_halted"}', values: 1x10}
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="delays_suspended"}', values: 1x10}
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="delays_cancelled"}', values: 1x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
         exp_samples:
+          - {labels: '{alertname="DilmunDelaysCancelled"}', value: 1}
+          - {labels: '{alertname="DilmunDelaysSuspended"}', value: 1}
           - {labels: '{alertname="DilmunErasurePostponed"}', value: 1}
+          - {labels: '{alertname="DilmunLogHalted"}', value: 1}
 
   - name: a member is absent for 4 days
     interval: 1m

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
@@ -31,6 +33,14 @@ func (c *nodeDeclareLostCommand) Run(ctx context.Context, session *operatorSessi
 }
 
 var refusableStates = []client.NodeState{client.NodeUnreachable, client.NodeExpired, client.NodeFrozen}
+
+// getReportedState returns the state of node in the view of reporter. NodeStatus.State can come from any one peer.
+func getReportedState(reporter client.NodeStatus, node int) client.NodeState {
+	if reporter.Err != nil {
+		return client.NodeUnreachable
+	}
+	return reporter.Seats[node%seat.Count].State
+}
 
 // checkPeerViews returns an error if most answering peers reach node. One corrupt peer among others cannot block the order.
 func checkPeerViews(ctx context.Context, session *operatorSession, node int) error {
@@ -88,15 +98,20 @@ func (s *nodeStart) UnmarshalText(text []byte) (err error) {
 }
 
 type nodeDeclareIntactCommand struct {
-	Starts []nodeStart `arg:"" name:"node:boot-id" help:"Each waiting node with its present boot ID, as 'dilmun status' shows them."`
+	Starts []nodeStart `arg:"" optional:"" name:"node:boot-id" help:"Each waiting node with its present boot ID, as 'dilmun status' shows them."`
+	All    bool        `help:"Cover every node that waits in its restart check, and shows no restored disk."`
 }
 
 func (c *nodeDeclareIntactCommand) Run(ctx context.Context, session *operatorSession) error {
-	bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, "declare-intact", func(member *topology.Member, bootID topology.BootID) bool {
-		return member.IntactBootID == bootID
-	})
+	if c.All == (len(c.Starts) > 0) {
+		return errors.New("pass either --all or each NODE:BOOT_ID")
+	}
+	bootIDs, err := c.collectBootIDs(ctx, session)
 	if err != nil {
 		return err
+	}
+	if len(bootIDs) == 0 {
+		return session.app.printResult(object{"nodes": []int{}}, "No node that answers waits in its restart check.")
 	}
 	nodes := slices.Sorted(maps.Keys(bootIDs))
 	session.Confirmation.WaitingNodes = nodes
@@ -108,55 +123,32 @@ func (c *nodeDeclareIntactCommand) Run(ctx context.Context, session *operatorSes
 	return session.pushOrder(ctx, object{"nodes": nodes}, text)
 }
 
-type nodeAdoptStateCommand struct {
-	State  topology.StateID `arg:"" name:"index:digest" help:"The surviving state, as 'dilmun status' shows it. Every change that it lacks is lost."`
-	Starts []nodeStart      `arg:"" name:"node:boot-id" help:"Each rejoining node with its present boot ID, as 'dilmun status' shows them."`
-
-	AllowNoShares bool `help:"Accept nodes without shard files. Keys with fewer than 4 shares are lost; do not mount the former volumes afterwards."`
-	AllowUnsigned bool `help:"Accept a state that no signature covers. A corrupt survivor can forge the keys' owners in it."`
-}
-
-func (c *nodeAdoptStateCommand) Run(ctx context.Context, session *operatorSession) error {
-	order, adoption := c.State.String(), topology.Adoption{State: c.State, AllowsNoShares: c.AllowNoShares, AllowsUnsigned: c.AllowUnsigned}
-	if !c.AllowNoShares && !c.AllowUnsigned {
-		order = "adopt-state " + order
-	}
-	bootIDs, err := collectWaitingStarts(ctx, session, c.Starts, order, func(member *topology.Member, bootID topology.BootID) bool {
-		adoption.BootID = bootID
-		return member.Adoption == adoption
-	})
+// collectBootIDs returns the boot IDs by node. It refuses a start that does not wait, unless the order repeats an earlier one.
+func (c *nodeDeclareIntactCommand) collectBootIDs(ctx context.Context, session *operatorSession) (map[int]topology.BootID, error) {
+	groups, err := session.fetchRecoveryStatus(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	nodes := slices.Sorted(maps.Keys(bootIDs))
-	text := fmt.Sprintf("Nodes %v adopt the state at index %d. The group discards its spare keys, and generates new ones once all 7 members run.", nodes, c.State.Index)
-	if err := session.AdoptState(adoption, bootIDs); err != nil {
-		return err
+	waiting := map[int]topology.BootID{}
+	for node := range session.Topology.GetNodeCount() {
+		group, index := topology.LocateNode(node)
+		if status := groups[group].Members[index]; status != nil && status.Reason == recovery.ReasonSilentPeers && !status.IsRolledBack {
+			waiting[node] = status.BootID
+		}
 	}
-	return session.pushOrder(ctx, object{"nodes": nodes, "state": c.State}, text)
-}
-
-// collectWaitingStarts returns the boot IDs by node. It refuses an order that a node's remedy
-// does not name, unless hasOrder shows that it repeats one.
-func collectWaitingStarts(
-	ctx context.Context, session *operatorSession, starts []nodeStart, order string, hasOrder func(*topology.Member, topology.BootID) bool,
-) (map[int]topology.BootID, error) {
+	if c.All {
+		return waiting, nil
+	}
 	bootIDs := map[int]topology.BootID{}
-	for _, start := range starts {
+	for _, start := range c.Starts {
 		if err := session.ValidateMember(start.node); err != nil {
 			return nil, err
 		}
-		if bootIDs[start.node] = start.bootID; start.bootID != 0 && hasOrder(session.Topology.GetMember(start.node), start.bootID) {
-			continue
+		if start.bootID == 0 || start.bootID != waiting[start.node] && start.bootID != session.Topology.GetMember(start.node).IntactBootID {
+			return nil, fmt.Errorf("node %d is not running, or does not wait for an order with boot ID %s; each start has a new boot ID, and `dilmun status` shows the order that the node accepts",
+				start.node, start.bootID)
 		}
-		status, err := session.sdk.GetNodeStatus(ctx, start.node)
-		if err != nil {
-			return nil, fmt.Errorf("node %d must be running: %w", start.node, err)
-		}
-		if !strings.Contains(status.Remedy, fmt.Sprintf("%s %d:%s", order, start.node, start.bootID)) {
-			return nil, fmt.Errorf("node %d is %s and does not wait for an order with boot ID %s of the form `%s`; each start has a new boot ID, and `dilmun status` shows the order that the node accepts",
-				start.node, status.State, start.bootID, order)
-		}
+		bootIDs[start.node] = start.bootID
 	}
 	return bootIDs, nil
 }

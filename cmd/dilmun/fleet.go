@@ -27,6 +27,9 @@ type fleetCommand struct {
 	Renew      fleetRenewCommand      `cmd:"" help:"Issue a new certificate for every node."`
 	Checkpoint fleetCheckpointCommand `cmd:"" help:"Move each group's roster checkpoint to its current member keys."`
 
+	Recover       fleetRecoverCommand       `cmd:"" help:"Let every group that waits for silent members or lost logs continue without them."`
+	ResumeErasure fleetResumeErasureCommand `cmd:"" help:"Erase deleted keys again after a conflict or the loss of a log."`
+
 	Submit       fleetSubmitCommand       `cmd:"" help:"Complete the proposed order with the operators' approvals."`
 	SetOperators fleetSetOperatorsCommand `cmd:"" help:"Replace the operators who approve orders."`
 	ReplaceCA    fleetReplaceCACommand    `cmd:"" name:"replace-ca" help:"Make a new certificate authority, and have it certify every node."`

@@ -22,9 +22,7 @@ type nodeCommand struct {
 	Readmit       nodeReadmitCommand       `cmd:"" group:"For the operator" help:"Admit a member that has expired or was declared lost."`
 	DeclareLost   nodeDeclareLostCommand   `cmd:"" group:"For the operator" help:"Make the peers refuse a node that is down, until it is replaced or readmitted."`
 	DeclareIntact nodeDeclareIntactCommand `cmd:"" group:"For the operator" help:"Let unproven nodes sign, but not vote. If a disk was restored, they can sign against a change that they missed."`
-	AdoptState    nodeAdoptStateCommand    `cmd:"" group:"For the operator" help:"Let nodes without a log adopt a peer's state, when fewer than 4 members have one."`
-	RecoverKeys   nodeRecoverKeysCommand   `cmd:"" group:"For the operator" help:"Make a group without a quorum accept member keys that only its lost logs had."`
-	ImportKeys    nodeImportKeysCommand    `cmd:"" group:"For the operator" help:"Recover the keys that only a discarded branch of the log has."`
+	RestoreKeys   nodeRestoreKeysCommand   `cmd:"" aliases:"import-keys" group:"For the operator" help:"Add the keys and names that only a lost branch of the log has."`
 	SetAddress    nodeSetAddressCommand    `cmd:"" group:"For the operator" help:"Change a node's host or ports."`
 }
 

@@ -152,7 +152,6 @@ func (s *operatorSession) reconcileTopology(ctx context.Context) error {
 			return err
 		}
 	}
-	s.fetchLoggedIDs(ctx)
 	ownVersion := s.Topology.Version
 	s.isOwnOrderDiscarded, err = s.Reconcile(held, isProven)
 	if errors.Is(err, provision.ErrUndecidedConflict) {
@@ -207,17 +206,15 @@ func (s *operatorSession) checkNodeReleases(ctx context.Context) error {
 
 // pushOrder ends every order. It succeeds once s.Confirmation holds for the directory's topology, and then prints result or text.
 func (s *operatorSession) pushOrder(ctx context.Context, result object, text string) error {
+	// A recovery order may be what a saved order waits for.
+	if len(s.Confirmation.RecoveredGroups) > 0 {
+		return s.confirmRecoveries(ctx, result, text)
+	}
 	if err := s.checkSavedOrders(ctx); err != nil {
 		return err
 	}
 	if nodes := s.Confirmation.WaitingNodes; len(nodes) > 0 {
-		// Every node gets the order, because a corrupt member can claim to wait, and pass it to no peer.
-		failures := make([]error, s.Topology.GetNodeCount())
-		var pushes sync.WaitGroup
-		for node := range failures {
-			pushes.Go(func() { _, failures[node] = s.sdk.PushNodeTopology(ctx, node, s.Topology.Document) })
-		}
-		pushes.Wait()
+		failures := s.pushToAllNodes(ctx)
 		for _, node := range nodes {
 			if err := failures[node]; err != nil {
 				return fmt.Errorf("node %d has not stored the order; repeat the order's command: %w", node, err)
@@ -246,9 +243,6 @@ func (s *operatorSession) pushOrder(ctx context.Context, result object, text str
 			return err
 		}
 	}
-	if err := s.checkImportedKeys(ctx); err != nil {
-		return err
-	}
 	if s.verifiesReplacements {
 		if err := errors.Join(verificationErr, s.checkIgnoredReplacements(ctx)); err != nil {
 			return fmt.Errorf("the groups have applied topology version %d, but %w", s.Topology.Version, err)
@@ -257,6 +251,17 @@ func (s *operatorSession) pushOrder(ctx context.Context, result object, text str
 		fmt.Fprintf(os.Stderr, "dilmun: warning: %v\n", verificationErr)
 	}
 	return s.app.printOrderResult(s.Topology, acceptedCount, result, text)
+}
+
+// pushToAllNodes returns each node's error. Every node gets the order, because a corrupt member can claim to wait, and pass it to no peer.
+func (s *operatorSession) pushToAllNodes(ctx context.Context) []error {
+	failures := make([]error, s.Topology.GetNodeCount())
+	var pushes sync.WaitGroup
+	for node := range failures {
+		pushes.Go(func() { _, failures[node] = s.sdk.PushNodeTopology(ctx, node, s.Topology.Document) })
+	}
+	pushes.Wait()
+	return failures
 }
 
 // adviseFormerRevocations returns the remedy for an unconfirmed order whose document a group may refuse, or "".

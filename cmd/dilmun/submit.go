@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
@@ -28,12 +27,8 @@ func (s *operatorSession) repeatChecks(ctx context.Context, review *topology.Rev
 			return err
 		}
 	}
-	for group, base := range review.Base.Groups {
-		for _, order := range review.Draft.Groups[group].ListNewKeyRecoveries(&base) {
-			if err := s.checkKeyRecovery(ctx, uint16(group), order); err != nil {
-				return err
-			}
-		}
+	if err := s.checkRecoveries(ctx); err != nil {
+		return err
 	}
 	for node := range review.Base.GetNodeCount() {
 		if err := s.repeatMemberChecks(ctx, node, review.Base.GetMember(node), review.Draft.GetMember(node)); err != nil {
@@ -54,16 +49,7 @@ func (s *operatorSession) repeatMemberChecks(ctx context.Context, node int, prev
 	case next.Lost && !previous.Lost:
 		return checkStopped(ctx, s, node)
 	case order.Serial > previous.Replacement.Serial && !order.SkipsShareCheck && !s.Confirmation.IsForced:
-		if err := command.checkShares(ctx, s); err != nil {
-			return err
-		}
+		return command.checkShares(ctx, s)
 	}
-	if !next.IsLogAbandoned() || next.Adoption == previous.Adoption {
-		return nil
-	}
-	members, err := s.fetchGroupStatus(ctx, node)
-	if err == nil && evaluateAbandonment(members, node).certifiedIndex == nil {
-		return fmt.Errorf("the order abandons the log of node %d, but its group no longer asks for that; repeat `dilmun node replace %[1]d`", node)
-	}
-	return err
+	return nil
 }

@@ -86,6 +86,12 @@ func (b backend) SyncTopology(ctx context.Context) (topology.Receipt, error) {
 	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(topology.Receipt, error)) { finish(plane.SyncTopology()) })
 }
 
+func (b backend) CompareBranch(ctx context.Context, part *groupstate.RestorePart) (groupstate.RestoreComparison, error) {
+	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(groupstate.RestoreComparison, error)) {
+		finish(plane.CompareBranch(part))
+	})
+}
+
 func (b backend) Submit(ctx context.Context, request *auth.Request) (member.Reply, error) {
 	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(member.Reply, error)) {
 		plane.Submit(request, func(reply member.Reply) { finish(reply, reply.Err) })

@@ -42,6 +42,7 @@ type controlPlane interface {
 	GetStatus() member.Status
 	AdoptSignedTopology(*topology.Signed) error
 	ProposeGroupStart(group uint16)
+	CompareBranch(*groupstate.RestorePart) (groupstate.RestoreComparison, error)
 	SyncTopology() (topology.Receipt, error)
 	ListRosterLinks(afterVersion uint64) ([]roster.Link, error)
 	ProveRoster(memberKey roster.Key) (*rosterproof.Part, error)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
@@ -68,6 +69,7 @@ func (d *driver) overrideState(status *member.Status, state member.State, alert 
 		status.Seats[i].State = member.StateUnreachable
 	}
 	status.Seats[d.seat].State, status.Leader, status.Alerts = state, -1, []member.Alert{alert}
+	status.Recovery = recovery.Status{}
 }
 
 func (d *driver) describeFailure() member.Status {

@@ -481,8 +481,10 @@ type GetStatusResponse struct {
 	// The time that recent_sign_results covers, and the peers that ran during it. They show whether a member's results are lost.
 	RecentPeriodMs int64    `protobuf:"varint,32,opt,name=recent_period_ms,json=recentPeriodMs,proto3" json:"recent_period_ms,omitempty"`
 	RecentPeers    []uint32 `protobuf:"varint,33,rep,packed,name=recent_peers,json=recentPeers,proto3" json:"recent_peers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why the node waits for a recovery order, in CBOR that only `dilmun fleet recover` reads.
+	Recovery      []byte `protobuf:"bytes,34,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -683,6 +685,13 @@ func (x *GetStatusResponse) GetRecentPeers() []uint32 {
 	return nil
 }
 
+func (x *GetStatusResponse) GetRecovery() []byte {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 type GetTopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The document is omitted unless its version is higher than this.
@@ -854,8 +863,6 @@ type PushTopologyResponse struct {
 	IsLogged bool `protobuf:"varint,4,opt,name=is_logged,json=isLogged,proto3" json:"is_logged,omitempty"`
 	// The node holds the current share of every key.
 	IsCurrent bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	// The result of the group's last key import, in CBOR that only `dilmun node import-keys` reads.
-	ImportReport []byte `protobuf:"bytes,6,opt,name=import_report,json=importReport,proto3" json:"import_report,omitempty"`
 	// The roster version that signed the node's stored snapshot. Earlier releases omit it.
 	SignedRosterVersion *uint64 `protobuf:"varint,7,opt,name=signed_roster_version,json=signedRosterVersion,proto3,oneof" json:"signed_roster_version,omitempty"`
 	// A proven node has applied no topology from this version on. Earlier releases omit it.
@@ -931,13 +938,6 @@ func (x *PushTopologyResponse) GetIsCurrent() bool {
 		return x.IsCurrent
 	}
 	return false
-}
-
-func (x *PushTopologyResponse) GetImportReport() []byte {
-	if x != nil {
-		return x.ImportReport
-	}
-	return nil
 }
 
 func (x *PushTopologyResponse) GetSignedRosterVersion() uint64 {
@@ -1147,6 +1147,103 @@ func (x *ProveRosterResponse) GetPart() []byte {
 	return nil
 }
 
+// Both fields of this method hold CBOR that only `dilmun node restore-keys` uses.
+type CompareBranchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Authorization *Authorization         `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"`
+	Part          []byte                 `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareBranchRequest) Reset() {
+	*x = CompareBranchRequest{}
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareBranchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareBranchRequest) ProtoMessage() {}
+
+func (x *CompareBranchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareBranchRequest.ProtoReflect.Descriptor instead.
+func (*CompareBranchRequest) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CompareBranchRequest) GetAuthorization() *Authorization {
+	if x != nil {
+		return x.Authorization
+	}
+	return nil
+}
+
+func (x *CompareBranchRequest) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+type CompareBranchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Comparison    []byte                 `protobuf:"bytes,1,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareBranchResponse) Reset() {
+	*x = CompareBranchResponse{}
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareBranchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareBranchResponse) ProtoMessage() {}
+
+func (x *CompareBranchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareBranchResponse.ProtoReflect.Descriptor instead.
+func (*CompareBranchResponse) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CompareBranchResponse) GetComparison() []byte {
+	if x != nil {
+		return x.Comparison
+	}
+	return nil
+}
+
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional.
@@ -1157,7 +1254,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[16]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1266,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[16]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1279,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbeRequest) GetKeyId() string {
@@ -1206,7 +1303,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[17]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1315,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_cluster_proto_msgTypes[17]
+	mi := &file_dilmun_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1328,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_dilmun_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeResponse) GetIsServing() bool {
@@ -1293,7 +1390,7 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\fsign_time_us\x18\x06 \x01(\x04R\n" +
 	"signTimeUs\x12\x1e\n" +
 	"\vcpu_time_us\x18\a \x01(\x04R\tcpuTimeUs\x129\n" +
-	"\fsign_results\x18\b \x01(\v2\x16.dilmun.v1.SignResultsR\vsignResults\"\x99\a\n" +
+	"\fsign_results\x18\b \x01(\v2\x16.dilmun.v1.SignResultsR\vsignResults\"\xb5\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12+\n" +
 	"\x05seats\x18\x02 \x03(\v2\x15.dilmun.v1.SeatStatusR\x05seats\x12\x1f\n" +
@@ -1322,7 +1419,8 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\vis_draining\x18\x1f \x01(\bR\n" +
 	"isDraining\x12(\n" +
 	"\x10recent_period_ms\x18  \x01(\x03R\x0erecentPeriodMs\x12!\n" +
-	"\frecent_peers\x18! \x03(\rR\vrecentPeers\"9\n" +
+	"\frecent_peers\x18! \x03(\rR\vrecentPeers\x12\x1a\n" +
+	"\brecovery\x18\" \x01(\fR\brecovery\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"K\n" +
 	"\x13GetTopologyResponse\x12\x18\n" +
@@ -1331,21 +1429,20 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\x13PushTopologyRequest\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\fR\bdocument\x12\x19\n" +
 	"\bis_query\x18\x02 \x01(\bR\aisQuery\x12#\n" +
-	"\rstarted_group\x18\x03 \x01(\rR\fstartedGroup\"\x93\x03\n" +
+	"\rstarted_group\x18\x03 \x01(\rR\fstartedGroup\"\x83\x03\n" +
 	"\x14PushTopologyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x1b\n" +
 	"\tis_proven\x18\x03 \x01(\bR\bisProven\x12\x1b\n" +
 	"\tis_logged\x18\x04 \x01(\bR\bisLogged\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x05 \x01(\bR\tisCurrent\x12#\n" +
-	"\rimport_report\x18\x06 \x01(\fR\fimportReport\x127\n" +
+	"is_current\x18\x05 \x01(\bR\tisCurrent\x127\n" +
 	"\x15signed_roster_version\x18\a \x01(\x04H\x00R\x13signedRosterVersion\x88\x01\x01\x124\n" +
 	"\x16first_unlogged_version\x18\b \x01(\x04R\x14firstUnloggedVersion\x12!\n" +
 	"\fgroup_starts\x18\x14 \x01(\fR\vgroupStarts\x12\x1f\n" +
 	"\vshard_count\x18\x15 \x01(\rR\n" +
 	"shardCountB\x18\n" +
-	"\x16_signed_roster_version\"=\n" +
+	"\x16_signed_roster_versionJ\x04\b\x06\x10\aR\rimport_report\"=\n" +
 	"\x16ListRosterLinksRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"/\n" +
 	"\x17ListRosterLinksResponse\x12\x14\n" +
@@ -1354,14 +1451,21 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\")\n" +
 	"\x13ProveRosterResponse\x12\x12\n" +
-	"\x04part\x18\x01 \x01(\fR\x04part\"%\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\"j\n" +
+	"\x14CompareBranchRequest\x12>\n" +
+	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x12\n" +
+	"\x04part\x18\x02 \x01(\fR\x04part\"7\n" +
+	"\x15CompareBranchResponse\x12\x1e\n" +
+	"\n" +
+	"comparison\x18\x01 \x01(\fR\n" +
+	"comparison\"%\n" +
 	"\fProbeRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\"x\n" +
 	"\rProbeResponse\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12\x17\n" +
 	"\ahas_key\x18\x02 \x01(\bR\x06hasKey\x12/\n" +
-	"\x13replacement_serials\x18\x03 \x01(\tR\x12replacementSerials2\xde\x04\n" +
+	"\x13replacement_serials\x18\x03 \x01(\tR\x12replacementSerials2\xb2\x05\n" +
 	"\x0eClusterService\x12F\n" +
 	"\tGetStatus\x12\x1b.dilmun.v1.GetStatusRequest\x1a\x1c.dilmun.v1.GetStatusResponse\x12?\n" +
 	"\n" +
@@ -1370,7 +1474,8 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\vGetTopology\x12\x1d.dilmun.v1.GetTopologyRequest\x1a\x1e.dilmun.v1.GetTopologyResponse\x12O\n" +
 	"\fPushTopology\x12\x1e.dilmun.v1.PushTopologyRequest\x1a\x1f.dilmun.v1.PushTopologyResponse\x12X\n" +
 	"\x0fListRosterLinks\x12!.dilmun.v1.ListRosterLinksRequest\x1a\".dilmun.v1.ListRosterLinksResponse\x12L\n" +
-	"\vProveRoster\x12\x1d.dilmun.v1.ProveRosterRequest\x1a\x1e.dilmun.v1.ProveRosterResponse\x12:\n" +
+	"\vProveRoster\x12\x1d.dilmun.v1.ProveRosterRequest\x1a\x1e.dilmun.v1.ProveRosterResponse\x12R\n" +
+	"\rCompareBranch\x12\x1f.dilmun.v1.CompareBranchRequest\x1a .dilmun.v1.CompareBranchResponse\x12:\n" +
 	"\x05Probe\x12\x17.dilmun.v1.ProbeRequest\x1a\x18.dilmun.v1.ProbeResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
 
 var (
@@ -1385,7 +1490,7 @@ func file_dilmun_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_cluster_proto_rawDescData
 }
 
-var file_dilmun_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_dilmun_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_dilmun_v1_cluster_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),        // 0: dilmun.v1.GetStatusRequest
 	(*DrainRequest)(nil),            // 1: dilmun.v1.DrainRequest
@@ -1403,39 +1508,44 @@ var file_dilmun_v1_cluster_proto_goTypes = []any{
 	(*ListRosterLinksResponse)(nil), // 13: dilmun.v1.ListRosterLinksResponse
 	(*ProveRosterRequest)(nil),      // 14: dilmun.v1.ProveRosterRequest
 	(*ProveRosterResponse)(nil),     // 15: dilmun.v1.ProveRosterResponse
-	(*ProbeRequest)(nil),            // 16: dilmun.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 17: dilmun.v1.ProbeResponse
-	(*Authorization)(nil),           // 18: dilmun.v1.Authorization
+	(*CompareBranchRequest)(nil),    // 16: dilmun.v1.CompareBranchRequest
+	(*CompareBranchResponse)(nil),   // 17: dilmun.v1.CompareBranchResponse
+	(*ProbeRequest)(nil),            // 18: dilmun.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 19: dilmun.v1.ProbeResponse
+	(*Authorization)(nil),           // 20: dilmun.v1.Authorization
 }
 var file_dilmun_v1_cluster_proto_depIdxs = []int32{
-	18, // 0: dilmun.v1.GetStatusRequest.authorization:type_name -> dilmun.v1.Authorization
-	18, // 1: dilmun.v1.DrainRequest.authorization:type_name -> dilmun.v1.Authorization
+	20, // 0: dilmun.v1.GetStatusRequest.authorization:type_name -> dilmun.v1.Authorization
+	20, // 1: dilmun.v1.DrainRequest.authorization:type_name -> dilmun.v1.Authorization
 	5,  // 2: dilmun.v1.Counters.sign_results:type_name -> dilmun.v1.SignResults
 	3,  // 3: dilmun.v1.GetStatusResponse.seats:type_name -> dilmun.v1.SeatStatus
 	4,  // 4: dilmun.v1.GetStatusResponse.alerts:type_name -> dilmun.v1.Alert
 	6,  // 5: dilmun.v1.GetStatusResponse.counters:type_name -> dilmun.v1.Counters
 	5,  // 6: dilmun.v1.GetStatusResponse.recent_sign_results:type_name -> dilmun.v1.SignResults
-	0,  // 7: dilmun.v1.ClusterService.GetStatus:input_type -> dilmun.v1.GetStatusRequest
-	1,  // 8: dilmun.v1.ClusterService.LeaseDrain:input_type -> dilmun.v1.DrainRequest
-	1,  // 9: dilmun.v1.ClusterService.CancelDrain:input_type -> dilmun.v1.DrainRequest
-	8,  // 10: dilmun.v1.ClusterService.GetTopology:input_type -> dilmun.v1.GetTopologyRequest
-	10, // 11: dilmun.v1.ClusterService.PushTopology:input_type -> dilmun.v1.PushTopologyRequest
-	12, // 12: dilmun.v1.ClusterService.ListRosterLinks:input_type -> dilmun.v1.ListRosterLinksRequest
-	14, // 13: dilmun.v1.ClusterService.ProveRoster:input_type -> dilmun.v1.ProveRosterRequest
-	16, // 14: dilmun.v1.ClusterService.Probe:input_type -> dilmun.v1.ProbeRequest
-	7,  // 15: dilmun.v1.ClusterService.GetStatus:output_type -> dilmun.v1.GetStatusResponse
-	2,  // 16: dilmun.v1.ClusterService.LeaseDrain:output_type -> dilmun.v1.DrainResponse
-	2,  // 17: dilmun.v1.ClusterService.CancelDrain:output_type -> dilmun.v1.DrainResponse
-	9,  // 18: dilmun.v1.ClusterService.GetTopology:output_type -> dilmun.v1.GetTopologyResponse
-	11, // 19: dilmun.v1.ClusterService.PushTopology:output_type -> dilmun.v1.PushTopologyResponse
-	13, // 20: dilmun.v1.ClusterService.ListRosterLinks:output_type -> dilmun.v1.ListRosterLinksResponse
-	15, // 21: dilmun.v1.ClusterService.ProveRoster:output_type -> dilmun.v1.ProveRosterResponse
-	17, // 22: dilmun.v1.ClusterService.Probe:output_type -> dilmun.v1.ProbeResponse
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	20, // 7: dilmun.v1.CompareBranchRequest.authorization:type_name -> dilmun.v1.Authorization
+	0,  // 8: dilmun.v1.ClusterService.GetStatus:input_type -> dilmun.v1.GetStatusRequest
+	1,  // 9: dilmun.v1.ClusterService.LeaseDrain:input_type -> dilmun.v1.DrainRequest
+	1,  // 10: dilmun.v1.ClusterService.CancelDrain:input_type -> dilmun.v1.DrainRequest
+	8,  // 11: dilmun.v1.ClusterService.GetTopology:input_type -> dilmun.v1.GetTopologyRequest
+	10, // 12: dilmun.v1.ClusterService.PushTopology:input_type -> dilmun.v1.PushTopologyRequest
+	12, // 13: dilmun.v1.ClusterService.ListRosterLinks:input_type -> dilmun.v1.ListRosterLinksRequest
+	14, // 14: dilmun.v1.ClusterService.ProveRoster:input_type -> dilmun.v1.ProveRosterRequest
+	16, // 15: dilmun.v1.ClusterService.CompareBranch:input_type -> dilmun.v1.CompareBranchRequest
+	18, // 16: dilmun.v1.ClusterService.Probe:input_type -> dilmun.v1.ProbeRequest
+	7,  // 17: dilmun.v1.ClusterService.GetStatus:output_type -> dilmun.v1.GetStatusResponse
+	2,  // 18: dilmun.v1.ClusterService.LeaseDrain:output_type -> dilmun.v1.DrainResponse
+	2,  // 19: dilmun.v1.ClusterService.CancelDrain:output_type -> dilmun.v1.DrainResponse
+	9,  // 20: dilmun.v1.ClusterService.GetTopology:output_type -> dilmun.v1.GetTopologyResponse
+	11, // 21: dilmun.v1.ClusterService.PushTopology:output_type -> dilmun.v1.PushTopologyResponse
+	13, // 22: dilmun.v1.ClusterService.ListRosterLinks:output_type -> dilmun.v1.ListRosterLinksResponse
+	15, // 23: dilmun.v1.ClusterService.ProveRoster:output_type -> dilmun.v1.ProveRosterResponse
+	17, // 24: dilmun.v1.ClusterService.CompareBranch:output_type -> dilmun.v1.CompareBranchResponse
+	19, // 25: dilmun.v1.ClusterService.Probe:output_type -> dilmun.v1.ProbeResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_cluster_proto_init() }
@@ -1451,7 +1561,7 @@ func file_dilmun_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_cluster_proto_rawDesc), len(file_dilmun_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,11 +28,8 @@ func (r *Router) getRosterCache(group uint16) *rosterCache {
 	state := r.getGroup(group)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	members := &r.config.GetTopology().Groups[group].Members
-	for index := range members {
-		if adoption := members[index].Adoption; adoption != (topology.Adoption{}) && adoption != state.adoptions[index] {
-			state.adoptions[index], state.rosterCache = adoption, nil
-		}
+	if order := &r.config.GetTopology().Groups[group].Recovery; order.Serial != 0 && *order != state.recovery {
+		state.recovery, state.rosterCache = *order, nil
 	}
 	if state.rosterCache == nil {
 		state.rosterCache = new(rosterCache)

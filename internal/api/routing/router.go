@@ -72,10 +72,10 @@ type groupState struct {
 	crossGroupBudget retry.Budget
 	// throttles maps a throttleID to its *throttle. It grows only with the credentials that the operator has signed.
 	throttles sync.Map
-	// mutex guards rosterCache and adoptions, the last recovery order of each seat.
+	// mutex guards rosterCache and recovery, the last recovery order.
 	mutex       sync.Mutex
 	rosterCache *rosterCache
-	adoptions   [seat.Count]topology.Adoption
+	recovery    topology.Recovery
 }
 
 type endpoint struct {

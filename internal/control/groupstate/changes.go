@@ -11,6 +11,8 @@ type KeyChange struct {
 	Request *auth.Request
 	// IsRecovery tells a completed recovery from a deletion.
 	IsRecovery bool
+	// IsCancelled says that the deletion or recovery has ended without effect, because a log was lost.
+	IsCancelled bool
 	// Keys holds the records after the change.
 	Keys []keyring.Key
 }
@@ -44,5 +46,7 @@ func (s *State) isRepeatedLabel(request *auth.Request) bool {
 }
 
 func (s *State) recordDeletion(shard uint32, slotIndex int) {
+	s.DeletionIndex = s.Index
+	delete(s.Abandonment.Suspended, getDeletionKey(shard, slotIndex))
 	s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{Keys: []keyring.Key{s.GetShardKeys(shard).GetKey(slotIndex)}})
 }

@@ -21,7 +21,7 @@ type Placement struct {
 	Outcome   Outcome
 	BatchSize uint32
 	NextGroup uint16
-	// IsIndependent says that the name got its keys without regard to the creation's other name. Only a conversion sets it.
+	// IsIndependent says that the name got its keys without regard to the creation's other name. A pass that has it does not tell its name. Only a conversion sets it.
 	IsIndependent bool
 	// HasUnboundKeys says that the entry at Outcome.Index assigned keys without a tweak. Only a conversion sets it.
 	HasUnboundKeys bool
@@ -131,13 +131,13 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 			"group %d has %d spare %s keys and %d were requested; generating more needs all 7 members", s.Scope.Group, free, keyCurve, remaining)
 	}
 	return func() {
-		for _, number := range s.listShardsForCreation() {
-			shard := s.Shards[number]
+		for number, shard := range s.Shards {
 			count := min(remaining, shard.countFreeSlots())
 			if shard.Curve != keyCurve || count == 0 {
 				continue
 			}
 			first := uint16(len(shard.Slots))
+			shard.AssignmentIndex = s.Index
 			outcome.Slots = append(outcome.Slots, SlotRange{Shard: uint32(number), FirstSlot: first, Count: uint16(count)})
 			shard.Slots = append(shard.Slots, slices.Repeat([]keyring.Slot{{Scheme: request.Scheme, Owner: request.Owner}}, count)...)
 			shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: digestCreation(request), FirstIndex: first, FirstSlot: first, Count: uint16(count)})

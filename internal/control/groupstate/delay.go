@@ -29,31 +29,12 @@ func (s *State) advanceDelayClock(earliestMS, latestMS int64) {
 	s.DelayClockMS = min(max(s.DelayClockMS, earliestMS), latestMS)
 }
 
-// moveDeadlines sets the end of each pending deletion, recovery and ErasureHold to the result of computeDeadline.
+// moveDeadlines sets the end of each pending deletion and recovery to the result of computeDeadline.
 func (s *State) moveDeadlines(computeDeadline func(deadlineMS, delayMS int64) int64) {
-	for _, shard := range s.Shards {
-		for i, hold := range shard.ErasureHolds {
-			shard.ErasureHolds[i].UntilMS = computeDeadline(hold.UntilMS, ErasureHoldDuration.Milliseconds())
-		}
-		for index, hold := range shard.DeletionHolds {
-			hold.UntilMS = computeDeadline(hold.UntilMS, ErasureHoldDuration.Milliseconds())
-			shard.DeletionHolds[index] = hold
-		}
-	}
 	s.changePendingDelays(func(key uint64, slot *keyring.Slot) {
 		slot.DeleteAtMS = computeDeadline(slot.DeleteAtMS, s.DeletionDelays[key])
 	}, func(recovery *keyring.Recovery) {
 		recovery.RecoverAtMS = computeDeadline(recovery.RecoverAtMS, recovery.DelayMS)
-	})
-}
-
-// restartDelays treats each pending deletion and recovery as requested by this entry, so that the next
-// two ticks start its whole delay again. A lost entry may have cancelled it.
-func (s *State) restartDelays() {
-	s.changePendingDelays(func(key uint64, _ *keyring.Slot) {
-		s.markRecentDeletion(key, s.DeletionDelays[key])
-	}, func(recovery *keyring.Recovery) {
-		recovery.RecentIndex = s.Index
 	})
 }
 
@@ -79,9 +60,10 @@ func (s *State) changePendingDelays(changeDeletion func(key uint64, slot *keyrin
 
 // HasDueDelay reports whether a pending deletion or recovery ends at or before clockMS.
 func (s *State) HasDueDelay(clockMS int64) bool {
-	for _, shard := range s.Shards {
+	for number, shard := range s.Shards {
 		for i, slot := range shard.Slots {
-			if recovery := shard.Recoveries[i]; recovery != nil && recovery.RecoverAtMS <= clockMS || isPendingDeletion(slot) && slot.DeleteAtMS <= clockMS {
+			if recovery := shard.Recoveries[i]; !s.isSuspended(uint32(number), i) &&
+				(recovery != nil && recovery.RecoverAtMS <= clockMS || isPendingDeletion(slot) && slot.DeleteAtMS <= clockMS) {
 				return true
 			}
 		}

@@ -39,6 +39,10 @@ func (s *State) trackDeletion(request *auth.Request, keyIndex int) {
 
 func getDeletionKey(shard uint32, slotIndex int) uint64 { return uint64(shard)<<16 | uint64(slotIndex) }
 
+func splitDeletionKey(key uint64) (shard uint32, slotIndex int) {
+	return uint32(key >> 16), int(uint16(key))
+}
+
 func isPendingDeletion(slot keyring.Slot) bool { return slot.State == keyring.KeyPendingDeletion }
 
 func (s *State) markRecentDeletion(key uint64, delayMS int64) {

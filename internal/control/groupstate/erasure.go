@@ -2,11 +2,12 @@ package groupstate
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // ListErasedSlots returns, in ascending order, the slots whose shares are 0 at an epoch.
@@ -20,30 +21,50 @@ func (shard *Shard) ListErasedSlots(epoch uint64) (slots []int) {
 	return slots
 }
 
-// scheduleErasures makes the next record of each shard erase the slots whose keys are all deleted.
-// It skips those under an ErasureHold or in Shard.DeletionHolds.
-func (s *State) scheduleErasures() {
+// erasureReportCount is the number of members that report a deletion before its shares are erased. Any
+// other branch of the log is then on at least 2 of them, so its members have noticed the conflict.
+const erasureReportCount = seat.Threshold + 1
+
+// IsErasureHeld reports whether some shard erases nothing, because another branch of the log may use its slots.
+func (s *State) IsErasureHeld() bool {
+	return len(s.Abandonment.DisputedShards) > 0 || slices.ContainsFunc(s.Shards, func(shard *Shard) bool { return shard.ErasureHeldUntilMS > s.DelayClockMS })
+}
+
+// resumeErasure ends every hold if next orders that.
+func (s *State) resumeErasure(next *topology.Topology) {
+	if serial := next.Groups[s.Scope.Group].ErasureSerial; s.topology == nil || serial <= s.topology.Groups[s.Scope.Group].ErasureSerial {
+		return
+	}
+	s.Abandonment.DisputedShards = nil
+	for _, shard := range s.Shards {
+		shard.ErasureHeldUntilMS = 0
+	}
+}
+
+// listErasableSlots returns the slots that are not erased, and whose keys are all deleted.
+func (s *State) listErasableSlots(number uint32) (slots []int) {
+	shard := s.Shards[number]
+	isInUse := func(index int) bool { return shard.Slots[index].State != keyring.KeyDeleted }
+	for index := range shard.Slots {
+		if isInUse(index) {
+			continue
+		}
+		slot, _ := shard.Bindings.LocateRecord(index)
+		if shard.ErasureEpochs[slot] == 0 && !slices.Contains(slots, slot) && !slices.ContainsFunc(slices.Collect(s.GetShardKeys(number).ListRecords(slot)), isInUse) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// scheduleErasures makes the next record of each shard erase the slots whose deletion the reports of a tick cover.
+func (s *State) scheduleErasures(reports []Report) {
+	isReported := len(slices.DeleteFunc(slices.Clone(reports), func(report Report) bool { return report.SettledIndex < s.DeletionIndex })) >= erasureReportCount
+	s.PostponedErasureCount = 0
 	for number, shard := range s.Shards {
-		shard.ErasureHolds = slices.DeleteFunc(shard.ErasureHolds, func(hold ErasureHold) bool { return hold.UntilMS <= s.DelayClockMS })
-		maps.DeleteFunc(shard.DeletionIDs, func(index int, _ []DeletionID) bool {
-			return shard.Slots[index].State == keyring.KeyDeleted && shard.DeletionHolds[index].UntilMS == 0
-		})
-		maps.DeleteFunc(shard.DeletionHolds, func(_ int, hold DeletionHold) bool { return hold.UntilMS <= s.DelayClockMS })
-		var slots []int
-		isInUse := func(index int) bool {
-			return shard.Slots[index].State != keyring.KeyDeleted || shard.DeletionHolds[index].UntilMS != 0
-		}
-		for index := range shard.Slots {
-			if isInUse(index) {
-				continue
-			}
-			slot, _ := shard.Bindings.LocateRecord(index)
-			if shard.ErasureEpochs[slot] == 0 && !shard.isErasureHeld(slot) && !slices.Contains(slots, slot) &&
-				!slices.ContainsFunc(slices.Collect(s.GetShardKeys(uint32(number)).ListRecords(slot)), isInUse) {
-				slots = append(slots, slot)
-			}
-		}
-		if len(slots) == 0 {
+		slots := s.listErasableSlots(uint32(number))
+		if len(slots) == 0 || !isReported || shard.ErasureHeldUntilMS > s.DelayClockMS || s.Abandonment.DisputedShards[uint32(number)] {
+			s.PostponedErasureCount += len(slots)
 			continue
 		}
 		keyChecksum, err := sharing.SubtractKeys(shard.Curve, shard.DeriveWeights(), shard.KeyChecksum, shard.PublicKeys, slots)

@@ -51,12 +51,13 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	}
 	recovery, err := s.changeRecovery(key, request)
 	return func() {
+		// A request that ends or restarts a suspended delay is later than any abandoned entry.
+		if isPendingDeletion(shard.Slots[key.Index]) || recovery != key.Recovery {
+			delete(s.Abandonment.Suspended, getDeletionKey(id.Shard, key.Index))
+		}
 		s.replaceSlot(id.Shard, key.Index, slot)
 		s.replaceRecovery(id.Shard, key.Index, recovery)
 		s.trackDeletion(request, key.Index)
-		s.recordDeletionID(shard, key.Index, request.Operation)
-		// CancelDeletion is the only request that changes a key under a hold.
-		delete(shard.DeletionHolds, key.Index)
 	}, err
 }
 
@@ -95,9 +96,5 @@ func (s *State) replaceSlot(number uint32, slotIndex int, slot keyring.Slot) {
 	shard := s.Shards[number]
 	shard.Slots = slices.Clone(shard.Slots)
 	shard.Slots[slotIndex] = slot
-	if shard.ChangeIndexes == nil {
-		shard.ChangeIndexes = map[int]uint64{}
-	}
-	shard.ChangeIndexes[slotIndex] = s.Index
 	s.effects.ChangedShards = append(s.effects.ChangedShards, number)
 }

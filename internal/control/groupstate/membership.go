@@ -116,8 +116,9 @@ func (s *State) prepareTopology(command *Command) (func(), error) {
 		return nil, fmt.Errorf("topology version %d is not newer than %d", next.Version, s.topology.Version)
 	}
 	return func() {
-		s.applyAdoptions(next.Topology)
-		s.importKeys(next)
+		s.resumeErasure(next.Topology)
+		s.applyRecovery(next.Topology)
+		s.restoreKeys(next.Groups[s.Scope.Group].KeyRestore)
 		if s.topology != nil && s.topology.HomeGroupCount != next.HomeGroupCount {
 			s.HomeChangeIndex = s.Index
 		}
@@ -186,8 +187,9 @@ func (s *State) applyRoster(after roster.Roster, isKeyRecovery bool) {
 		member := &s.Seats[i]
 		switch {
 		case after.Serials[i] != s.Roster.Serials[i]:
-			settledIndex := member.SettledIndex
-			*member = Seat{Incarnation: member.Incarnation, ReadmitSerial: member.ReadmitSerial, IsVacant: !isKeyRecovery, KeySetAtMS: s.TimeMS}
+			settledIndex, wasAbandoned := member.SettledIndex, s.Abandonment.Awaited.Has(i)
+			s.observeLostLog(i)
+			*member = Seat{Incarnation: member.Incarnation, ReadmitSerial: member.ReadmitSerial, IsVacant: !isKeyRecovery, WasAbandoned: wasAbandoned, KeySetAtMS: s.TimeMS}
 			// The order can be reversed, and the former machine then needs the records that it lacks.
 			if isKeyRecovery || s.topology != nil && s.topology.Groups[s.Scope.Group].Members[i].Replacement.SkipsShareCheck {
 				member.SettledIndex = max(settledIndex, 1)
@@ -236,6 +238,7 @@ func (s *State) prepareRejoin(rejoin *Rejoin) (func(), error) {
 		if !member.needsRecords() {
 			member.SettledIndex = s.Index
 		}
+		s.observeLostLog(rejoin.Seat)
 		member.Incarnation++
 		member.RejoinNonce, member.IsVacant, member.IsExpired = rejoin.Nonce, false, false
 		member.BehindIndex, member.MissedEpochs = 0, 0

@@ -66,7 +66,7 @@ func (s *State) advanceRecoveries(earliestMS, latestMS int64) {
 					recovery.RecentIndex = 0
 				}
 				s.replaceRecovery(uint32(number), slotIndex, &recovery)
-			case recovery.RecoverAtMS <= earliestMS:
+			case recovery.RecoverAtMS <= earliestMS && !s.isSuspended(uint32(number), slotIndex):
 				slot := shard.Slots[slotIndex]
 				slot.Owner = recovery.Owner
 				s.replaceSlot(uint32(number), slotIndex, slot)

@@ -57,6 +57,8 @@ type Seat struct {
 	OriginKey roster.Key `cbor:"21,keyasint,omitzero"`
 	// ExpiryLimitMS is the maximum absence at which IsExpired was last set, or 0 if that is unknown.
 	ExpiryLimitMS int64 `cbor:"30,keyasint,omitempty"`
+	// WasAbandoned says that a recovery order had given up the machine of the seat's last replacement.
+	WasAbandoned bool `cbor:"110,keyasint,omitempty"`
 }
 
 // RetiredKey is a member key that a rotation has replaced.
@@ -112,14 +114,10 @@ type Shard struct {
 	ReplacedEpochs [seat.Count]uint64 `cbor:"70,keyasint,omitzero"`
 	// ShareClaims is nil unless a member has claimed shares of a later epoch.
 	ShareClaims *ShareClaims `cbor:"71,keyasint,omitempty"`
-	// ErasureHolds ascends by FirstSlot. It is empty unless another branch of the log may use slots of this shard.
-	ErasureHolds []ErasureHold `cbor:"80,keyasint,omitempty"`
-	// ChangeIndexes holds, by index in Slots, the last entry that changed the key.
-	ChangeIndexes map[int]uint64 `cbor:"81,keyasint,omitempty"`
-	// DeletionHolds is indexed like Slots.
-	DeletionHolds map[int]DeletionHold `cbor:"82,keyasint,omitempty"`
-	// DeletionIDs holds, by index in Slots, the last deletions that were scheduled, in order.
-	DeletionIDs map[int][]DeletionID `cbor:"83,keyasint,omitempty"`
+	// AssignmentIndex is the last entry that gave a free slot to a creation.
+	AssignmentIndex uint64 `cbor:"110,keyasint,omitempty"`
+	// ErasureHeldUntilMS is the value of State.DelayClockMS before which no slot is erased, because another branch of the log may use it. An order resets it.
+	ErasureHeldUntilMS int64 `cbor:"111,keyasint,omitempty"`
 
 	keyCache []keyring.CachedKey
 }
@@ -178,18 +176,16 @@ type State struct {
 	RevokedCredentials []string `cbor:"41,keyasint,omitempty"`
 	// KeyAnchors is Roster.KeyAnchors, which the encoding of a roster omits.
 	KeyAnchors [seat.Count][32]byte `cbor:"42,keyasint,omitzero"`
-	// ChangesKnownFromIndex is the first entry that Shard.ChangeIndexes covers.
-	ChangesKnownFromIndex uint64 `cbor:"50,keyasint,omitempty"`
-	// ImportReport is nil until an entry imports keys.
-	ImportReport *ImportReport `cbor:"55,keyasint,omitempty"`
 	// DelayClockMS is the time through which the delays of deletions and recoveries are accounted for.
 	DelayClockMS int64 `cbor:"60,keyasint,omitempty"`
 	// DeletionDelays holds the delay of each pending deletion in ms. It is indexed like RecentDeletions.
 	DeletionDelays map[uint64]int64 `cbor:"61,keyasint,omitempty"`
-	// ForkReportIndex is the last tick that had a report with SuspectsFork.
-	ForkReportIndex uint64 `cbor:"80,keyasint,omitempty"`
-	// ForkSharedIndex is the lowest SharedIndex among those reports.
-	ForkSharedIndex uint64 `cbor:"81,keyasint,omitempty"`
+	// Abandonment is zero until the first recovery order.
+	Abandonment Abandonment `cbor:"110,keyasint"`
+	// DeletionIndex is the last entry that made a key deleted.
+	DeletionIndex uint64 `cbor:"111,keyasint,omitempty"`
+	// PostponedErasureCount is the number of slots that the last tick would have erased but for a hold or too few reports.
+	PostponedErasureCount int `cbor:"112,keyasint,omitempty"`
 	// HomeChangeIndex is the last entry that changed Topology.HomeGroupCount.
 	HomeChangeIndex uint64 `cbor:"90,keyasint,omitempty"`
 	// StartedGroups lists, in group 0, the added groups that may have keys.
@@ -204,12 +200,6 @@ type State struct {
 	effects  Effects
 	// validSignatures holds the result of VerifyAhead. It changes no outcome.
 	validSignatures map[signatureCheck]bool
-	// encodedImportReport caches EncodeImportReport, which callers without a credential can cause.
-	encodedImportReport string
-	// legacySteps holds the result of ObserveLegacySteps, like exportedKeys.LegacySteps. Only exports read it.
-	legacySteps map[RequestKey]RequestKey
-	// observed is nil until ObserveEntries.
-	observed *observedLog
 }
 
 // Effects tells the caller of ApplyEntry what changed.

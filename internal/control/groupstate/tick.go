@@ -24,10 +24,10 @@ type Report struct {
 	Signature    []byte `cbor:"5,keyasint"`
 	// HasMissingShards keeps Seat.SettledIndex: a shard file that is put back needs the records after it.
 	HasMissingShards bool `cbor:"6,keyasint,omitempty"`
-	// SuspectsFork says that the log may have another branch. It starts an ErasureHold.
-	SuspectsFork bool `cbor:"7,keyasint,omitempty"`
-	// SharedIndex is an entry that such a branch has too. It is 0 without SuspectsFork.
-	SharedIndex uint64 `cbor:"8,keyasint,omitempty"`
+	// HasConflict says that a peer claims another certified log. It holds the erasure of every shard.
+	HasConflict bool `cbor:"110,keyasint,omitempty"`
+	// WasRolledBack says that a recovery order awaits this member's log, and that its disk was restored.
+	WasRolledBack bool `cbor:"111,keyasint,omitempty"`
 }
 
 // ComputeDigest returns the value to sign, which covers every other field.
@@ -68,8 +68,8 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 		return nil, fmt.Errorf("tick: %d reports, expected at least %d", reporters.GetSize(), seat.Threshold)
 	}
 	return func() {
-		s.observeForkReports(reports)
 		s.setTime(getMedian(clocks))
+		s.observeReturns(reports)
 		s.recordEntryTime()
 		behind := seat.Full
 		for _, report := range reports {
@@ -91,13 +91,13 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 			s.markBehind(i)
 			s.expireIfOverdue(&s.Seats[i])
 		}
+		s.scheduleErasures(reports)
 		s.advanceDelays(clocks)
 		s.TickIndex, s.effects.HasTick = s.Index, true
 		// A group of the first release has no slot that was generated for the purpose.
 		for _, shard := range s.Shards {
 			s.reserveGroupKey(shard)
 		}
-		s.scheduleErasures()
 		s.forgetExpiredRequests()
 	}, nil
 }
@@ -138,7 +138,7 @@ func (s *State) advanceDelays(sortedClocks []int64) {
 func (s *State) completeDeletions(earliestMS int64) {
 	for number, shard := range s.Shards {
 		for i := range shard.Slots {
-			if slot := shard.Slots[i]; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS <= earliestMS {
+			if slot := shard.Slots[i]; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS <= earliestMS && !s.isSuspended(uint32(number), i) {
 				slot.State = keyring.KeyDeleted
 				s.replaceSlot(uint32(number), i, slot)
 				s.recordDeletion(uint32(number), i)

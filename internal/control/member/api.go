@@ -8,6 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -135,13 +136,16 @@ const (
 	AlertSharesUnavailable     AlertName = "shares_unavailable"
 	AlertRetainedLogIncomplete AlertName = "retained_log_incomplete"
 	AlertErasurePostponed      AlertName = "erasure_postponed"
+	AlertLogHalted             AlertName = "log_halted"
+	AlertDelaysSuspended       AlertName = "delays_suspended"
+	AlertDelaysCancelled       AlertName = "delays_cancelled"
 )
 
 // AllAlertNames lists every alert.
 var AllAlertNames = []AlertName{
 	AlertMemberExpired, AlertMemberSuperseded, AlertMemberOmitted,
 	AlertLogConflict, AlertRestartCheck, AlertRefreshOverdue, AlertRepairStalled, AlertSharesUnavailable, AlertRetainedLogIncomplete,
-	AlertErasurePostponed,
+	AlertErasurePostponed, AlertLogHalted, AlertDelaysSuspended, AlertDelaysCancelled,
 }
 
 // Alert is a condition that holds at present.
@@ -171,6 +175,8 @@ type Status struct {
 	// WaitingFor and Remedy say what blocks this member and what the operator can do.
 	WaitingFor, Remedy string
 	Alerts             []Alert
+	// Recovery adds to Remedy through advice.DescribeRemedy.
+	Recovery recovery.Status
 
 	// Leader is the seat of the Raft leader, or -1.
 	Leader               int

@@ -66,7 +66,6 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		m.groupClock.ObserveTick(m.getUptime())
 		m.hasAppliedTick = true
 		m.addTick(m.authority.absences)
-		m.deleteReportedMassRestart()
 		m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
 		m.signSnapshotIfDue()
 	}

@@ -33,7 +33,7 @@ func (m *Member) resendCancellations() {
 		m.multicastMessage(m.authority.getIntactPeers().With(m.config.Seat), &Message{Command: &groupstate.Command{Request: request}})
 	}
 	var oldest *auth.Request
-	if len(omitted) > 0 && m.hasQuorum() && !m.hasUnloggedAdoption() {
+	if len(omitted) > 0 && m.hasQuorum() && !m.hasUnloggedRecovery() {
 		oldest = omitted[0]
 	}
 	m.supervisor.ObserveCancellation(oldest, m.store.GetTerm(), m.getUptime())

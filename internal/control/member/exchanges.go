@@ -19,8 +19,7 @@ func (m *Member) buildRefreshView() *refresh.View {
 		Omitted:         m.supervisor.GetDueOmissions(m.getUptime()),
 		IsRepairRunning: m.peers.getReachable().Filter(func(i seat.Index) bool { return len(m.peers.rows[i].Missing) > 0 }) != 0,
 		LostPredecessors: seat.Full.Filter(func(i seat.Index) bool {
-			orders := m.topology.getOrders(i)
-			return orders.Replacement.WasLost || orders.IsLogAbandoned()
+			return m.topology.getOrders(i).Replacement.WasLost || m.state.Seats[i].WasAbandoned
 		}),
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -49,9 +50,7 @@ type Heartbeat struct {
 	ReceiverState State
 	// ContradictedAnchor is the receiver's Certified if the sender has another certified hash at its index.
 	ContradictedAnchor *grouplog.Anchor
-	// HasUnreportedRestart asks the leader for a tick, which starts the erasure hold of a mass restart.
-	HasUnreportedRestart bool
-	RosterID             RosterID
+	RosterID           recovery.RosterID
 	// IsWithinReserve is true while the sender refuses entries for lack of disk space.
 	IsWithinReserve bool
 	// Live is the sender's getSeatsToHeal.
@@ -71,7 +70,6 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 		common.Certified = m.store.GetAnchor(m.store.GetCertifiedIndex())
 		common.BaseIndex, common.RosterID = m.store.GetBaseIndex(), m.getRosterID()
 		common.SettledIndex, common.Missing = m.settledIndex, m.vault.ListMissing()
-		common.HasUnreportedRestart = m.getMassRestartIndex().Last != 0
 		common.MissingEndorsements, common.IsWithinReserve = m.endorsements.missing, m.isWithinReserve
 		common.Connectivity, common.Live = m.getConnectivity(m.config.Seat), m.getSeatsToHeal()
 	}

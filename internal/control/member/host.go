@@ -77,7 +77,7 @@ func (h host) SignAsMember(digest [32]byte) []byte { return h.m.signAsMember(dig
 
 func (h host) OfferUpdateKey(subject groupstate.Subject) (upke.PublicKey, error) {
 	// Until then, the log may still get the record of the shard file.
-	if subject.IsKeygen() && h.m.IsProven() && !h.m.hasUnloggedAdoption() && h.m.state.CheckSubject(subject) == nil {
+	if subject.IsKeygen() && h.m.IsProven() && !h.m.hasUnloggedRecovery() && h.m.state.CheckSubject(subject) == nil {
 		h.m.vault.ArchiveUnknownShard()
 	}
 	return h.m.vault.OfferUpdateKey(subject)

@@ -5,24 +5,17 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// RosterID names a roster for a roster.KeyRecovery.
-type RosterID struct {
-	_      struct{} `cbor:",toarray"`
-	Digest [32]byte
-	TimeMS int64
-}
-
-func (m *Member) getRosterID() RosterID {
-	id := RosterID{Digest: m.state.Roster.ComputeDigest()}
+func (m *Member) getRosterID() recovery.RosterID {
+	id := recovery.RosterID{Digest: m.state.Roster.ComputeDigest()}
 	for _, member := range m.state.Seats {
 		id.TimeMS = max(id.TimeMS, member.KeySetAtMS)
 	}
@@ -84,7 +77,7 @@ func (m *Member) logMemberKey() {
 }
 
 // findRosterWithoutOwnKey returns the roster of the longest reachable log, if that lacks this member's key and fewer than 4 members are current.
-func (m *Member) findRosterWithoutOwnKey() (id RosterID, isFound bool) {
+func (m *Member) findRosterWithoutOwnKey() (id recovery.RosterID, isFound bool) {
 	self, withLog := m.config.Seat, m.peers.getWithLog().Filter(func(i seat.Index) bool { return !m.topology.getOrders(i).Lost })
 	if m.topology.getOrders(self).Lost || m.replica != nil && m.authority.isBeingReplaced(self) ||
 		withLog.Filter(func(i seat.Index) bool { return m.peers.rows[i].State == StateCurrent }).GetSize() >= seat.Threshold {
@@ -99,28 +92,11 @@ func (m *Member) findRosterWithoutOwnKey() (id RosterID, isFound bool) {
 			certifiedIndex, id, isFound = p.Certified.Index, p.RosterID, !m.keys.HasKey(p.ReceiverKey)
 		}
 	}
-	// A new machine has no shard files.
-	return id, isFound && (m.replica != nil || m.hasShardFiles())
+	return id, isFound
 }
 
-// explainKeyRecovery extends the remedy of a member whose key no reachable log has, or that rejoins after a key recovery. Otherwise it returns "".
-func (m *Member) explainKeyRecovery() string {
-	id, isFound := m.findRosterWithoutOwnKey()
-	if !isFound {
-		if _, isRecovering := m.topology.Groups[m.config.Group].FindKeyRecoveryAfterCheckpoint(); isRecovering && m.replica == nil && !m.needsAdoption() {
-			return "; if the rejoin does not end, run `dilmun fleet checkpoint`, because the recovered log may lack the present checkpoint"
-		}
-		return ""
-	}
-	const condition = "; if no log with this node's member key survives, do not replace this node: "
-	named := seat.Full.Filter(func(i seat.Index) bool { return !m.topology.getOrders(i).Lost })
-	if unreachable := named.Without(m.config.Seat) &^ m.peers.getReachable(); unreachable != 0 {
-		return condition + fmt.Sprintf("start nodes %v or declare them lost, and read the status again", m.listNodes(unreachable))
-	}
-	var arguments []string
-	for _, node := range m.listNodes(named) {
-		arguments = append(arguments, fmt.Sprintf("%d:KEY", node))
-	}
-	return condition + fmt.Sprintf("if the machines stayed in safe custody, run `dilmun node recover-keys %s %x %s`, where KEY is the last member_key in the output of that node on its own machine",
-		time.UnixMilli(id.TimeMS).UTC().Format(time.RFC3339), id.Digest, strings.Join(arguments, " "))
+// mayLackCheckpoint reports whether this member rejoins after a key recovery, whose log may not have had the present checkpoint.
+func (m *Member) mayLackCheckpoint() bool {
+	_, isRecovering := m.topology.Groups[m.config.Group].FindKeyRecoveryAfterCheckpoint()
+	return isRecovering && m.replica == nil && !m.needsAdoption()
 }

@@ -42,8 +42,9 @@ const (
 	rowUptime
 	// rowAbsence holds an absence.Format4Record until it is converted.
 	rowAbsence
-	rowMassRestart
+	_ // Releases up to 9fe3d9d may have left a row here.
 	rowEvidence
+	rowRollback
 )
 
 // Member is the control plane of one seat.
@@ -66,6 +67,8 @@ type Member struct {
 	fetcher       catchup.Fetcher
 	barrier       requests.Barrier
 	rosterInquiry rosterInquiry
+	// recoveryAdoptedAt is the uptime at which the last recovery order arrived.
+	recoveryAdoptedAt time.Duration
 	// loggedKey is the last member key that logMemberKey has written.
 	loggedKey roster.Key
 	// shardEpochs caches getShardEpochs.
@@ -115,6 +118,7 @@ type replica struct {
 	rejoinServer    rejoin.Server
 	backfill        rejoin.Backfill
 	retention       retentionMonitor
+	halt            haltMonitor
 	requests        requests.Tracker
 	// leadership is nil unless this member is the Raft leader.
 	leadership *leadership
@@ -269,6 +273,7 @@ func (m *Member) Tick() {
 		m.measureFreeSpace()
 	}
 	m.log.Tick(isHeartbeatDue)
+	m.observeCertification()
 	m.groupClock.Save(m.topology.Settings.GetTickPeriod(), m.getUptime())
 	m.endorseGroupKey()
 	m.loadCheckpointEndorsements()

@@ -172,8 +172,7 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 			m.rejectMessage(from, err)
 			return
 		}
-		// Raft would repeat its appends to a member of another branch without a pause.
-		if message.Log.Raft == nil || !m.isOnOtherBranch(from) {
+		if m.acceptsLogMessage(from, message) {
 			m.log.Receive(from, message.Log)
 		}
 	case message.FetchAfter != nil:

@@ -3,7 +3,6 @@ package member
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/exchange"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupclock"
@@ -25,8 +24,6 @@ type leadership struct {
 	collector  groupclock.Collector
 	// reportRosterVersion is the roster version under which the collected reports were last verified.
 	reportRosterVersion uint64
-	// earlyTickAt is the earliest time of the next tick that a mass restart causes.
-	earlyTickAt time.Duration
 	// hasInput is set by input that arrived after the last advanceLeadership.
 	hasInput  bool
 	scheduler *refresh.Scheduler
@@ -86,7 +83,7 @@ func (m *Member) advanceLeadership() {
 // proposeEntries proposes one entry per finished record. The last one also holds the commands.
 func (m *Member) proposeEntries() {
 	l := m.leadership
-	// A topology or an adoption may change the roster or the shards.
+	// A topology may change the roster or the shards.
 	l.proposed, l.isVoiding = nil, true
 	if m.proposeKeyRecovery() {
 		return
@@ -96,7 +93,7 @@ func (m *Member) proposeEntries() {
 		return
 	}
 	// No slot may be assigned before the order has closed the free ones.
-	if m.hasUnloggedAdoption() {
+	if m.hasUnloggedRecovery() {
 		// The order's share check may wait for these claims.
 		if claims := l.queue.TakeShareClaims(m.state); len(claims) > 0 {
 			m.log.ProposeEntry(groupstate.EncodeEntry(nil, claims))
@@ -111,14 +108,12 @@ func (m *Member) proposeEntries() {
 	}
 	records := m.takeRecords()
 	var commands []groupstate.Command
-	// A creation in the entry of that tick would take a held slot too.
-	expectsErasureHold := m.expectsErasureHold()
 	if reports := m.collectTick(); reports != nil {
 		commands = append(commands, groupstate.Command{Tick: reports})
 	}
 	commands = l.queue.TakeCommands(commands, &proposal.View{
 		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getLiveSeats(), IsExchangeRunning: len(l.drivers) > 0,
-		OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4), ExpectsErasureHold: expectsErasureHold,
+		OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4),
 	})
 	l.isVoiding = slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges)
 	var last *groupstate.Record

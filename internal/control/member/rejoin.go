@@ -2,8 +2,6 @@ package member
 
 import (
 	"errors"
-	"fmt"
-	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -32,8 +30,8 @@ func (m *Member) startRejoin(reason string) {
 }
 
 func (m *Member) advanceRejoin() {
-	now, order := m.getUptime(), m.topology.getOrders(m.config.Seat).Adoption
-	isOrdered := order.BootID == topology.BootID(m.bootID) && (m.hasShardFiles() || order.AllowsNoShares)
+	now, order := m.getUptime(), m.findOwnRecovery()
+	isOrdered := order != nil && order.State != topology.StateID{} && order.LostLogs.Has(m.config.Seat) && (m.hasShardFiles() || order.AllowsNoShares)
 	isQueryDue := m.rejoin.IsQueryDue(now)
 	if isQueryDue {
 		// A member that waits writes nothing, and must still notice that its volume has been mounted.
@@ -46,7 +44,7 @@ func (m *Member) advanceRejoin() {
 	// Earlier adopters have a log before they vote, and until then certify no rejoin.
 	case m.peers.getWithLog().Filter(func(i seat.Index) bool { return !isOrdered || m.peers.rows[i].IsVoting }).GetSize() >= seat.Threshold:
 		m.sendRejoinCommands()
-	case isOrdered && order.State.Index >= m.store.GetCertifiedIndex() && m.rejoin.AdoptSurvivingState(order, now):
+	case isOrdered && order.State.Index >= m.store.GetCertifiedIndex() && m.rejoin.AdoptSurvivingState(order.State, order.AllowsUnsigned, now):
 		m.config.Logger.Warn("adopting a surviving state by the operator's order", "state", order.State)
 		m.store.RecordError(m.config.Witness.StoreTag(0))
 	case m.selectSnapshot(now):
@@ -63,6 +61,9 @@ func (m *Member) advanceRejoin() {
 		m.resetAbsences()
 		if report := m.config.OnStateInstalled; report != nil {
 			report(m.rejoin.Applier.State.Index)
+		}
+		if m.snapshotFetch != nil {
+			m.recordRollback()
 		}
 		m.startReplica(m.rejoin.Applier)
 		m.isCompletingRejoin = true
@@ -101,19 +102,6 @@ func (m *Member) resumeStoredLog() bool {
 	return true
 }
 
-// getStoredState names the log in the store for an order.
-func (m *Member) getStoredState() topology.StateID {
-	return rejoin.Summary{Anchor: m.store.GetAnchor(m.store.GetCertifiedIndex())}.GetStateID(m.scope)
-}
-
-// needsAdoption reports whether too few peers have a log to certify a rejoin, or fewer than 4 vote and all are behind its stored log.
-func (m *Member) needsAdoption() bool {
-	withLog := m.peers.getWithLog()
-	return withLog.GetSize() < seat.Threshold || m.replica == nil &&
-		withLog.Filter(func(i seat.Index) bool { return m.peers.rows[i].IsVoting }).GetSize() < seat.Threshold &&
-		withLog.Filter(func(i seat.Index) bool { return m.peers.rows[i].Certified.Index >= m.store.GetCertifiedIndex() }) == 0
-}
-
 // getShardEpochs returns the epochs that the shard files had at the first call since the log was lost.
 func (m *Member) getShardEpochs() map[uint32]uint64 {
 	if m.shardEpochs == nil {
@@ -139,54 +127,3 @@ func (m *Member) getShardEpochs() map[uint32]uint64 {
 // hasShardFiles is false for an unmounted volume. If such a member adopted a state, it would
 // store new shards under the mount point, and they would be gone once the volume is mounted.
 func (m *Member) hasShardFiles() bool { return len(m.getShardEpochs()) > 0 }
-
-// explainMissingLogs is the remedy for a member that finds too few peers with a log.
-func (m *Member) explainMissingLogs() string {
-	var remedies []string
-	if unreachable := m.peers.seats &^ m.peers.getReachable(); unreachable != 0 {
-		remedies = append(remedies, fmt.Sprintf("start or reconnect nodes %v", m.listNodes(unreachable)))
-	}
-	withoutLog := m.peers.getReachable() &^ m.peers.getWithLog()
-	if m.replica == nil {
-		withoutLog = withoutLog.With(m.config.Seat)
-	}
-	if withoutLog != 0 {
-		remedies = append(remedies, fmt.Sprintf("stop nodes %v and mount or put back their latest data directories and keystores", m.listNodes(withoutLog)))
-	}
-	if m.replica != nil {
-		return strings.Join(remedies, ", or ")
-	}
-	id, holders := m.rejoin.FindSurvivingState(m.peers.getWithLog())
-	states, isUnsigned := m.listSurvivingStates(), m.rejoin.FilterSigned(holders) == 0
-	if stored := m.getStoredState(); stored.Index > id.Index {
-		id, holders, states, isUnsigned = stored, seat.NewSet(m.config.Seat), nil, false
-	}
-	switch {
-	case holders == 0:
-	// A corrupt peer could describe an earlier state, or one that fails verification. Honest peers catch up with each other.
-	case len(states) > 1:
-		remedies = append(remedies, fmt.Sprintf("wait until the surviving states agree (%s); if they never do, stop the nodes that are stale, forked or suspect", strings.Join(states, ", ")))
-	case isUnsigned:
-		// No command is printed, because a corrupt survivor can deny its signatures.
-		return strings.Join(remedies, ", or ") + fmt.Sprintf("; nodes %v have only an unsigned state, whose owners may be forged, and the runbook's order for it needs the arguments %s %s",
-			m.listNodes(holders), id, m.formatStart())
-	case !m.hasShardFiles():
-		// No command is printed, because an operator who overlooks a volume would follow it.
-		return strings.Join(remedies, ", or ") + fmt.Sprintf("; if they are lost for good, the runbook's order needs the arguments %s %s", id, m.formatStart())
-	default:
-		remedies = append(remedies, fmt.Sprintf(
-			"adopt the state of nodes %v, and accept the loss of every change that they lack, with `dilmun node adopt-state %s %s`", m.listNodes(holders), id, m.formatStart()))
-	}
-	return strings.Join(remedies, ", or ")
-}
-
-// listSurvivingStates describes each distinct state of the peers that have a log, in descending order of index.
-func (m *Member) listSurvivingStates() (states []string) {
-	for peers := m.peers.getWithLog(); ; {
-		id, holders := m.rejoin.FindSurvivingState(peers)
-		if holders == 0 {
-			return states
-		}
-		states, peers = append(states, fmt.Sprintf("nodes %v have %s", m.listNodes(holders), id)), peers&^holders
-	}
-}

@@ -116,7 +116,7 @@ func (m *Member) findNeededFormerMachines() (seats seat.Set) {
 	}
 	replaced, withLog := seat.Full.Filter(m.authority.isBeingReplaced), m.peers.getWithLog().With(m.config.Seat)
 	if (withLog &^ replaced).GetSize() < seat.Threshold {
-		seats = replaced.Filter(func(i seat.Index) bool { return !m.topology.getOrders(i).IsLogAbandoned() })
+		seats = replaced &^ m.getUnreturnedSeats()
 	}
 	// A replaced machine never learns that the group has applied its replacement.
 	if own := m.config.Seat; m.getRefusal() == StateFrozen && m.topology.getOrders(own).Replacement.Serial > m.state.Roster.Serials[own] &&

@@ -2,10 +2,10 @@ package member
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -20,17 +20,20 @@ func (m *Member) maySign() bool {
 }
 
 func (m *Member) newRestartCheck() *startup.Check {
+	var wasRolledBack bool
 	check := startup.NewCheck(startup.Config{
 		Seat: m.config.Seat, BootID: m.bootID, Store: m.store, Witness: m.config.Witness,
 		StartVoting: func(proof startup.Proof, tails []grouplog.Tail) {
 			m.log.StartVoting(tails)
-			m.recordMassRestart(m.restartCheck.FindMassRestartIndex())
+			if wasRolledBack {
+				m.recordRollback()
+			}
 			m.config.Logger.Info("passed the restart check", "proof", proof, "certified_index", m.store.GetCertifiedIndex())
 			m.sendHeartbeats()
 		},
 	})
 	m.config.Ring.SetUnproven(!check.IsProven())
-	if check.IsRolledBack() {
+	if wasRolledBack = check.IsRolledBack(); wasRolledBack {
 		m.config.Logger.Warn("the data directory is not the one that this node last used on this machine")
 	}
 	return check
@@ -45,14 +48,13 @@ func (m *Member) buildRestartAnswer() *startup.Answer {
 	switch {
 	case m.replica != nil:
 		answer.IsComplete, answer.Tail = m.restartCheck.IsComplete(), m.log.GetTail()
-		answer.MassRestartIndex = m.getMassRestartIndex()
 	case m.store.IsIntact():
 		// The rejoin may time out, and this log then votes again.
 		answer.Tail = m.store.ReadTail()
 	default:
 		answer.Evidence.CertifiedIndex = m.store.GetCertifiedIndex()
 	}
-	if m.replica == nil || m.hasUnloggedAdoption() {
+	if m.replica == nil || m.hasUnloggedRecovery() {
 		answer.Evidence.Epochs = m.getShardEpochs()
 	}
 	return answer
@@ -70,23 +72,17 @@ func (m *Member) findLaterStates() (withLaterLog, withLaterShard seat.Set) {
 	return startup.FindLaterStates(m.state, answers)
 }
 
-func (m *Member) getAbandonedSeats() seat.Set {
-	return m.peers.seats.Filter(func(i seat.Index) bool {
-		return m.authority.isBeingReplaced(i) && m.topology.getOrders(i).IsLogAbandoned()
-	})
-}
-
 // weighOrders returns the arguments of startup.Check.Advance. A later stored log can be adopted,
 // so it postpones every order. A later shard file shows only that an abandoned machine has a later log.
 func (m *Member) weighOrders() (abandoned, postponed seat.Set) {
-	if abandoned = m.getAbandonedSeats(); m.restartCheck.IsComplete() || abandoned == 0 && !m.hasUnloggedAdoption() {
+	if abandoned = m.getAbandonedSeats(); m.restartCheck.IsComplete() || abandoned == 0 && !m.hasUnloggedRecovery() {
 		return 0, 0
 	}
 	withLaterLog, withLaterShard := m.findLaterStates()
 	if withLaterShard != 0 {
 		abandoned = 0
 	}
-	return abandoned, withLaterLog
+	return abandoned, withLaterLog | m.getStartingAdopters()
 }
 
 // discardFormerAnswers discards the answer of each machine that the topology or the log has replaced since.
@@ -111,49 +107,26 @@ func (m *Member) advanceRestartCheck() {
 	}
 }
 
-// formatStart returns the NODE:BOOT_ID that an order for this start of the member names.
-func (m *Member) formatStart() string {
-	return fmt.Sprintf("%d:%s", topology.GetNodeNumber(m.config.Group, m.config.Seat), topology.BootID(m.bootID))
-}
-
-// explainRestartCheck says what a member without a proof waits for. The remedies ascend by what they can lose.
-func (m *Member) explainRestartCheck() (waitingFor, remedy string) {
-	silent := m.restartCheck.GetSilentPeers(m.getUptime())
+// explainRestartCheck says what a member without a proof waits for.
+func (m *Member) explainRestartCheck(claim *recovery.Status) (waitingFor, remedy string) {
 	withLaterLog, withLaterShard := m.findLaterStates()
-	if sources := m.findSnapshotSources(); sources != 0 {
-		silent, withLaterShard = silent&^sources, withLaterShard&^sources
-	}
+	sources := m.findSnapshotSources()
+	silent := m.restartCheck.GetSilentPeers(m.getUptime()) &^ sources
 	switch {
 	case silent == 0 && withLaterLog != 0:
 		return fmt.Sprintf("the later logs of nodes %v", m.listNodes(withLaterLog)), "follow the remedies of those nodes"
-	case silent == 0:
+	// Until then a peer may be silent only because this member has just started.
+	case silent == 0 || m.getUptime()-m.openedAt < reachableTimeout:
 		return "the end of its restart check", ""
 	}
 	waitingFor = fmt.Sprintf("answers to the restart check from nodes %v", m.listNodes(silent))
-	remedy = fmt.Sprintf("start, reconnect or readmit nodes %v", m.listNodes(silent))
-	// A quorum may admit this member all the same, but without a proof it makes no report that would convince those peers.
-	if refusing := (silent & m.peers.getReachable()).Filter(func(i seat.Index) bool { return m.peers.rows[i].ReceiverState == StateExpired }); refusing != 0 {
-		remedy += fmt.Sprintf("; nodes %v count this node as expired, so run %s if it stayed in safe custody", m.listNodes(refusing), m.formatOrders(seat.NewSet(m.config.Seat), "readmit %d", ""))
-	}
-	switch {
-	case m.restartCheck.IsRolledBack():
-		waitingFor, remedy = waitingFor+", because its data directory was restored", remedy+", or put this node's latest data directory and keystore back"
-	case m.isDeclaredIntact():
+	if m.restartCheck.IsRolledBack() {
+		waitingFor += ", because its data directory was restored"
+	} else if m.isDeclaredIntact() {
 		waitingFor += "; it signs by order, but does not vote"
-	default:
-		remedy += "; to sign until then, if this node's disk was not restored, run `dilmun node declare-intact " + m.formatStart() + "`"
 	}
-	orders := m.formatOrders(silent&^m.getAbandonedSeats(), "replace %d --abandon-log", " and ")
-	switch later := withLaterLog | withLaterShard; {
-	case later != 0:
-		remedy += fmt.Sprintf("; no replacement ends the wait, because the disks of nodes %v show a later state than any answering log", m.listNodes(later))
-	case orders != "" && silent.GetSize() < seat.Threshold && silent.Filter(m.authority.isPeerAuthorized) == 0:
-		remedy += "; if those machines cannot return, give up what only they hold with " + orders
-		if slices.ContainsFunc(m.vault.ListMissing(), m.vault.HasLaterFile) {
-			remedy += "; this node's shard files show that they may have acknowledged changes, so keep their log.db for import-keys"
-		} else {
-			remedy += m.explainForcedReplacement(silent)
-		}
-	}
-	return waitingFor, remedy
+	claim.Reason, claim.Silent, claim.LaterShards = recovery.ReasonSilentPeers, silent, withLaterShard&^sources
+	// A quorum may admit this member all the same, but without a proof it makes no report that would convince those peers.
+	claim.Refusing = (silent & m.peers.getReachable()).Filter(func(i seat.Index) bool { return m.peers.rows[i].ReceiverState == StateExpired })
+	return waitingFor, ""
 }

@@ -5,14 +5,13 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // snapshotFetchDelay exceeds the time for which a start or a short outage hides the peers of a member that signs by order.
 const snapshotFetchDelay = 5 * time.Second
 
 // snapshotFetch is the catch-up of a restored member whose next entry is compacted, if too few peers remain to
-// certify a rejoin. It transfers a signed state like an adoption, but discards no entry, and so needs no adopt-state order.
+// certify a rejoin. It transfers a signed state like an adoption, but discards no entry, and so needs no recovery order.
 type snapshotFetch struct {
 	// roster and lastIndex are those of the member's own log.
 	roster    roster.Roster
@@ -80,7 +79,7 @@ func (m *Member) selectSnapshot(now time.Duration) bool {
 	}
 	for _, index := range m.jitter.Perm(seat.Count) {
 		id, holders := m.rejoin.FindSurvivingState(fetch.sources & seat.NewSet(seat.Index(index)))
-		if holders != 0 && id.Index >= fetch.lastIndex && m.rejoin.AdoptSurvivingState(topology.Adoption{State: id}, now) {
+		if holders != 0 && id.Index >= fetch.lastIndex && m.rejoin.AdoptSurvivingState(id, false, now) {
 			return true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/memberkey"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -38,9 +39,10 @@ func (m *Member) buildStatus() Status {
 		status.Seats[i] = m.getPeerStatus(i)
 	}
 	status.Seats[m.config.Seat] = m.getOwnStatus()
-	status.WaitingFor, status.Remedy = m.explainState(status.Seats[m.config.Seat].State)
-	if status.Remedy != "" {
-		status.Remedy += m.explainKeyRecovery()
+	status.Recovery = m.buildRecoveryStatus()
+	status.WaitingFor, status.Remedy = m.explainState(status.Seats[m.config.Seat].State, &status.Recovery)
+	if status.Remedy != "" && status.Recovery.RosterWithoutKey == nil && m.mayLackCheckpoint() {
+		status.Remedy += "; if the rejoin does not end, run `dilmun fleet checkpoint`, because the recovered log may lack the present checkpoint"
 	}
 	if needed := m.findNeededFormerMachines(); needed != 0 && status.WaitingFor != "" && !strings.Contains(status.Remedy, "--withdraw") {
 		status.Remedy = strings.TrimSuffix("if a former machine has its disks and stayed in safe custody, give it the seat back with "+m.formatOrders(needed, "replace %d --withdraw", " or ")+
@@ -131,13 +133,7 @@ func (m *Member) isRefreshOverdue() bool {
 	return m.getOldestShareAge() > memberkey.GetMaxShareAge(m.topology.Settings)
 }
 
-func (m *Member) listNodes(seats seat.Set) []int {
-	nodes := []int{}
-	for i := range seats.All() {
-		nodes = append(nodes, topology.GetNodeNumber(m.config.Group, i))
-	}
-	return nodes
-}
+func (m *Member) listNodes(seats seat.Set) []int { return topology.ListNodes(m.config.Group, seats) }
 
 // formatOrders returns one command for each seat. format takes the node number.
 func (m *Member) formatOrders(seats seat.Set, format, separator string) string {
@@ -152,8 +148,8 @@ func formatExpiryRemedy(node int) string {
 	return fmt.Sprintf("run `dilmun node readmit %d` if the machine stayed in safe custody, otherwise run `dilmun node replace %[1]d`", node)
 }
 
-// explainState says what this member waits for, and what the operator can do.
-func (m *Member) explainState(state State) (waitingFor, remedy string) {
+// explainState says what this member waits for, and what the operator can do. A wait that a recovery order ends goes into claim instead of remedy.
+func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor, remedy string) {
 	node, unreachable := topology.GetNodeNumber(m.config.Group, m.config.Seat), m.listNodes(m.peers.seats&^m.peers.getReachable())
 	replace, startPeers := fmt.Sprintf("run `dilmun node replace %d`", node), fmt.Sprintf("start or reconnect nodes %v", unreachable)
 	if len(unreachable) == 0 {
@@ -174,7 +170,7 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return "peers that confirm or overrule its clock, by which it was stopped for longer than the limit", startPeers + ", or " + formatExpiryRemedy(node)
 	case m.replica != nil && (state == StateFrozen && m.getForkedPeers() != 0 || m.getForkedPeers().GetSize() >= seat.Threshold):
 		return fmt.Sprintf("an operator order: nodes %v report another branch of the log", m.listNodes(m.getForkedPeers())),
-			"copy this node's log.db, which may be the only record of some keys, and follow \"A forked log\" in the runbook before you " + replace
+			"copy this node's data directory, which may be the only record of some keys, and follow \"A forked log\" in the runbook before you " + replace
 	case state == StateFrozen:
 		return "an operator order: the group no longer accepts this node's member key", replace
 	case state == StateRejoining && m.needsInstalledTopology():
@@ -188,7 +184,8 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 	case m.isLeaderWithBlockedReplacement():
 		return m.explainBlockedReplacement()
 	case (state == StateRejoining || state == StateRepairing) && m.needsAdoption():
-		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), m.explainMissingLogs()
+		claim.Reason = recovery.ReasonMissingLogs
+		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), ""
 	case state == StateRejoining && (reachableIntact&^frozen).GetSize() < seat.Threshold:
 		return "a quorum that certifies its rejoin",
 			fmt.Sprintf("follow the remedies of the members that have a log; if they restore no quorum, stop nodes %v, keep their disks, start any machine that replaces them, and read the status again", m.listNodes(frozen))
@@ -209,9 +206,12 @@ func (m *Member) explainState(state State) (waitingFor, remedy string) {
 		return fmt.Sprintf("peers that confirm or overrule its clock, by which nodes %v were absent for longer than the limit", nodes),
 			fmt.Sprintf("correct the clocks, start the other members, or run `dilmun node readmit %s`, without any machine that left safe custody", strings.Trim(fmt.Sprint(nodes), "[]"))
 	case !m.log.IsVoting():
-		return m.explainRestartCheck()
+		return m.explainRestartCheck(claim)
 	case !m.hasQuorum():
 		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers
+	case m.isLogHalted():
+		claim.Reason = recovery.ReasonHaltedLog
+		return "4 members that sign the same entries", ""
 	case !m.IsProven():
 		return "the certification of the log's last entries", ""
 	case m.listUnrepairableShards() != nil:
@@ -258,10 +258,7 @@ func (m *Member) listAlerts(seats *[seat.Count]SeatStatus) []Alert {
 	neglected := (m.supervisor.GetNeglectedSeats(m.getUptime()) & m.peers.seats & m.getSeatsRunningAt(m.getClockMS())).Filter(func(i seat.Index) bool { return len(m.peers.rows[i].Missing) == 0 })
 	raise(AlertMemberOmitted, m.supervisor.GetOmittedSeats(m.getUptime())|neglected, "nodes %v are live, but their key rotation is stalled or the leader leaves them out")
 	raise(AlertLogConflict, m.getForkedPeers(), "nodes %v report a certified log that conflicts with this node's")
-	if keyCount, untilMS := m.state.CountPostponedErasures(); keyCount > 0 {
-		alerts = append(alerts, Alert{Name: AlertErasurePostponed, Message: fmt.Sprintf(
-			"the shares of %d deleted keys stay until %s, because a lost branch of the log may use their slots", keyCount, time.UnixMilli(untilMS).UTC().Format(time.DateOnly))})
-	}
+	alerts = append(alerts, m.listRecoveryAlerts()...)
 	if !m.restartCheck.IsComplete() && m.getRefusal() == "" && m.getUptime()-m.openedAt > restartAlertDelay {
 		raise(AlertRestartCheck, m.restartCheck.GetSilentPeers(m.getUptime()),
 			"this node does not vote until nodes %v answer its restart check")

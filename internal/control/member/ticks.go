@@ -19,13 +19,13 @@ func (m *Member) sendReport(leader seat.Index, tickIndex uint64) {
 	if tickIndex != m.state.TickIndex || len(m.listOmittedCancellations()) > 0 || m.isReportEarly() {
 		return
 	}
-	// The order restarts each delay, because a lost entry may have cancelled it. No tick may end one first.
+	// The order suspends each delay, because a lost entry may have cancelled it. No tick may end one first.
 	clockMS := m.getClockMS()
-	if m.hasUnloggedAdoption() && m.state.HasDueDelay(clockMS) {
+	if m.hasUnloggedRecovery() && m.state.HasDueDelay(clockMS) {
 		return
 	}
 	report := &groupstate.Report{Seat: m.config.Seat, TickIndex: tickIndex, SettledIndex: m.settledIndex, ClockMS: clockMS, HasMissingShards: m.vault.HasMissing()}
-	report.SuspectsFork, report.SharedIndex = m.describePossibleFork()
+	report.HasConflict, report.WasRolledBack = m.getForkedPeers() != 0, m.wasRolledBack()
 	report.Signature = m.signAsMember(report.ComputeDigest(m.scope))
 	m.sendMessage(leader, &Message{Report: report})
 }
@@ -59,11 +59,7 @@ func (m *Member) collectTick() []groupstate.Report {
 		l.collector.RemoveInvalidReports(m.state.CheckReport)
 	}
 	isDue := m.state.TickIndex < l.firstIndex || m.groupClock.GetTimeSinceTick(now) >= m.topology.Settings.GetTickPeriod()
-	isEarly := m.expectsErasureHold()
-	reports, asked := l.collector.Advance(m.state.TickIndex, isDue || isEarly, m.authority.getIntactPeers().With(m.config.Seat), now)
-	if isEarly && reports != nil {
-		l.earlyTickAt = now + earlyTickInterval
-	}
+	reports, asked := l.collector.Advance(m.state.TickIndex, isDue, m.authority.getIntactPeers().With(m.config.Seat), now)
 	if asked != 0 {
 		m.multicastMessage(asked, &Message{ReportRequest: new(m.state.TickIndex)})
 	}

@@ -144,6 +144,7 @@ func (m *Member) replaceTopology(signed *topology.Signed, needsContinuity bool) 
 	} else if m.isHeldByProvenQuorum(signed.ID) {
 		trusted = signed.Authority
 	}
+	previousOrder := *m.topology.getRecovery()
 	if isNew, err := m.topology.adoptDocument(signed, trusted, loggedRevocations, needsContinuity); !isNew {
 		if m.topology.unboundID == signed.ID {
 			m.sendRosterQueries()
@@ -152,6 +153,9 @@ func (m *Member) replaceTopology(signed *topology.Signed, needsContinuity bool) 
 	}
 	if m.replica != nil {
 		m.log.SetKeyRecoveries(m.topology.getKeyRecoveries())
+	}
+	if *m.topology.getRecovery() != previousOrder {
+		m.observeRecoveryOrder()
 	}
 	m.config.Logger.Info("adopted a topology", "version", m.topology.Version)
 	m.config.OnTopology(m.topology.Signed)
@@ -187,7 +191,7 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 		group := &m.topology.Groups[m.config.Group]
 		hasKeys := slices.ContainsFunc(m.state.Shards, func(shard *groupstate.Shard) bool { return len(shard.Slots) > 0 })
 		receipt.LacksCheckpoint = group.RecordsStart && !hasKeys && !m.log.HasHadRoster(group.Checkpoint)
-		receipt.ImportReport, receipt.SignedRosterVersion = m.state.EncodeImportReport(), new(m.snapshots.signed.RosterVersion)
+		receipt.SignedRosterVersion = new(m.snapshots.signed.RosterVersion)
 	}
 	return receipt, m.store.Sync()
 }

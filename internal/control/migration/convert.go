@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
 )
@@ -30,7 +29,6 @@ func convertView(earlier *format4.State, state *groupstate.State) {
 		return groupstate.EntryTime{Index: time.Index, TimeMS: time.TimeMS}
 	})
 	state.DelayClockMS = earlier.DelayClockMS
-	state.ForkReportIndex, state.ForkSharedIndex = earlier.ForkReportIndex, earlier.ForkSharedIndex
 	for i := range earlier.Seats {
 		state.Seats[i] = convertSeat(&earlier.Seats[i])
 	}
@@ -75,12 +73,9 @@ func convertShard(earlier *format4.Shard, shard *groupstate.Shard) {
 	if claims := earlier.ShareClaims; claims != nil {
 		shard.ShareClaims = &groupstate.ShareClaims{Subject: convertSubject(claims.Subject), Digests: claims.Digests, Checksums: claims.Checksums}
 	}
-	shard.ErasureHolds = convertSlice(earlier.ErasureHolds, func(hold format4.ErasureHold) groupstate.ErasureHold {
-		return groupstate.ErasureHold{FirstSlot: hold.FirstSlot, UntilMS: hold.UntilMS}
-	})
 }
 
-// convertRequests sets what only the rules for requests, deletions and imports read.
+// convertRequests sets what only the rules for requests and deletions read.
 func convertRequests(earlier *format4.State, state *groupstate.State) {
 	state.Outcomes = make(map[groupstate.RequestKey]*groupstate.Outcome, len(earlier.Outcomes))
 	for key, outcome := range earlier.Outcomes {
@@ -91,7 +86,7 @@ func convertRequests(earlier *format4.State, state *groupstate.State) {
 		index, hasKeys := placement.Outcome.Index, len(placement.Outcome.Slots) > 0
 		state.Placements[groupstate.RequestKey(key)] = &groupstate.Placement{
 			Outcome: convertOutcome(&placement.Outcome), BatchSize: placement.BatchSize, NextGroup: placement.NextGroup,
-			IsIndependent: hasKeys && index < earlier.Format4Index, HasUnboundKeys: hasKeys && (earlier.Format3Index == 0 || index < earlier.Format3Index),
+			IsIndependent: (hasKeys || placement.BatchSize > 0) && index < earlier.Format4Index, HasUnboundKeys: hasKeys && (earlier.Format3Index == 0 || index < earlier.Format3Index),
 		}
 	}
 	state.ConvertFormat1Creations()
@@ -107,7 +102,7 @@ func convertRequests(earlier *format4.State, state *groupstate.State) {
 	state.RecentDeletions = convertMap(earlier.RecentDeletions, func(deletion format4.RecentDeletion) groupstate.RecentDeletion {
 		return groupstate.RecentDeletion{Shard: deletion.Shard, Slot: deletion.Slot, DelayMS: deletion.DelayMS, Index: deletion.Index}
 	})
-	convertImports(earlier, state)
+	convertErasures(earlier, state)
 }
 
 func convertOutcome(outcome *format4.Outcome) groupstate.Outcome {
@@ -119,15 +114,28 @@ func convertOutcome(outcome *format4.Outcome) groupstate.Outcome {
 	}
 }
 
-// convertImports copies the fields that serve key imports, whose encoding is the same in both formats.
-func convertImports(earlier *format4.State, state *groupstate.State) {
-	copyEncoded := func(source, target any) { _ = codec.UnmarshalTrusted(codec.Marshal(source), target) }
-	state.ChangesKnownFromIndex = earlier.Format4Index
-	copyEncoded(earlier.ImportReport, &state.ImportReport)
-	for number, shard := range earlier.Shards {
-		state.Shards[number].ChangeIndexes = shard.ChangeIndexes
-		copyEncoded(shard.DeletionHolds, &state.Shards[number].DeletionHolds)
-		copyEncoded(shard.DeletionIDs, &state.Shards[number].DeletionIDs)
+// convertErasures follows convertRequests. It gives each shard the end of its last hold, and the entry of its last creation.
+func convertErasures(earlier *format4.State, state *groupstate.State) {
+	for number, shard := range state.Shards {
+		for _, hold := range earlier.Shards[number].ErasureHolds {
+			shard.ErasureHeldUntilMS = max(shard.ErasureHeldUntilMS, hold.UntilMS)
+		}
+		for _, hold := range earlier.Shards[number].DeletionHolds {
+			shard.ErasureHeldUntilMS = max(shard.ErasureHeldUntilMS, hold.UntilMS)
+		}
+	}
+	recordAssignment := func(outcome *format4.Outcome) {
+		for _, slots := range outcome.Slots {
+			state.Shards[slots.Shard].AssignmentIndex = max(state.Shards[slots.Shard].AssignmentIndex, outcome.Index)
+		}
+	}
+	for _, placement := range earlier.Placements {
+		recordAssignment(&placement.Outcome)
+	}
+	for _, outcome := range earlier.Outcomes {
+		if outcome.ForgetAtMS == 0 {
+			recordAssignment(outcome)
+		}
 	}
 }
 

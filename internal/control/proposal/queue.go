@@ -25,8 +25,6 @@ const (
 	maxCommandSize = 7 << 10
 	// queueTimeout drops a command that its sender no longer repeats.
 	queueTimeout = 8 * deadline.ResendInterval
-	// unheldSlotTimeout bounds the wait of a creation for slots that are under no groupstate.ErasureHold.
-	unheldSlotTimeout = time.Second
 	// repairedInterval separates a seat's Repaired commands for one epoch of a shard. Each voids a running exchange.
 	repairedInterval = refresh.ExclusionTime
 )
@@ -52,8 +50,8 @@ type queuedCommand struct {
 	command *groupstate.Command
 	digest  [32]byte
 	from    seat.Index
-	// receivedAt is the time of the command's last repetition, and queuedAt that of its arrival.
-	receivedAt, queuedAt time.Duration
+	// receivedAt is the time of the command's last repetition.
+	receivedAt time.Duration
 }
 
 // View is the leader's knowledge of its group at one time.
@@ -66,8 +64,6 @@ type View struct {
 	// OldKeys holds the seats whose member key may be replaced without a refresh request.
 	OldKeys           seat.Set
 	IsExchangeRunning bool
-	// ExpectsErasureHold is true while the next tick will hold the free slots.
-	ExpectsErasureHold bool
 }
 
 // FitsQueue reports whether a command is within the size limit.
@@ -91,7 +87,7 @@ func (q *Queue) AddCommand(from seat.Index, command *groupstate.Command, now tim
 	if q.byDigest == nil {
 		q.byDigest = map[[32]byte]*queuedCommand{}
 	}
-	item := &queuedCommand{command: command, digest: digest, from: from, receivedAt: now, queuedAt: now}
+	item := &queuedCommand{command: command, digest: digest, from: from, receivedAt: now}
 	q.items, q.byDigest[digest] = append(q.items, item), item
 	q.counts[from]++
 	return true
@@ -121,7 +117,7 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 	if len(q.items) == 0 {
 		return commands
 	}
-	freeSlots, takenSlots := map[curve.ID]int{}, map[curve.ID]int{}
+	freeSlots := map[curve.ID]int{}
 	for _, c := range curve.IDs {
 		freeSlots[c] = view.State.CountFreeSlots(c)
 	}
@@ -136,16 +132,11 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 		}
 		if request := command.Request; isFresh && request != nil && request.Operation == auth.CreateKey && request.Scheme.IsValid() {
 			keyCurve, slotCount := request.Scheme.GetCurve(), view.State.CountRequiredSlots(request)
-			mayWait := slotCount > 0 && view.Now-item.queuedAt < unheldSlotTimeout
-			if mayWait && view.ExpectsErasureHold {
-				return false
-			}
-			if canGenerate && (freeSlots[keyCurve] < slotCount || mayWait && view.State.NeedsUnheldSlots(keyCurve, takenSlots[keyCurve]+slotCount)) {
+			if canGenerate && freeSlots[keyCurve] < slotCount {
 				view.Scheduler.ExhaustedCurve = cmp.Or(view.Scheduler.ExhaustedCurve, keyCurve)
 				return false
 			}
 			freeSlots[keyCurve] = max(freeSlots[keyCurve]-slotCount, 0)
-			takenSlots[keyCurve] += slotCount
 		}
 		if isFresh && view.admitCommand(command) && q.admitRepaired(command.Repaired, commands, view) {
 			commands = append(commands, *command)

@@ -157,10 +157,6 @@ func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 		if c == s.ExhaustedCurve {
 			return -1
 		}
-		// The first such shard waits for a creation, so that reboots alone add none.
-		if view.State.NeedsUnheldSlots(c, settings.ShardSize/2) && !view.State.NeedsUnheldSlots(c, 1) {
-			return 0
-		}
 		return view.State.CountFreeSlots(c)
 	}
 	c := slices.MinFunc(curve.IDs, func(a, b curve.ID) int { return getSpareCount(a) - getSpareCount(b) })

@@ -149,9 +149,9 @@ func (a *Attempt) FilterSigned(holders seat.Set) seat.Set {
 }
 
 // AdoptSurvivingState starts the download of the state that an order names. It reports whether a peer has described that state.
-func (a *Attempt) AdoptSurvivingState(order topology.Adoption, now time.Duration) bool {
-	holders := a.getHolders(order.State)
-	if !order.AllowsUnsigned {
+func (a *Attempt) AdoptSurvivingState(id topology.StateID, allowsUnsigned bool, now time.Duration) bool {
+	holders := a.getHolders(id)
+	if !allowsUnsigned {
 		holders = a.FilterSigned(holders)
 	}
 	if holders == 0 {

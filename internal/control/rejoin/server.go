@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 const (
@@ -134,6 +135,11 @@ func (s *Server) HandleRequest(peer seat.Index, request TransferRequest, hasQuor
 		}
 	}
 	return response
+}
+
+// GetStateID returns the name under which peers know the state of this member, whose seat is self.
+func (s *Server) GetStateID(self seat.Index, now time.Duration) topology.StateID {
+	return s.describeState(self, now).getStateID(s.Applier.State.Scope)
 }
 
 // describeState also selects the snapshot that TransferSnapshot serves to peer.

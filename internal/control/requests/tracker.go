@@ -172,9 +172,8 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 	if pending.request.Operation == auth.ListKeys {
 		return view.IsCurrent(&pending.readPoint)
 	}
-	// An adoption's entry can withdraw a creation of log format 2. A state of an earlier format has no decisions.
-	_, isAdopting := view.State.FindUnloggedAdoption(view.Topology)
-	if pending.request.Operation == auth.CreateKey && isAdopting || !view.State.HasCurrentFormat() {
+	// The entry of a recovery order can withdraw a creation of log format 2. A state of an earlier format has no decisions.
+	if pending.request.Operation == auth.CreateKey && view.State.HasUnloggedRecovery(view.Topology) || !view.State.HasCurrentFormat() {
 		return false
 	}
 	if pending.awaitsBarrier && view.IsCurrent(&pending.readPoint) {

@@ -23,26 +23,6 @@ type Answer struct {
 	IsComplete bool
 	Tail       grouplog.Tail
 	Evidence   Evidence
-	// MassRestartIndex is the sender's result of FindMassRestartIndex, or zero once its log has recorded that restart.
-	MassRestartIndex MassRestartIndex
-}
-
-// MassRestartIndex locates in the log a restart that may have lost a branch. Its zero value means that there is none.
-type MassRestartIndex struct {
-	_ struct{} `cbor:",toarray"`
-	// Last is the last index at the restart. Shared was certified before it, so the lost branch has that entry too.
-	Last, Shared uint64
-}
-
-// MergeRestart returns the index that covers both restarts.
-func (i MassRestartIndex) MergeRestart(other MassRestartIndex) MassRestartIndex {
-	switch {
-	case other.Last == 0:
-		return i
-	case i.Last == 0:
-		return other
-	}
-	return MassRestartIndex{Last: max(i.Last, other.Last), Shared: min(i.Shared, other.Shared)}
 }
 
 // Proof is the reason for which a member's log is known to be complete.
@@ -96,13 +76,11 @@ type Check struct {
 	// isProven implies that the witness follows every Sync of the store.
 	isProven     bool
 	isRolledBack bool
-	// startIndex is the certified index at the start. It is 0 in a new group.
-	startIndex uint64
 }
 
 // NewCheck compares the store with the witness. Call it before the store's next Sync.
 func NewCheck(config Config) *Check {
-	c := &Check{config: config, startIndex: config.Store.GetCertifiedIndex()}
+	c := &Check{config: config}
 	witnessed := config.Witness.LoadTag()
 	// The store is one Sync ahead after a crash between the two writes. Nothing has depended on that Sync.
 	if last, previous := config.Store.GetTags(); witnessed != 0 && (witnessed == last || witnessed == previous) {
@@ -163,26 +141,6 @@ func (c *Check) getPeers() seat.Set { return seat.Full.Without(c.config.Seat) }
 
 // GetAnswers returns the last answer of each peer, or nil.
 func (c *Check) GetAnswers() [seat.Count]*Answer { return c.answers }
-
-// FindMassRestartIndex is for Config.StartVoting. If more than maxLostDisks members lacked a proof at once, all of them
-// may have been restored, and the log may have lost a branch. Otherwise it returns zero.
-// The first member to pass its check sees this itself, and each later one has the answer of an earlier one.
-func (c *Check) FindMassRestartIndex() (index MassRestartIndex) {
-	unprovenCount := 1
-	for _, answer := range c.answers {
-		if answer == nil {
-			continue
-		}
-		if index = index.MergeRestart(answer.MassRestartIndex); !answer.IsComplete {
-			unprovenCount++
-		}
-	}
-	if unprovenCount > maxLostDisks && c.startIndex != 0 {
-		index = index.MergeRestart(MassRestartIndex{Last: c.config.Store.GetLastIndex(), Shared: c.startIndex})
-	}
-	index.Last = min(index.Last, c.config.Store.GetLastIndex())
-	return index
-}
 
 // Advance returns the peers to send a query to. It does not wait for the abandoned peers, and ignores the answers of the postponed ones.
 func (c *Check) Advance(now time.Duration, abandoned, postponed seat.Set) (queried seat.Set) {

@@ -55,7 +55,7 @@ func (s *Signed) draftSuccessorDiscarding(discarded []ID) *Topology {
 	approvedCount := slices.Index(ancestors, s.ApprovedID) + 1
 	next.Version, next.Ancestors = ancestors[len(ancestors)-1].Version+1, ancestors[max(0, approvedCount-maxAncestorCount):]
 	for i := range next.Groups {
-		next.Groups[i].KeyImport = nil
+		next.Groups[i].KeyRestore, next.Groups[i].KeyImport = nil, nil
 	}
 	return next
 }
@@ -71,8 +71,6 @@ type Receipt struct {
 	FirstUnloggedVersion uint64
 	// IsCurrent reports that the member holds the current share of every key.
 	IsCurrent bool
-	// ImportReport is the CBOR of the log's groupstate.ImportReport, or empty.
-	ImportReport string
 	// SignedRosterVersion is that of the member's signed snapshot, which no later checkpoint can verify. It is nil for an earlier release.
 	SignedRosterVersion *uint64
 	// LacksCheckpoint reports that the log of an added group without keys has not had that group's checkpoint. It is not sent to clients.

@@ -19,7 +19,6 @@ var memberSentences = map[string]string{
 	"zone":           "Move node %s to zone %s.",
 	"peer_address":   "Set the peer address of node %s to %s.",
 	"api_address":    "Set the API address of node %s to %s.",
-	"adoption":       "Let node %s take a surviving state: %s. Changes that only the lost logs held are undone.",
 	"readmit_serial": "Readmit node %s, however long it was absent (serial %s).",
 	"intact_boot_id": "Let node %s sign, but not vote, during its start %s. If its disk was restored, it can sign against a change that it missed, until a member that has the change returns.",
 }
@@ -33,11 +32,11 @@ func (r *Review) DescribeChanges() (sentences []string) {
 	if len(r.revokedIDs) > 0 {
 		sentences = append(sentences, escapeText(fmt.Sprintf("Confirm the revocations of %q, each by one operator.", r.revokedIDs)))
 	}
-	// The log applies an import again even if the base has the same one.
+	// The log applies a restore again even if the base has the same one.
 	previous := r.Base.Clone()
 	for i := range min(len(previous.Groups), len(r.Draft.Groups)) {
-		if r.Draft.Groups[i].KeyImport != nil {
-			previous.Groups[i].KeyImport = nil
+		if r.Draft.Groups[i].KeyRestore != nil {
+			previous.Groups[i].KeyRestore = nil
 		}
 	}
 	for _, difference := range ListDifferences(previous, r.Draft) {
@@ -90,12 +89,16 @@ func (r *Review) describeDifference(difference Difference) string {
 			r.describeCheckpointDetails(index)
 	case section == "groups" && field == "key_recoveries":
 		return r.describeKeyRecovery(index)
-	case section == "groups" && strings.HasPrefix(field, "key_import") && next.Groups[index].KeyImport == nil:
-		return fmt.Sprintf("Drop the data of the last key import of group %d.", index)
-	case section == "groups" && strings.HasPrefix(field, "key_import"):
-		order := next.Groups[index].KeyImport
-		return fmt.Sprintf("IMPORT keys, with their owners and request IDs, into unassigned slots of group %d. The proposer states %d keys, as of index %d and %s. The data has the SHA-256 digest %x.",
-			index, order.KeyCount, order.Index, time.UnixMilli(order.TimeMS).UTC().Format(time.RFC3339), sha256.Sum256(order.Data))
+	case section == "groups" && strings.HasPrefix(field, "recovery") && next.Groups[index].Recovery.Serial > 0:
+		return describeRecovery(index, &next.Groups[index].Recovery)
+	case section == "groups" && field == "erasure_serial" && difference.New != nil:
+		return fmt.Sprintf("Let group %d ERASE its deleted keys again. A key that only a lost branch of its log has, and that shares the slot of a deleted one, is then lost.", index)
+	case section == "groups" && (field == "key_restore" || field == "key_import") && difference.New == nil:
+		return fmt.Sprintf("Drop the data of the last restored keys of group %d.", index)
+	case section == "groups" && field == "key_restore":
+		order := next.Groups[index].KeyRestore
+		return fmt.Sprintf("RESTORE keys, with their owners, labels and request IDs, as disabled keys of group %d. The proposer states %d keys. The data has the SHA-256 digest %x.",
+			index, order.KeyCount, sha256.Sum256(order.Data))
 	case section == "groups" && difference.Old == nil && field == "":
 		group := &next.Groups[index]
 		return fmt.Sprintf("Add group %d. The machines with these member keys will hold the shares of its keys: %s. It has generation %d and roster version %d.",
@@ -104,6 +107,23 @@ func (r *Review) describeDifference(difference Difference) string {
 		return describeMember(number, field, next.GetMember(index), difference)
 	}
 	return ""
+}
+
+func describeRecovery(group int, order *Recovery) string {
+	sentence := fmt.Sprintf("RECOVER group %d (order %d): nodes %v, during their starts %v, continue from index %d or later, and the group discards its spare keys.",
+		group, order.Serial, ListNodes(uint16(group), order.GetNamedSeats()), slices.DeleteFunc(slices.Clone(order.BootIDs[:]), func(id BootID) bool { return id == 0 }), order.SharedIndex)
+	addSentence := func(holds bool, format string, arguments ...any) {
+		if holds {
+			sentence += " " + fmt.Sprintf(format, arguments...)
+		}
+	}
+	addSentence(order.Abandoned != 0, "Changes that only nodes %v hold are undone.", ListNodes(uint16(group), order.Abandoned))
+	addSentence(order.LostLogs != 0, "Changes that only the lost logs of nodes %v held are undone, and pending deletions and owner recoveries end.", ListNodes(uint16(group), order.LostLogs))
+	addSentence(order.State != StateID{}, "Nodes without a log take the state %s.", order.State)
+	addSentence(order.AllowsUnsigned, "That state may be UNSIGNED, so its holder may have forged the keys' owners.")
+	addSentence(order.AllowsNoShares, "Nodes WITHOUT SHARES take it too, so keys with fewer than 4 shares are lost.")
+	addSentence(order.DiscardsUncertified, "The nodes discard their uncertified entries.")
+	return sentence
 }
 
 // describeKeyRecovery returns "" unless the draft appends one key recovery to those of the group.
@@ -169,13 +189,6 @@ func describeMember(node, field string, member *Member, difference Difference) s
 			sentence += " This happens even if fewer than 4 other members hold a shard, whose keys are then lost."
 		}
 		return sentence
-	case strings.HasPrefix(field, "adoption") && member.IsLogAbandoned():
-		return fmt.Sprintf("Stop waiting for the former node %s, and discard the group's spare keys. Changes after index %d that only it holds are undone; a member's unverified status gave that index.",
-			node, member.Adoption.State.Index)
-	case strings.HasPrefix(field, "adoption") && member.Adoption.AllowsUnsigned:
-		return fmt.Sprintf("Let node %s take the UNSIGNED state %s, whose holder may have forged the keys' owners. Changes that only the lost logs held are undone.", node, member.Adoption.State)
-	case strings.HasPrefix(field, "adoption."):
-		return fmt.Sprintf(memberSentences["adoption"], node, formatValue(convertToObject(member.Adoption)))
 	case field == "lost" && member.Lost:
 		return fmt.Sprintf("Declare node %s lost: its peers refuse it.", node)
 	case field == "lost":

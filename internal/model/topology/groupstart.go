@@ -29,5 +29,5 @@ func (t *Topology) IsUnstarted(group int, receipts []Receipt) bool {
 			count++
 		}
 	}
-	return entry.RecordsStart && !hasOrder && entry.KeyImport == nil && count >= seat.Threshold
+	return entry.RecordsStart && !hasOrder && entry.KeyRestore == nil && entry.Recovery.Serial == 0 && count >= seat.Threshold
 }

@@ -61,7 +61,7 @@ func (s *Signed) removeRevoked(id string) {
 	next := s.DraftSuccessor()
 	for i := range next.Groups {
 		// The log may never get the document without this revocation.
-		next.Groups[i].KeyImport = s.Groups[i].KeyImport
+		next.Groups[i].KeyRestore, next.Groups[i].KeyImport = s.Groups[i].KeyRestore, s.Groups[i].KeyImport
 	}
 	s.Topology, s.digest = next, codec.ComputeDigest("revocation", s.digest, id)
 	s.RemoveCredentials(id)

@@ -98,8 +98,13 @@ type Group struct {
 	Generation int `json:"generation,omitempty"`
 	// RecordsStart is set for a group that creates no key until the log of group 0 has recorded its start. Releases up to 6f5d503 enroll no such group.
 	RecordsStart bool `json:"records_start,omitempty"`
-	// KeyImport stays in later versions until the group is known to have applied it, and is never modified.
-	KeyImport *KeyImport `json:"key_import,omitempty"`
+	// Recovery is the last recovery order.
+	Recovery Recovery `json:"recovery,omitzero"`
+	// ErasureSerial is incremented to end the group's erasure holds.
+	ErasureSerial uint64 `json:"erasure_serial,omitempty"`
+	// KeyRestore and KeyImport are in one approved version only, and are never modified.
+	KeyRestore *KeyRestore `json:"key_restore,omitempty"`
+	KeyImport  *KeyImport  `json:"key_import,omitempty"`
 	// KeyRecoveries only grows, because stored certificates depend on it. Clones share it: replace it, never modify it.
 	KeyRecoveries []roster.KeyRecovery `json:"key_recoveries,omitempty"`
 }
@@ -138,7 +143,7 @@ type Member struct {
 	Lost bool `json:"lost,omitempty"`
 	// IntactBootID declares that the member's disk was not restored before the start with this ID.
 	IntactBootID BootID `json:"intact_boot_id,omitempty"`
-	// Adoption is the last adopt-state order.
+	// Adoption is set only by an earlier release.
 	Adoption Adoption `json:"adoption,omitzero"`
 }
 
@@ -274,6 +279,11 @@ func (t *Topology) Validate() error {
 			if _, _, err := net.SplitHostPort(address); err != nil {
 				return fmt.Errorf("node %d: address %q is not host:port", node, address)
 			}
+		}
+	}
+	for number := range t.Groups {
+		if order := &t.Groups[number].Recovery; !(order.Abandoned | order.LostLogs).IsValid() || order.Abandoned&order.GetNamedSeats() != 0 {
+			return fmt.Errorf("group %d: the recovery order has a seat that does not exist, or abandons one that it names", number)
 		}
 	}
 	ids := map[string]bool{}

@@ -17,6 +17,8 @@ const (
 	eventSign             = "sign"
 	eventCompleteDeletion = "complete_deletion"
 	eventCompleteRecovery = "complete_recovery"
+	eventAbortDeletion    = "abort_deletion"
+	eventAbortRecovery    = "abort_recovery"
 	eventChangeTopology   = "change_topology"
 	eventSkipChanges      = "skip_changes"
 )
@@ -91,6 +93,10 @@ func appendKeyLines(lines []changeLine, logIndex uint64, change groupstate.KeyCh
 	line := keyLine{header: newHeader(eventCompleteDeletion, time.Now()), LogIndex: logIndex}
 	if request := change.Request; request != nil {
 		line.Event, line.Credential, line.RequestID = request.Operation.String(), request.CredentialID, request.RequestID
+	} else if change.IsCancelled && change.IsRecovery {
+		line.Event = eventAbortRecovery
+	} else if change.IsCancelled {
+		line.Event = eventAbortDeletion
 	} else if change.IsRecovery {
 		line.Event = eventCompleteRecovery
 	}

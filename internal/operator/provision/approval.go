@@ -78,9 +78,6 @@ func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology, 
 		return fmt.Errorf("the topology has schema_version %d, expected at most %d; use the binary of the release that signed it", next.SchemaVersion, topology.SchemaVersion)
 	}
 	next.SchemaVersion = topology.SchemaVersion
-	if err := o.keepUnappliedImports(base, next); err != nil {
-		return err
-	}
 	// Without a readable key file, or with one from a backup, the topology keeps its status key.
 	if key, err := o.loadAdminPublicKey(); err == nil && !slices.Contains(o.Manifest.ReplacedStatusKeys, key) {
 		next.StatusKey = key

@@ -49,8 +49,6 @@ type Operator struct {
 	NextCheckpoints map[uint16]roster.Roster
 	// NodeReports is indexed by node. If it is set, Reconcile can decide more conflicts.
 	NodeReports []NodeReport
-	// LoggedIDs holds, by node, the ApprovedID of the topology that it has applied from its log. It is needed only after a key import.
-	LoggedIDs map[int]topology.ID
 	// DiscardedAddresses is set by Reconcile to the nodes of each group whose number a conflicting order has given to other machines.
 	DiscardedAddresses []string
 	// KeptReadmissionNodes is set by Reconcile to the nodes whose readmission it takes from a discarded order.
@@ -64,8 +62,6 @@ type Operator struct {
 	IgnoredReplacementNodes []int
 	// UnverifiedReplacementNodes lists the nodes whose unconfirmed replacement may be ignored, because no member has proven its roster.
 	UnverifiedReplacementNodes []int
-	// confirmedID is the ApprovedID of the topology at the last RecordConfirmation.
-	confirmedID topology.ID
 }
 
 // Confirmation says what confirms an order. For the zero value, 4 members of every group apply it.
@@ -78,9 +74,8 @@ type Confirmation struct {
 	ReadmittedNodes []int `json:"readmitted_nodes,omitempty"`
 	// UnconfirmedIDs lists the topologies that a resolution may discard only while they are unconfirmed.
 	UnconfirmedIDs []topology.ID `json:"unconfirmed_ids,omitempty"`
-	// IsKeyImport makes the order fail unless the group reports a complete import. ImportedKeyIDs holds the keys of its part.
-	IsKeyImport    bool     `json:"is_key_import,omitempty"`
-	ImportedKeyIDs []string `json:"imported_key_ids,omitempty"`
+	// RecoveredGroups confirm a recovery order by applying it. It needs no other group.
+	RecoveredGroups []int `json:"recovered_groups,omitempty"`
 }
 
 // GetManifestPath returns the manifest file of an operator directory.

@@ -164,6 +164,7 @@ func keepAppliedOrders(next, discarded *topology.Topology) {
 		if group.HasReplacedCheckpoint(kept) || group.Checkpoint.Version > kept.Checkpoint.Version && !kept.HasReplacedCheckpoint(&group) {
 			kept.Checkpoint = group.Checkpoint
 		}
+		mergeRecoveries(kept, &group)
 		kept.KeyRecoveries = append(group.ListNewKeyRecoveries(kept), kept.KeyRecoveries...)
 	}
 }
@@ -219,7 +220,7 @@ func (o *Operator) followReplacement(node int, signed *topology.Signed) {
 		return
 	}
 	former := *entry
-	*entry = ManifestNode{KeepsFormerDisks: member.IsLogAbandoned() || order.SkipsShareCheck, FormerMachines: former.FormerMachines}
+	*entry = ManifestNode{KeepsFormerDisks: signed.Groups[group].Recovery.Abandoned.Has(index) || member.Adoption.AbandonedSerial == order.Serial || order.SkipsShareCheck, FormerMachines: former.FormerMachines}
 	// Orders since this copy was made may have moved or readmitted the former machine.
 	former.WasLost = order.WasLost || order.SkipsShareCheck
 	former.Placement = cmp.Or(former.Placement, getPlacement(member))

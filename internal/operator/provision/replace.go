@@ -23,9 +23,9 @@ func (r Request) HasSameKeys(other Request) bool {
 
 // ReplaceNode orders that the machine which made request takes its seat, at placement, in a log that has had the roster members.
 // A repetition keeps the order's roster if members is zero. isForced lets the group skip its own check of the
-// remaining shares, but only for a node that was declared lost. abandonedAfter, unless it
-// is nil, is the certified index of the members whose restart check waits for the node.
-func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bool, abandonedAfter *uint64, members roster.Roster) error {
+// remaining shares, but only for a node that was declared lost. hasOwnEntries says
+// that the former machine's log may have entries that the group lacks, so that its host archives the disks.
+func (o *Operator) ReplaceNode(request Request, placement Placement, isForced, hasOwnEntries bool, members roster.Roster) error {
 	if err := o.validateRequest(request); err != nil {
 		return err
 	}
@@ -55,12 +55,6 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bo
 	}
 	return o.updateTopology(func(t *topology.Topology) error {
 		member, entry := t.GetMember(request.Node), &o.Manifest.Nodes[request.Node]
-		abandonLog := func() {
-			if abandonedAfter != nil {
-				member.AbandonLog(*abandonedAfter)
-			}
-			entry.KeepsFormerDisks = member.IsLogAbandoned() || member.Replacement.SkipsShareCheck
-		}
 		switch isEnrolled := o.Manifest.IsEnrolled(request); {
 		case isEnrolled && member.Replacement.MemberKey == request.MemberKey && entry.Placement == placement:
 			member.Replacement.Roster = cmp.Or(members, member.Replacement.Roster)
@@ -74,7 +68,7 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bo
 				entry.Replaced.WasLost, member.Replacement.WasLost = true, true
 				member.Replacement.SkipsShareCheck, member.Lost = true, false
 			}
-			abandonLog()
+			entry.KeepsFormerDisks = entry.KeepsFormerDisks || hasOwnEntries && entry.Replaced != nil || member.Replacement.SkipsShareCheck
 			return nil
 		case isEnrolled:
 			return fmt.Errorf("node %d is already enrolled with this request; for another replacement, run `dilmun node init --replace %[1]d` on the new machine", request.Node)
@@ -91,7 +85,7 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced bo
 		member.Replacement.FormerPeerAddress, member.Replacement.WasLost = replaced.GetAddresses().Peer, replaced.WasLost
 		member.Lost, entry.IsReversal = false, false
 		entry.FormerMachines = o.listDisplacedMachines(request.Node, &replaced, member.Replacement)
-		abandonLog()
+		entry.KeepsFormerDisks = hasOwnEntries || member.Replacement.SkipsShareCheck
 		return o.moveMember(request.Node, member, placement)
 	})
 }
@@ -166,7 +160,6 @@ func (o *Operator) RecordRequest(request Request) error {
 // RecordConfirmation notes that every group has applied the topology, which
 // lets the hosts erase the replaced nodes, except IgnoredReplacementNodes and UnverifiedReplacementNodes.
 func (o *Operator) RecordConfirmation() error {
-	o.confirmedID = o.Topology.ApprovedID
 	for node := range o.Manifest.Nodes {
 		if !slices.Contains(o.IgnoredReplacementNodes, node) && !slices.Contains(o.UnverifiedReplacementNodes, node) {
 			o.Manifest.Nodes[node].Replaced = nil

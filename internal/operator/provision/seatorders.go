@@ -34,8 +34,7 @@ func mergeSeatOrders(kept *topology.Member, node int, rival *topology.Signed, he
 		isExcluded := hasQuorum(held, isProven, func(signed *topology.Signed) bool {
 			return !rival.Includes(signed.ApprovedID) && node < signed.GetNodeCount() && signed.GetMember(node).Replacement == *order
 		})
-		// A later order with the serial of a kept abandonment would abandon a log too.
-		if !isExcluded || order.Serial == 0 || kept.Adoption.AbandonedSerial > order.Serial {
+		if !isExcluded || order.Serial == 0 {
 			*order = other
 			order.IsWithdrawn = true
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -29,6 +30,8 @@ type Backend interface {
 	AdoptTopology(ctx context.Context, document []byte) error
 	// ProposeGroupStart is member.Member.ProposeGroupStart.
 	ProposeGroupStart(ctx context.Context, group uint16) error
+	// CompareBranch is member.Member.CompareBranch.
+	CompareBranch(ctx context.Context, part *groupstate.RestorePart) (groupstate.RestoreComparison, error)
 	// SyncTopology returns once the newest topology is durable.
 	SyncTopology(ctx context.Context) (topology.Receipt, error)
 	// Sign coordinates a signature with a key of this group. It returns

@@ -18,10 +18,11 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus/advice"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// clusterService implements dilmunv1connect.ClusterServiceHandler. Only GetStatus
+// clusterService implements dilmunv1connect.ClusterServiceHandler. Only GetStatus, CompareBranch
 // and the methods of drain.go need a credential: the other methods carry public data that proves itself.
 type clusterService struct{ *Server }
 
@@ -42,8 +43,9 @@ func (s *Server) serveStatus(context.Context, *auth.Request) (*dilmunv1.GetStatu
 	}
 	signatureCount, signTime := s.config.Backend.GetSignerTotals()
 	response := &dilmunv1.GetStatusResponse{
-		Node: uint32(s.config.Node), WaitingFor: status.WaitingFor, Remedy: status.Remedy,
-		Release: release.GetVersion(), WireVersion: GetWireVersion(), EcdsaSource: s.config.Backend.GetECDSASource(),
+		Node: uint32(s.config.Node), WaitingFor: status.WaitingFor, Remedy: advice.DescribeRemedy(s.config.Node, status.Remedy, &status.Recovery),
+		Recovery: codec.Marshal(status.Recovery),
+		Release:  release.GetVersion(), WireVersion: GetWireVersion(), EcdsaSource: s.config.Backend.GetECDSASource(),
 		Leader: -1, Term: status.Term, CertifiedIndex: status.CertifiedIndex,
 		TopologyVersion: s.config.Backend.GetTopology().Version, RosterVersion: status.Roster.Version,
 		ShardCount: uint32(status.ShardCount), KeyCount: uint32(status.KeyCount),
@@ -95,15 +97,12 @@ func (s clusterService) PushTopology(ctx context.Context, message *dilmunv1.Push
 		}
 	}
 	receipt, err := s.config.Backend.SyncTopology(ctx)
-	if err == nil && receipt.ImportReport != "" {
-		err = connlimit.ReserveMemory(ctx, responseCopyCount*len(receipt.ImportReport))
-	}
 	if err != nil {
 		return nil, err
 	}
 	return &dilmunv1.PushTopologyResponse{
 		Version: receipt.ID.Version, Digest: receipt.ID.Digest, IsProven: receipt.IsProven, IsLogged: receipt.IsLogged, IsCurrent: receipt.IsCurrent,
-		ImportReport: []byte(receipt.ImportReport), SignedRosterVersion: receipt.SignedRosterVersion, GroupStarts: []byte(receipt.GroupStarts),
+		SignedRosterVersion: receipt.SignedRosterVersion, GroupStarts: []byte(receipt.GroupStarts),
 		FirstUnloggedVersion: receipt.FirstUnloggedVersion, ShardCount: uint32(s.config.Backend.GetStatus().ShardCount),
 	}, nil
 }

@@ -77,7 +77,9 @@ func New(config Config) *Server {
 	addService(dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options))
 	addService(dilmunv1connect.NewPlacementServiceHandler(placementService{s}, options))
 	_, handler := dilmunv1connect.NewClusterServiceHandler(clusterService{s}, apihandler.BuildHandlerOptions(routing.MaxMessageSize))
-	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, (&apihandler.Limiter{MaxBodySize: routing.MaxMessageSize, MaxSize: maxPushMemory}).LimitHandler(handler))
+	handler = (&apihandler.Limiter{MaxBodySize: routing.MaxMessageSize, MaxSize: maxPushMemory}).LimitHandler(handler)
+	s.mux.Handle(dilmunv1connect.ClusterServicePushTopologyProcedure, handler)
+	s.mux.Handle(dilmunv1connect.ClusterServiceCompareBranchProcedure, handler)
 	return s
 }
 

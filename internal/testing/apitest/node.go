@@ -93,6 +93,11 @@ func (n *Node) SyncTopology(context.Context) (topology.Receipt, error) {
 	return topology.Receipt{ID: n.topology.Load().ID, IsProven: isProven, IsLogged: isProven, IsCurrent: isProven}, nil
 }
 
+// CompareBranch implements apiserver.Backend. The node lacks nothing.
+func (n *Node) CompareBranch(context.Context, *groupstate.RestorePart) (groupstate.RestoreComparison, error) {
+	return groupstate.RestoreComparison{}, nil
+}
+
 // Sign implements apiserver.Backend. It decides by this node's own record.
 func (n *Node) Sign(_ context.Context, request *auth.Request) (*signing.Result, error) {
 	n.SignCount.Add(1)

@@ -17,7 +17,7 @@ import (
 func ApplyEarlierEntry(t testing.TB, state *groupstate.State, format int, commands ...groupstate.Command) {
 	t.Helper()
 	operatorKey, source := roster.GetPublicKey(DeriveKey("operator")), *state
-	source.Format, source.Placements, source.ChangesKnownFromIndex = format, nil, 0
+	source.Format, source.Placements = format, nil
 	earlier, err := format4.DecodeSnapshot(codec.Marshal(&source), operatorKey)
 	require.NoError(t, err)
 	earlier.Placements = map[format4.RequestKey]*format4.Placement{}

@@ -54,6 +54,9 @@ const (
 	// ClusterServiceProveRosterProcedure is the fully-qualified name of the ClusterService's
 	// ProveRoster RPC.
 	ClusterServiceProveRosterProcedure = "/dilmun.v1.ClusterService/ProveRoster"
+	// ClusterServiceCompareBranchProcedure is the fully-qualified name of the ClusterService's
+	// CompareBranch RPC.
+	ClusterServiceCompareBranchProcedure = "/dilmun.v1.ClusterService/CompareBranch"
 	// ClusterServiceProbeProcedure is the fully-qualified name of the ClusterService's Probe RPC.
 	ClusterServiceProbeProcedure = "/dilmun.v1.ClusterService/Probe"
 )
@@ -77,6 +80,9 @@ type ClusterServiceClient interface {
 	// ProveRoster returns the node's part of a proof of the current member keys.
 	// The parts of 4 members replace any number of roster links.
 	ProveRoster(context.Context, *v1.ProveRosterRequest) (*v1.ProveRosterResponse, error)
+	// CompareBranch says which keys and names of a lost branch of the log the group lacks. It
+	// changes nothing. Its authorization is that of GetStatus, by the operator directory's credential.
+	CompareBranch(context.Context, *v1.CompareBranchRequest) (*v1.CompareBranchResponse, error)
 	// Probe is a health check that waits for neither the log nor the disk.
 	Probe(context.Context, *v1.ProbeRequest) (*v1.ProbeResponse, error)
 }
@@ -134,6 +140,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("ProveRoster")),
 			connect.WithClientOptions(opts...),
 		),
+		compareBranch: connect.NewClient[v1.CompareBranchRequest, v1.CompareBranchResponse](
+			httpClient,
+			baseURL+ClusterServiceCompareBranchProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("CompareBranch")),
+			connect.WithClientOptions(opts...),
+		),
 		probe: connect.NewClient[v1.ProbeRequest, v1.ProbeResponse](
 			httpClient,
 			baseURL+ClusterServiceProbeProcedure,
@@ -152,6 +164,7 @@ type clusterServiceClient struct {
 	pushTopology    *connect.Client[v1.PushTopologyRequest, v1.PushTopologyResponse]
 	listRosterLinks *connect.Client[v1.ListRosterLinksRequest, v1.ListRosterLinksResponse]
 	proveRoster     *connect.Client[v1.ProveRosterRequest, v1.ProveRosterResponse]
+	compareBranch   *connect.Client[v1.CompareBranchRequest, v1.CompareBranchResponse]
 	probe           *connect.Client[v1.ProbeRequest, v1.ProbeResponse]
 }
 
@@ -218,6 +231,15 @@ func (c *clusterServiceClient) ProveRoster(ctx context.Context, req *v1.ProveRos
 	return nil, err
 }
 
+// CompareBranch calls dilmun.v1.ClusterService.CompareBranch.
+func (c *clusterServiceClient) CompareBranch(ctx context.Context, req *v1.CompareBranchRequest) (*v1.CompareBranchResponse, error) {
+	response, err := c.compareBranch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Probe calls dilmun.v1.ClusterService.Probe.
 func (c *clusterServiceClient) Probe(ctx context.Context, req *v1.ProbeRequest) (*v1.ProbeResponse, error) {
 	response, err := c.probe.CallUnary(ctx, connect.NewRequest(req))
@@ -246,6 +268,9 @@ type ClusterServiceHandler interface {
 	// ProveRoster returns the node's part of a proof of the current member keys.
 	// The parts of 4 members replace any number of roster links.
 	ProveRoster(context.Context, *v1.ProveRosterRequest) (*v1.ProveRosterResponse, error)
+	// CompareBranch says which keys and names of a lost branch of the log the group lacks. It
+	// changes nothing. Its authorization is that of GetStatus, by the operator directory's credential.
+	CompareBranch(context.Context, *v1.CompareBranchRequest) (*v1.CompareBranchResponse, error)
 	// Probe is a health check that waits for neither the log nor the disk.
 	Probe(context.Context, *v1.ProbeRequest) (*v1.ProbeResponse, error)
 }
@@ -299,6 +324,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("ProveRoster")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceCompareBranchHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceCompareBranchProcedure,
+		svc.CompareBranch,
+		connect.WithSchema(clusterServiceMethods.ByName("CompareBranch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceProbeHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceProbeProcedure,
 		svc.Probe,
@@ -321,6 +352,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceListRosterLinksHandler.ServeHTTP(w, r)
 		case ClusterServiceProveRosterProcedure:
 			clusterServiceProveRosterHandler.ServeHTTP(w, r)
+		case ClusterServiceCompareBranchProcedure:
+			clusterServiceCompareBranchHandler.ServeHTTP(w, r)
 		case ClusterServiceProbeProcedure:
 			clusterServiceProbeHandler.ServeHTTP(w, r)
 		default:
@@ -358,6 +391,10 @@ func (UnimplementedClusterServiceHandler) ListRosterLinks(context.Context, *v1.L
 
 func (UnimplementedClusterServiceHandler) ProveRoster(context.Context, *v1.ProveRosterRequest) (*v1.ProveRosterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.ClusterService.ProveRoster is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) CompareBranch(context.Context, *v1.CompareBranchRequest) (*v1.CompareBranchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.ClusterService.CompareBranch is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) Probe(context.Context, *v1.ProbeRequest) (*v1.ProbeResponse, error) {

@@ -4,18 +4,11 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
-	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 )
-
-// hasUnloggedAdoption reports whether the topology has an order that may abandon entries, and the log lacks it.
-func (m *Member) hasUnloggedAdoption() bool {
-	_, isFound := m.state.FindUnloggedAdoption(m.topology.Topology)
-	return isFound
-}
 
 // detachedCounter stands for the keystore of a log store that is only read.
 type detachedCounter struct{ grouplog.Counter }
@@ -63,13 +56,5 @@ func ReadCertifiedState(
 		return nil, store.Sync()
 	}
 	applier.CrossBarrier()
-	// Each entry authenticates the one before it. Damage before the snapshot must not prevent an import.
-	state.ObserveEntries(func(index uint64) (groupstate.Entry, bool) {
-		if index <= store.GetBaseIndex() {
-			return groupstate.Entry{}, false
-		}
-		entry, _ := migration.DecodeEntry(store.GetEntry(index).Data) // A malformed entry is empty.
-		return entry, !store.HasFailed()
-	})
 	return state, nil
 }

@@ -1,0 +1,232 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
+)
+
+const (
+	recoveryPollInterval = 250 * time.Millisecond
+	// recoveryPlanTimeout allows for members that have just started, and do not yet agree.
+	recoveryPlanTimeout = 5 * time.Second
+	// recoveryTimeout bounds the wait for the groups to apply a recovery order.
+	recoveryTimeout = time.Minute
+)
+
+// nodeMemberKey is a node's present member key, written as NODE:KEY.
+type nodeMemberKey struct {
+	node int
+	key  roster.Key
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *nodeMemberKey) UnmarshalText(text []byte) (err error) {
+	number, key, _ := strings.Cut(string(text), ":")
+	if k.node, err = strconv.Atoi(number); err != nil || k.key.UnmarshalText([]byte(key)) != nil || k.key == (roster.Key{}) {
+		return fmt.Errorf("%q is not NODE:KEY with 64 hexadecimal digits; KEY is the last member_key in the node's output on its own machine", text)
+	}
+	return nil
+}
+
+type fleetRecoverCommand struct {
+	Groups     []int           `name:"group" placeholder:"G" help:"Recover only these groups. The default is every group that waits."`
+	MemberKeys []nodeMemberKey `name:"member-key" placeholder:"NODE:KEY" help:"The last member_key in a node's output, read on its own machine. A group whose logs lack member keys needs it for each node that is not declared lost."`
+
+	AllowNoShares bool `help:"Accept nodes without shard files. Keys with fewer than 4 shares are lost; do not mount the former volumes afterwards."`
+	AllowUnsigned bool `help:"Accept a state that no signature covers. A corrupt survivor can forge the keys' owners in it."`
+}
+
+func (c *fleetRecoverCommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := c.validateFlags(session); err != nil {
+		return err
+	}
+	plans, refusals, err := c.planRecoveries(ctx, session)
+	if err != nil {
+		return err
+	}
+	if len(plans) == 0 && refusals == nil {
+		return session.app.printResult(object{"groups": []int{}}, "No group that answers waits for a recovery order.")
+	} else if len(plans) == 0 {
+		return refusals
+	}
+	orders, keyRecoveries := map[uint16]topology.Recovery{}, map[uint16]roster.KeyRecovery{}
+	confirmation, abandonedNodes := &session.Confirmation, []int{}
+	for _, group := range slices.Sorted(maps.Keys(plans)) {
+		plan := plans[group]
+		if orders[group] = plan.Order; plan.KeyRecovery != nil {
+			keyRecoveries[group] = *plan.KeyRecovery
+		}
+		confirmation.RecoveredGroups = append(confirmation.RecoveredGroups, int(group))
+		abandonedNodes = append(abandonedNodes, topology.ListNodes(group, plan.Order.Abandoned)...)
+	}
+	if refusals != nil {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: the order omits some groups: %v\n", refusals)
+	}
+	if err := session.RecoverGroups(orders, keyRecoveries); err != nil {
+		return err
+	}
+	text := fmt.Sprintf("Groups %v continue. They discard their spare keys, and generate new ones once all 7 members run.", confirmation.RecoveredGroups)
+	if len(abandonedNodes) > 0 {
+		text += fmt.Sprintf("\nPending deletions and owner recoveries are suspended until nodes %v return, and end if one of those is replaced.", abandonedNodes)
+	}
+	if len(keyRecoveries) > 0 {
+		text += "\nRun `dilmun fleet checkpoint` now, so that every client can follow the recovered member keys."
+	}
+	if err := session.pushOrder(ctx, object{"groups": confirmation.RecoveredGroups, "abandoned_nodes": abandonedNodes}, text); err != nil || refusals == nil {
+		return err
+	}
+	return fmt.Errorf("some groups still wait: %w", refusals)
+}
+
+func (c *fleetRecoverCommand) validateFlags(session *operatorSession) error {
+	for i, named := range c.MemberKeys {
+		if err := session.ValidateMember(named.node); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(c.MemberKeys[:i], func(other nodeMemberKey) bool { return other.node == named.node || other.key == named.key }) {
+			return fmt.Errorf("--member-key repeats node %d or its key; name each node once, with its own key", named.node)
+		}
+	}
+	return session.validateGroups(c.Groups)
+}
+
+func (s *operatorSession) validateGroups(groups []int) error {
+	for _, group := range groups {
+		if group < 0 || group >= len(s.Topology.Groups) {
+			return fmt.Errorf("--group is %d, expected 0 to %d", group, len(s.Topology.Groups)-1)
+		}
+	}
+	return nil
+}
+
+// planRecoveries returns the plan of each selected group that waits. refusals names the groups that no order can recover.
+func (c *fleetRecoverCommand) planRecoveries(ctx context.Context, session *operatorSession) (plans map[uint16]*fleetstatus.RecoveryPlan, refusals, err error) {
+	for deadline := time.Now().Add(recoveryPlanTimeout); ; {
+		groups, err := session.fetchRecoveryStatus(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		plans, refusals = map[uint16]*fleetstatus.RecoveryPlan{}, nil
+		for _, status := range groups {
+			if len(c.Groups) > 0 && !slices.Contains(c.Groups, int(status.Group)) {
+				continue
+			}
+			if plan, err := status.PlanRecovery(c.buildOptions(status.Group)); err == nil {
+				plans[status.Group] = plan
+			} else if !errors.Is(err, fleetstatus.ErrNotWaiting) {
+				refusals = errors.Join(refusals, err)
+			}
+		}
+		if refusals == nil || time.Now().After(deadline) {
+			return plans, refusals, nil
+		}
+		if err := wait.Sleep(ctx, recoveryPollInterval); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+func (c *fleetRecoverCommand) buildOptions(group uint16) fleetstatus.RecoveryOptions {
+	options := fleetstatus.RecoveryOptions{AllowsNoShares: c.AllowNoShares, AllowsUnsigned: c.AllowUnsigned}
+	for _, named := range c.MemberKeys {
+		if namedGroup, index := topology.LocateNode(named.node); namedGroup == group {
+			options.MemberKeys[index] = named.key
+		}
+	}
+	return options
+}
+
+// fetchRecoveryStatus returns the claims of every group's members, by group.
+func (s *operatorSession) fetchRecoveryStatus(ctx context.Context) ([]fleetstatus.GroupStatus, error) {
+	fleet, err := s.sdk.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	groups := make([]fleetstatus.GroupStatus, len(s.Topology.Groups))
+	for node := range min(len(fleet.Nodes), s.Topology.GetNodeCount()) {
+		group, index := topology.LocateNode(node)
+		groups[group].Group = group
+		// A node of an earlier release reports no boot ID, and would ignore the order.
+		if status := &fleet.Nodes[node]; status.Err == nil && status.Recovery.BootID != 0 && !s.Topology.GetMember(node).Lost {
+			groups[group].Members[index] = &status.Recovery
+		}
+	}
+	return groups, nil
+}
+
+// checkRecoveries returns an error if a group that a proposal recovers has stopped waiting since.
+func (s *operatorSession) checkRecoveries(ctx context.Context) error {
+	if len(s.Confirmation.RecoveredGroups) == 0 {
+		return nil
+	}
+	groups, err := s.fetchRecoveryStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, group := range s.Confirmation.RecoveredGroups {
+		if group >= len(groups) || !groups[group].IsWaiting() {
+			return fmt.Errorf("group %d no longer waits for a recovery order; repeat `dilmun fleet recover`", group)
+		}
+	}
+	return nil
+}
+
+// confirmRecoveries sends the order to every node, and waits for the recovered groups alone.
+func (s *operatorSession) confirmRecoveries(ctx context.Context, result object, text string) error {
+	s.pushToAllNodes(ctx)
+	for deadline := time.Now().Add(recoveryTimeout); ; {
+		receipts := s.sdk.FetchTopologyReceipts(ctx)
+		waiting := slices.DeleteFunc(slices.Clone(s.Confirmation.RecoveredGroups), func(group int) bool {
+			return countMatches(receipts[group*seat.Count:][:seat.Count], func(receipt client.TopologyReceipt) bool {
+				return receipt.ID == s.Topology.ID && receipt.IsLogged
+			}) >= seat.Threshold
+		})
+		if len(waiting) == 0 {
+			return s.app.printOrderResult(s.Topology, countMatches(receipts, func(receipt client.TopologyReceipt) bool { return receipt.ID == s.Topology.ID }), result, text)
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("groups %v have not applied topology version %d within %v, and may still apply it; follow the remedies in `dilmun status`, and repeat `dilmun fleet recover`",
+				waiting, s.Topology.Version, recoveryTimeout)
+		}
+		if err := wait.Sleep(ctx, recoveryPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func countMatches[Element any](elements []Element, matches func(Element) bool) (count int) {
+	for _, element := range elements {
+		if matches(element) {
+			count++
+		}
+	}
+	return count
+}
+
+type fleetResumeErasureCommand struct {
+	Groups []int `name:"group" required:"" placeholder:"G" help:"The groups whose lost branches have been restored or are given up."`
+}
+
+func (c *fleetResumeErasureCommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.validateGroups(c.Groups); err != nil {
+		return err
+	}
+	if err := session.ResumeErasure(c.Groups...); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"groups": c.Groups}, fmt.Sprintf("Groups %v erase the shares of their deleted keys again.", c.Groups))
+}

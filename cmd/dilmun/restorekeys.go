@@ -1,0 +1,192 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus/advice"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+)
+
+const (
+	// comparedPartSize keeps each comparison short, because a member's control plane computes it.
+	comparedPartSize = 256 << 10
+	// comparisonTimeout bounds the wait for 4 equal answers, which a concurrent change can delay.
+	comparisonTimeout = 10 * time.Second
+)
+
+type nodeRestoreKeysCommand struct {
+	nodeArgument
+	LogFile string `arg:"" type:"existingfile" help:"The log.db that the node had on the lost branch of the log. It holds no secret."`
+
+	AllowUnsigned bool `help:"Do not verify the log's signatures. Its former machine can then forge the keys' owners."`
+}
+
+// branchDifference is a difference between the lost branch and the group, as the command prints it.
+type branchDifference struct {
+	// KeyID is empty for a name whose key is in another group.
+	KeyID   string `json:"key_id,omitempty"`
+	Message string `json:"message"`
+	isLoss  bool
+}
+
+func (d branchDifference) String() string {
+	if d.KeyID == "" {
+		return "a label or request ID " + d.Message
+	}
+	return fmt.Sprintf("key %s %s", d.KeyID, d.Message)
+}
+
+func (c *nodeRestoreKeysCommand) Run(ctx context.Context, session *operatorSession) error {
+	branch, err := c.readBranch(session)
+	if err != nil {
+		return err
+	}
+	group := branch.Scope.Group
+	missing, differences, err := session.compareBranch(ctx, branch, branch.ListRestoreItems())
+	if err != nil {
+		return err
+	}
+	for _, difference := range differences {
+		fmt.Fprintln(os.Stderr, "dilmun:", difference)
+	}
+	ids := []string{}
+	for _, part := range branch.SplitRestoreItems(missing, groupstate.MaxRestorePartSize) {
+		var partIDs []string
+		for _, item := range part.Items {
+			for _, record := range item.Records {
+				partIDs = append(partIDs, branch.GetRecordID(record).String())
+			}
+		}
+		if err := session.RestoreKeys(group, topology.KeyRestore{KeyCount: len(partIDs), Data: codec.Marshal(part)}); err != nil {
+			return adviseRepetition(err)
+		}
+		if _, err := session.sdk.PushTopology(ctx, session.Topology.Document); err != nil {
+			return fmt.Errorf("%w\nRepeat the command", err)
+		}
+		ids = append(ids, partIDs...)
+	}
+	if missing, _, err = session.compareBranch(ctx, branch, missing); err != nil {
+		return err
+	} else if len(missing) > 0 {
+		return fmt.Errorf("group %d still lacks %d batches of keys or names; repeat the command", group, len(missing))
+	}
+	if err := session.endErasureHold(ctx, group); err != nil {
+		return err
+	}
+	if err := session.app.printResult(object{"key_ids": ids, "differences": differences},
+		"The lost branch ends at index %d. The group has added what it lacked of these %d keys and their names. An added key is disabled; check its owner, and enable it.\n%s",
+		branch.Index, len(ids), strings.Join(ids, "\n")); err != nil {
+		return err
+	}
+	if lossCount := countMatches(differences, func(d branchDifference) bool { return d.isLoss }); lossCount > 0 {
+		return fmt.Errorf("%d of the differences above are keys or names that cannot be restored", lossCount)
+	}
+	return nil
+}
+
+// adviseRepetition extends the error of an order that awaits its approvals.
+func adviseRepetition(err error) error {
+	if errors.Is(err, provision.ErrNeedsApproval) {
+		fmt.Fprintln(os.Stderr, "dilmun: after `dilmun fleet submit`, repeat this command until it proposes no further order")
+	}
+	return err
+}
+
+func (c *nodeRestoreKeysCommand) readBranch(session *operatorSession) (*groupstate.State, error) {
+	if err := session.ValidateMember(c.Node); err != nil {
+		return nil, err
+	}
+	rows, err := kv.OpenBolt(c.LogFile)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	group, index := topology.LocateNode(c.Node)
+	checkpoint := &session.Topology.Groups[group].Checkpoint
+	if c.AllowUnsigned {
+		checkpoint = nil
+	}
+	branch, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: session.Topology.ClusterID, Group: group}, index, session.Manifest.OperatorKey,
+		checkpoint, session.Topology.Groups[group].KeyRecoveries...)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a whole log store of node %d, or is unsigned: %w", c.LogFile, c.Node, err)
+	}
+	if ids := branch.ListUndoneRevocations(session.Topology.Topology); len(ids) > 0 {
+		return nil, fmt.Errorf("the credentials %q were revoked on the lost branch, and are valid again; run `dilmun credential revoke ID` for each, and repeat this command", ids)
+	}
+	return branch, nil
+}
+
+// compareBranch returns the items to which the group would add something, and the differences that would remain.
+func (s *operatorSession) compareBranch(ctx context.Context, branch *groupstate.State, items []groupstate.RestoreItem) (missing []groupstate.RestoreItem, differences []branchDifference, err error) {
+	differences = []branchDifference{}
+	for _, part := range branch.SplitRestoreItems(items, comparedPartSize) {
+		comparison, err := s.fetchComparison(ctx, branch.Scope.Group, part)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, position := range comparison.MissingItems {
+			missing = append(missing, part.Items[position])
+		}
+		for _, found := range comparison.Differences {
+			difference := branchDifference{Message: advice.DescribeDifference(found.Reason), isLoss: found.Reason.IsLoss()}
+			if records := part.Items[found.Item].Records; len(records) > 0 {
+				difference.KeyID = branch.GetRecordID(records[found.Record]).String()
+			}
+			differences = append(differences, difference)
+		}
+	}
+	return missing, differences, nil
+}
+
+// fetchComparison returns the answer that 4 members of the group give. One of them is honest, so its positions are within part.
+func (s *operatorSession) fetchComparison(ctx context.Context, group uint16, part groupstate.RestorePart) (comparison groupstate.RestoreComparison, err error) {
+	data := codec.Marshal(part)
+	for deadline := time.Now().Add(comparisonTimeout); ; {
+		answers, failures := make([]string, seat.Count), make([]error, seat.Count)
+		_ = provision.RunInParallel(seat.Count, func(index int) error {
+			answer, err := s.sdk.CompareBranch(ctx, topology.GetNodeNumber(group, seat.Index(index)), data)
+			answers[index], failures[index] = string(answer), err
+			return nil
+		})
+		for _, answer := range answers {
+			if answer != "" && countMatches(answers, func(other string) bool { return other == answer }) >= seat.Threshold {
+				return comparison, codec.UnmarshalTrusted([]byte(answer), &comparison)
+			}
+		}
+		if time.Now().After(deadline) {
+			return comparison, errors.Join(fmt.Errorf("no %d members of group %d gave the same comparison; repeat the command once they are current", seat.Threshold, group), errors.Join(failures...))
+		}
+		if err := wait.Sleep(ctx, recoveryPollInterval); err != nil {
+			return comparison, err
+		}
+	}
+}
+
+// endErasureHold is an order of its own, because a log can skip a topology, and must then erase no key that the skipped one would have added.
+func (s *operatorSession) endErasureHold(ctx context.Context, group uint16) error {
+	groups, err := s.fetchRecoveryStatus(ctx)
+	if err != nil || !slices.ContainsFunc(groups[group].Members[:], func(status *recovery.Status) bool { return status != nil && status.IsErasureHeld }) {
+		return err
+	}
+	if err := s.ResumeErasure(int(group)); err != nil {
+		return err
+	}
+	_, err = s.sdk.PushTopology(ctx, s.Topology.Document)
+	return err
+}

@@ -1,0 +1,183 @@
+package groupstate
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// These are the rules for a topology.Recovery. The logs that it abandons may hold a branch that this log lacks.
+// That branch may have assigned any free slot, and may have cancelled any pending deletion or owner recovery.
+
+// cancellationReportDuration is the time for which the state lists the keys whose delay a loss has ended.
+const cancellationReportDuration = 24 * time.Hour
+
+// Abandonment is the effect of the recovery orders on the log.
+type Abandonment struct {
+	// Index is the entry of the last order.
+	Index uint64 `cbor:"1,keyasint,omitempty"`
+	// Awaited holds the abandoned seats that have neither reported on this log, nor rejoined, nor been replaced.
+	Awaited seat.Set `cbor:"2,keyasint,omitempty"`
+	// Suspended holds the keys whose pending deletion or owner recovery does not complete. It is indexed like State.RecentDeletions.
+	Suspended map[uint64]bool `cbor:"3,keyasint,omitempty"`
+	// DisputedShards holds the shards of which an abandoned branch may have given an assigned slot to another key. They erase nothing.
+	DisputedShards map[uint32]bool `cbor:"4,keyasint,omitempty"`
+	// Cancelled lists, in ascending order, the keys that were in Suspended at the last loss, which was at CancelledAtMS.
+	Cancelled     []uint64 `cbor:"5,keyasint,omitempty"`
+	CancelledAtMS int64    `cbor:"6,keyasint,omitempty"`
+}
+
+// HasUnloggedRecovery reports whether next has a recovery order for this group that the log lacks.
+func (s *State) HasUnloggedRecovery(next *topology.Topology) bool {
+	if s.topology == nil || next.Version <= s.topology.Version {
+		return false
+	}
+	logged, group := &s.topology.Groups[s.Scope.Group], &next.Groups[s.Scope.Group]
+	return group.Recovery.Serial != 0 && group.Recovery != logged.Recovery || hasNewAdoption(logged, group)
+}
+
+// hasNewAdoption finds the order of an earlier release, on which members may have acted before their upgrade.
+func hasNewAdoption(logged, next *topology.Group) bool {
+	return seat.Full.Filter(func(i seat.Index) bool {
+		return next.Members[i].Adoption != topology.Adoption{} && next.Members[i].Adoption != logged.Members[i].Adoption
+	}) != 0
+}
+
+// applyRecovery precedes the other effects of a topology.
+func (s *State) applyRecovery(next *topology.Topology) {
+	if !s.HasUnloggedRecovery(next) {
+		return
+	}
+	logged, group := &s.topology.Groups[s.Scope.Group], &next.Groups[s.Scope.Group]
+	// Members may have acted on an order that this log never gets.
+	order, hasUnknownOrder := group.Recovery, group.Recovery.Serial != logged.Recovery.Serial+1 || hasNewAdoption(logged, group)
+	if hasUnknownOrder {
+		order.SharedIndex = 0
+	}
+	// A tick that precedes the order in the log reports only entries from before the order's use.
+	for _, member := range s.Seats {
+		order.SharedIndex = max(order.SharedIndex, member.SettledIndex)
+	}
+	a := &s.Abandonment
+	a.Index, a.Awaited = s.Index, a.Awaited|order.Abandoned
+	for number, shard := range s.Shards {
+		shard.IsClosed = true
+		if shard.AssignmentIndex > order.SharedIndex {
+			a.DisputedShards = addElement(a.DisputedShards, uint32(number))
+		}
+		for index, record := range shard.Slots {
+			if isPendingDeletion(record) || shard.Recoveries[index] != nil {
+				a.Suspended = addElement(a.Suspended, getDeletionKey(uint32(number), index))
+			}
+		}
+	}
+	// Two branches that assign one slot without a tweak give out the same key, so the request ID no longer names it.
+	// The slot stays assigned, because the lost logs may also have had this entry, and have acknowledged it.
+	var withdrawn []RequestKey
+	for key, placement := range s.Placements {
+		if placement.HasUnboundKeys && placement.Outcome.Index > order.SharedIndex {
+			withdrawn = append(withdrawn, key)
+		}
+	}
+	slices.SortFunc(withdrawn, func(a, b RequestKey) int { return bytes.Compare(a[:], b[:]) })
+	for _, key := range withdrawn {
+		s.SetPlacement(key, nil)
+	}
+	s.assumeGroupStarts(next)
+	if hasUnknownOrder || order.LostLogs != 0 {
+		s.recordLoss()
+	}
+	s.endWait(0)
+}
+
+func addElement[Key comparable](set map[Key]bool, key Key) map[Key]bool {
+	if set == nil {
+		set = map[Key]bool{}
+	}
+	set[key] = true
+	return set
+}
+
+// observeReturns precedes the other effects of a tick. A member that reports the order's entry has followed this log from a prefix of it.
+func (s *State) observeReturns(reports []Report) {
+	a := &s.Abandonment
+	var returned seat.Set
+	for _, report := range reports {
+		if report.HasConflict {
+			for _, shard := range s.Shards {
+				shard.ErasureHeldUntilMS = math.MaxInt64
+			}
+		}
+		if report.HasConflict && a.Awaited != 0 || report.WasRolledBack && a.Awaited.Has(report.Seat) {
+			s.recordLoss()
+		}
+		if report.SettledIndex >= a.Index {
+			returned = returned.With(report.Seat)
+		}
+	}
+	s.endWait(returned)
+	if s.TimeMS-a.CancelledAtMS > cancellationReportDuration.Milliseconds() {
+		a.Cancelled, a.CancelledAtMS = nil, 0
+	}
+}
+
+// observeLostLog follows the rejoin or the replacement of a seat.
+func (s *State) observeLostLog(index seat.Index) {
+	if s.Abandonment.Awaited.Has(index) {
+		s.recordLoss()
+		s.endWait(seat.NewSet(index))
+	}
+}
+
+// endWait lets the delays run again once no seat is awaited.
+func (s *State) endWait(seats seat.Set) {
+	if a := &s.Abandonment; a.Awaited&^seats == 0 {
+		a.Awaited, a.Suspended, a.DisputedShards = 0, nil, nil
+	} else {
+		a.Awaited &^= seats
+	}
+}
+
+// recordLoss assumes that the abandoned branch exists, and that it has cancelled each suspended delay: a wrong cancellation loses no key.
+func (s *State) recordLoss() {
+	a := &s.Abandonment
+	for number := range a.DisputedShards {
+		s.Shards[number].ErasureHeldUntilMS = math.MaxInt64
+	}
+	keys := slices.Sorted(maps.Keys(a.Suspended))
+	if a.Suspended, a.DisputedShards = nil, nil; len(keys) > 0 {
+		a.Cancelled, a.CancelledAtMS = keys, s.TimeMS
+	}
+	for _, key := range keys {
+		number, index := splitDeletionKey(key)
+		record := s.Shards[number].Slots[index]
+		isRecovery := !isPendingDeletion(record)
+		if isRecovery {
+			s.replaceRecovery(number, index, nil)
+		} else {
+			record.State, record.DeleteAtMS = keyring.KeyDisabled, 0
+			s.replaceSlot(number, index, record)
+			delete(s.DeletionDelays, key)
+		}
+		s.effects.KeyChanges = append(s.effects.KeyChanges, KeyChange{IsRecovery: isRecovery, IsCancelled: true, Keys: []keyring.Key{s.GetShardKeys(number).GetKey(index)}})
+	}
+}
+
+func (s *State) isSuspended(number uint32, index int) bool {
+	return s.Abandonment.Suspended[getDeletionKey(number, index)]
+}
+
+// ListCancelledKeys returns up to maxCount of the keys in Abandonment.Cancelled.
+func (s *State) ListCancelledKeys(maxCount int) (keys []keyring.Key) {
+	for _, key := range s.Abandonment.Cancelled[:min(maxCount, len(s.Abandonment.Cancelled))] {
+		number, index := splitDeletionKey(key)
+		keys = append(keys, s.GetShardKeys(number).GetKey(index))
+	}
+	return keys
+}

@@ -1,0 +1,69 @@
+// Package recovery describes why a member waits for a topology.Recovery. A member fills in
+// a Status, and package fleetstatus turns the statuses of a group into advice and into the order.
+package recovery
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// Reason says what a recovery order would end.
+type Reason uint8
+
+// The reasons. The numbers are part of the API.
+const (
+	ReasonNone Reason = iota
+	// ReasonSilentPeers is a restart check that waits for the answers of Status.Silent.
+	ReasonSilentPeers
+	// ReasonMissingLogs holds while too few peers have a log to certify this member's rejoin.
+	ReasonMissingLogs
+	// ReasonHaltedLog holds if a quorum votes, and certifies no entry.
+	ReasonHaltedLog
+)
+
+// RosterID names a roster for a roster.KeyRecovery.
+type RosterID struct {
+	_      struct{} `cbor:",toarray"`
+	Digest [32]byte
+	TimeMS int64
+}
+
+// Status is one member's unverified claim.
+type Status struct {
+	Reason Reason          `cbor:"1,keyasint,omitempty"`
+	BootID topology.BootID `cbor:"2,keyasint,omitempty"`
+	// HasLog is true if the log store matches the keystore. CertifiedIndex also covers one that does not.
+	HasLog         bool   `cbor:"3,keyasint,omitempty"`
+	CertifiedIndex uint64 `cbor:"4,keyasint,omitempty"`
+	// HasShares is false if the member has neither a log nor a shard file that opens.
+	HasShares        bool `cbor:"5,keyasint,omitempty"`
+	IsVoting         bool `cbor:"6,keyasint,omitempty"`
+	IsRefused        bool `cbor:"7,keyasint,omitempty"`
+	IsRolledBack     bool `cbor:"8,keyasint,omitempty"`
+	IsDeclaredIntact bool `cbor:"9,keyasint,omitempty"`
+
+	// Unreachable holds the peers without a recent heartbeat, and WithoutLog the other members that lack a log.
+	Unreachable seat.Set `cbor:"10,keyasint,omitempty"`
+	WithoutLog  seat.Set `cbor:"11,keyasint,omitempty"`
+	// Silent holds the peers that have not answered the restart check. Refusing holds those of them that count this member as expired.
+	Silent   seat.Set `cbor:"12,keyasint,omitempty"`
+	Refusing seat.Set `cbor:"13,keyasint,omitempty"`
+	// LaterShards holds the members whose shard files are ahead of every answering log, at an epoch that 4 members cannot claim.
+	LaterShards seat.Set `cbor:"14,keyasint,omitempty"`
+
+	// State is that of the member's log. Without a log, it is the most recent state that its store or a peer has.
+	State      topology.StateID `cbor:"15,keyasint,omitzero"`
+	IsUnsigned bool             `cbor:"16,keyasint,omitempty"`
+	// Dissenters holds the peers that describe another state than State.
+	Dissenters seat.Set `cbor:"17,keyasint,omitempty"`
+	// RosterWithoutKey is the roster of the longest reachable log, if that lacks this member's key.
+	RosterWithoutKey *RosterID `cbor:"18,keyasint,omitempty"`
+
+	// Unmerged holds the seats whose logs may have entries that this member lacks: abandoned ones that have not returned, and conflicting ones.
+	Unmerged seat.Set `cbor:"19,keyasint,omitempty"`
+	// IsErasureHeld is true if some shard erases no deleted key until an order.
+	IsErasureHeld bool `cbor:"20,keyasint,omitempty"`
+}
+
+// NeedsKeyRecovery reports whether the member may hold shares, and only lost logs had its member key.
+func (s *Status) NeedsKeyRecovery() bool { return s.RosterWithoutKey != nil && s.HasShares }

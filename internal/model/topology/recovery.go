@@ -1,0 +1,79 @@
+package topology
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
+
+// Recovery is the order that lets a group continue from a state that may lack acknowledged changes.
+// Its log entry closes every free slot, and suspends the pending deletions and owner recoveries.
+type Recovery struct {
+	// Serial is incremented with each order.
+	Serial uint64 `json:"serial"`
+	// BootIDs names, by seat, the one start of a member that acts on the order. It is 0 for the other seats.
+	BootIDs [seat.Count]BootID `json:"boot_ids"`
+	// Abandoned holds the seats for whose logs those members no longer wait.
+	Abandoned seat.Set `json:"abandoned_seats,omitempty"`
+	// LostLogs holds the named seats whose log is lost or was rolled back.
+	LostLogs seat.Set `json:"lost_logs,omitempty"`
+	// SharedIndex is an entry that the named members have certified, and that every abandoned log therefore agrees with.
+	SharedIndex uint64 `json:"shared_index"`
+	// State, unless it is zero, is what the named members without a log continue from.
+	State StateID `json:"state,omitzero"`
+	// AllowsNoShares confirms that a member without shard files has no volume left to mount.
+	AllowsNoShares bool `json:"allow_no_shares,omitempty"`
+	// AllowsUnsigned accepts a State that no signature covers, so that its holder may have forged it.
+	AllowsUnsigned bool `json:"allow_unsigned,omitempty"`
+	// DiscardsUncertified ends a log that is halted at SharedIndex: the named members discard the entries after it.
+	DiscardsUncertified bool `json:"discard_uncertified,omitempty"`
+}
+
+// GetNamedSeats returns the seats that have a boot ID.
+func (r *Recovery) GetNamedSeats() seat.Set {
+	return seat.Full.Filter(func(i seat.Index) bool { return r.BootIDs[i] != 0 })
+}
+
+// KeyRestore gives a group the keys and names that only a lost branch of its log has.
+type KeyRestore struct {
+	// KeyCount only informs the approvers.
+	KeyCount int `json:"key_count"`
+	// Data is an encoded groupstate.RestorePart.
+	Data []byte `json:"data"`
+}
+
+// StateID names a group's public state. Its text form is INDEX:DIGEST.
+type StateID struct {
+	Index uint64
+	// Digest has 64 lower-case hexadecimal digits.
+	Digest string
+}
+
+var stateIDPattern = regexp.MustCompile(`^([0-9]+):([0-9a-f]{64})$`)
+
+func (id StateID) String() string { return fmt.Sprintf("%d:%s", id.Index, id.Digest) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id StateID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *StateID) UnmarshalText(text []byte) error {
+	if match := stateIDPattern.FindStringSubmatch(string(text)); match != nil {
+		if index, err := strconv.ParseUint(match[1], 10, 64); err == nil {
+			*id = StateID{Index: index, Digest: match[2]}
+			return nil
+		}
+	}
+	return fmt.Errorf("the state ID is %q, expected INDEX:DIGEST with 64 lower-case hexadecimal digits", text)
+}
+
+// ListNodes returns the node numbers of some seats of a group.
+func ListNodes(group uint16, seats seat.Set) []int {
+	nodes := []int{}
+	for index := range (seats & seat.Full).All() {
+		nodes = append(nodes, GetNodeNumber(group, index))
+	}
+	return nodes
+}

@@ -1,0 +1,88 @@
+package provision
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// RecoverGroups gives each group its recovery order, and any key recovery, in one topology. It sets their serials. A repetition changes nothing.
+func (o *Operator) RecoverGroups(orders map[uint16]topology.Recovery, keyRecoveries map[uint16]roster.KeyRecovery) error {
+	return o.updateTopology(func(t *topology.Topology) error {
+		for number, order := range orders {
+			group := &t.Groups[number]
+			if order.Serial = group.Recovery.Serial; order != group.Recovery {
+				order.Serial++
+			}
+			group.Recovery = order
+			for index := range order.Abandoned.All() {
+				if entry := &o.Manifest.Nodes[topology.GetNodeNumber(number, index)]; entry.Replaced != nil {
+					entry.KeepsFormerDisks = true
+				}
+			}
+		}
+		for number, order := range keyRecoveries {
+			if err := o.addKeyRecovery(t, number, order); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// addKeyRecovery makes order the group's last key recovery. It must name every admitted machine, because
+// a thief of old copies could otherwise pass for the survivors. A pending replacement names its own key.
+func (o *Operator) addKeyRecovery(t *topology.Topology, number uint16, order roster.KeyRecovery) error {
+	group := &t.Groups[number]
+	for index := range seat.Full.All() {
+		node, member := topology.GetNodeNumber(number, index), &group.Members[index]
+		switch isConfirmed := o.Manifest.Nodes[node].Replaced == nil; {
+		case order.Keys[index] == roster.Key{} && !member.Lost && isConfirmed:
+			return fmt.Errorf("the order lacks the member key of node %d; add it, or run `dilmun node declare-lost %[1]d` first", node)
+		case order.Keys[index] != roster.Key{} && !member.Replacement.IsWithdrawn && isConfirmed:
+			order.Serials[index] = member.Replacement.Serial
+		}
+	}
+	order.CheckpointDigest = group.Checkpoint.ComputeDigest()
+	// A repeated order keeps its CheckpointDigest, because its keys may be older than the present checkpoint.
+	for _, earlier := range group.KeyRecoveries {
+		if earlier.RosterDigest == order.RosterDigest && earlier.Keys == order.Keys {
+			order.CheckpointDigest = earlier.CheckpointDigest
+		}
+	}
+	group.KeyRecoveries = append(slices.DeleteFunc(slices.Clone(group.KeyRecoveries), func(other roster.KeyRecovery) bool { return other == order }), order)
+	return nil
+}
+
+// RestoreKeys gives a group keys and names of a lost branch of its log.
+func (o *Operator) RestoreKeys(group uint16, order topology.KeyRestore) error {
+	return o.updateTopology(func(t *topology.Topology) error {
+		t.Groups[group].KeyRestore = &order
+		return nil
+	})
+}
+
+// ResumeErasure ends the erasure holds of groups, which must exist.
+func (o *Operator) ResumeErasure(groups ...int) error {
+	return o.updateTopology(func(t *topology.Topology) error {
+		for _, group := range groups {
+			t.Groups[group].ErasureSerial++
+		}
+		return nil
+	})
+}
+
+// mergeRecoveries keeps in next a recovery order of a discarded topology, because members may have acted on it.
+func mergeRecoveries(next, discarded *topology.Group) {
+	next.ErasureSerial = max(next.ErasureSerial, discarded.ErasureSerial)
+	if kept, other := &next.Recovery, discarded.Recovery; kept.Serial == 0 {
+		*kept = other
+	} else if other.Serial >= kept.Serial && other != *kept {
+		// A log treats a skipped serial as an order that it has not seen.
+		other.Serial += 2
+		*kept = other
+	}
+}
