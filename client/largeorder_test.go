@@ -31,7 +31,7 @@ func TestLargeOrderWaitsForBusyMembers(t *testing.T) {
 	cluster := apitest.StartCluster(t, 1, func(config *apiserver.Config) { config.Backend = &busyReceiptBackend{Backend: config.Backend} })
 	sdk := cluster.NewClient(client.Options{})
 	cluster.PublishTopology(func(next *topology.Topology) {
-		next.Groups[0].KeyImport = &topology.KeyImport{Data: make([]byte, 256<<10)}
+		next.Groups[0].KeyRestore = &topology.KeyRestore{Data: make([]byte, 256<<10)}
 	})
 	_, err := sdk.PushTopology(t.Context(), cluster.Nodes[0].GetTopology().Document)
 	require.NoError(t, err)

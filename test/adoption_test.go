@@ -3,7 +3,6 @@ package test
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,8 +12,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 )
-
-var adoptionOrderPattern = regexp.MustCompile("`dilmun node adopt-state ([0-9]+:[0-9a-f]{64}) ([0-9]+:[0-9a-f]{16})`")
 
 func TestOrderRecoversAGroupWithOneSurvivingLog(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
@@ -35,22 +32,12 @@ func TestOrderRecoversAGroupWithOneSurvivingLog(t *testing.T) {
 		}
 	}
 	c.applyFault(history.ActionStart, lost...)
-	var state string
-	var starts []string
-	for _, node := range lost[:3] {
-		match := adoptionOrderPattern.FindStringSubmatch(c.waitForRemedy(node, `adopt the state of nodes \[6\]`))
-		state, starts = match[1], append(starts, match[2])
+	for _, node := range lost {
+		c.waitForRemedy(node, "`dilmun fleet recover`")
 	}
-	c.waitForRemedy(5, "adopt-state")
 	c.requireRefusal(keys[0])
-	for wrongState, expected := range map[string]string{"1" + state: "does not wait for an order", "7:abc": "is not INDEX:DIGEST"} {
-		_, stderr, err := c.runCommand("node", "adopt-state", wrongState, starts[0])
-		require.Error(t, err)
-		require.Contains(t, stderr, expected)
-	}
-
 	for range 2 {
-		c.requireCommand(nil, append([]string{"node", "adopt-state", state}, starts...)...)
+		c.requireCommand(nil, "fleet", "recover")
 	}
 	c.waitForRecovery()
 	repeated, err := c.sdk.CreateKey(c.ctx, keyid.Ed25519, client.CreateOptions{RequestID: "first"})

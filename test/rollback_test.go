@@ -287,7 +287,7 @@ func TestStartWithUnmountedVolumesLosesNothing(t *testing.T) {
 				c.applyFault(history.ActionStart, nodes...)
 				c.waitForRemedy(0, "^"+regexp.QuoteMeta(fmt.Sprintf("stop nodes %v and mount", nodes)))
 				time.Sleep(time.Second)
-				require.NotContains(t, c.waitForRemedy(0, "mount"), "adopt-state")
+				require.NotContains(t, c.waitForRemedy(0, "mount"), "fleet recover")
 				c.applyFault(history.ActionKill, nodes...)
 			}
 			mount()

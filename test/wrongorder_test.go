@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -32,12 +31,23 @@ func (c *cluster) declareIntact(nodes ...int) {
 	c.requireCommand(nil, arguments...)
 }
 
-// replaceAwaitedNodes gives the orders that waitingNode prints, and starts the new machines.
+// recoverWithout gives the order that waitingNode prints, and requires that it abandons exactly nodes.
+func (c *cluster) recoverWithout(waitingNode int, nodes ...int) {
+	c.t.Helper()
+	c.waitForRemedy(waitingNode, regexp.QuoteMeta(fmt.Sprint("nodes ", nodes))+".*`dilmun fleet recover`")
+	var result struct {
+		AbandonedNodes []int `json:"abandoned_nodes"`
+	}
+	c.requireCommand(&result, "fleet", "recover")
+	require.Equal(c.t, nodes, result.AbandonedNodes)
+}
+
+// replaceAwaitedNodes recovers the group without nodes, replaces them, and starts the new machines.
 func (c *cluster) replaceAwaitedNodes(waitingNode int, nodes ...int) {
 	c.t.Helper()
+	c.recoverWithout(waitingNode, nodes...)
 	for _, node := range nodes {
-		c.waitForRemedy(waitingNode, fmt.Sprintf("nodes %s.*`dilmun node replace %d --abandon-log`", regexp.QuoteMeta(fmt.Sprint(nodes)), node))
-		c.requireCommand(nil, "node", "replace", strconv.Itoa(node), "--abandon-log")
+		c.requireCommand(nil, "node", "replace", strconv.Itoa(node))
 	}
 	c.applyFault(history.ActionStart, nodes...)
 	c.waitForRecovery()
@@ -81,7 +91,7 @@ func TestWrongDeclareIntactSignsAndGivesNoKeyTwice(t *testing.T) {
 	c.forceSigners([]client.Key{first, *second}, 0, 1, 2, 3)
 }
 
-func TestKeyOfAForkedLogIsImportedWithItsOwnerAndRequestID(t *testing.T) {
+func TestKeyOfAForkedLogIsRestoredWithItsOwnerAndRequestID(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	keys := c.createKeys(1)
 	c.waitForEpochs(keys, allNodes...)
@@ -113,12 +123,15 @@ func TestKeyOfAForkedLogIsImportedWithItsOwnerAndRequestID(t *testing.T) {
 		return nil
 	})
 	logPath := findArchive(c.GetDataDirectory(4), "log.db")
-	_, stderr, err := c.runCommand("node", "import-keys", "5", logPath)
+	_, stderr, err := c.runCommand("node", "restore-keys", "5", logPath)
 	require.Error(t, err)
 	require.Contains(t, stderr, "is not a whole log store of node 5")
-	for range 2 {
-		c.requireCommand(nil, "node", "import-keys", "4", logPath)
+	for _, command := range []string{"restore-keys", "import-keys"} {
+		c.requireCommand(nil, "node", command, "4", logPath)
 	}
+	_, err = c.signWithOptions(c.sdk, first, client.SignOptions{Owner: owner})
+	require.Equal(t, client.CodeKeyDisabled, client.GetErrorCode(err))
+	c.requireCommand(nil, "key", "enable", first.ID)
 	repeated, err := c.sdk.CreateKey(c.ctx, keyid.Ed25519, options)
 	require.NoError(t, err)
 	require.Equal(t, first.ID, repeated.ID)
@@ -129,7 +142,7 @@ func TestKeyOfAForkedLogIsImportedWithItsOwnerAndRequestID(t *testing.T) {
 	c.requireSignatures(append(keys, *second))
 }
 
-func TestAdoptionAndDeclareIntactKeepTheShardOfAnAbsentLog(t *testing.T) {
+func TestRecoveryKeepsTheShardOfAnAbsentLog(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	keys, lost := c.createKeys(1), []int{2, 3, 4, 5}
 	c.waitForEpochs(keys, allNodes...)
@@ -151,18 +164,17 @@ func TestAdoptionAndDeclareIntactKeepTheShardOfAnAbsentLog(t *testing.T) {
 		require.NoError(t, os.Remove(filepath.Join(c.GetDataDirectory(node), "log.db")))
 	}
 	c.applyFault(history.ActionStart, 0, 1, 2, 3, 4, 5)
-	arguments := []string{"node", "adopt-state", ""}
 	for _, node := range lost {
-		match := adoptionOrderPattern.FindStringSubmatch(c.waitForRemedy(node, `adopt the state of nodes \[0 1\]`))
-		arguments = append(arguments, match[2])
-		arguments[2] = match[1]
+		c.waitForRemedy(node, "`dilmun fleet recover`")
 	}
-	// No quorum can confirm the order without node 6.
-	_, stderr, _ := c.runCommand(arguments...)
-	require.Contains(t, stderr, "The order is saved")
-	c.declareIntact(lost...)
-	time.Sleep(staleQuorumTime)
+	c.recoverWithout(2, 6)
+	c.waitForQuorum(0, 1, 2, 3, 4, 5)
+	c.requireSignatures(keys)
 
+	// Node 6 returns with the lost branch.
+	c.applyFault(history.ActionStart, 6)
+	c.waitForRemedy(6, "A forked log")
+	c.requireCommand(nil, "node", "replace", "6")
 	c.applyFault(history.ActionStart, 6)
 	c.waitForRecovery()
 	c.forceSigners(keys, 0, 1, 2, 3)
@@ -207,12 +219,13 @@ func TestGroupThatLostFourVolumesResumesOnlyByAnExplicitOrder(t *testing.T) {
 	c.applyFault(history.ActionKill, 0, 1, 2, 3)
 	c.applyFault(history.ActionWipeDisk, 0, 1, 2, 3)
 	c.applyFault(history.ActionStart, 0, 1, 2, 3)
-	_, arguments, _ := strings.Cut(c.waitForRemedy(0, "the arguments "), "the arguments ")
-	order := append([]string{"node", "adopt-state"}, strings.Fields(arguments)...)
-	_, stderr, err := c.runCommand(order...)
+	for node := range 4 {
+		c.waitForRemedy(node, "if they are lost for good")
+	}
+	_, stderr, err := c.runCommand("fleet", "recover")
 	require.Error(t, err)
-	require.Contains(t, stderr, "does not wait for an order")
-	c.requireCommand(nil, append(order, "--allow-no-shares")...)
+	require.Contains(t, stderr, "nodes [0 1 2 3] have no shard files")
+	c.requireCommand(nil, "fleet", "recover", "--allow-no-shares")
 	c.waitUntil(func() error {
 		_, err := c.sdk.CreateKey(c.ctx, keyid.Ed25519, client.CreateOptions{})
 		return err

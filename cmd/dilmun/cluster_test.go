@@ -120,7 +120,7 @@ func TestReplaceOrderNamesTheNewestRosterAlsoWithoutAQuorum(t *testing.T) {
 	require.Equal(t, uint64(1), signed.GetMember(1).Replacement.Roster.Serials[0], "the second order's roster has the first replacement")
 }
 
-// After an adopt-state order, the log can lack the roster that an earlier order names.
+// After a recovery order, the log can lack the roster that an earlier order names.
 func TestRepeatedReplaceOrderNamesThePresentRosterInPlaceOfALostOne(t *testing.T) {
 	s, cluster := startLocalCluster(t, "")
 	s.runCommand("key refresh %s", s.createKey("ed25519").KeyID)
@@ -128,7 +128,7 @@ func TestRepeatedReplaceOrderNamesThePresentRosterInPlaceOfALostOne(t *testing.T
 	require.NoError(t, err)
 	request, err := cluster.StageReplacement(operator.Manifest, 6)
 	require.NoError(t, err)
-	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[6].Placement, false, nil, roster.Roster{Version: 1000}))
+	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[6].Placement, false, false, roster.Roster{Version: 1000}))
 	require.NoError(t, operator.Close())
 	s.requireFailure("may still take effect", "fleet push")
 	s.runCommand("node replace 6")

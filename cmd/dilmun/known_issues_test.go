@@ -19,7 +19,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
-// After `node adopt-state`, the checkpoint can be a roster that the adopted log has not had.
+// After `fleet recover`, the checkpoint can be a roster that the adopted log has not had.
 func TestReplaceOrderNamesNoLostCheckpoint(t *testing.T) {
 	s, cluster := startLocalCluster(t, "")
 	sdk, err := cluster.OpenClient(t.Context(), client.Options{})

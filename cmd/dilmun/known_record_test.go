@@ -22,7 +22,7 @@ func TestRestoredDirectoryRecordsNoReplacedMachineThatStillRuns(t *testing.T) {
 	former := operator.Manifest.Nodes[6]
 	successor, err := cluster.StageReplacement(operator.Manifest, 6)
 	require.NoError(t, err)
-	require.NoError(t, operator.ReplaceNode(successor, former.Placement, false, nil, roster.Roster{}))
+	require.NoError(t, operator.ReplaceNode(successor, former.Placement, false, false, roster.Roster{}))
 	_, err = sdk.PushNodeTopology(t.Context(), 6, operator.Topology.Document)
 	require.NoError(t, err)
 	s.waitForState(6, client.NodeFrozen)

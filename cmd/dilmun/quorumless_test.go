@@ -32,8 +32,6 @@ func TestOrdersThatEndAnOutageNeedNoQuorumWithSeveralOperators(t *testing.T) {
 	s.proposeOrder("fleet configure --spare-shards 3")
 	s.requireFailure("The order is saved", "fleet submit %s", s.approveProposal("alice", "bob"))
 
-	for node := range 3 {
-		s.runOrder("node replace %d --abandon-log", node)
-	}
+	s.runOrder("fleet recover")
 	s.waitForState(3, client.NodeCurrent)
 }

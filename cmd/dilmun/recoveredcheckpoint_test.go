@@ -73,16 +73,10 @@ func TestCheckpointLeavesTheLostBranchAfterAKeyRecovery(t *testing.T) {
 	for node := range seat.Count {
 		s.runCommand("cluster start-node --dir cluster %d", node)
 	}
-	order := s.waitForRemedy(0, `node recover-keys \S+ [0-9a-f]{64}`)
+	s.waitForRemedy(0, "fleet recover --member-key")
+	order := "fleet recover --allow-unsigned"
 	for node := range seat.Count {
-		order += fmt.Sprintf(" %d:%s", node, readLastMemberKey(t, cluster, node))
-	}
-	s.runCommand("%s", order)
-	// Node 0 gets no order, and must verify a rejoin from the new checkpoint.
-	const arguments = `needs the arguments \S+ [0-9]:[0-9a-f]+`
-	order = "node adopt-state --allow-unsigned " + strings.Fields(s.waitForRemedy(1, arguments))[3]
-	for node := 1; node < seat.Threshold; node++ {
-		order += " " + strings.Fields(s.waitForRemedy(node, arguments))[4]
+		order += fmt.Sprintf(" --member-key %d:%s", node, readLastMemberKey(t, cluster, node))
 	}
 	s.runCommand("%s", order)
 	// The checkpoint moves once 4 members have logged the key recovery.
@@ -116,7 +110,7 @@ func TestImportVerifiesALogFromBeforeTheCheckpoint(t *testing.T) {
 	s.rotateMemberKeys(cluster, key)
 	s.retryCommand("fleet checkpoint")
 	killNodes(t, cluster, 6)
-	command := "node import-keys 6 " + filepath.Join(cluster.GetDataDirectory(6), "log.db")
+	command := "node restore-keys 6 " + filepath.Join(cluster.GetDataDirectory(6), "log.db")
 	s.retryCommand(command)
 	s.rotateMemberKeys(cluster, key)
 	s.retryCommand("fleet checkpoint")

@@ -25,7 +25,7 @@ func (s shell) waitForRemedy(node int, pattern string) (match string) {
 	return match
 }
 
-func TestOrdersRecoverTheMemberKeysOfFourLostLogs(t *testing.T) {
+func TestOneOrderRecoversTheMemberKeysOfFourLostLogs(t *testing.T) {
 	s, cluster := startLocalCluster(t, "")
 	key := s.createKey("ed25519")
 	s.runOrder("fleet set-operators %s", s.createOperators("alice", "bob", "carol"))
@@ -64,27 +64,22 @@ func TestOrdersRecoverTheMemberKeysOfFourLostLogs(t *testing.T) {
 		s.runCommand("cluster start-node --dir cluster %d", node)
 	}
 
-	order := s.waitForRemedy(0, `node recover-keys \S+ [0-9a-f]{64}`)
+	s.waitForRemedy(0, "fleet recover --member-key")
+	s.requireFailure("has the member keys of nodes [0 1 2 3]", "fleet recover")
 	for node := range seat.Count {
 		memberKeys[node] = readMemberKey(node)
 	}
-	arguments := strings.Join(memberKeys, " ")
-	s.requireFailure("is not NODE:KEY", "%s 0:KEY", order)
-	s.requireFailure("is not NODE:KEY", "%s 0:%064x", order, 0)
-	s.requireFailure("lacks the member key of node 6", "%s %s", order, strings.Join(memberKeys[:6], " "))
-	s.requireFailure("no member of group 0 waits", "node recover-keys 2020-01-01T00:00:00Z %064x %s", 1, arguments)
-	s.proposeOrder("%s %s", order, arguments)
+	const order = "fleet recover --member-key "
+	s.requireFailure("is not NODE:KEY", "%s0:KEY", order)
+	s.requireFailure("is not NODE:KEY", "%s0:%064x", order, 0)
+	s.requireFailure("repeats node 0", "%s%s,%[2]s", order, memberKeys[0])
+	s.requireFailure("lacks the member key of node 6", "%s%s", order, strings.Join(memberKeys[:6], ","))
+	s.proposeOrder("%s%s", order, strings.Join(memberKeys, ","))
 	require.Contains(t, s.runCommand("fleet submit %s", s.approveProposal("alice", "bob")), "RECOVER the member keys of group 0: node 0 has "+memberKeys[0][2:])
-	recovery := order
-	order = s.waitForRemedy(0, `node adopt-state \S+`)
-	for node := range seat.Threshold {
-		order += " " + strings.Fields(s.waitForRemedy(node, `adopt-state \S+ [0-9]:[0-9a-f]+`))[2]
-	}
-	s.runOrder("%s", order)
 	for node := range seat.Count {
 		s.waitForState(node, client.NodeCurrent)
 	}
 	s.signAndVerify(key, key.PublicKey, "")
 	s.createKey("ed25519")
-	s.requireFailure("needs no recovery", "%s %s", recovery, memberKeys[0])
+	require.Contains(t, s.runCommand("%s%s", order, memberKeys[0]), "No group that answers waits")
 }

@@ -23,7 +23,7 @@ func TestUnverifiedReplacementStaysUnconfirmed(t *testing.T) {
 	replaceNode := func() error {
 		request, err := provision.Host{Directory: t.TempDir()}.StageReplacement(operator.Manifest, 3, provision.InitOptions{})
 		require.NoError(t, err)
-		return operator.ReplaceNode(request, operator.Manifest.Nodes[3].Placement, false, nil, roster.Roster{})
+		return operator.ReplaceNode(request, operator.Manifest.Nodes[3].Placement, false, false, roster.Roster{})
 	}
 	require.NoError(t, replaceNode())
 	ctx, cancel := context.WithCancel(t.Context())

@@ -214,7 +214,7 @@ func (i *injector) declareRestoredMemberIntact() {
 	i.replaceUnlessCurrent(restored)
 }
 
-// replaceAwaitedMembers destroys 1 to 3 members and reboots the others, which wait for them until all are replaced.
+// replaceAwaitedMembers destroys 1 to 3 members and reboots the others, which wait for them until a recovery order.
 // Each acknowledged change is on a surviving disk, so none may be lost.
 func (i *injector) replaceAwaitedMembers() {
 	i.orderMutex.Lock()
@@ -229,13 +229,13 @@ func (i *injector) replaceAwaitedMembers() {
 	}
 	i.startUnproven(rebooted, func() {
 		i.sleepBetween(2, 3)
-		i.expectWithin(ruleUnproven, "the remedy names node replace", 5*time.Second, func() bool {
-			return strings.Contains(i.sendRequest(event{Op: "get_status", Route: routeJSON, Node: rebooted[0]}).remedy, "node replace")
+		i.expectWithin(ruleUnproven, "the remedy names fleet recover", 5*time.Second, func() bool {
+			return strings.Contains(i.sendRequest(event{Op: "get_status", Route: routeJSON, Node: rebooted[0]}).remedy, "fleet recover")
 		})
 	})
-	for index, node := range destroyed {
-		isLast := index == count-1 // only that order completes the replacements
-		i.repeatOrder(ruleReplace, fmt.Sprint("node replace ", node), i.newOrder(isLast, "node", "replace", strconv.Itoa(node), "--abandon-log"))
+	i.repeatOrder(ruleReplace, "fleet recover", i.newOrder(true, "fleet", "recover"))
+	for _, node := range destroyed {
+		i.repeatOrder(ruleReplace, fmt.Sprint("node replace ", node), i.newOrder(true, "node", "replace", strconv.Itoa(node)))
 	}
 	i.expectCurrent(rebooted...)
 	signRepeatedly(func() { i.startNodes(destroyed...) })

@@ -79,9 +79,9 @@ func TestRosterOfAnAbandonedBranchIsReplaced(t *testing.T) {
 		require.Zero(t, proofCount.Load())
 		if adoptedVersion < 2 {
 			require.Error(t, verifyBranch("adopted", adoptedVersion, 0), "an earlier version needs a recovery order")
-			current.Groups[0].Members[3].Adoption.State.Index = 1
+			current.Groups[0].Recovery.Serial = 1
 			require.NoError(t, verifyBranch("adopted", adoptedVersion, 0))
-			current.Groups[0].Members[3].Adoption = topology.Adoption{}
+			current.Groups[0].Recovery = topology.Recovery{}
 			require.Equal(t, adoptedVersion, router.GetRoster(0).Version)
 		}
 		require.NoError(t, verifyBranch("adopted", adoptedVersion, 0))

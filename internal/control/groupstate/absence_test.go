@@ -53,4 +53,3 @@ func TestAbsenceCountsFromTheEntryAfterAProvenOne(t *testing.T) {
 	require.True(t, isAbsent)
 	require.Equal(t, 19*time.Minute, time.Duration(f.State.TimeMS-startMS)*time.Millisecond)
 }
-

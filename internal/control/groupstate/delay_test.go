@@ -1,7 +1,6 @@
 package groupstate_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // countedTickTime is the most that one tick counts for: the period and the permitted lateness.
@@ -89,18 +87,4 @@ func TestClocksThatJumpAndReturnLeaveAtMostTheWholeDelay(t *testing.T) {
 			require.LessOrEqual(t, f.getRemainingDelay(), day+auth.MaxLifetime)
 		})
 	}
-}
-
-func TestAdoptionRestartsEachDelay(t *testing.T) {
-	runDelayCases(t, func(t *testing.T, f *fixture) {
-		f.runTicks(time.Hour-time.Second, seat.Full)
-		require.False(t, f.State.HasDueDelay(f.ClockMS))
-		require.True(t, f.State.HasDueDelay(f.ClockMS+1000))
-		adopted := topology.StateID{Index: f.State.Index, Digest: strings.Repeat("1", 64)}
-		f.requireCommands(f.buildTopology(func(group *topology.Group) { group.Members[0].Adoption.State = adopted }))
-		f.applyTickAfter(10 * time.Second)
-		require.Equal(t, day, f.getRemainingDelay())
-		f.runTicks(day+2*time.Hour, seat.Full)
-		require.Zero(t, f.getRemainingDelay())
-	})
 }

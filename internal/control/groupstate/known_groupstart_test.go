@@ -2,7 +2,6 @@ package groupstate_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,9 +13,7 @@ import (
 
 func TestOrderSkipsAnUnstartedGroupAfterARecoveryOrder(t *testing.T) {
 	for name, addOrder := range map[string]func(f *fixture){
-		"adoption in group 0": func(f *fixture) {
-			f.topology.GetMember(0).Adoption.State = topology.StateID{Index: f.State.Index, Digest: strings.Repeat("1", 64)}
-		},
+		"recovery of group 0":                func(f *fixture) { f.topology.Groups[0].Recovery.Serial = 1 },
 		"lost member in the unstarted group": func(f *fixture) { f.topology.GetMember(seat.Count).Lost = true },
 	} {
 		t.Run(name, func(t *testing.T) {

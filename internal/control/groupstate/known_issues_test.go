@@ -8,8 +8,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
@@ -40,20 +38,4 @@ func TestBranchesOfFormat2GiveNoKeyToTwoOwners(t *testing.T) {
 		publicKeys = append(publicKeys, branch.ListKeys(branch.FindOutcome(creation.Request))[0].PublicKey)
 	}
 	testenv.ExpectLimit(t, "A fork gives a key of an earlier release twice", func(t require.TestingT) { require.NotEqual(t, publicKeys[0], publicKeys[1]) })
-}
-
-func TestDeletionBeforeAnImportErasesNoKeyOfTheOtherBranch(t *testing.T) {
-	f := newFixture(t, testScope)
-	discarded, creation := f.cloneState(t), auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1}
-	require.Empty(t, discarded.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{f.buildRequest(creation)}), [32]byte{}).Errors)
-	order, lost := discarded.ExportKeys(f.State.Index)
-	f.requireCommands(f.buildRequest(creation))
-	other := f.State.GetShardKeys(0).GetKey(1).ID
-	require.NotEqual(t, lost[0].ID, other)
-	f.requireCommands(f.buildDeletion(other))
-	f.runTicks(2*day, seat.Full)
-	f.CommitRecord(f.RequireRecord(f.State.GetSubject(0), quorum))
-	f.importKeys(order)
-	state := f.requireKey(lost[0].ID).State
-	testenv.ExpectFailure(t, "A deletion after a fork erases another key", func(t require.TestingT) { require.Equal(t, keyring.KeyEnabled, state) })
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
@@ -136,7 +135,7 @@ func TestSurvivingStateIsAdoptedOnlyByAMatchingOrder(t *testing.T) {
 			id, holders := f.FindSurvivingState(peers)
 			require.Equal(t, !test.hasQuorum, holders == peers)
 			if id.Index += test.indexOffset; test.hasOrder {
-				require.Equal(t, test.expected == Complete, f.AdoptSurvivingState(topology.Adoption{State: id, AllowsUnsigned: true}, 0))
+				require.Equal(t, test.expected == Complete, f.AdoptSurvivingState(id, true, 0))
 			}
 			require.Equal(t, test.expected, f.runAttempt())
 		})

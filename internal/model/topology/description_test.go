@@ -7,20 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDescriptionShowsARepeatedKeyImport(t *testing.T) {
-	importKeys := func(next *Topology) { next.Groups[0].KeyImport = &KeyImport{Index: 9, KeyCount: 1, Data: []byte{1}} }
-	base := applyChange(t, buildMigrated(t), importKeys, "a", "b")
-	require.Contains(t, strings.Join(proposeChange(t, base, importKeys).DescribeChanges(), "\n"), "IMPORT keys")
+func TestDescriptionShowsARepeatedKeyRestore(t *testing.T) {
+	restoreKeys := func(next *Topology) { next.Groups[0].KeyRestore = &KeyRestore{KeyCount: 1, Data: []byte{1}} }
+	base := applyChange(t, buildMigrated(t), restoreKeys, "a", "b")
+	require.Contains(t, strings.Join(proposeChange(t, base, restoreKeys).DescribeChanges(), "\n"), "RESTORE keys")
 }
 
-func TestDescriptionWarnsOfASecondAdoption(t *testing.T) {
-	adoptState := func(next *Topology) {
-		next.GetMember(2).Adoption = Adoption{BootID: BootID(next.Version), State: StateID{Index: next.Version, Digest: strings.Repeat("a", 64)}}
+func TestDescriptionWarnsOfASecondRecovery(t *testing.T) {
+	recoverGroup := func(next *Topology) {
+		order := &next.Groups[0].Recovery
+		order.Serial, order.BootIDs[2], order.LostLogs, order.Abandoned = order.Serial+1, BootID(next.Version), 1<<2, 1<<6
+		order.State = StateID{Index: next.Version, Digest: strings.Repeat("a", 64)}
 	}
-	base := applyChange(t, buildMigrated(t), adoptState, "a", "b")
-	changes := proposeChange(t, base, adoptState).DescribeChanges()
+	base := applyChange(t, buildMigrated(t), recoverGroup, "a", "b")
+	changes := proposeChange(t, base, recoverGroup).DescribeChanges()
 	require.Len(t, changes, 1)
-	require.Contains(t, changes[0], "Changes that only the lost logs held are undone")
+	require.Contains(t, changes[0], "Changes that only nodes [6] hold are undone. Changes that only the lost logs of nodes [2] held are undone")
 }
 
 func TestDescriptionClaimsNoReadmissionOfALostNode(t *testing.T) {

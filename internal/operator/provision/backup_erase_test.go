@@ -7,12 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 func TestBackupKeepsTheDisksOfAnAbandonedLog(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	backup := openBackup(t, operator)
-	request := orderReplacement(t, operator, host, new(uint64(5)))
+	request := orderReplacement(t, operator, host, false)
+	require.NoError(t, operator.RecoverGroups(map[uint16]topology.Recovery{0: {Abandoned: 1 << 2}}, nil))
+	require.True(t, operator.Manifest.Nodes[2].KeepsFormerDisks)
 	reconcileWith(t, backup, operator)
 	require.NoError(t, backup.RecordRequest(request))
 	require.NoError(t, backup.RecordConfirmation())
@@ -34,7 +37,7 @@ func TestBackupFromBeforeAnEarlierReplacementKeepsTheFormerMachine(t *testing.T)
 	for range 2 {
 		reconcileWith(t, backup, operator)
 	}
-	require.NoError(t, backup.ReplaceNode(request, backup.Manifest.Nodes[3].Placement, false, nil, applied))
+	require.NoError(t, backup.ReplaceNode(request, backup.Manifest.Nodes[3].Placement, false, false, applied))
 	require.NotNil(t, loadSavedManifest(t, backup).Nodes[3].Replaced, "`node install` would erase the former machine")
 	require.NoError(t, backup.WithdrawReplacement(3))
 	require.Equal(t, former.PeerAddress, backup.Topology.GetMember(3).PeerAddress)

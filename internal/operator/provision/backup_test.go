@@ -65,7 +65,7 @@ func TestInstallKeepsALaterCertificateAndRefusesAnExpiredOne(t *testing.T) {
 func replaceWithNewMachine(t *testing.T, operator *Operator, node int, members roster.Roster) Request {
 	request, err := Host{Directory: t.TempDir()}.StageReplacement(operator.Manifest, node, InitOptions{})
 	require.NoError(t, err)
-	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[node].Placement, false, nil, members))
+	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[node].Placement, false, false, members))
 	return request
 }
 
@@ -79,7 +79,7 @@ func TestBackupCertifiesNoReplacedMachine(t *testing.T) {
 
 	applied := roster.Roster{Version: 1}
 	applied.Serials[3] = 1
-	require.NoError(t, backup.ReplaceNode(request, backup.Manifest.Nodes[3].Placement, false, nil, applied))
+	require.NoError(t, backup.ReplaceNode(request, backup.Manifest.Nodes[3].Placement, false, false, applied))
 	require.Equal(t, operator.Topology.ID, backup.Topology.ID, "the machine is not replaced by itself")
 	require.True(t, loadSavedManifest(t, backup).IsEnrolled(request))
 	require.NoError(t, backup.RenewCertificates(time.Hour))
@@ -182,13 +182,13 @@ func addGroupAfterBackup(t *testing.T, changeTopology func(*topology.Topology) e
 
 func TestBackupOrdersNoReplacementByTheFirstMemberKey(t *testing.T) {
 	backup, request := addGroupAfterBackup(t, func(*topology.Topology) error { return nil })
-	require.NoError(t, backup.ReplaceNode(request, backup.Manifest.Nodes[8].Placement, false, nil, roster.Roster{}))
+	require.NoError(t, backup.ReplaceNode(request, backup.Manifest.Nodes[8].Placement, false, false, roster.Roster{}))
 	require.Zero(t, backup.Topology.GetMember(8).Replacement.Serial)
 	require.True(t, backup.Manifest.IsEnrolled(request))
 
 	replaceWithNewMachine(t, backup, 8, roster.Roster{})
 	require.NoError(t, backup.RecordConfirmation())
-	require.ErrorContains(t, backup.ReplaceNode(request, backup.Manifest.Nodes[8].Placement, false, nil, roster.Roster{}), "has held the seat")
+	require.ErrorContains(t, backup.ReplaceNode(request, backup.Manifest.Nodes[8].Placement, false, false, roster.Roster{}), "has held the seat")
 }
 
 func TestBackupOrdersNoReplacementByTheFirstMemberKeyAfterACheckpoint(t *testing.T) {
@@ -197,7 +197,7 @@ func TestBackupOrdersNoReplacementByTheFirstMemberKeyAfterACheckpoint(t *testing
 		checkpoint.Version, checkpoint.Keys[1] = 1, roster.Key{1}
 		return nil
 	})
-	err := backup.ReplaceNode(request, backup.Manifest.Nodes[8].Placement, false, nil, roster.Roster{})
+	err := backup.ReplaceNode(request, backup.Manifest.Nodes[8].Placement, false, false, roster.Roster{})
 	require.Zero(t, backup.Topology.GetMember(8).Replacement.Serial, "the error is %v", err)
 	require.ErrorContains(t, err, "start that machine")
 	replaceWithNewMachine(t, backup, 8, roster.Roster{})

@@ -32,7 +32,7 @@ func TestInstallKeepsAConfiguredKeystoreUntilConfirmationAndLock(t *testing.T) {
 	formerKeystore, err := os.Open(keystorePath)
 	require.NoError(t, err)
 	defer formerKeystore.Close()
-	orderReplacement(t, operator, host, nil)
+	orderReplacement(t, operator, host, false)
 
 	installations, err := host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
@@ -76,18 +76,18 @@ func configureDataDirectory(t *testing.T, host Host, clusterID string, number, o
 
 func TestInstallClearsOnlyTheNodesOwnStoresInAConfiguredDirectory(t *testing.T) {
 	for name, test := range map[string]struct {
-		owner          int
-		abandonedAfter *uint64
-		expected       []string
+		owner         int
+		hasOwnEntries bool
+		expected      []string
 	}{
-		"erased":       {2, nil, []string{"unrelated"}},
-		"archived":     {2, new(uint64(5)), []string{ArchivePrefix + "*/log.db", ArchivePrefix + "*/shards", "unrelated"}},
-		"another node": {3, nil, []string{"log.db", "shards", "unrelated"}},
+		"erased":       {2, false, []string{"unrelated"}},
+		"archived":     {2, true, []string{ArchivePrefix + "*/log.db", ArchivePrefix + "*/shards", "unrelated"}},
+		"another node": {3, false, []string{"log.db", "shards", "unrelated"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			operator, host := createEnrolledCluster(t)
 			directory := configureDataDirectory(t, host, operator.Manifest.ClusterID, 2, test.owner)
-			orderReplacement(t, operator, host, test.abandonedAfter)
+			orderReplacement(t, operator, host, test.hasOwnEntries)
 			require.NoError(t, operator.RecordConfirmation())
 			_, err := host.InstallManifest(loadSavedManifest(t, operator))
 			require.NoError(t, err)
@@ -100,16 +100,16 @@ func TestInstallClearsOnlyTheNodesOwnStoresInAConfiguredDirectory(t *testing.T) 
 }
 
 // orderReplacement stages a successor of node 2 on host, and enrolls it without a confirmation.
-func orderReplacement(t *testing.T, operator *Operator, host Host, abandonedAfter *uint64) Request {
+func orderReplacement(t *testing.T, operator *Operator, host Host, hasOwnEntries bool) Request {
 	request, err := host.StageReplacement(operator.Manifest, 2, InitOptions{})
 	require.NoError(t, err)
-	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[2].Placement, true, abandonedAfter, roster.Roster{}))
+	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[2].Placement, true, hasOwnEntries, roster.Roster{}))
 	return request
 }
 
 func TestInstallOnTheFormerMachineWaitsForTheConfirmation(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
-	orderReplacement(t, operator, Host{Directory: t.TempDir()}, nil)
+	orderReplacement(t, operator, Host{Directory: t.TempDir()}, false)
 	installations, err := host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
 	require.Contains(t, installations, Installation{Node: 2, IsPending: true})
@@ -117,20 +117,20 @@ func TestInstallOnTheFormerMachineWaitsForTheConfirmation(t *testing.T) {
 
 func TestKeysOfAWithdrawnReplacementAreNotStagedAgain(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
-	withdrawn := orderReplacement(t, operator, host, nil)
+	withdrawn := orderReplacement(t, operator, host, false)
 	repeated, err := host.StageReplacement(operator.Manifest, 2, InitOptions{})
 	require.NoError(t, err)
 	require.Equal(t, withdrawn, repeated)
 
 	require.NoError(t, operator.WithdrawReplacement(2))
-	next := orderReplacement(t, operator, host, nil)
+	next := orderReplacement(t, operator, host, false)
 	require.NotEqual(t, withdrawn.MemberKey, next.MemberKey)
 	require.NotEqual(t, withdrawn.CertificateRequest, next.CertificateRequest)
 }
 
 func TestInstallRefusesARunningNodeWhoseKeystoreWasRenamed(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
-	orderReplacement(t, operator, host, nil)
+	orderReplacement(t, operator, host, false)
 	require.NoError(t, operator.RecordConfirmation())
 	config := loadNodeConfig(t, host, 2)
 	logPath := filepath.Join(host.GetDataDirectory(2), "log.db")

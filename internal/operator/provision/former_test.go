@@ -85,7 +85,7 @@ func TestBackupKeepsTheFormerMachineAcrossACheckpoint(t *testing.T) {
 
 func TestFormerMachineBlocksNoRenewalOnItsHost(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
-	orderReplacement(t, operator, Host{Directory: t.TempDir()}, nil)
+	orderReplacement(t, operator, Host{Directory: t.TempDir()}, false)
 	require.NoError(t, operator.RecordConfirmation())
 	require.NoError(t, operator.RenewCertificates(time.Hour))
 	_, err := host.InstallManifest(loadSavedManifest(t, operator))
@@ -95,7 +95,7 @@ func TestFormerMachineBlocksNoRenewalOnItsHost(t *testing.T) {
 
 // reverseReplacementOnHost returns the request of the displaced machine. The former one has rotated its member key.
 func reverseReplacementOnHost(t *testing.T, operator *Operator, host Host) Request {
-	request, members := orderReplacement(t, operator, host, nil), roster.Roster{Version: 1}
+	request, members := orderReplacement(t, operator, host, false), roster.Roster{Version: 1}
 	require.NoError(t, operator.RecordConfirmation())
 	members.Serials[2] = 1
 	require.NoError(t, operator.ReverseReplacement(operator.ListFormerMachines(2, 1)[0], roster.Key{1}, members))
@@ -136,7 +136,7 @@ func TestRepeatedStagingKeepsTheKeystoreDirectory(t *testing.T) {
 
 func TestInstallKeepsASettingThatWasChangedAfterStaging(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
-	orderReplacement(t, operator, host, nil)
+	orderReplacement(t, operator, host, false)
 	require.NoError(t, operator.RecordConfirmation())
 	config := loadNodeConfig(t, host, 2)
 	config.EnablePprof = true
@@ -169,7 +169,7 @@ func TestBackupEnrollsNoMachineThatHeldTheSeatSinceItWasMade(t *testing.T) {
 	reconcileWith(t, backup, operator)
 	require.NoError(t, backup.RecordRequest(requests[1]))
 	require.NoError(t, backup.RecordConfirmation())
-	require.ErrorContains(t, backup.ReplaceNode(requests[0], backup.Manifest.Nodes[3].Placement, false, nil, members), "has held the seat")
+	require.ErrorContains(t, backup.ReplaceNode(requests[0], backup.Manifest.Nodes[3].Placement, false, false, members), "has held the seat")
 	replaceWithNewMachine(t, backup, 3, members)
 }
 
@@ -177,7 +177,7 @@ func TestPendingReplacementOfALostNodeCanBeForced(t *testing.T) {
 	operator, _ := createEnrolledCluster(t)
 	request := replaceWithNewMachine(t, operator, 3, roster.Roster{})
 	forceReplacement := func() *topology.Member {
-		require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[3].Placement, true, nil, roster.Roster{}))
+		require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[3].Placement, true, false, roster.Roster{}))
 		return operator.Topology.GetMember(3)
 	}
 	require.False(t, forceReplacement().Replacement.SkipsShareCheck)

@@ -30,3 +30,14 @@ func TestResolutionRestoresNoLostCheckpoint(t *testing.T) {
 		require.False(t, isFound)
 	}
 }
+
+func TestResolutionKeepsARecoveryOrderThatMembersMayHaveUsed(t *testing.T) {
+	operator, _ := createEnrolledCluster(t)
+	for keptSerial, expectedSerial := range []uint64{1, 3} {
+		next, discarded := operator.Topology.Clone(), operator.Topology.Clone()
+		next.Groups[0].Recovery.Serial, discarded.Groups[0].Recovery.Serial, discarded.Groups[0].Recovery.Abandoned = uint64(keptSerial), 1, 1
+		keepAppliedOrders(next, discarded)
+		require.Equal(t, expectedSerial, next.Groups[0].Recovery.Serial)
+		require.EqualValues(t, 1, next.Groups[0].Recovery.Abandoned)
+	}
+}

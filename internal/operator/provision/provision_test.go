@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -159,7 +158,7 @@ func TestReplaceErasesTheOldKeysOnlyAfterConfirmation(t *testing.T) {
 	request, err := host.StageReplacement(operator.Manifest, 2, InitOptions{})
 	require.NoError(t, err)
 	for range 2 {
-		require.NoError(t, operator.ReplaceNode(request, previous.Placement, false, nil, roster.Roster{}))
+		require.NoError(t, operator.ReplaceNode(request, previous.Placement, false, false, roster.Roster{}))
 		require.Equal(t, topology.Replacement{Serial: 1, MemberKey: request.MemberKey, FormerPeerAddress: "host2:7400"}, operator.Topology.GetMember(2).Replacement)
 	}
 	installations, err := host.InstallManifest(loadSavedManifest(t, operator))
@@ -200,7 +199,7 @@ func TestStagingIsRepeatedOnlyWhileItsKeystoreExists(t *testing.T) {
 	second := stageReplacement()
 	require.NotEqual(t, first.MemberKey, second.MemberKey)
 
-	require.NoError(t, operator.ReplaceNode(second, operator.Manifest.Nodes[2].Placement, false, nil, roster.Roster{}))
+	require.NoError(t, operator.ReplaceNode(second, operator.Manifest.Nodes[2].Placement, false, false, roster.Roster{}))
 	require.NoError(t, operator.RecordConfirmation())
 	_, err := host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
@@ -317,10 +316,10 @@ func TestAddCredentialLeavesNoKeyAfterAnError(t *testing.T) {
 // A leader logs no topology whose pending replace order names a roster that its log has not had.
 func TestRecoveryOrdersChangeTheRosterOfNoOtherReplaceOrder(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
-	replaceNode := func(node int, abandonedAfter *uint64, rosterVersion uint64) {
+	replaceNode := func(node int, hasOwnEntries bool, rosterVersion uint64) {
 		request, err := host.StageReplacement(operator.Manifest, node, InitOptions{})
 		require.NoError(t, err)
-		require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[node].Placement, false, abandonedAfter, roster.Roster{Version: rosterVersion}))
+		require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[node].Placement, false, hasOwnEntries, roster.Roster{Version: rosterVersion}))
 	}
 	listVersions := func() (versions []uint64) {
 		for node := range 4 {
@@ -328,13 +327,13 @@ func TestRecoveryOrdersChangeTheRosterOfNoOtherReplaceOrder(t *testing.T) {
 		}
 		return versions
 	}
-	replaceNode(0, nil, 3)
-	replaceNode(1, nil, 9)
-	replaceNode(2, nil, 8)
+	replaceNode(0, false, 3)
+	replaceNode(1, false, 9)
+	replaceNode(2, false, 8)
 	require.Equal(t, []uint64{3, 9, 8, 0}, listVersions())
-	replaceNode(2, new(uint64(100)), 5)
+	replaceNode(2, true, 5)
 	require.Equal(t, []uint64{3, 9, 5, 0}, listVersions())
-	require.NoError(t, operator.AdoptState(topology.Adoption{State: topology.StateID{Index: 1, Digest: strings.Repeat("1", 64)}}, map[int]topology.BootID{6: 1}))
-	replaceNode(1, nil, 0)
+	require.NoError(t, operator.RecoverGroups(map[uint16]topology.Recovery{0: {Abandoned: 1}}, nil))
+	replaceNode(1, false, 0)
 	require.Equal(t, []uint64{3, 9, 5, 0}, listVersions())
 }

@@ -30,7 +30,7 @@ func readFileText(t *testing.T, path string) string {
 func replaceOnHost(t *testing.T, operator *Operator, host Host, number int, options InitOptions) {
 	request, err := host.StageReplacement(operator.Manifest, number, options)
 	require.NoError(t, err)
-	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[number].Placement, false, nil, roster.Roster{}))
+	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[number].Placement, false, false, roster.Roster{}))
 	require.NoError(t, operator.RecordConfirmation())
 	_, err = host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
@@ -117,7 +117,7 @@ func TestHostOfAnEnrolledNodeStaysInItsZone(t *testing.T) {
 	}))
 	request, err := host.StageReplacement(operator.Manifest, 3, InitOptions{})
 	require.NoError(t, err)
-	err = operator.ReplaceNode(request, Placement{Host: "other4", Zone: "zone3", Port: DefaultPort + 30}, false, nil, roster.Roster{})
+	err = operator.ReplaceNode(request, Placement{Host: "other4", Zone: "zone3", Port: DefaultPort + 30}, false, false, roster.Roster{})
 	require.Error(t, err, "node replace")
 }
 

@@ -21,7 +21,7 @@ func TestInstallKeepsTheOptionsOfStagingBesideALateSetting(t *testing.T) {
 	require.NoError(t, err)
 	expected, err := host.loadStagedConfig(2)
 	require.NoError(t, err)
-	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[2].Placement, true, nil, roster.Roster{}))
+	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[2].Placement, true, false, roster.Roster{}))
 	require.NoError(t, operator.RecordConfirmation())
 	config := loadNodeConfig(t, host, 2)
 	config.LogLevel, expected.LogLevel = "debug", "debug"
@@ -60,7 +60,7 @@ func TestAbandonmentLeavesNoEarlierShareOnTheHost(t *testing.T) {
 			}
 			require.NoError(t, keys.Close())
 			host.CountHeldShards = func(int) (int, bool) { return test.heldCount, test.isHeld }
-			orderReplacement(t, operator, host, new(uint64(5)))
+			orderReplacement(t, operator, host, true)
 			require.NoError(t, operator.RecordConfirmation())
 			_, err = host.InstallManifest(loadSavedManifest(t, operator))
 			require.NoError(t, err)
@@ -93,7 +93,7 @@ func requireErasureBySuccessor(t *testing.T, host Host, directory string) {
 
 func TestSuccessorErasesTheArchiveOfAFailedInstall(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
-	orderReplacement(t, operator, host, nil)
+	orderReplacement(t, operator, host, false)
 	require.NoError(t, operator.RecordConfirmation())
 	lock, err := vfs.OS{}.Lock(host.GetDataDirectory(2))
 	require.NoError(t, err)
@@ -107,7 +107,7 @@ func TestSuccessorErasesTheArchiveOfAFailedInstall(t *testing.T) {
 
 func TestInstallFollowsAKeystoreDirectoryThatWasMovedAfterStaging(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
-	request := orderReplacement(t, operator, host, nil)
+	request := orderReplacement(t, operator, host, false)
 	require.NoError(t, operator.RecordConfirmation())
 	config := loadNodeConfig(t, host, 2)
 	config.KeystoreDirectory = filepath.Join(t.TempDir(), "moved")
@@ -126,7 +126,7 @@ func TestArchiveInAnotherKeystoreDirectoryIsErasable(t *testing.T) {
 	host.CountHeldShards = holdNoShards
 	_, err := host.StageReplacement(operator.Manifest, 2, InitOptions{KeystoreRoot: t.TempDir()})
 	require.NoError(t, err)
-	orderReplacement(t, operator, host, nil)
+	orderReplacement(t, operator, host, false)
 	require.NoError(t, operator.RecordConfirmation())
 	_, err = host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
@@ -142,7 +142,7 @@ func TestInstallLeavesLostAndFoundInPlace(t *testing.T) {
 		host.CountHeldShards = func(int) (int, bool) { return 0, !isArchived }
 		path := filepath.Join(host.GetDataDirectory(2), "lost+found", "#12")
 		require.NoError(t, os.MkdirAll(path, 0o700))
-		orderReplacement(t, operator, host, nil)
+		orderReplacement(t, operator, host, false)
 		require.NoError(t, operator.RecordConfirmation())
 		_, err := host.InstallManifest(loadSavedManifest(t, operator))
 		require.NoError(t, err)

@@ -98,5 +98,7 @@ func (g *Group) isKeyEnabled(id keyid.ID) bool {
 	return record.State == keyring.KeyEnabled
 }
 
-// isFaultAlert is false for the alert that outlasts a power cut by groupstate.ErasureHoldDuration.
-func isFaultAlert(alert member.Alert) bool { return alert.Name != member.AlertErasurePostponed }
+// isFaultAlert is false for the alerts that outlast the loss of a log: by a day, or until an order.
+func isFaultAlert(alert member.Alert) bool {
+	return alert.Name != member.AlertErasurePostponed && alert.Name != member.AlertDelaysCancelled
+}

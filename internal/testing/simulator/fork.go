@@ -10,10 +10,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 )
 
 const (
@@ -21,7 +20,7 @@ const (
 	forkRoundDuration = 8 * time.Second
 )
 
-// forkRun has an operator who also replaces intact machines without limit. That forks the log, so the checker
+// forkRun has an operator who also abandons and replaces intact machines without limit. That forks the log, so the checker
 // is off. The run requires only that no key is given twice, and that every key signs after the procedure for a forked log.
 type forkRun struct {
 	*run
@@ -56,8 +55,11 @@ func RunForkSeed(t *testing.T, seed uint64) *Group {
 			return node.GetState() != member.StateCurrent || status.WaitingFor != "" || status.Leader < 0
 		})
 	})
-	f.importKeys()
+	f.restoreKeys()
 	for _, key := range f.keys {
+		if record, _ := f.Nodes[0].Ring.FindKey(key.ID); record.State == keyring.KeyDisabled {
+			f.retryUntilSuccess(f.Nodes[0], f.now+quorumTimeout, f.AuthorizeRequest(auth.Request{Operation: auth.EnableKey, KeyID: key.ID}))
+		}
 		f.retryUntilSuccess(f.drawNode(seat.Full), f.now+quorumTimeout, f.NewSignRequest(key.ID))
 	}
 	return f.Group
@@ -120,19 +122,35 @@ func (f *forkRun) followRandomRemedy(index seat.Index) {
 		return
 	}
 	chosen := drawElement(f.run, printed)
-	if arguments := strings.Fields(chosen[2]); chosen[1] != "replace" {
+	if arguments := strings.Fields(chosen[2]); chosen[1] == "recover" {
+		f.recoverWithoutLimit(index)
+	} else if chosen[1] != "replace" {
 		f.followRemedy(index, &status, chosen[1], arguments)
 	} else if target := f.parseSeat(arguments[0]); slices.Contains(arguments, "--withdraw") {
 		f.issueOrder("replace --withdraw", index, func(seat.Index) { f.withdrawReplacement(target) })
-	} else if !f.newMachines.Has(target) && f.hasOtherHolders(target) {
+	} else {
+		f.replaceMachine(target)
+	}
+	f.PushTopology(seat.Full)
+}
+
+// recoverWithoutLimit replaces some of the abandoned machines. The others return, with or without a conflicting log.
+func (f *forkRun) recoverWithoutLimit(waiting seat.Index) {
+	if plan, err := f.PlanRecovery(fleetstatus.RecoveryOptions{}); err == nil && !f.HasRecovery(plan.Order) {
+		f.issueRecovery(waiting, plan)
+		for index := range plan.Order.Abandoned.Filter(func(seat.Index) bool { return f.drawChance(0.5) }).All() {
+			f.replaceMachine(index)
+		}
+	}
+}
+
+func (f *forkRun) replaceMachine(target seat.Index) {
+	if !f.newMachines.Has(target) && f.hasOtherHolders(target) {
 		f.issueOrder("replace", target, func(seat.Index) { f.formerMachines = append(f.formerMachines, f.ReplaceMachine(target)) })
 		f.formerMachines[len(f.formerMachines)-1].Kill()
 		f.newMachines, f.seats[target].backups = f.newMachines.With(target), nil
 		f.Nodes[target].Start()
-	} else if f.newMachines.Has(target) && target != index && !f.Topology.GetMember(int(target)).IsLogAbandoned() {
-		f.issueOrder("replace", target, f.AbandonAwaitedLog)
 	}
-	f.PushTopology(seat.Full)
 }
 
 // withdrawReplacement gives the seat back to the last of its former machines.
@@ -154,21 +172,14 @@ func (f *forkRun) hasOtherHolders(target seat.Index) bool {
 	}).GetSize() >= seat.Threshold
 }
 
-// importKeys follows the command `node import-keys`, for each former machine that has a log.
-func (f *forkRun) importKeys() {
+// restoreKeys gives the group the keys of each former machine that has a log.
+func (f *forkRun) restoreKeys() {
 	if slices.ContainsFunc(f.keys, func(key keyring.Key) bool { _, err := f.Nodes[0].Ring.FindKey(key.ID); return err != nil }) {
-		f.CountMark("key of a discarded branch imported")
+		f.CountMark("key of a lost branch restored")
 	}
 	for _, former := range f.formerMachines {
-		rows, err := memkv.Open(former.Disk, LogStorePath)
-		if err != nil {
-			continue
-		}
-		if state, err := member.ReadCertifiedState(rows, f.GetScope(), former.Seat, roster.GetPublicKey(f.OperatorKey), &f.Topology.Groups[0].Checkpoint); err == nil {
-			order, _ := state.ExportKeys(0)
-			f.UpdateTopology(func(next *topology.Topology) { next.Groups[0].KeyImport = &order })
-			f.PushTopology(seat.Full)
-			f.AdvanceTime(time.Second)
+		if branch, err := f.ReadBranch(former); err == nil {
+			f.RestoreKeys(branch, f.Nodes[0])
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus/advice"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/ecdsa"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
@@ -166,10 +167,12 @@ func (n *Node) getConnectedPeers() seat.Set {
 	})
 }
 
-// GetStatus returns the member's status, or one with StateUnreachable if no member is open.
+// GetStatus returns the member's status with the remedy of `dilmun status`, or one with StateUnreachable if no member is open.
 func (n *Node) GetStatus() member.Status {
 	if n.Member != nil {
-		return n.Member.GetStatus()
+		status := n.Member.GetStatus()
+		status.Remedy = advice.DescribeRemedy(int(n.Seat), status.Remedy, &status.Recovery)
+		return status
 	}
 	status := member.Status{Leader: -1}
 	status.Seats[n.Seat].State = member.StateUnreachable

@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 )
 
@@ -24,7 +25,7 @@ const (
 )
 
 // orderPattern matches the command and the arguments of an order in a remedy.
-var orderPattern = regexp.MustCompile("`dilmun node ([a-z-]+) ([^`]+)`")
+var orderPattern = regexp.MustCompile("`dilmun (?:node|fleet) ([a-z-]+) ?([^`]*)`")
 
 // seatRecord is what the random test knows of one seat.
 type seatRecord struct {
@@ -121,16 +122,12 @@ func (r *run) followRemedy(index seat.Index, status *member.Status, command stri
 			r.checker.changes.staleUntil[index] = math.MaxInt64
 		}
 		r.issueOrder(command, index, r.DeclareIntact)
-	case command == "adopt-state":
-		adoption := topology.Adoption{BootID: status.BootID}
-		r.requireNoError(adoption.State.UnmarshalText([]byte(arguments[0])))
-		if orders.Adoption != adoption {
-			r.issueOrder(command, index, func(seat.Index) { r.AdoptState(adoption.State, seat.NewSet(index)) })
-		}
+	case command == "recover":
+		r.recoverGroup(index)
 	case slices.Contains(arguments, "--withdraw"):
 		// Only fork.go keeps a former machine.
 	case command == "replace" && r.parseSeat(arguments[0]) != index:
-		r.replaceAwaitedSeats(index)
+		// The simulator's orders name no roster, so none has to be repeated.
 	// A node that asks for its own replacement without a loss of data fails to converge.
 	case command == "replace" && record.isDegraded && !r.isReplacementRunning(index):
 		r.replaceSeat(index)
@@ -143,15 +140,13 @@ func (r *run) parseSeat(text string) seat.Index {
 	return seat.Index(number)
 }
 
-// replaceAwaitedSeats also replaces machines that are only cut off or stopped. Each counts as a lost disk; fork.go has no such limit.
-func (r *run) replaceAwaitedSeats(waiting seat.Index) {
-	var awaited seat.Set
-	for _, order := range orderPattern.FindAllStringSubmatch(r.seats[waiting].remedy, -1) {
-		if order[1] == "replace" && !strings.Contains(order[2], "--withdraw") {
-			awaited = awaited.With(r.parseSeat(strings.Fields(order[2])[0]))
-		}
+// recoverGroup also abandons machines that are only cut off or stopped, and replaces some of them. Each counts as a lost disk; fork.go has no such limit.
+func (r *run) recoverGroup(waiting seat.Index) {
+	plan, err := r.PlanRecovery(fleetstatus.RecoveryOptions{})
+	if err != nil || r.HasRecovery(plan.Order) {
+		return
 	}
-	unavailable := awaited | r.getDegradedSeats()
+	unavailable := plan.Order.Abandoned | r.getDegradedSeats()
 	// requireCoreRecovers needs every seat that it has not silenced, and a remedy from before it may name one of those.
 	if !r.isInjecting {
 		unavailable |= r.Blocked[waiting]
@@ -159,15 +154,23 @@ func (r *run) replaceAwaitedSeats(waiting seat.Index) {
 	if unavailable.GetSize() > maxDegradedCount || !r.isInjecting && r.now < r.faultsEndAt+orderDelay {
 		return
 	}
-	for index := range awaited.All() {
-		switch orders := r.Topology.GetMember(int(index)); {
-		case !orders.Replacement.IsPending(r.checker.state.Roster.Serials[index]):
-			r.degradeSeat(index)
+	r.issueRecovery(waiting, plan)
+	for index := range plan.Order.Abandoned.All() {
+		r.degradeSeat(index)
+		if !r.Topology.GetMember(int(index)).Replacement.IsPending(r.checker.state.Roster.Serials[index]) && r.drawChance(0.5) {
 			r.replaceSeat(index)
-		case !orders.IsLogAbandoned():
-			r.issueOrder("replace", index, r.AbandonAwaitedLog)
 		}
 	}
+}
+
+func (r *run) issueRecovery(waiting seat.Index, plan *fleetstatus.RecoveryPlan) {
+	if plan.Order.Abandoned != 0 {
+		r.CountMark("log abandoned")
+	}
+	if plan.Order.State != (topology.StateID{}) {
+		r.CountMark("surviving state ordered")
+	}
+	r.issueOrder("fleet recover", waiting, func(seat.Index) { r.SignRecovery(plan) })
 }
 
 func (r *run) replaceSeat(index seat.Index) {

@@ -1,12 +1,16 @@
 package simulator
 
 import (
-	"fmt"
-	"strings"
+	"slices"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 )
 
 func (g *Group) signTopology(next *topology.Topology) {
@@ -18,7 +22,7 @@ func (g *Group) signTopology(next *topology.Topology) {
 // UpdateTopology signs the next version. No running node knows it before PushTopology.
 func (g *Group) UpdateTopology(change func(*topology.Topology)) {
 	next := g.Topology.Clone()
-	next.Version++
+	next.Version, next.Groups[0].KeyRestore = next.Version+1, nil
 	change(next)
 	g.signTopology(next)
 }
@@ -46,7 +50,6 @@ func (g *Group) ReplaceMachine(index seat.Index) (previous *Node) {
 	g.UpdateTopology(func(next *topology.Topology) {
 		orders := next.GetMember(int(index))
 		orders.Replacement, orders.Lost = topology.Replacement{Serial: orders.Replacement.Serial + 1, MemberKey: key}, false
-		g.abandonAwaitedLog(next, index)
 	})
 	return previous
 }
@@ -57,22 +60,6 @@ func (g *Group) WithdrawReplacement(former *Node) {
 	g.Nodes[former.Seat].Kill()
 	g.Nodes[former.Seat] = former
 	former.Start()
-}
-
-// AbandonAwaitedLog repeats the replace order of a seat, for which a restart check now waits.
-func (g *Group) AbandonAwaitedLog(index seat.Index) {
-	g.UpdateTopology(func(next *topology.Topology) { g.abandonAwaitedLog(next, index) })
-}
-
-// abandonAwaitedLog follows the command `node replace`.
-func (g *Group) abandonAwaitedLog(next *topology.Topology, index seat.Index) {
-	for _, node := range g.Nodes {
-		if status := node.GetStatus(); node.GetState() == member.StateUnproven && strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d --abandon-log`", index)) {
-			g.CountMark("log abandoned")
-			next.GetMember(int(index)).AbandonLog(status.CertifiedIndex)
-			return
-		}
-	}
 }
 
 // ReadmitSeat signs a readmit order.
@@ -89,13 +76,65 @@ func (g *Group) DeclareIntact(index seat.Index) {
 	g.UpdateTopology(func(next *topology.Topology) { next.GetMember(int(index)).IntactBootID = bootID })
 }
 
-// AdoptState signs the order that lets the running members among seats adopt a surviving state.
-func (g *Group) AdoptState(state topology.StateID, seats seat.Set) {
+// PlanRecovery follows the command `fleet recover`.
+func (g *Group) PlanRecovery(options fleetstatus.RecoveryOptions) (*fleetstatus.RecoveryPlan, error) {
+	var status fleetstatus.GroupStatus
+	for index, node := range g.Nodes {
+		if claim := node.GetStatus().Recovery; claim.BootID != 0 && !g.Topology.GetMember(index).Lost {
+			status.Members[index] = &claim
+		}
+	}
+	return status.PlanRecovery(options)
+}
+
+// HasRecovery reports whether order is the last recovery order, apart from its serial.
+func (g *Group) HasRecovery(order topology.Recovery) bool {
+	last := g.Topology.Groups[0].Recovery
+	order.Serial = last.Serial
+	return order == last
+}
+
+// SignRecovery signs a recovery order under the next serial.
+func (g *Group) SignRecovery(plan *fleetstatus.RecoveryPlan) {
 	g.UpdateTopology(func(next *topology.Topology) {
-		for index := range seats.All() {
-			next.GetMember(int(index)).Adoption = topology.Adoption{BootID: g.Nodes[index].GetStatus().BootID, State: state}
+		group := &next.Groups[0]
+		plan.Order.Serial = group.Recovery.Serial + 1
+		if group.Recovery = plan.Order; plan.KeyRecovery != nil {
+			group.KeyRecoveries = append(slices.Clone(group.KeyRecoveries), *plan.KeyRecovery)
 		}
 	})
+}
+
+// ReadBranch returns the verified state in the log of a stopped machine.
+func (g *Group) ReadBranch(node *Node) (*groupstate.State, error) {
+	rows, err := memkv.Open(node.Disk.Clone(), LogStorePath)
+	if err != nil {
+		return nil, err
+	}
+	group := &g.Topology.Groups[0]
+	return member.ReadCertifiedState(rows, g.GetScope(), node.Seat, roster.GetPublicKey(g.OperatorKey), &group.Checkpoint, group.KeyRecoveries...)
+}
+
+// RestoreKeys follows the command `node restore-keys`, with the comparison of one current member. It returns that comparison's differences.
+func (g *Group) RestoreKeys(branch *groupstate.State, current *Node) (differences []groupstate.RestoreDifference) {
+	for _, part := range branch.SplitRestoreItems(branch.ListRestoreItems(), groupstate.MaxRestorePartSize) {
+		comparison, err := current.Member.CompareBranch(&part)
+		g.requireNoError(err)
+		missing := groupstate.RestorePart{UnlinkedDigest: part.UnlinkedDigest}
+		for _, position := range comparison.MissingItems {
+			missing.Items = append(missing.Items, part.Items[position])
+		}
+		differences = append(differences, comparison.Differences...)
+		g.UpdateTopology(func(next *topology.Topology) {
+			next.Groups[0].KeyRestore = &topology.KeyRestore{Data: codec.Marshal(missing)}
+		})
+		g.PushTopology(seat.NewSet(current.Seat))
+		g.WaitUntil(quorumTimeout, "the restored keys", func() bool {
+			comparison, err = current.Member.CompareBranch(&part)
+			return err == nil && len(comparison.MissingItems) == 0
+		})
+	}
+	return differences
 }
 
 // DeclareLost signs the statement that the seat's machine will not return.

@@ -46,7 +46,7 @@ var rareMarks = []string{
 	"member key rotated", "rejoin certified", "repeated creation answered", "seat expired", "seat readmitted",
 	"seat replaced", "seat frozen", "full catch-up page served", "order: declare-lost", "refusal: key_disabled", "final error: no_capacity",
 	"refusal: key_deleted", "refusal: permission_denied", "final error: conflict", "acknowledged: set_owner", "request of a revoked credential",
-	"declare-intact for a restored disk", "order: adopt-state", "log abandoned", "key of a discarded branch imported",
+	"declare-intact for a restored disk", "surviving state ordered", "log abandoned", "key of a lost branch restored",
 	"undetectable restore", "several restored seats beside 3 stale ones", "order: declare-intact", "return after the maximum absence",
 	"signature coordinated by the client", "signature: ed25519", "signature: bip340", "signature: ecdsa-secp256k1",
 	"theft: more than 3 members copied", "theft: repair served", "theft: reflected repair key", "theft: ECDSA signer unmasked", "deviation: early invitation", "record with a rogue commitment", "holders counted beside one corrupt member",

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"regexp"
 	"testing"
 	"time"
 
@@ -11,10 +10,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
-
-var adoptionOrderPattern = regexp.MustCompile("`dilmun node adopt-state ([^ ]+) ")
 
 // deleteLogs restarts nodes without their logs, requires that none recovers by itself, and returns the state in their remedy.
 func (c *cluster) deleteLogs(nodes ...*simulator.Node) topology.StateID {
@@ -34,14 +32,21 @@ func (c *cluster) requireAdoptionRemedy(nodes ...*simulator.Node) (state topolog
 	for _, node := range nodes {
 		require.Equal(c.t, member.StateRejoining, node.GetState())
 	}
-	match := adoptionOrderPattern.FindStringSubmatch(nodes[0].GetStatus().Remedy)
-	require.NotNil(c.t, match, nodes[0].GetStatus().Remedy)
-	require.NoError(c.t, state.UnmarshalText([]byte(match[1])))
-	return state
+	require.Contains(c.t, nodes[0].GetStatus().Remedy, recoveryRemedy)
+	return nodes[0].GetStatus().Recovery.State
+}
+
+// signAdoption signs order for the present starts of nodes alone, and abandons no seat. The members must be safe under any order.
+func (c *cluster) signAdoption(order topology.Recovery, nodes ...*simulator.Node) {
+	order.LostLogs, order.SharedIndex = getSeats(nodes...), order.State.Index
+	for _, node := range nodes {
+		order.BootIDs[node.Seat] = node.GetStatus().BootID
+	}
+	c.SignRecovery(&fleetstatus.RecoveryPlan{Order: order})
 }
 
 func (c *cluster) orderAdoption(state topology.StateID, nodes ...*simulator.Node) {
-	c.AdoptState(state, getSeats(nodes...))
+	c.signAdoption(topology.Recovery{State: state}, nodes...)
 	c.PushTopology(getSeats(nodes...))
 }
 
@@ -54,7 +59,11 @@ func TestOrderRecoversAGroupThatLostFourOrMoreLogs(t *testing.T) {
 			c.Nodes[0].RefreshKey(c.keyID)
 			c.WaitForConvergence(recoveryTimeout)
 			shardCount, lost := len(c.GetCertifiedState().Shards), c.Nodes[:counts.lost]
-			c.orderAdoption(c.deleteLogs(lost...), lost[:counts.ordered]...)
+			if state := c.deleteLogs(lost...); counts.ordered < counts.lost {
+				c.orderAdoption(state, lost[:counts.ordered]...)
+			} else {
+				c.abandonSeats()
+			}
 			c.requireRecovery()
 			require.Zero(t, c.Marks[markMissingShard])
 			require.Zero(t, c.Marks[markFreeze])
@@ -76,7 +85,7 @@ func TestAdoptionOrderCoversOnlyItsStateAndItsStart(t *testing.T) {
 	}
 	c.orderAdoption(topology.StateID{Index: state.Index, Digest: fmt.Sprintf("%064x", 1)}, lost...)
 	requireNoAdoption()
-	c.AdoptState(state, getSeats(lost...))
+	c.signAdoption(topology.Recovery{State: state}, lost...)
 	killNodes(lost...)
 	startNodes(lost...)
 	requireNoAdoption()

@@ -4,21 +4,15 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
@@ -79,14 +73,7 @@ func TestSlotThatAForkAssignsTwiceGivesTwoKeys(t *testing.T) {
 			require.NotEqual(t, keys[0].GetChainCode(), keys[1].GetChainCode())
 
 			// The procedure for a forked log keeps both keys.
-			rows, err := memkv.Open(honest[0].Disk, simulator.LogStorePath)
-			require.NoError(t, err)
-			discarded, err := member.ReadCertifiedState(rows, c.GetScope(), honest[0].Seat, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
-			require.NoError(t, err)
-			order, _ := discarded.ExportKeys(0)
-			c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].KeyImport = &order })
-			c.PushTopology(seat.NewSet(0, 1, 2, 5, 6))
-			c.AdvanceTime(time.Second)
+			c.restoreKeys(honest[0], honest[1], keys[0].ID)
 			honest[1].RefreshKey(keys[0].ID)
 			c.requireSeparateKeys(honest[1], keys[0], keys[1])
 			c.requireSeparateKeys(honest[1], keys[1], keys[0])

@@ -15,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
@@ -350,17 +351,7 @@ func TestRemediesReturnTheFourthShareAfterAPlainReplacement(t *testing.T) {
 				c.Nodes[former.Seat], lost = successor, append(slices.Clone(lost), successor)
 				successor.Start()
 				c.AdvanceTime(12 * time.Second)
-				_, arguments, _ := strings.Cut(lost[0].GetStatus().Remedy, "the runbook's order needs the arguments ")
-				stateText, _, _ := strings.Cut(arguments, " ")
-				var state topology.StateID
-				require.NoError(t, state.UnmarshalText([]byte(stateText)))
-				c.AdoptState(state, getSeats(lost...))
-				c.UpdateTopology(func(next *topology.Topology) {
-					for _, node := range lost {
-						next.GetMember(int(node.Seat)).Adoption.AllowsNoShares = true
-					}
-				})
-				c.PushTopology(seat.Full)
+				c.recoverGroup(fleetstatus.RecoveryOptions{AllowsNoShares: true})
 				c.AdvanceTime(12 * time.Second)
 				successor.Kill()
 				c.Nodes[former.Seat] = former

@@ -66,8 +66,7 @@ func TestNoMemberReportsADueDelayBeforeAnAdoptionIsLogged(t *testing.T) {
 	require.Zero(t, reportCount)
 
 	c.Intercept = nil
-	restartedAt := c.GetWallTime()
 	c.requireRecovery()
 	c.AdvanceTime(time.Minute)
-	require.GreaterOrEqual(t, c.requirePendingDeletion().DeleteAtMS, restartedAt.Add(auth.MinDeletionDelay).UnixMilli())
+	c.requireKeyState(c.Nodes[6], c.keyID, keyring.KeyDisabled)
 }

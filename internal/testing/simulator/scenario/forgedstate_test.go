@@ -3,7 +3,7 @@ package scenario
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +20,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
@@ -84,10 +85,9 @@ func (f *forgery) requireOwnerCheck() {
 	require.Equal(f.t, apierror.PermissionDenied, apierror.GetCode(call.Err))
 }
 
-// findStateID returns the state in a remedy, whether or not that names an order.
-func (c *cluster) findStateID(node *simulator.Node) (state topology.StateID) {
-	require.NoError(c.t, state.UnmarshalText([]byte(regexp.MustCompile("[0-9]+:[0-9a-f]{64}").FindString(node.GetStatus().Remedy))))
-	return state
+// findStateID returns the most recent state that a node knows of, whether or not its remedy names an order.
+func (c *cluster) findStateID(node *simulator.Node) topology.StateID {
+	return node.GetStatus().Recovery.State
 }
 
 // Members that adopted the forged state would sign without the owner.
@@ -98,9 +98,11 @@ func TestRemedyNamesNoStateThatAnotherSurvivorContradicts(t *testing.T) {
 		d.Signatures = roster.Signatures{}
 	})
 	for _, node := range lost {
-		require.NotRegexp(t, adoptionOrderPattern, node.GetStatus().Remedy)
-		require.Contains(t, node.GetStatus().Remedy, "nodes [5 6] have")
+		require.NotContains(t, node.GetStatus().Remedy, recoveryRemedy)
+		require.Contains(t, node.GetStatus().Remedy, "have another state")
 	}
+	_, err := f.PlanRecovery(fleetstatus.RecoveryOptions{AllowsUnsigned: true})
+	require.ErrorContains(t, err, "disagree")
 	f.corrupt.Kill()
 	f.AdvanceTime(2 * time.Second)
 	f.orderAdoption(f.requireAdoptionRemedy(lost...), lost...)
@@ -130,7 +132,7 @@ func TestNoMemberAdoptsTheForgedStateOfASoleSurvivor(t *testing.T) {
 			f, lost := startForgery(t, 6)
 			trueState := f.findStateID(lost[0])
 			f.forgeDescription(func(d *rejoin.Description) { modify(f, d) })
-			require.Equal(t, name != "no signatures", adoptionOrderPattern.MatchString(lost[0].GetStatus().Remedy))
+			require.Equal(t, name != "no signatures", strings.Contains(lost[0].GetStatus().Remedy, recoveryRemedy))
 			f.orderAdoption(f.findStateID(lost[0]), lost...)
 			f.AdvanceTime(12 * time.Second)
 			require.Zero(t, f.Marks["log: rejoined the group"])
@@ -170,12 +172,9 @@ func TestStateWithoutVerifiableSignaturesNeedsAnExplicitOrder(t *testing.T) {
 		startNodes(lost...)
 		c.AdvanceTime(12 * time.Second)
 		require.Contains(t, lost[0].GetStatus().Remedy, unsignedRemedy)
-		c.UpdateTopology(func(next *topology.Topology) {
-			for _, node := range lost {
-				next.GetMember(int(node.Seat)).Adoption = topology.Adoption{BootID: node.GetStatus().BootID, State: c.findStateID(node), AllowsUnsigned: true}
-			}
-		})
-		c.PushTopology(seat.Full)
+		_, err := c.PlanRecovery(fleetstatus.RecoveryOptions{})
+		require.ErrorContains(t, err, "--allow-unsigned")
+		c.recoverGroup(fleetstatus.RecoveryOptions{AllowsUnsigned: true})
 		c.requireRecovery()
 	}
 }
@@ -209,7 +208,7 @@ func TestCompactionWaitsForASignedSnapshotAndNeedsOnlyFourSigners(t *testing.T) 
 	rows, baseIndex := openLog()
 	require.Greater(t, baseIndex, lastSignedIndex)
 
-	// A key import refuses a log whose snapshot was replaced, even by a true one.
+	// A restore of keys refuses a log whose snapshot was replaced, even by a true one.
 	require.NoError(t, rows.Commit([]kv.Write{{Key: []byte("L\x00\x00\x00\x00\x00\x00\x00\x00"), Value: c.GetCertifiedState().EncodeSnapshot()}}))
 	_, err := member.ReadCertifiedState(rows, c.GetScope(), 6, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
 	require.ErrorContains(t, err, "signed snapshot")

@@ -32,7 +32,7 @@ func TestBothBranchesOfAForkRaiseAnAlert(t *testing.T) {
 				require.True(t, hasAlert(node, member.AlertLogConflict), "seat %d", node.Seat)
 				require.NotRegexp(t, "^run `dilmun node replace", node.GetStatus().Remedy)
 			}
-			require.NotZero(t, c.readStoredState(c.Nodes[6]).ForkReportIndex)
+			require.True(t, c.readStoredState(c.Nodes[6]).IsErasureHeld())
 		})
 	}
 }

@@ -33,5 +33,5 @@ func TestBranchesThatMeetExchangeFewRaftMessages(t *testing.T) {
 	require.Less(t, messageCount, 500)
 
 	c.AdvanceTime(2 * c.Topology.Settings.GetTickPeriod())
-	require.NotZero(t, c.readStoredState(c.Nodes[6]).ForkReportIndex, "the conflict starts an erasure hold")
+	require.True(t, c.readStoredState(c.Nodes[6]).IsErasureHeld(), "the conflict starts an erasure hold")
 }

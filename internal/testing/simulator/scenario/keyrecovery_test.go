@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -16,10 +15,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
-
-var keyRecoveryPattern = regexp.MustCompile("`dilmun node recover-keys [^ ]+ ([0-9a-f]{64}) ")
 
 // loseRotations rotates the member keys of lost without the other members, and restarts all without the logs of lost.
 func (c *cluster) loseRotations(lost ...*simulator.Node) {
@@ -37,9 +35,8 @@ func (c *cluster) loseRotations(lost ...*simulator.Node) {
 // buildKeyRecovery returns the order in the remedy of waiting, with the key of each running node.
 func (c *cluster) buildKeyRecovery(waiting *simulator.Node) (order roster.KeyRecovery) {
 	c.t.Helper()
-	match := keyRecoveryPattern.FindStringSubmatch(waiting.GetStatus().Remedy)
-	require.NotNil(c.t, match, waiting.GetStatus().Remedy)
-	require.NoError(c.t, order.RosterDigest.UnmarshalText([]byte(match[1])))
+	require.Contains(c.t, waiting.GetStatus().Remedy, "--member-key")
+	order.RosterDigest = waiting.GetStatus().Recovery.RosterWithoutKey.Digest
 	for index, node := range c.Nodes {
 		if node.IsRunning() {
 			current, _ := node.Keystore.GetMemberKeys()
@@ -47,6 +44,14 @@ func (c *cluster) buildKeyRecovery(waiting *simulator.Node) (order roster.KeyRec
 		}
 	}
 	return order
+}
+
+// recoverWithMemberKeys gives the one order of `fleet recover`, with the key of each running node.
+func (c *cluster) recoverWithMemberKeys() {
+	c.t.Helper()
+	_, err := c.PlanRecovery(fleetstatus.RecoveryOptions{})
+	require.ErrorContains(c.t, err, "--member-key")
+	c.recoverGroup(fleetstatus.RecoveryOptions{MemberKeys: c.buildKeyRecovery(c.Nodes[0]).Keys})
 }
 
 func (c *cluster) orderKeyRecovery(order roster.KeyRecovery) {
@@ -81,8 +86,7 @@ func TestKeyRecoveryNeedsOnlyOneSurvivingLog(t *testing.T) {
 			// The second adoption verifies the certificates of the first recovery.
 			for range 2 {
 				c.loseRotations(lost...)
-				c.orderKeyRecovery(c.buildKeyRecovery(lost[0]))
-				c.orderAdoption(c.requireAdoptionRemedy(lost...), lost...)
+				c.recoverWithMemberKeys()
 				c.requireRecoveredGroup()
 			}
 		})
@@ -96,14 +100,12 @@ func TestKeyRecoveryPrecedesTheAbandonmentOfADeadMachine(t *testing.T) {
 	c.loseRotations(lost...)
 	c.Nodes[6].Kill()
 	c.AdvanceTime(2 * time.Second)
-	require.Contains(t, lost[0].GetStatus().Remedy, "start nodes [6] or declare them lost")
 	c.DeclareLost(6)
 	c.PushTopology(seat.Full)
 	c.AdvanceTime(time.Second)
-	c.orderKeyRecovery(c.buildKeyRecovery(lost[0]))
-	c.orderAdoption(c.requireAdoptionRemedy(lost...), lost...)
-	c.AdvanceTime(12 * time.Second)
-	c.replaceAwaitedMachines(lost[0], 6)
+	c.recoverWithMemberKeys()
+	c.ReplaceMachine(6)
+	c.PushTopology(seat.Full)
 	c.Nodes[6].Start()
 	c.requireRecoveredGroup()
 }
@@ -211,14 +213,7 @@ func TestKeyRecoveryBeforeALostCheckpointRestoresSigning(t *testing.T) {
 	c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = lost[0].GetStatus().Roster })
 	c.loseRotations(lost...)
 	c.orderKeyRecovery(c.buildKeyRecovery(lost[0]))
-	var state topology.StateID
-	require.NoError(t, state.UnmarshalText([]byte(regexp.MustCompile("[0-9]+:[0-9a-f]{64}").FindString(lost[0].GetStatus().Remedy))))
-	c.UpdateTopology(func(next *topology.Topology) {
-		for index, node := range lost {
-			next.GetMember(index).Adoption = topology.Adoption{BootID: node.GetStatus().BootID, State: state, AllowsUnsigned: true}
-		}
-	})
-	c.PushTopology(seat.Full)
+	c.recoverGroup(fleetstatus.RecoveryOptions{AllowsUnsigned: true})
 	c.AdvanceTime(recoveryTimeout)
 	c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = lost[0].GetStatus().Roster })
 	c.PushTopology(seat.Full)
@@ -257,7 +252,7 @@ func TestGroupSignsAfterTheLossOfEveryLog(t *testing.T) {
 	c.loseRotations(c.Nodes[:]...)
 	c.AdvanceTime(recoveryTimeout)
 	c.requireEqualEpochs(c.Nodes[:]...)
-	require.NotContains(t, c.Nodes[0].GetStatus().Remedy, "dilmun node", "the test must give each printed order")
+	require.NotContains(t, c.Nodes[0].GetStatus().Remedy, "`dilmun", "the test must give each printed order")
 	c.expectSigningFailure(lostRecordsIssue, c.Nodes[0])
 }
 

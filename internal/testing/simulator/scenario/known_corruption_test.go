@@ -236,11 +236,7 @@ func TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint(t *testing.T) {
 		f.describeForgedSnapshot(d)
 		d.Signatures = roster.Signatures{}
 	})
-	c.UpdateTopology(func(next *topology.Topology) {
-		for _, node := range lost {
-			next.GetMember(int(node.Seat)).Adoption = topology.Adoption{BootID: node.GetStatus().BootID, State: c.findStateID(node), AllowsUnsigned: true}
-		}
-	})
+	c.signAdoption(topology.Recovery{State: c.findStateID(lost[0]), AllowsUnsigned: true}, lost...)
 	c.PushTopology(seat.Full)
 	c.AdvanceTime(recoveryTimeout)
 	lost[0].RequireSignature(c.keyID)

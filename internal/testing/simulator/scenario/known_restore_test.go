@@ -170,11 +170,7 @@ func TestReplacementsEndTheWaitOfARestoredMemberBehindCompaction(t *testing.T) {
 	c.AdvanceTime(10 * time.Second)
 	require.False(t, restored.Member.IsProven())
 	c.requireEqualEpochs(c.Nodes[3:]...)
-	for index := range seat.Index(3) {
-		c.ReplaceMachine(index)
-		c.AbandonAwaitedLog(index)
-	}
-	c.PushTopology(seat.Full)
+	c.replaceAwaitedMachines(restored, 0, 1, 2)
 	startNodes(c.Nodes[:]...)
 	c.AdvanceTime(recoveryTimeout)
 	c.Nodes[4].RequireSignature(c.keyID)
@@ -187,7 +183,8 @@ func TestDisabledKeyDoesNotSignAfterAnAdoption(t *testing.T) {
 	lost := c.Nodes[:4]
 	killNodes(c.Nodes[4:]...)
 	c.waitForLeader(lost...).RequireCall(c.newDisableRequest())
-	c.orderAdoption(c.deleteLogs(lost...), lost...)
+	c.deleteLogs(lost...)
+	c.abandonSeats()
 	c.waitForLeader(c.Nodes[:]...).RequireSignature(c.AcknowledgedKeys[1].ID)
 	c.expectDisabledKeyToSign("A recovery order undoes changes", lost[0])
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -24,6 +23,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/fixturetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
@@ -235,16 +235,20 @@ func TestMembersAdoptASnapshotOfAnEarlierFormat(t *testing.T) {
 		}
 		startNodes(c.Nodes[:]...)
 		c.AdvanceTime(3 * time.Second)
-		var state topology.StateID
-		require.NoError(t, state.UnmarshalText([]byte(regexp.MustCompile("[0-9]+:[0-9a-f]{64}").FindString(lost[0].GetStatus().Remedy))))
+		plan, planErr := c.PlanRecovery(fleetstatus.RecoveryOptions{AllowsUnsigned: !strings.HasSuffix(t.Name(), "format=4")})
+		require.NoError(t, planErr)
 		next := c.Topology.DraftSuccessor()
-		for index, node := range lost {
-			next.GetMember(index).Adoption = topology.Adoption{BootID: node.GetStatus().BootID, State: state, AllowsUnsigned: !strings.HasSuffix(t.Name(), "format=4")}
-		}
+		plan.Order.Serial = 1
+		next.Groups[0].Recovery = plan.Order
 		var err error
 		c.Topology, err = topology.Sign(next, c.OperatorKey)
 		require.NoError(t, err)
 		c.PushTopology(seat.Full)
+		// A lost log may have cancelled a pending recovery.
+		c.keys = slices.Clone(c.keys)
+		for i := range c.keys {
+			c.keys[i].Recovery = nil
+		}
 		c.requireWholeData()
 	})
 }

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -87,11 +86,7 @@ func TestPrintedAbandonmentAppliesBesideAShardWithThreeShares(t *testing.T) {
 	waiting.Reboot()
 	waiting.Start()
 	c.AdvanceTime(10 * time.Second)
-	for index := range seat.Index(3) {
-		require.Regexp(t, fmt.Sprintf(`replace %d --abandon-log.*shards \[%d\].*declare-lost %[1]d.*--force`, index, c.keyID.Shard), waiting.GetStatus().Remedy)
-		c.ReplaceMachine(index)
-	}
-	c.PushTopology(seat.Full)
+	c.replaceAwaitedMachines(waiting, 0, 1, 2)
 	startNodes(c.Nodes[:3]...)
 	c.AdvanceTime(recoveryTimeout)
 	require.Zero(t, waiting.GetStatus().Roster.Serials, "an abandonment alone gives up no shard")

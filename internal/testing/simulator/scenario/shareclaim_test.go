@@ -8,10 +8,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
@@ -65,9 +62,8 @@ func TestLaterSharesSignAfterTheAbandonmentOfASilentMember(t *testing.T) {
 			}
 			startNodes(c.Nodes[:6]...)
 			c.AdvanceTime(12 * time.Second)
-			c.orderAdoption(c.requireAdoptionRemedy(lost...), lost...)
+			c.abandonSeats(6)
 			c.AdvanceTime(12 * time.Second)
-			require.Contains(t, lost[0].GetStatus().Remedy, "`dilmun node replace 6 --abandon-log`")
 			former := c.ReplaceMachine(6)
 			c.PushTopology(seat.Full)
 			c.Nodes[6].Start()
@@ -76,14 +72,7 @@ func TestLaterSharesSignAfterTheAbandonmentOfASilentMember(t *testing.T) {
 			if !hasLaterLog {
 				return
 			}
-			rows, err := memkv.Open(former.Disk, simulator.LogStorePath)
-			require.NoError(t, err)
-			state, err := member.ReadCertifiedState(rows, c.GetScope(), former.Seat, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
-			require.NoError(t, err)
-			order, _ := state.ExportKeys(0)
-			c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].KeyImport = &order })
-			c.PushTopology(seat.Full)
-			c.AdvanceTime(time.Second)
+			c.restoreKeys(former, c.Nodes[6], created.ID)
 			c.Nodes[6].RequireSignature(created.ID)
 		})
 	}
@@ -101,8 +90,7 @@ func TestGroupSignsAfterTheLossOfAllLogsWithFourMemberKeys(t *testing.T) {
 	}
 	startNodes(c.Nodes[:]...)
 	c.AdvanceTime(12 * time.Second)
-	c.orderKeyRecovery(c.buildKeyRecovery(lost[0]))
-	c.orderAdoption(c.requireAdoptionRemedy(lost...), lost...)
+	c.recoverWithMemberKeys()
 	c.AdvanceTime(recoveryTimeout)
 	c.requireEqualEpochs(lost...)
 	lost[0].RequireSignature(c.keyID)

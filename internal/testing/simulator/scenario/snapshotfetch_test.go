@@ -12,6 +12,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
@@ -40,7 +42,8 @@ func TestSnapshotFetchKeepsChangesAndShardFiles(t *testing.T) {
 			restored.Reboot()
 			restored.Start()
 			c.AdvanceTime(10 * time.Second)
-			c.replaceAwaitedMachines(restored, 0)
+			c.signAdoption(topology.Recovery{Abandoned: seat.NewSet(0)}, restored)
+			c.PushTopology(seat.Full)
 			c.AdvanceTime(2 * time.Second)
 			require.False(t, restored.Member.IsProven())
 			c.replaceAwaitedMachines(restored, 1, 2)
@@ -98,7 +101,6 @@ func restoreBehindRotation(t *testing.T) *cluster {
 	return c
 }
 
-// The command abandons no log while a waiting member's remedy lacks the order.
 func TestRebootedPeersOfARestoredMemberAskForTheAbandonment(t *testing.T) {
 	c := restoreBehindRotation(t)
 	for _, node := range c.Nodes[4:] {
@@ -106,9 +108,8 @@ func TestRebootedPeersOfARestoredMemberAskForTheAbandonment(t *testing.T) {
 	}
 	startNodes(c.Nodes[3:]...)
 	c.AdvanceTime(recoveryTimeout)
-	const order = "node replace 0 --abandon-log"
-	require.Contains(t, c.Nodes[3].GetStatus().Remedy, order)
-	require.Contains(t, c.Nodes[4].GetStatus().Remedy, order)
+	require.Contains(t, c.Nodes[3].GetStatus().Remedy, recoveryRemedy)
+	require.Contains(t, c.Nodes[4].GetStatus().Remedy, recoveryRemedy)
 }
 
 func TestRestoredMemberWithAnOldRosterSignsAfterDeclareIntact(t *testing.T) {

@@ -10,10 +10,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
@@ -41,10 +40,14 @@ func (c *cluster) declareIntact(nodes ...*simulator.Node) {
 	c.AdvanceTime(5 * time.Second)
 }
 
-// replaceAwaitedMachines follows the remedy of waiting, and returns the former machines, stopped.
+// replaceAwaitedMachines follows the remedy of waiting, replaces the abandoned machines, and returns them, stopped.
 func (c *cluster) replaceAwaitedMachines(waiting *simulator.Node, seats ...seat.Index) (former []*simulator.Node) {
+	require.Contains(c.t, waiting.GetStatus().Remedy, recoveryRemedy)
+	plan, err := c.PlanRecovery(fleetstatus.RecoveryOptions{})
+	require.NoError(c.t, err)
+	c.SignRecovery(plan)
 	for _, index := range seats {
-		require.Contains(c.t, waiting.GetStatus().Remedy, fmt.Sprintf("`dilmun node replace %d --abandon-log`", index))
+		require.True(c.t, plan.Order.Abandoned.Has(index))
 		former = append(former, c.ReplaceMachine(index))
 	}
 	killNodes(former...)
@@ -80,13 +83,7 @@ func TestWrongReplacementsGiveNoKeyTwiceAndLoseNone(t *testing.T) {
 	c.Nodes[0].RefreshKey(c.keyID)
 	killNodes(former...)
 	require.Error(t, c.Nodes[0].RunCall(c.NewSignRequest(first.ID)).Err)
-	rows, err := memkv.Open(former[0].Disk, simulator.LogStorePath)
-	require.NoError(t, err)
-	branch, err := member.ReadCertifiedState(rows, c.GetScope(), former[0].Seat, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
-	require.NoError(t, err)
-	order, _ := branch.ExportKeys(0)
-	c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].KeyImport = &order })
-	c.PushTopology(seat.Full)
+	c.restoreKeys(former[0], c.Nodes[0], first.ID)
 	c.AdvanceTime(5 * time.Second)
 	for _, id := range []keyid.ID{c.keyID, first.ID} {
 		c.requireSignatureBy(getSeats(c.Nodes[3:]...), id)
@@ -103,11 +100,7 @@ func TestAnswersOfNewMachinesProveNoMember(t *testing.T) {
 	}
 	startNodes(c.Nodes[:]...)
 	c.requireUnproven(c.Nodes[:4]...)
-	for _, node := range c.Nodes[4:] {
-		require.Contains(t, c.Nodes[0].GetStatus().Remedy, fmt.Sprintf("`dilmun node replace %d --abandon-log`", node.Seat))
-		c.AbandonAwaitedLog(node.Seat)
-	}
-	c.PushTopology(seat.Full)
+	c.abandonSeats(4, 5, 6)
 	c.requireRecovery()
 }
 
@@ -142,11 +135,13 @@ func TestAdoptionAndDeclareIntactKeepTheShardOfAnAbsentLog(t *testing.T) {
 func TestReplacementEndsNoWaitWhileAShardFileIsAheadOfTheLog(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	c.loseLogsAfterARefresh(c.Nodes[5])
-	require.NotContains(t, c.Nodes[2].GetStatus().Remedy, "node replace")
+	_, err := c.PlanRecovery(fleetstatus.RecoveryOptions{})
+	require.ErrorContains(t, err, "the disks of nodes [2 3 4] show a later state")
+	require.NotContains(t, c.Nodes[2].GetStatus().Remedy, recoveryRemedy)
 	require.Contains(t, c.Nodes[2].GetStatus().Remedy, "the disks of nodes [2 3 4] show a later state")
 
 	informed := c.ReplaceMachine(6)
-	c.UpdateTopology(func(next *topology.Topology) { next.GetMember(6).AbandonLog(c.Nodes[2].GetStatus().CertifiedIndex) })
+	c.signAdoption(topology.Recovery{Abandoned: seat.NewSet(6)}, c.Nodes[:6]...)
 	c.PushTopology(seat.Full)
 	c.requireUnproven(c.Nodes[2:6]...)
 	c.UpdateTopology(func(next *topology.Topology) { next.GetMember(6).Replacement.IsWithdrawn = true })
@@ -165,7 +160,9 @@ func TestMembersWithUnmountedVolumesAdoptNoState(t *testing.T) {
 	}
 	startNodes(unmounted...)
 	c.AdvanceTime(5 * time.Second)
-	require.NotContains(t, unmounted[0].GetStatus().Remedy, "adopt-state")
+	require.NotContains(t, unmounted[0].GetStatus().Remedy, recoveryRemedy)
+	_, err := c.PlanRecovery(fleetstatus.RecoveryOptions{})
+	require.ErrorContains(t, err, "nodes [0 1 2 3] have no shard files")
 	c.orderAdoption(state, unmounted...)
 	c.AdvanceTime(10 * time.Second)
 	require.Equal(t, member.StateRejoining, unmounted[0].GetState())
@@ -252,7 +249,7 @@ func TestAdoptionOrderForgetsNoCreationOfTheLastTickPeriod(t *testing.T) {
 	state := topology.StateID{Index: c.GetCertifiedState().Index, Digest: fmt.Sprintf("%064x", 1)}
 	request := c.newCreateRequest(keyid.Ed25519, 1)
 	created := c.Nodes[1].RequireCall(request).Keys[0]
-	c.AdoptState(state, seat.NewSet(0))
+	c.signAdoption(topology.Recovery{State: state}, c.Nodes[0])
 	killNodes(c.Nodes[:]...)
 	c.requireRecovery()
 	require.Equal(t, created.ID, c.Nodes[1].RequireCall(c.AuthorizeRequest(*request)).Keys[0].ID)
@@ -271,7 +268,7 @@ func TestCreationThatRacesWithAnAdoptionKeepsItsKey(t *testing.T) {
 	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
 		return p.From != responder && (p.To != responder || message.Heartbeat != nil)
 	})
-	c.AdoptState(topology.StateID{Index: index, Digest: fmt.Sprintf("%064x", 1)}, getSeats(responder))
+	c.signAdoption(topology.Recovery{State: topology.StateID{Index: index, Digest: fmt.Sprintf("%064x", 1)}}, responder)
 	c.PushTopology(seat.Full.Without(responder.Seat))
 	c.AdvanceTime(3 * time.Second)
 	c.requireRecovery()
@@ -294,6 +291,7 @@ func TestMembersWithoutALogAskForNoReplacementBesideStaleLogs(t *testing.T) {
 	c.AdvanceTime(5 * time.Second)
 	require.Contains(t, c.Nodes[2].GetStatus().Remedy, "start or reconnect nodes [6]")
 	require.NotContains(t, c.Nodes[2].GetStatus().Remedy, "dilmun node")
+	require.NotContains(t, c.Nodes[2].GetStatus().Remedy, recoveryRemedy)
 	c.orderAdoption(c.deleteLogs(c.Nodes[2:6]...), c.Nodes[2:6]...)
 	c.requireRecovery()
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
-func TestImportRestoresTheLabelOfAnOlderKeyWithoutAdmin(t *testing.T) {
+func TestRestoreAddsTheLabelOfAnOlderKeyWithoutAdmin(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	reader := c.openClientWithRoles("reader", "read")
 	older, err := c.sdk.CreateKey(c.ctx, client.Ed25519, client.CreateOptions{RequestID: "signup"})
@@ -26,7 +26,7 @@ func TestImportRestoresTheLabelOfAnOlderKeyWithoutAdmin(t *testing.T) {
 	c.migrateOperators()
 	c.requireCommand(nil, "credential", "revoke", "admin", "--operator-key", filepath.Join(c.GetDirectory(), "alice.key"))
 
-	c.runOrder("node", "import-keys", "4", logPath)
+	c.runOrder("node", "restore-keys", "4", logPath)
 	found, err := reader.FindKey(c.ctx, client.Ed25519, "user")
 	require.NoError(t, err)
 	require.Equal(t, older.ID, found.ID)
@@ -42,10 +42,10 @@ func TestOneClientPushesSeveralPartsOfTheLargestSize(t *testing.T) {
 	require.NoError(t, err)
 	defer sdk.Close()
 	// The part has only a field that no release knows, whose header takes 7 bytes.
-	part := codec.Marshal(map[int][]byte{0: make([]byte, groupstate.MaxImportPartSize-7)})
-	require.Len(t, part, groupstate.MaxImportPartSize)
+	part := codec.Marshal(map[int][]byte{0: make([]byte, groupstate.MaxRestorePartSize-7)})
+	require.Len(t, part, groupstate.MaxRestorePartSize)
 	for range 4 {
-		require.NoError(t, operator.ImportKeys(0, topology.KeyImport{Data: part}))
+		require.NoError(t, operator.RestoreKeys(0, topology.KeyRestore{Data: part}))
 		_, err := sdk.PushTopology(c.ctx, operator.Topology.Document)
 		require.NoError(t, err)
 	}

@@ -7,22 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 )
 
-func TestImportFailsAndNamesAKeyThatArrivesAsDeleted(t *testing.T) {
+func TestRestoreFailsAndNamesAKeyThatArrivesAsDeleted(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	c.waitForEpochs(c.createKeys(1), allNodes...)
 	key := c.restoreBesideStaleNodes(client.CreateOptions{})
 	logPath := filepath.Join(c.copyDisk(4).dataDirectory, "log.db")
 	c.replaceAwaitedNodes(3, 4, 5, 6)
 
-	// A deletion takes at least 5 minutes, so an earlier import adds the record that an erased slot would yield.
+	// A deletion takes at least 5 minutes, so an earlier order adds the record that an erased slot would yield.
 	operator, err := provision.OpenOperator(c.GetDirectory())
 	require.NoError(t, err)
 	rows, err := kv.OpenBolt(logPath)
@@ -32,18 +35,13 @@ func TestImportFailsAndNamesAKeyThatArrivesAsDeleted(t *testing.T) {
 	require.NoError(t, rows.Close())
 	id := c.parseKeyID(key)
 	state.GetShard(id.Shard).Slots[id.Slot].State = keyring.KeyDeleted
-	order, _ := state.ExportKeys(0)
-	require.NoError(t, operator.ImportKeys(0, order))
+	require.NoError(t, operator.RestoreKeys(0, topology.KeyRestore{Data: codec.Marshal(groupstate.RestorePart{Items: state.ListRestoreItems()})}))
 	require.NoError(t, operator.Close())
 	c.requireCommand(nil, "fleet", "push")
 
 	for range 2 {
-		_, stderr, err := c.runCommand("node", "import-keys", "4", logPath)
+		_, stderr, err := c.runCommand("node", "restore-keys", "4", logPath)
 		require.Error(t, err)
-		require.Contains(t, stderr, "key "+key.ID+" is deleted")
-		require.NotContains(t, stderr, "--after 0")
+		require.Contains(t, stderr, "key "+key.ID+" cannot sign")
 	}
-	_, stderr, err := c.runCommand("node", "import-keys", "4", logPath, "--after", "1000000")
-	require.Error(t, err)
-	require.Contains(t, stderr, "--after 0")
 }
