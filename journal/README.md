@@ -54,6 +54,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [When a started member may act on its disk](start-up-rule.md)
 - [How a member with an empty or old disk returns](rejoin.md)
 - [Recovery orders that may be wrong](recovery-orders.md)
+- [One recovery order, and no merge](one-recovery-order.md)
 - [Signatures for an adopted state](signed-state.md)
 - [Measuring absence](absence.md), replaced by [admission by evidence](admission-by-evidence.md)
 - [What a corrupt leader may consume](leader-budgets.md)

@@ -1,0 +1,39 @@
+# One recovery order, and no merge
+
+## Problem
+
+Release 9fe3d9d had three recovery orders, each for one group, and merged a forked log afterwards. After a power cut with one dead machine per group, nothing could be changed until each had been replaced.
+The merge tried to replay what the lost branch had meant: cancelled deletions, passes between groups, batches of the first release. It took 1,500 lines in `groupstate`, and left six known issues.
+Because a power cut looks like the restore of 4 disks, each one postponed erasure by 30 days, and so did the upgrade from 51e2c67.
+A corrupt leader could also mark different entries as committed on two sets of 3. No 4 members then signed one entry, no alert fired, and no order helped.
+
+## Decisions
+
+| question | options | choice |
+| --- | --- | --- |
+| What ends the wait for a silent member | Its replacement, as before; or an order that only gives up its log. | The order. The member returns by itself if its log is a prefix, which is the usual case. |
+| A deletion that the lost branch may have cancelled | Complete it, keep the shares for 30 days, and let an import undo it; or suspend it. | Suspend it, and end it if a log is lost. A wrong cancellation loses no key, and no record is ever rewritten. |
+| A member that returns with a conflicting log | Archive the log and rejoin by itself; or wait for a replacement. | Replacement. Its member key and its shares may belong to the other branch, so a rejoin works only sometimes. Its log stays until `node install` archives it. |
+| Which erasures wait after an order | All until an order; none; or those of shards that assigned a slot between the shared state and the order's entry. | The last. The order closes every other slot, so only the survivors' uncertified entries can share one with the lost branch. |
+| What a restore sends | The entries after a shared index, with a proof that nothing is omitted; or whatever the group lacks. | The command reads the whole log and asks the members what is missing. So there is no index to guess, no order of parts, and no report in the state. |
+| Where the advice is written | In `control/member`, parsed again by the command. | Members return a typed status. One function plans the order from it, for the command and the simulator. |
+| A halted log | Discard uncertified entries after a timeout. | Only by the order. The leader may hold a certificate, so those entries are an abandoned branch. |
+
+## Review
+
+A second model reviewed the rules before they were built, and found four faults in them:
+
+| finding | fix |
+| --- | --- |
+| A loss ended the wait for all abandoned seats. Their conflict replies then counted again, and halted a group of 4. | A seat stays awaited until its own return, rejoin or replacement. |
+| A returning member with a longer log and a higher term could win the election. | Its log messages count only once it has caught up past the order's entry. |
+| The hold began at the loss. A key could be deleted and erased before the branch returned. | It begins at the order's entry. |
+| A member that postponed the discarding of its entries could discard ones that it had signed since. | It decides once, when it gets the order. |
+
+## What it costs
+
+- Erasure follows a deletion by one tick, and waits while only 4 members run.
+- If every disk with a branch is restored, no member notices, and a deletion can erase a key of that branch. Before, the 30 days after each power cut covered that.
+- A restore no longer undoes a deletion that only the lost branch cancelled, if it has completed without any order.
+- A restore lists every record that differs, also those that the surviving branch has changed since.
+- Adoption can no longer be ordered without giving up the silent members' logs.
