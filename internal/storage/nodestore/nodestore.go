@@ -59,8 +59,8 @@ type Files struct {
 	logs [len(logNames)]*os.File
 	// copyDirectory is the rescue copy of Keystore, whether or not it exists.
 	copyDirectory string
-	// rescuedParts holds the names of the parts of copyDirectory that are complete.
-	rescuedParts map[string]bool
+	// rescuedParts holds, for each complete part of copyDirectory, the files that it has added.
+	rescuedParts map[string]fileVersions
 }
 
 // Open opens the keystore, and merges its rescue copy into the configured paths. On success that copy is erased.
@@ -69,7 +69,7 @@ func Open(config Config) (*Files, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Files{Keystore: keys, config: config, copyDirectory: config.getCopyDirectory(keys), rescuedParts: map[string]bool{}}
+	f := &Files{Keystore: keys, config: config, copyDirectory: config.getCopyDirectory(keys), rescuedParts: map[string]fileVersions{}}
 	if err := f.restoreData(); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot restore the rescue copy %s: %w", f.copyDirectory, err), f.Close())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -66,14 +67,49 @@ func (f *Files) WriteRescueCopy(loss Loss) error {
 	return errors.Join(errs...)
 }
 
+// fileVersions holds the size and the modification time by path.
+type fileVersions map[string][2]int64
+
+func getFileVersion(path string) [2]int64 {
+	info, err := os.Stat(path)
+	if err != nil {
+		return [2]int64{-1}
+	}
+	return [2]int64{info.Size(), info.ModTime().UnixNano()}
+}
+
+func (v fileVersions) hasChanged() bool {
+	for path, version := range v {
+		if getFileVersion(path) != version {
+			return true
+		}
+	}
+	return false
+}
+
+// writePart calls write unless the part is complete and unchanged. Whatever removed the node's files can remove the copy too.
 func (f *Files) writePart(name string, write func() error) error {
-	if f.rescuedParts[name] {
+	if versions, isComplete := f.rescuedParts[name]; isComplete && !versions.hasChanged() {
 		return nil
 	}
+	delete(f.rescuedParts, name)
 	if err := write(); err != nil {
 		return fmt.Errorf("cannot write the rescue copy: %w", err)
 	}
-	f.rescuedParts[name] = true
+	versions := fileVersions{}
+	err := filepath.WalkDir(f.copyDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			versions[path] = getFileVersion(path)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("cannot list the rescue copy: %w", err)
+	}
+	for _, others := range f.rescuedParts {
+		maps.DeleteFunc(versions, func(path string, _ [2]int64) bool { _, isOther := others[path]; return isOther })
+	}
+	f.rescuedParts[name] = versions
 	return nil
 }
 
@@ -109,7 +145,7 @@ func (f *Files) ReduceRescueCopy(loss Loss) error {
 	if err := f.writeKeystore(memberKeyPartName); err != nil {
 		return err
 	}
-	f.rescuedParts = map[string]bool{memberKeyPartName: true}
+	f.rescuedParts = map[string]fileVersions{memberKeyPartName: f.rescuedParts[memberKeyPartName]}
 	return eraseParts(f.copyDirectory, keystorePartName, dataPartName)
 }
 
