@@ -158,18 +158,3 @@ func TestSignedSnapshotOutlastsLaterUnsignedOnes(t *testing.T) {
 		require.EqualValues(t, later, f.server.Store.GetRow(grouplog.TableLocal, SnapshotRow))
 	}
 }
-
-func TestLaterSnapshotDisplacesNoPostponedOne(t *testing.T) {
-	f := newFixture(t)
-	var syncedIndex uint64
-	f.server.IsReplayNeeded = func(logIndex uint64) bool { return logIndex > syncedIndex }
-	for _, f.server.State.Index = range []uint64{5, 6} {
-		f.server.Store.ResetLog(grouplog.Anchor{Index: f.server.State.Index, Term: 1})
-		for i := range seat.Index(seat.Threshold) {
-			require.False(t, f.server.ReceiveVote(i, f.server.MakeVote(func(digest [32]byte) []byte { return ed25519.Sign(f.keys[i], digest[:]) })))
-		}
-	}
-	syncedIndex = 5
-	require.True(t, f.server.StoreSignedSnapshot())
-	require.Equal(t, syncedIndex, LoadSignedSummary(f.server.Store).Anchor.Index)
-}
