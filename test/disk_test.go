@@ -20,6 +20,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
@@ -105,12 +106,13 @@ func (c *cluster) getShare(shard storedShard, key client.Key) []byte {
 // readTweak returns what each signer adds to its stored share of key. The node is stopped or idle.
 func (c *cluster) readTweak(node int, key client.Key) (tweak curve.Scalar) {
 	c.t.Helper()
-	rows, err := kv.OpenBolt(filepath.Join(c.copyDirectory(c.GetDataDirectory(node)), "log.db"))
+	dataDirectory := c.copyDirectory(c.GetDataDirectory(node))
+	rows, err := kv.OpenBolt(filepath.Join(dataDirectory, "log.db"))
 	require.NoError(c.t, err)
 	defer rows.Close()
 	var operatorKey roster.Key
 	require.NoError(c.t, operatorKey.UnmarshalText([]byte(c.loadProfile().OperatorPublicKey)))
-	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: c.loadTopology().ClusterID}, seat.Index(node), operatorKey, nil)
+	state, err := member.ReadCertifiedState(rows, nodestore.OpenChunks(dataDirectory), roster.Scope{ClusterID: c.loadTopology().ClusterID}, seat.Index(node), operatorKey, nil)
 	require.NoError(c.t, err)
 	id := c.parseKeyID(key)
 	record, err := state.GetShardKeys(id.Shard).FindKey(id)

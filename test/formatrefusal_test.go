@@ -16,7 +16,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 )
 
 // requireFormatRefusal runs a stopped node with binary, which must exit, name the format and keep the log.
@@ -68,14 +70,18 @@ func TestLastReleaseRefusesUpgradedData(t *testing.T) {
 
 func TestNodeRefusesALogOfALaterFormat(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
-	// The header and the snapshot are the first rows of their tables. A later format may give each other key a new type.
-	for node, table := range []grouplog.Table{'h', grouplog.TableLocal} {
+	// A later format may give each other key of the header or the manifest a new type.
+	later := chunkstore.WrapBytes(codec.Marshal(map[int]any{1: 99, 3: "text"}))
+	header := kv.Write{Key: binary.BigEndian.AppendUint64([]byte{'h'}, 0), Value: later.Encode()}
+	restartRoot := kv.Write{Key: binary.BigEndian.AppendUint64([]byte{byte(grouplog.TableSnapshots)}, 2), Value: codec.Marshal(later.GetRef())}
+	for node, write := range []kv.Write{header, restartRoot} {
 		require.NoError(t, c.StopNode(c.ctx, node))
+		require.NoError(t, nodestore.OpenChunks(c.GetDataDirectory(node)).WriteChunk(later))
 		rows, err := kv.OpenBolt(filepath.Join(c.GetDataDirectory(node), "log.db"))
 		require.NoError(t, err)
-		require.NoError(t, rows.Commit([]kv.Write{{Key: binary.BigEndian.AppendUint64([]byte{byte(table)}, 0), Value: codec.Marshal(map[int]any{1: 99, 3: "text"})}}))
+		require.NoError(t, rows.Commit([]kv.Write{write}))
 		require.NoError(t, rows.Close())
 		// A later release also raises the header's format. Beside the present header, a node may write before it reads the snapshot.
-		require.True(t, c.requireFormatRefusal(executable, node) || table == grouplog.TableLocal, "a file changed")
+		require.True(t, c.requireFormatRefusal(executable, node) || node == 1, "a file changed")
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 )
 
 func TestRestoreFailsAndNamesAKeyThatArrivesAsDeleted(t *testing.T) {
@@ -30,7 +31,7 @@ func TestRestoreFailsAndNamesAKeyThatArrivesAsDeleted(t *testing.T) {
 	require.NoError(t, err)
 	rows, err := kv.OpenBolt(logPath)
 	require.NoError(t, err)
-	state, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: operator.Topology.ClusterID}, 4, operator.Manifest.OperatorKey, nil)
+	state, err := member.ReadCertifiedState(rows, nodestore.OpenChunks(filepath.Dir(logPath)), roster.Scope{ClusterID: operator.Topology.ClusterID}, 4, operator.Manifest.OperatorKey, nil)
 	require.NoError(t, err)
 	require.NoError(t, rows.Close())
 	id := c.parseKeyID(key)

@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 )
 
 func TestLogThatStopsAfterACheckpointHasAVerifiableSnapshot(t *testing.T) {
@@ -24,7 +25,7 @@ func TestLogThatStopsAfterACheckpointHasAVerifiableSnapshot(t *testing.T) {
 	rows, err := kv.OpenBolt(s.getPath("cluster/nodes/0/data/log.db"))
 	require.NoError(t, err)
 	defer rows.Close()
-	_, err = member.ReadCertifiedState(rows, roster.Scope{ClusterID: signed.ClusterID}, 0, manifest.OperatorKey, &checkpoint)
+	_, err = member.ReadCertifiedState(rows, nodestore.OpenChunks(s.getPath("cluster/nodes/0/data")), roster.Scope{ClusterID: signed.ClusterID}, 0, manifest.OperatorKey, &checkpoint)
 	require.NoError(t, err)
 }
 

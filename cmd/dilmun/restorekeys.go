@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus/advice"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
 )
 
 const (
@@ -121,7 +123,7 @@ func (c *nodeRestoreKeysCommand) readBranch(session *operatorSession) (*groupsta
 	if c.AllowUnsigned {
 		checkpoint = nil
 	}
-	branch, err := member.ReadCertifiedState(rows, roster.Scope{ClusterID: session.Topology.ClusterID, Group: group}, index, session.Manifest.OperatorKey,
+	branch, err := member.ReadCertifiedState(rows, nodestore.OpenChunks(filepath.Dir(c.LogFile)), roster.Scope{ClusterID: session.Topology.ClusterID, Group: group}, index, session.Manifest.OperatorKey,
 		checkpoint, session.Topology.Groups[group].KeyRecoveries...)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a whole log store of node %d, or is unsigned: %w", c.LogFile, c.Node, err)

@@ -121,6 +121,7 @@ func (m *storedMember) open() (err error) {
 	m.Member, err = member.Open(member.Config{
 		Group: n.group, Seat: n.seat, OperatorKey: n.config.OperatorPublicKey, Topology: current,
 		Keystore: m.keystore, Shards: n.files.Shards, Store: store, Witness: n.witness, Ring: n.ring,
+		Chunks: nodestore.OpenChunks(n.config.DataDirectory), StartTask: n.driver.startTask,
 		Clock: systemClock{}, Network: controlNetwork{n.transport}, Logger: n.logger, JitterSeed: rand.Uint64(),
 		OnTopology: n.publishTopology, OnMemberKeys: m.publishMemberKeys, OnKeyChanges: n.recordKeyChanges, GetRenewalTime: n.direct.GetRenewalTime,
 		GetResponsivePeers: func() seat.Set { return n.transport.GetResponsivePeers(transport.Control) },
@@ -131,6 +132,9 @@ func (m *storedMember) open() (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if m.GetSnapshotCopy() != nil {
+		n.files.SetChunkCopy(nil)
 	}
 	return m.bindKeystore()
 }
@@ -156,6 +160,10 @@ func (m *storedMember) Shutdown(cause error) {
 	n := m.node
 	if m.Member != nil {
 		n.certifiedAnchor = m.GetCertifiedAnchor()
+		// A member without a log leaves the copy of an earlier one, which may have the only records of the keys.
+		if chunks := m.GetSnapshotCopy(); chunks != nil {
+			n.files.SetChunkCopy(chunks)
+		}
 	}
 	isMissing := cause != nil && n.files.CheckPaths() != nil
 	if isMissing && m.Member != nil && (errors.Is(cause, vfs.ErrUnlinked) || errors.Is(cause, fs.ErrNotExist)) {

@@ -121,6 +121,17 @@ func (d *driver) handleFailure(err error) {
 
 func (d *driver) start() { go d.run() }
 
+// startTask implements member.Config.StartTask.
+func (d *driver) startTask(task func()) {
+	go func() {
+		task()
+		select {
+		case d.calls <- func(controlPlane) {}:
+		default: // The queued calls cause a Flush too.
+		}
+	}()
+}
+
 // stop ends the goroutine and closes the control plane.
 func (d *driver) stop() {
 	close(d.stopping)

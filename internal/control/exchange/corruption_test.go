@@ -66,8 +66,7 @@ func TestRogueCommitmentDoesNotTakeOverAnUpdateKey(t *testing.T) {
 			record := exchangetest.CloneValue(t, original)
 			// Among the participants, only seats 0 and 1 hold the seed of the pair {2, 3}.
 			number := slices.Index(sharing.RefreshSets, seat.NewSet(2, 3))
-			forecast, err := groupstate.DecodeSnapshot(g.State.EncodeSnapshot(), roster.Key{})
-			require.NoError(t, err)
+			forecast := exchangetest.CloneState(t, g.State, roster.Key{})
 			require.Empty(t, forecast.ApplyEntry(groupstate.EncodeEntry(original, nil), [32]byte{}).Errors)
 			honestKey := forecast.Shards[0].UpdateKeys[absent]
 			rogue := nistec.NewP256Point().Negate(decodePoint(t, honestKey))

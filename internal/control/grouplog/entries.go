@@ -96,14 +96,14 @@ func (s *Store) CompactEntries(index uint64) {
 	s.links = append([]link(nil), s.links[count:]...)
 	s.header.Base = base
 	for _, table := range []Table{tableLinks, tableData, tableCertificates} {
-		s.deleteRows(table, 0, index+1)
+		s.DeleteRows(table, 0, index+1)
 	}
 }
 
 // ResetLog replaces the log with an empty one that is certified through base.
 func (s *Store) ResetLog(base Anchor) {
 	for _, table := range []Table{tableLinks, tableData, tableCertificates} {
-		s.deleteRows(table, 0, s.GetLastIndex()+1)
+		s.DeleteRows(table, 0, s.GetLastIndex()+1)
 	}
 	s.links, s.retainedBytes, s.header.UpgradeIndex = nil, 0, 0
 	s.header.Base, s.header.Certified, s.header.Commit = base, base.Index, base.Index

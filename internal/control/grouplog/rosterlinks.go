@@ -10,6 +10,9 @@ func (s *Store) PutRosterLink(rosterLink *roster.Link) {
 	s.PutRow(tableRosters, rosterLink.Roster.Version, codec.Marshal(rosterLink))
 }
 
+// HasRosterLink reports whether the store has the link to a roster version.
+func (s *Store) HasRosterLink(version uint64) bool { return s.GetRow(tableRosters, version) != nil }
+
 // ListRosterLinks returns up to limit consecutive links that follow afterVersion.
 func (s *Store) ListRosterLinks(afterVersion uint64, limit int) []roster.Link {
 	var links []roster.Link
@@ -35,4 +38,4 @@ func (l *Log) HasHadRoster(members roster.Roster) bool {
 }
 
 // CompactRosterLinks deletes the links before version.
-func (s *Store) CompactRosterLinks(version uint64) { s.deleteRows(tableRosters, 0, version) }
+func (s *Store) CompactRosterLinks(version uint64) { s.DeleteRows(tableRosters, 0, version) }

@@ -21,22 +21,20 @@ const firstStoreFormat = 1
 // Table is the first byte of a row's key; a big-endian 64-bit number follows.
 type Table byte
 
-// The tables of the store. The upper-case ones belong to the caller.
+// The tables of the store. The upper-case ones belong to the caller, and 'K' to package migration.
 const (
 	tableHeader       Table = 'h'
 	tableLinks        Table = 'l' // by index: link
 	tableData         Table = 'd' // by index: entry data
 	tableCertificates Table = 'c' // by index: roster.Certificate
 	tableRosters      Table = 'r' // by roster version: roster.Link
-	// TablePublicKeys holds the public keys of each shard.
-	TablePublicKeys Table = 'K'
 	// TableOfferRevisions holds, by shard, the revision for which its offered update key was generated.
 	TableOfferRevisions Table = 'O'
 	// TableEndorsements holds, for each member key that this member has had or a checkpoint has listed, its signature of the group key.
 	TableEndorsements Table = 'E'
-	// TableSignedSnapshot holds the last snapshot that a quorum has signed.
-	TableSignedSnapshot Table = 'S'
-	// TableLocal holds single values, such as the state snapshot.
+	// TableSnapshots names the snapshots in the chunk store.
+	TableSnapshots Table = 'S'
+	// TableLocal holds single values, such as the topology.
 	TableLocal Table = 'L'
 )
 
@@ -105,7 +103,7 @@ type Counter interface {
 	SetCounter(uint64) error
 }
 
-// Store holds the log and the public state. Changes are visible at once and
+// Store holds the log. Changes are visible at once and
 // durable after Sync. The first I/O error is kept and returned by every later
 // Sync, so callers check only there, before anything leaves the process.
 type Store struct {
@@ -210,8 +208,8 @@ func (s *Store) PutRow(table Table, number uint64, value []byte) {
 	s.unsynced[string(key)] = value
 }
 
-// deleteRows deletes the rows from first up to, and not including, end.
-func (s *Store) deleteRows(table Table, first, end uint64) {
+// DeleteRows deletes the rows from first up to, and not including, end.
+func (s *Store) DeleteRows(table Table, first, end uint64) {
 	s.writes = append(s.writes, kv.Write{Key: buildKey(table, first), DeleteEnd: buildKey(table, end)})
 }
 

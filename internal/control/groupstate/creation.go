@@ -71,18 +71,6 @@ func (s *State) findRecordedStep(name *auth.Request, batchIndex, step uint32) *P
 	return pass
 }
 
-// SetPlacement is the only writer of State.Placements. placement is nil to remove a record, and is never modified afterwards.
-func (s *State) SetPlacement(key RequestKey, placement *Placement) {
-	if placement == nil {
-		delete(s.Placements, key)
-		return
-	}
-	if s.Placements == nil {
-		s.Placements = map[RequestKey]*Placement{}
-	}
-	s.Placements[key] = placement
-}
-
 func newParametersConflict(request *auth.Request) *apierror.Error {
 	return apierror.New(apierror.Conflict, "%s was used with another scheme, count or owner", request.DescribeID())
 }

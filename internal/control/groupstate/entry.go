@@ -17,6 +17,8 @@ type Entry struct {
 	Format   int       `cbor:"1,keyasint"`
 	Record   *Record   `cbor:"2,keyasint,omitempty"`
 	Commands []Command `cbor:"3,keyasint,omitempty"`
+	// IsSnapshotPoint asks the members to sign the state after this entry. It changes no state.
+	IsSnapshotPoint bool `cbor:"130,keyasint,omitempty"`
 }
 
 // Command has exactly one field set, apart from RecoversKeys. Each carries its own authorization.
@@ -53,6 +55,11 @@ func EncodeEntry(record *Record, commands []Command) []byte {
 	return codec.Marshal(Entry{Format: FormatVersion, Record: record, Commands: commands})
 }
 
+// EncodeSnapshotPoint is EncodeEntry for an entry with IsSnapshotPoint.
+func EncodeSnapshotPoint(record *Record, commands []Command) []byte {
+	return codec.Marshal(Entry{Format: FormatVersion, Record: record, Commands: commands, IsSnapshotPoint: true})
+}
+
 // DecodeEntry decodes untrusted data. Raft's empty entries decode as empty.
 func DecodeEntry(data []byte) (Entry, error) {
 	var entry Entry
@@ -84,7 +91,7 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 		change()
 	}
 	entry, err := DecodeEntry(data)
-	run(func() {}, err)
+	run(func() { s.effects.IsSnapshotPoint = entry.IsSnapshotPoint }, err)
 	if entry.Record != nil {
 		run(s.prepareRecord(entry.Record))
 	}

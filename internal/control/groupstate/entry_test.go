@@ -7,8 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/codectest"
 )
@@ -19,7 +18,7 @@ func (f *fixture) applyToClone(t *testing.T, data []byte) string {
 	expectedRoster := state.AdvanceRoster(state.Roster, data, [32]byte{})
 	state.ApplyEntry(data, [32]byte{})
 	require.Equal(t, expectedRoster, state.Roster)
-	return string(state.EncodeSnapshot())
+	return string(codec.Marshal(state))
 }
 
 // Every field is signed or checked, so a mutation has no effect, or exactly the original's.
@@ -65,7 +64,7 @@ func TestSnapshotContinuesLikeItsState(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		expected := f.applyToClone(t, entries[name])
 		f.State.ApplyEntry(entries[name], [32]byte{})
-		require.Equal(t, expected, string(f.State.EncodeSnapshot()), name)
+		require.Equal(t, expected, string(codec.Marshal(f.State)), name)
 	}
 	require.Error(t, f.cloneState(t).Shards[0].SetPublicKeys(make([]byte, len(f.State.Shards[0].PublicKeys))))
 }
@@ -93,38 +92,4 @@ func FuzzApply(f *testing.F) {
 			require.True(t, result == fixture.applyToClone(t, nil) || result == fixture.applyToClone(t, entries[names[i]]))
 		}
 	})
-}
-
-// requireUsableSnapshot calls what a member calls on a snapshot that decodes.
-func requireUsableSnapshot(t *testing.T, f *fixture, snapshot []byte) {
-	state, err := groupstate.DecodeSnapshot(snapshot, roster.GetPublicKey(f.OperatorKey))
-	if err != nil {
-		return
-	}
-	for _, shard := range state.Shards {
-		if shard.SetPublicKeys(f.State.Shards[0].PublicKeys) != nil {
-			return
-		}
-	}
-	state.CountFreeSlots(curve.Ed25519)
-	require.LessOrEqual(t, state.GetCompactionIndex(), state.Index)
-	state.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{f.buildTick(quorum)}), [32]byte{})
-	again, err := groupstate.DecodeSnapshot(state.EncodeSnapshot(), roster.GetPublicKey(f.OperatorKey))
-	require.NoError(t, err)
-	require.Equal(t, state.EncodeSnapshot(), again.EncodeSnapshot())
-}
-
-func TestEveryMutatedFieldOfASnapshotFailsOrDecodes(t *testing.T) {
-	f := newFixture(t, testScope)
-	f.rotateKey(0)
-	for _, mutation := range codectest.ListMutations(f.State.EncodeSnapshot()) {
-		require.NotPanics(t, func() { requireUsableSnapshot(t, f, mutation.Data) }, "field %s", mutation.Path)
-	}
-}
-
-func FuzzDecodeSnapshot(f *testing.F) {
-	fixture := newFixture(f, testScope)
-	f.Add(fixture.State.EncodeSnapshot())
-	f.Add(groupstate.New(testScope, roster.Roster{}, roster.Key{}).EncodeSnapshot())
-	f.Fuzz(func(t *testing.T, snapshot []byte) { requireUsableSnapshot(t, fixture, snapshot) })
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
@@ -65,7 +66,7 @@ func (f *fixture) requireNoEffect(record *groupstate.Record, commands ...groupst
 	expected.Index++
 	errs := f.State.ApplyEntry(groupstate.EncodeEntry(record, commands), [32]byte{}).Errors
 	require.NotEmpty(f.t, errs)
-	require.Equal(f.t, expected.EncodeSnapshot(), f.State.EncodeSnapshot())
+	require.Equal(f.t, codec.Marshal(expected), codec.Marshal(f.State))
 	return errs[0]
 }
 
@@ -75,7 +76,7 @@ func (f *fixture) requireRejection(code apierror.Code, command groupstate.Comman
 	expected := f.cloneState(f.t)
 	f.requireCommands(command)
 	expected.Index, expected.RequestHistories = expected.Index+1, f.State.RequestHistories
-	require.Equal(f.t, expected.EncodeSnapshot(), f.State.EncodeSnapshot())
+	require.Equal(f.t, codec.Marshal(expected), codec.Marshal(f.State))
 	decision := f.cloneState(f.t).FindDecision(command.Request)
 	require.Equal(f.t, f.State.Index, decision.Index)
 	require.Equal(f.t, code, decision.Err.Code)
@@ -83,12 +84,7 @@ func (f *fixture) requireRejection(code apierror.Code, command groupstate.Comman
 }
 
 func (f *fixture) cloneState(t testing.TB) *groupstate.State {
-	clone, err := groupstate.DecodeSnapshot(f.State.EncodeSnapshot(), roster.GetPublicKey(f.OperatorKey))
-	require.NoError(t, err)
-	for i, shard := range clone.Shards {
-		require.NoError(t, shard.SetPublicKeys(f.State.Shards[i].PublicKeys))
-	}
-	return clone
+	return exchangetest.CloneState(t, f.State, roster.GetPublicKey(f.OperatorKey))
 }
 
 // advanceClocks stands for a time with punctual ticks. Adding to f.ClockMS stands for an outage.

@@ -7,12 +7,9 @@ package groupstate
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -90,7 +87,7 @@ type Shard struct {
 	ChainSeed   [32]byte `cbor:"11,keyasint"`
 	// Slots is shared with the key ring: append to it or replace it, never modify it.
 	Slots []keyring.Slot `cbor:"12,keyasint"`
-	// PublicKeys never changes. A snapshot holds only its hash.
+	// PublicKeys never changes. It is a chunk of its own.
 	PublicKeys     []byte   `cbor:"-"`
 	PublicKeysHash [32]byte `cbor:"13,keyasint"`
 	// ErasureEpochs holds, by slot of a deleted key, the first epoch in which its shares are 0.
@@ -120,6 +117,7 @@ type Shard struct {
 	ErasureHeldUntilMS int64 `cbor:"111,keyasint,omitempty"`
 
 	keyCache []keyring.CachedKey
+	chunks   shardChunks
 }
 
 func (shard *Shard) countFreeSlots() int {
@@ -168,7 +166,7 @@ type State struct {
 	RecentDeletions map[uint64]RecentDeletion `cbor:"17,keyasint,omitempty"`
 	// EntryTimes ascends by index, and covers the entries that some seat has not reported.
 	EntryTimes []EntryTime `cbor:"20,keyasint,omitempty"`
-	// Placements remembers the steps of creations permanently.
+	// Placements remembers the steps of creations permanently. Only SetPlacement changes it.
 	Placements map[RequestKey]*Placement `cbor:"30,keyasint,omitempty"`
 	// Authority is Roster.Authority, which the encoding of a roster omits.
 	Authority roster.Authority `cbor:"40,keyasint,omitzero"`
@@ -195,6 +193,9 @@ type State struct {
 	NameConversion NameConversion `cbor:"171,keyasint,omitzero"`
 
 	operatorKey roster.Key
+	// nameSegments holds every change of Placements, which is their index.
+	nameSegments []nameSegment
+	chunks       stateChunks
 	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.
 	topology *topology.Topology
 	effects  Effects
@@ -207,9 +208,10 @@ type Effects struct {
 	// Record is the record that took effect, if any.
 	Record *Record
 	// ChangedShards lists the shards whose keys or epoch changed.
-	ChangedShards []uint32
-	KeyChanges    []KeyChange
-	HasTick       bool
+	ChangedShards   []uint32
+	KeyChanges      []KeyChange
+	HasTick         bool
+	IsSnapshotPoint bool
 	// ClaimedShards lists the shards that share claims have moved to a later epoch.
 	ClaimedShards []uint32
 	// Rejoined holds the seats that began a new incarnation.
@@ -223,34 +225,7 @@ func New(scope roster.Scope, genesis roster.Roster, operatorKey roster.Key) *Sta
 	return &State{Format: FormatVersion, Scope: scope, Roster: genesis, Authority: genesis.Authority, Outcomes: map[RequestKey]*Outcome{}, operatorKey: operatorKey}
 }
 
-// EncodeSnapshot returns the same bytes on every member.
-func (s *State) EncodeSnapshot() []byte { return codec.Marshal(s) }
-
-// DecodeSnapshot loads an authenticated snapshot. The caller then supplies each
-// shard's public keys through SetPublicKeys.
-func DecodeSnapshot(snapshot []byte, operatorKey roster.Key) (*State, error) {
-	s := &State{operatorKey: operatorKey}
-	if err := codec.UnmarshalTrusted(snapshot, s); err != nil {
-		return nil, fmt.Errorf("decode the state snapshot: %w", err)
-	}
-	if s.Format != FormatVersion {
-		return nil, fmt.Errorf("the state snapshot has format %d, expected %d", s.Format, FormatVersion)
-	}
-	if s.Outcomes == nil || slices.Contains(s.Shards, nil) || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
-		return nil, errors.New("the state snapshot has a null shard or outcome")
-	}
-	s.Roster.Authority, s.Roster.KeyAnchors = s.Authority, s.KeyAnchors
-	if len(s.TopologyDocument) > 0 {
-		signed, err := topology.Parse(s.TopologyDocument, operatorKey)
-		if err != nil {
-			return nil, err
-		}
-		s.setTopology(signed)
-	}
-	return s, nil
-}
-
-// SetPublicKeys attaches the public keys to a shard of a decoded snapshot.
+// SetPublicKeys attaches the public keys to a shard that has their hash.
 func (shard *Shard) SetPublicKeys(publicKeys []byte) error {
 	if sha256.Sum256(publicKeys) != shard.PublicKeysHash {
 		return fmt.Errorf("%d bytes of public keys do not match the shard's hash", len(publicKeys))

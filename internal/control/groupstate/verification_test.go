@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
@@ -29,7 +30,7 @@ func TestVerifyAheadChangesNoOutcome(t *testing.T) {
 		actual.VerifyAhead(entries)
 		for _, data := range entries {
 			require.Equal(t, expected.ApplyEntry(data, [32]byte{}).Errors, actual.ApplyEntry(data, [32]byte{}).Errors)
-			require.Equal(t, expected.EncodeSnapshot(), actual.EncodeSnapshot())
+			require.Equal(t, codec.Marshal(expected), codec.Marshal(actual))
 		}
 	}
 }

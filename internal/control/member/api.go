@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
@@ -49,6 +50,7 @@ type Config struct {
 
 	Keystore keystore.Keystore
 	Shards   *shardstore.Store
+	Chunks   *chunkstore.Store
 	Store    kv.Store
 	Witness  startup.Witness
 	Ring     *keyring.Ring
@@ -58,6 +60,8 @@ type Config struct {
 	// JitterSeed seeds election timeouts and backoff. No secret derives from it.
 	JitterSeed uint64
 
+	// StartTask runs task, which uses the disk, in the background. The caller should call Flush soon after task has returned.
+	StartTask func(task func())
 	// OnTopology is called during Open and with each newer topology.
 	OnTopology func(*topology.Signed)
 	// OnMemberKeys is called during Open and whenever the keystore's member
@@ -76,9 +80,6 @@ type Config struct {
 	OnKeyChanges func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)
 	// OnStateInstalled may be nil. It is called when the member continues from a peer's state, whose entries OnKeyChanges does not get.
 	OnStateInstalled func(logIndex uint64)
-	// IsReplayNeeded may be nil. It reports whether a crash would lose what OnKeyChanges has done
-	// with an entry up to logIndex. The member meanwhile stores no snapshot of that index.
-	IsReplayNeeded func(logIndex uint64) bool
 	// HasDiscardedFiles is true if the process has continued without files that went missing. The operator may have moved those, and may discard the present ones.
 	HasDiscardedFiles bool
 }

@@ -1,23 +1,14 @@
 package member
 
 import (
-	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 )
 
 // applyToState applies the next certified entry to the public state.
 func (m *Member) applyToState(isReplay bool) groupstate.Effects {
 	data := m.store.GetEntry(m.state.Index + 1).Data
-	m.applier.UpgradeIndex = m.store.GetUpgradeIndex()
 	effects := m.applier.ApplyEntry(data, m.store.GetAnchor(m.state.Index+1).Hash)
-	m.snapshots.replayCost += 1 + len(data)/200
-	for _, change := range effects.KeyChanges {
-		m.snapshots.replayCost += len(change.Keys) / 8
-	}
-	if record := effects.Record; record != nil && record.Plan.Subject.IsKeygen() {
-		number := record.Plan.Subject.Shard
-		m.store.PutRow(grouplog.TablePublicKeys, uint64(number), m.state.Shards[number].PublicKeys)
-	}
+	m.snapshots.schedule.ObserveEntry(&effects, len(data))
 	if report := m.config.OnKeyChanges; report != nil && len(effects.KeyChanges) > 0 {
 		report(m.state.Index, effects.KeyChanges, isReplay)
 	}
@@ -38,7 +29,6 @@ func (m *Member) applyEntries() {
 	if m.state.GetTopologyVersion() > m.topology.Version || m.hasEarlierRevocations() {
 		m.rejectMessage(m.config.Seat, m.adoptLoggedTopology())
 	}
-	m.snapshots.compactLog(m.store, m.applier, m.settledIndex, m.fetcher.IsFetchingBacklog(m.getUptime()))
 }
 
 func (m *Member) handleEffects(effects groupstate.Effects) {
@@ -67,13 +57,8 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		m.hasAppliedTick = true
 		m.addTick(m.authority.absences)
 		m.supervisor.ObserveTick(m.state, m.getCurrentSeats())
-		m.signSnapshotIfDue()
 	}
-	for index := range effects.Rejoined.Without(m.config.Seat).All() {
-		if m.state.HasCurrentFormat() && m.peers.isReachable(index) && !m.peers.rows[index].IsIntact {
-			m.sendMessage(index, &Message{SnapshotOffer: m.rejoinServer.MakeOffer(index, m.signAsMember, m.getUptime())})
-		}
-	}
+	m.captureSnapshotIfDue(&effects)
 	if !effects.Rejoined.Has(m.config.Seat) {
 		return
 	}

@@ -53,6 +53,8 @@ type Heartbeat struct {
 	RosterID           recovery.RosterID
 	// IsWithinReserve is true while the sender refuses entries for lack of disk space.
 	IsWithinReserve bool
+	// NeedsSnapshot asks the leader for a snapshot point.
+	NeedsSnapshot bool
 	// Live is the sender's getSeatsToHeal.
 	Live seat.Set
 }
@@ -71,6 +73,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 		common.BaseIndex, common.RosterID = m.store.GetBaseIndex(), m.getRosterID()
 		common.SettledIndex, common.Missing = m.settledIndex, m.vault.ListMissing()
 		common.MissingEndorsements, common.IsWithinReserve = m.endorsements.missing, m.isWithinReserve
+		common.NeedsSnapshot = m.snapshots.schedule.NeedsPoint(m.getUptime())
 		common.Connectivity, common.Live = m.getConnectivity(m.config.Seat), m.getSeatsToHeal()
 	}
 	for to := range peers.All() {

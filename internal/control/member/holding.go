@@ -51,6 +51,7 @@ func (m *Member) Suspend() {
 	m.transmitMessage(m.peers.seats, &Message{IsClosed: true})
 	if m.replica != nil {
 		m.requests.FailAll(apierror.New(apierror.Unavailable, "the files of this node are missing; the request may still take effect"))
+		m.snapshots.keeper.Close()
 		m.participant.Erase()
 		m.repairs.erase()
 	}

@@ -11,7 +11,6 @@ package member
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"time"
@@ -27,6 +26,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
 	"github.com/dilmun-keyvault/dilmun/internal/control/requests"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/supervision"
 	"github.com/dilmun-keyvault/dilmun/internal/control/vault"
@@ -35,10 +35,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// The rows of grouplog.TableLocal.
+// The rows of grouplog.TableLocal. Row 0 belongs to package migration.
 const (
-	rowSnapshot uint64 = rejoin.SnapshotRow + iota
-	rowTopology
+	rowTopology uint64 = iota + 1
 	rowUptime
 	// rowAbsence holds an absence.Format4Record until it is converted.
 	rowAbsence
@@ -73,6 +72,8 @@ type Member struct {
 	loggedKey roster.Key
 	// shardEpochs caches getShardEpochs.
 	shardEpochs map[uint32]uint64
+	// lastSnapshotCopy is that of the last replica while there is none.
+	lastSnapshotCopy *snapshot.Copy
 
 	// Exactly one of rejoin and replica is set.
 	rejoin *rejoin.Attempt
@@ -105,7 +106,7 @@ type replica struct {
 	// runningIndexes is requests.View.RunningIndexes.
 	runningIndexes [seat.Count]uint64
 
-	snapshots       snapshotPolicy
+	snapshots       snapshots
 	groupClock      *groupclock.Clock
 	restartCheck    *startup.Check
 	supervisor      supervision.Supervisor
@@ -115,7 +116,6 @@ type replica struct {
 	repairs         repairs
 	scrubber        scrubber
 	endorsements    checkpointEndorsements
-	rejoinServer    rejoin.Server
 	backfill        rejoin.Backfill
 	retention       retentionMonitor
 	halt            haltMonitor
@@ -163,26 +163,23 @@ func (m *Member) openReplica() error {
 	isNewGroup := m.store.IsUnused() && group.Checkpoint.Version == 0 &&
 		m.keys.HasKey(group.Checkpoint.Keys[m.config.Seat]) && group.Members[m.config.Seat].Replacement.Serial == 0
 	if isNewGroup {
+		if err := snapshot.StoreGenesis(m.store, m.config.Chunks, migration.New(m.scope, group.Checkpoint, m.config.OperatorKey)); err != nil {
+			return err
+		}
 		m.store.SetIntact(true)
-		m.store.PutRow(grouplog.TableLocal, rowSnapshot, migration.New(m.scope, group.Checkpoint, m.config.OperatorKey).EncodeSnapshot())
 	}
 	if !m.store.IsIntact() {
 		m.startRejoin("the data directory is empty, or does not match the keystore's write counter")
 		return nil
 	}
-	applier, err := loadSnapshot(m.store, m.config.OperatorKey)
-	if err != nil {
-		return errors.Join(m.store.Sync(), err)
-	}
-	m.startReplica(applier)
-	return nil
+	return m.loadReplica()
 }
 
 // startReplica replays the log from a snapshot and opens the shares.
-func (m *Member) startReplica(applier *migration.Applier) {
-	state := applier.State
+func (m *Member) startReplica(loaded *snapshot.Loaded) {
+	state := loaded.State
 	m.snapshotFetch = nil
-	m.rejoin, m.replica = nil, &replica{state: state, applier: applier, snapshots: snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}, restartCheck: m.newRestartCheck()}
+	m.rejoin, m.replica = nil, &replica{state: state, applier: loaded.Applier, snapshots: m.openSnapshots(loaded), restartCheck: m.newRestartCheck()}
 	for state.Index < m.store.GetCertifiedIndex() {
 		m.applyToState(true)
 	}
@@ -199,7 +196,6 @@ func (m *Member) startReplica(applier *migration.Applier) {
 	m.fetcher.ResetProgress()
 	m.participant = exchange.Participant{Seat: m.config.Seat, Host: host{m}}
 	m.repairs.helper = repair.Helper{Seat: m.config.Seat, Host: host{m}}
-	m.rejoinServer = rejoin.Server{Applier: applier, Store: m.store, IsVerifiable: m.isRosterVerifiable, IsReplayNeeded: m.config.IsReplayNeeded}
 	m.backfill, m.retriedBaseIndex = rejoin.Backfill{State: state, Store: m.store}, m.store.GetBaseIndex()
 	m.groupClock = groupclock.Load(state, m.store, rowUptime, m.getUptime())
 	m.authority.state, m.authority.absences = state, m.loadAbsences()
@@ -214,6 +210,8 @@ func (m *Member) stopReplica() {
 		return
 	}
 	m.requests.FailAll(apierror.New(apierror.Unavailable, "the node is restarting; the request may still take effect"))
+	m.snapshots.keeper.Close()
+	m.lastSnapshotCopy = m.snapshots.keeper.GetCopy()
 	m.restartCheck.Close()
 	m.participant.Erase()
 	m.repairs.erase()
@@ -283,7 +281,6 @@ func (m *Member) Tick() {
 	m.participant.EraseExpiredAttempts(m.getUptime())
 	m.repairs.helper.EraseExpiredKeys()
 	m.advanceScrub()
-	m.rejoinServer.DropExpiredSnapshots(m.peers.getReachable()&^m.peers.getWithLog(), m.getUptime())
 	m.recoverFromCompaction()
 }
 
@@ -304,7 +301,6 @@ func (m *Member) Flush() (hasMore bool, err error) {
 	if m.replica == nil {
 		return false, m.releaseOutbox()
 	}
-	m.storeSnapshots()
 	m.advanceAbsences()
 	m.advanceCatchUp()
 	m.advanceBackfill()
@@ -323,6 +319,7 @@ func (m *Member) Flush() (hasMore bool, err error) {
 		m.settledIndex = m.state.Index
 		m.sendHeartbeats()
 	}
+	m.advanceSnapshots()
 	m.retryInvites()
 	if !m.requests.IsEmpty() {
 		m.requests.Advance(m.buildRequestView())

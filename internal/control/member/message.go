@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
@@ -55,7 +56,7 @@ type Message struct {
 	RepairResponse   *repair.Response        `cbor:"20,keyasint,omitempty"`
 	TransferRequest  *rejoin.TransferRequest `cbor:"21,keyasint,omitempty"`
 	RefreshDemand    *refresh.Demand         `cbor:"30,keyasint,omitempty"`
-	SnapshotVote     *rejoin.Offer           `cbor:"32,keyasint,omitempty"`
+	SnapshotVote     *snapshot.Vote          `cbor:"32,keyasint,omitempty"`
 	ScrubRequest     *ScrubRequest           `cbor:"40,keyasint,omitempty"`
 	ScrubReport      *ScrubReport            `cbor:"41,keyasint,omitempty"`
 	IndexQuery       *IndexQuery             `cbor:"50,keyasint,omitempty"`
@@ -159,7 +160,10 @@ func (m *Member) dispatchWhileRejoining(from seat.Index, message *Message) {
 	case message.RestartQuery != nil:
 		m.answerRestartQuery(from, *message.RestartQuery)
 	case message.SnapshotOffer != nil:
-		m.rejoin.ReceiveOffer(from, message.SnapshotOffer)
+		m.rejoin.ReceiveOffer(from, message.SnapshotOffer, m.getUptime())
+	// Only a former holder of the log knows a chunk's hash.
+	case message.TransferRequest != nil && message.TransferRequest.Kind == rejoin.TransferChunk:
+		m.sendMessage(from, &Message{TransferResponse: rejoin.ServeChunk(m.store, m.config.Chunks, *message.TransferRequest)})
 	case message.TransferResponse != nil:
 		m.rejectMessage(from, m.rejoin.ReceiveResponse(from, message.TransferResponse, m.getUptime()))
 	}
@@ -222,10 +226,8 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 	case message.IndexAnswer != nil:
 		m.receiveIndexAnswer(from, message.IndexAnswer)
 	case message.SnapshotVote != nil:
-		if m.rejoinServer.ReceiveVote(from, message.SnapshotVote) {
-			m.snapshots = snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}
-		}
+		m.snapshots.keeper.ReceiveVote(from, message.SnapshotVote)
 	case message.TransferRequest != nil:
-		m.sendMessage(from, &Message{TransferResponse: m.rejoinServer.HandleRequest(from, *message.TransferRequest, m.hasQuorum(), m.getUptime())})
+		m.sendMessage(from, &Message{TransferResponse: m.snapshots.server.HandleRequest(from, *message.TransferRequest, m.hasQuorum(), m.getUptime())})
 	}
 }

@@ -45,8 +45,8 @@ func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
 			m.sendCommand(&groupstate.Command{Request: command.Request})
 		}
 		m.queueCommand(from, command)
-	case m.rejoinServer.FindOffer(from, rejoin.Nonce) != nil:
-		m.sendMessage(from, &Message{SnapshotOffer: m.rejoinServer.FindOffer(from, rejoin.Nonce)})
+	case rejoin.Nonce == m.state.Seats[from].RejoinNonce:
+		m.sendSnapshotOffer(from)
 	// A rejoin while the seat's intact process still sends heartbeats comes from a copy of the member key.
 	case rejoin.Seat == from && m.authority.isPeerAuthorized(from) && m.getUptime()-max(m.peers.rows[from].intactAt, m.openedAt) > takeoverDelay:
 		m.queueCommand(from, &groupstate.Command{Rejoin: rejoin})
@@ -123,7 +123,9 @@ func (m *Member) proposeEntries() {
 		}
 		last, l.proposed = record, append(l.proposed, record.Plan.Subject)
 	}
-	if last != nil || len(commands) > 0 {
+	if m.isSnapshotPointDue(commands) {
+		m.log.ProposeEntry(groupstate.EncodeSnapshotPoint(last, commands))
+	} else if last != nil || len(commands) > 0 {
 		m.log.ProposeEntry(groupstate.EncodeEntry(last, commands))
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
-	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -119,7 +119,7 @@ func (m *Member) wasRolledBack() bool {
 
 // getStoredState names the log in the store for an order.
 func (m *Member) getStoredState() topology.StateID {
-	return rejoin.Summary{Anchor: m.store.GetAnchor(m.store.GetCertifiedIndex())}.GetStateID(m.scope)
+	return snapshot.Summary{Anchor: m.store.GetAnchor(m.store.GetCertifiedIndex())}.GetStateID(m.scope)
 }
 
 // needsAdoption reports whether too few peers have a log to certify a rejoin, or fewer than 4 vote and all are behind its stored log.
@@ -152,9 +152,9 @@ func (m *Member) buildRecoveryStatus() recovery.Status {
 		return status
 	}
 	status.HasShares, status.IsVoting, status.IsRolledBack = true, m.log.IsVoting(), m.restartCheck.IsRolledBack()
-	status.IsUnsigned = m.snapshots.signed.Size == 0 || !m.isRosterVerifiable(m.snapshots.signed.RosterVersion)
+	status.IsUnsigned = !m.snapshots.server.HasVerifiableSnapshot()
 	if status.IsUnsigned && status.WithoutLog != 0 && !m.hasQuorum() {
-		status.State = m.rejoinServer.GetStateID(m.config.Seat, m.getUptime())
+		status.State = m.snapshots.server.GetStateID(m.getUptime())
 	}
 	status.Unmerged, status.IsErasureHeld = m.getUnreturnedSeats()|m.getForkedPeers(), m.state.IsErasureHeld()
 	return status

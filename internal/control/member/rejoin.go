@@ -6,6 +6,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
@@ -21,8 +22,8 @@ func (m *Member) startRejoin(reason string) {
 	}
 	m.stopReplica()
 	m.rejoin = rejoin.StartAttempt(rejoin.Config{
-		Scope: m.scope, OperatorKey: m.config.OperatorKey, Checkpoint: m.getTrustedRoster(),
-		Store: m.store, KeyRecoveries: m.topology.getKeyRecoveries(),
+		Scope: m.scope, Seat: m.config.Seat, OperatorKey: m.config.OperatorKey, Checkpoint: m.getTrustedRoster(),
+		Store: m.store, Chunks: m.config.Chunks, KeyRecoveries: m.topology.getKeyRecoveries(),
 		SendRequest: func(to seat.Index, request *rejoin.TransferRequest) {
 			m.sendMessage(to, &Message{TransferRequest: request})
 		},
@@ -54,18 +55,26 @@ func (m *Member) advanceRejoin() {
 		m.multicastMessage(m.peers.getWithLog(), &Message{TransferRequest: &rejoin.TransferRequest{Kind: rejoin.TransferSurvivingState}})
 	}
 	m.rejoin.Unreachable = m.peers.seats &^ m.peers.getReachable()
-	switch progress := m.rejoin.Advance(now); {
+	progress, err := m.rejoin.Advance(now)
+	if err != nil {
+		m.config.Logger.Warn("cannot use the snapshot of the peers", "error", err)
+	}
+	switch {
+	case m.store.HasFailed():
+	case progress == rejoin.Repaired:
+		m.config.Logger.Info("fetched the lost chunks of the snapshot")
+		m.store.RecordError(m.openReplica())
 	case progress == rejoin.Complete:
-		m.config.Logger.Info("installed the state of the group", "index", m.rejoin.Applier.State.Index)
+		m.config.Logger.Info("installed the state of the group", "index", m.rejoin.Loaded.State.Index)
 		m.store.SetIntact(true)
 		m.resetAbsences()
 		if report := m.config.OnStateInstalled; report != nil {
-			report(m.rejoin.Applier.State.Index)
+			report(m.rejoin.Loaded.State.Index)
 		}
 		if m.snapshotFetch != nil {
 			m.recordRollback()
 		}
-		m.startReplica(m.rejoin.Applier)
+		m.startReplica(m.rejoin.Loaded)
 		m.isCompletingRejoin = true
 	case progress == rejoin.TimedOut && m.store.IsIntact() && !m.rejoin.HasTarget():
 		m.config.Logger.Warn("no quorum has confirmed the rejoin; continuing with the stored log")
@@ -91,14 +100,14 @@ func (m *Member) sendRejoinCommands() {
 // resumeStoredLog continues with a log that does not match the keystore, if it
 // is whole. It is the operator's remedy when too few members remain to certify a rejoin.
 func (m *Member) resumeStoredLog() bool {
-	applier, err := loadSnapshot(m.store, m.config.OperatorKey)
+	loaded, err := snapshot.LoadState(m.store, m.config.Chunks, m.config.OperatorKey)
 	if err != nil {
 		return false
 	}
 	m.config.Logger.Warn("continuing with the stored log by the operator's order", "certified_index", m.store.GetCertifiedIndex())
 	m.store.RecordError(m.config.Witness.StoreTag(0))
 	m.store.SetIntact(true)
-	m.startReplica(applier)
+	m.startReplica(loaded)
 	return true
 }
 

@@ -59,6 +59,7 @@ func (m *Member) receiveScrubRequest(from seat.Index, request *ScrubRequest) {
 	case !m.isLeaderSeat(from):
 	case s.request == nil || *s.request != *request:
 		s.request, s.requester, s.report, s.nextShard = request, from, nil, 0
+		m.snapshots.keeper.RequestScrub()
 	case s.report != nil:
 		m.sendMessage(from, &Message{ScrubReport: s.report})
 	}
@@ -75,6 +76,7 @@ func (m *Member) advanceScrub() {
 	s, shardCount := &m.scrubber, len(m.state.Shards)
 	if len(s.waitingQueries) > 0 && !s.isRequested() && m.isDue(&s.queryPassAt, GetHoldingInterval(shardCount)) {
 		s.passQueries, s.waitingQueries, s.nextShard = s.waitingQueries, nil, 0
+		m.snapshots.keeper.RequestScrub()
 	}
 	stepSize := requestedScrubShardCount
 	if !s.isRequested() {
@@ -95,7 +97,7 @@ func (m *Member) advanceScrub() {
 	for _, number := range numbers {
 		m.vault.ScrubShard(number)
 	}
-	if s.isRequested() && s.nextShard >= shardCount {
+	if s.isRequested() && s.nextShard >= shardCount && !m.snapshots.keeper.IsScrubRequested() {
 		m.completeRequestedScrub()
 	}
 }

@@ -2,89 +2,112 @@ package member
 
 import (
 	"errors"
-	"fmt"
+	"slices"
+	"time"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/release"
-	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
-	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 )
 
-const (
-	// maxReplayCost bounds the work that a restart repeats. A unit is about 100 µs.
-	maxReplayCost = 3000
-	// snapshotInterval is the number of entries for which a snapshot is signed, or the log compacted.
-	snapshotInterval = 8
-)
+// survivorCheckInterval limits the rate of captureSurvivingState.
+const survivorCheckInterval = time.Second
 
-func loadSnapshot(store *grouplog.Store, operatorKey roster.Key) (*migration.Applier, error) {
-	return decodeSnapshot(store, store.GetRow(grouplog.TableLocal, rowSnapshot), operatorKey)
+// snapshots is the part of a replica that stores, signs and serves its snapshots.
+type snapshots struct {
+	keeper          *snapshot.Keeper
+	schedule        *snapshot.Schedule
+	server          rejoin.Server
+	survivorCheckAt time.Duration
 }
 
-func decodeSnapshot(store *grouplog.Store, snapshot []byte, operatorKey roster.Key) (*migration.Applier, error) {
-	applier, err := migration.DecodeSnapshot(snapshot, operatorKey)
-	if errors.Is(err, release.ErrUnknownFormat) {
-		return nil, err
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
-	}
-	state := applier.State
-	if state.Index < store.GetBaseIndex() || state.Index > store.GetCertifiedIndex() {
-		return nil, fmt.Errorf("%w: the snapshot at index %d is outside the certified log", kv.ErrCorrupt, state.Index)
-	}
-	for number := range state.Shards {
-		if err := applier.SetPublicKeys(number, store.GetRow(grouplog.TablePublicKeys, uint64(number))); err != nil {
-			return nil, fmt.Errorf("%w: shard %d: %w", kv.ErrCorrupt, number, err)
-		}
-	}
-	return applier, nil
+// openSnapshots precedes the replay of the log.
+func (m *Member) openSnapshots(loaded *snapshot.Loaded) snapshots {
+	keeper := snapshot.OpenKeeper(snapshot.Config{
+		Store: m.store, Chunks: m.config.Chunks, Logger: m.config.Logger, StartTask: m.config.StartTask, SendVote: m.sendSnapshotVote,
+	}, loaded)
+	schedule := snapshot.NewSchedule(keeper)
+	m.lastSnapshotCopy = nil
+	return snapshots{keeper: keeper, schedule: schedule, survivorCheckAt: m.getUptime() + survivorCheckInterval, server: rejoin.Server{
+		State: loaded.State, Store: m.store, Chunks: m.config.Chunks, Keeper: keeper, Schedule: schedule, IsVerifiable: m.isRosterVerifiable,
+	}}
 }
 
-// snapshotPolicy tracks the stored snapshot, from which a restart replays the log.
-type snapshotPolicy struct {
-	// signed is the last snapshot that a quorum has signed, or zero. A member that adopts this log starts from it.
-	signed     rejoin.Summary
-	replayCost int
-	// unstored is nil, or the unsigned snapshot of unstoredIndex that storeSnapshots has yet to store.
-	unstored      []byte
-	unstoredIndex uint64
+// GetSnapshotCopy returns the snapshots of the member's last replica, or nil if it has had none. It may follow Suspend or Close.
+func (m *Member) GetSnapshotCopy() *snapshot.Copy {
+	if m.replica != nil {
+		return m.snapshots.keeper.GetCopy()
+	}
+	return m.lastSnapshotCopy
 }
 
-// compactLog takes a snapshot if a replay would be too long, and deletes the entries that no member needs.
-func (p *snapshotPolicy) compactLog(store *grouplog.Store, applier *migration.Applier, settledIndex uint64, isFetchingBacklog bool) {
-	state := applier.State
-	if isFetchingBacklog && p.replayCost < 4*maxReplayCost {
-		return
+// loadReplica starts from the snapshot of an intact store. Lost chunks come from any peer that has them. If
+// none has, the member rejoins, or without a quorum fetches a peer's snapshot that is not behind its own log.
+func (m *Member) loadReplica() error {
+	loaded, err := snapshot.LoadState(m.store, m.config.Chunks, m.config.OperatorKey)
+	if damage, isDamaged := errors.AsType[*snapshot.DamageError](err); isDamaged {
+		m.snapshotFetch = &snapshotFetch{lastIndex: m.store.GetLastIndex(), sources: m.peers.seats}
+		m.startRejoin(damage.Error())
+		m.rejoin.RepairSnapshot(damage.Root)
+		return nil
+	} else if err != nil {
+		return errors.Join(m.store.Sync(), err)
 	}
-	if p.replayCost > maxReplayCost && p.unstored == nil {
-		p.unstored, p.unstoredIndex, p.replayCost = applier.EncodeSnapshot(), state.Index, 0
-	}
-	if target := min(state.GetCompactionIndex(), settledIndex, p.signed.Anchor.Index); target >= store.GetBaseIndex()+snapshotInterval {
-		store.CompactEntries(target)
-	}
+	m.startReplica(loaded)
+	return nil
 }
 
-// storeSnapshots stores each snapshot whose entries a restart need not replay.
-func (m *Member) storeSnapshots() {
-	if m.rejoinServer.StoreSignedSnapshot() {
-		m.snapshots = snapshotPolicy{signed: rejoin.LoadSignedSummary(m.store)}
-	}
-	if p, isReplayNeeded := &m.snapshots, m.config.IsReplayNeeded; p.unstored != nil && (isReplayNeeded == nil || !isReplayNeeded(p.unstoredIndex)) {
-		rejoin.StoreUnsignedSnapshot(m.store, p.unstored)
-		p.unstored = nil
+// sendSnapshotVote sends nothing if a rotation has erased the key since the capture.
+func (m *Member) sendSnapshotVote(summary snapshot.Summary, members *roster.Roster) {
+	if signature := m.keys.SignDigest(members.Keys[m.config.Seat], summary.ComputeDigest(m.scope)); signature != nil {
+		vote := &snapshot.Vote{Summary: summary, Signature: signature}
+		m.snapshots.keeper.ReceiveVote(m.config.Seat, vote)
+		m.multicastMessage(m.peers.seats, &Message{SnapshotVote: vote})
 	}
 }
 
-// signSnapshotIfDue follows a tick. All live members sign at the first tick after each multiple of snapshotInterval.
-func (m *Member) signSnapshotIfDue() {
-	signed, index := &m.snapshots.signed, m.state.Index
-	isDue := signed.Size == 0 || index/snapshotInterval > signed.Anchor.Index/snapshotInterval || signed.RosterVersion != m.state.Roster.Version
-	if isDue && m.state.HasCurrentFormat() && m.store.GetCertifiedIndex() <= index+snapshotInterval && !m.fetcher.IsFetchingBacklog(m.getUptime()) {
-		m.multicastMessage(seat.Full, &Message{SnapshotVote: m.rejoinServer.MakeVote(m.signAsMember)})
+// captureSnapshotIfDue follows an applied entry. The votes for one of a backlog are over.
+func (m *Member) captureSnapshotIfDue(effects *groupstate.Effects) {
+	if now := m.getUptime(); m.store.GetCertifiedIndex() <= m.state.Index+snapshot.EntryInterval && !m.fetcher.IsFetchingBacklog(now) {
+		m.snapshots.schedule.CaptureIfDue(effects, now)
+	}
+}
+
+// advanceSnapshots also deletes the entries that no member needs.
+func (m *Member) advanceSnapshots() {
+	keeper, now := m.snapshots.keeper, m.getUptime()
+	isFetchingBacklog := m.fetcher.IsFetchingBacklog(now)
+	m.snapshots.schedule.Advance(isFetchingBacklog, now)
+	if !isFetchingBacklog && m.isDue(&m.snapshots.survivorCheckAt, survivorCheckInterval) {
+		m.captureSurvivingState()
+	}
+	keeper.Advance(m.settledIndex, now)
+	target := min(m.state.GetCompactionIndex(), m.settledIndex, keeper.GetSignedSummary().Anchor.Index)
+	if !isFetchingBacklog && target >= m.store.GetBaseIndex()+snapshot.EntryInterval {
+		m.store.CompactEntries(target)
+	}
+}
+
+// captureSurvivingState stores the present state of a log that has stopped without a verifiable snapshot, so that an order can name it.
+func (m *Member) captureSurvivingState() {
+	if s := &m.snapshots; !m.hasQuorum() && s.keeper.GetRestartIndex() < m.state.Index && !s.keeper.IsWriting() && !s.server.HasVerifiableSnapshot() {
+		s.keeper.CaptureState(false)
+	}
+}
+
+// isSnapshotPointDue reports whether the leader marks its next entry, which has the given commands.
+func (m *Member) isSnapshotPointDue(commands []groupstate.Command) bool {
+	hasChange := slices.ContainsFunc(commands, func(c groupstate.Command) bool { return c.Request != nil || c.Rejoin != nil })
+	isNeededByPeer := m.getLiveSeats().Filter(func(i seat.Index) bool { return i != m.config.Seat && m.peers.rows[i].NeedsSnapshot }) != 0
+	return m.snapshots.schedule.IsPointDue(hasChange, isNeededByPeer, m.getUptime())
+}
+
+// sendSnapshotOffer answers a repeated rejoin command. A root's hash is enough to read all key records, so only a peer that may have the log gets one.
+func (m *Member) sendSnapshotOffer(to seat.Index) {
+	if m.authority.mayReceiveLog(to) {
+		m.sendMessage(to, &Message{SnapshotOffer: m.snapshots.server.MakeOffer(to, m.getUptime())})
 	}
 }
 

@@ -4,9 +4,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
-	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 )
 
@@ -25,22 +26,21 @@ func computeStoreIdentity(scope roster.Scope, index seat.Index) [32]byte {
 	return codec.ComputeDigest("identity", scope, index)
 }
 
-// ReadCertifiedState returns the state in the log store of a stopped member of the group. It writes nothing, and needs no secret.
+// ReadCertifiedState returns the state in the log store and the chunks of a stopped member of the group. It writes nothing, and needs no secret.
 // It verifies the state's signatures from checkpoint, or trusts the store if that is nil.
 func ReadCertifiedState(
-	rows kv.Store, scope roster.Scope, index seat.Index, operatorKey roster.Key, checkpoint *roster.Roster, recoveries ...roster.KeyRecovery,
+	rows kv.Store, chunks *chunkstore.Store, scope roster.Scope, index seat.Index, operatorKey roster.Key, checkpoint *roster.Roster, recoveries ...roster.KeyRecovery,
 ) (*groupstate.State, error) {
 	store, err := grouplog.OpenStore(rows, detachedCounter{}, computeStoreIdentity(scope, index))
 	if err != nil {
 		return nil, err
 	}
-	snapshot := store.GetRow(grouplog.TableLocal, rowSnapshot)
-	if checkpoint != nil {
-		if snapshot, err = rejoin.VerifyStore(store, scope, *checkpoint, recoveries...); err != nil {
-			return nil, err
-		}
+	var applier *snapshot.Loaded
+	if checkpoint == nil {
+		applier, err = snapshot.LoadState(store, chunks, operatorKey)
+	} else {
+		applier, err = snapshot.LoadVerifiedState(store, chunks, operatorKey, scope, *checkpoint, recoveries)
 	}
-	applier, err := decodeSnapshot(store, snapshot, operatorKey)
 	if err != nil {
 		return nil, err
 	}

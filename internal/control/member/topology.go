@@ -191,7 +191,7 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 		group := &m.topology.Groups[m.config.Group]
 		hasKeys := slices.ContainsFunc(m.state.Shards, func(shard *groupstate.Shard) bool { return len(shard.Slots) > 0 })
 		receipt.LacksCheckpoint = group.RecordsStart && !hasKeys && !m.log.HasHadRoster(group.Checkpoint)
-		receipt.SignedRosterVersion = new(m.snapshots.signed.RosterVersion)
+		receipt.SignedRosterVersion = new(m.snapshots.keeper.GetSignedSummary().RosterVersion)
 	}
 	return receipt, m.store.Sync()
 }

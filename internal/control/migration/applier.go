@@ -6,10 +6,6 @@
 package migration
 
 import (
-	"fmt"
-
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
-	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -35,41 +31,6 @@ func newEarlierApplier(earlier *format4.State, operatorKey roster.Key) *Applier 
 	a := &Applier{State: groupstate.New(earlier.Scope, earlier.Roster, operatorKey), earlier: earlier}
 	convertView(earlier, a.State)
 	return a
-}
-
-// DecodeSnapshot loads an authenticated snapshot of any format. The caller then supplies each shard's public keys through SetPublicKeys.
-func DecodeSnapshot(snapshot []byte, operatorKey roster.Key) (*Applier, error) {
-	switch format, _ := codec.ReadFormat(snapshot); {
-	case format > groupstate.FormatVersion:
-		return nil, fmt.Errorf("the state snapshot has format %d, expected 1 to %d; %w", format, groupstate.FormatVersion, release.ErrUnknownFormat)
-	case format == groupstate.FormatVersion:
-		state, err := groupstate.DecodeSnapshot(snapshot, operatorKey)
-		if err != nil {
-			return nil, err
-		}
-		return &Applier{State: state}, nil
-	}
-	earlier, err := format4.DecodeSnapshot(snapshot, operatorKey)
-	if err != nil {
-		return nil, err
-	}
-	return newEarlierApplier(earlier, operatorKey), nil
-}
-
-// SetPublicKeys attaches the public keys to an existing shard of a decoded snapshot.
-func (a *Applier) SetPublicKeys(number int, publicKeys []byte) error {
-	if err := a.State.Shards[number].SetPublicKeys(publicKeys); err != nil || a.earlier == nil {
-		return err
-	}
-	return a.earlier.Shards[number].SetPublicKeys(publicKeys)
-}
-
-// EncodeSnapshot returns the same bytes on every member. Before the barrier they have the earlier format.
-func (a *Applier) EncodeSnapshot() []byte {
-	if a.earlier != nil {
-		return a.earlier.EncodeSnapshot()
-	}
-	return a.State.EncodeSnapshot()
 }
 
 // ApplyEntry applies the entry at State.Index+1. logHash is the log's running hash after it.

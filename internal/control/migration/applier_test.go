@@ -55,7 +55,7 @@ func TestMalformedEntryIsNoBarrier(t *testing.T) {
 }
 
 func TestSnapshotOfALaterFormatIsRefused(t *testing.T) {
-	_, err := migration.DecodeSnapshot(codec.Marshal(map[int]any{1: groupstate.FormatVersion + 1}), roster.Key{})
+	_, err := migration.ListChunks(codec.Marshal(map[int]any{1: groupstate.FormatVersion + 1}))
 	require.ErrorIs(t, err, release.ErrUnknownFormat)
 }
 

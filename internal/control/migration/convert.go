@@ -1,6 +1,10 @@
 package migration
 
 import (
+	"bytes"
+	"maps"
+	"slices"
+
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
 )
@@ -57,8 +61,7 @@ func convertGeneration(earlier *format4.Shard) *groupstate.Shard {
 	shard := &groupstate.Shard{
 		Curve: earlier.Curve, SlotCount: earlier.SlotCount, WeightSeed: earlier.WeightSeed, ChainSeed: earlier.ChainSeed, PublicKeysHash: earlier.PublicKeysHash,
 	}
-	// It fails only for a decoded snapshot, whose keys Applier.SetPublicKeys supplies.
-	_ = shard.SetPublicKeys(earlier.PublicKeys)
+	_ = shard.SetPublicKeys(earlier.PublicKeys) // The earlier state has checked the hash.
 	return shard
 }
 
@@ -82,12 +85,13 @@ func convertRequests(earlier *format4.State, state *groupstate.State) {
 		state.Outcomes[groupstate.RequestKey(key)] = new(convertOutcome(outcome))
 	}
 	state.Placements = make(map[groupstate.RequestKey]*groupstate.Placement, len(earlier.Placements))
-	for key, placement := range earlier.Placements {
+	for _, key := range slices.SortedFunc(maps.Keys(earlier.Placements), func(a, b format4.RequestKey) int { return bytes.Compare(a[:], b[:]) }) {
+		placement := earlier.Placements[key]
 		index, hasKeys := placement.Outcome.Index, len(placement.Outcome.Slots) > 0
-		state.Placements[groupstate.RequestKey(key)] = &groupstate.Placement{
+		state.SetPlacement(groupstate.RequestKey(key), &groupstate.Placement{
 			Outcome: convertOutcome(&placement.Outcome), BatchSize: placement.BatchSize, NextGroup: placement.NextGroup,
 			IsIndependent: (hasKeys || placement.BatchSize > 0) && index < earlier.Format4Index, HasUnboundKeys: hasKeys && (earlier.Format3Index == 0 || index < earlier.Format3Index),
-		}
+		})
 	}
 	state.ConvertFormat1Creations()
 	state.RequestHistories = convertMap(earlier.RequestHistories, func(history format4.RequestHistory) groupstate.RequestHistory {

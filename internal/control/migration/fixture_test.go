@@ -1,7 +1,6 @@
 package migration_test
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"path/filepath"
@@ -14,6 +13,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/fixturetest"
 )
 
@@ -69,33 +70,39 @@ func loadGroup(t *testing.T, format int) *storedGroup {
 	return g
 }
 
-func (g *storedGroup) decodeSnapshot(t *testing.T, snapshot []byte) *migration.Applier {
-	applier, err := migration.DecodeSnapshot(snapshot, g.operatorKey)
+func (g *storedGroup) loadSnapshot(t *testing.T, tree *chunkstore.Tree) *migration.Applier {
+	applier, _, err := migration.LoadSnapshot(tree.Root.GetRef(), tree.IndexChunks(exchangetest.ReadNoChunk), g.operatorKey)
 	require.NoError(t, err)
-	for number := range applier.State.Shards {
-		require.NoError(t, applier.SetPublicKeys(number, g.logs[0].getRow('K', uint64(number))))
-	}
 	return applier
+}
+
+func (g *storedGroup) loadStoredSnapshot(t *testing.T, node int) *migration.Applier {
+	tree := &chunkstore.Tree{Root: chunkstore.WrapBytes(g.logs[node].getRow('L', 0))}
+	for number := uint64(0); g.logs[0].getRow('K', number) != nil; number++ {
+		tree.Children = append(tree.Children, chunkstore.WrapBytes(g.logs[0].getRow('K', number)))
+	}
+	return g.loadSnapshot(t, tree)
 }
 
 // replayLog starts from the snapshot of node, and continues its log with that of node 0.
 func (g *storedGroup) replayLog(t *testing.T, node int) *migration.Applier {
-	applier := g.decodeSnapshot(t, g.logs[node].getRow('L', 0))
+	applier := g.loadStoredSnapshot(t, node)
 	for g.logs[node].applyEntry(t, applier) || g.logs[0].applyEntry(t, applier) {
 	}
 	return applier
 }
 
-func crossBarrier(applier *migration.Applier) []byte {
+// crossBarrier returns the root of the converted state.
+func crossBarrier(applier *migration.Applier) chunkstore.Ref {
 	applier.ApplyEntry(barrier, [32]byte{})
-	return applier.EncodeSnapshot()
+	return applier.CaptureSnapshot().Root.GetRef()
 }
 
 func TestEarlierRulesGiveThePinnedStateOfEachFixture(t *testing.T) {
 	for format, expected := range pinnedStates {
 		g := loadGroup(t, format)
 		for node := range seat.Count {
-			require.Equal(t, expected, fmt.Sprintf("%x", sha256.Sum256(g.replayLog(t, node).EncodeSnapshot())), "format %d, node %d", format, node)
+			require.Equal(t, expected, fmt.Sprintf("%x", g.replayLog(t, node).CaptureSnapshot().Root.GetRef().Hash), "format %d, node %d", format, node)
 		}
 	}
 }
@@ -104,15 +111,16 @@ func TestEarlierRulesGiveThePinnedStateOfEachFixture(t *testing.T) {
 func TestAllMembersConvertAFixtureToOneState(t *testing.T) {
 	for format := range pinnedStates {
 		g := loadGroup(t, format)
-		expected := crossBarrier(g.replayLog(t, 0))
-		require.True(t, g.decodeSnapshot(t, expected).State.HasCurrentFormat())
+		converted := g.replayLog(t, 0)
+		expected := crossBarrier(converted)
+		require.True(t, g.loadSnapshot(t, converted.CaptureSnapshot()).State.HasCurrentFormat())
 		for node := range seat.Count {
 			require.Equal(t, expected, crossBarrier(g.replayLog(t, node)), "format %d, node %d", format, node)
 		}
 		lagging := g.logs[fixturetest.LaggingNode]
-		restarted := g.decodeSnapshot(t, lagging.getRow('L', 0))
+		restarted := g.loadStoredSnapshot(t, fixturetest.LaggingNode)
 		for lagging.applyEntry(t, restarted) || g.logs[0].applyEntry(t, restarted) {
-			restarted = g.decodeSnapshot(t, restarted.EncodeSnapshot())
+			restarted = g.loadSnapshot(t, restarted.CaptureSnapshot())
 		}
 		require.Equal(t, expected, crossBarrier(restarted), "format %d", format)
 	}

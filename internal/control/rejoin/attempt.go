@@ -2,19 +2,18 @@ package rejoin
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
-	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 )
 
 const (
@@ -23,46 +22,52 @@ const (
 	attemptTimeout    = 5 * time.Second
 	maxAttemptTimeout = 5 * time.Minute
 	queryInterval     = 250 * time.Millisecond
+	// keptOfferCount is the number of offers kept per seat, because the peers' snapshots advance while their offers travel.
+	keptOfferCount = 4
 )
 
 // Config holds the parameters of StartAttempt.
 type Config struct {
 	Scope       roster.Scope
+	Seat        seat.Index
 	OperatorKey roster.Key
 	// Checkpoint is the roster from which the chain of member keys is verified.
 	Checkpoint    roster.Roster
 	KeyRecoveries []roster.KeyRecovery
-	// Store receives the downloaded data. Its log stays until a snapshot has been verified.
+	// Store and Chunks receive the downloaded data. The log stays until a snapshot has been verified.
 	Store       *grouplog.Store
+	Chunks      *chunkstore.Store
 	SendRequest func(to seat.Index, request *TransferRequest)
 }
 
-// Attempt downloads one snapshot, its public keys and the certified entries after it. Backfill downloads the entries before it.
+// Attempt downloads one snapshot and the certified entries after it. Backfill downloads the entries before it.
 type Attempt struct {
 	// Nonce goes into the rejoin command.
 	Nonce [16]byte
-	// Applier is set once the snapshot has been verified.
-	Applier *migration.Applier
+	// Loaded is set once the snapshot has been verified.
+	Loaded *snapshot.Loaded
 	// Unreachable holds the peers whose heartbeats do not arrive, which a long response can cause. The caller updates it.
 	Unreachable seat.Set
 
 	config Config
 	// rosters holds the verified chain, starting at Config.Checkpoint.
 	rosters []roster.Roster
-	offers  [seat.Count]*Offer
+	// offers holds each seat's last signed offers, oldest first. awaitingSignatures holds the seats that have made an unsigned one since progressAt.
+	offers             [seat.Count][]*Offer
+	awaitingSignatures seat.Set
 	// survivingStates holds each peer's last answer to TransferSurvivingState.
-	survivingStates [seat.Count]*Description
+	survivingStates [seat.Count]*snapshot.Description
 
-	// target is set once a quorum has signed it, or an order has named it.
-	target *Description
-	// snapshots holds what each peer has sent of the snapshot, so that a wrong hash identifies its sender.
-	snapshots [seat.Count][]byte
-	// keyedShardCount counts the shards of State that have their public keys.
-	keyedShardCount int
+	// target is set once 4 peers have offered it, which isOffered says, or an order has named it.
+	target    *snapshot.Description
+	isOffered bool
+	// download is set once the target's signatures are verified, or without a target by RepairSnapshot.
+	download *download
 
 	// sources holds the peers that have a snapshot, and failed those that could not serve a request.
 	sources, failed seat.Set
-	timer           deadline.RequestTimer
+	// timer times the requests for links and entries.
+	timer deadline.RequestTimer
 	// The attempt fails once timeout has passed since progressAt.
 	queryAt, progressAt, timeout time.Duration
 }
@@ -72,7 +77,7 @@ func StartAttempt(config Config, previous *Attempt, now time.Duration) *Attempt 
 	a := &Attempt{config: config, rosters: []roster.Roster{config.Checkpoint}, progressAt: now, timeout: attemptTimeout}
 	_, _ = rand.Read(a.Nonce[:]) // It never fails.
 	if previous != nil {
-		if previous.timer.IsPending() {
+		if previous.timer.IsPending() || previous.download != nil && previous.download.isPending() {
 			a.timeout = min(2*previous.timeout, maxAttemptTimeout)
 		}
 		if previous.rosters[0] == config.Checkpoint && previous.failed == 0 && previous.target != nil {
@@ -88,48 +93,69 @@ func StartAttempt(config Config, previous *Attempt, now time.Duration) *Attempt 
 	return a
 }
 
+// RepairSnapshot makes a new attempt only fetch the chunks that the store's own snapshot has lost. It needs no quorum, and keeps the log.
+func (a *Attempt) RepairSnapshot(root chunkstore.Ref) {
+	a.download, a.sources = startDownload(&a.config, root), seat.Full.Without(a.config.Seat)
+}
+
 // IsQueryDue reports whether the caller should now repeat its rejoin command or its TransferSurvivingState request.
 func (a *Attempt) IsQueryDue(now time.Duration) bool {
-	if a.target == nil {
+	if !a.HasTarget() {
 		a.findAgreedSummary(now)
 	}
-	return a.target == nil && deadline.AdvanceIfDue(&a.queryAt, now, queryInterval)
+	return !a.HasTarget() && deadline.AdvanceIfDue(&a.queryAt, now, queryInterval)
 }
 
-// ReceiveOffer records an offer from any seat. Its signature is verified once a quorum has made the same one.
-func (a *Attempt) ReceiveOffer(from seat.Index, offer *Offer) {
-	if offer.Summary.Nonce == a.Nonce {
-		a.offers[from], a.sources = offer, a.sources.With(from)
+// ReceiveOffer records an offer from any seat. Its signatures are verified once 4 seats have offered the same snapshot.
+func (a *Attempt) ReceiveOffer(from seat.Index, offer *Offer, now time.Duration) {
+	switch {
+	case offer.Nonce != a.Nonce:
+	case offer.Summary.Size != 0:
+		offers := append(slices.DeleteFunc(a.offers[from], func(known *Offer) bool { return known.Summary == offer.Summary }), offer)
+		a.offers[from], a.sources = offers[max(0, len(offers)-keptOfferCount):], a.sources.With(from)
+	case !a.HasTarget():
+		// A new nonce would need another snapshot, which would be no faster.
+		if a.awaitingSignatures = a.awaitingSignatures.With(from); a.awaitingSignatures.GetSize() >= seat.Threshold {
+			a.awaitingSignatures, a.progressAt = 0, now
+		}
 	}
 }
 
+// findAgreedSummary needs 4 seats besides 4 signatures, so that stolen member keys alone cannot replace an intact log.
 func (a *Attempt) findAgreedSummary(now time.Duration) {
-	for _, offer := range a.offers {
-		if offer == nil || offer.Summary.RosterVersion-a.rosters[0].Version >= uint64(len(a.rosters)) {
-			continue
-		}
-		if signed := collectSignatures(&a.offers, offer.Summary, a.config.Scope, &a.rosters[offer.Summary.RosterVersion-a.rosters[0].Version]); signed != nil {
-			a.selectTarget(signed, now)
-			return
+	for i := range a.offers {
+		for j, offer := range slices.Backward(a.offers[i]) {
+			offering := seat.Full.Filter(func(peer seat.Index) bool {
+				return slices.ContainsFunc(a.offers[peer], func(other *Offer) bool { return other.Summary == offer.Summary })
+			})
+			if offering.GetSize() < seat.Threshold || offer.Summary.RosterVersion-a.rosters[0].Version >= uint64(len(a.rosters)) {
+				continue
+			}
+			if signed := snapshot.Describe(offer.Summary, offer.Signatures); signed.VerifySignatures(a.config.Scope, a.rosters, nil) == nil {
+				a.selectTarget(signed, now)
+				a.isOffered = true
+				return
+			}
+			a.offers[i] = slices.Delete(a.offers[i], j, j+1)
 		}
 	}
 }
 
-func (a *Attempt) selectTarget(target *Description, now time.Duration) {
+func (a *Attempt) selectTarget(target *snapshot.Description, now time.Duration) {
 	a.target, a.failed, a.progressAt = target, 0, now
 }
 
-// HasTarget reports whether a quorum has signed a snapshot for this attempt, or an order has named one.
-func (a *Attempt) HasTarget() bool { return a.target != nil }
+// HasTarget reports whether the attempt knows which snapshot it fetches.
+func (a *Attempt) HasTarget() bool { return a.target != nil || a.download != nil }
 
 // AwaitsEarlierChain reports whether the attempt has no target and started before checkpoint, so that peers may have deleted the links that it needs.
 func (a *Attempt) AwaitsEarlierChain(checkpoint roster.Roster) bool {
-	return a.target == nil && a.rosters[0].Version < checkpoint.Version
+	return !a.HasTarget() && a.rosters[0].Version < checkpoint.Version
 }
 
 func (a *Attempt) getHolders(id topology.StateID) seat.Set {
 	return seat.Full.Filter(func(i seat.Index) bool {
-		return a.survivingStates[i] != nil && a.survivingStates[i].getStateID(a.config.Scope) == id
+		return a.survivingStates[i] != nil && a.survivingStates[i].GetStateID(a.config.Scope) == id
 	})
 }
 
@@ -137,7 +163,7 @@ func (a *Attempt) getHolders(id topology.StateID) seat.Set {
 func (a *Attempt) FindSurvivingState(peers seat.Set) (id topology.StateID, holders seat.Set) {
 	for i := range peers.All() {
 		if state := a.survivingStates[i]; state != nil && state.Head.Index > id.Index {
-			id = state.getStateID(a.config.Scope)
+			id = state.GetStateID(a.config.Scope)
 		}
 	}
 	return id, a.getHolders(id) & peers
@@ -167,77 +193,134 @@ func (a *Attempt) AdoptSurvivingState(id topology.StateID, allowsUnsigned bool, 
 // Progress is the result of Advance.
 type Progress int
 
-// After Complete the caller may start from Attempt.Applier, and after TimedOut it starts another attempt.
+// After Complete the caller may start from Attempt.Loaded, after Repaired it loads its own snapshot again, and after TimedOut it starts another attempt.
 const (
 	Running Progress = iota
 	Complete
+	Repaired
 	TimedOut
 )
 
-// Advance sends the next request, if one is due. Call IsQueryDue first.
-func (a *Attempt) Advance(now time.Duration) Progress {
-	_, isNeeded := a.getNextRequest(0)
-	// A new attempt would discard the download, and could not succeed without a peer either.
-	if a.target != nil && a.Unreachable.GetSize() == seat.Count-1 {
+// Advance sends the requests that are due. Call IsQueryDue first. An error says why the target is unusable; the attempt then times out.
+func (a *Attempt) Advance(now time.Duration) (Progress, error) {
+	// A new attempt would need a new entry and snapshot, and could not succeed without a peer either.
+	if a.HasTarget() && a.Unreachable.GetSize() == seat.Count-1 {
 		a.progressAt = now
 	}
-	switch sources := a.sources &^ a.failed &^ a.Unreachable; {
-	case a.target != nil && !isNeeded:
-		return Complete
-	case now-a.progressAt > max(a.timeout, seat.Threshold*a.timer.GetTimeout()):
-		return TimedOut
+	err := a.advanceDownload(now)
+	if err != nil {
+		a.failed = seat.Full
+	}
+	_, isNeeded := a.getNextRequest()
+	requestTimeout := a.timer.GetTimeout()
+	if a.download != nil {
+		requestTimeout = max(requestTimeout, a.download.getTimeout())
+	}
+	switch sources := a.getSources(); {
+	case a.target == nil && a.download != nil && a.download.isComplete():
+		return Repaired, nil
+	case a.Loaded != nil && !isNeeded:
+		return Complete, nil
+	case now-a.progressAt > max(a.timeout, seat.Threshold*requestTimeout):
+		return TimedOut, err
 	case isNeeded && sources != 0 && a.timer.IsDue(now):
-		source := a.timer.StartRequest(sources, a.countRemainingChunks(), now)
-		request, _ := a.getNextRequest(source)
-		a.config.SendRequest(source, &request)
+		request, _ := a.getNextRequest()
+		a.config.SendRequest(a.timer.StartRequest(sources, [seat.Count]int{}, now), &request)
 	}
-	return Running
+	return Running, err
 }
 
-// countRemainingChunks returns, for each peer, the number of whole chunks of the snapshot that it has yet to send.
-func (a *Attempt) countRemainingChunks() (counts [seat.Count]int) {
-	if a.target != nil && a.Applier == nil {
-		for i, snapshot := range a.snapshots {
-			counts[i] = int((a.target.Summary.Size - uint64(len(snapshot))) / snapshotChunkSize)
+func (a *Attempt) getSources() seat.Set { return a.sources &^ a.failed &^ a.Unreachable }
+
+func (a *Attempt) getRosterVersion() uint64 { return a.rosters[len(a.rosters)-1].Version }
+
+// advanceDownload accepts no chunk before the target's signatures, and installs the snapshot once it has all.
+func (a *Attempt) advanceDownload(now time.Duration) error {
+	if a.Loaded != nil || a.failed == seat.Full {
+		return nil
+	}
+	if a.download == nil {
+		if a.target == nil || a.getRosterVersion() < a.target.HeadRosterVersion {
+			return nil
 		}
+		if a.target.IsSigned() && !a.isOffered {
+			if err := a.target.VerifySignatures(a.config.Scope, a.rosters, a.config.KeyRecoveries); err != nil {
+				return err
+			}
+		}
+		if size := a.target.Summary.Size; size == 0 || size > chunkstore.MaxChunkSize {
+			return errors.New("the snapshot's root chunk is empty or too large")
+		}
+		a.download = startDownload(&a.config, a.target.Summary.GetRoot())
 	}
-	return counts
+	if a.download.advance(a.getSources(), now) {
+		a.progressAt = now
+	}
+	if !a.download.isComplete() || a.config.Store.HasFailed() {
+		return a.download.err
+	}
+	if a.config.Store.RecordError(a.config.Chunks.Sync()); a.target == nil {
+		return nil
+	}
+	return a.installSnapshot()
 }
 
-func (a *Attempt) getNextRequest(source seat.Index) (request TransferRequest, isNeeded bool) {
-	switch version := a.rosters[len(a.rosters)-1].Version; {
+func (a *Attempt) installSnapshot() error {
+	loaded, err := snapshot.LoadTree(a.target.Summary.GetRoot(), a.config.Chunks.ReadChunk, a.config.OperatorKey)
+	switch {
+	case err != nil:
+		return err
+	case loaded.State.Index != a.target.Summary.Anchor.Index:
+		return errors.New("the snapshot is not at the index in its summary")
+	// Whatever this seat has voted for or acknowledged is decided before its rejoin entry.
+	case a.isOffered && loaded.State.Seats[a.config.Seat].RejoinNonce != a.Nonce:
+		return errors.New("the snapshot lacks this attempt's rejoin entry")
+	}
+	a.Loaded = loaded
+	snapshot.InstallSnapshot(a.config.Store, a.config.Chunks, a.target)
+	return nil
+}
+
+// getNextRequest returns the request for links or entries.
+func (a *Attempt) getNextRequest() (request TransferRequest, isNeeded bool) {
+	switch version := a.getRosterVersion(); {
 	case a.target == nil:
-		newer := seat.Full.Filter(func(i seat.Index) bool { return a.offers[i] != nil && a.offers[i].Summary.RosterVersion > version })
+		newer := seat.Full.Filter(func(i seat.Index) bool {
+			return slices.ContainsFunc(a.offers[i], func(offer *Offer) bool { return offer.Summary.RosterVersion > version })
+		})
 		return TransferRequest{Kind: TransferRosterLinks, Position: version}, newer.GetSize() >= seat.Threshold
 	case version < a.target.HeadRosterVersion:
 		return TransferRequest{Kind: TransferRosterLinks, Position: version}, true
-	case a.Applier == nil:
-		return TransferRequest{Kind: TransferSnapshot, Position: uint64(len(a.snapshots[source]))}, true
-	case a.keyedShardCount < len(a.Applier.State.Shards):
-		return TransferRequest{Kind: TransferPublicKeys, Position: uint64(a.keyedShardCount)}, true
 	default:
 		baseIndex := a.config.Store.GetBaseIndex()
-		return TransferRequest{Kind: TransferLog, Position: baseIndex}, baseIndex > a.Applier.State.Index
+		return TransferRequest{Kind: TransferLog, Position: baseIndex}, a.Loaded != nil && baseIndex > a.Loaded.State.Index
 	}
 }
 
-// ReceiveResponse verifies and stores a response to the present request, also a late one, and ignores
+// ReceiveResponse verifies and stores a response to a present request, also a late one, and ignores
 // any other. After an error the attempt continues with another peer.
 func (a *Attempt) ReceiveResponse(from seat.Index, response *TransferResponse, now time.Duration) error {
-	if response.Request.Kind == TransferSurvivingState {
-		var state Description
+	switch kind := response.Request.Kind; {
+	case kind == TransferSurvivingState:
+		var state snapshot.Description
 		if a.survivingStates[from] = nil; codec.Unmarshal(response.Data, &state) == nil {
 			if !state.IsSigned() {
-				state = *describeSnapshot(state.Summary, state.Signatures)
+				state = *snapshot.Describe(state.Summary, state.Signatures)
 			}
 			a.survivingStates[from] = &state
 		}
 		return nil
+	case kind == TransferChunk && a.download != nil:
+		hasProgress, err := a.download.receiveResponse(from, response, now)
+		if hasProgress {
+			a.progressAt = now
+		}
+		return err
 	}
-	if request, isNeeded := a.getNextRequest(from); !a.timer.IsAwaited(from) || !isNeeded || request != response.Request {
+	if request, isNeeded := a.getNextRequest(); !a.timer.IsAwaited(from) || !isNeeded || request != response.Request {
 		return nil
 	}
-	if err := a.storeResponse(from, response); err != nil {
+	if err := a.storeResponse(response); err != nil {
 		a.failed = a.failed.With(from)
 		a.timer.RecordFailure(from)
 		return err
@@ -247,36 +330,16 @@ func (a *Attempt) ReceiveResponse(from seat.Index, response *TransferResponse, n
 	return nil
 }
 
-func (a *Attempt) storeResponse(from seat.Index, response *TransferResponse) error {
-	switch kind, store := response.Request.Kind, a.config.Store; {
+func (a *Attempt) storeResponse(response *TransferResponse) error {
+	switch kind := response.Request.Kind; {
 	case kind == TransferRosterLinks && len(response.Links) > 0:
 		if _, err := a.rosters[len(a.rosters)-1].FollowChain(a.config.Scope, response.Links, a.config.KeyRecoveries...); err != nil {
 			return err
 		}
 		for i := range response.Links {
 			a.rosters = append(a.rosters, response.Links[i].Roster)
-			store.PutRosterLink(&response.Links[i])
+			a.config.Store.PutRosterLink(&response.Links[i])
 		}
-		return nil
-	case kind == TransferSnapshot && len(response.Data) > 0:
-		if a.snapshots[from] == nil && a.target.IsSigned() {
-			if err := a.target.verifySignatures(a.config.Scope, a.rosters, a.config.KeyRecoveries); err != nil {
-				return err
-			}
-		}
-		if expected := min(snapshotChunkSize, a.target.Summary.Size-response.Request.Position); uint64(len(response.Data)) != expected {
-			return fmt.Errorf("the snapshot chunk has %d bytes, expected %d", len(response.Data), expected)
-		}
-		if a.snapshots[from] = append(a.snapshots[from], response.Data...); uint64(len(a.snapshots[from])) < a.target.Summary.Size {
-			return nil
-		}
-		return a.installSnapshot(from)
-	case kind == TransferPublicKeys:
-		if err := a.Applier.SetPublicKeys(a.keyedShardCount, response.Data); err != nil {
-			return err
-		}
-		store.PutRow(grouplog.TablePublicKeys, response.Request.Position, response.Data)
-		a.loadPublicKeys()
 		return nil
 	case kind == TransferLog && response.Page != nil:
 		return a.prependPage(response.Page)
@@ -284,48 +347,18 @@ func (a *Attempt) storeResponse(from seat.Index, response *TransferResponse) err
 	return errors.New("the peer lacks the requested data")
 }
 
-func (a *Attempt) installSnapshot(from seat.Index) error {
-	snapshot, store := a.snapshots[from], a.config.Store
-	if a.snapshots[from] = nil; sha256.Sum256(snapshot) != a.target.Summary.Hash {
-		return errors.New("the snapshot does not match the hash in its summary")
-	}
-	applier, err := migration.DecodeSnapshot(snapshot, a.config.OperatorKey)
-	if err != nil {
-		return err
-	}
-	if applier.State.Index != a.target.Summary.Anchor.Index {
-		return errors.New("the snapshot is not at the index in its summary")
-	}
-	a.Applier, a.snapshots = applier, [seat.Count][]byte{}
-	store.SetIntact(false)
-	store.ResetLog(a.target.Head)
-	storeSignedSnapshot(store, a.target, snapshot)
-	a.loadPublicKeys()
-	return nil
-}
-
-// loadPublicKeys passes over the shards whose public keys are in the store, also from an earlier attempt or process.
-func (a *Attempt) loadPublicKeys() {
-	for range a.Applier.State.Shards[a.keyedShardCount:] {
-		if a.Applier.SetPublicKeys(a.keyedShardCount, a.config.Store.GetRow(grouplog.TablePublicKeys, uint64(a.keyedShardCount))) != nil {
-			return
-		}
-		a.keyedShardCount++
-	}
-}
-
 func (a *Attempt) prependPage(page *grouplog.Page) error {
 	store := a.config.Store
-	if err := store.VerifyEarlierPage(page, a.config.Scope, a.rosters[0].Version, a.rosters[len(a.rosters)-1].Version, a.config.KeyRecoveries...); err != nil {
+	if err := store.VerifyEarlierPage(page, a.config.Scope, a.rosters[0].Version, a.getRosterVersion(), a.config.KeyRecoveries...); err != nil {
 		return err
 	}
-	if err := store.PrependPage(page); err != nil || a.target.Head == a.target.Summary.Anchor {
+	if err := store.PrependPage(page); err != nil {
 		return err
 	}
-	if store.GetBaseIndex() <= a.Applier.State.Index && !store.ContainsAnchor(a.target.Summary.Anchor) {
-		a.Applier, a.keyedShardCount = nil, 0
-		store.PutRow(grouplog.TableLocal, SnapshotRow, nil)
-		return errOtherBranch
+	if store.GetBaseIndex() <= a.Loaded.State.Index && !store.ContainsAnchor(a.target.Summary.Anchor) {
+		a.Loaded, a.failed = nil, seat.Full
+		snapshot.DiscardSnapshots(store)
+		return snapshot.ErrOtherBranch
 	}
 	// The page's certificates may be unverified, and this member may become a survivor.
 	store.PutCertificate(a.target.Certificate)

@@ -1,48 +1,24 @@
-// Package rejoin gives the public state and the retained log to a member whose
-// log store is empty or old.
+// Package rejoin gives a member with an empty or old disk the certified public state, so that it can vote again.
 //
-// The other members commit a rejoin entry without that member, and 4 of them sign
-// the state after it. If fewer than 4 members have a log, an operator's order
-// names a surviving state instead: an earlier signed snapshot, and the certified entries after it.
-// Start with Attempt and Backfill, the receiving side; Server is the sending side. All are passive, and none touches a shard file.
+// The other members commit its rejoin entry, and then offer their stored, signed snapshot once it includes that entry.
+// If fewer than 4 members have a log, an operator's order names a surviving state instead: a signed snapshot, and the certified entries after it.
+// Start with Attempt and Backfill, the receiving side; Server is the sending side, and encodes no state. All are passive, and none touches a shard file.
 package rejoin
 
 import (
-	"encoding/hex"
-
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 )
 
-// Summary identifies a snapshot of the public state.
-type Summary struct {
-	_ struct{} `cbor:",toarray"`
-	// Nonce is that of the rejoin entry, which shows that the snapshot is new. It is zero for any other snapshot.
-	Nonce         [16]byte
-	Anchor        grouplog.Anchor
-	RosterVersion uint64
-	Size          uint64
-	Hash          [32]byte
-}
-
-// ComputeDigest returns the value to sign.
-func (s Summary) ComputeDigest(scope roster.Scope) [32]byte {
-	return codec.ComputeDigest("snapshot", scope, s)
-}
-
-// GetStateID returns the name of the snapshot in an operator's order.
-func (s Summary) GetStateID(scope roster.Scope) topology.StateID {
-	digest := s.ComputeDigest(scope)
-	return topology.StateID{Index: s.Anchor.Index, Digest: hex.EncodeToString(digest[:])}
-}
-
-// Offer is one member's signature of a snapshot, which it can also serve.
+// Offer answers a rejoin command that the sender has applied.
 type Offer struct {
-	_         struct{} `cbor:",toarray"`
-	Summary   Summary
-	Signature []byte
+	_     struct{} `cbor:",toarray"`
+	Nonce [16]byte
+	// Summary and Signatures are zero until the sender has a signed snapshot that includes the rejoin entry.
+	Summary    snapshot.Summary
+	Signatures roster.Signatures
 }
 
 // TransferKind selects what a rejoining member asks for.
@@ -51,17 +27,18 @@ type TransferKind uint8
 // The kinds of transfer, each with the meaning of TransferRequest.Position.
 const (
 	TransferRosterLinks    TransferKind = iota + 1 // after this roster version
-	TransferSnapshot                               // from this byte offset
-	TransferPublicKeys                             // of this shard
+	TransferChunk                                  // from this byte offset
 	TransferLog                                    // through this index
-	TransferSurvivingState                         // unused; the response has the encoded Description in Data
+	TransferSurvivingState                         // unused; the response has the encoded snapshot.Description in Data
 )
 
 // TransferRequest asks for one piece of public data.
 type TransferRequest struct {
-	_        struct{} `cbor:",toarray"`
-	Kind     TransferKind
-	Position uint64
+	Kind     TransferKind `cbor:"1,keyasint"`
+	Position uint64       `cbor:"2,keyasint"`
+	// Chunk is the subject of TransferChunk. RootHash names its snapshot, which the receiver then keeps.
+	Chunk    chunkstore.Ref `cbor:"3,keyasint,omitzero"`
+	RootHash [32]byte       `cbor:"4,keyasint,omitzero"`
 }
 
 // TransferResponse is empty, apart from Request, if the sender lacks the data.

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/sharingtest"
 )
 
@@ -95,11 +95,9 @@ func TestHelperThatCopiesAnEphemeralKeyCancelsNoMask(t *testing.T) {
 // Seats 3 to 5 are on a branch of the log that has erased slot 0, so their parts add nothing to that of a fourth helper.
 func TestHelpersOnTwoBranchesOfTheLogServeNoRepairTogether(t *testing.T) {
 	f, branch, branchSeats := newFixture(t, curve.Ed25519), newFixture(t, curve.Ed25519), seat.NewSet(3, 4, 5)
-	var err error
-	branch.State, err = groupstate.DecodeSnapshot(f.State.EncodeSnapshot(), [32]byte{})
-	require.NoError(t, err)
+	branch.State = exchangetest.CloneState(t, f.State, [32]byte{})
 	shard := branch.State.Shards[0]
-	require.NoError(t, shard.SetPublicKeys(f.State.Shards[0].PublicKeys))
+	var err error
 	for i, member := range f.Members {
 		branch.Members[i].Shards[0] = new(*member.Shards[0])
 		branch.Members[i].Shards[0].Shares = slices.Clone(member.Shards[0].Shares)

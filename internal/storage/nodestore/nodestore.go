@@ -61,6 +61,8 @@ type Files struct {
 	copyDirectory string
 	// rescuedParts holds, for each complete part of copyDirectory, the files that it has added.
 	rescuedParts map[string]fileVersions
+	// chunkCopy may be nil.
+	chunkCopy ChunkCopy
 }
 
 // Open opens the keystore, and merges its rescue copy into the configured paths. On success that copy is erased.
@@ -187,9 +189,9 @@ func (f *Files) ListEpochs() map[uint32]uint64 {
 // HasArchives reports whether the shares of a shard that no log has are held.
 func (f *Files) HasArchives() bool { return f.Shards != nil && f.Shards.HasArchives() }
 
-// ReleaseData drops the shard files and the logs, so that OpenStores starts from what is at their paths.
+// ReleaseData drops the shard files, the chunks and the logs, so that OpenStores starts from what is at their paths.
 func (f *Files) ReleaseData() {
-	f.Shards = nil
+	f.Shards, f.chunkCopy = nil, nil
 	for i := range f.logs {
 		f.replaceLog(i, nil)
 	}

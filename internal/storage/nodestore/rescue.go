@@ -37,11 +37,14 @@ type Loss struct{ Keystore, Data error }
 // GetError returns nil if nothing is lost.
 func (l Loss) GetError() error { return errors.Join(l.Keystore, l.Data) }
 
-// RepairFiles rewrites from memory the keys and shard files that are damaged at their paths, and returns what it could not. The stores must be idle.
+// RepairFiles rewrites from memory the keys, shard files and chunks that are damaged at their paths, and returns what it could not. The stores must be idle.
 func (f *Files) RepairFiles() Loss {
 	loss := Loss{Keystore: f.Keystore.RepairFile(), Data: f.checkDataPaths()}
 	if loss.Data == nil && f.Shards != nil {
 		loss.Data = f.Shards.RestoreLostFiles()
+	}
+	if loss.Data == nil && f.chunkCopy != nil {
+		loss.Data = f.chunkCopy.RestoreFiles(OpenChunks(f.config.DataDirectory))
 	}
 	return loss
 }
@@ -56,6 +59,14 @@ func (f *Files) WriteRescueCopy(loss Loss) error {
 		}
 	}
 	var errs []error
+	if f.chunkCopy != nil {
+		errs = append(errs, f.writePart(chunkDirectoryName, func() error {
+			if err := (vfs.OS{}).MakeDirectory(shardDirectory); err != nil {
+				return err
+			}
+			return f.chunkCopy.RestoreFiles(OpenChunks(filepath.Join(f.copyDirectory, dataPartName)))
+		}))
+	}
 	if loss.Keystore != nil {
 		errs = append(errs, f.writeKeystore(keystorePartName))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 )
 
 // ApplyEarlierEntry treats state, which descends from NewGroup, as that of a log of an earlier format.
@@ -34,11 +35,18 @@ func ApplyEarlierEntry(t testing.TB, state *groupstate.State, format int, comman
 	}
 	require.Empty(t, earlier.ApplyEntry(codec.Marshal(groupstate.Entry{Format: format, Commands: commands}), [32]byte{}).Errors)
 
-	applier, err := migration.DecodeSnapshot(earlier.EncodeSnapshot(), operatorKey)
-	require.NoError(t, err)
-	for number, shard := range state.Shards {
-		require.NoError(t, applier.SetPublicKeys(number, shard.PublicKeys))
-	}
+	applier := LoadEarlierState(t, earlier, operatorKey)
 	applier.CrossBarrier()
 	*state = *applier.State
+}
+
+// LoadEarlierState returns the applier that a member would load from a snapshot of earlier.
+func LoadEarlierState(t testing.TB, earlier *format4.State, operatorKey roster.Key) *migration.Applier {
+	tree := &chunkstore.Tree{Root: chunkstore.WrapBytes(earlier.EncodeSnapshot())}
+	for _, shard := range earlier.Shards {
+		tree.Children = append(tree.Children, chunkstore.WrapBytes(shard.PublicKeys))
+	}
+	applier, _, err := migration.LoadSnapshot(tree.Root.GetRef(), tree.IndexChunks(ReadNoChunk), operatorKey)
+	require.NoError(t, err)
+	return applier
 }

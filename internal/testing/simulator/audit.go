@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"path/filepath"
@@ -29,9 +28,6 @@ const (
 	offeredKeyOffset = 40
 	sharesOffset     = 72
 )
-
-// snapshotRowKey is the key of the state snapshot in the log store.
-var snapshotRowKey = binary.BigEndian.AppendUint64([]byte{byte(grouplog.TableLocal)}, 0)
 
 type epochID struct {
 	shard uint32
@@ -109,9 +105,7 @@ type auditedStore struct {
 func (s auditedStore) Commit(writes []kv.Write) error {
 	c := s.node.group.checker
 	for _, write := range writes {
-		if bytes.Equal(write.Key, snapshotRowKey) {
-			c.storedSnapshots = append(c.storedSnapshots, storedSnapshot{writer: s.node.Seat, hash: sha256.Sum256(write.Value)})
-		}
+		c.observeStoredSnapshot(s.node, write)
 	}
 	return s.Store.Commit(writes)
 }

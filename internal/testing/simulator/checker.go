@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -88,7 +87,8 @@ func newChecker(g *Group, isEnabled bool) *checker {
 	c.changes.revocations = map[string]uint64{}
 	c.state = c.applier.State
 	c.offers.subjects = map[[16]byte]groupstate.Subject{}
-	c.snapshotHashes = map[[32]byte]bool{sha256.Sum256(c.applier.EncodeSnapshot()): true}
+	c.snapshotHashes = map[[32]byte]bool{}
+	c.recordSnapshotHash()
 	return c
 }
 
@@ -211,7 +211,7 @@ func (c *checker) applyEntry(id entryID) {
 		term: id.term, shards: shards, topologyVersion: c.state.GetTopologyVersion(),
 		certifiedAt: c.group.now, hasTime: effects.HasTick || effects.Record != nil,
 	})
-	c.snapshotHashes[sha256.Sum256(c.applier.EncodeSnapshot())] = true
+	c.recordSnapshotHash()
 	c.checkChanges(c.proposals[id].data)
 
 	countMark := func(name string, hasOccurred bool) {

@@ -42,6 +42,7 @@ func (g *Group) WaitForConvergence(timeout time.Duration) {
 	for _, node := range g.Nodes {
 		c.checkMember(node)
 	}
+	c.checkSnapshotContent()
 	for _, stored := range c.storedSnapshots {
 		if !c.snapshotHashes[stored.hash] {
 			c.reportViolation("one history: seat %d stored a state that the certified log does not produce", stored.writer)

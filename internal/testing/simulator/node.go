@@ -21,6 +21,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/ecdsa"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/signer/schnorr"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
@@ -43,9 +44,10 @@ type Node struct {
 	MaxFlushDelay time.Duration
 	// GetFreeBytes is the free space that the member sees. Disk has no capacity.
 	GetFreeBytes func() int64
-	// OnKeyChanges and IsReplayNeeded are passed to the member at each start.
-	OnKeyChanges   func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)
-	IsReplayNeeded func(logIndex uint64) bool
+	// TaskDelay is the time that each background task of the member takes. Zero selects a short one.
+	TaskDelay time.Duration
+	// OnKeyChanges is passed to the member at each start.
+	OnKeyChanges func(logIndex uint64, changes []groupstate.KeyChange, isReplay bool)
 
 	// Ring and Signing are nil unless the node runs.
 	Ring    *keyring.Ring
@@ -231,9 +233,10 @@ func (n *Node) openMember() (err error) {
 	n.Member, err = member.Open(member.Config{
 		Seat: n.Seat, OperatorKey: roster.GetPublicKey(n.group.OperatorKey), Topology: n.topology,
 		Keystore: n.Keystore, Shards: shards, Store: auditedStore{Store: n.store, node: n}, Witness: &n.witness, Ring: n.Ring,
+		Chunks: chunkstore.New(n.Disk, ChunkDirectory), StartTask: n.process.startTask,
 		Clock: n.process, Network: n.process, Logger: slog.New(markHandler{n}), JitterSeed: n.group.Random.Uint64(),
 		OnTopology: func(signed *topology.Signed) { n.topology = signed }, OnMemberKeys: n.publishMemberKeys, GetRenewalTime: func() time.Duration { return n.group.RenewalTime },
-		OnKeyChanges: n.OnKeyChanges, IsReplayNeeded: n.IsReplayNeeded, GetConnectedPeers: n.getConnectedPeers, GetResponsivePeers: n.getConnectedPeers,
+		OnKeyChanges: n.OnKeyChanges, GetConnectedPeers: n.getConnectedPeers, GetResponsivePeers: n.getConnectedPeers,
 		GetFreeBytes: func() int64 { return n.GetFreeBytes() },
 	})
 	return err

@@ -112,7 +112,7 @@ func (g *Group) ReadBranch(node *Node) (*groupstate.State, error) {
 		return nil, err
 	}
 	group := &g.Topology.Groups[0]
-	return member.ReadCertifiedState(rows, g.GetScope(), node.Seat, roster.GetPublicKey(g.OperatorKey), &group.Checkpoint, group.KeyRecoveries...)
+	return member.ReadCertifiedState(rows, node.OpenChunks(), g.GetScope(), node.Seat, roster.GetPublicKey(g.OperatorKey), &group.Checkpoint, group.KeyRecoveries...)
 }
 
 // RestoreKeys follows the command `node restore-keys`, with the comparison of one current member. It returns that comparison's differences.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
-	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
@@ -199,12 +198,7 @@ func (f *fixture) listEntries() map[string][]byte {
 // The following methods run the members' exchanges on the view that package migration gives of f.State.
 
 func (f *fixture) updateView() {
-	applier, err := migration.DecodeSnapshot(f.State.EncodeSnapshot(), roster.GetPublicKey(f.OperatorKey))
-	require.NoError(f.t, err)
-	for number, shard := range f.State.Shards {
-		require.NoError(f.t, applier.SetPublicKeys(number, shard.PublicKeys))
-	}
-	f.Group.State = applier.State
+	f.Group.State = exchangetest.LoadEarlierState(f.t, f.State, roster.GetPublicKey(f.OperatorKey)).State
 }
 
 // recodeValue copies a value to a type with the same encoding.

@@ -2,7 +2,7 @@ package scenario
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,16 +11,18 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
@@ -34,7 +36,7 @@ type forgery struct {
 	*cluster
 	ownedKey keyid.ID
 	corrupt  *simulator.Node
-	snapshot []byte
+	snapshot *chunkstore.Tree
 	page     *grouplog.Page
 }
 
@@ -44,37 +46,44 @@ func startForgery(t *testing.T, lostCount int) (f *forgery, lost []*simulator.No
 	key := c.Nodes[0].RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, Owner: owner, OwnerType: owner.GetType()})).Keys[0]
 	c.WaitForConvergence(recoveryTimeout)
 	c.deleteLogs(c.Nodes[:lostCount]...)
-	state, err := groupstate.DecodeSnapshot(c.GetCertifiedState().EncodeSnapshot(), roster.GetPublicKey(c.OperatorKey))
-	require.NoError(t, err)
-	state.Shards[key.ID.Shard].Slots[key.Index].Owner = nil
-	return &forgery{cluster: c, ownedKey: key.ID, corrupt: c.Nodes[lostCount], snapshot: state.EncodeSnapshot()}, c.Nodes[:lostCount]
+	return &forgery{cluster: c, ownedKey: key.ID, corrupt: c.Nodes[lostCount], snapshot: c.forgeSnapshot(key)}, c.Nodes[:lostCount]
+}
+
+// forgeSnapshot returns the certified state without the owner of key.
+func (c *cluster) forgeSnapshot(key keyring.Key) *chunkstore.Tree {
+	state := exchangetest.CloneState(c.t, c.GetCertifiedState(), roster.GetPublicKey(c.OperatorKey))
+	shard := state.Shards[key.ID.Shard]
+	shard.Slots = slices.Clone(shard.Slots)
+	shard.Slots[key.Index].Owner = nil
+	return state.CaptureSnapshot()
 }
 
 // forgeDescription lets modify change what the corrupt member describes. That member serves the forged data that it describes.
-func (f *forgery) forgeDescription(modify func(*rejoin.Description)) {
+func (f *forgery) forgeDescription(modify func(*snapshot.Description)) {
 	isDescribed := false
 	f.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
-		var described rejoin.Description
+		var described snapshot.Description
 		switch response := message.TransferResponse; {
 		case response == nil || p.From != f.corrupt:
-		case response.Request.Kind == rejoin.TransferSnapshot && isDescribed:
-			response.Data = f.snapshot
+		case response.Request.Kind == rejoin.TransferChunk && isDescribed:
+			response.Data, _ = f.snapshot.IndexChunks(exchangetest.ReadNoChunk)(response.Request.Chunk)
 		case response.Request.Kind == rejoin.TransferLog && f.page != nil && response.Request.Position == f.page.Start.Index+1:
 			response.Page = f.page
 		case response.Request.Kind == rejoin.TransferSurvivingState && codec.Unmarshal(response.Data, &described) == nil:
 			modify(&described)
-			response.Data, isDescribed = codec.Marshal(described), described.Summary.Hash == sha256.Sum256(f.snapshot)
+			response.Data, isDescribed = codec.Marshal(described), described.Summary.GetRoot() == f.snapshot.Root.GetRef()
 		}
 		return true
 	})
 	f.AdvanceTime(2 * time.Second)
 }
 
-func (f *forgery) describeForgedSnapshot(d *rejoin.Description) {
-	d.Summary = rejoin.Summary{Anchor: d.Head, RosterVersion: d.HeadRosterVersion, Size: uint64(len(f.snapshot)), Hash: sha256.Sum256(f.snapshot)}
+func (f *forgery) describeForgedSnapshot(d *snapshot.Description) {
+	root := f.snapshot.Root.GetRef()
+	d.Summary = snapshot.Summary{Anchor: d.Head, RosterVersion: d.HeadRosterVersion, Size: root.Size, Hash: root.Hash}
 }
 
-func (f *forgery) describeForgedEntry(d *rejoin.Description) {
+func (f *forgery) describeForgedEntry(d *snapshot.Description) {
 	f.page = &grouplog.Page{Start: d.Head, Entries: []grouplog.Entry{{Term: d.Head.Term}}}
 	d.Head = d.Head.AppendEntry(f.page.Entries[0])
 }
@@ -93,7 +102,7 @@ func (c *cluster) findStateID(node *simulator.Node) topology.StateID {
 // Members that adopted the forged state would sign without the owner.
 func TestRemedyNamesNoStateThatAnotherSurvivorContradicts(t *testing.T) {
 	f, lost := startForgery(t, 4)
-	f.forgeDescription(func(d *rejoin.Description) {
+	f.forgeDescription(func(d *snapshot.Description) {
 		f.describeForgedSnapshot(d)
 		d.Signatures = roster.Signatures{}
 	})
@@ -112,18 +121,18 @@ func TestRemedyNamesNoStateThatAnotherSurvivorContradicts(t *testing.T) {
 }
 
 func TestNoMemberAdoptsTheForgedStateOfASoleSurvivor(t *testing.T) {
-	for name, modify := range map[string]func(*forgery, *rejoin.Description){
+	for name, modify := range map[string]func(*forgery, *snapshot.Description){
 		"signatures of another snapshot": (*forgery).describeForgedSnapshot,
-		"no signatures": func(f *forgery, d *rejoin.Description) {
+		"no signatures": func(f *forgery, d *snapshot.Description) {
 			f.describeForgedSnapshot(d)
 			d.Signatures = roster.Signatures{}
 		},
-		"entry without a certificate": func(f *forgery, d *rejoin.Description) {
+		"entry without a certificate": func(f *forgery, d *snapshot.Description) {
 			f.describeForgedEntry(d)
 			d.Certificate = nil
 		},
 		"certificate of another entry": (*forgery).describeForgedEntry,
-		"forged certificate": func(f *forgery, d *rejoin.Description) {
+		"forged certificate": func(f *forgery, d *snapshot.Description) {
 			f.describeForgedEntry(d)
 			d.Certificate.Position.Index, d.Certificate.Position.LogHash = d.Head.Index, d.Head.Hash
 		},
@@ -131,7 +140,7 @@ func TestNoMemberAdoptsTheForgedStateOfASoleSurvivor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, lost := startForgery(t, 6)
 			trueState := f.findStateID(lost[0])
-			f.forgeDescription(func(d *rejoin.Description) { modify(f, d) })
+			f.forgeDescription(func(d *snapshot.Description) { modify(f, d) })
 			require.Equal(t, name != "no signatures", strings.Contains(lost[0].GetStatus().Remedy, recoveryRemedy))
 			f.orderAdoption(f.findStateID(lost[0]), lost...)
 			f.AdvanceTime(12 * time.Second)
@@ -190,7 +199,7 @@ func TestCompactionWaitsForASignedSnapshotAndNeedsOnlyFourSigners(t *testing.T) 
 		node.Kill()
 		rows, err := memkv.Open(node.Disk.Clone(), simulator.LogStorePath)
 		require.NoError(t, err)
-		state, err := member.ReadCertifiedState(rows, c.GetScope(), node.Seat, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
+		state, err := member.ReadCertifiedState(rows, node.OpenChunks(), c.GetScope(), node.Seat, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
 		require.NoError(t, err)
 		store, err := grouplog.OpenStore(rows, counter, codec.ComputeDigest("identity", c.GetScope(), node.Seat))
 		require.NoError(t, err)
@@ -209,7 +218,16 @@ func TestCompactionWaitsForASignedSnapshotAndNeedsOnlyFourSigners(t *testing.T) 
 	require.Greater(t, baseIndex, lastSignedIndex)
 
 	// A restore of keys refuses a log whose snapshot was replaced, even by a true one.
-	require.NoError(t, rows.Commit([]kv.Write{{Key: []byte("L\x00\x00\x00\x00\x00\x00\x00\x00"), Value: c.GetCertifiedState().EncodeSnapshot()}}))
-	_, err := member.ReadCertifiedState(rows, c.GetScope(), 6, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
-	require.ErrorContains(t, err, "signed snapshot")
+	chunks, signedKey := c.Nodes[6].OpenChunks(), []byte("S\x00\x00\x00\x00\x00\x00\x00\x00")
+	row, err := rows.Get(signedKey)
+	require.NoError(t, err)
+	var signed snapshot.Description
+	require.NoError(t, codec.Unmarshal(row, &signed))
+	c.Nodes[0].CreateKeys(keyid.Ed25519, 1)
+	replacement := c.GetCertifiedState().CaptureSnapshot()
+	require.NoError(t, chunks.WriteTree(replacement))
+	signed.Summary.Hash, signed.Summary.Size = replacement.Root.GetRef().Hash, replacement.Root.GetRef().Size
+	require.NoError(t, rows.Commit([]kv.Write{{Key: signedKey, Value: codec.Marshal(signed)}}))
+	_, err = member.ReadCertifiedState(rows, chunks, c.GetScope(), 6, roster.GetPublicKey(c.OperatorKey), &c.Topology.Groups[0].Checkpoint)
+	require.ErrorContains(t, err, "signature")
 }

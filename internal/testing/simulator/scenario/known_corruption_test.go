@@ -11,7 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
-	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -228,11 +228,8 @@ func TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint(t *testing.T) {
 	c.AdvanceTime(12 * time.Second)
 	require.Contains(t, lost[0].GetStatus().Remedy, unsignedRemedy)
 
-	state, err := groupstate.DecodeSnapshot(c.GetCertifiedState().EncodeSnapshot(), roster.GetPublicKey(c.OperatorKey))
-	require.NoError(t, err)
-	state.Shards[key.ID.Shard].Slots[key.Index].Owner = nil
-	f := &forgery{cluster: c, corrupt: c.Nodes[6], snapshot: state.EncodeSnapshot()}
-	f.forgeDescription(func(d *rejoin.Description) {
+	f := &forgery{cluster: c, corrupt: c.Nodes[6], snapshot: c.forgeSnapshot(key)}
+	f.forgeDescription(func(d *snapshot.Description) {
 		f.describeForgedSnapshot(d)
 		d.Signatures = roster.Signatures{}
 	})
@@ -240,7 +237,7 @@ func TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint(t *testing.T) {
 	c.PushTopology(seat.Full)
 	c.AdvanceTime(recoveryTimeout)
 	lost[0].RequireSignature(c.keyID)
-	err = lost[0].RunCall(c.NewSignRequest(key.ID)).Err
+	err := lost[0].RunCall(c.NewSignRequest(key.ID)).Err
 	testenv.ExpectFailure(t, "A corrupt survivor forges owners after a checkpoint", func(t require.TestingT) {
 		require.Error(t, err, "the key signs without its owner")
 		require.Equal(t, apierror.PermissionDenied, apierror.GetCode(err))

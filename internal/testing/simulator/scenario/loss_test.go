@@ -82,7 +82,7 @@ func TestRejoinAndRepairResumeAfterEachLostMessage(t *testing.T) {
 			return !isPeriodic(message) && message.Log == nil && message.ExchangeRequest == nil && message.ExchangeResponse == nil
 		},
 		expectedKinds: []string{
-			"Command/Rejoin", "SnapshotOffer", "TransferRequest/2", "TransferResponse/3", "TransferResponse/4",
+			"Command/Rejoin", "SnapshotOffer", "TransferRequest/2", "SnapshotVote", "TransferResponse/2", "TransferResponse/3",
 			"RepairRequest/1", "RepairResponse/2", "RepairResponse/3", "Command/Repaired",
 		},
 	}

@@ -46,7 +46,7 @@ func (c *cluster) abandonSeats(expected ...seat.Index) {
 func (c *cluster) readStoredState(node *simulator.Node) *groupstate.State {
 	rows, err := memkv.Open(node.Disk.Clone(), simulator.LogStorePath)
 	require.NoError(c.t, err)
-	state, err := member.ReadCertifiedState(rows, c.GetScope(), node.Seat, roster.GetPublicKey(c.OperatorKey), nil)
+	state, err := member.ReadCertifiedState(rows, node.OpenChunks(), c.GetScope(), node.Seat, roster.GetPublicKey(c.OperatorKey), nil)
 	require.NoError(c.t, err)
 	return state
 }

@@ -143,7 +143,7 @@ func TestSnapshotFetchAfterDeclareIntactOutlastsAStalledSource(t *testing.T) {
 	c.AdvanceTime(10 * time.Second)
 	var stalled *simulator.Node
 	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
-		isSnapshot := message.TransferResponse != nil && message.TransferResponse.Request.Kind == rejoin.TransferSnapshot
+		isSnapshot := message.TransferResponse != nil && message.TransferResponse.Request.Kind == rejoin.TransferChunk
 		if isSnapshot && stalled == nil {
 			stalled = p.From
 			return true

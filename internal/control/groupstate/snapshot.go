@@ -1,0 +1,274 @@
+package groupstate
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
+)
+
+// shardsPerHeaderChunk is part of the format. A refresh rewrites one such chunk.
+const shardsPerHeaderChunk = 32
+
+// manifest is the root chunk of a snapshot. It depends only on the log, so it is the same on every member.
+type manifest struct {
+	Format int `cbor:"1,keyasint"`
+	// Core is the State without what the other chunks hold.
+	Core chunkstore.Ref `cbor:"2,keyasint"`
+	// Topology is State.TopologyDocument as a byte string.
+	Topology chunkstore.Ref `cbor:"3,keyasint"`
+	// Headers holds the shards without their keyRecords.
+	Headers []chunkstore.Ref `cbor:"4,keyasint"`
+	// Records and PublicKeys have one chunk per shard.
+	Records    []chunkstore.Ref `cbor:"5,keyasint"`
+	PublicKeys []chunkstore.Ref `cbor:"6,keyasint"`
+	// Names has one chunk per nameSegment.
+	Names []chunkstore.Ref `cbor:"7,keyasint"`
+}
+
+func (m *manifest) listChunks() []chunkstore.Ref {
+	return slices.Concat([]chunkstore.Ref{m.Core, m.Topology}, m.Headers, m.Records, m.PublicKeys, m.Names)
+}
+
+// keyRecords is the part of a Shard that grows with its keys. Each field is immutable once published.
+// A further property of keys becomes another field, which is omitted while no key of the shard has it.
+type keyRecords struct {
+	Slots      []keyring.Slot            `cbor:"1,keyasint,omitempty"`
+	Bindings   keyring.Bindings          `cbor:"2,keyasint,omitempty"`
+	Recoveries map[int]*keyring.Recovery `cbor:"3,keyasint,omitempty"`
+}
+
+func (shard *Shard) getRecords() keyRecords {
+	return keyRecords{Slots: shard.Slots, Bindings: shard.Bindings, Recoveries: shard.Recoveries}
+}
+
+func (shard *Shard) setRecords(records keyRecords) {
+	shard.Slots, shard.Bindings, shard.Recoveries = records.Slots, records.Bindings, records.Recoveries
+}
+
+func (r keyRecords) encode() []byte { return codec.Marshal(r) }
+
+// isIdentical reads no record, because a change appends to a slice or replaces it.
+func (r keyRecords) isIdentical(other keyRecords) bool {
+	return isSameSlice(r.Slots, other.Slots) && isSameSlice(r.Bindings, other.Bindings) && maps.Equal(r.Recoveries, other.Recoveries)
+}
+
+func isSameSlice[Element any](a, b []Element) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0])
+}
+
+// shardChunks holds a shard's chunks in the last snapshot. recordsChunk encodes records.
+type shardChunks struct {
+	records                       keyRecords
+	recordsChunk, publicKeysChunk *chunkstore.Chunk
+}
+
+// stateChunks holds the chunks of the last snapshot that belong to no shard or name. topologyChunk encodes document.
+type stateChunks struct {
+	document      []byte
+	topologyChunk *chunkstore.Chunk
+	headers       []encodedChunk
+}
+
+type encodedChunk struct {
+	data  []byte
+	chunk *chunkstore.Chunk
+}
+
+func encodeLater(value any) func() []byte { return func() []byte { return codec.Marshal(value) } }
+
+// CaptureSnapshot returns the state as a tree that later entries do not change. It encodes the core and the shards' headers.
+// Key records and names are encoded when the tree is used, on any goroutine, and unchanged ones keep the chunks of the last snapshot.
+func (s *State) CaptureSnapshot() *chunkstore.Tree {
+	core := *s
+	core.Shards, core.Placements, core.TopologyDocument = nil, nil, nil
+	coreChunk := chunkstore.WrapBytes(codec.Marshal(&core))
+	if c := &s.chunks; c.topologyChunk == nil || !isSameSlice(c.document, s.TopologyDocument) {
+		c.document, c.topologyChunk = s.TopologyDocument, chunkstore.NewChunk(encodeLater(s.TopologyDocument))
+	}
+	topologyChunk, headers, names := s.chunks.topologyChunk, s.captureHeaders(), s.captureNames()
+	records, publicKeys := make([]*chunkstore.Chunk, len(s.Shards)), make([]*chunkstore.Chunk, len(s.Shards))
+	for number, shard := range s.Shards {
+		records[number], publicKeys[number] = shard.captureKeys()
+	}
+	root := chunkstore.NewChunk(func() []byte {
+		return codec.Marshal(manifest{
+			Format: FormatVersion, Core: coreChunk.GetRef(), Topology: topologyChunk.GetRef(),
+			Headers: listRefs(headers), Records: listRefs(records), PublicKeys: listRefs(publicKeys), Names: listRefs(names),
+		})
+	})
+	return &chunkstore.Tree{Root: root, Children: slices.Concat([]*chunkstore.Chunk{coreChunk, topologyChunk}, headers, records, publicKeys, names)}
+}
+
+func listRefs(chunks []*chunkstore.Chunk) []chunkstore.Ref {
+	refs := make([]chunkstore.Ref, len(chunks))
+	for i, chunk := range chunks {
+		refs[i] = chunk.GetRef()
+	}
+	return refs
+}
+
+// captureHeaders compares encodings, so that no rule has to report what it changes in a header.
+func (s *State) captureHeaders() (chunks []*chunkstore.Chunk) {
+	previous := s.chunks.headers
+	s.chunks.headers = nil
+	headers := make([]Shard, 0, shardsPerHeaderChunk)
+	for shards := range slices.Chunk(s.Shards, shardsPerHeaderChunk) {
+		headers = headers[:len(shards)]
+		for i, shard := range shards {
+			headers[i] = *shard
+			headers[i].setRecords(keyRecords{})
+		}
+		next := encodedChunk{data: codec.Marshal(headers)}
+		if index := len(chunks); index < len(previous) && bytes.Equal(previous[index].data, next.data) {
+			next = previous[index]
+		} else {
+			next.chunk = chunkstore.WrapBytes(next.data)
+		}
+		s.chunks.headers, chunks = append(s.chunks.headers, next), append(chunks, next.chunk)
+	}
+	return chunks
+}
+
+func (shard *Shard) captureKeys() (records, publicKeys *chunkstore.Chunk) {
+	c := &shard.chunks
+	if current := shard.getRecords(); c.recordsChunk == nil || !c.records.isIdentical(current) {
+		c.records, c.recordsChunk = current, chunkstore.NewChunk(current.encode)
+	}
+	if c.publicKeysChunk == nil {
+		c.publicKeysChunk = chunkstore.WrapBytes(shard.PublicKeys)
+	}
+	return c.recordsChunk, c.publicKeysChunk
+}
+
+func decodeManifest(root []byte) (*manifest, error) {
+	var m manifest
+	if err := codec.UnmarshalTrusted(root, &m); err != nil {
+		return nil, fmt.Errorf("decode the snapshot's manifest: %w", err)
+	}
+	if m.Format != FormatVersion || len(m.Records) != len(m.PublicKeys) {
+		return nil, fmt.Errorf("the snapshot's manifest has format %d and chunks for %d and %d shards, expected format %d and equal counts",
+			m.Format, len(m.Records), len(m.PublicKeys), FormatVersion)
+	}
+	return &m, nil
+}
+
+// ListChunks returns the chunks that the content of a root chunk names.
+func ListChunks(root []byte) ([]chunkstore.Ref, error) {
+	m, err := decodeManifest(root)
+	if err != nil {
+		return nil, err
+	}
+	return m.listChunks(), nil
+}
+
+// snapshotLoader collects the chunks of a snapshot while it decodes them.
+type snapshotLoader struct {
+	readChunk chunkstore.ReadFunc
+	tree      chunkstore.Tree
+}
+
+func (l *snapshotLoader) decodeChunk(ref chunkstore.Ref, target any) ([]byte, error) {
+	data, err := l.readChunk(ref)
+	if err != nil {
+		return nil, err
+	}
+	if err := codec.UnmarshalTrusted(data, target); err != nil {
+		return nil, fmt.Errorf("decode chunk %s: %w", ref.GetFileName(), err)
+	}
+	return data, nil
+}
+
+func (l *snapshotLoader) addChunk(ref chunkstore.Ref, encode func() []byte) *chunkstore.Chunk {
+	chunk := chunkstore.NewDecodedChunk(ref, encode)
+	l.tree.Children = append(l.tree.Children, chunk)
+	return chunk
+}
+
+func (l *snapshotLoader) addBytes(ref chunkstore.Ref, data []byte) *chunkstore.Chunk {
+	return l.addChunk(ref, func() []byte { return data })
+}
+
+// LoadSnapshot returns the state of an authenticated root chunk, and the snapshot's tree.
+func LoadSnapshot(root []byte, readChunk chunkstore.ReadFunc, operatorKey roster.Key) (*State, *chunkstore.Tree, error) {
+	m, err := decodeManifest(root)
+	if err != nil {
+		return nil, nil, err
+	}
+	s, l := &State{operatorKey: operatorKey}, &snapshotLoader{readChunk: readChunk, tree: chunkstore.Tree{Root: chunkstore.WrapBytes(root)}}
+	for _, loadPart := range []func(*snapshotLoader, *manifest) error{s.loadCore, s.loadTopology, s.loadHeaders, s.loadKeys, s.loadNames} {
+		if err := loadPart(l, m); err != nil {
+			return nil, nil, err
+		}
+	}
+	return s, &l.tree, nil
+}
+
+func (s *State) loadCore(l *snapshotLoader, m *manifest) error {
+	data, err := l.decodeChunk(m.Core, s)
+	if err != nil {
+		return err
+	}
+	if s.Format != FormatVersion || len(s.Shards)+len(s.Placements) > 0 || s.Outcomes == nil || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
+		return errors.New("the snapshot's core has another format than its manifest, a shard, a name or a null outcome")
+	}
+	l.addBytes(m.Core, data)
+	s.Roster.Authority, s.Roster.KeyAnchors = s.Authority, s.KeyAnchors
+	return nil
+}
+
+func (s *State) loadTopology(l *snapshotLoader, m *manifest) error {
+	if _, err := l.decodeChunk(m.Topology, &s.TopologyDocument); err != nil {
+		return err
+	}
+	s.chunks.document, s.chunks.topologyChunk = s.TopologyDocument, l.addChunk(m.Topology, encodeLater(s.TopologyDocument))
+	if len(s.TopologyDocument) == 0 {
+		return nil
+	}
+	signed, err := topology.Parse(s.TopologyDocument, s.operatorKey)
+	if err == nil {
+		s.setTopology(signed)
+	}
+	return err
+}
+
+func (s *State) loadHeaders(l *snapshotLoader, m *manifest) error {
+	for _, ref := range m.Headers {
+		var shards []*Shard
+		data, err := l.decodeChunk(ref, &shards)
+		if err != nil {
+			return err
+		}
+		s.Shards, s.chunks.headers = append(s.Shards, shards...), append(s.chunks.headers, encodedChunk{data, l.addBytes(ref, data)})
+	}
+	if len(s.Shards) != len(m.Records) || slices.Contains(s.Shards, nil) {
+		return fmt.Errorf("the snapshot has a null shard, or headers of %d shards and records of %d", len(s.Shards), len(m.Records))
+	}
+	return nil
+}
+
+func (s *State) loadKeys(l *snapshotLoader, m *manifest) error {
+	for number, shard := range s.Shards {
+		var records keyRecords
+		if _, err := l.decodeChunk(m.Records[number], &records); err != nil {
+			return err
+		}
+		publicKeys, err := l.readChunk(m.PublicKeys[number])
+		if err == nil {
+			err = shard.SetPublicKeys(publicKeys)
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", number, err)
+		}
+		shard.setRecords(records)
+		shard.chunks = shardChunks{records, l.addChunk(m.Records[number], records.encode), l.addBytes(m.PublicKeys[number], publicKeys)}
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+# The state in chunks
+
+## Problem
+
+A snapshot was one encoding of the whole state, in one row of `log.db`. A model measured three faults at 9fe3d9d:
+
+- Encoding took 6 µs per wallet on the control goroutine: 4.7 s at 750,000 labelled keys, in which the group refused 28% of sign-ups.
+- Each rejoin attempt made every peer encode again. At 1.25 million, that outlasted the attempt, so one emptied disk stopped nearly all changes for good.
+- The key records existed only in the two log files. Their loss on all members left 7 intact shares of each key unusable.
+
+## Layout
+
+| option | verdict |
+| --- | --- |
+| Rows of bbolt under a Merkle tree | Not built. The records would still be lost with the log. |
+| Chunks of a fixed size, cut from one encoding | Not built. The whole state would still be encoded. |
+| One chunk per shard's records, per 32 shard headers, and per 2,048 name records | Chosen. |
+
+A chunk's content must not depend on when a member took its earlier snapshots. So names are records in order of application, and a later one supersedes or removes an earlier one.
+
+No rule reports what it changes. Key records are shared with the key ring, and so are already appended to or replaced; a capture compares their addresses and lengths.
+Headers are encoded at each capture and compared. That takes 12 ms for 2,442 shards and 2.5 million names (`BenchmarkCaptureSnapshot`, one run on a busy machine).
+Tracking dirty headers would save most of that without a new format, but one missed report would give members different snapshots.
+
+A snapshot of formats 1 to 4 already has the hashes of the public keys. It is therefore a root chunk with those as its children. Its signatures stay valid, and one transfer serves both kinds.
+
+## When members sign
+
+They must choose the same index, within seconds of a change.
+
+| option | verdict |
+| --- | --- |
+| At each tick, as before | 30 s late. It stays as the fallback against a leader that marks nothing. |
+| When the log is idle, or at multiples of an index | A slow, steady load reaches neither in time. |
+| An earlier tick | A tick reads every key, and counts for delays and absence. |
+| A flag on an entry, at most once per second | Chosen. The entry of the change usually carries it. |
+
+A member that has missed the votes asks for another point, which also ended [the false warning of `fleet checkpoint`](bug-missed-snapshot-vote.md).
+
+## Rejoin
+
+The plan was to fetch any stored snapshot, and then the log through the rejoin entry. The member would have had to discard its log before it knew that the peers' state was new.
+Instead the rejoin entry counts as a change, and peers offer their stored snapshot once it includes that entry. The member finds its nonce in the verified state, and only then resets its log.
+[The argument for a fixed Raft ID](rejoin.md) is unchanged. Peers that are still writing say so, and the attempt keeps its nonce.
+
+## Review
+
+A second model reviewed the design, and found three faults:
+
+- A snapshot could name an epoch that fewer than 4 shard files had. Without the log, nobody could reach it. A member now votes only once its shard files have the snapshot's records.
+- A member on a lost branch that rejoined would have deleted the only records of that branch. Each installation now archives the previous signed snapshot.
+- The log has a second copy, and a chunk has none. A running member rewrites a chunk from memory. At a start it tries its signed snapshot, then any peer's chunk, and then a rejoin or a peer's later snapshot.
+
+It also asked for a bound on the entries that one peer's requests add, and for counting several offers per peer, because snapshots advance while offers travel.
+
+## Not done
+
+The index of names is still a map in memory, each tick still reads every key, a start decodes all chunks on one goroutine, and repair is serial. None of these needs another format.
+Nothing was measured on a real group of more than a few thousand keys.
