@@ -69,6 +69,12 @@ func (c *cluster) runWithFirstPackets(visit func(kind string, p simulator.Packet
 	closed.SetMessage(&member.Message{Format: member.WireFormat, TopologyVersion: c.Topology.ApprovedID.Version, TopologyDigest: c.Topology.ApprovedID.Digest, IsClosed: true})
 	c.Intercept(&closed)
 	c.AdvanceTime(time.Second)
+	// Only a node that has lost its files sends this query. The proof follows it.
+	query := simulator.Packet{From: sender, To: c.GetLeader(), Payload: member.NewHolderSurvey(c.describeHoldings(sender)).EncodeQuery(c.GetTime())}
+	c.Intercept(&query)
+	c.AdvanceTime(2 * time.Second)
+	c.DeliverPacket(query)
+	c.AdvanceTime(2 * time.Second)
 	return slices.Sorted(maps.Keys(kinds))
 }
 
