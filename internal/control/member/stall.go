@@ -48,7 +48,10 @@ func (m *Member) getStalledPeers() seat.Set {
 
 // getResponsiveSeats returns this member, and the peers that it does not refuse and whose process responds.
 func (m *Member) getResponsiveSeats() seat.Set {
-	return (m.peers.seats & m.config.GetResponsivePeers()).Filter(func(i seat.Index) bool { return m.authority.getAuthorizedKey(i) != roster.Key{} }).With(m.config.Seat)
+	return (m.peers.seats & m.config.GetResponsivePeers()).Filter(func(i seat.Index) bool {
+		// A process that has never proven the member key is not the member.
+		return m.peers.rows[i].bootID == m.peers.rows[i].BootID && m.authority.getAuthorizedKey(i) != roster.Key{}
+	}).With(m.config.Seat)
 }
 
 // recordRunningIndexes keeps the index of a peer whose stall exceeds maxStallTime, so that earlier refresh requests still await it.
