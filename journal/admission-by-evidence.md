@@ -43,6 +43,9 @@ A second model reviewed the design, and found three faults:
 
 It also asked that an order which a peer learns late gives no second limit (`TestOrderThatAPeerLearnsLateGivesNoSecondLimit`). That holds once the log has the order. Without any quorum, such a peer still dates the order by its own return.
 
+The same model then read the code, and reproduced two wrong admissions. Both came from counting a replace order at its adoption: its withdrawal readmitted an expired machine, and so did each later rejoin of a peer.
+A replacement now counts only once the log has it (`TestWithdrawnReplacementReadmitsNobody`). It also found that the conversion of an earlier record ignored the log's expiry.
+
 ## Wrong guesses
 
 - The cap first used a tick's own time. In seed 930294 on befd787, a tick was certified 9 s after its reports, and expired a member that had been present until then. A tick now has the time at which the member applied it, or that of the next tick (`TestTickThatIsCertifiedLateExpiresNobody`).

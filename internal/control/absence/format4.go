@@ -8,7 +8,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// Format4Record is what Convert needs of the record of log formats 3 and 4.
+// Format4Record is what ConvertFormat4 needs of the record of log formats 3 and 4.
 type Format4Record struct {
 	ClockMS int64 `cbor:"1,keyasint"`
 	Seats   [seat.Count]struct {
@@ -25,17 +25,38 @@ type Format4Record struct {
 	SeatLimits [seat.Count]time.Duration `cbor:"10,keyasint,omitzero"`
 }
 
-// Convert returns the evidence in the record. Its holder was present when it last heard a peer.
-func (r *Format4Record) Convert(self seat.Index, settings topology.Settings) (record Record) {
+// Format4Seat is what the log of those formats knew of a seat. BehindSinceMS is 0 if the seat lacked nothing.
+type Format4Seat struct {
+	ReplacementSerial uint64
+	IsExpired         bool
+	BehindSinceMS     int64
+}
+
+// ConvertFormat4 returns the evidence that both the log and the record give. The first release had no record, and r is then nil.
+// The record's holder was present when it last heard a peer.
+func ConvertFormat4(r *Format4Record, seats [seat.Count]Format4Seat, self seat.Index, settings topology.Settings) (record Record) {
+	var heardMS int64
 	for i := range seat.Full.All() {
-		earlier, converted := &r.Seats[i], &record.Seats[i]
-		converted.OrderSerial, converted.Limit = earlier.OrderSerial, cmp.Or(r.SeatLimits[i], r.Limit, settings.GetMaxAbsence())
-		if age := max(earlier.Silence, earlier.HeartbeatAge); i != self && !r.Unseen.Has(i) && age < unknownAge {
-			converted.PresenceMS, converted.MinAge, converted.TickIndex = r.ClockMS-age.Milliseconds(), earlier.Silence, earlier.LogIndex
-			if !r.Unseen.Has(self) {
-				record.Seats[self].PresenceMS = max(record.Seats[self].PresenceMS, converted.PresenceMS)
+		logged, converted := seats[i], &record.Seats[i]
+		converted.PresenceMS, converted.Limit = logged.BehindSinceMS, settings.GetMaxAbsence()
+		if r != nil {
+			earlier, age := &r.Seats[i], max(r.Seats[i].Silence, r.Seats[i].HeartbeatAge)
+			*converted = SeatRecord{
+				MinAge: earlier.Silence, Limit: cmp.Or(r.SeatLimits[i], r.Limit, converted.Limit), TickIndex: earlier.LogIndex,
+				// The earlier serial also counted replacements.
+				OrderSerial: earlier.OrderSerial - min(earlier.OrderSerial, logged.ReplacementSerial),
+			}
+			if i != self && !r.Unseen.Has(i) && age < unknownAge {
+				presenceMS := r.ClockMS - age.Milliseconds()
+				converted.PresenceMS, heardMS = min(presenceMS, cmp.Or(logged.BehindSinceMS, presenceMS)), max(heardMS, presenceMS)
 			}
 		}
+		if logged.IsExpired {
+			converted.PresenceMS = 0
+		}
+	}
+	if r != nil && !r.Unseen.Has(self) {
+		record.Seats[self].PresenceMS = heardMS
 	}
 	return record
 }

@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// maxTickCount bounds tickTimes, whose resolution is the maximum absence divided by it.
-const maxTickCount = 1000
+const (
+	// maxTickCount rows of tickTimes span the maximum absence.
+	maxTickCount = 1000
+	// spareTickCount further rows keep the first one beyond that and a tick period.
+	spareTickCount = 50
+)
 
 // tickTimes dates the ticks that some seat lacks. It ascends by index, and is never empty.
 // Each row stands for the ticks after the previous one. The first stands for all earlier ones, which may be far older.
@@ -45,7 +49,7 @@ func (t *tickTimes) add(index uint64, timeMS int64, limit time.Duration, oldestI
 		rows = slices.Delete(rows, last-1, last)
 	}
 	rows = append(rows, tickTime{Index: index, TimeMS: timeMS})
-	for len(rows) > 2 && (rows[1].Index < oldestIndex || len(rows) > maxTickCount+2) {
+	for len(rows) > 2 && (rows[1].Index < oldestIndex || len(rows) > maxTickCount+spareTickCount) {
 		rows = slices.Delete(rows, 0, 1)
 	}
 	*t = rows

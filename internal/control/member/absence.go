@@ -39,6 +39,7 @@ func (m *Member) loadAbsences() *absence.Tracker {
 		stored = m.convertAbsences()
 	}
 	tracker := absence.NewTracker(m.config.Seat, m.config.Clock, m.topology.Settings, stored, m.state.TickIndex, m.state.TimeMS)
+	m.authority.admittedSerials = m.state.Roster.Serials
 	m.addTick(tracker)
 	m.store.PutRow(grouplog.TableLocal, rowAbsence, nil)
 	m.store.PutRow(grouplog.TableLocal, rowEvidence, tracker.TakeRecord())
@@ -47,21 +48,21 @@ func (m *Member) loadAbsences() *absence.Tracker {
 
 // convertAbsences returns the evidence in a store of format 4 or earlier.
 func (m *Member) convertAbsences() absence.Record {
-	var earlier absence.Format4Record
-	if m.store.LoadRow(grouplog.TableLocal, rowAbsence, &earlier) {
-		return earlier.Convert(m.config.Seat, m.topology.Settings)
-	}
-	var record absence.Record
+	var earlier *absence.Format4Record
+	m.store.LoadRow(grouplog.TableLocal, rowAbsence, &earlier)
+	var seats [seat.Count]absence.Format4Seat
 	for i, logged := range m.state.Seats {
-		if logged.BehindIndex != 0 && !logged.IsExpired {
-			record.Seats[i] = absence.SeatRecord{PresenceMS: logged.BehindSinceMS, Limit: m.topology.Settings.GetMaxAbsence()}
+		seats[i] = absence.Format4Seat{ReplacementSerial: m.state.Roster.Serials[i], IsExpired: logged.IsExpired}
+		if logged.BehindIndex != 0 {
+			seats[i].BehindSinceMS = logged.BehindSinceMS
 		}
 	}
-	return record
+	return absence.ConvertFormat4(earlier, seats, m.config.Seat, m.topology.Settings)
 }
 
 // addTick must follow each applied tick, because the last one of a page does not show who reported in the others.
 func (m *Member) addTick(tracker *absence.Tracker) {
+	m.addReplacements(tracker)
 	oldestIndex, reporters := m.state.TickIndex, seat.Set(0)
 	for i := range seat.Full.All() {
 		if behindIndex := m.state.Seats[i].BehindIndex; behindIndex != 0 {
@@ -73,15 +74,23 @@ func (m *Member) addTick(tracker *absence.Tracker) {
 	tracker.AddTick(m.state.TickIndex, m.state.TimeMS, reporters, m.state.GetMaxAbsence(), oldestIndex)
 }
 
+// addReplacements admits each seat that the log has given to another machine since the last call. Before that, an order can be withdrawn.
+func (m *Member) addReplacements(tracker *absence.Tracker) {
+	for i := range seat.Full.Filter(func(i seat.Index) bool { return m.state.Roster.Serials[i] != m.authority.admittedSerials[i] }).All() {
+		tracker.AddPresence(i)
+	}
+	m.authority.admittedSerials = m.state.Roster.Serials
+}
+
 // advanceAbsences passes the orders and the settings to the tracker, and stores its record.
 func (m *Member) advanceAbsences() {
 	tracker := m.authority.absences
 	tracker.Advance(m.topology.Settings)
+	m.addReplacements(tracker)
 	for i := range seat.Full.All() {
-		orders, logged := m.topology.getOrders(i), &m.state.Seats[i]
-		tracker.AddLoggedOrder(i, logged.ReadmitSerial+m.state.Roster.Serials[i])
-		tracker.AddOrder(i, orders.ReadmitSerial+orders.Replacement.Serial)
-		if m.state.TickIndex == 0 || logged.IsVacant || m.authority.isBeingReplaced(i) {
+		tracker.AddLoggedOrder(i, m.state.Seats[i].ReadmitSerial)
+		tracker.AddOrder(i, m.topology.getOrders(i).ReadmitSerial)
+		if m.state.TickIndex == 0 || m.state.Seats[i].IsVacant {
 			tracker.AddPresence(i)
 		}
 	}

@@ -23,6 +23,8 @@ type authority struct {
 	// state and absences are nil while the member rejoins. No peer is authorized then.
 	state    *groupstate.State
 	absences *absence.Tracker
+	// admittedSerials holds the replacements that absences has counted.
+	admittedSerials [seat.Count]uint64
 
 	rosterCache rosterCache
 }

@@ -249,3 +249,27 @@ func TestTickThatIsCertifiedLateExpiresNobody(t *testing.T) {
 	c.requireNoExpiry(maxAbsence / 2)
 	c.requireRecovery()
 }
+
+// The order is withdrawn before the expiry or after it. A peer then rejoins, and so has no record of the orders that it has counted.
+func TestWithdrawnReplacementReadmitsNobody(t *testing.T) {
+	for name, isAfterExpiry := range map[string]bool{"before the expiry": false, "after the expiry": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, expirySettings)
+			expired, peer := c.listFollowers()[0], c.listFollowers()[1]
+			for _, isReplaced := range []bool{!isAfterExpiry, isAfterExpiry} {
+				if isReplaced {
+					c.WithdrawReplacement(c.ReplaceMachine(expired.Seat))
+					c.PushTopology(seat.Full)
+					c.AdvanceTime(5 * time.Second)
+				}
+				expired.Kill()
+				c.AdvanceTime(longAbsence)
+			}
+			peer.WipeDataDirectory()
+			peer.Start()
+			c.waitForState(peer, member.StateCurrent)
+			expired.Start()
+			c.requireExpired(expired)
+		})
+	}
+}

@@ -1,0 +1,62 @@
+package absence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+const (
+	day     = 24 * time.Hour
+	startMS = 1_800_000_000_000
+)
+
+type testClock struct{ uptime time.Duration }
+
+func (c *testClock) GetUptime() time.Duration { return c.uptime }
+func (c *testClock) GetWallTime() time.Time   { return time.UnixMilli(startMS).Add(c.uptime) }
+
+func TestConversionAdmitsOnlyWhatTheLogAndTheRecordAdmitted(t *testing.T) {
+	settings, earlier := topology.NewSettings(), Format4Record{ClockMS: startMS, Unseen: seat.NewSet(2)}
+	earlier.Seats[3].Silence, earlier.Seats[4].OrderSerial = 8*day, 3
+	earlier.Seats[6].HeartbeatAge, earlier.SeatLimits[6] = 2*day, day
+	seats := [seat.Count]Format4Seat{
+		1: {BehindSinceMS: startMS - (6 * day).Milliseconds()},
+		4: {IsExpired: true, BehindSinceMS: startMS, ReplacementSerial: 2},
+		5: {BehindSinceMS: startMS - (8 * day).Milliseconds()},
+	}
+	tracker := NewTracker(0, &testClock{}, settings, ConvertFormat4(&earlier, seats, 0, settings), 1, startMS)
+	require.Equal(t, seat.NewSet(0, 1), seat.Full.Filter(tracker.IsAdmitted))
+	tracker.AddOrder(4, 1)
+	require.False(t, tracker.IsAdmitted(4), "that order has counted before")
+	tracker.AddOrder(4, 2)
+	require.True(t, tracker.IsAdmitted(4))
+
+	tracker = NewTracker(0, &testClock{}, settings, ConvertFormat4(nil, seats, 0, settings), 1, startMS)
+	require.Equal(t, seat.NewSet(1), seat.Full.Filter(tracker.IsAdmitted))
+}
+
+func TestRecordStaysSmallAndDatesTheTicksOfALongAbsence(t *testing.T) {
+	clock, settings := &testClock{}, topology.NewSettings()
+	tracker := NewTracker(0, clock, settings, Record{}, 0, 0)
+	period := settings.GetTickPeriod()
+	for index := range uint64(20 * day / period) {
+		clock.uptime += period
+		tracker.AddTick(index+1, clock.GetWallTime().UnixMilli(), seat.Full.Without(1), settings.GetMaxAbsence(), 1)
+	}
+	data := tracker.TakeRecord()
+	require.Less(t, len(data), 16<<10)
+	var record Record
+	require.NoError(t, codec.UnmarshalTrusted(data, &record))
+	for lag, isAdmitted := range map[time.Duration]bool{7*day - time.Minute: true, 7*day + 15*time.Minute: false, 19 * day: false} {
+		tracker = NewTracker(0, clock, settings, record, 0, 0)
+		statement := Statement{TickIndex: record.Ticks.getLastIndex(), Admitted: seat.Full, TickLags: [seat.Count]uint64{1: uint64(lag / period)}}
+		tracker.AddStatement(2, &statement, seat.Full, 0, statement.TickIndex)
+		require.Equal(t, isAdmitted, tracker.IsAdmitted(1), lag)
+	}
+}
