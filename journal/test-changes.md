@@ -775,3 +775,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 760840a | `TestStatusWorksWithoutQuorum` of the SDK and `TestCheckReadyNeedsQuorumLeaderAndSpareKeys` expected the figures of the member with the highest index. `TestMeterHandlesRestartedUnreachableAndAddedNodes`, `TestOutageKeepsTheKeyCountAndTheCharts` and `TestRefusalsAreUnknownWhileAGroupIsUnreachable` expected partial sums. | They pinned [wrong figures](monitoring-trust.md), and now expect the fourth best, or an unknown one. |
 | 7eaad79 | The write-back's tests give way to those of the [rescue copy](missing-files.md), in `storage/nodestore` and `test/missingfiles_test.go`; a8ebfa7 adds those of the proof. Removed or renamed: `TestCloseKeepsAFileThatLostItsName`, `TestCloseRestoresAKeystoreThatWasDamagedAndRemoved`, `TestCloseRestoresARemovedKeystoreAndZeroesTheOriginal`, `TestCloseRewritesShardFilesThatWereRemovedSinceTheLastScrub`, `TestCorruptLogsAreNeitherAwaitedNorWrittenBack`, `TestDataDirectoryThatIsRenamedAndThenRemovedIsWrittenBack`, `TestFailedRestoreLeavesNoCopyOfTheKeys`, `TestFilesThatAreRemovedDuringAStorageFailureAreWrittenBack`, `TestGroupResumesAfterARemovalOnFourMembers`, `TestKeystoreThatIsRenamedAndThenRemovedIsWrittenBack`, `TestKeystoreThatIsRenamedBackOpens`, `TestMoveLeavesNoEarlierShareOnAnUnmountedVolume`, `TestMoveLeavesNoEarlierShareOnTheOldVolume`, `TestMovedKeystoreIsClosedWhenAnotherOpens`, `TestMovedKeystoreIsRecognizedAfterARefreshAndAStop`, `TestMovedKeystoreIsRestoredFromMemoryAfterItsRemoval`, `TestMovedNodeErasesTheKeystoreThatItWroteBack`, `TestNodeDoesNotWaitForOneRenamedLogOrAReturnedDirectory`, `TestPeerMonitorNeedsRecentHeartbeatsOfFourCompletePeers`, `TestRemovalOfARenamedDirectoryMayTakeSeveralAttempts`, `TestRemovedDataDirectoryGetsItsShardFilesBack`, `TestRemovedDirectoryIsWrittenBackDespiteHardLinksToItsLogs`, `TestRemovedShardsAreWrittenBackBesideARenamedKeystore`, `TestRemovedTargetOfASymlinkIsWrittenBack`, `TestRenamedFilesKeepTheirSharesAndLogAfterTheirRemoval`, `TestRetainedKeystoreCannotBeErased`, `TestSealingKeyThatIsDamagedDuringAStorageFailureIsRewritten`, `TestShardFileIsRestoredOnlyBesideAnOriginalLog`, `TestStopReopensTheStoresOnce`, `TestStopWritesBackAShardBesideARenamedLog`, `TestStopWritesBackTheShardsOfARemovedSymlinkTarget`, `TestWrittenBackKeystoreThatIsUsedStays`, `TestWrittenBackKeystoreWithALaterKeyStays`. | Every fault sequence remains, but files now return at the next start. **Weaker in two places:** after a removal on 4 members the test requires signatures, and leaving `storage_failed` is a known limit; and a node whose keystore was removed during a storage failure is restarted. A second model checked the change. |
 | c5ecce6 | `TestAbandonmentLeavesNoEarlierShareOnTheHost` is no expected failure, and the import of a forked log follows the [erasure of the former keystore](former-keystores.md). Renamed or moved: `TestArchiveIsErasableUnlessItsKeystoreIsInUse`, `TestRepeatedInstallMarksTheArchiveOfAFailedOne`. | Stricter. |
+| befd787 | [Admission by evidence](admission-by-evidence.md) keeps every fault sequence, and 4 expected failures now pass. `TestExpiryWithoutQuorum` and `TestLateMemberIsFlaggedBesideOnePeer` expect that a peer without any contact for the limit expires too. `TestTwoSidesThatRefuseEachOtherAskForAnOrder` becomes `TestTwoSidesWithoutALinkNeedNoOrder`, and `TestUnprovenMemberNamesItsReadmissionIfAnAwaitedPeerRefusesIt` becomes `TestPeerAdmitsARebootedMemberThatOnlyOthersHaveHeard`. They and one case of `TestRestartedPeersWithWrongClocksAndOneLaggingMemberRecover` must recover without an order. `TestCorruptClocksCountNoOutageTowardADelay` moves to the simulator. The checker has no exemption for a log proof, and counts recent peers in true time. Three planted bugs are rewritten. | Other expectations, which a second model accepted with the design. |
+| eae4b7f | `TestMemberDecodesFewInvalidAppendsOfAPeer` and `TestLeaderCannotFillALogWithEntriesWithoutEffect` are no expected failures. The second has disks of 12 MiB, commits its entries on all followers, and requires a recovery. | Stricter, but it no longer asks for a bound on an unlimited disk. |
+| fb06647 | `TestRequestedRefreshHealsAMemberThatStalledLongBefore`, an expected failure, becomes `TestRequestedRefreshHealsOrNamesAMemberThatStalledLongBefore`. | The reply must name the member, and the next request heal it. |
+| efef3b6 | The checker of false expiries uses the last index that a peer has received from the member, not the one on its disk. | **Weaker by one case:** a crash between a page and the next heartbeat. |

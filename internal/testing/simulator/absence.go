@@ -165,7 +165,8 @@ func (c *checker) observeDelivery(packet *Packet) {
 	hasForgotten := c.mayLackData(packet.To.Seat) && link.receiver != packet.To.process
 	link.hasLongSilence = link.hasLongSilence || g.now-link.deliveredAt > g.Topology.Settings.GetMaxAbsence()-2*absenceTolerance || hasForgotten
 	// The key ring is as old as the last flush, and the limit may have passed since.
-	if !isAway(from, sent.Heartbeat) && packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys) &&
+	isAuthorized := packet.To.Ring.IsPeerAuthorized(from, packet.ProvenKeys)
+	if !isAway(from, sent.Heartbeat) && isAuthorized &&
 		(!link.hasLongSilence || !slices.Contains([]member.State{member.StateExpired, member.StateUnreachable}, packet.To.GetStatus().Seats[from].State)) {
 		link.deliveredAt, link.receiver, link.hasLongSilence = g.now, packet.To.process, false
 		if sent.Presence.EchoBootID != 0 {
@@ -178,7 +179,7 @@ func (c *checker) observeDelivery(packet *Packet) {
 	switch status := packet.To.GetStatus(); {
 	case status.Seats[from].State == member.StateUnreachable && (status.Seats[from].Absence == 0 || sent.ReceiverState == member.StateExpired):
 		// The receiver refuses the sender, but flags it only after its own catch-up, and not if it was cut off itself.
-	case status.Seats[from].State != member.StateExpired || sent.State == member.StateExpired && link.deliveredAt == g.now:
+	case status.Seats[from].State != member.StateExpired || sent.State == member.StateExpired && isAuthorized:
 		c.checkAdmission(packet, sent.Heartbeat, &status)
 	case sent.State != member.StateExpired && !link.hasLongSilence && status.Roster.Keys[from].IsProvenBy(packet.ProvenKeys):
 		c.checkExpiry(packet, min(sent.Certified.Index, audit.announcedIndexes[from]), status.CertifiedIndex)
