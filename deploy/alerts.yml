@@ -244,6 +244,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A member of group {{ $labels.group }} lacks shares that are not being rebuilt; `dilmun status` names it."
+      - alert: DilmunDiskReserve
+        expr: max without (alertname, severity) (dilmun_alert{name="disk_reserve"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.node }} has nearly no space for its log, and refuses changes and refreshes from the leader."
       - alert: DilmunRetainedLogIncomplete
         expr: max without (alertname, severity) (dilmun_alert{name="retained_log_incomplete"} == 1)
         for: 5m
