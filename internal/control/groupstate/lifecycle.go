@@ -27,14 +27,13 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if key.State == keyring.KeyDeleted {
 		return nil, apierror.New(apierror.KeyDeleted, "key %s is deleted", id)
 	}
-	rules := ownership.Rules{}
-	if err := rules.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
+	if err := ownership.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
 		if request.Operation == auth.CancelRecovery {
 			return nil, &UnloggedDenialError{Denial: err}
 		}
 		return nil, err
 	}
-	if err := rules.VerifyNewOwner(request, s.topology, key.Owner); err != nil {
+	if err := ownership.VerifyNewOwner(request, s.topology, key.Owner); err != nil {
 		return nil, err
 	}
 	outcome.Slots = []SlotRange{{Shard: id.Shard, FirstSlot: uint16(key.Index), Count: 1}}

@@ -26,7 +26,7 @@ func newRotation() (*migration.Applier, []byte) {
 	rotation := &format4.Rotation{NewKey: roster.Key{1}}
 	digest := rotation.ComputeDigest(roster.Scope{}, [32]byte{})
 	rotation.Signature = ed25519.Sign(key, digest[:])
-	return migration.New(roster.Scope{}, genesis, roster.Key{}), format4.EncodeEntry(nil, []format4.Command{{Rotation: rotation}})
+	return migration.New(roster.Scope{}, genesis, roster.Key{}), codec.Marshal(format4.Entry{Format: 4, Commands: []format4.Command{{Rotation: rotation}}})
 }
 
 func TestEntryOfAnEarlierFormatAppliesOnlyBeforeTheBarrier(t *testing.T) {

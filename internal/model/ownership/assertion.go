@@ -24,7 +24,7 @@ func (rules Rules) parseAssertion(assertion []byte) (*protocol.ParsedCredentialA
 	response := protocol.CredentialAssertionResponse{}
 	response.ID, response.RawID, response.Type = "AA", []byte{0}, string(protocol.PublicKeyCredentialType)
 	var fields any = &response.AssertionResponse
-	if !rules.IsBeforeFormat4 {
+	if !rules.HasStrictEncoding {
 		// The outer field takes userHandle, which nothing signs or reads, and which some authenticators give as plain text.
 		fields = &struct {
 			*protocol.AuthenticatorAssertionResponse
@@ -35,7 +35,7 @@ func (rules Rules) parseAssertion(assertion []byte) (*protocol.ParsedCredentialA
 		return nil, err
 	}
 	clientData := response.AssertionResponse.ClientDataJSON
-	if !rules.IsBeforeFormat4 {
+	if !rules.HasStrictEncoding {
 		// The "UTF-8 decode" of section 7.2 removes a byte order mark.
 		response.AssertionResponse.ClientDataJSON = bytes.TrimPrefix(clientData, []byte("\uFEFF"))
 	}

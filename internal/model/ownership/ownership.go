@@ -16,8 +16,8 @@ var errInvalidSignature = errors.New("the signature does not match the public ke
 
 // Rules selects the verdicts on passkey assertions. The zero value is the current rules.
 type Rules struct {
-	// IsBeforeFormat4 refuses a userHandle that is not base64url, and client data after a byte order mark.
-	IsBeforeFormat4 bool
+	// HasStrictEncoding refuses a userHandle that is not base64url, and client data after a byte order mark.
+	HasStrictEncoding bool
 }
 
 // VerifyOwner is Rules.VerifyOwner under the current rules.

@@ -2,7 +2,6 @@ package format4
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -29,25 +28,6 @@ func (s *State) getEntryTimes() []EntryTime {
 		return []EntryTime{{Index: s.TickIndex}}
 	}
 	return s.EntryTimes
-}
-
-// GetLastTimedIndex returns the index of the last tick or record.
-func (s *State) GetLastTimedIndex() uint64 {
-	times := s.getEntryTimes()
-	return times[len(times)-1].Index
-}
-
-// GetMaxAbsence returns the limit of the logged topology, or 0 if there is none.
-func (s *State) GetMaxAbsence() time.Duration {
-	if s.topology == nil {
-		return 0
-	}
-	return s.topology.Settings.GetMaxAbsence()
-}
-
-// IsTimed reports whether the entry holds a tick or a record.
-func (e *Entry) IsTimed() bool {
-	return e.Record != nil || slices.ContainsFunc(e.Commands, func(command Command) bool { return len(command.Tick) > 0 })
 }
 
 // recordEntryTime runs for each tick and record, before it marks any seat as behind.
@@ -86,21 +66,6 @@ func (s *State) recordEntryTime(timeMS int64) {
 		times = times[1:]
 	}
 	s.EntryTimes = append(times, EntryTime{Index: s.Index, TimeMS: timeMS})
-}
-
-// GetAbsenceStart returns the time of the oldest tick or record that a seat has
-// missed, given that it holds the certified log through heldIndex. That index may
-// be later than its last report, because catch-up needs no quorum.
-func (s *State) GetAbsenceStart(index seat.Index, heldIndex uint64) (timeMS int64, isAbsent bool) {
-	member, times := &s.Seats[index], s.getEntryTimes()
-	if member.BehindIndex == 0 || heldIndex < member.BehindIndex {
-		return member.BehindSinceMS, member.BehindIndex != 0
-	}
-	next := sort.Search(len(times), func(i int) bool { return times[i].Index > heldIndex })
-	if next == len(times) {
-		return 0, false
-	}
-	return max(member.BehindSinceMS, times[next].TimeMS), true
 }
 
 // getAbsenceTime returns the time that an entry with the median clock clockMS has for absences.

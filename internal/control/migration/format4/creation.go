@@ -1,7 +1,6 @@
 package format4
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -154,19 +153,6 @@ func (s *State) checkPlacement(request *auth.Request) error {
 	return nil
 }
 
-// CountRequiredSlots returns the number of spare keys that applying an untrusted request would take.
-func (s *State) CountRequiredSlots(request *auth.Request) int {
-	route := request.GetRoute()
-	if request.Operation != auth.CreateKey || route.NextGroup != s.Scope.Group || s.topology == nil ||
-		request.ValidateBody() != nil || s.FindDecision(request) != nil || s.checkStep(request) != nil {
-		return 0
-	}
-	if _, source := s.splitOpenNames(request); source != nil {
-		return 0
-	}
-	return request.CountBatchKeys(route.BatchIndex, route.BatchSize)
-}
-
 // preparePlacement is prepareStep for an entry of format 2 or 3.
 func (s *State) preparePlacement(request *auth.Request) (func(), error) {
 	if err := s.checkPlacement(request); err != nil {
@@ -249,43 +235,7 @@ type Format1Creation struct {
 	KeyCount   int
 }
 
-// IsPlacement reports whether c stands for a later creation before State.HomeChangeIndex. Its IDHash is then a result of HashPlacement.
-func (c Format1Creation) IsPlacement() bool { return c.KeyCount == 0 }
-
-// HashPlacement identifies the keys of a batch of a result of SplitNames.
-func HashPlacement(name *auth.Request, batchIndex uint32) auth.IDHash {
-	return auth.IDHash(getPlacementKey(name, batchIndex, finalStep))
-}
-
 // MatchesRequest reports whether batch, a result of BuildFormat1Batch, has the body of the creation.
 func (c Format1Creation) MatchesRequest(batch *auth.Request) bool {
 	return c.BodyDigest == getBodyDigest(batch)
-}
-
-// CompareFormat1Creations orders creations by their ID hashes.
-func CompareFormat1Creations(a, b Format1Creation) int {
-	return bytes.Compare(a.IDHash[:], b.IDHash[:])
-}
-
-// ListFormat1Creations returns the creations that their home group may not know, in any order, or false while entries of format 1 can add more.
-func (s *State) ListFormat1Creations() (creations []Format1Creation, isFinal bool) {
-	if s.Format == firstFormatVersion {
-		return nil, false
-	}
-	for key, outcome := range s.Outcomes {
-		if !outcome.isFormat1Creation() {
-			continue
-		}
-		creation := Format1Creation{IDHash: auth.IDHash(key), BodyDigest: outcome.BodyDigest, Group: s.Scope.Group}
-		for _, slots := range outcome.Slots {
-			creation.KeyCount += int(slots.Count)
-		}
-		creations = append(creations, creation)
-	}
-	for key, placement := range s.Placements {
-		if placement.hasKeys() && placement.Outcome.Index <= s.HomeChangeIndex {
-			creations = append(creations, Format1Creation{IDHash: auth.IDHash(key), Group: s.Scope.Group})
-		}
-	}
-	return creations, true
 }

@@ -90,15 +90,3 @@ func (s *State) changePendingDelays(changeDeletion func(key uint64, slot *keyrin
 		s.effects.ChangedShards = append(s.effects.ChangedShards, uint32(number))
 	}
 }
-
-// HasDueDelay reports whether a pending deletion or recovery ends at or before clockMS.
-func (s *State) HasDueDelay(clockMS int64) bool {
-	for _, shard := range s.Shards {
-		for i, slot := range shard.Slots {
-			if recovery := shard.Recoveries[i]; recovery != nil && recovery.RecoverAtMS <= clockMS || isPendingDeletion(slot) && slot.DeleteAtMS <= clockMS {
-				return true
-			}
-		}
-	}
-	return false
-}

@@ -42,19 +42,9 @@ type Command struct {
 	isBeforeFormat4 bool
 }
 
-// NewKeyRecovery returns the command that applies the key recovery in a topology document, and none of its other orders.
-func NewKeyRecovery(document []byte) Command {
-	return Command{Topology: document, RecoversKeys: codec.Marshal(true)}
-}
-
 // IsKeyRecovery reports whether the command is a result of NewKeyRecovery.
 func (c Command) IsKeyRecovery() bool {
 	return len(c.Topology) > 0 && len(c.RecoversKeys) > 0 && !c.isBeforeFormat4
-}
-
-// EncodeEntry returns the data of an entry. The record may be nil.
-func EncodeEntry(record *Record, commands []Command) []byte {
-	return codec.Marshal(Entry{Format: formatVersion, Record: record, Commands: commands})
 }
 
 // DecodeEntry decodes untrusted data. Raft's empty entries decode as empty.
@@ -63,7 +53,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 	if len(data) == 0 {
 		return entry, nil
 	}
-	if err := codec.Unmarshal(data, &entry); err != nil {
+	if err := unmarshalEntry(data, &entry); err != nil {
 		return Entry{}, fmt.Errorf("decode log entry: %w", err)
 	}
 	if entry.Format < firstFormatVersion || entry.Format > formatVersion || len(entry.Commands) > MaxCommandCount {
@@ -84,15 +74,6 @@ func DecodeEntry(data []byte) (Entry, error) {
 	}
 	return entry, nil
 }
-
-// HasCurrentFormat reports whether data is an entry that ends the rules of all earlier formats.
-func HasCurrentFormat(data []byte) bool {
-	entry, _ := DecodeEntry(data) // A malformed entry is empty.
-	return entry.Format == formatVersion
-}
-
-// HasCurrentFormat reports whether the rules of all earlier formats have ended.
-func (s *State) HasCurrentFormat() bool { return s.Format == formatVersion }
 
 // ApplyEntry applies the entry at s.Index+1. logHash is the log's running hash after it.
 func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
@@ -132,18 +113,6 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 // isEntryBefore reports whether ApplyEntry is applying an entry of an earlier format. Some
 // members applied it with that format's rules, so the others must as well.
 func (s *State) isEntryBefore(format int) bool { return s.entryFormat != 0 && s.entryFormat < format }
-
-// CheckCommand returns the error that ApplyEntry would report for a command, and changes nothing.
-func (s *State) CheckCommand(command *Command) error {
-	_, err := s.prepareCommand(command)
-	return err
-}
-
-// CheckRecord returns the error that ApplyEntry would report for a record, and changes nothing.
-func (s *State) CheckRecord(record *Record) error {
-	_, err := s.prepareRecord(record)
-	return err
-}
 
 // prepareCommand validates a command and returns the function that applies it.
 func (s *State) prepareCommand(command *Command) (func(), error) {

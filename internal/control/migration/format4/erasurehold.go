@@ -3,9 +3,6 @@ package format4
 import (
 	"slices"
 	"time"
-
-	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 )
 
 // ErasureHoldDuration is the time that the operators have to import the keys of a lost branch.
@@ -21,11 +18,6 @@ type ErasureHold struct {
 	FirstSlot int
 	// UntilMS is the value of State.DelayClockMS at which the hold ends.
 	UntilMS int64
-}
-
-// HasForkReportAfter reports whether a tick after index has started a hold for a fork at or before sharedIndex.
-func (s *State) HasForkReportAfter(index, sharedIndex uint64) bool {
-	return s.ForkReportIndex > index && s.ForkSharedIndex <= sharedIndex
 }
 
 // observeForkReports precedes the changes of a tick. A seat's SettledIndex is on both branches until it reports
@@ -76,15 +68,6 @@ func (shard *Shard) isErasureHeld(slot int) bool {
 	return len(shard.ErasureHolds) > 0 && slot >= shard.ErasureHolds[0].FirstSlot
 }
 
-func (shard *Shard) getHoldEndMS(slot int) (untilMS int64) {
-	for _, hold := range shard.ErasureHolds {
-		if hold.FirstSlot <= slot {
-			untilMS = max(untilMS, hold.UntilMS)
-		}
-	}
-	return untilMS
-}
-
 // listShardsForCreation returns all shard numbers, with those last whose next slot is held.
 func (s *State) listShardsForCreation() []int {
 	var unheld, held []int
@@ -96,34 +79,4 @@ func (s *State) listShardsForCreation() []int {
 		}
 	}
 	return append(unheld, held...)
-}
-
-// NeedsUnheldSlots reports whether a shard should be generated so that slotCount new keys take no held slot.
-func (s *State) NeedsUnheldSlots(c curve.ID, slotCount int) bool {
-	heldCount := 0
-	for _, shard := range s.Shards {
-		if shard.Curve == c && shard.isErasureHeld(len(shard.Slots)) {
-			heldCount += shard.countFreeSlots()
-		}
-	}
-	return heldCount > 0 && s.CountFreeSlots(c)-heldCount < slotCount &&
-		heldCount < (s.topology.Settings.SpareShards+maxSurplusShardCount)*s.topology.Settings.ShardSize
-}
-
-// CountPostponedErasures returns the number of deleted keys whose slots are held, and the end of the last such hold.
-func (s *State) CountPostponedErasures() (keyCount int, untilMS int64) {
-	for _, shard := range s.Shards {
-		if len(shard.ErasureHolds) == 0 && len(shard.DeletionHolds) == 0 {
-			continue
-		}
-		for index, record := range shard.Slots {
-			if record.State != keyring.KeyDeleted {
-				continue
-			}
-			if slot, _ := shard.Bindings.LocateRecord(index); (shard.isErasureHeld(slot) || shard.DeletionHolds[index].UntilMS != 0) && shard.ErasureEpochs[slot] == 0 {
-				keyCount, untilMS = keyCount+1, max(untilMS, shard.getHoldEndMS(slot), shard.DeletionHolds[index].UntilMS)
-			}
-		}
-	}
-	return keyCount, untilMS
 }

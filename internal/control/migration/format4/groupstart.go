@@ -28,15 +28,3 @@ func (s *State) assumeGroupStarts(next *topology.Topology) {
 		}
 	}
 }
-
-// GetGroupStarts returns an empty result outside group 0.
-func (s *State) GetGroupStarts() topology.GroupStarts {
-	if s.Scope.Group != 0 || s.topology == nil {
-		return ""
-	}
-	starts := make([]byte, topology.MaxGroupCount)
-	for _, group := range s.StartedGroups {
-		starts[group%topology.MaxGroupCount] = 1
-	}
-	return topology.GroupStarts(starts[:len(s.topology.Groups)])
-}

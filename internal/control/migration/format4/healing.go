@@ -30,14 +30,6 @@ func (o *KeyOrigin) ComputeDigest(scope roster.Scope) [32]byte {
 	return codec.ComputeDigest("key-origin", scope, o.Seat, o.Index)
 }
 
-// IsVoidingExchanges reports whether the command invalidates the seals of a running exchange.
-func (c Command) IsVoidingExchanges() bool { return c.Rotation != nil || c.KeyOrigin != nil }
-
-// NeedsNewMemberKey reports whether a seat's member key may predate the last refresh request.
-func (s *State) NeedsNewMemberKey(index seat.Index) bool {
-	return s.Seats[index].KeyOriginIndex < s.RefreshRequestIndex
-}
-
 func (s *State) requestRefresh(shard *Shard) {
 	if !s.isEntryBefore(2) {
 		s.RefreshRequestIndex = s.Index

@@ -1,14 +1,7 @@
 package format4
 
 import (
-	"bytes"
-	"cmp"
-	"maps"
-	"math"
-	"slices"
-	"sort"
-
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -108,142 +101,12 @@ func (s *State) groupPasses() map[RequestKey][]RequestKey {
 	return passes
 }
 
-// ExportKeys is ExportParts for a single order of any size.
-func (s *State) ExportKeys(afterIndex uint64) (order topology.KeyImport, keys []keyring.Key) {
-	part := s.ExportParts(afterIndex, math.MaxInt)[0]
-	return part.Order, part.Keys
-}
-
-// ExportParts returns the orders that give the keys and names recorded or changed after afterIndex to another
-// branch of this log. There is at least one, and they depend only on the state and the arguments.
-func (s *State) ExportParts(afterIndex uint64, maxPartSize int) []ExportPart {
-	var contents []*exportedKeys
-	size, proof := 0, s.buildCancellationProof()
-	if proof != nil {
-		maxPartSize -= len(codec.Marshal(proof))
-	}
-	startPart := func() {
-		contents, size = append(contents, &exportedKeys{
-			Placements: map[RequestKey]Placement{}, Format1Outcomes: map[RequestKey]Outcome{}, Changes: map[uint64]recordDigest{},
-			Delays: map[uint64]pendingDelay{}, DeletionIDs: map[uint64][]DeletionID{}, LegacySteps: map[RequestKey]RequestKey{},
-			Cancellations: map[uint64]bool{}, CancellationProof: proof, FirstBatches: map[RequestKey]firstBatch{},
-		}), 0
-	}
-	startPart()
-	isChanged, isCancelled := s.findChangedRecords(afterIndex), s.findPossibleCancellations()
-	items := s.listExportItems(afterIndex, isChanged)
-	s.addLegacySteps(items)
-	for _, item := range items {
-		s.addChanges(&item, isChanged, isCancelled)
-		s.addFirstBatches(&item)
-		itemSize := len(codec.Marshal(item)) + (len(item.Format1Outcomes)+len(item.FirstBatches))*maxHomePassSize
-		if size > 0 && itemSize > maxPartSize-size {
-			startPart()
-		}
-		last := contents[len(contents)-1]
-		last.Shards, size = append(last.Shards, item.Shards...), size+itemSize
-		maps.Copy(last.Placements, item.Placements)
-		maps.Copy(last.Format1Outcomes, item.Format1Outcomes)
-		maps.Copy(last.Changes, item.Changes)
-		maps.Copy(last.Delays, item.Delays)
-		maps.Copy(last.DeletionIDs, item.DeletionIDs)
-		maps.Copy(last.LegacySteps, item.LegacySteps)
-		maps.Copy(last.Cancellations, item.Cancellations)
-		maps.Copy(last.FirstBatches, item.FirstBatches)
-	}
-	contents[len(contents)-1].Omission = s.describeOmission(afterIndex)
-	parts, digest := make([]ExportPart, len(contents)), codec.ComputeDigest("key-export", contents)
-	for i, content := range contents {
-		content.Part = PartID{ExportDigest: digest, Index: i, Count: len(contents)}
-		var outcome Outcome
-		for _, run := range content.Shards {
-			outcome.Slots = append(outcome.Slots, SlotRange{Shard: run.Number, FirstSlot: run.FirstSlot, Count: uint16(len(run.Slots))})
-		}
-		keys := s.ListKeys(&outcome)
-		parts[i] = ExportPart{content.Part, topology.KeyImport{Index: s.Index, TimeMS: s.TimeMS, KeyCount: len(keys), Data: codec.Marshal(content)}, keys}
-	}
-	return parts
-}
-
-// listExportItems returns the pieces that no part may divide. Placements without keys come
-// first, because findPlacement ignores one that is newer than the keys of its name.
-func (s *State) listExportItems(afterIndex uint64, isChanged map[recordID]bool) (items []exportedKeys) {
-	batches := map[recordID]*namedKeys{}
-	getBatch := func(slots []SlotRange) *namedKeys {
-		id := recordID{int(slots[0].Shard), int(slots[0].FirstSlot)}
-		batches[id] = cmp.Or(batches[id], &namedKeys{slots: slots})
-		return batches[id]
-	}
-	for _, key := range slices.SortedFunc(maps.Keys(s.Placements), func(a, b RequestKey) int {
-		return cmp.Or(cmp.Compare(s.Placements[a].Outcome.Index, s.Placements[b].Outcome.Index), bytes.Compare(a[:], b[:]))
-	}) {
-		placement := s.Placements[key]
-		// A label record of format 3 has the index 0.
-		isNew := placement.Outcome.Index > afterIndex || placement.Outcome.Index == 0 && s.isBeforeFormat4(afterIndex)
-		if placement.hasKeys() {
-			batch := getBatch(placement.Outcome.Slots)
-			batch.names, batch.isNew = append(batch.names, key), isNew
-		} else if isNew {
-			items = append(items, exportedKeys{Placements: map[RequestKey]Placement{key: *placement}})
-		}
-	}
-	for key, outcome := range s.Outcomes {
-		if outcome.isFormat1Creation() {
-			batch := getBatch(outcome.Slots)
-			batch.format1Outcomes, batch.isNew = map[RequestKey]Outcome{key: *outcome}, batch.isNew || outcome.Index > afterIndex
-		}
-	}
-	isNamed, passes := map[recordID]bool{}, s.groupPasses()
-	for _, batch := range batches {
-		for _, id := range listRecordIDs(batch.slots) {
-			isNamed[id], batch.isNew = true, batch.isNew || isChanged[id]
-		}
-	}
-	// Ascending indexes let each imported record take the index of its slot, which keeps the shard open.
-	for number, shard := range s.Shards {
-		for index := range shard.Slots {
-			if id := (recordID{number, index}); !isNamed[id] {
-				// An earlier import or adoption has left the key without a name.
-				items = append(items, exportedKeys{Shards: s.exportRecords([]SlotRange{{Shard: uint32(number), FirstSlot: uint16(index), Count: 1}})})
-			} else if batch := batches[id]; batch != nil && batch.isNew {
-				items = append(items, s.exportBatch(batch, passes)...)
-			}
-		}
-	}
-	return items
-}
-
-// exportBatch gives each item the oldest name, by which the other branch recognizes a key without a tweak.
-// It adds the passes of each name, so that the other branch can tell which of its own lead elsewhere.
-func (s *State) exportBatch(batch *namedKeys, passes map[RequestKey][]RequestKey) (items []exportedKeys) {
-	if len(batch.names) == 0 {
-		return []exportedKeys{{Shards: s.exportRecords(batch.slots), Format1Outcomes: batch.format1Outcomes}}
-	}
-	for names := range slices.Chunk(batch.names, maxItemNameCount) {
-		item := exportedKeys{Shards: s.exportRecords(batch.slots), Placements: map[RequestKey]Placement{}, Format1Outcomes: batch.format1Outcomes}
-		for _, key := range append(names, batch.names[0]) {
-			for _, key := range append(passes[key], key) {
-				item.Placements[key] = *s.Placements[key]
-			}
-		}
-		items = append(items, item)
-	}
-	return items
-}
-
-func (s *State) exportRecords(ranges []SlotRange) (runs []exportedShard) {
-	for _, slots := range ranges {
-		shard, first, end := s.Shards[slots.Shard], slots.FirstSlot, slots.FirstSlot+slots.Count
-		bindings := shard.Bindings[:sort.Search(len(shard.Bindings), func(i int) bool { return shard.Bindings[i].FirstIndex >= end })]
-		bindings = bindings[sort.Search(len(bindings), func(i int) bool { return bindings[i].FirstIndex+bindings[i].Count > first }):]
-		runs = append(runs, exportedShard{Number: slots.Shard, PublicKeysHash: shard.PublicKeysHash, FirstSlot: first, Slots: shard.Slots[first:end], Bindings: bindings})
-	}
-	return runs
-}
-
-// DecodePartID returns the position of an order among the parts of its import.
-func DecodePartID(order *topology.KeyImport) (PartID, error) {
-	var exported exportedKeys
-	err := codec.UnmarshalTrusted(order.Data, &exported)
-	return exported.Part, err
+// observedLog holds what the retained entries of a log say beyond its state. Only exports read it.
+type observedLog struct {
+	// baseIndex is the last entry that was not observed.
+	baseIndex uint64
+	// cancelledIDs holds the key of each CancelDeletion, whether or not the log applied it.
+	cancelledIDs map[keyid.ID]bool
+	// firstBatches maps a request ID "ID#n" of format 1 to "ID".
+	firstBatches map[RequestKey]RequestKey
 }

@@ -56,14 +56,6 @@ type ImportReport struct {
 	IsIncomplete bool
 }
 
-// EncodeImportReport returns the value of topology.Receipt.ImportReport.
-func (s *State) EncodeImportReport() string {
-	if s.ImportReport != nil && s.encodedImportReport == "" {
-		s.encodedImportReport = string(codec.Marshal(s.ImportReport))
-	}
-	return s.encodedImportReport
-}
-
 // importKeys adds unknown keys and unknown names. Apart from restoreCancellations, it changes no key and no earlier answer.
 func (s *State) importKeys(next *topology.Signed) {
 	order := next.Groups[s.Scope.Group].KeyImport

@@ -1,8 +1,13 @@
 package format4
 
 import (
+	"slices"
+
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // labelLink, in an entry of format 3, makes the route of a label and that of the creation's request ID end at the same
@@ -22,7 +27,7 @@ func getLabelRecord(unlabelled *auth.Request, label string) (RequestKey, *Placem
 
 // findLabelLink returns the link of an undecided step.
 func (s *State) findLabelLink(request *auth.Request) (labelLink, error) {
-	unlabelled, isAtOtherHome := request.RemoveLabel(s.topology)
+	unlabelled, isAtOtherHome := removeLabel(request, s.topology)
 	if unlabelled == nil || s.isEntryBefore(3) {
 		return labelLink{}, nil
 	}
@@ -44,7 +49,7 @@ func (s *State) findLabelLink(request *auth.Request) (labelLink, error) {
 		}
 	}
 	if source != nil {
-		if isSameKey, err := unlabelled.CheckEarlierCreation(matches); !isSameKey {
+		if isSameKey, err := checkEarlierCreation(unlabelled, matches); !isSameKey {
 			return labelLink{}, err
 		}
 	}
@@ -60,4 +65,34 @@ func (s *State) recordLabelLink(link labelLink, label string, placement *Placeme
 	}
 	key, record := getLabelRecord(link.unlabelled, label)
 	s.Placements[key] = record
+}
+
+// removeLabel returns a labelled step of log format 3 as a step of its request ID, or nil if the
+// creation has only one name. A label with another home group passes to that of the
+// request ID first; isAtOtherHome reports this extra step.
+func removeLabel(r *auth.Request, t *topology.Topology) (unlabelled *auth.Request, isAtOtherHome bool) {
+	if !r.HasTwoNames() {
+		return nil, false
+	}
+	unlabelled = r.WithRoute(r.GetRoute())
+	unlabelled.Label = ""
+	if unlabelled.GetHomeGroup(t) != r.GetHomeGroup(t) {
+		if isAtOtherHome = unlabelled.Route.Step == 0; !isAtOtherHome {
+			unlabelled.Route.Step--
+		}
+	}
+	return unlabelled, isAtOtherHome
+}
+
+// checkEarlierCreation compares a result of removeLabel with the first use of its request ID, which matches
+// describes. Another scheme alone is no conflict, because one label names a key of each scheme.
+func checkEarlierCreation(r *auth.Request, matches func(*auth.Request) bool) (isSameKey bool, err error) {
+	if matches(r) {
+		return true, nil
+	}
+	other := *r
+	if slices.ContainsFunc(keyid.Schemes[:], func(scheme keyid.Scheme) bool { other.Scheme = scheme; return matches(&other) }) {
+		return false, nil
+	}
+	return false, apierror.New(apierror.Conflict, "request ID %q was used with another count or owner; pass the owner of its first use", r.RequestID)
 }

@@ -17,20 +17,6 @@ type laterBatch struct {
 	FirstPosition, KeyCount int
 }
 
-// addFirstBatches gives item the batch 0 of each of its creations that ObserveEntries has shown to be a later batch.
-func (s *State) addFirstBatches(item *exportedKeys) {
-	if s.observed == nil {
-		return
-	}
-	item.FirstBatches = map[RequestKey]firstBatch{}
-	for key := range item.Format1Outcomes {
-		firstKey, isLater := s.observed.firstBatches[key]
-		if first := s.Outcomes[firstKey]; isLater && first != nil && first.isFormat1Creation() {
-			item.FirstBatches[key] = firstBatch{IDHash: auth.IDHash(firstKey), BodyDigest: first.BodyDigest, Group: s.Scope.Group}
-		}
-	}
-}
-
 // hasReusedRequestID reports whether this group has given the request ID of first other keys, or has routed it away from first.Group.
 func (s *State) hasReusedRequestID(first firstBatch) bool {
 	pass, keys := s.Placements[computePlacementKey(first.IDHash, nil, 0, 0)], s.Placements[computePlacementKey(first.IDHash, nil, 0, finalStep)]

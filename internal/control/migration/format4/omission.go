@@ -1,7 +1,6 @@
 package format4
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
@@ -48,27 +47,6 @@ func (s *State) digestNames(maxIndex uint64) (sum [32]byte, lastIndex uint64) {
 		addName(key, outcome)
 	}
 	return sum, lastIndex
-}
-
-// describeOmission returns nil if an export after afterIndex has every key.
-func (s *State) describeOmission(afterIndex uint64) *omission {
-	if afterIndex == 0 {
-		return nil
-	}
-	digest, lastNameIndex := s.digestNames(afterIndex)
-	var changes []omittedChange
-	for number, shard := range s.Shards {
-		for recordIndex := range shard.Slots {
-			if index := shard.ChangeIndexes[recordIndex]; index > lastNameIndex && index <= afterIndex {
-				changes = append(changes, omittedChange{Index: index, Shard: uint32(number), RecordIndex: recordIndex, Digest: shard.digestRecord(recordIndex)})
-			}
-		}
-	}
-	slices.SortStableFunc(changes, func(a, b omittedChange) int { return cmp.Compare(b.Index, a.Index) })
-	return &omission{
-		AfterIndex: min(afterIndex, s.Index), NameDigest: digest, Changes: changes[:min(len(changes), maxOmittedChangeCount)],
-		HasUnknownChanges: !s.KnowsChangesAfter(afterIndex),
-	}
 }
 
 // mayLackOmitted reports whether the group may lack a key, a name or a change that an export has left out.

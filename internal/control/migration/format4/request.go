@@ -1,12 +1,14 @@
 package format4
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // ErrAlreadyDecided is returned by CheckCommand for a request that has a decision.
@@ -115,7 +117,7 @@ func (s *State) prepareFormat1Request(request *auth.Request) (func(), error) {
 	if s.Outcomes[GetRequestKey(request)] != nil {
 		return nil, ErrAlreadyDecided
 	}
-	if err := request.AuthenticateFormat1(s.topology); err != nil {
+	if err := authenticateFormat1(request, s.topology); err != nil {
 		return nil, err
 	}
 	if err := s.checkGroup(request); err != nil {
@@ -179,4 +181,26 @@ func (s *State) prepareAttempt(request *auth.Request) (func(), error) {
 		change()
 		s.Outcomes[key] = outcome
 	}, err
+}
+
+// authenticateFormat1 is Request.Authenticate under the rules of format 1. It clears the fields that the decoder of that format ignored.
+func authenticateFormat1(r *auth.Request, t *topology.Topology) error {
+	const maxOwnerSize, maxSignatureSize, minDeletionDelayMS = 33, 72, 1000
+	r.OwnerType, r.NewOwnerSignatures = "", nil
+	r.BatchSize, r.BatchIndex, r.HomeGroup, r.Route, r.Label, r.FindOnly = 0, 0, nil, nil, "", false
+	if r.Operation > auth.GetStatus || len(r.Owner) > maxOwnerSize || len(r.OwnerSignature) > maxSignatureSize {
+		return apierror.New(apierror.InvalidArgument, "a log entry of format 1 holds no recovery, passkey or owner set")
+	}
+	current := *r
+	if r.DeletionDelayMS >= minDeletionDelayMS {
+		current.DeletionDelayMS = max(r.DeletionDelayMS, auth.MinDeletionDelay.Milliseconds())
+	}
+	if err := current.Validate(); err != nil {
+		return err
+	}
+	credential, err := r.FindCredential(t)
+	if err == nil && !ed25519.Verify(credential.PublicKey[:], r.BuildStatement(t.ClusterID), r.Signature) {
+		return apierror.New(apierror.Unauthenticated, "the signature of credential %q does not match the request", r.CredentialID)
+	}
+	return err
 }

@@ -1,7 +1,6 @@
 package format4
 
 import (
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"math"
@@ -49,21 +48,6 @@ type ShareClaims struct {
 	// Digests covers Epoch and ErasedSlots.
 	Digests   [seat.Count][32]byte
 	Checksums [seat.Count][]byte
-}
-
-// NewShareClaim returns the unsigned claim for holder's shares of an existing shard.
-func (s *State) NewShareClaim(holder seat.Index, number uint32, epoch uint64, shares []byte) (*ShareClaim, error) {
-	shard := s.Shards[number]
-	checksum, err := sharing.ComputeChecksum(shard.Curve, shard.DeriveWeights(), shares)
-	if err != nil {
-		return nil, err
-	}
-	claim := &ShareClaim{Seat: holder, Subject: s.GetSubject(number), Epoch: epoch, ErasedSlots: make([]byte, (shard.SlotCount+7)/8), Checksum: checksum}
-	var zero [keyring.ShareSize]byte
-	for slot := range shard.SlotCount {
-		claim.ErasedSlots[slot/8] |= byte(subtle.ConstantTimeCompare(shares[slot*len(zero):][:len(zero)], zero[:])) << (slot % 8)
-	}
-	return claim, nil
 }
 
 // HasShareClaim reports whether a claim of holder counts for the shard's present subject.

@@ -299,14 +299,6 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 	}
 }
 
-// GetTopologyVersion returns the version of the topology in the log, or 0.
-func (s *State) GetTopologyVersion() uint64 {
-	if s.topology == nil {
-		return 0
-	}
-	return s.topology.Version
-}
-
 // CountFreeSlots returns the number of unassigned slots on a curve.
 func (s *State) CountFreeSlots(c curve.ID) int {
 	count := 0
