@@ -3,7 +3,6 @@ package groupstate
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -74,22 +73,8 @@ type EndorsedNamePage struct {
 	Endorsement roster.Signatures
 }
 
-// ConvertFormat1Creations turns the creations in Outcomes into the placements of their request IDs, which they replace.
-// Only the conversion to format 5 calls it. A placement keeps its body digest, because the state lacks the first owner.
-func (s *State) ConvertFormat1Creations() {
-	for _, key := range slices.SortedFunc(maps.Keys(s.Outcomes), compareHashes) {
-		outcome := s.Outcomes[key]
-		if outcome.ForgetAtMS != 0 {
-			continue
-		}
-		delete(s.Outcomes, key)
-		if placement := (&Placement{Outcome: *outcome, NextGroup: s.Scope.Group, IsIndependent: true}); placement.hasKeys() {
-			placement.BatchSize = placement.countKeys()
-			s.SetPlacement(computePlacementKey(auth.IDHash(key), nil, 0, finalStep), placement)
-			s.Format1IDs = append(s.Format1IDs, auth.IDHash(key))
-		}
-	}
-}
+// GetKeysKey returns the key in Placements under which a request ID has the keys of its first batch.
+func GetKeysKey(idHash auth.IDHash) RequestKey { return computePlacementKey(idHash, nil, 0, finalStep) }
 
 func compareHashes[Hash ~[16]byte](a, b Hash) int { return bytes.Compare(a[:], b[:]) }
 
@@ -198,7 +183,7 @@ func getHolderKey(keysKey RequestKey, group uint16) RequestKey {
 }
 
 func (s *State) addFormat1Shortcut(idHash auth.IDHash, source uint16) {
-	keysKey := computePlacementKey(idHash, nil, 0, finalStep)
+	keysKey := GetKeysKey(idHash)
 	key, other := format1Shortcut.getKey(keysKey), source
 	if present := s.Placements[key]; present != nil {
 		other = present.NextGroup

@@ -44,8 +44,6 @@ func (o *Outcome) MatchesRequest(request *auth.Request) bool {
 	return o.BodyDigest == getBodyDigest(request)
 }
 
-func (o *Outcome) isFormat1Creation() bool { return o.ForgetAtMS == 0 && len(o.Slots) > 0 }
-
 // ListKeys returns the current records of the outcome's keys.
 func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 	var keys []keyring.Key

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
 // This file is the whole conversion from format 4 to format 5. All members must compute the same state, so each function
@@ -93,7 +94,7 @@ func convertRequests(earlier *format4.State, state *groupstate.State) {
 			IsIndependent: (hasKeys || placement.BatchSize > 0) && index < earlier.Format4Index, HasUnboundKeys: hasKeys && (earlier.Format3Index == 0 || index < earlier.Format3Index),
 		})
 	}
-	state.ConvertFormat1Creations()
+	convertFormat1Creations(state)
 	state.RequestHistories = convertMap(earlier.RequestHistories, func(history format4.RequestHistory) groupstate.RequestHistory {
 		return groupstate.RequestHistory{
 			LatestExpiryMS: history.LatestExpiryMS, ForgottenThroughMS: history.ForgottenThroughMS,
@@ -107,6 +108,27 @@ func convertRequests(earlier *format4.State, state *groupstate.State) {
 		return groupstate.RecentDeletion{Shard: deletion.Shard, Slot: deletion.Slot, DelayMS: deletion.DelayMS, Index: deletion.Index}
 	})
 	convertErasures(earlier, state)
+}
+
+// convertFormat1Creations turns the permanent outcomes, which only format 1 wrote, into the placements of their
+// request IDs. A placement keeps its body digest, because the state lacks the first owner.
+func convertFormat1Creations(state *groupstate.State) {
+	for _, key := range slices.SortedFunc(maps.Keys(state.Outcomes), func(a, b groupstate.RequestKey) int { return bytes.Compare(a[:], b[:]) }) {
+		outcome := state.Outcomes[key]
+		if outcome.ForgetAtMS != 0 {
+			continue
+		}
+		// A creation without slots was redirected.
+		if delete(state.Outcomes, key); len(outcome.Slots) == 0 {
+			continue
+		}
+		placement := &groupstate.Placement{Outcome: *outcome, NextGroup: state.Scope.Group, IsIndependent: true}
+		for _, slots := range outcome.Slots {
+			placement.BatchSize += uint32(slots.Count)
+		}
+		state.SetPlacement(groupstate.GetKeysKey(auth.IDHash(key)), placement)
+		state.Format1IDs = append(state.Format1IDs, auth.IDHash(key))
+	}
 }
 
 func convertOutcome(outcome *format4.Outcome) groupstate.Outcome {

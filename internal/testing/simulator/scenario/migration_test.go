@@ -102,10 +102,6 @@ func (c migratedCluster) requireWholeData() {
 		c.requireRecords(node)
 	}
 	for _, expected := range c.keys {
-		// Only package placement finds a request ID of format 1. TestFixturesOpenWithCurrentBinary covers those.
-		if c.Topology.HasFormat1Groups() {
-			break
-		}
 		creation := auth.Request{Operation: auth.CreateKey, Scheme: expected.Scheme, Count: 1, RequestID: expected.RequestID, Label: expected.Label, Owner: expected.Owner}
 		require.Equal(c.t, expected.ID, c.Nodes[fixturetest.LaggingNode].RequireCall(c.AuthorizeRequest(creation)).Keys[0].ID.String())
 	}
@@ -244,6 +240,10 @@ func TestMembersAdoptASnapshotOfAnEarlierFormat(t *testing.T) {
 		c.Topology, err = topology.Sign(next, c.OperatorKey)
 		require.NoError(t, err)
 		c.PushTopology(seat.Full)
+		c.WaitUntil(recoveryTimeout, "the order's entry", func() bool {
+			receipt, err := c.Nodes[fixturetest.LaggingNode].Member.SyncTopology()
+			return err == nil && receipt.IsLogged && receipt.ID == c.Topology.ID
+		})
 		// A lost log may have cancelled a pending recovery.
 		c.keys = slices.Clone(c.keys)
 		for i := range c.keys {
