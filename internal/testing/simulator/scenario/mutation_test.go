@@ -74,6 +74,11 @@ func (c *cluster) runWithFirstPackets(visit func(kind string, p simulator.Packet
 	c.Intercept(&query)
 	c.AdvanceTime(2 * time.Second)
 	c.DeliverPacket(query)
+	// Only a member without a log that refuses a handover sends this query. The answer follows it.
+	rosterQuery := simulator.Packet{From: sender, To: c.GetLeader()}
+	rosterQuery.SetMessage(&member.Message{Format: member.WireFormat, RosterQuery: &c.Topology.Groups[0].Checkpoint.Keys[rosterQuery.To.Seat]})
+	c.Intercept(&rosterQuery)
+	c.DeliverPacket(rosterQuery)
 	c.AdvanceTime(2 * time.Second)
 	return slices.Sorted(maps.Keys(kinds))
 }
