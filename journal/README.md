@@ -50,7 +50,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 ## Log and recovery
 
 - [Certificates, entries and the refresh record](certified-log.md)
-- [The rules of old log formats](old-log-formats.md)
+- [One barrier for the old log formats](old-log-formats.md)
 - [When a started member may act on its disk](start-up-rule.md)
 - [How a member with an empty or old disk returns](rejoin.md)
 - [Recovery orders that may be wrong](recovery-orders.md)

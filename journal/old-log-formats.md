@@ -1,17 +1,59 @@
-# The rules of old log formats
+# One barrier for the old log formats
 
 ## Problem
 
-A stored entry must replay exactly as the members that applied it did. `groupstate` does that with `isEntryBefore`: 25 conditions in 15 files
-for formats 1 and 2. The design asked for one frozen applier instead.
+A stored entry must replay exactly as the members that applied it did, and P4 lets an absent member fetch such entries from one peer.
+At 9fe3d9d, the live state machine did that with conditions on the entry's format, in most of its files. Every change of a rule had to keep four others intact.
 
 ## Options
 
 | option | verdict |
 | --- | --- |
-| A frozen copy of the applier per format | Each copy is most of the package, which has 2,500 lines, to remove about 80. It would still call `auth`, `topology` and `upke`, so it would not be frozen. It would also need its own `State` and a conversion. |
-| One file with a named flag per rule | The conditions stay where they are, and each gains a field and a line in a table. The reason for a rule moves away from the code that it changes. |
-| Drop the old rules, and upgrade from a snapshot | A member that was absent during the upgrade must still apply the entries that it missed (P4). |
-| Keep the conditions | **Chosen.** Most skip one new step, in 1 to 3 lines. `git grep isEntryBefore` lists them, and the released fixtures replay them in CI. |
+| Keep the conditions | Chosen at format 2, with 25 conditions, because a frozen copy was 2,500 lines to remove 80. That was a wrong guess: the cost was in each later change, not in the lines. |
+| Upgrade from a snapshot, and drop the old rules | An absent member must still apply the entries that it missed. |
+| Convert each store at its first start | Members stop at different entries, and the later ones still need the old rules. |
+| One frozen applier, and a conversion at an entry of the log | **Chosen.** The state stays a function of the log alone. |
 
-The one rule that differs as a whole, a request of format 1, already has a function of its own, `prepareFormat1Request`.
+## Design
+
+`migration/format4` is the applier of 9fe3d9d, with that release's tests. `migration/convert.go` is the whole conversion.
+
+| choice | reason |
+| --- | --- |
+| The conversion is in memory | A crash repeats it from the stored snapshot. It touches no shard file and no archive. |
+| A view before the barrier | The vault, the key ring and the authority read one type of state. The view has no names, so its cost per entry depends on the shards only. |
+| A new group crosses the barrier too | A member that is restored to an unused store must replay an old log from its start. |
+| The barrier changes no roster | A key recovery names a roster's digest. So votes and pages pass the side of the barrier as an argument. |
+| An old entry after the barrier is malformed | Before, a rotation of format 2 still changed the roster at any time. |
+
+## What a second model's review found
+
+- The barrier follows uncertified entries, and hid a withdrawn replacement from the search for it. The log would have halted.
+- Moving the applier does not freeze what it calls in `model`. Its tests and the pinned hashes guard that. A key that a request gains is hidden from its decoder.
+- An earlier release applied a corrupt leader's entry of format 5 as an empty one. A store therefore keeps its certified index at the upgrade, and no entry through it is the barrier.
+  A member that had missed that entry is still affected, which is a known issue. A barrier that 4 upgraded members sign would close it, but they may lack their roster's keys until a key recovery, which needs the barrier.
+
+## Tests
+
+The old applier gives the hashes that 9fe3d9d computes for the four fixtures, from each member's snapshot. All members convert them to one pinned root.
+
+The simulator loads the fixtures. Cutting the power of all 7 nodes at each of up to 129 writes passed once, and took 10 minutes of CPU time.
+The test now divides the writes among the 6 nodes with equal logs, and repeats only the lagging member for each of its writes. That took 45 s.
+
+An upgrade from the binary of 9fe3d9d, with one member down, refused none of 600 signatures. The longest gap was 1.1 s.
+
+## Room in format 5
+
+Each further field is omitted while it is unused, so that it changes no existing hash. Only the conversion may read an earlier format.
+Arrays cannot grow that way: records, plans, outcomes, placements and slots. A new property of one goes into a map beside it. These CBOR keys are set aside:
+
+| for | in | keys |
+| --- | --- | --- |
+| The certified configuration | command, state | 100: a version with its certificate, and the head |
+| Seat orders | command, seat | 101: a group's part of an order, and the seat's serial and address |
+| Revocations | command, state | 102: revocations, and their set |
+| Imports | command | 103: a reservation. 104: its tweak. |
+| | entry, shard | 100: a shard that serves only imports. Its plan needs its own hash domain, because the seals must cover the mark. |
+| | key records | 4: reservations. 5: the tweaks of imported keys. |
+| Namespaces | request, key records | 100 and 6. A label's key in the name records hashes the namespace, unless that is the default one. |
+| Session keys | request, key records | 101: the certificate. 7: each key's generation. |

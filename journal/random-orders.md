@@ -28,3 +28,9 @@ Seed 13 revoked no credential and had no conflict between two current binaries, 
 | The merge of one operator's revocations, with its check in `Supersedes` | A revoked credential signs. |
 
 No disabled check was shown to change a name's key. The steps take about 10 s. Parallel checks save about 5 s, and the package now builds each release once instead of in each test.
+
+## Without the released binaries
+
+Binaries up to 6f5d503 are no longer supported, so their orders now come from the current one. Two of the next four runs failed, at a step that was unchanged.
+`status` showed a new machine as `frozen`, because its peers still repeated the state of the replaced one, and the test followed the remedy and replaced it again.
+The status now keeps a node's own state `rejoining`. Six runs passed after that.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -24,6 +25,14 @@ var pinnedStates = map[int]string{
 	2: "e2d80f676984bb5aefcf2668eeb911cd366a164e494ad90ce79a507f1203d592",
 	3: "24f8f7294b7ed32fb3264af082a595f808b6de086c36e6e5afce9554d332641b",
 	4: "2a92e8b06441768819d838e2b9169762801b54bdf858ab5495bc264cc94182ca",
+}
+
+// pinnedConversions holds the root of each converted state. It may change only until format 5 is released.
+var pinnedConversions = map[int]string{
+	1: "46db7696d12f3b552e509e05da0ceaca9dd51679ac84b1ecda704e5ed1fa84e2",
+	2: "d7f2c1a967d2b4f90090cbc51bfe9f1c6c4f636835030da027e46d5ca18b360e",
+	3: "92178f5ce38af40f1815be547375560a281b5cf7e4ee06a528ad0137bf584827",
+	4: "130749939f3c694ede52b06cdcc85cbc9f24feaa2c2758f613ead1b2060bde23",
 }
 
 // storedLog holds the rows of a log store of the formats 1 to 4.
@@ -113,6 +122,7 @@ func TestAllMembersConvertAFixtureToOneState(t *testing.T) {
 		g := loadGroup(t, format)
 		converted := g.replayLog(t, 0)
 		expected := crossBarrier(converted)
+		assert.Equal(t, pinnedConversions[format], fmt.Sprintf("%x", expected.Hash), "format %d", format)
 		require.True(t, g.loadSnapshot(t, converted.CaptureSnapshot()).State.HasCurrentFormat())
 		for node := range seat.Count {
 			require.Equal(t, expected, crossBarrier(g.replayLog(t, node)), "format %d, node %d", format, node)
