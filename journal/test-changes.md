@@ -779,3 +779,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | eae4b7f | `TestMemberDecodesFewInvalidAppendsOfAPeer` and `TestLeaderCannotFillALogWithEntriesWithoutEffect` are no expected failures. The second has disks of 12 MiB, commits its entries on all followers, and requires a recovery. | Stricter, but it no longer asks for a bound on an unlimited disk. |
 | fb06647 | `TestRequestedRefreshHealsAMemberThatStalledLongBefore`, an expected failure, becomes `TestRequestedRefreshHealsOrNamesAMemberThatStalledLongBefore`. | The reply must name the member, and the next request heal it. |
 | efef3b6 | The checker of false expiries uses the last index that a peer has received from the member, not the one on its disk. | **Weaker by one case:** a crash between a page and the next heartbeat. |
+| e645b51 | The tests of `groupstate` were copied to `migration/format4`, except those of known issues. These now run only there: `TestAbsenceStartsAtTheFirstEntryThatASeatLacks`, `TestEntryTimesStayBoundedDuringAnAbsence`, `TestMergedEntryTimesDoNotShortenAnAbsence`, `TestAdoptionForgetsOnlyUnreportedCreationsOfFormat2`, `TestImportKeepsADeletionThatTheLostLogProvablyDidNotCancel`, `TestImportRestoresALegacyCancellationWhateverTheLostLogRetains`, `TestEntryOfFormat3RefusesASignatureThatCoversTheOwners`, `TestFormat3RejectsStepsOutsideTheRoute`, `TestOutageCountsInFormat3AndNotAfterIt`, `TestKeyDeletedUnderFormat1IsErasedAfterTheUpgrade`, `TestRevocationKeepsAKeyImportFromFormat4On`, `TestImportReportsADivergedRouteOfAnEarlierFormatFromItsEntry`, `TestImportReportsThatItMayOmitACancellationOfAnEarlierFormat`, `TestFormat1EntriesKeepTheirRulesForRequests`, `TestFormat1EntryHoldsNoOwnerSet`, `TestCancellationWithoutTheOwnersSignatureIsRejectedUnderFormat3`, `TestShareClaimHasNoEffectBeforeFormat4` and `TestFormat3IgnoresStepOptions`. The live copies of `TestForkFlagIsSignedAndNeedsFormat4` and `TestTransferAppliesOnlyInAnEntryOfFormat4` were renamed, and they and three others lost their steps in an earlier format. | The move had no commit of its own. Each assertion still runs on the earlier rules. Those that follow an earlier format into the next one now end in format 4, not in format 5. |
+| 68891b3 | `TestNodeRejoinsAfterAHandoverOfRelease5de5922` is no expected failure, and waits for the state `current`. | Stricter. |
+| 73e0705 | Deleted with the support of their binaries: `TestOrderOfAReleasedBinaryIsRefused`, `TestReconcileDiscardsAnOrderOfAnEarlierRelease`, `TestReconcileDiscardsNoOrderOfAnEarlierReleaseWithoutAQuorum`, and the schema cases of `TestSuccessorKeepsTheSchemaAndTheHomeGroups`. `TestUpgradeUnderLoad`, from 9fe3d9d, replaces `TestUpgradeFromTheReleaseUnderLoad`, `TestUpgradeFromTheSecondReleaseUnderLoad` and `TestUpgradeFromTheThirdReleaseUnderLoad`. `TestLastReleaseRefusesUpgradedData` replaces `TestEachReleaseRefusesUpgradedData`. In `TestRandomOrdersUndoNothing`, the current binary gives the orders of the released ones, with the same seed. `TestLaggingMemberFollowsALoggedTopologyOfAnEarlierRelease` breaks the number of home groups instead of the schema. | **Weaker for releases up to 6f5d503:** only their fixtures are upgraded, without load. Stricter for 9fe3d9d, with a lagging member and concurrent creations. |
+| 258e08a | `TestMembersAdoptASnapshotOfAnEarlierFormat` waits for the order's entry before it requires that entry's effects. The simulated migrations also repeat the creations of format 1. | The test had read the state too early. Stricter otherwise. |

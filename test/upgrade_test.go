@@ -181,6 +181,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 
 	// It also follows the orders of the current binary.
 	c.requireCommand(nil, "credential", "add", "released", "--role", "sign,read", "--out", filepath.Join(directory, "released"))
+	require.Error(t, newReleaseCommand("fleet configure --spare-shards 9").Run(), "the release would drop the fields that it does not know")
 	c.migrateOperators()
 	for _, key := range []client.Key{keys[0], keys[len(keys)-1]} {
 		runRelease("--profile released/profile.json sign %s --message-hex %064d", key.ID, 0)
