@@ -1,41 +1,13 @@
 package groupstate
 
 import (
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// entryTimeCount approximately bounds the length of State.EntryTimes, whose
-// resolution is the maximum absence divided by entryTimeCount.
-const entryTimeCount = 1000
-
-// EntryTime states that the entries through Index were certified by TimeMS.
-//
-// The clocks in a tick or a record are read before its entry is certified, and a
-// loss of the quorum can separate the two by any time. So an entry has its own time
-// only until the next tick or record, and from then on the time of that one.
-type EntryTime struct {
-	_      struct{} `cbor:",toarray"`
-	Index  uint64
-	TimeMS int64
-}
-
-// getEntryTimes gives the time 0 to the entries that have no recorded time.
-func (s *State) getEntryTimes() []EntryTime {
-	if len(s.EntryTimes) == 0 {
-		return []EntryTime{{Index: s.TickIndex}}
-	}
-	return s.EntryTimes
-}
-
-// GetLastTimedIndex returns the index of the last tick or record.
-func (s *State) GetLastTimedIndex() uint64 {
-	times := s.getEntryTimes()
-	return times[len(times)-1].Index
-}
+// The log admits and refuses nobody: package absence does. It only marks the seats that are behind,
+// and estimates which of them have expired, so that a freeze leaves a quorum.
 
 // GetMaxAbsence returns the limit of the logged topology, or 0 if there is none.
 func (s *State) GetMaxAbsence() time.Duration {
@@ -45,89 +17,25 @@ func (s *State) GetMaxAbsence() time.Duration {
 	return s.topology.Settings.GetMaxAbsence()
 }
 
-// IsTimed reports whether the entry holds a tick or a record.
-func (e *Entry) IsTimed() bool {
-	return e.Record != nil || slices.ContainsFunc(e.Commands, func(command Command) bool { return len(command.Tick) > 0 })
-}
-
-// recordEntryTime runs for each tick and record, before it marks any seat as behind.
-func (s *State) recordEntryTime() {
-	if s.topology == nil {
-		return
-	}
-	timeMS := s.TimeMS
-	maxAbsenceMS, times := s.topology.Settings.MaxAbsenceMS, s.getEntryTimes()
-	if last := len(times) - 1; times[last].Index == s.Index {
-		times = times[:last]
-	} else if last > 0 {
-		times[last].TimeMS = max(times[last].TimeMS, timeMS)
-		for i := range s.Seats {
-			if member := &s.Seats[i]; member.BehindIndex == times[last].Index {
-				member.BehindSinceMS = times[last].TimeMS
-			}
-		}
-		if resolutionMS := max(1, maxAbsenceMS/entryTimeCount); times[last-1].TimeMS/resolutionMS == times[last].TimeMS/resolutionMS {
-			times = slices.Delete(times, last-1, last)
-		}
-	}
-	oldestIndex := s.Index
-	for _, member := range s.Seats {
-		if member.BehindIndex != 0 {
-			oldestIndex = min(oldestIndex, member.BehindIndex)
-		}
-	}
-	for len(times) > 1 && times[0].Index < oldestIndex {
-		times = times[1:]
-	}
-	// The entries that are older than the maximum absence share the earliest of their times. The latest
-	// one is barely over the limit, and would be within it for a member whose estimate is behind timeMS.
-	for len(times) > 1 && timeMS-times[1].TimeMS > maxAbsenceMS {
-		times[1].TimeMS = times[0].TimeMS
-		times = times[1:]
-	}
-	s.EntryTimes = append(times, EntryTime{Index: s.Index, TimeMS: timeMS})
-}
-
-// GetAbsenceStart returns the time of the oldest tick or record that a seat has
-// missed, given that it holds the certified log through heldIndex. That index may
-// be later than its last report, because catch-up needs no quorum.
-func (s *State) GetAbsenceStart(index seat.Index, heldIndex uint64) (timeMS int64, isAbsent bool) {
-	member, times := &s.Seats[index], s.getEntryTimes()
-	if member.BehindIndex == 0 || heldIndex < member.BehindIndex {
-		return member.BehindSinceMS, member.BehindIndex != 0
-	}
-	next := sort.Search(len(times), func(i int) bool { return times[i].Index > heldIndex })
-	if next == len(times) {
-		return 0, false
-	}
-	return max(member.BehindSinceMS, times[next].TimeMS), true
-}
-
-// moveAbsences precedes a change of the group time to timeMS. A change that exceeds the time between two ticks is
-// an outage or a jump of the clocks, and the start of each absence moves with it. Package absence measures outages.
+// moveAbsences precedes a change of the group time to timeMS. A change that exceeds the
+// time between two ticks is an outage or a jump of the clocks, and does not count.
 func (s *State) moveAbsences(timeMS int64) {
 	offsetMS := timeMS - s.TimeMS
 	if max(offsetMS, -offsetMS) <= (2*s.topology.Settings.GetTickPeriod() + time.Second).Milliseconds() {
 		offsetMS = 0
-	}
-	for i := range s.EntryTimes {
-		s.EntryTimes[i].TimeMS = min(s.EntryTimes[i].TimeMS+offsetMS, timeMS)
 	}
 	for i := range s.Seats {
 		s.Seats[i].BehindSinceMS = min(s.Seats[i].BehindSinceMS+offsetMS, timeMS)
 	}
 }
 
+// markBehind records that a seat has missed the entry at s.Index.
 func (s *State) markBehind(index seat.Index) {
-	if member := &s.Seats[index]; member.BehindIndex == 0 && !member.IsVacant {
+	member := &s.Seats[index]
+	if member.BehindIndex == 0 && !member.IsVacant {
 		member.BehindIndex, member.BehindSinceMS = s.Index, s.TimeMS
 	}
-}
-
-func (s *State) expireIfOverdue(member *Seat) {
-	maxAbsenceMS := s.topology.Settings.MaxAbsenceMS
-	if member.IsExpired || member.BehindIndex == 0 || s.TimeMS-member.BehindSinceMS <= maxAbsenceMS {
-		return
+	if member.BehindIndex != 0 && s.topology != nil && s.TimeMS-member.BehindSinceMS > s.topology.Settings.MaxAbsenceMS {
+		member.IsExpired = true
 	}
-	member.IsExpired, member.ExpiryLimitMS = true, maxAbsenceMS
 }

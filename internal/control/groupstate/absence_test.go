@@ -41,15 +41,3 @@ func TestJumpsOfTheGroupTimeNeitherExtendNorShortenAnAbsence(t *testing.T) {
 	f.runPeriodicTicks(2*time.Minute, quorum)
 	require.True(t, f.State.Seats[6].IsExpired)
 }
-
-func TestAbsenceCountsFromTheEntryAfterAProvenOne(t *testing.T) {
-	f := newShortAbsenceFixture(t)
-	f.runPeriodicTicks(20*time.Minute, quorum)
-	heldIndex := f.State.Index
-	f.ClockMS += (2 * day).Milliseconds()
-	f.runPeriodicTicks(20*time.Minute, quorum)
-	require.True(t, f.State.Seats[6].IsExpired)
-	startMS, isAbsent := f.State.GetAbsenceStart(6, heldIndex)
-	require.True(t, isAbsent)
-	require.Equal(t, 19*time.Minute, time.Duration(f.State.TimeMS-startMS)*time.Millisecond)
-}

@@ -308,7 +308,6 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 		shard.ShareClaims = nil
 		shard.RecordIndex, shard.UpdateKeys, shard.RefreshedAtMS, shard.Urgency = s.Index, updateKeys, getMedian(clocks), UrgencyNone
 		shard.Checksums = new(record.GetChecksums())
-		s.recordEntryTime()
 		for absent := range (seat.Full &^ record.Plan.Participants).All() {
 			s.markBehind(absent)
 			s.Seats[absent].MissedEpochs++

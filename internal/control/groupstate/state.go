@@ -52,8 +52,6 @@ type Seat struct {
 	KeyOriginIndex uint64 `cbor:"20,keyasint,omitempty"`
 	// OriginKey is the last member key that had a KeyOrigin.
 	OriginKey roster.Key `cbor:"21,keyasint,omitzero"`
-	// ExpiryLimitMS is the maximum absence at which IsExpired was last set, or 0 if that is unknown.
-	ExpiryLimitMS int64 `cbor:"30,keyasint,omitempty"`
 	// WasAbandoned says that a recovery order had given up the machine of the seat's last replacement.
 	WasAbandoned bool `cbor:"110,keyasint,omitempty"`
 }
@@ -164,8 +162,6 @@ type State struct {
 	RequestHistories map[string]RequestHistory `cbor:"12,keyasint,omitempty"`
 	// RecentDeletions is indexed by shard<<16 | index in Slots.
 	RecentDeletions map[uint64]RecentDeletion `cbor:"17,keyasint,omitempty"`
-	// EntryTimes ascends by index, and covers the entries that some seat has not reported.
-	EntryTimes []EntryTime `cbor:"20,keyasint,omitempty"`
 	// Placements remembers the steps of creations permanently. Only SetPlacement changes it.
 	Placements map[RequestKey]*Placement `cbor:"30,keyasint,omitempty"`
 	// Authority is Roster.Authority, which the encoding of a roster omits.

@@ -70,7 +70,6 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 	return func() {
 		s.setTime(getMedian(clocks))
 		s.observeReturns(reports)
-		s.recordEntryTime()
 		behind := seat.Full
 		for _, report := range reports {
 			member := &s.Seats[report.Seat]
@@ -83,13 +82,12 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 				if member.IsVacant {
 					member.IsVacant, member.SettledIndex = false, cmp.Or(member.SettledIndex, report.SettledIndex)
 				}
-				// The leader accepts the report of an expired seat only after a proof that it caught up in time.
+				// The leader accepts the report of an expired seat only with evidence that it returned in time.
 				member.IsExpired = false
 			}
 		}
 		for i := range behind.All() {
 			s.markBehind(i)
-			s.expireIfOverdue(&s.Seats[i])
 		}
 		s.scheduleErasures(reports)
 		s.advanceDelays(clocks)

@@ -30,9 +30,6 @@ func convertView(earlier *format4.State, state *groupstate.State) {
 	state.SetTopology(earlier.GetTopology())
 	state.HomeChangeIndex, state.StartedGroups = earlier.HomeChangeIndex, earlier.StartedGroups
 	state.TimeMS, state.TickIndex, state.RefreshRequestIndex = earlier.TimeMS, earlier.TickIndex, earlier.RefreshRequestIndex
-	state.EntryTimes = convertSlice(earlier.EntryTimes, func(time format4.EntryTime) groupstate.EntryTime {
-		return groupstate.EntryTime{Index: time.Index, TimeMS: time.TimeMS}
-	})
 	state.DelayClockMS = earlier.DelayClockMS
 	for i := range earlier.Seats {
 		state.Seats[i] = convertSeat(&earlier.Seats[i])
@@ -48,7 +45,7 @@ func convertView(earlier *format4.State, state *groupstate.State) {
 func convertSeat(member *format4.Seat) groupstate.Seat {
 	return groupstate.Seat{
 		Incarnation: member.Incarnation, RejoinNonce: member.RejoinNonce, IsVacant: member.IsVacant, IsFrozen: member.IsFrozen,
-		IsExpired: member.IsExpired, ExpiryLimitMS: member.ExpiryLimitMS, ReadmitSerial: member.ReadmitSerial,
+		IsExpired: member.IsExpired, ReadmitSerial: member.ReadmitSerial,
 		SettledIndex: member.SettledIndex, BehindIndex: member.BehindIndex, BehindSinceMS: member.BehindSinceMS, MissedEpochs: member.MissedEpochs,
 		KeySetAtMS: member.KeySetAtMS, KeyOriginIndex: member.KeyOriginIndex, OriginKey: member.OriginKey,
 		RetiredKeys: convertSlice(member.RetiredKeys, func(retired format4.RetiredKey) groupstate.RetiredKey {

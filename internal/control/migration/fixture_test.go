@@ -30,9 +30,9 @@ var pinnedStates = map[int]string{
 // pinnedConversions holds the root of each converted state. It may change only until format 5 is released.
 var pinnedConversions = map[int]string{
 	1: "46db7696d12f3b552e509e05da0ceaca9dd51679ac84b1ecda704e5ed1fa84e2",
-	2: "d7f2c1a967d2b4f90090cbc51bfe9f1c6c4f636835030da027e46d5ca18b360e",
-	3: "92178f5ce38af40f1815be547375560a281b5cf7e4ee06a528ad0137bf584827",
-	4: "130749939f3c694ede52b06cdcc85cbc9f24feaa2c2758f613ead1b2060bde23",
+	2: "a18ff24d3eff97d42cdd37e5bf10ad4fbfe64553ac33e300fd06e847ed7b0082",
+	3: "40a2a5ca20be7d3ac9e97144a350afdb78398a3a35f4fd4a106b006a09ccc186",
+	4: "f7c82c3616b93ea5dc27e287259b99cf713a24e4602b5e44af9b0c2fc21e670f",
 }
 
 // storedLog holds the rows of a log store of the formats 1 to 4.
