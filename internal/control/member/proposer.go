@@ -100,21 +100,18 @@ func (m *Member) proposeEntries() {
 		}
 		return
 	}
-	if m.isGroupWithinReserve() {
-		if reports := m.collectTick(); reports != nil {
-			m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Tick: reports}}))
-		}
-		return
-	}
-	records := m.takeRecords()
+	var records []*groupstate.Record
 	var commands []groupstate.Command
 	if reports := m.collectTick(); reports != nil {
 		commands = append(commands, groupstate.Command{Tick: reports})
 	}
-	commands = l.queue.TakeCommands(commands, &proposal.View{
-		State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getLiveSeats(), IsExchangeRunning: len(l.drivers) > 0,
-		OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4),
-	})
+	if !m.isGroupWithinReserve() {
+		records = m.takeRecords()
+		commands = l.queue.TakeCommands(commands, &proposal.View{
+			State: m.state, Scheduler: l.scheduler, Now: m.getUptime(), Live: m.getLiveSeats(), IsExchangeRunning: len(l.drivers) > 0,
+			OldKeys: m.filterKeysOlderThan(memberkey.GetLifetime(m.topology.Settings) / 4),
+		})
+	}
 	l.isVoiding = slices.ContainsFunc(commands, groupstate.Command.IsVoidingExchanges)
 	var last *groupstate.Record
 	for _, record := range records {

@@ -63,7 +63,7 @@ func (m *Member) isOwnOrder(data []byte) bool {
 	return bytes.Equal(data, groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: m.topology.Document}}))
 }
 
-// isGroupWithinReserve reports whether reserves keep the live members from storing an entry. The leader then proposes only orders and ticks.
+// isGroupWithinReserve reports whether reserves keep the live members from storing an entry. The leader then proposes only orders, ticks and snapshot points.
 func (m *Member) isGroupWithinReserve() bool {
 	live := m.getLiveSeats()
 	within := live.Filter(func(i seat.Index) bool {
