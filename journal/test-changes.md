@@ -783,3 +783,5 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 68891b3 | `TestNodeRejoinsAfterAHandoverOfRelease5de5922` is no expected failure, and waits for the state `current`. | Stricter. |
 | 73e0705 | Deleted with the support of their binaries: `TestOrderOfAReleasedBinaryIsRefused`, `TestReconcileDiscardsAnOrderOfAnEarlierRelease`, `TestReconcileDiscardsNoOrderOfAnEarlierReleaseWithoutAQuorum`, and the schema cases of `TestSuccessorKeepsTheSchemaAndTheHomeGroups`. `TestUpgradeUnderLoad`, from 9fe3d9d, replaces `TestUpgradeFromTheReleaseUnderLoad`, `TestUpgradeFromTheSecondReleaseUnderLoad` and `TestUpgradeFromTheThirdReleaseUnderLoad`. `TestLastReleaseRefusesUpgradedData` replaces `TestEachReleaseRefusesUpgradedData`. In `TestRandomOrdersUndoNothing`, the current binary gives the orders of the released ones, with the same seed. `TestLaggingMemberFollowsALoggedTopologyOfAnEarlierRelease` breaks the number of home groups instead of the schema. | **Weaker for releases up to 6f5d503:** only their fixtures are upgraded, without load. Stricter for 9fe3d9d, with a lagging member and concurrent creations. |
 | 258e08a | `TestMembersAdoptASnapshotOfAnEarlierFormat` waits for the order's entry before it requires that entry's effects. The simulated migrations also repeat the creations of format 1. | The test had read the state too early. Stricter otherwise. |
+| 6909339 | The checker also judges a peer's admission of a member that refuses itself. | Stricter. |
+| a68ea23 | `TestAbsenceCountsFromTheEntryAfterAProvenOne` goes with the log's table of entry times. The pinned conversions of 3 fixtures change with the state. | `TestReceiptAdmitsAMemberWhoseWitnessIsDown` and `TestRecordStaysSmallAndDatesTheTicksOfALongAbsence` test the replacement. |

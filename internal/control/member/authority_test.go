@@ -18,7 +18,6 @@ const testPeer = 1
 
 // fixture is the clock and the log of seat 0.
 type fixture struct {
-	certifiedLog
 	*authority
 	uptime time.Duration
 }
