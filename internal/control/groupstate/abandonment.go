@@ -35,11 +35,19 @@ type Abandonment struct {
 
 // HasUnloggedRecovery reports whether next has a recovery order for this group that the log lacks.
 func (s *State) HasUnloggedRecovery(next *topology.Topology) bool {
-	if s.topology == nil || next.Version <= s.topology.Version {
+	if next.Version <= s.GetTopologyVersion() {
 		return false
 	}
-	logged, group := &s.topology.Groups[s.Scope.Group], &next.Groups[s.Scope.Group]
+	logged, group := s.getLoggedGroup(), &next.Groups[s.Scope.Group]
 	return group.Recovery.Serial != 0 && group.Recovery != logged.Recovery || hasNewAdoption(logged, group)
+}
+
+// getLoggedGroup returns a group without orders until the log has a topology.
+func (s *State) getLoggedGroup() *topology.Group {
+	if s.topology == nil {
+		return &topology.Group{}
+	}
+	return &s.topology.Groups[s.Scope.Group]
 }
 
 // hasNewAdoption finds the order of an earlier release, on which members may have acted before their upgrade.
@@ -54,7 +62,7 @@ func (s *State) applyRecovery(next *topology.Topology) {
 	if !s.HasUnloggedRecovery(next) {
 		return
 	}
-	logged, group := &s.topology.Groups[s.Scope.Group], &next.Groups[s.Scope.Group]
+	logged, group := s.getLoggedGroup(), &next.Groups[s.Scope.Group]
 	// Members may have acted on an order that this log never gets.
 	order, hasUnknownOrder := group.Recovery, group.Recovery.Serial != logged.Recovery.Serial+1 || hasNewAdoption(logged, group)
 	if hasUnknownOrder {

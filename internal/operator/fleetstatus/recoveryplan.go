@@ -45,10 +45,11 @@ func (g *GroupStatus) filterByReason(reason recovery.Reason) seat.Set {
 	return g.filterMembers(func(s *recovery.Status) bool { return s.Reason == reason })
 }
 
-// IsWaiting reports whether a member answers, and the group lacks 4 voters or has a halted log. No single member decides that for 4 others.
+// IsWaiting reports whether a member answers, and the group lacks 4 connected voters or has a halted log. No 3 members decide that for 4 others.
 func (g *GroupStatus) IsWaiting() bool {
 	voting := g.filterMembers(func(s *recovery.Status) bool { return s.IsVoting && !s.IsRefused })
-	return g.Members != [seat.Count]*recovery.Status{} && voting.GetSize() < seat.Threshold || g.isHalted()
+	withQuorum := voting.Filter(func(i seat.Index) bool { return (voting &^ g.Members[i].Unreachable).GetSize() >= seat.Threshold })
+	return g.Members != [seat.Count]*recovery.Status{} && withQuorum == 0 || g.isHalted()
 }
 
 func (g *GroupStatus) isHalted() bool {
@@ -105,7 +106,7 @@ func (g *GroupStatus) selectMembers(options RecoveryOptions, plan *RecoveryPlan)
 	case named.GetSize() >= seat.Threshold && (plan.KeyRecovery != nil || named&^g.filterByReason(recovery.ReasonNone) != 0):
 		return named, nil
 	case named.GetSize() >= seat.Threshold:
-		return 0, fmt.Errorf("group %d has fewer than %d voters, but no member waits for a recovery order; follow the remedies in `dilmun status`", g.Group, seat.Threshold)
+		return 0, fmt.Errorf("group %d has fewer than %d connected voters, but no member waits for a recovery order; follow the remedies in `dilmun status`", g.Group, seat.Threshold)
 	case plan.KeyRecovery == nil && (named|withUnknownKey).GetSize() >= seat.Threshold:
 		return 0, fmt.Errorf("no surviving log of group %d has the member keys of nodes %v; if the machines stayed in safe custody, pass --member-key NODE:KEY for each node of the group, "+
 			"where KEY is the last member_key in that node's output on its own machine", g.Group, topology.ListNodes(g.Group, withUnknownKey))

@@ -67,3 +67,15 @@ func TestPlanIsRefusedWithItsCause(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestVotersOnTwoSidesOfAPartitionAreNoQuorum(t *testing.T) {
+	g, minority := buildGroupStatus(5, 1), seat.NewSet(0, 1, 6)
+	for index, status := range g.Members[:6] {
+		if status.Unreachable = minority; minority.Has(seat.Index(index)) {
+			status.Unreachable = seat.Full &^ minority
+		}
+	}
+	plan, err := g.PlanRecovery(RecoveryOptions{})
+	require.NoError(t, err)
+	require.Equal(t, minority, plan.Order.Abandoned)
+}

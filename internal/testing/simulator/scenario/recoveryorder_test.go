@@ -285,3 +285,12 @@ func TestDeletionAfterARestoreOfFourDisksErasesNoKeyOfTheLostBranch(t *testing.T
 	require.NoError(t, err)
 	testenv.ExpectLimit(t, "A fork that no member sees lets a deletion erase a key", func(t require.TestingT) { require.Equal(t, keyring.KeyDisabled, key.State) })
 }
+
+func TestRecoveryOrderStartsANewGroupThatLostAMachine(t *testing.T) {
+	c := newCluster(t, onDemandSettings)
+	startNodes(c.Nodes[:6]...)
+	c.AdvanceTime(3 * time.Second)
+	c.replaceAwaitedMachines(c.Nodes[0], 6)
+	c.Nodes[6].Start()
+	c.WaitForConvergence(recoveryTimeout)
+}
