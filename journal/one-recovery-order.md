@@ -34,6 +34,7 @@ A second model reviewed the rules before they were built, and found four faults 
 
 - Erasure follows a deletion by one tick, and waits while only 4 members run.
 - If every disk with a branch is restored, no member notices, and a deletion can erase a key of that branch. Before, the 30 days after each power cut covered that.
-- A restore no longer undoes a deletion that only the lost branch cancelled, if it has completed without any order.
+- A restore no longer undoes a deletion that only the lost branch cancelled, if it has completed before any order or reported conflict.
+- The first report of a conflict ends every pending deletion and owner recovery. So one corrupt member can do that once per `fleet resume-erasure`, with two alerts.
 - A restore lists every record that differs, also those that the surviving branch has changed since.
 - Adoption can no longer be ordered without giving up the silent members' logs.

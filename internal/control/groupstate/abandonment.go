@@ -79,11 +79,7 @@ func (s *State) applyRecovery(next *topology.Topology) {
 		if shard.AssignmentIndex > order.SharedIndex {
 			a.DisputedShards = addElement(a.DisputedShards, uint32(number))
 		}
-		for index, record := range shard.Slots {
-			if isPendingDeletion(record) || shard.Recoveries[index] != nil {
-				a.Suspended = addElement(a.Suspended, getDeletionKey(uint32(number), index))
-			}
-		}
+		s.suspendDelays(uint32(number))
 	}
 	// Two branches that assign one slot without a tweak give out the same key, so the request ID no longer names it.
 	// The slot stays assigned, because the lost logs may also have had this entry, and have acknowledged it.
@@ -104,6 +100,15 @@ func (s *State) applyRecovery(next *topology.Topology) {
 	s.endWait(0)
 }
 
+func (s *State) suspendDelays(number uint32) {
+	shard := s.Shards[number]
+	for index, record := range shard.Slots {
+		if isPendingDeletion(record) || shard.Recoveries[index] != nil {
+			s.Abandonment.Suspended = addElement(s.Abandonment.Suspended, getDeletionKey(number, index))
+		}
+	}
+}
+
 func addElement[Key comparable](set map[Key]bool, key Key) map[Key]bool {
 	if set == nil {
 		set = map[Key]bool{}
@@ -118,11 +123,9 @@ func (s *State) observeReturns(reports []Report) {
 	var returned seat.Set
 	for _, report := range reports {
 		if report.HasConflict {
-			for _, shard := range s.Shards {
-				shard.ErasureHeldUntilMS = math.MaxInt64
-			}
+			s.holdEveryShard()
 		}
-		if report.HasConflict && a.Awaited != 0 || report.WasRolledBack && a.Awaited.Has(report.Seat) {
+		if report.HasConflict || report.WasRolledBack && a.Awaited.Has(report.Seat) {
 			s.recordLoss()
 		}
 		if report.SettledIndex >= a.Index {
@@ -132,6 +135,16 @@ func (s *State) observeReturns(reports []Report) {
 	s.endWait(returned)
 	if s.TimeMS-a.CancelledAtMS > cancellationReportDuration.Milliseconds() {
 		a.Cancelled, a.CancelledAtMS = nil, 0
+	}
+}
+
+// holdEveryShard follows the report of a conflict. If no order has suspended the delays, the first such report does.
+func (s *State) holdEveryShard() {
+	for number, shard := range s.Shards {
+		if s.Abandonment.Awaited == 0 && shard.ErasureHeldUntilMS != math.MaxInt64 {
+			s.suspendDelays(uint32(number))
+		}
+		shard.ErasureHeldUntilMS = math.MaxInt64
 	}
 }
 

@@ -129,6 +129,22 @@ func TestLossOfALogEndsEachSuspendedDelay(t *testing.T) {
 	}
 }
 
+// The other branch may have acknowledged a cancellation.
+func TestFirstConflictWithoutAnOrderEndsEachDelay(t *testing.T) {
+	runDelayCases(t, func(t *testing.T, f *fixture) {
+		owner := f.getKey().Owner
+		f.requireCommands(f.buildConflictTick())
+		require.Len(t, f.State.ListCancelledKeys(16), 1)
+		f.runTicks(10*day, five)
+		require.Equal(t, owner, f.getKey().Owner)
+		require.NotEqual(t, keyring.KeyDeleted, f.getKey().State)
+
+		f.requireCommands(f.buildOwnerRequest(auth.ScheduleDeletion, nil, "phone"))
+		f.requireCommands(f.buildConflictTick())
+		require.Equal(t, keyring.KeyPendingDeletion, f.getKey().State)
+	})
+}
+
 // The conflicts of the other abandoned member must still halt nothing.
 func TestSeatStaysAwaitedAfterTheLossOfAnother(t *testing.T) {
 	f := newFixture(t, testScope)

@@ -333,11 +333,11 @@ func TestRestoreKeepsADeletionThatWasScheduledAfterTheFork(t *testing.T) {
 	for _, format := range []int{3, groupstate.FormatVersion} {
 		f := newFixture(t, testScope)
 		lost := f.cloneState(t)
+		f.requireCommands(f.buildConflictTick())
 		applyCommands(t, f.State, format, f.buildDeletion(f.keyID))
 		for range 10 {
 			applyCommands(t, lost, format)
 		}
-		f.requireCommands(f.buildConflictTick())
 		f.restoreBranch(lost)
 		require.Equal(t, keyring.KeyPendingDeletion, f.getKey().State)
 	}

@@ -167,6 +167,10 @@ func (g *GroupStatus) selectState(named, withLog seat.Set, options RecoveryOptio
 // checkLaterStates returns an error if an answering disk shows progress beyond lastIndex that the named members cannot claim.
 func (g *GroupStatus) checkLaterStates(named seat.Set, lastIndex uint64) error {
 	later := g.filterMembers(func(s *recovery.Status) bool { return s.CertifiedIndex > lastIndex })
+	// A log that a quorum knows to be abandoned or on another branch is not later than theirs.
+	later = later.Filter(func(i seat.Index) bool {
+		return (named & g.filterMembers(func(s *recovery.Status) bool { return s.Unmerged.Has(i) })).GetSize() < seat.Threshold
+	})
 	for i := range named.All() {
 		if named != seat.Full {
 			later |= g.Members[i].LaterShards
