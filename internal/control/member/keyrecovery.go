@@ -86,6 +86,7 @@ func (m *Member) findRosterWithoutOwnKey() (id recovery.RosterID, isFound bool) 
 	var certifiedIndex uint64
 	if m.replica != nil {
 		certifiedIndex, id, isFound = m.state.Index, m.getRosterID(), !m.keys.HasKey(m.authority.getRoster().Keys[self])
+		withLog &^= m.getForkedPeers()
 	}
 	for i := range withLog.All() {
 		if p := &m.peers.rows[i]; p.Certified.Index > certifiedIndex {

@@ -48,7 +48,9 @@ func (g *GroupStatus) filterByReason(reason recovery.Reason) seat.Set {
 // IsWaiting reports whether a member answers, and the group lacks 4 connected voters or has a halted log. No 3 members decide that for 4 others.
 func (g *GroupStatus) IsWaiting() bool {
 	voting := g.filterMembers(func(s *recovery.Status) bool { return s.IsVoting && !s.IsRefused })
-	withQuorum := voting.Filter(func(i seat.Index) bool { return (voting &^ g.Members[i].Unreachable).GetSize() >= seat.Threshold })
+	withQuorum := voting.Filter(func(i seat.Index) bool {
+		return (voting &^ g.Members[i].Unreachable &^ g.Members[i].Unmerged).GetSize() >= seat.Threshold
+	})
 	return g.Members != [seat.Count]*recovery.Status{} && withQuorum == 0 || g.isHalted()
 }
 

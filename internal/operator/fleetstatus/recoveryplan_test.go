@@ -50,6 +50,21 @@ func TestOneMemberDoesNotRaiseTheSharedIndex(t *testing.T) {
 	require.EqualValues(t, 100, plan.Order.SharedIndex)
 }
 
+func TestPlanAbandonsVotersWithALongerLogOfAnotherBranch(t *testing.T) {
+	g, forked := buildGroupStatus(3, 2), seat.NewSet(5, 6)
+	for _, status := range g.Members[:5] {
+		if status.Unmerged, status.Unreachable = forked, 0; !status.IsVoting {
+			status.Silent = forked
+		}
+	}
+	for i := range forked.All() {
+		g.Members[i] = &recovery.Status{HasLog: true, IsVoting: true, CertifiedIndex: 101, Unmerged: seat.Full &^ forked}
+	}
+	plan, err := g.PlanRecovery(RecoveryOptions{})
+	require.NoError(t, err)
+	require.Equal(t, forked, plan.Order.Abandoned)
+}
+
 func TestPlanIsRefusedWithItsCause(t *testing.T) {
 	for expected, modify := range map[string]func(g *GroupStatus){
 		"only nodes [7 8 9] of group 1 can continue": func(g *GroupStatus) { g.Members[3], g.Members[4].IsRefused = nil, true },
