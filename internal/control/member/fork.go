@@ -13,6 +13,11 @@ func (m *Member) getForkedPeers() seat.Set {
 	})
 }
 
+// countOtherBranchClaims includes the machines whose replacement only the other branch has logged.
+func (m *Member) countOtherBranchClaims() int {
+	return (m.log.GetConflicts() | m.peers.getWithLog().Filter(m.claimsOtherBranch)).GetSize()
+}
+
 // findContradictedAnchor returns the certified anchor in a peer's last heartbeat if this member's certified log contradicts it, or nil.
 func (m *Member) findContradictedAnchor(index seat.Index) *grouplog.Anchor {
 	if p := &m.peers.rows[index]; p.IsIntact && m.log.ContradictsHash(p.Certified.Index, p.Certified.Hash) {

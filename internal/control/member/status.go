@@ -168,7 +168,7 @@ func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor, 
 		return "an operator order: the node was absent for longer than the limit", formatExpiryRemedy(node)
 	case m.replica != nil && m.authority.getExclusion(m.config.Seat) == StateUnproven:
 		return "peers that confirm or overrule its clock, by which it was stopped for longer than the limit", startPeers + ", or " + formatExpiryRemedy(node)
-	case m.replica != nil && (state == StateFrozen && m.getForkedPeers() != 0 || m.getForkedPeers().GetSize() >= seat.Threshold):
+	case m.replica != nil && m.getForkedPeers() != 0 && (state == StateFrozen || m.countOtherBranchClaims() >= seat.Threshold):
 		return fmt.Sprintf("an operator order: nodes %v report another branch of the log", m.listNodes(m.getForkedPeers())),
 			"copy this node's data directory, which may be the only record of some keys, and follow \"A forked log\" in the runbook before you " + replace
 	case state == StateFrozen:
