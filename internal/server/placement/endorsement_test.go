@@ -2,7 +2,10 @@ package placement_test
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,11 +17,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/control/proposal"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
@@ -161,4 +166,25 @@ func TestShortcutRevivesNoRejectedCreation(t *testing.T) {
 	c.proposeAsCorruptMembers(rejected.WithStepOptions(auth.StepOptions{Names: auth.RequestIDOnly}).WithRoute(auth.Route{Group: fullGroup, NextGroup: 1, Step: 1, BatchSize: 1}))
 	c.proposeAsCorruptMembers(rejected.WithStepOptions(auth.StepOptions{IDStep: 2}).WithRoute(auth.Route{Group: 1, NextGroup: 1, Step: auth.KeysStep, BatchSize: 1}))
 	require.NotEqual(t, labelled, c.requireKeyID(client.CreateOptions{RequestID: requestID}))
+}
+
+func TestLargestStepAndNamePageFitTheLeadersQueue(t *testing.T) {
+	var endorsement roster.Signatures
+	for i := range endorsement {
+		endorsement[i] = make([]byte, ed25519.SignatureSize)
+	}
+	const maxOwnerSize, maxAssertionSize, maxProofSize = 9 + 5*201, 1 << 10, 4 << 10
+	identifier := strings.Repeat("x", auth.MaxIdentifierLength)
+	step := signCreation(auth.Request{
+		RequestID: identifier, Label: identifier, Group: topology.MaxGroupCount, AllowRedirect: true, BatchSize: auth.MaxCreateCount,
+		Owner: make([]byte, maxOwnerSize), OwnerType: auth.OwnerTypeSet, OwnerSignature: make([]byte, maxAssertionSize),
+		NewOwnerSignatures: slices.Repeat([][]byte{make([]byte, maxProofSize/5+1)}, 5), Endorsement: &endorsement,
+		StepOptions: auth.StepOptions{IDStep: auth.KeysStep, IsTentative: true, HasLegacyLabel: true, IsNextGroupFull: true},
+	}).WithRoute(auth.Route{Group: topology.MaxGroupCount, Step: auth.KeysStep, BatchSize: auth.MaxCreateCount, NextGroup: topology.MaxGroupCount})
+	step.CredentialID = identifier
+	page := groupstate.NamePage{Format1IDs: make([]auth.IDHash, groupstate.NamePageSize)}
+	require.True(t, proposal.FitsQueue(&groupstate.Command{NamePage: &groupstate.EndorsedNamePage{Page: page, Endorsement: endorsement}}))
+	// fetchAttested returns 4 signatures.
+	clear(endorsement[seat.Threshold:])
+	require.True(t, proposal.FitsQueue(&groupstate.Command{Request: step}))
 }
