@@ -1,5 +1,7 @@
 # A bulk request ID conflicts between SDK releases
 
+[A later design](endorsed-steps.md) has replaced what this page describes.
+
 A model found it on real processes, another fixed it in part, and a third reviewed the design.
 
 **How it showed.** An SDK of 51e2c67 created 40 keys on upgraded nodes. A later SDK's repetition got `conflict`.

@@ -1,5 +1,7 @@
 # Bug 3.9: request IDs of release 51e2c67
 
+[A later design](endorsed-steps.md) has replaced what this page describes.
+
 A model found both faults by reading, and another showed them on real processes.
 
 **A stopped group blocked the others.** A home group's members kept the other groups' lists of old request IDs only in memory.

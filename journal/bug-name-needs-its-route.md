@@ -1,5 +1,7 @@
 # Open bug 5.10: a name needs every group on its route
 
+[A later design](endorsed-steps.md) has replaced what this page describes.
+
 A model found it. `FindKey` is refused while the label's home group is down, although the key's group works. `TestLabelOfAKeyInAnotherGroupIsFoundWithoutItsHomeGroup` is expected to fail.
 
 **Argument.** Only the home group's log says whether a name is used, and where it leads. Asking all other groups does not replace it:

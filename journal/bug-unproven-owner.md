@@ -1,5 +1,7 @@
 # Open bug 5.10: a wrong owner in a creation locks the key
 
+[A later design](endorsed-steps.md) has replaced what this page describes.
+
 A model found it. A creation accepts any valid public key as the owner, and nobody can sign for a mistyped one. `TestCreationNeedsAProofOfItsOwner` is expected to fail.
 
 **Argument.** Nothing can help after the creation: to the group, the removal of an owner without its signature looks like a theft.

@@ -10,7 +10,7 @@ A group's log could not verify what another group had decided. Three open bugs a
 
 ## Options
 
-Only the chosen one was built. The costs are counts, not measurements.
+Only the chosen one was built.
 
 | option | outcome |
 | --- | --- |
@@ -20,7 +20,16 @@ Only the chosen one was built. The costs are counts, not measurements.
 | **Endorse every step after the first** | Chosen. The log records nothing off a route. |
 
 The proposer asks 4 members of its own group, and each follows the route with queries. A creation at its home costs nothing more.
-One in another group takes 45 calls instead of 25, and a shortcut one more log entry. The latency was not measured.
+One in another group takes 45 calls instead of 25, and a shortcut one more log entry.
+
+Eight callers created keys with a label and a request ID for 10 s, on 14 nodes that shared 3 cores of a busy machine. The two binaries alternated, for two runs each. No call failed, and each label was found again.
+
+| | 9fe3d9d: creations, median in ms | now |
+| --- | --- | --- |
+| all members up | 419, 184; 410, 177 | 323, 231; 330, 266 |
+| 3 members of each group killed | 668, 98; 628, 106 | 556, 113; 453, 134 |
+
+So such sign-ups cost about a quarter more. Only those whose two names have different homes need an endorsement.
 
 A claim names no entry or time, and its verification reads only the roster. So one signature can later cover a list of claims, and the proposer
 could pass on the attestations that it has, which would save 16 of the 20 calls.
@@ -36,6 +45,8 @@ So a node still queries the later batches, but only after the ID's own record ha
 
 Labels wait for the conversion too, although that release had none. The pages are also how a group learns that another counts fewer home groups, and a refusal is better than a second key.
 A fleet of that origin therefore needs each of its first groups once more after this upgrade.
+
+On real processes, 14 nodes of 51e2c67 made single, named-group and bulk creations, and 9fe3d9d added labels to them. After the upgrade, and again after a third group, the commands of 9fe3d9d or of this version got the same keys for all.
 
 ## Owners' signatures of a creation
 

@@ -99,6 +99,9 @@ func TestLogRejectsStepsOutsideTheRoute(t *testing.T) {
 	require.ErrorContains(t, f.requireNoEffect(nil, f.buildStep(auth.Route{Step: auth.MaxFormat4RouteStep, NextGroup: 1})), "at most 255 steps")
 	require.ErrorContains(t, f.requireNoEffect(nil, f.buildStep(auth.Route{Step: auth.KeysStep, NextGroup: 1})), "at most 255 steps")
 	require.ErrorContains(t, f.requireNoEffect(nil, f.buildStep(auth.Route{NextGroup: 2})), "group 2 is not in topology")
+	for _, options := range []auth.StepOptions{{IsFormat1Batch: true}, {SkipsShortcut: true}} {
+		require.ErrorContains(t, f.requireNoEffect(nil, groupstate.Command{Request: f.buildStep(auth.Route{}).Request.WithStepOptions(options)}), "no step with the options")
+	}
 
 	f.requireCommands(f.buildStep(auth.Route{}))
 	otherCount := *f.buildStep(auth.Route{BatchIndex: 1}).Request

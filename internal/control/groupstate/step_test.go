@@ -56,3 +56,15 @@ func TestRequestIDOfFormat1GetsNoSecondKey(t *testing.T) {
 	f.requireCommands(f.buildRequest(creation))
 	require.Equal(t, []groupstate.SlotRange{{FirstSlot: 1, Count: 1}}, f.State.FindOutcome(f.buildRequest(creation).Request).Slots)
 }
+
+// Before format 4, a corrupt member could record a first step for a request ID that had keys of format 1 in its home.
+func TestConversionPrefersKeysOfFormat1ToALaterStep(t *testing.T) {
+	for nextGroup := range uint16(2) {
+		f := newFixture(t, testScope)
+		creation := f.buildRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, RequestID: "released"}).Request
+		digest, expected := creation.GetBodyDigest(), []groupstate.SlotRange{{Count: 1}}
+		f.State.Outcomes[groupstate.GetRequestKey(creation)] = &groupstate.Outcome{BodyDigest: [16]byte(digest[:]), Index: f.State.Index, Slots: expected}
+		exchangetest.ApplyEarlierEntry(t, f.State, 3, groupstate.Command{Request: creation.WithRoute(auth.Route{BatchSize: 1, NextGroup: nextGroup})})
+		require.Equal(t, expected, f.State.FindOutcome(creation).Slots)
+	}
+}

@@ -24,13 +24,20 @@ const (
 	namePageTimeout      = 10 * time.Second
 	namePageResendDelay  = 500 * time.Millisecond
 	namePagePollInterval = 10 * time.Millisecond
+
+	conversionWarningInterval = 30 * time.Second
 )
 
 // ConvertNamesInAdvance runs convertNames until it succeeds or ctx ends, so that no creation depends on another group later.
 func (s *Service) ConvertNamesInAdvance(ctx context.Context) {
+	warnedAt := time.Now()
 	for s.config.Backend.GetTopology().HasFormat1Groups() && wait.Sleep(ctx, backgroundRetryDelay) == nil {
-		if s.convertNames(ctx) == nil {
+		err := s.convertNames(ctx)
+		if err == nil {
 			return
+		} else if time.Since(warnedAt) > conversionWarningInterval {
+			s.config.Logger.Warn("the request IDs of log format 1 are not yet converted", "error", err)
+			warnedAt = time.Now()
 		}
 	}
 }

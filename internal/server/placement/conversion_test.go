@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/api/apiwire"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -96,9 +97,7 @@ func TestHomeDecidesNoNameBeforeItHasEveryPage(t *testing.T) {
 		}
 		require.NotEmpty(t, c.logs[0].proposeCommand(&groupstate.Command{NamePage: &forged}))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	_, err := c.sdk.WithNode(0).CreateKey(ctx, client.Ed25519, client.CreateOptions{RequestID: requestID})
+	_, err := dilmunv1connect.NewKeyServiceClient(c.openHTTPClient(c.Nodes[0])).CreateKeys(t.Context(), apiwire.EncodeCreateKeys(signCreation(auth.Request{RequestID: requestID})))
 	require.ErrorContains(t, err, "that group 1 had before the upgrade")
 	c.requireKeyID(client.CreateOptions{Group: new(0)})
 

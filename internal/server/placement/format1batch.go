@@ -78,7 +78,7 @@ func (s *Service) queryFormat1Batch(ctx context.Context, request *auth.Request, 
 		return nil, err
 	}
 	if err != nil || next.isRouteEnd() && !next.flags.IsFormat1 {
-		return &decision{route: route, flags: groupstate.StepFlags{IsUnrelated: true}}, nil
+		return &decision{route: route, flags: groupstate.StepFlags{IsUnrelated: true}}, nil //nolint:nilerr // The rejection concerns the other request ID.
 	}
 	next.route.BatchIndex = route.BatchIndex
 	return next, nil
