@@ -262,6 +262,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} keeps the shares of deleted keys, because fewer than 5 members run, or a lost branch of its log may use their slots."
+      - alert: DilmunSigningHeld
+        expr: max by (job, group) (dilmun_alert{name="signing_held"} == 1)
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} was recovered from its snapshots, and signs nothing until an order."
       - alert: DilmunDelaysSuspended
         expr: max by (job, group) (dilmun_alert{name="delays_suspended"} == 1)
         for: 5m

@@ -151,6 +151,7 @@ tests:
       - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="log_halted"}', values: 1x10}
       - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="delays_suspended"}', values: 1x10}
       - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="delays_cancelled"}', values: 1x10}
+      - {series: 'dilmun_alert{job="dilmun", instance="n0", group="0", node="0", name="signing_held"}', values: 1x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
@@ -159,6 +160,7 @@ tests:
           - {labels: '{alertname="DilmunDelaysSuspended"}', value: 1}
           - {labels: '{alertname="DilmunErasurePostponed"}', value: 1}
           - {labels: '{alertname="DilmunLogHalted"}', value: 1}
+          - {labels: '{alertname="DilmunSigningHeld"}', value: 1}
 
   - name: a member is absent for 4 days
     interval: 1m

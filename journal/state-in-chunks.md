@@ -43,6 +43,18 @@ The plan was to fetch any stored snapshot, and then the log through the rejoin e
 Instead the rejoin entry counts as a change, and peers offer their stored snapshot once it includes that entry. The member finds its nonce in the verified state, and only then resets its log.
 [The argument for a fixed Raft ID](rejoin.md) is unchanged. Peers that are still writing say so, and the attempt keeps its nonce.
 
+## Recovery without a log
+
+A holder of the named snapshot makes it the start of an empty log, and is then a survivor like any other. So the adoption, the closed slots, the share claims and the recovery of member keys needed no second version.
+Three things were only in the log, and had to move: the roster links are chunks of the pointer file, a member without a log takes the topology of its snapshot, and a key generation counts as a change, because no claim adds a shard.
+
+An older log that survives beside a later snapshot is replaced too. With only 4 running members it could otherwise neither catch up nor rejoin.
+The hold on signing is a field of the topology, not of the state: a member needs that topology to act on the order at all, so no entry has to precede it.
+
+A held signer first answered `unavailable`. The SDK then counted all 7 as down, and advised starting them, so it answers `key_disabled`.
+
+Acknowledging a creation only once it is in a signed snapshot would close the last gap, and add up to a second to each. It was not built: the gap needs the loss of 4 logs.
+
 ## Review
 
 A second model reviewed the design, and found three faults:

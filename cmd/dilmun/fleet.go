@@ -28,6 +28,7 @@ type fleetCommand struct {
 	Checkpoint fleetCheckpointCommand `cmd:"" help:"Move each group's roster checkpoint to its current member keys."`
 
 	Recover       fleetRecoverCommand       `cmd:"" help:"Let every group that waits for silent members or lost logs continue without them."`
+	ResumeSigning fleetResumeSigningCommand `cmd:"" help:"Let a group sign again after a recovery from snapshots."`
 	ResumeErasure fleetResumeErasureCommand `cmd:"" help:"Erase deleted keys again after a conflict or the loss of a log."`
 
 	Submit       fleetSubmitCommand       `cmd:"" help:"Complete the proposed order with the operators' approvals."`

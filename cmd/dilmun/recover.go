@@ -46,6 +46,7 @@ type fleetRecoverCommand struct {
 	Groups     []int           `name:"group" placeholder:"G" help:"Recover only these groups. The default is every group that waits."`
 	MemberKeys []nodeMemberKey `name:"member-key" placeholder:"NODE:KEY" help:"The last member_key in a node's output, read on its own machine. A group whose logs lack member keys needs it for each node that is not declared lost."`
 
+	FromSnapshots bool `help:"Continue from the signed snapshots beside the shard files, if no log is as recent. That undoes the last seconds of changes, so the group signs nothing until fleet resume-signing."`
 	AllowNoShares bool `help:"Accept nodes without shard files. Keys with fewer than 4 shares are lost; do not mount the former volumes afterwards."`
 	AllowUnsigned bool `help:"Accept a state that no signature covers. A corrupt survivor can forge the keys' owners in it."`
 }
@@ -83,10 +84,14 @@ func (c *fleetRecoverCommand) Run(ctx context.Context, session *operatorSession)
 	if len(abandonedNodes) > 0 {
 		text += fmt.Sprintf("\nPending deletions and owner recoveries are suspended until nodes %v return, and end if one of those is replaced.", abandonedNodes)
 	}
+	held := slices.DeleteFunc(slices.Clone(confirmation.RecoveredGroups), func(group int) bool { return !session.Topology.Groups[group].IsSigningHeld })
+	if len(held) > 0 {
+		text += fmt.Sprintf("\nGroups %v sign nothing yet. Repeat the last changes in their audit logs, and run `dilmun fleet resume-signing --group G`.", held)
+	}
 	if len(keyRecoveries) > 0 {
 		text += "\nRun `dilmun fleet checkpoint` now, so that every client can follow the recovered member keys."
 	}
-	if err := session.pushOrder(ctx, object{"groups": confirmation.RecoveredGroups, "abandoned_nodes": abandonedNodes}, text); err != nil || refusals == nil {
+	if err := session.pushOrder(ctx, object{"groups": confirmation.RecoveredGroups, "abandoned_nodes": abandonedNodes, "signing_held_groups": held}, text); err != nil || refusals == nil {
 		return err
 	}
 	return fmt.Errorf("some groups still wait: %w", refusals)
@@ -141,7 +146,7 @@ func (c *fleetRecoverCommand) planRecoveries(ctx context.Context, session *opera
 }
 
 func (c *fleetRecoverCommand) buildOptions(group uint16) fleetstatus.RecoveryOptions {
-	options := fleetstatus.RecoveryOptions{AllowsNoShares: c.AllowNoShares, AllowsUnsigned: c.AllowUnsigned}
+	options := fleetstatus.RecoveryOptions{AllowsNoShares: c.AllowNoShares, AllowsUnsigned: c.AllowUnsigned, AllowsSnapshot: c.FromSnapshots}
 	for _, named := range c.MemberKeys {
 		if namedGroup, index := topology.LocateNode(named.node); namedGroup == group {
 			options.MemberKeys[index] = named.key
@@ -215,6 +220,20 @@ func countMatches[Element any](elements []Element, matches func(Element) bool) (
 		}
 	}
 	return count
+}
+
+type fleetResumeSigningCommand struct {
+	Groups []int `name:"group" required:"" placeholder:"G" help:"The groups in which the changes that the recovery has undone were repeated."`
+}
+
+func (c *fleetResumeSigningCommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.validateGroups(c.Groups); err != nil {
+		return err
+	}
+	if err := session.ResumeSigning(c.Groups...); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"groups": c.Groups}, fmt.Sprintf("Groups %v sign again.", c.Groups))
 }
 
 type fleetResumeErasureCommand struct {

@@ -66,7 +66,7 @@ func TestCheckpointLeavesTheLostBranchAfterAKeyRecovery(t *testing.T) {
 	require.NoError(t, operator.Close())
 	killNodes(t, cluster, 0, 1, 2, 3)
 	for node := range seat.Threshold {
-		for _, name := range []string{"log.db", "shards/log-copy.db"} {
+		for _, name := range []string{"log.db", "shards/log-copy.db", "shards/chunks/signed-snapshot"} {
 			require.NoError(t, os.Remove(filepath.Join(cluster.GetDataDirectory(node), name)))
 		}
 	}

@@ -60,6 +60,7 @@ func TestOneOrderRecoversTheMemberKeysOfFourLostLogs(t *testing.T) {
 		if node < seat.Threshold {
 			require.NoError(t, os.Remove(filepath.Join(cluster.GetDataDirectory(node), "log.db")))
 			require.NoError(t, os.Remove(filepath.Join(cluster.GetDataDirectory(node), "shards", "log-copy.db")))
+			require.NoError(t, os.Remove(filepath.Join(cluster.GetDataDirectory(node), "shards", "chunks", "signed-snapshot")))
 		}
 		s.runCommand("cluster start-node --dir cluster %d", node)
 	}

@@ -14,14 +14,17 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus/advice"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
+	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
 )
 
 const (
@@ -33,7 +36,7 @@ const (
 
 type nodeRestoreKeysCommand struct {
 	nodeArgument
-	LogFile string `arg:"" type:"existingfile" help:"The log.db that the node had on the lost branch of the log. It holds no secret."`
+	File string `arg:"" type:"existingfile" help:"The log.db in the data directory that the node had on the lost branch, or a signed or archived snapshot in its shards/chunks. They hold no secret."`
 
 	AllowUnsigned bool `help:"Do not verify the log's signatures. Its former machine can then forge the keys' owners."`
 }
@@ -109,24 +112,35 @@ func adviseRepetition(err error) error {
 	return err
 }
 
-func (c *nodeRestoreKeysCommand) readBranch(session *operatorSession) (*groupstate.State, error) {
-	if err := session.ValidateMember(c.Node); err != nil {
-		return nil, err
+func (c *nodeRestoreKeysCommand) readState(session *operatorSession) (*groupstate.State, error) {
+	number, index := topology.LocateNode(c.Node)
+	group, scope := &session.Topology.Groups[number], roster.Scope{ClusterID: session.Topology.ClusterID, Group: number}
+	checkpoint := &group.Checkpoint
+	if c.AllowUnsigned {
+		checkpoint = nil
 	}
-	rows, err := kv.OpenBolt(c.LogFile)
+	directory, name := filepath.Dir(c.File), filepath.Base(c.File)
+	if name == snapshot.PointerName || strings.HasPrefix(name, snapshot.ArchivePrefix) {
+		return snapshot.ReadPointedState(chunkstore.New(vfs.OS{}, directory), name, scope, session.Manifest.OperatorKey, checkpoint, group.KeyRecoveries)
+	}
+	rows, err := kv.OpenBolt(c.File)
 	if err != nil {
 		return nil, err
 	}
 	defer rows.Close()
-	group, index := topology.LocateNode(c.Node)
-	checkpoint := &session.Topology.Groups[group].Checkpoint
-	if c.AllowUnsigned {
-		checkpoint = nil
+	if name == filepath.Base(nodestore.LogCopyName) {
+		directory = filepath.Join(directory, "..")
 	}
-	branch, err := member.ReadCertifiedState(rows, nodestore.OpenChunks(filepath.Dir(c.LogFile)), roster.Scope{ClusterID: session.Topology.ClusterID, Group: group}, index, session.Manifest.OperatorKey,
-		checkpoint, session.Topology.Groups[group].KeyRecoveries...)
+	return member.ReadCertifiedState(rows, nodestore.OpenChunks(directory), scope, index, session.Manifest.OperatorKey, checkpoint, group.KeyRecoveries...)
+}
+
+func (c *nodeRestoreKeysCommand) readBranch(session *operatorSession) (*groupstate.State, error) {
+	if err := session.ValidateMember(c.Node); err != nil {
+		return nil, err
+	}
+	branch, err := c.readState(session)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a whole log store of node %d, or is unsigned: %w", c.LogFile, c.Node, err)
+		return nil, fmt.Errorf("%s is not a whole log store or snapshot of node %d, lacks the chunks of its data directory, or is unsigned: %w", c.File, c.Node, err)
 	}
 	if ids := branch.ListUndoneRevocations(session.Topology.Topology); len(ids) > 0 {
 		return nil, fmt.Errorf("the credentials %q were revoked on the lost branch, and are valid again; run `dilmun credential revoke ID` for each, and repeat this command", ids)

@@ -211,6 +211,19 @@ func LoadSnapshot(root []byte, readChunk chunkstore.ReadFunc, operatorKey roster
 	return s, &l.tree, nil
 }
 
+// LoadSnapshotCore is LoadSnapshot without the shards and the names.
+func LoadSnapshotCore(root []byte, readChunk chunkstore.ReadFunc, operatorKey roster.Key) (*State, error) {
+	m, err := decodeManifest(root)
+	if err != nil {
+		return nil, err
+	}
+	s, l := &State{operatorKey: operatorKey}, &snapshotLoader{readChunk: readChunk}
+	if err := s.loadCore(l, m); err != nil {
+		return nil, err
+	}
+	return s, s.loadTopology(l, m)
+}
+
 func (s *State) loadCore(l *snapshotLoader, m *manifest) error {
 	data, err := l.decodeChunk(m.Core, s)
 	if err != nil {

@@ -138,6 +138,7 @@ const (
 	AlertRetainedLogIncomplete AlertName = "retained_log_incomplete"
 	AlertErasurePostponed      AlertName = "erasure_postponed"
 	AlertLogHalted             AlertName = "log_halted"
+	AlertSigningHeld           AlertName = "signing_held"
 	AlertDelaysSuspended       AlertName = "delays_suspended"
 	AlertDelaysCancelled       AlertName = "delays_cancelled"
 )
@@ -146,7 +147,7 @@ const (
 var AllAlertNames = []AlertName{
 	AlertMemberExpired, AlertMemberSuperseded, AlertMemberOmitted,
 	AlertLogConflict, AlertRestartCheck, AlertRefreshOverdue, AlertRepairStalled, AlertSharesUnavailable, AlertRetainedLogIncomplete,
-	AlertErasurePostponed, AlertLogHalted, AlertDelaysSuspended, AlertDelaysCancelled,
+	AlertErasurePostponed, AlertDiskReserve, AlertLogHalted, AlertSigningHeld, AlertDelaysSuspended, AlertDelaysCancelled,
 }
 
 // Alert is a condition that holds at present.

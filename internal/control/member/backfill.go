@@ -1,10 +1,12 @@
 package member
 
-import "github.com/dilmun-keyvault/dilmun/internal/model/seat"
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+)
 
 // getBackfillSources returns the admitted peers whose last heartbeat claims retained entries that this member lacks.
 // It includes unreachable ones, because their silence does not show that the entries are gone.
-// A peer without a heartbeat since this member's start counts unless the log shows that it lacks them.
+// A peer without a heartbeat since this member's start counts unless the log shows that it lacks them, or an order has abandoned its log.
 func (m *Member) getBackfillSources() seat.Set {
 	if !m.backfill.IsNeeded() {
 		return 0
@@ -14,7 +16,7 @@ func (m *Member) getBackfillSources() seat.Set {
 		p := &m.peers.rows[i]
 		isSource := p.IsIntact && p.BaseIndex < baseIndex && baseIndex <= p.Certified.Index
 		if logged := &m.state.Seats[i]; p.BootID == 0 {
-			isSource = !logged.IsVacant && !m.topology.getOrders(i).Lost && (logged.BehindIndex == 0 || logged.BehindIndex > baseIndex)
+			isSource = !logged.IsVacant && !m.topology.getOrders(i).Lost && !m.getUnreturnedSeats().Has(i) && (logged.BehindIndex == 0 || logged.BehindIndex > baseIndex)
 		}
 		return isSource && m.authority.getExclusion(i) == ""
 	})

@@ -72,6 +72,8 @@ type Member struct {
 	loggedKey roster.Key
 	// shardEpochs caches getShardEpochs.
 	shardEpochs map[uint32]uint64
+	// pointer is the signed snapshot that the chunks had when the member lost its replica, or nil.
+	pointer *snapshot.Pointer
 	// lastSnapshotCopy is that of the last replica while there is none.
 	lastSnapshotCopy *snapshot.Copy
 
@@ -281,6 +283,10 @@ func (m *Member) Tick() {
 	m.participant.EraseExpiredAttempts(m.getUptime())
 	m.repairs.helper.EraseExpiredKeys()
 	m.advanceScrub()
+	if m.isBehindOrderedSnapshot() {
+		m.startRejoin("an order names a later snapshot than this log")
+		return
+	}
 	m.recoverFromCompaction()
 }
 

@@ -142,6 +142,7 @@ func (m *Member) buildRecoveryStatus() recovery.Status {
 	}
 	if m.replica == nil {
 		status.HasShares, status.WithoutLog = m.hasShardFiles(), status.WithoutLog.With(m.config.Seat)
+		status.Snapshot = m.getStoredSnapshot()
 		if id, holders := m.rejoin.FindSurvivingState(m.peers.getWithLog()); holders != 0 && id.Index >= status.State.Index {
 			status.State, status.IsUnsigned = id, m.rejoin.FilterSigned(holders) == 0
 			status.Dissenters = (m.peers.getWithLog() &^ holders).Filter(func(i seat.Index) bool {
@@ -170,6 +171,7 @@ func (m *Member) listRecoveryAlerts() (alerts []Alert) {
 	raise(m.isLogHalted(), AlertLogHalted, "a quorum votes, but has certified no entry after index %d", m.halt.certifiedIndex)
 	raise(m.state.PostponedErasureCount > 0, AlertErasurePostponed,
 		"the shares of %d deleted keys stay, because fewer than 5 members report, or a lost branch of the log may use their slots", m.state.PostponedErasureCount)
+	raise(m.topology.Groups[m.config.Group].IsSigningHeld, AlertSigningHeld, "the group was recovered from its snapshots, and signs nothing until `dilmun fleet resume-signing`")
 	raise(len(a.Suspended) > 0, AlertDelaysSuspended, "%d deletions and owner recoveries are suspended until nodes %v return", len(a.Suspended), m.listNodes(a.Awaited))
 	var ids []string
 	for _, key := range m.state.ListCancelledKeys(maxListedShardCount) {

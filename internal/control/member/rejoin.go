@@ -19,8 +19,9 @@ func (m *Member) startRejoin(reason string) {
 	if m.rejoin == nil {
 		m.config.Logger.Warn("rejoining the group as a new incarnation", "reason", reason)
 		m.shardEpochs = nil
+		m.stopReplica()
+		m.loadPointer()
 	}
-	m.stopReplica()
 	m.rejoin = rejoin.StartAttempt(rejoin.Config{
 		Scope: m.scope, Seat: m.config.Seat, OperatorKey: m.config.OperatorKey, Checkpoint: m.getTrustedRoster(),
 		Store: m.store, Chunks: m.config.Chunks, KeyRecoveries: m.topology.getKeyRecoveries(),
@@ -41,6 +42,9 @@ func (m *Member) advanceRejoin() {
 	switch {
 	case !isQueryDue || m.store.HasFailed():
 	case isOrdered && m.needsAdoption() && order.State == m.getStoredState() && m.resumeStoredLog():
+		return
+	case isOrdered && order.UsesSnapshot && m.needsAdoption() && order.State == m.getStoredSnapshot() && m.store.GetCertifiedIndex() < order.State.Index:
+		m.restoreLogFromSnapshot()
 		return
 	// Earlier adopters have a log before they vote, and until then certify no rejoin.
 	case m.peers.getWithLog().Filter(func(i seat.Index) bool { return !isOrdered || m.peers.rows[i].IsVoting }).GetSize() >= seat.Threshold:
@@ -66,11 +70,7 @@ func (m *Member) advanceRejoin() {
 		m.store.RecordError(m.openReplica())
 	case progress == rejoin.Complete:
 		m.config.Logger.Info("installed the state of the group", "index", m.rejoin.Loaded.State.Index)
-		m.store.SetIntact(true)
-		m.resetAbsences()
-		if report := m.config.OnStateInstalled; report != nil {
-			report(m.rejoin.Loaded.State.Index)
-		}
+		m.completeInstallation(m.rejoin.Loaded.State.Index)
 		if m.snapshotFetch != nil {
 			m.recordRollback()
 		}
@@ -81,6 +81,15 @@ func (m *Member) advanceRejoin() {
 		m.store.RecordError(m.openReplica())
 	case progress == rejoin.TimedOut || m.rejoin.AwaitsEarlierChain(m.topology.Groups[m.config.Group].Checkpoint):
 		m.startRejoin("")
+	}
+}
+
+// completeInstallation makes the store intact again, with a log that continues the snapshot of index.
+func (m *Member) completeInstallation(index uint64) {
+	m.store.SetIntact(true)
+	m.resetAbsences()
+	if report := m.config.OnStateInstalled; report != nil {
+		report(index)
 	}
 }
 

@@ -48,7 +48,9 @@ func (m *Member) GetSnapshotCopy() *snapshot.Copy {
 func (m *Member) loadReplica() error {
 	loaded, err := snapshot.LoadState(m.store, m.config.Chunks, m.config.OperatorKey)
 	if damage, isDamaged := errors.AsType[*snapshot.DamageError](err); isDamaged {
-		m.snapshotFetch = &snapshotFetch{lastIndex: m.store.GetLastIndex(), sources: m.peers.seats}
+		// The log of an abandoned or lost machine may be another branch.
+		sources := (m.peers.seats &^ m.topology.getRecovery().Abandoned).Filter(func(i seat.Index) bool { return !m.topology.getOrders(i).Lost })
+		m.snapshotFetch = &snapshotFetch{lastIndex: m.store.GetLastIndex(), sources: sources}
 		m.startRejoin(damage.Error())
 		m.rejoin.RepairSnapshot(damage.Root)
 		return nil

@@ -84,6 +84,24 @@ func LoadSnapshot(ref chunkstore.Ref, readChunk chunkstore.ReadFunc, operatorKey
 	return &Applier{State: state}, tree, nil
 }
 
+// LoadSnapshotCore is groupstate.LoadSnapshotCore for a snapshot of any format.
+func LoadSnapshotCore(ref chunkstore.Ref, readChunk chunkstore.ReadFunc, operatorKey roster.Key) (*groupstate.State, error) {
+	root, err := readChunk(ref)
+	if err != nil {
+		return nil, err
+	}
+	if isEarlier, err := isEarlierSnapshot(root); err != nil {
+		return nil, err
+	} else if !isEarlier {
+		return groupstate.LoadSnapshotCore(root, readChunk, operatorKey)
+	}
+	applier, _, err := loadEarlierSnapshot(root, readChunk, operatorKey)
+	if err != nil {
+		return nil, err
+	}
+	return applier.State, nil
+}
+
 func loadEarlierSnapshot(root []byte, readChunk chunkstore.ReadFunc, operatorKey roster.Key) (*Applier, *chunkstore.Tree, error) {
 	earlier, err := format4.DecodeSnapshot(root, operatorKey)
 	if err != nil {

@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -109,7 +110,7 @@ func (a *Attempt) IsQueryDue(now time.Duration) bool {
 // ReceiveOffer records an offer from any seat. Its signatures are verified once 4 seats have offered the same snapshot.
 func (a *Attempt) ReceiveOffer(from seat.Index, offer *Offer, now time.Duration) {
 	switch {
-	case offer.Nonce != a.Nonce:
+	case offer.Nonce != a.Nonce, slices.ContainsFunc(offer.Signatures[:], func(signature []byte) bool { return len(signature) > ed25519.SignatureSize }):
 	case offer.Summary.Size != 0:
 		offers := append(slices.DeleteFunc(a.offers[from], func(known *Offer) bool { return known.Summary == offer.Summary }), offer)
 		a.offers[from], a.sources = offers[max(0, len(offers)-keptOfferCount):], a.sources.With(from)

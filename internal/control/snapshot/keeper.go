@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"slices"
@@ -155,10 +156,15 @@ func (k *Keeper) CaptureState(needsVote bool) {
 }
 
 // IsWriting reports whether a result of CaptureState is not yet on disk.
-func (k *Keeper) IsWriting() bool { return k.queued != nil || k.running != nil && k.running.captured != nil }
+func (k *Keeper) IsWriting() bool {
+	return k.queued != nil || k.running != nil && k.running.captured != nil
+}
 
 // ReceiveVote records a vote of any seat, also this member's. It is verified once 4 seats agree with a snapshot of this member.
 func (k *Keeper) ReceiveVote(from seat.Index, vote *Vote) {
+	if len(vote.Signature) != ed25519.SignatureSize {
+		return
+	}
 	votes := append(slices.DeleteFunc(k.votes[from], func(known *Vote) bool { return known.Summary == vote.Summary }), vote)
 	k.votes[from], k.hasNewVote = votes[max(0, len(votes)-maxVoteCount):], true
 }

@@ -144,16 +144,8 @@ func LoadState(store *grouplog.Store, chunks *chunkstore.Store, operatorKey rost
 func LoadVerifiedState(
 	store *grouplog.Store, chunks *chunkstore.Store, operatorKey roster.Key, scope roster.Scope, checkpoint roster.Roster, recoveries []roster.KeyRecovery,
 ) (*Loaded, error) {
-	rosters := []roster.Roster{checkpoint}
-	links := store.ListRosterLinks(checkpoint.Version, math.MaxInt)
-	if _, err := checkpoint.FollowChain(scope, links, recoveries...); err != nil {
-		return nil, err
-	}
-	for _, link := range links {
-		rosters = append(rosters, link.Roster)
-	}
 	signed, _ := loadSignedRow(store)
-	if err := signed.ExtendToLog(store, rosters[len(rosters)-1].Version).VerifySignatures(scope, rosters, recoveries); err != nil {
+	if err := signed.ExtendToLog(store, 0).verifyChain(scope, checkpoint, store.ListRosterLinks(checkpoint.Version, math.MaxInt), recoveries); err != nil {
 		return nil, err
 	}
 	if !store.ContainsAnchor(signed.Summary.Anchor) {

@@ -69,8 +69,8 @@ func (s *Schedule) ObserveEntry(effects *groupstate.Effects, dataSize int) {
 	for i := range effects.Rejoined.All() {
 		s.rejoinIndexes[i] = s.state.Index
 	}
-	// A refresh needs no snapshot, because members can claim the later epoch of their shard files.
-	marks, hasChangedKeys := readChangeMarks(s.state), len(effects.KeyChanges) > 0 || effects.Record == nil && len(effects.ChangedShards) > 0
+	// A refresh needs no snapshot, because members can claim the later epoch of their shard files. They cannot claim a new shard.
+	marks, hasChangedKeys := readChangeMarks(s.state), len(effects.KeyChanges) > 0 || len(effects.ChangedShards) > 0 && (effects.Record == nil || effects.Record.Plan.Subject.IsKeygen())
 	if marks != s.marks || hasChangedKeys || effects.Rejoined != 0 || effects.HasTick && s.state.Index >= s.keeper.GetSignedSummary().Anchor.Index+EntryInterval {
 		s.marks, s.changeIndex = marks, s.state.Index
 	}

@@ -84,6 +84,18 @@ func (d *Description) GetStateID(scope roster.Scope) topology.StateID {
 	return d.Summary.GetStateID(scope)
 }
 
+// verifyChain is VerifySignatures under the rosters to which the untrusted links lead from checkpoint.
+func (d *Description) verifyChain(scope roster.Scope, checkpoint roster.Roster, links []roster.Link, recoveries []roster.KeyRecovery) error {
+	if _, err := checkpoint.FollowChain(scope, links, recoveries...); err != nil {
+		return err
+	}
+	rosters := []roster.Roster{checkpoint}
+	for _, link := range links {
+		rosters = append(rosters, link.Roster)
+	}
+	return d.VerifySignatures(scope, rosters, recoveries)
+}
+
 // VerifySignatures checks the snapshot's signatures and the head's certificate. rosters is a verified chain.
 func (d *Description) VerifySignatures(scope roster.Scope, rosters []roster.Roster, recoveries []roster.KeyRecovery) error {
 	first := d.Summary.RosterVersion - rosters[0].Version

@@ -58,6 +58,8 @@ type Status struct {
 	Dissenters seat.Set `cbor:"17,keyasint,omitempty"`
 	// RosterWithoutKey is the roster of the longest reachable log, if that lacks this member's key.
 	RosterWithoutKey *RosterID `cbor:"18,keyasint,omitempty"`
+	// Snapshot names the signed snapshot in the chunks of a member without a log, or is zero.
+	Snapshot topology.StateID `cbor:"130,keyasint,omitzero"`
 
 	// Unmerged holds the seats whose logs may have entries that this member lacks: abandoned ones that have not returned, and conflicting ones.
 	Unmerged seat.Set `cbor:"19,keyasint,omitempty"`

@@ -91,6 +91,10 @@ func (r *Review) describeDifference(difference Difference) string {
 		return r.describeKeyRecovery(index)
 	case section == "groups" && strings.HasPrefix(field, "recovery") && next.Groups[index].Recovery.Serial > 0:
 		return describeRecovery(index, &next.Groups[index].Recovery)
+	case section == "groups" && field == "signing_held" && next.Groups[index].IsSigningHeld:
+		return fmt.Sprintf("STOP all signing in group %d until another order.", index)
+	case section == "groups" && field == "signing_held":
+		return fmt.Sprintf("Let group %d SIGN again. A key that was disabled or given another owner in the last seconds before its logs were lost signs as before, unless that change was repeated.", index)
 	case section == "groups" && field == "erasure_serial" && difference.New != nil:
 		return fmt.Sprintf("Let group %d ERASE its deleted keys again. A key that only a lost branch of its log has, and that shares the slot of a deleted one, is then lost.", index)
 	case section == "groups" && (field == "key_restore" || field == "key_import") && difference.New == nil:
@@ -120,6 +124,7 @@ func describeRecovery(group int, order *Recovery) string {
 	addSentence(order.Abandoned != 0, "Changes that only nodes %v hold are undone.", ListNodes(uint16(group), order.Abandoned))
 	addSentence(order.LostLogs != 0, "Changes that only the lost logs of nodes %v held are undone, and pending deletions and owner recoveries end.", ListNodes(uint16(group), order.LostLogs))
 	addSentence(order.State != StateID{}, "Nodes without a log take the state %s.", order.State)
+	addSentence(order.UsesSnapshot, "Only a stored SNAPSHOT has that state, so the changes of the last seconds are undone.")
 	addSentence(order.AllowsUnsigned, "That state may be UNSIGNED, so its holder may have forged the keys' owners.")
 	addSentence(order.AllowsNoShares, "Nodes WITHOUT SHARES take it too, so keys with fewer than 4 shares are lost.")
 	addSentence(order.DiscardsUncertified, "The nodes discard their uncertified entries.")

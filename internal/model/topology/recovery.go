@@ -23,6 +23,8 @@ type Recovery struct {
 	SharedIndex uint64 `json:"shared_index"`
 	// State, unless it is zero, is what the named members without a log continue from.
 	State StateID `json:"state,omitzero"`
+	// UsesSnapshot says that no log has State, and that its holders take it from their signed snapshots. Such an order sets Group.IsSigningHeld.
+	UsesSnapshot bool `json:"from_snapshot,omitempty"`
 	// AllowsNoShares confirms that a member without shard files has no volume left to mount.
 	AllowsNoShares bool `json:"allow_no_shares,omitempty"`
 	// AllowsUnsigned accepts a State that no signature covers, so that its holder may have forged it.

@@ -100,6 +100,8 @@ type Group struct {
 	RecordsStart bool `json:"records_start,omitempty"`
 	// Recovery is the last recovery order.
 	Recovery Recovery `json:"recovery,omitzero"`
+	// IsSigningHeld is true from a recovery from snapshots until a second order. The group may have lost the last changes of its keys, and signs nothing.
+	IsSigningHeld bool `json:"signing_held,omitempty"`
 	// ErasureSerial is incremented to end the group's erasure holds.
 	ErasureSerial uint64 `json:"erasure_serial,omitempty"`
 	// KeyRestore and KeyImport are in one approved version only, and are never modified.

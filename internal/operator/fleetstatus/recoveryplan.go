@@ -17,7 +17,7 @@ var ErrNotWaiting = errors.New("the group does not wait for a recovery order")
 
 // RecoveryOptions holds what only the operator can confirm.
 type RecoveryOptions struct {
-	AllowsNoShares, AllowsUnsigned bool
+	AllowsNoShares, AllowsUnsigned, AllowsSnapshot bool
 	// MemberKeys holds, by seat, the member key that was read on that machine, or zero.
 	MemberKeys [seat.Count]roster.Key
 }
@@ -62,6 +62,9 @@ func (g *GroupStatus) isHalted() bool {
 func (g *GroupStatus) PlanRecovery(options RecoveryOptions) (*RecoveryPlan, error) {
 	if !g.IsWaiting() {
 		return nil, ErrNotWaiting
+	}
+	if state, holders := g.findLaterSnapshot(); holders != 0 {
+		return g.planSnapshotRecovery(state, holders, options)
 	}
 	plan := &RecoveryPlan{}
 	named, err := g.selectMembers(options, plan)
@@ -153,7 +156,7 @@ func (g *GroupStatus) selectState(named, withLog seat.Set, options RecoveryOptio
 	withShares := named & g.filterMembers(func(s *recovery.Status) bool { return s.HasShares })
 	switch {
 	case latest.State.Index == 0:
-		return fmt.Errorf("no member of group %d has a log; mount or put back the latest data directory of any node", g.Group)
+		return fmt.Errorf("no member of group %d has a log or a signed snapshot; mount or put back the latest data directory of any node", g.Group)
 	// A corrupt member could describe an earlier state. Honest ones catch up with each other.
 	case dissenters != 0:
 		return fmt.Errorf("the surviving logs of nodes %v disagree; stop the nodes that are stale, forked or suspect", topology.ListNodes(g.Group, withLog|dissenters))

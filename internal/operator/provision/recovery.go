@@ -17,7 +17,7 @@ func (o *Operator) RecoverGroups(orders map[uint16]topology.Recovery, keyRecover
 			if order.Serial = group.Recovery.Serial; order != group.Recovery {
 				order.Serial++
 			}
-			group.Recovery = order
+			group.Recovery, group.IsSigningHeld = order, group.IsSigningHeld || order.UsesSnapshot
 			for index := range order.Abandoned.All() {
 				if entry := &o.Manifest.Nodes[topology.GetNodeNumber(number, index)]; entry.Replaced != nil {
 					entry.KeepsFormerDisks = true
@@ -75,9 +75,19 @@ func (o *Operator) ResumeErasure(groups ...int) error {
 	})
 }
 
+// ResumeSigning ends the signing holds of groups, which must exist.
+func (o *Operator) ResumeSigning(groups ...int) error {
+	return o.updateTopology(func(t *topology.Topology) error {
+		for _, group := range groups {
+			t.Groups[group].IsSigningHeld = false
+		}
+		return nil
+	})
+}
+
 // mergeRecoveries keeps in next a recovery order of a discarded topology, because members may have acted on it.
 func mergeRecoveries(next, discarded *topology.Group) {
-	next.ErasureSerial = max(next.ErasureSerial, discarded.ErasureSerial)
+	next.ErasureSerial, next.IsSigningHeld = max(next.ErasureSerial, discarded.ErasureSerial), next.IsSigningHeld || discarded.IsSigningHeld
 	if kept, other := &next.Recovery, discarded.Recovery; kept.Serial == 0 {
 		*kept = other
 	} else if other.Serial >= kept.Serial && other != *kept {

@@ -198,7 +198,9 @@ func (s *Signer) authorizeKey(request *auth.Request, now time.Time) (keyring.Key
 		return keyring.Key{}, err
 	}
 	key, err := s.Ring.FindKey(id)
-	switch {
+	switch groups := s.GetTopology().Groups; {
+	case int(id.Group) < len(groups) && groups[id.Group].IsSigningHeld:
+		return key, apierror.New(apierror.KeyDisabled, "group %d was recovered from its snapshots, and signs nothing until an operator runs `dilmun fleet resume-signing`", id.Group)
 	case err != nil:
 		return key, apierror.New(apierror.KeyNotFound, "key %v does not exist; check the ID and the cluster", id)
 	case key.State == keyring.KeyDeleted:

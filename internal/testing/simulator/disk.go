@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/keystore"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/shardstore"
@@ -38,8 +39,15 @@ func (n *Node) WipeDataDirectory() {
 	n.Disk.RemoveDirectory(DataDirectory)
 }
 
-// DeleteLogStore stops the node and deletes its log store. The shard files and the keystore stay.
+// DeleteLogStore stops the node and deletes its log store and the pointer to its signed snapshot, and so all that it knows of the public state.
+// The shard files and the keystore stay.
 func (n *Node) DeleteLogStore() {
+	n.DeleteLogFile()
+	n.group.requireNoError(n.Disk.Remove(filepath.Join(ChunkDirectory, snapshot.PointerName)))
+}
+
+// DeleteLogFile stops the node and deletes only its log store.
+func (n *Node) DeleteLogFile() {
 	n.Kill()
 	n.group.requireNoError(n.Disk.Remove(LogStorePath))
 }

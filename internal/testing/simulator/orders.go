@@ -98,7 +98,7 @@ func (g *Group) HasRecovery(order topology.Recovery) bool {
 func (g *Group) SignRecovery(plan *fleetstatus.RecoveryPlan) {
 	g.UpdateTopology(func(next *topology.Topology) {
 		group := &next.Groups[0]
-		plan.Order.Serial = group.Recovery.Serial + 1
+		plan.Order.Serial, group.IsSigningHeld = group.Recovery.Serial+1, group.IsSigningHeld || plan.Order.UsesSnapshot
 		if group.Recovery = plan.Order; plan.KeyRecovery != nil {
 			group.KeyRecoveries = append(slices.Clone(group.KeyRecoveries), *plan.KeyRecovery)
 		}

@@ -22,7 +22,7 @@ func DescribeRemedy(node int, ownRemedy string, status *recovery.Status) string 
 	case recovery.ReasonHaltedLog:
 		options = []string{"a leader has given the members different entries: stop and replace it, and run `dilmun fleet recover`"}
 	}
-	if status.NeedsKeyRecovery() && (ownRemedy != "" || options != nil) {
+	if status.NeedsKeyRecovery() && status.Snapshot.Index <= status.State.Index && (ownRemedy != "" || options != nil) {
 		options = append(options, "if no log with this node's member key survives, do not replace this node, and run `dilmun fleet recover --member-key NODE:KEY` as in the runbook")
 	}
 	if ownRemedy == "" || options == nil {
@@ -58,6 +58,8 @@ func adviseMissingLogs(group uint16, status *recovery.Status) (options []string)
 		options = append(options, fmt.Sprintf("stop nodes %v and mount or put back their latest data directories and keystores", topology.ListNodes(group, status.WithoutLog)))
 	}
 	switch {
+	case status.Snapshot.Index > status.State.Index && status.HasShares:
+		options = append(options, fmt.Sprintf("if no log with index %d survives, continue from the signed snapshots with `dilmun fleet recover --from-snapshots`", status.Snapshot.Index))
 	case status.HasLog || status.State.Index == 0:
 	case status.Dissenters != 0:
 		options = append(options, fmt.Sprintf("nodes %v have another state than %s; if the survivors never agree, stop the nodes that are stale, forked or suspect", topology.ListNodes(group, status.Dissenters), status.State))

@@ -245,17 +245,6 @@ func TestFollowersStoreNoKeyRecoveryThatTheirTopologyLacks(t *testing.T) {
 	}
 }
 
-const lostRecordsIssue = "Lost key records leave intact shares unusable"
-
-func TestGroupSignsAfterTheLossOfEveryLog(t *testing.T) {
-	c := startUncheckedCluster(t)
-	c.loseRotations(c.Nodes[:]...)
-	c.AdvanceTime(recoveryTimeout)
-	c.requireEqualEpochs(c.Nodes[:]...)
-	require.NotContains(t, c.Nodes[0].GetStatus().Remedy, "`dilmun", "the test must give each printed order")
-	c.expectSigningFailure(lostRecordsIssue, c.Nodes[0])
-}
-
 // Only the lost logs have the replacement of seat 0, whose new machine holds the fourth share.
 func TestKeyRecoveryCoversASeatThatOnlyTheLostLogsReplaced(t *testing.T) {
 	c := startUncheckedCluster(t)

@@ -1,0 +1,57 @@
+package member
+
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// This file has a member's part of a recovery order with UsesSnapshot. Each holder of the named snapshot
+// makes it the start of an empty log, and is then a survivor, whose state the other members adopt.
+
+// loadPointer runs when the member finds itself without a replica. It also takes the snapshot's topology,
+// because the one of its installation may have revoked credentials, and lack the operators who can give the order.
+func (m *Member) loadPointer() {
+	var err error
+	m.pointer, err = snapshot.ReadPointer(m.config.Chunks, snapshot.PointerName)
+	if m.store.RecordError(err); m.pointer == nil || m.store.IsIntact() {
+		return
+	}
+	core, err := migration.LoadSnapshotCore(m.pointer.Summary.GetRoot(), m.config.Chunks.ReadChunk, m.config.OperatorKey)
+	if err != nil || core.GetTopologyVersion() <= m.topology.Version {
+		return // A damaged snapshot is repaired once an order names it.
+	}
+	signed, err := topology.Parse(core.TopologyDocument, m.config.OperatorKey)
+	if err == nil {
+		var isNew bool
+		if isNew, err = m.topology.adoptDocument(signed, core.Authority, core.RevokedCredentials, false); isNew {
+			m.config.OnTopology(m.topology.Signed)
+		}
+	}
+	m.rejectMessage(m.config.Seat, err)
+}
+
+// getStoredSnapshot returns the name that the signed snapshot has as a surviving state, or zero.
+func (m *Member) getStoredSnapshot() topology.StateID {
+	if m.pointer == nil {
+		return topology.StateID{}
+	}
+	return snapshot.Describe(m.pointer.Summary, m.pointer.Signatures).GetStateID(m.scope)
+}
+
+func (m *Member) restoreLogFromSnapshot() {
+	index := m.pointer.Summary.Anchor.Index
+	m.config.Logger.Warn("continuing from the signed snapshot by the operator's order", "index", index)
+	m.store.RecordError(m.config.Witness.StoreTag(0))
+	m.pointer.RestoreLog(m.store, m.config.Chunks)
+	m.completeInstallation(index)
+	if !m.store.HasFailed() {
+		m.store.RecordError(m.loadReplica())
+	}
+}
+
+// isBehindOrderedSnapshot reports whether an order replaces this member's log, which no peer could continue.
+func (m *Member) isBehindOrderedSnapshot() bool {
+	order := m.findOwnRecovery()
+	return order != nil && order.UsesSnapshot && m.store.GetCertifiedIndex() < order.State.Index
+}

@@ -1,0 +1,49 @@
+package fleetstatus
+
+import (
+	"fmt"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// findLaterSnapshot returns the most recent signed snapshot and its holders, if it is later than every answering log.
+func (g *GroupStatus) findLaterSnapshot() (latest topology.StateID, holders seat.Set) {
+	var logIndex uint64
+	for _, s := range g.Members {
+		if s == nil {
+			continue
+		}
+		if logIndex = max(logIndex, s.CertifiedIndex, s.State.Index); s.Snapshot.Index > latest.Index {
+			latest = s.Snapshot
+		}
+	}
+	return latest, g.filterMembers(func(s *recovery.Status) bool { return s.Snapshot == latest && latest.Index > logIndex })
+}
+
+// planSnapshotRecovery plans as if every member had lost its log, and a survivor had state. That state decides whose member keys are known.
+func (g *GroupStatus) planSnapshotRecovery(state topology.StateID, holders seat.Set, options RecoveryOptions) (*RecoveryPlan, error) {
+	nodes := topology.ListNodes(g.Group, holders)
+	if !options.AllowsSnapshot {
+		return nil, fmt.Errorf("no answering log of group %d reaches index %d, of which nodes %v have a signed snapshot; start the members that have such a log, or see --from-snapshots in the runbook",
+			g.Group, state.Index, nodes)
+	}
+	withoutLogs := GroupStatus{Group: g.Group}
+	for i, s := range g.Members {
+		if s != nil {
+			withoutLogs.Members[i] = &recovery.Status{
+				Reason: recovery.ReasonMissingLogs, BootID: s.BootID, HasShares: s.HasShares, IsRefused: s.IsRefused, Unreachable: s.Unreachable, State: state,
+			}
+		}
+	}
+	plan, err := withoutLogs.PlanRecovery(RecoveryOptions{AllowsNoShares: options.AllowsNoShares})
+	if err != nil {
+		return nil, err
+	}
+	if plan.Order.GetNamedSeats()&holders == 0 {
+		return nil, fmt.Errorf("only nodes %v have the snapshot of index %d; reconnect or readmit one of them", nodes, state.Index)
+	}
+	plan.Order.UsesSnapshot = true
+	return plan, nil
+}
