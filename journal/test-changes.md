@@ -785,3 +785,6 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 258e08a | `TestMembersAdoptASnapshotOfAnEarlierFormat` waits for the order's entry before it requires that entry's effects. The simulated migrations also repeat the creations of format 1. | The test had read the state too early. Stricter otherwise. |
 | 6909339 | The checker also judges a peer's admission of a member that refuses itself. | Stricter. |
 | a68ea23 | `TestAbsenceCountsFromTheEntryAfterAProvenOne` goes with the log's table of entry times. The pinned conversions of 3 fixtures change with the state. | `TestReceiptAdmitsAMemberWhoseWitnessIsDown` and `TestRecordStaysSmallAndDatesTheTicksOfALongAbsence` test the replacement. |
+| d01638f | No snapshot waits for the audit disk any more. Removed: `TestNoSnapshotHidesAChangeThatTheAuditLogMayLose`, `TestLaterSnapshotDisplacesNoPostponedOne`. | Their fault sequence is in `node/audit/store_test.go` and `test/audit_test.go`. |
+| eea6f9d | Forged, mutated and later-format snapshots are [chunks](state-in-chunks.md). `TestSignedSnapshotOutlastsLaterUnsignedOnes` moves to package `snapshot`. `TestAttemptNeedsFourSignaturesAndOneCorrectSource` forges inside the offers, and gains a replayed snapshot. `TestRejoinAndRepairResumeAfterEachLostMessage` expects the new messages. `TestMemberThatMissedASnapshotVoteGetsASignedSnapshot` is no expected failure. | As strict. The checker also reloads its snapshot at each convergence. |
+| cc77942 | `TestGroupSignsAfterTheLossOfEveryLog` is no expected failure. `TestLogSurvivesTheShreddingOfBothFiles` becomes `TestGroupSignsAfterTheShreddingOfEveryDataDirectory`. The simulator's `DeleteLogStore`, and two tests of `--member-key`, also delete `signed-snapshot`, so that the state is lost as before. | The shredding test requires signatures after two orders, not a rewritten log. |
