@@ -788,3 +788,9 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | d01638f | No snapshot waits for the audit disk any more. Removed: `TestNoSnapshotHidesAChangeThatTheAuditLogMayLose`, `TestLaterSnapshotDisplacesNoPostponedOne`. | Their fault sequence is in `node/audit/store_test.go` and `test/audit_test.go`. |
 | eea6f9d | Forged, mutated and later-format snapshots are [chunks](state-in-chunks.md). `TestSignedSnapshotOutlastsLaterUnsignedOnes` moves to package `snapshot`. `TestAttemptNeedsFourSignaturesAndOneCorrectSource` forges inside the offers, and gains a replayed snapshot. `TestRejoinAndRepairResumeAfterEachLostMessage` expects the new messages. `TestMemberThatMissedASnapshotVoteGetsASignedSnapshot` is no expected failure. | As strict. The checker also reloads its snapshot at each convergence. |
 | cc77942 | `TestGroupSignsAfterTheLossOfEveryLog` is no expected failure. `TestLogSurvivesTheShreddingOfBothFiles` becomes `TestGroupSignsAfterTheShreddingOfEveryDataDirectory`. The simulator's `DeleteLogStore`, and two tests of `--member-key`, also delete `signed-snapshot`, so that the state is lost as before. | The shredding test requires signatures after two orders, not a rewritten log. |
+| b55196e | `TestCredentialSignsTheOwnerSignatures` replaces `TestCredentialSignsTheOwnerSignaturesUnlessFourMembersRefuseThat`, whose fallback is deleted. | Stricter: no refusal gets a weaker signature. |
+| ca6e5d9 | Programs of releases up to 6f5d503 are unsupported. The expected failures `TestOrderSucceedsBesideAnUnstartedGroupOfARelease` and `TestFormerMachineConfirmsNoErrorBesideAnEarlierRelease` are deleted. Three tests of a released SDK run 9fe3d9d instead, and must pass. `TestFormerMachineOfAnEarlierReleaseConfirmsNoError` and `TestMembersOfMixedReleasesConfirmAnError` are renamed. | **The deleted cases are not fixed;** the changelog has their upgrade step. `TestFormerMachineConfirmsNoErrorToAReleasedSDK` makes 3 attempts instead of up to 30. |
+| 903aa48 | Deleted shortly before `import-keys` itself: `TestImportReportsNoPassThatBothBranchesHave`, `TestImportRestoresEveryKindOfName`, `TestImportAppliesItsPartsInSequence`, `TestImportRestoresOrNamesEachRequestIDOfFormat1`, `TestImportedRequestIDOfRelease51e2c67NamesItsKeysInEveryGroup`, `TestImportedPassChangesNoAnswerOfItsHome`, `TestHomeGroupNamesTheImportedKeysWhoseRequestIDItHasReused`, `TestImportNamesALaterBatchOfARepeatedCreationOfRelease51e2c67` and `TestImportNamesEachRetainedBatchOfARepeatedCreation`. | This commit does not replace them; `restore-keys` has its own tests. |
+| 0551828, 2e924dc | [Endorsed steps](endorsed-steps.md). `TestCorruptMemberCannotGiveAnUnusedLabelANewKey` and `TestLabelNeedsOnlyItsHomeAndTheGroupOfItsKey` must pass; the second first waits for the shortcut. `TestHomeGroupFindsFormat1CreationsOnEveryPageThatThreeMembersHide` runs on real states. `TestBatchesOfFormat1AnswerOnlyTheWholeCreation` replaces `TestSeparateBatchesAnswerOnlyTheWholeCreation`, and a case of `TestLogRejectsStepsOutsideTheRoute` replaces `TestLogDecidesNoStepOfASeparateBatch`. `TestRestartedGroupNeedsNoOtherGroupOfFormat1` has no list file to damage. `TestRequestIDOfFormat1GetsNoSecondKey` expects the converted record. | As strict, for creations of format 1. |
+| 0551828 | Deleted with the support of old programs: `TestRequestIDOfABulkCreationByRelease51e2c67NamesItsKeys`, and the expected failures `TestCountOfTheFirstSeparateBatchIsAConflict`, `TestRepetitionReturnsABatchOfFormat1WithoutBatch0`, `TestRelease51e2c67RepeatsABulkCreationOfALaterSDK`, `TestFirstNewLabelNeedsNoOtherGroupOfRelease51e2c67` and `TestGroupThatLacksAnUnpushedOneKeepsItsLabel`. `TestCreationNeedsEachSignatureToBeByAnOwner` replaces `TestCreationNeedsAProofOfItsOwner`. `TestCopyWithoutTheOwnersSignatureVoidsNoChangeOfOwner` and `TestLabelOfAKeyInAnotherGroupIsFoundWithoutItsHomeGroup` pin known limits. | **Weaker.** The deleted cases have upgrade steps and no fix, and a creation without any signature of its owner still succeeds. |
+| 1319173 | `TestPasskeyExampleKeepsTheRecoveryCodeOfALostResponse` loses only the line with the wallet, because the statements to sign now precede it. | As strict. |
