@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/vfs"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 var testChanges = []groupstate.KeyChange{{Keys: []keyring.Key{{ID: testRecord.KeyID, State: keyring.KeyDeleted}}}}
@@ -77,7 +77,7 @@ func (r syncRecorder) cutPower(t *testing.T, directory string) {
 
 func TestPowerCutLosesOnlyTheLastSignLines(t *testing.T) {
 	// The clock of the bubble starts no flush between those of the test.
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		config, disk := newConfig(t.TempDir()), syncRecorder{synced: map[string][]byte{}}
 		log := Open(config)
 		log.replaceOpenFile(disk.openForAppending)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +21,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memkv"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // process is a Log with its member's log store.
@@ -85,7 +85,7 @@ func newTopology(version uint64, shardSize int) *topology.Topology {
 }
 
 func TestChangeSurvivesACrashWhileTheAuditDiskStalls(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		config, store := newConfig(t.TempDir()), newStore(t)
 		stalled := startStalledProcess(t, config, store)
 		for _, logIndex := range []uint64{5, 6} {
@@ -115,7 +115,7 @@ func TestChangeSurvivesACrashWhileTheAuditDiskStalls(t *testing.T) {
 func TestReversedTopologyChangeSurvivesACrash(t *testing.T) {
 	for _, stallTime := range []time.Duration{0, time.Minute} {
 		for _, isReversalCommitted := range []bool{false, true} {
-			testenv.RunInBubble(t, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
 				config, store := newConfig(t.TempDir()), newStore(t)
 				stalled := startStalledProcess(t, config, store)
 				stalled.AppendTopology(newTopology(2, 77))
@@ -138,7 +138,7 @@ func TestReversedTopologyChangeSurvivesACrash(t *testing.T) {
 }
 
 func TestReopenedStoreGetsEachWaitingChangeOnce(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		config, store := newConfig(t.TempDir()), newStore(t)
 		stalled := startStalledProcess(t, config, store)
 		stalled.AppendKeyChanges(5, testChanges, false)
@@ -155,7 +155,7 @@ func TestReopenedStoreGetsEachWaitingChangeOnce(t *testing.T) {
 }
 
 func TestChangeIsWrittenOnceWhenAFullDiskHasSpaceAgain(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		config := newConfig(t.TempDir())
 		log := Open(config)
 		defer log.Close()
@@ -176,7 +176,7 @@ func TestChangeIsWrittenOnceWhenAFullDiskHasSpaceAgain(t *testing.T) {
 }
 
 func TestMissingChangesAreMarked(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		config, store := newConfig(t.TempDir()), newStore(t)
 		stalled := startStalledProcess(t, config, store)
 		stalled.AppendRejoin(4)

@@ -6,12 +6,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // leaseCluster is a cluster whose nodes answer one by one, each after a random delay.
@@ -65,7 +65,7 @@ func (c *leaseCluster) CancelDrain(_ context.Context, _ int, leaseID string) err
 
 func TestConcurrentDrainsLeaveExactlyFiveMembers(t *testing.T) {
 	for seed := range uint64(60) {
-		testenv.RunInBubble(t, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			cluster, isStopping, expectedCount := newLeaseCluster(seed), seed%3 == 0, 2
 			if seed%2 == 0 {
 				cluster.states[6], expectedCount = unreachable, 1
@@ -105,7 +105,7 @@ func (c *restartingCluster) LeaseDrain(ctx context.Context, node int, leaseID st
 }
 
 func TestDrainRepeatsALeaseThatARestartHasEnded(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		cluster := &restartingCluster{leaseCluster: newLeaseCluster(1)}
 		hasLease, err := DrainNode(t.Context(), cluster, 0, time.Minute)
 		require.NoError(t, err)
@@ -121,7 +121,7 @@ func (refusingCluster) LeaseDrain(context.Context, int, string) error {
 }
 
 func TestDrainFailsSoonIfItsNodeGivesNoLease(t *testing.T) {
-	testenv.RunInBubble(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		_, err := DrainNode(t.Context(), refusingCluster{newLeaseCluster(1)}, 0, time.Hour)
 		require.ErrorContains(t, err, "cannot take the lease: 404 Not Found")
 		require.NotErrorIs(t, err, ErrTimeout)
