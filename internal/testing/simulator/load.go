@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -14,6 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/signingtest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 const (
@@ -78,6 +81,8 @@ type LoadScenario struct {
 	HasHandshakes bool
 	// Deviation is what Seats do during LoadCorruption.
 	Deviation signingtest.Deviation
+	// KnownIssue, unless it is empty, is the title of the open bug by which requests fail after recoveryTime.
+	KnownIssue string
 }
 
 // loadResult is the end of one request, with all its retries.
@@ -290,7 +295,9 @@ func (l *load) requireNormalService(checkAt time.Duration) {
 	count, errs, p99 := l.summarizeResults(checkAt, l.now)
 	totalCount, allErrs, _ := l.summarizeResults(0, l.now)
 	l.t.Logf("%d of all %d requests failed; after the recovery time %d of %d, with a p99 of %s", len(allErrs), totalCount, len(errs), count, p99)
-	if len(errs) > 0 || p99 > maxLatency {
+	if l.KnownIssue != "" {
+		testenv.ExpectFailure(l.t, l.KnownIssue, func(t require.TestingT) { require.Zero(t, len(errs)) })
+	} else if len(errs) > 0 || p99 > maxLatency {
 		l.Failf("P9: %s after %+v, %d of %d requests failed and the p99 latency is %s, expected 0 and at most %s: %v",
 			recoveryTime, l.LoadScenario, len(errs), count, p99, maxLatency, errs[:min(len(errs), 1)])
 	}

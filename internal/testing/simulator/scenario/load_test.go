@@ -123,6 +123,12 @@ func TestHundredsOfClientsRecoverUnderLoad(t *testing.T) {
 	})
 }
 
+func TestHandshakesOfManyClientsEndWithinTheRecoveryTime(t *testing.T) {
+	runLoadScenarios(t, map[string]simulator.LoadScenario{"600-kill": {
+		CoordinatorCount: 600, HasHandshakes: true, Load: 0.6, Fault: simulator.LoadKill, KnownIssue: "Reconnecting clients prolong an outage",
+	}})
+}
+
 func TestECDSARecoversUnderLoad(t *testing.T) {
 	runLoadScenarios(t, map[string]simulator.LoadScenario{
 		"1-pause":     {Scheme: keyid.ECDSA, CoordinatorCount: 1, Load: 0.6, Fault: simulator.LoadPause},
