@@ -10,7 +10,7 @@ Up to 9fe3d9d, a seat was admitted unless one of [three measurements](absence.md
 | Readmitted members admitted one that was cut off. | They had no measurement, and believed its own word. |
 | A reset clock hid an outage of the group. | Only the member measured its downtime. |
 | A stale peer with a reset clock served an expired member. | It believed its own clock. |
-| Simulator seed 920836 showed a member as `expired` that lacked no old entry. | Not traced. The code that dated entries is gone. |
+| Simulator seed 920836 showed a member as `expired` that lacked no old entry. | By its log, an entry was certified 5 s late beside members that had just rejoined, and so looked old. The seed passes now, but draws other faults; `TestTickThatIsCertifiedLateExpiresNobody` has the late entry. |
 
 In the first three, a missing measurement meant admission. Now it means refusal. [architecture.md](../docs/architecture.md#return-of-a-member) has the rule.
 
@@ -58,7 +58,7 @@ A replacement now counts only once the log has it (`TestWithdrawnReplacementRead
 - Two restarted members do not serve each other while one clock is ahead, until it is corrected or 4 members run.
 - Two sides of a partition in which neither has a quorum now meet again without an order. They have missed nothing.
 - Without a quorum, a member signs up to 2 receipts per peer and tick period.
-- The code is not shorter: the package and its adapter have about 780 lines, against 590. The log loses about 130.
+- The code is not shorter: the package and its adapter have about 720 lines, against 590. The log loses about 100.
 
 One corrupt member can still readmit an expired one, and [two cases with reset clocks](../docs/security.md#limits-without-a-fix) remain.
 Using the majority of the reachable clocks would end one of them, but 3 clocks that are ahead would then stop a restarted quorum.

@@ -21,26 +21,6 @@ type testClock struct{ uptime time.Duration }
 func (c *testClock) GetUptime() time.Duration { return c.uptime }
 func (c *testClock) GetWallTime() time.Time   { return time.UnixMilli(startMS).Add(c.uptime) }
 
-func TestConversionAdmitsOnlyWhatTheLogAndTheRecordAdmitted(t *testing.T) {
-	settings, earlier := topology.NewSettings(), Format4Record{ClockMS: startMS, Unseen: seat.NewSet(2)}
-	earlier.Seats[3].Silence, earlier.Seats[4].OrderSerial = 8*day, 3
-	earlier.Seats[6].HeartbeatAge, earlier.SeatLimits[6] = 2*day, day
-	seats := [seat.Count]Format4Seat{
-		1: {BehindSinceMS: startMS - (6 * day).Milliseconds()},
-		4: {IsExpired: true, BehindSinceMS: startMS, ReplacementSerial: 2},
-		5: {BehindSinceMS: startMS - (8 * day).Milliseconds()},
-	}
-	tracker := NewTracker(0, &testClock{}, settings, ConvertFormat4(&earlier, seats, 0, settings), 1, startMS)
-	require.Equal(t, seat.NewSet(0, 1), seat.Full.Filter(tracker.IsAdmitted))
-	tracker.AddOrder(4, 1)
-	require.False(t, tracker.IsAdmitted(4), "that order has counted before")
-	tracker.AddOrder(4, 2)
-	require.True(t, tracker.IsAdmitted(4))
-
-	tracker = NewTracker(0, &testClock{}, settings, ConvertFormat4(nil, seats, 0, settings), 1, startMS)
-	require.Equal(t, seat.NewSet(1), seat.Full.Filter(tracker.IsAdmitted))
-}
-
 func TestRecordStaysSmallAndDatesTheTicksOfALongAbsence(t *testing.T) {
 	clock, settings := &testClock{}, topology.NewSettings()
 	tracker := NewTracker(0, clock, settings, Record{}, 0, 0)

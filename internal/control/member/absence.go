@@ -6,6 +6,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/absence"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -36,7 +37,9 @@ func (m *Member) resetAbsences() {
 func (m *Member) loadAbsences() *absence.Tracker {
 	var stored absence.Record
 	if !m.store.LoadRow(grouplog.TableLocal, rowEvidence, &stored) {
-		stored = m.convertAbsences()
+		var earlier *migration.AbsenceRecord
+		m.store.LoadRow(grouplog.TableLocal, rowAbsence, &earlier)
+		stored = migration.ConvertAbsences(earlier, m.state, m.config.Seat, m.topology.Settings)
 	}
 	tracker := absence.NewTracker(m.config.Seat, m.config.Clock, m.topology.Settings, stored, m.state.TickIndex, m.state.TimeMS)
 	m.authority.admittedSerials = m.state.Roster.Serials
@@ -44,20 +47,6 @@ func (m *Member) loadAbsences() *absence.Tracker {
 	m.store.PutRow(grouplog.TableLocal, rowAbsence, nil)
 	m.store.PutRow(grouplog.TableLocal, rowEvidence, tracker.TakeRecord())
 	return tracker
-}
-
-// convertAbsences returns the evidence in a store of format 4 or earlier.
-func (m *Member) convertAbsences() absence.Record {
-	var earlier *absence.Format4Record
-	m.store.LoadRow(grouplog.TableLocal, rowAbsence, &earlier)
-	var seats [seat.Count]absence.Format4Seat
-	for i, logged := range m.state.Seats {
-		seats[i] = absence.Format4Seat{ReplacementSerial: m.state.Roster.Serials[i], IsExpired: logged.IsExpired}
-		if logged.BehindIndex != 0 {
-			seats[i].BehindSinceMS = logged.BehindSinceMS
-		}
-	}
-	return absence.ConvertFormat4(earlier, seats, m.config.Seat, m.topology.Settings)
 }
 
 // addTick must follow each applied tick, because the last one of a page does not show who reported in the others.
