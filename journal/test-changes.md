@@ -794,3 +794,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 0551828, 2e924dc | [Endorsed steps](endorsed-steps.md). `TestCorruptMemberCannotGiveAnUnusedLabelANewKey` and `TestLabelNeedsOnlyItsHomeAndTheGroupOfItsKey` must pass; the second first waits for the shortcut. `TestHomeGroupFindsFormat1CreationsOnEveryPageThatThreeMembersHide` runs on real states. `TestBatchesOfFormat1AnswerOnlyTheWholeCreation` replaces `TestSeparateBatchesAnswerOnlyTheWholeCreation`, and a case of `TestLogRejectsStepsOutsideTheRoute` replaces `TestLogDecidesNoStepOfASeparateBatch`. `TestRestartedGroupNeedsNoOtherGroupOfFormat1` has no list file to damage. `TestRequestIDOfFormat1GetsNoSecondKey` expects the converted record. | As strict, for creations of format 1. |
 | 0551828 | Deleted with the support of old programs: `TestRequestIDOfABulkCreationByRelease51e2c67NamesItsKeys`, and the expected failures `TestCountOfTheFirstSeparateBatchIsAConflict`, `TestRepetitionReturnsABatchOfFormat1WithoutBatch0`, `TestRelease51e2c67RepeatsABulkCreationOfALaterSDK`, `TestFirstNewLabelNeedsNoOtherGroupOfRelease51e2c67` and `TestGroupThatLacksAnUnpushedOneKeepsItsLabel`. `TestCreationNeedsEachSignatureToBeByAnOwner` replaces `TestCreationNeedsAProofOfItsOwner`. `TestCopyWithoutTheOwnersSignatureVoidsNoChangeOfOwner` and `TestLabelOfAKeyInAnotherGroupIsFoundWithoutItsHomeGroup` pin known limits. | **Weaker.** The deleted cases have upgrade steps and no fix, and a creation without any signature of its owner still succeeds. |
 | 1319173 | `TestPasskeyExampleKeepsTheRecoveryCodeOfALostResponse` loses only the line with the wallet, because the statements to sign now precede it. | As strict. |
+| 857bd7e, 7e5f20c | Twelve expected failures now pin [known limits](limits-without-a-fix.md), through `testenv.ExpectLimit`. `TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` is new. | No assertion changed. |
