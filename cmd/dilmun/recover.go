@@ -49,6 +49,8 @@ type fleetRecoverCommand struct {
 	FromSnapshots bool `help:"Continue from the signed snapshots beside the shard files, if no log is as recent. That undoes the last seconds of changes, so the group signs nothing until fleet resume-signing."`
 	AllowNoShares bool `help:"Accept nodes without shard files. Keys with fewer than 4 shares are lost; do not mount the former volumes afterwards."`
 	AllowUnsigned bool `help:"Accept a state that no signature covers. A corrupt survivor can forge the keys' owners in it."`
+
+	AllowEarlierCheckpoint bool `help:"Accept a log that stopped before the last fleet checkpoint, and verify it by the checkpoint before."`
 }
 
 func (c *fleetRecoverCommand) Run(ctx context.Context, session *operatorSession) error {
@@ -146,7 +148,7 @@ func (c *fleetRecoverCommand) planRecoveries(ctx context.Context, session *opera
 }
 
 func (c *fleetRecoverCommand) buildOptions(group uint16) fleetstatus.RecoveryOptions {
-	options := fleetstatus.RecoveryOptions{AllowsNoShares: c.AllowNoShares, AllowsUnsigned: c.AllowUnsigned, AllowsSnapshot: c.FromSnapshots}
+	options := fleetstatus.RecoveryOptions{AllowsNoShares: c.AllowNoShares, AllowsUnsigned: c.AllowUnsigned, AllowsSnapshot: c.FromSnapshots, AllowsEarlierCheckpoint: c.AllowEarlierCheckpoint}
 	for _, named := range c.MemberKeys {
 		if namedGroup, index := topology.LocateNode(named.node); namedGroup == group {
 			options.MemberKeys[index] = named.key
@@ -165,9 +167,8 @@ func (s *operatorSession) fetchRecoveryStatus(ctx context.Context) ([]fleetstatu
 	for node := range min(len(fleet.Nodes), s.Topology.GetNodeCount()) {
 		group, index := topology.LocateNode(node)
 		groups[group].Group = group
-		// A node of an earlier release reports no boot ID, and would ignore the order.
-		if status := &fleet.Nodes[node]; status.Err == nil && status.Recovery.BootID != 0 && !s.Topology.GetMember(node).Lost {
-			groups[group].Members[index] = &status.Recovery
+		if status := &fleet.Nodes[node]; status.Err == nil {
+			groups[group].AddMember(s.Topology, s.Manifest.OperatorKey, index, &status.Recovery)
 		}
 	}
 	return groups, nil

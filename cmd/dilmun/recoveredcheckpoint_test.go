@@ -16,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // readLastMemberKey returns the last member_key in the node's output.
@@ -74,7 +73,7 @@ func TestCheckpointLeavesTheLostBranchAfterAKeyRecovery(t *testing.T) {
 		s.runCommand("cluster start-node --dir cluster %d", node)
 	}
 	s.waitForRemedy(0, "fleet recover --member-key")
-	order := "fleet recover --allow-unsigned"
+	order := "fleet recover --allow-earlier-checkpoint"
 	for node := range seat.Count {
 		order += fmt.Sprintf(" --member-key %d:%s", node, readLastMemberKey(t, cluster, node))
 	}
@@ -114,6 +113,5 @@ func TestImportVerifiesALogFromBeforeTheCheckpoint(t *testing.T) {
 	s.retryCommand(command)
 	s.rotateMemberKeys(cluster, key)
 	s.retryCommand("fleet checkpoint")
-	_, err := s.tryCommand("%s", command)
-	testenv.ExpectFailure(t, "A checkpoint makes an earlier log unsigned", func(t require.TestingT) { require.NoError(t, err) })
+	s.runCommand("%s", command)
 }

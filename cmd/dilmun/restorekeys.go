@@ -131,7 +131,23 @@ func (c *nodeRestoreKeysCommand) readState(session *operatorSession) (*groupstat
 	if name == filepath.Base(nodestore.LogCopyName) {
 		directory = filepath.Join(directory, "..")
 	}
-	return member.ReadCertifiedState(rows, nodestore.OpenChunks(directory), scope, index, session.Manifest.OperatorKey, checkpoint, group.KeyRecoveries...)
+	readLog := func(checkpoint *roster.Roster) (*groupstate.State, error) {
+		return member.ReadCertifiedState(rows, nodestore.OpenChunks(directory), scope, index, session.Manifest.OperatorKey, checkpoint, group.KeyRecoveries...)
+	}
+	state, err := readLog(checkpoint)
+	if err == nil {
+		return state, nil
+	}
+	for _, document := range member.ReadStoredTopologies(rows, scope, index) {
+		if earlier, isFound := session.Topology.FindEarlierCheckpoint(document, session.Manifest.OperatorKey, number); isFound {
+			if state, err := readLog(&earlier); err == nil {
+				fmt.Fprintf(os.Stderr, "dilmun: warning: this log, whose last tick was at %s, precedes the last checkpoint; the member keys since roster version %d verify it\n",
+					time.UnixMilli(state.TimeMS).UTC().Format(time.RFC3339), earlier.Version)
+				return state, nil
+			}
+		}
+	}
+	return nil, err
 }
 
 func (c *nodeRestoreKeysCommand) readBranch(session *operatorSession) (*groupstate.State, error) {

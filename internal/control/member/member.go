@@ -44,6 +44,8 @@ const (
 	_ // Releases up to 9fe3d9d may have left a row here.
 	rowEvidence
 	rowRollback
+	// rowSnapshotTopology is the last topology whose checkpoint could verify the signed snapshot, while the present one cannot.
+	rowSnapshotTopology
 )
 
 // Member is the control plane of one seat.

@@ -153,7 +153,10 @@ func (m *Member) buildRecoveryStatus() recovery.Status {
 		return status
 	}
 	status.HasShares, status.IsVoting, status.IsRolledBack = true, m.log.IsVoting(), m.restartCheck.IsRolledBack()
-	status.IsUnsigned = !m.snapshots.server.HasVerifiableSnapshot()
+	status.IsUnsigned = !m.hasVerifiableSnapshot()
+	if status.WithoutLog != 0 && !m.hasQuorum() && !m.isSnapshotVerifiedBy(m.topology.Groups[m.config.Group].Checkpoint) && m.isSnapshotVerifiedBy(m.topology.earlierCheckpoint) {
+		status.SnapshotTopology = m.topology.snapshotTopology
+	}
 	if status.IsUnsigned && status.WithoutLog != 0 && !m.hasQuorum() {
 		status.State = m.snapshots.server.GetStateID(m.getUptime())
 	}

@@ -49,7 +49,7 @@ func (m *Member) advanceRejoin() {
 	// Earlier adopters have a log before they vote, and until then certify no rejoin.
 	case m.peers.getWithLog().Filter(func(i seat.Index) bool { return !isOrdered || m.peers.rows[i].IsVoting }).GetSize() >= seat.Threshold:
 		m.sendRejoinCommands()
-	case isOrdered && order.State.Index >= m.store.GetCertifiedIndex() && m.rejoin.AdoptSurvivingState(order.State, order.AllowsUnsigned, now):
+	case isOrdered && order.State.Index >= m.store.GetCertifiedIndex() && m.rejoin.AdoptSurvivingState(order, now):
 		m.config.Logger.Warn("adopting a surviving state by the operator's order", "state", order.State)
 		m.store.RecordError(m.config.Witness.StoreTag(0))
 	case m.selectSnapshot(now):

@@ -31,7 +31,7 @@ func (m *Member) openSnapshots(loaded *snapshot.Loaded) snapshots {
 	schedule := snapshot.NewSchedule(keeper)
 	m.lastSnapshotCopy = nil
 	return snapshots{keeper: keeper, schedule: schedule, survivorCheckAt: m.getUptime() + survivorCheckInterval, server: rejoin.Server{
-		State: loaded.State, Store: m.store, Chunks: m.config.Chunks, Keeper: keeper, Schedule: schedule, IsVerifiable: m.isRosterVerifiable,
+		State: loaded.State, Store: m.store, Chunks: m.config.Chunks, Keeper: keeper, Schedule: schedule, HasVerifiableSnapshot: m.hasVerifiableSnapshot,
 	}}
 }
 
@@ -83,6 +83,7 @@ func (m *Member) advanceSnapshots() {
 	isFetchingBacklog := m.fetcher.IsFetchingBacklog(now)
 	m.snapshots.schedule.Advance(isFetchingBacklog, now)
 	if !isFetchingBacklog && m.isDue(&m.snapshots.survivorCheckAt, survivorCheckInterval) {
+		m.discardEarlierCheckpoint()
 		m.captureSurvivingState()
 	}
 	keeper.Advance(m.settledIndex, now)
@@ -94,7 +95,7 @@ func (m *Member) advanceSnapshots() {
 
 // captureSurvivingState stores the present state of a log that has stopped without a verifiable snapshot, so that an order can name it.
 func (m *Member) captureSurvivingState() {
-	if s := &m.snapshots; !m.hasQuorum() && s.keeper.GetRestartIndex() < m.state.Index && !s.keeper.IsWriting() && !s.server.HasVerifiableSnapshot() {
+	if s := &m.snapshots; !m.hasQuorum() && s.keeper.GetRestartIndex() < m.state.Index && !s.keeper.IsWriting() && !m.hasVerifiableSnapshot() {
 		s.keeper.CaptureState(false)
 	}
 }
@@ -111,9 +112,4 @@ func (m *Member) sendSnapshotOffer(to seat.Index) {
 	if m.authority.mayReceiveLog(to) {
 		m.sendMessage(to, &Message{SnapshotOffer: m.snapshots.server.MakeOffer(to, m.getUptime())})
 	}
-}
-
-func (m *Member) isRosterVerifiable(version uint64) bool {
-	checkpoint := m.topology.Groups[m.config.Group].Checkpoint
-	return version >= checkpoint.Version && m.log.HasHadRoster(checkpoint)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // snapshotFetchDelay exceeds the time for which a start or a short outage hides the peers of a member that signs by order.
@@ -79,7 +80,7 @@ func (m *Member) selectSnapshot(now time.Duration) bool {
 	}
 	for _, index := range m.jitter.Perm(seat.Count) {
 		id, holders := m.rejoin.FindSurvivingState(fetch.sources & seat.NewSet(seat.Index(index)))
-		if holders != 0 && id.Index >= fetch.lastIndex && m.rejoin.AdoptSurvivingState(id, false, now) {
+		if holders != 0 && id.Index >= fetch.lastIndex && m.rejoin.AdoptSurvivingState(&topology.Recovery{State: id}, now) {
 			return true
 		}
 	}

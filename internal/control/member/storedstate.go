@@ -26,6 +26,15 @@ func computeStoreIdentity(scope roster.Scope, index seat.Index) [32]byte {
 	return codec.ComputeDigest("identity", scope, index)
 }
 
+// ReadStoredTopologies returns the unverified documents in a log store whose checkpoints may verify its state.
+func ReadStoredTopologies(rows kv.Store, scope roster.Scope, index seat.Index) [][]byte {
+	store, err := grouplog.OpenStore(rows, detachedCounter{}, computeStoreIdentity(scope, index))
+	if err != nil {
+		return nil
+	}
+	return [][]byte{store.GetRow(grouplog.TableLocal, rowTopology), store.GetRow(grouplog.TableLocal, rowSnapshotTopology)}
+}
+
 // ReadCertifiedState returns the state in the log store and the chunks of a stopped member of the group. It writes nothing, and needs no secret.
 // It verifies the state's signatures from checkpoint, or trusts the store if that is nil.
 func ReadCertifiedState(

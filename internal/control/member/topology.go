@@ -31,6 +31,9 @@ type topologyStore struct {
 	unboundID topology.ID
 	// mergedVersions holds the logged and the own version at the last merge of logged revocations.
 	mergedVersions [2]uint64
+	// snapshotTopology is the content of rowSnapshotTopology, and earlierCheckpoint its checkpoint or zero.
+	snapshotTopology  string
+	earlierCheckpoint roster.Roster
 }
 
 // loadTopology takes the configured topology if it includes the stored one.
@@ -44,7 +47,7 @@ func (t *topologyStore) loadTopology() error {
 		if t.Signed, err = signed.MergeSuccessor(configured); err != nil || t.CheckContinuity(signed.Topology) != nil {
 			t.Signed = signed
 		}
-		if t.Signed == signed {
+		if t.keepSnapshotTopology(signed); t.Signed == signed {
 			return nil
 		}
 	}
@@ -74,12 +77,10 @@ func (t *topologyStore) adoptDocument(signed *topology.Signed, trusted roster.Au
 	if err != nil {
 		return false, apierror.New(apierror.PermissionDenied, "%v", err)
 	}
+	previous := t.Signed
 	t.Signed = signed
 	t.store.PutRow(grouplog.TableLocal, rowTopology, t.Document)
-	// If the log lacks the checkpoint, the operator verifies the next one by the links after the key recovery, whose versions may be lower.
-	if _, isFound := signed.Groups[t.scope.Group].FindKeyRecoveryAfterCheckpoint(); !isFound {
-		t.store.CompactRosterLinks(signed.Groups[t.scope.Group].Checkpoint.Version)
-	}
+	t.keepSnapshotTopology(previous)
 	return true, nil
 }
 

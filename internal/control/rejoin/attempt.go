@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -175,14 +176,20 @@ func (a *Attempt) FilterSigned(holders seat.Set) seat.Set {
 	return holders.Filter(func(i seat.Index) bool { return a.survivingStates[i].IsSigned() })
 }
 
-// AdoptSurvivingState starts the download of the state that an order names. It reports whether a peer has described that state.
-func (a *Attempt) AdoptSurvivingState(id topology.StateID, allowsUnsigned bool, now time.Duration) bool {
-	holders := a.getHolders(id)
-	if !allowsUnsigned {
-		holders = a.FilterSigned(holders)
-	}
+// AdoptSurvivingState starts the download of order.State. It reports whether a peer has described that state.
+func (a *Attempt) AdoptSurvivingState(order *topology.Recovery, now time.Duration) bool {
+	trusted := cmp.Or(order.EarlierCheckpoint, a.rosters[0])
+	holders := a.getHolders(order.State).Filter(func(i seat.Index) bool {
+		if state := a.survivingStates[i]; state.IsSigned() {
+			return state.Summary.RosterVersion >= trusted.Version
+		}
+		return order.AllowsUnsigned
+	})
 	if holders == 0 {
 		return false
+	}
+	if trusted != a.rosters[0] {
+		a.rosters = []roster.Roster{trusted}
 	}
 	// Each attempt draws a holder, so that one with invalid signatures does not block the others.
 	target := a.survivingStates[slices.Collect(holders.All())[int(a.Nonce[0])%holders.GetSize()]]

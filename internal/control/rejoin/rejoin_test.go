@@ -17,6 +17,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
@@ -86,7 +87,7 @@ func newFixture(t *testing.T) *fixture {
 		},
 	}, &snapshot.Loaded{Applier: &migration.Applier{State: state}, Tree: state.CaptureSnapshot()})
 	keeper.Advance(0, 0)
-	f.server = Server{State: state, Store: store, Chunks: chunks, Keeper: keeper, Schedule: snapshot.NewSchedule(keeper)}
+	f.server = Server{State: state, Store: store, Chunks: chunks, Keeper: keeper, Schedule: snapshot.NewSchedule(keeper), HasVerifiableSnapshot: func() bool { return false }}
 	config := Config{Seat: rejoiningSeat, Checkpoint: members}
 	config.Store, config.Chunks = openStores(t)
 	f.Attempt = StartAttempt(config, nil, 0)
@@ -259,7 +260,7 @@ func TestSurvivingStateIsAdoptedOnlyByAMatchingOrder(t *testing.T) {
 			id, holders := f.FindSurvivingState(peers)
 			require.Equal(t, !test.hasQuorum, holders == peers)
 			if id.Index += test.indexOffset; test.hasOrder {
-				require.Equal(t, test.expected == Complete, f.AdoptSurvivingState(id, true, 0))
+				require.Equal(t, test.expected == Complete, f.AdoptSurvivingState(&topology.Recovery{State: id, AllowsUnsigned: true}, 0))
 			}
 			require.Equal(t, test.expected, f.runAttempt())
 		})

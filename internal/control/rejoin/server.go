@@ -26,8 +26,8 @@ type Server struct {
 	Chunks   *chunkstore.Store
 	Keeper   *snapshot.Keeper
 	Schedule *snapshot.Schedule
-	// IsVerifiable reports whether a peer can verify signatures of a roster version from its checkpoint.
-	IsVerifiable func(rosterVersion uint64) bool
+	// HasVerifiableSnapshot reports whether a surviving state would have signatures. Otherwise the keeper must store the present state.
+	HasVerifiableSnapshot func() bool
 }
 
 // MakeOffer answers a peer whose last rejoin entry State has applied.
@@ -79,12 +79,6 @@ func (s *Server) GetStateID(now time.Duration) topology.StateID {
 		return state.GetStateID(s.State.Scope)
 	}
 	return topology.StateID{}
-}
-
-// HasVerifiableSnapshot reports whether a surviving state would have signatures. Otherwise the keeper must store the present state.
-func (s *Server) HasVerifiableSnapshot() bool {
-	signed := s.Keeper.GetSignedSummary()
-	return signed.Size != 0 && s.IsVerifiable(signed.RosterVersion)
 }
 
 // ServeChunk answers a TransferChunk request, and records a disk error in store.

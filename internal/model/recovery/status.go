@@ -60,6 +60,8 @@ type Status struct {
 	RosterWithoutKey *RosterID `cbor:"18,keyasint,omitempty"`
 	// Snapshot names the signed snapshot in the chunks of a member without a log, or is zero.
 	Snapshot topology.StateID `cbor:"130,keyasint,omitzero"`
+	// SnapshotTopology is the document whose checkpoint verifies the log of a member without a quorum, if the present one does not.
+	SnapshotTopology string `cbor:"110,keyasint,omitempty" json:"-"`
 
 	// Unmerged holds the seats whose logs may have entries that this member lacks: abandoned ones that have not returned, and conflicting ones.
 	Unmerged seat.Set `cbor:"19,keyasint,omitempty"`

@@ -3,6 +3,8 @@ package topology
 import (
 	"cmp"
 	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
 // maxAncestorCount bounds Topology.Ancestors up to the last approved document. Later ones do not
@@ -77,4 +79,13 @@ type Receipt struct {
 	LacksCheckpoint bool
 	// GroupStarts is empty outside group 0, and for an earlier release.
 	GroupStarts GroupStarts
+}
+
+// FindEarlierCheckpoint returns a group's checkpoint in document, if that is one of the ancestors of s.
+func (s *Signed) FindEarlierCheckpoint(document []byte, rootKey roster.Key, group uint16) (checkpoint roster.Roster, isFound bool) {
+	earlier, err := ParseReceived(document, rootKey)
+	if err != nil || !slices.Contains(s.Ancestors, earlier.ID) || int(group) >= len(earlier.Groups) {
+		return checkpoint, false
+	}
+	return earlier.Groups[group].Checkpoint, true
 }

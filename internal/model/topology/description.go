@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -126,6 +127,8 @@ func describeRecovery(group int, order *Recovery) string {
 	addSentence(order.State != StateID{}, "Nodes without a log take the state %s.", order.State)
 	addSentence(order.UsesSnapshot, "Only a stored SNAPSHOT has that state, so the changes of the last seconds are undone.")
 	addSentence(order.AllowsUnsigned, "That state may be UNSIGNED, so its holder may have forged the keys' owners.")
+	addSentence(order.EarlierCheckpoint != roster.Roster{}, "That state PRECEDES THE CHECKPOINT, and is verified by roster version %d with the member keys %v.",
+		order.EarlierCheckpoint.Version, order.EarlierCheckpoint.Keys)
 	addSentence(order.AllowsNoShares, "Nodes WITHOUT SHARES take it too, so keys with fewer than 4 shares are lost.")
 	addSentence(order.DiscardsUncertified, "The nodes discard their uncertified entries.")
 	return sentence

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -29,6 +30,8 @@ type Recovery struct {
 	AllowsNoShares bool `json:"allow_no_shares,omitempty"`
 	// AllowsUnsigned accepts a State that no signature covers, so that its holder may have forged it.
 	AllowsUnsigned bool `json:"allow_unsigned,omitempty"`
+	// EarlierCheckpoint, unless it is zero, verifies State in place of the group's checkpoint.
+	EarlierCheckpoint roster.Roster `json:"earlier_checkpoint,omitzero"`
 	// DiscardsUncertified ends a log that is halted at SharedIndex: the named members discard the entries after it.
 	DiscardsUncertified bool `json:"discard_uncertified,omitempty"`
 }

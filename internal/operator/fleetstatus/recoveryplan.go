@@ -17,7 +17,7 @@ var ErrNotWaiting = errors.New("the group does not wait for a recovery order")
 
 // RecoveryOptions holds what only the operator can confirm.
 type RecoveryOptions struct {
-	AllowsNoShares, AllowsUnsigned, AllowsSnapshot bool
+	AllowsNoShares, AllowsUnsigned, AllowsSnapshot, AllowsEarlierCheckpoint bool
 	// MemberKeys holds, by seat, the member key that was read on that machine, or zero.
 	MemberKeys [seat.Count]roster.Key
 }
@@ -35,6 +35,16 @@ type GroupStatus struct {
 	Group uint16
 	// Members is nil for a seat that did not answer, or that is declared lost.
 	Members [seat.Count]*recovery.Status
+	// earlierCheckpoints holds the checkpoint in each member's SnapshotTopology, or zero.
+	earlierCheckpoints [seat.Count]roster.Roster
+}
+
+// AddMember records a member's claim. It ignores a node that is declared lost, and one of an earlier release, which would ignore the order.
+func (g *GroupStatus) AddMember(signed *topology.Signed, rootKey roster.Key, index seat.Index, status *recovery.Status) {
+	if status.BootID != 0 && !signed.Groups[g.Group].Members[index].Lost {
+		g.Members[index] = status
+		g.earlierCheckpoints[index], _ = signed.FindEarlierCheckpoint([]byte(status.SnapshotTopology), rootKey, g.Group)
+	}
 }
 
 func (g *GroupStatus) filterMembers(matches func(*recovery.Status) bool) seat.Set {
@@ -154,6 +164,7 @@ func (g *GroupStatus) selectState(named, withLog seat.Set, options RecoveryOptio
 		}
 	}
 	withShares := named & g.filterMembers(func(s *recovery.Status) bool { return s.HasShares })
+	order.EarlierCheckpoint = g.selectEarlierCheckpoint(withLog)
 	switch {
 	case latest.State.Index == 0:
 		return fmt.Errorf("no member of group %d has a log or a signed snapshot; mount or put back the latest data directory of any node", g.Group)
@@ -162,11 +173,26 @@ func (g *GroupStatus) selectState(named, withLog seat.Set, options RecoveryOptio
 		return fmt.Errorf("the surviving logs of nodes %v disagree; stop the nodes that are stale, forked or suspect", topology.ListNodes(g.Group, withLog|dissenters))
 	case latest.IsUnsigned && !options.AllowsUnsigned:
 		return fmt.Errorf("group %d has only an unsigned state at index %d, whose owners may be forged; see --allow-unsigned in the runbook", g.Group, latest.State.Index)
+	case order.EarlierCheckpoint != roster.Roster{} && !options.AllowsEarlierCheckpoint && !options.AllowsUnsigned:
+		return fmt.Errorf("the surviving log of group %d, at index %d, precedes the last checkpoint, and only the member keys since roster version %d verify it; see --allow-earlier-checkpoint in the runbook",
+			g.Group, latest.State.Index, order.EarlierCheckpoint.Version)
 	case withShares.GetSize() < seat.Threshold && !options.AllowsNoShares:
 		return fmt.Errorf("nodes %v have no shard files; mount their volumes, or see --allow-no-shares in the runbook", topology.ListNodes(g.Group, named&^withShares))
 	}
 	order.State, order.AllowsUnsigned, order.AllowsNoShares = latest.State, latest.IsUnsigned, withShares.GetSize() < seat.Threshold
 	return nil
+}
+
+// selectEarlierCheckpoint returns the latest of the checkpoints that the holders of a log need, or zero if the present one suffices for any of them.
+func (g *GroupStatus) selectEarlierCheckpoint(holders seat.Set) (latest roster.Roster) {
+	for i := range holders.All() {
+		if earlier := g.earlierCheckpoints[i]; earlier == (roster.Roster{}) && !g.Members[i].IsUnsigned {
+			return earlier
+		} else if earlier != (roster.Roster{}) && earlier.Version >= latest.Version {
+			latest = earlier
+		}
+	}
+	return latest
 }
 
 // checkLaterStates returns an error if an answering disk shows progress beyond lastIndex that the named members cannot claim.

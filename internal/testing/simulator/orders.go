@@ -23,6 +23,10 @@ func (g *Group) signTopology(next *topology.Topology) {
 func (g *Group) UpdateTopology(change func(*topology.Topology)) {
 	next := g.Topology.Clone()
 	next.Version, next.Groups[0].KeyRestore = next.Version+1, nil
+	// A list of ancestors must be complete. Without one, every earlier version counts as included.
+	if len(next.Ancestors) > 0 {
+		next = g.Topology.DraftSuccessor()
+	}
 	change(next)
 	g.signTopology(next)
 }
@@ -80,9 +84,7 @@ func (g *Group) DeclareIntact(index seat.Index) {
 func (g *Group) PlanRecovery(options fleetstatus.RecoveryOptions) (*fleetstatus.RecoveryPlan, error) {
 	var status fleetstatus.GroupStatus
 	for index, node := range g.Nodes {
-		if claim := node.GetStatus().Recovery; claim.BootID != 0 && !g.Topology.GetMember(index).Lost {
-			status.Members[index] = &claim
-		}
+		status.AddMember(g.Topology, roster.GetPublicKey(g.OperatorKey), seat.Index(index), new(node.GetStatus().Recovery))
 	}
 	return status.PlanRecovery(options)
 }

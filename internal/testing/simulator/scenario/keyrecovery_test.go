@@ -210,10 +210,10 @@ func TestKeyRecoveryBeforeALostCheckpointRestoresSigning(t *testing.T) {
 	lost := c.Nodes[:4]
 	killNodes(c.Nodes[4:]...)
 	c.waitForLeader(lost...).RefreshKey(c.keyID)
-	c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = lost[0].GetStatus().Roster })
+	c.signCheckpoint()
 	c.loseRotations(lost...)
 	c.orderKeyRecovery(c.buildKeyRecovery(lost[0]))
-	c.recoverGroup(fleetstatus.RecoveryOptions{AllowsUnsigned: true})
+	c.recoverGroup(fleetstatus.RecoveryOptions{AllowsEarlierCheckpoint: true})
 	c.AdvanceTime(recoveryTimeout)
 	c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = lost[0].GetStatus().Roster })
 	c.PushTopology(seat.Full)

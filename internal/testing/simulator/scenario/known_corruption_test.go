@@ -11,8 +11,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
-	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
-	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -208,39 +206,6 @@ func TestReplaceOrderWithAnOldRosterIsNotCertifiedOnABranch(t *testing.T) {
 	isCertified := h.certifyOnBranch(cutOff, getSeats(copied...), memberKeys, []groupstate.Command{order})
 	testenv.ExpectLimit(t, "A replace order can name an old roster", func(t require.TestingT) {
 		require.False(t, isCertified, "the branch has the new machine's member key beside 3 stolen ones")
-	})
-}
-
-// The checkpoint passes the roster of the last signed snapshot, so only an order that allows an unsigned state recovers the group.
-func TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint(t *testing.T) {
-	c := startUncheckedCluster(t)
-	owner := auth.Owner(c.CredentialKey.Public().(ed25519.PublicKey))
-	key := c.Nodes[0].RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.Ed25519, Count: 1, Owner: owner, OwnerType: owner.GetType()})).Keys[0]
-	c.Nodes[0].RefreshKey(c.keyID)
-	c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = c.GetCertifiedState().Roster })
-	c.PushTopology(seat.Full)
-	c.WaitForConvergence(recoveryTimeout)
-	lost := c.Nodes[:6]
-	for _, node := range lost {
-		node.DeleteLogStore()
-	}
-	startNodes(lost...)
-	c.AdvanceTime(12 * time.Second)
-	require.Contains(t, lost[0].GetStatus().Remedy, unsignedRemedy)
-
-	f := &forgery{cluster: c, corrupt: c.Nodes[6], snapshot: c.forgeSnapshot(key)}
-	f.forgeDescription(func(d *snapshot.Description) {
-		f.describeForgedSnapshot(d)
-		d.Signatures = roster.Signatures{}
-	})
-	c.signAdoption(topology.Recovery{State: c.findStateID(lost[0]), AllowsUnsigned: true}, lost...)
-	c.PushTopology(seat.Full)
-	c.AdvanceTime(recoveryTimeout)
-	lost[0].RequireSignature(c.keyID)
-	err := lost[0].RunCall(c.NewSignRequest(key.ID)).Err
-	testenv.ExpectFailure(t, "A corrupt survivor forges owners after a checkpoint", func(t require.TestingT) {
-		require.Error(t, err, "the key signs without its owner")
-		require.Equal(t, apierror.PermissionDenied, apierror.GetCode(err))
 	})
 }
 
