@@ -11,9 +11,14 @@ A reviewing model noted that after a theft it would then keep the stolen keys, a
 
 **Test.** `TestLogThatStopsAfterACheckpointHasAVerifiableSnapshot` failed without the wait.
 
-**Open.** A member that was absent during the checkpoint has no verifiable snapshot, and a corrupt survivor can claim that it is one. If the operators then give `--allow-unsigned`, it can forge owners.
-`TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint` is expected to fail. An archived log from before a checkpoint also needs that flag.
+**The rest.** A member that was absent during the checkpoint still had no verifiable snapshot, so operators had a reason to give `--allow-unsigned`, and a corrupt survivor could claim that reason.
+Now a member keeps the preceding topology, and the roster links from its checkpoint, until the present one verifies its snapshot. The command accepts that document only as an exact ancestor
+of its own, and the order carries its checkpoint. No log of this release needs `--allow-unsigned`, which stays for those of 5de5922.
 
-A second model checked this argument that the flag must stay. Owners are only in the log, so with a sole survivor that offers only a forged state, no rule both recovers the group and keeps them.
-A key's tweak binds only its first owner. The flag could be refused if no honest survivor needed it. That takes an earlier checkpoint, whose keys the present one exists to distrust,
-and links that the releases have deleted. Their logs must stay adoptable, and an adopter cannot tell them from the claim.
+| option | why it lost |
+| --- | --- |
+| Former checkpoints in the topology | 22 KB per checkpoint for 40 groups, and it covers only a fixed number of them. |
+| The topology in the snapshot itself | It usually precedes the last checkpoint that the member has adopted, and the state would be decoded before it is verified. |
+| No flag for `fleet recover` | A checkpoint exists to distrust earlier keys, so the operator must say that none were stolen. `restore-keys` only warns, because its keys arrive disabled. |
+
+With a sole survivor that offers only a forged state, no rule both recovers the group and keeps the owners. `TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint` therefore expects that nothing is adopted.
