@@ -145,8 +145,12 @@ func (c *nodeDeclareIntactCommand) collectBootIDs(ctx context.Context, session *
 			return nil, err
 		}
 		if start.bootID == 0 || start.bootID != waiting[start.node] && start.bootID != session.Topology.GetMember(start.node).IntactBootID {
-			return nil, fmt.Errorf("node %d is not running, or does not wait for an order with boot ID %s; each start has a new boot ID, and `dilmun status` shows the order that the node accepts",
-				start.node, start.bootID)
+			status, err := session.sdk.GetNodeStatus(ctx, start.node)
+			if err != nil {
+				return nil, fmt.Errorf("node %d must be running: %w", start.node, err)
+			}
+			return nil, fmt.Errorf("node %d is %s and does not wait for an order with boot ID %s; each start has a new boot ID, and `dilmun status` shows the order that the node accepts",
+				start.node, status.State, start.bootID)
 		}
 		bootIDs[start.node] = start.bootID
 	}
