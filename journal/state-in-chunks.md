@@ -55,6 +55,14 @@ A held signer first answered `unavailable`. The SDK then counted all 7 as down, 
 
 Acknowledging a creation only once it is in a signed snapshot would close the last gap, and add up to a second to each. It was not built: the gap needs the loss of 4 logs.
 
+## Certificates from before the checkpoint
+
+A rejoined member verified only the certificates after the present checkpoint. A corrupt peer could spoil the earlier ones, which an absent member needs.
+The plan was that `fleet checkpoint` never passes the retained log. Then one member that is down would keep stolen keys trusted, and in a large fleet some always are.
+
+The state now remembers each logged checkpoint until a later one precedes the retained log. The backfill fetches the links from there first, and stores them only if they lead to the present checkpoint.
+The certificates that a checkpoint's own keys have signed were unverified too, because no link precedes them; the index of the checkpoint's entry now bounds them.
+
 ## Review
 
 A second model reviewed the design, and found three faults:
@@ -65,7 +73,20 @@ A second model reviewed the design, and found three faults:
 
 It also asked for a bound on the entries that one peer's requests add, and for counting several offers per peer, because snapshots advance while offers travel.
 
+## One trial
+
+Release 9fe3d9d created 400,000 keys, and a tool gave each an owner and the 3 name records of a sign-up. That one-row snapshot had 91 MB.
+All 7 nodes and the client then shared 4 cores of a machine under other load, so the times are upper bounds, from one run.
+
+| step | result |
+| --- | --- |
+| The upgrade, until ready; until the first signed manifest | 23 s; 27 s. There were 1,401 files with 109 MB, and a peak of 1.4 GB per node. |
+| 500 signatures, 20 sign-ups and 20 lookups per second, for 70 s | No refusal and no election. The signing p99 was 163 ms. |
+| One emptied data directory under that load | The state was installed after 11 s, and the shards were repaired after 94 s. |
+| A restart | 2.8 s |
+| Both log files deleted on all 7 | `fleet recover --from-snapshots` took 6 s. All 401,468 keys had their owners, and 500 samples signed. |
+
 ## Not done
 
 The index of names is still a map in memory, each tick still reads every key, a start decodes all chunks on one goroutine, and repair is serial. None of these needs another format.
-Nothing was measured on a real group of more than a few thousand keys.
+Nothing above 400,000 keys was run.

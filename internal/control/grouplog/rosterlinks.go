@@ -28,13 +28,18 @@ func (s *Store) ListRosterLinks(afterVersion uint64, limit int) []roster.Link {
 
 // HasHadRoster reports whether a roster, which is not older than the stored links, is in the certified log's chain.
 func (l *Log) HasHadRoster(members roster.Roster) bool {
-	if own := l.Store.ListRosterLinks(members.Version-1, 1); len(own) > 0 {
+	return l.Store.HasHadRoster(l.Scope, members, l.Roster, l.KeyRecoveries)
+}
+
+// HasHadRoster is Log.HasHadRoster for a log whose present roster is current.
+func (s *Store) HasHadRoster(scope roster.Scope, members, current roster.Roster, recoveries []roster.KeyRecovery) bool {
+	if own := s.ListRosterLinks(members.Version-1, 1); len(own) > 0 {
 		return own[0].Roster.ComputeDigest() == members.ComputeDigest()
 	}
 	// A member that has rejoined has no link for its checkpoint.
-	links := l.Store.ListRosterLinks(members.Version, 1)
-	_, err := members.FollowChain(l.Scope, links, l.KeyRecoveries...)
-	return len(links) > 0 && err == nil || members.ComputeDigest() == l.Roster.ComputeDigest()
+	links := s.ListRosterLinks(members.Version, 1)
+	_, err := members.FollowChain(scope, links, recoveries...)
+	return len(links) > 0 && err == nil || members.ComputeDigest() == current.ComputeDigest()
 }
 
 // CompactRosterLinks deletes the links before version.

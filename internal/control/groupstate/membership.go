@@ -117,6 +117,7 @@ func (s *State) prepareTopology(command *Command) (func(), error) {
 	}
 	return func() {
 		s.resumeErasure(next.Topology)
+		s.recordCheckpoint(next.Topology)
 		s.applyRecovery(next.Topology)
 		s.restoreKeys(next.Groups[s.Scope.Group].KeyRestore)
 		if s.topology != nil && s.topology.HomeGroupCount != next.HomeGroupCount {

@@ -187,6 +187,8 @@ type State struct {
 	// Format1IDs holds, in ascending order, the request IDs that got keys here in log format 1. Only the conversion sets it.
 	Format1IDs     []auth.IDHash  `cbor:"170,keyasint,omitempty"`
 	NameConversion NameConversion `cbor:"171,keyasint,omitzero"`
+	// Checkpoints ascends by Index from the result of GetRetainedCheckpoint. It is empty until an entry changes the checkpoint.
+	Checkpoints []LoggedCheckpoint `cbor:"130,keyasint,omitempty"`
 
 	operatorKey roster.Key
 	// nameSegments holds every change of Placements, which is their index.

@@ -97,6 +97,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 			s.reserveGroupKey(shard)
 		}
 		s.forgetExpiredRequests()
+		s.forgetCheckpoints()
 	}, nil
 }
 

@@ -31,7 +31,7 @@ func (m *Member) isBackfillPending() bool {
 }
 
 func (m *Member) advanceBackfill() {
-	m.backfill.CheckpointVersion, m.backfill.KeyRecoveries = m.topology.Groups[m.config.Group].Checkpoint.Version, m.topology.getKeyRecoveries()
+	m.backfill.Checkpoint, m.backfill.KeyRecoveries = m.topology.Groups[m.config.Group].Checkpoint, m.topology.getKeyRecoveries()
 	sources := m.getBackfillSources() & m.peers.getReachable()
 	if source, request := m.backfill.Advance(sources, m.getUptime()); request != nil {
 		m.sendMessage(source, &Message{TransferRequest: request})

@@ -28,9 +28,15 @@ func (m *Member) discardEarlierCheckpoint() {
 	}
 	t.snapshotTopology, t.earlierCheckpoint = "", roster.Roster{}
 	m.store.PutRow(grouplog.TableLocal, rowSnapshotTopology, nil)
+}
+
+// compactRosterLinks deletes the links that verify neither the signed snapshot nor a retained entry.
+func (m *Member) compactRosterLinks() {
+	group := &m.topology.Groups[m.config.Group]
+	version := min(group.Checkpoint.Version, m.state.GetRetainedCheckpoint().Roster.Version)
 	// If the log lacks the checkpoint, the operator verifies the next one by the links after the key recovery, whose versions may be lower.
-	if _, isFound := group.FindKeyRecoveryAfterCheckpoint(); !isFound {
-		m.store.CompactRosterLinks(group.Checkpoint.Version)
+	if _, isFound := group.FindKeyRecoveryAfterCheckpoint(); !isFound && m.topology.snapshotTopology == "" && m.store.HasRosterLink(version-1) && m.isSnapshotVerifiedBy(group.Checkpoint) {
+		m.store.CompactRosterLinks(version)
 	}
 }
 

@@ -84,6 +84,7 @@ func (m *Member) advanceSnapshots() {
 	m.snapshots.schedule.Advance(isFetchingBacklog, now)
 	if !isFetchingBacklog && m.isDue(&m.snapshots.survivorCheckAt, survivorCheckInterval) {
 		m.discardEarlierCheckpoint()
+		m.compactRosterLinks()
 		m.captureSurvivingState()
 	}
 	keeper.Advance(m.settledIndex, now)

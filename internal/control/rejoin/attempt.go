@@ -357,7 +357,10 @@ func (a *Attempt) storeResponse(response *TransferResponse) error {
 
 func (a *Attempt) prependPage(page *grouplog.Page) error {
 	store := a.config.Store
-	if err := store.VerifyEarlierPage(page, a.config.Scope, a.rosters[0].Version, a.getRosterVersion(), a.config.KeyRecoveries...); err != nil {
+	// Backfill fetches the earlier entries, whose certificates may need an earlier roster.
+	page.TrimThrough(a.Loaded.State.Index)
+	trusted := grouplog.TrustedRoster{Roster: a.rosters[0], Index: a.Loaded.State.Index}
+	if err := store.VerifyEarlierPage(page, a.config.Scope, trusted, a.getRosterVersion(), a.config.KeyRecoveries...); err != nil {
 		return err
 	}
 	if err := store.PrependPage(page); err != nil {
@@ -368,7 +371,7 @@ func (a *Attempt) prependPage(page *grouplog.Page) error {
 		snapshot.DiscardSnapshots(store)
 		return snapshot.ErrOtherBranch
 	}
-	// The page's certificates may be unverified, and this member may become a survivor.
+	// The page may lack that certificate, and this member may become a survivor.
 	store.PutCertificate(a.target.Certificate)
 	return nil
 }

@@ -60,6 +60,48 @@ func TestInterruptedRejoinFetchesTheWholeRetainedLog(t *testing.T) {
 	}
 }
 
+// The corrupt peer answers first, and omits the roster links and their certificates.
+func TestRebuiltLogServesACatchUpFromBeforeTheCheckpoint(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	followers := c.listFollowers()
+	absent, wiped, corrupt := followers[0], followers[1], followers[2]
+	absent.Kill()
+	for range 2 {
+		c.GetLeader().RefreshKey(c.keyID)
+		c.UpdateTopology(func(next *topology.Topology) { next.Groups[0].Checkpoint = c.GetCertifiedState().Roster })
+		c.PushTopology(seat.Full)
+		c.AdvanceTime(2 * c.Topology.Settings.GetTickPeriod())
+	}
+	checkpointVersion, hasAnswered := c.Topology.Groups[0].Checkpoint.Version, false
+	c.interceptMessages(func(p *simulator.Packet, message *member.Message) bool {
+		switch response := message.TransferResponse; {
+		case response == nil:
+		case response.Request.Kind == rejoin.TransferRosterLinks && response.Request.Position < checkpointVersion:
+			if p.From == corrupt {
+				response.Links, hasAnswered = nil, true
+			}
+			return hasAnswered
+		case response.Page != nil:
+			response.Page.Certificates = response.Page.Certificates[len(response.Page.Certificates)-1:]
+			return p.From == corrupt
+		}
+		return true
+	})
+	wiped.WipeDataDirectory()
+	wiped.Start()
+	c.waitForState(wiped, member.StateCurrent)
+	c.Intercept = nil
+	c.IsolateSeats(getSeats(absent, wiped))
+	absent.Start()
+	c.waitForStoredEpoch(absent)
+	c.requireRecovery()
+
+	c.AdvanceTime(3 * c.Topology.Settings.GetTickPeriod())
+	require.Equal(t, checkpointVersion, c.GetCertifiedState().GetRetainedCheckpoint().Roster.Version)
+	links, _ := wiped.Member.ListRosterLinks(0)
+	require.Empty(t, links, "the links before the checkpoint stay")
+}
+
 // One peer claims entries that no disk has, because 6 members have rejoined without them.
 func TestFalseClaimOfRetainedEntriesRaisesAnAlertAndBlocksNoMember(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
