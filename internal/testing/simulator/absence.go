@@ -220,6 +220,8 @@ func (c *checker) checkAdmission(packet *Packet, sent *member.Heartbeat, status 
 	from := packet.From.Seat
 	switch overdue := c.absences.overdue[from]; {
 	case overdue == nil || status.Seats[from].State == member.StateFrozen:
+	case status.Seats[packet.To.Seat].State == member.StateRejoining:
+		// A member without a log admits nobody, and only repeats each peer's own state.
 	case overdue.serial != c.getOrderSerial(from):
 		c.absences.overdue[from] = nil
 	case overdue.observers.Has(packet.To.Seat) && c.state.Index == overdue.lastIndex &&
