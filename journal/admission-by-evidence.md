@@ -58,7 +58,7 @@ A replacement now counts only once the log has it (`TestWithdrawnReplacementRead
 - Two restarted members do not serve each other while one clock is ahead, until it is corrected or 4 members run.
 - Two sides of a partition in which neither has a quorum now meet again without an order. They have missed nothing.
 - Without a quorum, a member signs up to 2 receipts per peer and tick period.
-- The code is not shorter: the package and its adapter have about 720 lines, against 590. The log loses about 100.
+- The code is not shorter: the package and its adapter have about 750 lines, against 590. The log loses about 100.
 
 One corrupt member can still readmit an expired one, and [two cases with reset clocks](../docs/security.md#limits-without-a-fix) remain.
 Using the majority of the reachable clocks would end one of them, but 3 clocks that are ahead would then stop a restarted quorum.
