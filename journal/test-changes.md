@@ -801,3 +801,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 564ac70 | `TestRestoreKeepsADeletionThatWasScheduledAfterTheFork` reports the conflict before the deletion, because the first report now ends it. | As strict for the restore. |
 | 1c97dde | `TestImportVerifiesALogFromBeforeTheCheckpoint` and `TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint` must pass. The second tries 3 forgeries, and gives `--allow-earlier-checkpoint` instead of `--allow-unsigned`, as do the two tests of a lost checkpoint. | Stricter without `--allow-unsigned`. With it, a forgery still succeeds, which is a documented limit. |
 | aea7914 | `TestRebuiltLogServesACatchUpFromBeforeTheCheckpoint` is no expected failure, and moves from package `grouplog` to the simulator. | The corrupt peer omits links and certificates across two checkpoints of whole members. A checkpoint that an earlier release has logged is now a known limit, without a test. |
+| f14f603 | The checker expects no `expired` in the status of a member without a log (seed 950421). | The check was wrong: such a member admits nobody. |
