@@ -42,3 +42,12 @@ func TestCopyThatFollowsLinksKeepsTheOwner(t *testing.T) {
 	require.Equal(t, filepath.Join(destination, "node-4"), selectDirectory(destination, 4))
 	require.Equal(t, destination, selectDirectory(destination, 3))
 }
+
+func TestDamagedOwnerFileNamesNoOtherNode(t *testing.T) {
+	for _, content := range []string{"", "node-", "\xa5\xa5\xa5"} {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, ownerFileName), []byte(content), 0o600))
+		require.Equal(t, directory, selectDirectory(directory, 3))
+		require.Equal(t, filepath.Join(directory, "node-4"), selectDirectory(directory, 4))
+	}
+}
