@@ -39,6 +39,11 @@ A second model reviewed the design, and accepted signing from memory on two cond
 
 It suggested clearing the witness after a restoration. That was not done: after a removal on 4 members beside 3 that are down, the group would wait for an order.
 
+## A full rescue volume
+
+A second model removed the files of 7 nodes whose rescue volume was full. The remedy still advised a restart, and the stop logged its failed write and exited, so every key was lost.
+The remedy now warns, and the stop repeats the write until it succeeds or 4 peers give the proof. Writing to the old paths as a last resort would bring back the earlier shares on an old volume.
+
 ## Cost
 
 - A node whose keystore is missing waits for its restart even beside 4 healthy peers. It used to continue, which is what left earlier shares on the old volume.

@@ -184,6 +184,47 @@ func TestStopRightAfterARemovalOnAllMembersLosesNoKey(t *testing.T) {
 	c.requireSignatures(keys)
 }
 
+// removeFilesWithoutRescue removes the files of all nodes while no rescue copy can be written, and returns the function that ends this fault.
+func (c *cluster) removeFilesWithoutRescue() (repairRescueDirectories func()) {
+	getPath := func(node int) string { return filepath.Join(filepath.Dir(c.GetConfigPath(node)), "rescue") }
+	c.changeFiles(allNodes, func(node int) {
+		require.NoError(c.t, os.RemoveAll(getPath(node)))
+		require.NoError(c.t, os.WriteFile(getPath(node), nil, 0o600))
+		c.removeAllFiles(node)
+	})
+	return func() {
+		for _, node := range allNodes {
+			require.NoError(c.t, os.Remove(getPath(node)))
+		}
+	}
+}
+
+func TestRemedyNamesNoRestartWithoutARescueCopy(t *testing.T) {
+	c, _ := startClusterWithKeys(t)
+	repairRescueDirectories := c.removeFilesWithoutRescue()
+	require.Regexp(t, "^do not stop the node", c.waitForRemedy(0, "rescue_directory"))
+	repairRescueDirectories()
+	c.waitForRemedy(0, missingFilesRemedy)
+}
+
+func TestStopWaitsForTheRescueCopy(t *testing.T) {
+	c, keys := startClusterWithKeys(t)
+	repairRescueDirectories := c.removeFilesWithoutRescue()
+	stopErrors := make(chan error, 1)
+	go func() { stopErrors <- c.StopNodes(c.ctx) }()
+	for _, node := range allNodes {
+		c.waitForLog(node, "cannot update the rescue copy")
+	}
+	repairRescueDirectories()
+	require.NoError(t, <-stopErrors)
+	for _, node := range allNodes {
+		require.NotEmpty(t, c.listRescuedFiles(node, "keystore/*"))
+	}
+	c.applyFault(history.ActionStart, allNodes...)
+	c.waitForRecovery()
+	c.requireSignatures(keys)
+}
+
 func TestRescueCopyHasSharesOnlyWhileFewerThanFourPeersHoldThem(t *testing.T) {
 	c, keys := startClusterWithKeys(t)
 	c.changeFiles([]int{0}, c.removeAllFiles)

@@ -73,6 +73,8 @@ type driver struct {
 	loop      *eventloop.Loop
 	plane     controlPlane
 	lastError error
+	// rescueError is set while files are missing, and the last update of their rescue copy has failed.
+	rescueError error
 }
 
 func newDriver(self seat.Index, openPlane func() (controlPlane, error), observeMessage func(member.Envelope), logger *slog.Logger) *driver {

@@ -33,6 +33,7 @@ type suspension struct {
 
 // resolveMissingFiles returns nil if the node may open the stores at their paths. No rescue copy exists then, or n.files is nil.
 func (n *node) resolveMissingFiles() error {
+	n.driver.rescueError = nil
 	loss := n.files.RepairFiles()
 	switch cause := n.files.CheckPaths(); {
 	case cause == nil:
@@ -41,8 +42,8 @@ func (n *node) resolveMissingFiles() error {
 		}
 	case n.files.HasFilesAtPaths():
 		// The operator has put other files there, so the node continues as at a start.
-		if err := n.files.WriteRescueCopy(loss); err != nil {
-			return fmt.Errorf("%w: %w", errMissingFiles, errors.Join(cause, err))
+		if n.driver.rescueError = n.files.WriteRescueCopy(loss); n.driver.rescueError != nil {
+			return fmt.Errorf("%w: %w", errMissingFiles, errors.Join(cause, n.driver.rescueError))
 		}
 		n.closeFiles()
 	case loss.Keystore == nil && n.hasRecentProof():
@@ -68,9 +69,11 @@ func (n *node) holdMissingFiles(loss nodestore.Loss) error {
 		n.ring.SetServing(false)
 	}
 	if n.hasRecentProof() {
-		return n.files.ReduceRescueCopy(loss)
+		n.driver.rescueError = n.files.ReduceRescueCopy(loss)
+	} else {
+		n.driver.rescueError = n.files.WriteRescueCopy(loss)
 	}
-	return n.files.WriteRescueCopy(loss)
+	return n.driver.rescueError
 }
 
 // queryHolders returns the uptime in its query.
@@ -131,6 +134,13 @@ func (n *node) saveAndCloseFiles() {
 	}
 	defer n.closeFiles()
 	n.closeSuspendedMember()
+	// Each failed attempt has waited finalProofTimeout.
+	for !n.trySaveFiles() {
+	}
+}
+
+// trySaveFiles returns false if the process may still have the only copy of a file.
+func (n *node) trySaveFiles() bool {
 	loss := n.files.RepairFiles()
 	var err error
 	if loss.GetError() == nil {
@@ -139,10 +149,15 @@ func (n *node) saveAndCloseFiles() {
 		err = n.files.ReduceRescueCopy(loss)
 	} else if err == nil {
 		n.logger.Warn("stopping with a rescue copy, which the next start restores", "directory", n.config.getRescueDirectory(), "cause", loss.GetError())
+	} else {
+		n.logger.Error("cannot update the rescue copy, so the stop waits; free space in that directory or repair it; a second signal ends the process, and can lose its shares",
+			"directory", n.config.getRescueDirectory(), "error", err, "cause", loss.GetError())
+		return false
 	}
 	if err != nil {
 		n.logger.Error("cannot update the rescue copy before stopping", "error", err, "cause", loss.GetError())
 	}
+	return true
 }
 
 // waitForProof accepts only answers to a new query.

@@ -77,7 +77,10 @@ func (d *driver) describeFailure() member.Status {
 	d.overrideState(&status, member.StateStorageFailed, member.Alert{Name: AlertStorageFailed, Message: d.lastError.Error()})
 	status.WaitingFor = "working storage: " + d.lastError.Error()
 	status.Remedy = fmt.Sprintf("free disk space or repair the disk; the node reopens its stores every %s", d.reopenInterval)
-	if errors.Is(d.lastError, errMissingFiles) || errors.Is(d.lastError, vfs.ErrUnlinked) {
+	if d.rescueError != nil {
+		status.Remedy = "do not stop the node, whose memory may have the only copy of its shares; " +
+			"free space in its rescue_directory or repair that, and then follow the next remedy"
+	} else if errors.Is(d.lastError, errMissingFiles) || errors.Is(d.lastError, vfs.ErrUnlinked) {
 		status.Remedy = "put the files back at their paths; or if you moved them, configure their new paths and restart the node; " +
 			"or if they were removed, restart the node, which restores them from its rescue_directory or its peers"
 	}
