@@ -230,11 +230,19 @@ func TestRepairCompletesOnASlowLink(t *testing.T) {
 
 // Only 3 other members hold the shard, so the key is lost unless the lagging member applies its records.
 func TestRejoinKeepsTheRecordsOfIntactShardFiles(t *testing.T) {
+	requireRecordsOfIntactShardFiles(t, 0)
+}
+
+// The missed entries are enough for a compaction directly after the rejoin.
+func TestRejoinKeepsTheRecordsOfALongAbsence(t *testing.T) { requireRecordsOfIntactShardFiles(t, 10) }
+
+func requireRecordsOfIntactShardFiles(t *testing.T, missedTickCount int) {
 	for name, isUnmounted := range map[string]bool{"lost log store": false, "unmounted volume": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, onDemandSettings)
 			lagging, damaged := c.listFollowers()[0], c.listFollowers()[1:4]
 			c.refreshWithout(lagging)
+			c.AdvanceTime(time.Duration(missedTickCount) * c.Topology.Settings.GetTickPeriod())
 			killNodes(damaged...)
 			for _, node := range damaged {
 				require.True(t, node.DamageShard(c.keyID.Shard))
