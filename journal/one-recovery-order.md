@@ -30,6 +30,15 @@ A second model reviewed the rules before they were built, and found four faults 
 | The hold began at the loss. A key could be deleted and erased before the branch returned. | It begins at the order's entry. |
 | A member that postponed the discarding of its entries could discard ones that it had signed since. | It decides once, when it gets the order. |
 
+## What the simulator's forks found
+
+Of the 150 runs of `RunForkSeed` in 1,500 seeds, 3 never ended with 7 current members.
+
+| cause | fix |
+| --- | --- |
+| The order named a member whose share was lost, or of an epoch that only the abandoned logs had. The log forked with 3 shares on each branch. The former orders had the share check of a replacement. | The status lists each shard's epoch, and the plan requires 4 matching shares. A flag per member was tried first, and missed a member without a log that opened only some of its files. A list of missing shards missed a later file. |
+| Four members were halted by the conflict of a fifth. Its replacement has no log and never withdraws the conflict, so they could not log that order. | The conflict of a replaced or lost machine halts nothing. A second model found that it would then be forgotten, so a member stores it until the log holds every erasure. |
+
 ## What it costs
 
 - Erasure follows a deletion by one tick, and waits while only 4 members run.

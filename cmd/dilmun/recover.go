@@ -47,7 +47,7 @@ type fleetRecoverCommand struct {
 	MemberKeys []nodeMemberKey `name:"member-key" placeholder:"NODE:KEY" help:"The last member_key in a node's output, read on its own machine. A group whose logs lack member keys needs it for each node that is not declared lost."`
 
 	FromSnapshots bool `help:"Continue from the signed snapshots beside the shard files, if no log is as recent. That undoes the last seconds of changes, so the group signs nothing until fleet resume-signing."`
-	AllowNoShares bool `help:"Accept nodes without shard files. Keys with fewer than 4 shares are lost; do not mount the former volumes afterwards."`
+	AllowNoShares bool `help:"Accept nodes that lack shard files or shares. Keys with fewer than 4 shares are lost; do not mount the former volumes afterwards."`
 	AllowUnsigned bool `help:"Accept a state that no signature covers. A corrupt survivor can forge the keys' owners in it."`
 
 	AllowEarlierCheckpoint bool `help:"Accept a log that stopped before the last fleet checkpoint, and verify it by the checkpoint before."`

@@ -66,7 +66,7 @@ func (l *Log) getAwaitedPeers() seat.Set {
 		// A peer in a crash loop stays reachable, and would otherwise delay every entry by checkTimeout.
 		awaited |= l.Host.GetReachable() &^ l.unansweredPeers.Filter(func(i seat.Index) bool { return now-l.askedAt[i] >= checkTimeout })
 	}
-	return awaited &^ l.candidate.agreeing &^ l.Host.GetAwaitedSeats()
+	return awaited &^ l.candidate.agreeing &^ l.Host.GetDismissedSeats()
 }
 
 func (l *Log) sendChecks() {

@@ -111,7 +111,7 @@ func (h *testNode) GetUptime() time.Duration        { return h.network.uptime }
 func (h *testNode) EndsInEarlierFormat(uint64) bool { return false }
 func (h *testNode) HasCurrentFormat([]byte) bool    { return true }
 func (h *testNode) IsPastBarrier(uint64) bool       { return true }
-func (n *testNode) GetAwaitedSeats() seat.Set       { return 0 }
+func (n *testNode) GetDismissedSeats() seat.Set     { return 0 }
 func (h *testNode) GetUnstable() seat.Set           { return 0 }
 
 func (h *testNode) IsBetterConnected(_, _ seat.Index) bool { return false }

@@ -56,8 +56,8 @@ type Host interface {
 	CanBeCertified(index uint64, data []byte) bool
 	// GetReachable returns the authorized peers that sent a heartbeat recently.
 	GetReachable() seat.Set
-	// GetAwaitedSeats returns the peers whose logs an order has abandoned, and that have not returned. Their conflicts halt nothing.
-	GetAwaitedSeats() seat.Set
+	// GetDismissedSeats returns the peers whose logs an order has given up. Their conflicts halt nothing.
+	GetDismissedSeats() seat.Set
 	// GetUnstable returns the peers that should not lead, because they have just returned and a quorum has not.
 	GetUnstable() seat.Set
 	// IsBetterConnected reports whether candidate should replace a leader that reaches too few members.

@@ -2,6 +2,7 @@ package groupstate
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/sharing"
@@ -28,6 +29,11 @@ const erasureReportCount = seat.Threshold + 1
 // IsErasureHeld reports whether some shard erases nothing, because another branch of the log may use its slots.
 func (s *State) IsErasureHeld() bool {
 	return len(s.Abandonment.DisputedShards) > 0 || slices.ContainsFunc(s.Shards, func(shard *Shard) bool { return shard.ErasureHeldUntilMS > s.DelayClockMS })
+}
+
+// IsEveryShardHeld reports whether the hold that a reported conflict starts is in effect.
+func (s *State) IsEveryShardHeld() bool {
+	return !slices.ContainsFunc(s.Shards, func(shard *Shard) bool { return shard.ErasureHeldUntilMS != math.MaxInt64 })
 }
 
 // resumeErasure ends every hold if next orders that.

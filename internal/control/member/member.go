@@ -46,6 +46,7 @@ const (
 	rowRollback
 	// rowSnapshotTopology is the last topology whose checkpoint could verify the signed snapshot, while the present one cannot.
 	rowSnapshotTopology
+	rowConflict
 )
 
 // Member is the control plane of one seat.
@@ -273,6 +274,7 @@ func (m *Member) Tick() {
 	if isHeartbeatDue {
 		m.recordRunningIndexes()
 		m.measureFreeSpace()
+		m.recordConflict()
 	}
 	m.log.Tick(isHeartbeatDue)
 	m.observeCertification()
@@ -300,6 +302,10 @@ func (m *Member) Flush() (hasMore bool, err error) {
 		m.advanceRejoin()
 	}
 	if m.replica != nil {
+		// Advance forgets the conflicts with a candidate that it accepts.
+		if m.log.GetConflicts() != 0 {
+			m.recordConflict()
+		}
 		m.log.Advance()
 		if err := m.releaseOutbox(); err != nil {
 			return false, err

@@ -74,8 +74,6 @@ func (m *Member) getUnreturnedSeats() seat.Set {
 	return awaited & m.peers.seats
 }
 
-func (h host) GetAwaitedSeats() seat.Set { return h.m.getUnreturnedSeats() }
-
 // getAbandonedSeats returns the peers for which the restart check of this start does not wait.
 func (m *Member) getAbandonedSeats() seat.Set {
 	order := m.findOwnRecovery()
@@ -137,6 +135,7 @@ func (m *Member) buildRecoveryStatus() recovery.Status {
 		IsRefused: m.getRefusal() != "", IsDeclaredIntact: m.isDeclaredIntact(), State: m.getStoredState(),
 		Unreachable: m.peers.seats &^ m.peers.getReachable(), WithoutLog: m.peers.getReachable() &^ m.peers.getWithLog(),
 	}
+	status.LogEpochs, status.ShareEpochs = m.listEpochs()
 	if id, isFound := m.findRosterWithoutOwnKey(); isFound {
 		status.RosterWithoutKey = &id
 	}

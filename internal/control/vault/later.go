@@ -13,6 +13,17 @@ func (v *Vault) HasLaterFile(number uint32) bool {
 	return v.missing[number] && v.local[number].epoch > v.State.Shards[number].Epoch
 }
 
+// GetReachableEpoch returns the epoch of the share that the member has once it has applied the log, or 0 if it needs a repair.
+func (v *Vault) GetReachableEpoch(number uint32) uint64 {
+	switch {
+	case v.HasLaterFile(number):
+		return v.local[number].epoch
+	case v.missing[number]:
+		return 0
+	}
+	return v.State.Shards[number].Epoch
+}
+
 // BuildShareClaim returns the unsigned claim for such a file, or nil if it no longer opens.
 func (v *Vault) BuildShareClaim(number uint32) (claim *groupstate.ShareClaim) {
 	// No secret ends here, so no collection is due.

@@ -42,6 +42,10 @@ type Status struct {
 	IsRolledBack     bool `cbor:"8,keyasint,omitempty"`
 	IsDeclaredIntact bool `cbor:"9,keyasint,omitempty"`
 
+	// LogEpochs holds the epoch of each shard in the member's log. ShareEpochs holds that of its share, or 0; with a log, after all of its records.
+	LogEpochs   []uint64 `cbor:"21,keyasint,omitempty" json:"-"`
+	ShareEpochs []uint64 `cbor:"22,keyasint,omitempty" json:"-"`
+
 	// Unreachable holds the peers without a recent heartbeat, and WithoutLog the other members that lack a log.
 	Unreachable seat.Set `cbor:"10,keyasint,omitempty"`
 	WithoutLog  seat.Set `cbor:"11,keyasint,omitempty"`

@@ -101,7 +101,10 @@ func (g *GroupStatus) PlanRecovery(options RecoveryOptions) (*RecoveryPlan, erro
 		indexes = []uint64{order.State.Index}
 	}
 	order.SharedIndex = slices.Min(indexes)
-	return plan, g.checkLaterStates(named, max(slices.Max(indexes), order.State.Index))
+	if err := g.checkLaterStates(named, max(slices.Max(indexes), order.State.Index)); err != nil || order.Abandoned == 0 || options.AllowsNoShares {
+		return plan, err
+	}
+	return plan, g.checkHolders(named)
 }
 
 // selectMembers returns the members that can continue together, and sets plan.KeyRecovery.
