@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
@@ -86,7 +87,10 @@ func TestPrintedAbandonmentAppliesBesideAShardWithThreeShares(t *testing.T) {
 	waiting.Reboot()
 	waiting.Start()
 	c.AdvanceTime(10 * time.Second)
-	c.replaceAwaitedMachines(waiting, 0, 1, 2)
+	require.Contains(t, waiting.GetStatus().Remedy, recoveryRemedy)
+	_, err := c.PlanRecovery(fleetstatus.RecoveryOptions{})
+	require.ErrorContains(t, err, "--allow-no-shares")
+	c.replaceAbandonedMachines(fleetstatus.RecoveryOptions{AllowsNoShares: true}, 0, 1, 2)
 	startNodes(c.Nodes[:3]...)
 	c.AdvanceTime(recoveryTimeout)
 	require.Zero(t, waiting.GetStatus().Roster.Serials, "an abandonment alone gives up no shard")

@@ -43,7 +43,11 @@ func (c *cluster) declareIntact(nodes ...*simulator.Node) {
 // replaceAwaitedMachines follows the remedy of waiting, replaces the abandoned machines, and returns them, stopped.
 func (c *cluster) replaceAwaitedMachines(waiting *simulator.Node, seats ...seat.Index) (former []*simulator.Node) {
 	require.Contains(c.t, waiting.GetStatus().Remedy, recoveryRemedy)
-	plan, err := c.PlanRecovery(fleetstatus.RecoveryOptions{})
+	return c.replaceAbandonedMachines(fleetstatus.RecoveryOptions{}, seats...)
+}
+
+func (c *cluster) replaceAbandonedMachines(options fleetstatus.RecoveryOptions, seats ...seat.Index) (former []*simulator.Node) {
+	plan, err := c.PlanRecovery(options)
 	require.NoError(c.t, err)
 	c.SignRecovery(plan)
 	for _, index := range seats {
