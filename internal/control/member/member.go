@@ -39,7 +39,7 @@ import (
 const (
 	rowTopology uint64 = iota + 1
 	rowUptime
-	// rowAbsence holds an absence.Format4Record until it is converted.
+	// rowAbsence holds a migration.AbsenceRecord until it is converted.
 	rowAbsence
 	_ // Releases up to 9fe3d9d may have left a row here.
 	rowEvidence
