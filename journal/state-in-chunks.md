@@ -53,6 +53,8 @@ The hold on signing is a field of the topology, not of the state: a member needs
 
 A held signer first answered `unavailable`. The SDK then counted all 7 as down, and advised starting them, so it answers `key_disabled`.
 
+A model that tested the recovery found a disabling in no audit log: its line had waited in the lost `log.db`. The runbook had named only those logs, and now names the callers' own records.
+
 Acknowledging a creation only once it is in a signed snapshot would close the last gap, and add up to a second to each. It was not built: the gap needs the loss of 4 logs.
 
 ## Certificates from before the checkpoint

@@ -88,7 +88,7 @@ func (c *fleetRecoverCommand) Run(ctx context.Context, session *operatorSession)
 	}
 	held := slices.DeleteFunc(slices.Clone(confirmation.RecoveredGroups), func(group int) bool { return !session.Topology.Groups[group].IsSigningHeld })
 	if len(held) > 0 {
-		text += fmt.Sprintf("\nGroups %v sign nothing yet. Repeat the last changes in their audit logs, and run `dilmun fleet resume-signing --group G`.", held)
+		text += fmt.Sprintf("\nGroups %v sign nothing yet. Repeat their last changes from your own records, because the audit logs can lack them too. Then run `dilmun fleet resume-signing --group G`.", held)
 	}
 	if len(keyRecoveries) > 0 {
 		text += "\nRun `dilmun fleet checkpoint` now, so that every client can follow the recovered member keys."
