@@ -21,25 +21,9 @@ func (c *checker) sumOutages(start time.Duration, e event) time.Duration {
 	return c.groupOutages[getShardID(e.KeyID).group].sumOverlap(start, e.End)
 }
 
-// findDelayRestart returns the end of the last outage between start and the end of e that a recovery order ended, or 0.
-func (c *checker) findDelayRestart(start time.Duration, e event) (restartTime time.Duration) {
-	group := getShardID(e.KeyID).group
-	for _, outage := range c.groupOutages[group] {
-		if start <= outage.end && outage.start <= e.End && c.abandonments[group].overlapsRange(outage.start, outage.end) {
-			restartTime = min(outage.end, e.End)
-		}
-	}
-	return restartTime
-}
-
-// computeLatestDeadline bounds the deadline of w at the end of e. The ticks after a recovery order start its whole delay again.
+// computeLatestDeadline bounds the deadline of w at the end of e.
 func (c *checker) computeLatestDeadline(w *write, e event) time.Duration {
-	deadline := w.deadline + c.sumOutages(w.start, e)
-	if restartTime := c.findDelayRestart(w.start, e); restartTime != 0 {
-		delay := max(w.first.Delay, decodeOwner(w.pendingOwner).recoveryDelay)
-		return max(deadline, restartTime+deletionGrace+delay+c.sumOutages(restartTime, e))
-	}
-	return deadline
+	return w.deadline + c.sumOutages(w.start, e)
 }
 
 // isOverdue reports whether the deletion or recovery of w must be final at the start of e. The acknowledged
@@ -52,7 +36,7 @@ func (c *checker) isOverdue(m *keyModel, w *write, e event) bool {
 	for _, read := range m.confirmedReads {
 		// A read includes the earlier outages only if a tick has followed them.
 		deadline := getDeadline(w.first.Op, read.Keys[0])
-		if deadline != 0 && read.End < e.Start && c.isTickDue(read, w.end) && c.findDelayRestart(read.Start, e) == 0 {
+		if deadline != 0 && read.End < e.Start && c.isTickDue(read, w.end) {
 			latestDeadline = min(latestDeadline, deadline+c.sumOutages(read.Start, e))
 		}
 	}

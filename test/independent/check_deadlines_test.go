@@ -41,10 +41,7 @@ func TestDeadlinesMoveOnlyByOutages(t *testing.T) {
 		{name: "pending after the extension", pausedCount: 4, readDelay: time.Hour, extension: outage, expectedFinding: "still pending"},
 		{name: "excessive extension", pausedCount: 4, extension: outage + 3*time.Second, expectedFinding: "moved to"},
 		{name: "extension with a quorum", pausedCount: 3, extension: 3 * time.Second, expectedFinding: "moved to"},
-		{name: "restart by a recovery order", pausedCount: 4, scenario: "reboot_and_replace", extension: time.Minute + outage, cancelOffset: time.Minute + outage},
 		{name: "restart without a recovery order", pausedCount: 4, scenario: "group_crash", extension: time.Minute + outage, expectedFinding: "moved to"},
-		{name: "extension beyond a restart", pausedCount: 4, scenario: "reboot_and_replace", extension: 3 * time.Minute, expectedFinding: "moved to"},
-		{name: "cancellation after a restarted delay", pausedCount: 4, scenario: "reboot_and_replace", cancelOffset: 3 * time.Minute, expectedFinding: "cancelled after"},
 		{name: "outage of another group", firstNode: groupSize, pausedCount: 4, extension: outage, expectedFinding: "moved to"},
 		{name: "outage before the request", pausedCount: 4, isOutageBeforeRequest: true, extension: outage, expectedFinding: "moved to"},
 	} {

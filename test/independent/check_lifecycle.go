@@ -108,7 +108,10 @@ func (c *checker) checkLifecycles() {
 			model.confirmedReads = append(model.confirmedReads, e)
 		}
 	}
-	for _, model := range models {
+	for keyID, model := range models {
+		for _, scenario := range c.abandonments[getShardID(keyID).group] {
+			model.addAborts(scenario)
+		}
 		c.addCompletions(model)
 	}
 	for _, e := range requests {

@@ -26,6 +26,35 @@ func (m *keyModel) getPendingOwner(e event) []byte {
 	return set.encodeValue()
 }
 
+// addAborts adds the writes by which a scenario that loses a log ends the key's deletion and recovery.
+func (m *keyModel) addAborts(scenario interval) {
+	m.state = m.appendAborts(m.state, scenario, "schedule_deletion", "cancel_deletion", func(key keyRecord) bool { return key.State == "disabled" })
+	m.recovery = m.appendAborts(m.recovery, scenario, "start_recovery", "cancel_recovery", func(key keyRecord) bool { return len(key.PendingOwner) == 0 })
+}
+
+// appendAborts adds a write of abortOp for each write of startOp that may be the latest during the scenario. The first confirmed read that shows
+// an abort acknowledges it. So does the end of the scenario, if the delay was certainly pending throughout.
+func (m *keyModel) appendAborts(writes register, scenario interval, startOp, abortOp string, isAborted func(keyRecord) bool) register {
+	result := writes
+	for _, pending := range writes {
+		if pending.first.Op != startOp || !writes.hasCandidate(event{Start: scenario.start, End: scenario.end}, func(w *write) bool { return w == pending }) {
+			continue
+		}
+		abort := &write{interval: interval{max(scenario.start, pending.start), endOfTime}, first: event{Op: abortOp}}
+		if pending.end < scenario.start && pending.deadline > scenario.end &&
+			!writes.hasCandidate(event{Start: scenario.start, End: scenario.end}, func(w *write) bool { return w != pending }) {
+			abort.end = scenario.end
+		}
+		for _, read := range m.confirmedReads {
+			if read.Start > pending.end && read.End >= abort.start && isAborted(read.Keys[0]) {
+				abort.end = min(abort.end, read.End)
+			}
+		}
+		result = append(result, abort)
+	}
+	return result
+}
+
 // addCompletions adds a write of the owner for each recovery that may still be pending when its delay ends.
 // The first confirmed read of the new owner acknowledges that write.
 func (c *checker) addCompletions(m *keyModel) {

@@ -116,3 +116,13 @@ func TestCheckerAcceptsACompletedRecovery(t *testing.T) {
 	require.Empty(t, result.findings)
 	require.Equal(t, 1, result.noteCounts["completed recoveries"])
 }
+
+func TestCheckerRequiresThatALostLogEndsARecovery(t *testing.T) {
+	for _, pendingOwner := range [][]byte{nil, recoveredSet} {
+		f := newFixture()
+		f.startRecovery(recoveryOwner)
+		f.addEvent(event{Op: "scenario", Label: "reboot_and_replace"})
+		f.readOwners(firstSet, pendingOwner)
+		require.Equal(t, pendingOwner == nil, len(checkHistory(f.events).findings) == 0)
+	}
+}

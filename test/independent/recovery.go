@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -69,7 +70,11 @@ func (w *workload) runRecovery(ctx context.Context, random *rand.Rand, group int
 				changeKey(ending, set.recoveryOwner, candidates[4])
 			}
 		}
-		w.sendRequest(event{Op: "get_key", Route: pickItem(random, routeSDK, routeAgent), KeyID: key.KeyID})
+		read := w.sendRequest(event{Op: "get_key", Route: pickItem(random, routeSDK, routeAgent), KeyID: key.KeyID})
+		// The loss of a log ends a pending recovery.
+		if read.IsConfirmed && (ending == "" || round < endingRound) && len(read.Keys[0].PendingOwner) == 0 && bytes.Equal(read.Keys[0].Owner, key.Owner) {
+			changeKey("start_recovery", set.recoveryOwner, candidates[3])
+		}
 		request := newSignRequest(random, key, 0)
 		request.SigningOwner = pickItem(random, request.SigningOwner, candidates[3], set.recoveryOwner)
 		w.sendRequest(request)

@@ -317,9 +317,11 @@ func (w *workload) runDeletion(ctx context.Context, random *rand.Rand, group int
 	}
 	w.storeKeys(created, false)
 	key := created[0]
-	scheduled := w.sendRequest(event{Op: "schedule_deletion", Route: routeJSON, KeyID: key.KeyID, SigningOwner: pickSigner(random, key.Owner),
-		Delay: minDeletionDelay, ExpiresAtMs: time.Now().Add(15 * time.Second).UnixMilli()})
-	if scheduled.Code == "" {
+	scheduleDeletion := func() event {
+		return w.sendRequest(event{Op: "schedule_deletion", Route: routeJSON, KeyID: key.KeyID, SigningOwner: pickSigner(random, key.Owner),
+			Delay: minDeletionDelay, ExpiresAtMs: time.Now().Add(15 * time.Second).UnixMilli()})
+	}
+	if scheduleDeletion().Code == "" {
 		w.expectRefusedCreation(request, "key_disabled")
 	}
 	for key.State != "deleted" {
@@ -328,7 +330,10 @@ func (w *workload) runDeletion(ctx context.Context, random *rand.Rand, group int
 		}
 		w.sendRequest(newSignRequest(random, key, 0))
 		if read := w.sendRequest(event{Op: "get_key", Route: routeSDK, KeyID: key.KeyID}); read.IsConfirmed {
-			key.State = read.Keys[0].State
+			// The loss of a log ends a pending deletion.
+			if key.State = read.Keys[0].State; key.State == "disabled" {
+				scheduleDeletion()
+			}
 		}
 	}
 	w.sendRequest(event{Op: "cancel_deletion", Route: routeJSON, KeyID: key.KeyID})
