@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -46,7 +48,7 @@ type branchDifference struct {
 	// KeyID is empty for a name whose key is in another group.
 	KeyID   string `json:"key_id,omitempty"`
 	Message string `json:"message"`
-	isLoss  bool
+	reason  recovery.Difference
 }
 
 func (d branchDifference) String() string {
@@ -66,15 +68,23 @@ func (c *nodeRestoreKeysCommand) Run(ctx context.Context, session *operatorSessi
 	if err != nil {
 		return err
 	}
+	// The gravest differences come last, because each restored key can have a line.
+	slices.SortStableFunc(differences, func(a, b branchDifference) int { return cmp.Compare(b.reason, a.reason) })
 	for _, difference := range differences {
 		fmt.Fprintln(os.Stderr, "dilmun:", difference)
 	}
-	ids := []string{}
+	ids, enabledIDs := []string{}, []string{}
+	var lines []string
 	for _, part := range branch.SplitRestoreItems(missing, groupstate.MaxRestorePartSize) {
 		var partIDs []string
 		for _, item := range part.Items {
 			for _, record := range item.Records {
-				partIDs = append(partIDs, branch.GetRecordID(record).String())
+				id := branch.GetRecordID(record).String()
+				if partIDs = append(partIDs, id); record.Record.State == keyring.KeyEnabled {
+					enabledIDs, lines = append(enabledIDs, id), append(lines, id)
+				} else {
+					lines = append(lines, id+" (not enabled on the lost branch)")
+				}
 			}
 		}
 		if err := session.RestoreKeys(group, topology.KeyRestore{KeyCount: len(partIDs), Data: codec.Marshal(part)}); err != nil {
@@ -93,12 +103,12 @@ func (c *nodeRestoreKeysCommand) Run(ctx context.Context, session *operatorSessi
 	if err := session.endErasureHold(ctx, group); err != nil {
 		return err
 	}
-	if err := session.app.printResult(object{"key_ids": ids, "differences": differences},
-		"The lost branch ends at index %d. The group has added what it lacked of these %d keys and their names. An added key is disabled; check its owner, and enable it.\n%s",
-		branch.Index, len(ids), strings.Join(ids, "\n")); err != nil {
+	if err := session.app.printResult(object{"key_ids": ids, "enabled_key_ids": enabledIDs, "differences": differences},
+		"The lost branch ends at index %d. The group has added what it lacked of these %d keys and their names. An added key is disabled; if it was enabled, check its owner, and enable it.\n%s",
+		branch.Index, len(ids), strings.Join(lines, "\n")); err != nil {
 		return err
 	}
-	if lossCount := countMatches(differences, func(d branchDifference) bool { return d.isLoss }); lossCount > 0 {
+	if lossCount := countMatches(differences, func(d branchDifference) bool { return d.reason.IsLoss() }); lossCount > 0 {
 		return fmt.Errorf("%d of the differences above are keys or names that cannot be restored", lossCount)
 	}
 	return nil
@@ -176,7 +186,7 @@ func (s *operatorSession) compareBranch(ctx context.Context, branch *groupstate.
 			missing = append(missing, part.Items[position])
 		}
 		for _, found := range comparison.Differences {
-			difference := branchDifference{Message: advice.DescribeDifference(found.Reason), isLoss: found.Reason.IsLoss()}
+			difference := branchDifference{Message: advice.DescribeDifference(found.Reason), reason: found.Reason}
 			if records := part.Items[found.Item].Records; len(records) > 0 {
 				difference.KeyID = branch.GetRecordID(records[found.Record]).String()
 			}

@@ -52,7 +52,7 @@ type RestoreComparison struct {
 	Differences  []RestoreDifference `cbor:"2,keyasint,omitempty"`
 }
 
-// RestoreDifference has the Record 0 for an item without records.
+// RestoreDifference has the Record 0 for an item without records. A record can have one for its names, and one for its changes.
 type RestoreDifference struct {
 	_            struct{} `cbor:",toarray"`
 	Item, Record int
@@ -117,7 +117,7 @@ func (s *State) planRestore(item *RestoreItem) *restorePlan {
 		case !canHold:
 			plan.reasons[i] = recovery.LacksShard
 		case index != notFound:
-			plan.reasons[i] = s.compareRecord(source, index)
+			plan.reasons[i] = s.findRecordLoss(source, index)
 		default:
 			if plan.addedRecords = append(plan.addedRecords, i); s.Shards[source.Shard].ErasureEpochs[int(source.Slot)] != 0 && source.Record.State != keyring.KeyDeleted {
 				plan.reasons[i] = recovery.IsDeleted
@@ -128,17 +128,28 @@ func (s *State) planRestore(item *RestoreItem) *restorePlan {
 	return plan
 }
 
+// findRecordLoss returns why the group's record at index cannot serve the clients of source, or 0.
+func (s *State) findRecordLoss(source *BranchRecord, index int) recovery.Difference {
+	switch present := s.Shards[source.Shard].Slots[index]; {
+	case present.Scheme != source.Record.Scheme:
+		return recovery.IsReassigned
+	case present.State == keyring.KeyDeleted && source.Record.State != keyring.KeyDeleted && !isPendingDeletion(source.Record):
+		return recovery.IsDeleted
+	}
+	return 0
+}
+
+// compareRecord compares the state, the owner and the pending recovery of source with those of the group's record at index.
 func (s *State) compareRecord(source *BranchRecord, index int) recovery.Difference {
 	shard := s.Shards[source.Shard]
 	// An outage postpones a deadline, so only an earlier one than the branch's is a difference.
 	pending, sourcePending := cmp.Or(shard.Recoveries[index], &keyring.Recovery{}), cmp.Or(source.Recovery, &keyring.Recovery{})
 	switch present := shard.Slots[index]; {
-	case present.Scheme != source.Record.Scheme:
-		return recovery.IsReassigned
-	case present.State == keyring.KeyDeleted && source.Record.State != keyring.KeyDeleted && !isPendingDeletion(source.Record):
-		return recovery.IsDeleted
-	case present.State != source.Record.State || !slices.Equal(present.Owner, source.Record.Owner) || !slices.Equal(pending.Owner, sourcePending.Owner),
-		isPendingDeletion(present) && present.DeleteAtMS < source.Record.DeleteAtMS, pending.RecoverAtMS < sourcePending.RecoverAtMS:
+	case !slices.Equal(present.Owner, source.Record.Owner) || !slices.Equal(pending.Owner, sourcePending.Owner), pending.RecoverAtMS < sourcePending.RecoverAtMS:
+		return recovery.HasOtherRecord
+	case present.State == keyring.KeyDisabled && source.Record.State == keyring.KeyEnabled:
+		return recovery.IsDisabled
+	case present.State != source.Record.State, isPendingDeletion(present) && present.DeleteAtMS < source.Record.DeleteAtMS:
 		return recovery.HasOtherRecord
 	}
 	return 0
@@ -199,8 +210,14 @@ func (s *State) CompareBranch(part *RestorePart) (comparison RestoreComparison) 
 			}
 		}
 		for record, reason := range plan.reasons {
-			if reason != 0 {
-				comparison.Differences = append(comparison.Differences, RestoreDifference{Item: position, Record: record, Reason: reason})
+			var change recovery.Difference
+			if record < len(plan.indexes) && plan.indexes[record] != notFound && reason != recovery.IsDeleted && reason != recovery.IsReassigned {
+				change = s.compareRecord(&item.Records[record], plan.indexes[record])
+			}
+			for _, found := range []recovery.Difference{reason, change} {
+				if found != 0 {
+					comparison.Differences = append(comparison.Differences, RestoreDifference{Item: position, Record: record, Reason: found})
+				}
 			}
 		}
 	}

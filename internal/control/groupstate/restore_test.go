@@ -352,3 +352,37 @@ func TestRestoreNamesEveryBatchOfACreationOfRelease51e2c67(t *testing.T) {
 	require.Equal(t, differences{keys.GetKey(1).ID: recovery.HasUnsureRoute, keys.GetKey(2).ID: recovery.HasUnsureRoute}, f.restoreBranch(lost))
 	require.Equal(t, keys.GetKey(1).ID, f.findKeyID(f.State, "bulk", ""))
 }
+
+// listDifferences returns the reasons that a comparison with branch gives for the key id.
+func (f *fixture) listDifferences(branch *groupstate.State, id keyid.ID) (reasons []recovery.Difference) {
+	for _, part := range branch.SplitRestoreItems(branch.ListRestoreItems(), groupstate.MaxRestorePartSize) {
+		for _, difference := range f.State.CompareBranch(&part).Differences {
+			if records := part.Items[difference.Item].Records; len(records) > 0 && branch.GetRecordID(records[difference.Record]) == id {
+				reasons = append(reasons, difference.Reason)
+			}
+		}
+	}
+	return reasons
+}
+
+func TestDifferenceOfANameHidesNoLostChangeOfItsKey(t *testing.T) {
+	for _, nameReason := range []recovery.Difference{recovery.GainsName, recovery.LacksName} {
+		f := newFixture(t, testScope)
+		f.requireCommands(f.buildNamedStep("signup", "", 0))
+		f.keyID = f.findKeyID(f.State, "signup", "")
+		lost := f.cloneState(t)
+		applyCommands(t, lost, groupstate.FormatVersion, f.buildNamedStep("signup", "alice", 0), f.buildKeyRequest(auth.DisableKey))
+		if nameReason == recovery.LacksName {
+			f.requireCommands(f.buildNamedStep("", "alice", 0))
+		}
+		require.Equal(t, []recovery.Difference{nameReason, recovery.HasOtherRecord}, f.listDifferences(lost, f.keyID))
+	}
+}
+
+func TestRepeatedRestoreTellsARestoredKeyFromALostChange(t *testing.T) {
+	f := newFixture(t, testScope)
+	lost := f.cloneState(t)
+	applyCommands(t, lost, groupstate.FormatVersion, f.buildNamedStep("lost", "", 0), f.buildKeyRequest(auth.DisableKey))
+	f.restoreBranch(lost)
+	require.Equal(t, differences{f.keyID: recovery.HasOtherRecord, f.findKeyID(lost, "lost", ""): recovery.IsDisabled}, f.restoreBranch(lost))
+}

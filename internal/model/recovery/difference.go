@@ -21,7 +21,9 @@ const (
 	GainsName
 	// HasOtherRecord is for a key that has another state, owner or pending recovery in the group.
 	HasOtherRecord
+	// IsDisabled is for a key that differs only in being disabled in the group and enabled on the branch, as each restored key is.
+	IsDisabled
 )
 
 // IsLoss reports whether a client of the lost branch may not get its key back.
-func (d Difference) IsLoss() bool { return d != GainsName && d != HasOtherRecord }
+func (d Difference) IsLoss() bool { return d < GainsName }

@@ -83,6 +83,7 @@ var differenceTexts = map[recovery.Difference]string{
 	recovery.HasUnsureRoute: "gets its label or request ID back, but an earlier release may have led that to another group; check it with a lookup",
 	recovery.GainsName:      "gets a further label or request ID, and may then have two labels",
 	recovery.HasOtherRecord: "has another state, owner or pending recovery on the lost branch, and the group keeps its own; repeat any lost change from the audit log",
+	recovery.IsDisabled:     "is disabled, as each restored key is, and was enabled on the lost branch",
 }
 
 // DescribeDifference completes a sentence about a key or a name of a lost branch.
