@@ -54,7 +54,11 @@ func runSuite(m *testing.M) error {
 	if executable, err = processtest.BuildBinary(directory, testenv.HasRaceDetector()); err != nil {
 		return err
 	}
-	if corePool, err = processtest.NewCorePool(executable); err != nil {
+	coresPerCluster := processtest.DeadlineCoreCount
+	if testenv.HasRaceDetector() {
+		coresPerCluster = processtest.PlainCoreCount
+	}
+	if corePool, err = processtest.NewCorePool(executable, coresPerCluster); err != nil {
 		return err
 	}
 	if *isECDSAForced || runtime.GOMAXPROCS(0) >= minECDSACoreCount && !testenv.HasRaceDetector() {

@@ -10,8 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// coresPerCluster lets 7 nodes renew their ECDSA setups well within the deadline of a request.
-const coresPerCluster = 5
+// The cores of one cluster.
+const (
+	// DeadlineCoreCount lets 7 nodes renew their ECDSA setups well within the deadline of a request, also under load.
+	DeadlineCoreCount = 5
+	// PlainCoreCount is for tests that assert no deadline under load.
+	PlainCoreCount = 4
+)
 
 // CorePool divides the cores of this process among the clusters that run at once, so that no test starves another's nodes.
 type CorePool struct {
@@ -20,12 +25,12 @@ type CorePool struct {
 }
 
 // NewCorePool writes its scripts beside binary.
-func NewCorePool(binary string) (*CorePool, error) {
+func NewCorePool(binary string, coresPerCluster int) (*CorePool, error) {
 	cores, err := listCores()
 	if err != nil {
 		return nil, fmt.Errorf("list the cores of this process: %w", err)
 	}
-	coreSets := partitionCores(cores)
+	coreSets := partitionCores(cores, coresPerCluster)
 	pool := &CorePool{executables: make(chan string, len(coreSets))}
 	for index, coreSet := range coreSets {
 		path := filepath.Join(filepath.Dir(binary), fmt.Sprint("dilmun-cores-", index))
@@ -43,7 +48,7 @@ func NewCorePool(binary string) (*CorePool, error) {
 func getNodeProcessorCount(cores []int) int { return (4*len(cores) + 6) / 7 }
 
 // partitionCores returns disjoint sets of at least coresPerCluster cores, or one set of all.
-func partitionCores(cores []int) [][]int {
+func partitionCores(cores []int, coresPerCluster int) [][]int {
 	coreSets := make([][]int, max(len(cores)/coresPerCluster, 1))
 	for index := range coreSets {
 		coreSets[index] = cores[index*len(cores)/len(coreSets) : (index+1)*len(cores)/len(coreSets)]

@@ -8,10 +8,11 @@ import (
 )
 
 func TestCoreSetsAreDisjointAndLargeEnough(t *testing.T) {
+	const coresPerCluster = DeadlineCoreCount
 	var cores []int
 	for core := range 70 {
 		cores = append(cores, 2*core)
-		coreSets := partitionCores(cores)
+		coreSets := partitionCores(cores, coresPerCluster)
 		require.Equal(t, cores, slices.Concat(coreSets...))
 		for _, coreSet := range coreSets {
 			require.GreaterOrEqual(t, len(coreSet), min(coresPerCluster, len(cores)))
