@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
@@ -125,7 +126,7 @@ func TestKeyOfAForkedLogIsRestoredWithItsOwnerAndRequestID(t *testing.T) {
 	logPath := findArchive(c.GetDataDirectory(4), "log.db")
 	_, stderr, err := c.runCommand("node", "restore-keys", "5", logPath)
 	require.Error(t, err)
-	require.Contains(t, stderr, "is not a whole log store of node 5")
+	require.Contains(t, stderr, "is not a whole log store or snapshot of node 5")
 	for _, command := range []string{"restore-keys", "import-keys"} {
 		c.requireCommand(nil, "node", command, "4", logPath)
 	}
@@ -162,6 +163,7 @@ func TestRecoveryKeepsTheShardOfAnAbsentLog(t *testing.T) {
 	for _, node := range lost {
 		c.removeLogCopy(node)
 		require.NoError(t, os.Remove(filepath.Join(c.GetDataDirectory(node), "log.db")))
+		require.NoError(t, os.RemoveAll(filepath.Join(c.GetDataDirectory(node), "shards", "chunks", snapshot.PointerName)))
 	}
 	c.applyFault(history.ActionStart, 0, 1, 2, 3, 4, 5)
 	for _, node := range lost {
