@@ -796,9 +796,10 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 1319173 | `TestPasskeyExampleKeepsTheRecoveryCodeOfALostResponse` loses only the line with the wallet, because the statements to sign now precede it. | As strict. |
 | 857bd7e, 7e5f20c | Twelve expected failures now pin [known limits](limits-without-a-fix.md), through `testenv.ExpectLimit`. `TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` is new. | No assertion changed. |
 | 3b0a6bd | [One recovery order](one-recovery-order.md). Deleted with the holds, merges and orders that they tested: `TestContradictedRemedyAbandonsNoLog`, `TestDeletionBeforeAnImportErasesNoKeyOfTheOtherBranch`, `TestDescriptionShowsARepeatedKeyImport`, `TestDescriptionWarnsOfASecondAdoption`, `TestFirstRefreshErasesAKeyThatWasCreatedAfterAPowerCut`, `TestForkFlagIsSigned`, `TestImportFailsAndNamesAKeyThatArrivesAsDeleted`, `TestImportKeepsADeletionThatAnEarlierReleaseScheduledAfterTheFork`, `TestImportReplacesOnlyAConfirmedImport`, `TestImportReportsANameThatAnEarlierReleasePassedToAnotherGroup`, `TestImportRestoresTheLabelOfAnOlderKeyWithoutAdmin`, `TestKeyAvoidsHeldSlotsAfterARebootThatKeepsTheLeader`, `TestKeyOfAForkedLogIsImportedWithItsOwnerAndRequestID`, `TestLaterOrderKeepsAnImportUntilItsGroupHasAppliedIt`, `TestMemberBehindCompactionAsksForAnAbandonmentWhileCatchingUp`, `TestOneFalseStatusTurnsNoReplacementIntoAnAbandonment`, `TestOneMemberDoesNotChooseTheIndexOfAnAbandonment`, `TestOrdersRecoverTheMemberKeysOfFourLostLogs`, `TestPowerCutIsReportedOnce`, `TestPowerCutPostponesTheErasureOfNoKeyFromBeforeOrAfterIt`, `TestRemedyOfOneMemberAbandonsNoLogOfAGroupWithAQuorum`, `TestRemedyOfOneMemberSelectsNoOldRosterAndSkipsNoConfirmation`, `TestReplacementAwaitsAgreementOnEveryAwaitedLog`, `TestRestartOfThreeHostsAtATimePostponesNoErasure`, `TestSavedImportBlocksNoImportIntoAnotherGroup`, `TestSharedIndexIsNotPastTheForkAfterASecondRecoveryOrder`. | Their fault sequences are now in `groupstate/abandonment_test.go`, `groupstate/restore_test.go`, `scenario/recoveryorder_test.go` and the tests of the commands. A second model compared them, and found one without a counterpart, which 564ac70 added. |
-| 3b0a6bd | Deleted without a counterpart, because a restore no longer changes a record: `TestDeletionHoldEndsWithoutALostCancellation`, `TestErasureOfASlotThatAnotherBranchMayUseIsPostponed`, `TestImportCancelsNoDeletionThatWasScheduledAfterTheOrder`, `TestImportNamesALostCancellationAndALostRecovery`, `TestImportOfALogFromBeforeADeletionDoesNotCancelIt`, `TestImportOfALongerBranchCancelsNoDeletionBetweenTwoOrders`, `TestImportRestoresACancellationAfterARecoveryOrderOfAnEarlierFormat`, `TestImportRestoresACancellationAfterAnUnnoticedFork`, `TestImportRestoresACancellationAfterTheImportOfAnotherBranch`, `TestImportRestoresACancellationBeforeManyLaterDeletions`, `TestImportRestoresACancellationOfAnEarlierFormat`, `TestImportRestoresADeletionThatTheLostBranchPostponed`, `TestImportRestoresAKeyWhoseDeletionTheLostBranchCancelled`. Their copies in `format4` test only the replay of old logs, as do those of the 21 other deleted tests of `groupstate`. | Weaker for a deletion that completes before any order or conflict. Otherwise the log itself ends the deletion, which `TestLossOfALogEndsEachSuspendedDelay` and `TestFirstConflictWithoutAnOrderEndsEachDelay` check. |
+| 3b0a6bd | Deleted without a counterpart, because a restore no longer changes a record: `TestImportCancelsNoDeletionThatWasScheduledAfterTheOrder`, `TestImportNamesALostCancellationAndALostRecovery`, `TestImportOfALogFromBeforeADeletionDoesNotCancelIt`, `TestImportOfALongerBranchCancelsNoDeletionBetweenTwoOrders`, `TestImportRestoresACancellationAfterARecoveryOrderOfAnEarlierFormat`, `TestImportRestoresACancellationAfterAnUnnoticedFork`, `TestImportRestoresACancellationAfterTheImportOfAnotherBranch`, `TestImportRestoresACancellationBeforeManyLaterDeletions`, `TestImportRestoresACancellationOfAnEarlierFormat`, `TestImportRestoresADeletionThatTheLostBranchPostponed`, `TestImportRestoresAKeyWhoseDeletionTheLostBranchCancelled`. Their copies in `format4` test only the replay of old logs, as do those of the other deleted tests of `groupstate`. | Weaker for a deletion that completes before any order or conflict. Otherwise the log itself ends the deletion, which `TestLossOfALogEndsEachSuspendedDelay` and `TestFirstConflictWithoutAnOrderEndsEachDelay` check. |
 | 3b0a6bd | `TestDeletionAfterARestoreOfFourDisksErasesNoKeyOfTheLostBranch` expects a documented limit. `TestNextRefreshErasesTheSharesOfADeletedKey` waits one more tick. `TestMembersAdoptASnapshotOfAnEarlierFormat` and the tests of a due delay expect that the loss of a log ends it. The simulator's operator and `test/independent` give `fleet recover`, and the simulator's checker permits `delays_cancelled`. | The first is weaker, as the design decided. The others follow the new rules. |
 | 564ac70 | `TestRestoreKeepsADeletionThatWasScheduledAfterTheFork` reports the conflict before the deletion, because the first report now ends it. | As strict for the restore. |
 | 1c97dde | `TestImportVerifiesALogFromBeforeTheCheckpoint` and `TestSoleSurvivorCannotForgeAnOwnerAfterACheckpoint` must pass. The second tries 3 forgeries, and gives `--allow-earlier-checkpoint` instead of `--allow-unsigned`, as do the two tests of a lost checkpoint. | Stricter without `--allow-unsigned`. With it, a forgery still succeeds, which is a documented limit. |
 | aea7914 | `TestRebuiltLogServesACatchUpFromBeforeTheCheckpoint` is no expected failure, and moves from package `grouplog` to the simulator. | The corrupt peer omits links and certificates across two checkpoints of whole members. A checkpoint that an earlier release has logged is now a known limit, without a test. |
 | f14f603 | The checker expects no `expired` in the status of a member without a log (seed 950421). | The check was wrong: such a member admits nobody. |
+| d2bcb87 | The independent check requires that a lost log ends each pending delay. The 3 cases of `TestDeadlinesMoveOnlyByOutages` in which an order restarts one are deleted. In the next commit to it, `TestRecoveryKeepsTheShardOfAnAbsentLog` also removes the signed snapshots of the 4 lost logs. | The check follows the new rule. The test keeps its assertions. |
