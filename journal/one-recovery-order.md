@@ -38,6 +38,10 @@ Of the 150 runs of `RunForkSeed` in 1,500 seeds, 3 never ended with 7 current me
 | --- | --- |
 | The order named a member whose share was lost, or of an epoch that only the abandoned logs had. The log forked with 3 shares on each branch. The former orders had the share check of a replacement. | The status lists each shard's epoch, and the plan requires 4 matching shares. A flag per member was tried first, and missed a member without a log that opened only some of its files. A list of missing shards missed a later file. |
 | Four members were halted by the conflict of a fifth. Its replacement has no log and never withdraws the conflict, so they could not log that order. | The conflict of a replaced or lost machine halts nothing. A second model found that it would then be forgotten, so a member stores it until the log holds every erasure. |
+| The member that signed both branches returned to the abandoned one, and halted the recovered log. Some members ran ahead, so its replacement was refused. | While a log awaits abandoned seats, no peer on another certified branch halts it. An abandoned peer's roster freezes none of its members. |
+| Each branch had 3 members, and the seventh had no log. No status had a remedy. | The status names the branch to stop. If that member has also lost its share, the other branch's members rejoin with theirs. |
+
+One case remains. A restored member's earlier share counts, although it may be unable to open the later records. Counting no earlier share refused three recoveries that tests require.
 
 ## What it costs
 

@@ -6,10 +6,13 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// GetDismissedSeats includes replaced and lost machines, which would never withdraw a conflict.
+// GetDismissedSeats includes replaced and lost machines, which would never withdraw a conflict. While this
+// log awaits abandoned seats, an order has chosen it over every other branch, whichever members follow those.
 func (h host) GetDismissedSeats() seat.Set {
 	m := h.m
-	return m.getUnreturnedSeats() | m.peers.seats.Filter(func(i seat.Index) bool { return m.topology.getOrders(i).Lost || m.authority.isBeingReplaced(i) })
+	return m.getUnreturnedSeats() | m.peers.seats.Filter(func(i seat.Index) bool {
+		return m.topology.getOrders(i).Lost || m.authority.isBeingReplaced(i) || m.state.Abandonment.Awaited != 0 && m.claimsOtherBranch(i)
+	})
 }
 
 // recordConflict stores that a peer has claimed another branch, until the log holds every erasure.

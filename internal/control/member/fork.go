@@ -1,6 +1,8 @@
 package member
 
 import (
+	"fmt"
+
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
@@ -47,4 +49,14 @@ func (m *Member) isOnMinorityBranch() bool {
 // isOnOtherBranch reports whether the last heartbeat of an authorized peer contradicts this member's certified log.
 func (m *Member) isOnOtherBranch(index seat.Index) bool {
 	return m.findContradictedAnchor(index) != nil && m.authority.isPeerAuthorized(index)
+}
+
+// explainMinorityBranch names the members to stop, so that a recovery order can give a member without a log to this branch.
+func (m *Member) explainMinorityBranch() (waitingFor, remedy string) {
+	nodes := m.listNodes(m.getForkedPeers())
+	waitingFor = fmt.Sprintf("a quorum on one branch of the log: nodes %v report another", nodes)
+	if m.hasUnloggedRecovery() && m.topology.getRecovery().Abandoned.Has(m.config.Seat) {
+		return waitingFor, "follow the remedies of those nodes, because the last recovery order has abandoned this one"
+	}
+	return waitingFor, fmt.Sprintf("to keep this node's branch, stop nodes %v, keep their disks, and read the status again; see \"A forked log\" in the runbook", nodes)
 }

@@ -27,6 +27,8 @@ func (m *Member) getRefusal() State {
 	for i := range m.peers.getReachable().All() {
 		switch p := &m.peers.rows[i]; {
 		case !p.IsIntact:
+		// An abandoned branch lacks the member keys of this one.
+		case m.replica != nil && m.state.Abandonment.Awaited.Has(i) && m.claimsOtherBranch(i):
 		case m.authority.isExpiredBy(i), p.Certified.Index > certifiedIndex && p.ReceiverState == StateFrozen:
 			refusal = p.ReceiverState
 		case p.Certified.Index > certifiedIndex && m.replica != nil && !m.keys.HasKey(p.ReceiverKey):

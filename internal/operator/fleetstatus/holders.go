@@ -1,6 +1,7 @@
 package fleetstatus
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -8,6 +9,9 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
+
+// ErrTooFewShares is wrapped by the refusal of an order that would abandon a needed share.
+var ErrTooFewShares = errors.New("too few shares")
 
 // checkHolders returns an error unless 4 named members can combine their shares of each shard.
 // The other members may have refreshed it, and their shares are then useless to the recovered log.
@@ -28,8 +32,8 @@ func (g *GroupStatus) checkHolders(named seat.Set) error {
 			}
 		}
 		if holders.GetSize() < seat.Threshold {
-			return fmt.Errorf("nodes %v lack shares of shard %d that match the others', so its keys need one of nodes %v; start, reconnect or readmit those, or see --allow-no-shares in the runbook",
-				topology.ListNodes(g.Group, named&^holders), number, topology.ListNodes(g.Group, seat.Full&^named))
+			return fmt.Errorf("%w: nodes %v lack shares of shard %d that match the others', so its keys need one of nodes %v; start, reconnect or readmit those, or see --allow-no-shares in the runbook",
+				ErrTooFewShares, topology.ListNodes(g.Group, named&^holders), number, topology.ListNodes(g.Group, seat.Full&^named))
 		}
 	}
 	return nil

@@ -2,12 +2,14 @@ package scenario
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
@@ -108,4 +110,95 @@ func TestRecoveryOrderCountsNoShareOfALaterEpoch(t *testing.T) {
 func getCurrentKey(node *simulator.Node) ed25519.PrivateKey {
 	current, _ := node.Keystore.GetMemberKeys()
 	return current
+}
+
+// forkIntoThreeAndThree leaves seats 0 to 2 on a recovered branch that has refreshed, and seats 4 to 6 on the abandoned one. It returns seat 3, which signed both, stopped.
+func (c *cluster) forkIntoThreeAndThree(abandonedChangeCount int) (restored *simulator.Node) {
+	restored = c.Nodes[3]
+	killNodes(c.Nodes[:3]...)
+	snapshot := restored.Disk.Clone()
+	c.waitForLeader(c.Nodes[3:]...)
+	for range abandonedChangeCount {
+		restored.RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.EnableKey, KeyID: c.keyID}))
+	}
+	killNodes(c.Nodes[:]...)
+	restored.RestoreBlocks(snapshot)
+	restored.Reboot()
+	startNodes(c.Nodes[:4]...)
+	c.requireUnproven(restored)
+	c.abandonSeats(4, 5, 6)
+	c.waitForLeader(c.Nodes[:4]...).RefreshKey(c.keyID)
+	c.AdvanceTime(time.Second)
+	restored.Kill()
+	return restored
+}
+
+func TestStatusNamesTheBranchToStopIfNoneHasAQuorum(t *testing.T) {
+	for _, changeCount := range []int{1, 40} {
+		t.Run(fmt.Sprint(changeCount, " abandoned changes"), func(t *testing.T) {
+			c := startUncheckedCluster(t)
+			restored := c.forkIntoThreeAndThree(changeCount)
+			restored.DeleteLogStore()
+			startNodes(c.Nodes[:]...)
+			c.AdvanceTime(5 * time.Second)
+			require.Contains(t, c.Nodes[0].GetStatus().Remedy, "stop nodes [4 5 6]")
+			require.Contains(t, c.Nodes[4].GetStatus().Remedy, "follow the remedies of those nodes")
+
+			killNodes(c.Nodes[4:]...)
+			c.AdvanceTime(5 * time.Second)
+			require.Contains(t, restored.GetStatus().Remedy, recoveryRemedy)
+			c.abandonSeats(4, 5, 6)
+			c.waitForLeader(c.Nodes[:4]...).RequireSignature(c.keyID)
+		})
+	}
+}
+
+// Each branch has 3 shares. The abandoned members have not refreshed, so the other branch's records bring their shares up to date.
+func TestMembersOfAnotherBranchGiveTheFourthShareWithoutTheirLogs(t *testing.T) {
+	c := startUncheckedCluster(t)
+	restored := c.forkIntoThreeAndThree(1)
+	restored.DeleteLogStore()
+	restored.DamageShard(c.keyID.Shard)
+	restored.Start()
+	c.AdvanceTime(5 * time.Second)
+	_, err := c.PlanRecovery(fleetstatus.RecoveryOptions{})
+	require.ErrorContains(t, err, "nodes [3] lack shares")
+
+	for _, node := range c.Nodes[4:] {
+		node.DeleteLogStore()
+		node.Start()
+	}
+	c.AdvanceTime(5 * time.Second)
+	c.abandonSeats()
+	c.waitForState(restored, member.StateCurrent)
+	c.Nodes[0].RequireSignature(c.keyID)
+}
+
+// The member that signed both branches returns to the abandoned one, which is longer. No order names it.
+func TestConflictOnAnAbandonedBranchHaltsNothing(t *testing.T) {
+	c := startUncheckedCluster(t)
+	node, restored := c.Nodes[0], c.Nodes[3]
+	killNodes(c.Nodes[:3]...)
+	beforeFork := restored.Disk.Clone()
+	c.waitForLeader(c.Nodes[3:]...)
+	for range 60 {
+		restored.RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.EnableKey, KeyID: c.keyID}))
+	}
+	killNodes(c.Nodes[:]...)
+	onAbandonedBranch := restored.Disk.Clone()
+	restored.RestoreBlocks(beforeFork)
+	restored.Reboot()
+	startNodes(c.Nodes[:4]...)
+	c.requireUnproven(restored)
+	c.replaceAwaitedMachines(restored, 6)
+	c.Nodes[6].Start()
+	c.waitForState(c.Nodes[6], member.StateCurrent)
+
+	restored.Kill()
+	restored.RestoreBlocks(onAbandonedBranch)
+	restored.Reboot()
+	startNodes(c.Nodes[:]...)
+	c.AdvanceTime(5 * time.Second)
+	require.Greater(t, restored.GetStatus().CertifiedIndex, node.GetStatus().CertifiedIndex)
+	node.RequireCall(c.newDisableRequest())
 }
