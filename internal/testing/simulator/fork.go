@@ -1,11 +1,14 @@
 package simulator
 
 import (
+	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -20,6 +23,9 @@ const (
 	forkRoundDuration = 8 * time.Second
 )
 
+// otherBranchPattern matches the node numbers in the remedy for a fork without a quorum.
+var otherBranchPattern = regexp.MustCompile(`to keep this node's branch, stop nodes \[([\d ]+)\]`)
+
 // forkRun has an operator who also abandons and replaces intact machines without limit. That forks the log, so the checker
 // is off. The run requires only that no key is given twice, and that every key signs after the procedure for a forked log.
 type forkRun struct {
@@ -29,6 +35,8 @@ type forkRun struct {
 	// newMachines holds the replacements that have not yet been current or frozen.
 	newMachines    seat.Set
 	formerMachines []*Node
+	// copiedBranches holds the logs that stopOtherBranch has removed.
+	copiedBranches []*groupstate.State
 }
 
 // RunForkSeed moves the quorum between the seats, restores or wipes up to 3 disks, and follows printed remedies at random.
@@ -117,6 +125,10 @@ func (f *forkRun) followRandomRemedy(index seat.Index) {
 	if state := status.Seats[index].State; state == member.StateCurrent || state == member.StateFrozen {
 		f.newMachines = f.newMachines.Without(index)
 	}
+	if nodes := otherBranchPattern.FindStringSubmatch(record.remedy); nodes != nil && f.now-record.remedySince >= orderDelay {
+		f.stopOtherBranch(strings.Fields(nodes[1]))
+		return
+	}
 	printed := orderPattern.FindAllStringSubmatch(record.remedy, -1)
 	if len(printed) == 0 || f.now-record.remedySince < orderDelay {
 		return
@@ -132,6 +144,30 @@ func (f *forkRun) followRandomRemedy(index seat.Index) {
 		f.replaceMachine(target)
 	}
 	f.PushTopology(seat.Full)
+}
+
+// stopOtherBranch stops the machines for as long as a recovery order takes. If that order needs their shares, they return without their logs, as in the runbook.
+func (f *forkRun) stopOtherBranch(numbers []string) {
+	var stopped []*Node
+	for _, number := range numbers {
+		if node := f.Nodes[f.parseSeat(number)]; node.IsRunning() {
+			node.Kill()
+			stopped = append(stopped, node)
+		}
+	}
+	f.ScheduleTask(forkRoundDuration, func() {
+		_, refusal := f.PlanRecovery(fleetstatus.RecoveryOptions{})
+		for _, node := range stopped {
+			if f.Nodes[node.Seat] != node {
+				continue
+			}
+			if branch, err := f.ReadBranch(node); err == nil && errors.Is(refusal, fleetstatus.ErrTooFewShares) {
+				f.copiedBranches = append(f.copiedBranches, branch)
+				node.DeleteLogStore()
+			}
+			node.Start()
+		}
+	})
 }
 
 // recoverWithoutLimit replaces some of the abandoned machines. The others return, with or without a conflicting log.
@@ -176,6 +212,9 @@ func (f *forkRun) hasOtherHolders(target seat.Index) bool {
 func (f *forkRun) restoreKeys() {
 	if slices.ContainsFunc(f.keys, func(key keyring.Key) bool { _, err := f.Nodes[0].Ring.FindKey(key.ID); return err != nil }) {
 		f.CountMark("key of a lost branch restored")
+	}
+	for _, branch := range f.copiedBranches {
+		f.RestoreKeys(branch, f.Nodes[0])
 	}
 	for _, former := range f.formerMachines {
 		if branch, err := f.ReadBranch(former); err == nil {
