@@ -803,3 +803,5 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | aea7914 | `TestRebuiltLogServesACatchUpFromBeforeTheCheckpoint` is no expected failure, and moves from package `grouplog` to the simulator. | The corrupt peer omits links and certificates across two checkpoints of whole members. A checkpoint that an earlier release has logged is now a known limit, without a test. |
 | f14f603 | The checker expects no `expired` in the status of a member without a log (seed 950421). | The check was wrong: such a member admits nobody. |
 | d2bcb87 | The independent check requires that a lost log ends each pending delay. The 3 cases of `TestDeadlinesMoveOnlyByOutages` in which an order restarts one are deleted. In the next commit to it, `TestRecoveryKeepsTheShardOfAnAbsentLog` also removes the signed snapshots of the 4 lost logs. | The check follows the new rule. The test keeps its assertions. |
+| 57595c6 | `TestPrintedAbandonmentAppliesBesideAShardWithThreeShares` requires that the plain order is refused, and then passes `--allow-no-shares`. | As strict, by a second model's reading. Its faults and other assertions stay. |
+| 46f454a | The operator of `RunForkSeed` stops the branch that a remedy names. If the order then lacks shares, it copies and removes those logs, as the runbook says. | It follows the product. Faults, limits and checks stay, and every key must still sign. |
