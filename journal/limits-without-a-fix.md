@@ -9,14 +9,7 @@ Their tests keep their assertions, under `testenv.ExpectLimit`. The tables list 
 "An unnoticed restore forks the log" had two triggers. [Its argument](bug-restored-disks.md) covers a memory snapshot, but not an original that starts after its copy has run.
 
 The copy has no witness, so 4 proven peers or all 6 answer its restart check. Any 3 peers include one of those. The stale members that fork with the original therefore had the information, and did not store it.
-`TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` shows the fork. It stays a known issue. This fix was not built:
-
-1. The log store has a start number. A member without a witness stores one above its own and above those in its peers' answers, and sends it in its queries, signed with its member key.
-2. A peer stores the highest number of each seat before it answers. Only an answer that repeats the member's number counts. A rejoin takes a new number in the same way.
-3. Heartbeats carry the sender's number, and the receiver's signed one. A peer accepts no log message under a lower number than it has stored. A member that sees a higher number of its own seat drops its witness.
-
-That prevents the fork. An original that reaches none of those peers could still give a client a Schnorr partial signature, because those signers exchange no message.
-It costs one more round in the restart check. A directory that is put back after a wrong one has started also loses its witness.
+`TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` showed the fork. The review proposed start numbers, and [start-numbers.md](start-numbers.md) has the corrected design that fixed it.
 
 ## Restored disks and devices
 

@@ -40,7 +40,7 @@ With tags, a mismatch need not void the witness. An unproven copy promises nothi
 witness is cleared before the first vote, and before a rejoin command: a proven member would take that entry for a thief's and freeze its seat.
 
 The default is `/dev/shm/dilmun-UID`, not systemd's `RuntimeDirectory`. A node that ran once from a shell would have used another
-file, and the first would then prove an outdated copy. The same holds for a second machine, which no local witness can see; it is a documented limit.
+file, and the first would then prove an outdated copy. The same holds for a second machine, which no local witness can see; [start numbers](start-numbers.md) now cover both.
 
 ## Details that the rule alone misses
 

@@ -34,6 +34,8 @@ const (
 	TableEndorsements Table = 'E'
 	// TableSnapshots names the snapshots in the chunk store.
 	TableSnapshots Table = 'S'
+	// TableStarts holds, by seat, the latest known start without a witness.
+	TableStarts Table = 'B'
 	// TableLocal holds single values, such as the topology.
 	TableLocal Table = 'L'
 )

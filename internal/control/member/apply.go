@@ -63,8 +63,8 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		return
 	}
 	// This member's own rejoin precedes its snapshot, so another process made this one.
-	// Until the member is proven, that may have been an earlier start of this machine.
-	if m.log.IsVoting() && m.IsProven() && !m.isReturningFormerMachine() {
+	// Without a witness or a proof, that may have been an earlier start of this machine.
+	if (m.IsProven() || m.restartCheck.HadWitness()) && !m.isReturningFormerMachine() {
 		m.supersession.hasOtherIncarnation = true
 	} else {
 		m.store.SetIntact(false)

@@ -45,7 +45,7 @@ type Message struct {
 	// The fields below need the sender's current member key.
 	Log              *grouplog.Message       `cbor:"9,keyasint,omitempty"`
 	FetchAfter       *uint64                 `cbor:"10,keyasint,omitempty"`
-	RestartQuery     *uint64                 `cbor:"11,keyasint,omitempty"`
+	RestartQuery     *startup.Query          `cbor:"11,keyasint,omitempty"`
 	RestartAnswer    *startup.Answer         `cbor:"12,keyasint,omitempty"`
 	Command          *groupstate.Command     `cbor:"13,keyasint,omitempty"`
 	ReportRequest    *uint64                 `cbor:"15,keyasint,omitempty"`
@@ -143,7 +143,7 @@ func (m *Member) Receive(envelope Envelope) {
 	case m.authority.isAuthorized(from, envelope.ProvenKeys):
 		m.dispatchAuthorized(from, &message)
 	case message.RestartQuery != nil && m.isAwaitedSnapshotSource(from):
-		m.answerRestartQuery(from, *message.RestartQuery)
+		m.answerRestartQuery(from, message.RestartQuery)
 	}
 }
 
@@ -158,7 +158,7 @@ func (m *Member) rejectMessage(from seat.Index, err error) {
 func (m *Member) dispatchWhileRejoining(from seat.Index, message *Message) {
 	switch {
 	case message.RestartQuery != nil:
-		m.answerRestartQuery(from, *message.RestartQuery)
+		m.answerRestartQuery(from, message.RestartQuery)
 	case message.SnapshotOffer != nil:
 		m.rejoin.ReceiveOffer(from, message.SnapshotOffer, m.getUptime())
 	// Only a former holder of the log knows a chunk's hash.
@@ -182,7 +182,7 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 	case message.FetchAfter != nil:
 		m.servePage(from, *message.FetchAfter)
 	case message.RestartQuery != nil:
-		m.answerRestartQuery(from, *message.RestartQuery)
+		m.answerRestartQuery(from, message.RestartQuery)
 	case message.RestartAnswer != nil:
 		if err := m.chargeDecoding(&m.peers.rows[from], message.RestartAnswer.Tail.Entries); err != nil {
 			m.rejectMessage(from, err)

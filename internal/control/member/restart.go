@@ -16,16 +16,22 @@ func (m *Member) IsProven() bool { return m.replica != nil && m.restartCheck.IsP
 
 // maySign reports whether this member signs and attests. The order permits nothing that writes to the log, so it cannot fork it.
 func (m *Member) maySign() bool {
-	return m.IsProven() || m.replica != nil && m.fetcher.HasCaughtUp() && m.isDeclaredIntact()
+	return m.IsProven() && !m.isAwaitingConfirmation() || m.replica != nil && m.fetcher.HasCaughtUp() && m.isDeclaredIntact()
+}
+
+// isAwaitingConfirmation reports whether a member that its witness proves still gives its peers the time to name a later copy.
+// It does not wait for longer, because 4 members must sign even if they cannot reach each other.
+func (m *Member) isAwaitingConfirmation() bool {
+	return m.IsProven() && !m.log.IsVoting() && m.getUptime()-m.openedAt < reachableTimeout
 }
 
 func (m *Member) newRestartCheck() *startup.Check {
-	var wasRolledBack bool
 	check := startup.NewCheck(startup.Config{
-		Seat: m.config.Seat, BootID: m.bootID, Store: m.store, Witness: m.config.Witness,
+		Scope: m.scope, Seat: m.config.Seat, BootID: m.bootID, Store: m.store, Witness: m.config.Witness,
+		Keys: m.keys, GetRoster: m.authority.getRoster, GetReachable: m.peers.getReachable,
 		StartVoting: func(proof startup.Proof, tails []grouplog.Tail) {
 			m.log.StartVoting(tails)
-			if wasRolledBack {
+			if m.restartCheck.WasRolledBack() {
 				m.recordRollback()
 			}
 			m.config.Logger.Info("passed the restart check", "proof", proof, "certified_index", m.store.GetCertifiedIndex())
@@ -33,7 +39,7 @@ func (m *Member) newRestartCheck() *startup.Check {
 		},
 	})
 	m.config.Ring.SetUnproven(!check.IsProven())
-	if wasRolledBack = check.IsRolledBack(); wasRolledBack {
+	if check.IsRolledBack() {
 		m.config.Logger.Warn("the data directory is not the one that this node last used on this machine")
 	}
 	return check
@@ -60,9 +66,14 @@ func (m *Member) buildRestartAnswer() *startup.Answer {
 	return answer
 }
 
-func (m *Member) answerRestartQuery(from seat.Index, bootID uint64) {
+func (m *Member) answerRestartQuery(from seat.Index, query *startup.Query) {
+	// A rejoining member has no roster. Its own restart check will bring it the peers' starts.
+	if m.replica != nil {
+		m.restartCheck.ReceiveQuery(from, query)
+	}
 	answer := m.buildRestartAnswer()
-	answer.BootID, m.peers.rows[from].bootID = bootID, bootID
+	answer.BootID, answer.StartNumber, answer.Starts = query.BootID, query.Start.Number, startup.LoadStarts(m.store)
+	m.peers.rows[from].bootID = query.BootID
 	m.sendMessage(from, &Message{RestartAnswer: answer})
 }
 
@@ -98,10 +109,16 @@ func (m *Member) advanceRestartCheck() {
 	}
 	m.discardFormerAnswers()
 	abandoned, postponed := m.weighOrders()
+	wasProven := m.IsProven()
 	queried := m.restartCheck.Advance(m.getUptime(), abandoned, postponed)
-	m.multicastMessage(queried&m.peers.getReachable(), &Message{RestartQuery: &m.bootID})
-	if m.restartCheck.IsProven() {
-		m.config.Ring.SetUnproven(false)
+	m.multicastMessage(queried, &Message{RestartQuery: m.restartCheck.GetQuery()})
+	isOutdated := wasProven && !m.IsProven()
+	if isOutdated {
+		m.config.Logger.Warn("a copy of this node has started since it last ran, so its witness proves nothing")
+		m.settledIndex = 0
+	}
+	if isOutdated || m.IsProven() && m.log.IsVoting() {
+		m.config.Ring.SetUnproven(isOutdated)
 		m.publishAuthority()
 		m.sendHeartbeats()
 	}

@@ -74,7 +74,7 @@ func (m *Member) getOwnStatus() SeatStatus {
 		switch {
 		case m.fetcher.IsBehind(lag, m.getUptime()) || unrefutedLag > 0 && m.IsProven():
 			status.State, status.PendingUpdates = StateCatchingUp, status.PendingUpdates+int(min(max(lag, unrefutedLag), 1<<30))
-		case !m.fetcher.HasCaughtUp() || epochCount > 0 || m.isBackfillPending() && m.IsProven():
+		case !m.fetcher.HasCaughtUp() || m.isAwaitingConfirmation() || epochCount > 0 || m.isBackfillPending() && m.IsProven():
 			status.State = StateCatchingUp
 		case !m.IsProven():
 			status.State = StateUnproven
@@ -207,7 +207,7 @@ func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor, 
 		nodes := m.listNodes(withheld)
 		return fmt.Sprintf("peers that confirm or overrule its clock, by which nodes %v were absent for longer than the limit", nodes),
 			fmt.Sprintf("correct the clocks, start the other members, or run `dilmun node readmit %s`, without any machine that left safe custody", strings.Trim(fmt.Sprint(nodes), "[]"))
-	case !m.log.IsVoting():
+	case !m.restartCheck.IsComplete():
 		return m.explainRestartCheck(claim)
 	case !m.hasQuorum():
 		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers

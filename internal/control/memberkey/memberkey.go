@@ -133,6 +133,15 @@ func (k *Keys) HasKey(key roster.Key) bool { return k.findKey(key) != nil }
 // GetCurrentKey returns the older key during a rotation.
 func (k *Keys) GetCurrentKey() roster.Key { return roster.GetPublicKey(k.current) }
 
+// ListKeys returns the keystore's member key and, during a rotation, its successor.
+func (k *Keys) ListKeys() []roster.Key {
+	keys := []roster.Key{k.GetCurrentKey()}
+	if k.IsRotating() {
+		keys = append(keys, roster.GetPublicKey(k.pending))
+	}
+	return keys
+}
+
 // IsRotating reports whether the keystore has two keys.
 func (k *Keys) IsRotating() bool { return k.pending != nil }
 

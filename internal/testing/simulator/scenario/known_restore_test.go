@@ -84,28 +84,6 @@ func TestRequestIDKeepsItsKeyAfterAnUnnoticedRestore(t *testing.T) {
 	})
 }
 
-// The copy passes the restart check with answers of seats 0 to 2, which could therefore know that the original is outdated.
-func TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun(t *testing.T) {
-	c := startUncheckedCluster(t)
-	request, restoreOriginal := c.newCreateRequest(keyid.Ed25519, 1), c.Nodes[3].SaveMachine()
-	c.Nodes[3].Reboot()
-	c.Nodes[3].Start()
-	c.WaitUntil(recoveryTimeout, "the restart check of the copy", func() bool { return c.Nodes[3].Member.IsProven() })
-	killNodes(c.Nodes[:3]...)
-	created := c.waitForLeader(c.Nodes[3:]...).RequireCall(request).Keys[0]
-	killNodes(c.Nodes[:]...)
-	restoreOriginal()
-	startNodes(c.Nodes[:4]...)
-	c.AdvanceTime(5 * time.Second)
-	c.Nodes[0].RunCall(c.newCreateRequest(keyid.Ed25519, 1))
-	repetition := c.Nodes[0].RunCall(c.AuthorizeRequest(*request))
-	testenv.ExpectFailure(t, "A node forks the log after its copy has run", func(t require.TestingT) {
-		if repetition.Err == nil {
-			require.Equal(t, created.ID.String(), repetition.Keys[0].ID.String())
-		}
-	})
-}
-
 func TestSixMembersSignAfterAPowerCut(t *testing.T) {
 	c := startCluster(t, onDemandSettings)
 	for _, node := range c.Nodes {

@@ -1,0 +1,54 @@
+# A witness that a copy has outdated
+
+## Problem
+
+A [witness](start-up-rule.md) sees only its own machine. A copy of a node ran elsewhere, passed the restart check and acknowledged a creation with 3 peers.
+The original then started, was proven by its witness, and gave the request ID a second key with the 3 others.
+The copy had needed answers from 4 of its 6 peers, so one of those 3 knew of it and had stored nothing.
+
+## The first proposal, and why it changed
+
+A [model's review](limits-without-a-fix.md) proposed a signed start number in queries and heartbeats, and peers that accept no log message under a lower one. A second model found five flaws, on paper.
+
+| flaw | what was built |
+| --- | --- |
+| The informed peer need not hear the original. Both can follow an uninformed leader, which counts both. | The check is on the original's side: it votes only after 3 complete peers have answered. Log messages and heartbeats are unchanged. |
+| The informed peer can be restored, and then passes its own check without the number. | Each answer has the starts of all 7 seats, and the asker stores the later ones. |
+| A wrong directory that starts beside 3 peers voids the witness of the right one. | A member takes a start only once its answers suffice. |
+| Member keys last 12 minutes. An old signature cannot be verified, or a thief of an expired key can forge it. | A start counts only for the keys that signed it. After a rotation the original is refused anyway. During one, both keys sign, because both copies hold both. |
+| A running member that drops its proof takes a thief's rejoin for its own, and no longer freezes the seat. | A member that votes ignores the starts of its seat. One that had a witness still freezes the seat. |
+
+The first model then reviewed this design, and added one case: a peer stores the start, is restored, and passes its check before any other peer has the start. So the answers of the second round count only within 1 s of each other.
+
+## Other options
+
+| option | verdict |
+| --- | --- |
+| Random start IDs without an order | A peer that missed a reboot looks the same as the one that saw the copy. |
+| Unsigned numbers | One corrupt answer would make an honest peer refuse an honest member, against P6. |
+| A log entry or a key rotation at each start | It needs 4 voters, and after a power cut there are none. |
+| No signature before the 3 answers | Four members that clients reach, but that do not reach each other, would stop signing after a restart. The member waits for 1 s instead, as it does for heartbeats. |
+
+## Cost
+
+Simulated, in 40 seeds:
+
+| median | before | with one query timer | with a timer per peer (built) |
+| --- | --- | --- | --- |
+| A restarted process signs | 20 ms | 120 ms | 20 ms |
+| A leader after a restart of all 7 | 320 ms | 420 ms | 320 ms |
+| The first leader of a new group | 420 ms | 420 ms | 360 ms |
+
+The single timer was spent before any peer was reachable. A restarted member that reaches fewer than 3 complete peers signs and catches up, but no longer votes through its leader alone.
+
+## What remains
+
+- An original that hears no informed peer signs with 3 stale members (`TestIsolatedOriginalDoesNotSignAgainstItsCopy`). A fix would carry the start through the signing protocols, so that the informed signer refuses.
+- An original that runs or is paused while its copy starts is a second holder of the member key, and can [fork the log](bug-corrupt-member-forks.md) as a corrupt member can.
+- A copy that `fleet recover` starts informs only the 3 other named members. The original and the 3 abandoned ones can continue the abandoned branch.
+- A copy that ran under release 9fe3d9d or earlier has left no start.
+
+## A test that passed by chance
+
+Two tests of forks failed with this change. They expect a tick that logs the conflict, but a branch that is shorter than the other halts at its next entry.
+Which one is shorter depended on the first leader: without the change, one of the tests failed in 5 of 8 seeds. They now extend the quorum's branch first.
