@@ -25,7 +25,12 @@ func TestBothBranchesOfAForkRaiseAnAlert(t *testing.T) {
 					}
 				}
 			}
-			c.runOnBothSides(buildWorkload(refreshCounts[0]), buildWorkload(refreshCounts[1]))
+			if refreshCounts == [2]int{} {
+				// TestConflictThatHaltsTheLogStartsAnErasureHold has the other case.
+				c.forkWithLongerBranch(c.Nodes[6], buildWorkload(0))
+			} else {
+				c.runOnBothSides(buildWorkload(refreshCounts[0]), buildWorkload(refreshCounts[1]))
+			}
 			c.HealPartitions()
 			c.AdvanceTime(2 * c.Topology.Settings.GetTickPeriod())
 			for _, node := range c.Nodes {
