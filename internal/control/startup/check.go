@@ -79,10 +79,10 @@ type Check struct {
 	query  Query
 	starts Starts
 
-	answers    [seat.Count]*Answer
-	receivedAt [seat.Count]time.Duration
-	serials    [seat.Count]uint64
-	queryAt    [seat.Count]time.Duration
+	answers   [seat.Count]*Answer
+	expiresAt [seat.Count]time.Duration
+	serials   [seat.Count]uint64
+	queryAt   [seat.Count]time.Duration
 
 	proof    Proof
 	isVoting bool
@@ -153,11 +153,13 @@ func (c *Check) ReceiveAnswer(from seat.Index, answer *Answer, now time.Duration
 	if answer.BootID != c.query.BootID || answer.StartNumber != c.query.Start.Number || c.isVoting || !c.areSigned(&answer.Starts) {
 		return
 	}
-	// A complete answer that has counted is only renewed, so that it needs no further catch-up.
-	if !c.filterComplete(c.getPeers()).Has(from) || !c.hasLogOf(from) {
-		c.answers[from] = answer
+	// A complete answer that has counted keeps its log. A later one would only add entries to wait for.
+	if c.filterComplete(c.getPeers()).Has(from) && c.hasLogOf(from) {
+		renewed := *c.answers[from]
+		renewed.Starts = answer.Starts
+		answer = &renewed
 	}
-	c.receivedAt[from] = now
+	c.answers[from], c.expiresAt[from] = answer, now+answerLifetime
 }
 
 func (c *Check) hasLogOf(peer seat.Index) bool {
@@ -172,7 +174,7 @@ func (c *Check) GetSilentPeers(now time.Duration) seat.Set {
 		lasting = c.filterComplete(c.getPeers())
 	}
 	return c.getPeers().Filter(func(i seat.Index) bool {
-		return c.answers[i] == nil || !c.hasLogOf(i) || !lasting.Has(i) && now-c.receivedAt[i] >= answerLifetime
+		return c.answers[i] == nil || !c.hasLogOf(i) || !lasting.Has(i) && now >= c.expiresAt[i]
 	})
 }
 
@@ -238,7 +240,7 @@ func (c *Check) weighAnswers(now time.Duration, abandoned, postponed seat.Set) (
 	case silent&^abandoned == 0 && silent.GetSize() <= maxLostDisks:
 		proof = ProofAbandonment
 	default:
-		return c.getPeers() &^ complete.Filter(func(i seat.Index) bool { return !c.hasStart() || now-c.receivedAt[i] < answerLifetime/2 })
+		return c.getPeers() &^ complete.Filter(func(i seat.Index) bool { return !c.hasStart() || now+answerLifetime/2 < c.expiresAt[i] })
 	}
 	if !c.hasStart() || c.hasLaterCopy() {
 		c.takeStart()

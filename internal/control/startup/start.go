@@ -149,10 +149,10 @@ func (c *Check) hasLaterCopy() bool {
 
 func (c *Check) hasStart() bool { return c.query.Start.Number != 0 }
 
-// takeStart stores a new start. Only answers to a query that has it count from now on.
+// takeStart stores a new start. An answer counts again once its peer has answered a query with it.
 func (c *Check) takeStart() {
 	c.query.Start = signStart(c.config.Scope, c.config.Seat, c.config.Keys, c.listOwnStarts())
 	c.storeStart(c.config.Seat, c.query.Start)
-	clear(c.answers[:])
+	clear(c.expiresAt[:])
 	clear(c.queryAt[:])
 }
