@@ -88,7 +88,8 @@ func (h host) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error) {
 }
 
 func (h host) SendLogMessage(to seat.Index, message *grouplog.Message) {
-	if h.m.authority.mayReceiveLog(to) {
+	// A check makes its receiver wait for this member at the next certificate, so a process that may end before it votes sends none.
+	if h.m.authority.mayReceiveLog(to) && (message.Check == nil || !h.m.isAwaitingConfirmation()) {
 		h.m.sendMessage(to, &Message{Log: message})
 	}
 }
