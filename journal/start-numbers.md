@@ -41,6 +41,13 @@ Simulated, in 40 seeds:
 
 The single timer was spent before any peer was reachable. A restarted member that reaches fewer than 3 complete peers signs and catches up, but no longer votes through its leader alone.
 
+## Mistakes that existing tests found
+
+- The second round first replaced the answers of the first. A rebooted member then adopted an uncertified entry that it had never acknowledged, and waited for it. A complete answer now keeps its log.
+- A process in a crash loop now lived for a round trip before its first vote. It caught up and sent a conflict check, after which its peers awaited it for 2 s at each certificate of 4:
+  `TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop` failed in 11 of 12 seeds. Ignoring such a check would let a conflicting candidate pass, so the member sends none while it awaits the 3 answers.
+  That leaves 4 of 36 seeds, in which a process needs a catch-up before it can verify the answers, and so lives longer. The weakness is older: without this change, a kill 5 ms after the first vote failed 1 of 6 seeds.
+
 ## What remains
 
 - An original that hears no informed peer signs with 3 stale members (`TestIsolatedOriginalDoesNotSignAgainstItsCopy`). A fix would carry the start through the signing protocols, so that the informed signer refuses.
