@@ -59,4 +59,4 @@ The single timer was spent before any peer was reachable. A restarted member tha
 
 Two tests of forks failed with this change. They expect a tick that logs the conflict, but a branch that is shorter than the other halts at its next entry.
 Which one is shorter depended on the first leader: without the change, one of the tests failed in 5 of 8 seeds. Both cases are now explicit.
-The shorter one showed a bug of its own: the conflict is only in memory, so after a restart no erasure is held (`TestConflictThatHaltsTheLogStartsAnErasureHold`).
+The shorter one showed a bug of its own, since fixed: the conflict was only in memory, so after a restart no erasure was held (`TestConflictThatHaltsTheLogStartsAnErasureHold`).

@@ -11,7 +11,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
 
 // forkWithLongerBranch runs workload on both sides, and makes the branch of seat 0 or of seat 6 the longer one, which would otherwise depend on the leaders.
@@ -72,6 +71,5 @@ func TestConflictThatHaltsTheLogStartsAnErasureHold(t *testing.T) {
 		c.waitForState(c.Nodes[index], member.StateCurrent)
 	}
 	c.AdvanceTime(2 * c.Topology.Settings.GetTickPeriod())
-	isHeld := c.readStoredState(c.Nodes[6]).IsErasureHeld()
-	testenv.ExpectFailure(t, "A conflict that halts the log holds no erasure", func(t require.TestingT) { require.True(t, isHeld) })
+	require.True(t, c.readStoredState(c.Nodes[6]).IsErasureHeld(), "the conflict starts an erasure hold")
 }
