@@ -805,3 +805,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | d2bcb87 | The independent check requires that a lost log ends each pending delay. The 3 cases of `TestDeadlinesMoveOnlyByOutages` in which an order restarts one are deleted. In the next commit to it, `TestRecoveryKeepsTheShardOfAnAbsentLog` also removes the signed snapshots of the 4 lost logs. | The check follows the new rule. The test keeps its assertions. |
 | 57595c6 | `TestPrintedAbandonmentAppliesBesideAShardWithThreeShares` requires that the plain order is refused, and then passes `--allow-no-shares`. | As strict, by a second model's reading. Its faults and other assertions stay. |
 | 46f454a | The operator of `RunForkSeed` stops the branch that a remedy names. If the order then lacks shares, it copies and removes those logs, as the runbook says. | It follows the product. Faults, limits and checks stay, and every key must still sign. |
+| 59c83c2, 383b951 | [Start numbers](start-numbers.md). `TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` must pass, with the checker on. The unit tests of the restart check answer both rounds, and give a witness 3 answers. `TestBranchesThatMeetExchangeFewRaftMessages` and the case `[0 0]` of `TestBothBranchesOfAForkRaiseAnAlert` make the quorum's branch the longer one; `TestConflictThatHaltsTheLogStartsAnErasureHold` has the other order. | As strict. A second model refused a first form that left out the other order. |
