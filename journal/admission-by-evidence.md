@@ -50,6 +50,7 @@ A replacement now counts only once the log has it (`TestWithdrawnReplacementRead
 
 - The cap first used a tick's own time. In seed 930294 on befd787, a tick was certified 9 s after its reports, and expired a member that had been present until then. A tick now has the time at which the member applied it, or that of the next tick (`TestTickThatIsCertifiedLateExpiresNobody`).
 - Three clocks that were set back flagged the other seats, after heartbeats in transit had admitted their own. Evidence from the future now flags nobody without 4 clocks.
+- A member without a record first took only the last tick from the state, and the rest from its peers. A model found as a tester that after the loss of 6 logs, a seventh that had been down for 9 s was then `expired`. The state now has each seat's last report (`TestRecoveredStateDatesTheAbsenceOfAMember`).
 - In seed 930088, a member crashed between applying a page and its next heartbeat, and expired 3 s later. A catch-up that no peer has heard of is no evidence, so the checker now uses the last index that a peer has received.
 
 ## Cost

@@ -211,6 +211,11 @@ func (t *Tracker) AddClock(from seat.Index, clockMS int64, statement *Statement,
 	t.clock.addReading(from, clockMS, statement.AgreedClockMS, isDated && delay <= t.clock.tolerance)
 }
 
+// AddLoggedReport records the last report of a seat that has been behind since the entry at behindIndex.
+func (t *Tracker) AddLoggedReport(index seat.Index, timeMS int64, behindIndex uint64, limit time.Duration) {
+	t.addTime(index, timeMS, behindIndex-1, limit)
+}
+
 // AddTick records a tick that this member has applied, and that was made under limit.
 // oldestIndex is the oldest entry that any seat lacks by the log.
 func (t *Tracker) AddTick(index uint64, timeMS int64, reporters seat.Set, limit time.Duration, oldestIndex uint64) {

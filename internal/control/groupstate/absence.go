@@ -29,11 +29,12 @@ func (s *State) moveAbsences(timeMS int64) {
 	}
 }
 
-// markBehind records that a seat has missed the entry at s.Index.
-func (s *State) markBehind(index seat.Index) {
+// markBehind records that a seat has missed the entry at s.Index. previousTickMS is the time of the last tick before that entry.
+func (s *State) markBehind(index seat.Index, previousTickMS int64) {
 	member := &s.Seats[index]
 	if member.BehindIndex == 0 && !member.IsVacant {
 		member.BehindIndex, member.BehindSinceMS = s.Index, s.TimeMS
+		member.ReportedAtMS, member.ReportLimitMS = previousTickMS, s.GetMaxAbsence().Milliseconds()
 	}
 	if member.BehindIndex != 0 && s.topology != nil && s.TimeMS-member.BehindSinceMS > s.topology.Settings.MaxAbsenceMS {
 		member.IsExpired = true

@@ -309,7 +309,7 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 		shard.RecordIndex, shard.UpdateKeys, shard.RefreshedAtMS, shard.Urgency = s.Index, updateKeys, getMedian(clocks), UrgencyNone
 		shard.Checksums = new(record.GetChecksums())
 		for absent := range (seat.Full &^ record.Plan.Participants).All() {
-			s.markBehind(absent)
+			s.markBehind(absent, s.TimeMS)
 			s.Seats[absent].MissedEpochs++
 		}
 		s.recordHealing(shard, &record.Plan)

@@ -44,6 +44,9 @@ type Seat struct {
 	BehindIndex   uint64 `cbor:"8,keyasint"`
 	BehindSinceMS int64  `cbor:"9,keyasint"`
 	KeySetAtMS    int64  `cbor:"10,keyasint"`
+	// ReportedAtMS is the time of the last tick before BehindIndex, and ReportLimitMS the maximum absence then. Outages do not move it.
+	ReportedAtMS  int64 `cbor:"150,keyasint,omitempty"`
+	ReportLimitMS int64 `cbor:"151,keyasint,omitempty"`
 	// RetiredKeys holds, oldest first, the member keys that can still prove a conflict.
 	RetiredKeys []RetiredKey `cbor:"11,keyasint"`
 	// MissedEpochs counts the refreshes without the member since BehindIndex was set.

@@ -68,6 +68,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 		return nil, fmt.Errorf("tick: %d reports, expected at least %d", reporters.GetSize(), seat.Threshold)
 	}
 	return func() {
+		previousTickMS := s.TimeMS
 		s.setTime(getMedian(clocks))
 		s.observeReturns(reports)
 		behind := seat.Full
@@ -87,7 +88,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 			}
 		}
 		for i := range behind.All() {
-			s.markBehind(i)
+			s.markBehind(i, previousTickMS)
 		}
 		s.scheduleErasures(reports)
 		s.advanceDelays(clocks)

@@ -29,7 +29,7 @@ type issuedReceipt struct {
 	rosterVersion uint64
 }
 
-// resetAbsences follows a rejoin. The stored evidence belongs to the replaced log, so the last tick and the peers must supply it.
+// resetAbsences follows a rejoin. The stored evidence belongs to the replaced log, so the state and the peers must supply it.
 func (m *Member) resetAbsences() {
 	m.store.PutRow(grouplog.TableLocal, rowEvidence, codec.Marshal(absence.Record{}))
 }
@@ -44,6 +44,11 @@ func (m *Member) loadAbsences() *absence.Tracker {
 	tracker := absence.NewTracker(m.config.Seat, m.config.Clock, m.topology.Settings, stored, m.state.TickIndex, m.state.TimeMS)
 	m.authority.admittedSerials = m.state.Roster.Serials
 	m.addTick(tracker)
+	for i := range seat.Full.All() {
+		if logged := &m.state.Seats[i]; logged.BehindIndex != 0 {
+			tracker.AddLoggedReport(i, logged.ReportedAtMS, logged.BehindIndex, time.Duration(logged.ReportLimitMS)*time.Millisecond)
+		}
+	}
 	m.store.PutRow(grouplog.TableLocal, rowAbsence, nil)
 	m.store.PutRow(grouplog.TableLocal, rowEvidence, tracker.TakeRecord())
 	return tracker

@@ -10,7 +10,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/absence"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
+	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
 )
@@ -271,5 +274,34 @@ func TestWithdrawnReplacementReadmitsNobody(t *testing.T) {
 			expired.Start()
 			c.requireExpired(expired)
 		})
+	}
+}
+
+// The other members lose their records with their logs, so only the recovered state dates the absence. The outage counts too.
+func TestRecoveredStateDatesTheAbsenceOfAMember(t *testing.T) {
+	for outage, isAdmitted := range map[time.Duration]bool{0: true, 50 * time.Second: false} {
+		c := startCluster(t, topology.Settings{RefreshIntervalMS: onDemandSettings.RefreshIntervalMS})
+		c.DisableChecker()
+		absent, others := c.Nodes[6], c.Nodes[:6]
+		killNodes(c.Nodes[:]...)
+		c.AdvanceTime(outage)
+		startNodes(others...)
+		c.AdvanceTime(10 * time.Second)
+		others[0].RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.DisableKey, KeyID: c.keyID}))
+		c.AdvanceTime(5 * time.Second)
+		c.restartWithoutLogs(others...)
+		if isAdmitted {
+			absent.Start()
+		}
+		c.AdvanceTime(2 * time.Second)
+		c.recoverGroup(fleetstatus.RecoveryOptions{AllowsSnapshot: true})
+		if isAdmitted {
+			c.requireNoExpiry(10 * time.Second)
+			c.waitForState(absent, member.StateCurrent)
+		} else {
+			c.waitForState(others[0], member.StateCurrent)
+			absent.Start()
+			c.requireExpired(absent)
+		}
 	}
 }
