@@ -41,7 +41,8 @@ Of the 150 runs of `RunForkSeed` in 1,500 seeds, 3 never ended with 7 current me
 | The member that signed both branches returned to the abandoned one, and halted the recovered log. Some members ran ahead, so its replacement was refused. | While a log awaits abandoned seats, no peer on another certified branch halts it. An abandoned peer's roster freezes none of its members. |
 | Each branch had 3 members, and the seventh had no log. No status had a remedy. | The status names the branch to stop. If that member has also lost its share, the other branch's members rejoin with theirs. |
 
-One case remains. A restored member's earlier share counts, although it may be unable to open the later records. Counting no earlier share refused three recoveries that tests require.
+The share check misses two cases. A restored member's earlier share counts, although it may be unable to open the later records; counting no earlier share refused three recoveries that tests require.
+A second model found the other by reading: it compares only epoch numbers, so equal epochs of two branches count as matching.
 
 ## What it costs
 

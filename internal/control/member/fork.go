@@ -51,6 +51,12 @@ func (m *Member) isOnOtherBranch(index seat.Index) bool {
 	return m.findContradictedAnchor(index) != nil && m.authority.isPeerAuthorized(index)
 }
 
+// needsPeersWithoutLog reports whether this member's branch has a quorum only with the peers that lack a log.
+func (m *Member) needsPeersWithoutLog() bool {
+	members := (m.peers.getReachable() &^ m.peers.getWithLog().Filter(m.claimsOtherBranch)).With(m.config.Seat)
+	return m.isOnMinorityBranch() && m.peers.getReachable() != m.peers.getWithLog() && members.GetSize() >= seat.Threshold
+}
+
 // explainMinorityBranch names the members to stop, so that a recovery order can give a member without a log to this branch.
 func (m *Member) explainMinorityBranch() (waitingFor, remedy string) {
 	nodes := m.listNodes(m.getForkedPeers())

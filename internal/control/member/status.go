@@ -193,7 +193,7 @@ func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor, 
 		return "the other members to certify its rejoin", startPeers + ", and stop any other process that runs in this seat"
 	case state == StateRejoining:
 		return "the other members to certify its rejoin", "stop any other process that runs in this seat"
-	case m.isOnMinorityBranch() && m.peers.getReachable()&^m.peers.getWithLog() != 0:
+	case m.needsPeersWithoutLog():
 		return m.explainMinorityBranch()
 	case m.log.GetConflicts() != 0:
 		return fmt.Sprintf("a fifth signature: nodes %v report a conflicting log", m.listNodes(m.log.GetConflicts())),
