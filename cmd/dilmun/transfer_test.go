@@ -1,14 +1,18 @@
 package main
 
 import (
+	"encoding/json"
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/node"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
@@ -43,8 +47,23 @@ func startFleetWithRival(t *testing.T, rivalCount int) (f *testFleet, other shel
 		require.NoError(t, os.WriteFile(config.TopologyFile, document, 0o600))
 	}
 	f.startNodes(installations)
-	f.runCommand("fleet wait --all")
+	f.waitUntilMinorityLags()
 	return f, other, handedOver, rival
+}
+
+// waitUntilMinorityLags waits until 4 members continue the log. The other 3 cannot verify it, and are current only until its next entry.
+func (f *testFleet) waitUntilMinorityLags() {
+	require.EventuallyWithT(f.t, func(collect *assert.CollectT) {
+		stdout, err := f.tryCommand("status --json")
+		require.NoError(collect, err)
+		var report fleetstatus.Report
+		require.NoError(collect, json.Unmarshal([]byte(stdout), &report))
+		stateCounts := map[client.NodeState]int{}
+		for _, node := range report.Nodes {
+			stateCounts[node.State]++
+		}
+		require.Equal(collect, map[client.NodeState]int{client.NodeCurrent: seat.Threshold, client.NodeCatchingUp: seat.Count - seat.Threshold}, stateCounts)
+	}, waitTimeout, pollInterval)
 }
 
 func TestOrderBesideARivalNeedsNoFormerOperators(t *testing.T) {
