@@ -11,7 +11,7 @@ each other and with the simulator, and the run with the race detector asserted d
 | Repeat refused calls in the tests' client | It covers neither the CLI nor the tests that expect a refusal, which would each wait for the whole timeout. |
 | **Own cores for each cluster, and one rule for the race detector** | Chosen. |
 
-`scripts/test.sh` runs the CPU-bound packages, then the other libraries, then each package of real processes alone. `processtest.CorePool` binds each cluster to 5 cores, or to 4 with the race detector and in `cmd/dilmun`.
+`scripts/test.sh` runs the CPU-bound packages, then the other libraries, then each package of real processes alone. `processtest.CorePool` binds each cluster to 5 cores, or to 4 with the race detector.
 At load averages of 60 to 100 on 32 cores, none of the 164 tests of `./test` was inconclusive with the race detector, in one run with 5 cores each.
 `racereport` fails on a data race, a crash, or any failure that is not a refusal or a late answer, and bounds the share of those.
 Its cost is that a test that ends with a refusal does not reach its later assertions in that run. The run without the race detector has them all.

@@ -808,7 +808,7 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 59c83c2, 383b951 | [Start numbers](start-numbers.md). `TestRequestIDKeepsItsKeyAfterACopyOfANodeHasRun` must pass, with the checker on. The unit tests of the restart check answer both rounds, and give a witness 3 answers. `TestBranchesThatMeetExchangeFewRaftMessages` and the case `[0 0]` of `TestBothBranchesOfAForkRaiseAnAlert` make the quorum's branch the longer one; `TestConflictThatHaltsTheLogStartsAnErasureHold` has the other order. | As strict. A second model refused a first form that left out the other order. |
 | f17ac00 | The planted bug `settle-at-rejoin` is caught by the new `TestRejoinKeepsTheRecordsOfALongAbsence`, and no longer by a search of seeds. | The scenario is stricter than the one that had stopped catching it. **Weaker** as a test of the seeds: the first 200 missed it, and the search was stopped there. |
 | 7798f7b, 8242216 | The race report tolerates no error that also names a wrong result. The workaround for bubbles is deleted. | Stricter. A second model had found that a logged expected failure or a joined error could hide a wrong result. An exceeded bound on any duration is still tolerated with the race detector. |
-| 2d4e1af, f9e2273 | A cluster has 4 cores with the race detector and in `cmd/dilmun`. CI runs its end-to-end steps on 10 cores of their own, beside other steps. | No assertion, limit or workload changed. |
+| 2d4e1af, f9e2273 | A cluster has 4 cores with the race detector. CI runs its end-to-end steps on 10 cores of their own, beside other steps. | No assertion, limit or workload changed. |
 | a5310b1, 5a543c9, ea3eb45, 994dbc1, b5239a8, 2d76983, 6266016 | Tests follow renamed functions and fields, and lint findings. | As strict. The test of 6266016 also counts the remaining files. |
 | 4468bd0, 79650d6, 27e39e3 | The simulator takes its cluster ID, credential, start time, shard identity and free space as values, and its checker applies entries through the migration. The extraction of fixtures moves to `fixturetest`. | As strict: the defaults are the former constants, and unlimited space. |
 | d05241a | `TestConversionAdmitsOnlyWhatTheLogAndTheRecordAdmitted` moves to package `migration`. | It has the same cases and assertions. |
@@ -819,4 +819,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | f4c9657 | A load scenario can name a known issue, and then checks no p99. Only the new `TestHandshakesOfManyClientsEndWithinTheRecoveryTime` does. | The earlier scenarios are unchanged. |
 | 655e7c0 | `TestRecoveryKeepsTheShardOfAnAbsentLog` also removes the signed snapshots of the 4 members without a log. `TestKeyOfAForkedLogIsRestoredWithItsOwnerAndRequestID` expects a reworded error. | The same assertions, after a greater loss. No end-to-end run of that test keeps those snapshots. |
 | d82d6f1 | The race detector starts the coordinator's package first. | The same packages run. |
-| 582da88 | The setup of a group that a handover has split waits for 4 current and 3 lagging members, instead of 7 current ones. | The test was wrong: the 3 cannot verify the log, and were current only for the first second, also at 9fe3d9d. It timed out once. The later assertions stay, and now always meet lagging members. |
+| 582da88 | The setup of a group that a handover has split waits for 4 current and 3 lagging members, instead of 7 current ones. | The test was wrong: the 3 cannot verify the log, and were current only for the first second, also at 9fe3d9d. It timed out once. The later assertions stay, and now always meet lagging members. A second model checked this, f17ac00 and 2d4e1af; on its advice the setup also requires readiness, and `cmd/dilmun` keeps 5 cores. |

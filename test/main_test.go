@@ -56,7 +56,7 @@ func runSuite(m *testing.M) error {
 	}
 	coresPerCluster := processtest.DeadlineCoreCount
 	if testenv.HasRaceDetector() {
-		coresPerCluster = processtest.PlainCoreCount
+		coresPerCluster = processtest.RaceCoreCount
 	}
 	if corePool, err = processtest.NewCorePool(executable, coresPerCluster); err != nil {
 		return err

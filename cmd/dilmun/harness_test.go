@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 	if executable, err = processtest.BuildBinary(directory, false); err != nil {
 		panic(err)
 	}
-	if corePool, err = processtest.NewCorePool(executable, processtest.PlainCoreCount); err != nil {
+	if corePool, err = processtest.NewCorePool(executable, processtest.DeadlineCoreCount); err != nil {
 		panic(err)
 	}
 	m.Run()

@@ -48,6 +48,7 @@ func startFleetWithRival(t *testing.T, rivalCount int) (f *testFleet, other shel
 	}
 	f.startNodes(installations)
 	f.waitUntilMinorityLags()
+	f.runCommand("fleet wait")
 	return f, other, handedOver, rival
 }
 

@@ -14,8 +14,8 @@ import (
 const (
 	// DeadlineCoreCount lets 7 nodes renew their ECDSA setups well within the deadline of a request, also under load.
 	DeadlineCoreCount = 5
-	// PlainCoreCount is for tests that assert no deadline under load.
-	PlainCoreCount = 4
+	// RaceCoreCount is for tests with the race detector, whose refusals are tolerated.
+	RaceCoreCount = 4
 )
 
 // CorePool divides the cores of this process among the clusters that run at once, so that no test starves another's nodes.
