@@ -11,6 +11,9 @@ import (
 // sampleInterval is the age of a member's last round trip at which a request probes it.
 const sampleInterval = time.Second
 
+// maxProbeInterval bounds the time for which a member that has lost its probes stays silent after its return.
+const maxProbeInterval = 2 * retry.MinFailoverTimeout
+
 // peer is what a coordinator has observed of one member.
 type peer struct {
 	// silentSince is zero unless the member has sent nothing since it missed an attempt or was disconnected.
@@ -18,6 +21,8 @@ type peer struct {
 	// probeID names the last probe, which left at probeTime.
 	probeID   uint64
 	probeTime time.Time
+	// probeInterval doubles with each probe that the member has not answered, because a busy member must read them all.
+	probeInterval time.Duration
 	// load counts this coordinator's attempts that the member has not answered.
 	load    int
 	latency latency
@@ -31,7 +36,7 @@ func (p *peer) recordMiss(now time.Time) {
 
 // recordDisconnection leaves a probe due, because one that cannot be sent costs no I/O.
 func (p *peer) recordDisconnection(now time.Time) {
-	p.silentSince, p.probeTime = now.Add(-RequestTimeout), time.Time{}
+	p.silentSince, p.probeTime, p.probeInterval = now.Add(-RequestTimeout), time.Time{}, 0
 }
 
 // GetSilentMembers returns the members that have sent nothing for minSilence, in spite of probes.
@@ -46,14 +51,15 @@ func (m *Machine) GetSilentMembers(minSilence time.Duration) seat.Set {
 func (m *Machine) sendProbes(members seat.Set) {
 	due := members.Filter(func(index seat.Index) bool {
 		p := &m.peers[index]
-		return (!p.silentSince.IsZero() || p.load == 0 && m.now.Sub(p.latency.sampleTime) >= sampleInterval) && m.now.Sub(p.probeTime) >= retry.MinFailoverTimeout
+		return (!p.silentSince.IsZero() || p.load == 0 && m.now.Sub(p.latency.sampleTime) >= sampleInterval) && m.now.Sub(p.probeTime) >= max(p.probeInterval, retry.MinFailoverTimeout)
 	})
 	if due == 0 {
 		return
 	}
 	id := m.generateID()
 	for index := range due.All() {
-		m.peers[index].probeID, m.peers[index].probeTime = id, m.now
+		p := &m.peers[index]
+		p.probeID, p.probeTime, p.probeInterval = id, m.now, min(max(2*p.probeInterval, retry.MinFailoverTimeout), maxProbeInterval)
 	}
 	m.addAction(Send{To: due, Kind: wire.KindProbe, AttemptID: id})
 }
@@ -65,7 +71,7 @@ func (m *Machine) recordMessage(from seat.Index, message *wire.Message) {
 		p.probeID = 0
 		p.latency.addRoundTrip(m.now.Sub(p.probeTime), m.now)
 	}
-	if p.silentSince = (time.Time{}); p.latency.sampleTime.IsZero() {
+	if p.silentSince, p.probeInterval = (time.Time{}), 0; p.latency.sampleTime.IsZero() {
 		m.sendProbes(seat.NewSet(from))
 	}
 }
