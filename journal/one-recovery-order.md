@@ -44,6 +44,9 @@ Of the 150 runs of `RunForkSeed` in 1,500 seeds, 3 never ended with 7 current me
 The share check misses two cases. A restored member's earlier share counts, although it may be unable to open the later records; counting no earlier share refused three recoveries that tests require.
 A second model found the other by reading: it compares only epoch numbers, so equal epochs of two branches count as matching.
 
+CI once saw an order without effect, 85 ms after a survivor's start. A survivor named its earlier checkpoint only once it had heard a peer without a log, and the planner took its silence to mean
+that the present one suffices. It now names it whenever it lacks a quorum. The simulator showed that omission; 28 more runs on real processes did not show the failure, so the cause is inferred.
+
 ## What it costs
 
 - Erasure follows a deletion by one tick, and waits while only 4 members run.

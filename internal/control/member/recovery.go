@@ -153,7 +153,7 @@ func (m *Member) buildRecoveryStatus() recovery.Status {
 	}
 	status.HasShares, status.IsVoting, status.IsRolledBack = true, m.log.IsVoting(), m.restartCheck.IsRolledBack()
 	status.IsUnsigned = !m.hasVerifiableSnapshot()
-	if status.WithoutLog != 0 && !m.hasQuorum() && !m.isSnapshotVerifiedBy(m.topology.Groups[m.config.Group].Checkpoint) && m.isSnapshotVerifiedBy(m.topology.earlierCheckpoint) {
+	if !m.hasQuorum() && !m.isSnapshotVerifiedBy(m.topology.Groups[m.config.Group].Checkpoint) && m.isSnapshotVerifiedBy(m.topology.earlierCheckpoint) {
 		status.SnapshotTopology = m.topology.snapshotTopology
 	}
 	if status.IsUnsigned && status.WithoutLog != 0 && !m.hasQuorum() {

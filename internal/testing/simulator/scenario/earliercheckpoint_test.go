@@ -88,3 +88,19 @@ func TestMemberKeepsAnEarlierCheckpointOnlyUntilItsNextSignedSnapshot(t *testing
 	require.NoError(t, err)
 	require.Zero(t, plan.Order.EarlierCheckpoint)
 }
+
+// A survivor that names none tells the operator that the present checkpoint suffices, and that order would have no effect.
+func TestSurvivorNamesItsEarlierCheckpointBeforeItHearsAPeer(t *testing.T) {
+	c := startUncheckedCluster(t)
+	killNodes(c.Nodes[4:]...)
+	c.waitForLeader(c.Nodes[:4]...).RefreshKey(c.keyID)
+	c.signCheckpoint()
+	c.loseRotations(c.Nodes[:4]...)
+	c.orderKeyRecovery(c.buildKeyRecovery(c.Nodes[0]))
+	c.IsolateSeats(seat.NewSet(6))
+	c.Nodes[6].Kill()
+	c.Nodes[6].Start()
+	c.AdvanceTime(10 * time.Millisecond)
+	require.NotEmpty(t, c.Nodes[5].GetStatus().Recovery.SnapshotTopology)
+	require.Equal(t, c.Nodes[5].GetStatus().Recovery.SnapshotTopology, c.Nodes[6].GetStatus().Recovery.SnapshotTopology)
+}
