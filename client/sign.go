@@ -111,7 +111,7 @@ func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*S
 	var signature *Signature
 	if err = cmp.Or(c.router.CheckOpen(), err); errors.Is(err, retry.ErrFallback) {
 		err = c.router.GetBudget(group).RunFallback(func(recordDenial func()) (err error) {
-			signature, err = c.signThroughMember(ctx, *request, timeout-time.Since(startTime), c.direct.GetDownSeats(group), recordDenial)
+			signature, err = c.signThroughMember(ctx, *request, timeout-time.Since(startTime), c.direct.GetUnresponsiveSeats(group), recordDenial)
 			return err
 		})
 		// Only a signature or a denial overrides the policy's result.

@@ -288,6 +288,13 @@ func (s *Coordinator) GetUsage() policy.Usage {
 	return usage
 }
 
+// GetSilentSeats returns the members that have ignored attempts and probes for longer than any hedge waits.
+func (s *Coordinator) GetSilentSeats() seat.Set {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.GetSilentMembers(retry.MaxHedgeDelay)
+}
+
 // Close fails the running requests and all later ones.
 func (s *Coordinator) Close() {
 	s.updateState(func() {

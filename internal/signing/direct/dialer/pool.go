@@ -172,6 +172,11 @@ func (p *Pool) GetConnectedSeats(group uint16) seat.Set {
 	return seat.Full.Filter(func(index seat.Index) bool { return links[index].stream.Load() != nil })
 }
 
+// GetUnresponsiveSeats returns the members of a group that are down, or connected and silent.
+func (p *Pool) GetUnresponsiveSeats(group uint16) seat.Set {
+	return p.GetDownSeats(group) | p.getGroup(group).coordinator.GetSilentSeats()&p.GetConnectedSeats(group)
+}
+
 // GetDownSeats returns the members of a group that have not answered since a connection or a dial failed.
 func (p *Pool) GetDownSeats(group uint16) seat.Set {
 	links := &p.getGroup(group).links
