@@ -14,3 +14,11 @@ Otherwise, among the peers with the fewest failures, one that has missed a heart
 **Cost.** One peer serves the whole backlog. One corrupt member can hold a catch-up at 4 pages per second, which took 3 before.
 
 **What remains.** A source that stops still costs one timeout, and 42 epochs need 0.9 s of CPU time. Two such catch-ups took 1.3 s, and a request has 1.75 s. So the fault test can still fail on starved CPUs.
+
+## It failed again on idle cores
+
+With 42 missed epochs, one of 6 runs refused one request. In 10 traced runs on 3 cores, the catch-up took 0.3 s, or 0.8 s in the 3 whose first source had probably just been paused.
+A request that has waited for 0.875 s then gives up its own attempts, and falls back to a member. That member must first find the paused peers itself, which took 0.3 to 0.45 s.
+
+The first guess was that the fallback asked the paused members. It did, and no longer does (`TestFallbackAsksAMemberThatAnswersFirst`), but 1 of 14 runs on 3 cores still failed.
+The bug is open. Either the request keeps its direct attempts during the fallback, or the first fetch is hedged. Neither was tried.

@@ -820,3 +820,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 655e7c0 | `TestRecoveryKeepsTheShardOfAnAbsentLog` also removes the signed snapshots of the 4 members without a log. `TestKeyOfAForkedLogIsRestoredWithItsOwnerAndRequestID` expects a reworded error. | The same assertions, after a greater loss. No end-to-end run of that test keeps those snapshots. |
 | d82d6f1 | The race detector starts the coordinator's package first. | The same packages run. |
 | 582da88 | The setup of a group that a handover has split waits for 4 current and 3 lagging members, instead of 7 current ones. | The test was wrong: the 3 cannot verify the log, and were current only for the first second, also at 9fe3d9d. It timed out once. The later assertions stay, and now always meet lagging members. A second model checked this, f17ac00 and 2d4e1af; on its advice the setup also requires readiness, and `cmd/dilmun` keeps 5 cores. |
+| 7107438 | `TestFewSignaturesFallBackToTheMembersOfAGroupWithoutAQuorum` shares its count of requests with a new test. | As strict. |
