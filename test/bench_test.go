@@ -92,3 +92,21 @@ func (c *cluster) getKeyCount() (keyCount int) {
 	}
 	return keyCount
 }
+
+func TestBenchContinuesAKeyFileOfWallets(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	keyPath := filepath.Join(t.TempDir(), "keys")
+	c.requireCommand(nil, "bench", "--keys", "6", "--owner", "p256", "--request-ids", "--key-file", keyPath, "--rate", "0", "--duration", "1ms")
+	var summary loadgen.Summary
+	c.requireCommand(&summary, "bench", "--keys", "20", "--owner", "passkey", "--labels", "--key-file", keyPath,
+		"--rate", "30", "--duration", "1s", "--distribution", "uniform", "--create-rate", "3", "--check-keys")
+	require.EqualValues(t, 30, summary.SignCount)
+	require.EqualValues(t, 14, summary.Classes[loadgen.SignUpClass].Count)
+	require.Equal(t, []int{23, 0, 17}, []int{summary.KeyCheck.ListedCount, summary.KeyCheck.OtherCount, summary.KeyCheck.LabelCount})
+
+	for flag, expected := range map[string]string{"--keys=100000000": "hold at most 4194304", "--clients=10000000": "expected 0 to 10000"} {
+		_, stderr, err := c.runCommand("bench", flag)
+		require.Error(t, err)
+		require.Contains(t, stderr, expected)
+	}
+}

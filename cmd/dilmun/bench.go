@@ -14,13 +14,21 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 )
 
-const defaultBenchKeyCount = 1000
+const (
+	defaultBenchKeyCount = 1000
+	maxBenchConcurrency  = 100_000
+)
 
 type benchCommand struct {
 	Rate           float64                  `default:"100" group:"Load" help:"Signatures per second, over all generators."`
 	Duration       time.Duration            `default:"10s" group:"Load" help:"Length of the run."`
 	Schedule       string                   `group:"Load" placeholder:"TIME:RATE,..." help:"A rate that is linear between points, such as 0s:200,3s:2000,10s:2000. Replaces --rate and --duration."`
 	Keys           int                      `group:"Load" placeholder:"N" help:"Number of keys (default: 1000, or all in --key-file)."`
+	Owner          loadgen.OwnerType        `group:"Wallets" placeholder:"TYPE" help:"Give each new key its own owner, in one request per key: none, p256 or passkey."`
+	Labels         bool                     `group:"Wallets" help:"Give each new key a label, in one request per key."`
+	RequestIDs     bool                     `name:"request-ids" group:"Wallets" help:"Give each creation a request ID, in one request per key."`
+	Concurrency    int                      `default:"256" group:"Wallets" placeholder:"N" help:"Requests in flight while such keys are created before the run, and during --check-keys."`
+	CheckKeys      bool                     `group:"Wallets" help:"After the run, compare a full listing and a lookup of every label with the acknowledged keys."`
 	Scheme         keyid.Scheme             `xor:"mix" group:"Load" placeholder:"S" help:"Use one scheme: ed25519, bip340 or ecdsa-secp256k1."`
 	Mix            map[keyid.Scheme]float64 `xor:"mix" mapsep:"," group:"Load" placeholder:"S=WEIGHT,..." help:"Weights of the schemes (default: ed25519=35,bip340=35,ecdsa-secp256k1=30)."`
 	Distribution   string                   `default:"zipf" enum:"zipf,uniform" group:"Load" help:"Popularity of keys: zipf or uniform."`
@@ -43,7 +51,7 @@ type benchCommand struct {
 	Trace          string                   `type:"existingfile" group:"Faults" placeholder:"FILE" help:"Replay a trace of requests and faults in place of the synthetic load."`
 	History        string                   `type:"path" group:"Files" placeholder:"FILE" help:"Write one line per request, for check-history."`
 	Series         string                   `type:"path" group:"Files" placeholder:"FILE" help:"Write rate, percentiles and refusals for each second."`
-	KeyFile        string                   `type:"path" group:"Files" placeholder:"FILE" help:"Use the keys in this file. If it does not exist, create the keys and write it."`
+	KeyFile        string                   `type:"path" group:"Files" placeholder:"FILE" help:"Use the keys in this file. Create those that it lacks, and append them."`
 	Result         string                   `type:"path" group:"Files" placeholder:"FILE" help:"Write the raw result, for --merge."`
 	VerifyBacklog  int                      `default:"5000000" group:"Load" help:"Signatures, of 144 bytes each, whose verification may wait for the end of the run."`
 	GeneratorCount int                      `default:"1" group:"Several generators" help:"Number of generators that share the load."`

@@ -11,10 +11,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/loadgen"
 )
+
+const maxGroupKeyCount = groupstate.MaxShardCount * topology.MaxShardSize
 
 // benchSession is the state that the phases of one benchmark share.
 type benchSession struct {
@@ -25,10 +29,14 @@ type benchSession struct {
 	injector *loadgen.Injector
 	config   loadgen.Config
 	creation loadgen.Cost
+	// keys holds all keys of the key file, and all that the benchmark has created.
+	keys loadgen.KeySet
 }
 
 func (c *benchCommand) runBenchmark(ctx context.Context, app *application) (result *loadgen.Result, err error) {
-	reduceCollections()
+	if c.Concurrency < 1 || c.Concurrency > maxBenchConcurrency {
+		return nil, fmt.Errorf("--concurrency is %d, expected 1 to %d", c.Concurrency, maxBenchConcurrency)
+	}
 	profile, err := app.loadProfile()
 	if err != nil {
 		return nil, err
@@ -41,14 +49,15 @@ func (c *benchCommand) runBenchmark(ctx context.Context, app *application) (resu
 	}
 	s := &benchSession{benchCommand: c, app: app, clients: clients}
 	s.config = loadgen.Config{Service: clients, VerifyBacklog: c.VerifyBacklog, Meter: loadgen.NewMeter(clients.GetNodeCount(), clients.GetNodeStatus)}
+	s.config.Wallets = loadgen.WalletOptions{Owner: c.Owner, HasLabel: c.Labels, HasRequestID: c.RequestIDs}
 	if c.StartAt != 0 {
 		s.config.StartTime = time.Unix(c.StartAt, 0)
 	}
 	if err := cmp.Or(loadgen.CheckStartTime(s.config.StartTime), s.checkKill()); err != nil {
 		return nil, err
 	}
-	if s.config.Keys, err = readFileWith(s.KeyFile, loadgen.ReadKeys); errors.Is(err, fs.ErrNotExist) {
-		err = checkWritable(s.KeyFile)
+	if s.keys, err = readFileWith(s.KeyFile, loadgen.ReadKeys); errors.Is(err, fs.ErrNotExist) {
+		s.keys, err = loadgen.KeySet{}, checkWritable(s.KeyFile)
 	}
 	if err != nil {
 		return nil, err
@@ -147,13 +156,13 @@ func (s *benchSession) prepareWorkload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if isDefaultMix := s.Scheme == 0 && len(s.Mix) == 0; isDefaultMix && len(s.config.Keys) > 0 {
-		workload.Mix = loadgen.NewDefaultMix(slices.Collect(maps.Keys(s.config.Keys)))
+	if isDefaultMix := s.Scheme == 0 && len(s.Mix) == 0; isDefaultMix && len(s.keys) > 0 {
+		workload.Mix = loadgen.NewDefaultMix(slices.Collect(maps.Keys(s.keys)))
 	}
 	counts := workload.Mix.SplitKeys(cmp.Or(s.Keys, defaultBenchKeyCount))
-	if s.config.Keys != nil && s.Keys == 0 {
+	if len(s.keys) > 0 && s.Keys == 0 {
 		for scheme := range counts {
-			counts[scheme] = max(len(s.config.Keys[scheme]), 1)
+			counts[scheme] = max(len(s.keys[scheme]), 1)
 		}
 	}
 	if err := s.selectKeys(ctx, counts); err != nil {
@@ -165,41 +174,58 @@ func (s *benchSession) prepareWorkload(ctx context.Context) error {
 	}
 	warmup := *workload
 	warmup.Schedule, warmup.KillNodes = loadgen.NewConstantSchedule(workload.Schedule[0].RatePerS, s.Warmup), nil
-	result, err := loadgen.Run(ctx, loadgen.Config{Service: s.config.Service, Keys: s.config.Keys, Events: warmup.GenerateEvents(counts)})
+	result, err := loadgen.Run(ctx, loadgen.Config{Service: s.config.Service, Keys: s.config.Keys, Wallets: s.config.Wallets, Events: warmup.GenerateEvents(counts)})
 	if err != nil {
 		return err
 	}
+	s.keys.AddKeys(result.CreatedKeys...)
 	return checkValid(result)
 }
 
-// selectKeys sets config.Keys to the given number of keys per scheme: its first
-// ones, which are those of the key file, or new ones if it is nil.
-func (s *benchSession) selectKeys(ctx context.Context, counts map[keyid.Scheme]int) (err error) {
-	s.clients.Connect(ctx)
-	if fileKeys := s.config.Keys; fileKeys != nil {
-		s.config.Keys = loadgen.KeySet{}
-		for scheme, count := range counts {
-			if len(fileKeys[scheme]) < count {
-				return fmt.Errorf("%s has %d %s keys, expected at least %d; use fewer keys or a new key file", s.KeyFile, len(fileKeys[scheme]), scheme, count)
-			}
-			s.config.Keys[scheme] = fileKeys[scheme][:count]
-		}
-		return nil
+// selectKeys sets config.Keys to the first keys of each scheme, and creates those that the key file lacks.
+func (s *benchSession) selectKeys(ctx context.Context, counts map[keyid.Scheme]int) error {
+	missingCounts, totalCount, totalMissingCount := map[keyid.Scheme]int{}, 0, 0
+	for scheme, count := range counts {
+		missingCounts[scheme] = max(count-len(s.keys[scheme]), 0)
+		totalCount, totalMissingCount = totalCount+count, totalMissingCount+missingCounts[scheme]
 	}
-	totalCount := 0
-	for _, count := range counts {
-		totalCount += count
+	s.clients.Connect(ctx)
+	if groupCount := s.clients.GetGroupCount(); totalCount > groupCount*maxGroupKeyCount {
+		return fmt.Errorf("the benchmark needs %d keys, but %d groups hold at most %d; use fewer keys or more groups", totalCount, groupCount, groupCount*maxGroupKeyCount)
+	}
+	if totalMissingCount > 0 {
+		if err := s.createKeys(ctx, missingCounts, totalMissingCount); err != nil {
+			return err
+		}
+	}
+	s.config.Keys = loadgen.KeySet{}
+	for scheme, count := range counts {
+		s.config.Keys[scheme] = s.keys[scheme][:count]
+	}
+	reduceCollections()
+	return nil
+}
+
+func (s *benchSession) createKeys(ctx context.Context, counts map[keyid.Scheme]int, totalCount int) (err error) {
+	if s.GeneratorCount > 1 && s.KeyFile != "" {
+		return fmt.Errorf("%s lacks %d keys; create them with one generator first", s.KeyFile, totalCount)
 	}
 	bar := s.app.newProgressBar(totalCount, "creating keys")
 	defer bar.Close()
-	s.creation, err = s.config.Meter.MeasureCreation(ctx, totalCount, func() (err error) {
-		s.config.Keys, err = loadgen.CreateKeys(ctx, s.clients, counts, func(keyCount int) { _ = bar.Add(keyCount) })
-		return err
-	})
-	if err != nil {
-		return err
+	creator := &loadgen.Creator{Service: s.clients, Wallets: s.config.Wallets, Concurrency: s.Concurrency, OnProgress: func(keyCount int) { _ = bar.Add(keyCount) }}
+	if s.KeyFile != "" {
+		var file *os.File
+		if file, err = os.OpenFile(s.KeyFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		creator.KeyFile = file
 	}
-	return writeOptionalFile(s.KeyFile, s.config.Keys.WriteKeys)
+	s.creation, err = s.config.Meter.MeasureCreation(ctx, totalCount, func() error { return creator.CreateKeys(ctx, s.keys, counts) })
+	if len(creator.Latencies.Buckets) > 0 {
+		s.creation.Latencies = &creator.Latencies
+	}
+	return err
 }
 
 func (s *benchSession) measureRun(ctx context.Context) (result *loadgen.Result, err error) {
@@ -234,5 +260,9 @@ func (s *benchSession) measureRun(ctx context.Context) (result *loadgen.Result, 
 		return nil, err
 	}
 	result.Creation, result.Refresh = s.creation, refresh
-	return result, nil
+	if s.CheckKeys {
+		s.keys.AddKeys(result.CreatedKeys...)
+		result.KeyCheck, err = loadgen.CheckKeys(ctx, s.clients, s.keys, s.Concurrency)
+	}
+	return result, err
 }

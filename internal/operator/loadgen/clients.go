@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -16,6 +17,9 @@ const CodeDeadlineExceeded apierror.Code = "deadline_exceeded"
 
 // NaiveTimeout is the deadline of all attempts of a naive client together, as in a gRPC retry policy.
 const NaiveTimeout = 2 * time.Second
+
+// MaxClientCount bounds ClientConfig.ClientCount. Each client holds connections to every node.
+const MaxClientCount = 10_000
 
 var sdkProtocols = map[string]client.Protocol{"grpc": client.ProtocolGRPC, "json": client.ProtocolJSON}
 
@@ -42,6 +46,9 @@ type ClientSet struct {
 
 // OpenClients returns clients that stay open until the process ends.
 func OpenClients(ctx context.Context, config ClientConfig) (s *ClientSet, err error) {
+	if config.ClientCount < 0 || config.ClientCount > MaxClientCount {
+		return nil, fmt.Errorf("--clients is %d, expected 0 to %d; use several generators for more", config.ClientCount, MaxClientCount)
+	}
 	s = &ClientSet{config: config}
 	if s.Client, err = config.openClient(ctx); err != nil {
 		return nil, err
@@ -89,6 +96,9 @@ func (s *ClientSet) Sign(ctx context.Context, keyID string, message []byte, opti
 	}
 	if s.config.NaiveAttemptCount == 0 && s.senders == nil {
 		return signer.Sign(ctx, keyID, message, options)
+	}
+	if s.senders != nil && options.Owner != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "key %s has an owner, whose signature --agent and --interface http1 do not send; use keys of --owner none", keyID)
 	}
 	ctx, cancel := context.WithTimeout(routing.AllowForwarding(ctx), NaiveTimeout)
 	defer cancel()

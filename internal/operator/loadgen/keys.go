@@ -1,18 +1,12 @@
 package loadgen
 
 import (
-	"bufio"
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/history"
 )
@@ -25,6 +19,7 @@ type Key struct {
 	ID            keyid.ID
 	publicKey     [maxPublicKeySize]byte
 	publicKeySize uint8
+	wallet        wallet
 }
 
 // NewKey parses a key ID. publicKey is in the scheme's own format.
@@ -51,11 +46,31 @@ func (k *Key) GetPublicKey() []byte { return k.publicKey[:k.publicKeySize] }
 // KeySet holds keys by scheme. A key's position is its index in events.
 type KeySet map[keyid.Scheme][]Key
 
-// keyLine is a line of a key file: a subset of the output of `dilmun key create --json`.
+// AddKeys appends each key to those of its scheme.
+func (s KeySet) AddKeys(keys ...Key) {
+	for _, key := range keys {
+		s[key.ID.Scheme] = append(s[key.ID.Scheme], key)
+	}
+}
+
+func (s KeySet) listKeys(yield func(*Key) bool) {
+	for _, keys := range s {
+		for i := range keys {
+			if !yield(&keys[i]) {
+				return
+			}
+		}
+	}
+}
+
+// keyLine is a line of a key file. The output of `dilmun key create --json` has the first two fields.
 type keyLine struct {
 	KeyID     string        `json:"key_id"`
 	PublicKey history.Bytes `json:"public_key"`
+	wallet
 }
+
+func (k *Key) newLine() keyLine { return keyLine{k.ID.String(), k.GetPublicKey(), k.wallet} }
 
 // ReadKeys decodes a key file.
 func ReadKeys(reader io.Reader) (KeySet, error) {
@@ -63,52 +78,11 @@ func ReadKeys(reader io.Reader) (KeySet, error) {
 	return keys, history.ReadLines(reader, func(_ int, line *keyLine) error {
 		key, err := NewKey(line.KeyID, line.PublicKey)
 		if err == nil {
-			keys[key.ID.Scheme] = append(keys[key.ID.Scheme], key)
+			key.wallet = line.wallet
+			keys.AddKeys(key)
 		}
 		return err
 	})
-}
-
-// WriteKeys writes keys in the format of a key file.
-func (s KeySet) WriteKeys(writer io.Writer) error {
-	buffered := bufio.NewWriter(writer)
-	encoder := json.NewEncoder(buffered)
-	for _, scheme := range slices.Sorted(maps.Keys(s)) {
-		for i := range s[scheme] {
-			key := &s[scheme][i]
-			if err := encoder.Encode(keyLine{key.ID.String(), key.GetPublicKey()}); err != nil {
-				return err
-			}
-		}
-	}
-	return buffered.Flush()
-}
-
-// CreateKeys creates the given number of keys per scheme. It calls onProgress
-// concurrently with the size of each batch.
-func CreateKeys(ctx context.Context, service Service, counts map[keyid.Scheme]int, onProgress func(keyCount int)) (KeySet, error) {
-	tasks, ctx := errgroup.WithContext(ctx)
-	keys := KeySet{}
-	for scheme, count := range counts {
-		if count == 0 {
-			continue
-		}
-		created := make([]Key, count)
-		keys[scheme] = created
-		tasks.Go(func() (keyErr error) {
-			_, err := service.CreateKeys(ctx, scheme, count, client.CreateOptions{DiscardKeys: true, OnProgress: func(firstIndex int, batch []client.Key) {
-				for i := 0; i < len(batch) && keyErr == nil; i++ {
-					created[firstIndex+i], keyErr = NewKey(batch[i].ID, batch[i].PublicKey)
-				}
-				onProgress(len(batch))
-			}})
-			if err = cmp.Or(err, keyErr); err != nil {
-				return fmt.Errorf("create %d %s keys: %w", count, scheme, err)
-			}
-			return nil
-		})
-	}
-	return keys, tasks.Wait()
 }
 
 // maxConcurrentRefreshes lets many requests share one replacement of the member keys, which takes about a second.

@@ -25,13 +25,10 @@ func (r *runner) sendRequest(ctx context.Context, request *request) {
 }
 
 // callService performs a request and stores its result in record.
-func (r *runner) callService(ctx context.Context, request *request, record *history.Record) error {
+func (r *runner) callService(ctx context.Context, request *request, record *history.Record) (err error) {
 	switch {
 	case request.Operation == history.OperationCreateKey:
-		keys, err := r.Service.CreateKeys(ctx, request.Scheme, 1, client.CreateOptions{})
-		if err == nil {
-			*request.key, err = NewKey(keys[0].ID, keys[0].PublicKey)
-		}
+		*request.key, err = r.Wallets.newWallet().createKey(ctx, r.Service, request.Scheme)
 		return err
 	case request.key.ID.IsZero():
 		return apierror.New(CodeKeyNotCreated, "the creation of %s key %d failed", request.Scheme, request.KeyIndex)
@@ -47,7 +44,7 @@ func (r *runner) callService(ctx context.Context, request *request, record *hist
 		messageSize = cmp.Or(request.MessageBytes, messageSize)
 	}
 	message := r.verifier.makeMessage(request.sequence, messageSize)
-	signature, err := r.Service.Sign(ctx, request.key.ID.String(), message, client.SignOptions{})
+	signature, err := r.Service.Sign(ctx, request.key.ID.String(), message, client.SignOptions{Owner: request.key.wallet.deriveOwner()})
 	if err != nil {
 		return err
 	}
@@ -79,6 +76,9 @@ func (r *runner) finishRequest(request *request, record *history.Record, sentUS 
 	}
 	// The creation's record must precede those of the requests for its key.
 	if request.Operation == history.OperationCreateKey {
+		if err == nil {
+			r.result.CreatedKeys = append(r.result.CreatedKeys, *request.key)
+		}
 		request.creation.doneUS = record.DoneUS
 		close(request.creation.done)
 	}

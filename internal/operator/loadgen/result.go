@@ -16,6 +16,8 @@ type Cost struct {
 	KeyCount  int     `json:"key_count"`
 	DurationS float64 `json:"duration_s"`
 	NodeCPUS  float64 `json:"node_cpu_s"`
+	// Latencies is set if each key had its own request.
+	Latencies *Histogram `json:"latencies,omitempty"`
 }
 
 // Result is the raw outcome of a run. Results with one start time merge without loss.
@@ -43,6 +45,10 @@ type Result struct {
 	NodeCPUS     float64 `json:"node_cpu_s"`
 	Creation     Cost    `json:"creation,omitzero"`
 	Refresh      Cost    `json:"refresh,omitzero"`
+
+	// CreatedKeys holds the acknowledged keys of the run's creations, and KeyCheck is left to the caller of Run.
+	CreatedKeys []Key    `json:"-"`
+	KeyCheck    KeyCheck `json:"key_check,omitzero"`
 }
 
 func (r *Result) getHistogram(second int, class string) *Histogram {
@@ -115,6 +121,6 @@ func (r *Result) Merge(other *Result) error {
 	r.GeneratorCPUS += other.GeneratorCPUS
 	// A generator that measures the nodes measures all of them.
 	r.NodeCPUS, r.MaxShareAgeS = max(r.NodeCPUS, other.NodeCPUS), max(r.MaxShareAgeS, other.MaxShareAgeS)
-	r.Creation, r.Refresh = cmp.Or(r.Creation, other.Creation), cmp.Or(r.Refresh, other.Refresh)
+	r.Creation, r.Refresh, r.KeyCheck = cmp.Or(r.Creation, other.Creation), cmp.Or(r.Refresh, other.Refresh), cmp.Or(r.KeyCheck, other.KeyCheck)
 	return nil
 }

@@ -52,6 +52,8 @@ type Config struct {
 	Service Service
 	// Keys exist before the run. A create_key event appends to them.
 	Keys KeySet
+	// Wallets says what the key of a create_key event gets.
+	Wallets WalletOptions
 	// Events must be in time order, and name only keys that exist or were created earlier.
 	Events iter.Seq[history.Event]
 	// ApplyFault is needed if Events has a fault. Calls for different nodes are concurrent.

@@ -64,8 +64,8 @@ func (s *mockService) RefreshKey(context.Context, string) (*client.Key, error) {
 
 // makeConfig returns a run with 3 keys, whose events are followed by signCount sign requests 10 us apart.
 func makeConfig(t *testing.T, service *mockService, signCount int, events ...history.Event) Config {
-	keys, err := CreateKeys(t.Context(), service, map[keyid.Scheme]int{keyid.Ed25519: 3}, func(int) {})
-	require.NoError(t, err)
+	keys := KeySet{}
+	require.NoError(t, (&Creator{Service: service}).CreateKeys(t.Context(), keys, map[keyid.Scheme]int{keyid.Ed25519: 3}))
 	for i := range signCount {
 		events = append(events, history.Event{AtUS: int64(10 * i), Operation: history.OperationSign, Scheme: keyid.Ed25519, KeyIndex: i % 3, MessageBytes: 8 + i})
 	}
@@ -223,9 +223,9 @@ func TestMergedResultsEqualOneResult(t *testing.T) {
 }
 
 func TestKeyFileRoundTrip(t *testing.T) {
-	keys := makeConfig(t, &mockService{}, 0).Keys
+	keys := KeySet{}
 	var buffer bytes.Buffer
-	require.NoError(t, keys.WriteKeys(&buffer))
+	require.NoError(t, (&Creator{Service: &mockService{}, KeyFile: &buffer}).CreateKeys(t.Context(), keys, map[keyid.Scheme]int{keyid.Ed25519: 3}))
 	decoded, err := ReadKeys(&buffer)
 	require.NoError(t, err)
 	require.Equal(t, keys, decoded)

@@ -13,13 +13,16 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
+// SignUpClass is the class of the requests that each create one key before the run.
+const SignUpClass = "sign_up"
+
 // Summary is what `dilmun bench` prints. A CPU figure that was not measured is absent.
 type Summary struct {
 	SignCount    int64   `json:"sign_count"`
 	InvalidCount int64   `json:"invalid_count"`
 	RefusedCount int64   `json:"refused_count"`
 	DurationS    float64 `json:"duration_s"`
-	// Schemes holds the sign requests, and Classes the hot key, the creations and the refreshes.
+	// Schemes holds the sign requests, and Classes the hot key, the creations, the refreshes and SignUpClass.
 	Schemes map[string]Latency `json:"schemes"`
 	Classes map[string]Latency `json:"classes,omitempty"`
 	// Refusals counts the failed requests of all classes by error code.
@@ -30,6 +33,7 @@ type Summary struct {
 	SendDelayP99MS  float64          `json:"send_delay_p99_ms"`
 	MaxShareAgeS    float64          `json:"max_share_age_s,omitempty"`
 	MaxFaultDelayMS float64          `json:"max_fault_delay_ms,omitempty"`
+	KeyCheck        KeyCheck         `json:"key_check,omitzero"`
 
 	CPUPerSignatureMS        float64 `json:"cpu_ms_per_signature,omitempty"`
 	CPUPerCreatedKeyMS       float64 `json:"cpu_ms_per_created_key,omitempty"`
@@ -47,6 +51,7 @@ func (r *Result) Summarize() *Summary {
 		SignCount: r.SignCount, InvalidCount: r.InvalidCount, RefusedCount: r.RefusedCount, DurationS: r.DurationS,
 		Schemes: map[string]Latency{}, Classes: map[string]Latency{},
 		FirstRefusal:             r.FirstRefusal,
+		KeyCheck:                 r.KeyCheck,
 		RefusalP99MS:             r.RefusalDelays.summarizeLatency(0).P99MS,
 		SendDelayP50MS:           sendDelays.P50MS,
 		SendDelayP99MS:           sendDelays.P99MS,
@@ -68,6 +73,10 @@ func (r *Result) Summarize() *Summary {
 			totals[class].addHistogram(histogram)
 			allClasses.addHistogram(histogram)
 		}
+	}
+	if signUps := r.Creation.Latencies; signUps != nil {
+		summary.Classes[SignUpClass] = signUps.summarizeLatency(r.Creation.DurationS)
+		allClasses.addHistogram(signUps)
 	}
 	summary.Refusals = allClasses.Refusals
 	for class, histogram := range totals {
@@ -119,6 +128,9 @@ func (s *Summary) String() string {
 	}
 	if s.FirstRefusal != "" {
 		fmt.Fprintf(&text, "\nfirst refusal: %s", s.FirstRefusal)
+	}
+	if check := s.KeyCheck; check != (KeyCheck{}) {
+		fmt.Fprintf(&text, "\nas acknowledged: %d listed keys (%.1f s), %d labels (%.1f s)", check.ListedCount, check.ListingS, check.LabelCount, check.LookupS)
 	}
 	for _, figure := range []struct {
 		format string
