@@ -19,8 +19,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/model/walletkey"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/coordinator"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 // SignOptions are the optional parameters of Sign.
@@ -102,28 +102,51 @@ func (c *Client) obtainSignature(ctx context.Context, request *auth.Request) (*S
 	if !c.isDirect() || !c.direct.PrepareSignature(group) {
 		return c.signThroughMember(ctx, *request, timeout, 0, func() {})
 	}
-	// The refusal leaves the caller as much of the timeout as that of a member does.
-	startTime, directTimeout := time.Now(), max(timeout-routing.DefaultQuorumTimeout+coordinator.RequestTimeout, timeout/2)
-	result, err := c.direct.Sign(ctx, request, directTimeout)
-	if err == nil {
-		return newSignature(request.KeyID, result), nil
-	}
-	var signature *Signature
-	if err = cmp.Or(c.router.CheckOpen(), err); errors.Is(err, retry.ErrFallback) {
-		err = c.router.GetBudget(group).RunFallback(func(recordDenial func()) (err error) {
-			signature, err = c.signThroughMember(ctx, *request, timeout-time.Since(startTime), c.direct.GetUnresponsiveSeats(group), recordDenial)
-			return err
-		})
-		// Only a signature or a denial overrides the policy's result.
-		if apierror.GetCode(err) == apierror.Overloaded {
-			err = apierror.New(apierror.NoQuorum, "%s, and no member signed in the remaining time; retry, and check `dilmun status`", retry.ErrFallback.Message)
-		}
-	}
+	signature, err := c.signDirectly(ctx, request, timeout)
 	c.pollAfterError(err, group)
 	if deadline, hasDeadline := ctx.Deadline(); err != nil && (ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0) {
 		return nil, cmp.Or(ctx.Err(), context.DeadlineExceeded)
 	}
 	return signature, err
+}
+
+// signDirectly returns the first signature or denial of the signers or of the fallback. A refusal needs both to fail.
+func (c *Client) signDirectly(ctx context.Context, request *auth.Request, timeout time.Duration) (*Signature, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var fallback chan SignResult
+	group, deadline := request.KeyID.Group, time.Now().Add(timeout)
+	// The refusal leaves the caller as much of the timeout as that of a member does.
+	result, err := c.direct.Sign(ctx, request, max(timeout-routing.DefaultQuorumTimeout+coordinator.RequestTimeout, timeout/2), func() {
+		fallback = make(chan SignResult, 1)
+		go func() {
+			var member SignResult
+			member.Err = c.router.GetBudget(group).RunFallback(func(recordDenial func()) (err error) {
+				member.Signature, err = c.signThroughMember(ctx, *request, max(time.Until(deadline), time.Millisecond), c.direct.GetUnresponsiveSeats(group), recordDenial)
+				return err
+			})
+			if fallback <- member; !isOutage(member.Err) {
+				cancel()
+			}
+		}()
+	})
+	if err == nil {
+		return newSignature(request.KeyID, result), nil
+	}
+	if fallback == nil || !isOutage(err) {
+		return nil, cmp.Or(c.router.CheckOpen(), err)
+	}
+	// A member that was asked late cannot tell silent peers from busy ones.
+	member := <-fallback
+	if apierror.GetCode(member.Err) == apierror.Overloaded {
+		return nil, err
+	}
+	return member.Signature, member.Err
+}
+
+// isOutage reports whether another coordinator may still sign after err.
+func isOutage(err error) bool {
+	return admission.IsGroupRefusal(err) || apierror.GetCode(err) == apierror.Unavailable
 }
 
 func newSignature(id keyid.ID, result *coordinator.Result) *Signature {

@@ -64,7 +64,7 @@ func New(config Config, registerProtocols ...func(*signer.Signer)) *Service {
 // The caller must have checked request.VerifyCredential, which this member does
 // not repeat as a signer, and must not modify the request afterwards.
 func (s *Service) Sign(ctx context.Context, request *auth.Request) (*Result, error) {
-	return s.Coordinator.Sign(ctx, request, coordinator.RequestTimeout)
+	return s.Coordinator.Sign(ctx, request, coordinator.RequestTimeout, nil)
 }
 
 // CheckCapacity is Coordinator.CheckCapacity, and counts the refusal.

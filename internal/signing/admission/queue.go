@@ -29,8 +29,8 @@ type Entry struct {
 	OnDecision func(isAdmitted bool)
 
 	// rank grows with the logarithm of the entries that Key had when this one arrived.
-	rank      int
-	isRunning bool
+	rank                 int
+	isRunning, isRemoved bool
 }
 
 // Queue runs as many requests as it has credits. Of those that wait it starts first the
@@ -112,9 +112,13 @@ func (q *Queue) ForceEntry(e *Entry) {
 	})
 }
 
-// RemoveEntry ends a request. hasExpired means that its deadline has passed.
+// RemoveEntry ends a request, unless it has done so before. hasExpired means that its deadline has passed.
 func (q *Queue) RemoveEntry(e *Entry, hasExpired bool) {
 	q.updateState(func() {
+		if e.isRemoved {
+			return
+		}
+		e.isRemoved = true
 		if q.keyCounts[e.Key]--; q.keyCounts[e.Key] == 0 {
 			delete(q.keyCounts, e.Key)
 		}

@@ -18,6 +18,8 @@ type call struct {
 	request   *auth.Request
 	startTime time.Time
 	done      func(*Result, error)
+	// startFallback may be nil. fallbackOnce is nil until the policy asks for it, and lets the result wait until it has returned.
+	startFallback, fallbackOnce func()
 	// isRepeated is retry.IsRepeated.
 	isRepeated bool
 	// steps, unless it is nil, carries a task to the goroutine that waits for the result.
@@ -39,12 +41,15 @@ func (c *call) runStep(step func()) {
 // authenticate it: by its Signature, or by the connection of a client.
 //
 // Sign combines and verifies on the caller's goroutine, which must be woken anyway, so that no network reader does.
-func (s *Coordinator) Sign(ctx context.Context, request *auth.Request, timeout time.Duration) (result *Result, err error) {
+//
+// If no 4 signers can work together, it calls startFallback, unless that is nil, at most once and before it returns. The
+// function must not block, asks a member to coordinate, and reports the result to Config.Budget. The request continues meanwhile.
+func (s *Coordinator) Sign(ctx context.Context, request *auth.Request, timeout time.Duration, startFallback func()) (result *Result, err error) {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline))
 	}
 	finished := make(chan struct{})
-	c := &call{request: request, isRepeated: retry.IsRepeated(ctx), steps: make(chan func(), 1), done: func(finalResult *Result, finalErr error) {
+	c := &call{request: request, startFallback: startFallback, isRepeated: retry.IsRepeated(ctx), steps: make(chan func(), 1), done: func(finalResult *Result, finalErr error) {
 		result, err = finalResult, finalErr
 		close(finished)
 	}}
@@ -66,7 +71,12 @@ func (s *Coordinator) Sign(ctx context.Context, request *auth.Request, timeout t
 // StartSign is Sign with RequestTimeout and a callback. It calls done exactly once, possibly
 // before it returns; done must not block. After cancel the error is Unavailable.
 func (s *Coordinator) StartSign(request *auth.Request, done func(*Result, error)) (cancel func()) {
-	return s.startCall(&call{request: request, done: done}, RequestTimeout)
+	return s.StartSignWithFallback(request, done, nil)
+}
+
+// StartSignWithFallback is StartSign with the startFallback of Sign.
+func (s *Coordinator) StartSignWithFallback(request *auth.Request, done func(*Result, error), startFallback func()) (cancel func()) {
+	return s.startCall(&call{request: request, done: done, startFallback: startFallback}, RequestTimeout)
 }
 
 func (s *Coordinator) startCall(c *call, timeout time.Duration) (cancel func()) {
@@ -86,7 +96,7 @@ func (s *Coordinator) startCall(c *call, timeout time.Duration) (cancel func()) 
 		}
 		s.lastCallID++
 		id, s.calls[s.lastCallID] = s.lastCallID, c
-		s.handleEventLocked(policy.Request{ID: id, CredentialID: request.CredentialID, Key: request.KeyID, Deadline: c.startTime.Add(timeout)})
+		s.handleEventLocked(policy.Request{ID: id, CredentialID: request.CredentialID, Key: request.KeyID, Deadline: c.startTime.Add(timeout), HasFallback: c.startFallback != nil})
 	})
 	return func() { s.handleEvent(policy.Cancellation{RequestID: id}) }
 }
@@ -141,6 +151,9 @@ func (s *Coordinator) finishCallLocked(action policy.Finish) {
 func (s *Coordinator) reportResult(c *call, result *Result, err error) {
 	if err == nil || !c.isRepeated {
 		s.config.OnResult(c.request.KeyID.Scheme, s.config.Scheduler.Now().Sub(c.startTime), err)
+	}
+	if c.fallbackOnce != nil {
+		c.fallbackOnce()
 	}
 	c.done(result, err)
 }

@@ -39,8 +39,6 @@ type Config struct {
 	OnResult func(scheme keyid.Scheme, duration time.Duration, err error)
 	// Budget pays for extra attempts. It defaults to a new one.
 	Budget *retry.Budget
-	// HasFallback is policy.Config.HasFallback.
-	HasFallback bool
 }
 
 // Result is a signature that the coordinator has verified.
@@ -131,9 +129,7 @@ func newCoordinator(config Config, ownSeat seat.Set, local LocalSigner) *Coordin
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Coordinator{
 		config: config, local: local, calls: map[uint64]*call{}, attempts: map[uint64]*attempt{}, signedEpochs: map[uint32]uint64{},
-		machine: policy.NewMachine(policy.Config{
-			OwnSeat: ownSeat, Seed: wire.GenerateID(), Budget: cmp.Or(config.Budget, new(retry.Budget)), HasFallback: config.HasFallback,
-		}),
+		machine: policy.NewMachine(policy.Config{OwnSeat: ownSeat, Seed: wire.GenerateID(), Budget: cmp.Or(config.Budget, new(retry.Budget))}),
 	}
 	s.protocols = [...]protocol{
 		keyid.Ed25519: newFrostProtocol(s, keyid.Ed25519),
@@ -202,6 +198,10 @@ func (s *Coordinator) handleEventLocked(event policy.Event) {
 			a := s.attempts[action.AttemptID]
 			a.epoch = action.Epoch
 			s.addTaskLocked(func() { a.call.runStep(func() { s.combineAttempt(a) }) })
+		case policy.Fallback:
+			c := s.calls[action.RequestID]
+			c.fallbackOnce = sync.OnceFunc(c.startFallback)
+			s.addTaskLocked(c.fallbackOnce)
 		case policy.Finish:
 			s.finishCallLocked(action)
 		}

@@ -21,6 +21,8 @@ type (
 		CredentialID string
 		Key          keyid.ID
 		Deadline     time.Time
+		// HasFallback means that the caller can ask a member, which may reach more signers.
+		HasFallback bool
 	}
 	// Batch announces Size requests, so that their credits and nonces take one round trip together.
 	Batch struct {
@@ -99,6 +101,8 @@ type (
 	}
 	// Combine asks whether the 4 outputs of an attempt, which all claim Epoch, give a valid signature.
 	Combine struct{ AttemptID, Epoch uint64 }
+	// Fallback asks a member to coordinate a request too, whose own attempts continue. Budget.EndFallback must follow.
+	Fallback struct{ RequestID uint64 }
 	// Finish ends a request and all its attempts, with either Err or the attempt that was valid.
 	Finish struct {
 		RequestID, AttemptID uint64
@@ -111,4 +115,5 @@ func (Prefetch) isAction() {}
 func (Start) isAction()    {}
 func (Send) isAction()     {}
 func (Combine) isAction()  {}
+func (Fallback) isAction() {}
 func (Finish) isAction()   {}

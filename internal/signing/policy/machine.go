@@ -27,8 +27,6 @@ type Config struct {
 	Seed uint64
 	// Budget pays for hedges and fallbacks.
 	Budget *retry.Budget
-	// HasFallback ends a request early with retry.ErrFallback if it would get NoQuorum, because the caller can ask a member that may reach more signers.
-	HasFallback bool
 }
 
 // Machine is the state of the policy. It is not safe for concurrent use.

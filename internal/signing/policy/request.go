@@ -140,6 +140,9 @@ func (m *Machine) advanceRequest(r *request) {
 			return
 		}
 	}
+	if r.HasFallback && r.isAdmitted && (r.isBlocked || m.failures.hasSilentLink(seat.Full, m.now)) {
+		m.startFallback(r)
+	}
 	m.wakeRequest(r, wakeTime)
 }
 
@@ -252,14 +255,21 @@ func (m *Machine) checkBlockedRequest(r *request) *apierror.Error {
 	if r.overloaded != 0 && (r.overloaded|m.GetSilentMembers(retry.MinFailoverTimeout)).GetSize() > seat.Count-seat.Threshold {
 		return m.buildRefusal(r)
 	}
-	// A member that has declined may soon accept, so the request waits for it until half of its timeout.
-	isDue := m.now.Sub(r.startTime) > r.Deadline.Sub(m.now) || m.GetSilentMembers(RequestTimeout/2).GetSize() > seat.Count-seat.Threshold
-	if m.config.HasFallback && isDue && !m.hasQuorum(r) && m.GetSilentMembers(0) != seat.Full &&
-		m.config.Budget.StartFallback(m.now.Sub(m.fallbackTime) >= RequestTimeout) {
-		m.fallbackTime = m.now
-		return retry.ErrFallback
-	}
 	return nil
+}
+
+// startFallback asks a member if no set can sign. A member that has declined may soon accept, so that counts only from half of the timeout.
+// The request returns its credit, because the budget bounds the fallbacks.
+func (m *Machine) startFallback(r *request) {
+	evidence := r
+	if m.now.Sub(r.startTime) <= r.Deadline.Sub(m.now) {
+		evidence = &request{Request: r.Request}
+	}
+	if !m.hasQuorum(evidence) && m.GetSilentMembers(0) != seat.Full && m.config.Budget.StartFallback(m.now.Sub(m.fallbackTime) >= RequestTimeout) {
+		m.fallbackTime, r.HasFallback = m.now, false
+		m.addAction(Fallback{RequestID: r.ID})
+		r.flow.queue.RemoveEntry(&r.entry, false)
+	}
 }
 
 func (m *Machine) finishRequest(r *request, validAttemptID uint64, err *apierror.Error) {

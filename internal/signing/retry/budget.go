@@ -11,9 +11,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 )
 
-// ErrFallback ends a request for which StartFallback has returned true. Its receiver asks a member, and then calls EndFallback.
-var ErrFallback = apierror.New(apierror.Unavailable, "no 4 members of the group answer this client")
-
 const (
 	// A Budget counts successes. An extra attempt costs attemptCost of them.
 	attemptCost = 10

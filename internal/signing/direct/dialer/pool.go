@@ -73,7 +73,7 @@ func (p *Pool) getGroup(number uint16) *group {
 	if p.groups[number] == nil {
 		g := &group{isReady: make(chan struct{})}
 		g.reportReady = sync.OnceFunc(func() { close(g.isReady) })
-		g.coordinator = coordinator.NewForClient(coordinator.Config{Send: g.sendMessage, Budget: p.config.GetBudget(number), HasFallback: true})
+		g.coordinator = coordinator.NewForClient(coordinator.Config{Send: g.sendMessage, Budget: p.config.GetBudget(number)})
 		context.AfterFunc(p.ctx, g.coordinator.Close)
 		for index := range seat.Full.All() {
 			g.links[index] = &link{
@@ -156,9 +156,9 @@ func (p *Pool) PrepareSignature(group uint16) (isDirect bool) {
 	return connected != 0 && down.GetSize() > seat.Count-seat.Threshold
 }
 
-// Sign coordinates a request, which needs no Signature. Its error may be retry.ErrFallback.
-func (p *Pool) Sign(ctx context.Context, request *auth.Request, timeout time.Duration) (*coordinator.Result, error) {
-	return p.getGroup(request.KeyID.Group).coordinator.Sign(ctx, request, timeout)
+// Sign is coordinator.Coordinator.Sign. The request needs no Signature.
+func (p *Pool) Sign(ctx context.Context, request *auth.Request, timeout time.Duration, startFallback func()) (*coordinator.Result, error) {
+	return p.getGroup(request.KeyID.Group).coordinator.Sign(ctx, request, timeout, startFallback)
 }
 
 // AnnounceBatch is coordinator.Coordinator.AnnounceBatch.
