@@ -29,7 +29,7 @@ func TestRefusalAtTheCallersDeadlineNamesItsCause(t *testing.T) {
 		for range 10 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			request.ExpiresAtMS = time.Now().Add(time.Minute).UnixMilli()
-			_, err := c.Sign(ctx, request, coordinator.RequestTimeout)
+			_, err := c.Sign(ctx, request, coordinator.RequestTimeout, nil)
 			cancel()
 			require.Equal(t, apierror.Overloaded, apierror.GetCode(err), err)
 		}
@@ -44,14 +44,15 @@ func TestUnconfirmedDenialFallsBackToAMember(t *testing.T) {
 		budget := new(retry.Budget)
 		for budget.TakeHedge() {
 		}
-		c = coordinator.NewForClient(coordinator.Config{Budget: budget, HasFallback: true, Send: func(to seat.Index, m *wire.Message) bool {
+		c = coordinator.NewForClient(coordinator.Config{Budget: budget, Send: func(to seat.Index, m *wire.Message) bool {
 			if to < 3 {
 				go c.HandleMessage(to, &wire.Message{Kind: wire.KindReply, Scheme: m.Scheme, AttemptID: m.AttemptID, Status: wire.StatusDenied, Payload: []byte("unauthenticated revoked")})
 			}
 			return to != 3
 		}})
 		request.ExpiresAtMS = time.Now().Add(time.Minute).UnixMilli()
-		_, err := c.Sign(t.Context(), request, coordinator.RequestTimeout)
+		ctx, cancel := context.WithCancel(t.Context())
+		_, err := c.Sign(ctx, request, coordinator.RequestTimeout, cancel)
 		require.Equal(t, apierror.Unavailable, apierror.GetCode(err), err)
 	})
 }

@@ -23,6 +23,8 @@ type fixture struct {
 	prepares []Prepare
 	sends    []Send
 	finishes []Finish
+	// hasFallback applies to each request. One that falls back is cancelled.
+	hasFallback bool
 }
 
 func newFixture() *fixture {
@@ -50,6 +52,8 @@ func (f *fixture) applyEvent(event Event) {
 					f.applyEvent(Message{member, &wire.Message{Kind: wire.KindProbeReply}})
 				}
 			}
+		case Fallback:
+			f.applyEvent(Cancellation(action))
 		case Finish:
 			f.finishes = append(f.finishes, action)
 		}
@@ -67,7 +71,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 
 // startRequest returns the latest attempt. Request IDs are multiples of 7, so that they do not rotate the signers.
 func (f *fixture) startRequest(scheme keyid.Scheme) Prepare {
-	f.applyEvent(Request{ID: f.generateID() * seat.Count, Key: keyid.ID{Scheme: scheme}, Deadline: f.now.Add(RequestTimeout)})
+	f.applyEvent(Request{ID: f.generateID() * seat.Count, Key: keyid.ID{Scheme: scheme}, Deadline: f.now.Add(RequestTimeout), HasFallback: f.hasFallback})
 	return f.getLastAttempt()
 }
 
@@ -311,7 +315,7 @@ func TestRefusal(t *testing.T) {
 		"4 stopped, with fallback": {seat.NewSet(0, 1, 2, 3), true, apierror.Unavailable, RequestTimeout * 6 / 10},
 	} {
 		f := newFixture()
-		f.stopped, f.config.HasFallback = test.stopped, test.hasFallback
+		f.stopped, f.hasFallback = test.stopped, test.hasFallback
 		f.startRequest(keyid.Ed25519)
 		f.advanceTime(test.maxLatency)
 		require.Len(t, f.finishes, 1, name)

@@ -41,9 +41,9 @@ func TestFallbacksRunOneAtATimeUntilOneSucceeds(t *testing.T) {
 	require.Equal(t, 1, countFallbacks(true))
 	budget.EndFallback(nil)
 	require.Equal(t, 2, countFallbacks(false))
-	budget.EndFallback(ErrFallback)
+	budget.EndFallback(apierror.New(apierror.Unavailable, "scripted"))
 	require.Zero(t, countFallbacks(true))
-	budget.EndFallback(ErrFallback)
+	budget.EndFallback(apierror.New(apierror.Unavailable, "scripted"))
 	require.Zero(t, countFallbacks(false))
 	require.Equal(t, 1, countFallbacks(true))
 }

@@ -54,9 +54,9 @@ type clientConnection struct {
 	queue   workQueue
 }
 
-func (g *Group) newDirectClient(hasFallback bool) *directClient {
+func (g *Group) newDirectClient() *directClient {
 	c := &directClient{group: g}
-	c.coordinator = coordinator.NewForClient(coordinator.Config{Scheduler: clientScheduler{g}, Send: c.sendMessage, Budget: &c.budget, HasFallback: hasFallback})
+	c.coordinator = coordinator.NewForClient(coordinator.Config{Scheduler: clientScheduler{g}, Send: c.sendMessage, Budget: &c.budget})
 	return c
 }
 
@@ -64,23 +64,23 @@ func (g *Group) newDirectClient(hasFallback bool) *directClient {
 // running node outside BlockedFromClients, with the network's loss.
 func (g *Group) StartDirectCall(request *auth.Request) *Call {
 	if g.client == nil {
-		g.client = g.newDirectClient(false)
+		g.client = g.newDirectClient()
 	}
-	return g.client.startCall(request)
+	call, _ := g.client.startCall(request, nil)
+	return call
 }
 
-func (c *directClient) startCall(request *auth.Request) *Call {
+func (c *directClient) startCall(request *auth.Request, startFallback func()) (call *Call, cancel func()) {
 	for _, node := range c.group.Nodes {
 		if !c.hasHandshakes {
 			c.connectNode(node)
 		}
 	}
-	call := c.group.newCall(clientSeat, request)
-	c.coordinator.StartSign(request, func(result *signing.Result, err error) {
+	call = c.group.newCall(clientSeat, request)
+	return call, c.coordinator.StartSignWithFallback(request, func(result *signing.Result, err error) {
 		call.Result = result
 		call.finishCall(err)
-	})
-	return call
+	}, startFallback)
 }
 
 // getConnection returns nil unless the client is connected to the seat's running process.

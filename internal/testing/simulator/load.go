@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -150,7 +149,7 @@ func (l *load) connectClients() {
 		return p.Payload != nil
 	}
 	for range l.CoordinatorCount {
-		c := l.newDirectClient(true)
+		c := l.newDirectClient()
 		l.clients, c.hasHandshakes, c.alterPayload = append(l.clients, c), l.HasHandshakes, l.alterPayload
 		for index, node := range l.Nodes {
 			if l.HasRegions {
@@ -241,20 +240,25 @@ func (l *load) sendLoadRequest() {
 		l.sendToMembers(request, startedAt, naiveRetryCount, finish)
 		return
 	}
-	client := drawElement(l.run, l.clients)
-	call := client.startCall(request)
-	call.OnDone = func() {
-		// As in the SDK, the coordinator's Unavailable sends the request to a member.
-		if apierror.GetCode(call.Err) == apierror.Unavailable {
-			l.CountMark("fallback to a member")
-			l.sendToMembers(request, startedAt, 0, func(err error) {
-				client.budget.EndFallback(err)
-				finish(err)
-			})
-		} else {
-			finish(call.Err)
+	// As in the SDK, a request ends with the first signature of the signers and the fallback, or when both have failed.
+	client, openCount := drawElement(l.run, l.clients), 1
+	var cancel func()
+	finishPath := func(err error) {
+		if openCount--; openCount == 0 || openCount > 0 && err == nil {
+			openCount = 0
+			finish(err)
+			cancel()
 		}
 	}
+	call, cancel := client.startCall(request, func() {
+		openCount++
+		l.CountMark("fallback to a member")
+		l.sendToMembers(request, startedAt, 0, func(err error) {
+			client.budget.EndFallback(err)
+			finishPath(err)
+		})
+	})
+	call.OnDone = func() { finishPath(call.Err) }
 }
 
 func (l *load) sendToMembers(request *auth.Request, startedAt time.Duration, retryCount int, finish func(error)) {

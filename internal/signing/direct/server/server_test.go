@@ -152,7 +152,7 @@ func (g *testGroup) signMessage(pool *dialer.Pool, credentialID string) error {
 			Operation: auth.Sign, KeyID: g.key.ID, Message: []byte("message"), RequestID: "r", CredentialID: credentialID,
 			ExpiresAtMS: time.Now().Add(time.Minute).UnixMilli(),
 		}
-		result, err := pool.Sign(g.t.Context(), request, coordinator.RequestTimeout)
+		result, err := pool.Sign(g.t.Context(), request, coordinator.RequestTimeout, nil)
 		if err == nil && !ed25519.Verify(g.key.PublicKey, request.Message, result.Signature) {
 			return fmt.Errorf("signature %x is invalid", result.Signature)
 		}
