@@ -21,4 +21,5 @@ With 42 missed epochs, one of 6 runs refused one request. In 10 traced runs on 3
 A request that has waited for 0.875 s then gives up its own attempts, and falls back to a member. That member must first find the paused peers itself, which took 0.3 to 0.45 s.
 
 The first guess was that the fallback asked the paused members. It did, and no longer does (`TestFallbackAsksAMemberThatAnswersFirst`), but 1 of 14 runs on 3 cores still failed.
-The bug is open. Either the request keeps its direct attempts during the fallback, or the first fetch is hedged. Neither was tried.
+
+**Fix.** The request keeps its direct attempts during the fallback, and takes the first signature of either path (`TestRequestKeepsItsAttemptsDuringItsFallback`). It is then signed as soon as the catch-up ends.

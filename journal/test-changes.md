@@ -821,3 +821,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | d82d6f1 | The race detector starts the coordinator's package first. | The same packages run. |
 | 582da88 | The setup of a group that a handover has split waits for 4 current and 3 lagging members, instead of 7 current ones. | The test was wrong: the 3 cannot verify the log, and were current only for the first second, also at 9fe3d9d. It timed out once. The later assertions stay, and now always meet lagging members. A second model checked this, f17ac00 and 2d4e1af; on its advice the setup also requires readiness, and `cmd/dilmun` keeps 5 cores. |
 | 7107438 | `TestFewSignaturesFallBackToTheMembersOfAGroupWithoutAQuorum` shares its count of requests with a new test. | As strict. |
+| "Change the tests of the fallback to follow its new interface" | A fallback no longer ends its request. The simulator's client takes the first signature of both paths, and two unit tests cancel the request at its fallback. `TestClientSignsECDSAThroughAMemberBesideAnIsolatedSigner` must pass. The planted bug `fall-back-when-slow` uses the new action. | As strict: no fault, limit or seed changed. |
