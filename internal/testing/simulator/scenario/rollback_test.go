@@ -110,7 +110,12 @@ func TestWitnessProvesOnlyTheCopyThatRanLast(t *testing.T) {
 	c.requireUnproven(node)
 	node.RestoreBlocks(original)
 	node.Start()
-	c.WaitUntil(recoveryTimeout, "the proof by the witness", func() bool { return node.Member != nil && node.Member.IsProven() && node.Ring.IsServing() })
+	c.WaitUntil(recoveryTimeout, "the proof by the witness", func() bool { return node.Member != nil && node.Member.IsProven() })
+	c.AdvanceTime(5 * time.Second)
+	require.True(t, node.Member.IsProven())
+	require.False(t, node.Ring.IsServing(), "no peer has confirmed the witness")
+	c.HealPartitions()
+	c.WaitUntil(recoveryTimeout, "the confirmation of the witness", node.Ring.IsServing)
 	node.Kill()
 	original = node.Disk.Clone()
 
