@@ -27,7 +27,7 @@ The first model then reviewed this design, and added one case: a peer stores the
 | Random start IDs without an order | A peer that missed a reboot looks the same as the one that saw the copy. |
 | Unsigned numbers | One corrupt answer would make an honest peer refuse an honest member, against P6. |
 | A log entry or a key rotation at each start | It needs 4 voters, and after a power cut there are none. |
-| No signature before the 3 answers | Four members that clients reach, but that do not reach each other, would stop signing after a restart. The member waits for 1 s instead, as it does for heartbeats. |
+| No signature before the 3 answers | Four members that clients reach, but that do not reach each other, would stop signing after a restart. So the member first waited for only 1 s. That was the wrong choice; see below. |
 
 ## Cost
 
@@ -48,11 +48,26 @@ The single timer was spent before any peer was reachable. A restarted member tha
   `TestRefreshKeepsItsIntervalWhileThreeMembersRestartInALoop` failed in 11 of 12 seeds. Ignoring such a check would let a conflicting candidate pass, so the member sends none while it awaits the 3 answers.
   That leaves 4 of 36 seeds, in which a process needs a catch-up before it can verify the answers, and so lives longer. The weakness is older: without this change, a kill 5 ms after the first vote failed 1 of 6 seeds.
 
+## No signature before the answers
+
+With the wait of 1 s, an original that heard no informed peer signed with 3 stale members, also with a disabled key (`TestIsolatedOriginalDoesNotSignAgainstItsCopy`).
+It also confirmed an old topology. It cannot tell itself from a restarted member without a copy, so "a process restart needs no peer" and P8 conflict here, and the design prefers the refusal.
+
+| option | verdict |
+| --- | --- |
+| Carry the starts through FROST, so that the informed signer refuses | A corrupt coordinator lies about them unless they enter the binding factor. The SDK of 9fe3d9d computes that factor, and must still sign. |
+| Ask the other signers for approval, as after a replacement | It needs the same links as the answers, and a round trip more. |
+| **Sign after 3 answers from peers that may themselves sign** | Kept. A member that restarts and then reaches fewer than 3 signers no longer signs Schnorr. One that keeps running is unaffected. |
+
+A second model reviewed the rule, and found that topology receipts and `restore-keys` needed it too. Of all simulator tests, one depended on the old behaviour.
+
 ## What remains
 
-- An original that hears no informed peer signs with 3 stale members (`TestIsolatedOriginalDoesNotSignAgainstItsCopy`). A fix would carry the start through the signing protocols, so that the informed signer refuses.
+These are one known limit.
+
 - An original that runs or is paused while its copy starts is a second holder of the member key, and can [fork the log](bug-corrupt-member-forks.md) as a corrupt member can.
 - A copy that `fleet recover` starts informs only the 3 other named members. The original and the 3 abandoned ones can continue the abandoned branch.
+- Copies of 4 or more seats that start together inform no original, and a corrupt peer withholds the start. Both are from reading.
 - A copy that ran under release 9fe3d9d or earlier has left no start.
 
 ## A test that passed by chance

@@ -14,13 +14,15 @@ import (
 // acknowledged. Otherwise it confirms no record or order.
 func (m *Member) IsProven() bool { return m.replica != nil && m.restartCheck.IsProven() }
 
+// isConfirmed reports whether this member is proven, and no copy of it can have acknowledged more.
+func (m *Member) isConfirmed() bool { return m.replica != nil && m.restartCheck.IsConfirmed() }
+
 // maySign reports whether this member signs and attests. The order permits nothing that writes to the log, so it cannot fork it.
 func (m *Member) maySign() bool {
-	return m.IsProven() && !m.isAwaitingConfirmation() || m.replica != nil && m.fetcher.HasCaughtUp() && m.isDeclaredIntact()
+	return m.isConfirmed() || m.replica != nil && m.fetcher.HasCaughtUp() && m.isDeclaredIntact()
 }
 
-// isAwaitingConfirmation reports whether a member that its witness proves still gives its peers the time to name a later copy.
-// It does not wait for longer, because 4 members must sign even if they cannot reach each other.
+// isAwaitingConfirmation reports whether a member that its witness proves has just started, and lacks the answers to vote.
 func (m *Member) isAwaitingConfirmation() bool {
 	return m.IsProven() && !m.log.IsVoting() && m.getUptime()-m.openedAt < reachableTimeout
 }
@@ -50,7 +52,7 @@ func (m *Member) isDeclaredIntact() bool {
 }
 
 func (m *Member) buildRestartAnswer() *startup.Answer {
-	answer := &startup.Answer{}
+	answer := &startup.Answer{IsDeclaredIntact: m.replica != nil && m.isDeclaredIntact()}
 	switch {
 	case m.replica != nil:
 		answer.IsComplete, answer.Tail = m.restartCheck.IsComplete(), m.log.GetTail()

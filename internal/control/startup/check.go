@@ -23,9 +23,11 @@ type Answer struct {
 	BootID, StartNumber uint64
 	// IsComplete is false if the sender may itself have forgotten something.
 	IsComplete bool
-	Tail       grouplog.Tail
-	Evidence   Evidence
-	Starts     Starts
+	// IsDeclaredIntact is true if an operator's order lets the sender sign without a proof.
+	IsDeclaredIntact bool
+	Tail             grouplog.Tail
+	Evidence         Evidence
+	Starts           Starts
 }
 
 // Proof is the reason for which a member's log is known to be complete.
@@ -73,7 +75,7 @@ type Config struct {
 // it may have applied and acknowledged them before a restore.
 //
 // A witness proves a member at once, but shows nothing of a copy on another machine. So that
-// member votes only after peers have confirmed the witness, and is unproven again if one has a later Start.
+// member signs and votes only after peers have confirmed the witness, and is unproven again if one has a later Start.
 type Check struct {
 	config Config
 	query  Query
@@ -125,8 +127,18 @@ func (c *Check) discardWitness() {
 // Close stops the updates of the witness.
 func (c *Check) Close() { c.config.Store.ObserveTags(nil) }
 
-// IsProven reports whether the member may sign, attest and confirm.
+// IsProven reports whether the member holds everything that it has acknowledged on this machine.
 func (c *Check) IsProven() bool { return c.isProven }
+
+// IsConfirmed reports whether the member is proven, and no copy can have acknowledged a change in its place.
+// Before it votes, that takes the answers of 3 peers that may themselves sign: one of them would name a later Start.
+func (c *Check) IsConfirmed() bool {
+	if !c.isProven || c.isVoting {
+		return c.isProven
+	}
+	declared := c.getPeers().Filter(func(i seat.Index) bool { return c.answers[i] != nil && c.answers[i].IsDeclaredIntact })
+	return (c.filterComplete(c.getPeers())|declared).GetSize() >= seat.Threshold-1 && !c.hasLaterCopy()
+}
 
 // IsComplete reports whether the log holds every entry that the member has acknowledged.
 func (c *Check) IsComplete() bool { return c.proof != "" }

@@ -242,6 +242,36 @@ func TestIsolatedOriginalDoesNotSignAgainstItsCopy(t *testing.T) {
 	c.interceptMessages(func(p *simulator.Packet, _ *member.Message) bool { return p.From.Seat != 3 && p.To.Seat != 3 })
 	startNodes(c.Nodes[:4]...)
 	c.AdvanceTime(5 * time.Second)
+	require.Error(t, c.Nodes[0].RunCall(c.NewSignRequest(c.keyID)).Err, "the disabled key signs")
+	require.False(t, c.Nodes[3].Ring.IsServing())
+}
+
+func TestWitnessedMemberSignsWithThreeThatAreDeclaredIntact(t *testing.T) {
+	c := startCluster(t, onDemandSettings)
+	killNodes(c.Nodes[:]...)
+	rebooted := c.Nodes[1:4]
+	for _, node := range rebooted {
+		node.Reboot()
+	}
+	startNodes(c.Nodes[:4]...)
+	c.requireUnproven(rebooted...)
+	require.False(t, c.Nodes[0].Ring.IsServing())
+	c.declareIntact(rebooted...)
+	c.Nodes[0].RequireCall(c.NewSignRequest(c.keyID))
+}
+
+// The copy's start reaches only the 3 other members that the order names.
+func TestOriginalDoesNotSignWithTheMembersThatItsCopyAbandoned(t *testing.T) {
+	c := startUncheckedCluster(t)
+	restoreOriginal := c.Nodes[3].SaveMachine()
+	killNodes(c.Nodes[:4]...)
+	c.Nodes[3].Reboot()
+	c.Nodes[3].Start()
+	c.requireUnproven(c.Nodes[3])
+	c.abandonSeats(0, 1, 2)
+	c.disableKeyWithCopy(restoreOriginal)
+	startNodes(c.Nodes[:4]...)
+	c.AdvanceTime(5 * time.Second)
 	err := c.Nodes[0].RunCall(c.NewSignRequest(c.keyID)).Err
-	testenv.ExpectFailure(t, "An isolated node signs after its copy has run", func(t require.TestingT) { require.Error(t, err, "the disabled key signs") })
+	testenv.ExpectLimit(t, "A second machine of a seat can fork the log", func(t require.TestingT) { require.Error(t, err, "the disabled key signs") })
 }
