@@ -35,6 +35,8 @@ type benchCommand struct {
 	ZipfExponent   float64                  `default:"0.99" group:"Load" help:"Skew of the zipf distribution."`
 	SurgeOntoIdle  bool                     `group:"Load" help:"Send the load above the schedule's first rate to keys that were idle."`
 	HotKeyRate     float64                  `group:"Load" placeholder:"R" help:"Additional signatures per second for one key."`
+	HotKeyScheme   keyid.Scheme             `group:"Load" placeholder:"S" help:"The scheme of that key (default: the first of the mix)."`
+	FloorRate      float64                  `group:"Load" placeholder:"R" help:"Plain round trips per second to the fourth nearest live member, which give the floor of the latency."`
 	CreateRate     float64                  `group:"Load" placeholder:"R" help:"Keys to create per second during the run, one per request."`
 	MessageBytes   int                      `default:"200" group:"Load" help:"Size of an Ed25519 message."`
 	Interface      string                   `default:"direct" enum:"direct,member,grpc,json,http1" group:"Load" help:"direct: the SDK asks 4 signers. member, grpc, json: a member coordinates, and is asked with Connect, gRPC or JSON. http1: JSON over HTTP/1.1, without an SDK."`
@@ -51,6 +53,7 @@ type benchCommand struct {
 	Trace          string                   `type:"existingfile" group:"Faults" placeholder:"FILE" help:"Replay a trace of requests and faults in place of the synthetic load."`
 	History        string                   `type:"path" group:"Files" placeholder:"FILE" help:"Write one line per request, for check-history."`
 	Series         string                   `type:"path" group:"Files" placeholder:"FILE" help:"Write rate, percentiles and refusals for each second."`
+	Windows        string                   `type:"existingfile" group:"Files" placeholder:"FILE" help:"Print the latency above the floor for each period in this file."`
 	KeyFile        string                   `type:"path" group:"Files" placeholder:"FILE" help:"Use the keys in this file. Create those that it lacks, and append them."`
 	Result         string                   `type:"path" group:"Files" placeholder:"FILE" help:"Write the raw result, for --merge."`
 	VerifyBacklog  int                      `default:"5000000" group:"Load" help:"Signatures, of 144 bytes each, whose verification may wait for the end of the run."`
@@ -60,24 +63,31 @@ type benchCommand struct {
 	Merge          []string                 `type:"existingfile" group:"Several generators" placeholder:"FILE,..." help:"Send nothing; merge and print the --result files of one run."`
 }
 
-func (c *benchCommand) Run(ctx context.Context, app *application) error {
+func (c *benchCommand) Run(ctx context.Context, app *application) (err error) {
 	// Fail before the run, not after it, if an output file cannot be written.
 	for _, path := range []string{c.Series, c.Result, c.History} {
 		if err := checkWritable(path); err != nil {
 			return err
 		}
 	}
-	var result *loadgen.Result
-	var err error
-	if len(c.Merge) > 0 {
-		result, err = mergeResults(c.Merge)
-	} else {
-		result, err = c.runBenchmark(ctx, app)
+	var windows []loadgen.Window
+	if c.Windows != "" {
+		if windows, err = readFileWith(c.Windows, loadgen.ReadWindows); err != nil {
+			return err
+		}
 	}
+	results, err := c.obtainResults(ctx, app)
 	if err != nil {
 		return err
 	}
+	windowSummaries, result := loadgen.SummarizeWindows(results, windows), results[0]
+	for index, other := range results[1:] {
+		if err := result.Merge(other); err != nil {
+			return fmt.Errorf("%s: %w", c.Merge[1+index], err)
+		}
+	}
 	summary := result.Summarize()
+	summary.Windows = windowSummaries
 	err = errors.Join(
 		app.printResult(summary, "%s", summary),
 		writeOptionalFile(c.Series, result.WriteSeries),
@@ -92,17 +102,19 @@ func checkValid(result *loadgen.Result) error {
 	return nil
 }
 
-func mergeResults(paths []string) (merged *loadgen.Result, err error) {
-	for _, path := range paths {
+// obtainResults returns one result per generator.
+func (c *benchCommand) obtainResults(ctx context.Context, app *application) ([]*loadgen.Result, error) {
+	if len(c.Merge) == 0 {
+		result, err := c.runBenchmark(ctx, app)
+		return []*loadgen.Result{result}, err
+	}
+	var results []*loadgen.Result
+	for _, path := range c.Merge {
 		result, err := readFileWith(path, loadgen.ReadResult)
 		if err != nil {
 			return nil, err
 		}
-		if merged == nil {
-			merged = result
-		} else if err := merged.Merge(result); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+		results = append(results, result)
 	}
-	return merged, nil
+	return results, nil
 }

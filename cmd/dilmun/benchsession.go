@@ -50,6 +50,11 @@ func (c *benchCommand) runBenchmark(ctx context.Context, app *application) (resu
 	s := &benchSession{benchCommand: c, app: app, clients: clients}
 	s.config = loadgen.Config{Service: clients, VerifyBacklog: c.VerifyBacklog, Meter: loadgen.NewMeter(clients.GetNodeCount(), clients.GetNodeStatus)}
 	s.config.Wallets = loadgen.WalletOptions{Owner: c.Owner, HasLabel: c.Labels, HasRequestID: c.RequestIDs}
+	if s.config.Floor.RatePerS = c.FloorRate; c.FloorRate > 0 {
+		if s.config.Floor.Topology, err = loadgen.ReadTopology(profile); err != nil {
+			return nil, err
+		}
+	}
 	if c.StartAt != 0 {
 		s.config.StartTime = time.Unix(c.StartAt, 0)
 	}
@@ -127,7 +132,7 @@ func (s *benchSession) prepareTrace(ctx context.Context) error {
 func (s *benchSession) newWorkload() (*loadgen.Workload, error) {
 	workload := &loadgen.Workload{
 		Schedule: loadgen.NewConstantSchedule(s.Rate, s.Duration), Mix: s.Mix, SurgeOntoIdleKeys: s.SurgeOntoIdle,
-		HotKeyRatePerS: s.HotKeyRate, CreateRatePerS: s.CreateRate, MessageBytes: s.MessageBytes, KillNodes: s.Kill, KillAt: s.KillAt,
+		HotKeyRatePerS: s.HotKeyRate, HotKeyScheme: s.HotKeyScheme, CreateRatePerS: s.CreateRate, MessageBytes: s.MessageBytes, KillNodes: s.Kill, KillAt: s.KillAt,
 		Fault: s.Fault, FaultDuration: s.FaultDuration,
 		Seed: s.Seed, GeneratorIndex: s.GeneratorIndex, GeneratorCount: s.GeneratorCount,
 	}

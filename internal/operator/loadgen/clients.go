@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
 // CodeDeadlineExceeded means that a naive client gave up.
@@ -20,6 +24,9 @@ const NaiveTimeout = 2 * time.Second
 
 // MaxClientCount bounds ClientConfig.ClientCount. Each client holds connections to every node.
 const MaxClientCount = 10_000
+
+// maxOpeningCount is the number of clients that connect at once.
+const maxOpeningCount = 32
 
 var sdkProtocols = map[string]client.Protocol{"grpc": client.ProtocolGRPC, "json": client.ProtocolJSON}
 
@@ -35,7 +42,7 @@ type ClientConfig struct {
 	NaiveAttemptCount int
 }
 
-// ClientSet is a Service that spreads its signatures over several clients. The embedded one sends all other requests.
+// ClientSet is a Service that spreads its signatures and creations over several clients. The embedded one sends all other requests.
 type ClientSet struct {
 	*client.Client
 	config  ClientConfig
@@ -54,25 +61,42 @@ func OpenClients(ctx context.Context, config ClientConfig) (s *ClientSet, err er
 		return nil, err
 	}
 	s.signers = []*client.Client{s.Client}
-	if config.AgentSocket != "" {
-		for range max(config.ClientCount, 1) {
-			s.senders = append(s.senders, newAgentSender(config.Interface, config.AgentSocket))
-		}
-	} else if config.Interface == "http1" {
+	switch {
+	case config.AgentSocket != "":
+		s.senders, err = newAgentSenders(config)
+	case config.Interface == "http1":
 		s.senders, err = NewNodeSenders(config.Interface, config.Profile)
-	}
-	for err == nil && s.senders == nil && len(s.signers) < config.ClientCount {
-		signer, err := config.openClient(ctx)
-		if err != nil {
-			return nil, err
-		}
-		signer.Connect(ctx)
-		for node := range signer.GetNodeCount() {
-			_, _ = signer.GetNodeStatus(ctx, node) // This authenticates the connection, if the node is up.
-		}
-		s.signers = append(s.signers, signer)
+	case config.ClientCount > 1:
+		err = s.openSigners(ctx)
 	}
 	return s, err
+}
+
+func (s *ClientSet) openSigners(ctx context.Context) error {
+	s.signers = append(s.signers, make([]*client.Client, s.config.ClientCount-1)...)
+	var tasks errgroup.Group
+	tasks.SetLimit(maxOpeningCount)
+	for index := 1; index < len(s.signers); index++ {
+		tasks.Go(func() error {
+			signer, err := s.config.openClient(ctx)
+			if s.signers[index] = signer; err != nil {
+				return err
+			}
+			signer.Connect(ctx)
+			var calls sync.WaitGroup
+			for node := range signer.GetNodeCount() {
+				calls.Go(func() { _, _ = signer.GetNodeStatus(ctx, node) }) // This authenticates the connection, if the node is up.
+			}
+			calls.Wait()
+			return nil
+		})
+	}
+	return tasks.Wait()
+}
+
+// CreateKeys implements Service.
+func (s *ClientSet) CreateKeys(ctx context.Context, scheme keyid.Scheme, count int, options client.CreateOptions) ([]client.Key, error) {
+	return s.signers[rand.N(len(s.signers))].CreateKeys(ctx, scheme, count, options)
 }
 
 func (c *ClientConfig) openClient(ctx context.Context) (*client.Client, error) {
@@ -97,9 +121,7 @@ func (s *ClientSet) Sign(ctx context.Context, keyID string, message []byte, opti
 	if s.config.NaiveAttemptCount == 0 && s.senders == nil {
 		return signer.Sign(ctx, keyID, message, options)
 	}
-	if s.senders != nil && options.Owner != nil {
-		return nil, apierror.New(apierror.InvalidArgument, "key %s has an owner, whose signature --agent and --interface http1 do not send; use keys of --owner none", keyID)
-	}
+	ctx = context.WithValue(ctx, ownerKey{}, options.Owner)
 	ctx, cancel := context.WithTimeout(routing.AllowForwarding(ctx), NaiveTimeout)
 	defer cancel()
 	for range max(s.config.NaiveAttemptCount, 1) {

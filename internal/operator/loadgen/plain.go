@@ -2,7 +2,10 @@ package loadgen
 
 import (
 	"context"
+	"crypto"
+	"crypto/ed25519"
 	"crypto/rand"
+	"fmt"
 	"math"
 	"net"
 	"net/http"
@@ -24,9 +27,13 @@ import (
 // Sender makes one attempt of a client without an SDK.
 type Sender func(ctx context.Context, keyID string, message []byte) (*client.Signature, error)
 
+// The value of ownerKey is the crypto.Signer of the key's owner, if it has one.
+type ownerKey struct{}
+
 // newSender uses JSON over HTTP/1.1 for the protocol "http1", and otherwise "grpc" or "json" over HTTP/2.
 // As in curl or Python, each request in flight over HTTP/1.1 has its own connection, which its timeout closes.
-func newSender(protocol, url string, transport *http.Transport, authorizeRequest func(*auth.Request)) Sender {
+// credentialKey is nil for an agent.
+func newSender(protocol, url string, transport *http.Transport, clusterID, credentialID string, credentialKey ed25519.PrivateKey) Sender {
 	transport.Protocols, transport.DisableCompression = new(http.Protocols), true
 	option := connect.WithProtoJSON()
 	if protocol == "grpc" {
@@ -47,7 +54,18 @@ func newSender(protocol, url string, transport *http.Transport, authorizeRequest
 			return nil, err
 		}
 		request := &auth.Request{Operation: auth.Sign, KeyID: id, Message: message}
-		authorizeRequest(request)
+		owner, hasOwner := ctx.Value(ownerKey{}).(crypto.Signer)
+		if hasOwner || credentialKey != nil {
+			request.CredentialID, request.RequestID, request.ExpiresAtMS = credentialID, rand.Text(), time.Now().Add(time.Minute).UnixMilli()
+		}
+		if hasOwner {
+			if err := request.SignAsOwner(clusterID, owner); err != nil {
+				return nil, err
+			}
+		}
+		if credentialKey != nil {
+			request.Sign(clusterID, credentialID, credentialKey)
+		}
 		response, err := apiwire.SendSign(ctx, service, request)
 		if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 			return nil, context.DeadlineExceeded
@@ -62,23 +80,32 @@ func newSender(protocol, url string, transport *http.Transport, authorizeRequest
 	}
 }
 
-func newAgentSender(protocol, socketPath string) Sender {
-	return newSender(protocol, "http://agent", &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", socketPath)
-	}}, func(*auth.Request) {})
+func newAgentSenders(config ClientConfig) (senders []Sender, err error) {
+	current, err := ReadTopology(config.Profile)
+	for err == nil && len(senders) < max(config.ClientCount, 1) {
+		senders = append(senders, newSender(config.Interface, "http://agent", &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", config.AgentSocket)
+		}}, current.ClusterID, config.Profile.CredentialID, nil))
+	}
+	return senders, err
 }
 
-// NewNodeSenders returns a client of each node in the topology file of profile.
-func NewNodeSenders(protocol string, profile *client.Profile) (senders []Sender, err error) {
+// ReadTopology returns the content of the topology file of profile.
+func ReadTopology(profile *client.Profile) (*topology.Signed, error) {
 	var operatorKey roster.Key
 	if err := operatorKey.UnmarshalText([]byte(profile.OperatorPublicKey)); err != nil {
 		return nil, err
 	}
 	document, err := inputfile.ReadText(profile.TopologyFile, topology.MaxDocumentSize)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("topology_file in the profile: %w", err)
 	}
-	current, err := topology.Parse(document, operatorKey)
+	return topology.Parse(document, operatorKey)
+}
+
+// NewNodeSenders returns a client of each node in the topology file of profile.
+func NewNodeSenders(protocol string, profile *client.Profile) (senders []Sender, err error) {
+	current, err := ReadTopology(profile)
 	if err != nil {
 		return nil, err
 	}
@@ -93,10 +120,7 @@ func NewNodeSenders(protocol string, profile *client.Profile) (senders []Sender,
 	for node := range current.GetNodeCount() {
 		group, index := topology.LocateNode(node)
 		transport := &http.Transport{TLSClientConfig: pki.NewClientConfig(roots, node), DialContext: (&net.Dialer{Timeout: NaiveTimeout}).DialContext}
-		senders = append(senders, newSender(protocol, "https://"+current.Groups[group].Members[index].APIAddress, transport, func(request *auth.Request) {
-			request.RequestID, request.ExpiresAtMS = rand.Text(), time.Now().Add(time.Minute).UnixMilli()
-			request.Sign(current.ClusterID, profile.CredentialID, credentialKey)
-		}))
+		senders = append(senders, newSender(protocol, "https://"+current.Groups[group].Members[index].APIAddress, transport, current.ClusterID, profile.CredentialID, credentialKey))
 	}
 	return senders, nil
 }

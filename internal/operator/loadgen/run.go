@@ -69,6 +69,7 @@ type Config struct {
 	History io.Writer
 	// Meter measures the nodes until the last answer.
 	Meter Meter
+	Floor Floor
 }
 
 // request is an event on its way to a worker.
@@ -140,12 +141,13 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if config.History != nil {
 		r.history = json.NewEncoder(historyBuffer)
 	}
-	cpuAtStart := processors.GetCPUTime()
+	cpuAtStart, stopFloor := processors.GetCPUTime(), r.startFloor(ctx)
 	if err := r.dispatchEvents(ctx, timer); err != nil {
 		abort(err)
 	}
 	close(r.idleWorkers)
 	r.tasks.Wait()
+	stopFloor()
 	r.result.GeneratorCPUS = (processors.GetCPUTime() - cpuAtStart).Seconds()
 	nodeUsage := stopPolling()
 	r.result.NodeCPUS, r.result.MaxShareAgeS = nodeUsage.cpuTime.Seconds(), nodeUsage.maxShareAge.Seconds()

@@ -22,7 +22,7 @@ type Summary struct {
 	InvalidCount int64   `json:"invalid_count"`
 	RefusedCount int64   `json:"refused_count"`
 	DurationS    float64 `json:"duration_s"`
-	// Schemes holds the sign requests, and Classes the hot key, the creations, the refreshes and SignUpClass.
+	// Schemes holds the sign requests, and Classes the hot key, the creations, the refreshes, FloorClass and SignUpClass.
 	Schemes map[string]Latency `json:"schemes"`
 	Classes map[string]Latency `json:"classes,omitempty"`
 	// Refusals counts the failed requests of all classes by error code.
@@ -34,6 +34,8 @@ type Summary struct {
 	MaxShareAgeS    float64          `json:"max_share_age_s,omitempty"`
 	MaxFaultDelayMS float64          `json:"max_fault_delay_ms,omitempty"`
 	KeyCheck        KeyCheck         `json:"key_check,omitzero"`
+	// Windows is left to the caller of Summarize.
+	Windows []WindowSummary `json:"windows,omitempty"`
 
 	CPUPerSignatureMS        float64 `json:"cpu_ms_per_signature,omitempty"`
 	CPUPerCreatedKeyMS       float64 `json:"cpu_ms_per_created_key,omitempty"`
@@ -71,7 +73,9 @@ func (r *Result) Summarize() *Summary {
 		for class, histogram := range classes {
 			totals[class] = cmp.Or(totals[class], &Histogram{})
 			totals[class].addHistogram(histogram)
-			allClasses.addHistogram(histogram)
+			if class != FloorClass {
+				allClasses.addHistogram(histogram)
+			}
 		}
 	}
 	if signUps := r.Creation.Latencies; signUps != nil {
@@ -148,6 +152,9 @@ func (s *Summary) String() string {
 		if figure.value != 0 {
 			fmt.Fprintf(&text, "\n"+figure.format, figure.value)
 		}
+	}
+	if len(s.Windows) > 0 {
+		text.WriteString("\n\n" + formatWindows(s.Windows))
 	}
 	return text.String()
 }

@@ -68,8 +68,9 @@ type Workload struct {
 	ZipfExponent float64
 	// SurgeOntoIdleKeys reserves half of the keys for the load above the schedule's first rate.
 	SurgeOntoIdleKeys bool
-	// HotKeyRatePerS adds requests for the least popular key of the first scheme.
+	// HotKeyRatePerS adds requests for the least popular key of HotKeyScheme, or else of the first scheme.
 	HotKeyRatePerS float64
+	HotKeyScheme   keyid.Scheme
 	// CreateRatePerS adds requests that each create one key.
 	CreateRatePerS float64
 	// MessageBytes is the size of an Ed25519 message.
@@ -98,6 +99,8 @@ func (w *Workload) Validate() error {
 	switch {
 	case len(w.Mix) == 0:
 		return errors.New("the mix has no scheme")
+	case w.HotKeyScheme != 0 && w.Mix[w.HotKeyScheme] == 0:
+		return fmt.Errorf("the hot key's scheme is %s, expected one of the mix", w.HotKeyScheme)
 	case !(w.ZipfExponent >= 0 && w.ZipfExponent <= 2):
 		return fmt.Errorf("the Zipf exponent is %v, expected 0 to 2", w.ZipfExponent)
 	case w.MessageBytes < minMessageBytes || w.MessageBytes > history.MaxMessageBytes:
@@ -140,8 +143,9 @@ func (w *Workload) GenerateEvents(keyCounts map[keyid.Scheme]int) iter.Seq[histo
 		return history.Event{Operation: history.OperationSign, Scheme: chosen.scheme, KeyIndex: picker.pickIndex(random), MessageBytes: w.MessageBytes}
 	})
 	hotKeySigns := w.generateStream(2, NewConstantSchedule(w.HotKeyRatePerS, duration), func(*rand.Rand, float64) history.Event {
-		indexes := keys[0].base.indexes
-		return history.Event{Operation: history.OperationSign, Scheme: schemes[0], KeyIndex: indexes[len(indexes)-1], MessageBytes: w.MessageBytes, Class: HotKeyClass}
+		hot := keys[max(slices.Index(schemes, w.HotKeyScheme), 0)]
+		indexes := hot.base.indexes
+		return history.Event{Operation: history.OperationSign, Scheme: hot.scheme, KeyIndex: indexes[len(indexes)-1], MessageBytes: w.MessageBytes, Class: HotKeyClass}
 	})
 	creations := w.generateStream(3, NewConstantSchedule(w.CreateRatePerS, duration), func(random *rand.Rand, _ float64) history.Event {
 		return history.Event{Operation: history.OperationCreateKey, Scheme: schemes[pickWeighted(cumulative, random)]}
