@@ -17,6 +17,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/nodestore"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 )
 
 func TestRestoreFailsAndNamesAKeyThatArrivesAsDeleted(t *testing.T) {
@@ -35,7 +36,7 @@ func TestRestoreFailsAndNamesAKeyThatArrivesAsDeleted(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, rows.Close())
 	id := c.parseKeyID(key)
-	state.GetShard(id.Shard).Slots[id.Slot].State = keyring.KeyDeleted
+	exchangetest.ChangeSlot(state.GetShard(id.Shard), int(id.Slot), func(slot *keyring.Slot) { slot.State = keyring.KeyDeleted })
 	require.NoError(t, operator.RestoreKeys(0, topology.KeyRestore{Data: codec.Marshal(groupstate.RestorePart{Items: state.ListRestoreItems()})}))
 	require.NoError(t, operator.Close())
 	c.requireCommand(nil, "fleet", "push")

@@ -84,10 +84,8 @@ func (s *State) applyRecovery(next *topology.Topology) {
 	// Two branches that assign one slot without a tweak give out the same key, so the request ID no longer names it.
 	// The slot stays assigned, because the lost logs may also have had this entry, and have acknowledged it.
 	var withdrawn []RequestKey
-	for key, placement := range s.Placements {
-		if placement.HasUnboundKeys && placement.Outcome.Index > order.SharedIndex {
-			withdrawn = append(withdrawn, key)
-		}
+	for key := range s.Placements.Filter(func(p *Placement) bool { return p.HasUnboundKeys && p.Outcome.Index > order.SharedIndex }) {
+		withdrawn = append(withdrawn, key)
 	}
 	slices.SortFunc(withdrawn, func(a, b RequestKey) int { return bytes.Compare(a[:], b[:]) })
 	for _, key := range withdrawn {
@@ -102,10 +100,8 @@ func (s *State) applyRecovery(next *topology.Topology) {
 
 func (s *State) suspendDelays(number uint32) {
 	shard := s.Shards[number]
-	for index, record := range shard.Slots {
-		if isPendingDeletion(record) || shard.Recoveries[index] != nil {
-			s.Abandonment.Suspended = addElement(s.Abandonment.Suspended, getDeletionKey(number, index))
-		}
+	for _, index := range slices.AppendSeq(slices.Clone(shard.Slots.ListPendingDeletions()), maps.Keys(shard.Recoveries)) {
+		s.Abandonment.Suspended = addElement(s.Abandonment.Suspended, getDeletionKey(number, index))
 	}
 }
 
@@ -177,7 +173,7 @@ func (s *State) recordLoss() {
 	}
 	for _, key := range keys {
 		number, index := splitDeletionKey(key)
-		record := s.Shards[number].Slots[index]
+		record := s.Shards[number].Slots.Get(index)
 		isRecovery := !isPendingDeletion(record)
 		if isRecovery {
 			s.replaceRecovery(number, index, nil)

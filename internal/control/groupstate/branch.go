@@ -24,11 +24,9 @@ const (
 // ListRestoreItems returns every key and name. The keys ascend by index, so that each can take the index of its slot, which keeps the shard open.
 func (s *State) ListRestoreItems() (items []RestoreItem) {
 	var names []BranchName
-	for key, placement := range s.Placements {
-		// The group makes its own shortcuts. Beside another pass, one would redirect its name.
-		if !placement.IsShortcut {
-			names = append(names, BranchName{Key: key, Placement: *placement})
-		}
+	// The group makes its own shortcuts. Beside another pass, one would redirect its name.
+	for key, placement := range s.Placements.Filter(func(p *Placement) bool { return !p.IsShortcut }) {
+		names = append(names, BranchName{Key: key, Placement: *placement})
 	}
 	slices.SortFunc(names, func(a, b BranchName) int {
 		return cmp.Or(cmp.Compare(a.Placement.Outcome.Index, b.Placement.Outcome.Index), bytes.Compare(a.Key[:], b.Key[:]))
@@ -54,7 +52,7 @@ func (s *State) ListRestoreItems() (items []RestoreItem) {
 		}
 	}
 	for number, shard := range s.Shards {
-		for index := range shard.Slots {
+		for index := range shard.Slots.Len() {
 			key := getDeletionKey(uint32(number), index)
 			if !isNamed[key] {
 				items = append(items, RestoreItem{Records: s.listBranchRecords([]SlotRange{{Shard: uint32(number), FirstSlot: uint16(index), Count: 1}})})
@@ -77,7 +75,7 @@ func (s *State) listBranchRecords(ranges []SlotRange) (records []BranchRecord) {
 		for index := int(slots.FirstSlot); index < int(slots.FirstSlot)+int(slots.Count); index++ {
 			slot, digest := shard.Bindings.LocateRecord(index)
 			records = append(records, BranchRecord{
-				Shard: slots.Shard, PublicKeysHash: shard.PublicKeysHash, Slot: uint16(slot), Digest: digest, Record: shard.Slots[index], Recovery: shard.Recoveries[index],
+				Shard: slots.Shard, PublicKeysHash: shard.PublicKeysHash, Slot: uint16(slot), Digest: digest, Record: shard.Slots.Get(index), Recovery: shard.Recoveries[index],
 			})
 		}
 	}
@@ -101,7 +99,7 @@ func (s *State) SplitRestoreItems(items []RestoreItem, maxPartSize int) (parts [
 // GetRecordID returns the ID of a key in a result of ListRestoreItems.
 func (s *State) GetRecordID(record BranchRecord) keyid.ID {
 	keys := s.GetShardKeys(record.Shard)
-	keys.Slots, keys.Bindings, keys.Cache = []keyring.Slot{record.Record}, keyring.Bindings{{Digest: record.Digest, FirstSlot: record.Slot, Count: 1}}, nil
+	keys.Slots, keys.Bindings, keys.Cache = keyring.NewSlots(record.Record), keyring.Bindings{{Digest: record.Digest, FirstSlot: record.Slot, Count: 1}}, nil
 	return keys.GetKey(0).ID
 }
 
@@ -115,13 +113,11 @@ type routeSummary struct {
 
 func (s *State) summarizeRoutes() *routeSummary {
 	summary := &routeSummary{passedNames: map[RequestKey]bool{}}
-	for key, placement := range s.Placements {
-		switch {
-		case placement.hasKeys() || placement.BatchSize == 0 && !placement.IsShortcut:
-		case placement.IsIndependent:
+	for key, placement := range s.Placements.Filter(func(p *Placement) bool { return !p.hasKeys() && (p.BatchSize > 0 || p.IsShortcut) }) {
+		if placement.IsIndependent {
 			digest := codec.ComputeDigest("unlinked-pass", key, placement.NextGroup)
 			subtle.XORBytes(summary.unlinkedDigest[:], summary.unlinkedDigest[:], digest[:])
-		default:
+		} else {
 			summary.passedNames[placement.Outcome.BodyDigest] = true
 		}
 	}

@@ -110,10 +110,10 @@ func TestCreationIsRememberedPermanently(t *testing.T) {
 	require.Len(t, f.State.ApplyEntry(groupstate.EncodeEntry(nil, []groupstate.Command{first, first}), [32]byte{}).Errors, 1)
 	f.runTicks(30*day, seat.Full)
 	require.ErrorIs(t, f.requireNoEffect(nil, f.buildRequest(request)), groupstate.ErrAlreadyDecided)
-	require.Len(t, f.State.Shards[0].Slots, 2)
+	require.Equal(t, 2, f.State.Shards[0].Slots.Len())
 
 	outcome := f.State.FindOutcome(first.Request)
-	require.Same(t, outcome, f.State.FindOutcome(f.buildRequest(request).Request))
+	require.Equal(t, outcome, f.State.FindOutcome(f.buildRequest(request).Request))
 	request.Count++
 	require.Equal(t, apierror.Conflict, f.State.FindDecision(f.buildRequest(request).Request).Err.Code)
 }
@@ -124,7 +124,7 @@ func TestReplayedDisableNeverUndoesALaterEnable(t *testing.T) {
 	f.requireCommands(disable, f.buildRequest(auth.Request{Operation: auth.EnableKey, KeyID: f.keyID}))
 	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyDecided)
 	f.runTicks(time.Hour, seat.Full)
-	require.Len(t, f.State.Placements, 1)
+	require.Len(t, exchangetest.ListPlacements(f.State), 1)
 	require.Empty(t, f.State.Outcomes)
 	require.ErrorIs(t, f.requireNoEffect(nil, disable), groupstate.ErrAlreadyDecided)
 	// Group time follows the clocks back to before the request's expiry.

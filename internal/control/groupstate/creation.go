@@ -63,7 +63,7 @@ func digestCreation(request *auth.Request) [32]byte {
 
 // findRecordedStep returns what this group has decided at a step of a name, without regard to shortcuts, or nil. It never changes once it exists.
 func (s *State) findRecordedStep(name *auth.Request, batchIndex, step uint32) *Placement {
-	pass, keys := s.Placements[getPlacementKey(name, batchIndex, encodeStep(step))], s.Placements[getPlacementKey(name, batchIndex, finalStep)]
+	pass, keys := s.Placements.Find(getPlacementKey(name, batchIndex, encodeStep(step))), s.Placements.Find(getPlacementKey(name, batchIndex, finalStep))
 	// An earlier format or a restore can have added a step after the keys, and it must not lead the name away from them.
 	if pass == nil || keys != nil && keys.Outcome.Index < pass.Outcome.Index {
 		return keys
@@ -119,19 +119,26 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 			"group %d has %d spare %s keys and %d were requested; generating more needs all 7 members", s.Scope.Group, free, keyCurve, remaining)
 	}
 	return func() {
-		for number, shard := range s.Shards {
+		for number := range s.listOpenShards() {
+			shard := s.Shards[number]
 			count := min(remaining, shard.countFreeSlots())
-			if shard.Curve != keyCurve || count == 0 {
+			if shard.Curve != keyCurve {
 				continue
 			}
-			first := uint16(len(shard.Slots))
+			first := uint16(shard.Slots.Len())
 			shard.AssignmentIndex = s.Index
-			outcome.Slots = append(outcome.Slots, SlotRange{Shard: uint32(number), FirstSlot: first, Count: uint16(count)})
-			shard.Slots = append(shard.Slots, slices.Repeat([]keyring.Slot{{Scheme: request.Scheme, Owner: request.Owner}}, count)...)
+			outcome.Slots = append(outcome.Slots, SlotRange{Shard: number, FirstSlot: first, Count: uint16(count)})
+			shard.Slots = shard.Slots.Append(keyring.Slot{Scheme: request.Scheme, Owner: request.Owner}, count)
 			shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: digestCreation(request), FirstIndex: first, FirstSlot: first, Count: uint16(count)})
-			s.GetShardKeys(uint32(number)).FillCache(int(first), count)
-			s.effects.ChangedShards = append(s.effects.ChangedShards, uint32(number))
-			remaining -= count
+			if shard.countFreeSlots() == 0 {
+				// The copies have no spare capacity.
+				shard.Slots, shard.Bindings = shard.Slots.Replace(nil), slices.Clone(shard.Bindings)
+			}
+			s.GetShardKeys(number).FillCache(int(first), count)
+			s.effects.ChangedShards = append(s.effects.ChangedShards, number)
+			if remaining -= count; remaining == 0 {
+				return
+			}
 		}
 	}, nil
 }

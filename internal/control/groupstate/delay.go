@@ -2,7 +2,6 @@ package groupstate
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -41,15 +40,17 @@ func (s *State) moveDeadlines(computeDeadline func(deadlineMS, delayMS int64) in
 // changePendingDelays passes a copy of each pending deletion and recovery to its function, and publishes each shard once.
 func (s *State) changePendingDelays(changeDeletion func(key uint64, slot *keyring.Slot), changeRecovery func(*keyring.Recovery)) {
 	for number, shard := range s.Shards {
-		if len(shard.Recoveries) == 0 && !slices.ContainsFunc(shard.Slots, isPendingDeletion) {
+		pending := shard.Slots.ListPendingDeletions()
+		if len(shard.Recoveries)+len(pending) == 0 {
 			continue
 		}
-		shard.Slots, shard.Recoveries = slices.Clone(shard.Slots), maps.Clone(shard.Recoveries)
-		for i := range shard.Slots {
-			if isPendingDeletion(shard.Slots[i]) {
-				changeDeletion(getDeletionKey(uint32(number), i), &shard.Slots[i])
-			}
+		changed := make(map[int]keyring.Slot, len(pending))
+		for _, i := range pending {
+			slot := shard.Slots.Get(i)
+			changeDeletion(getDeletionKey(uint32(number), i), &slot)
+			changed[i] = slot
 		}
+		shard.Slots, shard.Recoveries = shard.Slots.Replace(changed), maps.Clone(shard.Recoveries)
 		for i, recovery := range shard.Recoveries {
 			shard.Recoveries[i] = new(*recovery)
 			changeRecovery(shard.Recoveries[i])
@@ -61,9 +62,13 @@ func (s *State) changePendingDelays(changeDeletion func(key uint64, slot *keyrin
 // HasDueDelay reports whether a pending deletion or recovery ends at or before clockMS.
 func (s *State) HasDueDelay(clockMS int64) bool {
 	for number, shard := range s.Shards {
-		for i, slot := range shard.Slots {
-			if recovery := shard.Recoveries[i]; !s.isSuspended(uint32(number), i) &&
-				(recovery != nil && recovery.RecoverAtMS <= clockMS || isPendingDeletion(slot) && slot.DeleteAtMS <= clockMS) {
+		for i, recovery := range shard.Recoveries {
+			if recovery.RecoverAtMS <= clockMS && !s.isSuspended(uint32(number), i) {
+				return true
+			}
+		}
+		for _, i := range shard.Slots.ListPendingDeletions() {
+			if shard.Slots.Get(i).DeleteAtMS <= clockMS && !s.isSuspended(uint32(number), i) {
 				return true
 			}
 		}

@@ -64,7 +64,7 @@ func (s *State) setDeletionDelay(key uint64, delayMS int64) {
 func (s *State) postponeLateDeletions(latestMS int64) {
 	for _, key := range slices.Sorted(maps.Keys(s.RecentDeletions)) {
 		deletion := s.RecentDeletions[key]
-		slot := s.Shards[deletion.Shard].Slots[deletion.Slot]
+		slot := s.Shards[deletion.Shard].Slots.Get(int(deletion.Slot))
 		if endMS := latestMS + deletion.DelayMS; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS < endMS {
 			slot.DeleteAtMS = endMS
 			s.replaceSlot(deletion.Shard, int(deletion.Slot), slot)

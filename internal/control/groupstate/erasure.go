@@ -2,6 +2,7 @@ package groupstate
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -50,8 +51,12 @@ func (s *State) resumeErasure(next *topology.Topology) {
 // listErasableSlots returns the slots that are not erased, and whose keys are all deleted.
 func (s *State) listErasableSlots(number uint32) (slots []int) {
 	shard := s.Shards[number]
-	isInUse := func(index int) bool { return shard.Slots[index].State != keyring.KeyDeleted }
-	for index := range shard.Slots {
+	// No slot leaves ErasureEpochs, so only a changed record can make one erasable.
+	if shard.Slots.IsIdentical(shard.unerasableSlots) {
+		return nil
+	}
+	isInUse := func(index int) bool { return shard.Slots.Get(index).State != keyring.KeyDeleted }
+	for index := range shard.Slots.Len() {
 		if isInUse(index) {
 			continue
 		}
@@ -59,6 +64,9 @@ func (s *State) listErasableSlots(number uint32) (slots []int) {
 		if shard.ErasureEpochs[slot] == 0 && !slices.Contains(slots, slot) && !slices.ContainsFunc(slices.Collect(s.GetShardKeys(number).ListRecords(slot)), isInUse) {
 			slots = append(slots, slot)
 		}
+	}
+	if shard.unerasableSlots = (keyring.Slots{}); len(slots) == 0 {
+		shard.unerasableSlots = shard.Slots
 	}
 	return slots
 }
@@ -78,13 +86,12 @@ func (s *State) scheduleErasures(reports []Report) {
 			s.effects.Errors = append(s.effects.Errors, fmt.Errorf("erase %d slots of shard %d: %w", len(slots), number, err))
 			continue
 		}
-		if shard.ErasureEpochs == nil {
-			shard.ErasureEpochs = map[int]uint64{}
-		}
+		epochs := map[int]uint64{}
+		maps.Copy(epochs, shard.ErasureEpochs)
 		for _, slot := range slots {
-			shard.ErasureEpochs[slot] = shard.Epoch + 1
+			epochs[slot] = shard.Epoch + 1
 		}
-		shard.KeyChecksum = keyChecksum
+		shard.ErasureEpochs, shard.KeyChecksum = epochs, keyChecksum
 		shard.Revision++
 	}
 }

@@ -18,7 +18,7 @@ func TestGroupKeyTakesOneFreeEd25519SlotThatNoRequestGets(t *testing.T) {
 	lastKey := bytes.Repeat([]byte{1}, 32)
 	s := &State{Shards: []*Shard{
 		{Curve: curve.Secp256k1, SlotCount: 2},
-		{Curve: curve.Ed25519, SlotCount: 2, Slots: make([]keyring.Slot, 2)},
+		{Curve: curve.Ed25519, SlotCount: 2, Slots: keyring.Slots{}.Append(keyring.Slot{}, 2)},
 		{Curve: curve.Ed25519, SlotCount: 2, PublicKeys: slices.Concat(make([]byte, 32), lastKey)},
 		{Curve: curve.Ed25519, SlotCount: 2},
 	}}

@@ -1,8 +1,6 @@
 package groupstate
 
 import (
-	"slices"
-
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -44,14 +42,14 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 		outcome.Epoch = shard.Epoch + 1
 		return func() { s.requestRefresh(shard) }, nil
 	}
-	slot, err := s.changeSlot(shard.Slots[key.Index], request)
+	slot, err := s.changeSlot(shard.Slots.Get(key.Index), request)
 	if err != nil {
 		return nil, err
 	}
 	recovery, err := s.changeRecovery(key, request)
 	return func() {
 		// A request that ends or restarts a suspended delay is later than any abandoned entry.
-		if isPendingDeletion(shard.Slots[key.Index]) || recovery != key.Recovery {
+		if isPendingDeletion(shard.Slots.Get(key.Index)) || recovery != key.Recovery {
 			delete(s.Abandonment.Suspended, getDeletionKey(id.Shard, key.Index))
 		}
 		s.replaceSlot(id.Shard, key.Index, slot)
@@ -93,7 +91,6 @@ func (s *State) changeSlot(slot keyring.Slot, request *auth.Request) (keyring.Sl
 
 func (s *State) replaceSlot(number uint32, slotIndex int, slot keyring.Slot) {
 	shard := s.Shards[number]
-	shard.Slots = slices.Clone(shard.Slots)
-	shard.Slots[slotIndex] = slot
+	shard.Slots = shard.Slots.Replace(map[int]keyring.Slot{slotIndex: slot})
 	s.effects.ChangedShards = append(s.effects.ChangedShards, number)
 }

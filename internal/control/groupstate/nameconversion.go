@@ -131,10 +131,8 @@ func (s *State) BuildNamePages(homes Homes, home uint16) ([]NamePage, error) {
 	ids := slices.DeleteFunc(slices.Clone(s.Format1IDs), func(id auth.IDHash) bool { return id.GetHomeGroup(s.topology) != home })
 	var keysKeys []RequestKey
 	if s.HomeChangeIndex > 0 {
-		for key, placement := range s.Placements {
-			if placement.hasKeys() && placement.Outcome.Index <= s.HomeChangeIndex {
-				keysKeys = append(keysKeys, key)
-			}
+		for key := range s.Placements.Filter(func(p *Placement) bool { return p.hasKeys() && p.Outcome.Index <= s.HomeChangeIndex }) {
+			keysKeys = append(keysKeys, key)
 		}
 		slices.SortFunc(keysKeys, compareHashes)
 	}
@@ -166,7 +164,7 @@ func (s *State) prepareNamePage(command *EndorsedNamePage) (func(), error) {
 		for _, keysKey := range page.KeysKeys {
 			// The lowest group prevails, in whichever order the pages arrive.
 			key := formerHomeShortcut.getKey(keysKey)
-			if present := s.Placements[key]; present == nil || id.Source < present.NextGroup {
+			if present := s.Placements.Find(key); present == nil || id.Source < present.NextGroup {
 				s.SetPlacement(key, s.newShortcut(keysKey, id.Source))
 			}
 		}
@@ -185,7 +183,7 @@ func getHolderKey(keysKey RequestKey, group uint16) RequestKey {
 func (s *State) addFormat1Shortcut(idHash auth.IDHash, source uint16) {
 	keysKey := GetKeysKey(idHash)
 	key, other := format1Shortcut.getKey(keysKey), source
-	if present := s.Placements[key]; present != nil {
+	if present := s.Placements.Find(key); present != nil {
 		other = present.NextGroup
 	} else if _, isOwn := slices.BinarySearchFunc(s.Format1IDs, idHash, compareHashes); isOwn {
 		other = s.Scope.Group
@@ -203,9 +201,9 @@ func (s *State) addFormat1Shortcut(idHash auth.IDHash, source uint16) {
 
 // findFormat1Shortcut returns nil unless another group gave the name keys in format 1. If several groups did, the request can name one.
 func (s *State) findFormat1Shortcut(name *auth.Request, keysKey RequestKey) *Placement {
-	shortcut := s.Placements[format1Shortcut.getKey(keysKey)]
+	shortcut := s.Placements.Find(format1Shortcut.getKey(keysKey))
 	if shortcut != nil && shortcut.NextGroup == ambiguousGroup && name.HasGroup {
-		if holder := s.Placements[getHolderKey(keysKey, name.Group)]; holder != nil {
+		if holder := s.Placements.Find(getHolderKey(keysKey, name.Group)); holder != nil {
 			return holder
 		}
 	}
@@ -216,7 +214,7 @@ func (s *State) findFormat1Shortcut(name *auth.Request, keysKey RequestKey) *Pla
 func (s *State) newAmbiguityConflict(name *auth.Request) *apierror.Error {
 	var groups []uint16
 	for group := range uint16(s.topology.CountOldestGroups()) {
-		if s.Placements[getHolderKey(getPlacementKey(name, 0, finalStep), group)] != nil {
+		if s.Placements.Find(getHolderKey(getPlacementKey(name, 0, finalStep), group)) != nil {
 			groups = append(groups, group)
 		}
 	}

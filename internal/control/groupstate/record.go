@@ -296,6 +296,7 @@ func (s *State) prepareRecord(record *Record) (func(), error) {
 	return func() {
 		if subject.IsKeygen() {
 			s.Shards = append(s.Shards, shard)
+			defer s.updateCapacity()
 			if s.topology != nil && shard.SlotCount > s.topology.Settings.ShardSize {
 				s.reserveGroupKey(shard)
 			}

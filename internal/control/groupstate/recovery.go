@@ -58,6 +58,9 @@ func (s *State) replaceRecovery(number uint32, slotIndex int, recovery *keyring.
 // those whose delay has ended. It runs in a tick, before TickIndex advances.
 func (s *State) advanceRecoveries(earliestMS, latestMS int64) {
 	for number, shard := range s.Shards {
+		if len(shard.Recoveries) == 0 {
+			continue
+		}
 		for _, slotIndex := range slices.Sorted(maps.Keys(shard.Recoveries)) {
 			switch recovery := *shard.Recoveries[slotIndex]; {
 			case recovery.RecentIndex != 0:
@@ -67,7 +70,7 @@ func (s *State) advanceRecoveries(earliestMS, latestMS int64) {
 				}
 				s.replaceRecovery(uint32(number), slotIndex, &recovery)
 			case recovery.RecoverAtMS <= earliestMS && !s.isSuspended(uint32(number), slotIndex):
-				slot := shard.Slots[slotIndex]
+				slot := shard.Slots.Get(slotIndex)
 				slot.Owner = recovery.Owner
 				s.replaceSlot(uint32(number), slotIndex, slot)
 				s.replaceRecovery(uint32(number), slotIndex, nil)

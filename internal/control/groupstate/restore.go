@@ -105,7 +105,7 @@ func (s *State) findRecord(source *BranchRecord) (index int, canHold bool) {
 			return index, true
 		}
 	}
-	return notFound, len(shard.Slots) < math.MaxUint16-topology.MaxShardSize
+	return notFound, shard.Slots.Len() < math.MaxUint16-topology.MaxShardSize
 }
 
 func (s *State) planRestore(item *RestoreItem) *restorePlan {
@@ -130,7 +130,7 @@ func (s *State) planRestore(item *RestoreItem) *restorePlan {
 
 // findRecordLoss returns why the group's record at index cannot serve the clients of source, or 0.
 func (s *State) findRecordLoss(source *BranchRecord, index int) recovery.Difference {
-	switch present := s.Shards[source.Shard].Slots[index]; {
+	switch present := s.Shards[source.Shard].Slots.Get(index); {
 	case present.Scheme != source.Record.Scheme:
 		return recovery.IsReassigned
 	case present.State == keyring.KeyDeleted && source.Record.State != keyring.KeyDeleted && !isPendingDeletion(source.Record):
@@ -144,7 +144,7 @@ func (s *State) compareRecord(source *BranchRecord, index int) recovery.Differen
 	shard := s.Shards[source.Shard]
 	// An outage postpones a deadline, so only an earlier one than the branch's is a difference.
 	pending, sourcePending := cmp.Or(shard.Recoveries[index], &keyring.Recovery{}), cmp.Or(source.Recovery, &keyring.Recovery{})
-	switch present := shard.Slots[index]; {
+	switch present := shard.Slots.Get(index); {
 	case !slices.Equal(present.Owner, source.Record.Owner) || !slices.Equal(pending.Owner, sourcePending.Owner), pending.RecoverAtMS < sourcePending.RecoverAtMS:
 		return recovery.HasOtherRecord
 	case present.State == keyring.KeyDisabled && source.Record.State == keyring.KeyEnabled:
@@ -159,13 +159,13 @@ func (s *State) planNames(item *RestoreItem, plan *restorePlan) {
 	hasAllRecords := !slices.Contains(plan.indexes, notFound)
 	hasCommonName := false
 	for _, name := range item.Names {
-		switch present := s.Placements[name.Key]; {
+		switch present := s.Placements.Find(name.Key); {
 		case len(item.Records) == 0 && present != nil:
 			if present.hasKeys() || present.NextGroup != name.Placement.NextGroup || name.Placement.BatchSize == 0 && present.Outcome.BodyDigest != name.Placement.Outcome.BodyDigest {
 				plan.markAll(recovery.HasOtherRoute)
 			}
 		// A pass must not lead a name away from its keys.
-		case len(item.Records) == 0 && s.Placements[name.Placement.Outcome.BodyDigest] != nil:
+		case len(item.Records) == 0 && s.Placements.Find(name.Placement.Outcome.BodyDigest) != nil:
 			plan.markAll(recovery.HasOtherRoute)
 		case present == nil:
 			plan.addedNames = append(plan.addedNames, name)
@@ -259,10 +259,10 @@ func (s *State) addRecord(source *BranchRecord) int {
 	} else {
 		record.State, s.DeletionIndex = keyring.KeyDeleted, s.Index
 	}
-	index := len(shard.Slots)
+	index := shard.Slots.Len()
 	// A creation takes the slot with the next index, which may now be in use.
 	shard.IsClosed = shard.IsClosed || index != int(source.Slot)
-	shard.Slots = append(shard.Slots, record)
+	shard.Slots = shard.Slots.Append(record, 1)
 	shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: source.Digest, FirstIndex: uint16(index), FirstSlot: source.Slot, Count: 1})
 	if !slices.Contains(s.effects.ChangedShards, source.Shard) {
 		s.effects.ChangedShards = append(s.effects.ChangedShards, source.Shard)

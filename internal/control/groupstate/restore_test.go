@@ -79,7 +79,9 @@ func (f *fixture) restoreBranch(branch *groupstate.State) differences {
 	}
 	for number, shard := range f.cloneState(f.t).Shards {
 		earlier := before.Shards[number]
-		require.Equal(f.t, codec.Marshal(append([]keyring.Slot{}, earlier.Slots...)), codec.Marshal(append([]keyring.Slot{}, shard.Slots[:len(earlier.Slots)]...)))
+		for index, expected := range earlier.Slots.All() {
+			require.Equal(f.t, expected, shard.Slots.Get(index))
+		}
 		require.Equal(f.t, earlier.Recoveries, shard.Recoveries)
 	}
 	return found
@@ -101,7 +103,7 @@ func TestRestoreChangesNoKeyAndNoRequestIDOfTheSurvivingBranch(t *testing.T) {
 
 	require.Equal(t, differences{f.keyID: recovery.HasOtherRecord, displaced: recovery.LacksName}, f.restoreBranch(lost))
 	f.restoreBranch(lost)
-	require.Len(t, f.State.Shards[0].Slots, 4)
+	require.Equal(t, 4, f.State.Shards[0].Slots.Len())
 	require.Equal(t, freeCount-3, f.State.CountFreeSlots(curve.Ed25519))
 	require.Equal(t, surviving, f.findKeyID(f.State, "repeated", ""))
 	require.Equal(t, keyring.KeyDisabled, f.requireKey(displaced).State)
@@ -154,12 +156,12 @@ func TestRestoreAddsNoSecondRecordOfAPrivateKey(t *testing.T) {
 	f.AddShard(curve.Secp256k1)
 	f.requireCommands(f.buildRequest(auth.Request{Operation: auth.CreateKey, Scheme: keyid.BIP340, Count: 1}))
 	forged := f.cloneState(t)
-	forged.Shards[1].Slots[0].Scheme = keyid.ECDSA
+	exchangetest.ChangeSlot(forged.Shards[1], 0, func(slot *keyring.Slot) { slot.Scheme = keyid.ECDSA })
 	forged.Shards[0].Bindings[0] = keyring.Binding{FirstSlot: uint16(forged.Shards[0].SlotCount - 1), Count: 1}
 	require.True(t, forged.Shards[0].HasGroupKey)
 	require.Len(t, f.restoreBranch(forged), 2)
 	for _, shard := range f.State.Shards {
-		require.Len(t, shard.Slots, 1)
+		require.Equal(t, 1, shard.Slots.Len())
 	}
 }
 
@@ -225,7 +227,7 @@ func TestPartsOfARestoreApplyInAnyOrderAndRepeatedly(t *testing.T) {
 	for position := range 2 * len(parts) {
 		f.requireCommands(f.buildRestore(codec.Marshal(parts[len(parts)-1-position/2])))
 	}
-	require.Len(t, f.State.Shards[0].Slots, len(lost.Shards[0].Slots))
+	require.Equal(t, lost.Shards[0].Slots.Len(), f.State.Shards[0].Slots.Len())
 	require.Equal(t, f.findKeyID(lost, "", "first"), f.findKeyID(f.State, "", "first"))
 	require.Equal(t, f.findKeyID(lost, "signup", "last"), f.findKeyID(f.State, "signup", "last"))
 }

@@ -88,10 +88,12 @@ func (s *State) prepareShareClaim(claim *ShareClaim) (func(), error) {
 
 func (s *State) addShareClaim(claim *ShareClaim) {
 	shard := s.Shards[claim.Subject.Shard]
-	if shard.ShareClaims == nil || shard.ShareClaims.Subject != claim.Subject {
-		shard.ShareClaims = &ShareClaims{Subject: claim.Subject}
+	claims := &ShareClaims{Subject: claim.Subject}
+	if shard.ShareClaims != nil && shard.ShareClaims.Subject == claim.Subject {
+		*claims = *shard.ShareClaims
 	}
-	claims, digest := shard.ShareClaims, codec.ComputeDigest("claimed-epoch", claim.Epoch, claim.ErasedSlots)
+	shard.ShareClaims = claims
+	digest := codec.ComputeDigest("claimed-epoch", claim.Epoch, claim.ErasedSlots)
 	claims.Digests[claim.Seat], claims.Checksums[claim.Seat] = digest, claim.Checksum
 	matching, erasedSlots := seat.Full.Filter(func(i seat.Index) bool { return claims.Digests[i] == digest }), claim.listErasedSlots()
 	if matching.GetSize() < seat.Threshold || shard.HasGroupKey && slices.Contains(erasedSlots, shard.SlotCount-1) {
@@ -152,7 +154,7 @@ func (s *State) setClaimedEpoch(number uint32, epoch uint64, erasedSlots, pendin
 	for _, slot := range erasedSlots {
 		shard.ErasureEpochs[slot] = epoch
 	}
-	for index, record := range shard.Slots {
+	for index, record := range shard.Slots.All() {
 		if slot, _ := shard.Bindings.LocateRecord(index); shard.ErasureEpochs[slot] == epoch && record.State != keyring.KeyDeleted {
 			record.State = keyring.KeyDeleted
 			s.replaceSlot(number, index, record)

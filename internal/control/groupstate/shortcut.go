@@ -38,13 +38,13 @@ func (s *State) findFirstStep(name *auth.Request, batchIndex uint32) *Placement 
 		if shortcut := s.findFormat1Shortcut(name, keysKey); shortcut != nil {
 			return shortcut
 		} else if recorded == nil {
-			return s.Placements[formerHomeShortcut.getKey(keysKey)]
+			return s.Placements.Find(formerHomeShortcut.getKey(keysKey))
 		}
 	}
 	if recorded == nil || recorded.hasKeys() || name.StepOptions.SkipsShortcut {
 		return recorded
 	}
-	return cmp.Or(s.Placements[routeShortcut.getKey(keysKey)], recorded)
+	return cmp.Or(s.Placements.Find(routeShortcut.getKey(keysKey)), recorded)
 }
 
 // findShortcutDecision returns nil if the route of the request's name has yet to get a shortcut.

@@ -1,11 +1,11 @@
 package groupstate
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"unsafe"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
@@ -38,9 +38,8 @@ func (m *manifest) listChunks() []chunkstore.Ref {
 }
 
 // keyRecords is the part of a Shard that grows with its keys. Each field is immutable once published.
-// A further property of keys becomes another field, which is omitted while no key of the shard has it.
 type keyRecords struct {
-	Slots      []keyring.Slot            `cbor:"1,keyasint,omitempty"`
+	Slots      keyring.Slots             `cbor:"1,keyasint,omitempty"`
 	Bindings   keyring.Bindings          `cbor:"2,keyasint,omitempty"`
 	Recoveries map[int]*keyring.Recovery `cbor:"3,keyasint,omitempty"`
 }
@@ -57,7 +56,7 @@ func (r keyRecords) encode() []byte { return codec.Marshal(r) }
 
 // isIdentical reads no record, because a change appends to a slice or replaces it.
 func (r keyRecords) isIdentical(other keyRecords) bool {
-	return isSameSlice(r.Slots, other.Slots) && isSameSlice(r.Bindings, other.Bindings) && maps.Equal(r.Recoveries, other.Recoveries)
+	return r.Slots.IsIdentical(other.Slots) && isSameSlice(r.Bindings, other.Bindings) && maps.Equal(r.Recoveries, other.Recoveries)
 }
 
 func isSameSlice[Element any](a, b []Element) bool {
@@ -74,26 +73,27 @@ type shardChunks struct {
 type stateChunks struct {
 	document      []byte
 	topologyChunk *chunkstore.Chunk
-	headers       []encodedChunk
+	headers       []headerChunk
 }
 
-type encodedChunk struct {
-	data  []byte
-	chunk *chunkstore.Chunk
+// headerChunk is the encoding of headers.
+type headerChunk struct {
+	headers []Shard
+	chunk   *chunkstore.Chunk
 }
 
 func encodeLater(value any) func() []byte { return func() []byte { return codec.Marshal(value) } }
 
-// CaptureSnapshot returns the state as a tree that later entries do not change. It encodes the core and the shards' headers.
+// CaptureSnapshot returns the state as a tree that later entries do not change. It encodes the core and the changed headers of shards.
 // Key records and names are encoded when the tree is used, on any goroutine, and unchanged ones keep the chunks of the last snapshot.
 func (s *State) CaptureSnapshot() *chunkstore.Tree {
 	core := *s
-	core.Shards, core.Placements, core.TopologyDocument = nil, nil, nil
+	core.Shards, core.Placements, core.TopologyDocument = nil, NameTable{}, nil
 	coreChunk := chunkstore.WrapBytes(codec.Marshal(&core))
 	if c := &s.chunks; c.topologyChunk == nil || !isSameSlice(c.document, s.TopologyDocument) {
 		c.document, c.topologyChunk = s.TopologyDocument, chunkstore.NewChunk(encodeLater(s.TopologyDocument))
 	}
-	topologyChunk, headers, names := s.chunks.topologyChunk, s.captureHeaders(), s.captureNames()
+	topologyChunk, headers, names := s.chunks.topologyChunk, s.captureHeaders(), s.Placements.captureSegments()
 	records, publicKeys := make([]*chunkstore.Chunk, len(s.Shards)), make([]*chunkstore.Chunk, len(s.Shards))
 	for number, shard := range s.Shards {
 		records[number], publicKeys[number] = shard.captureKeys()
@@ -115,22 +115,44 @@ func listRefs(chunks []*chunkstore.Chunk) []chunkstore.Ref {
 	return refs
 }
 
-// captureHeaders compares encodings, so that no rule has to report what it changes in a header.
+// getHeader returns a shallow copy of the fields that belong to a headerChunk.
+func (shard *Shard) getHeader() Shard {
+	header := *shard
+	header.setRecords(keyRecords{})
+	header.PublicKeys, header.keyCache, header.chunks, header.unerasableSlots = nil, nil, shardChunks{}, keyring.Slots{}
+	return header
+}
+
+func copyHeaders(shards []*Shard) []Shard {
+	headers := make([]Shard, len(shards))
+	for i, shard := range shards {
+		headers[i] = shard.getHeader()
+	}
+	return headers
+}
+
+// hasHeaders compares memory, so that no rule has to report what it changes. That suffices because no rule modifies what a Shard refers to.
+// Different padding would only repeat an encoding.
+func (c *headerChunk) hasHeaders(shards []*Shard) bool {
+	type memory = [unsafe.Sizeof(Shard{})]byte
+	for i := range min(len(shards), len(c.headers)) {
+		if header := shards[i].getHeader(); *(*memory)(unsafe.Pointer(&header)) != *(*memory)(unsafe.Pointer(&c.headers[i])) {
+			return false
+		}
+	}
+	return len(shards) == len(c.headers)
+}
+
 func (s *State) captureHeaders() (chunks []*chunkstore.Chunk) {
 	previous := s.chunks.headers
 	s.chunks.headers = nil
-	headers := make([]Shard, 0, shardsPerHeaderChunk)
 	for shards := range slices.Chunk(s.Shards, shardsPerHeaderChunk) {
-		headers = headers[:len(shards)]
-		for i, shard := range shards {
-			headers[i] = *shard
-			headers[i].setRecords(keyRecords{})
-		}
-		next := encodedChunk{data: codec.Marshal(headers)}
-		if index := len(chunks); index < len(previous) && bytes.Equal(previous[index].data, next.data) {
+		var next headerChunk
+		if index := len(chunks); index < len(previous) && previous[index].hasHeaders(shards) {
 			next = previous[index]
 		} else {
-			next.chunk = chunkstore.WrapBytes(next.data)
+			next.headers = copyHeaders(shards)
+			next.chunk = chunkstore.WrapBytes(codec.Marshal(next.headers))
 		}
 		s.chunks.headers, chunks = append(s.chunks.headers, next), append(chunks, next.chunk)
 	}
@@ -203,11 +225,12 @@ func LoadSnapshot(root []byte, readChunk chunkstore.ReadFunc, operatorKey roster
 		return nil, nil, err
 	}
 	s, l := &State{operatorKey: operatorKey}, &snapshotLoader{readChunk: readChunk, tree: chunkstore.Tree{Root: chunkstore.WrapBytes(root)}}
-	for _, loadPart := range []func(*snapshotLoader, *manifest) error{s.loadCore, s.loadTopology, s.loadHeaders, s.loadKeys, s.loadNames} {
+	for _, loadPart := range []func(*snapshotLoader, *manifest) error{s.loadCore, s.loadTopology, s.loadHeaders, s.loadKeys, s.Placements.loadSegments} {
 		if err := loadPart(l, m); err != nil {
 			return nil, nil, err
 		}
 	}
+	s.updateCapacity()
 	return s, &l.tree, nil
 }
 
@@ -229,7 +252,7 @@ func (s *State) loadCore(l *snapshotLoader, m *manifest) error {
 	if err != nil {
 		return err
 	}
-	if s.Format != FormatVersion || len(s.Shards)+len(s.Placements) > 0 || s.Outcomes == nil || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
+	if s.Format != FormatVersion || len(s.Shards) > 0 || !s.Placements.IsZero() || s.Outcomes == nil || slices.Contains(slices.Collect(maps.Values(s.Outcomes)), nil) {
 		return errors.New("the snapshot's core has another format than its manifest, a shard, a name or a null outcome")
 	}
 	l.addBytes(m.Core, data)
@@ -258,11 +281,13 @@ func (s *State) loadHeaders(l *snapshotLoader, m *manifest) error {
 		data, err := l.decodeChunk(ref, &shards)
 		if err != nil {
 			return err
+		} else if slices.Contains(shards, nil) {
+			return errors.New("the snapshot has a null shard")
 		}
-		s.Shards, s.chunks.headers = append(s.Shards, shards...), append(s.chunks.headers, encodedChunk{data, l.addBytes(ref, data)})
+		s.Shards, s.chunks.headers = append(s.Shards, shards...), append(s.chunks.headers, headerChunk{copyHeaders(shards), l.addBytes(ref, data)})
 	}
-	if len(s.Shards) != len(m.Records) || slices.Contains(s.Shards, nil) {
-		return fmt.Errorf("the snapshot has a null shard, or headers of %d shards and records of %d", len(s.Shards), len(m.Records))
+	if len(s.Shards) != len(m.Records) {
+		return fmt.Errorf("the snapshot has headers of %d shards and records of %d", len(s.Shards), len(m.Records))
 	}
 	return nil
 }

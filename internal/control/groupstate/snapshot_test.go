@@ -3,6 +3,7 @@ package groupstate_test
 import (
 	"encoding/binary"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/codectest"
@@ -53,7 +55,7 @@ func TestSnapshotDoesNotDependOnEarlierCapturesOrLaterEntries(t *testing.T) {
 
 func TestSnapshotHasNewChunksOnlyForWhatChanged(t *testing.T) {
 	f := newFixture(t, testScope)
-	const nameCount = 5000
+	const nameCount = 15_000
 	for number := range nameCount {
 		f.State.SetPlacement(buildNameKey(number), &groupstate.Placement{NextGroup: 1})
 	}
@@ -72,7 +74,7 @@ func TestSnapshotHasNewChunksOnlyForWhatChanged(t *testing.T) {
 	requireNewChunkCount(0)
 	state.Shards[70].Epoch++
 	requireNewChunkCount(1)
-	state.Shards[3].Slots = append(state.Shards[3].Slots, state.Shards[3].Slots[0])
+	state.Shards[3].Slots = state.Shards[3].Slots.Append(keyring.Slot{}, 1)
 	requireNewChunkCount(1)
 
 	// A later record supersedes or removes a name of a full segment.
@@ -80,10 +82,25 @@ func TestSnapshotHasNewChunksOnlyForWhatChanged(t *testing.T) {
 	state.SetPlacement(buildNameKey(1), nil)
 	requireNewChunkCount(1)
 	loaded := exchangetest.CloneState(t, state, roster.GetPublicKey(f.OperatorKey))
-	require.EqualValues(t, 2, loaded.Placements[buildNameKey(0)].NextGroup)
-	require.NotContains(t, loaded.Placements, buildNameKey(1))
+	require.EqualValues(t, 2, loaded.Placements.Find(buildNameKey(0)).NextGroup)
+	require.Nil(t, loaded.Placements.Find(buildNameKey(1)))
 	require.Equal(t, codec.Marshal(state), codec.Marshal(loaded))
-	require.Equal(t, f.State.CountNameRecords()+2, loaded.CountNameRecords())
+	require.Equal(t, f.State.Placements.CountRecords()+2, loaded.Placements.CountRecords())
+}
+
+// A capture sees no change behind a reference. Review the rules that write a new field before it joins this list.
+func TestEachReferenceOfAShardIsKnownToBeImmutable(t *testing.T) {
+	var references []string
+	for field := range reflect.TypeFor[groupstate.Shard]().Fields() {
+		fieldType := field.Type
+		for fieldType.Kind() == reflect.Array {
+			fieldType = fieldType.Elem()
+		}
+		if field.IsExported() && fieldType.Kind() > reflect.Complex128 {
+			references = append(references, field.Name)
+		}
+	}
+	require.Equal(t, []string{"KeyChecksum", "Slots", "PublicKeys", "ErasureEpochs", "Recoveries", "Checksums", "Bindings", "ShareClaims"}, references)
 }
 
 // requireUsableSnapshot calls what a member calls on a snapshot that loads. replacement stands for one chunk of tree.
@@ -137,7 +154,7 @@ func FuzzDecodeSnapshot(f *testing.F) {
 // BenchmarkCaptureSnapshot measures the control goroutine's share of a snapshot of 2.5 million keys after one change.
 func BenchmarkCaptureSnapshot(b *testing.B) {
 	state := newFixture(b, testScope).State
-	state.Shards[0].Slots = slices.Repeat(state.Shards[0].Slots[:1], 1024)
+	state.Shards[0].Slots = state.Shards[0].Slots.Append(keyring.Slot{}, 1023)
 	for len(state.Shards) < 2442 {
 		state.Shards = append(state.Shards, new(*state.Shards[0]))
 	}

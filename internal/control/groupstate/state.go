@@ -19,12 +19,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-const (
-	// FormatVersion covers entries, snapshots and the rules of ApplyEntry. Package migration reads the earlier formats.
-	FormatVersion = 5
-	// MaxShardCount bounds the shards of one group.
-	MaxShardCount = 4096
-)
+// FormatVersion covers entries, snapshots and the rules of ApplyEntry. Package migration reads the earlier formats.
+const FormatVersion = 5
 
 // Seat is the log's knowledge of one member.
 type Seat struct {
@@ -66,7 +62,8 @@ type RetiredKey struct {
 	RetiredAtMS int64
 }
 
-// Shard is the public state of one shard.
+// Shard is the public state of one shard. The key ring and the snapshots share
+// whatever a field refers to, so append to a slice or replace the field, and never modify its target.
 type Shard struct {
 	Curve     curve.ID `cbor:"1,keyasint"`
 	SlotCount int      `cbor:"2,keyasint"`
@@ -83,11 +80,10 @@ type Shard struct {
 	Urgency       Urgency                    `cbor:"8,keyasint"`
 	// WeightSeed selects the checksum weights. KeyChecksum is the checksum of the
 	// public keys that the next epoch keeps.
-	WeightSeed  [32]byte `cbor:"9,keyasint"`
-	KeyChecksum []byte   `cbor:"10,keyasint"`
-	ChainSeed   [32]byte `cbor:"11,keyasint"`
-	// Slots is shared with the key ring: append to it or replace it, never modify it.
-	Slots []keyring.Slot `cbor:"12,keyasint"`
+	WeightSeed  [32]byte      `cbor:"9,keyasint"`
+	KeyChecksum []byte        `cbor:"10,keyasint"`
+	ChainSeed   [32]byte      `cbor:"11,keyasint"`
+	Slots       keyring.Slots `cbor:"12,keyasint,omitempty"`
 	// PublicKeys never changes. It is a chunk of its own.
 	PublicKeys     []byte   `cbor:"-"`
 	PublicKeysHash [32]byte `cbor:"13,keyasint"`
@@ -102,11 +98,11 @@ type Shard struct {
 	IsClosed bool `cbor:"23,keyasint,omitempty"`
 	// HasGroupKey is true for the one shard whose last slot is the group key.
 	HasGroupKey bool `cbor:"25,keyasint,omitempty"`
-	// Recoveries is indexed like Slots. It is shared with the key ring: replace it, never modify it.
+	// Recoveries is indexed like Slots.
 	Recoveries map[int]*keyring.Recovery `cbor:"26,keyasint,omitempty"`
 	// Checksums are those of the record that made this epoch, or nil if they are unknown.
 	Checksums *[seat.Count][]byte `cbor:"27,keyasint,omitempty"`
-	// Bindings is shared with the key ring: only append to it. A key without a tweak has none.
+	// Bindings has no element for a key without a tweak.
 	Bindings keyring.Bindings `cbor:"28,keyasint,omitempty"`
 	// ReplacedEpochs holds, by seat, Epoch at the seat's last replacement.
 	ReplacedEpochs [seat.Count]uint64 `cbor:"70,keyasint,omitzero"`
@@ -119,16 +115,8 @@ type Shard struct {
 
 	keyCache []keyring.CachedKey
 	chunks   shardChunks
-}
-
-func (shard *Shard) countFreeSlots() int {
-	if shard.IsClosed {
-		return 0
-	}
-	if shard.HasGroupKey {
-		return shard.SlotCount - len(shard.Slots) - 1
-	}
-	return shard.SlotCount - len(shard.Slots)
+	// unerasableSlots is the last value of Slots in which a tick found nothing to erase.
+	unerasableSlots keyring.Slots
 }
 
 // Urgency says why a shard is refreshed ahead of the schedule.
@@ -166,7 +154,7 @@ type State struct {
 	// RecentDeletions is indexed by shard<<16 | index in Slots.
 	RecentDeletions map[uint64]RecentDeletion `cbor:"17,keyasint,omitempty"`
 	// Placements remembers the steps of creations permanently. Only SetPlacement changes it.
-	Placements map[RequestKey]*Placement `cbor:"30,keyasint,omitempty"`
+	Placements NameTable `cbor:"30,keyasint,omitzero"`
 	// Authority is Roster.Authority, which the encoding of a roster omits.
 	Authority roster.Authority `cbor:"40,keyasint,omitzero"`
 	// RevokedCredentials lists, in order, the IDs that single operators have revoked since the last approved topology.
@@ -194,9 +182,8 @@ type State struct {
 	Checkpoints []LoggedCheckpoint `cbor:"130,keyasint,omitempty"`
 
 	operatorKey roster.Key
-	// nameSegments holds every change of Placements, which is their index.
-	nameSegments []nameSegment
-	chunks       stateChunks
+	capacity    capacity
+	chunks      stateChunks
 	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.
 	topology *topology.Topology
 	effects  Effects
@@ -251,7 +238,7 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 	}
 	return &keyring.ShardKeys{
 		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch,
-		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: slices.Clip(shard.Slots), Recoveries: shard.Recoveries,
+		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: shard.Slots.Clip(), Recoveries: shard.Recoveries,
 		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache,
 		Replacements: keyring.Replacements{Serials: s.Roster.Serials, Epochs: shard.ReplacedEpochs},
 	}
@@ -266,17 +253,6 @@ func (s *State) GetTopologyVersion() uint64 {
 		return 0
 	}
 	return s.topology.Version
-}
-
-// CountFreeSlots returns the number of unassigned slots on a curve.
-func (s *State) CountFreeSlots(c curve.ID) int {
-	count := 0
-	for _, shard := range s.Shards {
-		if shard.Curve == c {
-			count += shard.countFreeSlots()
-		}
-	}
-	return count
 }
 
 // GetCompactionIndex returns the index through which no member needs the log.

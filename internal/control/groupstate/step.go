@@ -102,7 +102,7 @@ func (s *State) findOtherLabel(request, name *auth.Request) *Placement {
 		return nil
 	}
 	key, expected := getLabelRecord(name, request.Label)
-	if actual := s.Placements[key]; actual != nil && actual.Outcome.BodyDigest != expected.Outcome.BodyDigest {
+	if actual := s.Placements.Find(key); actual != nil && actual.Outcome.BodyDigest != expected.Outcome.BodyDigest {
 		return actual
 	}
 	return nil
@@ -190,6 +190,8 @@ func (s *State) prepareStep(request *auth.Request) (func(), error) {
 	placement := Placement{BatchSize: route.BatchSize, NextGroup: route.NextGroup}
 	open, source := s.splitOpenNames(request)
 	switch {
+	case route.Step == 0 && s.hasNameLimit():
+		return nil, s.newNameLimitError()
 	case source != nil && route.NextGroup != route.Group && request.Group != 0 && !request.AllowRedirect:
 		return nil, fmt.Errorf("creation: the request names group %d, but its key is in group %d", request.Group, route.Group)
 	case source != nil:
@@ -228,7 +230,7 @@ func (s *State) recordLabel(request *auth.Request) {
 	if request.HasTwoNames() {
 		record.Outcome.Index = s.Index
 		s.SetPlacement(key, record)
-	} else if request.Label == "" && request.HomeGroup == nil && request.GetRoute().BatchIndex == 0 && s.Placements[key] != nil {
+	} else if request.Label == "" && request.HomeGroup == nil && request.GetRoute().BatchIndex == 0 && s.Placements.Find(key) != nil {
 		// Before format 4, a step without keys wrote the record too.
 		s.SetPlacement(key, nil)
 	}

@@ -94,9 +94,12 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 		s.advanceDelays(clocks)
 		s.TickIndex, s.effects.HasTick = s.Index, true
 		// A group of the first release has no slot that was generated for the purpose.
-		for _, shard := range s.Shards {
-			s.reserveGroupKey(shard)
+		if _, exists := s.FindGroupKey(); !exists {
+			for number := range s.listOpenShards() {
+				s.reserveGroupKey(s.Shards[number])
+			}
 		}
+		s.updateCapacity()
 		s.forgetExpiredRequests()
 		s.forgetCheckpoints()
 	}, nil
@@ -137,8 +140,8 @@ func (s *State) advanceDelays(sortedClocks []int64) {
 
 func (s *State) completeDeletions(earliestMS int64) {
 	for number, shard := range s.Shards {
-		for i := range shard.Slots {
-			if slot := shard.Slots[i]; slot.State == keyring.KeyPendingDeletion && slot.DeleteAtMS <= earliestMS && !s.isSuspended(uint32(number), i) {
+		for _, i := range shard.Slots.ListPendingDeletions() {
+			if slot := shard.Slots.Get(i); slot.DeleteAtMS <= earliestMS && !s.isSuspended(uint32(number), i) {
 				slot.State = keyring.KeyDeleted
 				s.replaceSlot(uint32(number), i, slot)
 				s.recordDeletion(uint32(number), i)

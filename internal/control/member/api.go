@@ -189,6 +189,8 @@ type Status struct {
 	BootID topology.BootID
 
 	ShardCount, KeyCount int
+	// IsFull says that the group generates no further keys.
+	IsFull bool
 	// SpareEd25519Keys and SpareSecp256k1Keys count the unassigned slots.
 	SpareEd25519Keys, SpareSecp256k1Keys int
 	// OldestShareAge is the time since the refresh of the shard that was refreshed longest ago.

@@ -58,8 +58,9 @@ func (m *Member) buildStatus() Status {
 	status.Term, status.CertifiedIndex, status.Roster = m.store.GetTerm(), m.store.GetCertifiedIndex(), m.state.Roster
 	status.ShardCount, status.OldestShareAge, status.RetainedBytes = len(m.state.Shards), m.getOldestShareAge(), m.store.GetRetainedBytes()
 	for _, shard := range m.state.Shards {
-		status.KeyCount += len(shard.Slots)
+		status.KeyCount += shard.Slots.Len()
 	}
+	status.IsFull = m.state.IsFull()
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = m.state.CountFreeSlots(curve.Ed25519), m.state.CountFreeSlots(curve.Secp256k1)
 	status.Counters.AppliedEpochs += m.vault.AppliedEpochs
 	return status

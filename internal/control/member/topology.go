@@ -190,7 +190,7 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 		receipt.IsLogged = m.state.GetTopologyVersion() == m.topology.Version && !m.hasEarlierRevocations() && !slices.ContainsFunc(m.topology.ListRevocations(), isUnlogged)
 		receipt.GroupStarts, receipt.FirstUnloggedVersion = m.state.GetGroupStarts(), m.state.GetTopologyVersion()+1
 		group := &m.topology.Groups[m.config.Group]
-		hasKeys := slices.ContainsFunc(m.state.Shards, func(shard *groupstate.Shard) bool { return len(shard.Slots) > 0 })
+		hasKeys := slices.ContainsFunc(m.state.Shards, func(shard *groupstate.Shard) bool { return shard.Slots.Len() > 0 })
 		receipt.LacksCheckpoint = group.RecordsStart && !hasKeys && !m.log.HasHadRoster(group.Checkpoint)
 		receipt.SignedRosterVersion = new(m.snapshots.keeper.GetSignedSummary().RosterVersion)
 	}

@@ -68,7 +68,7 @@ func convertShard(earlier *format4.Shard, shard *groupstate.Shard) {
 	shard.UpdateKeys, shard.Checksums, shard.KeyChecksum = earlier.UpdateKeys, earlier.Checksums, earlier.KeyChecksum
 	shard.RefreshedAtMS, shard.Urgency, shard.RequestIndex = earlier.RefreshedAtMS, groupstate.Urgency(earlier.Urgency), earlier.RequestIndex
 	shard.HealedIndexes, shard.ReplacedEpochs = earlier.HealedIndexes, earlier.ReplacedEpochs
-	shard.Slots, shard.Bindings, shard.Recoveries = earlier.Slots, earlier.Bindings, earlier.Recoveries
+	shard.Slots, shard.Bindings, shard.Recoveries = earlier.PackSlots(), earlier.Bindings, earlier.Recoveries
 	shard.IsClosed, shard.HasGroupKey, shard.ErasureEpochs = earlier.IsClosed, earlier.HasGroupKey, earlier.ErasureEpochs
 	shard.ShareClaims = nil
 	if claims := earlier.ShareClaims; claims != nil {
@@ -82,7 +82,6 @@ func convertRequests(earlier *format4.State, state *groupstate.State) {
 	for key, outcome := range earlier.Outcomes {
 		state.Outcomes[groupstate.RequestKey(key)] = new(convertOutcome(outcome))
 	}
-	state.Placements = make(map[groupstate.RequestKey]*groupstate.Placement, len(earlier.Placements))
 	for _, key := range slices.SortedFunc(maps.Keys(earlier.Placements), func(a, b format4.RequestKey) int { return bytes.Compare(a[:], b[:]) }) {
 		placement := earlier.Placements[key]
 		index, hasKeys := placement.Outcome.Index, len(placement.Outcome.Slots) > 0

@@ -29,10 +29,10 @@ var pinnedStates = map[int]string{
 
 // pinnedConversions holds the root of each converted state. It may change only until format 5 is released.
 var pinnedConversions = map[int]string{
-	1: "46db7696d12f3b552e509e05da0ceaca9dd51679ac84b1ecda704e5ed1fa84e2",
-	2: "a18ff24d3eff97d42cdd37e5bf10ad4fbfe64553ac33e300fd06e847ed7b0082",
-	3: "40a2a5ca20be7d3ac9e97144a350afdb78398a3a35f4fd4a106b006a09ccc186",
-	4: "f7c82c3616b93ea5dc27e287259b99cf713a24e4602b5e44af9b0c2fc21e670f",
+	1: "44efaaa7170bbb0d692b272b9eee424116221b9f53349b5c2c0ffb8b227657a7",
+	2: "739511a99373bf1612cd7c3887cc96ae1d6ba2d12f61e9d54995d8a363398b44",
+	3: "880439f8a6198d8dc37cfa9c61da9df29b09a818d7d6cbeb3cec743da3817257",
+	4: "9807d2816d5f05ff90788c6b10205acf4324b3d1b1d0a1a9d37ce1b48dda3b8c",
 }
 
 // storedLog holds the rows of a log store of the formats 1 to 4.

@@ -142,7 +142,7 @@ func (s *Scheduler) ChooseExchange(view *View) (subject groupstate.Subject, invi
 // CanGenerate reports whether a create request should wait for a new shard.
 func (s *Scheduler) CanGenerate(state *groupstate.State, live seat.Set) bool {
 	next := len(state.Shards)
-	return live == seat.Full && next < groupstate.MaxShardCount && s.backoffs[uint32(next)].failureCount < maxKeygenFailureCount
+	return live == seat.Full && !state.IsFull() && s.backoffs[uint32(next)].failureCount < maxKeygenFailureCount
 }
 
 // isAvailable reports false for a shard that is in backoff, or whose last exchange is not yet applied.
@@ -162,7 +162,7 @@ func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 	c := slices.MinFunc(curve.IDs, func(a, b curve.ID) int { return getSpareCount(a) - getSpareCount(b) })
 	isNeeded := getSpareCount(c) <= (settings.SpareShards-1)*settings.ShardSize
 	return view.State.GetKeygenSubject(c, view.State.GetNewShardSize(c, settings.ShardSize)),
-		isNeeded && next < groupstate.MaxShardCount && s.isAvailable(view, next) && view.Live == seat.Full &&
+		isNeeded && !view.State.IsFull() && s.isAvailable(view, next) && view.Live == seat.Full &&
 			!slices.ContainsFunc(view.Unapplied, groupstate.Subject.IsKeygen)
 }
 

@@ -188,7 +188,7 @@ func TestSignedSnapshotOutlastsLaterUnsignedOnes(t *testing.T) {
 	disk.Restart()
 	f = newFixture(t, disk)
 	require.EqualValues(t, 1, f.GetRestartIndex())
-	require.Len(t, f.state.Placements, 3)
+	require.Len(t, exchangetest.ListPlacements(f.state), 3)
 }
 
 func TestLogAndPointerNameWholeSnapshotsAfterEveryFault(t *testing.T) {
@@ -208,7 +208,7 @@ func TestLogAndPointerNameWholeSnapshotsAfterEveryFault(t *testing.T) {
 		disk.CutPower()
 		disk.Restart()
 		requirePointerIndex(t, disk, f.state.Index)
-		require.Len(t, newFixture(t, disk).state.Placements, int(f.state.Index))
+		require.Len(t, exchangetest.ListPlacements(newFixture(t, disk).state), int(f.state.Index))
 	})
 	require.Greater(t, runCount, 100)
 }
@@ -236,7 +236,7 @@ func TestSnapshotThatTheLogDoesNotContinueIsArchived(t *testing.T) {
 	require.NoError(t, err)
 	archived, err := LoadTree(pointer.Summary.GetRoot(), f.chunks.ReadChunk, roster.Key{})
 	require.NoError(t, err)
-	require.Len(t, archived.State.Placements, 2)
+	require.Len(t, exchangetest.ListPlacements(archived.State), 2)
 }
 
 func TestCopyRestoresADirectoryAfterClose(t *testing.T) {
@@ -249,7 +249,7 @@ func TestCopyRestoresADirectoryAfterClose(t *testing.T) {
 	disk.CutPower()
 	disk.Restart()
 	requirePointerIndex(t, disk, 1)
-	require.Len(t, newFixture(t, disk).state.Placements, 1)
+	require.Len(t, exchangetest.ListPlacements(newFixture(t, disk).state), 1)
 }
 
 func TestTickIsASnapshotPointIfTheLeaderMarksNoEntry(t *testing.T) {

@@ -27,7 +27,7 @@ type changeMarks struct {
 }
 
 func readChangeMarks(state *groupstate.State) changeMarks {
-	return changeMarks{state.Roster.Version, state.GetTopologyVersion(), state.CountNameRecords()}
+	return changeMarks{state.Roster.Version, state.GetTopologyVersion(), state.Placements.CountRecords()}
 }
 
 // Schedule decides when a Keeper captures the state. Members must sign the same index, so they capture for signatures only at a

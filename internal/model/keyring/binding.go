@@ -35,7 +35,7 @@ func (b Bindings) LocateRecord(index int) (slot int, digest [32]byte) {
 // ListRecords yields the index of each record whose shares are in slot.
 func (s *ShardKeys) ListRecords(slot int) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		if actual, _ := s.Bindings.LocateRecord(slot); actual == slot && slot < len(s.Slots) && !yield(slot) {
+		if actual, _ := s.Bindings.LocateRecord(slot); actual == slot && slot < s.Slots.Len() && !yield(slot) {
 			return
 		}
 		for _, binding := range s.Bindings {

@@ -18,7 +18,7 @@ func TestBatchAndFirstUseGiveTheKeyOfTheTweakedSecret(t *testing.T) {
 		var secrets [count]curve.Scalar
 		for i := range secrets {
 			keys.PublicKeys = new(curve.Point).MultiplyBase(secrets[i].SetUint64(c, random.Uint64())).AppendEncoding(keys.PublicKeys)
-			keys.Slots = append(keys.Slots, Slot{Scheme: scheme})
+			keys.Slots = keys.Slots.Append(Slot{Scheme: scheme}, 1)
 		}
 		filled := keys
 		filled.Cache = make([]CachedKey, count)
@@ -37,7 +37,7 @@ func TestBatchAndFirstUseGiveTheKeyOfTheTweakedSecret(t *testing.T) {
 func BenchmarkBoundKey(b *testing.B) {
 	for _, scheme := range []keyid.Scheme{keyid.Ed25519, keyid.BIP340} {
 		c := scheme.GetCurve()
-		unbound := ShardKeys{Curve: c, PublicKeys: new(curve.Point).SetGenerator(c).Encode(), Slots: []Slot{{Scheme: scheme}}}
+		unbound := ShardKeys{Curve: c, PublicKeys: new(curve.Point).SetGenerator(c).Encode(), Slots: NewSlots(Slot{Scheme: scheme})}
 		uncached := unbound
 		uncached.Bindings = Bindings{{Digest: [32]byte{1}, Count: 1}}
 		cached := uncached

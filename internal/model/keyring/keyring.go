@@ -7,7 +7,6 @@ package keyring
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -69,6 +68,8 @@ type Ring struct {
 	activeGeneration uint64
 	// latestKeys is the argument of the last SetKeys.
 	latestKeys *ShardKeys
+	// shardCount exceeds every shard in keys.
+	shardCount uint32
 
 	// The fields below belong to the writer.
 	observer       GenerationObserver
@@ -96,19 +97,16 @@ func (r *Ring) FindKey(id keyid.ID) (Key, error) {
 
 // ListKeys returns up to limit keys in order of shard and Key.Index, starting at the given position.
 func (r *Ring) ListKeys(firstShard uint32, firstIndex, limit int) []Key {
-	r.mutex.RLock()
-	shards := maps.Clone(r.keys)
-	r.mutex.RUnlock()
 	var keys []Key
-	for _, shard := range slices.Sorted(maps.Keys(shards)) {
-		for index := range shards[shard].Slots {
-			if shard < firstShard || shard == firstShard && index < firstIndex {
-				continue
-			}
-			if len(keys) >= limit {
-				return keys
-			}
-			keys = append(keys, shards[shard].GetKey(index))
+	for number := firstShard; len(keys) < limit; number, firstIndex = number+1, 0 {
+		r.mutex.RLock()
+		shard, shardCount := r.keys[number], r.shardCount
+		r.mutex.RUnlock()
+		if number >= shardCount {
+			break
+		}
+		for index := firstIndex; shard != nil && index < shard.Slots.Len() && len(keys) < limit; index++ {
+			keys = append(keys, shard.GetKey(index))
 		}
 	}
 	return keys
@@ -192,7 +190,7 @@ func (r *Ring) SetServing(isServing bool) {
 
 // SetKeys publishes the public data of a shard.
 func (r *Ring) SetKeys(keys *ShardKeys) {
-	r.applyChange(func() { r.keys[keys.Shard], r.latestKeys = keys, keys })
+	r.applyChange(func() { r.keys[keys.Shard], r.latestKeys, r.shardCount = keys, keys, max(r.shardCount, keys.Shard+1) })
 	if observer, isKeyObserver := r.observer.(KeyObserver); isKeyObserver {
 		observer.ObserveKeys(keys.Shard)
 	}

@@ -23,7 +23,7 @@ func newServingRing() (*Ring, []Key) {
 	for shard := range uint32(2) {
 		ring.SetKeys(&ShardKeys{
 			Shard: shard, Curve: curve.Ed25519, PublicKeys: make([]byte, slotCount*curve.Ed25519.GetPointSize()),
-			Slots: []Slot{{Scheme: keyid.Ed25519}, {Scheme: keyid.Ed25519}},
+			Slots: Slots{}.Append(Slot{Scheme: keyid.Ed25519}, 2),
 		})
 		ring.InstallShares(shard, 1, buildShares(1))
 	}

@@ -17,17 +17,6 @@ const (
 	KeyDeleted
 )
 
-// Slot is the assignment of one generated key pair to a client.
-type Slot struct {
-	_      struct{} `cbor:",toarray"`
-	Scheme keyid.Scheme
-	State  KeyState
-	// DeleteAtMS is the Unix time at which a pending deletion becomes final.
-	DeleteAtMS int64
-	// Owner is the encoding of auth.Owner; empty if the key has none.
-	Owner []byte
-}
-
 // Recovery is a pending replacement of a key's owners. It is immutable once published.
 type Recovery struct {
 	_ struct{} `cbor:",toarray"`
@@ -51,7 +40,7 @@ type ShardKeys struct {
 	// ChainSeed is the value from which the keys' BIP-32 chain codes are derived.
 	ChainSeed [32]byte
 	// Slots holds the records of the keys, in order of assignment.
-	Slots    []Slot
+	Slots    Slots
 	Bindings Bindings
 	// Recoveries and Cache are indexed like Slots. Cache may be shorter.
 	Recoveries map[int]*Recovery
@@ -89,7 +78,7 @@ func (k *Key) GetChainCode() [32]byte {
 
 // getRecord is GetKey without PublicKey and ID.Binding.
 func (s *ShardKeys) getRecord(index int) Key {
-	record, size := &s.Slots[index], s.Curve.GetPointSize()
+	record, size := s.Slots.Get(index), s.Curve.GetPointSize()
 	slot, digest := s.Bindings.LocateRecord(index)
 	return Key{
 		ID: keyid.ID{Slot: uint16(slot), Scheme: record.Scheme}, Index: index, Owner: record.Owner, State: record.State, DeleteAtMS: record.DeleteAtMS,

@@ -1,8 +1,6 @@
 package keyring
 
 import (
-	"slices"
-
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
@@ -31,5 +29,5 @@ func (r *Ring) HasKeys(shard uint32, scheme keyid.Scheme) bool {
 	r.mutex.RLock()
 	keys := r.keys[shard]
 	r.mutex.RUnlock()
-	return keys != nil && slices.ContainsFunc(keys.Slots, func(slot Slot) bool { return slot.Scheme == scheme })
+	return keys != nil && keys.Slots.HasScheme(scheme)
 }

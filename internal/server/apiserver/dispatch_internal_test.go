@@ -47,7 +47,7 @@ func (b slowBackend) Sign(ctx context.Context, _ *auth.Request) (*signing.Result
 }
 
 func TestCredentialWaitCountsAgainstTheSignTimeout(t *testing.T) {
-	shard := &keyring.ShardKeys{Curve: curve.Ed25519, Slots: []keyring.Slot{{Scheme: keyid.Ed25519}}, PublicKeys: make([]byte, 32)}
+	shard := &keyring.ShardKeys{Curve: curve.Ed25519, Slots: keyring.NewSlots(keyring.Slot{Scheme: keyid.Ed25519}), PublicKeys: make([]byte, 32)}
 	// silentDialer blocks before it connects, so no packet is sent.
 	silentDialer := &net.Dialer{ControlContext: func(ctx context.Context, _, _ string, _ syscall.RawConn) error {
 		<-ctx.Done()

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -55,7 +54,7 @@ type fullBackend struct {
 func (b fullBackend) GetStatus() member.Status {
 	status := b.Backend.GetStatus()
 	if b.isFull.Load() {
-		status.ShardCount, status.SpareEd25519Keys = groupstate.MaxShardCount, 0
+		status.IsFull, status.SpareEd25519Keys = true, 0
 	}
 	return status
 }

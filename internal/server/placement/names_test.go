@@ -66,9 +66,9 @@ func (c *logCluster) applyEarlierStep(format int, request auth.Request, nextGrou
 		request.OwnerType = auth.OwnerEd25519
 	}
 	request.Sign(apitest.ClusterID, apitest.CredentialID, apitest.DeriveKey(apitest.CredentialID))
-	placementCount := len(home.State.Placements)
+	placementCount := len(exchangetest.ListPlacements(home.State))
 	exchangetest.ApplyEarlierEntry(c.t, home.State, format, groupstate.Command{Request: &request})
-	require.Greater(c.t, len(home.State.Placements), placementCount)
+	require.Greater(c.t, len(exchangetest.ListPlacements(home.State)), placementCount)
 }
 
 func TestRequestIDKeepsTheLabelsAndSchemesOfEarlierFormats(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
-	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
@@ -119,7 +118,7 @@ func (s *Service) GetCapacity(ctx context.Context) *dilmunv1.GetCapacityResponse
 	reachable := seat.Full.Filter(func(index seat.Index) bool { return status.Seats[index].State != member.StateUnreachable })
 	return &dilmunv1.GetCapacityResponse{
 		IsServing:        isServing && reachable.GetSize() >= seat.Threshold,
-		CanGenerate:      !slices.ContainsFunc(status.Seats[:], isAbsent) && status.ShardCount < groupstate.MaxShardCount,
+		CanGenerate:      !slices.ContainsFunc(status.Seats[:], isAbsent) && !status.IsFull,
 		SpareEd25519Keys: uint32(status.SpareEd25519Keys), SpareSecp256K1Keys: uint32(status.SpareSecp256k1Keys),
 	}
 }

@@ -17,7 +17,7 @@ func TestFormerMachineConfirmsNoDenial(t *testing.T) {
 	const scheme = keyid.Ed25519
 	g := signingtest.NewGroup(t, 1)
 	c, disabled := g.ConnectClient(), keyring.Slot{Scheme: scheme, State: keyring.KeyDisabled}
-	g.Killed, g.Shards[scheme].Keys.Slots = seat.NewSet(4, 5, 6), []keyring.Slot{disabled, disabled}
+	g.Killed, g.Shards[scheme].Keys.Slots = seat.NewSet(4, 5, 6), keyring.NewSlots(disabled, disabled)
 	g.RefreshShard(scheme, seat.Full)
 	publishReplacement(g, scheme, seat.NewSet(3), 0)
 	dropFormerMachine(g, seat.NewSet(3))
@@ -28,7 +28,7 @@ func TestFormerMachineConfirmsNoDenial(t *testing.T) {
 func TestFourOtherMembersConfirmADenialBesideAFormerMachine(t *testing.T) {
 	runReplacementTest(t, func(t *testing.T, g *signingtest.Group, scheme keyid.Scheme, sign func() *signingtest.Outcome) {
 		disabled := keyring.Slot{Scheme: scheme, State: keyring.KeyDisabled}
-		g.Killed, g.Shards[scheme].Keys.Slots = seat.NewSet(5, 6), []keyring.Slot{disabled, disabled}
+		g.Killed, g.Shards[scheme].Keys.Slots = seat.NewSet(5, 6), keyring.NewSlots(disabled, disabled)
 		g.RefreshShard(scheme, seat.Full)
 		publishReplacement(g, scheme, seat.Full.Without(0), 0)
 		require.Equal(t, apierror.KeyDisabled, apierror.GetCode(sign().Err))

@@ -72,7 +72,7 @@ func (g *Group) GetMemberKey(index seat.Index) ed25519.PrivateKey {
 func (g *Group) CountKeys() int {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return len(g.shards[curve.Ed25519].Slots) + len(g.shards[curve.Secp256k1].Slots)
+	return g.shards[curve.Ed25519].Slots.Len() + g.shards[curve.Secp256k1].Slots.Len()
 }
 
 // CompleteDeletions ends the delay of every pending deletion.
@@ -80,9 +80,10 @@ func (g *Group) CompleteDeletions() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, shard := range g.shards {
-		for index, slot := range shard.Slots {
+		for index, slot := range shard.Slots.All() {
 			if slot.State == keyring.KeyPendingDeletion {
-				shard.Slots[index].State = keyring.KeyDeleted
+				slot.State = keyring.KeyDeleted
+				shard.Slots = shard.Slots.Replace(map[int]keyring.Slot{index: slot})
 			}
 		}
 	}
@@ -108,7 +109,7 @@ func (g *Group) RotateMemberKey(index seat.Index) ed25519.PrivateKey {
 func (g *Group) publishKeys() {
 	for _, shard := range g.shards {
 		snapshot := *shard
-		snapshot.Slots, snapshot.PublicKeys = slices.Clone(shard.Slots), slices.Clone(shard.PublicKeys)
+		snapshot.PublicKeys = slices.Clone(shard.PublicKeys)
 		for _, node := range g.nodes {
 			if !node.faults.IsLagging {
 				node.ring.SetKeys(&snapshot)
@@ -122,8 +123,8 @@ func (g *Group) getStatus() member.Status {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return member.Status{
-		ShardCount:       groupstate.MaxShardCount,
-		SpareEd25519Keys: max(g.capacity-len(g.shards[curve.Ed25519].Slots), 0), SpareSecp256k1Keys: max(g.capacity-len(g.shards[curve.Secp256k1].Slots), 0),
+		ShardCount: groupstate.MaxShardCount, IsFull: true,
+		SpareEd25519Keys: max(g.capacity-g.shards[curve.Ed25519].Slots.Len(), 0), SpareSecp256k1Keys: max(g.capacity-g.shards[curve.Secp256k1].Slots.Len(), 0),
 	}
 }
 
@@ -162,13 +163,13 @@ func (g *Group) applyRequest(request *auth.Request) (reply member.Reply, err err
 
 func (g *Group) createKeys(request *auth.Request, keyCount int) (ids []keyid.ID, err error) {
 	shard := g.shards[request.Scheme.GetCurve()]
-	if len(shard.Slots)+keyCount > g.capacity {
+	if shard.Slots.Len()+keyCount > g.capacity {
 		return nil, apierror.New(apierror.NoCapacity, "the group has no free slot")
 	}
 	for range keyCount {
-		slot := len(shard.Slots)
+		slot := shard.Slots.Len()
 		shard.PublicKeys = append(shard.PublicKeys, derivePublicKey(keyid.ID{Group: g.number, Slot: uint16(slot), Scheme: request.Scheme})...)
-		shard.Slots = append(shard.Slots, keyring.Slot{Scheme: request.Scheme, Owner: request.Owner})
+		shard.Slots = shard.Slots.Append(keyring.Slot{Scheme: request.Scheme, Owner: request.Owner}, 1)
 		ids = append(ids, shard.GetKey(slot).ID)
 	}
 	return ids, nil
@@ -179,7 +180,7 @@ func (g *Group) updateKey(request *auth.Request) error {
 	if _, err := shard.FindKey(request.KeyID); err != nil {
 		return apierror.New(apierror.KeyNotFound, "no key has the ID %v", request.KeyID)
 	}
-	slot := &shard.Slots[request.KeyID.Slot]
+	slot := shard.Slots.Get(int(request.KeyID.Slot))
 	if err := cmp.Or(ownership.VerifyOwner(request, ClusterID, slot.Owner), ownership.VerifyNewOwner(request, g.nodes[0].GetTopology().Topology, slot.Owner)); err != nil {
 		return err
 	}
@@ -195,5 +196,6 @@ func (g *Group) updateKey(request *auth.Request) error {
 	case auth.SetOwner:
 		slot.Owner = request.Owner
 	}
+	shard.Slots = shard.Slots.Replace(map[int]keyring.Slot{int(request.KeyID.Slot): slot})
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/control/migration/format4"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 )
@@ -18,11 +19,16 @@ import (
 func ApplyEarlierEntry(t testing.TB, state *groupstate.State, format int, commands ...groupstate.Command) {
 	t.Helper()
 	operatorKey, source := roster.GetPublicKey(DeriveKey("operator")), *state
-	source.Format, source.Placements = format, nil
+	source.Format, source.Placements, source.Shards = format, groupstate.NameTable{}, nil
+	for _, shard := range state.Shards {
+		header := *shard
+		header.Slots = keyring.Slots{}
+		source.Shards = append(source.Shards, &header)
+	}
 	earlier, err := format4.DecodeSnapshot(codec.Marshal(&source), operatorKey)
 	require.NoError(t, err)
 	earlier.Placements = map[format4.RequestKey]*format4.Placement{}
-	for key, placement := range state.Placements {
+	for key, placement := range ListPlacements(state) {
 		copied := &format4.Placement{BatchSize: placement.BatchSize, NextGroup: placement.NextGroup}
 		require.NoError(t, codec.Unmarshal(codec.Marshal(placement.Outcome), &copied.Outcome))
 		earlier.Placements[format4.RequestKey(key)] = copied
@@ -32,6 +38,9 @@ func ApplyEarlierEntry(t testing.TB, state *groupstate.State, format int, comman
 	}
 	for number, shard := range state.Shards {
 		require.NoError(t, earlier.Shards[number].SetPublicKeys(shard.PublicKeys))
+		for _, slot := range shard.Slots.All() {
+			earlier.Shards[number].Slots = append(earlier.Shards[number].Slots, format4.Slot{Scheme: slot.Scheme, State: slot.State, DeleteAtMS: slot.DeleteAtMS, Owner: slot.Owner})
+		}
 	}
 	require.Empty(t, earlier.ApplyEntry(codec.Marshal(groupstate.Entry{Format: format, Commands: commands}), [32]byte{}).Errors)
 

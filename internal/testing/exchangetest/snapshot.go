@@ -1,12 +1,14 @@
 package exchangetest
 
 import (
+	"maps"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/chunkstore"
 )
@@ -26,4 +28,16 @@ func CloneState(t testing.TB, state *groupstate.State, operatorKey roster.Key) *
 	clone, _, err := groupstate.LoadSnapshot(tree.Root.Encode(), tree.IndexChunks(ReadNoChunk), operatorKey)
 	require.NoError(t, err)
 	return clone
+}
+
+// ListPlacements returns all names of state.
+func ListPlacements(state *groupstate.State) map[groupstate.RequestKey]*groupstate.Placement {
+	return maps.Collect(state.Placements.Filter(func(*groupstate.Placement) bool { return true }))
+}
+
+// ChangeSlot forges the record at index of a shard.
+func ChangeSlot(shard *groupstate.Shard, index int, change func(*keyring.Slot)) {
+	slot := shard.Slots.Get(index)
+	change(&slot)
+	shard.Slots = shard.Slots.Replace(map[int]keyring.Slot{index: slot})
 }

@@ -163,7 +163,7 @@ func StartGroup(t testing.TB, queue *EventQueue, network scheduler.Scheduler, op
 				secret.Negate(secret)
 			}
 			shard.Keys.PublicKeys = new(curve.Point).MultiplyBase(secret).AppendEncoding(shard.Keys.PublicKeys)
-			shard.Keys.Slots = append(shard.Keys.Slots, keyring.Slot{Scheme: scheme})
+			shard.Keys.Slots = shard.Keys.Slots.Append(keyring.Slot{Scheme: scheme}, 1)
 		}
 		shard.DealEpoch()
 		g.Shards[scheme] = shard
@@ -246,7 +246,7 @@ func (g *Group) RefreshShard(scheme keyid.Scheme, members seat.Set) uint64 {
 // SetSlots publishes edited slots of a shard at epoch 0 on the given members.
 func (g *Group) SetSlots(scheme keyid.Scheme, members seat.Set, slots ...keyring.Slot) {
 	keys := g.Shards[scheme].Keys
-	keys.Slots = slots
+	keys.Slots = keyring.NewSlots(slots...)
 	for index := range members.All() {
 		g.Rings[index].SetKeys(&keys)
 	}

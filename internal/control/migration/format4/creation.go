@@ -215,7 +215,7 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 			}
 			first := uint16(len(shard.Slots))
 			outcome.Slots = append(outcome.Slots, SlotRange{Shard: uint32(number), FirstSlot: first, Count: uint16(count)})
-			shard.Slots = append(shard.Slots, slices.Repeat([]keyring.Slot{{Scheme: request.Scheme, Owner: request.Owner}}, count)...)
+			shard.Slots = append(shard.Slots, slices.Repeat([]Slot{{Scheme: request.Scheme, Owner: request.Owner}}, count)...)
 			if !s.isEntryBefore(3) {
 				shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: digestCreation(request), FirstIndex: first, FirstSlot: first, Count: uint16(count)})
 				s.GetShardKeys(uint32(number)).FillCache(int(first), count)

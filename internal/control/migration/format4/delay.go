@@ -54,7 +54,7 @@ func (s *State) moveDeadlines(computeDeadline func(deadlineMS, delayMS int64) in
 			shard.DeletionHolds[index] = hold
 		}
 	}
-	s.changePendingDelays(func(key uint64, slot *keyring.Slot) {
+	s.changePendingDelays(func(key uint64, slot *Slot) {
 		slot.DeleteAtMS = computeDeadline(slot.DeleteAtMS, s.DeletionDelays[key])
 	}, func(recovery *keyring.Recovery) {
 		recovery.RecoverAtMS = computeDeadline(recovery.RecoverAtMS, recovery.DelayMS)
@@ -64,7 +64,7 @@ func (s *State) moveDeadlines(computeDeadline func(deadlineMS, delayMS int64) in
 // restartDelays treats each pending deletion and recovery as requested by this entry, so that the next
 // two ticks start its whole delay again. A lost entry may have cancelled it.
 func (s *State) restartDelays() {
-	s.changePendingDelays(func(key uint64, _ *keyring.Slot) {
+	s.changePendingDelays(func(key uint64, _ *Slot) {
 		s.markRecentDeletion(key, s.DeletionDelays[key])
 	}, func(recovery *keyring.Recovery) {
 		recovery.RecentIndex = s.Index
@@ -72,7 +72,7 @@ func (s *State) restartDelays() {
 }
 
 // changePendingDelays passes a copy of each pending deletion and recovery to its function, and publishes each shard once.
-func (s *State) changePendingDelays(changeDeletion func(key uint64, slot *keyring.Slot), changeRecovery func(*keyring.Recovery)) {
+func (s *State) changePendingDelays(changeDeletion func(key uint64, slot *Slot), changeRecovery func(*keyring.Recovery)) {
 	for number, shard := range s.Shards {
 		if len(shard.Recoveries) == 0 && !slices.ContainsFunc(shard.Slots, isPendingDeletion) {
 			continue

@@ -44,7 +44,7 @@ func (s *State) trackDeletion(request *auth.Request, keyIndex int) {
 
 func getDeletionKey(shard uint32, slotIndex int) uint64 { return uint64(shard)<<16 | uint64(slotIndex) }
 
-func isPendingDeletion(slot keyring.Slot) bool { return slot.State == keyring.KeyPendingDeletion }
+func isPendingDeletion(slot Slot) bool { return slot.State == keyring.KeyPendingDeletion }
 
 func (s *State) markRecentDeletion(key uint64, delayMS int64) {
 	if s.RecentDeletions == nil {

@@ -84,7 +84,7 @@ func (s *State) holdPendingDeletions(sharedIndex uint64, isOrder bool) {
 
 // deletionHistory is what another branch, which ends at lastIndex, knows about the deletions of a key.
 type deletionHistory struct {
-	record    keyring.Slot
+	record    Slot
 	ids       []DeletionID
 	lastIndex uint64
 	// hasNoCancellation is true if the branch provably has no CancelDeletion of the key after the fork.

@@ -10,7 +10,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
-	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
@@ -18,7 +17,7 @@ func TestGroupKeyTakesOneFreeEd25519SlotThatNoRequestGets(t *testing.T) {
 	lastKey := bytes.Repeat([]byte{1}, 32)
 	s := &State{entryFormat: 1, Shards: []*Shard{
 		{Curve: curve.Secp256k1, SlotCount: 2},
-		{Curve: curve.Ed25519, SlotCount: 2, Slots: make([]keyring.Slot, 2)},
+		{Curve: curve.Ed25519, SlotCount: 2, Slots: make([]Slot, 2)},
 		{Curve: curve.Ed25519, SlotCount: 2, PublicKeys: slices.Concat(make([]byte, 32), lastKey)},
 		{Curve: curve.Ed25519, SlotCount: 2},
 	}}

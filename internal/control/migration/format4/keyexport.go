@@ -56,7 +56,7 @@ type exportedShard struct {
 	Number         uint32
 	PublicKeysHash [32]byte
 	FirstSlot      uint16
-	Slots          []keyring.Slot
+	Slots          []Slot
 	Bindings       keyring.Bindings
 }
 

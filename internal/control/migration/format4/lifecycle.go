@@ -63,7 +63,7 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 }
 
 // changeSlot holds the legal moves of a key's lifecycle.
-func (s *State) changeSlot(slot keyring.Slot, request *auth.Request) (keyring.Slot, error) {
+func (s *State) changeSlot(slot Slot, request *auth.Request) (Slot, error) {
 	isPendingDeletion := slot.State == keyring.KeyPendingDeletion
 	if isPendingDeletion && request.Operation != auth.CancelDeletion {
 		return slot, apierror.New(apierror.Conflict, "key %s is scheduled for deletion; cancel the deletion first", request.KeyID)
@@ -93,7 +93,7 @@ func (s *State) changeSlot(slot keyring.Slot, request *auth.Request) (keyring.Sl
 	return slot, nil
 }
 
-func (s *State) replaceSlot(number uint32, slotIndex int, slot keyring.Slot) {
+func (s *State) replaceSlot(number uint32, slotIndex int, slot Slot) {
 	shard := s.Shards[number]
 	shard.Slots = slices.Clone(shard.Slots)
 	shard.Slots[slotIndex] = slot

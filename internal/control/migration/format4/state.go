@@ -88,7 +88,7 @@ type Shard struct {
 	KeyChecksum []byte   `cbor:"10,keyasint"`
 	ChainSeed   [32]byte `cbor:"11,keyasint"`
 	// Slots is shared with the key ring: append to it or replace it, never modify it.
-	Slots []keyring.Slot `cbor:"12,keyasint"`
+	Slots []Slot `cbor:"12,keyasint"`
 	// PublicKeys never changes. A snapshot holds only its hash.
 	PublicKeys     []byte   `cbor:"-"`
 	PublicKeysHash [32]byte `cbor:"13,keyasint"`
@@ -123,6 +123,7 @@ type Shard struct {
 	DeletionIDs map[int][]DeletionID `cbor:"83,keyasint,omitempty"`
 
 	keyCache []keyring.CachedKey
+	packed   packedSlots
 }
 
 func (shard *Shard) countFreeSlots() int {
@@ -293,7 +294,7 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 	}
 	return &keyring.ShardKeys{
 		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch,
-		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: slices.Clip(shard.Slots), Recoveries: shard.Recoveries,
+		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: shard.PackSlots(), Recoveries: shard.Recoveries,
 		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache,
 		Replacements: keyring.Replacements{Serials: s.Roster.Serials, Epochs: shard.ReplacedEpochs},
 	}

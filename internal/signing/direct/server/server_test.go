@@ -73,7 +73,7 @@ func startGroup(t testing.TB) *testGroup {
 	}}
 	g.topology.Store(&topology.Signed{Topology: document})
 	shard := sharingtest.GenerateShard(t, curve.Ed25519, 1, 1)
-	keys := &keyring.ShardKeys{Curve: curve.Ed25519, PublicKeys: shard.PublicKeys, Slots: []keyring.Slot{{Scheme: keyid.Ed25519}}}
+	keys := &keyring.ShardKeys{Curve: curve.Ed25519, PublicKeys: shard.PublicKeys, Slots: keyring.NewSlots(keyring.Slot{Scheme: keyid.Ed25519})}
 	g.key = keys.GetKey(0)
 	for index := range seat.Full.All() {
 		ring := keyring.New()

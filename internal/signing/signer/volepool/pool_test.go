@@ -232,14 +232,14 @@ func TestECDSAFirstKeyStartsTheSetups(t *testing.T) {
 	g := newECDSAGroup(t, 1, 0)
 	g.Killed = seat.Full &^ signingtest.FirstSigners
 	slots := g.Shards[keyid.ECDSA].Keys.Slots
-	g.Shards[keyid.ECDSA].Keys.Slots = nil
+	g.Shards[keyid.ECDSA].Keys.Slots = keyring.Slots{}
 	for index := range signingtest.FirstSigners.All() {
 		g.RestartMember(index)
 	}
 	g.AdvanceTime(time.Second)
 	require.Empty(t, listReadySetups(g, signingtest.FirstSigners, signingtest.FirstSigners))
 	g.Shards[keyid.ECDSA].Keys.Slots = slots
-	g.SetSlots(keyid.ECDSA, signingtest.FirstSigners, slots...)
+	g.SetSlots(keyid.ECDSA, signingtest.FirstSigners, slots.Get(0), slots.Get(1))
 	g.AdvanceTime(5 * signingtest.RoundTripTime)
 	require.LessOrEqual(t, g.RequireECDSA(0).Latency, signingtest.ECDSALatency)
 }

@@ -110,7 +110,7 @@ func signWithOtherShard(g *signingtest.Group) *signingtest.Outcome {
 // addECDSAShard assigns the keys of the BIP-340 shard to ECDSA.
 func addECDSAShard(g *signingtest.Group) {
 	slots := []keyring.Slot{{Scheme: keyid.ECDSA}, {Scheme: keyid.ECDSA}}
-	g.Shards[keyid.BIP340].Keys.Slots = slots
+	g.Shards[keyid.BIP340].Keys.Slots = keyring.NewSlots(slots...)
 	g.SetSlots(keyid.BIP340, seat.Full, slots...)
 	g.AdvanceTime(time.Second)
 }

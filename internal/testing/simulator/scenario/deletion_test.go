@@ -23,7 +23,7 @@ func TestNextRefreshErasesTheSharesOfADeletedKey(t *testing.T) {
 	leader.RefreshKey(keptID)
 	leader.RequireCall(c.AuthorizeRequest(auth.Request{Operation: auth.ScheduleDeletion, KeyID: c.keyID, DeletionDelayMS: (5 * time.Minute).Milliseconds()}))
 	getKeys := func() *keyring.ShardKeys { return c.GetCertifiedState().GetShardKeys(c.keyID.Shard) }
-	c.WaitUntil(10*time.Minute, "the deletion", func() bool { return getKeys().Slots[c.keyID.Slot].State == keyring.KeyDeleted })
+	c.WaitUntil(10*time.Minute, "the deletion", func() bool { return getKeys().Slots.Get(int(c.keyID.Slot)).State == keyring.KeyDeleted })
 	deletionIndex := c.GetCertifiedState().Index
 	c.WaitUntil(time.Minute, "the next tick", func() bool { return c.GetCertifiedState().TickIndex > deletionIndex })
 

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"crypto/ed25519"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,8 +52,7 @@ func startForgery(t *testing.T, lostCount int) (f *forgery, lost []*simulator.No
 func (c *cluster) forgeSnapshot(key keyring.Key) *chunkstore.Tree {
 	state := exchangetest.CloneState(c.t, c.GetCertifiedState(), roster.GetPublicKey(c.OperatorKey))
 	shard := state.Shards[key.ID.Shard]
-	shard.Slots = slices.Clone(shard.Slots)
-	shard.Slots[key.Index].Owner = nil
+	exchangetest.ChangeSlot(shard, key.Index, func(slot *keyring.Slot) { slot.Owner = nil })
 	return state.CaptureSnapshot()
 }
 

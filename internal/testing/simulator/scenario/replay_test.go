@@ -98,7 +98,7 @@ func (c *cluster) getSummary() groupSummary {
 	}
 	for number, shard := range state.Shards {
 		summary.subjects, summary.shares = append(summary.subjects, state.GetSubject(uint32(number))), append(summary.shares, c.readShares(uint32(number)))
-		summary.keyCount += len(shard.Slots)
+		summary.keyCount += shard.Slots.Len()
 	}
 	return summary
 }

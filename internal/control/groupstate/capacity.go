@@ -1,0 +1,91 @@
+package groupstate
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
+)
+
+// These limits keep a member within a machine of 4 GiB, whatever the sizes of the owners and the number of names.
+const (
+	// MaxShardCount bounds the shards of one group.
+	MaxShardCount = 4096
+	// maxStateSize is the result of measureSize from which the leader generates no shard.
+	maxStateSize = 2 << 30
+	// maxNameTableSize is the size of the names from which the log rejects each new name of which this group is the home. A later step
+	// is still decided, because its name could otherwise never get a key.
+	maxNameTableSize = 1 << 30
+	// sizePerSlot covers a slot's share, sealed share, generated key, cached key and binding.
+	sizePerSlot = 200
+)
+
+// capacity caches what creations need to know about all shards.
+type capacity struct {
+	// openShards holds, in ascending order, those of the first shardCount shards that may have a free slot. A shard never gains one.
+	openShards []uint32
+	shardCount int
+	// size is the result of measureSize after the last key generation or tick. No rule reads it, because a restart changes it.
+	size int
+}
+
+func (shard *Shard) countFreeSlots() int {
+	if shard.IsClosed {
+		return 0
+	}
+	if shard.HasGroupKey {
+		return shard.SlotCount - shard.Slots.Len() - 1
+	}
+	return shard.SlotCount - shard.Slots.Len()
+}
+
+// listOpenShards yields the numbers of the shards with a free slot, in ascending order.
+func (s *State) listOpenShards() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for _, number := range s.capacity.openShards {
+			if s.Shards[number].countFreeSlots() > 0 && !yield(number) {
+				return
+			}
+		}
+		for number := s.capacity.shardCount; number < len(s.Shards); number++ {
+			if s.Shards[number].countFreeSlots() > 0 && !yield(uint32(number)) {
+				return
+			}
+		}
+	}
+}
+
+// measureSize returns about the number of bytes that the keys and names take in a member's memory.
+func (s *State) measureSize() int {
+	size := s.Placements.getSize()
+	for _, shard := range s.Shards {
+		size += shard.SlotCount*sizePerSlot + shard.Slots.GetSize()
+	}
+	return size
+}
+
+func (s *State) updateCapacity() {
+	s.capacity = capacity{openShards: slices.Collect(s.listOpenShards()), shardCount: len(s.Shards), size: s.measureSize()}
+}
+
+// CountFreeSlots returns the number of unassigned slots on a curve.
+func (s *State) CountFreeSlots(c curve.ID) (count int) {
+	for number := range s.listOpenShards() {
+		if shard := s.Shards[number]; shard.Curve == c {
+			count += shard.countFreeSlots()
+		}
+	}
+	return count
+}
+
+// IsFull reports whether the group generates no further shard. Its spare keys remain for creations.
+func (s *State) IsFull() bool {
+	return len(s.Shards) >= MaxShardCount || s.capacity.size >= maxStateSize
+}
+
+func (s *State) hasNameLimit() bool { return s.Placements.getSize() >= maxNameTableSize }
+
+func (s *State) newNameLimitError() error {
+	return apierror.New(apierror.NoCapacity, "home group %d stores %d MiB of labels and request IDs, and accepts no new one", s.Scope.Group, maxNameTableSize>>20)
+}
