@@ -822,3 +822,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 582da88 | The setup of a group that a handover has split waits for 4 current and 3 lagging members, instead of 7 current ones. | The test was wrong: the 3 cannot verify the log, and were current only for the first second, also at 9fe3d9d. It timed out once. The later assertions stay, and now always meet lagging members. A second model checked this, f17ac00 and 2d4e1af; on its advice the setup also requires readiness, and `cmd/dilmun` keeps 5 cores. |
 | 7107438 | `TestFewSignaturesFallBackToTheMembersOfAGroupWithoutAQuorum` shares its count of requests with a new test. | As strict. |
 | "Change the tests of the fallback to follow its new interface" | A fallback no longer ends its request. The simulator's client takes the first signature of both paths, and two unit tests cancel the request at its fallback. `TestClientSignsECDSAThroughAMemberBesideAnIsolatedSigner` must pass. The planted bug `fall-back-when-slow` uses the new action. | As strict: no fault, limit or seed changed. |
+| "Keep key records and names in packed tables" and its successor | A segment of names ends at 256 KiB instead of 2,048 records. The rejoin fixture and `TestSnapshotHasNewChunksOnlyForWhatChanged` have other names, which give the same kinds of chunks. A placement is a copy, so `TestCreationIsRememberedPermanently` compares its value. The fixture of `groupstate` compares a snapshot with the state after each entry. | As strict, and stricter. |

@@ -72,7 +72,8 @@ func newFixture(t *testing.T) *fixture {
 	for number := range 10_000 {
 		var key groupstate.RequestKey
 		binary.BigEndian.PutUint64(key[:], uint64(number))
-		state.SetPlacement(key, &groupstate.Placement{Outcome: groupstate.Outcome{Slots: make([]groupstate.SlotRange, max(0, 100-number/20))}})
+		// The first name is a segment of several ranges, and the others fill 4 segments.
+		state.SetPlacement(key, &groupstate.Placement{Outcome: groupstate.Outcome{Slots: make([]groupstate.SlotRange, max(20, rangeSize*(1-number)))}})
 	}
 	store, chunks := openStores(t)
 	state.Index = 5
