@@ -823,3 +823,5 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 7107438 | `TestFewSignaturesFallBackToTheMembersOfAGroupWithoutAQuorum` shares its count of requests with a new test. | As strict. |
 | "Change the tests of the fallback to follow its new interface" | A fallback no longer ends its request. The simulator's client takes the first signature of both paths, and two unit tests cancel the request at its fallback. `TestClientSignsECDSAThroughAMemberBesideAnIsolatedSigner` must pass. The planted bug `fall-back-when-slow` uses the new action. | As strict: no fault, limit or seed changed. |
 | "Keep key records and names in packed tables" and its successor | A segment of names ends at 256 KiB instead of 2,048 records. The rejoin fixture and `TestSnapshotHasNewChunksOnlyForWhatChanged` have other names, which give the same kinds of chunks. A placement is a copy, so `TestCreationIsRememberedPermanently` compares its value. The fixture of `groupstate` compares a snapshot with the state after each entry. | As strict, and stricter. |
+| 43beb5d, a94ae88 | The first turns an expected failure into a plain assertion. The second adds a readiness check, and gives the clusters of `cmd/dilmun` 5 cores instead of 4. | Neither removes an assertion. |
+| 544d924 | `TestWitnessProvesOnlyTheCopyThatRanLast` requires an isolated restarted member to sign after the partition heals, and not before. | The test required the state in which [an outdated original signs](start-numbers.md). The later steps are unchanged. A second model checked it. |

@@ -185,7 +185,7 @@ func (m *Member) listRecoveryAlerts() (alerts []Alert) {
 
 // CompareBranch is groupstate.State.CompareBranch, on a member that is known to have every acknowledged change.
 func (m *Member) CompareBranch(part *groupstate.RestorePart) (groupstate.RestoreComparison, error) {
-	if !m.IsProven() || m.getRefusal() != "" || !m.state.HasCurrentFormat() || m.state.GetTopologyVersion() == 0 {
+	if !m.isConfirmed() || m.getRefusal() != "" || !m.state.HasCurrentFormat() || m.state.GetTopologyVersion() == 0 {
 		return groupstate.RestoreComparison{}, apierror.New(apierror.Unavailable, "this member is not current")
 	}
 	return m.state.CompareBranch(part), nil

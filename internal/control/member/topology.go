@@ -181,7 +181,7 @@ func (m *Member) ProposeGroupStart(group uint16) {
 // SyncTopology makes the member's topology durable and describes it.
 func (m *Member) SyncTopology() (topology.Receipt, error) {
 	receipt := topology.Receipt{ID: m.topology.ID}
-	if m.IsProven() && m.getRefusal() == "" {
+	if m.isConfirmed() && m.getRefusal() == "" {
 		receipt.IsProven, receipt.IsCurrent = true, m.getOwnStatus().State == StateCurrent
 		// Different sets of revocations can have one version. A state of release 5de5922, whose operators are unbound, lists none.
 		isUnlogged := func(id string) bool {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
@@ -244,6 +245,11 @@ func TestIsolatedOriginalDoesNotSignAgainstItsCopy(t *testing.T) {
 	c.AdvanceTime(5 * time.Second)
 	require.Error(t, c.Nodes[0].RunCall(c.NewSignRequest(c.keyID)).Err, "the disabled key signs")
 	require.False(t, c.Nodes[3].Ring.IsServing())
+	receipt, err := c.Nodes[3].Member.SyncTopology()
+	require.NoError(t, err)
+	require.False(t, receipt.IsProven, "it confirms a topology that its copy may have replaced")
+	_, err = c.Nodes[3].Member.CompareBranch(&groupstate.RestorePart{})
+	require.Error(t, err)
 }
 
 func TestWitnessedMemberSignsWithThreeThatAreDeclaredIntact(t *testing.T) {
