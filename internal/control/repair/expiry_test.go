@@ -14,11 +14,11 @@ func TestHelperErasesTheKeyOfAnUnfinishedAttempt(t *testing.T) {
 	helper := &f.helpers[0]
 	f.uptime += 2 * roundTimeout
 	helper.EraseExpiredKeys()
-	require.NotZero(t, helper.attempts[recipientSeat].key)
+	require.NotZero(t, helper.attempts[recipientSeat][0].key)
 
 	f.uptime += roundTimeout
 	helper.EraseExpiredKeys()
-	require.Zero(t, helper.attempts[recipientSeat].key)
+	require.Zero(t, helper.attempts[recipientSeat][0].key)
 	_, err := helper.HandleRequest(recipientSeat, &Request{Round: RoundParts, Session: s.Session, HelperKeys: &s.helperKeys})
 	require.ErrorContains(t, err, "expired")
 }
