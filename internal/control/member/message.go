@@ -212,9 +212,7 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 		m.rejectMessage(from, err)
 		m.sendMessage(from, &Message{RepairResponse: response})
 	case message.RepairResponse != nil:
-		if m.repairs.recipient != nil {
-			m.repairs.recipient.Receive(from, message.RepairResponse)
-		}
+		m.repairs.pipeline.Receive(from, message.RepairResponse)
 	case message.ScrubRequest != nil:
 		m.receiveScrubRequest(from, message.ScrubRequest)
 	case message.ScrubReport != nil:

@@ -10,41 +10,28 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-const (
-	// maxRegistrationCount bounds the repaired shards that are announced at once.
-	maxRegistrationCount = 64
-	// repairPause follows each repaired shard while 5 others hold it. Back-to-back
-	// repairs tripled the signing p99 of the group; see journal/control-plane-cost.md.
-	repairPause = 100 * time.Millisecond
-)
+// maxRegistrationCount bounds the repaired shards that are announced at once.
+const maxRegistrationCount = 64
 
-// repairs rebuilds this member's missing shards, one at a time, and helps others.
+// repairs rebuilds this member's missing shards, and helps others.
 type repairs struct {
 	helper              repair.Helper
-	recipient           *repair.Recipient
-	timer               repair.RoundTimer
+	pipeline            repair.Pipeline
 	claims              shareClaims
-	retryAt, registerAt time.Duration
+	startAt, registerAt time.Duration
 }
 
 func (r *repairs) erase() {
 	r.helper.Erase()
-	r.endAttempt()
-}
-
-func (r *repairs) endAttempt() {
-	if r.recipient != nil {
-		r.recipient.Erase()
-		r.recipient = nil
-	}
+	r.pipeline.Erase()
 }
 
 func (m *Member) advanceRepair() {
 	r := &m.repairs
-	if r.recipient != nil {
-		m.finishRepair()
+	if result := r.pipeline.Advance(); result != nil {
+		m.finishRepair(result)
 	}
-	if r.recipient == nil && m.getUptime() >= r.retryAt && m.fetcher.HasCaughtUp() && m.fetcher.GetLag(m.describeLogs()) <= catchup.UsualLag {
+	if r.pipeline.HasCapacity() && m.getUptime() >= r.startAt && m.fetcher.HasCaughtUp() && m.fetcher.GetLag(m.describeLogs()) <= catchup.UsualLag {
 		m.startRepair()
 	}
 	m.sendShareClaims()
@@ -66,6 +53,9 @@ func (m *Member) startRepair() {
 	intact, first := m.authority.getIntactPeers(), m.jitter.IntN(len(missing))
 	for offset := range missing {
 		number := missing[(first+offset)%len(missing)]
+		if !m.repairs.pipeline.CanStart(number) {
+			continue
+		}
 		holders := m.filterHolders(intact, number)
 		// Peers that still apply their own backlog may lack this epoch.
 		helpers := holders.Filter(func(i seat.Index) bool { return m.peers.rows[i].SettledIndex >= m.state.Shards[number].RecordIndex })
@@ -75,33 +65,26 @@ func (m *Member) startRepair() {
 		for helpers.GetSize() > seat.Threshold {
 			helpers = helpers.Without(seat.Index(m.jitter.IntN(seat.Count)))
 		}
-		m.repairs.recipient = repair.StartRecipient(host{m}, m.config.Seat, number, helpers, holders)
-		m.repairs.recipient.Timeout = m.repairs.timer.GetTimeout()
+		m.repairs.pipeline.StartAttempt(host{m}, m.config.Seat, number, helpers, holders)
+		if holders.GetSize() > seat.Threshold {
+			// A start that waits for the next tick does not delay the later ones.
+			m.repairs.startAt = max(m.repairs.startAt, m.getUptime()-TickInterval) + repair.StartInterval
+		}
 		return
 	}
-	m.repairs.retryAt = m.getUptime() + TickInterval
+	m.repairs.startAt = m.getUptime() + TickInterval
 }
 
-func (m *Member) finishRepair() {
-	number := m.repairs.recipient.Session.Shard
-	secrets, err := m.repairs.recipient.Advance()
-	switch {
-	case err != nil:
-		m.config.Logger.Info("a repair attempt failed", "shard", number, "error", err)
-		m.repairs.retryAt = m.getUptime() + TickInterval
-	case secrets != nil:
-		m.vault.ReplaceShard(number, secrets)
-		secrets.Erase()
-		m.counters.RepairedShards++
-		m.registerRepair(number)
-		if m.filterHolders(m.authority.getIntactPeers(), number).GetSize() > seat.Threshold {
-			m.repairs.retryAt = m.getUptime() + repairPause
-		}
-	default:
+func (m *Member) finishRepair(result *repair.Result) {
+	if result.Err != nil {
+		m.config.Logger.Info("a repair attempt failed", "shard", result.Shard, "error", result.Err)
+		m.repairs.startAt = max(m.repairs.startAt, m.getUptime()+TickInterval)
 		return
 	}
-	m.repairs.timer.RecordAttempt(m.repairs.recipient)
-	m.repairs.endAttempt()
+	defer result.Secrets.Erase()
+	m.vault.ReplaceShard(result.Shard, result.Secrets)
+	m.counters.RepairedShards++
+	m.registerRepair(result.Shard)
 }
 
 func (m *Member) registerRepair(number uint32) {

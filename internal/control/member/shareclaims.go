@@ -29,7 +29,7 @@ func (m *Member) sendShareClaims() {
 	peers, claimCount := m.authority.getIntactPeers(), 0
 	for _, number := range m.vault.ListMissing() {
 		if claimCount == maxShareClaimCount || !m.vault.HasLaterFile(number) || m.state.HasShareClaim(m.config.Seat, number) ||
-			(peers&^m.filterHolders(peers, number)).GetSize() < seat.Threshold-1 || m.repairs.recipient != nil && m.repairs.recipient.Session.Shard == number {
+			(peers&^m.filterHolders(peers, number)).GetSize() < seat.Threshold-1 || m.repairs.pipeline.IsRunning(number) {
 			continue
 		}
 		claimCount++

@@ -14,12 +14,12 @@ import (
 // keyLifetime covers all rounds of a recipient.
 const keyLifetime = 3 * roundTimeout
 
-// Helper serves one attempt per recipient at a time.
+// Helper serves up to MaxConcurrency attempts per recipient at a time.
 type Helper struct {
 	Seat seat.Index
 	Host Host
 
-	attempts [seat.Count]helperAttempt
+	attempts [seat.Count][MaxConcurrency]helperAttempt
 }
 
 type helperAttempt struct {
@@ -36,22 +36,25 @@ func (h *Helper) Erase() { clear(h.attempts[:]) }
 // EraseExpiredKeys ends the attempts that their recipients have not continued. With the
 // other helpers' parts, a later copy of the key would give the share of the attempt's epoch.
 func (h *Helper) EraseExpiredKeys() {
-	for i := range h.attempts {
-		if attempt := &h.attempts[i]; h.Host.GetUptime() >= attempt.keyExpiresAt {
-			clear(attempt.key[:])
+	now := h.Host.GetUptime()
+	for recipient := range h.attempts {
+		for index := range MaxConcurrency {
+			if attempt := &h.attempts[recipient][index]; now >= attempt.keyExpiresAt {
+				clear(attempt.key[:])
+			}
 		}
 	}
 }
 
 // HandleRequest answers a request of an authorized peer. It returns a refusal together with any error.
 func (h *Helper) HandleRequest(from seat.Index, request *Request) (*Response, error) {
-	attempt := &h.attempts[from]
+	attempt := &h.attempts[from][getAttemptIndex(request.Session.Shard)]
 	if attempt.last.Session == request.Session && attempt.last.Round >= request.Round {
 		return new(attempt.last), nil
 	}
 	response := Response{Round: request.Round, Session: request.Session}
 	var err error
-	if erase.Call(func() { err = h.runRound(from, request, &response) }); err != nil {
+	if erase.Call(func() { err = h.runRound(from, attempt, request, &response) }); err != nil {
 		return &Response{Round: request.Round, Session: request.Session, IsRefusal: true}, err
 	}
 	if attempt.last = response; request.Round == RoundParts {
@@ -60,8 +63,8 @@ func (h *Helper) HandleRequest(from seat.Index, request *Request) (*Response, er
 	return &response, nil
 }
 
-func (h *Helper) runRound(from seat.Index, request *Request, response *Response) error {
-	state, session, attempt := h.Host.GetState(), request.Session, &h.attempts[from]
+func (h *Helper) runRound(from seat.Index, attempt *helperAttempt, request *Request, response *Response) error {
+	state, session := h.Host.GetState(), request.Session
 	shard := state.GetShard(session.Shard)
 	if shard == nil || shard.Epoch != session.Epoch || session.Recipient != from {
 		return fmt.Errorf("shard %d is not at epoch %d, or the sender is not the recipient", session.Shard, session.Epoch)
