@@ -26,6 +26,8 @@ type capacity struct {
 	// openShards holds, in ascending order, those of the first shardCount shards that may have a free slot. A shard never gains one.
 	openShards []uint32
 	shardCount int
+	// slotCounts holds the number of slots in those first shards, free or not.
+	slotCounts map[curve.ID]int
 	// size is the result of measureSize after the last key generation or tick. No rule reads it, because a restart changes it.
 	size int
 }
@@ -66,7 +68,22 @@ func (s *State) measureSize() int {
 }
 
 func (s *State) updateCapacity() {
-	s.capacity = capacity{openShards: slices.Collect(s.listOpenShards()), shardCount: len(s.Shards), size: s.measureSize()}
+	slotCounts := map[curve.ID]int{}
+	for _, c := range curve.IDs {
+		slotCounts[c] = s.CountSlots(c)
+	}
+	s.capacity = capacity{openShards: slices.Collect(s.listOpenShards()), shardCount: len(s.Shards), slotCounts: slotCounts, size: s.measureSize()}
+}
+
+// CountSlots returns the number of generated keys on a curve, free or not.
+func (s *State) CountSlots(c curve.ID) int {
+	count := s.capacity.slotCounts[c]
+	for _, shard := range s.Shards[s.capacity.shardCount:] {
+		if shard.Curve == c {
+			count += shard.SlotCount
+		}
+	}
+	return count
 }
 
 // CountFreeSlots returns the number of unassigned slots on a curve.

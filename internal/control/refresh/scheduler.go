@@ -24,6 +24,8 @@ const (
 	// backlogSpeedup is the factor by which overdue and repaired shards exceed the even pace.
 	backlogSpeedup = 8
 	maxBacklogGap  = 2 * time.Second
+	// minSparePercent relates a curve's spare keys to its other keys. A group generates none while a member is down, and larger groups get more sign-ups.
+	minSparePercent = 5
 )
 
 // priority orders the shards that are due.
@@ -150,17 +152,17 @@ func (s *Scheduler) isAvailable(view *View, number uint32) bool {
 	return view.Now >= s.backoffs[number].retryAt && !slices.ContainsFunc(view.Unapplied, func(subject groupstate.Subject) bool { return subject.Shard == number })
 }
 
-// chooseKeygen returns a new shard on the curve with the fewest spare keys.
+// countMissingSpares returns the number of spare keys that a curve lacks, which is not positive if it has enough. A partly assigned shard counts as a spare one.
+func (v *View) countMissingSpares(c curve.ID) int {
+	spareCount := v.State.CountFreeSlots(c)
+	return max((v.Settings.SpareShards-1)*v.Settings.ShardSize+1, (v.State.CountSlots(c)-spareCount)*minSparePercent/100) - spareCount
+}
+
+// chooseKeygen returns a new shard on the curve that lacks the most spare keys, unless a creation waits for another.
 func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 	settings, next := view.Settings, uint32(len(view.State.Shards))
-	getSpareCount := func(c curve.ID) int {
-		if c == s.ExhaustedCurve {
-			return -1
-		}
-		return view.State.CountFreeSlots(c)
-	}
-	c := slices.MinFunc(curve.IDs, func(a, b curve.ID) int { return getSpareCount(a) - getSpareCount(b) })
-	isNeeded := getSpareCount(c) <= (settings.SpareShards-1)*settings.ShardSize
+	c := cmp.Or(s.ExhaustedCurve, slices.MaxFunc(curve.IDs, func(a, b curve.ID) int { return view.countMissingSpares(a) - view.countMissingSpares(b) }))
+	isNeeded := c == s.ExhaustedCurve || view.countMissingSpares(c) > 0
 	return view.State.GetKeygenSubject(c, view.State.GetNewShardSize(c, settings.ShardSize)),
 		isNeeded && !view.State.IsFull() && s.isAvailable(view, next) && view.Live == seat.Full &&
 			!slices.ContainsFunc(view.Unapplied, groupstate.Subject.IsKeygen)

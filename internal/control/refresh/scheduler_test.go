@@ -165,3 +165,16 @@ func TestShardInBackoffDoesNotBlockTheOthers(t *testing.T) {
 	require.Equal(t, 1, chooseShard(s, view))
 	require.Equal(t, noExchange, chooseShard(s, view))
 }
+
+func TestSpareKeysAreAtLeast5PercentOfTheKeysOfTheirCurve(t *testing.T) {
+	view, scheduler := newView(), NewScheduler(0, time.Second)
+	for range 500 {
+		view.State.Shards = append(view.State.Shards, &groupstate.Shard{Curve: curve.Secp256k1, SlotCount: 8, IsClosed: true})
+	}
+	for range 100 {
+		if subject, isNeeded := scheduler.chooseKeygen(view); isNeeded {
+			view.State.Shards = append(view.State.Shards, &groupstate.Shard{Curve: subject.Curve, SlotCount: subject.SlotCount})
+		}
+	}
+	require.Equal(t, []int{16, 200}, []int{view.State.CountFreeSlots(curve.Ed25519), view.State.CountFreeSlots(curve.Secp256k1)})
+}
