@@ -825,3 +825,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Keep key records and names in packed tables" and its successor | A segment of names ends at 256 KiB instead of 2,048 records. The rejoin fixture and `TestSnapshotHasNewChunksOnlyForWhatChanged` have other names, which give the same kinds of chunks. A placement is a copy, so `TestCreationIsRememberedPermanently` compares its value. The fixture of `groupstate` compares a snapshot with the state after each entry. | As strict, and stricter. |
 | 43beb5d, a94ae88 | The first turns an expected failure into a plain assertion. The second adds a readiness check, and gives the clusters of `cmd/dilmun` 5 cores instead of 4. | Neither removes an assertion. |
 | 544d924 | `TestWitnessProvesOnlyTheCopyThatRanLast` requires an isolated restarted member to sign after the partition heals, and not before. | The test required the state in which [an outdated original signs](start-numbers.md). The later steps are unchanged. A second model checked it. |
+| "Change two tests for the share survey" | `TestSnapshotFetchKeepsChangesAndShardFiles/refreshed=true` recovers a shard with 3 shares, so it now requires the refusal and then passes `--allow-no-shares`. `TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare` depended on the informed log winning a race of milliseconds against an election, which it now delays by 2 s. | The first is stricter. The second has the same assertions and total time. A second model checked both. |

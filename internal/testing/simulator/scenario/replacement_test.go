@@ -57,8 +57,14 @@ func TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare(t *testing.T) {
 	c.requireUnproven(restored)
 	former := c.replaceAwaitedMachines(restored, 5, 6)
 	require.True(t, informed.DamageShard(c.keyID.Shard))
+	// The informed log spreads before the named members can elect a leader.
+	c.interceptMessages(func(_ *simulator.Packet, message *member.Message) bool {
+		return !isRaftType(message, raftpb.MsgPreVote)
+	})
 	startNodes(c.Nodes[:]...)
-	c.AdvanceTime(recoveryTimeout)
+	c.AdvanceTime(2 * time.Second)
+	c.Intercept = nil
+	c.AdvanceTime(recoveryTimeout - 2*time.Second)
 	require.Equal(t, member.StateFrozen, restored.GetState())
 	require.Contains(t, c.GetLeader().GetStatus().Remedy, "`dilmun node replace 5 --withdraw`")
 

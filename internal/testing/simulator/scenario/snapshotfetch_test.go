@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
 )
 
@@ -46,7 +47,12 @@ func TestSnapshotFetchKeepsChangesAndShardFiles(t *testing.T) {
 			c.PushTopology(seat.Full)
 			c.AdvanceTime(2 * time.Second)
 			require.False(t, restored.Member.IsProven())
-			c.replaceAwaitedMachines(restored, 1, 2)
+			require.Contains(t, restored.GetStatus().Remedy, recoveryRemedy)
+			if isRefreshed {
+				_, err := c.PlanRecovery(fleetstatus.RecoveryOptions{})
+				require.ErrorIs(t, err, fleetstatus.ErrTooFewShares)
+			}
+			c.replaceAbandonedMachines(fleetstatus.RecoveryOptions{AllowsNoShares: isRefreshed}, 1, 2)
 			c.AdvanceTime(recoveryTimeout)
 
 			restored.RequireSignature(keys[0].ID)
