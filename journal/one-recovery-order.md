@@ -41,8 +41,34 @@ Of the 150 runs of `RunForkSeed` in 1,500 seeds, 3 never ended with 7 current me
 | The member that signed both branches returned to the abandoned one, and halted the recovered log. Some members ran ahead, so its replacement was refused. | While a log awaits abandoned seats, no peer on another certified branch halts it. An abandoned peer's roster freezes none of its members. |
 | Each branch had 3 members, and the seventh had no log. No status had a remedy. | The status names the branch to stop. If that member has also lost its share, the other branch's members rejoin with theirs. |
 
-The share check misses two cases. A restored member's earlier share counts, although it may be unable to open the later records; counting no earlier share refused three recoveries that tests require.
-A second model found the other by reading: it compares only epoch numbers, so equal epochs of two branches count as matching.
+## The share check
+
+The first check compared epoch numbers. It counted equal epochs of two branches, and a restored member's earlier file that could not open the later records (fork seed 668 at 46f454a).
+Tests then showed three more misses: later files of two branches, an uncertified record that the order would commit, and every order for which no member ran the log, which had no check.
+
+| option | result |
+| --- | --- |
+| Count no earlier file | It refused three recoveries that tests require. |
+| A sharing ID in each shard file | A new file format, and no answer for an earlier file or one of a released format. |
+| The log's holder lists the update keys that fit | An absent member's key cannot be computed backwards, because its factor hashes the key. |
+| Only check after the members have taken the state | Exact, but it needs an order before each refusal, and misses a halted log and a fifth member without a log. |
+| **A survey** (`control/sharesurvey`) | Each member describes its files by public keys and a checksum. A member with the log advances those keys through its records. The planner reads the result, and each member checks it again before it votes. |
+
+A second model reviewed the rules. It found that a checksum on a curve of the asker's choice would show through its error whether a share is below that curve's order; the shares are now reduced instead.
+It also found that a halted log's tail must not count, and that the tail to check is the one that the member will adopt.
+One existing test had recovered a shard with 3 shares without `--allow-no-shares`.
+
+## Fork seeds
+
+Of seeds 1 to 3,000 of `RunForkSeed` at 0ecdbd7, 5 never reached 7 current members. Seeds 940287, 950127, 950187 and 950287, which once failed, passed.
+
+| seeds | cause | outcome |
+| --- | --- | --- |
+| 835, 2760 | Replacements and withdrawals alternate for good. | The seat orders are to be serialized. |
+| 983, 2725 | Each branch has 3 members, and the seventh is a new machine. | A known issue. |
+| 1328 | One seat refreshed on both branches, with a restore and an order between, and was restored again. Each branch kept 3 shares. | A limit. Holding refresh until the abandoned members return would avoid it, and break P7 after every power cut with a dead machine. |
+
+With the survey, 2 of 1,297 seeds failed: 282 and 1250, both like 1328. In each, a replacement caused the second branch's refresh. Postponing that early refresh would shorten the time at risk, and prolong the life of the abandoned shares.
 
 CI once saw an order without effect, 85 ms after a survivor's start. A survivor named its earlier checkpoint only once it had heard a peer without a log, and the planner took its silence to mean
 that the present one suffices. It now names it whenever it lacks a quorum. The simulator showed that omission; 28 more runs on real processes did not show the failure, so the cause is inferred.

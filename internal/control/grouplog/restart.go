@@ -11,6 +11,14 @@ type Tail struct {
 	Entries   []Entry
 }
 
+// GetLastAnchor returns the anchor after the last entry.
+func (t *Tail) GetLastAnchor() Anchor { return listAnchors(t.Certified, t.Entries)[len(t.Entries)] }
+
+// IsMoreRecent applies Raft's rule for elections to the ends of two logs.
+func (a Anchor) IsMoreRecent(other Anchor) bool {
+	return a.Term > other.Term || a.Term == other.Term && a.Index > other.Index
+}
+
 // GetTail returns this member's tail, including what Raft has not yet stored.
 func (l *Log) GetTail() Tail {
 	l.drainRaft()
@@ -60,9 +68,7 @@ func (l *Log) StartVoting(tails []Tail) {
 // contains the committed entries. It reports whether own entries were replaced.
 func (l *Log) adoptTail(tail Tail) bool {
 	anchors := listAnchors(tail.Certified, tail.Entries)
-	last, ownLast := anchors[len(anchors)-1], l.Store.GetAnchor(l.Store.GetLastIndex())
-	isMoreRecent := last.Term > ownLast.Term || last.Term == ownLast.Term && last.Index > ownLast.Index
-	if !isMoreRecent || !slices.Contains(anchors, l.Store.GetAnchor(l.Store.header.Commit)) {
+	if !anchors[len(anchors)-1].IsMoreRecent(l.Store.GetAnchor(l.Store.GetLastIndex())) || !slices.Contains(anchors, l.Store.GetAnchor(l.Store.header.Commit)) {
 		return false
 	}
 	return l.mergeEntries(anchors, tail.Entries)

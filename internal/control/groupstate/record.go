@@ -192,8 +192,9 @@ func (s *State) GetRecipients(plan *Plan, sender seat.Index) seat.Set {
 	return absent.Filter(func(i seat.Index) bool { return s.GetRecipientKey(plan, i) != upke.PublicKey{} }).With(sender)
 }
 
-func (r *Record) hasAllParts() bool {
-	return len(r.Seals) == len(r.Plan.Offers) && len(r.Commitments) == len(r.Plan.Subject.ListSeedSets())
+// HasAllParts reports whether the record has an offer and a seal for each participant, and a commitment for each seed.
+func (r *Record) HasAllParts() bool {
+	return len(r.Plan.Offers) == r.Plan.Participants.GetSize() && len(r.Seals) == len(r.Plan.Offers) && len(r.Commitments) == len(r.Plan.Subject.ListSeedSets())
 }
 
 func (r *Record) computeSealDigest(planDigest [32]byte, signer seat.Index) [32]byte {
@@ -202,7 +203,7 @@ func (r *Record) computeSealDigest(planDigest [32]byte, signer seat.Index) [32]b
 
 func (s *State) verifySeals(record *Record) error {
 	plan := &record.Plan
-	if !record.hasAllParts() {
+	if !record.HasAllParts() {
 		return fmt.Errorf("the record has %d seals and %d commitments", len(record.Seals), len(record.Commitments))
 	}
 	planDigest := plan.ComputeDigest(s.Scope)
@@ -252,17 +253,23 @@ func (shard *Shard) DeriveWeights() sharing.Weights {
 	return sharing.DeriveWeights(shard.Curve, shard.WeightSeed, shard.SlotCount)
 }
 
+// AdvanceUpdateKey returns holder's standing update key after the record. key is the one before it, and is zero for a member that awaits repair.
+func (r *Record) AdvanceUpdateKey(holder seat.Index, key upke.PublicKey) (upke.PublicKey, error) {
+	commitments := r.ListCommitments(holder)
+	switch {
+	case r.Plan.Participants.Has(holder):
+		key = r.Plan.Offers[r.Plan.GetRank(holder)]
+	case key == upke.PublicKey{}:
+		return key, nil
+	case r.ScalesUpdateKey(holder):
+		key = upke.ScalePublicKey(key, commitments)
+	}
+	return upke.AdvancePublicKey(key, commitments)
+}
+
 func (s *State) advanceUpdateKeys(record *Record) (keys [seat.Count]upke.PublicKey, err error) {
 	for member := range seat.Full.All() {
-		key := s.GetRecipientKey(&record.Plan, member)
-		if key == (upke.PublicKey{}) && !record.Plan.Participants.Has(member) {
-			continue
-		}
-		commitments := record.ListCommitments(member)
-		if record.ScalesUpdateKey(member) {
-			key = upke.ScalePublicKey(key, commitments)
-		}
-		if keys[member], err = upke.AdvancePublicKey(key, commitments); err != nil {
+		if keys[member], err = record.AdvanceUpdateKey(member, s.GetRecipientKey(&record.Plan, member)); err != nil {
 			return keys, fmt.Errorf("update key of seat %d: %w", member, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package groupstate
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"errors"
 	"fmt"
@@ -33,9 +34,20 @@ func (c *ShareClaim) ComputeDigest(scope roster.Scope) [32]byte {
 	return codec.ComputeDigest("share-claim", scope, c.Seat, c.Subject, c.Epoch, c.ErasedSlots, c.Checksum)
 }
 
-func (c *ShareClaim) listErasedSlots() (slots []int) {
-	for slot := range c.Subject.SlotCount {
-		if c.ErasedSlots[slot/8]>>(slot%8)&1 == 1 {
+// FindErasedSlots returns ShareClaim.ErasedSlots for shares.
+func FindErasedSlots(shares []byte) []byte {
+	var zero [keyring.ShareSize]byte
+	slotCount := len(shares) / len(zero)
+	bitmap := make([]byte, (slotCount+7)/8)
+	for slot := range slotCount {
+		bitmap[slot/8] |= byte(subtle.ConstantTimeCompare(shares[slot*len(zero):][:len(zero)], zero[:])) << (slot % 8)
+	}
+	return bitmap
+}
+
+func (shard *Shard) listMarkedSlots(bitmap []byte) (slots []int) {
+	for slot := range shard.SlotCount {
+		if bitmap[slot/8]>>(slot%8)&1 == 1 {
 			slots = append(slots, slot)
 		}
 	}
@@ -58,12 +70,7 @@ func (s *State) NewShareClaim(holder seat.Index, number uint32, epoch uint64, sh
 	if err != nil {
 		return nil, err
 	}
-	claim := &ShareClaim{Seat: holder, Subject: s.GetSubject(number), Epoch: epoch, ErasedSlots: make([]byte, (shard.SlotCount+7)/8), Checksum: checksum}
-	var zero [keyring.ShareSize]byte
-	for slot := range shard.SlotCount {
-		claim.ErasedSlots[slot/8] |= byte(subtle.ConstantTimeCompare(shares[slot*len(zero):][:len(zero)], zero[:])) << (slot % 8)
-	}
-	return claim, nil
+	return &ShareClaim{Seat: holder, Subject: s.GetSubject(number), Epoch: epoch, ErasedSlots: FindErasedSlots(shares), Checksum: checksum}, nil
 }
 
 // HasShareClaim reports whether a claim of holder counts for the shard's present subject.
@@ -95,8 +102,13 @@ func (s *State) addShareClaim(claim *ShareClaim) {
 	shard.ShareClaims = claims
 	digest := codec.ComputeDigest("claimed-epoch", claim.Epoch, claim.ErasedSlots)
 	claims.Digests[claim.Seat], claims.Checksums[claim.Seat] = digest, claim.Checksum
-	matching, erasedSlots := seat.Full.Filter(func(i seat.Index) bool { return claims.Digests[i] == digest }), claim.listErasedSlots()
-	if matching.GetSize() < seat.Threshold || shard.HasGroupKey && slices.Contains(erasedSlots, shard.SlotCount-1) {
+	var candidates [seat.Count][]byte
+	for i := range seat.Full.Filter(func(i seat.Index) bool { return claims.Digests[i] == digest }).All() {
+		candidates[i] = claims.Checksums[i]
+	}
+	erasedSlots := shard.listMarkedSlots(claim.ErasedSlots)
+	checksums, claimedKeys := shard.verifyClaims(erasedSlots, candidates)
+	if checksums == nil {
 		return
 	}
 	// The log erases these slots, and the claimed shares still have them.
@@ -106,35 +118,53 @@ func (s *State) addShareClaim(claim *ShareClaim) {
 			pendingSlots = append(pendingSlots, slot)
 		}
 	}
-	weights := shard.DeriveWeights()
-	allKeys, allErr := sharing.ComputeKeyChecksum(shard.Curve, weights, shard.PublicKeys)
-	claimedKeys, claimedErr := sharing.SubtractKeys(shard.Curve, weights, allKeys, shard.PublicKeys, erasedSlots)
-	keptKeys, keptErr := sharing.SubtractKeys(shard.Curve, weights, claimedKeys, shard.PublicKeys, pendingSlots)
-	if err := errors.Join(allErr, claimedErr, keptErr); err != nil {
+	keptKeys, err := sharing.SubtractKeys(shard.Curve, shard.DeriveWeights(), claimedKeys, shard.PublicKeys, pendingSlots)
+	if err != nil {
 		s.effects.Errors = append(s.effects.Errors, fmt.Errorf("share claim for shard %d: %w", claim.Subject.Shard, err))
 		return
 	}
-	if checksums := claims.findValidChecksums(matching, claimedKeys); checksums != nil {
-		shard.Checksums, shard.KeyChecksum = checksums, keptKeys
-		s.setClaimedEpoch(claim.Subject.Shard, claim.Epoch, erasedSlots, pendingSlots)
-	}
+	shard.Checksums, shard.KeyChecksum = checksums, keptKeys
+	s.setClaimedEpoch(claim.Subject.Shard, claim.Epoch, erasedSlots, pendingSlots)
 }
 
-// findValidChecksums tries each 4 of candidates, so that a false claim blocks nothing.
-func (c *ShareClaims) findValidChecksums(candidates seat.Set, keyChecksum []byte) *[seat.Count][]byte {
+// verifyClaims returns 4 of candidates that match the public keys outside erasedSlots, or nil, and the checksum of those keys.
+// It tries each 4, so that a false claim blocks nothing.
+func (shard *Shard) verifyClaims(erasedSlots []int, candidates [seat.Count][]byte) (valid *[seat.Count][]byte, keyChecksum []byte) {
+	present := seat.Full.Filter(func(i seat.Index) bool { return len(candidates[i]) > 0 })
+	if present.GetSize() < seat.Threshold || shard.HasGroupKey && slices.Contains(erasedSlots, shard.SlotCount-1) {
+		return nil, nil
+	}
+	if keyChecksum = shard.KeyChecksum; !slices.Equal(erasedSlots, shard.ListErasedSlots(math.MaxUint64)) {
+		// An error leaves no checksum, which nothing matches.
+		weights := shard.DeriveWeights()
+		keyChecksum, _ = sharing.ComputeKeyChecksum(shard.Curve, weights, shard.PublicKeys)
+		keyChecksum, _ = sharing.SubtractKeys(shard.Curve, weights, keyChecksum, shard.PublicKeys, erasedSlots)
+	}
 	for holders := range seat.Full + 1 {
-		if holders.GetSize() != seat.Threshold || holders&^candidates != 0 {
+		if holders.GetSize() != seat.Threshold || holders&^present != 0 {
 			continue
 		}
 		var checksums [seat.Count][]byte
 		for holder := range holders.All() {
-			checksums[holder] = c.Checksums[holder]
+			checksums[holder] = candidates[holder]
 		}
-		if sharing.VerifyChecksums(c.Subject.Curve, keyChecksum, checksums) == nil {
-			return &checksums
+		if sharing.VerifyChecksums(shard.Curve, keyChecksum, checksums) == nil {
+			return &checksums, keyChecksum
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// FindClaimants returns the seats whose claims of one epoch would move the shard to their sharing, or none. erasedSlots is as in a valid ShareClaim.
+func (shard *Shard) FindClaimants(erasedSlots []byte, checksums [seat.Count][]byte) seat.Set {
+	valid, _ := shard.verifyClaims(shard.listMarkedSlots(erasedSlots), checksums)
+	if valid == nil {
+		return 0
+	}
+	return seat.Full.Filter(func(i seat.Index) bool {
+		expected, err := sharing.InterpolateChecksum(shard.Curve, *valid, i)
+		return err == nil && bytes.Equal(checksums[i], expected)
+	})
 }
 
 func (s *State) setClaimedEpoch(number uint32, epoch uint64, erasedSlots, pendingSlots []int) {

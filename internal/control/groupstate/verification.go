@@ -60,7 +60,7 @@ func (s *State) listSignatureChecks(entries [][]byte) (checks []signatureCheck) 
 	}
 	for _, data := range entries {
 		entry, _ := DecodeEntry(data) // A malformed entry is empty.
-		if record := entry.Record; record != nil && record.hasAllParts() && len(record.Seals) == record.Plan.Participants.GetSize() {
+		if record := entry.Record; record != nil && record.HasAllParts() {
 			planDigest := record.Plan.ComputeDigest(s.Scope)
 			for signer := range record.Plan.Participants.All() {
 				addCheck(signer, record.computeSealDigest(planDigest, signer), record.Seals[record.Plan.GetRank(signer)].Signature)

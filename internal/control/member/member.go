@@ -74,7 +74,9 @@ type Member struct {
 	// loggedKey is the last member key that logMemberKey has written.
 	loggedKey roster.Key
 	// shardEpochs caches getShardEpochs.
-	shardEpochs map[uint32]uint64
+	shardEpochs     map[uint32]uint64
+	shareQueries    [seat.Count]shareQuery
+	shareQueryCount uint64
 	// pointer is the signed snapshot that the chunks had when the member lost its replica, or nil.
 	pointer *snapshot.Pointer
 	// lastSnapshotCopy is that of the last replica while there is none.
@@ -124,6 +126,7 @@ type replica struct {
 	backfill        rejoin.Backfill
 	retention       retentionMonitor
 	halt            haltMonitor
+	survey          *shareSurvey
 	requests        requests.Tracker
 	// leadership is nil unless this member is the Raft leader.
 	leadership *leadership
@@ -255,7 +258,7 @@ func (m *Member) isDue(dueAt *time.Duration, interval time.Duration) bool {
 // are most of an idle node's CPU time.
 func (m *Member) IsIdle() bool {
 	return m.replica != nil && m.log.IsIdle() && m.describeLogs().GetPeersAhead() == 0 && !m.vault.HasMissing() &&
-		!m.keys.IsRotating() && !m.scrubber.isRequested() && !m.state.NeedsNewMemberKey(m.config.Seat) &&
+		!m.keys.IsRotating() && !m.scrubber.isRequested() && !m.hasShareQuery() && !m.state.NeedsNewMemberKey(m.config.Seat) &&
 		m.requests.IsEmpty() && (m.leadership == nil || len(m.leadership.drivers) == 0 && !m.leadership.collector.IsRunning())
 }
 
@@ -298,6 +301,7 @@ func (m *Member) Tick() {
 // hasMore is true, call it again without waiting for input. After an error, call
 // Close, reopen the stores and call Open.
 func (m *Member) Flush() (hasMore bool, err error) {
+	m.answerShareQueries()
 	if m.rejoin != nil {
 		m.advanceRejoin()
 	}
@@ -328,6 +332,7 @@ func (m *Member) Flush() (hasMore bool, err error) {
 	if err := m.store.Sync(); err != nil {
 		return false, err
 	}
+	m.advanceShareSurvey()
 	m.advanceRestartCheck()
 	if m.IsProven() && m.vault.IsSettled() && m.settledIndex < m.state.Index {
 		m.settledIndex = m.state.Index

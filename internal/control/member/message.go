@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/control/rejoin"
 	"github.com/dilmun-keyvault/dilmun/internal/control/repair"
+	"github.com/dilmun-keyvault/dilmun/internal/control/sharesurvey"
 	"github.com/dilmun-keyvault/dilmun/internal/control/snapshot"
 	"github.com/dilmun-keyvault/dilmun/internal/control/startup"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -39,6 +40,8 @@ type Message struct {
 	TransferResponse *rejoin.TransferResponse `cbor:"8,keyasint,omitempty"`
 	HoldingQuery     *HoldingQuery            `cbor:"190,keyasint,omitempty"`
 	HoldingProof     *HoldingID               `cbor:"191,keyasint,omitempty"`
+	ShareQuery       *sharesurvey.Query       `cbor:"300,keyasint,omitempty"`
+	ShareReply       *sharesurvey.Reply       `cbor:"301,keyasint,omitempty"`
 	RosterQuery      *roster.Key              `cbor:"100,keyasint,omitempty"`
 	RosterAnswer     *rosterproof.Part        `cbor:"101,keyasint,omitempty"`
 
@@ -129,6 +132,8 @@ func (m *Member) Receive(envelope Envelope) {
 		m.answerRosterQuery(from, *message.RosterQuery)
 	case message.RosterAnswer != nil:
 		m.rejectMessage(from, m.receiveRosterAnswer(from, message.RosterAnswer))
+	case message.ShareQuery != nil || message.ShareReply != nil:
+		m.receiveShareMessage(from, &message)
 	case m.rejoin != nil:
 		m.dispatchWhileRejoining(from, &message)
 	case message.Page != nil:
@@ -217,6 +222,8 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 		m.receiveScrubRequest(from, message.ScrubRequest)
 	case message.ScrubReport != nil:
 		m.receiveScrubReport(from, message.ScrubReport)
+	case message.ShareQuery != nil || message.ShareReply != nil:
+		m.receiveShareMessage(from, message)
 	case message.IsClosed:
 		m.peers.rows[from].closedAt = m.getUptime()
 	case message.IndexQuery != nil:

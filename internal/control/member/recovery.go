@@ -135,7 +135,6 @@ func (m *Member) buildRecoveryStatus() recovery.Status {
 		IsRefused: m.getRefusal() != "", IsDeclaredIntact: m.isDeclaredIntact(), State: m.getStoredState(),
 		Unreachable: m.peers.seats &^ m.peers.getReachable(), WithoutLog: m.peers.getReachable() &^ m.peers.getWithLog(),
 	}
-	status.LogEpochs, status.ShareEpochs = m.listEpochs()
 	if id, isFound := m.findRosterWithoutOwnKey(); isFound {
 		status.RosterWithoutKey = &id
 	}
@@ -152,7 +151,7 @@ func (m *Member) buildRecoveryStatus() recovery.Status {
 		return status
 	}
 	status.HasShares, status.IsVoting, status.IsRolledBack = true, m.log.IsVoting(), m.restartCheck.IsRolledBack()
-	status.IsUnsigned = !m.hasVerifiableSnapshot()
+	status.IsUnsigned, status.Shares = !m.hasVerifiableSnapshot(), m.getShareSurvey()
 	if !m.hasQuorum() && !m.isSnapshotVerifiedBy(m.topology.Groups[m.config.Group].Checkpoint) && m.isSnapshotVerifiedBy(m.topology.earlierCheckpoint) {
 		status.SnapshotTopology = m.topology.snapshotTopology
 	}

@@ -92,7 +92,7 @@ func (m *Member) weighOrders() (abandoned, postponed seat.Set) {
 		return 0, 0
 	}
 	withLaterLog, withLaterShard := m.findLaterStates()
-	if withLaterShard != 0 {
+	if withLaterShard != 0 || abandoned != 0 && !m.hasOrderedHolders(m.findOwnRecovery()) {
 		abandoned = 0
 	}
 	return abandoned, withLaterLog | m.getStartingAdopters()

@@ -13,22 +13,11 @@ func (v *Vault) HasLaterFile(number uint32) bool {
 	return v.missing[number] && v.local[number].epoch > v.State.Shards[number].Epoch
 }
 
-// GetReachableEpoch returns the epoch of the share that the member has once it has applied the log, or 0 if it needs a repair.
-func (v *Vault) GetReachableEpoch(number uint32) uint64 {
-	switch {
-	case v.HasLaterFile(number):
-		return v.local[number].epoch
-	case v.missing[number]:
-		return 0
-	}
-	return v.State.Shards[number].Epoch
-}
-
 // BuildShareClaim returns the unsigned claim for such a file, or nil if it no longer opens.
 func (v *Vault) BuildShareClaim(number uint32) (claim *groupstate.ShareClaim) {
 	// No secret ends here, so no collection is due.
 	erase.CallFrequent(func() {
-		secrets, err := v.readShard(number)
+		secrets, err := v.ReadShard(number)
 		defer secrets.Erase()
 		if err == nil && secrets.Epoch > v.State.Shards[number].Epoch {
 			claim, _ = v.State.NewShareClaim(v.Seat, number, secrets.Epoch, secrets.Shares) // The claim is nil for the shares of another shard.
@@ -43,7 +32,7 @@ func (v *Vault) BuildShareClaim(number uint32) (claim *groupstate.ShareClaim) {
 // ArchiveUnknownShard frees the number of the next new shard if its file has shares. The caller must have entered erase.Call.
 func (v *Vault) ArchiveUnknownShard() {
 	number := uint32(len(v.State.Shards))
-	secrets, err := v.readShard(number)
+	secrets, err := v.ReadShard(number)
 	defer secrets.Erase()
 	if err != nil || secrets.Epoch == 0 {
 		return

@@ -5,7 +5,7 @@ package vault
 func (v *Vault) RetryMissingShards() (hasChanged bool) {
 	for number := range v.missing {
 		if local, hasFile := v.local[number]; hasFile {
-			if _, err := v.listRecords(v.State.Shards[number], local.epoch); err == nil {
+			if _, err := v.ListRecords(v.State.Shards[number], local.epoch, 1); err == nil {
 				delete(v.missing, number)
 				v.pending[number], hasChanged = true, true
 			}

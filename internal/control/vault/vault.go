@@ -4,7 +4,7 @@
 // is one atomic file replacement and is derived from the files and the log
 // alone, so a crash resumes where it stopped.
 //
-// Secrets are handled only inside erase.Call, which the callers of LoadShard and
+// Secrets are handled only inside erase.Call, which the callers of ReadShard, LoadShard and
 // OfferUpdateKey must have entered.
 package vault
 
@@ -70,7 +70,7 @@ func Open(config Config) *Vault {
 func (v *Vault) readShards() {
 	for i, shard := range v.State.Shards {
 		number := uint32(i)
-		secrets, err := v.readShard(number)
+		secrets, err := v.ReadShard(number)
 		if err != nil {
 			continue
 		}
@@ -94,8 +94,8 @@ func (v *Vault) Close() {
 	})
 }
 
-// readShard reads a shard file. A lost, damaged or foreign file marks an existing shard as missing.
-func (v *Vault) readShard(number uint32) (*shardstore.Shard, error) {
+// ReadShard reads a shard file. A lost, damaged or foreign file marks an existing shard as missing.
+func (v *Vault) ReadShard(number uint32) (*shardstore.Shard, error) {
 	secrets, err := v.Shards.Load(number)
 	if shardstore.IsLost(err) {
 		secrets, err = v.restoreShard(number, err)
@@ -223,7 +223,7 @@ func (v *Vault) CountPendingEpochs() int {
 
 // LoadShard returns a copy of a shard's secrets at the subject's epoch.
 func (v *Vault) LoadShard(subject groupstate.Subject) (*shardstore.Shard, error) {
-	secrets, err := v.readShard(subject.Shard)
+	secrets, err := v.ReadShard(subject.Shard)
 	if err == nil && secrets.Epoch != subject.Epoch {
 		secrets.Erase()
 		return nil, fmt.Errorf("shard %d is not at epoch %d", subject.Shard, subject.Epoch)
@@ -275,13 +275,13 @@ func (v *Vault) ApplyNextShard() {
 }
 
 func (v *Vault) advanceShard(number uint32) {
-	secrets, err := v.readShard(number)
+	secrets, err := v.ReadShard(number)
 	if err != nil {
 		return
 	}
 	defer secrets.Erase()
 	firstEpoch := secrets.Epoch
-	// readShard has compared an unregistered file with the checksums.
+	// ReadShard has compared an unregistered file with the checksums.
 	if shard := v.State.Shards[number]; firstEpoch == shard.Epoch && (shard.Checksums != nil || v.isRegistered(shard, secrets)) {
 		v.publishShard(number, secrets)
 		return
@@ -296,7 +296,7 @@ func (v *Vault) advanceShard(number uint32) {
 
 // applyRecords applies records to secrets in memory, and verifies the result.
 func (v *Vault) applyRecords(shard *groupstate.Shard, secrets *shardstore.Shard) error {
-	records, err := v.listRecords(shard, secrets.Epoch)
+	records, err := v.ListRecords(shard, secrets.Epoch, maxEpochsPerStep)
 	if err != nil {
 		return err
 	}
@@ -329,13 +329,13 @@ func (v *Vault) verifyShares(shard *groupstate.Shard, checksums [seat.Count][]by
 	return err
 }
 
-// listRecords returns the first records that follow an epoch, at least one. It
+// ListRecords returns the first records that follow an epoch, from 1 to maxCount. It
 // follows the parent indexes backwards, so it visits only records that took effect.
-func (v *Vault) listRecords(shard *groupstate.Shard, epoch uint64) ([]*groupstate.Record, error) {
+func (v *Vault) ListRecords(shard *groupstate.Shard, epoch, maxCount uint64) ([]*groupstate.Record, error) {
 	if epoch >= shard.Epoch {
 		return nil, fmt.Errorf("the file has epoch %d and the log has epoch %d", epoch, shard.Epoch)
 	}
-	records := make([]*groupstate.Record, min(shard.Epoch-epoch, maxEpochsPerStep))
+	var records []*groupstate.Record
 	index := shard.RecordIndex
 	for remaining := shard.Epoch - epoch; remaining > 0; remaining-- {
 		if index <= v.Log.GetBaseIndex() {
@@ -346,10 +346,11 @@ func (v *Vault) listRecords(shard *groupstate.Shard, epoch uint64) ([]*groupstat
 		if err != nil || entry.Record == nil || v.State.GetShard(entry.Record.Plan.Subject.Shard) != shard || entry.Record.Plan.Subject.Epoch+1 != epoch+remaining {
 			return nil, errors.Join(fmt.Errorf("log entry %d has no record for epoch %d", index, epoch+remaining), err)
 		}
-		if remaining <= maxEpochsPerStep {
-			records[remaining-1] = entry.Record
+		if remaining <= maxCount {
+			records = append(records, entry.Record)
 		}
 		index = entry.Record.Plan.Subject.ParentIndex
 	}
+	slices.Reverse(records)
 	return records, nil
 }

@@ -51,7 +51,27 @@ func (w Weights) validateFor(c curve.ID, slotCount int) error {
 
 // ComputeChecksum returns the compressed point (sum of weight * share) * G.
 func ComputeChecksum(c curve.ID, w Weights, shares []byte) ([]byte, error) {
-	scalars, err := decodeShares(c, shares)
+	return computeChecksum(c, w, shares, (*curve.Scalar).Decode)
+}
+
+// ComputeReducedChecksum is ComputeChecksum for a caller that cannot verify c. Neither
+// its error nor its time shows whether the shares are below the order of c.
+func ComputeReducedChecksum(c curve.ID, w Weights, shares []byte) ([]byte, error) {
+	return computeChecksum(c, w, shares, func(s *curve.Scalar, c curve.ID, encoding []byte) error {
+		var wide [curve.WideScalarSize]byte
+		defer clear(wide[:])
+		if c == curve.Secp256k1 {
+			copy(wide[curve.ScalarSize:], encoding) // It is big-endian.
+		} else {
+			copy(wide[:], encoding)
+		}
+		s.SetWideBytes(c, &wide)
+		return nil
+	})
+}
+
+func computeChecksum(c curve.ID, w Weights, shares []byte, decode func(*curve.Scalar, curve.ID, []byte) error) ([]byte, error) {
+	scalars, err := decodeVector(c, shares, curve.ScalarSize, decode)
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,20 @@ type RosterID struct {
 	TimeMS int64
 }
 
+// ShareSurvey says whose shard files are of use to one member's log.
+type ShareSurvey struct {
+	_ struct{} `cbor:",toarray"`
+	// BootIDs holds, by seat, the start of the member that has described all its files, or 0.
+	BootIDs [seat.Count]topology.BootID
+	// Holders holds, by shard, those of them that can combine their shares.
+	Holders []seat.Set
+}
+
+// FilterSurveyed returns the seats for which the survey covers the start in bootIDs.
+func (s *ShareSurvey) FilterSurveyed(bootIDs [seat.Count]topology.BootID) seat.Set {
+	return seat.Full.Filter(func(i seat.Index) bool { return bootIDs[i] != 0 && bootIDs[i] == s.BootIDs[i] })
+}
+
 // Status is one member's unverified claim.
 type Status struct {
 	Reason Reason          `cbor:"1,keyasint,omitempty"`
@@ -42,9 +56,8 @@ type Status struct {
 	IsRolledBack     bool `cbor:"8,keyasint,omitempty"`
 	IsDeclaredIntact bool `cbor:"9,keyasint,omitempty"`
 
-	// LogEpochs holds the epoch of each shard in the member's log. ShareEpochs holds that of its share, or 0; with a log, after all of its records.
-	LogEpochs   []uint64 `cbor:"21,keyasint,omitempty" json:"-"`
-	ShareEpochs []uint64 `cbor:"22,keyasint,omitempty" json:"-"`
+	// Shares is nil without a log, and while the member votes with a quorum.
+	Shares *ShareSurvey `cbor:"300,keyasint,omitempty" json:"-"`
 
 	// Unreachable holds the peers without a recent heartbeat, and WithoutLog the other members that lack a log.
 	Unreachable seat.Set `cbor:"10,keyasint,omitempty"`

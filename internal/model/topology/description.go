@@ -130,6 +130,7 @@ func describeRecovery(group int, order *Recovery) string {
 	addSentence(order.EarlierCheckpoint != roster.Roster{}, "That state PRECEDES THE CHECKPOINT, and is verified by roster version %d with the member keys %v.",
 		order.EarlierCheckpoint.Version, order.EarlierCheckpoint.Keys)
 	addSentence(order.AllowsNoShares, "Nodes WITHOUT SHARES take it too, so keys with fewer than 4 shares are lost.")
+	addSentence(order.SkipsShareCheck, "The nodes SKIP THE SHARE CHECK, so some keys may need an abandoned node's shares.")
 	addSentence(order.DiscardsUncertified, "The nodes discard their uncertified entries.")
 	return sentence
 }

@@ -28,6 +28,8 @@ type Recovery struct {
 	UsesSnapshot bool `json:"from_snapshot,omitempty"`
 	// AllowsNoShares confirms that a member without shard files has no volume left to mount.
 	AllowsNoShares bool `json:"allow_no_shares,omitempty"`
+	// SkipsShareCheck lets the named members continue although fewer than 4 of them have matching shares of some shard.
+	SkipsShareCheck bool `json:"skip_share_check,omitempty"`
 	// AllowsUnsigned accepts a State that no signature covers, so that its holder may have forged it.
 	AllowsUnsigned bool `json:"allow_unsigned,omitempty"`
 	// EarlierCheckpoint, unless it is zero, verifies State in place of the group's checkpoint.

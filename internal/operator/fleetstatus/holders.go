@@ -1,9 +1,9 @@
 package fleetstatus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -13,46 +13,40 @@ import (
 // ErrTooFewShares is wrapped by the refusal of an order that would abandon a needed share.
 var ErrTooFewShares = errors.New("too few shares")
 
-// checkHolders returns an error unless 4 named members can combine their shares of each shard.
-// The other members may have refreshed it, and their shares are then useless to the recovered log.
-func (g *GroupStatus) checkHolders(named seat.Set) error {
-	for number, logEpoch := range g.listLogEpochs(named) {
-		var holders seat.Set
-		// The log brings an earlier file to its epoch. Later files count only with each other.
-		getEpoch := func(s *recovery.Status) uint64 {
-			if number >= len(s.ShareEpochs) || s.ShareEpochs[number] == 0 {
-				return 0
-			}
-			return max(s.ShareEpochs[number], logEpoch)
-		}
-		for i := range named.All() {
-			epoch := getEpoch(g.Members[i])
-			if matching := named & g.filterMembers(func(s *recovery.Status) bool { return getEpoch(s) == epoch }); epoch != 0 && matching.GetSize() > holders.GetSize() {
-				holders = matching
-			}
-		}
-		if holders.GetSize() < seat.Threshold {
-			return fmt.Errorf("%w: nodes %v lack shares of shard %d that match the others', so its keys need one of nodes %v; start, reconnect or readmit those, or see --allow-no-shares in the runbook",
-				ErrTooFewShares, topology.ListNodes(g.Group, named&^holders), number, topology.ListNodes(g.Group, seat.Full&^named))
-		}
-	}
-	return nil
-}
-
-// listLogEpochs returns the epoch of each shard in the longest named log. If no member runs that log, any file may fit it.
-func (g *GroupStatus) listLogEpochs(named seat.Set) (epochs []uint64) {
+// findJudges returns the named members that run the longest named log. If that is only stored, the members check their shares after the order.
+func (g *GroupStatus) findJudges(named seat.Set) seat.Set {
 	var lastIndex uint64
 	for i := range named.All() {
 		lastIndex = max(lastIndex, g.Members[i].CertifiedIndex)
 	}
-	for i := range named.All() {
-		s := g.Members[i]
-		if s.HasLog && s.CertifiedIndex == lastIndex {
-			return s.LogEpochs
+	return named & g.filterMembers(func(s *recovery.Status) bool { return s.HasLog && s.CertifiedIndex == lastIndex })
+}
+
+// checkHolders returns an error unless 4 members that order names can combine their shares of each shard.
+// Each of judges can veto a holder, because any one's uncertified entries may take effect.
+func (g *GroupStatus) checkHolders(order *topology.Recovery, judges seat.Set) error {
+	named, hasFullSurvey := order.GetNamedSeats(), false
+	var lacking []seat.Set
+	for i := range judges.All() {
+		survey := cmp.Or(g.Members[i].Shares, &recovery.ShareSurvey{})
+		surveyed := survey.FilterSurveyed(order.BootIDs)
+		if awaited := named &^ surveyed &^ g.Members[i].Unreachable; awaited != 0 && !order.DiscardsUncertified {
+			return fmt.Errorf("node %d has not yet checked the shares of nodes %v; repeat the command", topology.ListNodes(g.Group, seat.NewSet(i))[0], topology.ListNodes(g.Group, awaited))
 		}
-		for len(epochs) < len(s.ShareEpochs) {
-			epochs = append(epochs, math.MaxUint64)
+		hasFullSurvey = hasFullSurvey || surveyed == named
+		lacking = append(lacking, make([]seat.Set, max(0, len(survey.Holders)-len(lacking)))...)
+		for number, holders := range survey.Holders {
+			lacking[number] |= surveyed &^ holders
 		}
 	}
-	return epochs
+	if !hasFullSurvey {
+		return fmt.Errorf("none of nodes %v has checked the shares of all of nodes %v; reconnect them, and repeat the command", topology.ListNodes(g.Group, judges), topology.ListNodes(g.Group, named))
+	}
+	for number, seats := range lacking {
+		if (named &^ seats).GetSize() < seat.Threshold {
+			return fmt.Errorf("%w: nodes %v lack shares of shard %d that match the others', so its keys need one of nodes %v; start, reconnect or readmit those, or see --allow-no-shares in the runbook",
+				ErrTooFewShares, topology.ListNodes(g.Group, seats), number, topology.ListNodes(g.Group, seat.Full&^named))
+		}
+	}
+	return nil
 }

@@ -101,10 +101,16 @@ func (g *GroupStatus) PlanRecovery(options RecoveryOptions) (*RecoveryPlan, erro
 		indexes = []uint64{order.State.Index}
 	}
 	order.SharedIndex = slices.Min(indexes)
-	if err := g.checkLaterStates(named, max(slices.Max(indexes), order.State.Index)); err != nil || order.Abandoned == 0 || options.AllowsNoShares {
+	if err := g.checkLaterStates(named, max(slices.Max(indexes), order.State.Index)); err != nil || order.Abandoned == 0 {
 		return plan, err
 	}
-	return plan, g.checkHolders(named)
+	judges := g.findJudges(named)
+	if err := g.checkHolders(order, judges); err != nil && options.AllowsNoShares {
+		order.SkipsShareCheck = true
+	} else if judges != 0 {
+		return plan, err
+	}
+	return plan, nil
 }
 
 // selectMembers returns the members that can continue together, and sets plan.KeyRecovery.

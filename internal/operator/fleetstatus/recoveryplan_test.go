@@ -13,8 +13,9 @@ import (
 // buildGroupStatus returns a group whose first members vote, whose next ones wait for the rest, and whose rest is silent.
 func buildGroupStatus(votingCount, waitingCount int) *GroupStatus {
 	g := &GroupStatus{Group: 1}
+	survey := &recovery.ShareSurvey{BootIDs: [seat.Count]topology.BootID{1, 2, 3, 4, 5, 6, 7}, Holders: []seat.Set{seat.Full}}
 	for index := range votingCount + waitingCount {
-		g.Members[index] = &recovery.Status{BootID: topology.BootID(index + 1), HasLog: true, HasShares: true, CertifiedIndex: 100, IsVoting: index < votingCount}
+		g.Members[index] = &recovery.Status{Shares: survey, BootID: topology.BootID(index + 1), HasLog: true, HasShares: true, CertifiedIndex: 100, IsVoting: index < votingCount}
 		if index >= votingCount {
 			g.Members[index].Reason, g.Members[index].Silent = recovery.ReasonSilentPeers, seat.Full&^(1<<(votingCount+waitingCount)-1)
 		}
@@ -67,9 +68,16 @@ func TestPlanAbandonsVotersWithALongerLogOfAnotherBranch(t *testing.T) {
 
 func TestPlanIsRefusedWithItsCause(t *testing.T) {
 	for expected, modify := range map[string]func(g *GroupStatus){
-		"only nodes [7 8 9] of group 1 can continue": func(g *GroupStatus) { g.Members[3], g.Members[4].IsRefused = nil, true },
-		"the disks of nodes [13] show a later state": func(g *GroupStatus) { g.Members[6] = &recovery.Status{HasLog: true, CertifiedIndex: 101} },
-		"the disks of nodes [9] show a later state":  func(g *GroupStatus) { g.Members[0].LaterShards = seat.NewSet(2) },
+		"only nodes [7 8 9] of group 1 can continue":                   func(g *GroupStatus) { g.Members[3], g.Members[4].IsRefused = nil, true },
+		"the disks of nodes [13] show a later state":                   func(g *GroupStatus) { g.Members[6] = &recovery.Status{HasLog: true, CertifiedIndex: 101} },
+		"the disks of nodes [9] show a later state":                    func(g *GroupStatus) { g.Members[0].LaterShards = seat.NewSet(2) },
+		"node 8 has not yet checked the shares of nodes [7 8 9 10 11]": func(g *GroupStatus) { g.Members[1].Shares = nil },
+		"node 7 has not yet checked the shares of nodes [11]":          func(g *GroupStatus) { g.Members[4].BootID = 99 },
+		"nodes [9 10] lack shares of shard 0": func(g *GroupStatus) {
+			for judge, lacking := range []seat.Index{2, 3} {
+				g.Members[judge].Shares = &recovery.ShareSurvey{BootIDs: g.Members[judge].Shares.BootIDs, Holders: []seat.Set{seat.Full.Without(lacking)}}
+			}
+		},
 		"no member waits": func(g *GroupStatus) {
 			for _, status := range g.Members[:5] {
 				status.Reason = recovery.ReasonNone

@@ -101,19 +101,7 @@ func TestCorruptMemberCannotDestroyAShardInARefresh(t *testing.T) {
 		c.AdvanceTime(5 * time.Second)
 	}
 	c.runOnBothSides(requestRefresh, requestRefresh)
-	honest := append(c.Nodes[:3:3], c.Nodes[4:]...)
-	var shares [seat.Count][]byte
-	for _, node := range honest {
-		shard, err := node.ReadShard(c.keyID.Shard)
-		require.NoError(t, err)
-		shares[node.Seat] = shard.Shares
-	}
-	var maxKeyCount int
-	for members := range seat.Full + 1 {
-		if members.GetSize() == seat.Threshold && !members.Has(3) {
-			maxKeyCount = max(maxKeyCount, countMatchingKeys(t, c.GetCertifiedState().Shards[c.keyID.Shard], shares, members))
-		}
-	}
+	maxKeyCount := c.countKeysWithout(3)
 	testenv.ExpectLimit(t, "Corrupt members destroy a shard in a refresh", func(t require.TestingT) {
 		require.Positive(t, maxKeyCount, "no 4 of the 6 honest members hold shares of the keys")
 	})
