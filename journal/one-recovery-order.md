@@ -66,7 +66,7 @@ Of seeds 1 to 3,000 of `RunForkSeed` at 0ecdbd7, 5 never reached 7 current membe
 | --- | --- | --- |
 | 835, 2760 | Replacements and withdrawals alternate for good. | The seat orders are to be serialized. |
 | 983, 2725 | Each branch has 3 members, and the seventh is a new machine. | A known issue. |
-| 1328 | One seat refreshed on both branches, with a restore and an order between, and was restored again. Each branch kept 3 shares. | A limit. Holding refresh until the abandoned members return would avoid it, and break P7 after every power cut with a dead machine. |
+| 1328 | One seat refreshed on both branches, with a restore and an order between, and was restored again. Each branch kept 3 shares. | A limit. Holding each refresh of 4 until the abandoned members return would avoid it, and break P7 for 4 members. A second model could not refute that. |
 
 With the survey, 2 of 1,297 seeds failed: 282 and 1250, both like 1328. In each, a replacement caused the second branch's refresh. Postponing that early refresh would shorten the time at risk, and prolong the life of the abandoned shares.
 

@@ -85,6 +85,7 @@ func (c *fleetRecoverCommand) Run(ctx context.Context, session *operatorSession)
 	text := fmt.Sprintf("Groups %v continue. They discard their spare keys, and generate new ones once all 7 members run.", confirmation.RecoveredGroups)
 	if len(abandonedNodes) > 0 {
 		text += fmt.Sprintf("\nPending deletions and owner recoveries are suspended until nodes %v return, and end if one of those is replaced.", abandonedNodes)
+		text += "\nThose nodes count as lost disks until they are current or replaced, and a group that loses a fourth can lose its keys."
 	}
 	held := slices.DeleteFunc(slices.Clone(confirmation.RecoveredGroups), func(group int) bool { return !session.Topology.Groups[group].IsSigningHeld })
 	if len(held) > 0 {

@@ -11,8 +11,14 @@ type Tail struct {
 	Entries   []Entry
 }
 
-// GetLastAnchor returns the anchor after the last entry.
-func (t *Tail) GetLastAnchor() Anchor { return listAnchors(t.Certified, t.Entries)[len(t.Entries)] }
+// ListEntriesAfter returns the entries that follow start, and the anchor after the last one. Both are zero if the tail does not pass through start.
+func (t *Tail) ListEntriesAfter(start Anchor) (entries []Entry, last Anchor) {
+	anchors := listAnchors(t.Certified, t.Entries)
+	if i := slices.Index(anchors, start); i >= 0 {
+		return t.Entries[i:], anchors[len(t.Entries)]
+	}
+	return nil, Anchor{}
+}
 
 // IsMoreRecent applies Raft's rule for elections to the ends of two logs.
 func (a Anchor) IsMoreRecent(other Anchor) bool {

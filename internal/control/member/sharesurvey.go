@@ -80,13 +80,13 @@ func (m *Member) selectTail() (entries []grouplog.Entry, last grouplog.Anchor) {
 		return nil, m.GetCertifiedAnchor()
 	}
 	own := m.store.ReadTail()
-	entries, last = own.Entries, own.GetLastAnchor()
+	entries, last = own.ListEntriesAfter(own.Certified)
 	for _, answer := range m.restartCheck.GetAnswers() {
-		if answer == nil || answer.Tail.Certified != own.Certified {
+		if answer == nil {
 			continue
 		}
-		if anchor := answer.Tail.GetLastAnchor(); anchor.IsMoreRecent(last) {
-			entries, last = answer.Tail.Entries, anchor
+		if offered, anchor := answer.Tail.ListEntriesAfter(own.Certified); anchor.IsMoreRecent(last) {
+			entries, last = offered, anchor
 		}
 	}
 	return entries, last
