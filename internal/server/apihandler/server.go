@@ -25,7 +25,7 @@ const (
 // NewServer returns a server for a listener of package connlimit. It closes no idle connection.
 func NewServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return &http.Server{
-		Handler: connlimit.LimitHandler(handler, SlotSize), MaxHeaderBytes: maxHeaderSize, ReadTimeout: IOTimeout, IdleTimeout: -1,
+		Handler: connlimit.LimitHandler(sendTrailersOnly(handler), SlotSize), MaxHeaderBytes: maxHeaderSize, ReadTimeout: IOTimeout, IdleTimeout: -1,
 		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: MaxStreamCount, MaxReadFrameSize: maxFrameSize},
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug), ConnContext: connlimit.AttachConn,
 	}
