@@ -1,4 +1,4 @@
-// Package processors adapts GOMAXPROCS to the load: 1 or 2 while that suffices, and otherwise its value at the start.
+// Package processors adapts GOMAXPROCS to the load: 1 or 2 while that suffices, and otherwise all that the process may use.
 //
 // While a processor is idle, the Go runtime wakes a second thread for every goroutine that becomes
 // runnable, which then spins and sleeps again. With one processor, a hand-off costs no system call.
@@ -7,7 +7,10 @@
 package processors
 
 import (
+	"cmp"
+	"os"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,13 +27,23 @@ const (
 	// More processors run from an excess of minExcess until there is none. maxExcess bounds how long that takes.
 	minExcess = time.Millisecond
 	maxExcess = 25 * time.Millisecond
+	// Beside other busy processes, a saturated processor gets less than loadPercent. So all processors
+	// also run for backlogHoldTime after goroutines have waited in maxBacklogCount samples in a row.
+	maxBacklogCount = 5
+	backlogHoldTime = time.Second
 )
 
-// maxCount is read before anything can change it.
-var maxCount = runtime.GOMAXPROCS(0)
+var (
+	// maxCount is read before anything can change it.
+	maxCount = runtime.GOMAXPROCS(0)
+	// isCountFixed is false if the runtime derives the count from the CPU quota and the affinity, which can change.
+	isCountFixed = os.Getenv("GOMAXPROCS") != ""
+	// currentMaxCount is 0 until all processors have run.
+	currentMaxCount atomic.Int64
+)
 
 // GetMaxCount returns the number of processors that a loaded process uses.
-func GetMaxCount() int { return maxCount }
+func GetMaxCount() int { return cmp.Or(int(currentMaxCount.Load()), maxCount) }
 
 // estimator has a leaky bucket of CPU time for 1 processor, and one for 2.
 type estimator struct {
@@ -40,11 +53,27 @@ type estimator struct {
 		excess       time.Duration
 		isSufficient bool
 	}
+	// backlogCount counts the consecutive samples with waiting goroutines. The last was at backlogUptime.
+	backlogCount               int
+	backlogUptime, holdEndTime time.Duration
+}
+
+// addBacklogSample precedes addSample, once per sampleInterval. After a longer time the process was idle.
+func (e *estimator) addBacklogSample(uptime time.Duration, hasBacklog bool) {
+	if e.backlogCount++; !hasBacklog || uptime-e.backlogUptime > backlogHoldTime {
+		e.backlogCount = 0
+	}
+	if e.backlogUptime = uptime; e.backlogCount >= maxBacklogCount {
+		e.holdEndTime = uptime + backlogHoldTime
+	}
 }
 
 // addSample reports whether getCount has changed. expectedTime is the CPU time of work that is about to start.
 func (e *estimator) addSample(uptime, cpuTime, expectedTime time.Duration) (hasChanged bool) {
 	previousCount := e.getCount()
+	if uptime < e.holdEndTime {
+		expectedTime = maxExcess
+	}
 	for i := range e.buckets {
 		b, capacity := &e.buckets[i], (uptime-e.uptime)/100*loadPercent*time.Duration(i+1)
 		b.excess = min(max(b.excess+cpuTime-e.cpuTime-capacity, expectedTime), maxExcess)
@@ -60,16 +89,17 @@ func (e *estimator) getCount() int {
 			return i + 1
 		}
 	}
-	return maxCount
+	return GetMaxCount()
 }
 
 var (
 	startTime = time.Now()
 	isEnabled atomic.Bool
-	// loadMutex guards load and callCount. resizeMutex orders the changes of GOMAXPROCS.
+	// loadMutex guards load, callCount and backlogSample. resizeMutex orders the changes of GOMAXPROCS.
 	loadMutex, resizeMutex sync.Mutex
 	load                   estimator
 	callCount              uint
+	backlogSample          = []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 )
 
 // EnableAdaptation lets the other functions change GOMAXPROCS, for the rest of the process's life.
@@ -89,7 +119,12 @@ func sampleLoad(expectedTime time.Duration) {
 	loadMutex.Lock()
 	uptime := time.Since(startTime)
 	callCount++
-	hasChanged := (expectedTime > 0 || callCount%sampleCallCount == 0 || uptime-load.uptime >= sampleInterval) && load.addSample(uptime, GetCPUTime(), expectedTime)
+	isDue := uptime-load.backlogUptime >= sampleInterval
+	if isDue {
+		metrics.Read(backlogSample)
+		load.addBacklogSample(uptime, backlogSample[0].Value.Uint64() > 0)
+	}
+	hasChanged := (expectedTime > 0 || callCount%sampleCallCount == 0 || isDue) && load.addSample(uptime, GetCPUTime(), expectedTime)
 	loadMutex.Unlock()
 	if hasChanged {
 		// runtime.GOMAXPROCS waits for the end of a garbage collection, which the caller must not.
@@ -104,7 +139,15 @@ func applyCount() {
 	loadMutex.Lock()
 	count := load.getCount()
 	loadMutex.Unlock()
-	runtime.GOMAXPROCS(count)
+	switch {
+	case count < GetMaxCount():
+		runtime.GOMAXPROCS(count)
+	case isCountFixed:
+		runtime.GOMAXPROCS(maxCount)
+	default:
+		runtime.SetDefaultGOMAXPROCS()
+		currentMaxCount.Store(int64(runtime.GOMAXPROCS(0)))
+	}
 }
 
 // GetCPUTime returns the user and system time of this process. It makes a raw system call, which does not wake the runtime's monitor thread.

@@ -3,6 +3,7 @@ package scheduler
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
@@ -42,18 +43,24 @@ const workerQueueLength = 1 << 15
 // in FIFO order and leaves the runtime's queues short for the network readers.
 type WorkerPool struct {
 	System
-	tasks   chan func()
-	stopped chan struct{}
-	workers sync.WaitGroup
+	tasks       chan func()
+	stopped     chan struct{}
+	workers     sync.WaitGroup
+	workerCount atomic.Int64
 }
 
 // StartWorkerPool starts one worker per CPU. The caller must call StopWorkers.
 func StartWorkerPool() *WorkerPool {
 	pool := &WorkerPool{tasks: make(chan func(), workerQueueLength), stopped: make(chan struct{})}
-	for range processors.GetMaxCount() {
-		pool.workers.Go(pool.runWorker)
-	}
+	pool.addWorkers()
 	return pool
+}
+
+// addWorkers also follows a CPU quota that is raised later.
+func (p *WorkerPool) addWorkers() {
+	for count := p.workerCount.Load(); count < int64(processors.GetMaxCount()) && p.workerCount.CompareAndSwap(count, count+1); count++ {
+		p.workers.Go(p.runWorker)
+	}
 }
 
 func (p *WorkerPool) runWorker() {
@@ -62,6 +69,7 @@ func (p *WorkerPool) runWorker() {
 		case task := <-p.tasks:
 			task()
 			processors.ObserveLoad()
+			p.addWorkers()
 		case <-p.stopped:
 			return
 		}
