@@ -23,10 +23,9 @@ import (
 )
 
 const (
-	// A client that is refused for either limit signs through a member instead.
-	maxConnectionCount          = 1024
-	maxConnectionsPerCredential = 512
-	maxServerUnsentSize         = 128 << 10
+	// A client that is refused at maxConnectionCount signs through a member instead.
+	maxConnectionCount  = 4096
+	maxServerUnsentSize = 128 << 10
 	// maxHeldFrameCount bounds the requests whose replies wait for one write.
 	maxHeldFrameCount = 16
 	// renewalGap separates two requests to renew a connection, so that handshakes take a small part of one core.
@@ -223,23 +222,39 @@ func (s *Server) admitConnection(stream *transport.Stream) (*serverConnection, e
 func (s *Server) addConnection(c *serverConnection) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A connection that must be renewed does not count, or it would keep out its own successor.
-	totalCount, credentialCount := 0, 0
-	for other, mustRenew := range s.connections {
-		if !mustRenew {
-			if totalCount++; other.credential == c.credential {
-				credentialCount++
-			}
-		}
-	}
-	switch {
-	case totalCount >= maxConnectionCount || credentialCount >= maxConnectionsPerCredential:
-		return fmt.Errorf("node %d accepts %d direct connections, and %d per credential", s.config.Node, maxConnectionCount, maxConnectionsPerCredential)
-	case c.GetStartTime().Before(s.current.startTime) || c.GetStartTime().Before(s.pending.startTime):
+	if c.GetStartTime().Before(s.current.startTime) || c.GetStartTime().Before(s.pending.startTime) {
 		return fmt.Errorf("the connection is older than the member key of node %d; connect again", s.config.Node)
+	}
+	if len(s.connections) >= maxConnectionCount && !s.freeConnectionLocked(c.credential.GetID()) {
+		return fmt.Errorf("node %d accepts %d direct connections, and this credential has its share of them", s.config.Node, maxConnectionCount)
 	}
 	s.connections[c] = false
 	return nil
+}
+
+// freeConnectionLocked reports whether a credential may add a connection. At the limit, it closes one of the credential
+// with the most. That must have at least 2 more, or two credentials would displace each other for ever.
+func (s *Server) freeConnectionLocked(credentialID string) bool {
+	counts, totalCount := map[string]int{}, 0
+	var victim *serverConnection
+	for other, mustRenew := range s.connections {
+		// A connection that must be renewed does not count, or it would keep out its own successor.
+		if id := other.credential.GetID(); !mustRenew {
+			totalCount++
+			if counts[id]++; victim == nil || counts[id] > counts[victim.credential.GetID()] {
+				victim = other
+			}
+		}
+	}
+	if totalCount < maxConnectionCount {
+		return true
+	}
+	if counts[victim.credential.GetID()] < counts[credentialID]+2 {
+		return false
+	}
+	delete(s.connections, victim)
+	victim.Close()
+	return true
 }
 
 func (s *Server) removeConnection(c *serverConnection) {
