@@ -347,7 +347,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 	stream, server := g.openStream(), g.servers[0]
 	server.mutex.Lock()
 	var placeholders []*serverConnection
-	for open := slices.Collect(maps.Keys(server.connections))[0]; len(server.connections) < maxConnectionsPerCredential; {
+	for open := slices.Collect(maps.Keys(server.connections))[0]; len(server.connections) < maxConnectionCount; {
 		placeholder := &serverConnection{credential: open.credential}
 		placeholders, server.connections[placeholder] = append(placeholders, placeholder), false
 	}
@@ -356,7 +356,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 	refused.Send(g.buildHello(refused, g.credentialKey, func(*auth.ConnectionClaim) {}))
 	reply, _, err := receiveStatus(refused)
 	require.NoError(t, err)
-	require.Contains(t, reply.Refusal, "per credential")
+	require.Contains(t, reply.Refusal, "has its share")
 	stream.Close()
 	require.Eventually(t, func() bool {
 		server.mutex.Lock()
