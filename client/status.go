@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -87,6 +88,8 @@ type NodeStatus struct {
 	Err error
 	// HasInvalidCertificate reports that Err is this client's refusal of the node's TLS certificate.
 	HasInvalidCertificate bool
+	// HasFailedLookup reports that Err is this client's failure to resolve the node's host name.
+	HasFailedLookup bool
 
 	// Seats is the node's view of the 7 members of its group.
 	Seats []SeatStatus
@@ -245,6 +248,7 @@ func (c *Client) fetchNodeStatus(ctx context.Context, number int, request *auth.
 	response, err := askNode(ctx, c, number, func(ctx context.Context, node *routing.Node) (*dilmunv1.GetStatusResponse, error) {
 		response, err := node.Cluster.GetStatus(ctx, &dilmunv1.GetStatusRequest{Authorization: apiwire.EncodeAuthorization(request)})
 		_, status.HasInvalidCertificate = errors.AsType[*tls.CertificateVerificationError](err)
+		_, status.HasFailedLookup = errors.AsType[*net.DNSError](err)
 		if err == nil && len(response.GetSeats()) != seat.Count {
 			err = apierror.New(apierror.Unavailable, "the status has %d seats, expected %d", len(response.GetSeats()), seat.Count)
 		}

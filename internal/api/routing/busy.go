@@ -15,8 +15,8 @@ func (n *Node) isBusy() bool {
 	return busyTime != nil && time.Since(*busyTime) < DefaultQuorumTimeout
 }
 
-func (n *Node) dialListener(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := n.router.dialNode(ctx, network, address)
+func (n *Node) dialListener(ctx context.Context, _, address string) (net.Conn, error) {
+	connection, err := n.router.dialNode(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@
 package routing
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -18,6 +17,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/network/tcpdial"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
@@ -127,19 +127,32 @@ func (r *Router) CheckOpen() error {
 }
 
 // dialNode returns a connection that ends with the router.
-func (r *Router) dialNode(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := *cmp.Or(r.config.Dialer, &net.Dialer{})
-	dialer.Timeout = connectTimeout
-	connection, err := dialer.DialContext(ctx, network, address)
+func (r *Router) dialNode(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	connection, err := tcpdial.Dial(ctx, r.config.Dialer, address)
 	if err != nil {
 		return nil, err
 	}
+	connection.OnForgotten = r.probeNodes
 	return boundConnection{connection, context.AfterFunc(r.lifetime, func() { connection.Close() })}, nil
 }
 
+// probeNodes tests all connections at once. A NAT forgets many together, and a call would find them one by one.
+func (r *Router) probeNodes() {
+	for _, node := range r.nodes.Range {
+		node.(*Node).startProbe()
+	}
+}
+
 type boundConnection struct {
-	net.Conn
+	*tcpdial.Conn
 	unbind func() bool
+}
+
+func (c boundConnection) Write(data []byte) (int, error) {
+	c.WatchDelivery()
+	return c.Conn.Write(data)
 }
 
 func (c boundConnection) Close() error {

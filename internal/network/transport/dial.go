@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/network/tcpdial"
 )
 
 const (
@@ -114,7 +115,7 @@ func (l *link) dialPeer(address string) error {
 	t := l.transport
 	ctx, cancel := context.WithTimeout(t.ctx, connectTimeout)
 	defer cancel()
-	conn, err := t.config.Dialer.DialContext(ctx, "tcp", address)
+	conn, err := tcpdial.Dial(ctx, t.config.Dialer, address)
 	if err != nil {
 		return err
 	}

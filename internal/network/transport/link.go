@@ -185,6 +185,7 @@ func (l *link) checkConnections() {
 		default:
 			c.queueFrame(nil, l.channel.GetMaxMessageSize())
 			c.socket.flush()
+			c.socket.watchDelivery()
 		}
 	}
 }

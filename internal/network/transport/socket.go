@@ -12,6 +12,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
+	"github.com/dilmun-keyvault/dilmun/internal/network/tcpdial"
 )
 
 const (
@@ -70,6 +71,12 @@ func newSocket(conn net.Conn) (*socket, error) {
 
 // NetConn returns the TCP connection.
 func (s *socket) NetConn() net.Conn { return s.Conn }
+
+func (s *socket) watchDelivery() {
+	if dialed, isDialed := s.Conn.(*tcpdial.Conn); isDialed {
+		dialed.WatchDelivery()
+	}
+}
 
 func (s *socket) startBuffering() {
 	s.mutex.Lock()

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/dilmun-keyvault/dilmun/internal/network/tcpdial"
 )
 
 // ErrBusy is the error of DialStream after connlimit.BusyAlert.
@@ -30,7 +32,7 @@ type Stream struct {
 // DialStream connects and completes the TLS handshake within ctx. Send fails
 // while maxUnsentSize bytes wait for the kernel.
 func DialStream(ctx context.Context, dialer *net.Dialer, address string, config *tls.Config, maxUnsentSize int) (*Stream, error) {
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := tcpdial.Dial(ctx, dialer, address)
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +93,9 @@ func (s *Stream) Receive(maxSize int) ([]byte, error) { return s.reader.readFram
 // SetBeforeRead makes Receive call task whenever it has consumed all that it
 // has read from the kernel. Only the reading goroutine may call it.
 func (s *Stream) SetBeforeRead(task func()) { s.socket.beforeRead = task }
+
+// WatchDelivery is tcpdial.Conn.WatchDelivery for a dialed stream.
+func (s *Stream) WatchDelivery() { s.socket.watchDelivery() }
 
 // CheckReceived reports whether a byte has arrived since the last call.
 func (s *Stream) CheckReceived() bool { return s.socket.hasRead.Swap(false) }

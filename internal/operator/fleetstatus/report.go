@@ -163,6 +163,8 @@ func summarizeNode(status client.NodeStatus, isHidden bool) Node {
 		node.Remedy = fmt.Sprintf("start the node; if its machine or keystore is lost, run `dilmun node replace %d`", node.Node)
 		if status.HasInvalidCertificate {
 			node.Remedy = "the node runs, but this machine refuses its certificate; " + pki.CertificateRemedy
+		} else if status.HasFailedLookup {
+			node.Remedy = "this machine cannot resolve the node's host name; check its nameservers and the DNS record"
 		}
 	}
 	return node

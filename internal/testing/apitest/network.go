@@ -1,6 +1,9 @@
 package apitest
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
 
 // Network is the condition of a node's listener.
 type Network int32
@@ -24,6 +27,14 @@ func (n *Node) SetNetwork(network Network) {
 			return true
 		})
 	}
+}
+
+// ListConnections returns the connections that the node has accepted.
+func (n *Node) ListConnections() (connections []syscall.Conn) {
+	for connection := range n.connections.Range {
+		connections = append(connections, connection.(syscall.Conn))
+	}
+	return connections
 }
 
 type faultyListener struct {

@@ -111,7 +111,7 @@ func (l *link) openConnection() (needsSuccessor <-chan struct{}, err error) {
 	defer cancel()
 	tlsConfig := pki.NewClientConfig(config.Roots, l.node)
 	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{direct.ProtocolName}, true
-	stream, err := transport.DialStream(ctx, cmp.Or(config.Dialer, &net.Dialer{}), address, tlsConfig, maxClientUnsentSize)
+	stream, err := transport.DialStream(ctx, config.Dialer, address, tlsConfig, maxClientUnsentSize)
 	if err != nil {
 		return nil, err
 	}

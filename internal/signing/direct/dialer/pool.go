@@ -100,11 +100,17 @@ func (p *Pool) getGroup(number uint16) *group {
 func (g *group) sendMessage(to seat.Index, m *wire.Message) bool {
 	l := g.links[to]
 	stream := l.stream.Load()
-	// A stream loses nothing, so a probe behind an unanswered message would only add to a slow member's queue.
-	if stream != nil && (m.Kind == wire.KindStart || m.Kind == wire.KindProbe) && l.awaitsAnswer.Swap(true) && m.Kind == wire.KindProbe {
-		return true
+	if stream == nil {
+		return false
 	}
-	return stream != nil && stream.SendEncoding(m.AppendEncoding)
+	if m.Kind == wire.KindStart || m.Kind == wire.KindProbe {
+		defer stream.WatchDelivery()
+		// A stream loses nothing, so a probe behind an unanswered message would only add to a slow member's queue.
+		if l.awaitsAnswer.Swap(true) && m.Kind == wire.KindProbe {
+			return true
+		}
+	}
+	return stream.SendEncoding(m.AppendEncoding)
 }
 
 // Connect returns when one dial of every node has succeeded or failed, or ctx has ended.
