@@ -23,6 +23,8 @@ func (a *Agent) prepareCreation(request *auth.Request) error {
 		request.ExpiresAtMS != 0 && len(request.NewOwnerSignatures) == 0:
 		return apierror.New(apierror.InvalidArgument,
 			"the agent sets batch_size, batch_index, home_group, known_group_count and allow_redirect of a creation itself, and expires_at_ms unless owners sign it; omit them")
+	case request.Import != nil:
+		return apierror.New(apierror.InvalidArgument, "imported is set, but the agent makes the steps of an import itself; call ImportKeys")
 	case request.FindOnly && request.HasGroup:
 		return apierror.New(apierror.InvalidArgument, "find_only selects a key by its scheme and label alone; omit group")
 	}
@@ -47,7 +49,7 @@ func encodeKeys(keys ...Key) []*dilmunv1.Key {
 	for i, key := range keys {
 		messages[i] = &dilmunv1.Key{
 			KeyId: key.ID, Scheme: key.Scheme.String(), PublicKey: key.PublicKey, HasOddY: apiwire.HasOddY(key.Scheme, key.root.PublicKey),
-			Epoch: key.Epoch, State: string(key.State), Owner: key.Owner, OwnerType: string(key.OwnerType),
+			Epoch: key.Epoch, State: string(key.State), Owner: key.Owner, OwnerType: string(key.OwnerType), IsImported: key.IsImported,
 			UnhealedNodes: encodeNodes(key.UnhealedNodes), UnhealedRunningNodes: encodeNodes(key.UnhealedRunningNodes),
 		}
 		if key.IsConfirmed {

@@ -82,16 +82,17 @@ type Client struct {
 
 // session is the state that a Client shares with the results of WithNode.
 type session struct {
-	options       Options
-	operatorKey   roster.Key
-	credentialID  string
-	credentialKey ed25519.PrivateKey
-	seeds         []Seed
-	roots         *pki.Roots
-	router        *routing.Router
-	direct        *dialer.Pool
-	topology      atomic.Pointer[topology.Signed]
-	adoptionMutex sync.Mutex
+	options             Options
+	operatorKey         roster.Key
+	credentialID        string
+	credentialKey       ed25519.PrivateKey
+	seeds               []Seed
+	roots               *pki.Roots
+	router              *routing.Router
+	direct              *dialer.Pool
+	topology            atomic.Pointer[topology.Signed]
+	adoptionMutex       sync.Mutex
+	reservationFailures reservationFailures
 }
 
 // New returns a client for the cluster in profile. It uses the network only if

@@ -36,7 +36,7 @@ func (c *Client) fetchConfirmedKeys(ctx context.Context, request *auth.Request, 
 		NeedsOtherGroups: request.Operation == auth.CreateKey,
 		Send: func(ctx context.Context, node *routing.Node) (routing.Vote[keyReport], error) {
 			messages, attestation, err := send(ctx, node)
-			vote := routing.Vote[keyReport]{Digest: apiwire.DigestKeys(statement, messages), Attestation: attestation}
+			vote := routing.Vote[keyReport]{Digest: apiwire.DigestKeys(statement, messages), Attestation: attestation, Unattested: apiwire.DigestUnattested(messages)}
 			if err == nil {
 				vote.Answer.keys, err = decodeRequestedKeys(request, messages)
 			} else if rejection, attestation := apiwire.DecodeRejection(err); rejection != nil && request.Operation.IsChange() {

@@ -71,6 +71,8 @@ type Key struct {
 	OwnerType OwnerType
 	// Recovery is nil unless a recovery is pending.
 	Recovery *Recovery
+	// IsImported reports that the key comes from ImportKeys, and so has existed whole.
+	IsImported bool
 	// UnhealedNodes is set only by RefreshKey. It lists the nodes that took no part with new keys, so that an earlier copy
 	// of them still gives their shares. UnhealedRunningNodes lists those of them that are not down or refused.
 	UnhealedNodes, UnhealedRunningNodes []int
@@ -109,7 +111,8 @@ func decodeKeys(group uint16, messages []*dilmunv1.Key) ([]Key, error) {
 			ID: message.GetKeyId(), Scheme: id.Scheme, PublicKey: id.Scheme.FormatPublicKey(compressed),
 			Epoch: message.GetEpoch(), State: KeyState(message.GetState()), Owner: message.GetOwner(), OwnerType: auth.Owner(message.GetOwner()).GetType(),
 			UnhealedNodes: decodeNodes(group, message.GetUnhealedNodes()), UnhealedRunningNodes: decodeNodes(group, message.GetUnhealedRunningNodes()),
-			root: walletkey.Root{Scheme: id.Scheme, PublicKey: compressed, ChainCode: message.GetChainCode()},
+			IsImported: message.GetIsImported(),
+			root:       walletkey.Root{Scheme: id.Scheme, PublicKey: compressed, ChainCode: message.GetChainCode()},
 		}
 		if len(message.GetPendingOwner()) > 0 {
 			keys[i].Recovery = &Recovery{Owner: message.GetPendingOwner(), RecoverAt: time.UnixMilli(message.GetRecoverAtMs())}

@@ -22,7 +22,7 @@ type credentialCommand struct {
 
 type credentialAddCommand struct {
 	ID              string        `arg:"" help:"A name for the credential."`
-	Roles           []string      `name:"role" required:"" placeholder:"ROLE" help:"Roles, separated by commas: create, sign, read, operate, monitor."`
+	Roles           []string      `name:"role" required:"" placeholder:"ROLE" help:"Roles, separated by commas: create, sign, read, operate, import, monitor."`
 	RateLimit       int           `placeholder:"N" help:"Requests per second that each node accepts. The default is unlimited."`
 	OutputDirectory string        `name:"out" required:"" type:"path" placeholder:"DIR" help:"A new directory for the client's profile and key."`
 	PublicKey       publicKeyFlag `placeholder:"HEX|FILE" help:"Authorize this Ed25519 key, and make none. The client adds its private key to the directory as credential.key."`
@@ -138,7 +138,7 @@ func (credentialListCommand) Run(ctx context.Context, app *application, sdk *cli
 		return err
 	}
 	for _, credential := range signed.Credentials {
-		credential.Roles, credential.IsMonitor = credential.ListRoles(), false
+		credential.Roles, credential.IsMonitor, credential.IsImporter = credential.ListRoles(), false, false
 		limit := "no rate limit"
 		if credential.RateLimit > 0 {
 			limit = fmt.Sprintf("%d requests/s per node", credential.RateLimit)

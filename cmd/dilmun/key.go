@@ -13,6 +13,7 @@ import (
 
 type keyCommand struct {
 	Create         keyCreateCommand         `cmd:"" help:"Create keys."`
+	Import         keyImportCommand         `cmd:"" help:"Import existing private keys, which keep their addresses."`
 	Get            keyOperationCommand      `cmd:"" help:"Show a key."`
 	Find           keyFindCommand           `cmd:"" help:"Show the key that has a label."`
 	Derive         keyDeriveCommand         `cmd:"" help:"Show the public key, addresses and xpub of a derived or Taproot key."`

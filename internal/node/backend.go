@@ -9,6 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/importshare"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
@@ -125,6 +126,12 @@ func (b backend) ListRosterLinks(ctx context.Context, afterVersion uint64) ([]ro
 
 func (b backend) ProveRoster(ctx context.Context, memberKey roster.Key) (*rosterproof.Part, error) {
 	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(*rosterproof.Part, error)) { finish(plane.ProveRoster(memberKey)) })
+}
+
+func (b backend) ReleaseShares(ctx context.Context, request *auth.Request, attestations *roster.Signatures) (*importshare.Release, error) {
+	return callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(*importshare.Release, error)) {
+		finish(plane.ReleaseShares(request, attestations))
+	})
 }
 
 func (b backend) Attest(ctx context.Context, digest [32]byte) (uint64, []byte, error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/importshare"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -46,6 +47,7 @@ type controlPlane interface {
 	SyncTopology() (topology.Receipt, error)
 	ListRosterLinks(afterVersion uint64) ([]roster.Link, error)
 	ProveRoster(memberKey roster.Key) (*rosterproof.Part, error)
+	ReleaseShares(*auth.Request, *roster.Signatures) (*importshare.Release, error)
 	Attest(digest [32]byte) (rosterVersion uint64, signature []byte, err error)
 	// Shutdown closes the member and its stores. cause is the error that Flush returned, or nil.
 	Shutdown(cause error)

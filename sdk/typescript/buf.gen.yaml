@@ -3,7 +3,7 @@ version: v2
 clean: true
 inputs:
   - directory: ../../api
-    exclude_paths: [../../api/dilmun/v1/placement.proto, ../../api/dilmun/v1/cluster.proto]
+    exclude_paths: [../../api/dilmun/v1/placement.proto, ../../api/dilmun/v1/cluster.proto, ../../api/dilmun/v1/import.proto]
 plugins:
   - local: protoc-gen-es
     out: src/generated

@@ -431,6 +431,258 @@ func (x *ReadKeyResponse) GetIsConfirmed() bool {
 	return false
 }
 
+type ImportKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 4,096.
+	Inputs        []*ImportInput `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportKeysRequest) Reset() {
+	*x = ImportKeysRequest{}
+	mi := &file_dilmun_v1_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportKeysRequest) ProtoMessage() {}
+
+func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportKeysRequest.ProtoReflect.Descriptor instead.
+func (*ImportKeysRequest) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ImportKeysRequest) GetInputs() []*ImportInput {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
+// ImportInput has the fields of a line of `dilmun key import`, which docs/wallets.md describes.
+type ImportInput struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scheme        string                 `protobuf:"bytes,1,opt,name=scheme,proto3" json:"scheme,omitempty"`
+	PrivateKey    string                 `protobuf:"bytes,2,opt,name=private_key,json=privateKey,proto3" json:"private_key,omitempty"`
+	Label         string                 `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
+	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	Passphrase    string                 `protobuf:"bytes,5,opt,name=passphrase,proto3" json:"passphrase,omitempty"`
+	ChainCode     []byte                 `protobuf:"bytes,6,opt,name=chain_code,json=chainCode,proto3" json:"chain_code,omitempty"`
+	Owner         []byte                 `protobuf:"bytes,7,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	OwnerType     string                 `protobuf:"bytes,8,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportInput) Reset() {
+	*x = ImportInput{}
+	mi := &file_dilmun_v1_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportInput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportInput) ProtoMessage() {}
+
+func (x *ImportInput) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportInput.ProtoReflect.Descriptor instead.
+func (*ImportInput) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ImportInput) GetScheme() string {
+	if x != nil {
+		return x.Scheme
+	}
+	return ""
+}
+
+func (x *ImportInput) GetPrivateKey() string {
+	if x != nil {
+		return x.PrivateKey
+	}
+	return ""
+}
+
+func (x *ImportInput) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *ImportInput) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ImportInput) GetPassphrase() string {
+	if x != nil {
+		return x.Passphrase
+	}
+	return ""
+}
+
+func (x *ImportInput) GetChainCode() []byte {
+	if x != nil {
+		return x.ChainCode
+	}
+	return nil
+}
+
+func (x *ImportInput) GetOwner() []byte {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *ImportInput) GetOwnerType() string {
+	if x != nil {
+		return x.OwnerType
+	}
+	return ""
+}
+
+type ImportKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One result per input, in the same order.
+	Results       []*ImportResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportKeysResponse) Reset() {
+	*x = ImportKeysResponse{}
+	mi := &file_dilmun_v1_agent_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportKeysResponse) ProtoMessage() {}
+
+func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_agent_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportKeysResponse.ProtoReflect.Descriptor instead.
+func (*ImportKeysResponse) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_agent_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ImportKeysResponse) GetResults() []*ImportResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// ImportResult has either key, or error and error_message.
+type ImportResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Error         *ErrorDetail           `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	ErrorMessage  string                 `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportResult) Reset() {
+	*x = ImportResult{}
+	mi := &file_dilmun_v1_agent_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportResult) ProtoMessage() {}
+
+func (x *ImportResult) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_agent_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
+func (*ImportResult) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_agent_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ImportResult) GetKey() *Key {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ImportResult) GetError() *ErrorDetail {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *ImportResult) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
 var File_dilmun_v1_agent_proto protoreflect.FileDescriptor
 
 const file_dilmun_v1_agent_proto_rawDesc = "" +
@@ -461,12 +713,37 @@ const file_dilmun_v1_agent_proto_rawDesc = "" +
 	"\x0ebitcoin_prefix\x18\x03 \x01(\tR\rbitcoinPrefix\"V\n" +
 	"\x0fReadKeyResponse\x12 \n" +
 	"\x03key\x18\x01 \x01(\v2\x0e.dilmun.v1.KeyR\x03key\x12!\n" +
-	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed2\xb5\x02\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"C\n" +
+	"\x11ImportKeysRequest\x12.\n" +
+	"\x06inputs\x18\x01 \x03(\v2\x16.dilmun.v1.ImportInputR\x06inputs\"\xf3\x01\n" +
+	"\vImportInput\x12\x16\n" +
+	"\x06scheme\x18\x01 \x01(\tR\x06scheme\x12\x1f\n" +
+	"\vprivate_key\x18\x02 \x01(\tR\n" +
+	"privateKey\x12\x14\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\tR\x04path\x12\x1e\n" +
+	"\n" +
+	"passphrase\x18\x05 \x01(\tR\n" +
+	"passphrase\x12\x1d\n" +
+	"\n" +
+	"chain_code\x18\x06 \x01(\fR\tchainCode\x12\x19\n" +
+	"\x05owner\x18\a \x01(\fH\x00R\x05owner\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"owner_type\x18\b \x01(\tR\townerTypeB\b\n" +
+	"\x06_owner\"G\n" +
+	"\x12ImportKeysResponse\x121\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.dilmun.v1.ImportResultR\aresults\"\x83\x01\n" +
+	"\fImportResult\x12 \n" +
+	"\x03key\x18\x01 \x01(\v2\x0e.dilmun.v1.KeyR\x03key\x12,\n" +
+	"\x05error\x18\x02 \x01(\v2\x16.dilmun.v1.ErrorDetailR\x05error\x12#\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage2\x80\x03\n" +
 	"\fAgentService\x12L\n" +
 	"\vGetIdentity\x12\x1d.dilmun.v1.GetIdentityRequest\x1a\x1e.dilmun.v1.GetIdentityResponse\x12U\n" +
 	"\x0eBuildStatement\x12 .dilmun.v1.BuildStatementRequest\x1a!.dilmun.v1.BuildStatementResponse\x12?\n" +
 	"\aFindKey\x12\x19.dilmun.v1.FindKeyRequest\x1a\x19.dilmun.v1.GetKeyResponse\x12?\n" +
-	"\aReadKey\x12\x18.dilmun.v1.GetKeyRequest\x1a\x1a.dilmun.v1.ReadKeyResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
+	"\aReadKey\x12\x18.dilmun.v1.GetKeyRequest\x1a\x1a.dilmun.v1.ReadKeyResponse\x12I\n" +
+	"\n" +
+	"ImportKeys\x12\x1c.dilmun.v1.ImportKeysRequest\x1a\x1d.dilmun.v1.ImportKeysResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
 
 var (
 	file_dilmun_v1_agent_proto_rawDescOnce sync.Once
@@ -480,7 +757,7 @@ func file_dilmun_v1_agent_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_agent_proto_rawDescData
 }
 
-var file_dilmun_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_dilmun_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_dilmun_v1_agent_proto_goTypes = []any{
 	(*GetIdentityRequest)(nil),     // 0: dilmun.v1.GetIdentityRequest
 	(*GetIdentityResponse)(nil),    // 1: dilmun.v1.GetIdentityResponse
@@ -488,36 +765,47 @@ var file_dilmun_v1_agent_proto_goTypes = []any{
 	(*BuildStatementResponse)(nil), // 3: dilmun.v1.BuildStatementResponse
 	(*FindKeyRequest)(nil),         // 4: dilmun.v1.FindKeyRequest
 	(*ReadKeyResponse)(nil),        // 5: dilmun.v1.ReadKeyResponse
-	(*SignRequest)(nil),            // 6: dilmun.v1.SignRequest
-	(*UpdateKeyRequest)(nil),       // 7: dilmun.v1.UpdateKeyRequest
-	(*CreateKeysRequest)(nil),      // 8: dilmun.v1.CreateKeysRequest
-	(*Authorization)(nil),          // 9: dilmun.v1.Authorization
-	(*Key)(nil),                    // 10: dilmun.v1.Key
-	(*GetKeyRequest)(nil),          // 11: dilmun.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),         // 12: dilmun.v1.GetKeyResponse
+	(*ImportKeysRequest)(nil),      // 6: dilmun.v1.ImportKeysRequest
+	(*ImportInput)(nil),            // 7: dilmun.v1.ImportInput
+	(*ImportKeysResponse)(nil),     // 8: dilmun.v1.ImportKeysResponse
+	(*ImportResult)(nil),           // 9: dilmun.v1.ImportResult
+	(*SignRequest)(nil),            // 10: dilmun.v1.SignRequest
+	(*UpdateKeyRequest)(nil),       // 11: dilmun.v1.UpdateKeyRequest
+	(*CreateKeysRequest)(nil),      // 12: dilmun.v1.CreateKeysRequest
+	(*Authorization)(nil),          // 13: dilmun.v1.Authorization
+	(*Key)(nil),                    // 14: dilmun.v1.Key
+	(*ErrorDetail)(nil),            // 15: dilmun.v1.ErrorDetail
+	(*GetKeyRequest)(nil),          // 16: dilmun.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),         // 17: dilmun.v1.GetKeyResponse
 }
 var file_dilmun_v1_agent_proto_depIdxs = []int32{
-	6,  // 0: dilmun.v1.BuildStatementRequest.sign:type_name -> dilmun.v1.SignRequest
-	7,  // 1: dilmun.v1.BuildStatementRequest.schedule_deletion:type_name -> dilmun.v1.UpdateKeyRequest
-	7,  // 2: dilmun.v1.BuildStatementRequest.set_owner:type_name -> dilmun.v1.UpdateKeyRequest
-	7,  // 3: dilmun.v1.BuildStatementRequest.start_recovery:type_name -> dilmun.v1.UpdateKeyRequest
-	7,  // 4: dilmun.v1.BuildStatementRequest.cancel_recovery:type_name -> dilmun.v1.UpdateKeyRequest
-	8,  // 5: dilmun.v1.BuildStatementRequest.create_keys:type_name -> dilmun.v1.CreateKeysRequest
-	9,  // 6: dilmun.v1.BuildStatementResponse.authorization:type_name -> dilmun.v1.Authorization
-	10, // 7: dilmun.v1.ReadKeyResponse.key:type_name -> dilmun.v1.Key
-	0,  // 8: dilmun.v1.AgentService.GetIdentity:input_type -> dilmun.v1.GetIdentityRequest
-	2,  // 9: dilmun.v1.AgentService.BuildStatement:input_type -> dilmun.v1.BuildStatementRequest
-	4,  // 10: dilmun.v1.AgentService.FindKey:input_type -> dilmun.v1.FindKeyRequest
-	11, // 11: dilmun.v1.AgentService.ReadKey:input_type -> dilmun.v1.GetKeyRequest
-	1,  // 12: dilmun.v1.AgentService.GetIdentity:output_type -> dilmun.v1.GetIdentityResponse
-	3,  // 13: dilmun.v1.AgentService.BuildStatement:output_type -> dilmun.v1.BuildStatementResponse
-	12, // 14: dilmun.v1.AgentService.FindKey:output_type -> dilmun.v1.GetKeyResponse
-	5,  // 15: dilmun.v1.AgentService.ReadKey:output_type -> dilmun.v1.ReadKeyResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 0: dilmun.v1.BuildStatementRequest.sign:type_name -> dilmun.v1.SignRequest
+	11, // 1: dilmun.v1.BuildStatementRequest.schedule_deletion:type_name -> dilmun.v1.UpdateKeyRequest
+	11, // 2: dilmun.v1.BuildStatementRequest.set_owner:type_name -> dilmun.v1.UpdateKeyRequest
+	11, // 3: dilmun.v1.BuildStatementRequest.start_recovery:type_name -> dilmun.v1.UpdateKeyRequest
+	11, // 4: dilmun.v1.BuildStatementRequest.cancel_recovery:type_name -> dilmun.v1.UpdateKeyRequest
+	12, // 5: dilmun.v1.BuildStatementRequest.create_keys:type_name -> dilmun.v1.CreateKeysRequest
+	13, // 6: dilmun.v1.BuildStatementResponse.authorization:type_name -> dilmun.v1.Authorization
+	14, // 7: dilmun.v1.ReadKeyResponse.key:type_name -> dilmun.v1.Key
+	7,  // 8: dilmun.v1.ImportKeysRequest.inputs:type_name -> dilmun.v1.ImportInput
+	9,  // 9: dilmun.v1.ImportKeysResponse.results:type_name -> dilmun.v1.ImportResult
+	14, // 10: dilmun.v1.ImportResult.key:type_name -> dilmun.v1.Key
+	15, // 11: dilmun.v1.ImportResult.error:type_name -> dilmun.v1.ErrorDetail
+	0,  // 12: dilmun.v1.AgentService.GetIdentity:input_type -> dilmun.v1.GetIdentityRequest
+	2,  // 13: dilmun.v1.AgentService.BuildStatement:input_type -> dilmun.v1.BuildStatementRequest
+	4,  // 14: dilmun.v1.AgentService.FindKey:input_type -> dilmun.v1.FindKeyRequest
+	16, // 15: dilmun.v1.AgentService.ReadKey:input_type -> dilmun.v1.GetKeyRequest
+	6,  // 16: dilmun.v1.AgentService.ImportKeys:input_type -> dilmun.v1.ImportKeysRequest
+	1,  // 17: dilmun.v1.AgentService.GetIdentity:output_type -> dilmun.v1.GetIdentityResponse
+	3,  // 18: dilmun.v1.AgentService.BuildStatement:output_type -> dilmun.v1.BuildStatementResponse
+	17, // 19: dilmun.v1.AgentService.FindKey:output_type -> dilmun.v1.GetKeyResponse
+	5,  // 20: dilmun.v1.AgentService.ReadKey:output_type -> dilmun.v1.ReadKeyResponse
+	8,  // 21: dilmun.v1.AgentService.ImportKeys:output_type -> dilmun.v1.ImportKeysResponse
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_agent_proto_init() }
@@ -534,13 +822,14 @@ func file_dilmun_v1_agent_proto_init() {
 		(*BuildStatementRequest_CancelRecovery)(nil),
 		(*BuildStatementRequest_CreateKeys)(nil),
 	}
+	file_dilmun_v1_agent_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_agent_proto_rawDesc), len(file_dilmun_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -229,8 +229,10 @@ type Key struct {
 	UnhealedNodes []uint32 `protobuf:"varint,13,rep,packed,name=unhealed_nodes,json=unhealedNodes,proto3" json:"unhealed_nodes,omitempty"`
 	// Those of unhealed_nodes that are not down or refused, such as one whose disk has stalled.
 	UnhealedRunningNodes []uint32 `protobuf:"varint,14,rep,packed,name=unhealed_running_nodes,json=unhealedRunningNodes,proto3" json:"unhealed_running_nodes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Whether the key was imported, and so has existed whole. No attestation covers it.
+	IsImported    bool `protobuf:"varint,15,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Key) Reset() {
@@ -361,6 +363,13 @@ func (x *Key) GetUnhealedRunningNodes() []uint32 {
 	return nil
 }
 
+func (x *Key) GetIsImported() bool {
+	if x != nil {
+		return x.IsImported
+	}
+	return false
+}
+
 // Attestation is a member's signature of the keys in a response or of a rejection, bound to the request.
 type Attestation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -449,7 +458,9 @@ type CreateKeysRequest struct {
 	// If the label is unused and the request ID names a key, that key gets the label.
 	Label string `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`
 	// Returns the key with the label, or "key_not_found", and creates none. It needs the role "read", and not "create".
-	FindOnly      bool `protobuf:"varint,21,opt,name=find_only,json=findOnly,proto3" json:"find_only,omitempty"`
+	FindOnly bool `protobuf:"varint,21,opt,name=find_only,json=findOnly,proto3" json:"find_only,omitempty"`
+	// Adopts an existing key under label. It needs the role "import", and no other.
+	Imported      *Import `protobuf:"bytes,22,opt,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +586,103 @@ func (x *CreateKeysRequest) GetFindOnly() bool {
 	return false
 }
 
+func (x *CreateKeysRequest) GetImported() *Import {
+	if x != nil {
+		return x.Imported
+	}
+	return nil
+}
+
+// Import is the second step of an import, after ImportService.ReserveImport. With find_only it has only
+// public_key and chain_code, and the lookup gives "conflict" unless those and the first owner match.
+type Import struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The compressed point, also for BIP-340.
+	PublicKey []byte `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Empty if the group derives one.
+	ChainCode []byte `protobuf:"bytes,2,opt,name=chain_code,json=chainCode,proto3" json:"chain_code,omitempty"`
+	Shard     uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Slot      uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The private key minus that of the slot.
+	Tweak []byte `protobuf:"bytes,5,opt,name=tweak,proto3" json:"tweak,omitempty"`
+	// A proof of knowledge of the private key, bound to the request.
+	Proof         []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_dilmun_v1_keys_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_keys_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Import) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *Import) GetChainCode() []byte {
+	if x != nil {
+		return x.ChainCode
+	}
+	return nil
+}
+
+func (x *Import) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Import) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Import) GetTweak() []byte {
+	if x != nil {
+		return x.Tweak
+	}
+	return nil
+}
+
+func (x *Import) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type CreateKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if a direct request with batch_size must go to the members of group.
@@ -588,7 +696,7 @@ type CreateKeysResponse struct {
 
 func (x *CreateKeysResponse) Reset() {
 	*x = CreateKeysResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[5]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +708,7 @@ func (x *CreateKeysResponse) String() string {
 func (*CreateKeysResponse) ProtoMessage() {}
 
 func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[5]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +721,7 @@ func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{5}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateKeysResponse) GetKeys() []*Key {
@@ -649,7 +757,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[6]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +769,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[6]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +782,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{6}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetKeyRequest) GetAuthorization() *Authorization {
@@ -713,7 +821,7 @@ type GetKeyResponse struct {
 
 func (x *GetKeyResponse) Reset() {
 	*x = GetKeyResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[7]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +833,7 @@ func (x *GetKeyResponse) String() string {
 func (*GetKeyResponse) ProtoMessage() {}
 
 func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[7]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +846,7 @@ func (x *GetKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{7}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetKeyResponse) GetKey() *Key {
@@ -783,7 +891,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[8]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +903,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[8]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +916,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{8}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListKeysRequest) GetAuthorization() *Authorization {
@@ -850,7 +958,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[9]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +970,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[9]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +983,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{9}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -910,7 +1018,7 @@ type SignRequest struct {
 
 func (x *SignRequest) Reset() {
 	*x = SignRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[10]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1030,7 @@ func (x *SignRequest) String() string {
 func (*SignRequest) ProtoMessage() {}
 
 func (x *SignRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[10]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1043,7 @@ func (x *SignRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignRequest.ProtoReflect.Descriptor instead.
 func (*SignRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{10}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SignRequest) GetAuthorization() *Authorization {
@@ -1001,7 +1109,7 @@ type SignResponse struct {
 
 func (x *SignResponse) Reset() {
 	*x = SignResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[11]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1121,7 @@ func (x *SignResponse) String() string {
 func (*SignResponse) ProtoMessage() {}
 
 func (x *SignResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[11]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1134,7 @@ func (x *SignResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignResponse.ProtoReflect.Descriptor instead.
 func (*SignResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{11}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignResponse) GetSignature() []byte {
@@ -1088,7 +1196,7 @@ type SignBatchRequest struct {
 
 func (x *SignBatchRequest) Reset() {
 	*x = SignBatchRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[12]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1208,7 @@ func (x *SignBatchRequest) String() string {
 func (*SignBatchRequest) ProtoMessage() {}
 
 func (x *SignBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[12]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1221,7 @@ func (x *SignBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignBatchRequest.ProtoReflect.Descriptor instead.
 func (*SignBatchRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{12}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SignBatchRequest) GetRequests() []*SignRequest {
@@ -1133,7 +1241,7 @@ type SignBatchResponse struct {
 
 func (x *SignBatchResponse) Reset() {
 	*x = SignBatchResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[13]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1253,7 @@ func (x *SignBatchResponse) String() string {
 func (*SignBatchResponse) ProtoMessage() {}
 
 func (x *SignBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[13]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1266,7 @@ func (x *SignBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignBatchResponse.ProtoReflect.Descriptor instead.
 func (*SignBatchResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{13}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SignBatchResponse) GetResults() []*SignResult {
@@ -1180,7 +1288,7 @@ type SignResult struct {
 
 func (x *SignResult) Reset() {
 	*x = SignResult{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[14]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1300,7 @@ func (x *SignResult) String() string {
 func (*SignResult) ProtoMessage() {}
 
 func (x *SignResult) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[14]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1313,7 @@ func (x *SignResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignResult.ProtoReflect.Descriptor instead.
 func (*SignResult) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{14}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SignResult) GetResponse() *SignResponse {
@@ -1247,7 +1355,7 @@ type UpdateKeyRequest struct {
 
 func (x *UpdateKeyRequest) Reset() {
 	*x = UpdateKeyRequest{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[15]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1367,7 @@ func (x *UpdateKeyRequest) String() string {
 func (*UpdateKeyRequest) ProtoMessage() {}
 
 func (x *UpdateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[15]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1380,7 @@ func (x *UpdateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateKeyRequest.ProtoReflect.Descriptor instead.
 func (*UpdateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{15}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateKeyRequest) GetAuthorization() *Authorization {
@@ -1327,7 +1435,7 @@ type UpdateKeyResponse struct {
 
 func (x *UpdateKeyResponse) Reset() {
 	*x = UpdateKeyResponse{}
-	mi := &file_dilmun_v1_keys_proto_msgTypes[16]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1447,7 @@ func (x *UpdateKeyResponse) String() string {
 func (*UpdateKeyResponse) ProtoMessage() {}
 
 func (x *UpdateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_dilmun_v1_keys_proto_msgTypes[16]
+	mi := &file_dilmun_v1_keys_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1460,7 @@ func (x *UpdateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateKeyResponse.ProtoReflect.Descriptor instead.
 func (*UpdateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{16}
+	return file_dilmun_v1_keys_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateKeyResponse) GetKey() *Key {
@@ -1387,7 +1495,7 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x128\n" +
 	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\xb7\x03\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\xd8\x03\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\tR\x06scheme\x12\x1d\n" +
@@ -1407,11 +1515,13 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\rpending_owner\x18\v \x01(\fR\fpendingOwner\x12\"\n" +
 	"\rrecover_at_ms\x18\f \x01(\x03R\vrecoverAtMs\x12%\n" +
 	"\x0eunhealed_nodes\x18\r \x03(\rR\runhealedNodes\x124\n" +
-	"\x16unhealed_running_nodes\x18\x0e \x03(\rR\x14unhealedRunningNodes\"f\n" +
+	"\x16unhealed_running_nodes\x18\x0e \x03(\rR\x14unhealedRunningNodes\x12\x1f\n" +
+	"\vis_imported\x18\x0f \x01(\bR\n" +
+	"isImported\"f\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd4\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x83\x04\n" +
 	"\x11CreateKeysRequest\x12>\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x16\n" +
@@ -1430,9 +1540,19 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	" \x01(\rH\x01R\thomeGroup\x88\x01\x01\x12*\n" +
 	"\x11known_group_count\x18\v \x01(\rR\x0fknownGroupCount\x12\x14\n" +
 	"\x05label\x18\x14 \x01(\tR\x05label\x12\x1b\n" +
-	"\tfind_only\x18\x15 \x01(\bR\bfindOnlyB\b\n" +
+	"\tfind_only\x18\x15 \x01(\bR\bfindOnly\x12-\n" +
+	"\bimported\x18\x16 \x01(\v2\x11.dilmun.v1.ImportR\bimportedB\b\n" +
 	"\x06_groupB\r\n" +
-	"\v_home_group\"\x88\x01\n" +
+	"\v_home_group\"\x9c\x01\n" +
+	"\x06Import\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
+	"\n" +
+	"chain_code\x18\x02 \x01(\fR\tchainCode\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x14\n" +
+	"\x05tweak\x18\x05 \x01(\fR\x05tweak\x12\x14\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\"\x88\x01\n" +
 	"\x12CreateKeysResponse\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.dilmun.v1.KeyR\x04keys\x128\n" +
 	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12\x14\n" +
@@ -1527,77 +1647,79 @@ func file_dilmun_v1_keys_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_keys_proto_rawDescData
 }
 
-var file_dilmun_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_dilmun_v1_keys_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_dilmun_v1_keys_proto_goTypes = []any{
 	(*Authorization)(nil),      // 0: dilmun.v1.Authorization
 	(*ErrorDetail)(nil),        // 1: dilmun.v1.ErrorDetail
 	(*Key)(nil),                // 2: dilmun.v1.Key
 	(*Attestation)(nil),        // 3: dilmun.v1.Attestation
 	(*CreateKeysRequest)(nil),  // 4: dilmun.v1.CreateKeysRequest
-	(*CreateKeysResponse)(nil), // 5: dilmun.v1.CreateKeysResponse
-	(*GetKeyRequest)(nil),      // 6: dilmun.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),     // 7: dilmun.v1.GetKeyResponse
-	(*ListKeysRequest)(nil),    // 8: dilmun.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),   // 9: dilmun.v1.ListKeysResponse
-	(*SignRequest)(nil),        // 10: dilmun.v1.SignRequest
-	(*SignResponse)(nil),       // 11: dilmun.v1.SignResponse
-	(*SignBatchRequest)(nil),   // 12: dilmun.v1.SignBatchRequest
-	(*SignBatchResponse)(nil),  // 13: dilmun.v1.SignBatchResponse
-	(*SignResult)(nil),         // 14: dilmun.v1.SignResult
-	(*UpdateKeyRequest)(nil),   // 15: dilmun.v1.UpdateKeyRequest
-	(*UpdateKeyResponse)(nil),  // 16: dilmun.v1.UpdateKeyResponse
-	nil,                        // 17: dilmun.v1.GetKeyResponse.AddressesEntry
+	(*Import)(nil),             // 5: dilmun.v1.Import
+	(*CreateKeysResponse)(nil), // 6: dilmun.v1.CreateKeysResponse
+	(*GetKeyRequest)(nil),      // 7: dilmun.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),     // 8: dilmun.v1.GetKeyResponse
+	(*ListKeysRequest)(nil),    // 9: dilmun.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),   // 10: dilmun.v1.ListKeysResponse
+	(*SignRequest)(nil),        // 11: dilmun.v1.SignRequest
+	(*SignResponse)(nil),       // 12: dilmun.v1.SignResponse
+	(*SignBatchRequest)(nil),   // 13: dilmun.v1.SignBatchRequest
+	(*SignBatchResponse)(nil),  // 14: dilmun.v1.SignBatchResponse
+	(*SignResult)(nil),         // 15: dilmun.v1.SignResult
+	(*UpdateKeyRequest)(nil),   // 16: dilmun.v1.UpdateKeyRequest
+	(*UpdateKeyResponse)(nil),  // 17: dilmun.v1.UpdateKeyResponse
+	nil,                        // 18: dilmun.v1.GetKeyResponse.AddressesEntry
 }
 var file_dilmun_v1_keys_proto_depIdxs = []int32{
 	3,  // 0: dilmun.v1.ErrorDetail.attestation:type_name -> dilmun.v1.Attestation
 	0,  // 1: dilmun.v1.CreateKeysRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 2: dilmun.v1.CreateKeysResponse.keys:type_name -> dilmun.v1.Key
-	3,  // 3: dilmun.v1.CreateKeysResponse.attestation:type_name -> dilmun.v1.Attestation
-	0,  // 4: dilmun.v1.GetKeyRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 5: dilmun.v1.GetKeyResponse.key:type_name -> dilmun.v1.Key
-	3,  // 6: dilmun.v1.GetKeyResponse.attestation:type_name -> dilmun.v1.Attestation
-	17, // 7: dilmun.v1.GetKeyResponse.addresses:type_name -> dilmun.v1.GetKeyResponse.AddressesEntry
-	0,  // 8: dilmun.v1.ListKeysRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 9: dilmun.v1.ListKeysResponse.keys:type_name -> dilmun.v1.Key
-	0,  // 10: dilmun.v1.SignRequest.authorization:type_name -> dilmun.v1.Authorization
-	10, // 11: dilmun.v1.SignBatchRequest.requests:type_name -> dilmun.v1.SignRequest
-	14, // 12: dilmun.v1.SignBatchResponse.results:type_name -> dilmun.v1.SignResult
-	11, // 13: dilmun.v1.SignResult.response:type_name -> dilmun.v1.SignResponse
-	1,  // 14: dilmun.v1.SignResult.error:type_name -> dilmun.v1.ErrorDetail
-	0,  // 15: dilmun.v1.UpdateKeyRequest.authorization:type_name -> dilmun.v1.Authorization
-	2,  // 16: dilmun.v1.UpdateKeyResponse.key:type_name -> dilmun.v1.Key
-	3,  // 17: dilmun.v1.UpdateKeyResponse.attestation:type_name -> dilmun.v1.Attestation
-	4,  // 18: dilmun.v1.KeyService.CreateKeys:input_type -> dilmun.v1.CreateKeysRequest
-	6,  // 19: dilmun.v1.KeyService.GetKey:input_type -> dilmun.v1.GetKeyRequest
-	8,  // 20: dilmun.v1.KeyService.ListKeys:input_type -> dilmun.v1.ListKeysRequest
-	10, // 21: dilmun.v1.KeyService.Sign:input_type -> dilmun.v1.SignRequest
-	12, // 22: dilmun.v1.KeyService.SignBatch:input_type -> dilmun.v1.SignBatchRequest
-	15, // 23: dilmun.v1.KeyService.RefreshKey:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 24: dilmun.v1.KeyService.DisableKey:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 25: dilmun.v1.KeyService.EnableKey:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 26: dilmun.v1.KeyService.ScheduleDeletion:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 27: dilmun.v1.KeyService.CancelDeletion:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 28: dilmun.v1.KeyService.SetOwner:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 29: dilmun.v1.KeyService.StartRecovery:input_type -> dilmun.v1.UpdateKeyRequest
-	15, // 30: dilmun.v1.KeyService.CancelRecovery:input_type -> dilmun.v1.UpdateKeyRequest
-	5,  // 31: dilmun.v1.KeyService.CreateKeys:output_type -> dilmun.v1.CreateKeysResponse
-	7,  // 32: dilmun.v1.KeyService.GetKey:output_type -> dilmun.v1.GetKeyResponse
-	9,  // 33: dilmun.v1.KeyService.ListKeys:output_type -> dilmun.v1.ListKeysResponse
-	11, // 34: dilmun.v1.KeyService.Sign:output_type -> dilmun.v1.SignResponse
-	13, // 35: dilmun.v1.KeyService.SignBatch:output_type -> dilmun.v1.SignBatchResponse
-	16, // 36: dilmun.v1.KeyService.RefreshKey:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 37: dilmun.v1.KeyService.DisableKey:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 38: dilmun.v1.KeyService.EnableKey:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 39: dilmun.v1.KeyService.ScheduleDeletion:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 40: dilmun.v1.KeyService.CancelDeletion:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 41: dilmun.v1.KeyService.SetOwner:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 42: dilmun.v1.KeyService.StartRecovery:output_type -> dilmun.v1.UpdateKeyResponse
-	16, // 43: dilmun.v1.KeyService.CancelRecovery:output_type -> dilmun.v1.UpdateKeyResponse
-	31, // [31:44] is the sub-list for method output_type
-	18, // [18:31] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 2: dilmun.v1.CreateKeysRequest.imported:type_name -> dilmun.v1.Import
+	2,  // 3: dilmun.v1.CreateKeysResponse.keys:type_name -> dilmun.v1.Key
+	3,  // 4: dilmun.v1.CreateKeysResponse.attestation:type_name -> dilmun.v1.Attestation
+	0,  // 5: dilmun.v1.GetKeyRequest.authorization:type_name -> dilmun.v1.Authorization
+	2,  // 6: dilmun.v1.GetKeyResponse.key:type_name -> dilmun.v1.Key
+	3,  // 7: dilmun.v1.GetKeyResponse.attestation:type_name -> dilmun.v1.Attestation
+	18, // 8: dilmun.v1.GetKeyResponse.addresses:type_name -> dilmun.v1.GetKeyResponse.AddressesEntry
+	0,  // 9: dilmun.v1.ListKeysRequest.authorization:type_name -> dilmun.v1.Authorization
+	2,  // 10: dilmun.v1.ListKeysResponse.keys:type_name -> dilmun.v1.Key
+	0,  // 11: dilmun.v1.SignRequest.authorization:type_name -> dilmun.v1.Authorization
+	11, // 12: dilmun.v1.SignBatchRequest.requests:type_name -> dilmun.v1.SignRequest
+	15, // 13: dilmun.v1.SignBatchResponse.results:type_name -> dilmun.v1.SignResult
+	12, // 14: dilmun.v1.SignResult.response:type_name -> dilmun.v1.SignResponse
+	1,  // 15: dilmun.v1.SignResult.error:type_name -> dilmun.v1.ErrorDetail
+	0,  // 16: dilmun.v1.UpdateKeyRequest.authorization:type_name -> dilmun.v1.Authorization
+	2,  // 17: dilmun.v1.UpdateKeyResponse.key:type_name -> dilmun.v1.Key
+	3,  // 18: dilmun.v1.UpdateKeyResponse.attestation:type_name -> dilmun.v1.Attestation
+	4,  // 19: dilmun.v1.KeyService.CreateKeys:input_type -> dilmun.v1.CreateKeysRequest
+	7,  // 20: dilmun.v1.KeyService.GetKey:input_type -> dilmun.v1.GetKeyRequest
+	9,  // 21: dilmun.v1.KeyService.ListKeys:input_type -> dilmun.v1.ListKeysRequest
+	11, // 22: dilmun.v1.KeyService.Sign:input_type -> dilmun.v1.SignRequest
+	13, // 23: dilmun.v1.KeyService.SignBatch:input_type -> dilmun.v1.SignBatchRequest
+	16, // 24: dilmun.v1.KeyService.RefreshKey:input_type -> dilmun.v1.UpdateKeyRequest
+	16, // 25: dilmun.v1.KeyService.DisableKey:input_type -> dilmun.v1.UpdateKeyRequest
+	16, // 26: dilmun.v1.KeyService.EnableKey:input_type -> dilmun.v1.UpdateKeyRequest
+	16, // 27: dilmun.v1.KeyService.ScheduleDeletion:input_type -> dilmun.v1.UpdateKeyRequest
+	16, // 28: dilmun.v1.KeyService.CancelDeletion:input_type -> dilmun.v1.UpdateKeyRequest
+	16, // 29: dilmun.v1.KeyService.SetOwner:input_type -> dilmun.v1.UpdateKeyRequest
+	16, // 30: dilmun.v1.KeyService.StartRecovery:input_type -> dilmun.v1.UpdateKeyRequest
+	16, // 31: dilmun.v1.KeyService.CancelRecovery:input_type -> dilmun.v1.UpdateKeyRequest
+	6,  // 32: dilmun.v1.KeyService.CreateKeys:output_type -> dilmun.v1.CreateKeysResponse
+	8,  // 33: dilmun.v1.KeyService.GetKey:output_type -> dilmun.v1.GetKeyResponse
+	10, // 34: dilmun.v1.KeyService.ListKeys:output_type -> dilmun.v1.ListKeysResponse
+	12, // 35: dilmun.v1.KeyService.Sign:output_type -> dilmun.v1.SignResponse
+	14, // 36: dilmun.v1.KeyService.SignBatch:output_type -> dilmun.v1.SignBatchResponse
+	17, // 37: dilmun.v1.KeyService.RefreshKey:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 38: dilmun.v1.KeyService.DisableKey:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 39: dilmun.v1.KeyService.EnableKey:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 40: dilmun.v1.KeyService.ScheduleDeletion:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 41: dilmun.v1.KeyService.CancelDeletion:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 42: dilmun.v1.KeyService.SetOwner:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 43: dilmun.v1.KeyService.StartRecovery:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 44: dilmun.v1.KeyService.CancelRecovery:output_type -> dilmun.v1.UpdateKeyResponse
+	32, // [32:45] is the sub-list for method output_type
+	19, // [19:32] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_keys_proto_init() }
@@ -1612,7 +1734,7 @@ func file_dilmun_v1_keys_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_keys_proto_rawDesc), len(file_dilmun_v1_keys_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -60,3 +60,12 @@ func DigestKeys(statement []byte, keys []*dilmunv1.Key) [32]byte {
 	}
 	return codec.ComputeDigest("key-attestation", statement, rows)
 }
+
+// DigestUnattested covers the fields of keys that DigestKeys omits, because the SDK of release 9fe3d9d verifies that digest.
+func DigestUnattested(keys []*dilmunv1.Key) [32]byte {
+	rows := make([][]any, len(keys))
+	for i, key := range keys {
+		rows[i] = []any{key.GetIsImported()}
+	}
+	return codec.ComputeDigest("unattested-fields", rows)
+}

@@ -59,9 +59,15 @@ func DecodeUnsignedRequest(operation auth.Operation, message AuthorizedMessage) 
 		request.OwnerType, request.BatchSize, request.BatchIndex = auth.OwnerType(m.OwnerType), m.BatchSize, m.BatchIndex
 		request.Label, request.FindOnly = m.Label, m.FindOnly
 		request.HasGroup, request.KnownGroupCount = m.Group != nil, uint16(min(m.KnownGroupCount, math.MaxUint16))
+		if i := m.Imported; i != nil {
+			request.Import = &auth.Import{PublicKey: i.PublicKey, ChainCode: i.ChainCode, Shard: i.Shard, Slot: i.Slot, Tweak: i.Tweak, Proof: i.Proof}
+			request.HasGroup = request.HasGroup || !m.FindOnly
+		}
 		if homeGroup = m.GetHomeGroup(); m.HomeGroup != nil {
 			request.HomeGroup = new(uint16(homeGroup))
 		}
+	case *dilmunv1.ReserveImportRequest:
+		group, scheme, request.Count, request.Recipient, request.MinShard = m.Group, m.Scheme, m.Count, m.Recipient, m.MinShard
 	case *dilmunv1.GetKeyRequest:
 		keyID = m.KeyId
 	case *dilmunv1.ListKeysRequest:
@@ -129,6 +135,9 @@ func EncodeCreateKeys(r *auth.Request) *dilmunv1.CreateKeysRequest {
 	}
 	if r.HasGroup || r.Group != 0 {
 		message.Group = new(uint32(r.Group))
+	}
+	if i := r.Import; i != nil {
+		message.Imported = &dilmunv1.Import{PublicKey: i.PublicKey, ChainCode: i.ChainCode, Shard: i.Shard, Slot: i.Slot, Tweak: i.Tweak, Proof: i.Proof}
 	}
 	if r.HomeGroup != nil {
 		message.HomeGroup = new(uint32(*r.HomeGroup))

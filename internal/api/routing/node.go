@@ -36,6 +36,7 @@ type Node struct {
 	Address string
 	Keys    dilmunv1connect.KeyServiceClient
 	Cluster dilmunv1connect.ClusterServiceClient
+	Imports dilmunv1connect.ImportServiceClient
 	// Placement is for other nodes only.
 	Placement dilmunv1connect.PlacementServiceClient
 
@@ -70,6 +71,7 @@ func newNode(router *Router, number int, address string) *Node {
 	}
 	node.Keys = dilmunv1connect.NewKeyServiceClient(httpClient{node}, "https://"+address, options...)
 	node.Cluster = dilmunv1connect.NewClusterServiceClient(httpClient{node}, "https://"+address, options...)
+	node.Imports = dilmunv1connect.NewImportServiceClient(httpClient{node}, "https://"+address, options...)
 	node.Placement = dilmunv1connect.NewPlacementServiceClient(httpClient{node}, "https://"+address, options...)
 	return node
 }

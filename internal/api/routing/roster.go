@@ -111,15 +111,23 @@ type Vote[Answer any] struct {
 	Answer      Answer
 	Digest      [32]byte
 	Attestation *dilmunv1.Attestation
+	// Unattested covers the fields that earlier releases do not attest. Votes agree only if it is equal too.
+	Unattested [32]byte
 
 	// attestedBy is the member key that signed Digest, or zero.
 	attestedBy roster.Key
+}
+
+func (v *Vote[Answer]) agreesWith(other *Vote[Answer]) bool {
+	return v.Digest == other.Digest && v.Unattested == other.Unattested
 }
 
 // Tally holds each member's last vote, and the largest set of them that attest the same digest.
 type Tally[Answer any] struct {
 	Votes    [seat.Count]Vote[Answer]
 	Agreeing seat.Set
+	// IsUnanimous makes RequireAgreement wait for all 7 members.
+	IsUnanimous bool
 }
 
 // RequireAgreement makes call verify each vote, and succeed once 4 members agree. At most 3 are corrupt, so that answer is
@@ -138,9 +146,12 @@ func (t *Tally[Answer]) RequireAgreement(r *Router, call *Call[Vote[Answer]]) {
 		t.Votes[node.GetSeat()], t.Agreeing = vote, 0
 		attested := seat.Full.Filter(func(i seat.Index) bool { return keys[i] != roster.Key{} && t.Votes[i].attestedBy == keys[i] })
 		for candidate := range attested.All() {
-			if matching := attested.Filter(func(i seat.Index) bool { return t.Votes[i].Digest == t.Votes[candidate].Digest }); matching.GetSize() > t.Agreeing.GetSize() {
+			if matching := attested.Filter(func(i seat.Index) bool { return t.Votes[i].agreesWith(&t.Votes[candidate]) }); matching.GetSize() > t.Agreeing.GetSize() {
 				t.Agreeing = matching
 			}
+		}
+		if t.IsUnanimous {
+			return seat.Count - t.Agreeing.GetSize()
 		}
 		return seat.Threshold - t.Agreeing.GetSize()
 	}

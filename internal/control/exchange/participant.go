@@ -44,6 +44,8 @@ type Participant struct {
 
 	// attempts holds up to maxAttemptCount, oldest first.
 	attempts []*attempt
+	// importShards holds the shards for imports that this Participant has generated. It is never stored, because a restored disk would repeat it.
+	importShards []uint32
 }
 
 // maxAttemptCount lets one attempt wait for a repeated request while later ones finish.
@@ -90,6 +92,21 @@ func (p *Participant) EraseExpiredAttempts(now time.Duration) {
 func (p *attempt) eraseSeeds() {
 	clear(p.seeds)
 	p.seeds = nil
+}
+
+// ObserveGeneration follows the applied record of a new shard. Only the seal shows that it is no replay: the leader supplies the key vector.
+func (p *Participant) ObserveGeneration(record *groupstate.Record) {
+	isOwnSeal := func(a *attempt) bool {
+		return slices.Equal(a.last.Seal.Signature, record.Seals[record.Plan.GetRank(p.Seat)].Signature)
+	}
+	if subject := record.Plan.Subject; subject.IsForImports() && slices.ContainsFunc(p.attempts, isOwnSeal) {
+		p.importShards = append(p.importShards, subject.Shard)
+	}
+}
+
+// HasGeneratedImportShard reports whether the shard is younger than this Participant. Its host's state then has every reservation that the seat has attested there.
+func (p *Participant) HasGeneratedImportShard(number uint32) bool {
+	return slices.Contains(p.importShards, number)
 }
 
 // HandleRequest answers a request of the leader. It returns a nil response for a

@@ -76,7 +76,7 @@ func (s *State) applyRecovery(next *topology.Topology) {
 	a.Index, a.Awaited = s.Index, a.Awaited|order.Abandoned
 	for number, shard := range s.Shards {
 		shard.IsClosed = true
-		if shard.AssignmentIndex > order.SharedIndex {
+		if shard.AssignmentIndex > order.SharedIndex || shard.mayLackImports() {
 			a.DisputedShards = addElement(a.DisputedShards, uint32(number))
 		}
 		s.suspendDelays(uint32(number))

@@ -33,7 +33,7 @@ type capacity struct {
 }
 
 func (shard *Shard) countFreeSlots() int {
-	if shard.IsClosed {
+	if shard.IsClosed || shard.Imports != nil {
 		return 0
 	}
 	if shard.HasGroupKey {

@@ -58,7 +58,11 @@ func digestParameters(request *auth.Request) [16]byte {
 // digestCreation covers the name of a batch and all that gives authority over its keys. It omits
 // the entry's index and time, with which a leader could choose among public keys.
 func digestCreation(request *auth.Request) [32]byte {
-	return codec.ComputeDigest("key-creation", getPlacementKey(request, request.GetRoute().BatchIndex, finalStep), request.Scheme, string(request.Owner))
+	parts := []any{getPlacementKey(request, request.GetRoute().BatchIndex, finalStep), request.Scheme, string(request.Owner)}
+	if imported := request.Import; imported != nil {
+		parts = append(parts, imported.PublicKey, imported.ChainCode)
+	}
+	return codec.ComputeDigest("key-creation", parts...)
 }
 
 // findRecordedStep returns what this group has decided at a step of a name, without regard to shortcuts, or nil. It never changes once it exists.
@@ -91,7 +95,7 @@ func NewLabelNotFound(request *auth.Request) *apierror.Error {
 // CountRequiredSlots returns the number of spare keys that applying an untrusted request would take.
 func (s *State) CountRequiredSlots(request *auth.Request) int {
 	route := request.GetRoute()
-	if request.Operation != auth.CreateKey || route.NextGroup != s.Scope.Group || s.topology == nil || request.StepOptions.IsShortcut ||
+	if request.Operation != auth.CreateKey || request.Import != nil || route.NextGroup != s.Scope.Group || s.topology == nil || request.StepOptions.IsShortcut ||
 		request.ValidateBody() != nil || s.FindDecision(request) != nil || s.checkStep(request) != nil {
 		return 0
 	}
@@ -113,6 +117,9 @@ func (s *State) recordPlacement(request *auth.Request, placement *Placement) {
 }
 
 func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outcome) (func(), error) {
+	if request.Import != nil {
+		return s.prepareImport(request, outcome)
+	}
 	keyCurve := request.Scheme.GetCurve()
 	if free := s.CountFreeSlots(keyCurve); free < remaining {
 		return nil, apierror.New(apierror.NoCapacity,

@@ -76,7 +76,7 @@ func (s *State) scheduleErasures(reports []Report) {
 	isReported := len(slices.DeleteFunc(slices.Clone(reports), func(report Report) bool { return report.SettledIndex < s.DeletionIndex })) >= erasureReportCount
 	s.PostponedErasureCount = 0
 	for number, shard := range s.Shards {
-		slots := s.listErasableSlots(uint32(number))
+		slots := append(s.listErasableSlots(uint32(number)), shard.listUnusedSlots()...)
 		if len(slots) == 0 || !isReported || shard.ErasureHeldUntilMS > s.DelayClockMS || s.Abandonment.DisputedShards[uint32(number)] {
 			s.PostponedErasureCount += len(slots)
 			continue
@@ -92,6 +92,7 @@ func (s *State) scheduleErasures(reports []Report) {
 			epochs[slot] = shard.Epoch + 1
 		}
 		shard.ErasureEpochs, shard.KeyChecksum = epochs, keyChecksum
+		shard.forgetUnusedSlots()
 		shard.Revision++
 	}
 }

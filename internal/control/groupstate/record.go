@@ -12,6 +12,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // Subject names the shard epoch that an exchange starts from. Epoch 0 is key generation.
@@ -21,7 +22,7 @@ type Subject struct {
 	Curve           curve.ID
 	SlotCount       int
 	Epoch, Revision uint64
-	// ParentIndex is the index of the record that made Epoch.
+	// ParentIndex is the index of the record that made Epoch. In a key generation it is 0 or importMark.
 	ParentIndex uint64
 }
 
@@ -158,6 +159,9 @@ func (s *State) CheckSubject(subject Subject) error {
 		return nil
 	}
 	expected := s.GetKeygenSubject(subject.Curve, subject.SlotCount)
+	if subject.IsForImports() {
+		expected = s.GetImportSubject(subject.Curve, min(subject.SlotCount, topology.MaxShardSize))
+	}
 	if subject != expected || subject.Shard >= MaxShardCount || subject.SlotCount < 1 || subject.SlotCount > s.getMaxShardSize(subject.Curve) {
 		return fmt.Errorf("shard %d with %d slots at revision %d cannot be the next new shard", subject.Shard, subject.SlotCount, subject.Revision)
 	}
@@ -243,6 +247,9 @@ func buildShard(record *Record) (*Shard, error) {
 		Curve: subject.Curve, SlotCount: subject.SlotCount, WeightSeed: DeriveWeightSeed(record.KeyVector),
 		PublicKeys: publicKeys, PublicKeysHash: sha256.Sum256(publicKeys), ChainSeed: codec.ComputeDigest("chain-seed", record.Commitments),
 		keyCache: make([]keyring.CachedKey, subject.SlotCount),
+	}
+	if subject.IsForImports() {
+		shard.Imports = &ImportSlots{}
 	}
 	shard.KeyChecksum, err = sharing.ComputeKeyChecksum(shard.Curve, shard.DeriveWeights(), publicKeys)
 	return shard, err

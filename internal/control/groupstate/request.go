@@ -137,7 +137,11 @@ func (s *State) prepareAttempt(request *auth.Request) (func(), error) {
 		return nil, err
 	}
 	outcome := &Outcome{BodyDigest: getBodyDigest(request), Index: s.Index}
-	change, err := s.prepareKeyOperation(request, outcome)
+	prepare := s.prepareKeyOperation
+	if request.Operation == auth.ReserveImport {
+		prepare = s.prepareReservation
+	}
+	change, err := prepare(request, outcome)
 	return func() {
 		change()
 		s.Outcomes[key] = outcome

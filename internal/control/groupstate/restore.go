@@ -97,12 +97,15 @@ func (p *restorePlan) listSlots(item *RestoreItem) (ranges []SlotRange) {
 func (s *State) findRecord(source *BranchRecord) (index int, canHold bool) {
 	shard, slot := s.GetShard(source.Shard), int(source.Slot)
 	if shard == nil || source.PublicKeysHash != shard.PublicKeysHash || !source.Record.Scheme.IsValid() || source.Record.Scheme.GetCurve() != shard.Curve ||
-		slot >= shard.SlotCount || shard.HasGroupKey && slot == shard.SlotCount-1 {
+		slot >= shard.SlotCount || shard.HasGroupKey && slot == shard.SlotCount-1 || !shard.fitsImport(source) {
 		return notFound, false
 	}
 	for index := range s.GetShardKeys(source.Shard).ListRecords(slot) {
-		if _, digest := shard.Bindings.LocateRecord(index); digest == source.Digest {
+		if _, digest := shard.Bindings.LocateRecord(index); digest == source.Digest && shard.Slots.Get(index).Import == source.Record.Import {
 			return index, true
+		} else if shard.Imports != nil {
+			// A second tweak could reach the first record's key.
+			return notFound, false
 		}
 	}
 	return notFound, shard.Slots.Len() < math.MaxUint16-topology.MaxShardSize
@@ -114,7 +117,7 @@ func (s *State) planRestore(item *RestoreItem) *restorePlan {
 		source := &item.Records[i]
 		index, canHold := s.findRecord(source)
 		switch plan.indexes[i] = index; {
-		case !canHold:
+		case !canHold, len(item.Records) > 1 && s.Shards[source.Shard].Imports != nil:
 			plan.reasons[i] = recovery.LacksShard
 		case index != notFound:
 			plan.reasons[i] = s.findRecordLoss(source, index)
@@ -260,8 +263,8 @@ func (s *State) addRecord(source *BranchRecord) int {
 		record.State, s.DeletionIndex = keyring.KeyDeleted, s.Index
 	}
 	index := shard.Slots.Len()
-	// A creation takes the slot with the next index, which may now be in use.
-	shard.IsClosed = shard.IsClosed || index != int(source.Slot)
+	// A creation takes the slot with the next index, and an import the next unreserved one, which may now be in use.
+	shard.IsClosed = shard.IsClosed || shard.Imports != nil || index != int(source.Slot)
 	shard.Slots = shard.Slots.Append(record, 1)
 	shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: source.Digest, FirstIndex: uint16(index), FirstSlot: source.Slot, Count: 1})
 	if !slices.Contains(s.effects.ChangedShards, source.Shard) {

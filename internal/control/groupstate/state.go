@@ -112,6 +112,8 @@ type Shard struct {
 	AssignmentIndex uint64 `cbor:"110,keyasint,omitempty"`
 	// ErasureHeldUntilMS is the value of State.DelayClockMS before which no slot is erased, because another branch of the log may use it. An order resets it.
 	ErasureHeldUntilMS int64 `cbor:"111,keyasint,omitempty"`
+	// Imports is nil unless the shard serves only imports.
+	Imports *ImportSlots `cbor:"240,keyasint,omitempty"`
 
 	keyCache []keyring.CachedKey
 	chunks   shardChunks

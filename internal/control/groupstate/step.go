@@ -124,8 +124,10 @@ func (s *State) isUnrelatedID(request, name *auth.Request, placement *Placement)
 // checkNamedKeys returns the reason for which the request can never have the keys of one of its names.
 func (s *State) checkNamedKeys(request, name *auth.Request, placement *Placement) *apierror.Error {
 	switch route := name.GetRoute(); {
-	case placement.Outcome.BodyDigest != digestParameters(name) && !name.FindOnly:
+	case placement.Outcome.BodyDigest != digestParameters(name) && (!name.FindOnly || name.Import != nil):
 		return newParametersConflict(name)
+	case name.Import != nil && !s.matchesImport(name, placement):
+		return apierror.New(apierror.Conflict, "%s names another key, or this one with another chain code", name.DescribeID())
 	case max(route.BatchIndex, name.BatchIndex) > 0 && route.BatchSize != placement.BatchSize:
 		return placement.newBatchSizeConflict(name)
 	case s.findOtherLabel(request, name) != nil:

@@ -90,6 +90,7 @@ func (s *State) prepareTick(reports []Report) (func(), error) {
 		for i := range behind.All() {
 			s.markBehind(i, previousTickMS)
 		}
+		s.endReservations()
 		s.scheduleErasures(reports)
 		s.advanceDelays(clocks)
 		s.TickIndex, s.effects.HasTick = s.Index, true

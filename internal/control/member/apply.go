@@ -43,6 +43,7 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 		m.vault.ObserveRecord(subject.Shard, m.config.Ring.IsServing() && !m.fetcher.IsFetchingBacklog(m.getUptime()))
 		if subject.IsKeygen() {
 			m.counters.GeneratedKeys += uint64(subject.SlotCount)
+			m.participant.ObserveGeneration(record)
 		} else {
 			m.supervisor.ObserveRefresh(m.state, &record.Plan, m.getSeatsRunningAt(m.state.Shards[subject.Shard].RefreshedAtMS), m.getCurrentSeats(), m.getUptime())
 			m.counters.RefreshedKeys += uint64(subject.SlotCount)

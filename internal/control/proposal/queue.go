@@ -112,12 +112,12 @@ func (q *Queue) TakeShareClaims(state *groupstate.State) (commands []groupstate.
 
 // TakeCommands moves the valid commands from the queue to the end of commands.
 func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groupstate.Command {
-	view.Scheduler.ExhaustedCurve, q.AwaitsExchanges = 0, false
+	view.Scheduler.ExhaustedCurve, view.Scheduler.ImportCurve, q.AwaitsExchanges = 0, 0, false
 	maps.DeleteFunc(q.repairedUntil, func(_ repairedShare, until time.Duration) bool { return until <= view.Now })
 	if len(q.items) == 0 {
 		return commands
 	}
-	freeSlots := map[curve.ID]int{}
+	freeSlots, isReserved := map[curve.ID]int{}, map[curve.ID]bool{}
 	for _, c := range curve.IDs {
 		freeSlots[c] = view.State.CountFreeSlots(c)
 	}
@@ -137,6 +137,17 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 				return false
 			}
 			freeSlots[keyCurve] = max(freeSlots[keyCurve]-slotCount, 0)
+		}
+		if request := command.Request; isFresh && request != nil && canGenerate && view.State.IsReservationDue(request) {
+			keyCurve := request.Scheme.GetCurve()
+			if _, freeCount := view.State.FindImportShard(request); freeCount == 0 {
+				view.Scheduler.ImportCurve = cmp.Or(view.Scheduler.ImportCurve, keyCurve)
+				return false
+			} else if isReserved[keyCurve] {
+				// The state does not show what the earlier reservation of this entry leaves.
+				return false
+			}
+			isReserved[keyCurve] = true
 		}
 		if isFresh && view.admitCommand(command) && q.admitRepaired(command.Repaired, commands, view) {
 			commands = append(commands, *command)

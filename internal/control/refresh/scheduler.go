@@ -88,6 +88,8 @@ func (v *View) HasOverdueShard() bool {
 type Scheduler struct {
 	// ExhaustedCurve is the curve of the oldest create request that waits for free slots, or 0.
 	ExhaustedCurve curve.ID
+	// ImportCurve is the same for a reservation, which needs a shard for imports.
+	ImportCurve curve.ID
 
 	leader       seat.Index
 	tickInterval time.Duration
@@ -163,7 +165,12 @@ func (s *Scheduler) chooseKeygen(view *View) (groupstate.Subject, bool) {
 	settings, next := view.Settings, uint32(len(view.State.Shards))
 	c := cmp.Or(s.ExhaustedCurve, slices.MaxFunc(curve.IDs, func(a, b curve.ID) int { return view.countMissingSpares(a) - view.countMissingSpares(b) }))
 	isNeeded := c == s.ExhaustedCurve || view.countMissingSpares(c) > 0
-	return view.State.GetKeygenSubject(c, view.State.GetNewShardSize(c, settings.ShardSize)),
+	subject := view.State.GetKeygenSubject(c, view.State.GetNewShardSize(c, settings.ShardSize))
+	// Spare keys come first, or a long import would keep the group from replacing them.
+	if !isNeeded && s.ImportCurve != 0 {
+		subject, isNeeded = view.State.GetImportSubject(s.ImportCurve, settings.ShardSize), true
+	}
+	return subject,
 		isNeeded && !view.State.IsFull() && s.isAvailable(view, next) && view.Live == seat.Full &&
 			!slices.ContainsFunc(view.Unapplied, groupstate.Subject.IsKeygen)
 }

@@ -34,7 +34,7 @@ func (t *Tracker) exceedsCreationLimit(view *View, request *auth.Request) bool {
 		} else {
 			backlog++
 		}
-		if route := other.GetRoute(); pending.awaitedIndex == 0 && !other.IsLookup() && !other.StepOptions.IsQuery && route.NextGroup == view.State.Scope.Group && other.Scheme.GetCurve() == request.Scheme.GetCurve() {
+		if route := other.GetRoute(); pending.awaitedIndex == 0 && !other.IsLookup() && other.Import == nil && !other.StepOptions.IsQuery && route.NextGroup == view.State.Scope.Group && other.Scheme.GetCurve() == request.Scheme.GetCurve() {
 			awaitedKeyCount += other.CountBatchKeys(route.BatchIndex, route.BatchSize)
 		}
 	}

@@ -43,6 +43,15 @@ func (h IDHash) GetHomeGroup(t *topology.Topology) uint16 {
 	return uint16(binary.BigEndian.Uint32(h[:]) % uint32(t.CountHomeGroups()))
 }
 
+// SelectGroup returns the group for the keys of the ID, such that every group gets the same share. Homes are uniform
+// among the first homeCount groups, so staying at home is as even as moving among them, and saves a step.
+func (h IDHash) SelectGroup(home uint16, homeCount, groupCount int) uint16 {
+	if group := int(binary.BigEndian.Uint32(h[4:]) % uint32(groupCount)); group >= homeCount {
+		return uint16(group)
+	}
+	return home
+}
+
 // GetHomeGroup returns the group at which the route of each batch of a creation starts.
 func (r *Request) GetHomeGroup(t *topology.Topology) uint16 {
 	if r.HomeGroup != nil {
@@ -118,7 +127,7 @@ func (r *Request) validateBatches() error {
 		return newInvalidArgument("label must be 1 to %d printable ASCII characters without spaces", MaxIdentifierLength)
 	case r.Label != "" && (r.Count != 1 || r.HomeGroup != nil):
 		return newInvalidArgument("count is %d, but a label names 1 key, and takes no home_group", r.Count)
-	case r.FindOnly && len(r.Owner) > 0:
+	case r.FindOnly && len(r.Owner) > 0 && r.Import == nil:
 		return newInvalidArgument("find_only does not check an owner; omit it, and compare that of the key")
 	case r.BatchSize == 0 && r.Count > MaxCreateCount:
 		return newInvalidArgument("count is %d, expected 1 to %d without batch_size", r.Count, MaxCreateCount)

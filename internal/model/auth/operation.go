@@ -26,6 +26,7 @@ const (
 	CancelRecovery
 	LeaseDrain
 	CancelDrain
+	ReserveImport
 )
 
 // fieldSet is a bit mask of the fields of Request that depend on the operation.
@@ -51,6 +52,9 @@ const (
 	fieldFindOnly
 	fieldRemoveRecoveryOwner
 	fieldNode
+	fieldImport
+	fieldRecipient
+	fieldMinShard
 )
 
 type operationRule struct {
@@ -61,7 +65,7 @@ type operationRule struct {
 
 // SetOwner also needs the current owner, or the operate role if there is none; see package ownership.
 var operationRules = [...]operationRule{
-	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner | fieldOwnerType | fieldBatchSize | fieldBatchIndex | fieldHomeGroup | fieldLabel | fieldFindOnly},
+	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner | fieldOwnerType | fieldBatchSize | fieldBatchIndex | fieldHomeGroup | fieldLabel | fieldFindOnly | fieldImport},
 	GetKey:           {"get_key", topology.RoleRead, fieldKeyID, 0},
 	ListKeys:         {"list_keys", topology.RoleRead, 0, fieldKeyID | fieldGroup | fieldCount},
 	Sign:             {"sign", topology.RoleSign, fieldKeyID, fieldMessage | fieldTaproot | fieldMerkleRoot | fieldPath},
@@ -76,6 +80,7 @@ var operationRules = [...]operationRule{
 	CancelRecovery:   {"cancel_recovery", topology.RoleSign, fieldKeyID, 0},
 	LeaseDrain:       {"lease_drain", topology.RoleRead, fieldNode, 0},
 	CancelDrain:      {"cancel_drain", topology.RoleRead, fieldNode, 0},
+	ReserveImport:    {"reserve_import", topology.RoleImport, fieldScheme | fieldCount | fieldRecipient, fieldGroup | fieldMinShard},
 }
 
 // IsValid reports whether o is a defined operation.

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
-	"slices"
 	"strconv"
 
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/bip32"
@@ -106,6 +105,15 @@ func (r *Request) appendBody(body []byte) []byte {
 	if len(r.Path) > 0 {
 		body = appendText(body, "path", bip32.FormatPath(r.Path))
 	}
+	if r.Import != nil {
+		body = r.Import.appendFields(body)
+	}
+	if len(r.Recipient) > 0 {
+		body = appendHex(body, "recipient", r.Recipient)
+	}
+	if r.MinShard != 0 {
+		body = appendNumber(body, "min_shard", int64(r.MinShard))
+	}
 	return body
 }
 
@@ -170,7 +178,10 @@ func (r *Request) CheckRole(t *topology.Topology) error {
 	if err != nil {
 		return err
 	}
-	if r.FindOnly {
+	switch {
+	case r.Import != nil:
+		return checkRole(credential, ReserveImport)
+	case r.FindOnly:
 		return checkRole(credential, GetKey)
 	}
 	return checkRole(credential, r.Operation)
@@ -193,7 +204,7 @@ func findCredential(t *topology.Topology, id string) (*topology.Credential, erro
 }
 
 func checkRole(credential *topology.Credential, operation Operation) error {
-	if role := operationRules[operation].role; !slices.Contains(credential.Roles, role) {
+	if role := operationRules[operation].role; !credential.HasRole(role) {
 		return apierror.New(apierror.PermissionDenied,
 			"%v requires the role %q, but credential %q has the roles %v", operation, role, credential.ID, credential.ListRoles())
 	}

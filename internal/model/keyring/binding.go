@@ -16,7 +16,7 @@ type Binding struct {
 	_ struct{} `cbor:",toarray"`
 	// Digest identifies the creation and its owners. It is zero for a key without a tweak.
 	Digest [32]byte
-	// FirstIndex differs from FirstSlot only for a key that was imported from another branch of the log.
+	// FirstIndex differs from FirstSlot only for a key that was imported, or restored from another branch of the log.
 	FirstIndex, FirstSlot, Count uint16
 }
 
@@ -38,9 +38,9 @@ func (s *ShardKeys) ListRecords(slot int) iter.Seq[int] {
 		if actual, _ := s.Bindings.LocateRecord(slot); actual == slot && slot < s.Slots.Len() && !yield(slot) {
 			return
 		}
-		for _, binding := range s.Bindings {
-			// An imported Binding has one record.
-			if binding.FirstIndex != binding.FirstSlot && int(binding.FirstSlot) == slot && !yield(int(binding.FirstIndex)) {
+		for i := range s.Bindings {
+			// Such a Binding has one record.
+			if binding := &s.Bindings[i]; int(binding.FirstSlot) == slot && binding.FirstIndex != binding.FirstSlot && !yield(int(binding.FirstIndex)) {
 				return
 			}
 		}
@@ -54,8 +54,11 @@ type CachedKey struct {
 }
 
 // ComputeTweak sets tweak to the difference between the key and its slot's generated key. It returns false if they are equal.
-// The state never stores a tweak: whoever could choose one could reach a derived key of another record in the slot.
+// Only a slot's single record may store its tweak: whoever could choose a second one could reach a derived key of the first.
 func (k *Key) ComputeTweak(tweak *curve.Scalar) bool {
+	if k.IsImported() {
+		return tweak.Decode(k.ID.Scheme.GetCurve(), k.Import.Tweak[:]) == nil
+	}
 	if k.creationDigest == [32]byte{} {
 		return false
 	}

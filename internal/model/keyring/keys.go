@@ -52,13 +52,14 @@ type ShardKeys struct {
 // Key is the public record of one key. Its slices must not be modified.
 type Key struct {
 	ID keyid.ID
-	// Index is the key's index in ShardKeys.Slots. It is ID.Slot unless the key was imported.
+	// Index is the key's index in ShardKeys.Slots. It is ID.Slot unless the key was imported or restored.
 	Index int
 	// PublicKey is the compressed point: 32 bytes on Ed25519, 33 on secp256k1.
 	PublicKey  []byte
 	Owner      []byte
 	State      KeyState
 	DeleteAtMS int64
+	Import     Import
 	// Recovery is nil unless one is pending.
 	Recovery *Recovery
 	// Epoch is the epoch of the key's shard in this member's certified log.
@@ -68,8 +69,14 @@ type Key struct {
 	generatedKey              []byte
 }
 
+// IsImported reports whether the private key existed before its record.
+func (k *Key) IsImported() bool { return k.Import != Import{} }
+
 // GetChainCode returns the key's BIP-32 chain code.
 func (k *Key) GetChainCode() [32]byte {
+	if k.Import.ChainCode != [32]byte{} {
+		return k.Import.ChainCode
+	}
 	if k.creationDigest == [32]byte{} {
 		return codec.ComputeDigest("chain-code", k.chainSeed, k.ID.Slot)
 	}
@@ -82,7 +89,7 @@ func (s *ShardKeys) getRecord(index int) Key {
 	slot, digest := s.Bindings.LocateRecord(index)
 	return Key{
 		ID: keyid.ID{Slot: uint16(slot), Scheme: record.Scheme}, Index: index, Owner: record.Owner, State: record.State, DeleteAtMS: record.DeleteAtMS,
-		Recovery: s.Recoveries[index], Epoch: s.Epoch,
+		Recovery: s.Recoveries[index], Epoch: s.Epoch, Import: record.Import,
 		chainSeed: s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
 	}
 }

@@ -20,6 +20,16 @@ type Slot struct {
 	DeleteAtMS int64 `cbor:"3,keyasint,omitempty"`
 	// Owner is the encoding of auth.Owner; empty if the key has none.
 	Owner []byte `cbor:"4,keyasint,omitempty"`
+	// Import is set for each record of a shard for imports, and for no other.
+	Import Import `cbor:"240,keyasint,omitzero"`
+}
+
+// Import holds what an imported key has in place of derived values.
+type Import struct {
+	// Tweak is the private key minus the slot's generated one. It is canonical, and not 0.
+	Tweak [32]byte `cbor:"1,keyasint"`
+	// ChainCode is zero if the import had none.
+	ChainCode [32]byte `cbor:"2,keyasint,omitzero"`
 }
 
 // Slots is an immutable list of a shard's records. It keeps them in their stored encoding, which has no pointer for the garbage collector to follow:

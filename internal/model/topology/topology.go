@@ -181,9 +181,11 @@ const (
 	RoleOperate Role = "operate"
 	// RoleMonitor allows only the status, which RoleRead allows too.
 	RoleMonitor Role = "monitor"
+	// RoleImport allows the import of existing private keys.
+	RoleImport Role = "import"
 )
 
-// AllRoles lists the roles that Credential.Roles may hold. Together they allow every operation.
+// AllRoles lists the roles that Credential.Roles may hold. Together they allow every operation but an import.
 var AllRoles = []Role{RoleCreate, RoleSign, RoleRead, RoleOperate}
 
 // AdminCredentialID is the credential of the operator directory.
@@ -194,8 +196,9 @@ type Credential struct {
 	ID        string     `json:"id"`
 	PublicKey roster.Key `json:"public_key"`
 	Roles     []Role     `json:"roles"`
-	// IsMonitor stands for RoleMonitor. Released SDKs and the earlier log formats refuse a whole topology with another name in Roles.
-	IsMonitor bool `json:"monitor,omitempty"`
+	// IsMonitor and IsImporter stand for RoleMonitor and RoleImport. Released SDKs and the earlier log formats refuse a whole topology with another name in Roles.
+	IsMonitor  bool `json:"monitor,omitempty"`
+	IsImporter bool `json:"import,omitempty"`
 	// RateLimit is the number of requests per second that each node accepts; 0 is unlimited.
 	RateLimit int `json:"rate_limit,omitempty"`
 	// AddedVersion is the version that added the credential. A revocation signs it, and so spares a later credential with the same ID.
@@ -204,19 +207,30 @@ type Credential struct {
 
 // AddRole gives the credential a role, which Topology.Validate checks.
 func (c *Credential) AddRole(role Role) {
-	if role == RoleMonitor {
+	switch {
+	case role == RoleMonitor:
 		c.IsMonitor = true
-	} else if !slices.Contains(c.Roles, role) {
+	case role == RoleImport:
+		c.IsImporter = true
+	case !c.HasRole(role):
 		c.Roles = append(c.Roles, role)
 	}
 }
 
-// ListRoles returns Roles, and RoleMonitor if the credential has it.
+// HasRole reports whether the credential has a role.
+func (c *Credential) HasRole(role Role) bool {
+	return slices.Contains(c.Roles, role) || role == RoleMonitor && c.IsMonitor || role == RoleImport && c.IsImporter
+}
+
+// ListRoles returns Roles, followed by those that a flag stands for.
 func (c *Credential) ListRoles() []Role {
-	if c.IsMonitor {
-		return append(slices.Clip(c.Roles), RoleMonitor)
+	roles := slices.Clip(c.Roles)
+	for _, role := range []Role{RoleMonitor, RoleImport} {
+		if c.HasRole(role) {
+			roles = append(roles, role)
+		}
 	}
-	return c.Roles
+	return roles
 }
 
 // GetNodeNumber returns the number of the node in a seat of a group.
@@ -299,7 +313,7 @@ func (t *Topology) Validate() error {
 		}
 		for _, role := range credential.Roles {
 			if !slices.Contains(AllRoles, role) {
-				return fmt.Errorf("credential %q has the unknown role %q, expected one of %v", credential.ID, role, append(slices.Clip(AllRoles), RoleMonitor))
+				return fmt.Errorf("credential %q has the unknown role %q, expected one of %v", credential.ID, role, append(slices.Clip(AllRoles), RoleMonitor, RoleImport))
 			}
 		}
 	}

@@ -137,7 +137,7 @@ func (o *Operator) draftTopology() (*topology.Topology, error) {
 		ClusterID:   o.Manifest.ClusterID,
 		Version:     1,
 		Settings:    o.Manifest.InitialSettings,
-		Credentials: []topology.Credential{{ID: AdminCredentialID, PublicKey: roster.GetPublicKey(adminKey), Roles: roles}},
+		Credentials: []topology.Credential{{ID: AdminCredentialID, PublicKey: roster.GetPublicKey(adminKey), Roles: roles, IsImporter: o.Manifest.InitialOperators.IsZero()}},
 		Operators:   o.Manifest.InitialOperators,
 	}, nil
 }

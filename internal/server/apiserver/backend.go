@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/importshare"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
@@ -50,6 +51,8 @@ type Backend interface {
 	ListRosterLinks(ctx context.Context, afterVersion uint64) ([]roster.Link, error)
 	// ProveRoster returns this member's part of a proof, for a verifier that trusts memberKey for its seat.
 	ProveRoster(ctx context.Context, memberKey roster.Key) (*rosterproof.Part, error)
+	// ReleaseShares is member.Member.ReleaseShares.
+	ReleaseShares(ctx context.Context, request *auth.Request, attestations *roster.Signatures) (*importshare.Release, error)
 	// Attest signs digest with the member key of the returned roster version.
 	Attest(ctx context.Context, digest [32]byte) (rosterVersion uint64, signature []byte, err error)
 }

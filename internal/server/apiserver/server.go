@@ -75,6 +75,7 @@ func New(config Config) *Server {
 	addService := func(path string, handler http.Handler) { s.mux.Handle(path, limiter.LimitHandler(handler)) }
 	addService(dilmunv1connect.NewKeyServiceHandler(keyService{s, s.handleUpdate}, options))
 	addService(dilmunv1connect.NewClusterServiceHandler(clusterService{s}, options))
+	addService(dilmunv1connect.NewImportServiceHandler(importService{s}, options))
 	addService(dilmunv1connect.NewPlacementServiceHandler(placementService{s}, options))
 	_, handler := dilmunv1connect.NewClusterServiceHandler(clusterService{s}, apihandler.BuildHandlerOptions(routing.MaxMessageSize))
 	handler = (&apihandler.Limiter{MaxBodySize: routing.MaxMessageSize, MaxSize: maxPushMemory}).LimitHandler(handler)

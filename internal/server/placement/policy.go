@@ -87,12 +87,7 @@ func (s *Service) selectPreferredGroup(request *auth.Request, route auth.Route, 
 	if request.HomeGroup == nil {
 		homeCount = s.config.Backend.GetTopology().CountHomeGroups()
 	}
-	idHash := request.HashID()
-	first := int(binary.BigEndian.Uint32(idHash[4:]) % uint32(groupCount))
-	// Homes are uniform among the first homeCount groups, so staying is as even as moving among them, and saves a step.
-	if first < homeCount {
-		first = int(route.Group)
-	}
+	first := int(request.HashID().SelectGroup(route.Group, homeCount, groupCount))
 	return uint16((first + int(route.BatchIndex)) % groupCount)
 }
 

@@ -128,6 +128,9 @@ func (s *Service) submitStep(ctx context.Context, step *auth.Request) (member.Re
 
 // isNamedGroupFull keeps a name from depending for good on a group that would reject its creation.
 func (s *Service) isNamedGroupFull(ctx context.Context, request *auth.Request, route auth.Route) bool {
+	if request.Import != nil {
+		return false // It has its slot.
+	}
 	capacity := s.findCapacity(ctx, request.Group, 0)
 	return capacity != nil && !canAssign(capacity, request.Scheme.GetCurve(), request.CountBatchKeys(route.BatchIndex, route.BatchSize))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/importshare"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
@@ -193,4 +194,9 @@ func (n *Node) Attest(_ context.Context, digest [32]byte) (uint64, []byte, error
 		return 0, ed25519.Sign(n.faults.MemberKey, digest[:]), nil
 	}
 	return n.group.roster.Version, ed25519.Sign(n.group.memberKeys[n.Number%seat.Count], digest[:]), nil
+}
+
+// ReleaseShares implements apiserver.Backend.
+func (n *Node) ReleaseShares(context.Context, *auth.Request, *roster.Signatures) (*importshare.Release, error) {
+	return nil, apierror.New(apierror.Unavailable, "the test node holds no shares")
 }

@@ -29,6 +29,11 @@ func isThiefSeed(seed uint64) bool { return seed%thiefSeedPeriod == 8 }
 // RunThiefSeed runs a group for about 2 refresh intervals, with few requests and faults,
 // and with a thief that must learn no key. The seed also selects the thief's strategy.
 func RunThiefSeed(test *testing.T, seed uint64) *Group {
+	return runThiefSeed(test, seed, func(*thief) {})
+}
+
+// runThiefSeed calls addTasks when the theft has begun.
+func runThiefSeed(test *testing.T, seed uint64, addTasks func(*thief)) *Group {
 	r := &run{Group: NewGroup(test, Options{Seed: seed, Settings: topology.Settings{
 		RefreshIntervalMS: thiefRefreshInterval.Milliseconds(), MaxAbsenceMS: 10 * thiefRefreshInterval.Milliseconds(), ShardSize: thiefShardSize,
 	}}), isInjecting: true}
@@ -50,6 +55,7 @@ func RunThiefSeed(test *testing.T, seed uint64) *Group {
 
 	t.startTheft()
 	t.scheduleFaults()
+	addTasks(t)
 	r.repeatWhileInjecting(30*time.Second, func() { r.sendSignRequest(seat.Full) })
 	// A leak needs a fourth member, so the theft mostly ends soon after the model has allowed that.
 	r.RunUntil(maxTheftTime, func() bool { return t.visited.GetSize() > maxExposedCount })

@@ -12,6 +12,7 @@ import { DIGEST_SIZE, type Derivation, validateDerivation } from "./derivation.j
 import { DilmunError, checkArgument, checkRange, getErrorMessage, markOutcomeUnknown } from "./errors.js";
 import { AgentService } from "./generated/dilmun/v1/agent_pb.js";
 import { KeyService } from "./generated/dilmun/v1/keys_pb.js";
+import { type ImportInput, importKeys } from "./import.js";
 import { type Scheme, checkSchemeName, parseKeyId } from "./key-id.js";
 import { Key } from "./key.js";
 import { MAX_DELAY_MS, MIN_DELAY_MS } from "./owner-set.js";
@@ -209,6 +210,22 @@ export class DilmunClient {
       .callMethod(KeyService.method.createKeys, request, { timeoutMs, signal, isIdempotent })
       .catch(markOutcomeUnknown);
     return keys.map((message) => new Key(message, true));
+  }
+
+  /** Imports one key. See importKeys. */
+  async importKey(input: ImportInput, options?: CallOptions): Promise<Key> {
+    const [result] = await this.importKeys([input], options);
+    if (result!.status === "rejected") throw result!.reason;
+    return result!.value;
+  }
+
+  /**
+   * Stores 1 to 4,096 existing keys, which keep their addresses. No server learns them, but the agent does. It needs the role
+   * "import", and a group whose 7 members all run. A label that has another key is rejected with "conflict".
+   * After an error of the call some keys may exist; repeat it, which returns those and imports the others.
+   */
+  async importKeys(inputs: readonly ImportInput[], options?: CallOptions): Promise<PromiseSettledResult<Key>[]> {
+    return importKeys(this.#channel, inputs, readOptions(options, ["signal"]).signal);
   }
 
   /**

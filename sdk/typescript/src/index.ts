@@ -18,6 +18,7 @@ export type {
 } from "./client.js";
 export type { Derivation } from "./derivation.js";
 export { DilmunError, type ErrorCode, type Outcome } from "./errors.js";
+export { type ImportInput, MAX_IMPORT_COUNT } from "./import.js";
 export type { Scheme } from "./key-id.js";
 export type { AddressOptions, Key, KeyState } from "./key.js";
 export { type OwnerSet, decodeOwnerSet, encodeOwnerSet } from "./owner-set.js";

@@ -43,6 +43,8 @@ const (
 	AgentServiceFindKeyProcedure = "/dilmun.v1.AgentService/FindKey"
 	// AgentServiceReadKeyProcedure is the fully-qualified name of the AgentService's ReadKey RPC.
 	AgentServiceReadKeyProcedure = "/dilmun.v1.AgentService/ReadKey"
+	// AgentServiceImportKeysProcedure is the fully-qualified name of the AgentService's ImportKeys RPC.
+	AgentServiceImportKeysProcedure = "/dilmun.v1.AgentService/ImportKeys"
 )
 
 // AgentServiceClient is a client for the dilmun.v1.AgentService service.
@@ -55,6 +57,8 @@ type AgentServiceClient interface {
 	FindKey(context.Context, *v1.FindKeyRequest) (*v1.GetKeyResponse, error)
 	// ReadKey is GetKey, but without a quorum it returns one member's record, which has no chain code.
 	ReadKey(context.Context, *v1.GetKeyRequest) (*v1.ReadKeyResponse, error)
+	// ImportKeys stores existing private keys. Nothing is imported if an input is malformed. A repetition is safe.
+	ImportKeys(context.Context, *v1.ImportKeysRequest) (*v1.ImportKeysResponse, error)
 }
 
 // NewAgentServiceClient constructs a client for the dilmun.v1.AgentService service. By default, it
@@ -92,6 +96,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ReadKey")),
 			connect.WithClientOptions(opts...),
 		),
+		importKeys: connect.NewClient[v1.ImportKeysRequest, v1.ImportKeysResponse](
+			httpClient,
+			baseURL+AgentServiceImportKeysProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ImportKeys")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -101,6 +111,7 @@ type agentServiceClient struct {
 	buildStatement *connect.Client[v1.BuildStatementRequest, v1.BuildStatementResponse]
 	findKey        *connect.Client[v1.FindKeyRequest, v1.GetKeyResponse]
 	readKey        *connect.Client[v1.GetKeyRequest, v1.ReadKeyResponse]
+	importKeys     *connect.Client[v1.ImportKeysRequest, v1.ImportKeysResponse]
 }
 
 // GetIdentity calls dilmun.v1.AgentService.GetIdentity.
@@ -139,6 +150,15 @@ func (c *agentServiceClient) ReadKey(ctx context.Context, req *v1.GetKeyRequest)
 	return nil, err
 }
 
+// ImportKeys calls dilmun.v1.AgentService.ImportKeys.
+func (c *agentServiceClient) ImportKeys(ctx context.Context, req *v1.ImportKeysRequest) (*v1.ImportKeysResponse, error) {
+	response, err := c.importKeys.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AgentServiceHandler is an implementation of the dilmun.v1.AgentService service.
 type AgentServiceHandler interface {
 	// GetIdentity returns the values that the agent puts into every statement.
@@ -149,6 +169,8 @@ type AgentServiceHandler interface {
 	FindKey(context.Context, *v1.FindKeyRequest) (*v1.GetKeyResponse, error)
 	// ReadKey is GetKey, but without a quorum it returns one member's record, which has no chain code.
 	ReadKey(context.Context, *v1.GetKeyRequest) (*v1.ReadKeyResponse, error)
+	// ImportKeys stores existing private keys. Nothing is imported if an input is malformed. A repetition is safe.
+	ImportKeys(context.Context, *v1.ImportKeysRequest) (*v1.ImportKeysResponse, error)
 }
 
 // NewAgentServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -182,6 +204,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ReadKey")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceImportKeysHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceImportKeysProcedure,
+		svc.ImportKeys,
+		connect.WithSchema(agentServiceMethods.ByName("ImportKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/dilmun.v1.AgentService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AgentServiceGetIdentityProcedure:
@@ -192,6 +220,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceFindKeyHandler.ServeHTTP(w, r)
 		case AgentServiceReadKeyProcedure:
 			agentServiceReadKeyHandler.ServeHTTP(w, r)
+		case AgentServiceImportKeysProcedure:
+			agentServiceImportKeysHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -215,4 +245,8 @@ func (UnimplementedAgentServiceHandler) FindKey(context.Context, *v1.FindKeyRequ
 
 func (UnimplementedAgentServiceHandler) ReadKey(context.Context, *v1.GetKeyRequest) (*v1.ReadKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.AgentService.ReadKey is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ImportKeys(context.Context, *v1.ImportKeysRequest) (*v1.ImportKeysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.AgentService.ImportKeys is not implemented"))
 }

@@ -22,6 +22,9 @@ type storedRequest struct {
 	auth.Request
 	StepOptions storedStepOptions `cbor:"43,keyasint"`
 	Key170      codec.RawMessage  `cbor:"170,keyasint"`
+	Key240      codec.RawMessage  `cbor:"240,keyasint"`
+	Key241      codec.RawMessage  `cbor:"241,keyasint"`
+	Key242      codec.RawMessage  `cbor:"242,keyasint"`
 }
 
 type storedStepOptions struct {

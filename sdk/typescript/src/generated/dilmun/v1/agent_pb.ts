@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Authorization, CreateKeysRequest, GetKeyRequestSchema, GetKeyResponseSchema, Key, SignRequest, UpdateKeyRequest } from "./keys_pb.js";
+import type { Authorization, CreateKeysRequest, ErrorDetail, GetKeyRequestSchema, GetKeyResponseSchema, Key, SignRequest, UpdateKeyRequest } from "./keys_pb.js";
 import { file_dilmun_v1_keys } from "./keys_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/agent.proto.
  */
 export const file_dilmun_v1_agent: GenFile = /*@__PURE__*/
-  fileDesc("ChVkaWxtdW4vdjEvYWdlbnQucHJvdG8SCWRpbG11bi52MSIUChJHZXRJZGVudGl0eVJlcXVlc3QiVQoTR2V0SWRlbnRpdHlSZXNwb25zZRISCgpjbHVzdGVyX2lkGAEgASgJEhUKDWNyZWRlbnRpYWxfaWQYAiABKAkSEwoLZ3JvdXBfY291bnQYAyABKA0i2gIKFUJ1aWxkU3RhdGVtZW50UmVxdWVzdBImCgRzaWduGAEgASgLMhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0SAASOAoRc2NoZWR1bGVfZGVsZXRpb24YAiABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjAKCXNldF9vd25lchgDIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASNQoOc3RhcnRfcmVjb3ZlcnkYBCABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjYKD2NhbmNlbF9yZWNvdmVyeRgFIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASMwoLY3JlYXRlX2tleXMYBiABKAsyHC5kaWxtdW4udjEuQ3JlYXRlS2V5c1JlcXVlc3RIAEIJCgdyZXF1ZXN0IlwKFkJ1aWxkU3RhdGVtZW50UmVzcG9uc2USEQoJc3RhdGVtZW50GAEgASgJEi8KDWF1dGhvcml6YXRpb24YAiABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbiJHCg5GaW5kS2V5UmVxdWVzdBIOCgZzY2hlbWUYASABKAkSDQoFbGFiZWwYAiABKAkSFgoOYml0Y29pbl9wcmVmaXgYAyABKAkiRAoPUmVhZEtleVJlc3BvbnNlEhsKA2tleRgBIAEoCzIOLmRpbG11bi52MS5LZXkSFAoMaXNfY29uZmlybWVkGAIgASgIMrUCCgxBZ2VudFNlcnZpY2USTAoLR2V0SWRlbnRpdHkSHS5kaWxtdW4udjEuR2V0SWRlbnRpdHlSZXF1ZXN0Gh4uZGlsbXVuLnYxLkdldElkZW50aXR5UmVzcG9uc2USVQoOQnVpbGRTdGF0ZW1lbnQSIC5kaWxtdW4udjEuQnVpbGRTdGF0ZW1lbnRSZXF1ZXN0GiEuZGlsbXVuLnYxLkJ1aWxkU3RhdGVtZW50UmVzcG9uc2USPwoHRmluZEtleRIZLmRpbG11bi52MS5GaW5kS2V5UmVxdWVzdBoZLmRpbG11bi52MS5HZXRLZXlSZXNwb25zZRI/CgdSZWFkS2V5EhguZGlsbXVuLnYxLkdldEtleVJlcXVlc3QaGi5kaWxtdW4udjEuUmVhZEtleVJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vZGlsbXVuLWtleXZhdWx0L2RpbG11bi9hcGkvZGlsbXVuL3YxO2RpbG11bnYxYgZwcm90bzM", [file_dilmun_v1_keys]);
+  fileDesc("ChVkaWxtdW4vdjEvYWdlbnQucHJvdG8SCWRpbG11bi52MSIUChJHZXRJZGVudGl0eVJlcXVlc3QiVQoTR2V0SWRlbnRpdHlSZXNwb25zZRISCgpjbHVzdGVyX2lkGAEgASgJEhUKDWNyZWRlbnRpYWxfaWQYAiABKAkSEwoLZ3JvdXBfY291bnQYAyABKA0i2gIKFUJ1aWxkU3RhdGVtZW50UmVxdWVzdBImCgRzaWduGAEgASgLMhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0SAASOAoRc2NoZWR1bGVfZGVsZXRpb24YAiABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjAKCXNldF9vd25lchgDIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASNQoOc3RhcnRfcmVjb3ZlcnkYBCABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjYKD2NhbmNlbF9yZWNvdmVyeRgFIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASMwoLY3JlYXRlX2tleXMYBiABKAsyHC5kaWxtdW4udjEuQ3JlYXRlS2V5c1JlcXVlc3RIAEIJCgdyZXF1ZXN0IlwKFkJ1aWxkU3RhdGVtZW50UmVzcG9uc2USEQoJc3RhdGVtZW50GAEgASgJEi8KDWF1dGhvcml6YXRpb24YAiABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbiJHCg5GaW5kS2V5UmVxdWVzdBIOCgZzY2hlbWUYASABKAkSDQoFbGFiZWwYAiABKAkSFgoOYml0Y29pbl9wcmVmaXgYAyABKAkiRAoPUmVhZEtleVJlc3BvbnNlEhsKA2tleRgBIAEoCzIOLmRpbG11bi52MS5LZXkSFAoMaXNfY29uZmlybWVkGAIgASgIIjsKEUltcG9ydEtleXNSZXF1ZXN0EiYKBmlucHV0cxgBIAMoCzIWLmRpbG11bi52MS5JbXBvcnRJbnB1dCKpAQoLSW1wb3J0SW5wdXQSDgoGc2NoZW1lGAEgASgJEhMKC3ByaXZhdGVfa2V5GAIgASgJEg0KBWxhYmVsGAMgASgJEgwKBHBhdGgYBCABKAkSEgoKcGFzc3BocmFzZRgFIAEoCRISCgpjaGFpbl9jb2RlGAYgASgMEhIKBW93bmVyGAcgASgMSACIAQESEgoKb3duZXJfdHlwZRgIIAEoCUIICgZfb3duZXIiPgoSSW1wb3J0S2V5c1Jlc3BvbnNlEigKB3Jlc3VsdHMYASADKAsyFy5kaWxtdW4udjEuSW1wb3J0UmVzdWx0ImkKDEltcG9ydFJlc3VsdBIbCgNrZXkYASABKAsyDi5kaWxtdW4udjEuS2V5EiUKBWVycm9yGAIgASgLMhYuZGlsbXVuLnYxLkVycm9yRGV0YWlsEhUKDWVycm9yX21lc3NhZ2UYAyABKAkygAMKDEFnZW50U2VydmljZRJMCgtHZXRJZGVudGl0eRIdLmRpbG11bi52MS5HZXRJZGVudGl0eVJlcXVlc3QaHi5kaWxtdW4udjEuR2V0SWRlbnRpdHlSZXNwb25zZRJVCg5CdWlsZFN0YXRlbWVudBIgLmRpbG11bi52MS5CdWlsZFN0YXRlbWVudFJlcXVlc3QaIS5kaWxtdW4udjEuQnVpbGRTdGF0ZW1lbnRSZXNwb25zZRI/CgdGaW5kS2V5EhkuZGlsbXVuLnYxLkZpbmRLZXlSZXF1ZXN0GhkuZGlsbXVuLnYxLkdldEtleVJlc3BvbnNlEj8KB1JlYWRLZXkSGC5kaWxtdW4udjEuR2V0S2V5UmVxdWVzdBoaLmRpbG11bi52MS5SZWFkS2V5UmVzcG9uc2USSQoKSW1wb3J0S2V5cxIcLmRpbG11bi52MS5JbXBvcnRLZXlzUmVxdWVzdBodLmRpbG11bi52MS5JbXBvcnRLZXlzUmVzcG9uc2VCOlo4Z2l0aHViLmNvbS9kaWxtdW4ta2V5dmF1bHQvZGlsbXVuL2FwaS9kaWxtdW4vdjE7ZGlsbXVudjFiBnByb3RvMw", [file_dilmun_v1_keys]);
 
 /**
  * @generated from message dilmun.v1.GetIdentityRequest
@@ -187,6 +187,127 @@ export const ReadKeyResponseSchema: GenMessage<ReadKeyResponse> = /*@__PURE__*/
   messageDesc(file_dilmun_v1_agent, 5);
 
 /**
+ * @generated from message dilmun.v1.ImportKeysRequest
+ */
+export type ImportKeysRequest = Message<"dilmun.v1.ImportKeysRequest"> & {
+  /**
+   * 1 to 4,096.
+   *
+   * @generated from field: repeated dilmun.v1.ImportInput inputs = 1;
+   */
+  inputs: ImportInput[];
+};
+
+/**
+ * Describes the message dilmun.v1.ImportKeysRequest.
+ * Use `create(ImportKeysRequestSchema)` to create a new message.
+ */
+export const ImportKeysRequestSchema: GenMessage<ImportKeysRequest> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_agent, 6);
+
+/**
+ * ImportInput has the fields of a line of `dilmun key import`, which docs/wallets.md describes.
+ *
+ * @generated from message dilmun.v1.ImportInput
+ */
+export type ImportInput = Message<"dilmun.v1.ImportInput"> & {
+  /**
+   * @generated from field: string scheme = 1;
+   */
+  scheme: string;
+
+  /**
+   * @generated from field: string private_key = 2;
+   */
+  privateKey: string;
+
+  /**
+   * @generated from field: string label = 3;
+   */
+  label: string;
+
+  /**
+   * @generated from field: string path = 4;
+   */
+  path: string;
+
+  /**
+   * @generated from field: string passphrase = 5;
+   */
+  passphrase: string;
+
+  /**
+   * @generated from field: bytes chain_code = 6;
+   */
+  chainCode: Uint8Array;
+
+  /**
+   * @generated from field: optional bytes owner = 7;
+   */
+  owner?: Uint8Array | undefined;
+
+  /**
+   * @generated from field: string owner_type = 8;
+   */
+  ownerType: string;
+};
+
+/**
+ * Describes the message dilmun.v1.ImportInput.
+ * Use `create(ImportInputSchema)` to create a new message.
+ */
+export const ImportInputSchema: GenMessage<ImportInput> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_agent, 7);
+
+/**
+ * @generated from message dilmun.v1.ImportKeysResponse
+ */
+export type ImportKeysResponse = Message<"dilmun.v1.ImportKeysResponse"> & {
+  /**
+   * One result per input, in the same order.
+   *
+   * @generated from field: repeated dilmun.v1.ImportResult results = 1;
+   */
+  results: ImportResult[];
+};
+
+/**
+ * Describes the message dilmun.v1.ImportKeysResponse.
+ * Use `create(ImportKeysResponseSchema)` to create a new message.
+ */
+export const ImportKeysResponseSchema: GenMessage<ImportKeysResponse> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_agent, 8);
+
+/**
+ * ImportResult has either key, or error and error_message.
+ *
+ * @generated from message dilmun.v1.ImportResult
+ */
+export type ImportResult = Message<"dilmun.v1.ImportResult"> & {
+  /**
+   * @generated from field: dilmun.v1.Key key = 1;
+   */
+  key?: Key | undefined;
+
+  /**
+   * @generated from field: dilmun.v1.ErrorDetail error = 2;
+   */
+  error?: ErrorDetail | undefined;
+
+  /**
+   * @generated from field: string error_message = 3;
+   */
+  errorMessage: string;
+};
+
+/**
+ * Describes the message dilmun.v1.ImportResult.
+ * Use `create(ImportResultSchema)` to create a new message.
+ */
+export const ImportResultSchema: GenMessage<ImportResult> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_agent, 9);
+
+/**
  * AgentService is served only by `dilmun agent`, beside KeyService. docs/agent.md
  * describes both.
  *
@@ -232,6 +353,16 @@ export const AgentService: GenService<{
     methodKind: "unary";
     input: typeof GetKeyRequestSchema;
     output: typeof ReadKeyResponseSchema;
+  },
+  /**
+   * ImportKeys stores existing private keys. Nothing is imported if an input is malformed. A repetition is safe.
+   *
+   * @generated from rpc dilmun.v1.AgentService.ImportKeys
+   */
+  importKeys: {
+    methodKind: "unary";
+    input: typeof ImportKeysRequestSchema;
+    output: typeof ImportKeysResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_dilmun_v1_agent, 0);

@@ -13,7 +13,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/keys.proto.
  */
 export const file_dilmun_v1_keys: GenFile = /*@__PURE__*/
-  fileDesc("ChRkaWxtdW4vdjEva2V5cy5wcm90bxIJZGlsbXVuLnYxIpsBCg1BdXRob3JpemF0aW9uEhUKDWNyZWRlbnRpYWxfaWQYASABKAkSEgoKcmVxdWVzdF9pZBgCIAEoCRIVCg1leHBpcmVzX2F0X21zGAMgASgDEhEKCXNpZ25hdHVyZRgEIAEoDBIXCg9vd25lcl9zaWduYXR1cmUYBSABKAwSHAoUbmV3X293bmVyX3NpZ25hdHVyZXMYBiADKAwihAEKC0Vycm9yRGV0YWlsEgwKBGNvZGUYASABKAkSEQoJcmV0cnlhYmxlGAIgASgIEg8KB291dGNvbWUYAyABKAkSKwoLYXR0ZXN0YXRpb24YBCABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0inQIKA0tleRIOCgZrZXlfaWQYASABKAkSDgoGc2NoZW1lGAIgASgJEhIKCnB1YmxpY19rZXkYAyABKAwSDQoFZXBvY2gYBCABKAQSDQoFc3RhdGUYBSABKAkSFAoMZGVsZXRlX2F0X21zGAYgASgDEg0KBW93bmVyGAcgASgMEhIKCmNoYWluX2NvZGUYCCABKAwSEQoJaGFzX29kZF95GAkgASgIEhIKCm93bmVyX3R5cGUYCiABKAkSFQoNcGVuZGluZ19vd25lchgLIAEoDBIVCg1yZWNvdmVyX2F0X21zGAwgASgDEhYKDnVuaGVhbGVkX25vZGVzGA0gAygNEh4KFnVuaGVhbGVkX3J1bm5pbmdfbm9kZXMYDiADKA0iRgoLQXR0ZXN0YXRpb24SDAoEbm9kZRgBIAEoDRIWCg5yb3N0ZXJfdmVyc2lvbhgCIAEoBBIRCglzaWduYXR1cmUYAyABKAwiygIKEUNyZWF0ZUtleXNSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhISCgVncm91cBgCIAEoDUgAiAEBEg4KBnNjaGVtZRgDIAEoCRINCgVjb3VudBgEIAEoDRIWCg5hbGxvd19yZWRpcmVjdBgFIAEoCBINCgVvd25lchgGIAEoDBISCgpvd25lcl90eXBlGAcgASgJEhIKCmJhdGNoX3NpemUYCCABKA0SEwoLYmF0Y2hfaW5kZXgYCSABKA0SFwoKaG9tZV9ncm91cBgKIAEoDUgBiAEBEhkKEWtub3duX2dyb3VwX2NvdW50GAsgASgNEg0KBWxhYmVsGBQgASgJEhEKCWZpbmRfb25seRgVIAEoCEIICgZfZ3JvdXBCDQoLX2hvbWVfZ3JvdXAibgoSQ3JlYXRlS2V5c1Jlc3BvbnNlEhwKBGtleXMYASADKAsyDi5kaWxtdW4udjEuS2V5EisKC2F0dGVzdGF0aW9uGAIgASgLMhYuZGlsbXVuLnYxLkF0dGVzdGF0aW9uEg0KBWdyb3VwGAMgASgNImgKDUdldEtleVJlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uEg4KBmtleV9pZBgCIAEoCRIWCg5iaXRjb2luX3ByZWZpeBgDIAEoCSLXAQoOR2V0S2V5UmVzcG9uc2USGwoDa2V5GAEgASgLMg4uZGlsbXVuLnYxLktleRIrCgthdHRlc3RhdGlvbhgCIAEoCzIWLmRpbG11bi52MS5BdHRlc3RhdGlvbhI7CglhZGRyZXNzZXMYAyADKAsyKC5kaWxtdW4udjEuR2V0S2V5UmVzcG9uc2UuQWRkcmVzc2VzRW50cnkSDAoEeHB1YhgEIAEoCRowCg5BZGRyZXNzZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBInAKD0xpc3RLZXlzUmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJEg0KBWdyb3VwGAMgASgNEg0KBWNvdW50GAQgASgNIkIKEExpc3RLZXlzUmVzcG9uc2USHAoEa2V5cxgBIAMoCzIOLmRpbG11bi52MS5LZXkSEAoIaGFzX21vcmUYAiABKAgikwEKC1NpZ25SZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSDwoHbWVzc2FnZRgDIAEoDBIPCgd0YXByb290GAQgASgIEhMKC21lcmtsZV9yb290GAUgASgMEgwKBHBhdGgYBiADKA0ilwEKDFNpZ25SZXNwb25zZRIRCglzaWduYXR1cmUYASABKAwSEwoLcmVjb3ZlcnlfaWQYAiABKA0SDQoFZXBvY2gYAyABKAQSDwoHc2lnbmVycxgEIAMoDRISCgpwdWJsaWNfa2V5GAUgASgMEhcKD3Jvb3RfcHVibGljX2tleRgGIAEoDBISCgpjaGFpbl9jb2RlGAcgASgMIjwKEFNpZ25CYXRjaFJlcXVlc3QSKAoIcmVxdWVzdHMYASADKAsyFi5kaWxtdW4udjEuU2lnblJlcXVlc3QiOwoRU2lnbkJhdGNoUmVzcG9uc2USJgoHcmVzdWx0cxgBIAMoCzIVLmRpbG11bi52MS5TaWduUmVzdWx0InUKClNpZ25SZXN1bHQSKQoIcmVzcG9uc2UYASABKAsyFy5kaWxtdW4udjEuU2lnblJlc3BvbnNlEiUKBWVycm9yGAIgASgLMhYuZGlsbXVuLnYxLkVycm9yRGV0YWlsEhUKDWVycm9yX21lc3NhZ2UYAyABKAkisAEKEFVwZGF0ZUtleVJlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uEg4KBmtleV9pZBgCIAEoCRINCgVvd25lchgDIAEoDBIZChFkZWxldGlvbl9kZWxheV9tcxgEIAEoAxISCgpvd25lcl90eXBlGAUgASgJEh0KFXJlbW92ZV9yZWNvdmVyeV9vd25lchgGIAEoCCJdChFVcGRhdGVLZXlSZXNwb25zZRIbCgNrZXkYASABKAsyDi5kaWxtdW4udjEuS2V5EisKC2F0dGVzdGF0aW9uGAIgASgLMhYuZGlsbXVuLnYxLkF0dGVzdGF0aW9uMrIHCgpLZXlTZXJ2aWNlEkkKCkNyZWF0ZUtleXMSHC5kaWxtdW4udjEuQ3JlYXRlS2V5c1JlcXVlc3QaHS5kaWxtdW4udjEuQ3JlYXRlS2V5c1Jlc3BvbnNlEj0KBkdldEtleRIYLmRpbG11bi52MS5HZXRLZXlSZXF1ZXN0GhkuZGlsbXVuLnYxLkdldEtleVJlc3BvbnNlEkMKCExpc3RLZXlzEhouZGlsbXVuLnYxLkxpc3RLZXlzUmVxdWVzdBobLmRpbG11bi52MS5MaXN0S2V5c1Jlc3BvbnNlEjcKBFNpZ24SFi5kaWxtdW4udjEuU2lnblJlcXVlc3QaFy5kaWxtdW4udjEuU2lnblJlc3BvbnNlEkYKCVNpZ25CYXRjaBIbLmRpbG11bi52MS5TaWduQmF0Y2hSZXF1ZXN0GhwuZGlsbXVuLnYxLlNpZ25CYXRjaFJlc3BvbnNlEkcKClJlZnJlc2hLZXkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJHCgpEaXNhYmxlS2V5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USRgoJRW5hYmxlS2V5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USTQoQU2NoZWR1bGVEZWxldGlvbhIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEksKDkNhbmNlbERlbGV0aW9uEhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USRQoIU2V0T3duZXISGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJKCg1TdGFydFJlY292ZXJ5EhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USSwoOQ2FuY2VsUmVjb3ZlcnkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z");
+  fileDesc("ChRkaWxtdW4vdjEva2V5cy5wcm90bxIJZGlsbXVuLnYxIpsBCg1BdXRob3JpemF0aW9uEhUKDWNyZWRlbnRpYWxfaWQYASABKAkSEgoKcmVxdWVzdF9pZBgCIAEoCRIVCg1leHBpcmVzX2F0X21zGAMgASgDEhEKCXNpZ25hdHVyZRgEIAEoDBIXCg9vd25lcl9zaWduYXR1cmUYBSABKAwSHAoUbmV3X293bmVyX3NpZ25hdHVyZXMYBiADKAwihAEKC0Vycm9yRGV0YWlsEgwKBGNvZGUYASABKAkSEQoJcmV0cnlhYmxlGAIgASgIEg8KB291dGNvbWUYAyABKAkSKwoLYXR0ZXN0YXRpb24YBCABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKA0isgIKA0tleRIOCgZrZXlfaWQYASABKAkSDgoGc2NoZW1lGAIgASgJEhIKCnB1YmxpY19rZXkYAyABKAwSDQoFZXBvY2gYBCABKAQSDQoFc3RhdGUYBSABKAkSFAoMZGVsZXRlX2F0X21zGAYgASgDEg0KBW93bmVyGAcgASgMEhIKCmNoYWluX2NvZGUYCCABKAwSEQoJaGFzX29kZF95GAkgASgIEhIKCm93bmVyX3R5cGUYCiABKAkSFQoNcGVuZGluZ19vd25lchgLIAEoDBIVCg1yZWNvdmVyX2F0X21zGAwgASgDEhYKDnVuaGVhbGVkX25vZGVzGA0gAygNEh4KFnVuaGVhbGVkX3J1bm5pbmdfbm9kZXMYDiADKA0SEwoLaXNfaW1wb3J0ZWQYDyABKAgiRgoLQXR0ZXN0YXRpb24SDAoEbm9kZRgBIAEoDRIWCg5yb3N0ZXJfdmVyc2lvbhgCIAEoBBIRCglzaWduYXR1cmUYAyABKAwi7wIKEUNyZWF0ZUtleXNSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhISCgVncm91cBgCIAEoDUgAiAEBEg4KBnNjaGVtZRgDIAEoCRINCgVjb3VudBgEIAEoDRIWCg5hbGxvd19yZWRpcmVjdBgFIAEoCBINCgVvd25lchgGIAEoDBISCgpvd25lcl90eXBlGAcgASgJEhIKCmJhdGNoX3NpemUYCCABKA0SEwoLYmF0Y2hfaW5kZXgYCSABKA0SFwoKaG9tZV9ncm91cBgKIAEoDUgBiAEBEhkKEWtub3duX2dyb3VwX2NvdW50GAsgASgNEg0KBWxhYmVsGBQgASgJEhEKCWZpbmRfb25seRgVIAEoCBIjCghpbXBvcnRlZBgWIAEoCzIRLmRpbG11bi52MS5JbXBvcnRCCAoGX2dyb3VwQg0KC19ob21lX2dyb3VwImsKBkltcG9ydBISCgpwdWJsaWNfa2V5GAEgASgMEhIKCmNoYWluX2NvZGUYAiABKAwSDQoFc2hhcmQYAyABKA0SDAoEc2xvdBgEIAEoDRINCgV0d2VhaxgFIAEoDBINCgVwcm9vZhgGIAEoDCJuChJDcmVhdGVLZXlzUmVzcG9uc2USHAoEa2V5cxgBIAMoCzIOLmRpbG11bi52MS5LZXkSKwoLYXR0ZXN0YXRpb24YAiABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24SDQoFZ3JvdXAYAyABKA0iaAoNR2V0S2V5UmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJEhYKDmJpdGNvaW5fcHJlZml4GAMgASgJItcBCg5HZXRLZXlSZXNwb25zZRIbCgNrZXkYASABKAsyDi5kaWxtdW4udjEuS2V5EisKC2F0dGVzdGF0aW9uGAIgASgLMhYuZGlsbXVuLnYxLkF0dGVzdGF0aW9uEjsKCWFkZHJlc3NlcxgDIAMoCzIoLmRpbG11bi52MS5HZXRLZXlSZXNwb25zZS5BZGRyZXNzZXNFbnRyeRIMCgR4cHViGAQgASgJGjAKDkFkZHJlc3Nlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEicAoPTGlzdEtleXNSZXF1ZXN0Ei8KDWF1dGhvcml6YXRpb24YASABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbhIOCgZrZXlfaWQYAiABKAkSDQoFZ3JvdXAYAyABKA0SDQoFY291bnQYBCABKA0iQgoQTGlzdEtleXNSZXNwb25zZRIcCgRrZXlzGAEgAygLMg4uZGlsbXVuLnYxLktleRIQCghoYXNfbW9yZRgCIAEoCCKTAQoLU2lnblJlcXVlc3QSLwoNYXV0aG9yaXphdGlvbhgBIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uEg4KBmtleV9pZBgCIAEoCRIPCgdtZXNzYWdlGAMgASgMEg8KB3RhcHJvb3QYBCABKAgSEwoLbWVya2xlX3Jvb3QYBSABKAwSDAoEcGF0aBgGIAMoDSKXAQoMU2lnblJlc3BvbnNlEhEKCXNpZ25hdHVyZRgBIAEoDBITCgtyZWNvdmVyeV9pZBgCIAEoDRINCgVlcG9jaBgDIAEoBBIPCgdzaWduZXJzGAQgAygNEhIKCnB1YmxpY19rZXkYBSABKAwSFwoPcm9vdF9wdWJsaWNfa2V5GAYgASgMEhIKCmNoYWluX2NvZGUYByABKAwiPAoQU2lnbkJhdGNoUmVxdWVzdBIoCghyZXF1ZXN0cxgBIAMoCzIWLmRpbG11bi52MS5TaWduUmVxdWVzdCI7ChFTaWduQmF0Y2hSZXNwb25zZRImCgdyZXN1bHRzGAEgAygLMhUuZGlsbXVuLnYxLlNpZ25SZXN1bHQidQoKU2lnblJlc3VsdBIpCghyZXNwb25zZRgBIAEoCzIXLmRpbG11bi52MS5TaWduUmVzcG9uc2USJQoFZXJyb3IYAiABKAsyFi5kaWxtdW4udjEuRXJyb3JEZXRhaWwSFQoNZXJyb3JfbWVzc2FnZRgDIAEoCSKwAQoQVXBkYXRlS2V5UmVxdWVzdBIvCg1hdXRob3JpemF0aW9uGAEgASgLMhguZGlsbXVuLnYxLkF1dGhvcml6YXRpb24SDgoGa2V5X2lkGAIgASgJEg0KBW93bmVyGAMgASgMEhkKEWRlbGV0aW9uX2RlbGF5X21zGAQgASgDEhIKCm93bmVyX3R5cGUYBSABKAkSHQoVcmVtb3ZlX3JlY292ZXJ5X293bmVyGAYgASgIIl0KEVVwZGF0ZUtleVJlc3BvbnNlEhsKA2tleRgBIAEoCzIOLmRpbG11bi52MS5LZXkSKwoLYXR0ZXN0YXRpb24YAiABKAsyFi5kaWxtdW4udjEuQXR0ZXN0YXRpb24ysgcKCktleVNlcnZpY2USSQoKQ3JlYXRlS2V5cxIcLmRpbG11bi52MS5DcmVhdGVLZXlzUmVxdWVzdBodLmRpbG11bi52MS5DcmVhdGVLZXlzUmVzcG9uc2USPQoGR2V0S2V5EhguZGlsbXVuLnYxLkdldEtleVJlcXVlc3QaGS5kaWxtdW4udjEuR2V0S2V5UmVzcG9uc2USQwoITGlzdEtleXMSGi5kaWxtdW4udjEuTGlzdEtleXNSZXF1ZXN0GhsuZGlsbXVuLnYxLkxpc3RLZXlzUmVzcG9uc2USNwoEU2lnbhIWLmRpbG11bi52MS5TaWduUmVxdWVzdBoXLmRpbG11bi52MS5TaWduUmVzcG9uc2USRgoJU2lnbkJhdGNoEhsuZGlsbXVuLnYxLlNpZ25CYXRjaFJlcXVlc3QaHC5kaWxtdW4udjEuU2lnbkJhdGNoUmVzcG9uc2USRwoKUmVmcmVzaEtleRIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEkcKCkRpc2FibGVLZXkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJGCglFbmFibGVLZXkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJNChBTY2hlZHVsZURlbGV0aW9uEhsuZGlsbXVuLnYxLlVwZGF0ZUtleVJlcXVlc3QaHC5kaWxtdW4udjEuVXBkYXRlS2V5UmVzcG9uc2USSwoOQ2FuY2VsRGVsZXRpb24SGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJFCghTZXRPd25lchIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlEkoKDVN0YXJ0UmVjb3ZlcnkSGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdBocLmRpbG11bi52MS5VcGRhdGVLZXlSZXNwb25zZRJLCg5DYW5jZWxSZWNvdmVyeRIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0GhwuZGlsbXVuLnYxLlVwZGF0ZUtleVJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vZGlsbXVuLWtleXZhdWx0L2RpbG11bi9hcGkvZGlsbXVuL3YxO2RpbG11bnYxYgZwcm90bzM");
 
 /**
  * Authorization proves who sent a request. All signatures cover the same statement.
@@ -221,6 +221,13 @@ export type Key = Message<"dilmun.v1.Key"> & {
    * @generated from field: repeated uint32 unhealed_running_nodes = 14;
    */
   unhealedRunningNodes: number[];
+
+  /**
+   * Whether the key was imported, and so has existed whole. No attestation covers it.
+   *
+   * @generated from field: bool is_imported = 15;
+   */
+  isImported: boolean;
 };
 
 /**
@@ -351,6 +358,13 @@ export type CreateKeysRequest = Message<"dilmun.v1.CreateKeysRequest"> & {
    * @generated from field: bool find_only = 21;
    */
   findOnly: boolean;
+
+  /**
+   * Adopts an existing key under label. It needs the role "import", and no other.
+   *
+   * @generated from field: dilmun.v1.Import imported = 22;
+   */
+  imported?: Import | undefined;
 };
 
 /**
@@ -359,6 +373,59 @@ export type CreateKeysRequest = Message<"dilmun.v1.CreateKeysRequest"> & {
  */
 export const CreateKeysRequestSchema: GenMessage<CreateKeysRequest> = /*@__PURE__*/
   messageDesc(file_dilmun_v1_keys, 4);
+
+/**
+ * Import is the second step of an import, after ImportService.ReserveImport. With find_only it has only
+ * public_key and chain_code, and the lookup gives "conflict" unless those and the first owner match.
+ *
+ * @generated from message dilmun.v1.Import
+ */
+export type Import = Message<"dilmun.v1.Import"> & {
+  /**
+   * The compressed point, also for BIP-340.
+   *
+   * @generated from field: bytes public_key = 1;
+   */
+  publicKey: Uint8Array;
+
+  /**
+   * Empty if the group derives one.
+   *
+   * @generated from field: bytes chain_code = 2;
+   */
+  chainCode: Uint8Array;
+
+  /**
+   * @generated from field: uint32 shard = 3;
+   */
+  shard: number;
+
+  /**
+   * @generated from field: uint32 slot = 4;
+   */
+  slot: number;
+
+  /**
+   * The private key minus that of the slot.
+   *
+   * @generated from field: bytes tweak = 5;
+   */
+  tweak: Uint8Array;
+
+  /**
+   * A proof of knowledge of the private key, bound to the request.
+   *
+   * @generated from field: bytes proof = 6;
+   */
+  proof: Uint8Array;
+};
+
+/**
+ * Describes the message dilmun.v1.Import.
+ * Use `create(ImportSchema)` to create a new message.
+ */
+export const ImportSchema: GenMessage<Import> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_keys, 5);
 
 /**
  * @generated from message dilmun.v1.CreateKeysResponse
@@ -389,7 +456,7 @@ export type CreateKeysResponse = Message<"dilmun.v1.CreateKeysResponse"> & {
  * Use `create(CreateKeysResponseSchema)` to create a new message.
  */
 export const CreateKeysResponseSchema: GenMessage<CreateKeysResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 5);
+  messageDesc(file_dilmun_v1_keys, 6);
 
 /**
  * @generated from message dilmun.v1.GetKeyRequest
@@ -418,7 +485,7 @@ export type GetKeyRequest = Message<"dilmun.v1.GetKeyRequest"> & {
  * Use `create(GetKeyRequestSchema)` to create a new message.
  */
 export const GetKeyRequestSchema: GenMessage<GetKeyRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 6);
+  messageDesc(file_dilmun_v1_keys, 7);
 
 /**
  * @generated from message dilmun.v1.GetKeyResponse
@@ -456,7 +523,7 @@ export type GetKeyResponse = Message<"dilmun.v1.GetKeyResponse"> & {
  * Use `create(GetKeyResponseSchema)` to create a new message.
  */
 export const GetKeyResponseSchema: GenMessage<GetKeyResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 7);
+  messageDesc(file_dilmun_v1_keys, 8);
 
 /**
  * @generated from message dilmun.v1.ListKeysRequest
@@ -492,7 +559,7 @@ export type ListKeysRequest = Message<"dilmun.v1.ListKeysRequest"> & {
  * Use `create(ListKeysRequestSchema)` to create a new message.
  */
 export const ListKeysRequestSchema: GenMessage<ListKeysRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 8);
+  messageDesc(file_dilmun_v1_keys, 9);
 
 /**
  * @generated from message dilmun.v1.ListKeysResponse
@@ -516,7 +583,7 @@ export type ListKeysResponse = Message<"dilmun.v1.ListKeysResponse"> & {
  * Use `create(ListKeysResponseSchema)` to create a new message.
  */
 export const ListKeysResponseSchema: GenMessage<ListKeysResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 9);
+  messageDesc(file_dilmun_v1_keys, 10);
 
 /**
  * @generated from message dilmun.v1.SignRequest
@@ -566,7 +633,7 @@ export type SignRequest = Message<"dilmun.v1.SignRequest"> & {
  * Use `create(SignRequestSchema)` to create a new message.
  */
 export const SignRequestSchema: GenMessage<SignRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 10);
+  messageDesc(file_dilmun_v1_keys, 11);
 
 /**
  * @generated from message dilmun.v1.SignResponse
@@ -625,7 +692,7 @@ export type SignResponse = Message<"dilmun.v1.SignResponse"> & {
  * Use `create(SignResponseSchema)` to create a new message.
  */
 export const SignResponseSchema: GenMessage<SignResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 11);
+  messageDesc(file_dilmun_v1_keys, 12);
 
 /**
  * @generated from message dilmun.v1.SignBatchRequest
@@ -644,7 +711,7 @@ export type SignBatchRequest = Message<"dilmun.v1.SignBatchRequest"> & {
  * Use `create(SignBatchRequestSchema)` to create a new message.
  */
 export const SignBatchRequestSchema: GenMessage<SignBatchRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 12);
+  messageDesc(file_dilmun_v1_keys, 13);
 
 /**
  * @generated from message dilmun.v1.SignBatchResponse
@@ -663,7 +730,7 @@ export type SignBatchResponse = Message<"dilmun.v1.SignBatchResponse"> & {
  * Use `create(SignBatchResponseSchema)` to create a new message.
  */
 export const SignBatchResponseSchema: GenMessage<SignBatchResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 13);
+  messageDesc(file_dilmun_v1_keys, 14);
 
 /**
  * SignResult has either response, or error and error_message.
@@ -692,7 +759,7 @@ export type SignResult = Message<"dilmun.v1.SignResult"> & {
  * Use `create(SignResultSchema)` to create a new message.
  */
 export const SignResultSchema: GenMessage<SignResult> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 14);
+  messageDesc(file_dilmun_v1_keys, 15);
 
 /**
  * @generated from message dilmun.v1.UpdateKeyRequest
@@ -742,7 +809,7 @@ export type UpdateKeyRequest = Message<"dilmun.v1.UpdateKeyRequest"> & {
  * Use `create(UpdateKeyRequestSchema)` to create a new message.
  */
 export const UpdateKeyRequestSchema: GenMessage<UpdateKeyRequest> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 15);
+  messageDesc(file_dilmun_v1_keys, 16);
 
 /**
  * @generated from message dilmun.v1.UpdateKeyResponse
@@ -764,7 +831,7 @@ export type UpdateKeyResponse = Message<"dilmun.v1.UpdateKeyResponse"> & {
  * Use `create(UpdateKeyResponseSchema)` to create a new message.
  */
 export const UpdateKeyResponseSchema: GenMessage<UpdateKeyResponse> = /*@__PURE__*/
-  messageDesc(file_dilmun_v1_keys, 16);
+  messageDesc(file_dilmun_v1_keys, 17);
 
 /**
  * KeyService creates, uses and manages keys. Any node accepts any request, and
