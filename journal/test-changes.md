@@ -827,3 +827,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | 544d924 | `TestWitnessProvesOnlyTheCopyThatRanLast` requires an isolated restarted member to sign after the partition heals, and not before. | The test required the state in which [an outdated original signs](start-numbers.md). The later steps are unchanged. A second model checked it. |
 | "Change two tests for the share survey" | `TestSnapshotFetchKeepsChangesAndShardFiles/refreshed=true` recovers a shard with 3 shares, so it now requires the refusal and then passes `--allow-no-shares`. `TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare` depended on the informed log winning a race of milliseconds against an election, which it now delays by 2 s. | The first is stricter. The second has the same assertions and total time. A second model checked both. |
 | "Change a test: the bound on direct connections is that of the node" | `TestConnectionsAreBounded` fills the node's 4,096 connections instead of a credential's 512. | As strict. `TestFullServerDividesItsConnectionsAmongCredentials` checks that one credential excludes no other. |
+| "Change tests: cover the fields of imports" | The lists in `TestEachFieldChangedAfterSigningIsRefused` and `TestEachReferenceOfAShardIsKnownToBeImmutable` gain the new fields, as both tests demand. | As strict. |

@@ -100,7 +100,7 @@ func TestEachReferenceOfAShardIsKnownToBeImmutable(t *testing.T) {
 			references = append(references, field.Name)
 		}
 	}
-	require.Equal(t, []string{"KeyChecksum", "Slots", "PublicKeys", "ErasureEpochs", "Recoveries", "Checksums", "Bindings", "ShareClaims"}, references)
+	require.Equal(t, []string{"KeyChecksum", "Slots", "PublicKeys", "ErasureEpochs", "Recoveries", "Checksums", "Bindings", "ShareClaims", "Imports"}, references)
 }
 
 // requireUsableSnapshot calls what a member calls on a snapshot that loads. replacement stands for one chunk of tree.
