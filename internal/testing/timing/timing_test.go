@@ -105,7 +105,7 @@ func prepareTrees(isFixed bool) func() {
 	return func() {
 		for level := range masks {
 			blocks.SetMask(&masks[level], digitBits[level])
-			blocks.XorMasked(&leaves[level], &leaves[level+1], &masks[level])
+			blocks.XorMasked(leaves[level:level+1], &leaves[level+1], masks[level:])
 		}
 		blocks.SplitNodes(leaves[:2], leaves[2:4], &masks[0], &leaves[4])
 		blocks.AddLeaves(&leaves, &masks, &totals, &weighted)

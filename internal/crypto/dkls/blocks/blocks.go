@@ -2,7 +2,7 @@
 // They work on vectors of 128-bit blocks, with one tree per lane.
 //
 // Each operation has a portable implementation, which defines it. A build with GOEXPERIMENT=simd on amd64 has
-// vector versions of Permutation, and with AVX-512 of AddLeaves and HashColumns. No branch or address depends on the data.
+// vector versions of Permutation, and with AVX-512 of most others. No branch or address depends on the data.
 package blocks
 
 import (
@@ -73,10 +73,17 @@ func SetMask(mask *Vector, laneBits byte) {
 // Xor sets output to a XOR b.
 func Xor(output, a, b *Vector) { subtle.XORBytes(output[:], a[:], b[:]) }
 
-// XorMasked XORs operand AND mask into target.
-func XorMasked(target, operand, mask *Vector) {
-	for i := range wordCount {
-		putWord(target, i, getWord(target, i)^getWord(operand, i)&getWord(mask, i))
+// XorMasked XORs operand AND masks[i] into each targets[i].
+func XorMasked(targets []Vector, operand *Vector, masks []Vector) {
+	if activeLevel == levelAVX512 {
+		xorMaskedAVX512(targets, operand, masks)
+		return
+	}
+	for j := range masks[:len(targets)] {
+		target, mask := &targets[j], &masks[j]
+		for i := range wordCount {
+			putWord(target, i, getWord(target, i)^getWord(operand, i)&getWord(mask, i))
+		}
 	}
 }
 
@@ -84,17 +91,30 @@ func XorMasked(target, operand, mask *Vector) {
 // lower and its hash h in upper by the children s XOR h and h, which are swapped
 // in the lanes of mask. It sets sum to the XOR of the new upper.
 func SplitNodes(lower, upper []Vector, mask, sum *Vector) {
-	clear(sum[:])
-	for i := range lower {
-		XorMasked(&upper[i], &lower[i], mask)
-		Xor(&lower[i], &lower[i], &upper[i])
-		Xor(sum, sum, &upper[i])
+	if activeLevel == levelAVX512 {
+		splitNodesAVX512(lower, upper, mask, sum)
+		return
+	}
+	for i := range wordCount {
+		total, swapped := uint64(0), getWord(mask, i)
+		for j := range upper[:len(lower)] {
+			node := getWord(&lower[j], i)
+			child := getWord(&upper[j], i) ^ node&swapped
+			putWord(&lower[j], i, node^child)
+			putWord(&upper[j], i, child)
+			total ^= child
+		}
+		putWord(sum, i, total)
 	}
 }
 
 // XorLeaves sets total to the XOR of all leaves, and bitSums[b] to that of the
 // leaves whose index has bit b set.
 func XorLeaves(leaves *[LeafCount]Vector, total *Vector, bitSums *[Depth]Vector) {
+	if activeLevel == levelAVX512 {
+		xorLeavesAVX512(leaves, total, bitSums)
+		return
+	}
 	for i := range wordCount {
 		xorFour := func(four *[4]Vector) (odd, upper, all uint64) {
 			b, d := getWord(&four[1], i), getWord(&four[3], i)
@@ -161,6 +181,10 @@ func AddLeaves(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted
 
 // Transpose exchanges bit i of block j with bit j of block i. It exchanges the off-diagonal quadrants of the squares of each size.
 func Transpose(matrix *Matrix) {
+	if activeLevel == levelAVX512 {
+		transposeAVX512(matrix)
+		return
+	}
 	const halfOrder = MatrixOrder / 2
 	// The 4 words of a row belong to the 4 squares of order 64.
 	var rows [halfOrder][4]uint64

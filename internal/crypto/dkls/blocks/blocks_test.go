@@ -88,11 +88,11 @@ func TestXorOperationsMatchTheirDefinitions(t *testing.T) {
 	runAtEachLevel(t, func(t *testing.T, random *rand.Rand) {
 		for range 50 {
 			leaves := (*[LeafCount]Vector)(drawVectors(random, LeafCount))
-			var expected, actual [Depth + 3]Vector
+			var expected, actual [Depth + 4]Vector
 			XorLeaves(leaves, &actual[Depth], (*[Depth]Vector)(actual[:]))
 			Xor(&actual[Depth+1], &leaves[0], &leaves[1])
-			actual[Depth+2] = leaves[0]
-			XorMasked(&actual[Depth+2], &leaves[1], &leaves[2])
+			actual[Depth+2], actual[Depth+3] = leaves[0], leaves[4]
+			XorMasked(actual[Depth+2:], &leaves[1], leaves[2:])
 			for i := range VectorSize {
 				for x := range leaves {
 					for bit := range Depth + 1 {
@@ -100,6 +100,7 @@ func TestXorOperationsMatchTheirDefinitions(t *testing.T) {
 					}
 				}
 				expected[Depth+1][i], expected[Depth+2][i] = leaves[0][i]^leaves[1][i], leaves[0][i]^leaves[1][i]&leaves[2][i]
+				expected[Depth+3][i] = leaves[4][i] ^ leaves[1][i]&leaves[3][i]
 			}
 			require.Equal(t, expected, actual)
 		}

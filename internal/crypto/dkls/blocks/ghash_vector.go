@@ -44,7 +44,7 @@ func hashColumnsAVX512(output []Vector, inputs *[ColumnLength][]Vector, key Bloc
 	for j := range uint(2 * len(output)) {
 		var low, middle, high half
 		for i := range inputs {
-			a, b := loadHalf(&inputs[i][j/2], j).PermuteOrZeroGrouped(reversal).AsUint64x8(), archsimd.LoadUint64x8Array(&keys[i])
+			a, b := loadHalf(&inputs[i][j/2], j).AsUint8x64().PermuteOrZeroGrouped(reversal).AsUint64x8(), archsimd.LoadUint64x8Array(&keys[i])
 			low, high = low.Xor(a.CarrylessMultiplyEven(b)), high.Xor(a.CarrylessMultiplyOdd(b))
 			middle = middle.Xor(a.CarrylessMultiplyEvenOdd(b).Xor(a.CarrylessMultiplyOddEven(b)))
 		}

@@ -14,7 +14,7 @@ const (
 	// levelAVX2 has AES on 128 bits, and levelVAES on 256.
 	levelAVX2
 	levelVAES
-	// levelAVX512 has logic and carry-less multiplication on 512 bits.
+	// levelAVX512 has AES, logic, byte permutations and products over GF(2) on 512 bits.
 	levelAVX512
 )
 

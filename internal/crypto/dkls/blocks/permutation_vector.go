@@ -10,7 +10,7 @@ func detectLevel() level {
 		return levelPortable
 	case !x86.VAES():
 		return levelAVX2
-	case !x86.AVX512() || !x86.AVX512VPCLMULQDQ():
+	case !x86.AVX512() || !x86.AVX512VPCLMULQDQ() || !x86.AVX512VAES() || !x86.AVX512GFNI() || !x86.AVX512VBMI():
 		return levelVAES
 	}
 	return levelAVX512
@@ -18,8 +18,8 @@ func detectLevel() level {
 
 const roundCount = 10
 
-// roundKeys holds each round key twice.
-type roundKeys [roundCount + 1][8]uint32
+// roundKeys holds each round key 4 times.
+type roundKeys [roundCount + 1][16]uint32
 
 // laneIndexes holds the blocks (0, lane).
 var laneIndexes = [wordCount]uint64{0, 0, 0, 1, 0, 2, 0, 3, 0, 4, 0, 5, 0, 6, 0, 7}
@@ -48,11 +48,36 @@ func (k *roundKeys) expandKeyAVX2(key *Block) {
 
 // encryptVectors is Permute if hashMask is zero, and Hash if it is all ones.
 func (p *Permutation) encryptVectors(output, input []Vector, tweak Tweak, hashMask uint64) {
-	if activeLevel >= levelVAES {
+	switch activeLevel {
+	case levelAVX512:
+		p.encryptAVX512(output, input, tweak, hashMask)
+	case levelVAES:
 		p.encryptVAES(output, input, tweak, hashMask)
-	} else {
+	default:
 		p.encryptAVX2(output, input, tweak, hashMask)
 	}
+}
+
+// encryptAVX512 alternates between the halves of a vector, which hides the latency of a round.
+func (p *Permutation) encryptAVX512(output, input []Vector, tweak Tweak, hashMask uint64) {
+	mask := archsimd.BroadcastUint64x8(hashMask)
+	base := archsimd.BroadcastUint64x8(tweak.Sequence).InterleaveLoGrouped(archsimd.BroadcastUint64x8(tweak.getHighWord()))
+	lowerTweaks, upperTweaks := archsimd.LoadUint64x8(laneIndexes[:]).And(mask).Xor(base), archsimd.LoadUint64x8(laneIndexes[8:]).And(mask).Xor(base)
+	load := func(round int) archsimd.Uint32x16 { return archsimd.LoadUint32x16Array(&p.roundKeys[round]) }
+	k0, k1, k2, k3, k4, k5 := load(0).AsUint64x8(), load(1), load(2), load(3), load(4), load(5)
+	k6, k7, k8, k9, k10 := load(6), load(7), load(8), load(9), load(10)
+	output = output[:len(input)]
+	for i := range input {
+		lower, upper := loadHalf(&input[i], 0).Xor(lowerTweaks), loadHalf(&input[i], 1).Xor(upperTweaks)
+		a, b := lower.Xor(k0).AsUint8x64().AESEncryptOneRound(k1), upper.Xor(k0).AsUint8x64().AESEncryptOneRound(k1)
+		a, b = a.AESEncryptOneRound(k2).AESEncryptOneRound(k3), b.AESEncryptOneRound(k2).AESEncryptOneRound(k3)
+		a, b = a.AESEncryptOneRound(k4).AESEncryptOneRound(k5), b.AESEncryptOneRound(k4).AESEncryptOneRound(k5)
+		a, b = a.AESEncryptOneRound(k6).AESEncryptOneRound(k7), b.AESEncryptOneRound(k6).AESEncryptOneRound(k7)
+		a, b = a.AESEncryptOneRound(k8).AESEncryptOneRound(k9), b.AESEncryptOneRound(k8).AESEncryptOneRound(k9)
+		storeHalf(&output[i], 0, a.AESEncryptLastRound(k10).AsUint64x8().Xor(lower.And(mask)))
+		storeHalf(&output[i], 1, b.AESEncryptLastRound(k10).AsUint64x8().Xor(upper.And(mask)))
+	}
+	archsimd.ClearAVXUpperBits()
 }
 
 // encryptVAES keeps the round keys in registers. The processor overlaps consecutive vectors.

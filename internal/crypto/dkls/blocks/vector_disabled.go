@@ -11,6 +11,10 @@ type roundKeys struct{}
 const noVectorCode = "blocks: this build has no vector implementation"
 
 func addLeavesAVX512(*[LeafCount]Vector, *[Depth]Vector, *Sums, *Sums) { panic(noVectorCode) }
+func xorMaskedAVX512([]Vector, *Vector, []Vector)                      { panic(noVectorCode) }
+func splitNodesAVX512(_, _ []Vector, _, _ *Vector)                     { panic(noVectorCode) }
+func xorLeavesAVX512(*[LeafCount]Vector, *Vector, *[Depth]Vector)      { panic(noVectorCode) }
+func transposeAVX512(*Matrix)                                          { panic(noVectorCode) }
 func hashColumnsAVX512([]Vector, *[ColumnLength][]Vector, Block)       { panic(noVectorCode) }
 func (*roundKeys) expandKeyAVX2(*Block)                                { panic(noVectorCode) }
 func (*Permutation) encryptVectors(_, _ []Vector, _ Tweak, _ uint64)   { panic(noVectorCode) }

@@ -108,9 +108,8 @@ func (s *Sender) Extend(message []byte, result *SenderBatch) error {
 	}
 	// Column i becomes the receiver's column i XOR delta_i * choices.
 	s.expandLeaves(&result.batch, binary.BigEndian.Uint64(message), func(block, group int, _ *blocks.Vector) {
-		for index := group * treeDepth; index < (group+1)*treeDepth; index++ {
-			blocks.XorMasked(&result.columns[block][index], getCorrections(message, block, group), &s.deltaMasks[index])
-		}
+		first := group * treeDepth
+		blocks.XorMasked(result.columns[block][first:first+treeDepth], getCorrections(message, block, group), s.deltaMasks[first:])
 	})
 
 	proof := message[MessageSize-proofSize:]
@@ -118,9 +117,7 @@ func (s *Sender) Extend(message []byte, result *SenderBatch) error {
 	var choiceHash blocks.Vector
 	challenge := s.hashColumns(hashes[:], &result.batch, message)
 	blocks.Broadcast(&choiceHash, (*blocks.Block)(proof))
-	for index := range hashes {
-		blocks.XorMasked(&hashes[index], &choiceHash, &s.deltaMasks[index])
-	}
+	blocks.XorMasked(hashes[:], &choiceHash, s.deltaMasks[:])
 	if digest := digestColumnHashes(hashes); subtle.ConstantTimeCompare(digest[:], proof[blocks.BlockSize:]) != 1 {
 		s.Erase()
 		*result = SenderBatch{}
