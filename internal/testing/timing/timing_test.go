@@ -90,7 +90,9 @@ func prepareSums(isFixed bool) func() {
 	for i := range elements {
 		elements[i] = modq.Load(drawBytes(modq.Size, isFixed))
 	}
+	unreduced := modq.Unreduced{Low0: uint64(digits[2]), Low3: uint64(digits[3]) << 56, High0: uint64(int8(digits[4]) >> 1), High3: uint64(int8(digits[5]) >> 1)}
 	return func() {
+		elements[2] = elements[3].MultiplySubtract(digits[1], &unreduced)
 		elements[0] = modq.SumSmallProducts(elements, digits).MultiplyAdd(digits[0], elements[1]).Subtract(modq.SumProducts(elements, elements))
 	}
 }

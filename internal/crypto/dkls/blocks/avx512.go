@@ -110,18 +110,19 @@ func addLeavesAVX512(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, we
 			odd2, upper2, all2 := addFour(load(8), load(9), load(10), load(11))
 			odd3, upper3, all3 := addFour(load(12), load(13), load(14), load(15))
 			total = all2.Add(all3).Add(all0.Add(all1))
-			complement := func(bitSum half, bit int) half {
+			negate := func(bitSum half, bit int) half {
 				mask := loadHalf(&masks[bit], i)
-				return bitSum.Xor(mask).Sub(mask).Add(total.And(mask))
+				return bitSum.Xor(mask).Sub(mask)
 			}
-			sum = complement(all2.Add(all3), 3)
-			sum = sum.Add(sum).Add(complement(all1.Add(all3), 2))
-			sum = sum.Add(sum).Add(complement(upper0.Add(upper1).Add(upper2.Add(upper3)), 1))
-			sum, activeShift = sum.Add(sum).Add(complement(odd0.Add(odd1).Add(odd2.Add(odd3)), 0)), shift
+			sum = negate(all2.Add(all3), 3)
+			sum = sum.Add(sum).Add(negate(all1.Add(all3), 2))
+			sum = sum.Add(sum).Add(negate(upper0.Add(upper1).Add(upper2.Add(upper3)), 1))
+			sum, activeShift = sum.Add(sum).Add(negate(odd0.Add(odd1).Add(odd2.Add(odd3)), 0)), shift
 		}
 		store := func(s *Sums, wrapped, upper half) {
 			wrapped.StoreArray((*[8]uint64)(s.Low[i%2*8:]))
-			upper.Add(wrapped.Sub(upper.ShiftLeft(shift)).ShiftRight(shift)).ShiftRight(shift).StoreArray((*[8]uint64)(s.High[i%2*8:]))
+			lower := wrapped.Sub(upper.ShiftLeft(shift)).AsInt64x8()
+			upper.AsInt64x8().Add(lower.ShiftAllRight(32)).ShiftAllRight(32).AsUint64x8().StoreArray((*[8]uint64)(s.High[i%2*8:]))
 		}
 		store(totals, wrappedTotal, total)
 		store(weighted, wrappedSum, sum)

@@ -133,7 +133,7 @@ func XorLeaves(leaves *[LeafCount]Vector, total *Vector, bitSums *[Depth]Vector)
 	}
 }
 
-// Sums holds one integer Low[i] + High[i]*2^64 per word i of a Vector.
+// Sums holds one integer Low[i] + High[i]*2^64 per word i of a Vector, in two's complement.
 type Sums struct{ Low, High [wordCount]uint64 }
 
 // wide is a 128-bit integer.
@@ -145,15 +145,14 @@ func (a wide) add(b wide) wide {
 	return wide{low, high}
 }
 
-// complement returns total - a if mask is all ones, and a if mask is zero.
-func (a wide) complement(total wide, mask uint64) wide {
-	low, carry := bits.Add64(a.low^mask, total.low&mask, mask&1)
-	high, _ := bits.Add64(a.high^mask, total.high&mask, carry)
-	return wide{low, high}
+// negate returns -a if mask is all ones, and a if mask is zero.
+func (a wide) negate(mask uint64) wide {
+	low, carry := bits.Add64(a.low^mask, 0, mask&1)
+	return wide{low, (a.high ^ mask) + carry}
 }
 
 // AddLeaves adds the words of the leaves as integers. It sets totals to the sum
-// of all leaves[x], and weighted to that of all (x XOR d) * leaves[x]. Bit b of d
+// of all leaves[x], and weighted to that of all ((x XOR d) - d) * leaves[x]. Bit b of d
 // is set in the lanes of masks[b].
 func AddLeaves(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted *Sums) {
 	if activeLevel == levelAVX512 {
@@ -171,10 +170,10 @@ func AddLeaves(leaves *[LeafCount]Vector, masks *[Depth]Vector, totals, weighted
 		}
 		bit2, bit3 := groups[1].add(groups[3]), groups[2].add(groups[3])
 		total := bit3.add(groups[0]).add(groups[1])
-		sum := bit3.complement(total, getWord(&masks[3], i))
-		sum = sum.add(sum).add(bit2.complement(total, getWord(&masks[2], i)))
-		sum = sum.add(sum).add(bit1.complement(total, getWord(&masks[1], i)))
-		sum = sum.add(sum).add(bit0.complement(total, getWord(&masks[0], i)))
+		sum := bit3.negate(getWord(&masks[3], i))
+		sum = sum.add(sum).add(bit2.negate(getWord(&masks[2], i)))
+		sum = sum.add(sum).add(bit1.negate(getWord(&masks[1], i)))
+		sum = sum.add(sum).add(bit0.negate(getWord(&masks[0], i)))
 		totals.Low[i], totals.High[i], weighted.Low[i], weighted.High[i] = total.low, total.high, sum.low, sum.high
 	}
 }

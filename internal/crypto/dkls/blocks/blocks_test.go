@@ -126,10 +126,10 @@ func TestAddLeavesMatchesBigIntegers(t *testing.T) {
 				for x := range leaves {
 					word := new(big.Int).SetUint64(getWord(&leaves[x], i))
 					expected[0].Add(&expected[0], word)
-					expected[1].Add(&expected[1], word.Mul(word, big.NewInt(int64(x^digit))))
+					expected[1].Add(&expected[1], word.Mul(word, big.NewInt(int64((x^digit)-digit))))
 				}
 				for kind := range sums {
-					actual := new(big.Int).SetUint64(sums[kind].High[i])
+					actual := big.NewInt(int64(sums[kind].High[i]))
 					require.Zero(t, actual.Lsh(actual, 64).Add(actual, new(big.Int).SetUint64(sums[kind].Low[i])).Cmp(&expected[kind]))
 				}
 			}

@@ -76,6 +76,22 @@ func TestSmallMultiplesAndCarriesMatchBigIntegers(t *testing.T) {
 	}
 }
 
+func TestMultiplySubtractMatchesBigIntegers(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 5))
+	for range 50_000 {
+		a, low, factor := drawElement(random), drawElement(random), []uint8{0, 1, 15, 255, uint8(random.Uint32())}[random.IntN(5)]
+		expected := new(big.Int).Mul(convertToInteger(a), big.NewInt(int64(factor)))
+		expected.Sub(expected, convertToInteger(low))
+		var high [4]uint64
+		for i := range high {
+			value := []int64{-127, -1, 0, 127, random.Int64N(255) - 127}[random.IntN(5)]
+			high[i] = uint64(value)
+			expected.Sub(expected, new(big.Int).Lsh(big.NewInt(value), uint(64*i+64)))
+		}
+		requireCongruent(t, expected, a.MultiplySubtract(factor, &Unreduced{low.l0, low.l1, low.l2, low.l3, high[0], high[1], high[2], high[3]}))
+	}
+}
+
 func TestSumProductsMatchesBigIntegers(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
 	for _, termCount := range append(slices.Repeat([]int{1, 2}, 20_000), 104, 20_000) {

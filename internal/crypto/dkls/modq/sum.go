@@ -74,6 +74,25 @@ func PropagateCarries(l0, l1, l2, l3, h0, h1, h2, h3 uint64) Element {
 	return reduceLimbs(l0, l1, l2, l3, h3+carry)
 }
 
+// Unreduced is the sum of (Low[i] + High[i]*2^64) * 2^(64i). Each High[i] is signed, and below 2^7 in magnitude.
+type Unreduced struct{ Low0, Low1, Low2, Low3, High0, High1, High2, High3 uint64 }
+
+// MultiplySubtract returns a*factor - b mod q, with one reduction.
+func (a Element) MultiplySubtract(factor uint8, b *Unreduced) Element {
+	// The biases sum to 512*q, and keep each difference positive.
+	subtract := func(limb, low, high, lowBias, highBias uint64) (uint64, uint64) {
+		productHigh, productLow := bits.Mul64(limb, uint64(factor))
+		productLow, carry := bits.Add64(productLow, lowBias, 0)
+		low, borrow := bits.Sub64(productLow, low, 0)
+		return low, productHigh + highBias + carry - high - borrow
+	}
+	l0, h0 := subtract(a.l0, b.Low0, b.High0, 0xa4bd19a06c828200, 256)
+	l1, h1 := subtract(a.l1, b.Low1, b.High1, 0x5db9cd5e9140777f-256, 256)
+	l2, h2 := subtract(a.l2, b.Low2, b.High2, 0xfffffffffffffd75-256, 256)
+	l3, h3 := subtract(a.l3, b.Low3, b.High3, 0xffffffffffffffff-256, 511)
+	return PropagateCarries(l0, l1, l2, l3, h0, h1, h2, h3)
+}
+
 // shiftLimb returns a * 2^64 + limb mod q.
 func (a Element) shiftLimb(limb uint64) Element {
 	return foldLimbs(Element{limb, a.l0, a.l1, a.l2}, a.l3, 0)

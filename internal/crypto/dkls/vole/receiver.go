@@ -9,7 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 )
 
-// PendingReceiver is a VOLE whose receiver waits for the response.
+// PendingReceiver is a VOLE whose receiver waits for the response. Only one copy of it may be used.
 type PendingReceiver struct {
 	// batch is nil after Erase.
 	batch *softspoken.ReceiverBatch
@@ -19,7 +19,6 @@ type PendingReceiver struct {
 type receiverWorkspace struct {
 	trees
 	digits [digitCount]uint8
-	sums   [blocks.LaneCount]row
 	// values holds d*a - v for each digit d, if the sender is honest.
 	values digitValues
 	mu     checkValues
@@ -31,13 +30,13 @@ var (
 )
 
 // Start appends the request of a new VOLE to output.
-func Start(output []byte, setup *softspoken.Receiver) (*PendingReceiver, []byte, error) {
+func Start(output []byte, setup *softspoken.Receiver) (PendingReceiver, []byte, error) {
 	batch := receiverBatches.acquireValue()
 	output, err := setup.Extend(output, batch)
 	if err != nil {
-		return nil, nil, err
+		return PendingReceiver{}, nil, err
 	}
-	return &PendingReceiver{batch: batch}, output, nil
+	return PendingReceiver{batch: batch}, output, nil
 }
 
 // Finish checks the response, then draws the gadget's seed, and returns the
@@ -111,12 +110,12 @@ func (w *receiverWorkspace) rebuildTrees(batch *softspoken.ReceiverBatch, respon
 
 // applyCorrections sets values to d*(sum of r_x + correction) - sum of x*r_x, in which r_d cancels.
 func (w *receiverWorkspace) applyCorrections(response []byte, group int) {
-	w.sumLeaves(group, &w.sums, &w.values)
-	for lane := range w.sums {
-		digit := group*blocks.LaneCount + lane
-		for i := range w.values {
-			total := w.sums[lane][i].Add(modq.Load(getCorrection(response, digit, i)))
-			w.values[i][digit] = total.MultiplyAdd(w.digits[digit], modq.Element{}.Subtract(w.values[i][digit]))
+	w.permuteNodes(len(w.nodes))
+	for i := range w.values {
+		w.sumLeaves(group, i)
+		for lane := range blocks.LaneCount {
+			digit, sum := group*blocks.LaneCount+lane, getLaneSum(&w.weighted, lane)
+			w.values[i][digit] = modq.Load(getCorrection(response, digit, i)).MultiplySubtract(w.digits[digit], &sum)
 		}
 	}
 }

@@ -173,11 +173,11 @@ func TestBothPartiesMatchTheReference(t *testing.T) {
 
 		var digits [104]int64
 		for digit := range digits {
-			digits[digit] = int64(readDigit(pending, digit))
+			digits[digit] = int64(readDigit(&pending, digit))
 		}
 		received, err := pending.Finish(response)
 		require.NoError(t, err)
-		sent, err := w.savePending().Finish(&received.Key)
+		sent, err := new(w.savePending()).Finish(&received.Key)
 		require.NoError(t, err)
 		require.Equal(t, reference.computeOutput(t, &received.Key), sent)
 		factor := sumWithGadget(t, &received.Key, func(digit int) *big.Int { return big.NewInt(digits[digit]) })

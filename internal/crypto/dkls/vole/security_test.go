@@ -63,12 +63,12 @@ func TestSenderWithAWrongCorrectionPassesOnlyForItsGuess(t *testing.T) {
 		w.weighted[i][digit] = one.MultiplyAdd(uint8(guess), w.weighted[i][digit])
 		w.writeProof(response)
 
-		isGuessed := readDigit(pending, digit) == guess
+		isGuessed := readDigit(&pending, digit) == guess
 		received, err := pending.Finish(response)
 		require.Equal(t, isGuessed, err == nil)
 		if isGuessed {
 			passCount++
-			sent, err := w.savePending().Finish(&received.Key)
+			sent, err := new(w.savePending()).Finish(&received.Key)
 			require.NoError(t, err)
 			require.True(t, areProductShares(sent, received), "a sender that passes is bound to one input")
 		}
@@ -95,7 +95,7 @@ func TestSenderWithAnInconsistentTreePassesOnlyBelowTheAlteredNode(t *testing.T)
 				}
 			}
 			require.NoError(t, sender.Extend(request, &cheater.batch))
-			isGuessed := readDigit(pending, alteredDigit)%(1<<alteredLevel) == parent
+			isGuessed := readDigit(&pending, alteredDigit)%(1<<alteredLevel) == parent
 			received, err := pending.Finish(cheater.buildResponse(t, []byte(rand.Text())[:saltSize]))
 			require.Equal(t, isGuessed, err == nil)
 			if isGuessed {

@@ -9,7 +9,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/dkls/softspoken"
 )
 
-// PendingSender is a VOLE whose sender waits for the Seed.
+// PendingSender is a VOLE whose sender waits for the Seed. Only one copy of it may be used.
 type PendingSender struct {
 	// secrets is nil after Erase.
 	secrets *senderSecrets
@@ -26,7 +26,6 @@ type senderWorkspace struct {
 	batch    softspoken.SenderBatch
 	random   [rowSize + saltSize]byte
 	inputs   row
-	sums     [blocks.LaneCount]row
 	weighted digitValues
 	mu       checkValues
 }
@@ -37,11 +36,11 @@ var (
 )
 
 // Respond checks a request, and appends the response to output. An error erases setup.
-func Respond(output []byte, setup *softspoken.Sender, request []byte) (*PendingSender, []byte, error) {
+func Respond(output []byte, setup *softspoken.Sender, request []byte) (PendingSender, []byte, error) {
 	w := senderWorkspaces.acquireValue()
 	defer senderWorkspaces.releaseValue(w)
 	if err := setup.Extend(request, &w.batch); err != nil {
-		return nil, nil, err
+		return PendingSender{}, nil, err
 	}
 	output = slices.Grow(output, ResponseSize)[:len(output)+ResponseSize]
 	response := output[len(output)-ResponseSize:]
@@ -66,10 +65,13 @@ func (w *senderWorkspace) writeCorrections(response []byte) {
 			w.expandLevel(group, level)
 			blocks.Xor(getTreeMessage(response, group, level), &w.levelSum, w.batch.GetRows(getOTIndex(group, level)))
 		}
-		w.sumLeaves(group, &w.sums, &w.weighted)
-		for lane := range w.sums {
-			for i := range w.inputs {
-				w.inputs[i].Subtract(w.sums[lane][i]).Store(getCorrection(response, group*blocks.LaneCount+lane, i))
+		w.permuteNodes(len(w.nodes))
+		for i := range w.inputs {
+			w.sumLeaves(group, i)
+			for lane := range blocks.LaneCount {
+				digit, total, sum := group*blocks.LaneCount+lane, getLaneSum(&w.totals, lane), getLaneSum(&w.trees.weighted, lane)
+				w.inputs[i].MultiplySubtract(1, &total).Store(getCorrection(response, digit, i))
+				w.weighted[i][digit] = modq.PropagateCarries(sum.Low0, sum.Low1, sum.Low2, sum.Low3, sum.High0, sum.High1, sum.High2, sum.High3)
 			}
 		}
 	}
@@ -85,11 +87,11 @@ func (w *senderWorkspace) writeProof(response []byte) {
 	copy(response[proofOffset+modq.Size:], digest[:])
 }
 
-func (w *senderWorkspace) savePending() *PendingSender {
+func (w *senderWorkspace) savePending() PendingSender {
 	secrets := senderSecretPool.acquireValue()
 	copy(secrets.inputs[:], w.inputs[:])
 	copy(secrets.weighted[:], w.weighted[:])
-	return &PendingSender{secrets: secrets}
+	return PendingSender{secrets: secrets}
 }
 
 // Finish returns the sender's output for the receiver's seed, which may be any

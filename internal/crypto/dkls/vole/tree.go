@@ -63,24 +63,20 @@ func (t *trees) expandLevel(group, level int) {
 	blocks.SplitNodes(lower, upper, &t.digitMasks[level], &t.levelSum)
 }
 
-// sumLeaves expands each leaf x to a row r_x. It stores the sum of all r_x in
-// totals, and that of all x*r_x in the group's digits of weighted.
-func (t *trees) sumLeaves(group int, totals *[blocks.LaneCount]row, weighted *digitValues) {
-	t.permuteNodes(len(t.nodes))
-	for i := range rowLength {
-		for half := range 2 {
-			t.hashNodes(t.nodes[:], t.getTweak(group, blocks.Depth+2*i+half))
-			blocks.AddLeaves(&t.nodes, &t.digitMasks, &t.totals[half], &t.weighted[half])
-		}
-		for lane := range totals {
-			totals[lane][i] = reduceSums(&t.totals, lane)
-			weighted[i][group*blocks.LaneCount+lane] = reduceSums(&t.weighted, lane)
-		}
+// sumLeaves expands each leaf x to element i of its row r_x. It sets totals to the sum of all r_x, and
+// weighted to that of all (x - d)*r_x. The caller has permuted the leaves.
+func (t *trees) sumLeaves(group, i int) {
+	for half := range 2 {
+		t.hashNodes(t.nodes[:], t.getTweak(group, blocks.Depth+2*i+half))
+		blocks.AddLeaves(&t.nodes, &t.digitMasks, &t.totals[half], &t.weighted[half])
 	}
 }
 
-// reduceSums returns the element whose two halves are the blocks of one lane.
-func reduceSums(halves *[2]blocks.Sums, lane int) modq.Element {
+// getLaneSum returns the integer whose two halves are the blocks of one lane.
+func getLaneSum(halves *[2]blocks.Sums, lane int) modq.Unreduced {
 	a, b, i := &halves[0], &halves[1], uint(lane)%blocks.LaneCount*2
-	return modq.PropagateCarries(a.Low[i], a.Low[i+1], b.Low[i], b.Low[i+1], a.High[i], a.High[i+1], b.High[i], b.High[i+1])
+	return modq.Unreduced{
+		Low0: a.Low[i], Low1: a.Low[i+1], Low2: b.Low[i], Low3: b.Low[i+1],
+		High0: a.High[i], High1: a.High[i+1], High2: b.High[i], High3: b.High[i+1],
+	}
 }

@@ -30,7 +30,7 @@ func exchangeMessages(t testing.TB, sender *softspoken.Sender, receiver *softspo
 	responded, response, err := Respond(nil, sender, request)
 	require.NoError(t, err)
 	require.Equal(t, ResponseSize, len(response))
-	return pending, responded, response
+	return &pending, &responded, response
 }
 
 // areProductShares reports whether the outputs satisfy the relation of a VOLE.

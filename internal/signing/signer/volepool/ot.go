@@ -48,12 +48,12 @@ type otParty struct {
 	pendingSender *softspoken.PendingSender
 	requestEcho   []byte
 	sender        *softspoken.Sender
-	responded     []*vole.PendingSender
+	responded     []vole.PendingSender
 
 	receiver *softspoken.Receiver
 	// deferredCount VOLEs are requested once the setup is complete.
 	deferredCount int
-	requested     []*vole.PendingReceiver
+	requested     []vole.PendingReceiver
 }
 
 func newOTParty(group [32]byte, name exchangeName, self seat.Index) (*otParty, []assisted.Message) {
@@ -76,8 +76,10 @@ func (o *otParty) IsFinished() bool {
 
 // HandleMessage implements party. Any error but assisted.ErrInvalid and errLostMessage is the peer's fault.
 func (o *otParty) HandleMessage(from seat.Index, kind assisted.Kind, body []byte) ([]assisted.Message, []vole.Half, error) {
-	// A step takes milliseconds, for which no signing round should wait.
-	processors.PrepareLongTask()
+	if kind < kindVOLERequest {
+		// A step of the setup takes milliseconds, for which no signing round should wait.
+		processors.PrepareLongTask()
+	}
 	messages, halves, err := o.runStep(kind, body)
 	if errors.Is(err, errEarlyMessage) {
 		if len(o.earlyMessages) == maxInFlightCount/2 || len(body) > otBatchSize*(sequenceSize+vole.ResponseSize) {
@@ -179,7 +181,7 @@ func (o *otParty) answerRequests(body []byte) ([]assisted.Message, error) {
 }
 
 func (o *otParty) finishReceiver(body []byte) ([]assisted.Message, []vole.Half, error) {
-	var seeds []byte
+	seeds := make([]byte, 0, otBatchSize*(sequenceSize+seedSize))
 	halves, err := finishVOLEs(o, &o.requested, body, vole.ResponseSize, func(pending *vole.PendingReceiver, response []byte) (*vole.Half, error) {
 		half, err := pending.Finish(response)
 		if err == nil {
@@ -197,13 +199,13 @@ func (o *otParty) finishSender(body []byte) ([]vole.Half, error) {
 }
 
 // finishVOLEs removes one VOLE from queue for each element of body, and returns their halves with secret keys.
-func finishVOLEs[Pending any](o *otParty, queue *[]Pending, body []byte, size int, finish func(Pending, []byte) (*vole.Half, error)) ([]vole.Half, error) {
+func finishVOLEs[Pending any](o *otParty, queue *[]Pending, body []byte, size int, finish func(*Pending, []byte) (*vole.Half, error)) ([]vole.Half, error) {
 	if err := checkElements(body, sequenceSize+size, len(*queue), o.nextSequence); err != nil {
 		return nil, err
 	}
 	halves := make([]vole.Half, len(body)/(sequenceSize+size))
 	for i := range halves {
-		half, err := finish((*queue)[i], body[i*(sequenceSize+size)+sequenceSize:][:size])
+		half, err := finish(&(*queue)[i], body[i*(sequenceSize+size)+sequenceSize:][:size])
 		if err != nil {
 			clear(halves)
 			return nil, err
@@ -227,11 +229,11 @@ func (o *otParty) Erase() {
 	if o.receiver != nil {
 		o.receiver.Erase()
 	}
-	for _, pending := range o.requested {
-		pending.Erase()
+	for i := range o.requested {
+		o.requested[i].Erase()
 	}
-	for _, pending := range o.responded {
-		pending.Erase()
+	for i := range o.responded {
+		o.responded[i].Erase()
 	}
 	clear(o.pairKey[:])
 }

@@ -106,7 +106,7 @@ func (v *VOLEs) AddSenderSetup(holder seat.Index, setup softspoken.Sender) {
 // AddReceiverSetup adds a receiver's half of a setup. Its request with the choice bits 0 differs from the recorded one by the real bits.
 func (v *VOLEs) AddReceiverSetup(holder seat.Index, setup softspoken.Receiver) {
 	v.addSetup(setupCopy{holder, setup.DerivePairKey()}, false, func(id wire.VOLEID, recorded recordedVOLE) bool {
-		var pending *vole.PendingReceiver
+		var pending vole.PendingReceiver
 		var request []byte
 		choices := make([]byte, blocks.ColumnLength*blocks.BlockSize)
 		startVOLE := func() { pending, request, _ = vole.Start(nil, rewindSetup(setup, id.Index)) } // The setup is not erased.
