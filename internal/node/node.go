@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/gcpacer"
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/base/release"
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
@@ -95,6 +96,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	processors.EnableAdaptation()
+	gcpacer.Start()
 	return runNode(ctx, config, logger)
 }
 

@@ -1,0 +1,35 @@
+package gcpacer
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyObjectsWithPointersGetHeadroom(t *testing.T) {
+	require.Equal(t, 100, computePercent(0, 0))
+	require.Equal(t, 100, computePercent(minHeadroom, 0))
+	require.Equal(t, 100, computePercent(10*minHeadroom, 10*minHeadroom))
+	require.Equal(t, 11, computePercent(10*minHeadroom, 0))
+	require.Equal(t, 1, computePercent(1000*minHeadroom, 0))
+}
+
+func TestPercentFollowsTheHeap(t *testing.T) {
+	t.Setenv("GOGC", "")
+	Start()
+	waitForPercent := func(minPercent, maxPercent uint64) {
+		require.Eventually(t, func() bool {
+			runtime.GC()
+			samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+			metrics.Read(samples)
+			return samples[0].Value.Uint64() >= minPercent && samples[0].Value.Uint64() <= maxPercent
+		}, time.Minute, time.Millisecond)
+	}
+	table := make([]byte, 4*minHeadroom)
+	waitForPercent(20, 26)
+	runtime.KeepAlive(table)
+	waitForPercent(100, 100)
+}
