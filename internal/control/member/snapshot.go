@@ -12,8 +12,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
-// survivorCheckInterval limits the rate of captureSurvivingState.
-const survivorCheckInterval = time.Second
+const (
+	// survivorCheckInterval limits the rate of captureSurvivingState.
+	survivorCheckInterval = time.Second
+	// maxCompactedCount bounds the entries that one Flush deletes. A member's return can free 100,000 at once.
+	maxCompactedCount = 1024
+)
 
 // snapshots is the part of a replica that stores, signs and serves its snapshots.
 type snapshots struct {
@@ -88,7 +92,7 @@ func (m *Member) advanceSnapshots() {
 		m.captureSurvivingState()
 	}
 	keeper.Advance(m.settledIndex, now)
-	target := min(m.state.GetCompactionIndex(), m.settledIndex, keeper.GetSignedSummary().Anchor.Index)
+	target := min(m.state.GetCompactionIndex(), m.settledIndex, keeper.GetSignedSummary().Anchor.Index, m.store.GetBaseIndex()+maxCompactedCount)
 	if !isFetchingBacklog && target >= m.store.GetBaseIndex()+snapshot.EntryInterval {
 		m.store.CompactEntries(target)
 	}

@@ -25,6 +25,9 @@ const (
 	// growthSize is the step in bytes by which the file grows; each step costs one fsync.
 	growthSize  = 1 << 20
 	lockTimeout = time.Second
+	// About maxResidentSize bytes of the memory map are resident. Linux maps faultSize bytes at each page fault.
+	maxResidentSize = 32 << 20
+	faultSize       = 64 << 10
 	// corruptSuffix marks the file that MoveCorruptBolt keeps.
 	corruptSuffix = ".corrupt"
 	// replacedSuffix marks an intact file that a Mirror has replaced with the other one.
@@ -44,6 +47,8 @@ type boltStore struct {
 	isAbandoned atomic.Bool
 	// unlockedSize is the size of the map in the last call of unlockMap.
 	unlockedSize atomic.Int64
+	// readCost is the sum of the arguments of recordRead since the map's pages were last released.
+	readCost atomic.Int64
 
 	commitMutex sync.Mutex
 	// commitError is the first failure of a transaction. After a failed fdatasync
@@ -69,7 +74,12 @@ func OpenBolt(path string) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open log store %s: %w", path, err)
 	}
-	return &boltStore{database: database, path: path, file: file}, nil
+	store := &boltStore{database: database, path: path, file: file}
+	// bbolt has just read the whole tree.
+	if err := store.runTransaction(false, func(bucket *bbolt.Bucket) error { store.recordRead(bucket, maxResidentSize); return nil }); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
 }
 
 // MoveCorruptBolt durably renames the closed file at path, so that OpenBolt creates
@@ -184,6 +194,15 @@ func (s *boltStore) runTransaction(isWritable bool, use func(*bbolt.Bucket) erro
 	return vfs.WrapFile(s.file).CheckLinked()
 }
 
+// recordRead follows an access to a value of valueSize bytes. The pages that were read would stay
+// resident until the kernel needs memory, and a retained log can be as large as the rest of the process.
+func (s *boltStore) recordRead(bucket *bbolt.Bucket, valueSize int) {
+	if s.readCost.Add(int64(valueSize)+faultSize) >= maxResidentSize {
+		s.readCost.Store(0)
+		s.releaseMap(bucket.Tx())
+	}
+}
+
 func (s *boltStore) beginTransaction(isWritable bool) (*bbolt.Tx, error) {
 	if s.isAbandoned.Load() {
 		return nil, newCorruptError("the meta pages were damaged while the file was open")
@@ -205,6 +224,7 @@ func (s *boltStore) Get(key []byte) (value []byte, err error) {
 			value, err = decodeValue(key, stored)
 			value = bytes.Clone(value)
 		}
+		s.recordRead(bucket, len(value))
 		return err
 	})
 	return value, err
@@ -220,6 +240,7 @@ func (s *boltStore) Scan(start, end []byte, visit func(key, value []byte) bool) 
 	err := s.runTransaction(false, func(bucket *bbolt.Bucket) error {
 		cursor := bucket.Cursor()
 		for key, stored := cursor.Seek(start); isBeforeEnd(key, end); key, stored = cursor.Next() {
+			s.recordRead(bucket, len(stored))
 			value, err := decodeValue(key, stored)
 			if err != nil || !callVisit(bytes.Clone(key), bytes.Clone(value)) {
 				return err
@@ -257,6 +278,7 @@ func (s *boltStore) Commit(writes []Write) error {
 				return err
 			}
 			checksumTotal += change
+			s.recordRead(bucket, len(write.Value))
 		}
 		return bucket.SetSequence(checksumTotal)
 	})

@@ -13,3 +13,9 @@ func (s *boltStore) unlockMap(transaction *bbolt.Tx) {
 		_, _, _ = unix.Syscall(unix.SYS_MUNLOCK, s.database.Info().Data, uintptr(size), 0)
 	}
 }
+
+// releaseMap follows unlockMap. The pages stay in the page cache, and the next read maps them again.
+func (s *boltStore) releaseMap(transaction *bbolt.Tx) {
+	// After an error, the pages only stay resident.
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, s.database.Info().Data, uintptr(transaction.Size()), unix.MADV_DONTNEED)
+}

@@ -13,8 +13,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 )
 
-// countLockedKiB returns the locked memory in the mappings whose header line contains name.
-func countLockedKiB(t *testing.T, name string) (total int) {
+// sumMapsKiB returns the sum of a field of smaps over the mappings whose header line contains name.
+func sumMapsKiB(t *testing.T, field, name string) (total int) {
 	maps, err := os.ReadFile("/proc/self/smaps")
 	require.NoError(t, err)
 	var isMatch bool
@@ -22,7 +22,7 @@ func countLockedKiB(t *testing.T, name string) (total int) {
 		var size int
 		if key := strings.Fields(line)[0]; !strings.HasSuffix(key, ":") {
 			isMatch = strings.Contains(line, name)
-		} else if _, err := fmt.Sscanf(line, "Locked: %d kB", &size); err == nil && isMatch {
+		} else if _, err := fmt.Sscanf(line, field+": %d kB", &size); err == nil && isMatch {
 			total += size
 		}
 	}
@@ -44,8 +44,27 @@ func TestFileIsNotLockedIntoMemoryWithTheHeap(t *testing.T) {
 			require.NoError(t, store.Commit([]kv.Write{{Key: makeKey(i), Value: make([]byte, valueSize)}}))
 		}
 		require.Len(t, readAll(t, store), valueCount)
-		require.LessOrEqual(t, countLockedKiB(t, path), readAheadKiB)
-		require.Greater(t, countLockedKiB(t, ""), valueCount*valueSize>>10)
+		require.LessOrEqual(t, sumMapsKiB(t, "Locked", path), readAheadKiB)
+		require.Greater(t, sumMapsKiB(t, "Locked", ""), valueCount*valueSize>>10)
 		require.NoError(t, store.Close())
+	}
+}
+
+func TestReadsLeaveOnlyAPartOfTheFileResident(t *testing.T) {
+	const valueCount, valueSize, maxResidentKiB = 64, 1 << 20, 40 << 10
+	path := filepath.Join(t.TempDir(), "log.db")
+	store, err := kv.OpenBolt(path)
+	require.NoError(t, err)
+	defer store.Close()
+	var writes []kv.Write
+	for i := range valueCount {
+		writes = append(writes, kv.Write{Key: makeKey(i), Value: make([]byte, valueSize)})
+	}
+	require.NoError(t, store.Commit(writes))
+	require.NoError(t, store.Scan(nil, nil, func(_, _ []byte) bool { return sumMapsKiB(t, "Rss", path) <= maxResidentKiB }))
+	for i := range valueCount {
+		require.LessOrEqual(t, sumMapsKiB(t, "Rss", path), maxResidentKiB)
+		_, err := store.Get(makeKey(i))
+		require.NoError(t, err)
 	}
 }
