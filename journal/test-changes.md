@@ -828,3 +828,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change two tests for the share survey" | `TestSnapshotFetchKeepsChangesAndShardFiles/refreshed=true` recovers a shard with 3 shares, so it now requires the refusal and then passes `--allow-no-shares`. `TestLeaderNamesTheWithdrawalThatReturnsTheFourthShare` depended on the informed log winning a race of milliseconds against an election, which it now delays by 2 s. | The first is stricter. The second has the same assertions and total time. A second model checked both. |
 | "Change a test: the bound on direct connections is that of the node" | `TestConnectionsAreBounded` fills the node's 4,096 connections instead of a credential's 512. | As strict. `TestFullServerDividesItsConnectionsAmongCredentials` checks that one credential excludes no other. |
 | "Change tests: cover the fields of imports" | The lists in `TestEachFieldChangedAfterSigningIsRefused` and `TestEachReferenceOfAShardIsKnownToBeImmutable` gain the new fields, as both tests demand. | As strict. |
+| "Restore the capacity that the placement tests report" | 8a950df0 replaced the shard count by `IsFull`, and so left the fixture of `server/placement` reporting groups that generate nothing. It again reports that they can. | As strict as at 9fe3d9d. |

@@ -64,7 +64,7 @@ type logBackend struct {
 
 func (b logBackend) GetStatus() member.Status {
 	status := b.Backend.GetStatus()
-	status.ShardCount = 0
+	status.IsFull = false
 	return status
 }
 
