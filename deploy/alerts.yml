@@ -34,6 +34,10 @@ groups:
         expr: |
           min by (job, group, curve) (topk by (job, group, curve) (4,
           max by (job, group, curve, instance) (dilmun_spare_keys and on (job, instance) instance:dilmun_certified_index:positive)))
+      - record: group:dilmun_name_limit_ratio:quorum
+        expr: |
+          max by (job, group) (bottomk by (job, group) (4,
+          max by (job, group, instance) (dilmun_name_limit_ratio and on (job, instance) instance:dilmun_certified_index:positive)))
       - record: group:dilmun_quorum_margin:members
         expr: count by (job, group) (group by (job, group, instance) (dilmun_quorum_margin))
 
@@ -152,6 +156,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No group with a quorum has a spare {{ $labels.curve }} key, so key creation fails."
+      - alert: DilmunNameLimitNear
+        expr: group:dilmun_name_limit_ratio:quorum > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has used {{ $value | humanizePercentage }} of its space for labels and request IDs."
 
       # Security. One member's report is enough.
       - alert: DilmunMemberSuperseded

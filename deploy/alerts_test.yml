@@ -229,6 +229,20 @@ tests:
           - {labels: '{alertname="DilmunSpareKeysLow"}', value: 1}
           - {labels: '{alertname="DilmunSpareKeysExhausted"}', value: 1}
 
+  - name: the names of a group approach their limit
+    interval: 1m
+    input_series:
+      - {series: 'dilmun_certified_index{job="dilmun", instance="n0", group="0", node="0"}', values: 100x30}
+      - {series: 'dilmun_name_limit_ratio{job="dilmun", instance="n0", group="0", node="0"}', values: 0.7x9 0.9x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 26m
+        exp_samples:
+          - {labels: '{alertname="DilmunNameLimitNear"}', value: 1}
+
   - name: members report attacks
     interval: 1m
     input_series:

@@ -23,7 +23,7 @@ var healthySeries = memberSeries{
 	"certified_index": "100x20", "quorum_margin": "3x20", "has_leader": "1x20", "serving": "1x20",
 	"oldest_share_age_seconds": "60x20", "refresh_interval_seconds": "14400x20", `spare_keys curve="ed25519"`: "8192x20",
 	`member_absence_seconds member="6"`: "0x20", `member_time_to_expiry_seconds member="6"`: "604800x20",
-	`signing_requests_total outcome="signed"`: "0+1000x20",
+	`signing_requests_total outcome="signed"`: "0+1000x20", "name_limit_ratio": "0.1x20",
 }
 
 // groupFaults holds, by alert, what a member exports while the whole group has that condition.
@@ -37,6 +37,7 @@ var groupFaults = map[string]memberSeries{
 	"DilmunMemberAbsent":        {`member_absence_seconds member="6"`: "345600x20", `member_time_to_expiry_seconds member="6"`: "259200x20"},
 	"DilmunMemberExpiresSoon":   {`member_absence_seconds member="6"`: "561600x20", `member_time_to_expiry_seconds member="6"`: "43200x20"},
 	"DilmunSpareKeysLow":        {`spare_keys curve="ed25519"`: "5x20"},
+	"DilmunNameLimitNear":       {"name_limit_ratio": "0.9x20"},
 	"DilmunSpareKeysExhausted":  {`spare_keys curve="ed25519"`: "0x20"},
 }
 

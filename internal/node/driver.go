@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/control/eventloop"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
@@ -70,6 +72,7 @@ type driver struct {
 
 	snapshot                               atomic.Pointer[statusSnapshot]
 	droppedMessageCount, storageErrorCount atomic.Uint64
+	stepDurations                          prometheus.Histogram
 
 	// The fields below belong to the goroutine. plane is nil after a storage error.
 	loop      *eventloop.Loop
@@ -85,6 +88,9 @@ func newDriver(self seat.Index, openPlane func() (controlPlane, error), observeM
 		messages: make(chan member.Envelope, seat.Count*maxQueuedBytesPerPeer/minMessageCost),
 		calls:    make(chan func(controlPlane), maxQueuedCalls),
 		stopping: make(chan struct{}), stopped: make(chan struct{}),
+		stepDurations: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "dilmun_control_step_seconds", Help: "Time in which the control plane handled one batch of inputs, and no other.", Buckets: []float64{0.01, 0.03, 0.1, 0.3, 1, 3},
+		}),
 	}
 	d.snapshot.Store(&statusSnapshot{time: time.Now()})
 	return d
@@ -146,12 +152,14 @@ func (d *driver) run() {
 	defer close(d.stopped)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	stepStart := time.Now()
 	for {
 		timer.Reset(d.loop.RunIteration() - systemClock{}.GetUptime())
 		processors.ObserveLoad()
 		if d.plane != nil && time.Since(d.snapshot.Load().time) >= statusInterval {
 			d.publishStatus()
 		}
+		d.stepDurations.Observe(time.Since(stepStart).Seconds())
 		select {
 		case <-d.stopping:
 			if d.plane != nil {
@@ -160,9 +168,12 @@ func (d *driver) run() {
 			}
 			return
 		case <-timer.C:
+			stepStart = time.Now()
 		case envelope := <-d.messages:
+			stepStart = time.Now()
 			d.deliverMessage(envelope)
 		case call := <-d.calls:
+			stepStart = time.Now()
 			call(d.plane)
 		}
 		d.drainInputs()

@@ -26,7 +26,7 @@ var (
 )
 
 func (n *node) registerMetrics() {
-	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{n})
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{n}, n.driver.stepDurations)
 }
 
 // statusCollector converts the status into metrics at each scrape.
@@ -96,6 +96,8 @@ func (w metricWriter) writeStatus(status *member.Status, self seat.Index) {
 	w.writeGauge("topology_version", "Version of the topology in use.", float64(status.TopologyVersion))
 	w.writeGauge("roster_version", "Changes of member keys since the group was created.", float64(status.Roster.Version))
 	w.writeGauge("shards", "Shards of the group.", float64(status.ShardCount))
+	w.writeGauge("name_limit_ratio", "Size of the group's labels and request IDs, as a part of the size from which it accepts no new one.", status.NameLimitRatio)
+	w.writeGauge("full", "1 if the group has reached its limit of shards or memory, and generates no further keys.", convertBool(status.IsFull))
 	w.writeGauge("keys", "Assigned keys of the group.", float64(status.KeyCount))
 	for curveName, count := range map[string]int{"ed25519": status.SpareEd25519Keys, "secp256k1": status.SpareSecp256k1Keys} {
 		w.addLabel("curve", curveName).writeGauge("spare_keys", "Generated keys that are not assigned.", float64(count))

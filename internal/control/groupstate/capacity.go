@@ -15,7 +15,7 @@ const (
 	// maxStateSize is the result of measureSize from which the leader generates no shard.
 	maxStateSize = 2 << 30
 	// maxNameTableSize is the size of the names from which the log rejects each new name of which this group is the home. A later step
-	// is still decided, because its name could otherwise never get a key.
+	// is decided up to twice that size, because its name could otherwise never get a key.
 	maxNameTableSize = 1 << 30
 	// sizePerSlot covers a slot's share, sealed share, generated key, cached key and binding.
 	sizePerSlot = 200
@@ -101,8 +101,17 @@ func (s *State) IsFull() bool {
 	return len(s.Shards) >= MaxShardCount || s.capacity.size >= maxStateSize
 }
 
-func (s *State) hasNameLimit() bool { return s.Placements.getSize() >= maxNameTableSize }
+// GetNameLimitRatio returns the size of the names as a part of the size from which the group accepts no new one.
+func (s *State) GetNameLimitRatio() float64 {
+	return float64(s.Placements.getSize()) / maxNameTableSize
+}
+
+// hasNameLimit reports whether the log rejects an undecided step.
+func (s *State) hasNameLimit(step uint32) bool {
+	size := s.Placements.getSize()
+	return step == 0 && size >= maxNameTableSize || size >= 2*maxNameTableSize
+}
 
 func (s *State) newNameLimitError() error {
-	return apierror.New(apierror.NoCapacity, "home group %d stores %d MiB of labels and request IDs, and accepts no new one", s.Scope.Group, maxNameTableSize>>20)
+	return apierror.New(apierror.NoCapacity, "group %d stores %d MiB of labels and request IDs, and accepts no new one", s.Scope.Group, maxNameTableSize>>20)
 }

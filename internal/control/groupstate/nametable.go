@@ -14,7 +14,7 @@ const (
 	// maxNameSegmentSize is part of the format. With its CBOR header, a segment has at most 256 KiB. A new name rewrites only the last one.
 	maxNameSegmentSize = 1<<nameOffsetBits - 8
 	nameOffsetBits     = 18
-	// maxNameSegmentCount is 4 times what creations can fill.
+	// maxNameSegmentCount is twice what creations can fill.
 	maxNameSegmentCount = 1 << (32 - nameOffsetBits)
 )
 

@@ -192,7 +192,7 @@ func (s *State) prepareStep(request *auth.Request) (func(), error) {
 	placement := Placement{BatchSize: route.BatchSize, NextGroup: route.NextGroup}
 	open, source := s.splitOpenNames(request)
 	switch {
-	case route.Step == 0 && s.hasNameLimit():
+	case s.hasNameLimit(route.Step):
 		return nil, s.newNameLimitError()
 	case source != nil && route.NextGroup != route.Group && request.Group != 0 && !request.AllowRedirect:
 		return nil, fmt.Errorf("creation: the request names group %d, but its key is in group %d", request.Group, route.Group)

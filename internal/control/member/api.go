@@ -191,6 +191,8 @@ type Status struct {
 	ShardCount, KeyCount int
 	// IsFull says that the group generates no further keys.
 	IsFull bool
+	// NameLimitRatio is the result of groupstate.State.GetNameLimitRatio.
+	NameLimitRatio float64
 	// SpareEd25519Keys and SpareSecp256k1Keys count the unassigned slots.
 	SpareEd25519Keys, SpareSecp256k1Keys int
 	// OldestShareAge is the time since the refresh of the shard that was refreshed longest ago.

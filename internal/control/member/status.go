@@ -60,7 +60,7 @@ func (m *Member) buildStatus() Status {
 	for _, shard := range m.state.Shards {
 		status.KeyCount += shard.Slots.Len()
 	}
-	status.IsFull = m.state.IsFull()
+	status.IsFull, status.NameLimitRatio = m.state.IsFull(), m.state.GetNameLimitRatio()
 	status.SpareEd25519Keys, status.SpareSecp256k1Keys = m.state.CountFreeSlots(curve.Ed25519), m.state.CountFreeSlots(curve.Secp256k1)
 	status.Counters.AppliedEpochs += m.vault.AppliedEpochs
 	return status

@@ -109,6 +109,16 @@ func TestKeyGenerationAlternatesWithRefreshAndEndsAfterFailures(t *testing.T) {
 	require.False(t, s.CanGenerate(view.State, seat.Full))
 }
 
+func TestFullGroupOnlyRefreshes(t *testing.T) {
+	s, view := NewScheduler(0, 0), newView()
+	for len(view.State.Shards) < groupstate.MaxShardCount {
+		view.State.Shards = append(view.State.Shards, new(*view.State.Shards[2]))
+	}
+	s.ExhaustedCurve, view.State.Shards[1].Urgency = curve.Ed25519, groupstate.UrgencyRequested
+	require.False(t, s.CanGenerate(view.State, seat.Full))
+	require.Equal(t, 1, chooseShard(s, view))
+}
+
 func TestFailuresExcludeSuspectsThatAQuorumCanSpare(t *testing.T) {
 	for name, test := range map[string]struct {
 		// failures holds the silent members of each attempt.
