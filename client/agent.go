@@ -14,7 +14,7 @@ import (
 // Agent answers the messages of dilmun.v1.KeyService and AgentService through a Client,
 // which authorizes each with its credential. `dilmun agent` serves it, and
 // docs/agent.md describes it. Its errors are those of the Client. It also has the methods RefreshKey, DisableKey,
-// EnableKey, ScheduleDeletion, CancelDeletion, SetOwner, StartRecovery and CancelRecovery of KeyService.
+// EnableKey, ScheduleDeletion, CancelDeletion, SetOwner, StartRecovery, CancelRecovery and RevokeSessions of KeyService.
 type Agent struct {
 	updateHandler
 	client         *Client
@@ -113,8 +113,10 @@ func (a *Agent) BuildStatement(ctx context.Context, message *dilmunv1.BuildState
 		request, err = a.decodeRequest(ctx, auth.StartRecovery, message.GetStartRecovery())
 	case message.GetCancelRecovery() != nil:
 		request, err = a.decodeRequest(ctx, auth.CancelRecovery, message.GetCancelRecovery())
+	case message.GetRevokeSessions() != nil:
+		request, err = a.decodeRequest(ctx, auth.RevokeSessions, message.GetRevokeSessions())
 	default:
-		err = apierror.New(apierror.InvalidArgument, "the request is empty, expected one of sign, create_keys, schedule_deletion, set_owner, start_recovery and cancel_recovery")
+		err = apierror.New(apierror.InvalidArgument, "the request is empty, expected one of sign, create_keys, schedule_deletion, set_owner, start_recovery, cancel_recovery and revoke_sessions")
 	}
 	if err != nil {
 		return nil, err

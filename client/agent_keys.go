@@ -53,7 +53,7 @@ func encodeKeys(keys ...Key) []*dilmunv1.Key {
 			UnhealedNodes: encodeNodes(key.UnhealedNodes), UnhealedRunningNodes: encodeNodes(key.UnhealedRunningNodes),
 		}
 		if key.IsConfirmed {
-			messages[i].ChainCode = key.root.ChainCode
+			messages[i].ChainCode, messages[i].SessionGeneration = key.root.ChainCode, key.sessionGeneration
 		}
 		if key.Recovery != nil {
 			messages[i].PendingOwner, messages[i].RecoverAtMs = key.Recovery.Owner, key.Recovery.RecoverAt.UnixMilli()

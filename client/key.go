@@ -77,7 +77,8 @@ type Key struct {
 	// of them still gives their shares. UnhealedRunningNodes lists those of them that are not down or refused.
 	UnhealedNodes, UnhealedRunningNodes []int
 
-	root walletkey.Root
+	root              walletkey.Root
+	sessionGeneration []byte
 }
 
 // decodeNodes returns, in order, the nodes of a group that numbers has.
@@ -111,8 +112,8 @@ func decodeKeys(group uint16, messages []*dilmunv1.Key) ([]Key, error) {
 			ID: message.GetKeyId(), Scheme: id.Scheme, PublicKey: id.Scheme.FormatPublicKey(compressed),
 			Epoch: message.GetEpoch(), State: KeyState(message.GetState()), Owner: message.GetOwner(), OwnerType: auth.Owner(message.GetOwner()).GetType(),
 			UnhealedNodes: decodeNodes(group, message.GetUnhealedNodes()), UnhealedRunningNodes: decodeNodes(group, message.GetUnhealedRunningNodes()),
-			IsImported: message.GetIsImported(),
-			root:       walletkey.Root{Scheme: id.Scheme, PublicKey: compressed, ChainCode: message.GetChainCode()},
+			IsImported: message.GetIsImported(), sessionGeneration: message.GetSessionGeneration(),
+			root: walletkey.Root{Scheme: id.Scheme, PublicKey: compressed, ChainCode: message.GetChainCode()},
 		}
 		if len(message.GetPendingOwner()) > 0 {
 			keys[i].Recovery = &Recovery{Owner: message.GetPendingOwner(), RecoverAt: time.UnixMilli(message.GetRecoverAtMs())}

@@ -26,6 +26,8 @@ type keyCommand struct {
 	SetOwner       keySetOwnerCommand       `cmd:"" help:"Give a key an owner, or replace all its owners."`
 	Recover        keyRecoverCommand        `cmd:"" help:"As the recovery owner, replace a key's owners after its recovery delay."`
 	CancelRecovery keyCancelRecoveryCommand `cmd:"" help:"As an owner, cancel a pending recovery."`
+	Delegate       keyDelegateCommand       `cmd:"" help:"As an owner, let a session key sign for a limited time."`
+	RevokeSessions keyRevokeSessionsCommand `cmd:"" help:"As an owner, end all sessions of a key."`
 }
 
 // schemeFlag is a scheme name in any letter case.

@@ -52,7 +52,7 @@ type signCommand struct {
 	MessageHex  hexBytes `xor:"message" placeholder:"H" help:"The message: up to 64 KiB for ed25519, and 32 bytes for the other schemes."`
 	MessageFile string   `xor:"message" placeholder:"FILE" help:"Read the raw message from a file, or from standard input if FILE is -."`
 	derivationFlags
-	ownerKeyFlags
+	signerFlags
 	RequestID string `placeholder:"ID" help:"Identifies the request in the signers' audit logs."`
 }
 
@@ -92,13 +92,17 @@ func (c *signCommand) Run(ctx context.Context, app *application) error {
 	if err != nil {
 		return err
 	}
+	signer, err := c.loadSigner()
+	if err != nil {
+		return err
+	}
 	// For one signature, the handshakes with 7 members cost more than they save.
 	sdk, err := app.openClientWith(ctx, client.Options{DisableDirectSigning: true, Timeout: signTimeout})
 	if err != nil {
 		return err
 	}
 	defer sdk.Close()
-	signature, err := sdk.Sign(ctx, c.KeyID, message, client.SignOptions{Derivation: c.getDerivation(), Owner: c.OwnerKey.signer, RequestID: c.RequestID})
+	signature, err := sdk.Sign(ctx, c.KeyID, message, client.SignOptions{Derivation: c.getDerivation(), Owner: signer, RequestID: c.RequestID})
 	if err != nil {
 		return err
 	}

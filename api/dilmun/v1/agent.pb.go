@@ -128,6 +128,7 @@ type BuildStatementRequest struct {
 	//	*BuildStatementRequest_StartRecovery
 	//	*BuildStatementRequest_CancelRecovery
 	//	*BuildStatementRequest_CreateKeys
+	//	*BuildStatementRequest_RevokeSessions
 	Request       isBuildStatementRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -224,6 +225,15 @@ func (x *BuildStatementRequest) GetCreateKeys() *CreateKeysRequest {
 	return nil
 }
 
+func (x *BuildStatementRequest) GetRevokeSessions() *UpdateKeyRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BuildStatementRequest_RevokeSessions); ok {
+			return x.RevokeSessions
+		}
+	}
+	return nil
+}
+
 type isBuildStatementRequest_Request interface {
 	isBuildStatementRequest_Request()
 }
@@ -252,6 +262,10 @@ type BuildStatementRequest_CreateKeys struct {
 	CreateKeys *CreateKeysRequest `protobuf:"bytes,6,opt,name=create_keys,json=createKeys,proto3,oneof"`
 }
 
+type BuildStatementRequest_RevokeSessions struct {
+	RevokeSessions *UpdateKeyRequest `protobuf:"bytes,7,opt,name=revoke_sessions,json=revokeSessions,proto3,oneof"`
+}
+
 func (*BuildStatementRequest_Sign) isBuildStatementRequest_Request() {}
 
 func (*BuildStatementRequest_ScheduleDeletion) isBuildStatementRequest_Request() {}
@@ -263,6 +277,8 @@ func (*BuildStatementRequest_StartRecovery) isBuildStatementRequest_Request() {}
 func (*BuildStatementRequest_CancelRecovery) isBuildStatementRequest_Request() {}
 
 func (*BuildStatementRequest_CreateKeys) isBuildStatementRequest_Request() {}
+
+func (*BuildStatementRequest_RevokeSessions) isBuildStatementRequest_Request() {}
 
 type BuildStatementResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -683,6 +699,130 @@ func (x *ImportResult) GetErrorMessage() string {
 	return ""
 }
 
+type DelegateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	KeyId string                 `protobuf:"bytes,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// 32 bytes of Ed25519, or 33 of compressed P-256.
+	SessionPublicKey []byte `protobuf:"bytes,2,opt,name=session_public_key,json=sessionPublicKey,proto3" json:"session_public_key,omitempty"`
+	// Unix time, at most 30 days ahead.
+	ExpiresAtMs int64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Empty in the first call. Only the signers verify it.
+	OwnerSignature []byte `protobuf:"bytes,4,opt,name=owner_signature,json=ownerSignature,proto3" json:"owner_signature,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DelegateRequest) Reset() {
+	*x = DelegateRequest{}
+	mi := &file_dilmun_v1_agent_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegateRequest) ProtoMessage() {}
+
+func (x *DelegateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_agent_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegateRequest.ProtoReflect.Descriptor instead.
+func (*DelegateRequest) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_agent_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DelegateRequest) GetKeyId() string {
+	if x != nil {
+		return x.KeyId
+	}
+	return ""
+}
+
+func (x *DelegateRequest) GetSessionPublicKey() []byte {
+	if x != nil {
+		return x.SessionPublicKey
+	}
+	return nil
+}
+
+func (x *DelegateRequest) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *DelegateRequest) GetOwnerSignature() []byte {
+	if x != nil {
+		return x.OwnerSignature
+	}
+	return nil
+}
+
+type DelegateResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Statement string                 `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`
+	// The session key's signature of a request follows this in owner_signature.
+	Certificate   []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegateResponse) Reset() {
+	*x = DelegateResponse{}
+	mi := &file_dilmun_v1_agent_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegateResponse) ProtoMessage() {}
+
+func (x *DelegateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_dilmun_v1_agent_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegateResponse.ProtoReflect.Descriptor instead.
+func (*DelegateResponse) Descriptor() ([]byte, []int) {
+	return file_dilmun_v1_agent_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DelegateResponse) GetStatement() string {
+	if x != nil {
+		return x.Statement
+	}
+	return ""
+}
+
+func (x *DelegateResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 var File_dilmun_v1_agent_proto protoreflect.FileDescriptor
 
 const file_dilmun_v1_agent_proto_rawDesc = "" +
@@ -694,7 +834,7 @@ const file_dilmun_v1_agent_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
 	"\rcredential_id\x18\x02 \x01(\tR\fcredentialId\x12\x1f\n" +
 	"\vgroup_count\x18\x03 \x01(\rR\n" +
-	"groupCount\"\xa7\x03\n" +
+	"groupCount\"\xef\x03\n" +
 	"\x15BuildStatementRequest\x12,\n" +
 	"\x04sign\x18\x01 \x01(\v2\x16.dilmun.v1.SignRequestH\x00R\x04sign\x12J\n" +
 	"\x11schedule_deletion\x18\x02 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\x10scheduleDeletion\x12:\n" +
@@ -702,7 +842,8 @@ const file_dilmun_v1_agent_proto_rawDesc = "" +
 	"\x0estart_recovery\x18\x04 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\rstartRecovery\x12F\n" +
 	"\x0fcancel_recovery\x18\x05 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\x0ecancelRecovery\x12?\n" +
 	"\vcreate_keys\x18\x06 \x01(\v2\x1c.dilmun.v1.CreateKeysRequestH\x00R\n" +
-	"createKeysB\t\n" +
+	"createKeys\x12F\n" +
+	"\x0frevoke_sessions\x18\a \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\x0erevokeSessionsB\t\n" +
 	"\arequest\"v\n" +
 	"\x16BuildStatementResponse\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\tR\tstatement\x12>\n" +
@@ -736,14 +877,23 @@ const file_dilmun_v1_agent_proto_rawDesc = "" +
 	"\fImportResult\x12 \n" +
 	"\x03key\x18\x01 \x01(\v2\x0e.dilmun.v1.KeyR\x03key\x12,\n" +
 	"\x05error\x18\x02 \x01(\v2\x16.dilmun.v1.ErrorDetailR\x05error\x12#\n" +
-	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage2\x80\x03\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xa3\x01\n" +
+	"\x0fDelegateRequest\x12\x15\n" +
+	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12,\n" +
+	"\x12session_public_key\x18\x02 \x01(\fR\x10sessionPublicKey\x12\"\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12'\n" +
+	"\x0fowner_signature\x18\x04 \x01(\fR\x0eownerSignature\"R\n" +
+	"\x10DelegateResponse\x12\x1c\n" +
+	"\tstatement\x18\x01 \x01(\tR\tstatement\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\xc5\x03\n" +
 	"\fAgentService\x12L\n" +
 	"\vGetIdentity\x12\x1d.dilmun.v1.GetIdentityRequest\x1a\x1e.dilmun.v1.GetIdentityResponse\x12U\n" +
 	"\x0eBuildStatement\x12 .dilmun.v1.BuildStatementRequest\x1a!.dilmun.v1.BuildStatementResponse\x12?\n" +
 	"\aFindKey\x12\x19.dilmun.v1.FindKeyRequest\x1a\x19.dilmun.v1.GetKeyResponse\x12?\n" +
 	"\aReadKey\x12\x18.dilmun.v1.GetKeyRequest\x1a\x1a.dilmun.v1.ReadKeyResponse\x12I\n" +
 	"\n" +
-	"ImportKeys\x12\x1c.dilmun.v1.ImportKeysRequest\x1a\x1d.dilmun.v1.ImportKeysResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
+	"ImportKeys\x12\x1c.dilmun.v1.ImportKeysRequest\x1a\x1d.dilmun.v1.ImportKeysResponse\x12C\n" +
+	"\bDelegate\x12\x1a.dilmun.v1.DelegateRequest\x1a\x1b.dilmun.v1.DelegateResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
 
 var (
 	file_dilmun_v1_agent_proto_rawDescOnce sync.Once
@@ -757,7 +907,7 @@ func file_dilmun_v1_agent_proto_rawDescGZIP() []byte {
 	return file_dilmun_v1_agent_proto_rawDescData
 }
 
-var file_dilmun_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_dilmun_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_dilmun_v1_agent_proto_goTypes = []any{
 	(*GetIdentityRequest)(nil),     // 0: dilmun.v1.GetIdentityRequest
 	(*GetIdentityResponse)(nil),    // 1: dilmun.v1.GetIdentityResponse
@@ -769,43 +919,48 @@ var file_dilmun_v1_agent_proto_goTypes = []any{
 	(*ImportInput)(nil),            // 7: dilmun.v1.ImportInput
 	(*ImportKeysResponse)(nil),     // 8: dilmun.v1.ImportKeysResponse
 	(*ImportResult)(nil),           // 9: dilmun.v1.ImportResult
-	(*SignRequest)(nil),            // 10: dilmun.v1.SignRequest
-	(*UpdateKeyRequest)(nil),       // 11: dilmun.v1.UpdateKeyRequest
-	(*CreateKeysRequest)(nil),      // 12: dilmun.v1.CreateKeysRequest
-	(*Authorization)(nil),          // 13: dilmun.v1.Authorization
-	(*Key)(nil),                    // 14: dilmun.v1.Key
-	(*ErrorDetail)(nil),            // 15: dilmun.v1.ErrorDetail
-	(*GetKeyRequest)(nil),          // 16: dilmun.v1.GetKeyRequest
-	(*GetKeyResponse)(nil),         // 17: dilmun.v1.GetKeyResponse
+	(*DelegateRequest)(nil),        // 10: dilmun.v1.DelegateRequest
+	(*DelegateResponse)(nil),       // 11: dilmun.v1.DelegateResponse
+	(*SignRequest)(nil),            // 12: dilmun.v1.SignRequest
+	(*UpdateKeyRequest)(nil),       // 13: dilmun.v1.UpdateKeyRequest
+	(*CreateKeysRequest)(nil),      // 14: dilmun.v1.CreateKeysRequest
+	(*Authorization)(nil),          // 15: dilmun.v1.Authorization
+	(*Key)(nil),                    // 16: dilmun.v1.Key
+	(*ErrorDetail)(nil),            // 17: dilmun.v1.ErrorDetail
+	(*GetKeyRequest)(nil),          // 18: dilmun.v1.GetKeyRequest
+	(*GetKeyResponse)(nil),         // 19: dilmun.v1.GetKeyResponse
 }
 var file_dilmun_v1_agent_proto_depIdxs = []int32{
-	10, // 0: dilmun.v1.BuildStatementRequest.sign:type_name -> dilmun.v1.SignRequest
-	11, // 1: dilmun.v1.BuildStatementRequest.schedule_deletion:type_name -> dilmun.v1.UpdateKeyRequest
-	11, // 2: dilmun.v1.BuildStatementRequest.set_owner:type_name -> dilmun.v1.UpdateKeyRequest
-	11, // 3: dilmun.v1.BuildStatementRequest.start_recovery:type_name -> dilmun.v1.UpdateKeyRequest
-	11, // 4: dilmun.v1.BuildStatementRequest.cancel_recovery:type_name -> dilmun.v1.UpdateKeyRequest
-	12, // 5: dilmun.v1.BuildStatementRequest.create_keys:type_name -> dilmun.v1.CreateKeysRequest
-	13, // 6: dilmun.v1.BuildStatementResponse.authorization:type_name -> dilmun.v1.Authorization
-	14, // 7: dilmun.v1.ReadKeyResponse.key:type_name -> dilmun.v1.Key
-	7,  // 8: dilmun.v1.ImportKeysRequest.inputs:type_name -> dilmun.v1.ImportInput
-	9,  // 9: dilmun.v1.ImportKeysResponse.results:type_name -> dilmun.v1.ImportResult
-	14, // 10: dilmun.v1.ImportResult.key:type_name -> dilmun.v1.Key
-	15, // 11: dilmun.v1.ImportResult.error:type_name -> dilmun.v1.ErrorDetail
-	0,  // 12: dilmun.v1.AgentService.GetIdentity:input_type -> dilmun.v1.GetIdentityRequest
-	2,  // 13: dilmun.v1.AgentService.BuildStatement:input_type -> dilmun.v1.BuildStatementRequest
-	4,  // 14: dilmun.v1.AgentService.FindKey:input_type -> dilmun.v1.FindKeyRequest
-	16, // 15: dilmun.v1.AgentService.ReadKey:input_type -> dilmun.v1.GetKeyRequest
-	6,  // 16: dilmun.v1.AgentService.ImportKeys:input_type -> dilmun.v1.ImportKeysRequest
-	1,  // 17: dilmun.v1.AgentService.GetIdentity:output_type -> dilmun.v1.GetIdentityResponse
-	3,  // 18: dilmun.v1.AgentService.BuildStatement:output_type -> dilmun.v1.BuildStatementResponse
-	17, // 19: dilmun.v1.AgentService.FindKey:output_type -> dilmun.v1.GetKeyResponse
-	5,  // 20: dilmun.v1.AgentService.ReadKey:output_type -> dilmun.v1.ReadKeyResponse
-	8,  // 21: dilmun.v1.AgentService.ImportKeys:output_type -> dilmun.v1.ImportKeysResponse
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 0: dilmun.v1.BuildStatementRequest.sign:type_name -> dilmun.v1.SignRequest
+	13, // 1: dilmun.v1.BuildStatementRequest.schedule_deletion:type_name -> dilmun.v1.UpdateKeyRequest
+	13, // 2: dilmun.v1.BuildStatementRequest.set_owner:type_name -> dilmun.v1.UpdateKeyRequest
+	13, // 3: dilmun.v1.BuildStatementRequest.start_recovery:type_name -> dilmun.v1.UpdateKeyRequest
+	13, // 4: dilmun.v1.BuildStatementRequest.cancel_recovery:type_name -> dilmun.v1.UpdateKeyRequest
+	14, // 5: dilmun.v1.BuildStatementRequest.create_keys:type_name -> dilmun.v1.CreateKeysRequest
+	13, // 6: dilmun.v1.BuildStatementRequest.revoke_sessions:type_name -> dilmun.v1.UpdateKeyRequest
+	15, // 7: dilmun.v1.BuildStatementResponse.authorization:type_name -> dilmun.v1.Authorization
+	16, // 8: dilmun.v1.ReadKeyResponse.key:type_name -> dilmun.v1.Key
+	7,  // 9: dilmun.v1.ImportKeysRequest.inputs:type_name -> dilmun.v1.ImportInput
+	9,  // 10: dilmun.v1.ImportKeysResponse.results:type_name -> dilmun.v1.ImportResult
+	16, // 11: dilmun.v1.ImportResult.key:type_name -> dilmun.v1.Key
+	17, // 12: dilmun.v1.ImportResult.error:type_name -> dilmun.v1.ErrorDetail
+	0,  // 13: dilmun.v1.AgentService.GetIdentity:input_type -> dilmun.v1.GetIdentityRequest
+	2,  // 14: dilmun.v1.AgentService.BuildStatement:input_type -> dilmun.v1.BuildStatementRequest
+	4,  // 15: dilmun.v1.AgentService.FindKey:input_type -> dilmun.v1.FindKeyRequest
+	18, // 16: dilmun.v1.AgentService.ReadKey:input_type -> dilmun.v1.GetKeyRequest
+	6,  // 17: dilmun.v1.AgentService.ImportKeys:input_type -> dilmun.v1.ImportKeysRequest
+	10, // 18: dilmun.v1.AgentService.Delegate:input_type -> dilmun.v1.DelegateRequest
+	1,  // 19: dilmun.v1.AgentService.GetIdentity:output_type -> dilmun.v1.GetIdentityResponse
+	3,  // 20: dilmun.v1.AgentService.BuildStatement:output_type -> dilmun.v1.BuildStatementResponse
+	19, // 21: dilmun.v1.AgentService.FindKey:output_type -> dilmun.v1.GetKeyResponse
+	5,  // 22: dilmun.v1.AgentService.ReadKey:output_type -> dilmun.v1.ReadKeyResponse
+	8,  // 23: dilmun.v1.AgentService.ImportKeys:output_type -> dilmun.v1.ImportKeysResponse
+	11, // 24: dilmun.v1.AgentService.Delegate:output_type -> dilmun.v1.DelegateResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_dilmun_v1_agent_proto_init() }
@@ -821,6 +976,7 @@ func file_dilmun_v1_agent_proto_init() {
 		(*BuildStatementRequest_StartRecovery)(nil),
 		(*BuildStatementRequest_CancelRecovery)(nil),
 		(*BuildStatementRequest_CreateKeys)(nil),
+		(*BuildStatementRequest_RevokeSessions)(nil),
 	}
 	file_dilmun_v1_agent_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
@@ -829,7 +985,7 @@ func file_dilmun_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_dilmun_v1_agent_proto_rawDesc), len(file_dilmun_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

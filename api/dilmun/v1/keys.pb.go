@@ -34,9 +34,10 @@ type Authorization struct {
 	ExpiresAtMs int64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// The credential's Ed25519 signature.
 	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The signature of a current owner, for Sign, SetOwner, ScheduleDeletion and CancelRecovery,
+	// The signature of a current owner, for Sign, SetOwner, ScheduleDeletion, CancelRecovery and RevokeSessions,
 	// or of the recovery owner, for StartRecovery: Ed25519, ECDSA P-256 with SHA-256 in DER
 	// or as r || s, or the JSON of a passkey's assertion response.
+	// For Sign it may be a session certificate, followed by the session key's signature.
 	OwnerSignature []byte `protobuf:"bytes,5,opt,name=owner_signature,json=ownerSignature,proto3" json:"owner_signature,omitempty"`
 	// SetOwner and StartRecovery only: a signature by each added owner, in the same forms and in any order.
 	NewOwnerSignatures [][]byte `protobuf:"bytes,6,rep,name=new_owner_signatures,json=newOwnerSignatures,proto3" json:"new_owner_signatures,omitempty"`
@@ -230,9 +231,11 @@ type Key struct {
 	// Those of unhealed_nodes that are not down or refused, such as one whose disk has stalled.
 	UnhealedRunningNodes []uint32 `protobuf:"varint,14,rep,packed,name=unhealed_running_nodes,json=unhealedRunningNodes,proto3" json:"unhealed_running_nodes,omitempty"`
 	// Whether the key was imported, and so has existed whole. No attestation covers it.
-	IsImported    bool `protobuf:"varint,15,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsImported bool `protobuf:"varint,15,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
+	// The value that a session certificate must have; empty until the key's sessions first end. No attestation covers it.
+	SessionGeneration []byte `protobuf:"bytes,16,opt,name=session_generation,json=sessionGeneration,proto3" json:"session_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Key) Reset() {
@@ -368,6 +371,13 @@ func (x *Key) GetIsImported() bool {
 		return x.IsImported
 	}
 	return false
+}
+
+func (x *Key) GetSessionGeneration() []byte {
+	if x != nil {
+		return x.SessionGeneration
+	}
+	return nil
 }
 
 // Attestation is a member's signature of the keys in a response or of a rejection, bound to the request.
@@ -1495,7 +1505,7 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x128\n" +
 	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\xd8\x03\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\x87\x04\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\tR\x06scheme\x12\x1d\n" +
@@ -1517,7 +1527,8 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\x0eunhealed_nodes\x18\r \x03(\rR\runhealedNodes\x124\n" +
 	"\x16unhealed_running_nodes\x18\x0e \x03(\rR\x14unhealedRunningNodes\x12\x1f\n" +
 	"\vis_imported\x18\x0f \x01(\bR\n" +
-	"isImported\"f\n" +
+	"isImported\x12-\n" +
+	"\x12session_generation\x18\x10 \x01(\fR\x11sessionGeneration\"f\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x1c\n" +
@@ -1615,7 +1626,7 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\x15remove_recovery_owner\x18\x06 \x01(\bR\x13removeRecoveryOwner\"o\n" +
 	"\x11UpdateKeyResponse\x12 \n" +
 	"\x03key\x18\x01 \x01(\v2\x0e.dilmun.v1.KeyR\x03key\x128\n" +
-	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\xb2\a\n" +
+	"\vattestation\x18\x02 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation2\xff\a\n" +
 	"\n" +
 	"KeyService\x12I\n" +
 	"\n" +
@@ -1633,7 +1644,8 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\x0eCancelDeletion\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponse\x12E\n" +
 	"\bSetOwner\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponse\x12J\n" +
 	"\rStartRecovery\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponse\x12K\n" +
-	"\x0eCancelRecovery\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
+	"\x0eCancelRecovery\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponse\x12K\n" +
+	"\x0eRevokeSessions\x12\x1b.dilmun.v1.UpdateKeyRequest\x1a\x1c.dilmun.v1.UpdateKeyResponseB:Z8github.com/dilmun-keyvault/dilmun/api/dilmun/v1;dilmunv1b\x06proto3"
 
 var (
 	file_dilmun_v1_keys_proto_rawDescOnce sync.Once
@@ -1702,21 +1714,23 @@ var file_dilmun_v1_keys_proto_depIdxs = []int32{
 	16, // 29: dilmun.v1.KeyService.SetOwner:input_type -> dilmun.v1.UpdateKeyRequest
 	16, // 30: dilmun.v1.KeyService.StartRecovery:input_type -> dilmun.v1.UpdateKeyRequest
 	16, // 31: dilmun.v1.KeyService.CancelRecovery:input_type -> dilmun.v1.UpdateKeyRequest
-	6,  // 32: dilmun.v1.KeyService.CreateKeys:output_type -> dilmun.v1.CreateKeysResponse
-	8,  // 33: dilmun.v1.KeyService.GetKey:output_type -> dilmun.v1.GetKeyResponse
-	10, // 34: dilmun.v1.KeyService.ListKeys:output_type -> dilmun.v1.ListKeysResponse
-	12, // 35: dilmun.v1.KeyService.Sign:output_type -> dilmun.v1.SignResponse
-	14, // 36: dilmun.v1.KeyService.SignBatch:output_type -> dilmun.v1.SignBatchResponse
-	17, // 37: dilmun.v1.KeyService.RefreshKey:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 38: dilmun.v1.KeyService.DisableKey:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 39: dilmun.v1.KeyService.EnableKey:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 40: dilmun.v1.KeyService.ScheduleDeletion:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 41: dilmun.v1.KeyService.CancelDeletion:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 42: dilmun.v1.KeyService.SetOwner:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 43: dilmun.v1.KeyService.StartRecovery:output_type -> dilmun.v1.UpdateKeyResponse
-	17, // 44: dilmun.v1.KeyService.CancelRecovery:output_type -> dilmun.v1.UpdateKeyResponse
-	32, // [32:45] is the sub-list for method output_type
-	19, // [19:32] is the sub-list for method input_type
+	16, // 32: dilmun.v1.KeyService.RevokeSessions:input_type -> dilmun.v1.UpdateKeyRequest
+	6,  // 33: dilmun.v1.KeyService.CreateKeys:output_type -> dilmun.v1.CreateKeysResponse
+	8,  // 34: dilmun.v1.KeyService.GetKey:output_type -> dilmun.v1.GetKeyResponse
+	10, // 35: dilmun.v1.KeyService.ListKeys:output_type -> dilmun.v1.ListKeysResponse
+	12, // 36: dilmun.v1.KeyService.Sign:output_type -> dilmun.v1.SignResponse
+	14, // 37: dilmun.v1.KeyService.SignBatch:output_type -> dilmun.v1.SignBatchResponse
+	17, // 38: dilmun.v1.KeyService.RefreshKey:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 39: dilmun.v1.KeyService.DisableKey:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 40: dilmun.v1.KeyService.EnableKey:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 41: dilmun.v1.KeyService.ScheduleDeletion:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 42: dilmun.v1.KeyService.CancelDeletion:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 43: dilmun.v1.KeyService.SetOwner:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 44: dilmun.v1.KeyService.StartRecovery:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 45: dilmun.v1.KeyService.CancelRecovery:output_type -> dilmun.v1.UpdateKeyResponse
+	17, // 46: dilmun.v1.KeyService.RevokeSessions:output_type -> dilmun.v1.UpdateKeyResponse
+	33, // [33:47] is the sub-list for method output_type
+	19, // [19:33] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name

@@ -188,6 +188,8 @@ func SendUpdateKey(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *
 		return to.StartRecovery(ctx, message)
 	case auth.CancelRecovery:
 		return to.CancelRecovery(ctx, message)
+	case auth.RevokeSessions:
+		return to.RevokeSessions(ctx, message)
 	default:
 		return nil, apierror.New(apierror.Internal, "%v is not an update of a key", r.Operation)
 	}
@@ -226,4 +228,8 @@ func (h UpdateHandler) StartRecovery(ctx context.Context, message *dilmunv1.Upda
 
 func (h UpdateHandler) CancelRecovery(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
 	return h(ctx, auth.CancelRecovery, message)
+}
+
+func (h UpdateHandler) RevokeSessions(ctx context.Context, message *dilmunv1.UpdateKeyRequest) (*dilmunv1.UpdateKeyResponse, error) {
+	return h(ctx, auth.RevokeSessions, message)
 }

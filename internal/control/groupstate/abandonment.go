@@ -74,8 +74,10 @@ func (s *State) applyRecovery(next *topology.Topology) {
 	}
 	a := &s.Abandonment
 	a.Index, a.Awaited = s.Index, a.Awaited|order.Abandoned
+	s.SessionAnchor = s.entryAnchor
 	for number, shard := range s.Shards {
 		shard.IsClosed = true
+		s.effects.ChangedShards = append(s.effects.ChangedShards, uint32(number))
 		if shard.AssignmentIndex > order.SharedIndex || shard.mayLackImports() {
 			a.DisputedShards = addElement(a.DisputedShards, uint32(number))
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
@@ -82,7 +83,7 @@ func (s *State) HasCurrentFormat() bool { return s.Format == FormatVersion }
 // ApplyEntry applies the entry at s.Index+1. logHash is the log's running hash after it.
 func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 	s.Index++
-	s.effects = Effects{}
+	s.effects, s.entryAnchor = Effects{}, keyring.SessionAnchor(logHash[:])
 	run := func(change func(), err error) {
 		if err != nil {
 			s.effects.Errors = append(s.effects.Errors, err)

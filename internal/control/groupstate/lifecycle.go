@@ -7,7 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 )
 
-// UnloggedDenialError refuses a CancelRecovery without deciding it. The credential does not sign owner_signature,
+// UnloggedDenialError refuses an operation with ProtectsOwner without deciding it. The credential does not sign owner_signature,
 // so a member could otherwise remove it from a copy, and have the log reject the owner's own copy too.
 type UnloggedDenialError struct {
 	// Denial is not unwrapped, because prepareRequest records each *apierror.Error as a rejection.
@@ -26,7 +26,7 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 		return nil, apierror.New(apierror.KeyDeleted, "key %s is deleted", id)
 	}
 	if err := ownership.VerifyOwner(request, s.Scope.ClusterID, key.Owner); err != nil {
-		if request.Operation == auth.CancelRecovery {
+		if request.Operation.ProtectsOwner() {
 			return nil, &UnloggedDenialError{Denial: err}
 		}
 		return nil, err
@@ -41,6 +41,9 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if request.Operation == auth.RefreshKey {
 		outcome.Epoch = shard.Epoch + 1
 		return func() { s.requestRefresh(shard) }, nil
+	}
+	if request.Operation == auth.RevokeSessions {
+		return s.prepareRevocation(&key)
 	}
 	slot, err := s.changeSlot(shard.Slots.Get(key.Index), request)
 	if err != nil {
@@ -58,6 +61,18 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	}, err
 }
 
+// prepareRevocation ends a key's sessions in any state, and leaves a pending deletion or recovery as it is.
+func (s *State) prepareRevocation(key *keyring.Key) (func(), error) {
+	if len(key.Owner) == 0 {
+		return nil, apierror.New(apierror.Conflict, "key %s has no owner, and so no session", key.ID)
+	}
+	return func() {
+		slot := s.Shards[key.ID.Shard].Slots.Get(key.Index)
+		slot.SessionAnchor = s.entryAnchor
+		s.replaceSlot(key.ID.Shard, key.Index, slot)
+	}, nil
+}
+
 // changeSlot holds the legal moves of a key's lifecycle.
 func (s *State) changeSlot(slot keyring.Slot, request *auth.Request) (keyring.Slot, error) {
 	isPendingDeletion := slot.State == keyring.KeyPendingDeletion
@@ -73,7 +88,7 @@ func (s *State) changeSlot(slot keyring.Slot, request *auth.Request) (keyring.Sl
 		if err := request.CheckRecoveryOwner(slot.Owner); err != nil {
 			return slot, err
 		}
-		slot.Owner = request.Owner
+		slot.Owner, slot.SessionAnchor = request.Owner, s.entryAnchor
 	case auth.ScheduleDeletion:
 		slot.State, slot.DeleteAtMS = keyring.KeyPendingDeletion, s.getDelayStartMS(request)+request.DeletionDelayMS
 	case auth.CancelDeletion:

@@ -71,7 +71,7 @@ func (s *State) advanceRecoveries(earliestMS, latestMS int64) {
 				s.replaceRecovery(uint32(number), slotIndex, &recovery)
 			case recovery.RecoverAtMS <= earliestMS && !s.isSuspended(uint32(number), slotIndex):
 				slot := shard.Slots.Get(slotIndex)
-				slot.Owner = recovery.Owner
+				slot.Owner, slot.SessionAnchor = recovery.Owner, s.entryAnchor
 				s.replaceSlot(uint32(number), slotIndex, slot)
 				s.replaceRecovery(uint32(number), slotIndex, nil)
 				key := s.GetShardKeys(uint32(number)).GetKey(slotIndex)

@@ -263,6 +263,7 @@ func (s *State) addRecord(source *BranchRecord) int {
 		record.State, s.DeletionIndex = keyring.KeyDeleted, s.Index
 	}
 	index := shard.Slots.Len()
+	record.SessionAnchor = s.entryAnchor
 	// A creation takes the slot with the next index, and an import the next unreserved one, which may now be in use.
 	shard.IsClosed = shard.IsClosed || shard.Imports != nil || index != int(source.Slot)
 	shard.Slots = shard.Slots.Append(record, 1)

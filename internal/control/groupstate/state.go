@@ -182,7 +182,11 @@ type State struct {
 	NameConversion NameConversion `cbor:"171,keyasint,omitzero"`
 	// Checkpoints ascends by Index from the result of GetRetainedCheckpoint. It is empty until an entry changes the checkpoint.
 	Checkpoints []LoggedCheckpoint `cbor:"130,keyasint,omitempty"`
+	// SessionAnchor is that of the last recovery order, which may have undone any revocation of sessions.
+	SessionAnchor keyring.SessionAnchor `cbor:"240,keyasint,omitzero"`
 
+	// entryAnchor belongs to the entry that is being applied.
+	entryAnchor keyring.SessionAnchor
 	operatorKey roster.Key
 	capacity    capacity
 	chunks      stateChunks
@@ -241,7 +245,7 @@ func (s *State) GetShardKeys(number uint32) *keyring.ShardKeys {
 	return &keyring.ShardKeys{
 		Group: s.Scope.Group, Shard: number, Curve: shard.Curve, Epoch: shard.Epoch,
 		PublicKeys: shard.PublicKeys, ChainSeed: shard.ChainSeed, Slots: shard.Slots.Clip(), Recoveries: shard.Recoveries,
-		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache,
+		Bindings: slices.Clip(shard.Bindings), Cache: shard.keyCache, SessionAnchor: s.SessionAnchor,
 		Replacements: keyring.Replacements{Serials: s.Roster.Serials, Epochs: shard.ReplacedEpochs},
 	}
 }

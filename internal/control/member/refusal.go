@@ -50,6 +50,7 @@ func (m *Member) publishAuthority() {
 		keys[i] = m.authority.getAuthorizedKey(i)
 	}
 	m.config.Ring.SetPeerKeys(keys)
+	m.config.Ring.SetSessionsHeld(m.hasUnloggedRecovery())
 	if m.hasQuorumOnOtherBranch() {
 		m.config.Ring.SetServing(false)
 		return

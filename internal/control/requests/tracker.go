@@ -229,7 +229,7 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 // checkUndecided returns the reason for which the log will not decide the request, or nil.
 func (pending *pendingRequest) checkUndecided(view *View) error {
 	operation := pending.request.Operation
-	mayBeDenied := operation == auth.CancelRecovery || operation == auth.CreateKey && len(pending.request.NewOwnerSignatures) > 0
+	mayBeDenied := operation.ProtectsOwner() || operation == auth.CreateKey && len(pending.request.NewOwnerSignatures) > 0
 	if err := pending.request.Authenticate(view.Topology); err != nil || !mayBeDenied {
 		return err
 	}
@@ -243,7 +243,7 @@ func (pending *pendingRequest) checkUndecided(view *View) error {
 
 // isRestriction reports whether the request has taken effect, and takes a use of a key from somebody.
 func (pending *pendingRequest) isRestriction() bool {
-	operations := []auth.Operation{auth.DisableKey, auth.ScheduleDeletion, auth.SetOwner, auth.CancelRecovery, auth.CancelDeletion}
+	operations := []auth.Operation{auth.DisableKey, auth.ScheduleDeletion, auth.SetOwner, auth.CancelRecovery, auth.CancelDeletion, auth.RevokeSessions}
 	return pending.reply.Err == nil && slices.Contains(operations, pending.request.Operation)
 }
 

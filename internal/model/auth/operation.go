@@ -27,6 +27,7 @@ const (
 	LeaseDrain
 	CancelDrain
 	ReserveImport
+	RevokeSessions
 )
 
 // fieldSet is a bit mask of the fields of Request that depend on the operation.
@@ -81,6 +82,7 @@ var operationRules = [...]operationRule{
 	LeaseDrain:       {"lease_drain", topology.RoleRead, fieldNode, 0},
 	CancelDrain:      {"cancel_drain", topology.RoleRead, fieldNode, 0},
 	ReserveImport:    {"reserve_import", topology.RoleImport, fieldScheme | fieldCount | fieldRecipient, fieldGroup | fieldMinShard},
+	RevokeSessions:   {"revoke_sessions", topology.RoleSign, fieldKeyID, 0},
 }
 
 // IsValid reports whether o is a defined operation.
@@ -106,8 +108,11 @@ func (o Operation) IsForNode() bool { return o == GetStatus || o == LeaseDrain |
 // owner, if the key has one. An operator can disable a key alone, but cannot
 // use it, transfer it or destroy it. For StartRecovery the signer is the recovery owner.
 func (o Operation) RequiresOwner() bool {
-	return o == Sign || o == ScheduleDeletion || o == CancelRecovery || o.HasNewOwner()
+	return o == Sign || o == ScheduleDeletion || o.ProtectsOwner() || o.HasNewOwner()
 }
+
+// ProtectsOwner reports whether the operation ends somebody else's access. The log records no denial of it.
+func (o Operation) ProtectsOwner() bool { return o == CancelRecovery || o == RevokeSessions }
 
 // HasNewOwner reports whether the operation replaces the owners of an existing key.
 func (o Operation) HasNewOwner() bool { return o == SetOwner || o == StartRecovery }

@@ -143,9 +143,9 @@ func (r *Request) validateAuthorization() error {
 		return apierror.New(apierror.Unauthenticated,
 			"credential_id must be 1 to %d printable ASCII characters without spaces", MaxIdentifierLength)
 	}
-	if len(r.Signature) > maxSignatureSize || len(r.OwnerSignature) > maxAssertionSize {
+	if len(r.Signature) > maxSignatureSize || len(r.OwnerSignature) > r.getMaxOwnerSignatureSize() {
 		return newInvalidArgument("signature has %d bytes and owner_signature %d, expected at most %d and %d",
-			len(r.Signature), len(r.OwnerSignature), maxSignatureSize, maxAssertionSize)
+			len(r.Signature), len(r.OwnerSignature), maxSignatureSize, r.getMaxOwnerSignatureSize())
 	}
 	return nil
 }

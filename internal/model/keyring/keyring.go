@@ -58,7 +58,8 @@ type shardShares struct {
 
 // Ring is safe for one writer and any number of readers.
 type Ring struct {
-	peerKeys atomic.Pointer[[seat.Count]roster.Key]
+	peerKeys        atomic.Pointer[[seat.Count]roster.Key]
+	areSessionsHeld atomic.Bool
 
 	mutex            sync.RWMutex
 	keys             map[uint32]*ShardKeys
@@ -165,6 +166,12 @@ func (r *Ring) HasAllKeys() bool {
 
 // SetUnproven publishes whether the member's disk may have been restored.
 func (r *Ring) SetUnproven(isUnproven bool) { r.applyChange(func() { r.isUnproven = isUnproven }) }
+
+// SetSessionsHeld publishes whether the member has a recovery order whose entry has yet to end all sessions.
+func (r *Ring) SetSessionsHeld(areHeld bool) { r.areSessionsHeld.Store(areHeld) }
+
+// AreSessionsHeld reports whether no session key may sign, because the records may lack its revocation.
+func (r *Ring) AreSessionsHeld() bool { return r.areSessionsHeld.Load() }
 
 // IsPeerAuthorized reports whether one of provenKeys is the current member key
 // of a seat that is neither expired, frozen, lost nor being replaced.

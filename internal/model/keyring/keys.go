@@ -1,6 +1,9 @@
 package keyring
 
 import (
+	"crypto/sha256"
+	"slices"
+
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
@@ -45,6 +48,8 @@ type ShardKeys struct {
 	// Recoveries and Cache are indexed like Slots. Cache may be shorter.
 	Recoveries map[int]*Recovery
 	Cache      []CachedKey
+	// SessionAnchor is the log's hash at the group's last recovery order, or zero.
+	SessionAnchor SessionAnchor
 	// Replacements is the zero value until a seat of the group has been replaced.
 	Replacements Replacements
 }
@@ -67,10 +72,21 @@ type Key struct {
 
 	chainSeed, creationDigest [32]byte
 	generatedKey              []byte
+	// sessionAnchors holds that of the group and that of the key.
+	sessionAnchors [2]SessionAnchor
 }
 
 // IsImported reports whether the private key existed before its record.
 func (k *Key) IsImported() bool { return k.Import != Import{} }
+
+// GetSessionGeneration returns the value that a session certificate must have. It is empty until the key's sessions first end.
+func (k *Key) GetSessionGeneration() []byte {
+	if k.sessionAnchors == [2]SessionAnchor{} {
+		return nil
+	}
+	digest := sha256.Sum256(slices.Concat(k.sessionAnchors[0][:], k.sessionAnchors[1][:]))
+	return digest[:len(SessionAnchor{})]
+}
 
 // GetChainCode returns the key's BIP-32 chain code.
 func (k *Key) GetChainCode() [32]byte {
@@ -89,7 +105,7 @@ func (s *ShardKeys) getRecord(index int) Key {
 	slot, digest := s.Bindings.LocateRecord(index)
 	return Key{
 		ID: keyid.ID{Slot: uint16(slot), Scheme: record.Scheme}, Index: index, Owner: record.Owner, State: record.State, DeleteAtMS: record.DeleteAtMS,
-		Recovery: s.Recoveries[index], Epoch: s.Epoch, Import: record.Import,
+		Recovery: s.Recoveries[index], Epoch: s.Epoch, Import: record.Import, sessionAnchors: [2]SessionAnchor{s.SessionAnchor, record.SessionAnchor},
 		chainSeed: s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
 	}
 }

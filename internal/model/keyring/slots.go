@@ -22,7 +22,12 @@ type Slot struct {
 	Owner []byte `cbor:"4,keyasint,omitempty"`
 	// Import is set for each record of a shard for imports, and for no other.
 	Import Import `cbor:"240,keyasint,omitzero"`
+	// SessionAnchor is the log's hash at the last entry that ended the key's sessions, or zero.
+	SessionAnchor SessionAnchor `cbor:"241,keyasint,omitzero"`
 }
+
+// SessionAnchor is the start of a hash of the log, so nobody can certify a session key for the time after the next one.
+type SessionAnchor [16]byte
 
 // Import holds what an imported key has in place of derived values.
 type Import struct {

@@ -82,6 +82,9 @@ func (rules Rules) VerifyOwner(r *auth.Request, clusterID string, owner auth.Own
 		return newDenial("key %v has an owner, so %v requires owner_signature", r.KeyID, r.Operation)
 	}
 	if err := rules.checkAnySigner(signers, r.BuildStatement(clusterID), r.OwnerSignature); err != nil {
+		if r.HasSessionCertificate() {
+			return newDenial("a session key may only sign, and %v needs the %s of key %v", r.Operation, role, r.KeyID)
+		}
 		return newDenial("owner_signature is not a signature of this request by the %s of key %v: %v", role, r.KeyID, err)
 	}
 	return nil

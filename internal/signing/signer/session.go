@@ -8,7 +8,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
-	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
@@ -155,7 +154,7 @@ func (s *Session) RunTask(task func()) {
 func (s *Session) startAtEpoch() {
 	owner, now := s.owner, s.owner.Scheduler.Now()
 	// A member that is not serving may have an empty ring, so it denies nothing.
-	if !owner.Ring.IsServing() {
+	if !owner.Ring.IsServing() || owner.Ring.AreSessionsHeld() && s.Request.HasSessionCertificate() {
 		s.DeclineAttempt(wire.StatusUnavailable)
 		return
 	}
@@ -191,7 +190,7 @@ func (s *Session) findRefusedSigners() seat.Set {
 	return s.Signers.Without(s.owner.Seat) &^ s.owner.Ring.GetAuthorizedPeers()
 }
 
-// authorizeKey checks the expiry, the key's state and its owner's signature.
+// authorizeKey checks the expiry, the key's state and the signature of its owner or of a session key.
 func (s *Signer) authorizeKey(request *auth.Request, now time.Time) (keyring.Key, error) {
 	id := request.KeyID
 	if err := request.CheckExpiry(now); err != nil {
@@ -208,7 +207,7 @@ func (s *Signer) authorizeKey(request *auth.Request, now time.Time) (keyring.Key
 	case key.State != keyring.KeyEnabled:
 		return key, apierror.New(apierror.KeyDisabled, "key %v is disabled or scheduled for deletion; enable it to sign", id)
 	}
-	return key, ownership.VerifyOwner(request, s.GetTopology().ClusterID, key.Owner)
+	return key, s.sessionKeys.VerifySigner(request, s.GetTopology().ClusterID, key.Owner, key.GetSessionGeneration, now)
 }
 
 func (s *Session) startProtocol(key *keyring.Key) {

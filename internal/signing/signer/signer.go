@@ -16,6 +16,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
+	"github.com/dilmun-keyvault/dilmun/internal/model/ownership"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
@@ -51,7 +52,8 @@ type Signer struct {
 	// InvalidMessages counts malformed messages, and DroppedMessages those beyond their sender's budget.
 	InvalidMessages, DroppedMessages atomic.Uint64
 
-	metrics *metrics
+	metrics     *metrics
+	sessionKeys ownership.SessionVerifier
 	// protocols is indexed by scheme.
 	protocols [keyid.ECDSA + 1]Protocol
 	peers     [seat.Count]*requester

@@ -14,6 +14,8 @@ const MAX_REQUEST_ID_LENGTH = 128;
 const MAX_CREATION_BATCH_SIZE = 1024;
 /** The nodes' limit on the signature of a passkey, which is the longest kind. */
 const MAX_OWNER_SIGNATURE_SIZE = 1 << 10;
+/** That of a session key also has its certificate. */
+const MAX_SESSION_SIGNATURE_SIZE = MAX_OWNER_SIGNATURE_SIZE + 151;
 
 /** The fields that only a creation has. */
 interface CreationFields {
@@ -56,6 +58,29 @@ export function checkRequestId(requestId: string | undefined): void {
   );
 }
 
+/** Returns the signature of statement by the signer in the option name. */
+export async function askSigner(
+  channel: Channel,
+  name: string,
+  signer: OwnerSigner,
+  statement: string,
+  {
+    signal,
+    timeoutMs = REQUEST_LIFETIME_MS,
+    maxSize = MAX_OWNER_SIGNATURE_SIZE,
+  }: { signal?: AbortSignal; timeoutMs?: number; maxSize?: number },
+): Promise<Uint8Array> {
+  const signature = await channel.runCallback(async () => signer(new TextEncoder().encode(statement)), {
+    signal,
+    timeoutMs,
+    buildTimeoutError: () =>
+      new DilmunError("request_expired", `${name} did not answer within ${REQUEST_LIFETIME_MS} ms`),
+  });
+  const bytes = readBytes(`the result of ${name}`, signature);
+  checkRange(`the size of the result of ${name}`, bytes.length, 0, maxSize);
+  return bytes;
+}
+
 /**
  * Returns a request that lacks only the credential's signature, which the agent adds. Its fixed credential, request ID and
  * expiry make a repetition a copy of the same request. The statement is built here, so that no agent chooses what an owner signs.
@@ -93,18 +118,12 @@ export async function authorizeRequest<Fields extends Partial<RequestFields> & C
   checkArgument(!/[\r\n]/.test(clusterId + credentialId), "the agent's cluster ID or credential ID has a line break");
   checkArgument(!/[\r\n]/.test(`${fields.label}${fields.ownerType}`), "label or ownerType has a line break");
   const lines = Object.entries(values).map(([name, value]) => (value ? `${name}=${value}\n` : ""));
-  const signAs = async (name: string, signer: OwnerSigner) => {
-    const statement = new TextEncoder().encode(`dilmun-request-v1\n${lines.join("")}`);
-    const signature = await channel.runCallback(async () => signer(statement), {
+  const signAs = (name: string, signer: OwnerSigner) =>
+    askSigner(channel, name, signer, `dilmun-request-v1\n${lines.join("")}`, {
       signal,
       timeoutMs: Number(expiresAtMs) - Date.now(),
-      buildTimeoutError: () =>
-        new DilmunError("request_expired", `${name} did not answer within ${REQUEST_LIFETIME_MS} ms`),
+      maxSize: operation === "sign" ? MAX_SESSION_SIGNATURE_SIZE : undefined,
     });
-    const bytes = readBytes(`the result of ${name}`, signature);
-    checkRange(`the size of the result of ${name}`, bytes.length, 0, MAX_OWNER_SIGNATURE_SIZE);
-    return bytes;
-  };
   const ownerSignature = ownerSigner && (await signAs("ownerSigner", ownerSigner));
   const newOwnerSignatures = [];
   for (const signer of newOwnerSigners) newOwnerSignatures.push(await signAs("newOwnerSigner", signer));

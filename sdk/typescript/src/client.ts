@@ -19,6 +19,7 @@ import { MAX_DELAY_MS, MIN_DELAY_MS } from "./owner-set.js";
 import type { OwnerSigner, OwnerType } from "./owner.js";
 import { PrivateAgent } from "./private-agent.js";
 import { type Profile, loadProfile, readProfile } from "./profile.js";
+import { delegate } from "./session.js";
 import type { Signature } from "./signature.js";
 import { MAX_BATCH_SIZE, SignSender, type SignTask } from "./signing.js";
 import { SocketAgent } from "./socket-agent.js";
@@ -341,6 +342,26 @@ export class DilmunClient {
   /** Ends a pending recovery. ownerSigner signs as any current owner. */
   async cancelRecovery(keyId: string, options: OwnerCallOptions): Promise<Key> {
     return this.#changeKey("cancelRecovery", keyId, {}, readOptions(options, OWNER_OPTION_NAMES));
+  }
+
+  /**
+   * Returns a certificate for createSessionSigner, with which a session key signs in place of the owner for up to 30 days.
+   * It can change nothing. sessionPublicKey is a result of encodeOwner. The call needs the role "read", and stores nothing.
+   */
+  async delegate(
+    keyId: string,
+    sessionPublicKey: Uint8Array,
+    expiresInMs: number,
+    options: OwnerCallOptions,
+  ): Promise<Uint8Array> {
+    parseKeyId(keyId);
+    const publicKey = readBytes("sessionPublicKey", sessionPublicKey);
+    return delegate(this.#channel, keyId, publicKey, expiresInMs, readOptions(options, OWNER_OPTION_NAMES));
+  }
+
+  /** Ends all sessions of a key, and changes nothing else. ownerSigner signs as any current owner. */
+  async revokeSessions(keyId: string, options: OwnerCallOptions): Promise<Key> {
+    return this.#changeKey("revokeSessions", keyId, {}, readOptions(options, OWNER_OPTION_NAMES));
   }
 
   async #changeOwners(method: ChangeMethod, keyId: string, owner: Uint8Array, options: SetOwnerOptions): Promise<Key> {

@@ -31,5 +31,6 @@ export {
   encodePasskey,
 } from "./owner.js";
 export { type Profile, type Seed, loadProfile } from "./profile.js";
+export { MAX_SESSION_LIFETIME_MS, createSessionSigner } from "./session.js";
 export { type Signature, encodeDer } from "./signature.js";
 export { MAX_BATCH_SIZE } from "./signing.js";

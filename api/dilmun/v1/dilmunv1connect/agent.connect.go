@@ -45,6 +45,8 @@ const (
 	AgentServiceReadKeyProcedure = "/dilmun.v1.AgentService/ReadKey"
 	// AgentServiceImportKeysProcedure is the fully-qualified name of the AgentService's ImportKeys RPC.
 	AgentServiceImportKeysProcedure = "/dilmun.v1.AgentService/ImportKeys"
+	// AgentServiceDelegateProcedure is the fully-qualified name of the AgentService's Delegate RPC.
+	AgentServiceDelegateProcedure = "/dilmun.v1.AgentService/Delegate"
 )
 
 // AgentServiceClient is a client for the dilmun.v1.AgentService service.
@@ -59,6 +61,8 @@ type AgentServiceClient interface {
 	ReadKey(context.Context, *v1.GetKeyRequest) (*v1.ReadKeyResponse, error)
 	// ImportKeys stores existing private keys. Nothing is imported if an input is malformed. A repetition is safe.
 	ImportKeys(context.Context, *v1.ImportKeysRequest) (*v1.ImportKeysResponse, error)
+	// Delegate returns the statement of a session certificate, and with an owner's signature of that the certificate. It stores nothing.
+	Delegate(context.Context, *v1.DelegateRequest) (*v1.DelegateResponse, error)
 }
 
 // NewAgentServiceClient constructs a client for the dilmun.v1.AgentService service. By default, it
@@ -102,6 +106,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ImportKeys")),
 			connect.WithClientOptions(opts...),
 		),
+		delegate: connect.NewClient[v1.DelegateRequest, v1.DelegateResponse](
+			httpClient,
+			baseURL+AgentServiceDelegateProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("Delegate")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -112,6 +122,7 @@ type agentServiceClient struct {
 	findKey        *connect.Client[v1.FindKeyRequest, v1.GetKeyResponse]
 	readKey        *connect.Client[v1.GetKeyRequest, v1.ReadKeyResponse]
 	importKeys     *connect.Client[v1.ImportKeysRequest, v1.ImportKeysResponse]
+	delegate       *connect.Client[v1.DelegateRequest, v1.DelegateResponse]
 }
 
 // GetIdentity calls dilmun.v1.AgentService.GetIdentity.
@@ -159,6 +170,15 @@ func (c *agentServiceClient) ImportKeys(ctx context.Context, req *v1.ImportKeysR
 	return nil, err
 }
 
+// Delegate calls dilmun.v1.AgentService.Delegate.
+func (c *agentServiceClient) Delegate(ctx context.Context, req *v1.DelegateRequest) (*v1.DelegateResponse, error) {
+	response, err := c.delegate.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AgentServiceHandler is an implementation of the dilmun.v1.AgentService service.
 type AgentServiceHandler interface {
 	// GetIdentity returns the values that the agent puts into every statement.
@@ -171,6 +191,8 @@ type AgentServiceHandler interface {
 	ReadKey(context.Context, *v1.GetKeyRequest) (*v1.ReadKeyResponse, error)
 	// ImportKeys stores existing private keys. Nothing is imported if an input is malformed. A repetition is safe.
 	ImportKeys(context.Context, *v1.ImportKeysRequest) (*v1.ImportKeysResponse, error)
+	// Delegate returns the statement of a session certificate, and with an owner's signature of that the certificate. It stores nothing.
+	Delegate(context.Context, *v1.DelegateRequest) (*v1.DelegateResponse, error)
 }
 
 // NewAgentServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -210,6 +232,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ImportKeys")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceDelegateHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceDelegateProcedure,
+		svc.Delegate,
+		connect.WithSchema(agentServiceMethods.ByName("Delegate")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/dilmun.v1.AgentService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AgentServiceGetIdentityProcedure:
@@ -222,6 +250,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceReadKeyHandler.ServeHTTP(w, r)
 		case AgentServiceImportKeysProcedure:
 			agentServiceImportKeysHandler.ServeHTTP(w, r)
+		case AgentServiceDelegateProcedure:
+			agentServiceDelegateHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -249,4 +279,8 @@ func (UnimplementedAgentServiceHandler) ReadKey(context.Context, *v1.GetKeyReque
 
 func (UnimplementedAgentServiceHandler) ImportKeys(context.Context, *v1.ImportKeysRequest) (*v1.ImportKeysResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.AgentService.ImportKeys is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) Delegate(context.Context, *v1.DelegateRequest) (*v1.DelegateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.AgentService.Delegate is not implemented"))
 }

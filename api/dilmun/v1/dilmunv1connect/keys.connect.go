@@ -66,6 +66,9 @@ const (
 	// KeyServiceCancelRecoveryProcedure is the fully-qualified name of the KeyService's CancelRecovery
 	// RPC.
 	KeyServiceCancelRecoveryProcedure = "/dilmun.v1.KeyService/CancelRecovery"
+	// KeyServiceRevokeSessionsProcedure is the fully-qualified name of the KeyService's RevokeSessions
+	// RPC.
+	KeyServiceRevokeSessionsProcedure = "/dilmun.v1.KeyService/RevokeSessions"
 )
 
 // KeyServiceClient is a client for the dilmun.v1.KeyService service.
@@ -97,6 +100,8 @@ type KeyServiceClient interface {
 	StartRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 	// CancelRecovery, signed by any owner, ends a pending recovery.
 	CancelRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
+	// RevokeSessions, signed by any owner, ends all sessions of the key.
+	RevokeSessions(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 }
 
 // NewKeyServiceClient constructs a client for the dilmun.v1.KeyService service. By default, it uses
@@ -188,6 +193,12 @@ func NewKeyServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(keyServiceMethods.ByName("CancelRecovery")),
 			connect.WithClientOptions(opts...),
 		),
+		revokeSessions: connect.NewClient[v1.UpdateKeyRequest, v1.UpdateKeyResponse](
+			httpClient,
+			baseURL+KeyServiceRevokeSessionsProcedure,
+			connect.WithSchema(keyServiceMethods.ByName("RevokeSessions")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -206,6 +217,7 @@ type keyServiceClient struct {
 	setOwner         *connect.Client[v1.UpdateKeyRequest, v1.UpdateKeyResponse]
 	startRecovery    *connect.Client[v1.UpdateKeyRequest, v1.UpdateKeyResponse]
 	cancelRecovery   *connect.Client[v1.UpdateKeyRequest, v1.UpdateKeyResponse]
+	revokeSessions   *connect.Client[v1.UpdateKeyRequest, v1.UpdateKeyResponse]
 }
 
 // CreateKeys calls dilmun.v1.KeyService.CreateKeys.
@@ -325,6 +337,15 @@ func (c *keyServiceClient) CancelRecovery(ctx context.Context, req *v1.UpdateKey
 	return nil, err
 }
 
+// RevokeSessions calls dilmun.v1.KeyService.RevokeSessions.
+func (c *keyServiceClient) RevokeSessions(ctx context.Context, req *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error) {
+	response, err := c.revokeSessions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // KeyServiceHandler is an implementation of the dilmun.v1.KeyService service.
 type KeyServiceHandler interface {
 	// CreateKeys assigns new keys. Its request ID names the same keys for good.
@@ -354,6 +375,8 @@ type KeyServiceHandler interface {
 	StartRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 	// CancelRecovery, signed by any owner, ends a pending recovery.
 	CancelRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
+	// RevokeSessions, signed by any owner, ends all sessions of the key.
+	RevokeSessions(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error)
 }
 
 // NewKeyServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -441,6 +464,12 @@ func NewKeyServiceHandler(svc KeyServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(keyServiceMethods.ByName("CancelRecovery")),
 		connect.WithHandlerOptions(opts...),
 	)
+	keyServiceRevokeSessionsHandler := connect.NewUnaryHandlerSimple(
+		KeyServiceRevokeSessionsProcedure,
+		svc.RevokeSessions,
+		connect.WithSchema(keyServiceMethods.ByName("RevokeSessions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/dilmun.v1.KeyService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case KeyServiceCreateKeysProcedure:
@@ -469,6 +498,8 @@ func NewKeyServiceHandler(svc KeyServiceHandler, opts ...connect.HandlerOption) 
 			keyServiceStartRecoveryHandler.ServeHTTP(w, r)
 		case KeyServiceCancelRecoveryProcedure:
 			keyServiceCancelRecoveryHandler.ServeHTTP(w, r)
+		case KeyServiceRevokeSessionsProcedure:
+			keyServiceRevokeSessionsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -528,4 +559,8 @@ func (UnimplementedKeyServiceHandler) StartRecovery(context.Context, *v1.UpdateK
 
 func (UnimplementedKeyServiceHandler) CancelRecovery(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.KeyService.CancelRecovery is not implemented"))
+}
+
+func (UnimplementedKeyServiceHandler) RevokeSessions(context.Context, *v1.UpdateKeyRequest) (*v1.UpdateKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("dilmun.v1.KeyService.RevokeSessions is not implemented"))
 }

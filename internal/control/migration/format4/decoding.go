@@ -41,6 +41,9 @@ func unmarshalEntry(data []byte, entry *Entry) error {
 	*entry = stored.Entry
 	for _, command := range stored.Commands {
 		if request := command.Request; request != nil {
+			if request.Operation > auth.CancelDrain {
+				request.Operation = 0 // These formats had no such operation.
+			}
 			request.Request.StepOptions, command.Command.Request = request.StepOptions.StepOptions, &request.Request
 		}
 		entry.Commands = append(entry.Commands, command.Command)

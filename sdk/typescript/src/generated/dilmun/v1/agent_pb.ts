@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file dilmun/v1/agent.proto.
  */
 export const file_dilmun_v1_agent: GenFile = /*@__PURE__*/
-  fileDesc("ChVkaWxtdW4vdjEvYWdlbnQucHJvdG8SCWRpbG11bi52MSIUChJHZXRJZGVudGl0eVJlcXVlc3QiVQoTR2V0SWRlbnRpdHlSZXNwb25zZRISCgpjbHVzdGVyX2lkGAEgASgJEhUKDWNyZWRlbnRpYWxfaWQYAiABKAkSEwoLZ3JvdXBfY291bnQYAyABKA0i2gIKFUJ1aWxkU3RhdGVtZW50UmVxdWVzdBImCgRzaWduGAEgASgLMhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0SAASOAoRc2NoZWR1bGVfZGVsZXRpb24YAiABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjAKCXNldF9vd25lchgDIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASNQoOc3RhcnRfcmVjb3ZlcnkYBCABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjYKD2NhbmNlbF9yZWNvdmVyeRgFIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASMwoLY3JlYXRlX2tleXMYBiABKAsyHC5kaWxtdW4udjEuQ3JlYXRlS2V5c1JlcXVlc3RIAEIJCgdyZXF1ZXN0IlwKFkJ1aWxkU3RhdGVtZW50UmVzcG9uc2USEQoJc3RhdGVtZW50GAEgASgJEi8KDWF1dGhvcml6YXRpb24YAiABKAsyGC5kaWxtdW4udjEuQXV0aG9yaXphdGlvbiJHCg5GaW5kS2V5UmVxdWVzdBIOCgZzY2hlbWUYASABKAkSDQoFbGFiZWwYAiABKAkSFgoOYml0Y29pbl9wcmVmaXgYAyABKAkiRAoPUmVhZEtleVJlc3BvbnNlEhsKA2tleRgBIAEoCzIOLmRpbG11bi52MS5LZXkSFAoMaXNfY29uZmlybWVkGAIgASgIIjsKEUltcG9ydEtleXNSZXF1ZXN0EiYKBmlucHV0cxgBIAMoCzIWLmRpbG11bi52MS5JbXBvcnRJbnB1dCKpAQoLSW1wb3J0SW5wdXQSDgoGc2NoZW1lGAEgASgJEhMKC3ByaXZhdGVfa2V5GAIgASgJEg0KBWxhYmVsGAMgASgJEgwKBHBhdGgYBCABKAkSEgoKcGFzc3BocmFzZRgFIAEoCRISCgpjaGFpbl9jb2RlGAYgASgMEhIKBW93bmVyGAcgASgMSACIAQESEgoKb3duZXJfdHlwZRgIIAEoCUIICgZfb3duZXIiPgoSSW1wb3J0S2V5c1Jlc3BvbnNlEigKB3Jlc3VsdHMYASADKAsyFy5kaWxtdW4udjEuSW1wb3J0UmVzdWx0ImkKDEltcG9ydFJlc3VsdBIbCgNrZXkYASABKAsyDi5kaWxtdW4udjEuS2V5EiUKBWVycm9yGAIgASgLMhYuZGlsbXVuLnYxLkVycm9yRGV0YWlsEhUKDWVycm9yX21lc3NhZ2UYAyABKAkygAMKDEFnZW50U2VydmljZRJMCgtHZXRJZGVudGl0eRIdLmRpbG11bi52MS5HZXRJZGVudGl0eVJlcXVlc3QaHi5kaWxtdW4udjEuR2V0SWRlbnRpdHlSZXNwb25zZRJVCg5CdWlsZFN0YXRlbWVudBIgLmRpbG11bi52MS5CdWlsZFN0YXRlbWVudFJlcXVlc3QaIS5kaWxtdW4udjEuQnVpbGRTdGF0ZW1lbnRSZXNwb25zZRI/CgdGaW5kS2V5EhkuZGlsbXVuLnYxLkZpbmRLZXlSZXF1ZXN0GhkuZGlsbXVuLnYxLkdldEtleVJlc3BvbnNlEj8KB1JlYWRLZXkSGC5kaWxtdW4udjEuR2V0S2V5UmVxdWVzdBoaLmRpbG11bi52MS5SZWFkS2V5UmVzcG9uc2USSQoKSW1wb3J0S2V5cxIcLmRpbG11bi52MS5JbXBvcnRLZXlzUmVxdWVzdBodLmRpbG11bi52MS5JbXBvcnRLZXlzUmVzcG9uc2VCOlo4Z2l0aHViLmNvbS9kaWxtdW4ta2V5dmF1bHQvZGlsbXVuL2FwaS9kaWxtdW4vdjE7ZGlsbXVudjFiBnByb3RvMw", [file_dilmun_v1_keys]);
+  fileDesc("ChVkaWxtdW4vdjEvYWdlbnQucHJvdG8SCWRpbG11bi52MSIUChJHZXRJZGVudGl0eVJlcXVlc3QiVQoTR2V0SWRlbnRpdHlSZXNwb25zZRISCgpjbHVzdGVyX2lkGAEgASgJEhUKDWNyZWRlbnRpYWxfaWQYAiABKAkSEwoLZ3JvdXBfY291bnQYAyABKA0ikgMKFUJ1aWxkU3RhdGVtZW50UmVxdWVzdBImCgRzaWduGAEgASgLMhYuZGlsbXVuLnYxLlNpZ25SZXF1ZXN0SAASOAoRc2NoZWR1bGVfZGVsZXRpb24YAiABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjAKCXNldF9vd25lchgDIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASNQoOc3RhcnRfcmVjb3ZlcnkYBCABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAEjYKD2NhbmNlbF9yZWNvdmVyeRgFIAEoCzIbLmRpbG11bi52MS5VcGRhdGVLZXlSZXF1ZXN0SAASMwoLY3JlYXRlX2tleXMYBiABKAsyHC5kaWxtdW4udjEuQ3JlYXRlS2V5c1JlcXVlc3RIABI2Cg9yZXZva2Vfc2Vzc2lvbnMYByABKAsyGy5kaWxtdW4udjEuVXBkYXRlS2V5UmVxdWVzdEgAQgkKB3JlcXVlc3QiXAoWQnVpbGRTdGF0ZW1lbnRSZXNwb25zZRIRCglzdGF0ZW1lbnQYASABKAkSLwoNYXV0aG9yaXphdGlvbhgCIAEoCzIYLmRpbG11bi52MS5BdXRob3JpemF0aW9uIkcKDkZpbmRLZXlSZXF1ZXN0Eg4KBnNjaGVtZRgBIAEoCRINCgVsYWJlbBgCIAEoCRIWCg5iaXRjb2luX3ByZWZpeBgDIAEoCSJECg9SZWFkS2V5UmVzcG9uc2USGwoDa2V5GAEgASgLMg4uZGlsbXVuLnYxLktleRIUCgxpc19jb25maXJtZWQYAiABKAgiOwoRSW1wb3J0S2V5c1JlcXVlc3QSJgoGaW5wdXRzGAEgAygLMhYuZGlsbXVuLnYxLkltcG9ydElucHV0IqkBCgtJbXBvcnRJbnB1dBIOCgZzY2hlbWUYASABKAkSEwoLcHJpdmF0ZV9rZXkYAiABKAkSDQoFbGFiZWwYAyABKAkSDAoEcGF0aBgEIAEoCRISCgpwYXNzcGhyYXNlGAUgASgJEhIKCmNoYWluX2NvZGUYBiABKAwSEgoFb3duZXIYByABKAxIAIgBARISCgpvd25lcl90eXBlGAggASgJQggKBl9vd25lciI+ChJJbXBvcnRLZXlzUmVzcG9uc2USKAoHcmVzdWx0cxgBIAMoCzIXLmRpbG11bi52MS5JbXBvcnRSZXN1bHQiaQoMSW1wb3J0UmVzdWx0EhsKA2tleRgBIAEoCzIOLmRpbG11bi52MS5LZXkSJQoFZXJyb3IYAiABKAsyFi5kaWxtdW4udjEuRXJyb3JEZXRhaWwSFQoNZXJyb3JfbWVzc2FnZRgDIAEoCSJtCg9EZWxlZ2F0ZVJlcXVlc3QSDgoGa2V5X2lkGAEgASgJEhoKEnNlc3Npb25fcHVibGljX2tleRgCIAEoDBIVCg1leHBpcmVzX2F0X21zGAMgASgDEhcKD293bmVyX3NpZ25hdHVyZRgEIAEoDCI6ChBEZWxlZ2F0ZVJlc3BvbnNlEhEKCXN0YXRlbWVudBgBIAEoCRITCgtjZXJ0aWZpY2F0ZRgCIAEoDDLFAwoMQWdlbnRTZXJ2aWNlEkwKC0dldElkZW50aXR5Eh0uZGlsbXVuLnYxLkdldElkZW50aXR5UmVxdWVzdBoeLmRpbG11bi52MS5HZXRJZGVudGl0eVJlc3BvbnNlElUKDkJ1aWxkU3RhdGVtZW50EiAuZGlsbXVuLnYxLkJ1aWxkU3RhdGVtZW50UmVxdWVzdBohLmRpbG11bi52MS5CdWlsZFN0YXRlbWVudFJlc3BvbnNlEj8KB0ZpbmRLZXkSGS5kaWxtdW4udjEuRmluZEtleVJlcXVlc3QaGS5kaWxtdW4udjEuR2V0S2V5UmVzcG9uc2USPwoHUmVhZEtleRIYLmRpbG11bi52MS5HZXRLZXlSZXF1ZXN0GhouZGlsbXVuLnYxLlJlYWRLZXlSZXNwb25zZRJJCgpJbXBvcnRLZXlzEhwuZGlsbXVuLnYxLkltcG9ydEtleXNSZXF1ZXN0Gh0uZGlsbXVuLnYxLkltcG9ydEtleXNSZXNwb25zZRJDCghEZWxlZ2F0ZRIaLmRpbG11bi52MS5EZWxlZ2F0ZVJlcXVlc3QaGy5kaWxtdW4udjEuRGVsZWdhdGVSZXNwb25zZUI6WjhnaXRodWIuY29tL2RpbG11bi1rZXl2YXVsdC9kaWxtdW4vYXBpL2RpbG11bi92MTtkaWxtdW52MWIGcHJvdG8z", [file_dilmun_v1_keys]);
 
 /**
  * @generated from message dilmun.v1.GetIdentityRequest
@@ -99,6 +99,12 @@ export type BuildStatementRequest = Message<"dilmun.v1.BuildStatementRequest"> &
      */
     value: CreateKeysRequest;
     case: "createKeys";
+  } | {
+    /**
+     * @generated from field: dilmun.v1.UpdateKeyRequest revoke_sessions = 7;
+     */
+    value: UpdateKeyRequest;
+    case: "revokeSessions";
   } | { case: undefined; value?: undefined };
 };
 
@@ -308,6 +314,68 @@ export const ImportResultSchema: GenMessage<ImportResult> = /*@__PURE__*/
   messageDesc(file_dilmun_v1_agent, 9);
 
 /**
+ * @generated from message dilmun.v1.DelegateRequest
+ */
+export type DelegateRequest = Message<"dilmun.v1.DelegateRequest"> & {
+  /**
+   * @generated from field: string key_id = 1;
+   */
+  keyId: string;
+
+  /**
+   * 32 bytes of Ed25519, or 33 of compressed P-256.
+   *
+   * @generated from field: bytes session_public_key = 2;
+   */
+  sessionPublicKey: Uint8Array;
+
+  /**
+   * Unix time, at most 30 days ahead.
+   *
+   * @generated from field: int64 expires_at_ms = 3;
+   */
+  expiresAtMs: bigint;
+
+  /**
+   * Empty in the first call. Only the signers verify it.
+   *
+   * @generated from field: bytes owner_signature = 4;
+   */
+  ownerSignature: Uint8Array;
+};
+
+/**
+ * Describes the message dilmun.v1.DelegateRequest.
+ * Use `create(DelegateRequestSchema)` to create a new message.
+ */
+export const DelegateRequestSchema: GenMessage<DelegateRequest> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_agent, 10);
+
+/**
+ * @generated from message dilmun.v1.DelegateResponse
+ */
+export type DelegateResponse = Message<"dilmun.v1.DelegateResponse"> & {
+  /**
+   * @generated from field: string statement = 1;
+   */
+  statement: string;
+
+  /**
+   * The session key's signature of a request follows this in owner_signature.
+   *
+   * @generated from field: bytes certificate = 2;
+   */
+  certificate: Uint8Array;
+};
+
+/**
+ * Describes the message dilmun.v1.DelegateResponse.
+ * Use `create(DelegateResponseSchema)` to create a new message.
+ */
+export const DelegateResponseSchema: GenMessage<DelegateResponse> = /*@__PURE__*/
+  messageDesc(file_dilmun_v1_agent, 11);
+
+/**
  * AgentService is served only by `dilmun agent`, beside KeyService. docs/agent.md
  * describes both.
  *
@@ -363,6 +431,16 @@ export const AgentService: GenService<{
     methodKind: "unary";
     input: typeof ImportKeysRequestSchema;
     output: typeof ImportKeysResponseSchema;
+  },
+  /**
+   * Delegate returns the statement of a session certificate, and with an owner's signature of that the certificate. It stores nothing.
+   *
+   * @generated from rpc dilmun.v1.AgentService.Delegate
+   */
+  delegate: {
+    methodKind: "unary";
+    input: typeof DelegateRequestSchema;
+    output: typeof DelegateResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_dilmun_v1_agent, 0);
