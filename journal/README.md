@@ -131,6 +131,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Third review of the control plane](control-plane-review-3.md)
 - [Binding keys to their creation, and its review](key-binding.md)
 - [Importing existing keys, and its review](key-import.md)
+- [Session keys](session-keys.md)
 - [Review of threshold ECDSA and of the client as coordinator](ecdsa-review.md)
 - [Review of the VOLE, the OTs and the tickets](ecdsa-review-vole-1.md)
 - [Second review of the VOLE, the OTs and the tickets](ecdsa-review-vole-2.md)
