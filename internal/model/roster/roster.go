@@ -27,11 +27,6 @@ func GetPublicKey(privateKey ed25519.PrivateKey) Key {
 // IsProvenBy reports whether k is one of provenKeys. The zero key never is.
 func (k Key) IsProvenBy(provenKeys []Key) bool { return k != Key{} && slices.Contains(provenKeys, k) }
 
-// Verify reports whether signature is this key's signature of digest.
-func (k Key) Verify(digest [32]byte, signature []byte) bool {
-	return ed25519.Verify(k[:], digest[:], signature)
-}
-
 // MarshalText implements encoding.TextMarshaler.
 func (k Key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
