@@ -829,3 +829,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Change a test: the bound on direct connections is that of the node" | `TestConnectionsAreBounded` fills the node's 4,096 connections instead of a credential's 512. | As strict. `TestFullServerDividesItsConnectionsAmongCredentials` checks that one credential excludes no other. |
 | "Change tests: cover the fields of imports" | The lists in `TestEachFieldChangedAfterSigningIsRefused` and `TestEachReferenceOfAShardIsKnownToBeImmutable` gain the new fields, as both tests demand. | As strict. |
 | "Restore the capacity that the placement tests report" | 8a950df0 replaced the shard count by `IsFull`, and so left the fixture of `server/placement` reporting groups that generate nothing. It again reports that they can. | As strict as at 9fe3d9d. |
+| "Delete the tests of the former lanes" | `field/vector_test.go` goes with its code. `lanes/lanes_test.go` compares every formula at the limb bounds, and `curve/lanes_test.go` every multiplication with the portable path. The timing test has one more subject. | As strict. A second model checked it. |
