@@ -40,11 +40,13 @@ wait_until_ready() {
 
 get_loopback_bytes() { awk '$1 == "lo:" { print $2 }' /proc/net/dev; }
 
-# get_node_cpu_ms prints the user and system CPU time of all nodes.
-get_node_cpu_ms() {
-  for pid in $(cat "$cluster"/nodes/*/node.pid); do cat "/proc/$pid/stat"; done |
+# get_cpu_ms prints the user and system CPU time of the given processes.
+get_cpu_ms() {
+  for pid in "$@"; do cat "/proc/$pid/stat"; done |
     awk -v tick_rate="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { printf "%.0f\n", ticks * 1000 / tick_rate }'
 }
+
+get_node_cpu_ms() { get_cpu_ms $(cat "$cluster"/nodes/*/node.pid); }
 
 # get_max_resident_mb prints the highest resident size that any running node has had.
 get_max_resident_mb() {

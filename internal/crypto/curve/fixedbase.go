@@ -5,7 +5,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/lanes"
 )
 
 // The signed multi-comb of Hamburg (ePrint 2012/309, section 3.3). A scalar is
@@ -23,6 +25,9 @@ const (
 	// combSpacing is that of a FixedBase.
 	combSpacing = 4
 )
+
+// BatchSize is the number of products that the vector path computes at once.
+const BatchSize = lanes.Count
 
 // FixedBase is a table of 13 KB for multiplying one point of secp256k1. It is safe for concurrent use.
 type FixedBase struct {
@@ -101,8 +106,12 @@ func (d *combDigits) getEntry(spacing, block, offset int) (index, isNegative uin
 		bit := firstBit + tooth*uint(spacing)
 		index |= d[bit/64] >> (bit % 64) & 1 << tooth
 	}
-	isNegative = index>>(combToothCount-1) - 1
-	return (index ^ isNegative) % combEntryCount, isNegative
+	return splitTeeth(index)
+}
+
+func splitTeeth(teeth uint64) (index, isNegative uint64) {
+	isNegative = teeth>>(combToothCount-1) - 1
+	return (teeth ^ isNegative) % combEntryCount, isNegative
 }
 
 func (p *Point) multiplyFixed(scalar *Scalar, table *FixedBase, isSecret bool) *Point {
@@ -145,26 +154,37 @@ func (p *Point) MultiplyBase(scalar *Scalar) *Point { return p.multiplyBase(scal
 func (p *Point) MultiplyBaseVarTime(scalar *Scalar) *Point { return p.multiplyBase(scalar, false) }
 
 func (p *Point) multiplyBase(scalar *Scalar, isSecret bool) *Point {
-	if selectCurve(&p.id, scalar.id, scalar.id) {
+	isEd25519 := isEd25519(scalar.id, scalar.id)
+	switch {
+	case hasLanes:
+		var points [1]Point
+		scalars := [...]Scalar{*scalar}
+		if isSecret {
+			erase.CallFrequent(func() { multiplyBasesInLanes(points[:], scalars[:]) })
+		} else {
+			multiplyBasesInLanes(points[:], scalars[:])
+		}
+		eraseValue(&scalars)
+		return p.Set(&points[0])
+	case isEd25519:
+		p.id = Ed25519
 		p.ed.ScalarBaseMult(&scalar.ed)
 		return p
 	}
 	return p.multiplyFixed(scalar, getGeneratorTable(), isSecret)
 }
 
-// MultiplyBases sets points[i] = scalars[i] * G, for scalars of one curve. The
-// vector path computes 8 products in the time of 2 to 4.
+// MultiplyBases sets points[i] = scalars[i] * G, for scalars of one curve. It is fastest for a multiple of BatchSize.
 func MultiplyBases(points []Point, scalars []Scalar) {
-	// slices.Chunk would move the scalars to the heap.
-	for len(scalars) > 0 {
-		chunk := scalars[:min(len(scalars), field.LaneCount)]
-		if isFasterInLanes(len(chunk)) {
-			multiplyBasesInLanes(points, chunk)
-		} else {
-			for i := range chunk {
-				points[i].MultiplyBase(&chunk[i])
-			}
+	if !hasLanes {
+		for i := range scalars {
+			points[i].MultiplyBase(&scalars[i])
 		}
-		points, scalars = points[len(chunk):], scalars[len(chunk):]
+		return
 	}
+	erase.CallFrequent(func() {
+		for first := 0; first < len(scalars); first += BatchSize {
+			multiplyBasesInLanes(points[first:], scalars[first:min(first+BatchSize, len(scalars))])
+		}
+	})
 }

@@ -1,15 +1,20 @@
 package curve
 
-import "github.com/dilmun-keyvault/dilmun/internal/crypto/field"
+import (
+	"github.com/dilmun-keyvault/dilmun/internal/base/erase"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
+)
 
 // Multiply uses signed digits of windowWidth bits, from -windowSize to windowSize.
 const (
 	windowWidth = 5
 	windowSize  = field.TableSize
+	// windowCount digits cover one more bit than a scalarPart has.
+	windowCount = 128/windowWidth + 1
 )
 
 // MaxProductCount bounds the terms of SumProducts, whose tables are on the stack, and MaxPublicProductCount the public ones.
-const MaxProductCount, MaxPublicProductCount = 8, 2
+const MaxProductCount, MaxPublicProductCount = BatchSize, 2
 
 // secretProduct is a split scalar, and the coordinates of the multiples 1 to windowSize of a point.
 type secretProduct struct {
@@ -47,8 +52,19 @@ func (p *Point) Multiply(scalar *Scalar, a *Point) *Point {
 }
 
 // SumProducts sets p to the sum of scalars[i] * points[i], for 1 to MaxProductCount terms on secp256k1, which
-// share their doublings. The time depends on the last publicCount scalars, which must be public, and on no other.
+// share their doublings. The time depends on the last publicCount scalars, which must be public, and on no other. The points must be public too.
 func (p *Point) SumProducts(scalars []Scalar, points []Point, publicCount int) *Point {
+	if hasLanes {
+		erase.CallFrequent(func() { p.sumProductsInLanes(scalars, points) })
+		return p
+	}
+	return p.sumProductsOneByOne(scalars, points, publicCount)
+}
+
+// sumProductsOneByOne has a stack frame of 16 KB, which the vector path must not pay for.
+//
+//go:noinline
+func (p *Point) sumProductsOneByOne(scalars []Scalar, points []Point, publicCount int) *Point {
 	var secretProducts [MaxProductCount]secretProduct
 	var buffer [2 * MaxPublicProductCount]product
 	secretCount, publicProducts := len(points)-publicCount, buffer[:0]
@@ -64,8 +80,7 @@ func (p *Point) SumProducts(scalars []Scalar, points []Point, publicCount int) *
 
 // sumProducts sets p to the sum of all products, with shared doublings (Straus). It erases the secret scalars.
 func (p *Point) sumProducts(secretProducts []secretProduct, publicProducts []product) *Point {
-	// The secret digits cover one more bit than a part has.
-	bitCount := min(len(secretProducts), 1) * (128/windowWidth*windowWidth + 1)
+	bitCount := min(len(secretProducts), 1) * ((windowCount-1)*windowWidth + 1)
 	for i := range publicProducts {
 		bitCount = max(bitCount, publicProducts[i].digitCount)
 	}
@@ -85,14 +100,20 @@ func (p *Point) sumProducts(secretProducts []secretProduct, publicProducts []pro
 	return p
 }
 
+// getDigit returns the digit of the window that begins at firstBit. isNegative is a mask.
+func (part *scalarPart) getDigit(firstBit int) (magnitude, isNegative uint64) {
+	// Booth recoding: a digit depends on its window and on the bit below.
+	window := part.magnitude.GetBits(firstBit-1, windowWidth+1)
+	isNegative = -(window >> windowWidth)
+	return ((window^isNegative)%(2*windowSize) + 1) / 2, isNegative ^ part.isNegative
+}
+
 // addDigits adds the multiples for the windows of both parts that begin at firstBit.
 func (t *secretProduct) addDigits(sum *secpPoint, firstBit int) {
 	var entry secpPoint
 	for i := range t.parts {
-		// Booth recoding: a digit depends on its window and on the bit below.
-		window := t.parts[i].magnitude.GetBits(firstBit-1, windowWidth+1)
-		isNegative := -(window >> windowWidth)
-		index := ((window^isNegative)%(2*windowSize)+1)/2 - 1
+		magnitude, isNegative := t.parts[i].getDigit(firstBit)
+		index := magnitude - 1
 		t.x.Lookup(&entry.x, index%windowSize)
 		t.y.Lookup(&entry.y, index%windowSize)
 		t.z.Lookup(&entry.z, index%windowSize)
@@ -103,7 +124,7 @@ func (t *secretProduct) addDigits(sum *secpPoint, firstBit int) {
 		if i == 1 {
 			entry.multiplyByLambda()
 		}
-		entry.negateIf(isNegative ^ t.parts[i].isNegative)
+		entry.negateIf(isNegative)
 		sum.add(&entry, false)
 	}
 }

@@ -18,16 +18,20 @@ const (
 // oddMultipleCount is the number of positive digits.
 const oddMultipleCount = 1 << (nafWidth - 2)
 
-// product is a public integer and the odd multiples of a point of secp256k1.
-type product struct {
-	// digits is the integer in non-adjacent form.
+// nonAdjacentForm is a public integer.
+type nonAdjacentForm struct {
 	digits     [256 + 1]int8
 	digitCount int
-	multiples  [oddMultipleCount]secpPoint
+}
+
+// product is a public integer and the odd multiples of a point of secp256k1.
+type product struct {
+	nonAdjacentForm
+	multiples [oddMultipleCount]secpPoint
 }
 
 // recode sets the digits, which must be zero, to those of part.
-func (t *product) recode(part *scalarPart) {
+func (t *nonAdjacentForm) recode(part *scalarPart) {
 	var carry uint64
 	for bit := 0; bit < len(t.digits); {
 		window := part.magnitude.GetBits(bit, 32)
@@ -47,13 +51,19 @@ func (t *product) recode(part *scalarPart) {
 	}
 }
 
+// splitPublicScalar uses the endomorphism only for a scalar of secp256k1 that has over 128 bits.
+func splitPublicScalar(scalar *Scalar) (parts [2]scalarPart, partCount int) {
+	parts[0].magnitude = scalar.toInteger()
+	if scalar.id == Secp256k1 && parts[0].magnitude[2]|parts[0].magnitude[3] != 0 {
+		return splitScalar(scalar), 2
+	}
+	return parts, 1
+}
+
 // appendProducts appends one or two products whose sum is scalar * a. products must have the capacity.
 func appendProducts(products []product, scalar *Scalar, a *Point) []product {
 	requireSecp256k1(scalar.id, a.id)
-	parts, partCount := [2]scalarPart{{magnitude: scalar.toInteger()}}, 1
-	if parts[0].magnitude[2]|parts[0].magnitude[3] != 0 {
-		parts, partCount = splitScalar(scalar), 2
-	}
+	parts, partCount := splitPublicScalar(scalar)
 	products = products[:len(products)+partCount]
 	added := products[len(products)-partCount:]
 	clear(added)
@@ -89,7 +99,11 @@ func (t *product) addDigit(sum *secpPoint, bit int) {
 
 // MultiplyVarTime sets p = scalar * a for public inputs.
 func (p *Point) MultiplyVarTime(scalar *Scalar, a *Point) *Point {
-	if selectCurve(&p.id, scalar.id, a.id) {
+	isEd25519 := selectCurve(&p.id, scalar.id, a.id)
+	if hasLanes {
+		p.multiplyPacked(scalar, a)
+		return p
+	} else if isEd25519 {
 		p.ed.VarTimeDoubleScalarBaseMult(&scalar.ed, &a.ed, edwards25519.NewScalar())
 		return p
 	}

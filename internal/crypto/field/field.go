@@ -15,9 +15,6 @@ import (
 // Size is the length of an encoded Element.
 const Size = 32
 
-// LaneCount is the number of lanes in a register of the vector paths.
-const LaneCount = 8
-
 // Element is any 256-bit integer, least significant limb first. Only Reduce
 // returns the representative below the prime.
 type Element [4]uint64

@@ -65,6 +65,8 @@ func listSubjects(t *testing.T) map[string]timing.Subject {
 				fillScalars(secret)[1].SetUint64(c, 1<<64-7)
 				results[0].SumProducts(scalars[:], points, 1)
 			}
+			allPoints := slices.Repeat(points, len(scalars)/len(points))
+			operations["SumAllProducts"] = func(secret *curve.Scalar) { results[0].SumProducts(fillScalars(secret), allPoints, 0) }
 		}
 		for name, operation := range operations {
 			subjects[c.String()+"/"+name] = onScalar(c, operation)

@@ -1,0 +1,252 @@
+//go:build goexperiment.simd && amd64
+
+package curve
+
+import (
+	"math/bits"
+	"sync"
+
+	edfield "filippo.io/edwards25519/field"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/field"
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/lanes"
+)
+
+// hasLanes selects the multiplications in this file. Only tests change it.
+var hasLanes = lanes.IsSupported()
+
+// paddedBlockCount is the next multiple of lanes.Count.
+const paddedBlockCount = (combAdditionCount + lanes.Count - 1) / lanes.Count * lanes.Count
+
+// laneComb is the comb of the generator. Its spacing is 1, so it needs no doubling.
+// The padding repeats the first block, whose first entry is added and subtracted equally often.
+type laneComb [paddedBlockCount]lanes.AffineTable
+
+// This does not compile if the padding is odd.
+const _ uint = -(combAdditionCount % 2)
+
+// laneWorkspace is zero between two multiplications, except for the public tables.
+type laneWorkspace struct {
+	secrets struct {
+		sum, entry lanes.Point
+		digits     [max(combAdditionCount, 2*windowCount)]lanes.Digits
+	}
+	multiples [windowSize + 1]lanes.Point
+	addends   [2][oddMultipleCount]lanes.Addends
+}
+
+var (
+	laneWorkspaces = sync.Pool{New: func() any { return new(laneWorkspace) }}
+	laneCurves     = [...]*lanes.Curve{Ed25519: lanes.Ed25519, Secp256k1: lanes.Secp256k1}
+	laneCombs      = [...]func() *laneComb{
+		Ed25519:   sync.OnceValue(func() *laneComb { return buildLaneComb(Ed25519) }),
+		Secp256k1: sync.OnceValue(func() *laneComb { return buildLaneComb(Secp256k1) }),
+	}
+	// edTwiceD is 2d, for -x^2 + y^2 = 1 + d x^2 y^2.
+	edTwiceD = parseElement("2406d9dc56dffce7198e80f2eef3d13000e0149a8283b156ebd69b9426b2f159")
+)
+
+// coordinates are X, Y, Z and, on Ed25519, T.
+type coordinates = [len(lanes.Point{})]field.Element
+
+func (p *Point) getCoordinates() (result coordinates) {
+	if p.id == Secp256k1 {
+		return coordinates{p.secp.x, p.secp.y, p.secp.z}
+	}
+	x, y, z, t := p.ed.ExtendedCoordinates()
+	for i, coordinate := range [...]*edfield.Element{x, y, z, t} {
+		result[i] = field.Load(coordinate.Bytes(), false)
+	}
+	return result
+}
+
+func (p *Point) setCoordinates(c ID, values *coordinates) {
+	if !selectCurve(&p.id, c, c) {
+		p.secp = secpPoint{values[0], values[1], values[2]}
+		return
+	}
+	var converted [len(values)]edfield.Element
+	var encoding [field.Size]byte
+	for i := range values {
+		field.Ed25519.Reduce(&values[i], &values[i])
+		_, _ = converted[i].SetBytes(values[i].AppendBytes(encoding[:0], false)) // Fails only on another length.
+	}
+	if _, err := p.ed.SetExtendedCoordinates(&converted[0], &converted[1], &converted[2], &converted[3]); err != nil {
+		panic("curve: the result of a vector path is not on the curve")
+	}
+}
+
+func (p *Point) setFromLane(c ID, source *lanes.Point, lane int) {
+	var values coordinates
+	for i := range laneCurves[c].CoordinateCount {
+		values[i] = laneCurves[c].GetLane(&source[i], lane)
+	}
+	p.setCoordinates(c, &values)
+}
+
+// setIdentities changes the zeros in p to the identity of c.
+func setIdentities(c ID, p *lanes.Point) {
+	for lane := range lanes.Count {
+		if p[1][0][lane] = 1; c == Ed25519 {
+			p[2][0][lane] = 1
+		}
+	}
+}
+
+// addLanes adds up the lanes that are equal modulo resultCount, which divides lanes.Count, and returns to scalar code.
+func (w *laneWorkspace) addLanes(formulas *lanes.Curve, resultCount int) {
+	for distance := lanes.Count / 2; distance >= resultCount; distance /= 2 {
+		formulas.RotateLanes(&w.secrets.entry, &w.secrets.sum, distance)
+		formulas.Add(&w.secrets.sum, &w.secrets.sum, &w.secrets.entry)
+	}
+	lanes.Finish()
+}
+
+func (w *laneWorkspace) release() {
+	eraseValue(&w.secrets)
+	laneWorkspaces.Put(w)
+}
+
+func buildLaneComb(c ID) *laneComb {
+	comb := new(laneComb)
+	for i, entry := range computeCombEntries(*new(Point).SetGenerator(c), 1) {
+		addend := entry.getCoordinates()
+		if c == Ed25519 {
+			field.Ed25519.Multiply(&addend[2], &addend[3], &edTwiceD)
+		}
+		for j := range laneCurves[c].CoordinateCount - 1 {
+			laneCurves[c].SetEntry(&comb[i/combEntryCount], i%combEntryCount, j, &addend[j])
+		}
+	}
+	for block := combAdditionCount; block < len(comb); block++ {
+		comb[block] = comb[0]
+	}
+	return comb
+}
+
+// multiplyBasesInLanes is MultiplyBases for 1 to lanes.Count scalars. If there are fewer, each spreads its blocks over several lanes.
+func multiplyBasesInLanes(points []Point, scalars []Scalar) {
+	c, w := scalars[0].id, laneWorkspaces.Get().(*laneWorkspace)
+	runLength := 1 << bits.Len(uint(len(scalars)-1))
+	blocksPerStep := lanes.Count / runLength
+	stepCount := (combAdditionCount + blocksPerStep - 1) / blocksPerStep
+	for i := range scalars {
+		isEd25519(c, scalars[i].id)
+		var digits combDigits
+		digits.recode(&scalars[i])
+		block := 0
+		for step := range stepCount {
+			for lane := i; lane < lanes.Count; lane, block = lane+runLength, block+1 {
+				index, isNegative := uint64(0), -uint64(block%2)
+				if block < combAdditionCount {
+					index, isNegative = digits.getAdjacentEntry(block)
+				}
+				w.secrets.digits[step].Indexes[lane], w.secrets.digits[step].Signs[lane] = int64(index), int64(isNegative)
+			}
+		}
+		eraseValue(&digits)
+	}
+	formulas, comb, sum, entry := laneCurves[c], laneCombs[c](), &w.secrets.sum, &w.secrets.entry
+	setIdentities(c, sum)
+	for step := range stepCount {
+		formulas.LookupAffine(entry, comb[step*blocksPerStep:][:blocksPerStep], &w.secrets.digits[step])
+		formulas.AddAffine(sum, sum, entry)
+	}
+	w.addLanes(formulas, runLength)
+	for i := range scalars {
+		points[i].setFromLane(c, sum, i)
+	}
+	w.release()
+}
+
+// getAdjacentEntry is getEntry for a spacing of 1.
+func (d *combDigits) getAdjacentEntry(block int) (index, isNegative uint64) {
+	firstBit := uint(block * combToothCount)
+	return splitTeeth((d[firstBit/64]>>(firstBit%64) | d[firstBit/64+1]<<1<<(63-firstBit%64)) % (1 << combToothCount))
+}
+
+// sumProductsInLanes is SumProducts with one term per lane. Its time depends on no scalar.
+func (p *Point) sumProductsInLanes(scalars []Scalar, points []Point) {
+	w := laneWorkspaces.Get().(*laneWorkspace)
+	table, sum, entry := &w.multiples, &w.secrets.sum, &w.secrets.entry
+	table[0], table[1] = lanes.Point{}, lanes.Point{}
+	for _, identities := range []*lanes.Point{&table[0], &table[1], sum} {
+		setIdentities(Secp256k1, identities)
+	}
+	for lane := range points {
+		requireSecp256k1(scalars[lane].id, points[lane].id)
+		for i, coordinate := range [...]*field.Element{&points[lane].secp.x, &points[lane].secp.y, &points[lane].secp.z} {
+			lanes.Secp256k1.SetLane(&table[1][i], lane, coordinate)
+		}
+		parts := splitScalar(&scalars[lane])
+		for i := range windowCount * len(parts) {
+			magnitude, isNegative := parts[i%len(parts)].getDigit(i / len(parts) * windowWidth)
+			w.secrets.digits[i].Indexes[lane], w.secrets.digits[i].Signs[lane] = int64(magnitude), int64(isNegative)
+		}
+		eraseValue(&parts)
+	}
+	for i := 2; i < len(table); i++ {
+		if i%2 == 0 {
+			lanes.DoubleSecp256k1(&table[i], &table[i/2])
+		} else {
+			lanes.Secp256k1.Add(&table[i], &table[i-1], &table[1])
+		}
+	}
+	for window := windowCount - 1; window >= 0; window-- {
+		lanes.LookupSecp256k1(entry, table[:], &w.secrets.digits[2*window])
+		lanes.Secp256k1.Add(sum, sum, entry)
+		lanes.LookupSecp256k1(entry, table[:], &w.secrets.digits[2*window+1])
+		lanes.MultiplyByLambda(entry)
+		lanes.Secp256k1.Add(sum, sum, entry)
+		for i := 0; i < windowWidth && window > 0; i++ {
+			lanes.DoubleSecp256k1(sum, sum)
+		}
+	}
+	w.addLanes(lanes.Secp256k1, 1)
+	p.setFromLane(Secp256k1, sum, 0)
+	w.release()
+}
+
+// multiplyPacked is MultiplyVarTime on packed points.
+func (p *Point) multiplyPacked(scalar *Scalar, a *Point) {
+	c, w := scalar.id, laneWorkspaces.Get().(*laneWorkspace)
+	parts, partCount := splitPublicScalar(scalar)
+	var forms [len(parts)]nonAdjacentForm
+	for i := range partCount {
+		forms[i].recode(&parts[i])
+	}
+	formulas, sum, multiple, step := laneCurves[c], &w.secrets.sum[0], &w.secrets.entry[0], (*lanes.Addends)(w.secrets.entry[1:])
+	for i, coordinate := range a.getCoordinates() {
+		formulas.SetLane(multiple, i, &coordinate)
+	}
+	if sum[0][1] = 1; c == Ed25519 {
+		sum[0][2] = 1
+	}
+	formulas.DoublePacked(&step[0], multiple)
+	formulas.PrepareAddends(step, &step[0])
+	for i := range oddMultipleCount {
+		if i > 0 {
+			formulas.AddPacked(multiple, multiple, &step[0])
+		}
+		if formulas.PrepareAddends(&w.addends[0][i], multiple); partCount == 2 {
+			lanes.PrepareLambdaAddends(&w.addends[1][i], multiple)
+		}
+	}
+	for bit := max(forms[0].digitCount, forms[1].digitCount) - 1; bit >= 0; bit-- {
+		formulas.DoublePacked(sum, sum)
+		for i := range partCount {
+			if digit := forms[i].digits[bit]; digit > 0 {
+				formulas.AddPacked(sum, sum, &w.addends[i][digit/2][0])
+			} else if digit < 0 {
+				formulas.AddPacked(sum, sum, &w.addends[i][-digit/2][1])
+			}
+		}
+	}
+	lanes.Finish()
+	var values coordinates
+	for i := range formulas.CoordinateCount {
+		values[i] = formulas.GetLane(sum, i)
+	}
+	p.setCoordinates(c, &values)
+	w.release()
+}

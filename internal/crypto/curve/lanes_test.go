@@ -1,0 +1,48 @@
+//go:build goexperiment.simd && amd64
+
+package curve_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dilmun-keyvault/dilmun/internal/crypto/curve"
+)
+
+// Equal, opposite and neutral terms meet in the lanes, and each count spreads the base products differently.
+func TestLanesMatchThePortablePath(t *testing.T) {
+	for _, c := range curve.IDs {
+		source := rand.NewChaCha8([32]byte{4})
+		random, edgeScalars, edgePoints := rand.New(source), listEdgeScalars(t, c), listEdgePoints(t, c)
+		for round := range 400 {
+			count := 1 + round%(2*curve.BatchSize+1)
+			scalars, points := make([]curve.Scalar, count), make([]curve.Point, count)
+			for i := range count {
+				scalars[i], points[i] = edgeScalars[random.IntN(len(edgeScalars))], edgePoints[random.IntN(len(edgePoints))]
+				if random.IntN(3) == 0 {
+					scalars[i] = *drawScalar(source, c)
+				}
+				if random.IntN(3) == 0 {
+					points[i].MultiplyBase(drawScalar(source, c))
+				}
+			}
+			compute := func() (encodings [][]byte) {
+				results := make([]curve.Point, count+2)
+				curve.MultiplyBases(results, scalars)
+				results[count].MultiplyVarTime(&scalars[0], &points[0])
+				if results[count+1].SetIdentity(c); c == curve.Secp256k1 {
+					results[count+1].SumProducts(scalars, points[:min(count, curve.MaxProductCount)], 0)
+				}
+				for i := range results {
+					encodings = append(encodings, results[i].AppendUncompressed(nil))
+				}
+				return encodings
+			}
+			var expected [][]byte
+			curve.RunWithoutLanes(t, func() { expected = compute() })
+			require.Equal(t, expected, compute(), "%v, round %d", c, round)
+		}
+	}
+}
