@@ -125,7 +125,8 @@ func (c *Client) signDirectly(ctx context.Context, request *auth.Request, timeou
 				member.Signature, err = c.signThroughMember(ctx, *request, max(time.Until(deadline), time.Millisecond), c.direct.GetUnresponsiveSeats(group), recordDenial)
 				return err
 			})
-			if fallback <- member; !isOutage(member.Err) {
+			// One corrupt member can cause any retryable error. The router returns another only after 4 have reported it.
+			if fallback <- member; !apierror.GetCode(member.Err).IsRetryable() {
 				cancel()
 			}
 		}()
@@ -133,7 +134,7 @@ func (c *Client) signDirectly(ctx context.Context, request *auth.Request, timeou
 	if err == nil {
 		return newSignature(request.KeyID, result), nil
 	}
-	if fallback == nil || !isOutage(err) {
+	if fallback == nil || !admission.IsGroupRefusal(err) && apierror.GetCode(err) != apierror.Unavailable {
 		return nil, cmp.Or(c.router.CheckOpen(), err)
 	}
 	// A member that was asked late cannot tell silent peers from busy ones.
@@ -142,11 +143,6 @@ func (c *Client) signDirectly(ctx context.Context, request *auth.Request, timeou
 		return nil, err
 	}
 	return member.Signature, member.Err
-}
-
-// isOutage reports whether another coordinator may still sign after err.
-func isOutage(err error) bool {
-	return admission.IsGroupRefusal(err) || apierror.GetCode(err) == apierror.Unavailable
 }
 
 func newSignature(id keyid.ID, result *coordinator.Result) *Signature {
