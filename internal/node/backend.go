@@ -30,10 +30,6 @@ func (b backend) Sign(ctx context.Context, request *auth.Request) (*signing.Resu
 	return b.node.signing.Sign(ctx, request)
 }
 
-func (b backend) IsInBurst(request *auth.Request) bool {
-	return b.node.signing.Coordinator.IsInBurst(request)
-}
-
 func (b backend) CheckCapacity(ctx context.Context, request *auth.Request) error {
 	return b.node.signing.CheckCapacity(ctx, request)
 }

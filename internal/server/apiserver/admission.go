@@ -45,7 +45,7 @@ func (s *Server) admitRequest(ctx context.Context, operation auth.Operation, mes
 	// A signature verification would double the cost of refusing a request, or of one whose client has left.
 	// A new connection needs one, to leave the limits of unauthenticated connections.
 	if operation == auth.Sign && !connlimit.GetConn(ctx).IsLimited() && request.GetGroup() == s.group {
-		if err := cmp.Or(ctx.Err(), s.config.Backend.CheckCapacity(ctx, request), s.checkReadDelay(ctx, request)); err != nil {
+		if err := cmp.Or(ctx.Err(), s.config.Backend.CheckCapacity(ctx, request), s.checkReadDelay(ctx)); err != nil {
 			return nil, err
 		}
 	}

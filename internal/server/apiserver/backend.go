@@ -40,8 +40,6 @@ type Backend interface {
 	Sign(ctx context.Context, request *auth.Request) (*signing.Result, error)
 	// CheckCapacity is signing.Service.CheckCapacity. Its request is not yet verified.
 	CheckCapacity(ctx context.Context, request *auth.Request) error
-	// IsInBurst is coordinator.Coordinator.IsInBurst, for such a request too.
-	IsInBurst(request *auth.Request) bool
 	// GetSignerTotals is signer.Signer.GetSignerTotals, and GetSignResults is signing.Service.GetTotals.
 	GetSignerTotals() (count uint64, duration time.Duration)
 	GetSignResults() wire.Outcomes

@@ -44,7 +44,7 @@ type handler[Response any] struct {
 func handleRequest[Response any](ctx context.Context, s *Server, operation auth.Operation, message apiwire.AuthorizedMessage, h handler[Response]) (response *Response, err error) {
 	start := time.Now()
 	if operation == auth.Sign {
-		start = start.Add(-min(getBacklogAge(ctx), admission.MaxBurstDuration))
+		start = start.Add(-min(getBacklogAge(ctx), admission.MaxWaitTime))
 	}
 	if hasHeader(ctx, apiwire.RepeatedHeader) {
 		ctx = retry.MarkRepeated(ctx)

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
-	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 // maxReplyMargin is the part of a caller's timeout that is left for a refusal to reach it.
@@ -29,19 +27,10 @@ func computeSignDeadline(ctx context.Context, start time.Time) time.Time {
 	return start.Add(timeout)
 }
 
-// checkReadDelay is checkBacklog, except while the node reads a burst. The delay then counts toward the request's timeout.
-func (s *Server) checkReadDelay(ctx context.Context, request *auth.Request) error {
-	err := s.checkBacklog(ctx)
-	if err != nil && getBacklogAge(ctx) < admission.MaxBurstDuration && s.config.Backend.IsInBurst(request) {
-		return nil
-	}
-	return err
-}
-
-// checkBacklog refuses the signatures of a connection until the node has caught up with it.
-// The node would otherwise sign only for callers that have left.
-func (s *Server) checkBacklog(ctx context.Context) error {
-	if getBacklogAge(ctx) < retry.MinFailoverTimeout {
+// checkReadDelay refuses the signatures of a connection until the node has caught up with it. The node would
+// otherwise sign only for callers that have left. A shorter delay counts toward the request's timeout.
+func (s *Server) checkReadDelay(ctx context.Context) error {
+	if getBacklogAge(ctx) < admission.MaxWaitTime {
 		return nil
 	}
 	return apierror.NewOverloaded(admission.RetryAfter, "node %d cannot read the requests of this connection in time", s.config.Node)

@@ -23,8 +23,6 @@ const (
 	ecdsaCost = 8
 	// MemberCost covers the API call and the 4 verifications of a Schnorr request that a member coordinates.
 	MemberCost = 4
-	// burstFactor windows of requests may wait, which a slow group signs in about the timeout of a request.
-	burstFactor = 8
 	// MaxRequestLifetime bounds a request on a signer. A Ledger keeps a grant that long, because otherwise delay would raise the grants.
 	MaxRequestLifetime = 2 * time.Second
 	// Equal shares in flight give unequal rates if latencies differ. So a credential that has been served
@@ -52,9 +50,6 @@ func GetMaxCredits(scheme keyid.Scheme) int {
 
 // GetMaxMemberCredits is GetMaxCredits for a member that coordinates.
 func GetMaxMemberCredits(scheme keyid.Scheme) int { return WindowCost / Flow{Scheme: scheme}.getCost() }
-
-// GetMaxBurst returns the number of a flow's requests that may wait for credits.
-func GetMaxBurst(scheme keyid.Scheme) int { return burstFactor * GetMaxCredits(scheme) }
 
 // Flow is the requests of one credential and scheme that one coordinator sends.
 type Flow struct {

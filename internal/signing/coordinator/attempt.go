@@ -96,7 +96,7 @@ func (s *Coordinator) startAttemptLocked(action policy.Start) {
 			if !s.sendMessage(signer, &wire.Message{
 				Kind: wire.KindStart, Scheme: a.request.KeyID.Scheme, AttemptID: a.id, Epoch: action.Epoch, AllowsLaterEpoch: action.AllowsLaterEpoch,
 				Signers: a.signers, NeedsKey: a.local.PublicKey == nil, Request: a.request, Payload: payloads[signer],
-				Demand: action.Demand, DeadlineUS: clocks[signer].convertTime(action.Deadline),
+				Demand: action.Demand, HasShed: action.HasShed, DeadlineUS: clocks[signer].convertTime(action.Deadline),
 			}, a.id) {
 				return
 			}

@@ -118,13 +118,6 @@ func (s *Coordinator) CheckCapacity(request *auth.Request) error {
 	return err
 }
 
-// IsInBurst reports whether request, which may be forged, belongs to a burst and not to lasting load.
-func (s *Coordinator) IsInBurst(request *auth.Request) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.machine.IsInBurst(s.config.Scheduler.Now(), policy.Request{CredentialID: request.CredentialID, Key: request.KeyID})
-}
-
 func (s *Coordinator) finishCallLocked(action policy.Finish) {
 	c, valid := s.calls[action.RequestID], s.attempts[action.AttemptID]
 	delete(s.calls, action.RequestID)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
@@ -31,7 +32,6 @@ type attempt struct {
 	// allowsLaterEpoch makes epoch a lower bound.
 	allowsLaterEpoch bool
 	reason           retry.Reason
-	demand           int
 	// startTime is that of Start, and until then that of Prepare. progressTime is that of the miss, or of a later reply or report.
 	startTime, progressTime time.Time
 	// reportDeadline ends the wait for the answers to a stall query.
@@ -107,8 +107,12 @@ func (e Prepared) applyTo(m *Machine) {
 	if a.epoch == r.epoch && e.Epoch > r.epoch {
 		a.epoch, r.epoch = e.Epoch, e.Epoch
 	}
-	a.startTime, a.progressTime, a.demand = m.now, m.now, min(r.flow.queue.GetLoad().Demand+r.flow.announcedCount, math.MaxUint16)
-	m.addAction(Start{AttemptID: a.id, Epoch: a.epoch, AllowsLaterEpoch: a.allowsLaterEpoch, Demand: uint16(a.demand), Deadline: m.getStartDeadline(r)})
+	a.startTime, a.progressTime = m.now, m.now
+	load := r.flow.queue.GetLoad()
+	m.addAction(Start{
+		AttemptID: a.id, Epoch: a.epoch, AllowsLaterEpoch: a.allowsLaterEpoch, Deadline: r.Deadline,
+		Demand: uint16(min(load.GetDemand()+r.flow.announcedCount, math.MaxUint16)), HasShed: !m.isClient() && m.now.Sub(load.DetectionTime) < admission.RetryAfter/2,
+	})
 }
 
 // getHedgeTime returns when a is late. A StatusAccepted needs no round, so one that is missing while others

@@ -87,10 +87,10 @@ type (
 	}
 	// Start sends a prepared attempt to its signers. The fields are those of wire.Message.
 	Start struct {
-		AttemptID, Epoch uint64
-		AllowsLaterEpoch bool
-		Demand           uint16
-		Deadline         time.Time
+		AttemptID, Epoch          uint64
+		AllowsLaterEpoch, HasShed bool
+		Demand                    uint16
+		Deadline                  time.Time
 	}
 	// Send sends a message that has no payload.
 	Send struct {

@@ -9,7 +9,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 // initialCredits apply until a signer has replied, so that many new clients do not flood a group.
@@ -32,8 +31,8 @@ type flow struct {
 	grants [seat.Count]int
 	// announcedCount requests of a Batch have yet to arrive.
 	announcedCount int
-	arrivals
-	steady steadyLoad
+	// peerOverloadTimes holds when each other member last reported wire.Message.HasShed.
+	peerOverloadTimes [seat.Count]time.Time
 	// rateLimitDenial refuses new requests until pauseEndTime, and pauseDuration is zero after a signature.
 	rateLimitDenial *apierror.Error
 	pauseEndTime    time.Time
@@ -46,9 +45,6 @@ type flow struct {
 func (f *flow) recordResult(err *apierror.Error, now time.Time) {
 	if err == nil {
 		f.pauseDuration = 0
-		f.steady.recordSignature(now)
-	} else if err.Code == apierror.Overloaded || err.Code == apierror.NoQuorum {
-		f.steady.refusalTime = now
 	} else if err.Code == apierror.RateLimited && !now.Before(f.pauseEndTime) {
 		// After an isolated denial the buckets refill without a pause.
 		if now.Sub(f.lastDenialTime) <= 2*maxRateLimitPause {
@@ -61,18 +57,18 @@ func (f *flow) recordResult(err *apierror.Error, now time.Time) {
 
 func (m *Machine) getFlow(id flowID) *flow {
 	if m.flows[id] == nil {
-		f := &flow{queue: admission.Queue{MaxWaitingCount: admission.GetMaxBurst(id.scheme)}}
-		f.setGrants(initialCredits)
+		f := &flow{queue: admission.Queue{RefusesExcess: true}}
+		f.setGrants(initialCredits, m.now)
 		m.flows[id] = f
 	}
 	return m.flows[id]
 }
 
-func (f *flow) setGrants(credits int) {
+func (f *flow) setGrants(credits int, now time.Time) {
 	for signer := range f.grants {
 		f.grants[signer] = credits
 	}
-	f.queue.SetCredits(credits)
+	f.queue.SetCredits(credits, now)
 }
 
 func (e Batch) applyTo(m *Machine) {
@@ -86,40 +82,33 @@ func (e Batch) applyTo(m *Machine) {
 	}
 }
 
-// CheckCapacity returns the refusal that a request would get because its queue is full. It changes no state.
+// recordPeerOverload follows 2 other members, of which one is honest. Their callers' retries would otherwise give the same backlog a new RequestTimeout here.
+func (f *flow) recordPeerOverload(from seat.Index, now time.Time) {
+	f.peerOverloadTimes[from] = now
+	if seat.Full.Filter(func(peer seat.Index) bool { return now.Sub(f.peerOverloadTimes[peer]) < admission.RetryAfter }).GetSize() > 1 {
+		f.queue.DeclareOverload(now)
+	}
+}
+
+// CheckCapacity returns the refusal that a request would get because its queue is full.
 func (m *Machine) CheckCapacity(now time.Time, e Request) *apierror.Error {
-	if f := m.flows[flowID{e.CredentialID, e.Key.Scheme}]; f == nil || !f.queue.IsFull(e.Key) {
+	if f := m.flows[flowID{e.CredentialID, e.Key.Scheme}]; f == nil || !f.queue.RefuseIfFull(e.Key, now) {
 		return nil
 	}
 	m.now = now
 	return m.buildRefusal(&request{Request: e, startTime: m.now})
 }
 
-// recordGrant takes a signer's answer to the demand of a. The queue sheds a backlog that would outlast the timeout.
+// recordGrant takes the fourth highest grant, which 3 corrupt or stopped signers can neither raise nor lower.
+// After an outage, and when it has found overload, a Schnorr flow also shortens the signers' queues, which they cannot see, to the TargetDelay.
+// That ends soon, because a longer path would look the same.
 func (m *Machine) recordGrant(a *attempt, signer seat.Index, granted int) {
-	f := a.request.flow
-	// An empty queue means little while refused callers retry, or while returning signers grant each client a large share.
-	isRecovering := m.isClient() && m.now.Sub(m.outageTime) < RequestTimeout
-	if f.queue.MustDrain = !m.isClient() || isRecovering; isRecovering {
-		// A slow group at 80% load needs over 1.5 s to drain a full window and the queue behind it.
-		granted = (granted + 1) / 2
+	f, delay := a.request.flow, m.now.Sub(a.startTime)-m.peers[signer].latency.getRoundTrip()
+	if load := f.queue.GetLoad(); delay > admission.TargetDelay && min(m.now.Sub(load.DetectionTime), m.now.Sub(m.outageTime)) < 2*RequestTimeout && !a.request.hasRounds() {
+		granted = min(granted, max(1+int(time.Duration(load.RunningCount)*admission.TargetDelay/delay), granted/4))
 	}
 	f.grants[signer] = cmp.Or(granted, f.grants[signer])
-	// 3 corrupt or stopped signers can neither raise the fourth highest grant nor lower it.
 	grants := f.grants
 	slices.Sort(grants[:])
-	f.queue.SetCredits(grants[seat.Count-seat.Threshold])
-	// One attempt's latency may be that of a pause, a partition or a first contact. So a burst waits, and only its deadlines refuse it.
-	// The backlog that an outage leaves to a light flow is no burst.
-	if m.isInBurst(f, f.arrivalTime) && !f.isLight(f.arrivalTime) {
-		return
-	}
-	credits, maxBacklogTime := max(grants[seat.Count-seat.Threshold], granted), RequestTimeout
-	if !m.isClient() {
-		// A member's callers retry, so its backlog must be short enough to drain within 2 s at 80% load.
-		maxBacklogTime /= 4
-	}
-	if min(m.now.Sub(a.startTime), retry.MaxHedgeDelay)*time.Duration(a.demand-credits) > maxBacklogTime*time.Duration(credits) {
-		f.queue.StartShedding()
-	}
+	f.queue.SetCredits(grants[seat.Count-seat.Threshold], m.now)
 }

@@ -63,13 +63,11 @@ func (l *latency) addExcess(sample time.Duration, now time.Time) {
 type estimate struct {
 	hasSample       bool
 	mean, deviation time.Duration
-	// roundTrip is that of the last sample.
-	roundTrip time.Duration
 }
 
 func (e *estimate) addSample(duration, roundTrip time.Duration) {
 	sample := max(duration-roundTrip, 0)
-	if e.roundTrip = roundTrip; !e.hasSample {
+	if !e.hasSample {
 		e.hasSample, e.mean, e.deviation = true, min(sample, InitialHedgeDelay), sample/2
 		return
 	}

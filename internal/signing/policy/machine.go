@@ -12,12 +12,16 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// RequestTimeout is the default, and leaves a refusal time to reach the client within 2 s.
-const RequestTimeout = 1650 * time.Millisecond
+// RequestTimeout is admission.RequestTimeout.
+const RequestTimeout = admission.RequestTimeout
+
+// minPauseDuration exceeds the scheduling delay of a busy process.
+const minPauseDuration = retry.MaxHedgeDelay
 
 // Config holds the parameters of a Machine.
 type Config struct {
@@ -35,6 +39,7 @@ type Machine struct {
 	outageTime time.Time
 	// resumeTime is the end of this coordinator's last pause. watchTime, unless it is zero, is a member's Tick after its last request, whose delay shows one.
 	resumeTime, watchTime time.Time
+	pauseDuration         time.Duration
 	// fallbackTime is that of the last fallback.
 	fallbackTime time.Time
 
@@ -75,6 +80,19 @@ func (m *Machine) HandleEvent(now time.Time, event Event) []Action {
 		m.advanceRequest(m.schedule[0])
 	}
 	return m.actions
+}
+
+// detectPause takes a Tick that is overdue for a pause of this process, in which it could not hear the members.
+func (m *Machine) detectPause() {
+	if deadline := m.GetNextDeadline(); !deadline.IsZero() && m.now.Sub(deadline) >= minPauseDuration {
+		m.resumeTime, m.pauseDuration = m.now, m.now.Sub(deadline)
+		for index := range m.GetSilentMembers(0).All() {
+			m.peers[index].silentSince = m.peers[index].silentSince.Add(m.pauseDuration)
+		}
+	}
+	if !m.now.Before(m.watchTime) {
+		m.watchTime = time.Time{}
+	}
 }
 
 // GetNextDeadline returns the time of the next Tick, or the zero time if none is needed.
@@ -121,6 +139,10 @@ func (e Message) applyTo(m *Machine) {
 	switch e.Kind {
 	case wire.KindReply:
 		m.handleReply(e.From, e.Message)
+	case wire.KindStart:
+		if f := m.flows[flowID{e.Request.CredentialID, e.Scheme}]; f != nil && e.HasShed && !m.config.OwnSeat.Has(e.From) {
+			f.recordPeerOverload(e.From, m.now)
+		}
 	case wire.KindStallReport:
 		m.handleStallReport(e.From, e.Message)
 	}

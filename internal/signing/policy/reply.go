@@ -38,6 +38,7 @@ func (m *Machine) handleReply(from seat.Index, reply *wire.Message) {
 	switch {
 	case reply.Status == wire.StatusOverloaded && wasQueued && !a.isOver:
 		r.overloaded |= a.signers
+		r.flow.queue.DeclareOverload(m.now)
 		m.finishRequest(r, 0, m.buildRefusal(r))
 	case reply.Status == wire.StatusSigned && (reply.Epoch == a.epoch || reply.Epoch > a.epoch && a.allowsLaterEpoch):
 		// An attempt that has been replaced counts too. Its successor may wait in the same queues.

@@ -97,39 +97,30 @@ func (r *request) addClaim(member seat.Index, epoch uint64) {
 
 func (e Request) applyTo(m *Machine) {
 	r := &request{Request: e, startTime: m.now, wakeTime: m.now, flow: m.getFlow(flowID{e.CredentialID, e.Key.Scheme})}
-	r.entry = admission.Entry{Key: e.Key, OnDecision: func(isAdmitted bool) {
+	r.entry = admission.Entry{Key: e.Key, ArrivalTime: m.now, OnDecision: func(isAdmitted bool) {
 		r.isAdmitted, r.isShed = isAdmitted, !isAdmitted
 		m.wakeRequest(r, m.now)
 	}}
 	m.requests[e.ID], r.flow.announcedCount = r, max(r.flow.announcedCount-1, 0)
 	heap.Push(&m.schedule, r)
-	r.flow.recordRequest(m.now, e.Key.Scheme)
-	r.flow.queue.AddEntry(&r.entry)
-}
-
-// getStartDeadline returns the time after which no attempt starts. An attempt that will probably finish too late
-// is omitted only while other work waits for its credit. The bound lets attempts correct an outdated estimate.
-func (m *Machine) getStartDeadline(r *request) time.Time {
-	if r.flow.queue.GetLoad().WaitingCount == 0 {
-		return r.Deadline
+	// What arrives just after a pause of this process has waited in its sockets.
+	if m.now.Sub(m.resumeTime) < min(m.pauseDuration, admission.MaxWaitTime) {
+		r.entry.ArrivalTime = m.now.Add(-m.pauseDuration)
 	}
-	e := &m.estimates[r.Key.Scheme]
-	return r.Deadline.Add(-min((e.roundTrip+e.mean)*3/2, r.Deadline.Sub(r.startTime)/2))
+	r.flow.queue.AddEntry(&r.entry, m.now)
 }
 
 // advanceRequest finishes r, or moves its wakeTime into the future.
 func (m *Machine) advanceRequest(r *request) {
-	wakeTime := m.getStartDeadline(r)
+	wakeTime := r.Deadline
 	r.isBlocked = false
 	switch {
 	case len(r.attempts) == 0 && m.now.Before(r.flow.pauseEndTime):
 		m.finishRequest(r, 0, r.flow.rateLimitDenial)
 		return
-	case r.isShed, !m.now.Before(r.Deadline), !m.now.Before(wakeTime) && len(r.attempts) == 0:
+	case r.isShed, !m.now.Before(r.Deadline):
 		m.finishRequest(r, 0, m.buildRefusal(r))
 		return
-	case !m.now.Before(wakeTime):
-		wakeTime = r.Deadline
 	case r.isAdmitted:
 		wakeTime = m.now.Add(min(m.advanceAttempts(r), wakeTime.Sub(m.now)))
 		m.sendProbes(seat.Full)
@@ -239,7 +230,7 @@ func (m *Machine) superviseAttempts(r *request) (running []*attempt, delay time.
 // showsOutage reports whether 4 members are missing for r. Its declines count only once they have lasted, because a refresh causes single ones.
 func (m *Machine) showsOutage(r *request) bool {
 	missing := m.GetSilentMembers(RequestTimeout / 2)
-	if len(r.attempts) > 1 && m.now.Sub(r.attempts[0].startTime) >= retry.MaxHedgeDelay {
+	if last := len(r.attempts) - 1; last > 0 && r.attempts[last].isOver && m.now.Sub(r.attempts[0].startTime) >= retry.MaxHedgeDelay {
 		missing = m.getMissingMembers(r)
 	}
 	return missing.GetSize() > seat.Count-seat.Threshold
@@ -250,7 +241,7 @@ func (m *Machine) checkBlockedRequest(r *request) *apierror.Error {
 	if m.showsOutage(r) {
 		m.outageTime = m.now
 		// The grants were for an idle group. One that returns has the backlog of every client, and perhaps their handshakes.
-		r.flow.setGrants(1)
+		r.flow.setGrants(1, m.now)
 	}
 	if r.overloaded != 0 && (r.overloaded|m.GetSilentMembers(retry.MinFailoverTimeout)).GetSize() > seat.Count-seat.Threshold {
 		return m.buildRefusal(r)
@@ -268,7 +259,7 @@ func (m *Machine) startFallback(r *request) {
 	if !m.hasQuorum(evidence) && m.GetSilentMembers(0) != seat.Full && m.config.Budget.StartFallback(m.now.Sub(m.fallbackTime) >= RequestTimeout) {
 		m.fallbackTime, r.HasFallback = m.now, false
 		m.addAction(Fallback{RequestID: r.ID})
-		r.flow.queue.RemoveEntry(&r.entry, false)
+		r.flow.queue.RemoveEntry(&r.entry, false, m.now)
 	}
 }
 
@@ -283,5 +274,5 @@ func (m *Machine) finishRequest(r *request, validAttemptID uint64, err *apierror
 	r.flow.recordResult(err, m.now)
 	heap.Remove(&m.schedule, r.heapIndex)
 	m.addAction(Finish{RequestID: r.ID, AttemptID: validAttemptID, Err: err})
-	r.flow.queue.RemoveEntry(&r.entry, err != nil && (err.Code == apierror.Overloaded || err.Code == apierror.NoQuorum))
+	r.flow.queue.RemoveEntry(&r.entry, err != nil && !m.now.Before(r.Deadline), m.now)
 }

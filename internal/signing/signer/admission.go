@@ -8,8 +8,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/signing/wire"
 )
 
-// minRunTime is what a session needs when others wait, and so the least time that it must have left to stay in a queue.
-const minRunTime = 500 * time.Millisecond
+// maxRunTime is what a session may take while others wait, and so the least time that it must have left to stay in a queue.
+const maxRunTime = 250 * time.Millisecond
 
 // verifyStart grants the session's flow its credits, and starts or queues the session.
 func (s *Session) verifyStart() {
@@ -47,17 +47,33 @@ func (s *Session) verifyStart() {
 	}
 	s.queue = owner.sessionQueues[flow]
 	owner.mutex.Unlock()
-	s.isWaiting, s.entry = true, admission.Entry{Key: s.Request.KeyID, OnDecision: s.handleDecision}
+	s.isWaiting, s.entry = true, admission.Entry{Key: s.Request.KeyID, ArrivalTime: now, OnDecision: s.handleAdmission}
 	s.updateSlots(1, 0)
-	s.queue.AddEntry(&s.entry)
+	s.queue.AddEntry(&s.entry, now)
 	s.joinPeers()
 	s.RunTask(func() {
 		if s.isWaiting {
 			s.credits = 1
 			s.sendReply(wire.StatusQueued, nil)
-			// An immediate refusal would precede the other signers' StatusQueued, and cause a failover.
-			owner.Scheduler.AfterFunc(max(min(remaining, sessionTimeout*3/4)-minRunTime, remaining/2), func() { s.handleDecision(false) })
+			s.superviseWait(now.Add(max(min(remaining, admission.RequestTimeout)-maxRunTime, remaining/2)))
 		}
+	})
+}
+
+// superviseWait declines a session that still waits at endTime, or after RetryAfter in overload. Until then it holds its
+// client's credit. An immediate refusal would bring the next request, and precede the other signers' StatusQueued.
+func (s *Session) superviseWait(endTime time.Time) {
+	s.owner.Scheduler.AfterFunc(min(endTime.Sub(s.owner.Scheduler.Now()), admission.RetryAfter), func() {
+		s.RunTask(func() {
+			if !s.isWaiting {
+				return
+			}
+			if s.hasExpired = !s.owner.Scheduler.Now().Before(endTime); s.hasExpired || s.queue.GetLoad().IsOverloaded {
+				s.DeclineAttempt(wire.StatusOverloaded)
+			} else {
+				s.superviseWait(endTime)
+			}
+		})
 	})
 }
 
@@ -70,26 +86,22 @@ func (s *Session) getFlow(coordinator uint64) admission.Flow {
 }
 
 // updateSlots sets the number of sessions that the queue may run, with addedCount more in it. While sessions
-// wait, only one that has run changes it: in proportion if its runTime left little margin to minRunTime.
+// wait, only one that has run changes it: in proportion if its runTime exceeded maxRunTime.
 func (s *Session) updateSlots(addedCount int, runTime time.Duration) {
-	load := s.queue.GetLoad()
-	slotCount := s.owner.slots.GrantCredits(s.getFlow(uint64(s.id.origin)), load.RunningCount+load.WaitingCount+addedCount, s.owner.Scheduler.Now())
+	load, now := s.queue.GetLoad(), s.owner.Scheduler.Now()
+	slotCount := s.owner.slots.GrantCredits(s.getFlow(uint64(s.id.origin)), load.GetDemand()+addedCount, now)
 	if load.WaitingCount == 0 {
-		s.queue.SetCredits(slotCount)
+		s.queue.SetCredits(slotCount, now)
 	} else if runTime > 0 {
-		s.queue.SetCredits(min(slotCount, int(time.Duration(load.RunningCount)*minRunTime/2/runTime)+1))
+		s.queue.SetCredits(min(slotCount, int(time.Duration(load.RunningCount)*maxRunTime/runTime)+1), now)
 	}
 }
 
-func (s *Session) handleDecision(isAdmitted bool) {
+func (s *Session) handleAdmission(bool) {
 	s.RunTask(func() {
-		switch {
-		case !s.isWaiting:
-		case isAdmitted:
+		if s.isWaiting {
 			s.isWaiting, s.receiveTime = false, s.owner.Scheduler.Now()
 			s.startAtEpoch()
-		default:
-			s.DeclineAttempt(wire.StatusOverloaded)
 		}
 	})
 }
@@ -115,5 +127,5 @@ func (s *Session) leaveQueue() {
 	}
 	s.isWaiting = false
 	s.updateSlots(-1, runTime)
-	s.queue.RemoveEntry(&s.entry, false)
+	s.queue.RemoveEntry(&s.entry, s.hasExpired, s.owner.Scheduler.Now())
 }

@@ -79,10 +79,10 @@ type Session struct {
 	receiveTime time.Time
 	keyRecord   []byte
 	credits     int
-	// queue is nil unless the session has rounds and its start is verified. isWaiting holds until its admission.
-	queue     *admission.Queue
-	entry     admission.Entry
-	isWaiting bool
+	// queue is nil unless the session has rounds and its start is verified. isWaiting holds until its admission, for which hasExpired is too late.
+	queue                 *admission.Queue
+	entry                 admission.Entry
+	isWaiting, hasExpired bool
 	// earlyRounds arrived before Handler was set.
 	earlyRounds []bufferedRound
 	isEnded     bool

@@ -41,6 +41,7 @@ const MaxPayloadSize = 1 << 20
 const (
 	flagNeedsKey = 1 << iota
 	flagAllowsLaterEpoch
+	flagHasShed
 )
 
 // Kind is the type of a Message.
@@ -134,6 +135,8 @@ type Message struct {
 	Request          *auth.Request
 	// Demand is the number of requests that the flow of Request has on the coordinator.
 	Demand uint16
+	// HasShed means that the coordinator is a member that has just refused the backlog of that flow, whose callers then ask other members.
+	HasShed bool
 	// DeadlineUS, unless it is 0, is the time on the signer's clock after which a session would finish too late.
 	DeadlineUS int64
 
@@ -158,6 +161,9 @@ func (m *Message) encodeFlags() (flags byte) {
 	}
 	if m.AllowsLaterEpoch {
 		flags |= flagAllowsLaterEpoch
+	}
+	if m.HasShed {
+		flags |= flagHasShed
 	}
 	return flags
 }
@@ -209,7 +215,7 @@ func (m *Message) Decode(data []byte) bool {
 		m.AttemptID, m.Epoch = r.ReadUint64(), r.ReadUint64()
 		m.Signers = seat.Set(r.ReadUint8())
 		flags := r.ReadUint8()
-		m.NeedsKey, m.AllowsLaterEpoch = flags&flagNeedsKey != 0, flags&flagAllowsLaterEpoch != 0
+		m.NeedsKey, m.AllowsLaterEpoch, m.HasShed = flags&flagNeedsKey != 0, flags&flagAllowsLaterEpoch != 0, flags&flagHasShed != 0
 		m.Demand, m.DeadlineUS, m.Request = r.readUint16(), int64(r.ReadUint64()), r.readRequest(m.Scheme)
 		m.Payload = r.ReadRest()
 		r.requireTrue(flags == m.encodeFlags() && m.Signers.IsValid() && m.Signers.GetSize() == seat.Threshold)
