@@ -65,7 +65,7 @@ func TestClientRefusesItsSurplusWithoutAskingAMember(t *testing.T) {
 		require.Less(t, int(refusedCount.Load()), signedCount/2)
 
 		time.Sleep(admission.RetryAfter)
-		burstSize := admission.GetMaxBurst(keyid.Ed25519)
+		burstSize := admission.MaxWaitingCount
 		require.Equal(t, burstSize, signAtInterval(t, router, 0, burstSize, 0, sendWithLatency))
 	})
 }

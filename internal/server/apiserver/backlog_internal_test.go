@@ -15,7 +15,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/network/connlimit"
 	"github.com/dilmun-keyvault/dilmun/internal/network/transport"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 func TestConnectionWithABacklogIsRefusedUntilItIsDrained(t *testing.T) {
@@ -38,13 +37,13 @@ func TestConnectionWithABacklogIsRefusedUntilItIsDrained(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, 1, size)
 			time.Sleep(delay)
-			return s.checkBacklog(ctx)
+			return s.checkReadDelay(ctx)
 		}
-		require.NoError(t, readAndCheck(1, retry.MinFailoverTimeout-time.Nanosecond))
+		require.NoError(t, readAndCheck(1, admission.MaxWaitTime-time.Nanosecond))
 		refusal, _ := errors.AsType[*apierror.Error](readAndCheck(1, time.Nanosecond))
 		require.NotNil(t, refusal)
 		require.Equal(t, []any{apierror.Overloaded, admission.RetryAfter}, []any{refusal.Code, refusal.RetryAfter})
-		require.NoError(t, s.checkBacklog(t.Context()), "a request without that connection")
+		require.NoError(t, s.checkReadDelay(t.Context()), "a request without that connection")
 		require.NoError(t, readAndCheck(2, time.Minute))
 	})
 }

@@ -59,65 +59,6 @@ func TestLedgerForgetsFlowsThatHaveLeft(t *testing.T) {
 	require.Len(t, ledger.grants, 1)
 }
 
-// testQueue records the decisions of a Queue as "+name" and "-name". The first letter of a name is its key.
-type testQueue struct {
-	Queue
-	entries   map[string]*Entry
-	decisions []string
-}
-
-func newTestQueue(credits, maxWaitingCount int, names ...string) *testQueue {
-	q := &testQueue{Queue: Queue{MaxWaitingCount: maxWaitingCount}, entries: map[string]*Entry{}}
-	q.SetCredits(credits)
-	q.addEntries(names...)
-	return q
-}
-
-func (q *testQueue) addEntries(names ...string) {
-	for _, name := range names {
-		q.entries[name] = &Entry{Key: keyid.ID{Slot: uint16(name[0])}, OnDecision: func(isAdmitted bool) {
-			q.decisions = append(q.decisions, map[bool]string{true: "+", false: "-"}[isAdmitted]+name)
-		}}
-		q.AddEntry(q.entries[name])
-	}
-}
-
-func TestQueueStartsColdKeysAndThenTheNewest(t *testing.T) {
-	q := newTestQueue(1, 0, "h1", "h2", "a", "h3", "b", "h4")
-	q.SetCredits(6)
-	require.Equal(t, []string{"+h1", "+b", "+a", "+h2", "+h4", "+h3"}, q.decisions)
-}
-
-func TestQueueHoldsABurstAndShedsLastingOverload(t *testing.T) {
-	q := newTestQueue(1, 3, "a", "b", "c", "d")
-	require.Equal(t, []string{"+a"}, q.decisions)
-	q.addEntries("e")
-	require.Equal(t, []string{"+a", "-b", "-c", "-d"}, q.decisions)
-	require.True(t, q.IsFull(keyid.ID{}))
-	q.RemoveEntry(q.entries["a"], false)
-	q.addEntries("f", "g", "h")
-	require.Equal(t, []string{"+a", "-b", "-c", "-d", "+e"}, q.decisions, "an empty queue holds a burst again")
-	q.RemoveEntry(q.entries["f"], true)
-	require.Equal(t, "-g", q.decisions[len(q.decisions)-1], "an expiry starts the shedding")
-}
-
-func TestFullQueueRefusesTheHotKey(t *testing.T) {
-	q := newTestQueue(1, 1, "h1", "h2")
-	require.True(t, q.IsFull(q.entries["h1"].Key))
-	require.False(t, q.IsFull(keyid.ID{}))
-	q.addEntries("a", "h3")
-	require.Equal(t, []string{"+h1", "-h2", "-h3"}, q.decisions)
-}
-
-func TestForcedEntryRunsWithoutACredit(t *testing.T) {
-	q := newTestQueue(0, 0, "a", "b", "c")
-	q.SetCredits(1)
-	q.ForceEntry(q.entries["a"])
-	require.Equal(t, []string{"+c"}, q.decisions)
-	load := q.GetLoad()
-	require.Equal(t, []int{2, 1}, []int{load.RunningCount, load.WaitingCount})
-}
-
 func TestBatchKeepsOneWindowInFlightAndStopsAtARefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var requests []*auth.Request
@@ -153,15 +94,4 @@ func TestManyFlowsWaitOnlyWhileAnotherCredentialStarves(t *testing.T) {
 	require.Equal(t, 100*delayPerFlow, ledger.GetDelay("other", now))
 	require.Zero(t, ledger.GetDelay("wallet", now))
 	require.Zero(t, ledger.GetDelay("other", now.Add(2*sweepInterval)))
-}
-
-func TestDemandGrowsWhileABacklogDoesNotDrain(t *testing.T) {
-	q := newTestQueue(1, 0, "a", "b", "c")
-	require.Equal(t, 3, q.GetLoad().Demand)
-	q.RemoveEntry(q.entries["a"], false)
-	q.addEntries("d")
-	require.Equal(t, 4, q.GetLoad().Demand, "c has left the backlog, but b has not")
-	q.RemoveEntry(q.entries["c"], false)
-	q.RemoveEntry(q.entries["d"], false)
-	require.Equal(t, 1, q.GetLoad().Demand)
 }

@@ -127,3 +127,27 @@ func TestMemberRefusesNoBurstThatArrivesSlowly(t *testing.T) {
 	g, outcomes := startSlowBurst(t, 18*time.Millisecond, 2048, 450*time.Microsecond)
 	requireNoRefusal(t, g, outcomes)
 }
+
+// The member signs all of these requests if they arrive at once.
+func TestMemberRefusesNoSmallerBurstThatArrivesSlowly(t *testing.T) {
+	const delay, requestCount = 40 * time.Millisecond, 850
+	g, outcomes := startSlowBurst(t, delay, requestCount, 0)
+	requireNoRefusal(t, g, outcomes)
+	g, outcomes = startSlowBurst(t, delay, requestCount, time.Millisecond)
+	requireNoRefusal(t, g, outcomes)
+}
+
+// For 2 s, as during `key refresh` on few CPUs, the group signs about 150 of 200 requests per second. In order of arrival, none would wait for 1 s.
+func TestSteadyLoadOutlastsAShortSlowdown(t *testing.T) {
+	g := newECDSAGroup(t, 1, seat.Full)
+	client := g.ConnectClient()
+	g.AwaitECDSA(client.StartRequest(keyid.ECDSA))
+	g.SetDelay(60 * time.Millisecond)
+	var outcomes []*signingtest.Outcome
+	for range 400 {
+		outcomes = append(outcomes, client.StartRequest(keyid.ECDSA))
+		g.AdvanceTime(5 * time.Millisecond)
+	}
+	g.SetDelay(signingtest.LinkDelay)
+	requireNoRefusal(t, g, outcomes)
+}

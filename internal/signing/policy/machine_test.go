@@ -99,7 +99,7 @@ func (f *fixture) reportStall(a Prepare, from seat.Index, round byte, missing ..
 }
 
 func (f *fixture) setCredits(scheme keyid.Scheme, credits int) {
-	f.getFlow(flowID{scheme: scheme}).setGrants(credits)
+	f.getFlow(flowID{scheme: scheme}).setGrants(credits, f.now)
 }
 
 func (f *fixture) setRoundTrip(members seat.Set, roundTrip time.Duration) {
@@ -344,7 +344,7 @@ func TestOutageLeavesOneCredit(t *testing.T) {
 	require.Equal(t, 1, f.getFlow(flowID{scheme: keyid.Ed25519}).queue.GetLoad().Credits)
 }
 
-func TestClientUsesHalfOfEachGrantAfterAnOutage(t *testing.T) {
+func TestClientCutsTheGrantsOfSlowSignersOnlyAfterAnOutage(t *testing.T) {
 	f := newFixture()
 	f.stopped = seat.NewSet(0, 1, 2, 3)
 	f.startRequest(keyid.Ed25519)
@@ -353,8 +353,9 @@ func TestClientUsesHalfOfEachGrantAfterAnOutage(t *testing.T) {
 	for index := range seat.Full.All() {
 		f.recordMessage(index, &wire.Message{})
 	}
-	for _, expectedCredits := range []int{50, 100} {
+	for _, expectedCredits := range []int{25, 25, 100} {
 		prepare := f.startRequest(keyid.Ed25519)
+		f.now = f.now.Add(100 * time.Millisecond)
 		f.sendReplies(prepare, prepare.Signers, wire.Message{Status: wire.StatusSigned, Credits: 100})
 		require.Equal(t, expectedCredits, f.getFlow(flowID{scheme: keyid.Ed25519}).queue.GetLoad().Credits)
 		f.advanceTime(RequestTimeout)

@@ -52,7 +52,7 @@ func TestRequestThatAnOutageShedsIsNoOverload(t *testing.T) {
 		f.advanceTime(time.Millisecond)
 		for range 4 {
 			f.startRequest(keyid.Ed25519)
-			f.getFlow(flowID{scheme: keyid.Ed25519}).queue.StartShedding()
+			f.getFlow(flowID{scheme: keyid.Ed25519}).queue.DeclareOverload(f.now)
 		}
 		f.finishes = nil
 		f.startRequest(keyid.Ed25519)

@@ -120,9 +120,6 @@ func (n *Node) Sign(_ context.Context, request *auth.Request) (*signing.Result, 
 // CheckCapacity implements apiserver.Backend. The node is never overloaded.
 func (n *Node) CheckCapacity(context.Context, *auth.Request) error { return nil }
 
-// IsInBurst implements apiserver.Backend.
-func (n *Node) IsInBurst(*auth.Request) bool { return false }
-
 // GetSignerTotals implements apiserver.Backend. The node counts nothing.
 func (n *Node) GetSignerTotals() (count uint64, duration time.Duration) { return 0, 0 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/signing"
 	"github.com/dilmun-keyvault/dilmun/internal/signing/admission"
-	"github.com/dilmun-keyvault/dilmun/internal/signing/retry"
 )
 
 const (
@@ -115,8 +114,7 @@ func (n *Node) StartCall(request *auth.Request) *Call {
 func (p *process) serveSignRequest(request *auth.Request, sentAt time.Duration, answer func(*signing.Result, error)) {
 	service := p.node.Signing
 	p.runWork(new(workQueue), apiRequestCost, func() {
-		if group := p.node.group; group.CPUSlowdown > 0 && group.now-sentAt >= retry.MinFailoverTimeout &&
-			(group.now-sentAt >= admission.MaxBurstDuration || !service.Coordinator.IsInBurst(request)) {
+		if group := p.node.group; group.CPUSlowdown > 0 && group.now-sentAt >= admission.MaxWaitTime {
 			answer(nil, apierror.NewOverloaded(admission.RetryAfter, "the simulated node cannot read its requests in time"))
 			return
 		}

@@ -33,12 +33,12 @@ func startDistributedBurst(t *testing.T, serviceTime time.Duration, requestCount
 	return g, outcomes
 }
 
-// The burst arrives for 1.13 s. Each member counts only 293 requests, so none extends admission.MaxBurstDuration.
+// The burst arrives for 1.13 s. Each member gets only 293 of its requests.
 func TestMembersRefuseNoDistributedBurst(t *testing.T) {
 	const serviceTime, requestCount, interval = 1600 * time.Microsecond, 2048, 550 * time.Microsecond
 	client := signingtest.NewGroup(t, 1).ConnectClient()
 	limitSigners(client, serviceTime)
 	requireNoRefusal(t, client.Group, sendLoad(client, requestCount, interval))
 	g, outcomes := startDistributedBurst(t, serviceTime, requestCount, interval)
-	expectRefusals(t, g, "A busy client's burst is refused", outcomes)
+	requireNoRefusal(t, g, outcomes)
 }
