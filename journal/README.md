@@ -19,6 +19,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Tracing the misses of the p99](tail-latency.md)
 - [Hedging, partitions and overload](hedging.md)
 - [Admission: credits that signers grant](admission.md)
+- [One rule for refusals: the backlog](backlog-rule.md)
 - [The member path](member-path.md)
 - [Recovery and key replacement with hundreds of clients](recovery-under-load.md)
 - [The CPU time of a Schnorr signature](schnorr-cost.md)
