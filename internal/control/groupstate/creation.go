@@ -67,12 +67,20 @@ func digestCreation(request *auth.Request) [32]byte {
 
 // findRecordedStep returns what this group has decided at a step of a name, without regard to shortcuts, or nil. It never changes once it exists.
 func (s *State) findRecordedStep(name *auth.Request, batchIndex, step uint32) *Placement {
-	pass, keys := s.Placements.Find(getPlacementKey(name, batchIndex, encodeStep(step))), s.Placements.Find(getPlacementKey(name, batchIndex, finalStep))
+	placement, _ := s.locateRecordedStep(name, batchIndex, step)
+	return placement
+}
+
+// locateRecordedStep is findRecordedStep, and also returns the key that the placement with the batch's keys would have.
+func (s *State) locateRecordedStep(name *auth.Request, batchIndex, step uint32) (_ *Placement, keysKey RequestKey) {
+	idHash := name.HashID()
+	keysKey = computePlacementKey(idHash, name.HomeGroup, batchIndex, finalStep)
+	pass, keys := s.Placements.Find(computePlacementKey(idHash, name.HomeGroup, batchIndex, encodeStep(step))), s.Placements.Find(keysKey)
 	// An earlier format or a restore can have added a step after the keys, and it must not lead the name away from them.
 	if pass == nil || keys != nil && keys.Outcome.Index < pass.Outcome.Index {
-		return keys
+		return keys, keysKey
 	}
-	return pass
+	return pass, keysKey
 }
 
 func newParametersConflict(request *auth.Request) *apierror.Error {
@@ -96,7 +104,7 @@ func NewLabelNotFound(request *auth.Request) *apierror.Error {
 func (s *State) CountRequiredSlots(request *auth.Request) int {
 	route := request.GetRoute()
 	if request.Operation != auth.CreateKey || request.Import != nil || route.NextGroup != s.Scope.Group || s.topology == nil || request.StepOptions.IsShortcut ||
-		request.ValidateBody() != nil || s.FindDecision(request) != nil || s.checkStep(request) != nil {
+		s.FindDecision(request) != nil || s.Authenticate(request, s.topology) != nil || s.checkStep(request) != nil {
 		return 0
 	}
 	if _, source := s.splitOpenNames(request); source != nil {
@@ -141,7 +149,6 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 				// The copies have no spare capacity.
 				shard.Slots, shard.Bindings = shard.Slots.Replace(nil), slices.Clone(shard.Bindings)
 			}
-			s.GetShardKeys(number).FillCache(int(first), count)
 			s.effects.ChangedShards = append(s.effects.ChangedShards, number)
 			if remaining -= count; remaining == 0 {
 				return

@@ -77,6 +77,15 @@ func DecodeEntry(data []byte) (Entry, error) {
 	return entry, nil
 }
 
+func (e *Entry) listRequests() (requests []*auth.Request) {
+	for _, command := range e.Commands {
+		if command.Request != nil {
+			requests = append(requests, command.Request)
+		}
+	}
+	return requests
+}
+
 // HasCurrentFormat is false for the view of an earlier state, which lacks all names and requests.
 func (s *State) HasCurrentFormat() bool { return s.Format == FormatVersion }
 
@@ -96,11 +105,13 @@ func (s *State) ApplyEntry(data []byte, logHash [32]byte) Effects {
 	if entry.Record != nil {
 		run(s.prepareRecord(entry.Record))
 	}
+	s.VerifyRequests(entry.listRequests())
 	for i := range entry.Commands {
 		recordChange := s.observeRequest(entry.Commands[i].Request)
 		run(s.prepareCommand(&entry.Commands[i]))
 		recordChange()
 	}
+	s.completeCreations()
 	s.applyRoster(s.advanceRoster(s.Roster, entry, logHash), len(entry.Commands) == 1 && entry.Commands[0].IsKeyRecovery())
 	return s.effects
 }

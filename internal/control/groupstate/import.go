@@ -134,7 +134,8 @@ func (s *State) prepareImport(request *auth.Request, outcome *Outcome) (func(), 
 		return nil, apierror.New(apierror.NoCapacity, "slot %d of shard %d in group %d is not reserved for a %s key, or is in use; reserve another", slot, number, s.Scope.Group, request.Scheme.GetCurve())
 	}
 	size := shard.Curve.GetPointSize()
-	if err := request.VerifyImport(s.Scope.ClusterID, shard.PublicKeys[slot*size:][:size]); err != nil {
+	slotKey := shard.PublicKeys[slot*size:][:size]
+	if err := s.verdicts.verifyOnce(func() error { return request.VerifyImport(s.Scope.ClusterID, slotKey) }, "import", request, slotKey); err != nil {
 		return nil, err
 	}
 	return func() {

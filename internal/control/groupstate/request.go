@@ -48,10 +48,14 @@ func (o *Outcome) MatchesRequest(request *auth.Request) bool {
 func (s *State) ListKeys(outcome *Outcome) []keyring.Key {
 	var keys []keyring.Key
 	for _, slots := range outcome.Slots {
-		shardKeys := s.GetShardKeys(slots.Shard)
-		for offset := range slots.Count {
-			keys = append(keys, shardKeys.GetKey(int(slots.FirstSlot+offset)))
-		}
+		keys = appendKeys(keys, s.GetShardKeys(slots.Shard), slots)
+	}
+	return keys
+}
+
+func appendKeys(keys []keyring.Key, shard *keyring.ShardKeys, slots SlotRange) []keyring.Key {
+	for offset := range slots.Count {
+		keys = append(keys, shard.GetKey(int(slots.FirstSlot+offset)))
 	}
 	return keys
 }
@@ -65,7 +69,7 @@ func (s *State) prepareRequest(request *auth.Request) (func(), error) {
 	if s.FindDecision(request) != nil {
 		return nil, ErrAlreadyDecided
 	}
-	if err := request.Authenticate(s.topology); err != nil {
+	if err := s.Authenticate(request, s.topology); err != nil {
 		return nil, err
 	}
 	prepare := s.prepareAttempt

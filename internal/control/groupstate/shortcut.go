@@ -33,7 +33,7 @@ func (s *State) newShortcut(keysKey RequestKey, group uint16) *Placement {
 // findFirstStep returns the home group's decision on a name, or nil. Keys of format 1 prevail over
 // the steps that it has recorded, and those prevail over keys under another number of home groups.
 func (s *State) findFirstStep(name *auth.Request, batchIndex uint32) *Placement {
-	recorded, keysKey := s.findRecordedStep(name, batchIndex, 0), getPlacementKey(name, batchIndex, finalStep)
+	recorded, keysKey := s.locateRecordedStep(name, batchIndex, 0)
 	if s.convertsNames() {
 		if shortcut := s.findFormat1Shortcut(name, keysKey); shortcut != nil {
 			return shortcut

@@ -195,6 +195,8 @@ type State struct {
 	effects  Effects
 	// validSignatures holds the result of VerifyAhead. It changes no outcome.
 	validSignatures map[signatureCheck]bool
+	// verdicts is nil until VerifyRequests.
+	verdicts *verdictCache
 }
 
 // Effects tells the caller of ApplyEntry what changed.
@@ -212,6 +214,9 @@ type Effects struct {
 	Rejoined seat.Set
 	// Errors holds the reason for each part of the entry that had no effect.
 	Errors []error
+
+	// creations is empty outside ApplyEntry.
+	creations []newKeys
 }
 
 // New returns the state of a new group.

@@ -218,7 +218,10 @@ func (s *State) prepareStep(request *auth.Request) (func(), error) {
 
 // checkOwnerSignatures gives a rejection only if the credential has signed the owners' signatures. Any member can add one to another copy.
 func (s *State) checkOwnerSignatures(request *auth.Request) error {
-	err := ownership.VerifyCreation(request, s.Scope.ClusterID)
+	if len(request.NewOwnerSignatures) == 0 {
+		return nil
+	}
+	err := s.verdicts.verifyOnce(func() error { return ownership.VerifyCreation(request, s.Scope.ClusterID) }, "owners", request)
 	if err != nil && !request.CoversOwnerSignatures(s.topology) {
 		return &UnloggedDenialError{Denial: err}
 	}

@@ -3,8 +3,6 @@ package groupstate
 import (
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
@@ -36,15 +34,7 @@ func (s *State) VerifyAhead(entries [][]byte) {
 		return
 	}
 	results := make([]bool, len(checks))
-	var tasks errgroup.Group
-	tasks.SetLimit(processors.GetMaxCount())
-	for i, check := range checks {
-		tasks.Go(func() error {
-			results[i] = check.key.Verify(check.digest, []byte(check.signature))
-			return nil
-		})
-	}
-	_ = tasks.Wait() // No task returns an error.
+	processors.RunInParallel(len(checks), func(i int) { results[i] = checks[i].key.Verify(checks[i].digest, []byte(checks[i].signature)) })
 	s.validSignatures = make(map[signatureCheck]bool, len(checks))
 	for i, check := range checks {
 		s.validSignatures[check] = results[i]

@@ -52,6 +52,7 @@ type queuedCommand struct {
 	from    seat.Index
 	// receivedAt is the time of the command's last repetition.
 	receivedAt time.Duration
+	isVerified bool
 }
 
 // View is the leader's knowledge of its group at one time.
@@ -117,6 +118,7 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 	if len(q.items) == 0 {
 		return commands
 	}
+	q.verifyRequests(view.State)
 	freeSlots, isReserved := map[curve.ID]int{}, map[curve.ID]bool{}
 	for _, c := range curve.IDs {
 		freeSlots[c] = view.State.CountFreeSlots(c)
@@ -157,6 +159,17 @@ func (q *Queue) TakeCommands(commands []groupstate.Command, view *View) []groups
 		return true
 	})
 	return commands
+}
+
+// verifyRequests has the state verify the new requests of the next entry together.
+func (q *Queue) verifyRequests(state *groupstate.State) {
+	var unverified []*auth.Request
+	for _, item := range q.items {
+		if item.command.Request != nil && !item.isVerified && len(unverified) < groupstate.MaxCommandCount {
+			unverified, item.isVerified = append(unverified, item.command.Request), true
+		}
+	}
+	state.VerifyRequests(unverified)
 }
 
 // admitCommand checks a command against the state.

@@ -3,6 +3,7 @@
 package requests
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -36,6 +37,11 @@ type pendingRequest struct {
 	request                       *auth.Request
 	done                          func(Reply)
 	submittedAt, sendAt, quorumAt time.Duration
+	// isCopy is true if a request with the same signature was pending at the submission.
+	isCopy     bool
+	isVerified bool
+	// undecidedIndex is the last index of the state at which the request had no decision, or 0.
+	undecidedIndex uint64
 	// awaitedIndex is the entry that 4 members must acknowledge, or 0 while it is unknown.
 	awaitedIndex uint64
 	// reply is fixed together with awaitedIndex, so it shows nothing unacknowledged.
@@ -114,11 +120,12 @@ func (t *Tracker) IsEmpty() bool { return len(t.requests) == 0 }
 
 // Submit refuses a request at once if the backlog is too large. Otherwise Advance or FailAll calls done.
 func (t *Tracker) Submit(view *View, request *auth.Request, done func(Reply)) {
-	if len(t.requests) >= MaxPendingCount || t.exceedsLookupLimit(view, request) || t.exceedsCreationLimit(view, request) {
+	isCopy := slices.ContainsFunc(t.requests, func(pending *pendingRequest) bool { return bytes.Equal(pending.request.Signature, request.Signature) })
+	if len(t.requests) >= MaxPendingCount || t.exceedsLookupLimit(view, request) || !isCopy && t.exceedsCreationLimit(view, request) {
 		done(Reply{Err: apierror.New(apierror.Overloaded, "%d requests are waiting for the group's log", len(t.requests))})
 		return
 	}
-	t.requests = append(t.requests, &pendingRequest{request: request, done: done, submittedAt: view.Now})
+	t.requests = append(t.requests, &pendingRequest{request: request, done: done, submittedAt: view.Now, isCopy: isCopy})
 }
 
 // exceedsLookupLimit keeps the lookups that wait at the barrier from displacing changes.
@@ -137,6 +144,7 @@ func (t *Tracker) FailAll(err error) {
 // Advance sends what is due, and answers the requests that are complete or have timed out.
 func (t *Tracker) Advance(view *View) {
 	now := view.Now
+	t.verifyNewRequests(view)
 	t.requests = slices.DeleteFunc(t.requests, func(pending *pendingRequest) bool {
 		if view.hasQuorum() {
 			pending.quorumAt = now
@@ -167,6 +175,29 @@ func (t *Tracker) Advance(view *View) {
 	})
 }
 
+// verifyNewRequests has the state verify together what checkUndecided is about to check.
+func (t *Tracker) verifyNewRequests(view *View) {
+	var unverified []*auth.Request
+	for _, pending := range t.requests {
+		if request := pending.request; !pending.isVerified && request.Operation.IsChange() && !request.FindOnly && !request.StepOptions.IsQuery {
+			unverified, pending.isVerified = append(unverified, request), true
+		}
+	}
+	view.State.VerifyRequests(unverified)
+}
+
+// findDecision is State.FindDecision. Only an entry can decide a request.
+func (pending *pendingRequest) findDecision(state *groupstate.State) *groupstate.Decision {
+	if pending.undecidedIndex == state.Index && state.Index > 0 {
+		return nil
+	}
+	decision := state.FindDecision(pending.request)
+	if decision == nil {
+		pending.undecidedIndex = state.Index
+	}
+	return decision
+}
+
 // advanceReply reports whether pending.reply can be sent.
 func (pending *pendingRequest) advanceReply(view *View) bool {
 	if pending.request.Operation == auth.ListKeys {
@@ -182,7 +213,7 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 		return false
 	}
 	if pending.awaitedIndex == 0 {
-		switch decision := view.State.FindDecision(pending.request); {
+		switch decision := pending.findDecision(view.State); {
 		case decision == nil:
 			// The log cannot decide every request, such as one whose credential has been revoked since.
 			if deadline.AdvanceIfDue(&pending.sendAt, view.Now, deadline.ResendInterval) {
@@ -230,7 +261,7 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 func (pending *pendingRequest) checkUndecided(view *View) error {
 	operation := pending.request.Operation
 	mayBeDenied := operation.ProtectsOwner() || operation == auth.CreateKey && len(pending.request.NewOwnerSignatures) > 0
-	if err := pending.request.Authenticate(view.Topology); err != nil || !mayBeDenied {
+	if err := view.State.Authenticate(pending.request, view.Topology); err != nil || !mayBeDenied {
 		return err
 	}
 	unlogged, isDenied := errors.AsType[*groupstate.UnloggedDenialError](view.State.CheckCommand(&groupstate.Command{Request: pending.request}))

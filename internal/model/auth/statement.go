@@ -144,11 +144,11 @@ func (r *Request) VerifyCredential(t *topology.Topology) error {
 
 // Authenticate checks the request's shape and the credential's signature.
 func (r *Request) Authenticate(t *topology.Topology) error {
-	err := r.AuthenticateStatement(t)
-	if err != nil && r.IsChangeWithOwnerSignatures() && r.Validate() == nil && r.CoversOwnerSignatures(t) {
+	// The SDKs cover the owners' signatures, so that form is tried first.
+	if r.IsChangeWithOwnerSignatures() && r.Validate() == nil && r.CoversOwnerSignatures(t) {
 		return nil
 	}
-	return err
+	return r.AuthenticateStatement(t)
 }
 
 // AuthenticateStatement is Authenticate for log entries before format 4, which refuse the result of SignWithOwnerSignatures.
