@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -70,7 +71,9 @@ func (c *checker) observeRejection(call *Call) {
 func (c *checker) checkChange(record *changeRecord) {
 	request := record.request
 	if outcome := c.state.FindOutcome(request); outcome != nil {
-		if record.outcome != nil && record.outcome != outcome {
+		// The table of names returns a copy of a creation's outcome, which never changes.
+		isSame := record.outcome == outcome || request.Operation == auth.CreateKey && reflect.DeepEqual(record.outcome, outcome)
+		if record.outcome != nil && !isSame {
 			c.reportViolation("P8: %v %s took effect at index %d and again at index %d", request.Operation, request.RequestID, record.outcome.Index, outcome.Index)
 		}
 		record.outcome = outcome
