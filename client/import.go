@@ -87,8 +87,8 @@ type ImportOptions struct {
 	OnProgress func(firstIndex int, results []ImportResult)
 	// StallTimeout ends the call if no key gets a result for so long. The default is 20 s.
 	StallTimeout time.Duration
-	// OnRetry receives each retryable error, such as that of a group with a member down. Calls may overlap.
-	OnRetry func(error)
+	// OnStall receives each retryable error while no key has got a result for 1 s, as when a member is down. Calls may overlap.
+	OnStall func(error)
 }
 
 // ImportKey imports one key. See ImportKeys.

@@ -15,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/importshare"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 )
 
 const (
@@ -26,13 +27,15 @@ const (
 	reservationRetryDelay = 250 * time.Millisecond
 )
 
-// importer is one call of ImportKeys. It looks each label up, so that a repetition takes no slots. For the missing
+// importer is one call of ImportKeys. It looks labels up while it finds any, so that a repetition takes few slots. For the other
 // keys it reserves slots in batches, and then makes one creation per key, with the key's difference to its slot.
 type importer struct {
 	client  *Client
 	options ImportOptions
 	// calls has one element per running lookup or creation.
 	calls chan struct{}
+	// hasOnlyNewKeys is true from a batch whose lookups found nothing until a creation finds a key. It only saves lookups.
+	hasOnlyNewKeys atomic.Bool
 	// progressTime is that of the last result, or of the start.
 	progressTime atomic.Pointer[time.Time]
 }
@@ -82,9 +85,12 @@ func (m *importer) importBatch(ctx context.Context, imports []*Import) ([]Import
 	for i := range tasks {
 		tasks[i] = importTask{imports[i], &results[i]}
 	}
-	for len(tasks) > 0 {
-		if err := m.runCalls(ctx, len(tasks), func(ctx context.Context, i int) error { return m.findKey(ctx, tasks[i]) }); err != nil {
-			return nil, err
+	for isFirstRound := true; len(tasks) > 0; isFirstRound = false {
+		if !isFirstRound || !m.hasOnlyNewKeys.Load() {
+			if err := m.runCalls(ctx, len(tasks), func(ctx context.Context, i int) error { return m.findKey(ctx, tasks[i]) }); err != nil {
+				return nil, err
+			}
+			m.hasOnlyNewKeys.Store(!slices.ContainsFunc(tasks, importTask.isDone))
 		}
 		if err := m.createKeys(ctx, slices.DeleteFunc(slices.Clone(tasks), importTask.isDone)); err != nil {
 			return nil, err
@@ -109,11 +115,10 @@ func (m *importer) runCalls(ctx context.Context, count int, call func(ctx contex
 
 // waitForRetry returns err, unless a result has arrived within the stall timeout.
 func (m *importer) waitForRetry(ctx context.Context, err error, delay time.Duration) error {
-	if time.Since(*m.progressTime.Load()) > m.options.StallTimeout {
+	if stallTime := time.Since(*m.progressTime.Load()); stallTime > m.options.StallTimeout {
 		return err
-	}
-	if m.options.OnRetry != nil {
-		m.options.OnRetry(err)
+	} else if stallTime > time.Second && m.options.OnStall != nil {
+		m.options.OnStall(err)
 	}
 	return wait.Sleep(ctx, delay)
 }
@@ -220,6 +225,9 @@ func (m *importer) createKey(ctx context.Context, task importTask, group uint16,
 	key, err := m.fetchKey(ctx, task, request)
 	switch code := apierror.GetCode(err); {
 	case err == nil:
+		if id, _ := keyid.Parse(key.ID); id.Shard != mask.Shard || uint32(id.Slot) != mask.Slot {
+			m.hasOnlyNewKeys.Store(false)
+		}
 		m.setResult(task, ImportResult{Key: key})
 	case code.IsRetryable() || code == apierror.Conflict || code == apierror.KeyDeleted || code == apierror.KeyDisabled:
 		return m.waitForRetry(ctx, err, 0)

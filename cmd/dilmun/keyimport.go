@@ -46,7 +46,7 @@ func (c *keyImportCommand) Run(ctx context.Context, app *application, sdk *clien
 	importedCount, refusedCount := 0, 0
 	_, err = sdk.ImportKeys(ctx, file.imports, client.ImportOptions{
 		StallTimeout: c.Wait,
-		OnRetry: func(err error) {
+		OnStall: func(err error) {
 			notices.Do(func() { fmt.Fprintln(os.Stderr, "dilmun: retrying after", err) })
 		},
 		OnProgress: func(firstIndex int, results []client.ImportResult) {
