@@ -93,7 +93,9 @@ func (a *Agent) decodeRequest(ctx context.Context, operation auth.Operation, mes
 // GetIdentity implements dilmunv1connect.AgentServiceHandler.
 func (a *Agent) GetIdentity(context.Context, *dilmunv1.GetIdentityRequest) (*dilmunv1.GetIdentityResponse, error) {
 	current := a.client.topology.Load()
-	return &dilmunv1.GetIdentityResponse{ClusterId: current.ClusterID, CredentialId: a.client.credentialID, GroupCount: uint32(len(current.Groups))}, nil
+	return &dilmunv1.GetIdentityResponse{
+		ClusterId: current.ClusterID, CredentialId: a.client.credentialID, GroupCount: uint32(len(current.Groups)), Namespace: a.client.getNamespace(),
+	}, nil
 }
 
 // BuildStatement implements dilmunv1connect.AgentServiceHandler.

@@ -48,6 +48,6 @@ func decodeImport(input *dilmunv1.ImportInput) (*Import, error) {
 	scheme, _ := ParseScheme(input.GetScheme()) // ParseImport reports an unknown one, and does not quote it.
 	return ParseImport(ImportInput{
 		Scheme: scheme, PrivateKey: input.GetPrivateKey(), Path: input.GetPath(), Passphrase: input.GetPassphrase(), ChainCode: input.GetChainCode(),
-		Label: input.GetLabel(), Owner: input.GetOwner(), OwnerType: OwnerType(input.GetOwnerType()),
+		Label: input.GetLabel(), Namespace: input.GetNamespace(), Owner: input.GetOwner(), OwnerType: OwnerType(input.GetOwnerType()),
 	})
 }

@@ -31,8 +31,16 @@ func (a *Agent) prepareCreation(request *auth.Request) error {
 	if request.Label != "" && request.RequestID == "" {
 		request.RequestID = auth.GeneratedIDPrefix + rand.Text()
 	}
-	request.BatchSize = min(request.Count, auth.MaxCreateCount)
+	request.BatchSize, request.Namespace = min(request.Count, auth.MaxCreateCount), cmp.Or(request.Namespace, a.client.getNamespace())
 	return nil
+}
+
+// getClient returns the client for the namespace in a message, which may be empty.
+func (a *Agent) getClient(namespace string) *Client {
+	if namespace == "" {
+		return a.client
+	}
+	return a.client.WithNamespace(namespace)
 }
 
 // setUnknownOutcome gives an outcome to each error of a change.
@@ -49,7 +57,7 @@ func encodeKeys(keys ...Key) []*dilmunv1.Key {
 	for i, key := range keys {
 		messages[i] = &dilmunv1.Key{
 			KeyId: key.ID, Scheme: key.Scheme.String(), PublicKey: key.PublicKey, HasOddY: apiwire.HasOddY(key.Scheme, key.root.PublicKey),
-			Epoch: key.Epoch, State: string(key.State), Owner: key.Owner, OwnerType: string(key.OwnerType), IsImported: key.IsImported,
+			Epoch: key.Epoch, State: string(key.State), Owner: key.Owner, OwnerType: string(key.OwnerType), IsImported: key.IsImported, Namespace: key.Namespace,
 			UnhealedNodes: encodeNodes(key.UnhealedNodes), UnhealedRunningNodes: encodeNodes(key.UnhealedRunningNodes),
 		}
 		if key.IsConfirmed {
@@ -72,7 +80,7 @@ func (a *Agent) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequ
 		return nil, setUnknownOutcome(err)
 	}
 	if request.FindOnly {
-		key, err := a.client.FindKey(ctx, request.Scheme, request.Label)
+		key, err := a.getClient(request.Namespace).FindKey(ctx, request.Scheme, request.Label)
 		if err != nil {
 			return nil, err
 		}
@@ -90,7 +98,7 @@ func (a *Agent) CreateKeys(ctx context.Context, message *dilmunv1.CreateKeysRequ
 			return nil
 		}
 	}
-	keys, err := a.client.createKeys(ctx, request.Scheme, int(request.Count), options, addOwnerSignatures)
+	keys, err := a.getClient(request.Namespace).createKeys(ctx, request.Scheme, int(request.Count), options, addOwnerSignatures)
 	if err != nil {
 		return nil, setUnknownOutcome(err)
 	}
@@ -109,7 +117,7 @@ func (a *Agent) FindKey(ctx context.Context, message *dilmunv1.FindKeyRequest) (
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 	}
-	key, err := a.client.FindKey(ctx, scheme, message.GetLabel())
+	key, err := a.getClient(message.GetNamespace()).FindKey(ctx, scheme, message.GetLabel())
 	if err != nil {
 		return nil, err
 	}

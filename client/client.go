@@ -78,6 +78,8 @@ type Client struct {
 	onlyNode *int
 	// spentTime is the part of Options.Timeout that the earlier steps of a call have used.
 	spentTime time.Duration
+	// namespace is that of WithNamespace, or nil.
+	namespace *string
 }
 
 // session is the state that a Client shares with the results of WithNode.
@@ -138,11 +140,27 @@ func (c *Client) Close() {
 // failover. The node forwards those for another group. Its keys are that node's
 // own records, which no other member confirms. It is meant for diagnosis and
 // tests, and shares its connections with c.
-func (c *Client) WithNode(node int) *Client { return &Client{session: c.session, onlyNode: &node} }
+func (c *Client) WithNode(node int) *Client {
+	return &Client{session: c.session, onlyNode: &node, namespace: c.namespace}
+}
+
+// WithNamespace returns a client that creates, imports, finds and lists keys in one namespace. It shares its connections with c. Without
+// it, those are in the credential's only namespace, or else in "default", and a list has all that the credential covers.
+func (c *Client) WithNamespace(name string) *Client {
+	return &Client{session: c.session, onlyNode: c.onlyNode, namespace: &name}
+}
+
+// getNamespace returns the namespace of a request that names none. An empty name in WithNamespace gives an invalid one, and not another's keys.
+func (c *Client) getNamespace() string {
+	if c.namespace != nil {
+		return cmp.Or(*c.namespace, " ")
+	}
+	return c.topology.Load().FindCredential(c.credentialID).GetOnlyNamespace()
+}
 
 // deductTime returns the client for the remaining steps of a call whose current step began at start.
 func (c *Client) deductTime(start time.Time) *Client {
-	return &Client{session: c.session, onlyNode: c.onlyNode, spentTime: c.spentTime + time.Since(start)}
+	return &Client{session: c.session, onlyNode: c.onlyNode, namespace: c.namespace, spentTime: c.spentTime + time.Since(start)}
 }
 
 // getTimeout returns what remains of Options.Timeout. It is positive, because zero selects a default.

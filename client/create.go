@@ -39,7 +39,7 @@ type CreateOptions struct {
 	// RequestID names the keys for good: a repetition with the same credential
 	// returns the same keys, or CodeConflict if its scheme, count or owner differs.
 	RequestID string
-	// Label, such as a user ID, names one key of the scheme for good, whatever the credential:
+	// Label, such as a user ID, names one key of the scheme and namespace for good, whatever the credential:
 	// FindKey and a repetition return that key. A repetition with another owner gets CodeConflict.
 	// If RequestID names a key already, that key gets the label. Once the key is deleted, a repetition gets CodeKeyDeleted.
 	Label string
@@ -87,7 +87,7 @@ func (c *Client) CreateKey(ctx context.Context, scheme Scheme, options CreateOpt
 // FindKey returns the confirmed record of the key that was created with a label, or CodeKeyNotFound. It needs the role read.
 func (c *Client) FindKey(ctx context.Context, scheme Scheme, label string) (*Key, error) {
 	lookup := &creation{client: c}
-	keys, err := lookup.fetchBatch(ctx, auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1, BatchSize: 1, Label: label, FindOnly: true}, false)
+	keys, err := lookup.fetchBatch(ctx, auth.Request{Operation: auth.CreateKey, Scheme: scheme, Count: 1, BatchSize: 1, Label: label, Namespace: c.getNamespace(), FindOnly: true}, false)
 	if err != nil {
 		// A node may report the outcome of a change, but a lookup makes none.
 		if !apierror.IsRejected(err) {
@@ -120,7 +120,7 @@ func (c *Client) createKeys(ctx context.Context, scheme Scheme, count int, optio
 	groupCount := c.GetGroupCount()
 	creation := &creation{client: c, addOwnerSignatures: addOwnerSignatures, firstHome: mathrand.N(groupCount), template: auth.Request{
 		Operation: auth.CreateKey, Scheme: scheme, Count: uint32(count), Owner: slices.Clone(options.Owner), OwnerType: options.OwnerType, RequestID: options.RequestID,
-		Label: options.Label,
+		Label: options.Label, Namespace: c.getNamespace(),
 	}}
 	if options.Group != nil {
 		if err := c.checkGroup(ctx, *options.Group); err != nil {

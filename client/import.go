@@ -25,6 +25,8 @@ type ImportInput struct {
 	ChainCode []byte
 	// Label is required. It names the key as in CreateOptions, and makes a repetition safe.
 	Label string
+	// Namespace replaces that of the Client.
+	Namespace string
 	// Owner and OwnerType are as in CreateOptions. No owner signs an import.
 	Owner     []byte
 	OwnerType OwnerType
@@ -32,11 +34,11 @@ type ImportInput struct {
 
 // Import is a valid ImportInput. It holds the private key until Erase.
 type Import struct {
-	secret    *walletsecret.Secret
-	scheme    Scheme
-	label     string
-	owner     auth.Owner
-	ownerType OwnerType
+	secret           *walletsecret.Secret
+	scheme           Scheme
+	label, namespace string
+	owner            auth.Owner
+	ownerType        OwnerType
 }
 
 // ParseImport checks an input and derives its key, without the network. No error quotes a private key.
@@ -45,8 +47,8 @@ func ParseImport(input ImportInput) (*Import, error) {
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 	}
-	parsed := &Import{secret: secret, scheme: input.Scheme, label: input.Label, owner: slices.Clone(input.Owner), ownerType: input.OwnerType}
-	lookup := parsed.buildRequest()
+	parsed := &Import{secret: secret, scheme: input.Scheme, label: input.Label, namespace: input.Namespace, owner: slices.Clone(input.Owner), ownerType: input.OwnerType}
+	lookup := parsed.buildRequest("")
 	lookup.RequestID, lookup.FindOnly = auth.GeneratedIDPrefix, true
 	switch {
 	case input.Label == input.PrivateKey:
@@ -67,10 +69,10 @@ func ParseImport(input ImportInput) (*Import, error) {
 func (i *Import) Erase() { i.secret.Scalar.Erase() }
 
 // buildRequest returns the fields that the lookup and the creation share.
-func (i *Import) buildRequest() auth.Request {
+func (i *Import) buildRequest(defaultNamespace string) auth.Request {
 	return auth.Request{
 		Operation: auth.CreateKey, Scheme: i.scheme, Count: 1, BatchSize: 1, Label: i.label, Owner: i.owner, OwnerType: i.ownerType,
-		Import: &auth.Import{PublicKey: i.secret.PublicKey, ChainCode: i.secret.ChainCode},
+		Namespace: cmp.Or(i.namespace, defaultNamespace), Import: &auth.Import{PublicKey: i.secret.PublicKey, ChainCode: i.secret.ChainCode},
 	}
 }
 

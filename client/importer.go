@@ -30,8 +30,9 @@ const (
 // importer is one call of ImportKeys. It looks labels up while it finds any, so that a repetition takes few slots. For the other
 // keys it reserves slots in batches, and then makes one creation per key, with the key's difference to its slot.
 type importer struct {
-	client  *Client
-	options ImportOptions
+	client    *Client
+	options   ImportOptions
+	namespace string
 	// calls has one element per running lookup or creation.
 	calls chan struct{}
 	// hasOnlyNewKeys is true from a batch whose lookups found nothing until a creation finds a key. It only saves lookups.
@@ -49,7 +50,7 @@ type importTask struct {
 func (t importTask) isDone() bool { return t.result.Key != nil || t.result.Err != nil }
 
 func newImporter(c *Client, options ImportOptions) *importer {
-	m := &importer{client: c, options: options, calls: make(chan struct{}, importCallsPerGroup*c.GetGroupCount())}
+	m := &importer{client: c, options: options, namespace: c.getNamespace(), calls: make(chan struct{}, importCallsPerGroup*c.GetGroupCount())}
 	m.progressTime.Store(new(time.Now()))
 	return m
 }
@@ -148,7 +149,7 @@ func (m *importer) setResult(task importTask, result ImportResult) {
 
 // findKey sets the task's result, unless its label is unused.
 func (m *importer) findKey(ctx context.Context, task importTask) error {
-	request := task.buildRequest()
+	request := task.buildRequest(m.namespace)
 	request.FindOnly = true
 	key, err := m.fetchKey(ctx, task, request)
 	switch code := apierror.GetCode(err); {
@@ -172,7 +173,7 @@ func (m *importer) createKeys(ctx context.Context, tasks []importTask) error {
 	}
 	parts, current := map[destination][]importTask{}, m.client.topology.Load()
 	for _, task := range tasks {
-		name := new(task.buildRequest()).HashID()
+		name := new(task.buildRequest(m.namespace)).HashID()
 		to := destination{name.SelectGroup(name.GetHomeGroup(current.Topology), current.CountHomeGroups(), len(current.Groups)), task.scheme.GetCurve()}
 		parts[to] = append(parts[to], task)
 	}
@@ -217,7 +218,7 @@ func (m *importer) reserveMasks(ctx context.Context, preferred uint16, scheme Sc
 
 // createKey leaves the task without a result if the slot's reservation has ended, or another creation has taken the label. It erases mask.
 func (m *importer) createKey(ctx context.Context, task importTask, group uint16, mask *importshare.Mask) error {
-	request := task.buildRequest()
+	request := task.buildRequest(m.namespace)
 	request.Group, request.HasGroup, request.CredentialID, request.RequestID = group, true, m.client.credentialID, auth.GeneratedIDPrefix+rand.Text()
 	request.Import.Shard, request.Import.Slot = mask.Shard, mask.Slot
 	request.Import.Tweak = new(mask.Secret.Subtract(&task.secret.Scalar, &mask.Secret).Encode())[:]

@@ -71,6 +71,8 @@ type Key struct {
 	OwnerType OwnerType
 	// Recovery is nil unless a recovery is pending.
 	Recovery *Recovery
+	// Namespace is empty for the namespace "default".
+	Namespace string
 	// IsImported reports that the key comes from ImportKeys, and so has existed whole.
 	IsImported bool
 	// UnhealedNodes is set only by RefreshKey. It lists the nodes that took no part with new keys, so that an earlier copy
@@ -112,7 +114,7 @@ func decodeKeys(group uint16, messages []*dilmunv1.Key) ([]Key, error) {
 			ID: message.GetKeyId(), Scheme: id.Scheme, PublicKey: id.Scheme.FormatPublicKey(compressed),
 			Epoch: message.GetEpoch(), State: KeyState(message.GetState()), Owner: message.GetOwner(), OwnerType: auth.Owner(message.GetOwner()).GetType(),
 			UnhealedNodes: decodeNodes(group, message.GetUnhealedNodes()), UnhealedRunningNodes: decodeNodes(group, message.GetUnhealedRunningNodes()),
-			IsImported: message.GetIsImported(), sessionGeneration: message.GetSessionGeneration(),
+			Namespace: message.GetNamespace(), IsImported: message.GetIsImported(), sessionGeneration: message.GetSessionGeneration(),
 			root: walletkey.Root{Scheme: id.Scheme, PublicKey: compressed, ChainCode: message.GetChainCode()},
 		}
 		if len(message.GetPendingOwner()) > 0 {

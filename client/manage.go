@@ -134,7 +134,8 @@ func (c *Client) ListKeys(ctx context.Context, options ListOptions) (*KeyPage, e
 			page.NextPageToken = strconv.Itoa(group)
 			break
 		}
-		groupPage, err := groupClient.listGroupKeys(ctx, &auth.Request{Operation: auth.ListKeys, Group: uint16(group), KeyID: after, Count: uint32(pageSize - len(page.Keys))})
+		request := &auth.Request{Operation: auth.ListKeys, Group: uint16(group), KeyID: after, Count: uint32(pageSize - len(page.Keys)), Namespace: c.getNamespace()}
+		groupPage, err := groupClient.listGroupKeys(ctx, request)
 		if err != nil {
 			return nil, err
 		}

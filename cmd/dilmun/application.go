@@ -129,7 +129,7 @@ func (b *hexBytes) UnmarshalText(text []byte) error {
 // remedies complement the service's messages with the commands that help.
 var remedies = map[client.Code]string{
 	client.CodeUnauthenticated:  "Check credential_id and credential_key_file in the profile against `dilmun credential list`.",
-	client.CodePermissionDenied: "`dilmun credential list` shows the roles. A key with an owner needs --owner-key.",
+	client.CodePermissionDenied: "`dilmun credential list` shows the roles and namespaces. A key with an owner needs --owner-key.",
 	client.CodeKeyNotFound:      "Check that the profile is of the cluster that created the key; `dilmun key list` shows its keys.",
 	client.CodeKeyDisabled:      "`dilmun key enable` enables it, after `dilmun key cancel-deletion` if a deletion is pending.",
 	client.CodeNoCapacity:       "Generating spare keys needs all 7 members of a group; `dilmun status` shows which are missing.",

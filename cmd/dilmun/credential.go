@@ -23,13 +23,17 @@ type credentialCommand struct {
 type credentialAddCommand struct {
 	ID              string        `arg:"" help:"A name for the credential."`
 	Roles           []string      `name:"role" required:"" placeholder:"ROLE" help:"Roles, separated by commas: create, sign, read, operate, import, monitor."`
+	Namespaces      []string      `name:"namespace" placeholder:"N" help:"Limit the credential to these namespaces, separated by commas. Without any, it covers all keys."`
 	RateLimit       int           `placeholder:"N" help:"Requests per second that each node accepts. The default is unlimited."`
 	OutputDirectory string        `name:"out" required:"" type:"path" placeholder:"DIR" help:"A new directory for the client's profile and key."`
 	PublicKey       publicKeyFlag `placeholder:"HEX|FILE" help:"Authorize this Ed25519 key, and make none. The client adds its private key to the directory as credential.key."`
 }
 
 func (c *credentialAddCommand) Run(ctx context.Context, session *operatorSession) error {
-	credential := topology.Credential{ID: c.ID, Roles: []topology.Role{}, RateLimit: c.RateLimit}
+	credential := topology.Credential{ID: c.ID, Roles: []topology.Role{}, Namespaces: c.Namespaces, RateLimit: c.RateLimit}
+	if c.Namespaces != nil && len(c.Namespaces) == 0 {
+		return errors.New("--namespace is empty; give it a value, or omit it")
+	}
 	for _, name := range c.Roles {
 		credential.AddRole(topology.Role(strings.ToLower(strings.TrimSpace(name))))
 	}
@@ -143,7 +147,7 @@ func (credentialListCommand) Run(ctx context.Context, app *application, sdk *cli
 		if credential.RateLimit > 0 {
 			limit = fmt.Sprintf("%d requests/s per node", credential.RateLimit)
 		}
-		if err := app.printResult(credential, "%-16s %x  %v  %s", credential.ID, credential.PublicKey[:], credential.Roles, limit); err != nil {
+		if err := app.printResult(credential, "%-16s %x  %v  %s  %s", credential.ID, credential.PublicKey[:], credential.Roles, limit, credential.DescribeScope()); err != nil {
 			return err
 		}
 	}

@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	importFieldNames = []string{"scheme", "private_key", "label", "path", "passphrase", "chain_code", "owner", "owner_type"}
+	importFieldNames = []string{"scheme", "private_key", "label", "namespace", "path", "passphrase", "chain_code", "owner", "owner_type"}
 	// fieldNamePattern matches the unknown names that an error may quote. A secret is longer.
 	fieldNamePattern = regexp.MustCompile(`^[A-Za-z_ -]{1,24}$`)
 )
@@ -46,8 +46,8 @@ func (f *importFile) eraseKeys() {
 }
 
 type importName struct {
-	scheme client.Scheme
-	label  string
+	scheme           client.Scheme
+	label, namespace string
 }
 
 type importLine struct {
@@ -131,15 +131,17 @@ func parseImportLine(text []byte) (importName, *client.Import, error) {
 	if chainCode.UnmarshalText([]byte(fields["chain_code"])) != nil || owner.UnmarshalText([]byte(fields["owner"])) != nil {
 		return importName{}, nil, errors.New("chain_code or owner is not an even number of hex digits")
 	}
-	// An export that has lost a user's owner must not give a key that signs without one.
-	if _, hasOwner := fields["owner"]; hasOwner && len(owner) == 0 {
-		return importName{}, nil, errors.New("owner is empty or null; give it a value, or omit it")
+	// An export that has lost one of these must not give a key that others can use.
+	for _, name := range []string{"owner", "namespace"} {
+		if value, isGiven := fields[name]; isGiven && (value == "" || name == "owner" && len(owner) == 0) {
+			return importName{}, nil, fmt.Errorf("%s is empty or null; give it a value, or omit it", name)
+		}
 	}
 	parsed, err := client.ParseImport(client.ImportInput{
 		Scheme: scheme.scheme, PrivateKey: fields["private_key"], Path: fields["path"], Passphrase: fields["passphrase"], ChainCode: chainCode,
-		Label: fields["label"], Owner: owner, OwnerType: client.OwnerType(strings.ToLower(fields["owner_type"])),
+		Label: fields["label"], Namespace: fields["namespace"], Owner: owner, OwnerType: client.OwnerType(strings.ToLower(fields["owner_type"])),
 	})
-	return importName{scheme.scheme, fields["label"]}, parsed, err
+	return importName{scheme.scheme, fields["label"], fields["namespace"]}, parsed, err
 }
 
 // decodeImportFields returns null as the empty text, and the array of a private key or the integer of a label as it is written.

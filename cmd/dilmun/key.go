@@ -48,6 +48,7 @@ type keyCreateCommand struct {
 	Label     string `placeholder:"TEXT" help:"A permanent name for one key, such as a user ID, by which any credential finds it."`
 	RequestID string `placeholder:"ID" help:"Makes the command idempotent: a repetition prints the same keys in the same order. With --label, it labels the key that it names."`
 	Group     *int   `placeholder:"G" help:"Put all keys into this group."`
+	namespaceFlag
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
@@ -60,7 +61,7 @@ func (c *keyCreateCommand) Run(ctx context.Context, app *application, sdk *clien
 	bar := app.newProgressBar(max(c.Count, 1), "creating keys")
 	createdCount := 0
 	var sorter batchSorter
-	_, err = sdk.CreateKeys(ctx, c.Scheme.scheme, c.Count, client.CreateOptions{
+	_, err = c.selectNamespace(sdk).CreateKeys(ctx, c.Scheme.scheme, c.Count, client.CreateOptions{
 		RequestID: c.RequestID, Label: c.Label, Group: c.Group, DiscardKeys: true,
 		Owner: owner, OwnerType: ownerType, OwnerSigners: c.listSigners(),
 		OnProgress: func(firstIndex int, keys []client.Key) {
@@ -115,10 +116,11 @@ func (c *keyOperationCommand) Run(ctx context.Context, app *application, sdk *cl
 type keyFindCommand struct {
 	Scheme schemeFlag `required:"" placeholder:"S" help:"ed25519, bip340 or ecdsa-secp256k1."`
 	Label  string     `required:"" placeholder:"TEXT" help:"The label that the key was created with."`
+	namespaceFlag
 }
 
 func (c *keyFindCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
-	key, err := sdk.FindKey(ctx, c.Scheme.scheme, c.Label)
+	key, err := c.selectNamespace(sdk).FindKey(ctx, c.Scheme.scheme, c.Label)
 	if err != nil {
 		return err
 	}
@@ -138,11 +140,12 @@ func (c *keyDeleteCommand) Run(ctx context.Context, app *application, sdk *clien
 type keyListCommand struct {
 	PageSize  int    `placeholder:"N" help:"Print one page of at most N keys, and then the token of the next. The default is to print all keys."`
 	PageToken string `placeholder:"T" help:"Continue after the page that printed this token."`
+	namespaceFlag
 }
 
 func (c *keyListCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	for token := c.PageToken; ; {
-		page, err := sdk.ListKeys(ctx, client.ListOptions{PageToken: token, PageSize: c.PageSize})
+		page, err := c.selectNamespace(sdk).ListKeys(ctx, client.ListOptions{PageToken: token, PageSize: c.PageSize})
 		if err != nil {
 			return err
 		}

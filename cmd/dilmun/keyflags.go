@@ -62,3 +62,14 @@ func (f *privateKeyFlag) UnmarshalText(text []byte) (err error) {
 type ownerKeyFlags struct {
 	OwnerKey privateKeyFlag `placeholder:"FILE|passkey:FILE" help:"Private key of a current owner of the key, in PEM."`
 }
+
+type namespaceFlag struct {
+	Namespace string `placeholder:"N" help:"The keys' namespace. A credential with one namespace uses that by default."`
+}
+
+func (f namespaceFlag) selectNamespace(sdk *client.Client) *client.Client {
+	if f.Namespace == "" {
+		return sdk
+	}
+	return sdk.WithNamespace(f.Namespace)
+}

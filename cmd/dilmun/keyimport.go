@@ -17,8 +17,9 @@ import (
 const retryNoticeInterval = 5 * time.Second
 
 type keyImportCommand struct {
-	File string        `required:"" placeholder:"FILE|-" help:"JSON Lines with scheme, private_key and label, and optionally path, passphrase, chain_code, owner and owner_type."`
+	File string        `required:"" placeholder:"FILE|-" help:"JSON Lines with scheme, private_key and label, and optionally namespace, path, passphrase, chain_code, owner and owner_type."`
 	Wait time.Duration `default:"1m" help:"Stop if no key is imported for so long. An import needs a group whose 7 members all run."`
+	namespaceFlag
 }
 
 func (c *keyImportCommand) readFile() (*importFile, error) {
@@ -44,7 +45,7 @@ func (c *keyImportCommand) Run(ctx context.Context, app *application, sdk *clien
 	bar := app.newProgressBar(len(file.imports), "importing keys")
 	notices := rate.Sometimes{Interval: retryNoticeInterval}
 	importedCount, refusedCount := 0, 0
-	_, err = sdk.ImportKeys(ctx, file.imports, client.ImportOptions{
+	_, err = c.selectNamespace(sdk).ImportKeys(ctx, file.imports, client.ImportOptions{
 		StallTimeout: c.Wait,
 		OnStall: func(err error) {
 			notices.Do(func() { fmt.Fprintln(os.Stderr, "dilmun: retrying after", err) })

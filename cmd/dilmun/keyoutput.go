@@ -24,6 +24,7 @@ type keyResult struct {
 	Owner     hexBytes         `json:"owner,omitempty"`
 	OwnerType client.OwnerType `json:"owner_type,omitempty"`
 	ownerSetResult
+	Namespace     string           `json:"namespace,omitempty"`
 	IsImported    bool             `json:"imported,omitempty"`
 	UnhealedNodes []int            `json:"unhealed_nodes,omitempty"`
 	Addresses     client.Addresses `json:"addresses"`
@@ -79,7 +80,7 @@ func (r keyResult) listOwnerFields() (fields []field) {
 
 func newKeyResult(key *client.Key) (result keyResult, err error) {
 	result = keyResult{KeyID: key.ID, Scheme: key.Scheme.String(), PublicKey: key.PublicKey, Epoch: key.Epoch, State: key.State, Owner: key.Owner, OwnerType: key.OwnerType}
-	result.UnhealedNodes, result.IsImported = key.UnhealedNodes, key.IsImported
+	result.UnhealedNodes, result.IsImported, result.Namespace = key.UnhealedNodes, key.IsImported, key.Namespace
 	if !key.DeleteAt.IsZero() {
 		result.DeleteAt = key.DeleteAt.UTC().Format(time.RFC3339)
 	}
@@ -124,7 +125,7 @@ func (a *application) printKey(key *client.Key, err error) error {
 	}
 	fields := []field{
 		{"key ID", result.KeyID}, {"scheme", result.Scheme}, {"public key", result.PublicKey.String()}, {"epoch", strconv.FormatUint(result.Epoch, 10)},
-		{"state", string(result.State)}, {"delete at", result.DeleteAt},
+		{"state", string(result.State)}, {"delete at", result.DeleteAt}, {"namespace", result.Namespace},
 	}
 	if key.IsImported {
 		fields = append(fields, field{"origin", "imported"})

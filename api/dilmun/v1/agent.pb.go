@@ -62,7 +62,9 @@ type GetIdentityResponse struct {
 	ClusterId    string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	CredentialId string                 `protobuf:"bytes,2,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	// The number of groups in the newest topology that the agent knows.
-	GroupCount    uint32 `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	GroupCount uint32 `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	// The namespace of a creation or lookup that names none; empty unless the credential has exactly one.
+	Namespace     string `protobuf:"bytes,4,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *GetIdentityResponse) GetGroupCount() uint32 {
 		return x.GroupCount
 	}
 	return 0
+}
+
+func (x *GetIdentityResponse) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
 }
 
 type BuildStatementRequest struct {
@@ -339,6 +348,7 @@ type FindKeyRequest struct {
 	Label  string                 `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
 	// As in GetKeyRequest.
 	BitcoinPrefix string `protobuf:"bytes,3,opt,name=bitcoin_prefix,json=bitcoinPrefix,proto3" json:"bitcoin_prefix,omitempty"`
+	Namespace     string `protobuf:"bytes,4,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +400,13 @@ func (x *FindKeyRequest) GetLabel() string {
 func (x *FindKeyRequest) GetBitcoinPrefix() string {
 	if x != nil {
 		return x.BitcoinPrefix
+	}
+	return ""
+}
+
+func (x *FindKeyRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
 	}
 	return ""
 }
@@ -503,6 +520,7 @@ type ImportInput struct {
 	ChainCode     []byte                 `protobuf:"bytes,6,opt,name=chain_code,json=chainCode,proto3" json:"chain_code,omitempty"`
 	Owner         []byte                 `protobuf:"bytes,7,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	OwnerType     string                 `protobuf:"bytes,8,opt,name=owner_type,json=ownerType,proto3" json:"owner_type,omitempty"`
+	Namespace     string                 `protobuf:"bytes,9,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +607,13 @@ func (x *ImportInput) GetOwner() []byte {
 func (x *ImportInput) GetOwnerType() string {
 	if x != nil {
 		return x.OwnerType
+	}
+	return ""
+}
+
+func (x *ImportInput) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
 	}
 	return ""
 }
@@ -828,13 +853,14 @@ var File_dilmun_v1_agent_proto protoreflect.FileDescriptor
 const file_dilmun_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x15dilmun/v1/agent.proto\x12\tdilmun.v1\x1a\x14dilmun/v1/keys.proto\"\x14\n" +
-	"\x12GetIdentityRequest\"z\n" +
+	"\x12GetIdentityRequest\"\x98\x01\n" +
 	"\x13GetIdentityResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
 	"\rcredential_id\x18\x02 \x01(\tR\fcredentialId\x12\x1f\n" +
 	"\vgroup_count\x18\x03 \x01(\rR\n" +
-	"groupCount\"\xef\x03\n" +
+	"groupCount\x12\x1c\n" +
+	"\tnamespace\x18\x04 \x01(\tR\tnamespace\"\xef\x03\n" +
 	"\x15BuildStatementRequest\x12,\n" +
 	"\x04sign\x18\x01 \x01(\v2\x16.dilmun.v1.SignRequestH\x00R\x04sign\x12J\n" +
 	"\x11schedule_deletion\x18\x02 \x01(\v2\x1b.dilmun.v1.UpdateKeyRequestH\x00R\x10scheduleDeletion\x12:\n" +
@@ -847,16 +873,17 @@ const file_dilmun_v1_agent_proto_rawDesc = "" +
 	"\arequest\"v\n" +
 	"\x16BuildStatementResponse\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\tR\tstatement\x12>\n" +
-	"\rauthorization\x18\x02 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\"e\n" +
+	"\rauthorization\x18\x02 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\"\x83\x01\n" +
 	"\x0eFindKeyRequest\x12\x16\n" +
 	"\x06scheme\x18\x01 \x01(\tR\x06scheme\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12%\n" +
-	"\x0ebitcoin_prefix\x18\x03 \x01(\tR\rbitcoinPrefix\"V\n" +
+	"\x0ebitcoin_prefix\x18\x03 \x01(\tR\rbitcoinPrefix\x12\x1c\n" +
+	"\tnamespace\x18\x04 \x01(\tR\tnamespace\"V\n" +
 	"\x0fReadKeyResponse\x12 \n" +
 	"\x03key\x18\x01 \x01(\v2\x0e.dilmun.v1.KeyR\x03key\x12!\n" +
 	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"C\n" +
 	"\x11ImportKeysRequest\x12.\n" +
-	"\x06inputs\x18\x01 \x03(\v2\x16.dilmun.v1.ImportInputR\x06inputs\"\xf3\x01\n" +
+	"\x06inputs\x18\x01 \x03(\v2\x16.dilmun.v1.ImportInputR\x06inputs\"\x91\x02\n" +
 	"\vImportInput\x12\x16\n" +
 	"\x06scheme\x18\x01 \x01(\tR\x06scheme\x12\x1f\n" +
 	"\vprivate_key\x18\x02 \x01(\tR\n" +
@@ -870,7 +897,8 @@ const file_dilmun_v1_agent_proto_rawDesc = "" +
 	"chain_code\x18\x06 \x01(\fR\tchainCode\x12\x19\n" +
 	"\x05owner\x18\a \x01(\fH\x00R\x05owner\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"owner_type\x18\b \x01(\tR\townerTypeB\b\n" +
+	"owner_type\x18\b \x01(\tR\townerType\x12\x1c\n" +
+	"\tnamespace\x18\t \x01(\tR\tnamespaceB\b\n" +
 	"\x06_owner\"G\n" +
 	"\x12ImportKeysResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.dilmun.v1.ImportResultR\aresults\"\x83\x01\n" +

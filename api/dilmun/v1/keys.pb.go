@@ -234,8 +234,10 @@ type Key struct {
 	IsImported bool `protobuf:"varint,15,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
 	// The value that a session certificate must have; empty until the key's sessions first end. No attestation covers it.
 	SessionGeneration []byte `protobuf:"bytes,16,opt,name=session_generation,json=sessionGeneration,proto3" json:"session_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Empty for the namespace "default". No attestation covers it.
+	Namespace     string `protobuf:"bytes,17,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Key) Reset() {
@@ -380,6 +382,13 @@ func (x *Key) GetSessionGeneration() []byte {
 	return nil
 }
 
+func (x *Key) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
 // Attestation is a member's signature of the keys in a response or of a rejection, bound to the request.
 type Attestation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -470,7 +479,9 @@ type CreateKeysRequest struct {
 	// Returns the key with the label, or "key_not_found", and creates none. It needs the role "read", and not "create".
 	FindOnly bool `protobuf:"varint,21,opt,name=find_only,json=findOnly,proto3" json:"find_only,omitempty"`
 	// Adopts an existing key under label. It needs the role "import", and no other.
-	Imported      *Import `protobuf:"bytes,22,opt,name=imported,proto3" json:"imported,omitempty"`
+	Imported *Import `protobuf:"bytes,22,opt,name=imported,proto3" json:"imported,omitempty"`
+	// The namespace of the keys and of the label. Empty means "default".
+	Namespace     string `protobuf:"bytes,23,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +612,13 @@ func (x *CreateKeysRequest) GetImported() *Import {
 		return x.Imported
 	}
 	return nil
+}
+
+func (x *CreateKeysRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
 }
 
 // Import is the second step of an import, after ImportService.ReserveImport. With find_only it has only
@@ -894,7 +912,9 @@ type ListKeysRequest struct {
 	KeyId string `protobuf:"bytes,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	Group uint32 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	// The page size: at most 1,024, which 0 also selects.
-	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// Empty selects all namespaces of the credential.
+	Namespace     string `protobuf:"bytes,5,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +975,13 @@ func (x *ListKeysRequest) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *ListKeysRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
 }
 
 type ListKeysResponse struct {
@@ -1505,7 +1532,7 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x128\n" +
 	"\vattestation\x18\x04 \x01(\v2\x16.dilmun.v1.AttestationR\vattestation\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\x87\x04\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\xa5\x04\n" +
 	"\x03Key\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\tR\x06scheme\x12\x1d\n" +
@@ -1528,11 +1555,12 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\x16unhealed_running_nodes\x18\x0e \x03(\rR\x14unhealedRunningNodes\x12\x1f\n" +
 	"\vis_imported\x18\x0f \x01(\bR\n" +
 	"isImported\x12-\n" +
-	"\x12session_generation\x18\x10 \x01(\fR\x11sessionGeneration\"f\n" +
+	"\x12session_generation\x18\x10 \x01(\fR\x11sessionGeneration\x12\x1c\n" +
+	"\tnamespace\x18\x11 \x01(\tR\tnamespace\"f\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x83\x04\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa1\x04\n" +
 	"\x11CreateKeysRequest\x12>\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x16\n" +
@@ -1552,7 +1580,8 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\x11known_group_count\x18\v \x01(\rR\x0fknownGroupCount\x12\x14\n" +
 	"\x05label\x18\x14 \x01(\tR\x05label\x12\x1b\n" +
 	"\tfind_only\x18\x15 \x01(\bR\bfindOnly\x12-\n" +
-	"\bimported\x18\x16 \x01(\v2\x11.dilmun.v1.ImportR\bimportedB\b\n" +
+	"\bimported\x18\x16 \x01(\v2\x11.dilmun.v1.ImportR\bimported\x12\x1c\n" +
+	"\tnamespace\x18\x17 \x01(\tR\tnamespaceB\b\n" +
 	"\x06_groupB\r\n" +
 	"\v_home_group\"\x9c\x01\n" +
 	"\x06Import\x12\x1d\n" +
@@ -1579,12 +1608,13 @@ const file_dilmun_v1_keys_proto_rawDesc = "" +
 	"\x04xpub\x18\x04 \x01(\tR\x04xpub\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x94\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x01\n" +
 	"\x0fListKeysRequest\x12>\n" +
 	"\rauthorization\x18\x01 \x01(\v2\x18.dilmun.v1.AuthorizationR\rauthorization\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05group\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"Q\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\x1c\n" +
+	"\tnamespace\x18\x05 \x01(\tR\tnamespace\"Q\n" +
 	"\x10ListKeysResponse\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.dilmun.v1.KeyR\x04keys\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xcd\x01\n" +

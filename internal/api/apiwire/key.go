@@ -65,7 +65,7 @@ func DigestKeys(statement []byte, keys []*dilmunv1.Key) [32]byte {
 func DigestUnattested(keys []*dilmunv1.Key) [32]byte {
 	rows := make([][]any, len(keys))
 	for i, key := range keys {
-		rows[i] = []any{key.GetIsImported(), key.GetSessionGeneration()}
+		rows[i] = []any{key.GetIsImported(), key.GetSessionGeneration(), key.GetNamespace()}
 	}
 	return codec.ComputeDigest("unattested-fields", rows)
 }

@@ -57,7 +57,7 @@ func DecodeUnsignedRequest(operation auth.Operation, message AuthorizedMessage) 
 	case *dilmunv1.CreateKeysRequest:
 		group, scheme, request.Count, request.AllowRedirect, request.Owner = m.GetGroup(), m.Scheme, m.Count, m.AllowRedirect, m.Owner
 		request.OwnerType, request.BatchSize, request.BatchIndex = auth.OwnerType(m.OwnerType), m.BatchSize, m.BatchIndex
-		request.Label, request.FindOnly = m.Label, m.FindOnly
+		request.Label, request.FindOnly, request.Namespace = m.Label, m.FindOnly, m.Namespace
 		request.HasGroup, request.KnownGroupCount = m.Group != nil, uint16(min(m.KnownGroupCount, math.MaxUint16))
 		if i := m.Imported; i != nil {
 			request.Import = &auth.Import{PublicKey: i.PublicKey, ChainCode: i.ChainCode, Shard: i.Shard, Slot: i.Slot, Tweak: i.Tweak, Proof: i.Proof}
@@ -71,7 +71,7 @@ func DecodeUnsignedRequest(operation auth.Operation, message AuthorizedMessage) 
 	case *dilmunv1.GetKeyRequest:
 		keyID = m.KeyId
 	case *dilmunv1.ListKeysRequest:
-		keyID, group, request.Count = m.KeyId, m.Group, m.Count
+		keyID, group, request.Count, request.Namespace = m.KeyId, m.Group, m.Count, m.Namespace
 	case *dilmunv1.DrainRequest:
 		request.Node = new(m.GetNode())
 	case *dilmunv1.SignRequest:
@@ -131,7 +131,7 @@ func EncodeCreateKeys(r *auth.Request) *dilmunv1.CreateKeysRequest {
 	message := &dilmunv1.CreateKeysRequest{
 		Authorization: EncodeAuthorization(r), Scheme: r.Scheme.String(), Count: r.Count, AllowRedirect: r.AllowRedirect,
 		Owner: r.Owner, OwnerType: string(r.OwnerType), BatchSize: r.BatchSize, BatchIndex: r.BatchIndex, KnownGroupCount: uint32(r.KnownGroupCount),
-		Label: r.Label, FindOnly: r.FindOnly,
+		Label: r.Label, FindOnly: r.FindOnly, Namespace: r.Namespace,
 	}
 	if r.HasGroup || r.Group != 0 {
 		message.Group = new(uint32(r.Group))
@@ -153,7 +153,7 @@ func SendGetKey(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *aut
 // SendListKeys sends a ListKeys request to one node.
 func SendListKeys(ctx context.Context, to dilmunv1connect.KeyServiceClient, r *auth.Request) (*dilmunv1.ListKeysResponse, error) {
 	return to.ListKeys(ctx, &dilmunv1.ListKeysRequest{
-		Authorization: EncodeAuthorization(r), KeyId: formatKeyID(r.KeyID), Group: uint32(r.Group), Count: r.Count,
+		Authorization: EncodeAuthorization(r), KeyId: formatKeyID(r.KeyID), Group: uint32(r.Group), Count: r.Count, Namespace: r.Namespace,
 	})
 }
 

@@ -24,7 +24,7 @@ func EncodeKeys(keys ...keyring.Key) []*dilmunv1.Key {
 			KeyId: key.ID.String(), Scheme: scheme.String(), PublicKey: scheme.FormatPublicKey(key.PublicKey),
 			Epoch: key.Epoch, State: stateNames[key.State], DeleteAtMs: key.DeleteAtMS, Owner: key.Owner,
 			OwnerType: string(auth.Owner(key.Owner).GetType()), HasOddY: apiwire.HasOddY(scheme, key.PublicKey), IsImported: key.IsImported(),
-			SessionGeneration: key.GetSessionGeneration(),
+			SessionGeneration: key.GetSessionGeneration(), Namespace: key.Namespace,
 		}
 		if key.Recovery != nil {
 			messages[i].PendingOwner, messages[i].RecoverAtMs = key.Recovery.Owner, key.Recovery.RecoverAtMS

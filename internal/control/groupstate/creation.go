@@ -51,14 +51,14 @@ func computePlacementKey(idHash auth.IDHash, homeGroup *uint16, batchIndex uint3
 }
 
 func digestParameters(request *auth.Request) [16]byte {
-	digest := codec.ComputeDigest("creation-parameters", request.Scheme, request.Count, string(request.Owner))
+	digest := codec.ComputeDigest("creation-parameters", request.AppendNamespace(request.Scheme, request.Count, string(request.Owner))...)
 	return [16]byte(digest[:])
 }
 
 // digestCreation covers the name of a batch and all that gives authority over its keys. It omits
 // the entry's index and time, with which a leader could choose among public keys.
 func digestCreation(request *auth.Request) [32]byte {
-	parts := []any{getPlacementKey(request, request.GetRoute().BatchIndex, finalStep), request.Scheme, string(request.Owner)}
+	parts := request.AppendNamespace(getPlacementKey(request, request.GetRoute().BatchIndex, finalStep), request.Scheme, string(request.Owner))
 	if imported := request.Import; imported != nil {
 		parts = append(parts, imported.PublicKey, imported.ChainCode)
 	}
@@ -84,7 +84,7 @@ func (s *State) locateRecordedStep(name *auth.Request, batchIndex, step uint32) 
 }
 
 func newParametersConflict(request *auth.Request) *apierror.Error {
-	return apierror.New(apierror.Conflict, "%s was used with another scheme, count or owner", request.DescribeID())
+	return apierror.New(apierror.Conflict, "%s was used with another scheme, count or owner, or in another namespace", request.DescribeID())
 }
 
 func (p *Placement) newBatchSizeConflict(request *auth.Request) *apierror.Error {
@@ -143,7 +143,7 @@ func (s *State) prepareSlots(request *auth.Request, remaining int, outcome *Outc
 			first := uint16(shard.Slots.Len())
 			shard.AssignmentIndex = s.Index
 			outcome.Slots = append(outcome.Slots, SlotRange{Shard: number, FirstSlot: first, Count: uint16(count)})
-			shard.Slots = shard.Slots.Append(keyring.Slot{Scheme: request.Scheme, Owner: request.Owner}, count)
+			shard.Slots = shard.Slots.Append(keyring.Slot{Scheme: request.Scheme, Owner: request.Owner, Namespace: request.GetNamespace()}, count)
 			shard.Bindings = append(shard.Bindings, keyring.Binding{Digest: digestCreation(request), FirstIndex: first, FirstSlot: first, Count: uint16(count)})
 			if shard.countFreeSlots() == 0 {
 				// The copies have no spare capacity.

@@ -22,6 +22,9 @@ func (s *State) prepareKeyOperation(request *auth.Request, outcome *Outcome) (fu
 	if err != nil {
 		return nil, apierror.New(apierror.KeyNotFound, "no key has the ID %s", id)
 	}
+	if err := request.CheckNamespace(s.topology, key.Namespace); err != nil {
+		return nil, err
+	}
 	if key.State == keyring.KeyDeleted {
 		return nil, apierror.New(apierror.KeyDeleted, "key %s is deleted", id)
 	}

@@ -134,7 +134,7 @@ func (s *State) planRestore(item *RestoreItem) *restorePlan {
 // findRecordLoss returns why the group's record at index cannot serve the clients of source, or 0.
 func (s *State) findRecordLoss(source *BranchRecord, index int) recovery.Difference {
 	switch present := s.Shards[source.Shard].Slots.Get(index); {
-	case present.Scheme != source.Record.Scheme:
+	case present.Scheme != source.Record.Scheme, present.Namespace != source.Record.Namespace:
 		return recovery.IsReassigned
 	case present.State == keyring.KeyDeleted && source.Record.State != keyring.KeyDeleted && !isPendingDeletion(source.Record):
 		return recovery.IsDeleted

@@ -241,9 +241,9 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 			if decision.Err != nil {
 				pending.reply.Err = decision.Err
 			}
-		case pending.request.CheckRole(view.Topology) != nil:
+		case pending.checkAccess(view, decision.Outcome) != nil:
 			// The request has taken effect, but its credential may no longer see the keys.
-			pending.reply = Reply{Err: pending.request.CheckRole(view.Topology)}
+			pending.reply = Reply{Err: pending.checkAccess(view, decision.Outcome)}
 			return true
 		case !pending.buildReply(view, decision):
 			return false
@@ -255,6 +255,15 @@ func (pending *pendingRequest) advanceReply(view *View) bool {
 	}
 	// One corrupt acknowledger and 3 members that lack the change could sign against it.
 	return pending.replyBy != 0 && (!pending.isRestriction() || acknowledgers == view.Intact || view.Now >= pending.replyBy)
+}
+
+// checkAccess checks the credential's present roles and namespaces. All keys of an outcome have one namespace.
+func (pending *pendingRequest) checkAccess(view *View, outcome *groupstate.Outcome) error {
+	if err := pending.request.CheckRole(view.Topology); err != nil || len(outcome.Slots) == 0 {
+		return err
+	}
+	first := outcome.Slots[0]
+	return pending.request.CheckNamespace(view.Topology, view.State.Shards[first.Shard].Slots.Get(int(first.FirstSlot)).Namespace)
 }
 
 // checkUndecided returns the reason for which the log will not decide the request, or nil.

@@ -25,14 +25,16 @@ type IDHash [16]byte
 func (r *Request) HashID() IDHash {
 	digest := codec.ComputeDigest("request-key", r.CredentialID, r.RequestID)
 	if r.Label != "" {
-		digest = codec.ComputeDigest("label", r.Scheme.String(), r.Label)
+		digest = codec.ComputeDigest("label", r.AppendNamespace(r.Scheme.String(), r.Label)...)
 	}
 	return IDHash(digest[:])
 }
 
 // DescribeID names what HashID hashes, for an error message.
 func (r *Request) DescribeID() string {
-	if r.Label != "" {
+	if namespace := r.GetNamespace(); r.Label != "" && namespace != "" {
+		return fmt.Sprintf("label %q in namespace %q", r.Label, namespace)
+	} else if r.Label != "" {
 		return fmt.Sprintf("label %q", r.Label)
 	}
 	return fmt.Sprintf("request ID %q", r.RequestID)
@@ -100,6 +102,7 @@ func (r *Request) CountBatchKeys(batchIndex, batchSize uint32) int {
 // BuildFormat1Batch returns the body with which a client of log format 1 asked a group for a batch of r.
 func (r *Request) BuildFormat1Batch(batchIndex uint32, group uint16, count int) *Request {
 	batch := &Request{Operation: CreateKey, Group: group, Scheme: r.Scheme, Count: uint32(count), Owner: r.Owner, CredentialID: r.CredentialID, RequestID: r.RequestID}
+	batch.Namespace = r.GetNamespace() // That format had only the default one, so no other matches.
 	if batchIndex > 0 {
 		batch.RequestID = fmt.Sprintf("%s#%d", r.RequestID, batchIndex)
 	}

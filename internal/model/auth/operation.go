@@ -56,6 +56,7 @@ const (
 	fieldImport
 	fieldRecipient
 	fieldMinShard
+	fieldNamespace
 )
 
 type operationRule struct {
@@ -66,9 +67,9 @@ type operationRule struct {
 
 // SetOwner also needs the current owner, or the operate role if there is none; see package ownership.
 var operationRules = [...]operationRule{
-	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner | fieldOwnerType | fieldBatchSize | fieldBatchIndex | fieldHomeGroup | fieldLabel | fieldFindOnly | fieldImport},
+	CreateKey:        {"create_keys", topology.RoleCreate, fieldScheme | fieldCount, fieldGroup | fieldAllowRedirect | fieldOwner | fieldOwnerType | fieldBatchSize | fieldBatchIndex | fieldHomeGroup | fieldLabel | fieldFindOnly | fieldImport | fieldNamespace},
 	GetKey:           {"get_key", topology.RoleRead, fieldKeyID, 0},
-	ListKeys:         {"list_keys", topology.RoleRead, 0, fieldKeyID | fieldGroup | fieldCount},
+	ListKeys:         {"list_keys", topology.RoleRead, 0, fieldKeyID | fieldGroup | fieldCount | fieldNamespace},
 	Sign:             {"sign", topology.RoleSign, fieldKeyID, fieldMessage | fieldTaproot | fieldMerkleRoot | fieldPath},
 	RefreshKey:       {"refresh_key", topology.RoleOperate, fieldKeyID, 0},
 	DisableKey:       {"disable_key", topology.RoleOperate, fieldKeyID, 0},

@@ -82,6 +82,8 @@ type Request struct {
 	// Recipient is the HPKE key to which the members encrypt their shares of the slots that ReserveImport takes, in a shard from MinShard on.
 	Recipient []byte `cbor:"241,keyasint,omitempty"`
 	MinShard  uint32 `cbor:"242,keyasint,omitempty"`
+	// Namespace is that of a creation, or the only one that ListKeys returns. See also GetNamespace.
+	Namespace string `cbor:"243,keyasint,omitempty"`
 	// Node is the node of LeaseDrain and CancelDrain. It has no encoding, so a log of any format finds those requests invalid.
 	Node *uint32 `cbor:"-"`
 	// Route, StepOptions, HasGroup and KnownGroupCount are not signed. They affect where new keys go, never which keys an ID names.
@@ -109,7 +111,7 @@ func (r *Request) GetGroup() uint16 {
 // fieldNames is indexed by bit position in a fieldSet.
 var fieldNames = [...]string{
 	"key_id", "group", "scheme", "count", "allow_redirect", "owner", "deletion_delay_ms", "message", "taproot", "merkle_root", "path", "owner_type",
-	"batch_size", "batch_index", "home_group", "label", "find_only", "remove_recovery_owner", "node", "import", "recipient", "min_shard",
+	"batch_size", "batch_index", "home_group", "label", "find_only", "remove_recovery_owner", "node", "import", "recipient", "min_shard", "namespace",
 }
 
 func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(s))] }
@@ -120,7 +122,7 @@ func (r *Request) getPresentFields() fieldSet {
 		!r.KeyID.IsZero(), r.Group != 0, r.Scheme != 0, r.Count != 0, r.AllowRedirect, len(r.Owner) > 0,
 		r.DeletionDelayMS != 0, len(r.Message) > 0, r.Taproot, len(r.MerkleRoot) > 0, len(r.Path) > 0, r.OwnerType != "",
 		r.BatchSize != 0, r.BatchIndex != 0, r.HomeGroup != nil, r.Label != "", r.FindOnly, r.RemoveRecoveryOwner, r.Node != nil,
-		r.Import != nil, len(r.Recipient) > 0, r.MinShard != 0,
+		r.Import != nil, len(r.Recipient) > 0, r.MinShard != 0, r.Namespace != "",
 	} {
 		if isPresent {
 			present |= 1 << position
@@ -170,11 +172,11 @@ func (r *Request) ValidateBody() error {
 	}
 	switch r.Operation {
 	case CreateKey:
-		return cmp.Or(r.validateBatches(), r.validateOwner(), r.validateImport())
+		return cmp.Or(r.validateBatches(), r.validateOwner(), r.validateImport(), r.validateNamespace())
 	case ReserveImport:
 		return r.validateReservation()
 	case ListKeys:
-		return r.validateList()
+		return cmp.Or(r.validateList(), r.validateNamespace())
 	case Sign:
 		return r.validateSign()
 	case ScheduleDeletion:

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
@@ -73,6 +74,9 @@ func (r *Request) appendBody(body []byte) []byte {
 	}
 	if r.Label != "" {
 		body = appendText(body, "label", r.Label)
+	}
+	if r.Namespace != "" {
+		body = appendText(body, "namespace", r.Namespace)
 	}
 	if r.FindOnly {
 		body = appendText(body, "find_only", "true")
@@ -172,19 +176,19 @@ func (r *Request) verifySignature(t *topology.Topology) error {
 	return nil
 }
 
-// CheckRole checks that the credential of a valid request has the role for its operation.
+// CheckRole checks that the credential of a valid request has the role for its operation, and any namespace that it names.
 func (r *Request) CheckRole(t *topology.Topology) error {
 	credential, err := r.FindCredential(t)
 	if err != nil {
 		return err
 	}
-	switch {
-	case r.Import != nil:
-		return checkRole(credential, ReserveImport)
-	case r.FindOnly:
-		return checkRole(credential, GetKey)
+	operation := r.Operation
+	if r.Import != nil {
+		operation = ReserveImport
+	} else if r.FindOnly {
+		operation = GetKey
 	}
-	return checkRole(credential, r.Operation)
+	return cmp.Or(checkRole(credential, operation), r.checkScope(credential))
 }
 
 // FindCredential returns the request's credential, which for an operation on a node may be the topology's status key.

@@ -15,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // ShareSize is the length of an encoded share.
@@ -97,8 +98,13 @@ func (r *Ring) FindKey(id keyid.ID) (Key, error) {
 }
 
 // ListKeys returns up to limit keys in order of shard and Key.Index, starting at the given position.
-func (r *Ring) ListKeys(firstShard uint32, firstIndex, limit int) []Key {
+// If namespaces are given, it returns only their keys.
+func (r *Ring) ListKeys(firstShard uint32, firstIndex, limit int, namespaces ...string) []Key {
 	var keys []Key
+	isListed := map[string]bool{}
+	for _, name := range namespaces {
+		isListed[name], isListed[""] = true, isListed[""] || name == topology.DefaultNamespace
+	}
 	for number := firstShard; len(keys) < limit; number, firstIndex = number+1, 0 {
 		r.mutex.RLock()
 		shard, shardCount := r.keys[number], r.shardCount
@@ -107,7 +113,9 @@ func (r *Ring) ListKeys(firstShard uint32, firstIndex, limit int) []Key {
 			break
 		}
 		for index := firstIndex; shard != nil && index < shard.Slots.Len() && len(keys) < limit; index++ {
-			keys = append(keys, shard.GetKey(index))
+			if len(namespaces) == 0 || shard.Slots.IsInNamespaces(index, isListed) {
+				keys = append(keys, shard.GetKey(index))
+			}
 		}
 	}
 	return keys

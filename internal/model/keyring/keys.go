@@ -64,7 +64,9 @@ type Key struct {
 	Owner      []byte
 	State      KeyState
 	DeleteAtMS int64
-	Import     Import
+	// Namespace is empty for the default one.
+	Namespace string
+	Import    Import
 	// Recovery is nil unless one is pending.
 	Recovery *Recovery
 	// Epoch is the epoch of the key's shard in this member's certified log.
@@ -105,7 +107,7 @@ func (s *ShardKeys) getRecord(index int) Key {
 	slot, digest := s.Bindings.LocateRecord(index)
 	return Key{
 		ID: keyid.ID{Slot: uint16(slot), Scheme: record.Scheme}, Index: index, Owner: record.Owner, State: record.State, DeleteAtMS: record.DeleteAtMS,
-		Recovery: s.Recoveries[index], Epoch: s.Epoch, Import: record.Import, sessionAnchors: [2]SessionAnchor{s.SessionAnchor, record.SessionAnchor},
+		Recovery: s.Recoveries[index], Epoch: s.Epoch, Namespace: record.Namespace, Import: record.Import, sessionAnchors: [2]SessionAnchor{s.SessionAnchor, record.SessionAnchor},
 		chainSeed: s.ChainSeed, creationDigest: digest, generatedKey: s.PublicKeys[slot*size : (slot+1)*size : (slot+1)*size],
 	}
 }

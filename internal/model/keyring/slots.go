@@ -20,6 +20,8 @@ type Slot struct {
 	DeleteAtMS int64 `cbor:"3,keyasint,omitempty"`
 	// Owner is the encoding of auth.Owner; empty if the key has none.
 	Owner []byte `cbor:"4,keyasint,omitempty"`
+	// Namespace is empty for the default one. It never changes.
+	Namespace string `cbor:"242,keyasint,omitempty"`
 	// Import is set for each record of a shard for imports, and for no other.
 	Import Import `cbor:"240,keyasint,omitzero"`
 	// SessionAnchor is the log's hash at the last entry that ended the key's sessions, or zero.
@@ -39,9 +41,9 @@ type Import struct {
 
 // Slots is an immutable list of a shard's records. It keeps them in their stored encoding, which has no pointer for the garbage collector to follow:
 //
-//	Scheme (1 byte) | State (1 byte) | size of extras (uvarint) | size of Owner (uvarint) | extras | Owner
+//	Scheme (1 byte) | State (1 byte) | size of extras (uvarint) | size of Owner (uvarint) | extras | Owner | size of Namespace (uvarint) | Namespace
 //
-// extras is the CBOR of the other fields, or empty if all are zero. The zero value is an empty list.
+// The last two are present only if State has namespaceFlag. extras is the CBOR of the other fields, or empty if all are zero. The zero value is an empty list.
 type Slots struct {
 	data    []byte
 	offsets []uint32
@@ -50,6 +52,8 @@ type Slots struct {
 	// schemeMask has the bit of each record's scheme.
 	schemeMask uint64
 }
+
+const namespaceFlag = 0x80
 
 // NewSlots returns the list of slots.
 func NewSlots(slots ...Slot) (s Slots) {
@@ -61,23 +65,40 @@ func NewSlots(slots ...Slot) (s Slots) {
 
 func encodeSlot(slot Slot) []byte {
 	others := slot
-	others.Scheme, others.State, others.Owner = 0, 0, nil
+	others.Scheme, others.State, others.Owner, others.Namespace = 0, 0, nil, ""
 	extras := codec.Marshal(&others)
 	if isEmptyMap := len(extras) == 1; isEmptyMap {
 		extras = nil
 	}
 	header := binary.AppendUvarint([]byte{byte(slot.Scheme), byte(slot.State)}, uint64(len(extras)))
-	return slices.Concat(binary.AppendUvarint(header, uint64(len(slot.Owner))), extras, slot.Owner)
+	var namespace []byte
+	if slot.Namespace != "" {
+		header[1] |= namespaceFlag
+		namespace = append(binary.AppendUvarint(nil, uint64(len(slot.Namespace))), slot.Namespace...)
+	}
+	return slices.Concat(binary.AppendUvarint(header, uint64(len(slot.Owner))), extras, slot.Owner, namespace)
 }
 
 var errTruncatedSlot = errors.New("the record is truncated")
 
-// decodeSlot returns the first record of data, and its size. Owner is a part of data.
-func decodeSlot(data []byte) (slot Slot, size int, err error) {
+// splitSlot returns the parts of the first record of data, and its size. That is 0 if the record is truncated.
+func splitSlot(data []byte) (header, extras, owner, namespace []byte, size int) {
 	reader := codec.NewReader(data)
 	header, extrasSize, ownerSize := reader.ReadBytes(2), reader.ReadUvarint(), reader.ReadUvarint()
-	extras, owner := reader.ReadBytes(extrasSize), reader.ReadBytes(ownerSize)
-	if reader.HasFailed() {
+	extras, owner = reader.ReadBytes(extrasSize), reader.ReadBytes(ownerSize)
+	if !reader.HasFailed() && header[1]&namespaceFlag != 0 {
+		namespace = reader.ReadBytes(reader.ReadUvarint())
+	}
+	if !reader.HasFailed() {
+		size = len(data) - reader.Len()
+	}
+	return header, extras, owner, namespace, size
+}
+
+// decodeSlot returns the first record of data, and its size. Owner is a part of data.
+func decodeSlot(data []byte) (slot Slot, size int, err error) {
+	header, extras, owner, namespace, size := splitSlot(data)
+	if size == 0 {
 		return slot, 0, errTruncatedSlot
 	}
 	if len(extras) > 0 {
@@ -85,8 +106,8 @@ func decodeSlot(data []byte) (slot Slot, size int, err error) {
 		err = codec.Unmarshal(extras, &others)
 		slot = others
 	}
-	slot.Scheme, slot.State, slot.Owner = keyid.Scheme(header[0]), KeyState(header[1]), owner
-	return slot, len(data) - reader.Len(), err
+	slot.Scheme, slot.State, slot.Owner, slot.Namespace = keyid.Scheme(header[0]), KeyState(header[1]&^namespaceFlag), owner, string(namespace)
+	return slot, size, err
 }
 
 // Len returns the number of records.
@@ -99,6 +120,12 @@ func (s Slots) GetSize() int { return len(s.data) + 4*len(s.offsets) }
 func (s Slots) Get(index int) Slot {
 	slot, _, _ := decodeSlot(s.data[s.offsets[index]:]) // Append has encoded it, or UnmarshalBinary has decoded it.
 	return slot
+}
+
+// IsInNamespaces reports whether the record at index is in one of namespaces. It decodes nothing else, because a list may pass over millions.
+func (s Slots) IsInNamespaces(index int, namespaces map[string]bool) bool {
+	_, _, _, namespace, _ := splitSlot(s.data[s.offsets[index]:])
+	return namespaces[string(namespace)]
 }
 
 // All yields each record with its index.
@@ -125,7 +152,7 @@ func (s Slots) IsIdentical(other Slots) bool {
 
 // indexRecord registers the next record, which starts at offset.
 func (s *Slots) indexRecord(offset int) {
-	if KeyState(s.data[offset+1]) == KeyPendingDeletion {
+	if KeyState(s.data[offset+1]&^namespaceFlag) == KeyPendingDeletion {
 		s.pendingDeletions = append(s.pendingDeletions, len(s.offsets))
 	}
 	s.offsets, s.schemeMask = append(s.offsets, uint32(offset)), s.schemeMask|1<<s.data[offset]

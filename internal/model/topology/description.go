@@ -76,8 +76,8 @@ func (r *Review) describeDifference(difference Difference) string {
 		return describeAuthorities(next.CACertificates)
 	case section == "credentials" && difference.Old == nil && isObject(difference.New):
 		credential := next.FindCredential(rest)
-		return fmt.Sprintf("Add credential %q with the roles %v for ALL keys, and the public key %x (rate limit %d).",
-			rest, credential.ListRoles(), credential.PublicKey[:], credential.RateLimit)
+		return fmt.Sprintf("Add credential %q with the roles %v for %s, and the public key %x (rate limit %d).",
+			rest, credential.ListRoles(), credential.DescribeScope(), credential.PublicKey[:], credential.RateLimit)
 	case section == "credentials" && difference.New == nil && isObject(difference.Old):
 		return fmt.Sprintf("Revoke credential %q.", rest)
 	case difference.Field == "settings.refresh_interval_ms":

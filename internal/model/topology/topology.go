@@ -199,6 +199,8 @@ type Credential struct {
 	// IsMonitor and IsImporter stand for RoleMonitor and RoleImport. Released SDKs and the earlier log formats refuse a whole topology with another name in Roles.
 	IsMonitor  bool `json:"monitor,omitempty"`
 	IsImporter bool `json:"import,omitempty"`
+	// Namespaces limits the credential to the keys of those. Without any, it covers all. It is never modified.
+	Namespaces []string `json:"namespaces,omitempty"`
 	// RateLimit is the number of requests per second that each node accepts; 0 is unlimited.
 	RateLimit int `json:"rate_limit,omitempty"`
 	// AddedVersion is the version that added the credential. A revocation signs it, and so spares a later credential with the same ID.
@@ -308,6 +310,9 @@ func (t *Topology) Validate() error {
 			return fmt.Errorf("credential ID %q is empty or repeated", credential.ID)
 		}
 		ids[credential.ID] = true
+		if err := credential.validateNamespaces(); err != nil {
+			return err
+		}
 		if credential.RateLimit < 0 {
 			return fmt.Errorf("credential %q has the negative rate_limit %d", credential.ID, credential.RateLimit)
 		}

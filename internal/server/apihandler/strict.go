@@ -62,15 +62,15 @@ func (strictJSONCodec) Unmarshal(data []byte, message any) error {
 	return nil
 }
 
-// findEmptyName refuses a creation whose JSON has an empty name or owner, or a null label or owner. The decoded
+// findEmptyName refuses a creation whose JSON has an empty name or owner, or a null label, namespace or owner. The decoded
 // creation cannot tell those from an omitted field, and would give a key that cannot be found again, or that has no owner.
 func findEmptyName(data []byte, creation *dilmunv1.CreateKeysRequest) error {
 	var fields, authorization map[string]json.RawMessage
 	// data is a valid message, in which authorization is optional.
 	_ = json.Unmarshal(data, &fields)
 	_ = json.Unmarshal(fields["authorization"], &authorization)
-	sizes := map[string]int{"label": len(creation.GetLabel()), "owner": len(creation.GetOwner())}
-	for _, name := range []string{"label", "owner", "requestId", "request_id"} {
+	sizes := map[string]int{"label": len(creation.GetLabel()), "owner": len(creation.GetOwner()), "namespace": len(creation.GetNamespace())}
+	for _, name := range []string{"label", "owner", "namespace", "requestId", "request_id"} {
 		if fields[name] != nil && sizes[name] == 0 || string(authorization[name]) == `""` {
 			return fmt.Errorf("%s is empty; give it a value, or omit it", name)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/api/keyrecord"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
+	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
@@ -49,6 +50,30 @@ func (s *Server) attestDigest(ctx context.Context, digest [32]byte) *dilmunv1.At
 	return &dilmunv1.Attestation{Node: uint32(s.config.Node), RosterVersion: rosterVersion, Signature: signature}
 }
 
+// findCoveredKey is findKey for the key of a request, which must be in a namespace of its credential.
+func (s *Server) findCoveredKey(ctx context.Context, request *auth.Request) (keyring.Key, error) {
+	key, err := s.findKey(ctx, request.KeyID)
+	if err == nil {
+		err = request.CheckNamespace(s.config.Backend.GetTopology().Topology, key.Namespace)
+	}
+	if err != nil {
+		return keyring.Key{}, err
+	}
+	return key, nil
+}
+
+// listNamespaces returns the namespaces that a ListKeys request covers, or none for all.
+func (s *Server) listNamespaces(request *auth.Request) ([]string, error) {
+	if request.Namespace != "" {
+		return []string{request.Namespace}, nil
+	}
+	credential, err := request.FindCredential(s.config.Backend.GetTopology().Topology)
+	if err != nil {
+		return nil, err
+	}
+	return credential.Namespaces, nil
+}
+
 func (s keyService) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest) (*dilmunv1.GetKeyResponse, error) {
 	response, err := handleRequest(ctx, s.Server, auth.GetKey, message, handler[dilmunv1.GetKeyResponse]{s.serveGetKey, apiwire.SendGetKey})
 	if err != nil {
@@ -61,7 +86,7 @@ func (s keyService) GetKey(ctx context.Context, message *dilmunv1.GetKeyRequest)
 func (s *Server) serveGetKey(ctx context.Context, request *auth.Request) (*dilmunv1.GetKeyResponse, error) {
 	// A member that does not serve may have forgotten a change that it acknowledged.
 	mayAttest := s.config.Ring.IsServing()
-	key, err := s.findKey(ctx, request.KeyID)
+	key, err := s.findCoveredKey(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -100,13 +125,17 @@ func (s *Server) serveListKeys(ctx context.Context, request *auth.Request) (*dil
 	if err := s.waitForAcknowledgedKeys(ctx, request); err != nil {
 		return nil, err
 	}
+	namespaces, err := s.listNamespaces(request)
+	if err != nil {
+		return nil, err
+	}
 	firstIndex, pageSize := 0, int(cmp.Or(request.Count, auth.MaxPageSize))
 	if last, err := s.config.Ring.FindKey(request.KeyID); err == nil {
 		firstIndex = last.Index + 1
 	} else if !request.KeyID.IsZero() {
 		firstIndex = int(request.KeyID.Slot) + 1
 	}
-	keys := s.config.Ring.ListKeys(request.KeyID.Shard, firstIndex, pageSize+1)
+	keys := s.config.Ring.ListKeys(request.KeyID.Shard, firstIndex, pageSize+1, namespaces...)
 	return &dilmunv1.ListKeysResponse{Keys: keyrecord.EncodeKeys(keys[:min(len(keys), pageSize)]...), HasMore: len(keys) > pageSize}, nil
 }
 
@@ -115,7 +144,7 @@ func (s keyService) Sign(ctx context.Context, message *dilmunv1.SignRequest) (*d
 }
 
 func (s *Server) serveSign(ctx context.Context, request *auth.Request) (*dilmunv1.SignResponse, error) {
-	key, err := s.findKey(ctx, request.KeyID)
+	key, err := s.findCoveredKey(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +175,7 @@ func (s *Server) checkAddedPasskeys(ctx context.Context, request *auth.Request) 
 	if request.Owner.CheckPasskeys() == nil {
 		return nil
 	}
-	key, err := s.findKey(ctx, request.KeyID)
+	key, err := s.findCoveredKey(ctx, request)
 	// Both owners are valid.
 	current, _ := auth.Owner(key.Owner).DecodeSet()
 	next, _ := request.Owner.DecodeSet()

@@ -190,24 +190,27 @@ func (s *Session) findRefusedSigners() seat.Set {
 	return s.Signers.Without(s.owner.Seat) &^ s.owner.Ring.GetAuthorizedPeers()
 }
 
-// authorizeKey checks the expiry, the key's state and the signature of its owner or of a session key.
+// authorizeKey checks the expiry, the key's namespace and state, and the signature of its owner or of a session key.
 func (s *Signer) authorizeKey(request *auth.Request, now time.Time) (keyring.Key, error) {
 	id := request.KeyID
 	if err := request.CheckExpiry(now); err != nil {
 		return keyring.Key{}, err
 	}
 	key, err := s.Ring.FindKey(id)
-	switch groups := s.GetTopology().Groups; {
+	current := s.GetTopology()
+	switch groups, scopeErr := current.Groups, request.CheckNamespace(current, key.Namespace); {
 	case int(id.Group) < len(groups) && groups[id.Group].IsSigningHeld:
 		return key, apierror.New(apierror.KeyDisabled, "group %d was recovered from its snapshots, and signs nothing until an operator runs `dilmun fleet resume-signing`", id.Group)
 	case err != nil:
 		return key, apierror.New(apierror.KeyNotFound, "key %v does not exist; check the ID and the cluster", id)
+	case scopeErr != nil:
+		return key, scopeErr
 	case key.State == keyring.KeyDeleted:
 		return key, apierror.New(apierror.KeyDeleted, "key %v is deleted", id)
 	case key.State != keyring.KeyEnabled:
 		return key, apierror.New(apierror.KeyDisabled, "key %v is disabled or scheduled for deletion; enable it to sign", id)
 	}
-	return key, s.sessionKeys.VerifySigner(request, s.GetTopology().ClusterID, key.Owner, key.GetSessionGeneration, now)
+	return key, s.sessionKeys.VerifySigner(request, current.ClusterID, key.Owner, key.GetSessionGeneration, now)
 }
 
 func (s *Session) startProtocol(key *keyring.Key) {

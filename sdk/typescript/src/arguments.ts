@@ -121,6 +121,14 @@ const OPTION_READERS = {
     ),
   label: readOptionalString,
   merkleRoot: readOptionalBytes,
+  // An unset variable must not select the keys of another namespace.
+  namespace: (name: string, value: unknown) => {
+    checkArgument(
+      /^[a-z0-9._-]{1,64}$/.test(readString(name, value)),
+      `${name} must be 1 to 64 lower-case letters, digits, dots, hyphens and underscores`,
+    );
+    return value;
+  },
   newOwnerSigner: (name: string, value: unknown) => [value].flat().map((signer) => readFunction(name, signer)),
   owner: readOptionalBytes,
   ownerSigner: readFunction,

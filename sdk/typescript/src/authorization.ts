@@ -23,6 +23,7 @@ interface CreationFields {
   scheme?: string;
   count?: number;
   label?: string;
+  namespace?: string;
   ownerType?: string;
 }
 
@@ -106,6 +107,7 @@ export async function authorizeRequest<Fields extends Partial<RequestFields> & C
     count: fields.count,
     batch_size: fields.count && Math.min(fields.count, MAX_CREATION_BATCH_SIZE),
     label: fields.label,
+    namespace: fields.namespace,
     owner: fields.owner && hex.encode(fields.owner),
     owner_type: fields.ownerType,
     remove_recovery_owner: fields.removeRecoveryOwner,
@@ -116,7 +118,10 @@ export async function authorizeRequest<Fields extends Partial<RequestFields> & C
     path: fields.path?.join("/"),
   };
   checkArgument(!/[\r\n]/.test(clusterId + credentialId), "the agent's cluster ID or credential ID has a line break");
-  checkArgument(!/[\r\n]/.test(`${fields.label}${fields.ownerType}`), "label or ownerType has a line break");
+  checkArgument(
+    !/[\r\n]/.test(`${fields.label}${fields.namespace}${fields.ownerType}`),
+    "label, namespace or ownerType has a line break",
+  );
   const lines = Object.entries(values).map(([name, value]) => (value ? `${name}=${value}\n` : ""));
   const signAs = (name: string, signer: OwnerSigner) =>
     askSigner(channel, name, signer, `dilmun-request-v1\n${lines.join("")}`, {

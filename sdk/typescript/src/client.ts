@@ -51,7 +51,12 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
-export interface CreateOptions extends CallOptions {
+export interface NamespaceOptions extends CallOptions {
+  /** The default is the credential's only namespace, or else "default". A list has all that the credential covers. */
+  namespace?: string;
+}
+
+export interface CreateOptions extends NamespaceOptions {
   /**
    * Names the keys for good: a repetition with the same credential returns
    * the same keys, or "conflict" if its scheme, count or owner differs.
@@ -95,7 +100,7 @@ export interface SignInput extends Omit<SignOptions, "signal"> {
   message: Uint8Array;
 }
 
-export interface ListOptions extends CallOptions {
+export interface ListOptions extends NamespaceOptions {
   /** The ID of the key after which the list starts. */
   afterKeyId?: string;
   /** The number of keys per request: at most 1,024, which is also the default. */
@@ -160,10 +165,10 @@ export class DilmunClient {
   }
 
   /** Returns the confirmed record of the key that was created with a label, or fails with "key_not_found". */
-  async findKey(scheme: Scheme, label: string, options?: { signal?: AbortSignal }): Promise<Key> {
+  async findKey(scheme: Scheme, label: string, options?: NamespaceOptions): Promise<Key> {
     checkSchemeName(scheme);
-    const { signal } = readOptions(options, ["signal"]);
-    const request = { scheme, label: readOptions({ label }, ["label"]).label };
+    const { namespace, signal } = readOptions(options, ["namespace", "signal"]);
+    const request = { scheme, namespace, label: readOptions({ label }, ["label"]).label };
     const { key } = await this.#channel.callMethod(AgentService.method.findKey, request, { signal });
     return new Key(key!, true);
   }
@@ -176,6 +181,7 @@ export class DilmunClient {
     checkSchemeName(scheme);
     const fields = readOptions(options, [
       "label",
+      "namespace",
       "requestId",
       "owner",
       "ownerType",
@@ -183,7 +189,7 @@ export class DilmunClient {
       "group",
       "signal",
     ]);
-    for (const name of ["label", "requestId", "owner"] as const) {
+    for (const name of ["label", "namespace", "requestId", "owner"] as const) {
       // An unset variable would otherwise give a key that cannot be found again, or that has no owner.
       const isGiven = name in fields || (name !== "requestId" && options?.[name] === null);
       checkArgument(!isGiven || fields[name] !== undefined, `${name} is empty; omit it, or give it a value`);
@@ -197,7 +203,8 @@ export class DilmunClient {
     checkArgument(!isSigned || owner !== undefined, "newOwnerSigner needs the option owner");
     // Under another credential, the request ID would name other keys.
     const identity = requestId || isSigned ? await fetchIdentity(this.#channel, signal) : undefined;
-    const creation = { scheme, count, group, owner, ownerType, label };
+    const namespace = fields.namespace ?? identity?.namespace;
+    const creation = { scheme, count, group, owner, ownerType, label, namespace };
     const request = isSigned
       ? await authorizeRequest(this.#channel, identity!, "create_keys", creation, {
           requestId: requestId ?? `generated:${randomUUID()}`,
@@ -280,11 +287,16 @@ export class DilmunClient {
    * each page, so the keys are not confirmed. It first catches up with 3 peers, so a page needs a quorum.
    */
   async *listKeys(options?: ListOptions): AsyncGenerator<Key> {
-    let { afterKeyId, pageSize = MAX_PAGE_SIZE, signal } = readOptions(options, ["afterKeyId", "pageSize", "signal"]);
+    let {
+      afterKeyId,
+      pageSize = MAX_PAGE_SIZE,
+      namespace,
+      signal,
+    } = readOptions(options, ["afterKeyId", "namespace", "pageSize", "signal"]);
     checkRange("pageSize", pageSize, 1, MAX_PAGE_SIZE);
     let group = afterKeyId === undefined ? 0 : parseKeyId(afterKeyId).group;
     do {
-      const request = { group, keyId: afterKeyId, count: pageSize };
+      const request = { group, keyId: afterKeyId, count: pageSize, namespace };
       const { keys, hasMore } = await this.#channel.callMethod(KeyService.method.listKeys, request, { signal });
       yield* keys.map((message) => new Key(message, false));
       afterKeyId = hasMore ? keys.at(-1)?.keyId : undefined;

@@ -18,7 +18,7 @@ import type { OwnerType } from "./owner.js";
 
 /** The largest number of inputs of importKeys. */
 export const MAX_IMPORT_COUNT = 4096;
-const TEXT_FIELD_NAMES = ["scheme", "label", "path", "passphrase", "ownerType"] as const;
+const TEXT_FIELD_NAMES = ["scheme", "label", "namespace", "path", "passphrase", "ownerType"] as const;
 
 /** An existing private key, as a wallet exports it. */
 export interface ImportInput {
@@ -30,6 +30,8 @@ export interface ImportInput {
   privateKey: string | Uint8Array | readonly number[];
   /** Names the key as in createKey, and makes a repetition safe. */
   label: string;
+  /** As in createKey. */
+  namespace?: string;
   /** Selects the key of a mnemonic, which requires it, or of an xprv: "m/44'/60'/0'/0/0". */
   path?: string;
   /** That of a mnemonic, if it has one. */
@@ -50,6 +52,7 @@ function readImportInput(input: ImportInput) {
   const fields = readStrictObject("the input", input, [...TEXT_FIELD_NAMES, "privateKey", "chainCode", "owner"]);
   // An export that has lost a user's owner must not give a key that signs without one.
   checkArgument(input.owner !== null, "owner is null; omit it, or give it a value");
+  checkArgument(input.namespace !== null && input.namespace !== "", "namespace is empty; omit it, or give it a value");
   for (const name of TEXT_FIELD_NAMES) readString(name, fields[name] ?? "");
   const { privateKey, chainCode, owner } = fields;
   return {

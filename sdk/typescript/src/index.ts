@@ -11,6 +11,7 @@ export type {
   ClientOptions,
   CreateOptions,
   ListOptions,
+  NamespaceOptions,
   OwnerCallOptions,
   SetOwnerOptions,
   SignInput,

@@ -31,6 +31,8 @@ export class Key {
   readonly ownerType: OwnerType | undefined;
   /** A pending recovery: the value that owner gets, and the earliest time of that. */
   readonly recovery: { owner: Uint8Array; recoverAt: Date } | undefined;
+  /** Undefined for the namespace "default". */
+  readonly namespace: string | undefined;
   /** Whether the key comes from importKeys, and so has existed whole. */
   readonly isImported: boolean;
   /** After refreshKey: the nodes that took no part with new keys, so that an earlier copy of them still gives their shares. */
@@ -56,6 +58,7 @@ export class Key {
     this.deleteAt = message.deleteAtMs ? new Date(Number(message.deleteAtMs)) : undefined;
     this.owner = message.owner.length > 0 ? Uint8Array.from(message.owner) : undefined;
     this.ownerType = getOwnerType(message.owner);
+    this.namespace = message.namespace || undefined;
     this.isImported = message.isImported;
     this.unhealedNodes = [...message.unhealedNodes];
     this.unhealedRunningNodes = [...message.unhealedRunningNodes];

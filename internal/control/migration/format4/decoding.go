@@ -25,6 +25,7 @@ type storedRequest struct {
 	Key240      codec.RawMessage  `cbor:"240,keyasint"`
 	Key241      codec.RawMessage  `cbor:"241,keyasint"`
 	Key242      codec.RawMessage  `cbor:"242,keyasint"`
+	Key243      codec.RawMessage  `cbor:"243,keyasint"`
 }
 
 type storedStepOptions struct {

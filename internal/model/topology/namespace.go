@@ -1,0 +1,53 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+)
+
+// DefaultNamespace is the name of the namespace of a key whose creation named none. A key's record has "" for it.
+const DefaultNamespace = "default"
+
+var namespacePattern = regexp.MustCompile(`^[a-z0-9._-]{1,64}$`)
+
+// ValidateNamespace checks the name of a namespace. It does not quote it.
+func ValidateNamespace(name string) error {
+	if !namespacePattern.MatchString(name) {
+		return fmt.Errorf("namespace has %d bytes, expected 1 to 64 lower-case letters, digits, dots, hyphens and underscores", len(name))
+	}
+	return nil
+}
+
+// CoversNamespace reports whether the credential may use the keys of a namespace. "" is the default one.
+func (c *Credential) CoversNamespace(name string) bool {
+	return len(c.Namespaces) == 0 || slices.Contains(c.Namespaces, cmp.Or(name, DefaultNamespace))
+}
+
+// GetOnlyNamespace returns "" unless the credential is limited to one namespace. The credential may be nil.
+func (c *Credential) GetOnlyNamespace() string {
+	if c == nil || len(c.Namespaces) != 1 {
+		return ""
+	}
+	return c.Namespaces[0]
+}
+
+// DescribeScope names the keys that the credential covers.
+func (c *Credential) DescribeScope() string {
+	if len(c.Namespaces) == 0 {
+		return "ALL keys"
+	}
+	return fmt.Sprintf("the namespaces %v", c.Namespaces)
+}
+
+func (c *Credential) validateNamespaces() error {
+	for index, name := range c.Namespaces {
+		if err := ValidateNamespace(name); err != nil {
+			return fmt.Errorf("credential %q, %q: %w", c.ID, name, err)
+		} else if slices.Contains(c.Namespaces[:index], name) {
+			return fmt.Errorf("credential %q has the namespace %q twice", c.ID, name)
+		}
+	}
+	return nil
+}
