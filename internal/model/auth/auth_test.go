@@ -92,6 +92,7 @@ func TestEachFieldChangedAfterSigningIsRefused(t *testing.T) {
 		"Import":              {&auth.Import{PublicKey: otherBytes}},
 		"Recipient":           {otherBytes},
 		"MinShard":            {uint32(1)},
+		"Namespace":           {"treasury", "default"},
 		"Node":                {new(uint32(0)), new(uint32(1))},
 		"FindOnly":            {true},
 		"RemoveRecoveryOwner": {true},
