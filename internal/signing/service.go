@@ -47,7 +47,7 @@ func New(config Config, registerProtocols ...func(*signer.Signer)) *Service {
 	}, config.Seat, localSigner{s})
 	s.Signer = signer.New(signer.Config{
 		Seat: config.Seat, Ring: config.Ring, GetTopology: config.GetTopology, Scheduler: config.Scheduler,
-		Send: s.sendMessage, SendEncoded: s.sendEncoded, FlagSigners: s.Coordinator.FlagSigners,
+		Send: s.sendMessage, SendEncoded: s.sendEncoded, FlagSigners: s.Coordinator.FlagSigners, MeasureRoundTrip: s.Coordinator.MeasureRoundTrip,
 		OnReport: s.results.addOutcomes, Audit: config.Audit, Registerer: config.Registerer,
 	})
 	for _, registerProtocol := range registerProtocols {

@@ -19,6 +19,8 @@ const (
 	// WindowCost is the work that a signer lets all coordinators keep in flight, in Schnorr requests. It keeps a group
 	// busy across a round trip of 30 ms, and takes a group with 2 CPUs less than half a second.
 	WindowCost = 256
+	// windowRoundTrip is that round trip. Across a longer one, up to maxWindowFactor windows of ECDSA requests are in the network, and in no queue.
+	windowRoundTrip, maxWindowFactor = 30 * time.Millisecond, 4
 	// ecdsaCost is below the ratio of the CPU times, because an ECDSA request also stays in flight longer.
 	ecdsaCost = 8
 	// MemberCost covers the API call and the 4 verifications of a Schnorr request that a member coordinates.
@@ -50,6 +52,14 @@ func GetMaxCredits(scheme keyid.Scheme) int {
 
 // GetMaxMemberCredits is GetMaxCredits for a member that coordinates.
 func GetMaxMemberCredits(scheme keyid.Scheme) int { return WindowCost / Flow{Scheme: scheme}.getCost() }
+
+// GetWindowFactor returns the number of requests that one credit covers across a round trip. One window of Schnorr requests is all that a signer has nonces for.
+func GetWindowFactor(scheme keyid.Scheme, roundTrip time.Duration) float64 {
+	if scheme != keyid.ECDSA {
+		return 1
+	}
+	return min(1+roundTrip.Seconds()/windowRoundTrip.Seconds(), maxWindowFactor)
+}
 
 // Flow is the requests of one credential and scheme that one coordinator sends.
 type Flow struct {
@@ -126,6 +136,16 @@ func (l *Ledger) GrantCredits(flow Flow, demand int, now time.Time) int {
 	l.grants[flow] = grant{max(min(maxCharged, credits)-1, 0) * cost, now}
 	l.totalCost += l.grants[flow].cost
 	return credits
+}
+
+// ReleaseCredits leaves the grant of a flow that has no request in flight to the others.
+func (l *Ledger) ReleaseCredits(flow Flow) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if granted, isKnown := l.grants[flow]; isKnown {
+		l.totalCost -= granted.cost
+		l.grants[flow] = grant{0, granted.time}
+	}
 }
 
 // GetDelay returns how long a credential's request must wait, so that a credential that is served less can catch up.

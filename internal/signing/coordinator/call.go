@@ -118,6 +118,12 @@ func (s *Coordinator) CheckCapacity(request *auth.Request) error {
 	return err
 }
 
+// MeasureRoundTrip returns that of the farthest member, and probes those without a recent one.
+func (s *Coordinator) MeasureRoundTrip() (roundTrip time.Duration) {
+	s.handleEvent(policy.RoundTripQuery{Longest: &roundTrip})
+	return roundTrip
+}
+
 func (s *Coordinator) finishCallLocked(action policy.Finish) {
 	c, valid := s.calls[action.RequestID], s.attempts[action.AttemptID]
 	delete(s.calls, action.RequestID)

@@ -109,9 +109,10 @@ func (e Prepared) applyTo(m *Machine) {
 	}
 	a.startTime, a.progressTime = m.now, m.now
 	load := r.flow.queue.GetLoad()
+	demand := math.Ceil(float64(load.GetDemand()+r.flow.announcedCount) / m.getWindowFactor(a))
 	m.addAction(Start{
 		AttemptID: a.id, Epoch: a.epoch, AllowsLaterEpoch: a.allowsLaterEpoch, Deadline: r.Deadline,
-		Demand: uint16(min(load.GetDemand()+r.flow.announcedCount, math.MaxUint16)), HasShed: !m.isClient() && m.now.Sub(load.DetectionTime) < admission.RetryAfter/2,
+		Demand: uint16(min(demand, math.MaxUint16)), HasShed: !m.isClient() && m.now.Sub(load.DetectionTime) < admission.RetryAfter/2,
 	})
 }
 
@@ -160,6 +161,9 @@ func (m *Machine) handleStallReport(from seat.Index, message *wire.Message) {
 		return
 	}
 	report := stallReport{missing, message.Payload[len(message.Payload)-1], missing != 0 && message.Payload[0]&wire.FlagPeersSilent != 0}
+	if report.isSilent && a != nil && missing&^a.signers != 0 {
+		m.recordSurvey()
+	}
 	if a != nil && a.request.hasRounds() && a.signers.Has(from) && a.reports[from].round == 0 {
 		a.reports[from], a.progressTime = stallReport{report.missing, max(report.round, 1), report.isSilent}, m.now
 		a.request.addDelay(report.missing & a.signers)

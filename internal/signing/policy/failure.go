@@ -35,6 +35,8 @@ type failureTable struct {
 	lastSequence int64
 	// lastSilentTime is the latest silentTime.
 	lastSilentTime time.Time
+	// surveyTime is when all signers should have sent their latest report on members outside an attempt.
+	surveyTime time.Time
 }
 
 func (t *failureTable) addFailure(members seat.Set, minPeriod time.Duration, now time.Time) {

@@ -82,7 +82,8 @@ func (e Batch) applyTo(m *Machine) {
 	}
 }
 
-// recordPeerOverload follows 2 other members, of which one is honest. Their callers' retries would otherwise give the same backlog a new RequestTimeout here.
+// recordPeerOverload needs 2 other members, so that one corrupt member causes no refusal.
+// Their callers' retries would otherwise give the same backlog a new RequestTimeout here.
 func (f *flow) recordPeerOverload(from seat.Index, now time.Time) {
 	f.peerOverloadTimes[from] = now
 	if seat.Full.Filter(func(peer seat.Index) bool { return now.Sub(f.peerOverloadTimes[peer]) < admission.RetryAfter }).GetSize() > 1 {
@@ -107,8 +108,24 @@ func (m *Machine) recordGrant(a *attempt, signer seat.Index, granted int) {
 	if load := f.queue.GetLoad(); delay > admission.TargetDelay && min(m.now.Sub(load.DetectionTime), m.now.Sub(m.outageTime)) < 2*RequestTimeout && !a.request.hasRounds() {
 		granted = min(granted, max(1+int(time.Duration(load.RunningCount)*admission.TargetDelay/delay), granted/4))
 	}
+	// A single credit means congestion.
+	if granted > 1 {
+		granted = int(float64(granted) * m.getWindowFactor(a))
+	}
 	f.grants[signer] = cmp.Or(granted, f.grants[signer])
 	grants := f.grants
 	slices.Sort(grants[:])
 	f.queue.SetCredits(grants[seat.Count-seat.Threshold], m.now)
+}
+
+func (m *Machine) getWindowFactor(a *attempt) float64 {
+	return admission.GetWindowFactor(a.request.Key.Scheme, m.getRoundTrip(a.signers))
+}
+
+// RoundTripQuery is an Event that sets Longest, and keeps the round trips current on a member that only signs.
+type RoundTripQuery struct{ Longest *time.Duration }
+
+func (e RoundTripQuery) applyTo(m *Machine) {
+	*e.Longest = m.getRoundTrip(seat.Full)
+	m.sendProbes(seat.Full &^ m.GetSilentMembers(0))
 }

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
@@ -154,6 +155,11 @@ func (m *Machine) advanceAttempts(r *request) time.Duration {
 	case len(r.attempts) == 0:
 		reason = retry.First
 	case len(running) == 0 || delay <= 0:
+	case m.hasLinkedAlternative(r, running):
+		for _, a := range running {
+			m.endAttempt(a)
+		}
+		running = nil
 	case r.needsSearchAttempt(len(running)):
 		for _, a := range running {
 			avoided = append(avoided, a.signers)
@@ -184,6 +190,26 @@ func (m *Machine) advanceAttempts(r *request) time.Duration {
 		return m.advanceAttempts(r)
 	}
 	return m.getHedgeTime(a).Sub(m.now)
+}
+
+// recordSurvey follows a signer's report on all its peers. Once those of the other signers have arrived too, every request considers other signers.
+func (m *Machine) recordSurvey() {
+	if m.now.Sub(m.failures.surveyTime) > retry.MaxHedgeDelay {
+		m.failures.surveyTime = m.now.Add(retry.MinBackoff)
+		for _, r := range slices.Clone(m.schedule) {
+			m.wakeRequest(r, m.now.Add(min(r.wakeTime.Sub(m.now), retry.MinBackoff)))
+		}
+	}
+}
+
+// hasLinkedAlternative reports whether, by a recent survey, each running attempt needs a silent link, and the best set does not. They would only wait for their timeouts.
+func (m *Machine) hasLinkedAlternative(r *request, running []*attempt) bool {
+	if !r.hasRounds() || m.now.Before(m.failures.surveyTime) || m.now.Sub(m.failures.surveyTime) > RequestTimeout ||
+		slices.ContainsFunc(running, func(a *attempt) bool { return !m.failures.hasSilentLink(a.signers, m.now) }) {
+		return false
+	}
+	best := m.selectSigners(r, nil).signers
+	return best != 0 && !m.failures.hasSilentLink(best, m.now)
 }
 
 // superviseAttempts records misses, and ends each attempt that has timed out and has a successor. It returns the others,

@@ -90,6 +90,7 @@ func (s *Session) getFlow(coordinator uint64) admission.Flow {
 func (s *Session) updateSlots(addedCount int, runTime time.Duration) {
 	load, now := s.queue.GetLoad(), s.owner.Scheduler.Now()
 	slotCount := s.owner.slots.GrantCredits(s.getFlow(uint64(s.id.origin)), load.GetDemand()+addedCount, now)
+	slotCount = int(float64(slotCount) * admission.GetWindowFactor(s.id.scheme, s.owner.MeasureRoundTrip()))
 	if load.WaitingCount == 0 {
 		s.queue.SetCredits(slotCount, now)
 	} else if runTime > 0 {
@@ -120,7 +121,12 @@ func (s *Session) joinPeers() {
 func (s *Session) leaveQueue() {
 	s.requester.mutex.Lock()
 	delete(s.requester.sessions, s.id.attemptID)
+	isIdle := len(s.requester.sessions) == 0
 	s.requester.mutex.Unlock()
+	// The last overlap of each of 1,000 light clients would otherwise use up the window.
+	if isIdle {
+		s.owner.credits.ReleaseCredits(s.getFlow(uint64(s.requester.id)))
+	}
 	var runTime time.Duration
 	if !s.isWaiting {
 		runTime = max(s.owner.Scheduler.Now().Sub(s.receiveTime), time.Millisecond)

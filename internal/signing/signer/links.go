@@ -13,7 +13,7 @@ const probeTimeout = retry.MaxHedgeDelay
 
 // SilenceObserver is a Protocol whose precomputation depends on all members.
 type SilenceObserver interface {
-	// ObserveSilence means that a member has ignored a probe.
+	// ObserveSilence means that a member has ignored a probe, or a session for MinFailoverTimeout.
 	ObserveSilence()
 }
 
@@ -29,6 +29,15 @@ func (s *Session) scheduleLinkReport(round byte, neededPeers seat.Set) {
 	}
 	s.hasLinkReport = true
 	owner, now, peers := s.owner, s.owner.Scheduler.Now(), seat.Full.Without(s.owner.Seat)
+	observeSilence := func() {
+		if wire.HasRounds(s.id.scheme) {
+			forEachProtocol(owner, func(observer SilenceObserver) { observer.ObserveSilence() })
+		}
+	}
+	// A distant coordinator asks late, and the setups need several of its round trips.
+	if now.Sub(s.receiveTime) >= retry.MinFailoverTimeout {
+		observeSilence()
+	}
 	owner.mutex.Lock()
 	isProbeDue := now.Sub(owner.probeTime).Abs() >= probeTimeout
 	if isProbeDue {
@@ -43,9 +52,7 @@ func (s *Session) scheduleLinkReport(round byte, neededPeers seat.Set) {
 		silent := peers.Filter(func(peer seat.Index) bool { return owner.isSilentSince(peer, probeTime) })
 		// After a pause of this process, the answers may be unread.
 		if silent&neededPeers != 0 && !owner.IsClosed() && owner.Scheduler.Now().Sub(probeTime) < probeTimeout+retry.MinFailoverTimeout {
-			if wire.HasRounds(s.id.scheme) {
-				forEachProtocol(owner, func(observer SilenceObserver) { observer.ObserveSilence() })
-			}
+			observeSilence()
 			s.requester.send(&wire.Message{Kind: wire.KindStallReport, Scheme: s.id.scheme, AttemptID: s.id.attemptID, Payload: []byte{byte(silent | wire.FlagPeersSilent), round}})
 		}
 	})

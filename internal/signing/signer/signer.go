@@ -38,6 +38,8 @@ type Config struct {
 	SendEncoded func(to seat.Index, payload []byte) bool
 	// FlagSigners reports members that sent provably invalid data.
 	FlagSigners func(faultySigners seat.Set, cause string)
+	// MeasureRoundTrip returns that of the farthest member. The caller must hold no mutex.
+	MeasureRoundTrip func() time.Duration
 	// OnReport receives the unverified results of the requests that a client has coordinated.
 	OnReport func(keyid.Scheme, wire.Outcomes)
 	// Audit is called before the Signer sends its output or denies a request.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/bufferpool"
 	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
@@ -19,8 +20,10 @@ import (
 const (
 	// otBatchSize VOLEs share a message, which saves system calls, wake-ups and cache misses.
 	otBatchSize = 8
-	// maxInFlightCount responses of 15 kB bound the burst that other traffic may wait behind in the network.
-	maxInFlightCount = 3 * otBatchSize
+	// R requests the VOLEs that it uses in maxRoundTrip before it waits for a response, within these bounds. The responses
+	// have 15 kB each, and other traffic may wait behind them in the network.
+	minInFlightCount, maxInFlightCount = 3 * otBatchSize, 16 * otBatchSize
+	maxRoundTrip                       = 150 * time.Millisecond
 	// requestEchoSize is the part of a setup request, one random point, that its response repeats.
 	requestEchoSize = 32
 	sequenceSize    = 8

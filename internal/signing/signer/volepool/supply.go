@@ -27,7 +27,7 @@ const (
 	reserveWeight  = 2.0 / 3
 	maxReserveSize = 1 << 15
 	// A new batch makes R erase those beyond maxBatchCount or maxBatchAge.
-	maxBatchCount = 512
+	maxBatchCount = maxTokenCount / 2
 	maxBatchAge   = 6 * reservePeriod
 	// A batch is late after helperDelay, and the next follows a failed one after exchangeTimeout.
 	helperDelay = 250 * time.Millisecond
@@ -147,12 +147,23 @@ func (p *Pool) requestOTLocked(peer seat.Index, minGeneration uint64, missingCou
 		p.revokeWaitingLeasesLocked(peer)
 		return
 	}
-	if count := (min(missingCount, maxInFlightCount) - int(e.requestedCount-e.storedCount)) / batchSize * batchSize; count > 0 {
+	if count := (min(missingCount, p.getInFlightLimitLocked(peer)) - int(e.requestedCount-e.storedCount)) / batchSize * batchSize; count > 0 {
 		e.requestedCount += uint64(count)
 		p.submitStepLocked(e, func() ([]assisted.Message, []vole.Half, error) {
 			return e.party.(*otParty).requestVOLEs(count), nil, nil
 		}, false)
 	}
+}
+
+// getInFlightLimitLocked covers the demand of a long round trip, and twice the waiting sessions, so that the stock overtakes a burst.
+func (p *Pool) getInFlightLimitLocked(peer seat.Index) int {
+	limit := int(time.Duration(p.links[peer].demand.addEvents(0, p.getTime(), demandPeriod)) * maxRoundTrip / demandPeriod)
+	for _, lease := range p.leases {
+		if lease.isWaitingFor(peer) {
+			limit += 2
+		}
+	}
+	return min(max(limit, minInFlightCount), maxInFlightCount)
 }
 
 func (p *Pool) storeHalvesLocked(e *exchange, halves []vole.Half) {
