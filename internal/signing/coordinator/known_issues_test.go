@@ -22,7 +22,7 @@ func expectRefusals(t *testing.T, g *signingtest.Group, issue string, outcomes [
 	testenv.ExpectFailure(t, issue, func(t require.TestingT) { require.Empty(t, refusalCounts) })
 }
 
-func TestDistantMembersSignABurstAtTheStartOfAPartition(t *testing.T) {
-	g, outcomes := startBurstInPartition(t, 75*time.Millisecond, signingtest.FirstSigners, 50)
+func TestVeryDistantMembersSignAtTheStartOfAPartition(t *testing.T) {
+	g, outcomes := startBurstInPartition(t, 150*time.Millisecond, signingtest.FirstSigners, 1)
 	expectRefusals(t, g, "ECDSA is refused at the start of a partition", outcomes)
 }

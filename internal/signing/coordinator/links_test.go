@@ -33,3 +33,8 @@ func TestDistantMembersSignAtTheStartOfAPartition(t *testing.T) {
 		})
 	}
 }
+
+func TestDistantMembersSignABurstAtTheStartOfAPartition(t *testing.T) {
+	g, outcomes := startBurstInPartition(t, 75*time.Millisecond, signingtest.FirstSigners, 50)
+	requireNoRefusal(t, g, outcomes)
+}

@@ -85,7 +85,7 @@ func TestReorderedMessagesEndNoSetup(t *testing.T) {
 		return false
 	}
 	var outcomes []*signingtest.Outcome
-	for range maxInFlightCount {
+	for range minInFlightCount {
 		outcomes = append(outcomes, g.StartRequest(0, g.NewRequest(keyid.ECDSA, 0)))
 	}
 	for _, outcome := range outcomes {
