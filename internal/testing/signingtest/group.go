@@ -154,6 +154,7 @@ func StartGroup(t testing.TB, queue *EventQueue, network scheduler.Scheduler, op
 	g.Topology = &topology.Topology{ClusterID: ClusterID, Credentials: []topology.Credential{
 		{ID: CredentialID, PublicKey: roster.GetPublicKey(g.CredentialKey), Roles: topology.AllRoles},
 		{ID: "reader", PublicKey: roster.GetPublicKey(g.CredentialKey), Roles: []topology.Role{topology.RoleRead}},
+		{ID: "flood", PublicKey: roster.GetPublicKey(g.CredentialKey), Roles: topology.AllRoles},
 	}}
 	for _, scheme := range keyid.Schemes {
 		shard := &Shard{Keys: keyring.ShardKeys{Shard: uint32(scheme), Curve: scheme.GetCurve(), ChainSeed: [32]byte{byte(scheme)}}}
