@@ -20,6 +20,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [Hedging, partitions and overload](hedging.md)
 - [Admission: credits that signers grant](admission.md)
 - [One rule for refusals: the backlog](backlog-rule.md)
+- [ECDSA's windows across distance](ecdsa-windows.md)
 - [The member path](member-path.md)
 - [Recovery and key replacement with hundreds of clients](recovery-under-load.md)
 - [The CPU time of a Schnorr signature](schnorr-cost.md)

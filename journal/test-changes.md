@@ -832,3 +832,4 @@ A model that wrote none of them read the removed lines, and found no assertion c
 | "Delete the tests of the former lanes" | `field/vector_test.go` goes with its code. `lanes/lanes_test.go` compares every formula at the limb bounds, and `curve/lanes_test.go` every multiplication with the portable path. The timing test has one more subject. | As strict. A second model checked it. |
 | "Replace the tests of the deleted burst predictor" | [The backlog rule](backlog-rule.md). `TestMemberRefusesNoSmallerBurstThatArrivesSlowly`, `TestMembersRefuseNoDistributedBurst` and `TestSteadyLoadOutlastsAShortSlowdown` must pass. The table tests of the deleted rules (bursts, the start deadline, half grants, the queue's order, shedding and demand) are replaced by `queue_test.go` and `policy/deadline_test.go`, which keep the pause. The simulator's API server and `TestConnectionWithABacklogIsRefusedUntilItIsDrained` follow the read delay, now 825 ms. | No load scenario, limit or seed changed. |
 | "Change a test: cover the namespace of a request" | The list in `TestEachFieldChangedAfterSigningIsRefused` gains the new field, as the test demands. | As strict. |
+| "Change tests: require a distant burst…", "Change a test fixture: list the flooding credential" | `TestDistantMembersSignABurstAtTheStartOfAPartition` must pass, and a new expected failure has twice its round trip. The topology of `signingtest` lists the credential `flood`, which signers now look up. | Stricter; the same loads. |
