@@ -239,3 +239,18 @@ func TestSignersRefuseAlteredAssertions(t *testing.T) {
 	require.NoError(t, chromedp.Do(browser.ctx, chromedp.Navigate(servePage())))
 	requireDenial("origin", getAssertion)
 }
+
+func TestPasskeyExampleWarnsTheOwnerOfAPendingRecovery(t *testing.T) {
+	origin := startCluster(t, localcluster.Options{}).startPasskeyExample()
+	phone, otherPhone := openPasskeyBrowser(t, origin), openPasskeyBrowser(t, origin)
+	const getWarning, isReadOnly = `getElement("warning").textContent`, `String(getElement("code").readOnly)`
+	require.Contains(t, phone.pressButton("create"), "address")
+	require.Equal(t, []string{"true", "false"}, []string{phone.evaluateScript(isReadOnly), otherPhone.evaluateScript(isReadOnly)})
+	otherPhone.evaluateScript(`getElement("code").value = %q`, phone.evaluateScript(`getElement("code").value`))
+	require.Contains(t, otherPhone.pressButton("recover"), "recoverAt")
+	require.Empty(t, otherPhone.evaluateScript(getWarning))
+	require.Contains(t, phone.pressButton("sign"), "signature")
+	require.Contains(t, phone.evaluateScript(getWarning), "Cancel the recovery")
+	require.NotContains(t, phone.pressButton("cancel"), "error")
+	require.Empty(t, phone.evaluateScript(getWarning))
+}

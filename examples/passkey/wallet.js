@@ -13,7 +13,9 @@ const decodeBase64 = (text) => Uint8Array.from(atob(text), (character) => charac
 //   code:USER           a recovery code that the user has not yet written down
 
 // The new passkey replaces one with the same userHandle, so a repeated operation leaves no second one.
-async function createPasskey(name = getElement("user").value, userHandle = crypto.randomUUID()) {
+async function createPasskey(user = getElement("user").value, userHandle = crypto.randomUUID()) {
+  // The device lists passkeys by name, and may hold several of one user after a recovery.
+  const name = `${user} (${new Date().toLocaleString()})`;
   const passkey = await navigator.credentials.create({
     publicKey: {
       rp: { id: "localhost", name: "Passkey wallet" },
@@ -55,6 +57,14 @@ const buildSigners = (recoveryPrivateKey, newPasskey) => ({
   newPasskey: (statement) => signWithPasskey(statement, newPasskey),
 });
 
+// Only the owner can stop a thief of the recovery code. A real backend also notifies the owner, who may not open the page in time.
+function showPendingRecovery(user, { recoverAt, newPasskey }) {
+  const isForeign = recoverAt && newPasskey !== localStorage.getItem(`recovery:${user}`);
+  getElement("warning").textContent = isForeign
+    ? `Another passkey takes over this wallet at ${new Date(recoverAt).toLocaleString()}. If you did not start this recovery, press "Cancel the recovery".`
+    : "";
+}
+
 // Sends an operation, signs each statement that the backend asks for, and returns the result.
 async function callBackend(user, operation, fields, signers) {
   const response = await fetch(`/wallet/${operation}`, { method: "POST", body: JSON.stringify({ user, ...fields }) });
@@ -64,6 +74,7 @@ async function callBackend(user, operation, fields, signers) {
     const line = JSON.parse(text);
     text = "";
     if (line.error) throw new Error(line.error);
+    if (line.keyId) showPendingRecovery(user, line);
     if (!line.statement) return line;
     // A real wallet checks the statement's operation, key_id, owner and message_sha256 here.
     await fetch(`/signature/${line.id}`, { method: "POST", body: await signers[line.signer](line.statement) });
@@ -84,6 +95,8 @@ function findWallet(user) {
 
 function showStoredCode() {
   getElement("code").value = localStorage.getItem(`code:${getElement("user").value}`) ?? "";
+  // A stray key press must not change the code that the user is writing down.
+  getElement("code").readOnly = getElement("code").value !== "";
 }
 
 // The user may have deleted a passkey since this page created it. A browser reports that like a dismissed prompt.
@@ -178,6 +191,9 @@ for (const [name, runOperation] of Object.entries(operations)) {
 getElement("user").value = localStorage.getItem("user") ?? getElement("user").value;
 getElement("user").oninput = () => {
   localStorage.setItem("user", getElement("user").value);
+  getElement("warning").textContent = "";
   showStoredCode();
 };
 showStoredCode();
+// This shows a pending recovery. The user's next operation reports any error.
+findWallet(getElement("user").value).catch(() => {});
