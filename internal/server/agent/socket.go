@@ -96,7 +96,7 @@ func checkDirectory(path string, isAncestor bool) error {
 	isWritable := !isLink && info.Mode()&0o022 != 0 && (!isAncestor || info.Mode()&fs.ModeSticky == 0)
 	if ownerID := int(info.Sys().(*syscall.Stat_t).Uid); isWritable || ownerID != os.Geteuid() && ownerID != 0 {
 		return fmt.Errorf("other users could replace the agent's files, because %s has the mode %o and the owner %d; "+
-			"use a directory that only this user or root can change or move, such as /run/dilmun", path, info.Mode().Perm(), ownerID)
+			"use a directory that only this user or root can change or move, such as /run/dilmun, or a subdirectory of a shared volume after `chmod +t` on the volume", path, info.Mode().Perm(), ownerID)
 	}
 	if isLink {
 		target, err := os.Readlink(path)
