@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"os/signal"
 	"os/user"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/server/agent"
+	"github.com/dilmun-keyvault/dilmun/internal/server/kms"
 )
 
 type agentCommand struct {
@@ -24,6 +26,8 @@ type agentCommand struct {
 	// systemd sets STATE_DIRECTORY for a unit with StateDirectory=.
 	StateDirectory string `env:"STATE_DIRECTORY" placeholder:"DIR" help:"Where to keep the newest topology across restarts (default: the socket's directory)."`
 	AdminListen    string `placeholder:"HOST:PORT" help:"Serve /metrics, /healthz and /readyz on this TCP address too."`
+	KMSListen      string `name:"kms-listen" and:"kms" placeholder:"HOST:PORT" help:"Serve Sign, GetPublicKey and DescribeKey of AWS KMS on this loopback address."`
+	KMSCredentials string `name:"kms-credentials" and:"kms" placeholder:"FILE" help:"The access keys that --kms-listen accepts, as an AWS shared credentials file."`
 }
 
 func (c *agentCommand) getGroupID() (int, error) {
@@ -39,6 +43,22 @@ func (c *agentCommand) getGroupID() (int, error) {
 		return 0, fmt.Errorf("--socket-group: %w", err)
 	}
 	return strconv.Atoi(group.Gid)
+}
+
+func (c *agentCommand) listenKMS() (*agent.KMSEndpoint, error) {
+	text, err := os.ReadFile(c.KMSCredentials)
+	if err != nil {
+		return nil, fmt.Errorf("--kms-credentials: %w", err)
+	}
+	credentials, err := kms.ParseCredentials(text)
+	if err != nil {
+		return nil, fmt.Errorf("--kms-credentials: %s: %w", c.KMSCredentials, err)
+	}
+	endpoint, err := agent.ListenKMS(c.KMSListen, credentials)
+	if err != nil {
+		return nil, fmt.Errorf("--kms-listen: %w", err)
+	}
+	return endpoint, nil
 }
 
 func (c *agentCommand) Run(ctx context.Context, app *application, profile *client.Profile) error {
@@ -64,6 +84,13 @@ func (c *agentCommand) Run(ctx context.Context, app *application, profile *clien
 		}
 		defer adminListener.Close()
 	}
+	var kmsEndpoint *agent.KMSEndpoint
+	if c.KMSListen != "" {
+		if kmsEndpoint, err = c.listenKMS(); err != nil {
+			return err
+		}
+		defer kmsEndpoint.Close()
+	}
 	stateDirectory := cmp.Or(c.StateDirectory, filepath.Dir(listener.Addr().String()))
 	opener, err := agent.NewOpener(ctx, func(ctx context.Context) (*client.Client, error) {
 		return agent.OpenClient(ctx, *profile, client.Options{Timeout: c.Timeout}, stateDirectory, slog.Default())
@@ -76,8 +103,11 @@ func (c *agentCommand) Run(ctx context.Context, app *application, profile *clien
 	if adminListener != nil {
 		result["admin_address"] = adminListener.Addr().String()
 	}
+	if kmsEndpoint != nil {
+		result["kms_address"] = kmsEndpoint.Addr().String()
+	}
 	if err := app.printResult(result, "The agent serves %s", listener.Addr()); err != nil {
 		return err
 	}
-	return agent.Serve(ctx, opener, listener, adminListener, slog.Default())
+	return agent.Serve(ctx, opener, listener, adminListener, kmsEndpoint, slog.Default())
 }

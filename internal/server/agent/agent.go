@@ -93,9 +93,9 @@ func countSlots(request any) int {
 }
 
 // Serve answers requests with the client of opener on listener until ctx ends, and then gives the running ones time to finish. It serves metrics and
-// health checks there too, and on adminListener unless that is nil. It closes both. It never closes an idle connection
+// health checks there too, and on adminListener unless that is nil. kmsEndpoint may be nil too. It closes all three. It never closes an idle connection
 // within the limit on descriptors, because many HTTP libraries fail the next request on it.
-func Serve(ctx context.Context, opener *Opener, listener, adminListener net.Listener, logger *slog.Logger) error {
+func Serve(ctx context.Context, opener *Opener, listener, adminListener net.Listener, kmsEndpoint *KMSEndpoint, logger *slog.Logger) error {
 	defer runtime.KeepAlive(make([]byte, ballastSize))
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -126,6 +126,9 @@ func Serve(ctx context.Context, opener *Opener, listener, adminListener net.List
 	tasks.Go(func() error { return opener.awaitClient(ctx, logger) })
 	if adminListener != nil {
 		tasks.Go(func() error { return adminserver.Serve(ctx, limiter.LimitListener(adminListener), adminMux, logger) })
+	}
+	if kmsEndpoint != nil {
+		tasks.Go(func() error { return kmsEndpoint.serveRequests(ctx, opener, registry, limiter, logger) })
 	}
 	tasks.Go(func() error {
 		return apihandler.RunServer(ctx, server, shutdownTimeout, func() error { return server.Serve(limiter.LimitListener(listener)) })
