@@ -102,6 +102,8 @@ type ListOptions struct {
 	PageToken string
 	// PageSize is at most 1,024, which is also the default.
 	PageSize int
+	// Group, unless it is nil, limits the list to one group, so that it needs no other.
+	Group *int
 }
 
 // KeyPage is one page of keys, in order of group, shard and slot.
@@ -113,7 +115,7 @@ type KeyPage struct {
 
 // ListKeys returns one page of the cluster's keys. One member per group
 // supplies them, so they are not confirmed. It first catches up with 3 peers, so a page needs a quorum.
-// The list ends only if 4 members of a group confirm that no further group exists.
+// The list ends only if 4 members of the root confirm that no further group exists.
 func (c *Client) ListKeys(ctx context.Context, options ListOptions) (*KeyPage, error) {
 	pageSize := cmp.Or(options.PageSize, auth.MaxPageSize)
 	if pageSize < 1 || pageSize > auth.MaxPageSize {
@@ -121,11 +123,20 @@ func (c *Client) ListKeys(ctx context.Context, options ListOptions) (*KeyPage, e
 	}
 	start := time.Now()
 	group, after, err := parsePageToken(options.PageToken)
+	if err == nil && options.Group != nil {
+		if options.PageToken != "" && group != *options.Group {
+			return nil, apierror.New(apierror.InvalidArgument, "the page token is of group %d, expected group %d", group, *options.Group)
+		}
+		group = *options.Group
+	}
 	if err == nil {
 		err = c.checkGroup(ctx, group)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if options.Group != nil {
+		return c.deductTime(start).fetchPage(ctx, &auth.Request{Operation: auth.ListKeys, Group: uint16(group), KeyID: after, Count: uint32(pageSize)})
 	}
 	// Each further group has a whole timeout, because a page may span any number of them.
 	page, groupClient := &KeyPage{}, c.deductTime(start)

@@ -64,6 +64,9 @@ func (c *Client) adoptTopology(_ context.Context, document []byte) error {
 // replaceTopology verifies document and uses it if it is newer. onChange may be nil.
 func (c *Client) replaceTopology(document []byte, onChange func(document []byte)) error {
 	next, err := topology.ParseReceived(document, c.operatorKey)
+	if err == nil {
+		err = next.CheckCertificate()
+	}
 	if err != nil {
 		return apierror.New(apierror.InvalidArgument, "%v", err)
 	}
@@ -79,7 +82,11 @@ func (c *Client) replaceTopology(document []byte, onChange func(document []byte)
 	case len(next.Groups) < len(current.Groups):
 		return apierror.New(apierror.InvalidArgument, "the topology has %d groups, expected at least %d", len(next.Groups), len(current.Groups))
 	default:
-		if err := next.CheckSuccessor(current.Authority, current.ListRevocations()); err != nil {
+		isNew := func(id string) bool { return !slices.Contains(current.ListRevocations(), id) }
+		if next.ApprovedID == current.ApprovedID && slices.ContainsFunc(next.ListFormerRevocations(current.Authority), isNew) {
+			return apierror.New(apierror.InvalidArgument, "topology version %d has a revocation by an operator who has been replaced", next.Version)
+		}
+		if err := next.CheckAuthority(current.Authority); err != nil {
 			return apierror.New(apierror.InvalidArgument, "%v", err)
 		}
 	}

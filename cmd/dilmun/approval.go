@@ -159,7 +159,6 @@ func (c *fleetSetOperatorsCommand) Run(ctx context.Context, session *operatorSes
 	if err := session.SetOperators(operators); err != nil {
 		return err
 	}
-	session.afterConfirmation = func() error { return session.checkHandoverReceipts(ctx) }
 	return session.pushOrder(ctx, object{}, "These are the operators.")
 }
 
@@ -167,28 +166,23 @@ type fleetSubmitCommand struct {
 	Approvals []string `arg:"" type:"path" help:"The files that 'dilmun operator approve' wrote."`
 }
 
-// Run does not reconcile first, because the proposal may be the one that resolves a conflict.
 func (c *fleetSubmitCommand) Run(ctx context.Context, app *application) error {
 	session, err := app.openOperatorDirectory(ctx)
 	if err != nil {
 		return err
 	}
-	held, _, err := session.fetchHeldTopologies(ctx)
+	previousNodes := slices.Clone(session.Manifest.Nodes)
+	review, err := session.SubmitApprovals(c.Approvals, func(review *topology.Review) error { return session.repeatChecks(ctx, review) })
 	if err != nil {
 		return err
 	}
-	previousNodes := session.Manifest.Nodes
-	review, err := session.SubmitApprovals(c.Approvals, held, func(review *topology.Review) error { return session.repeatChecks(ctx, review) })
-	if err != nil {
-		return err
-	}
-	// A resolution can take over the groups that another copy of the directory has enrolled.
-	if previousCount := review.Base.GetNodeCount(); review.Draft.GetNodeCount() > previousCount && len(review.Discarded) == 0 {
+	// A move of the root can take over the groups of a topology that it supersedes.
+	if previousCount := review.Base.GetNodeCount(); review.Draft.GetNodeCount() > previousCount && !review.IsRootMove() {
 		return printEnrollment(app, session, previousCount)
 	}
 	changes := review.DescribeChanges()
 	text := "The order is in effect:"
-	if nodes := session.Confirmation.WaitingNodes; len(nodes) > 0 {
+	if nodes := session.Confirmation.Nodes; session.Confirmation.Kind == topology.OrderIntact {
 		text = fmt.Sprintf("The waiting nodes %v have stored the order, and `dilmun status` shows what else they wait for:", nodes)
 	}
 	text += "\n- " + strings.Join(changes, "\n- ")
@@ -196,9 +190,13 @@ func (c *fleetSubmitCommand) Run(ctx context.Context, app *application) error {
 		text += "\nCopy manifest.json to the machines of those nodes, and run `dilmun node install` there."
 	}
 	if review.IsHandover() {
-		session.afterConfirmation = func() error { return session.checkHandoverReceipts(ctx) }
 		text += "\nDestroy every copy of the keys that were replaced, and give the clients the new topology.json. An SDK of the first release cannot read it, so upgrade such clients first."
 	}
-	session.verifiesReplacements = len(review.Discarded) > 0
-	return session.pushOrder(ctx, object{"changes": changes}, text)
+	orders := session.NewOrders
+	err = session.pushOrder(ctx, object{"changes": changes}, text)
+	// The approvals stay valid for another attempt, unless some member has stored the order.
+	if err == nil && len(orders) > 0 || slices.ContainsFunc(orders, func(order topology.SignedOrder) bool { return order.IsInEffect(session.Topology.Topology) }) {
+		err = errors.Join(err, session.CloseProposal())
+	}
+	return err
 }

@@ -8,22 +8,21 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
+	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/api/routing"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
-	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
-type fleetReplaceCACommand struct{}
+type fleetReplaceCACommand struct{ rootFlag }
 
-func (fleetReplaceCACommand) Run(ctx context.Context, session *operatorSession) error {
-	if err := session.followHiddenReplacements(ctx); err != nil {
+func (c *fleetReplaceCACommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.applyRootFlag(c.Root); err != nil {
 		return err
 	}
 	if err := session.ReplaceAuthority(); err != nil {
@@ -59,9 +58,7 @@ func checkIssuer(ctx context.Context, session *operatorSession, trustedPEM strin
 		if err == nil {
 			return nil
 		}
-		// A node that was killed a moment ago is still current in its peers' view.
-		cause := fleetstatus.WaitUntil(ctx, session.sdk, replaceAnswerTimeout, func(*fleetstatus.Report) error { return checkPeerViews(ctx, session, node) })
-		if cause != nil {
+		if cause := session.waitForStatus(ctx, func(fleet *client.FleetStatus) error { return checkPeerViews(fleet, node) }); cause != nil {
 			return fmt.Errorf("node %d may be cut off, because it may be running and its certificate is unknown; make its API port reachable, or stop it: %w", node, errors.Join(err, cause))
 		}
 		return nil
@@ -95,33 +92,26 @@ func presentsKeyOf(ctx context.Context, session *operatorSession, request provis
 	return err == nil && bytes.Equal(certificate.RawSubjectPublicKeyInfo, parsed.RawSubjectPublicKeyInfo)
 }
 
-// fetchUnauthenticatedTopologies asks the members of group 0 without verifying their certificates, which may have expired.
-// held has only successors of own, and is indexed by node. rivals has the other distinct documents, which may be replayed.
-func fetchUnauthenticatedTopologies(ctx context.Context, own *topology.Signed) (held, rivals []*topology.Signed) {
+// fetchUnauthenticatedTopology returns own, merged with the documents of the root's members. It does not verify their certificates, which may have expired.
+func fetchUnauthenticatedTopology(ctx context.Context, own *topology.Signed) *topology.Signed {
 	ctx, cancel := context.WithTimeout(ctx, replaceAnswerTimeout)
 	defer cancel()
 	router := routing.NewRouter(routing.Config{Roots: pki.AnyAuthority, GetTopology: func() *topology.Signed { return own }})
 	defer router.Close()
-	held, others := make([]*topology.Signed, seat.Count), make([]*topology.Signed, seat.Count)
+	var documents [seat.Count][]byte
 	var requests sync.WaitGroup
-	for node := range held {
+	for index := range seat.Full.All() {
 		requests.Go(func() {
-			response, _ := router.GetNode(node).Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{}) // After an error the document is empty.
-			signed, err := topology.ParseReceived(response.GetDocument(), own.GetRootKey())
-			switch {
-			case err != nil || signed.ClusterID != own.ClusterID || signed.CheckHandoverBinding(own.Authority) != nil:
-			case !signed.Supersedes(own):
-				others[node] = signed
-			case signed.CheckSuccessor(own.Authority, own.ListRevocations()) == nil:
-				held[node] = signed
-			}
+			response, _ := router.GetNode(topology.GetNodeNumber(own.Root.Group, index)).Cluster.GetTopology(ctx, &dilmunv1.GetTopologyRequest{})
+			documents[index] = response.GetDocument() // After an error it is empty.
 		})
 	}
 	requests.Wait()
-	for _, signed := range others {
-		if signed != nil && !slices.ContainsFunc(rivals, func(rival *topology.Signed) bool { return rival.ID == signed.ID }) {
-			rivals = append(rivals, signed)
+	merged := own
+	for _, document := range documents {
+		if signed, err := topology.ParseReceived(document, own.GetRootKey()); err == nil && signed.CheckHandoverBinding(own.Authority) == nil {
+			merged, _ = merged.Merge(signed) // A conflicting document may be replayed.
 		}
 	}
-	return held, rivals
+	return merged
 }

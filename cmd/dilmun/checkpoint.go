@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
@@ -150,4 +151,49 @@ func followRosterChain(ctx context.Context, node *routing.Node, t *topology.Topo
 		}
 	}
 	return previous, trusted, nil
+}
+
+type fleetCheckpointCommand struct {
+	Groups []int `name:"group" placeholder:"G" help:"Move only these groups' checkpoints. The default is every group of which 4 members answer."`
+}
+
+func (c *fleetCheckpointCommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.validateGroups(c.Groups); err != nil {
+		return err
+	}
+	rosters, isLost := make([]roster.Roster, len(session.Topology.Groups)), make([]bool, len(session.Topology.Groups))
+	silent := session.Survey.ListSilentGroups()
+	if len(c.Groups) == 0 && len(silent) > 0 {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: groups %v do not answer, and keep their checkpoints\n", silent)
+	}
+	if err := provision.RunInParallel(len(rosters), func(group int) (err error) {
+		if !slices.Contains(c.Groups, group) && (len(c.Groups) > 0 || slices.Contains(silent, group)) {
+			return nil
+		}
+		if rosters[group], isLost[group] = fetchRecoveredRoster(ctx, session.Topology, uint16(group)); isLost[group] {
+			return nil
+		}
+		if rosters[group], err = session.sdk.FetchRoster(ctx, group); err != nil {
+			return fmt.Errorf("cannot verify the member keys of group %d, which --group can omit: %w", group, err)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	if err := session.waitForSignedSnapshots(ctx, rosters); err != nil {
+		return err
+	}
+	lostCount := 0
+	for group, next := range rosters {
+		if isLost[group] {
+			session.SetNextCheckpoint(uint16(group), next)
+			lostCount++
+		}
+	}
+	movedCount, err := session.AdvanceCheckpoints(rosters)
+	if err != nil {
+		return err
+	}
+	movedCount += lostCount
+	return session.pushOrder(ctx, object{"moved_count": movedCount}, fmt.Sprintf("Moved the checkpoints of %d of %d groups.", movedCount, len(rosters)))
 }

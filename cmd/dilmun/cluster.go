@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -86,7 +85,7 @@ func (c *clusterUpCommand) Run(ctx context.Context, app *application) (err error
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(session.reconcileTopology(ctx), session.Close()); err != nil {
+		if err := session.Close(); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
@@ -52,7 +53,8 @@ func (c *credentialAddCommand) Run(ctx context.Context, session *operatorSession
 
 type credentialRevokeCommand struct {
 	ID          string `arg:"" help:"The credential's name."`
-	OperatorKey string `type:"path" placeholder:"FILE" help:"Revoke at once with one operator's key. Any profile of the cluster serves."`
+	OperatorKey string `type:"path" placeholder:"FILE" help:"Revoke at once with one operator's key. Any profile of the cluster serves, and the root need not run."`
+	rootFlag
 }
 
 // revokeAlone needs no operator directory, which learns of the revocation from the nodes.
@@ -73,29 +75,17 @@ func (c *credentialRevokeCommand) revokeAlone(ctx context.Context, app *applicat
 	if signed.Operators.IsZero() {
 		return errors.New("the cluster has a single operator; omit --operator-key, and use the profile in the operator directory")
 	}
-	held, isProven, err := fetchRevocationHolders(ctx, sdk, signed)
-	if err != nil {
-		return err
-	}
-	advice := adviseFormerRevocations(signed)
-	if signed, err = provision.RevokeWithOneKey(signed, c.ID, key, held, isProven); err != nil {
+	if signed, err = signed.RevokeCredential(c.ID, key); err != nil {
 		return fmt.Errorf("%w; see `dilmun credential list` and `dilmun operator list`", err)
 	}
-	acceptedCount, err := sdk.PushTopology(ctx, signed.Document)
+	confirmation, err := sdk.ConfirmTopology(ctx, signed)
 	if err != nil {
-		return fmt.Errorf("%w\nRepeat the command to complete the order%s", err, advice)
+		return err
+	} else if confirmation.Err != nil {
+		return fmt.Errorf("%w\nRepeat the command to complete the order", confirmation.Err)
 	}
-	reportUnstartedGroups(ctx, sdk, signed, acceptedCount)
-	return app.printOrderResult(signed, acceptedCount, object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID))
-}
-
-// fetchRevocationHolders asks the nodes for their topologies only if signed has a former operator's revocation.
-func fetchRevocationHolders(ctx context.Context, sdk *client.Client, signed *topology.Signed) (held []*topology.Signed, isProven []bool, err error) {
-	if len(signed.ListFormerRevocations()) == 0 {
-		return nil, nil, nil
-	}
-	held, isProven, _, err = fetchNodeTopologies(ctx, sdk, signed, false)
-	return held, isProven, err
+	reportUnstartedGroups(confirmation)
+	return app.printOrderResult(signed, confirmation.AcceptedCount, object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID))
 }
 
 func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) error {
@@ -113,6 +103,9 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) err
 	// Several operators need `admin` only for the status, which its key can read without it.
 	if profile.CredentialID == c.ID && (c.ID != topology.AdminCredentialID || session.Topology.Operators.IsZero()) {
 		return fmt.Errorf("%s uses credential %s; add another credential and name it in that profile first", app.Profile, c.ID)
+	}
+	if err := session.applyRootFlag(c.Root); err != nil {
+		return err
 	}
 	result, text := object{"credential_id": c.ID}, fmt.Sprintf("Credential %s is revoked.", c.ID)
 	if revoked := session.Topology.FindCredential(c.ID); revoked != nil {
@@ -134,12 +127,17 @@ func (credentialListCommand) Run(ctx context.Context, app *application, sdk *cli
 	if err != nil {
 		return err
 	}
-	held, isProven, err := fetchRevocationHolders(ctx, sdk, signed)
-	if err != nil {
-		return err
-	}
-	if signed, err = signed.RemoveRevocations(provision.ListUnconfirmedRevocations(signed, held, isProven)...); err != nil {
-		return err
+	// A former operator's revocation counts only if a log has it.
+	if len(signed.ListFormerRevocations(signed.Authority)) > 0 {
+		present, err := signed.Admit(nil, signed, signed.Authority)
+		if err != nil {
+			return err
+		}
+		survey, err := ordering.FetchSurvey(ctx, sdk, present)
+		if err != nil {
+			return err
+		}
+		signed = survey.Topology
 	}
 	for _, credential := range signed.Credentials {
 		credential.Roles, credential.IsMonitor, credential.IsImporter = credential.ListRoles(), false, false

@@ -8,28 +8,29 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 )
 
-type nodeDeclareLostCommand struct{ nodeArgument }
+type nodeDeclareLostCommand struct{ nodesArgument }
 
 func (c *nodeDeclareLostCommand) Run(ctx context.Context, session *operatorSession) error {
-	if err := session.ValidateMember(c.Node); err != nil {
+	if err := session.validateNodes(c.Nodes); err != nil {
 		return err
 	}
-	if err := checkStopped(ctx, session, c.Node); err != nil {
+	if err := session.checkStopped(ctx, c.Nodes); err != nil {
 		return err
 	}
-	text := fmt.Sprintf("Node %d is declared lost, and its peers refuse it. `dilmun node replace %[1]d` fills its seat; `dilmun node readmit %[1]d` withdraws the order.", c.Node)
-	if err := session.DeclareLost(c.Node); err != nil {
+	if err := session.DeclareLost(c.Nodes...); err != nil {
 		return err
 	}
-	return session.pushOrder(ctx, object{"node": c.Node}, text)
+	return session.pushOrder(ctx, describeNodes(c.Nodes), fmt.Sprintf("Nodes %v are declared lost, and their peers refuse them. "+
+		"`dilmun node replace` fills their seats; `dilmun node readmit` withdraws the order.", c.Nodes))
 }
 
 var refusableStates = []client.NodeState{client.NodeUnreachable, client.NodeExpired, client.NodeFrozen}
@@ -43,10 +44,9 @@ func getReportedState(reporter client.NodeStatus, node int) client.NodeState {
 }
 
 // checkPeerViews returns an error if most answering peers reach node. One corrupt peer among others cannot block the order.
-func checkPeerViews(ctx context.Context, session *operatorSession, node int) error {
-	fleet, err := session.sdk.GetStatus(ctx)
-	if err != nil || node >= len(fleet.Nodes) {
-		return err
+func checkPeerViews(fleet *client.FleetStatus, node int) error {
+	if node >= len(fleet.Nodes) {
+		return nil
 	}
 	var reachingNodes []int
 	answerCount := 0
@@ -67,19 +67,36 @@ func checkPeerViews(ctx context.Context, session *operatorSession, node int) err
 	return nil
 }
 
-// checkStopped returns an error if the group may still count on node.
-func checkStopped(ctx context.Context, session *operatorSession, node int) error {
-	// A node that was killed a moment ago is still current in its peers' view.
-	err := fleetstatus.WaitUntil(ctx, session.sdk, replaceAnswerTimeout, func(report *fleetstatus.Report) error {
-		if node < len(report.Nodes) && !slices.Contains(refusableStates, report.Nodes[node].State) {
-			return fmt.Errorf("its state is %s", report.Nodes[node].State)
+// waitForStatus returns the last error of check, unless that accepts a status in time. A node that was killed a moment ago is still current in its peers' view.
+func (s *operatorSession) waitForStatus(ctx context.Context, check func(*client.FleetStatus) error) error {
+	for deadline := time.Now().Add(replaceAnswerTimeout); ; {
+		fleet, err := s.sdk.GetStatus(ctx)
+		if err != nil {
+			return err
 		}
-		return checkPeerViews(ctx, session, node)
-	})
-	if err != nil {
-		return fmt.Errorf("node %d is running, so it is not declared lost; stop it, or use `dilmun node replace %[1]d`: %w", node, err)
+		if err = check(fleet); err == nil || time.Now().After(deadline) || wait.Sleep(ctx, recoveryPollInterval) != nil {
+			return err
+		}
 	}
-	return nil
+}
+
+// checkStopped returns an error if a group may still count on one of nodes.
+func (s *operatorSession) checkStopped(ctx context.Context, nodes []int) error {
+	if len(nodes) == 0 {
+		return nil
+	}
+	return s.waitForStatus(ctx, func(fleet *client.FleetStatus) error {
+		for _, node := range nodes {
+			cause := checkPeerViews(fleet, node)
+			if node < len(fleet.Nodes) && !slices.Contains(refusableStates, fleet.Nodes[node].State) {
+				cause = fmt.Errorf("its state is %s", fleet.Nodes[node].State)
+			}
+			if cause != nil {
+				return fmt.Errorf("node %d is running, so it is not declared lost; stop it, or use `dilmun node replace %[1]d`: %w", node, cause)
+			}
+		}
+		return nil
+	})
 }
 
 // nodeStart is one start of a node, written as NODE:BOOT_ID.
@@ -114,7 +131,6 @@ func (c *nodeDeclareIntactCommand) Run(ctx context.Context, session *operatorSes
 		return session.app.printResult(object{"nodes": []int{}}, "No node that answers waits in its restart check.")
 	}
 	nodes := slices.Sorted(maps.Keys(bootIDs))
-	session.Confirmation.WaitingNodes = nodes
 	text := fmt.Sprintf("Nodes %v sign during their present start, and do not vote. If one of their disks was restored, they can sign against a change "+
 		"that they missed, until a member that has it returns.", nodes)
 	if err := session.DeclareIntact(bootIDs); err != nil {

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
@@ -22,7 +20,7 @@ type fleetCommand struct {
 	AddGroups  fleetAddGroupsCommand  `cmd:"" help:"Plan more groups from a list of hosts."`
 	Enroll     fleetEnrollCommand     `cmd:"" help:"Certify the planned nodes and sign the topology."`
 	Wait       fleetWaitCommand       `cmd:"" help:"Wait until every group can create keys and sign."`
-	Push       fleetPushCommand       `cmd:"" help:"Send the topology to every node."`
+	Push       fleetPushCommand       `cmd:"" help:"Send every node the topology and the orders that it lacks."`
 	Configure  fleetConfigureCommand  `cmd:"" help:"Change the settings of all groups."`
 	Renew      fleetRenewCommand      `cmd:"" help:"Issue a new certificate for every node."`
 	Checkpoint fleetCheckpointCommand `cmd:"" help:"Move each group's roster checkpoint to its current member keys."`
@@ -33,6 +31,7 @@ type fleetCommand struct {
 
 	Submit       fleetSubmitCommand       `cmd:"" help:"Complete the proposed order with the operators' approvals."`
 	SetOperators fleetSetOperatorsCommand `cmd:"" help:"Replace the operators who approve orders."`
+	MoveRoot     fleetMoveRootCommand     `cmd:"" help:"Let another group certify the topology, if the root cannot return."`
 	ReplaceCA    fleetReplaceCACommand    `cmd:"" name:"replace-ca" help:"Make a new certificate authority, and have it certify every node."`
 	RetireCA     fleetRetireCACommand     `cmd:"" name:"retire-ca" help:"Stop trusting the replaced certificate authorities."`
 }
@@ -122,7 +121,6 @@ type fleetEnrollCommand struct {
 	Requests []string `arg:"" type:"path" help:"Request files, or directories that contain them at any depth."`
 }
 
-// Run does not push the topology, so that clients learn of new groups only once those run.
 func (c *fleetEnrollCommand) Run(ctx context.Context, app *application) error {
 	requests, err := provision.LoadRequests(c.Requests...)
 	if err != nil {
@@ -130,9 +128,6 @@ func (c *fleetEnrollCommand) Run(ctx context.Context, app *application) error {
 	}
 	session, err := app.openOperatorDirectory(ctx)
 	if err != nil {
-		return err
-	}
-	if err := session.reconcileTopology(ctx); err != nil {
 		return err
 	}
 	previousCount := session.GetEnrolledCount()
@@ -146,7 +141,7 @@ func printEnrollment(app *application, session *operatorSession, previousCount i
 	nodeCount, manifestPath := session.GetEnrolledCount(), session.GetManifestPath()
 	nextStep := fmt.Sprintf("To use the cluster: export DILMUN_PROFILE=%q", app.Profile)
 	if previousCount > 0 {
-		nextStep = "Then run `dilmun fleet wait` and `dilmun fleet push`."
+		nextStep = "Then run `dilmun fleet wait`."
 	}
 	return app.printResult(
 		object{"enrolled_count": nodeCount - previousCount, "node_count": nodeCount, "topology_version": session.Topology.Version, "manifest": manifestPath, "profile": app.Profile},
@@ -174,23 +169,6 @@ func (c *fleetWaitCommand) Run(ctx context.Context, app *application, sdk *clien
 	return app.printResult(object{"group_count": sdk.GetGroupCount()}, "%s", text)
 }
 
-type fleetPushCommand struct{}
-
-func (fleetPushCommand) Run(ctx context.Context, app *application) error {
-	session, err := app.openReconciledSession(ctx, true)
-	if err != nil {
-		return err
-	}
-	if session.isOwnOrderDiscarded {
-		return errors.New("repeat the commands of the discarded orders, or `dilmun fleet push` to go on without them" + session.describeKeptReadmissions())
-	}
-	session.afterConfirmation = func() error {
-		return errors.Join(session.checkWithdrawnOrders(ctx), session.checkHandoverReceipts(ctx))
-	}
-	session.verifiesReplacements = true
-	return session.pushOrder(ctx, object{}, "The topology is pushed.")
-}
-
 type fleetConfigureCommand struct{ settingsFlags }
 
 func (c *fleetConfigureCommand) Run(ctx context.Context, session *operatorSession) error {
@@ -210,10 +188,7 @@ type fleetRenewCommand struct {
 	Validity time.Duration `default:"${default_validity}" help:"The lifetime of the new certificates."`
 }
 
-func (c *fleetRenewCommand) Run(ctx context.Context, session *operatorSession) error {
-	if err := session.followHiddenReplacements(ctx); err != nil {
-		return err
-	}
+func (c *fleetRenewCommand) Run(session *operatorSession) error {
 	if err := session.RenewCertificates(c.Validity); err != nil {
 		return err
 	}
@@ -221,44 +196,4 @@ func (c *fleetRenewCommand) Run(ctx context.Context, session *operatorSession) e
 	return session.app.printResult(object{"node_count": nodeCount, "expires_at": expiry, "manifest": session.GetManifestPath()},
 		"Issued %d certificates that expire at %s. Copy %s to each host and run `dilmun node install` there. No restart is needed.",
 		nodeCount, expiry, session.GetManifestPath())
-}
-
-type fleetCheckpointCommand struct{}
-
-func (fleetCheckpointCommand) Run(ctx context.Context, session *operatorSession) error {
-	rosters, isLost := make([]roster.Roster, len(session.Topology.Groups)), make([]bool, len(session.Topology.Groups))
-	unstartedGroups := fetchUnstartedGroups(ctx, session.sdk, session.Topology)
-	if err := provision.RunInParallel(len(rosters), func(group int) (err error) {
-		if slices.Contains(unstartedGroups, group) {
-			return nil
-		}
-		if rosters[group], isLost[group] = fetchRecoveredRoster(ctx, session.Topology, uint16(group)); isLost[group] {
-			return nil
-		}
-		if rosters[group], err = session.sdk.FetchRoster(ctx, group); err != nil {
-			return fmt.Errorf("cannot verify the member keys of group %d: %w", group, err)
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	// A checkpoint deletes the roster links that this check needs.
-	if err := session.checkIgnoredReplacements(ctx); err != nil {
-		return err
-	}
-	if err := session.waitForSignedSnapshots(ctx, rosters); err != nil {
-		return err
-	}
-	session.NextCheckpoints = map[uint16]roster.Roster{}
-	for group, next := range rosters {
-		if isLost[group] {
-			session.NextCheckpoints[uint16(group)] = next
-		}
-	}
-	movedCount, err := session.AdvanceCheckpoints(rosters)
-	if err != nil {
-		return err
-	}
-	movedCount += len(session.NextCheckpoints)
-	return session.pushOrder(ctx, object{"moved_count": movedCount}, fmt.Sprintf("Moved the checkpoints of %d of %d groups.", movedCount, len(rosters)))
 }

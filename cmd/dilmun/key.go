@@ -141,11 +141,12 @@ type keyListCommand struct {
 	PageSize  int    `placeholder:"N" help:"Print one page of at most N keys, and then the token of the next. The default is to print all keys."`
 	PageToken string `placeholder:"T" help:"Continue after the page that printed this token."`
 	namespaceFlag
+	Group     *int   `placeholder:"G" help:"List only this group, which needs no other."`
 }
 
 func (c *keyListCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
 	for token := c.PageToken; ; {
-		page, err := c.selectNamespace(sdk).ListKeys(ctx, client.ListOptions{PageToken: token, PageSize: c.PageSize})
+		page, err := c.selectNamespace(sdk).ListKeys(ctx, client.ListOptions{PageToken: token, PageSize: c.PageSize, Group: c.Group})
 		if err != nil {
 			return err
 		}

@@ -35,11 +35,12 @@ func fetchCheckpointSubstitute(ctx context.Context, signed *topology.Signed, gro
 	return proven, true
 }
 
-// replaceLostCheckpoint makes the present order replace a lost checkpoint, from which no new machine could verify its rejoin.
-// newest is the result of fetchNewestRoster.
-func (s *operatorSession) replaceLostCheckpoint(ctx context.Context, group uint16, newest roster.Roster) {
-	if proven, isLost := fetchCheckpointSubstitute(ctx, s.Topology, group); isLost && proven.Version >= newest.Version {
-		fmt.Fprintf(os.Stderr, "dilmun: the log of group %d lacks its checkpoint, so the order moves that to roster version %d\n", group, proven.Version)
-		s.NextCheckpoints = map[uint16]roster.Roster{group: proven}
+// findLostCheckpoint returns the substitute for a lost checkpoint, from which no new machine could verify its rejoin, or nil. newest is the result of fetchNewestRoster.
+func findLostCheckpoint(ctx context.Context, signed *topology.Signed, group uint16, newest roster.Roster) *roster.Roster {
+	proven, isLost := fetchCheckpointSubstitute(ctx, signed, group)
+	if !isLost || proven.Version < newest.Version {
+		return nil
 	}
+	fmt.Fprintf(os.Stderr, "dilmun: the log of group %d lacks its checkpoint, so the order moves that to roster version %d\n", group, proven.Version)
+	return &proven
 }

@@ -5,92 +5,180 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"os"
+	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
-	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 )
 
-// installHint tells the operator how a changed manifest reaches a node's machine.
-const installHint = "Copy manifest.json to its machine and run `dilmun node install` there."
-
-type nodeDrainCommand struct {
-	nodeArgument
-	Timeout time.Duration `default:"10m" help:"Fail after this time."`
-}
-
-func (c *nodeDrainCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
-	if c.Node >= sdk.GetNodeCount() {
-		// If no node answers, the profile's topology decides.
-		_, _ = sdk.FetchTopology(ctx)
+// pushOrder ends every order. It succeeds once s.Confirmation holds, and then prints result or text.
+func (s *operatorSession) pushOrder(ctx context.Context, result object, text string) error {
+	if s.Confirmation.Kind == "" {
+		acceptedCount, err := s.confirmVersion(ctx, result)
+		if err != nil {
+			return err
+		}
+		return s.app.printOrderResult(s.Topology, acceptedCount, result, text)
 	}
-	if c.Node < 0 || c.Node >= sdk.GetNodeCount() {
-		return fmt.Errorf("node %d does not exist, expected 0 to %d", c.Node, sdk.GetNodeCount()-1)
-	}
-	hasLease, err := fleetstatus.DrainNode(ctx, sdk, c.Node, c.Timeout)
-	if err != nil {
-		return fmt.Errorf("node %d must keep running: %w", c.Node, err)
-	}
-	result := object{"node": c.Node, "leased": hasLease}
-	if !hasLease {
-		return app.printResult(result, "At least %d other members of its group are current. Node %d does not answer, and holds no lease; repeat this command if it starts before you stop it.",
-			fleetstatus.DrainThreshold, c.Node)
-	}
-	return app.printResult(result, "Node %d may stop within %.0f minutes: at least %d other members of its group are current.", c.Node, fleetstatus.StopWindow.Minutes(), fleetstatus.DrainThreshold)
-}
-
-type placementFlags struct {
-	Host string `placeholder:"HOST" help:"The node's new host."`
-	Port int    `placeholder:"PORT" help:"The first of the node's 3 new ports."`
-}
-
-// applyTo returns placement with the given flags.
-func (f placementFlags) applyTo(placement provision.Placement) (_ provision.Placement, err error) {
-	placement.Port = cmp.Or(f.Port, placement.Port)
-	placement.Host, err = provision.ParseHost(cmp.Or(f.Host, placement.Host))
-	return placement, err
-}
-
-type nodeReadmitCommand struct {
-	Nodes []int `arg:"" name:"node" help:"The number of each node."`
-}
-
-func (c *nodeReadmitCommand) Run(ctx context.Context, session *operatorSession) error {
-	result := object{"nodes": c.Nodes}
-	if len(c.Nodes) == 1 {
-		result["node"] = c.Nodes[0]
-	}
-	session.Confirmation.ReadmittedNodes = c.Nodes
-	if err := session.ReadmitNode(c.Nodes...); err != nil {
-		return err
-	}
-	return session.pushOrder(ctx, result, fmt.Sprintf("Nodes %v are readmitted, and catch up when they run.", c.Nodes))
-}
-
-type nodeSetAddressCommand struct {
-	nodeArgument
-	placementFlags
-}
-
-func (c *nodeSetAddressCommand) Run(ctx context.Context, session *operatorSession) error {
-	if c.placementFlags == (placementFlags{}) {
-		return errors.New("the new address is missing; pass --host, --port or both")
-	}
-	if err := session.ValidateMember(c.Node); err != nil {
-		return err
-	}
-	placement, err := c.applyTo(session.Manifest.Nodes[c.Node].Placement)
+	outcome, err := s.sendOrders(ctx)
 	if err != nil {
 		return err
 	}
-	addresses := placement.GetAddresses()
-	if err := session.followHiddenReplacements(ctx); err != nil {
+	if len(outcome.UnloggedGroups) > 0 {
+		text += fmt.Sprintf("\nNodes %v report that they stored the order. No quorum has confirmed it in groups %v.", outcome.StoredNodes, outcome.UnloggedGroups)
+		result["stored_nodes"] = outcome.StoredNodes
+	}
+	result["topology_version"], result["accepted_count"], result["node_count"] = s.Topology.Version, len(outcome.StoredNodes), s.Topology.GetNodeCount()
+	return s.app.printResult(result, "%s", text)
+}
+
+// sendOrders completes an order for single groups.
+func (s *operatorSession) sendOrders(ctx context.Context) (*ordering.Outcome, error) {
+	outcome, err := ordering.SendOrders(ctx, s.sdk, s.Topology, s.NewOrders, s.Confirmation)
+	if err != nil {
+		return nil, err
+	}
+	// The other groups have not been asked again.
+	for node := range min(len(outcome.Receipts), len(s.Survey.Receipts)) {
+		if !slices.Contains(s.Confirmation.ListGroups(), node/seat.Count) {
+			outcome.Receipts[node] = s.Survey.Receipts[node]
+		}
+	}
+	outcome.Rivals, outcome.RootTopology = s.Survey.Rivals, cmp.Or(outcome.RootTopology, s.Survey.RootTopology)
+	if err := cmp.Or(s.FollowSurvey(outcome.Survey), s.completeReplacements(), outcome.Err); err != nil {
+		return outcome, err
+	}
+	if s.NeedsPublication() {
+		if err := s.publishOrders(ctx); err != nil {
+			fmt.Fprintf(os.Stderr, "dilmun: warning: the order is in effect, but clients learn its addresses and member keys only after `dilmun fleet push`: %v\n", err)
+		}
+	}
+	return outcome, nil
+}
+
+// publishOrders needs the root, so its failure does not fail the order.
+func (s *operatorSession) publishOrders(ctx context.Context) error {
+	if !s.CanPublish() {
+		return errors.New("that needs another approval")
+	}
+	if err := s.PublishOrders(); err != nil {
 		return err
 	}
-	if err := session.SetAddress(c.Node, placement); err != nil {
+	_, err := s.confirmVersion(ctx, object{})
+	return err
+}
+
+func (s *operatorSession) completeReplacements() error {
+	nodes, err := s.RecordConfirmation(s.Survey.IsReplaced)
+	if err != nil || s.afterReplacements == nil {
 		return err
 	}
-	return session.pushOrder(ctx, object{"node": c.Node, "peer_address": addresses.Peer, "api_address": addresses.API},
-		fmt.Sprintf("Node %d is at %s (peers) and %s (API). %s", c.Node, addresses.Peer, addresses.API, installHint))
+	return s.afterReplacements(nodes)
+}
+
+// confirmVersion sends the directory's topology to every node. The root has certified it, so it holds even where it does not arrive yet.
+func (s *operatorSession) confirmVersion(ctx context.Context, result object, awaitedOrders ...topology.SignedOrder) (acceptedCount int, err error) {
+	confirmation, err := s.sdk.ConfirmTopology(ctx, s.Topology, awaitedOrders...)
+	if err != nil {
+		return 0, err
+	}
+	reportUnstartedGroups(confirmation)
+	switch root := int(s.Topology.Root.Group); {
+	case slices.Contains(confirmation.UnconfirmedGroups, root), confirmation.Err != nil && s.Confirmation.NeedsEveryGroup:
+		return 0, fmt.Errorf("%w\nEach of those groups applies it as soon as it can. Run `dilmun fleet push` to confirm that, once `dilmun status` shows 4 current members in each", confirmation.Err)
+	case confirmation.Err != nil:
+		result["unconfirmed_groups"] = confirmation.UnconfirmedGroups
+		fmt.Fprintf(os.Stderr, "dilmun: warning: the order holds, but groups %v have not confirmed it; they fetch it from the others when they return\n", confirmation.UnconfirmedGroups)
+	}
+	return confirmation.AcceptedCount, s.checkHandover(confirmation)
+}
+
+// checkHandover returns an error if a change of operators has skipped a group, which then still accepts the former operators' orders.
+func (s *operatorSession) checkHandover(confirmation *client.Confirmation) error {
+	for _, group := range confirmation.UnstartedGroups {
+		if s.Confirmation.IsHandover && s.Topology.Groups[group].Checkpoint.Authority.ChainDigest != s.Topology.Authority.ChainDigest {
+			return fmt.Errorf("fewer than %d members of group %d report the change of operators, so it may still accept orders of the replaced keys.\n"+
+				"The order is in effect in the groups that have started. Start that group and run `dilmun fleet push`. Keep the replaced keys until `dilmun key create --group %[2]d` succeeds",
+				seat.Threshold, group)
+		}
+	}
+	return nil
+}
+
+func reportUnstartedGroups(confirmation *client.Confirmation) {
+	if groups := confirmation.UnstartedGroups; len(groups) > 0 {
+		fmt.Fprintf(os.Stderr, "dilmun: groups %v do not answer and have no key yet; they apply the order before their first one\n", groups)
+	}
+}
+
+func (a *application) printOrderResult(signed *topology.Signed, acceptedCount int, result object, text string) error {
+	result["topology_version"], result["accepted_count"], result["node_count"] = signed.Version, acceptedCount, signed.GetNodeCount()
+	return a.printResult(result, "%s\n%d of %d nodes accepted topology version %d.", text, acceptedCount, signed.GetNodeCount(), signed.Version)
+}
+
+type fleetPushCommand struct{}
+
+// Run sends only what is in effect already: the directory saves no other order.
+func (fleetPushCommand) Run(ctx context.Context, session *operatorSession) error {
+	if len(session.Survey.Rivals) > 0 && session.Topology.Root.Term != "" {
+		return errors.New("some groups have logged a topology that conflicts with the root's; `dilmun fleet move-root` supersedes both")
+	}
+	// Only a new version ends a conflict of an earlier release.
+	if len(session.Survey.Rivals) > 0 || session.HasUnknownHomeGroups() {
+		if err := session.PublishOrders(); err != nil {
+			return err
+		}
+	}
+	session.Confirmation = ordering.Confirmation{NeedsEveryGroup: true, IsHandover: true}
+	acceptedCount, pushErr := session.confirmVersion(ctx, object{}, session.Topology.Orders...)
+	if err := cmp.Or(session.followNodes(ctx), session.completeReplacements(), errors.Join(pushErr, session.refusals)); err != nil {
+		return err
+	}
+	if session.NeedsPublication() {
+		if err := session.PublishOrders(); err != nil {
+			return err
+		}
+		return session.pushOrder(ctx, object{}, "The topology is pushed.")
+	}
+	return session.app.printOrderResult(session.Topology, acceptedCount, object{}, "The topology is pushed.")
+}
+
+// rootFlag lets an order that may be what the groups lack for a quorum do without one.
+type rootFlag struct {
+	Root *int `placeholder:"G" help:"Also move the root to group G, which may be the present one. The order then needs no certificate, as for 'fleet move-root'."`
+}
+
+// applyRootFlag warns of each group whose version the move cannot know.
+func (s *operatorSession) applyRootFlag(group *int) error {
+	if group == nil {
+		return nil
+	}
+	if *group < 0 || *group >= len(s.Topology.Groups) {
+		return fmt.Errorf("the root's group is %d, expected 0 to %d", *group, len(s.Topology.Groups)-1)
+	}
+	if silent := s.Survey.ListSilentGroups(); len(silent) > 0 {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: groups %v do not answer; one that has a later version than %d refuses this one, until you run `dilmun fleet move-root` again\n", silent, s.Topology.ApprovedID.Version)
+	}
+	s.NextRootGroup = new(uint16(*group))
+	return nil
+}
+
+type fleetMoveRootCommand struct {
+	Group int `arg:"" help:"The group that certifies the versions of the topology from now on."`
+}
+
+func (c *fleetMoveRootCommand) Run(ctx context.Context, session *operatorSession) error {
+	if err := session.applyRootFlag(&c.Group); err != nil {
+		return err
+	}
+	if slices.Contains(session.Survey.ListSilentGroups(), c.Group) {
+		return fmt.Errorf("fewer than %d members of group %d answer; name a group that has a quorum", seat.Threshold, c.Group)
+	}
+	if err := session.MoveRoot(uint16(c.Group)); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, object{"root_group": c.Group}, fmt.Sprintf("Group %d is the root.", c.Group))
 }

@@ -11,10 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dilmun-keyvault/dilmun/client"
 	"github.com/dilmun-keyvault/dilmun/internal/base/wait"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 )
@@ -23,8 +21,6 @@ const (
 	recoveryPollInterval = 250 * time.Millisecond
 	// recoveryPlanTimeout allows for members that have just started, and do not yet agree.
 	recoveryPlanTimeout = 5 * time.Second
-	// recoveryTimeout bounds the wait for the groups to apply a recovery order.
-	recoveryTimeout = time.Minute
 )
 
 // nodeMemberKey is a node's present member key, written as NODE:KEY.
@@ -67,13 +63,13 @@ func (c *fleetRecoverCommand) Run(ctx context.Context, session *operatorSession)
 		return refusals
 	}
 	orders, keyRecoveries := map[uint16]topology.Recovery{}, map[uint16]roster.KeyRecovery{}
-	confirmation, abandonedNodes := &session.Confirmation, []int{}
+	recovered, abandonedNodes := []int{}, []int{}
 	for _, group := range slices.Sorted(maps.Keys(plans)) {
 		plan := plans[group]
 		if orders[group] = plan.Order; plan.KeyRecovery != nil {
 			keyRecoveries[group] = *plan.KeyRecovery
 		}
-		confirmation.RecoveredGroups = append(confirmation.RecoveredGroups, int(group))
+		recovered = append(recovered, int(group))
 		abandonedNodes = append(abandonedNodes, topology.ListNodes(group, plan.Order.Abandoned)...)
 	}
 	if refusals != nil {
@@ -82,19 +78,19 @@ func (c *fleetRecoverCommand) Run(ctx context.Context, session *operatorSession)
 	if err := session.RecoverGroups(orders, keyRecoveries); err != nil {
 		return err
 	}
-	text := fmt.Sprintf("Groups %v continue. They discard their spare keys, and generate new ones once all 7 members run.", confirmation.RecoveredGroups)
+	text := fmt.Sprintf("Groups %v continue. They discard their spare keys, and generate new ones once all 7 members run.", recovered)
 	if len(abandonedNodes) > 0 {
 		text += fmt.Sprintf("\nPending deletions and owner recoveries are suspended until nodes %v return, and end if one of those is replaced.", abandonedNodes)
 		text += "\nThose nodes count as lost disks until they are current or replaced, and a group that loses a fourth can lose its keys."
 	}
-	held := slices.DeleteFunc(slices.Clone(confirmation.RecoveredGroups), func(group int) bool { return !session.Topology.Groups[group].IsSigningHeld })
+	held := slices.DeleteFunc(slices.Clone(recovered), func(group int) bool { return !session.Topology.Groups[group].IsSigningHeld })
 	if len(held) > 0 {
 		text += fmt.Sprintf("\nGroups %v sign nothing yet. Repeat their last changes from your own records, because the audit logs can lack them too. Then run `dilmun fleet resume-signing --group G`.", held)
 	}
 	if len(keyRecoveries) > 0 {
 		text += "\nRun `dilmun fleet checkpoint` now, so that every client can follow the recovered member keys."
 	}
-	if err := session.pushOrder(ctx, object{"groups": confirmation.RecoveredGroups, "abandoned_nodes": abandonedNodes, "signing_held_groups": held}, text); err != nil || refusals == nil {
+	if err := session.pushOrder(ctx, object{"groups": recovered, "abandoned_nodes": abandonedNodes, "signing_held_groups": held}, text); err != nil || refusals == nil {
 		return err
 	}
 	return fmt.Errorf("some groups still wait: %w", refusals)
@@ -177,42 +173,19 @@ func (s *operatorSession) fetchRecoveryStatus(ctx context.Context) ([]fleetstatu
 
 // checkRecoveries returns an error if a group that a proposal recovers has stopped waiting since.
 func (s *operatorSession) checkRecoveries(ctx context.Context) error {
-	if len(s.Confirmation.RecoveredGroups) == 0 {
+	if s.Confirmation.Kind != topology.OrderRecovery {
 		return nil
 	}
 	groups, err := s.fetchRecoveryStatus(ctx)
 	if err != nil {
 		return err
 	}
-	for _, group := range s.Confirmation.RecoveredGroups {
+	for _, group := range s.Confirmation.Groups {
 		if group >= len(groups) || !groups[group].IsWaiting() {
 			return fmt.Errorf("group %d no longer waits for a recovery order; repeat `dilmun fleet recover`", group)
 		}
 	}
 	return nil
-}
-
-// confirmRecoveries sends the order to every node, and waits for the recovered groups alone.
-func (s *operatorSession) confirmRecoveries(ctx context.Context, result object, text string) error {
-	s.pushToAllNodes(ctx)
-	for deadline := time.Now().Add(recoveryTimeout); ; {
-		receipts := s.sdk.FetchTopologyReceipts(ctx)
-		waiting := slices.DeleteFunc(slices.Clone(s.Confirmation.RecoveredGroups), func(group int) bool {
-			return countMatches(receipts[group*seat.Count:][:seat.Count], func(receipt client.TopologyReceipt) bool {
-				return receipt.ID == s.Topology.ID && receipt.IsLogged
-			}) >= seat.Threshold
-		})
-		if len(waiting) == 0 {
-			return s.app.printOrderResult(s.Topology, countMatches(receipts, func(receipt client.TopologyReceipt) bool { return receipt.ID == s.Topology.ID }), result, text)
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("groups %v have not applied topology version %d within %v, and may still apply it; follow the remedies in `dilmun status`, and repeat `dilmun fleet recover`",
-				waiting, s.Topology.Version, recoveryTimeout)
-		}
-		if err := wait.Sleep(ctx, recoveryPollInterval); err != nil {
-			return err
-		}
-	}
 }
 
 func countMatches[Element any](elements []Element, matches func(Element) bool) (count int) {

@@ -4,185 +4,184 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
-	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
-	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
-	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
-// The times for which a replacement waits for the other members.
-const (
-	replaceAnswerTimeout  = 5 * time.Second
-	replaceCatchUpTimeout = 2 * time.Minute
-)
-
 type nodeReplaceCommand struct {
-	nodeArgument
-	Request string `type:"path" placeholder:"FILE" help:"The request that 'dilmun node init --replace I' wrote on the new machine. A local cluster needs none. A former machine's request gives it the seat back."`
+	Nodes    []int    `arg:"" optional:"" name:"node" help:"The number of each node. The default is the node of each request."`
+	Request  string   `xor:"requests" type:"path" placeholder:"FILE" help:"The request that 'dilmun node init --replace I' wrote on the new machine. A local cluster needs none. A former machine's request gives it the seat back."`
+	Requests string   `xor:"requests" type:"path" placeholder:"DIR" help:"A directory with the request of each new machine, at any depth."`
+	Hosts    []string `name:"host" placeholder:"HOST" help:"The new host of each node, in the order of the nodes."`
+	Port     int      `placeholder:"PORT" help:"The first of a single node's 3 new ports."`
+	Force    bool     `help:"Refuse the old nodes at once, although fewer than 4 other members are known to hold shares. A seat changes when 4 do."`
+	Withdraw bool     `help:"Give each seat back to the old node, if the group has not yet applied the replacement, or needs its shares."`
+}
+
+// seatChange is one seat's part of a replace order.
+type seatChange struct {
+	request provision.Request
 	placementFlags
-	Force    bool `help:"Refuse the old node at once, although fewer than 4 other members are known to hold shares. The seat changes when 4 do."`
-	Withdraw bool `help:"Give the seat back to the old node, if the group has not yet applied the replacement, or needs its shares."`
 }
 
 func (c *nodeReplaceCommand) Run(ctx context.Context, session *operatorSession) error {
-	if err := session.ValidateMember(c.Node); err != nil {
+	changes, err := c.loadChanges(session)
+	if err != nil {
 		return err
 	}
-	session.verifiesReplacements = true
-	if c.Request != "" {
-		request, err := c.loadRequest()
-		if err != nil {
-			return err
-		}
-		if isFormer, err := c.enrollFormerMachine(ctx, session, request); isFormer || err != nil {
-			return err
-		} else if c.Withdraw {
-			return fmt.Errorf("%s is not the request of a former machine of node %d in this operator directory", c.Request, c.Node)
-		}
-	} else if c.Withdraw {
-		return c.withdrawOrder(ctx, session)
+	if c.Withdraw && c.Request+c.Requests == "" {
+		return session.withdrawReplacements(ctx, c.Nodes)
 	}
-	var request provision.Request
-	text := fmt.Sprintf("Node %d is replaced. %s Then start it.", c.Node, installHint)
+	if c.Request != "" {
+		if isFormer, err := session.enrollFormerMachine(ctx, changes[0], c.Withdraw); isFormer || err != nil {
+			return err
+		}
+	}
+	if c.Withdraw {
+		return fmt.Errorf("%s is not the request of a former machine of node %d in this operator directory", c.Request+c.Requests, c.Nodes[0])
+	}
+	text := fmt.Sprintf("Nodes %v are replaced. Copy manifest.json to each new machine, run `dilmun node install` there, and start the node.", c.Nodes)
 	cluster, err := session.app.openLocalCluster()
 	switch {
-	case err == nil && (c.Request != "" || c.placementFlags != placementFlags{}):
+	case err == nil && (c.Request+c.Requests != "" || len(c.Hosts) > 0 || c.Port != 0):
 		err = errors.New("a local cluster makes the new node itself; omit --request, --host and --port")
 	case err == nil:
-		request, err = cluster.StageReplacement(session.Manifest, c.Node)
-		text = fmt.Sprintf("Node %d is replaced. To start it: dilmun cluster start-node --dir %s %[1]d", c.Node, cluster.GetDirectory())
-		session.afterConfirmation = c.planLocalInstallation(ctx, session, cluster)
+		text = fmt.Sprintf("Nodes %v are replaced. To start each: dilmun cluster start-node --dir %s I", c.Nodes, cluster.GetDirectory())
+		err = session.stageLocalReplacements(ctx, cluster, changes)
+	case errors.Is(err, localcluster.ErrNotFound) && c.Request+c.Requests == "":
+		err = fmt.Errorf("--request is missing; run `dilmun node init --replace %d` on the new machine and pass the file that it writes", c.Nodes[0])
 	case errors.Is(err, localcluster.ErrNotFound):
-		request, err = c.loadRequest()
+		err = nil
 	}
 	if err != nil {
 		return err
 	}
-	if isUnrecordedMachine(ctx, session, request) {
-		if err := session.RecordRequest(request); err != nil {
+	if changes, err = session.recordRunningMachines(ctx, changes); err != nil {
+		return err
+	} else if len(changes) == 0 {
+		return session.app.printResult(describeNodes(c.Nodes), "The requests are those of the running nodes %v. The manifest has them again, and no order is needed.", c.Nodes)
+	}
+	if err := session.orderReplacements(ctx, changes, c.Force); err != nil {
+		return err
+	}
+	return session.pushOrder(ctx, describeNodes(c.Nodes), text)
+}
+
+// loadChanges returns one change per node, whose request has only the node's number if the command has no requests. It completes c.Nodes.
+func (c *nodeReplaceCommand) loadChanges(session *operatorSession) ([]seatChange, error) {
+	requests, path := map[int]provision.Request{}, c.Request+c.Requests
+	if path != "" {
+		loaded, err := provision.LoadRequests(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, request := range loaded {
+			if other, isRepeated := requests[request.Node]; isRepeated && other != request {
+				return nil, fmt.Errorf("%s has two different requests for node %d; keep only that of its new machine", path, request.Node)
+			}
+			requests[request.Node] = request
+		}
+	}
+	if len(c.Nodes) == 0 {
+		c.Nodes = slices.Sorted(maps.Keys(requests))
+	}
+	switch err := session.validateNodes(c.Nodes); {
+	case err != nil:
+		return nil, err
+	case len(c.Nodes) == 0:
+		return nil, errors.New("no node is named; pass the number of each, or --requests DIR with their requests")
+	case c.Request != "" && (len(c.Nodes) != 1 || len(requests) != 1 || requests[c.Nodes[0]].Node != c.Nodes[0]):
+		return nil, fmt.Errorf("%s is not the request of node %d alone; pass its request-%[2]d.json, or --requests DIR for several nodes", c.Request, c.Nodes[0])
+	case len(c.Hosts) > 0 && len(c.Hosts) != len(c.Nodes):
+		return nil, fmt.Errorf("--host names %d hosts, expected one for each of the nodes %v", len(c.Hosts), c.Nodes)
+	case c.Port != 0 && len(c.Nodes) > 1:
+		return nil, errors.New("--port is for a single node; replace the nodes with other ports one by one")
+	}
+	changes := make([]seatChange, len(c.Nodes))
+	for i, node := range c.Nodes {
+		request, isPresent := requests[node]
+		if path != "" && !isPresent {
+			return nil, fmt.Errorf("%s lacks the request of node %d; run `dilmun node init --replace %[2]d` on its new machine and pass the file that it writes", path, node)
+		}
+		request.Node = node
+		if changes[i] = (seatChange{request, placementFlags{Port: c.Port}}); len(c.Hosts) > 0 {
+			changes[i].Host = c.Hosts[i]
+		}
+	}
+	return changes, nil
+}
+
+// stageLocalReplacements sets the requests of changes, and has each replacement installed once its group has confirmed it.
+func (s *operatorSession) stageLocalReplacements(ctx context.Context, cluster *localcluster.Cluster, changes []seatChange) (err error) {
+	var staged []int
+	for i := range changes {
+		staged = append(staged, changes[i].request.Node)
+		if changes[i].request, err = cluster.StageReplacement(s.Manifest, staged[i]); err != nil {
 			return err
 		}
-		return session.app.printResult(object{"node": c.Node}, "The request is that of the running node %d. The manifest has it again, and no order is needed.", c.Node)
 	}
-	session.Confirmation.IsForced = c.Force
-	placement, err := c.applyTo(session.Manifest.Nodes[c.Node].Placement)
-	if err == nil && !c.Force && !session.Manifest.IsEnrolled(request) {
-		err = c.checkShares(ctx, session)
-	}
-	if err != nil {
+	s.afterReplacements = func(confirmed []int) error {
+		// An earlier command may have confirmed a staged node.
+		nodes := slices.Concat(confirmed, slices.DeleteFunc(staged, func(node int) bool { return slices.Contains(confirmed, node) || !s.Survey.IsReplaced(node) }))
+		nodes = slices.DeleteFunc(nodes, func(node int) bool { return !cluster.HasStagedSuccessor(s.Manifest, node) })
+		if len(nodes) == 0 {
+			return nil
+		}
+		if err := provision.RunInParallel(len(nodes), func(i int) error { return cluster.StopNode(ctx, nodes[i]) }); err != nil {
+			return err
+		}
+		_, err := installManifest(ctx, cluster.Host, s.Manifest)
 		return err
 	}
-	members, err := session.fetchGroupStatus(ctx, c.Node)
-	if err != nil {
-		return err
-	}
-	if err := c.signOrder(ctx, session, request, placement, members); err != nil {
-		return err
-	}
-	return session.pushOrder(ctx, object{"node": c.Node}, text)
+	return nil
 }
 
-// isUnrecordedMachine reports whether the manifest lacks the seat's request, and the machine at its address has made request and holds the seat.
-func isUnrecordedMachine(ctx context.Context, session *operatorSession, request provision.Request) bool {
-	entry := session.Manifest.Nodes[request.Node]
-	if entry.Request != (provision.Request{}) || entry.Replaced != nil && entry.Replaced.Request.HasSameKeys(request) || !presentsKeyOf(ctx, session, request) {
-		return false
-	}
-	if order := session.Topology.GetMember(request.Node).Replacement; order.Serial == 0 || order.MemberKey == request.MemberKey && !order.IsWithdrawn {
-		return true
-	}
-	// After a withdrawal or a reversal the topology names no request. A replaced machine that has the topology gives no proven receipt.
-	receipts := session.sdk.FetchTopologyReceipts(ctx)
-	return request.Node < len(receipts) && receipts[request.Node].IsProven && receipts[request.Node].ID == session.Topology.ID
-}
-
-// planLocalInstallation includes the earlier replacements that this order's confirmation completes.
-func (c *nodeReplaceCommand) planLocalInstallation(ctx context.Context, session *operatorSession, cluster *localcluster.Cluster) func() error {
-	nodes := []int{c.Node}
-	for node, entry := range session.Manifest.Nodes {
-		if entry.Replaced != nil && node != c.Node {
-			nodes = append(nodes, node)
+// orderReplacements signs or proposes one order for all changes.
+func (s *operatorSession) orderReplacements(ctx context.Context, changes []seatChange, isForced bool) error {
+	var newNodes []int
+	for _, change := range changes {
+		if !s.Manifest.IsEnrolled(change.request) {
+			newNodes = append(newNodes, change.request.Node)
 		}
 	}
-	return func() error {
-		for _, node := range nodes {
-			if err := cluster.StopNode(ctx, node); err != nil {
+	if s.Confirmation.IsForced = isForced; !isForced {
+		if err := s.checkShares(ctx, newNodes); err != nil {
+			return err
+		}
+	}
+	fleet, err := s.fetchMemberStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var rosterNodes []int
+	for _, change := range changes {
+		node := change.request.Node
+		if slices.Contains(newNodes, node) || slices.ContainsFunc(selectGroup(fleet, node), func(status client.NodeStatus) bool {
+			return status.Node != node && strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", node))
+		}) {
+			rosterNodes = append(rosterNodes, node)
+		}
+	}
+	rosters := s.fetchOrderRosters(ctx, fleet, rosterNodes)
+	return s.CombineOrders(func() error {
+		for _, change := range changes {
+			node := change.request.Node
+			placement, err := change.applyTo(s.Manifest.Nodes[node].Placement)
+			if err != nil {
+				return err
+			}
+			_, index := topology.LocateNode(node)
+			hasOwnEntries := slices.ContainsFunc(selectGroup(fleet, node), func(status client.NodeStatus) bool { return status.Recovery.Unmerged.Has(index) })
+			if err := s.ReplaceNode(change.request, placement, isForced, hasOwnEntries, rosters[node]); err != nil {
 				return err
 			}
 		}
-		_, err := installManifest(ctx, cluster.Host, session.Manifest)
-		return err
-	}
-}
-
-func (c *nodeReplaceCommand) loadRequest() (provision.Request, error) {
-	if c.Request == "" {
-		return provision.Request{}, fmt.Errorf("--request is missing; run `dilmun node init --replace %d` on the new machine and pass the file that it writes", c.Node)
-	}
-	requests, err := provision.LoadRequests(c.Request)
-	if err != nil {
-		return provision.Request{}, err
-	}
-	if len(requests) != 1 || requests[0].Node != c.Node {
-		return provision.Request{}, fmt.Errorf("%s is not the request of node %d alone; pass its request-%[2]d.json", c.Request, c.Node)
-	}
-	return requests[0], nil
-}
-
-var errMemberRefused = errors.New("an order refuses this member")
-
-// fetchGroupStatus returns the statuses of node's group, in which a member that an order refuses counts as unreachable.
-func (s *operatorSession) fetchGroupStatus(ctx context.Context, node int) ([]client.NodeStatus, error) {
-	fleet, err := s.sdk.GetStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	members := fleet.Nodes[node-node%seat.Count:][:seat.Count]
-	for i, status := range members {
-		if s.Topology.GetMember(status.Node).Lost || s.Manifest.Nodes[status.Node].Replaced != nil {
-			members[i] = client.NodeStatus{Node: status.Node, Err: errMemberRefused, RosterVersion: status.RosterVersion}
-		}
-	}
-	return members, nil
-}
-
-func (c *nodeReplaceCommand) signOrder(ctx context.Context, session *operatorSession, request provision.Request, placement provision.Placement, members []client.NodeStatus) error {
-	_, index := topology.LocateNode(c.Node)
-	hasOwnEntries := slices.ContainsFunc(members, func(status client.NodeStatus) bool { return status.Recovery.Unmerged.Has(index) })
-	isRequested := slices.ContainsFunc(members, func(status client.NodeStatus) bool {
-		return status.Node != c.Node && strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", c.Node))
+		return nil
 	})
-	var newest roster.Roster
-	if !session.Manifest.IsEnrolled(request) || isRequested {
-		// A refused machine may prove a roster that the group has lost. Every other member is asked, so that none can select an old one.
-		members = slices.DeleteFunc(slices.Clone(members), func(status client.NodeStatus) bool {
-			return status.Node == c.Node || session.Topology.GetMember(status.Node).Lost
-		})
-		group, _ := topology.LocateNode(c.Node)
-		newest = fetchNewestRoster(ctx, session.Topology, group, members)
-		session.replaceLostCheckpoint(ctx, group, newest)
-	}
-	if newest.Serials[c.Node%seat.Count] >= session.Topology.GetMember(c.Node).Replacement.Serial && session.Manifest.Nodes[c.Node].Replaced != nil {
-		_ = session.fetchIgnoredReplacements(ctx) // ReplaceNode refuses a second machine for an unverified replacement.
-	}
-	return session.ReplaceNode(request, placement, c.Force, hasOwnEntries, newest)
-}
-
-// checkShares spares the group an order that would stop it. The group's leader protects the shares themselves.
-func (c *nodeReplaceCommand) checkShares(ctx context.Context, session *operatorSession) error {
-	err := fleetstatus.WaitUntil(ctx, session.sdk, replaceAnswerTimeout, func(report *fleetstatus.Report) error { return report.CheckReplace(c.Node, true) })
-	if err == nil {
-		err = fleetstatus.WaitUntil(ctx, session.sdk, replaceCatchUpTimeout, func(report *fleetstatus.Report) error { return report.CheckReplace(c.Node, false) })
-	}
-	if errors.Is(err, fleetstatus.ErrTimeout) {
-		return fmt.Errorf("node %d may hold shares that the group needs: %w\nStart or readmit the other members first. To refuse it at once, add --force", c.Node, err)
-	}
-	return err
 }

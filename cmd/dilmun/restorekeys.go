@@ -90,7 +90,7 @@ func (c *nodeRestoreKeysCommand) Run(ctx context.Context, session *operatorSessi
 		if err := session.RestoreKeys(group, topology.KeyRestore{KeyCount: len(partIDs), Data: codec.Marshal(part)}); err != nil {
 			return adviseRepetition(err)
 		}
-		if _, err := session.sdk.PushTopology(ctx, session.Topology.Document); err != nil {
+		if _, err := session.sendOrders(ctx); err != nil {
 			return fmt.Errorf("%w\nRepeat the command", err)
 		}
 		ids = append(ids, partIDs...)
@@ -229,6 +229,6 @@ func (s *operatorSession) endErasureHold(ctx context.Context, group uint16) erro
 	if err := s.ResumeErasure(int(group)); err != nil {
 		return err
 	}
-	_, err = s.sdk.PushTopology(ctx, s.Topology.Document)
+	_, err = s.sendOrders(ctx)
 	return err
 }

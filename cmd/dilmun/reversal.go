@@ -13,99 +13,100 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 // rosterSearchLinkCount is the first step of the search in fetchReplacementRosters.
 const rosterSearchLinkCount = 256
 
-// enrollFormerMachine gives the seat back to the machine that made request, unless that is new to the seat.
+// enrollFormerMachine gives the seat back to the machine that made the request, unless that is new to the seat.
 // The member key in such a request is obsolete, so an ordinary replace order would freeze the seat.
-func (c *nodeReplaceCommand) enrollFormerMachine(ctx context.Context, session *operatorSession, request provision.Request) (isFormer bool, err error) {
-	entry, order := session.Manifest.Nodes[c.Node], session.Topology.GetMember(c.Node).Replacement
+func (s *operatorSession) enrollFormerMachine(ctx context.Context, change seatChange, isWithdrawal bool) (isFormer bool, err error) {
+	request, node := change.request, change.request.Node
+	entry, order := s.Manifest.Nodes[node], s.Topology.GetMember(node).Replacement
 	isRequested := func(machine provision.FormerMachine) bool { return machine.Request.IsSameMachine(request) }
-	machines := session.ListFormerMachines(c.Node, order.Serial)
+	machines := s.ListFormerMachines(node, order.Serial)
 	index := slices.IndexFunc(machines, isRequested)
 	switch {
-	case index < 0 && (!entry.Request.IsSameMachine(request) || !entry.IsReversal), !c.Withdraw && hasReturnedSinceBackup(ctx, session, request):
+	case index < 0 && (!entry.Request.IsSameMachine(request) || !entry.IsReversal), !isWithdrawal && s.hasReturnedSinceBackup(ctx, request):
 		return false, nil
-	case c.placementFlags != placementFlags{}:
-		return true, fmt.Errorf("%s is the request of a former machine of node %d, which returns at its former address; omit --host and --port", c.Request, c.Node)
+	case change.placementFlags != placementFlags{}:
+		return true, fmt.Errorf("the request is that of a former machine of node %d, which returns at its former address; omit --host and --port", node)
 	case index < 0:
-		return true, c.pushReversal(ctx, session)
+		return true, s.pushReversal(ctx, node)
 	}
-	if !errors.Is(c.checkPending(ctx, session), errReplacementApplied) {
+	if !errors.Is(s.checkPending(ctx, node), ordering.ErrReplacementApplied) {
 		// The machine that the pending order replaces has not lost the seat yet.
 		if machines[index].OrderSerial == order.Serial && (entry.Replaced != nil || order.IsWithdrawn) {
-			return true, c.withdrawPendingOrder(ctx, session)
+			return true, s.withdrawPendingOrders(ctx, node)
 		} else if entry.Replaced != nil {
-			return true, fmt.Errorf("the last replacement of node %d is unconfirmed; run `dilmun fleet push`, or pass the request of the machine that it replaces", c.Node)
+			return true, fmt.Errorf("the last replacement of node %d is unconfirmed; run `dilmun fleet push`, or pass the request of the machine that it replaces", node)
 		}
 	}
-	return true, c.reverseOrder(ctx, session, machines[index])
+	return true, s.reverseOrder(ctx, machines[index])
 }
 
 // hasReturnedSinceBackup reports whether another copy of the operator directory has given the seat back to the machine that made request.
-func hasReturnedSinceBackup(ctx context.Context, session *operatorSession, request provision.Request) bool {
-	if !isUnrecordedMachine(ctx, session, request) {
+func (s *operatorSession) hasReturnedSinceBackup(ctx context.Context, request provision.Request) bool {
+	if !isUnrecordedMachine(ctx, s, request) {
 		return false
 	}
-	members, err := session.fetchGroupStatus(ctx, request.Node)
+	members, err := s.fetchMemberStatus(ctx)
 	return err == nil && slices.ContainsFunc(members, func(status client.NodeStatus) bool {
-		return status.Node == request.Node && status.State == client.NodeCurrent && status.TopologyVersion >= session.Topology.Version
+		return status.Node == request.Node && status.State == client.NodeCurrent && status.TopologyVersion >= s.Topology.Version
 	})
 }
 
 // checkReversal returns an error if the group can gain no share from a former machine, or if no member reports a status.
-func (c *nodeReplaceCommand) checkReversal(ctx context.Context, session *operatorSession) error {
+func (s *operatorSession) checkReversal(ctx context.Context, node int) error {
 	hasAnswer := false
-	err := fleetstatus.WaitUntil(ctx, session.sdk, replaceAnswerTimeout, func(report *fleetstatus.Report) error {
-		hasAnswer = slices.ContainsFunc(report.Nodes[c.Node-c.Node%seat.Count:][:seat.Count], func(node fleetstatus.Node) bool { return node.IsReachable })
-		if report.Nodes[c.Node].State == client.NodeCurrent {
+	err := fleetstatus.WaitUntil(ctx, s.sdk, replaceAnswerTimeout, func(report *fleetstatus.Report) error {
+		hasAnswer = slices.ContainsFunc(report.Nodes[node-node%seat.Count:][:seat.Count], func(member fleetstatus.Node) bool { return member.IsReachable })
+		if report.Nodes[node].State == client.NodeCurrent {
 			return nil
 		}
-		return report.CheckReplace(c.Node, false)
+		return report.CheckReplace(node, false)
 	})
 	switch {
 	case err == nil:
 		return fmt.Errorf("%w of node %d, and does not need a former machine's shares: node %[2]d or 4 other members are current; run `dilmun node replace %[2]d` with a new machine's request",
-			errReplacementApplied, c.Node)
+			ordering.ErrReplacementApplied, node)
 	case !hasAnswer || !errors.Is(err, fleetstatus.ErrTimeout):
-		return fmt.Errorf("no status shows that the group of node %d needs a former machine's shares; check `dilmun status`, and repeat this command: %w", c.Node, err)
+		return fmt.Errorf("no status shows that the group of node %d needs a former machine's shares; check `dilmun status`, and repeat this command: %w", node, err)
 	}
 	return nil
 }
 
 // reverseOrder gives a seat back to a machine whose replacement the group has applied.
-func (c *nodeReplaceCommand) reverseOrder(ctx context.Context, session *operatorSession, former provision.FormerMachine) error {
-	if err := c.checkReversal(ctx, session); err != nil {
+func (s *operatorSession) reverseOrder(ctx context.Context, former provision.FormerMachine) error {
+	node := former.Request.Node
+	if err := s.checkReversal(ctx, node); err != nil {
 		return err
 	}
-	members, err := session.fetchGroupStatus(ctx, c.Node)
+	fleet, err := s.fetchMemberStatus(ctx)
 	if err != nil {
 		return err
 	}
-	formerKey, err := fetchFormerKey(ctx, session.Topology, former, members)
+	formerKey, err := fetchFormerKey(ctx, s.Topology, former, selectGroup(fleet, node))
 	if err != nil {
 		return err
 	}
-	group, _ := topology.LocateNode(c.Node)
-	newest := fetchNewestRoster(ctx, session.Topology, group, members)
-	session.replaceLostCheckpoint(ctx, group, newest)
-	if err := session.ReverseReplacement(former, formerKey, newest); err != nil {
+	if err := s.ReverseReplacement(former, formerKey, s.fetchOrderRosters(ctx, fleet, []int{node})[node]); err != nil {
 		return err
 	}
-	return c.pushReversal(ctx, session)
+	return s.pushReversal(ctx, node)
 }
 
-func (c *nodeReplaceCommand) pushReversal(ctx context.Context, session *operatorSession) error {
+func (s *operatorSession) pushReversal(ctx context.Context, node int) error {
+	s.Confirmation.Kind, s.Confirmation.Nodes = topology.OrderReplacement, []int{node}
 	steps := "Stop the other machine,"
-	if session.Topology.GetMember(c.Node).Lost {
-		steps = fmt.Sprintf("It is declared lost. If it stayed in safe custody, stop the other machine, run `dilmun node readmit %d`,", c.Node)
+	if s.Topology.GetMember(node).Lost {
+		steps = fmt.Sprintf("It is declared lost. If it stayed in safe custody, stop the other machine, run `dilmun node readmit %d`,", node)
 	}
-	advice := fmt.Sprintf("Keep the disks of the seat's other machines: `dilmun node replace %d --request FILE`, with the request.json of one, gives it the seat back.", c.Node)
-	err := session.pushOrder(ctx, object{"node": c.Node}, fmt.Sprintf("The seat of node %d belongs to its former machine at %s again. %s and start it with its keystore and data.\n%s",
-		c.Node, session.Topology.GetMember(c.Node).PeerAddress, steps, advice))
+	advice := fmt.Sprintf("Keep the disks of the seat's other machines: `dilmun node replace %d --request FILE`, with the request.json of one, gives it the seat back.", node)
+	err := s.pushOrder(ctx, describeNodes([]int{node}), fmt.Sprintf("The seat of node %d belongs to its former machine at %s again. %s and start it with its keystore and data.\n%s",
+		node, s.Topology.GetMember(node).PeerAddress, steps, advice))
 	if err != nil {
 		return fmt.Errorf("%w\n%s", err, advice)
 	}

@@ -50,24 +50,37 @@ func (b backend) GetECDSASource() string {
 	return apiwire.SourceHelpers
 }
 
-// AdoptTopology verifies one document at a time, on the caller's goroutine. The control plane gets only verified ones.
-func (b backend) AdoptTopology(ctx context.Context, document []byte) error {
+// useTopology verifies one document at a time, on the caller's goroutine. The control plane gets only verified ones.
+func (b backend) useTopology(ctx context.Context, document []byte, use func(controlPlane, *topology.Signed) error) (*topology.Signed, error) {
 	select {
 	case b.node.topologyParser <- struct{}{}:
 		defer func() { <-b.node.topologyParser }()
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 	signed, err := topology.ParseReceived(document, b.node.config.OperatorPublicKey)
 	if err != nil {
-		return err
+		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 	}
-	_, err = callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(struct{}, error)) {
-		finish(struct{}{}, plane.AdoptSignedTopology(signed))
+	_, err = callControlPlane(ctx, b.node.driver, func(plane controlPlane, finish func(struct{}, error)) { finish(struct{}{}, use(plane, signed)) })
+	return signed, err
+}
+
+func (b backend) AdoptTopology(ctx context.Context, document []byte) error {
+	signed, err := b.useTopology(ctx, document, controlPlane.AdoptSignedTopology)
+	if apierror.GetCode(err) == apierror.Unavailable && signed != nil {
+		if own, _ := signed.SelectGroup(b.node.group); own != nil {
+			b.node.observeUnadoptedTopology(own.Version, own.OrderDigest)
+		}
+	}
+	return err
+}
+
+func (b backend) ProposeCandidate(ctx context.Context, document []byte) error {
+	_, err := b.useTopology(ctx, document, func(plane controlPlane, candidate *topology.Signed) error {
+		plane.ProposeCandidate(candidate)
+		return nil
 	})
-	if apierror.GetCode(err) == apierror.Unavailable {
-		b.node.observeUnadoptedTopology(signed.Version)
-	}
 	return err
 }
 

@@ -44,6 +44,7 @@ type controlPlane interface {
 	ProposeCommand(*groupstate.Command)
 	GetStatus() member.Status
 	AdoptSignedTopology(*topology.Signed) error
+	ProposeCandidate(*topology.Signed)
 	ProposeGroupStart(group uint16)
 	CompareBranch(*groupstate.RestorePart) (groupstate.RestoreComparison, error)
 	SyncTopology() (topology.Receipt, error)

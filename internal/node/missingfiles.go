@@ -101,13 +101,13 @@ func (n *node) hasRecentProof() bool {
 func (n *node) observeMessage(envelope member.Envelope) {
 	if n.suspension != nil {
 		n.suspension.survey.ObserveMessage(envelope, systemClock{}.GetUptime())
-		n.observeUnadoptedTopology(n.suspension.survey.TopologyVersion)
+		n.observeUnadoptedTopology(n.suspension.survey.TopologyVersion, n.suspension.survey.OrderDigest)
 	}
 }
 
-// observeUnadoptedTopology ends the signing of a suspended member, because a later version may revoke a credential. Any goroutine may call it.
-func (n *node) observeUnadoptedTopology(version uint64) {
-	if version > n.topology.Load().Version {
+// observeUnadoptedTopology ends the signing of a suspended member, because a later version may revoke a credential, and an order may refuse the node. Any goroutine may call it.
+func (n *node) observeUnadoptedTopology(version uint64, orderDigest string) {
+	if own := n.topology.Load(); version > own.Version || version >= own.ApprovedID.Version && orderDigest != "" && orderDigest != own.OrderDigest {
 		n.ring.SetServing(false)
 	}
 }

@@ -74,7 +74,7 @@ func (n *node) reloadCertificate(context.Context) error {
 
 func (n *node) reloadTopology(ctx context.Context) error {
 	signed, err := n.config.readTopology()
-	if err != nil || signed.Version <= n.topology.Load().Version {
+	if err != nil || n.topology.Load().Succeeds(signed) && len(signed.Orders) == 0 {
 		return err
 	}
 	// The timeout keeps a stalled control plane from blocking certificate renewal.

@@ -794,8 +794,10 @@ type PushTopologyRequest struct {
 	Document []byte                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
 	// Ignore the document, and only describe the node's topology.
 	IsQuery bool `protobuf:"varint,2,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
-	// Unless it is 0, a member of group 0 proposes to record that this group has started.
-	StartedGroup  uint32 `protobuf:"varint,3,opt,name=started_group,json=startedGroup,proto3" json:"started_group,omitempty"`
+	// Unless it is 0, a member of the root proposes to record that this group has started.
+	StartedGroup uint32 `protobuf:"varint,3,opt,name=started_group,json=startedGroup,proto3" json:"started_group,omitempty"`
+	// An approved document that a member of the root proposes for certification.
+	Candidate     []byte `protobuf:"bytes,4,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *PushTopologyRequest) GetStartedGroup() uint32 {
 	return 0
 }
 
+func (x *PushTopologyRequest) GetCandidate() []byte {
+	if x != nil {
+		return x.Candidate
+	}
+	return nil
+}
+
 type PushTopologyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version that the node holds afterwards.
@@ -865,12 +874,12 @@ type PushTopologyResponse struct {
 	IsCurrent bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	// The roster version that signed the node's stored snapshot. Earlier releases omit it.
 	SignedRosterVersion *uint64 `protobuf:"varint,7,opt,name=signed_roster_version,json=signedRosterVersion,proto3,oneof" json:"signed_roster_version,omitempty"`
-	// A proven node has applied no topology from this version on. Earlier releases omit it.
-	FirstUnloggedVersion uint64 `protobuf:"varint,8,opt,name=first_unlogged_version,json=firstUnloggedVersion,proto3" json:"first_unlogged_version,omitempty"`
-	// From a member of group 0, one byte per group: 1 if its log has recorded that group's start.
+	// From a member of the root, one byte per group: 1 if its log has recorded that group's start.
 	GroupStarts []byte `protobuf:"bytes,20,opt,name=group_starts,json=groupStarts,proto3" json:"group_starts,omitempty"`
 	// The number of shards that the group has.
-	ShardCount    uint32 `protobuf:"varint,21,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardCount uint32 `protobuf:"varint,21,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The orders that the node has stored and logged, in an encoding that is internal to the operator commands.
+	OrderStatus   []byte `protobuf:"bytes,22,opt,name=order_status,json=orderStatus,proto3" json:"order_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,13 +956,6 @@ func (x *PushTopologyResponse) GetSignedRosterVersion() uint64 {
 	return 0
 }
 
-func (x *PushTopologyResponse) GetFirstUnloggedVersion() uint64 {
-	if x != nil {
-		return x.FirstUnloggedVersion
-	}
-	return 0
-}
-
 func (x *PushTopologyResponse) GetGroupStarts() []byte {
 	if x != nil {
 		return x.GroupStarts
@@ -966,6 +968,13 @@ func (x *PushTopologyResponse) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *PushTopologyResponse) GetOrderStatus() []byte {
+	if x != nil {
+		return x.OrderStatus
+	}
+	return nil
 }
 
 type ListRosterLinksRequest struct {
@@ -1425,11 +1434,12 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"K\n" +
 	"\x13GetTopologyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bdocument\x18\x02 \x01(\fR\bdocument\"q\n" +
+	"\bdocument\x18\x02 \x01(\fR\bdocument\"\x8f\x01\n" +
 	"\x13PushTopologyRequest\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\fR\bdocument\x12\x19\n" +
 	"\bis_query\x18\x02 \x01(\bR\aisQuery\x12#\n" +
-	"\rstarted_group\x18\x03 \x01(\rR\fstartedGroup\"\x83\x03\n" +
+	"\rstarted_group\x18\x03 \x01(\rR\fstartedGroup\x12\x1c\n" +
+	"\tcandidate\x18\x04 \x01(\fR\tcandidate\"\x8e\x03\n" +
 	"\x14PushTopologyResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x1b\n" +
@@ -1437,12 +1447,12 @@ const file_dilmun_v1_cluster_proto_rawDesc = "" +
 	"\tis_logged\x18\x04 \x01(\bR\bisLogged\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x05 \x01(\bR\tisCurrent\x127\n" +
-	"\x15signed_roster_version\x18\a \x01(\x04H\x00R\x13signedRosterVersion\x88\x01\x01\x124\n" +
-	"\x16first_unlogged_version\x18\b \x01(\x04R\x14firstUnloggedVersion\x12!\n" +
+	"\x15signed_roster_version\x18\a \x01(\x04H\x00R\x13signedRosterVersion\x88\x01\x01\x12!\n" +
 	"\fgroup_starts\x18\x14 \x01(\fR\vgroupStarts\x12\x1f\n" +
 	"\vshard_count\x18\x15 \x01(\rR\n" +
-	"shardCountB\x18\n" +
-	"\x16_signed_roster_versionJ\x04\b\x06\x10\aR\rimport_report\"=\n" +
+	"shardCount\x12!\n" +
+	"\forder_status\x18\x16 \x01(\fR\vorderStatusB\x18\n" +
+	"\x16_signed_roster_versionJ\x04\b\x06\x10\aJ\x04\b\b\x10\tR\rimport_reportR\x16first_unlogged_version\"=\n" +
 	"\x16ListRosterLinksRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"/\n" +
 	"\x17ListRosterLinksResponse\x12\x14\n" +

@@ -11,12 +11,11 @@ import (
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 const (
-	// maxPolledGroupCount is the number of random groups whose members FindGroup asks.
-	maxPolledGroupCount = 3
+	// maxPolledGroupCount is the number of random groups whose members FindGroup asks, besides those of the root.
+	maxPolledGroupCount = 2
 	// groupPollInterval separates the starts of two polls, so that their cost does not grow with the number of requests.
 	groupPollInterval = 20 * time.Millisecond
 )
@@ -33,8 +32,8 @@ type groupPoll struct {
 
 // FindGroup reports whether the cluster has a group, if necessary in a newer topology, for which it also asks seeds.
 //
-// It returns false only if 4 serving members of one group have no newer topology, because an acknowledged
-// order is on 4 members of every group. Without that confirmation the error is NoQuorum, or that of ctx.
+// It returns false only if 4 serving members of the root have no newer topology, because the root has
+// logged a group before its first key. Without that confirmation the error is NoQuorum, or that of ctx.
 func (r *Router) FindGroup(ctx context.Context, group int, seeds []*Node, timeout time.Duration) (bool, error) {
 	groupCount := r.countGroups()
 	if group < groupCount {
@@ -48,7 +47,7 @@ func (r *Router) FindGroup(ctx context.Context, group int, seeds []*Node, timeou
 			return false, nil
 		} else if waitCtx.Err() != nil {
 			return false, cmp.Or[error](r.CheckOpen(), ctx.Err(), apierror.New(apierror.NoQuorum,
-				"group %d is not in topology version %d, and no 4 members of a group confirmed that this version is the newest; %s", group, r.getTopologyVersion(), quorumRemedy))
+				"group %d is not in topology version %d, and no 4 members of group %d confirmed that this version is the newest; %s", group, r.getTopologyVersion(), r.config.GetTopology().Root.Group, quorumRemedy))
 		}
 		select {
 		case <-hasNewGroups:
@@ -86,10 +85,11 @@ func (r *Router) joinGroupPoll(groupCount int, seeds []*Node, deadline time.Time
 	return poll
 }
 
-// runGroupPoll reports whether 4 serving members of one group have no newer topology than the Router.
+// runGroupPoll reports whether 4 serving members of the root have no newer topology than the Router.
 func (r *Router) runGroupPoll(poll *groupPoll, groupCount int, seeds []*Node) (isConfirmed bool) {
-	nodes := slices.Clone(seeds)
-	for _, polled := range rand.Perm(groupCount)[:min(groupCount, maxPolledGroupCount)] {
+	root := r.config.GetTopology().Root.Group
+	nodes, others := slices.Concat(seeds, r.ListMembers(root, 0)), slices.DeleteFunc(rand.Perm(groupCount), func(group int) bool { return group == int(root) })
+	for _, polled := range others[:min(len(others), maxPolledGroupCount)] {
 		nodes = append(nodes, r.ListMembers(uint16(polled), 0)...)
 	}
 	ctx, cancel := context.WithDeadline(r.lifetime, poll.deadline)
@@ -104,15 +104,14 @@ func (r *Router) runGroupPoll(poll *groupPoll, groupCount int, seeds []*Node) (i
 			confirmations <- node
 		}()
 	}
-	confirmedSeats, reportNewGroups := map[uint16]seat.Set{}, sync.OnceFunc(func() { close(poll.hasNewGroups) })
+	confirmedSeats, reportNewGroups := seat.Set(0), sync.OnceFunc(func() { close(poll.hasNewGroups) })
 	for range nodes {
 		node := <-confirmations
 		if r.countGroups() > groupCount {
 			reportNewGroups()
 		}
-		if node != nil {
-			polled, index := topology.LocateNode(node.Number)
-			if confirmedSeats[polled] = confirmedSeats[polled].With(index); confirmedSeats[polled].GetSize() >= seat.Threshold {
+		if node != nil && node.Number/seat.Count == int(root) && r.config.GetTopology().Root.Group == root {
+			if confirmedSeats = confirmedSeats.With(node.GetSeat()); confirmedSeats.GetSize() >= seat.Threshold {
 				return true
 			}
 		}
@@ -126,12 +125,6 @@ func (r *Router) confirmTopology(ctx context.Context, node *Node) bool {
 	probe, err := node.Cluster.Probe(ctx, &dilmunv1.ProbeRequest{})
 	if err != nil {
 		return false
-	}
-	// Orders skip such a group until it has recorded its start, before which it reports no capacity.
-	if group := node.Number / seat.Count; group < r.countGroups() && r.config.GetTopology().Groups[group].RecordsStart {
-		if capacity, err := node.Placement.GetCapacity(ctx, &dilmunv1.GetCapacityRequest{}); err != nil || !capacity.GetIsServing() {
-			return false
-		}
 	}
 	version, err := r.fetchTopology(ctx, node)
 	return err == nil && probe.GetIsServing() && version <= r.getTopologyVersion()

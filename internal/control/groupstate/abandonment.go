@@ -35,11 +35,8 @@ type Abandonment struct {
 
 // HasUnloggedRecovery reports whether next has a recovery order for this group that the log lacks.
 func (s *State) HasUnloggedRecovery(next *topology.Topology) bool {
-	if next.Version <= s.GetTopologyVersion() {
-		return false
-	}
 	logged, group := s.getLoggedGroup(), &next.Groups[s.Scope.Group]
-	return group.Recovery.Serial != 0 && group.Recovery != logged.Recovery || hasNewAdoption(logged, group)
+	return group.Recovery != logged.Recovery && group.Recovery.Serial >= logged.Recovery.Serial || next.Version > s.GetTopologyVersion() && hasNewAdoption(logged, group)
 }
 
 // getLoggedGroup returns a group without orders until the log has a topology.
@@ -64,7 +61,7 @@ func (s *State) applyRecovery(next *topology.Topology) {
 	}
 	logged, group := s.getLoggedGroup(), &next.Groups[s.Scope.Group]
 	// Members may have acted on an order that this log never gets.
-	order, hasUnknownOrder := group.Recovery, group.Recovery.Serial != logged.Recovery.Serial+1 || hasNewAdoption(logged, group)
+	order, hasUnknownOrder := group.Recovery, group.Recovery.Serial != logged.Recovery.Serial+1 || group.Recovery.HasRival || hasNewAdoption(logged, group)
 	if hasUnknownOrder {
 		order.SharedIndex = 0
 	}

@@ -126,10 +126,7 @@ func (s *State) summarizeRoutes() *routeSummary {
 
 // ListUndoneRevocations returns the credentials of current that a single operator has revoked in this log.
 func (s *State) ListUndoneRevocations(current *topology.Topology) (ids []string) {
-	logged, err := topology.Parse(s.TopologyDocument, s.operatorKey)
-	if err != nil {
-		return nil // The log has no topology yet.
-	}
+	logged := s.GetLoggedTopology()
 	for _, id := range s.RevokedCredentials {
 		if credential := current.FindCredential(id); credential != nil && credential.AddedVersion <= logged.ApprovedID.Version {
 			ids = append(ids, id)

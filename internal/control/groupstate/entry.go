@@ -39,6 +39,8 @@ type Command struct {
 	// GroupStart is the number of an added group that may have keys from now on.
 	GroupStart *uint16           `cbor:"90,keyasint,omitempty"`
 	NamePage   *EndorsedNamePage `cbor:"170,keyasint,omitempty"`
+	// Candidate is an approved topology that awaits the root's certificate.
+	Candidate []byte `cbor:"220,keyasint,omitempty"`
 }
 
 // NewKeyRecovery returns the command that applies the key recovery in a topology document, and none of its other orders.
@@ -158,6 +160,8 @@ func (s *State) prepareCommand(command *Command) (func(), error) {
 		return s.prepareKeyOrigin(command.KeyOrigin)
 	case command.ShareClaim != nil:
 		return s.prepareShareClaim(command.ShareClaim)
+	case len(command.Candidate) > 0:
+		return s.prepareCandidate(command.Candidate)
 	case command.GroupStart != nil:
 		return s.prepareGroupStart(*command.GroupStart)
 	}

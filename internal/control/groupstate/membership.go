@@ -9,7 +9,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/crypto/upke"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // Seat.RetiredKeys keeps the maxRetiredKeyCount oldest keys, which a thief cannot rotate out
@@ -89,60 +88,6 @@ func (r *Repaired) ComputeDigest(scope roster.Scope) [32]byte {
 	return codec.ComputeDigest("repaired", scope, r.Seat, r.Shard, r.Epoch, r.Revision, r.UpdateKey)
 }
 
-// parseTopology returns a document of this group that is signed by the given operators or their successors.
-func (s *State) parseTopology(command *Command, authority roster.Authority) (*topology.Signed, error) {
-	signed, err := topology.Parse(command.Topology, s.operatorKey)
-	if err == nil {
-		err = signed.CheckAuthority(authority)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if signed.ClusterID != s.Scope.ClusterID || int(s.Scope.Group) >= len(signed.Groups) {
-		return nil, fmt.Errorf("the topology of cluster %q does not contain this group", signed.ClusterID)
-	}
-	return signed, nil
-}
-
-func (s *State) prepareTopology(command *Command) (func(), error) {
-	next, err := s.parseTopology(command, s.Authority)
-	if err == nil {
-		err = next.CheckSuccessor(s.Authority, s.RevokedCredentials)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if s.topology != nil && next.Version <= s.topology.Version {
-		return nil, fmt.Errorf("topology version %d is not newer than %d", next.Version, s.topology.Version)
-	}
-	return func() {
-		s.resumeErasure(next.Topology)
-		s.recordCheckpoint(next.Topology)
-		s.applyRecovery(next.Topology)
-		s.restoreKeys(next.Groups[s.Scope.Group].KeyRestore)
-		if s.topology != nil && s.topology.HomeGroupCount != next.HomeGroupCount {
-			s.HomeChangeIndex = s.Index
-		}
-		// One operator can make a newer document that omits another's revocation.
-		if next.Authority != s.Authority {
-			s.RevokedCredentials = nil
-		}
-		s.RevokedCredentials = slices.Compact(slices.Sorted(slices.Values(append(next.ListRevocations(), s.RevokedCredentials...))))
-		s.setTopology(next)
-		s.TopologyDocument, s.Authority = command.Topology, next.Authority
-		for i, order := range next.Groups[s.Scope.Group].Members {
-			if member := &s.Seats[i]; order.ReadmitSerial > member.ReadmitSerial {
-				member.ReadmitSerial, member.IsExpired, member.BehindIndex = order.ReadmitSerial, false, 0
-			}
-		}
-	}, nil
-}
-
-func (s *State) setTopology(signed *topology.Signed) {
-	s.topology = signed.Clone()
-	s.topology.RemoveCredentials(s.RevokedCredentials...)
-}
-
 func (s *State) advanceRoster(before roster.Roster, entry Entry, logHash [32]byte) roster.Roster {
 	after := before
 	for _, command := range entry.Commands {
@@ -162,23 +107,6 @@ func (s *State) advanceRoster(before roster.Roster, entry Entry, logHash [32]byt
 		after.Version++
 	}
 	return after
-}
-
-func (s *State) addReplacements(members *roster.Roster, command *Command) {
-	orders, err := s.parseTopology(command, members.Authority)
-	if err != nil {
-		return
-	}
-	if command.IsKeyRecovery() {
-		*members = members.RecoverKeys(orders.Groups[s.Scope.Group].KeyRecoveries)
-		return
-	}
-	members.Authority = orders.Authority
-	for i, member := range orders.Groups[s.Scope.Group].Members {
-		if order := member.Replacement; order.IsPending(members.Serials[i]) {
-			members.Keys[i], members.Serials[i] = order.MemberKey, order.Serial
-		}
-	}
 }
 
 // applyRoster makes the changes that follow from rotations and replace orders.
@@ -209,7 +137,7 @@ func (s *State) applyRoster(after roster.Roster, isKeyRecovery bool) {
 			member.KeySetAtMS = s.TimeMS
 		}
 	}
-	s.Roster, s.Authority, s.KeyAnchors = after, after.Authority, after.KeyAnchors
+	s.Roster, s.Authority, s.KeyAnchors, s.WithdrawnSerials = after, after.Authority, after.KeyAnchors, after.WithdrawnSerials
 }
 
 func (shard *Shard) setUpdateKey(member seat.Index, key upke.PublicKey) {

@@ -256,7 +256,7 @@ func (s *State) loadCore(l *snapshotLoader, m *manifest) error {
 		return errors.New("the snapshot's core has another format than its manifest, a shard, a name or a null outcome")
 	}
 	l.addBytes(m.Core, data)
-	s.Roster.Authority, s.Roster.KeyAnchors = s.Authority, s.KeyAnchors
+	s.Roster.Authority, s.Roster.KeyAnchors, s.Roster.WithdrawnSerials = s.Authority, s.KeyAnchors, s.WithdrawnSerials
 	return nil
 }
 

@@ -163,6 +163,10 @@ type State struct {
 	RevokedCredentials []string `cbor:"41,keyasint,omitempty"`
 	// KeyAnchors is Roster.KeyAnchors, which the encoding of a roster omits.
 	KeyAnchors [seat.Count][32]byte `cbor:"42,keyasint,omitzero"`
+	// WithdrawnSerials is Roster.WithdrawnSerials, which the encoding of a roster omits.
+	WithdrawnSerials [seat.Count]uint64 `cbor:"220,keyasint,omitzero"`
+	// Candidate is, in the root, the accepted successor of TopologyDocument, which the members certify.
+	Candidate []byte `cbor:"221,keyasint,omitempty"`
 	// DelayClockMS is the time through which the delays of deletions and recoveries are accounted for.
 	DelayClockMS int64 `cbor:"60,keyasint,omitempty"`
 	// DeletionDelays holds the delay of each pending deletion in ms. It is indexed like RecentDeletions.
@@ -175,7 +179,7 @@ type State struct {
 	PostponedErasureCount int `cbor:"112,keyasint,omitempty"`
 	// HomeChangeIndex is the last entry that changed Topology.HomeGroupCount.
 	HomeChangeIndex uint64 `cbor:"90,keyasint,omitempty"`
-	// StartedGroups lists, in group 0, the added groups that may have keys.
+	// StartedGroups lists, in the root, the added groups that may have keys.
 	StartedGroups []uint16 `cbor:"91,keyasint,omitempty"`
 	// Format1IDs holds, in ascending order, the request IDs that got keys here in log format 1. Only the conversion sets it.
 	Format1IDs     []auth.IDHash  `cbor:"170,keyasint,omitempty"`
@@ -191,8 +195,9 @@ type State struct {
 	capacity    capacity
 	chunks      stateChunks
 	// topology is the parsed TopologyDocument without RevokedCredentials, or nil before the first one.
-	topology *topology.Topology
-	effects  Effects
+	topology                    *topology.Topology
+	loggedCache, candidateCache documentCache
+	effects                     Effects
 	// validSignatures holds the result of VerifyAhead. It changes no outcome.
 	validSignatures map[signatureCheck]bool
 	// verdicts is nil until VerifyRequests.

@@ -184,6 +184,7 @@ type Status struct {
 	Leader               int
 	Term, CertifiedIndex uint64
 	TopologyVersion      uint64
+	OrderDigest          string
 	Roster               roster.Roster
 	// BootID is what an order for this start of the member names.
 	BootID topology.BootID

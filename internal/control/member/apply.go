@@ -26,9 +26,7 @@ func (m *Member) applyEntries() {
 			return
 		}
 	}
-	if m.state.GetTopologyVersion() > m.topology.Version || m.hasEarlierRevocations() {
-		m.rejectMessage(m.config.Seat, m.adoptLoggedTopology())
-	}
+	m.followLoggedTopology()
 }
 
 func (m *Member) handleEffects(effects groupstate.Effects) {
@@ -76,6 +74,6 @@ func (m *Member) handleEffects(effects groupstate.Effects) {
 // isReturningFormerMachine reports whether the log gives the seat to another machine, and a pending order gives it back to this one.
 func (m *Member) isReturningFormerMachine() bool {
 	own := m.config.Seat
-	return !m.keys.HasKey(m.state.Roster.Keys[own]) && m.topology.getOrders(own).Replacement.IsPending(m.state.Roster.Serials[own]) &&
+	return !m.keys.HasKey(m.state.Roster.Keys[own]) && m.topology.getOrders(own).Replacement.IsPending(m.state.Roster.GetDecidedSerial(own)) &&
 		m.keys.HasKey(m.topology.getOrders(own).Replacement.MemberKey)
 }

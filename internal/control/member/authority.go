@@ -49,7 +49,7 @@ func (a *authority) isAuthorized(index seat.Index, provenKeys []roster.Key) bool
 
 // isBeingReplaced reports whether the topology has a replace order that the log lacks.
 func (a *authority) isBeingReplaced(index seat.Index) bool {
-	return a.topology.getOrders(index).Replacement.IsPending(a.getRoster().Serials[index])
+	return a.topology.getOrders(index).Replacement.IsPending(a.getRoster().GetDecidedSerial(index))
 }
 
 // getExclusion returns the state of a seat that is refused, and otherwise "". StateUnproven is a lack of evidence that a wrong clock may cause.

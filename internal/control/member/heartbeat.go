@@ -93,7 +93,7 @@ func (m *Member) sendHeartbeatsTo(peers seat.Set) {
 func (m *Member) receiveHeartbeat(envelope Envelope, message *Message) {
 	from, heartbeat, now := envelope.From, message.Heartbeat, m.getUptime()
 	p := &m.peers.rows[from]
-	if heartbeat.TopologyID != m.topology.ID && m.isDue(&p.topologyPushAt, 2*deadline.ResendInterval) {
+	if (heartbeat.TopologyID != m.topology.ID || message.OrderDigest != m.topology.OrderDigest) && m.isDue(&p.topologyPushAt, 2*deadline.ResendInterval) {
 		m.sendMessage(from, &Message{Topology: m.topology.Document})
 	}
 	isAuthorized, wasReachable, hasRestarted := m.authority.isAuthorized(from, envelope.ProvenKeys), m.peers.isReachable(from), heartbeat.BootID != p.BootID

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"crypto/rand"
 	"time"
 
@@ -81,6 +82,8 @@ type HolderSurvey struct {
 	provers  seat.Set
 	// TopologyVersion is the highest one in a peer's message. It is not verified.
 	TopologyVersion uint64
+	// OrderDigest is that of the last message from a peer with orders.
+	OrderDigest string
 }
 
 // NewHolderSurvey returns a survey without answers.
@@ -102,6 +105,7 @@ func (s *HolderSurvey) ObserveMessage(envelope Envelope, now time.Duration) {
 		return
 	}
 	s.TopologyVersion = max(s.TopologyVersion, message.TopologyVersion)
+	s.OrderDigest = cmp.Or(message.OrderDigest, s.OrderDigest)
 	if message.Heartbeat != nil {
 		// Only this one includes a revocation by one operator.
 		s.TopologyVersion = max(s.TopologyVersion, message.Heartbeat.TopologyID.Version)

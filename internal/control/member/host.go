@@ -53,7 +53,7 @@ func (h host) HasForeignOrder(data []byte) bool {
 			return false
 		// The member's topology may have advanced past the entry's handover since the leader proposed it.
 		case !h.m.topology.HasOperatorsOf(signed) && signed.CheckHandoverBinding(h.m.topology.Authority) != nil,
-			!h.m.topology.Supersedes(signed) && signed.CheckContinuity(h.m.topology.Topology) != nil:
+			!h.m.topology.Succeeds(signed) && signed.CheckContinuity(h.m.topology.Topology) != nil:
 			return true
 		case command.IsKeyRecovery():
 			return len(entry.Commands) > 1 || !h.m.hasOwnKeyRecovery(signed.Topology)

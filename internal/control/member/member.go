@@ -123,6 +123,7 @@ type replica struct {
 	repairs         repairs
 	scrubber        scrubber
 	endorsements    checkpointEndorsements
+	certification   certification
 	backfill        rejoin.Backfill
 	retention       retentionMonitor
 	halt            haltMonitor
@@ -339,6 +340,7 @@ func (m *Member) Flush() (hasMore bool, err error) {
 		m.sendHeartbeats()
 	}
 	m.advanceSnapshots()
+	m.signCandidate()
 	m.retryInvites()
 	if !m.requests.IsEmpty() {
 		m.requests.Advance(m.buildRequestView())

@@ -16,7 +16,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // WireFormat is the version of Message.
@@ -25,10 +24,11 @@ const WireFormat = 5
 // Message is the payload of an Envelope. One field is set besides the format and the topology.
 type Message struct {
 	Format int `cbor:"1,keyasint"`
-	// TopologyVersion is that of the sender's last approved order. A member acts on no message from a newer or
-	// conflicting one, so whoever holds a replace order in its log also refuses the old machine.
+	// TopologyVersion, OrderDigest and RecoverySerial are from the sender's topology, without its revocations. A member acts on no
+	// message until it has merged that topology, so whoever holds a replace order in its log also refuses the old machine.
 	TopologyVersion uint64 `cbor:"2,keyasint"`
-	TopologyDigest  string `cbor:"31,keyasint,omitempty"`
+	OrderDigest     string `cbor:"220,keyasint,omitempty"`
+	RecoverySerial  uint64 `cbor:"221,keyasint,omitempty"`
 
 	// The fields below carry their own signatures or are only hints. A member that lags
 	// cannot check its peers' current keys, so it accepts them from any seat.
@@ -46,24 +46,25 @@ type Message struct {
 	RosterAnswer     *rosterproof.Part        `cbor:"101,keyasint,omitempty"`
 
 	// The fields below need the sender's current member key.
-	Log              *grouplog.Message       `cbor:"9,keyasint,omitempty"`
-	FetchAfter       *uint64                 `cbor:"10,keyasint,omitempty"`
-	RestartQuery     *startup.Query          `cbor:"11,keyasint,omitempty"`
-	RestartAnswer    *startup.Answer         `cbor:"12,keyasint,omitempty"`
-	Command          *groupstate.Command     `cbor:"13,keyasint,omitempty"`
-	ReportRequest    *uint64                 `cbor:"15,keyasint,omitempty"`
-	Report           *groupstate.Report      `cbor:"16,keyasint,omitempty"`
-	ExchangeRequest  *exchange.Request       `cbor:"17,keyasint,omitempty"`
-	ExchangeResponse *exchange.Response      `cbor:"18,keyasint,omitempty"`
-	RepairRequest    *repair.Request         `cbor:"19,keyasint,omitempty"`
-	RepairResponse   *repair.Response        `cbor:"20,keyasint,omitempty"`
-	TransferRequest  *rejoin.TransferRequest `cbor:"21,keyasint,omitempty"`
-	RefreshDemand    *refresh.Demand         `cbor:"30,keyasint,omitempty"`
-	SnapshotVote     *snapshot.Vote          `cbor:"32,keyasint,omitempty"`
-	ScrubRequest     *ScrubRequest           `cbor:"40,keyasint,omitempty"`
-	ScrubReport      *ScrubReport            `cbor:"41,keyasint,omitempty"`
-	IndexQuery       *IndexQuery             `cbor:"50,keyasint,omitempty"`
-	IndexAnswer      *IndexAnswer            `cbor:"51,keyasint,omitempty"`
+	Log                *grouplog.Message           `cbor:"9,keyasint,omitempty"`
+	FetchAfter         *uint64                     `cbor:"10,keyasint,omitempty"`
+	RestartQuery       *startup.Query              `cbor:"11,keyasint,omitempty"`
+	RestartAnswer      *startup.Answer             `cbor:"12,keyasint,omitempty"`
+	Command            *groupstate.Command         `cbor:"13,keyasint,omitempty"`
+	ReportRequest      *uint64                     `cbor:"15,keyasint,omitempty"`
+	Report             *groupstate.Report          `cbor:"16,keyasint,omitempty"`
+	ExchangeRequest    *exchange.Request           `cbor:"17,keyasint,omitempty"`
+	ExchangeResponse   *exchange.Response          `cbor:"18,keyasint,omitempty"`
+	RepairRequest      *repair.Request             `cbor:"19,keyasint,omitempty"`
+	RepairResponse     *repair.Response            `cbor:"20,keyasint,omitempty"`
+	TransferRequest    *rejoin.TransferRequest     `cbor:"21,keyasint,omitempty"`
+	RefreshDemand      *refresh.Demand             `cbor:"30,keyasint,omitempty"`
+	SnapshotVote       *snapshot.Vote              `cbor:"32,keyasint,omitempty"`
+	ScrubRequest       *ScrubRequest               `cbor:"40,keyasint,omitempty"`
+	ScrubReport        *ScrubReport                `cbor:"41,keyasint,omitempty"`
+	IndexQuery         *IndexQuery                 `cbor:"50,keyasint,omitempty"`
+	IndexAnswer        *IndexAnswer                `cbor:"51,keyasint,omitempty"`
+	CandidateSignature *rosterproof.ShareSignature `cbor:"222,keyasint,omitempty"`
 	// IsClosed announces that the following silence is no stall. The connection outlasts a storage failure.
 	IsClosed bool `cbor:"42,keyasint,omitempty"`
 }
@@ -103,7 +104,8 @@ func (m *Member) releaseOutbox() error {
 
 // transmitMessage sends a message without waiting for the store.
 func (m *Member) transmitMessage(peers seat.Set, message *Message) {
-	message.Format, message.TopologyVersion, message.TopologyDigest = WireFormat, m.topology.ApprovedID.Version, m.topology.ApprovedID.Digest
+	message.Format, message.TopologyVersion = WireFormat, m.topology.ApprovedID.Version
+	message.OrderDigest, message.RecoverySerial = m.topology.OrderDigest, m.topology.getRecovery().Serial
 	if peers != 0 {
 		payload := codec.Marshal(message)
 		for to := range peers.All() {
@@ -144,7 +146,7 @@ func (m *Member) Receive(envelope Envelope) {
 		m.scrubber.queueQuery(from, message.HoldingQuery)
 	case message.Freeze != nil:
 		m.queueCommand(from, &groupstate.Command{Freeze: message.Freeze})
-	case !m.topology.Includes(topology.ID{Version: message.TopologyVersion, Digest: message.TopologyDigest}):
+	case !m.hasMergedTopologyOf(from, &message):
 	case m.authority.isAuthorized(from, envelope.ProvenKeys):
 		m.dispatchAuthorized(from, &message)
 	case message.RestartQuery != nil && m.isAwaitedSnapshotSource(from):
@@ -224,6 +226,8 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 		m.receiveScrubReport(from, message.ScrubReport)
 	case message.ShareQuery != nil || message.ShareReply != nil:
 		m.receiveShareMessage(from, message)
+	case message.CandidateSignature != nil:
+		m.rejectMessage(from, m.receiveCandidateSignature(from, message.CandidateSignature))
 	case message.IsClosed:
 		m.peers.rows[from].closedAt = m.getUptime()
 	case message.IndexQuery != nil:

@@ -37,9 +37,12 @@ func (m *Member) checkAppendedEntries(appended *grouplog.RaftMessage) error {
 	for _, stored := range appended.Entries {
 		entry, _ := groupstate.DecodeEntry(stored.Data) // A malformed entry is empty.
 		for position, command := range entry.Commands {
-			if len(command.Tick) > seat.Count || position > 0 && len(command.Tick)+len(command.Topology) > 0 {
+			if len(command.Tick) > seat.Count || position > 0 && len(command.Tick)+len(command.Topology)+len(command.Candidate) > 0 {
 				return fmt.Errorf("command %d of an entry has %d reports and a topology of %d bytes, expected at most %d reports, and either only in command 0",
-					position, len(command.Tick), len(command.Topology), seat.Count)
+					position, len(command.Tick), len(command.Topology)+len(command.Candidate), seat.Count)
+			}
+			if err := topology.CheckValueCount(command.Candidate); err != nil {
+				return err
 			}
 			// An earlier release may have stored a padded document that the log still lacks.
 			if len(command.Topology) > 0 && !bytes.Equal(command.Topology, m.topology.Document) {

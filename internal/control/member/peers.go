@@ -6,6 +6,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 type peer struct {
@@ -29,15 +30,17 @@ type peer struct {
 	intactAt       time.Duration
 	bootID         uint64
 	topologyPushAt time.Duration
+	// mergedTopology describes the last document that the peer has sent.
+	mergedTopology topologyMark
 	// topologyParseAt is the uptime before which the peer's topology documents are ignored.
 	topologyParseAt time.Duration
 	// pageDecodeAt is the uptime before which the peer's pages are ignored.
 	pageDecodeAt time.Duration
 	// entryDecodeAt is the uptime before which the peer's uncertified entries are ignored.
 	entryDecodeAt time.Duration
-	// smallEntryAt, largeEntryAt and orderVersion are the peer's use of the reserve of disk space.
+	// smallEntryAt, largeEntryAt and storedOrders are the peer's use of the reserve of disk space.
 	smallEntryAt, largeEntryAt time.Duration
-	orderVersion               uint64
+	storedOrders               [2]*topology.Signed
 	// receiptCheckAt is the uptime before which the peer's receipts are not verified.
 	receiptCheckAt time.Duration
 	// confirmed is the last acknowledgement that was found on this log. awaited is an earlier

@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/proposal"
 	"github.com/dilmun-keyvault/dilmun/internal/control/refresh"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // takeoverDelay is the silence of a seat's intact process before another may rejoin in it.
@@ -34,12 +35,16 @@ type leadership struct {
 	isVoiding bool
 	// scrubRound precedes the proposal of a replacement.
 	scrubRound scrubRound
+	// candidate awaits its proposal, or is nil.
+	candidate *topology.Signed
 }
 
 func (m *Member) receiveCommand(from seat.Index, command *groupstate.Command) {
 	switch rejoin := command.Rejoin; {
 	case len(command.Topology) > 0 || len(command.Tick) > 0:
 		m.rejectMessage(from, errors.New("only the leader makes topology and tick commands"))
+	case len(command.Candidate) > 0:
+		m.rejectMessage(from, m.receiveCandidate(from, command.Candidate))
 	case rejoin == nil:
 		if command.Request != nil && m.holdCancellation(command.Request) {
 			m.sendCommand(&groupstate.Command{Request: command.Request})
@@ -88,7 +93,7 @@ func (m *Member) proposeEntries() {
 	if m.proposeKeyRecovery() {
 		return
 	}
-	if signed := m.getLoggableTopology(); signed != nil && (!m.needsShareCheck() || m.advanceScrubRound()) {
+	if signed := m.selectLoggableTopology(); signed != nil {
 		m.log.ProposeEntry(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: signed.Document}}))
 		return
 	}
@@ -98,6 +103,9 @@ func (m *Member) proposeEntries() {
 		if claims := l.queue.TakeShareClaims(m.state); len(claims) > 0 {
 			m.log.ProposeEntry(groupstate.EncodeEntry(nil, claims))
 		}
+		return
+	}
+	if m.proposeCandidate() {
 		return
 	}
 	var records []*groupstate.Record

@@ -27,8 +27,8 @@ type haltMonitor struct {
 	// certifiedIndex has had uncertified successors, and a quorum, since the uptime waitingSince.
 	certifiedIndex uint64
 	waitingSince   time.Duration
-	// minTopologyVersion is that of the order for which the member has discarded entries. A peer with an earlier one has yet to discard its own.
-	minTopologyVersion uint64
+	// minRecoverySerial is that of the order for which the member has discarded entries. A peer with an earlier one has yet to discard its own.
+	minRecoverySerial uint64
 }
 
 func (m *Member) observeCertification() {
@@ -61,7 +61,7 @@ func (m *Member) observeRecoveryOrder() {
 	if order := m.findOwnRecovery(); order != nil && m.replica != nil && order.DiscardsUncertified && order.SharedIndex == m.store.GetCertifiedIndex() && !m.log.HasCandidate() {
 		m.config.Logger.Warn("discarding the uncertified entries by the operator's order", "certified_index", order.SharedIndex)
 		m.log.DiscardUncertified()
-		m.halt = haltMonitor{minTopologyVersion: m.topology.ApprovedID.Version}
+		m.halt = haltMonitor{minRecoverySerial: order.Serial}
 	}
 }
 
@@ -94,7 +94,7 @@ func (m *Member) getStartingAdopters() seat.Set {
 
 // acceptsLogMessage is false for a peer that may be on another branch. Its longer log could win an election, and halt this one.
 func (m *Member) acceptsLogMessage(from seat.Index, message *Message) bool {
-	if message.TopologyVersion < m.halt.minTopologyVersion && from != m.config.Seat {
+	if message.RecoverySerial < m.halt.minRecoverySerial && from != m.config.Seat {
 		return false
 	}
 	if certified := m.peers.rows[from].Certified; m.getUnreturnedSeats().Has(from) {

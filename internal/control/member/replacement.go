@@ -1,12 +1,12 @@
 package member
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
-	"github.com/dilmun-keyvault/dilmun/internal/control/migration"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -20,8 +20,8 @@ const (
 // scrubRound is the leader's evidence for one topology that the other members have their shares on disk.
 // A heartbeat is none: its sender may have failed since, and reports only what it remembers of its files.
 type scrubRound struct {
-	request    ScrubRequest
-	topologyID topology.ID
+	request  ScrubRequest
+	topology *topology.Signed
 	// index is the state's index at the start. A holder of the epochs at index has the later records in its log.
 	index               uint64
 	timeoutAt, resendAt time.Duration
@@ -31,9 +31,9 @@ type scrubRound struct {
 // advanceScrubRound reports whether, for every shard, 4 members that stay have read their shares in the present round.
 func (m *Member) advanceScrubRound() bool {
 	round, now := &m.leadership.scrubRound, m.getUptime()
-	if round.topologyID != m.topology.ID || now >= round.timeoutAt {
+	if round.topology != m.topology.Signed || now >= round.timeoutAt {
 		*round = scrubRound{
-			request: ScrubRequest{BootID: m.bootID, Uptime: now}, topologyID: m.topology.ID, index: m.state.Index,
+			request: ScrubRequest{BootID: m.bootID, Uptime: now}, topology: m.topology.Signed, index: m.state.Index,
 			timeoutAt: now + scrubRoundTimeout + time.Duration(len(m.state.Shards))*scrubTimeoutPerShard,
 		}
 	}
@@ -61,54 +61,6 @@ func (m *Member) receiveScrubReport(from seat.Index, report *ScrubReport) {
 	}
 }
 
-// filterReplacements returns the seats for which an entry has a pending replace order that matches.
-func (m *Member) filterReplacements(data []byte, matches func(seat.Index, topology.Replacement) bool) (seats seat.Set) {
-	entry, _ := migration.DecodeEntry(data) // A malformed entry is empty.
-	for _, command := range entry.Commands {
-		if len(command.Topology) == 0 || command.IsKeyRecovery() {
-			continue
-		}
-		if signed, err := topology.Parse(command.Topology, m.config.OperatorKey); err == nil && int(m.config.Group) < len(signed.Groups) {
-			seats |= seat.Full.Filter(func(i seat.Index) bool {
-				order := signed.Groups[m.config.Group].Members[i].Replacement
-				return order.IsPending(m.log.Roster.Serials[i]) && matches(i, order)
-			})
-		}
-	}
-	return seats
-}
-
-func (h host) HasOwnReplacement(data []byte) bool {
-	// A member accepts entries only from a leader whose topology it has.
-	m := h.m
-	return m.topology.getOrders(m.config.Seat).Replacement.Serial > m.log.Roster.Serials[m.config.Seat] &&
-		m.filterReplacements(data, func(i seat.Index, _ topology.Replacement) bool { return i == m.config.Seat }) != 0
-}
-
-func (h host) HasWithdrawnOrder(data []byte) bool {
-	m := h.m
-	// Each status asks, and parsing a large topology that often would stall the member.
-	withdrawn := seat.Full.Filter(func(i seat.Index) bool {
-		newest := m.topology.getOrders(i).Replacement
-		return newest.IsWithdrawn && newest.Serial > m.log.Roster.Serials[i]
-	})
-	return withdrawn != 0 && m.filterReplacements(data, func(i seat.Index, order topology.Replacement) bool {
-		return withdrawn.Has(i) && m.topology.getOrders(i).Replacement.Serial >= order.Serial
-	}) != 0
-}
-
-func (h host) CanBeCertified(index uint64, data []byte) bool {
-	m := h.m
-	replaced := m.filterReplacements(data, func(seat.Index, topology.Replacement) bool { return true })
-	withLog := m.peers.getWithLog()
-	// An unreachable member counts as a signer until an order gives it up.
-	signers := (seat.Full &^ replaced &^ (m.peers.getReachable() &^ withLog)).Filter(func(i seat.Index) bool {
-		return !m.topology.getOrders(i).Lost && !m.authority.isBeingReplaced(i)
-	})
-	withCertificate := withLog.Filter(func(i seat.Index) bool { return m.peers.rows[i].Certified.Index >= index })
-	return signers.GetSize() >= seat.Threshold || signers.Without(m.config.Seat)&^withLog != 0 || withCertificate != 0
-}
-
 // findNeededFormerMachines returns the seats whose former machine may have the fourth log, or the fourth share of a shard.
 func (m *Member) findNeededFormerMachines() (seats seat.Set) {
 	if m.replica == nil {
@@ -131,4 +83,91 @@ func (m *Member) findNeededFormerMachines() (seats seat.Set) {
 		})
 	}
 	return seats
+}
+
+// findForeignReplacements returns the seats whose pending replace order names a roster that this log has not had.
+// A thief could replay it to a member that is cut off, and so add a later stolen key to that member's roster.
+func (m *Member) findForeignReplacements(orders *topology.Topology) seat.Set {
+	if int(m.config.Group) >= len(orders.Groups) {
+		return 0
+	}
+	return seat.Full.Filter(func(i seat.Index) bool {
+		order := orders.Groups[m.config.Group].Members[i].Replacement
+		checkpoint := m.topology.Groups[m.config.Group].Checkpoint
+		// An order that the checkpoint includes may have lost its roster.
+		if !order.IsPending(m.log.Roster.GetDecidedSerial(i)) || order.Roster.Version == 0 && checkpoint.Serials[i] < order.Serial {
+			return false
+		}
+		// The links before the checkpoint are deleted.
+		if checkpoint.Version > order.Roster.Version {
+			order.Roster = checkpoint
+		}
+		return !m.log.HasHadRoster(order.Roster)
+	})
+}
+
+// canSpareReplacedSeats reports whether 4 members hold every shard without the
+// seats that the topology replaces. Until then the leader keeps those orders out
+// of the log, where a replacement would make the old shares unusable for good.
+// It judges by heartbeats, so only advanceScrubRound permits the proposal.
+func (m *Member) canSpareReplacedSeats() bool {
+	return !m.needsShareCheck() || m.listShardsBelowThreshold(m.getRemainingSeats()) == nil
+}
+
+// listShardsBelowThreshold returns up to maxListedShardCount of the shards that fewer than 4 of seats hold.
+func (m *Member) listShardsBelowThreshold(seats seat.Set) (shards []uint32) {
+	for number := range uint32(len(m.state.Shards)) {
+		if len(shards) < maxListedShardCount && m.filterHolders(seats, number).GetSize() < seat.Threshold {
+			shards = append(shards, number)
+		}
+	}
+	return shards
+}
+
+// explainForcedReplacement extends a remedy if all other members run, and still fail the share check for replaced. Otherwise it returns "".
+func (m *Member) explainForcedReplacement(replaced seat.Set) string {
+	remaining := seat.Full &^ replaced
+	shards := m.listShardsBelowThreshold(remaining)
+	checked := replaced.Filter(func(i seat.Index) bool {
+		return !m.authority.isBeingReplaced(i) || !m.topology.getOrders(i).Replacement.SkipsShareCheck
+	})
+	if shards == nil || checked == 0 || remaining.Without(m.config.Seat)&^m.authority.getIntactPeers() != 0 {
+		return ""
+	}
+	return fmt.Sprintf("; shards %v need the shares of nodes %v, so no plain replacement applies: if those shares are lost for good, give up the keys of these shards with %s, and then replace each node with --force",
+		shards, m.listNodes(replaced), m.formatOrders(checked, "declare-lost %d", " and "))
+}
+
+func (m *Member) needsShareCheck() bool {
+	return seat.Full.Filter(func(i seat.Index) bool {
+		return m.authority.isBeingReplaced(i) && !m.topology.getOrders(i).Replacement.SkipsShareCheck
+	}) != 0
+}
+
+// getRemainingSeats returns the live seats that the topology does not replace.
+// It omits a member that is catching up, which may lack shares that it does not yet report.
+func (m *Member) getRemainingSeats() seat.Set {
+	return m.getLiveSeats().Filter(func(i seat.Index) bool {
+		state := m.peers.rows[i].State
+		if i == m.config.Seat {
+			state = m.getOwnStatus().State
+		}
+		return !m.authority.isBeingReplaced(i) && (state == StateCurrent || state == StateRepairing)
+	})
+}
+
+// isLeaderWithBlockedReplacement reports whether this member leads a quorum, and keeps a replace order out of the log.
+func (m *Member) isLeaderWithBlockedReplacement() bool {
+	return m.replica != nil && m.log.IsLeader() && m.hasQuorum() && (m.findForeignReplacements(m.topology.Topology) != 0 || !m.canSpareReplacedSeats())
+}
+
+func (m *Member) explainBlockedReplacement() (waitingFor, remedy string) {
+	if foreign := m.findForeignReplacements(m.topology.Topology); foreign != 0 {
+		return fmt.Sprintf("new orders for nodes %v, whose replacement names a roster that the log has lost", m.listNodes(foreign)),
+			"repeat " + m.formatOrders(foreign, "replace %d", " and ")
+	}
+	replaced := seat.Full.Filter(m.authority.isBeingReplaced)
+	return fmt.Sprintf("%d other members that hold every shard, before it applies the replacement of nodes %v", seat.Threshold, m.listNodes(replaced)),
+		"start or readmit the other members, or give a seat back to its former machine with " + m.formatOrders(replaced, "replace %d --withdraw", " or ") +
+			m.explainForcedReplacement(replaced)
 }

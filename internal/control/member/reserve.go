@@ -1,13 +1,13 @@
 package member
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 // A member with a full disk stops signing, so it keeps a reserve that no leader can use up. The reserve is
@@ -42,10 +42,11 @@ func (m *Member) chargeReserve(p *peer, appended *grouplog.RaftMessage) error {
 		index := appended.Index + 1 + uint64(offset)
 		switch isStored := index > m.store.GetBaseIndex() && index <= m.store.GetLastIndex() && m.store.GetAnchor(index).Term == entry.Term; {
 		case isStored:
-		case p.orderVersion < m.topology.Version && m.isOwnOrder(entry.Data):
+		case m.findFreeOrder(p, entry.Data) >= 0:
 			// It is free until it has been stored once.
 			if appended.Index <= m.store.GetLastIndex() {
-				p.orderVersion = m.topology.Version
+				position := m.findFreeOrder(p, entry.Data)
+				p.storedOrders[position] = m.listLoggableDocuments()[position]
 			}
 		case len(entry.Data) <= maxSmallEntrySize && smallAt <= now:
 			smallAt += period / smallEntriesPerTick
@@ -59,8 +60,20 @@ func (m *Member) chargeReserve(p *peer, appended *grouplog.RaftMessage) error {
 	return nil
 }
 
-func (m *Member) isOwnOrder(data []byte) bool {
-	return bytes.Equal(data, groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: m.topology.Document}}))
+func (m *Member) listLoggableDocuments() [2]*topology.Signed {
+	cache := m.getLoggable()
+	return [2]*topology.Signed{cache.withReplacements, cache.withoutReplacements}
+}
+
+// findFreeOrder returns the index of the loggable document that an entry has the size of, and that p has not appended yet, or -1.
+// It compares only sizes, because the leader's copy may have another certificate.
+func (m *Member) findFreeOrder(p *peer, data []byte) int {
+	for i, own := range m.listLoggableDocuments() {
+		if own != nil && own != p.storedOrders[i] && len(data) == len(groupstate.EncodeEntry(nil, []groupstate.Command{{Topology: own.Document}})) {
+			return i
+		}
+	}
+	return -1
 }
 
 // isGroupWithinReserve reports whether reserves keep the live members from storing an entry. The leader then proposes only orders, ticks and snapshot points.

@@ -79,11 +79,21 @@ func (m *Member) ProveRoster(memberKey roster.Key) (*rosterproof.Part, error) {
 	if endorsement == nil || !m.maySign() {
 		return nil, apierror.New(apierror.Unavailable, "the node is unproven, or has no endorsement by member key %x; use ListRosterLinks", memberKey[:])
 	}
-	groupKey, exists := m.state.FindGroupKey()
-	id, part := keyid.ID{Shard: groupKey.Shard, Slot: groupKey.Slot}, &rosterproof.Part{Roster: m.state.Roster, GroupKey: groupKey.PublicKey, Endorsement: endorsement}
-	share, err := m.config.Ring.DescribeShare(id)
-	if !exists || err != nil || !m.config.Ring.UseShare(id, share, func(value *[keyring.ShareSize]byte) { err = part.Sign(m.scope, value[:]) }) {
-		return nil, apierror.New(apierror.Unavailable, "the node holds no share of the group key at present; use ListRosterLinks")
+	groupKey, _ := m.state.FindGroupKey()
+	part := &rosterproof.Part{Roster: m.state.Roster, GroupKey: groupKey.PublicKey, Endorsement: endorsement}
+	if err := m.useGroupKeyShare(func(share []byte) error { return part.Sign(m.scope, share) }); err != nil {
+		return nil, err
 	}
-	return part, err
+	return part, nil
+}
+
+// useGroupKeyShare passes sign this member's share of the group key, which it must not keep.
+func (m *Member) useGroupKeyShare(sign func(share []byte) error) error {
+	groupKey, exists := m.state.FindGroupKey()
+	id := keyid.ID{Shard: groupKey.Shard, Slot: groupKey.Slot}
+	share, err := m.config.Ring.DescribeShare(id)
+	if !exists || err != nil || !m.config.Ring.UseShare(id, share, func(value *[keyring.ShareSize]byte) { err = sign(value[:]) }) {
+		return apierror.New(apierror.Unavailable, "the node holds no share of the group key at present; use ListRosterLinks")
+	}
+	return err
 }

@@ -18,17 +18,13 @@ func (m *Member) loadPointer() {
 		return
 	}
 	core, err := migration.LoadSnapshotCore(m.pointer.Summary.GetRoot(), m.config.Chunks.ReadChunk, m.config.OperatorKey)
-	if err != nil || core.GetTopologyVersion() <= m.topology.Version {
+	if err != nil || core.GetLoggedTopology() == nil {
 		return // A damaged snapshot is repaired once an order names it.
 	}
-	signed, err := topology.Parse(core.TopologyDocument, m.config.OperatorKey)
-	if err == nil {
-		var isNew bool
-		if isNew, err = m.topology.adoptDocument(signed, core.Authority, core.RevokedCredentials, false); isNew {
-			m.config.OnTopology(m.topology.Signed)
-		}
+	merged, err := m.topology.mergeDocument(core.GetLoggedTopology(), core.Authority, false)
+	if m.rejectMessage(m.config.Seat, err); m.topology.storeDocument(merged) {
+		m.config.OnTopology(m.topology.Signed)
 	}
-	m.rejectMessage(m.config.Seat, err)
 }
 
 // getStoredSnapshot returns the name that the signed snapshot has as a surviving state, or zero.

@@ -24,7 +24,7 @@ func (m *Member) GetStatus() Status {
 	status := m.buildStatus()
 	// The check follows buildStatus, whose own reads may fail.
 	if m.store.HasFailed() {
-		status = Status{Leader: -1, TopologyVersion: status.TopologyVersion, BootID: status.BootID, Counters: status.Counters}
+		status = Status{Leader: -1, TopologyVersion: status.TopologyVersion, OrderDigest: status.OrderDigest, BootID: status.BootID, Counters: status.Counters}
 		for i := range status.Seats {
 			status.Seats[i].State = StateUnreachable
 		}
@@ -34,7 +34,7 @@ func (m *Member) GetStatus() Status {
 }
 
 func (m *Member) buildStatus() Status {
-	status := Status{Leader: -1, TopologyVersion: m.topology.Version, BootID: topology.BootID(m.bootID), Counters: m.counters}
+	status := Status{Leader: -1, TopologyVersion: m.topology.Version, OrderDigest: m.topology.OrderDigest, BootID: topology.BootID(m.bootID), Counters: m.counters}
 	for i := range m.peers.seats.All() {
 		status.Seats[i] = m.getPeerStatus(i)
 	}

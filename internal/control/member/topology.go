@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,7 +22,10 @@ const (
 	topologyBurstTime   = time.Second
 )
 
-// topologyStore holds a member's newest topology, and keeps it in the log store.
+// maxEarlierDigestCount bounds topologyStore.earlierOrderDigests.
+const maxEarlierDigestCount = 16
+
+// topologyStore holds a member's newest topology, with the orders of its group alone, and keeps it in the log store.
 type topologyStore struct {
 	*topology.Signed
 	scope       roster.Scope
@@ -29,97 +33,117 @@ type topologyStore struct {
 	store       *grouplog.Store
 	// unboundID is the last document that CheckHandoverBinding has refused.
 	unboundID topology.ID
-	// mergedVersions holds the logged and the own version at the last merge of logged revocations.
-	mergedVersions [2]uint64
+	// earlierOrderDigests holds the last values of OrderDigest.
+	earlierOrderDigests []string
+	followed            followedInputs
+	loggable            loggableCache
 	// snapshotTopology is the content of rowSnapshotTopology, and earlierCheckpoint its checkpoint or zero.
 	snapshotTopology  string
 	earlierCheckpoint roster.Roster
 }
 
-// loadTopology takes the configured topology if it includes the stored one.
-func (t *topologyStore) loadTopology() error {
-	if stored := t.store.GetRow(grouplog.TableLocal, rowTopology); stored != nil {
-		signed, err := topology.Parse(stored, t.operatorKey)
-		if err != nil {
-			return fmt.Errorf("the stored topology: %w", err)
+// loadTopology merges the configured topology into the stored one.
+func (t *topologyStore) loadTopology() (err error) {
+	configured := t.Signed
+	stored := t.store.GetRow(grouplog.TableLocal, rowTopology)
+	if stored == nil {
+		if t.Signed, err = configured.SelectGroup(t.scope.Group); err == nil {
+			t.store.PutRow(grouplog.TableLocal, rowTopology, t.Document)
 		}
-		configured := t.Signed
-		if t.Signed, err = signed.MergeSuccessor(configured); err != nil || t.CheckContinuity(signed.Topology) != nil {
-			t.Signed = signed
-		}
-		if t.keepSnapshotTopology(signed); t.Signed == signed {
-			return nil
-		}
+		return cmp.Or(err, configured.CheckCertificate())
 	}
-	t.store.PutRow(grouplog.TableLocal, rowTopology, t.Document)
+	if t.Signed, err = topology.Parse(stored, t.operatorKey); err != nil {
+		return fmt.Errorf("the stored topology: %w", err)
+	}
+	// The operators have installed the file, so its handovers are this cluster's. It may be obsolete.
+	merged, _ := t.mergeDocument(configured, configured.Authority, true)
+	t.storeDocument(merged)
+	t.keepSnapshotTopology(t.Signed)
 	return nil
 }
 
-// adoptDocument reports whether the document has replaced the present topology. trusted is known to be
-// this cluster's, and loggedRevocations are from the certified log.
-func (t *topologyStore) adoptDocument(signed *topology.Signed, trusted roster.Authority, loggedRevocations []string, needsContinuity bool) (isNew bool, err error) {
-	if signed.ClusterID != t.scope.ClusterID || len(signed.Groups) <= int(t.scope.Group) {
-		return false, fmt.Errorf("the topology is for cluster %q with %d groups, expected cluster %q with group %d",
-			signed.ClusterID, len(signed.Groups), t.scope.ClusterID, t.scope.Group)
+// mergeDocument returns the result of topology.Signed.Merge, unless that breaks a rule of this group. trusted is known to be this cluster's.
+func (t *topologyStore) mergeDocument(offered *topology.Signed, trusted roster.Authority, needsContinuity bool) (*topology.Signed, error) {
+	if offered.ClusterID != t.scope.ClusterID || len(offered.Groups) <= int(t.scope.Group) {
+		return t.Signed, fmt.Errorf("the topology is for cluster %q with %d groups, expected cluster %q with group %d",
+			offered.ClusterID, len(offered.Groups), t.scope.ClusterID, t.scope.Group)
 	}
-	if signed, err = t.MergeSuccessor(signed, loggedRevocations...); signed == t.Signed {
-		return false, nil
-	} else if errors.Is(err, topology.ErrConflict) {
-		return false, apierror.New(apierror.Conflict, "%v", err)
-	} else if err == nil {
-		if err = signed.CheckHandoverBinding(t.Authority, trusted); err != nil {
-			t.unboundID = signed.ID
+	offered, err := offered.SelectGroup(t.scope.Group)
+	if err != nil {
+		return t.Signed, err
+	}
+	merged, err := t.Merge(offered)
+	if err == nil && merged.ApprovedID != t.ApprovedID {
+		if err = merged.CheckHandoverBinding(t.Authority, trusted); err != nil {
+			t.unboundID = merged.ID
+		} else if err = merged.CheckOrdersOf(t.Signed, t.scope.Group); err == nil && needsContinuity {
+			err = merged.CheckContinuity(t.Topology)
+		}
+		if err != nil {
+			withOrders, _ := t.Admit(t.Signed, offered, t.Authority)
+			merged = cmp.Or(withOrders, t.Signed)
 		}
 	}
-	if err == nil && needsContinuity {
-		err = signed.CheckContinuity(t.Topology)
+	if errors.Is(err, topology.ErrConflict) {
+		return merged, apierror.New(apierror.Conflict, "%v", err)
+	} else if err != nil {
+		return merged, apierror.New(apierror.PermissionDenied, "%v", err)
 	}
-	if err != nil {
-		return false, apierror.New(apierror.PermissionDenied, "%v", err)
-	}
+	return merged, nil
+}
+
+// storeDocument reports whether signed is new.
+func (t *topologyStore) storeDocument(signed *topology.Signed) bool {
 	previous := t.Signed
+	if signed == previous || bytes.Equal(signed.Document, previous.Document) {
+		return false
+	}
+	t.earlierOrderDigests = append(t.earlierOrderDigests[max(0, len(t.earlierOrderDigests)-maxEarlierDigestCount+1):], previous.OrderDigest)
 	t.Signed = signed
 	t.store.PutRow(grouplog.TableLocal, rowTopology, t.Document)
 	t.keepSnapshotTopology(previous)
-	return true, nil
+	return true
 }
 
 func (t *topologyStore) getOrders(index seat.Index) *topology.Member {
 	return &t.Groups[t.scope.Group].Members[index]
 }
 
-// receiveTopology parses a peer's document within that peer's budget. A later heartbeat makes the peer repeat an ignored one.
-func (m *Member) receiveTopology(from seat.Index, document []byte) error {
+// topologyMark is what a message says about its sender's topology.
+type topologyMark struct {
+	version     uint64
+	orderDigest string
+}
+
+// hasMergedTopologyOf reports whether this member has seen every order that the sender of message had.
+func (m *Member) hasMergedTopologyOf(from seat.Index, message *Message) bool {
+	t, digest := m.topology, message.OrderDigest
+	return message.TopologyVersion <= t.ApprovedID.Version && (digest == "" || digest == t.OrderDigest || slices.Contains(t.earlierOrderDigests, digest)) ||
+		m.peers.rows[from].mergedTopology == topologyMark{message.TopologyVersion, digest}
+}
+
+// parsePeerDocument returns nil if the document exceeds that peer's budget.
+func (m *Member) parsePeerDocument(from seat.Index, document []byte) (*topology.Signed, error) {
 	p, now := &m.peers.rows[from], m.getUptime()
-	if p.topologyParseAt > now || bytes.Equal(document, m.topology.Document) {
-		return nil
+	if p.topologyParseAt > now {
+		return nil, nil
 	}
 	p.topologyParseAt = max(p.topologyParseAt, now-topologyBurstTime) + time.Duration(len(document))*topologyTimePerByte
-	return m.AdoptTopology(document)
+	return topology.ParseReceived(document, m.config.OperatorKey)
 }
 
-// adoptLoggedTopology follows the certified log also where an earlier release has logged a break of continuity.
-func (m *Member) adoptLoggedTopology() error {
-	versions := [2]uint64{m.state.GetTopologyVersion(), m.topology.Version}
-	if versions == m.topology.mergedVersions {
+// receiveTopology may ignore the document. A later heartbeat makes the peer repeat it.
+func (m *Member) receiveTopology(from seat.Index, document []byte) error {
+	if bytes.Equal(document, m.topology.Document) {
 		return nil
 	}
-	signed, err := topology.Parse(m.state.TopologyDocument, m.config.OperatorKey)
-	if err != nil {
+	signed, err := m.parsePeerDocument(from, document)
+	if signed == nil {
 		return err
 	}
-	if m.hasEarlierRevocations() {
-		m.topology.mergedVersions = versions
-		if signed, err = m.topology.MergeRevocations(signed); err != nil {
-			return err
-		}
-	}
-	return m.replaceTopology(signed, false)
-}
-
-// hasEarlierRevocations reports whether the log has revocations of an earlier order than this member's topology.
-func (m *Member) hasEarlierRevocations() bool {
-	return len(m.state.RevokedCredentials) > 0 && m.state.Authority.Version < m.topology.Authority.Version
+	// The log decides between two members that refuse each other's document, so they must still hear each other.
+	m.peers.rows[from].mergedTopology = topologyMark{signed.ApprovedID.Version, signed.OrderDigest}
+	return m.AdoptSignedTopology(signed)
 }
 
 // AdoptTopology parses a document for AdoptSignedTopology.
@@ -131,38 +155,68 @@ func (m *Member) AdoptTopology(document []byte) error {
 	return m.AdoptSignedTopology(signed)
 }
 
-// AdoptSignedTopology adopts a verified document if it includes the present one. It is durable after the next Flush.
+// AdoptSignedTopology merges a verified document into the present one. The result is durable after the next Flush.
 func (m *Member) AdoptSignedTopology(signed *topology.Signed) error {
-	// A member without a log may still have the topology of its installation.
-	return m.replaceTopology(signed, m.replica != nil)
-}
-
-func (m *Member) replaceTopology(signed *topology.Signed, needsContinuity bool) error {
 	var trusted roster.Authority
-	var loggedRevocations []string
 	if m.replica != nil {
-		trusted, loggedRevocations = m.state.Authority, m.state.RevokedCredentials
+		trusted = m.state.Authority
 	} else if m.isHeldByProvenQuorum(signed.ID) {
 		trusted = signed.Authority
 	}
+	// A member without a log may still have the topology of its installation, with other home groups.
+	merged, err := m.topology.mergeDocument(signed, trusted, m.replica != nil)
+	if merged != m.topology.Signed {
+		m.replaceTopology(m.applyLogDecisions(merged))
+	}
+	if m.topology.unboundID == signed.ID {
+		m.sendRosterQueries()
+	}
+	return err
+}
+
+// followedInputs are those of applyLogDecisions at the end of the last followLoggedTopology.
+type followedInputs struct {
+	logged, own *topology.Signed
+	isVoting    bool
+}
+
+// followLoggedTopology costs nothing unless the log's or the member's document has changed.
+func (m *Member) followLoggedTopology() {
+	logged := m.state.GetLoggedTopology()
+	if t := m.topology; t.followed != (followedInputs{logged, t.Signed, m.log.IsVoting()}) {
+		m.replaceTopology(m.applyLogDecisions(t.Signed))
+		t.followed = followedInputs{logged, t.Signed, m.log.IsVoting()}
+	}
+}
+
+// applyLogDecisions keeps a rival of the logged body until this member votes, because until then its log may be an old one.
+func (m *Member) applyLogDecisions(own *topology.Signed) *topology.Signed {
+	if m.replica == nil {
+		return own
+	}
+	result, err := m.state.ApplyTopologyDecisions(own, m.log.IsVoting())
+	if err != nil {
+		m.config.Logger.Error("cannot merge the logged topology", "error", err)
+		return own
+	}
+	return result
+}
+
+func (m *Member) replaceTopology(signed *topology.Signed) {
 	previousOrder := *m.topology.getRecovery()
-	if isNew, err := m.topology.adoptDocument(signed, trusted, loggedRevocations, needsContinuity); !isNew {
-		if m.topology.unboundID == signed.ID {
-			m.sendRosterQueries()
-		}
-		return err
+	if !m.topology.storeDocument(signed) {
+		return
 	}
 	if m.replica != nil {
 		m.log.SetKeyRecoveries(m.topology.getKeyRecoveries())
 	}
-	if *m.topology.getRecovery() != previousOrder {
+	if !m.topology.getRecovery().IsSameOrder(previousOrder) {
 		m.observeRecoveryOrder()
 	}
-	m.config.Logger.Info("adopted a topology", "version", m.topology.Version)
+	m.config.Logger.Info("adopted a topology", "version", m.topology.Version, "order_count", len(m.topology.Orders))
 	m.config.OnTopology(m.topology.Signed)
 	// Peers act on none of this member's messages until they have the document too.
 	m.multicastMessage(m.peers.getReachable(), &Message{Topology: m.topology.Document})
-	return nil
 }
 
 // needsInstalledTopology reports whether a peer holds a topology that this member has refused, and accepts from its topology file.
@@ -180,15 +234,25 @@ func (m *Member) ProposeGroupStart(group uint16) {
 
 // SyncTopology makes the member's topology durable and describes it.
 func (m *Member) SyncTopology() (topology.Receipt, error) {
-	receipt := topology.Receipt{ID: m.topology.ID}
+	t := m.topology
+	receipt := topology.Receipt{ID: t.ID, OrderStatus: topology.OrderStatus{ApprovedID: t.ApprovedID, Term: t.Root.Term, Revocations: t.ListRevocations(), OrderIDs: topology.ListOrderIDs(t.Orders)}}
+	if m.replica != nil {
+		groupKey, _ := m.state.FindGroupKey()
+		receipt.GroupKey = groupKey.PublicKey
+	}
 	if m.isConfirmed() && m.getRefusal() == "" {
-		receipt.IsProven, receipt.IsCurrent = true, m.getOwnStatus().State == StateCurrent
-		// Different sets of revocations can have one version. A state of release 5de5922, whose operators are unbound, lists none.
-		isUnlogged := func(id string) bool {
-			return m.topology.Operators.IsBound() && !slices.Contains(m.state.RevokedCredentials, id)
+		receipt.IsProven, receipt.IsCurrent, receipt.GroupStarts = true, m.getOwnStatus().State == StateCurrent, m.state.GetGroupStarts()
+		if logged := m.state.GetLoggedTopology(); logged != nil {
+			admitted := m.getLoggable().admitted
+			receipt.IsLogged = logged.ID == t.ID || admitted != nil && logged.ID == admitted.ID
+			receipt.LoggedID, receipt.LoggedOrderIDs = logged.ApprovedID, topology.ListOrderIDs(logged.Orders)
+			for i, member := range logged.Groups[m.config.Group].Members {
+				receipt.DecidedSerials[i] = member.Replacement.Serial
+			}
 		}
-		receipt.IsLogged = m.state.GetTopologyVersion() == m.topology.Version && !m.hasEarlierRevocations() && !slices.ContainsFunc(m.topology.ListRevocations(), isUnlogged)
-		receipt.GroupStarts, receipt.FirstUnloggedVersion = m.state.GetGroupStarts(), m.state.GetTopologyVersion()+1
+		if candidate := m.state.GetCandidate(); candidate != nil {
+			receipt.CandidateID = candidate.ApprovedID
+		}
 		group := &m.topology.Groups[m.config.Group]
 		hasKeys := slices.ContainsFunc(m.state.Shards, func(shard *groupstate.Shard) bool { return shard.Slots.Len() > 0 })
 		receipt.LacksCheckpoint = group.RecordsStart && !hasKeys && !m.log.HasHadRoster(group.Checkpoint)
@@ -197,102 +261,50 @@ func (m *Member) SyncTopology() (topology.Receipt, error) {
 	return receipt, m.store.Sync()
 }
 
-// getLoggableTopology returns the document that the leader should propose, or nil. It omits each revocation
-// that arrived after its operator was replaced, for which the log would refuse the other changes too.
-func (m *Member) getLoggableTopology() *topology.Signed {
-	if m.state.GetTopologyVersion() >= m.topology.Version {
+// loggableCache holds what the log takes of one document of the member.
+type loggableCache struct {
+	own, logged *topology.Signed
+	// admitted is the result of groupstate.State.AdmitTopology.
+	admitted *topology.Signed
+	// These differ in the replace orders that the log lacks. Each is nil if the log refuses it, or already has it.
+	withReplacements, withoutReplacements *topology.Signed
+}
+
+func (m *Member) getLoggable() *loggableCache {
+	cache, logged := &m.topology.loggable, m.state.GetLoggedTopology()
+	if cache.own == m.topology.Signed && cache.logged == logged {
+		return cache
+	}
+	*cache = loggableCache{own: m.topology.Signed, logged: logged}
+	admitted, err := m.state.AdmitTopology(m.topology.Signed)
+	if cache.admitted = admitted; err != nil || m.state.CheckTopology(admitted) != nil {
+		return cache
+	}
+	cache.withReplacements = admitted
+	others, err := admitted.FilterOrders(func(order *topology.SignedOrder) bool {
+		return order.Kind != topology.OrderReplacement || order.Replacement.IsWithdrawn || logged != nil && logged.HasOrder(order.ID)
+	})
+	if err == nil && m.state.CheckTopology(others) == nil {
+		cache.withoutReplacements = others
+	}
+	return cache
+}
+
+// selectLoggableTopology returns the document that the leader should propose, or nil. A replacement that must wait delays no other order.
+func (m *Member) selectLoggableTopology() *topology.Signed {
+	cache := m.getLoggable()
+	if cache.withReplacements == nil {
 		return nil
 	}
-	refusedIDs := m.topology.ListRefusedRevocations(m.state.Authority, m.state.RevokedCredentials)
-	if m.state.GetTopologyVersion()+uint64(len(refusedIDs)) >= m.topology.Version || m.topology.CheckAuthority(m.state.Authority) != nil ||
-		!m.canSpareReplacedSeats() || m.findForeignReplacements(m.topology.Topology) != 0 || m.authority.isBeingReplaced(m.config.Seat) {
+	if m.canSpareReplacedSeats() && m.findForeignReplacements(m.topology.Topology) == 0 && !m.authority.isBeingReplaced(m.config.Seat) && (!m.needsShareCheck() || m.advanceScrubRound()) {
+		return cache.withReplacements
+	}
+	// The body has a replacement that this log lacks only after the loss of its entry.
+	others := cache.withoutReplacements
+	if others == nil || seat.Full.Filter(func(i seat.Index) bool {
+		return others.Groups[m.config.Group].Members[i].Replacement.IsPending(m.state.Roster.GetDecidedSerial(i))
+	}) != 0 {
 		return nil
 	}
-	signed, _ := m.topology.RemoveRevocations(refusedIDs...) // The result is nil after an error.
-	return signed
-}
-
-// findForeignReplacements returns the seats whose pending replace order names a roster that this log has not had.
-// A thief could replay it to a member that is cut off, and so add a later stolen key to that member's roster.
-func (m *Member) findForeignReplacements(orders *topology.Topology) seat.Set {
-	if int(m.config.Group) >= len(orders.Groups) {
-		return 0
-	}
-	return seat.Full.Filter(func(i seat.Index) bool {
-		order := orders.Groups[m.config.Group].Members[i].Replacement
-		if !order.IsPending(m.log.Roster.Serials[i]) || order.Roster.Version == 0 {
-			return false
-		}
-		// The links before the checkpoint are deleted.
-		if checkpoint := m.topology.Groups[m.config.Group].Checkpoint; checkpoint.Version > order.Roster.Version {
-			order.Roster = checkpoint
-		}
-		return !m.log.HasHadRoster(order.Roster)
-	})
-}
-
-// canSpareReplacedSeats reports whether 4 members hold every shard without the
-// seats that the topology replaces. Until then the leader keeps the topology out
-// of the log, where the replacement would make the old shares unusable for good.
-// It judges by heartbeats, so only advanceScrubRound permits the proposal.
-func (m *Member) canSpareReplacedSeats() bool {
-	return !m.needsShareCheck() || m.listShardsBelowThreshold(m.getRemainingSeats()) == nil
-}
-
-// listShardsBelowThreshold returns up to maxListedShardCount of the shards that fewer than 4 of seats hold.
-func (m *Member) listShardsBelowThreshold(seats seat.Set) (shards []uint32) {
-	for number := range uint32(len(m.state.Shards)) {
-		if len(shards) < maxListedShardCount && m.filterHolders(seats, number).GetSize() < seat.Threshold {
-			shards = append(shards, number)
-		}
-	}
-	return shards
-}
-
-// explainForcedReplacement extends a remedy if all other members run, and still fail the share check for replaced. Otherwise it returns "".
-func (m *Member) explainForcedReplacement(replaced seat.Set) string {
-	remaining := seat.Full &^ replaced
-	shards := m.listShardsBelowThreshold(remaining)
-	checked := replaced.Filter(func(i seat.Index) bool {
-		return !m.authority.isBeingReplaced(i) || !m.topology.getOrders(i).Replacement.SkipsShareCheck
-	})
-	if shards == nil || checked == 0 || remaining.Without(m.config.Seat)&^m.authority.getIntactPeers() != 0 {
-		return ""
-	}
-	return fmt.Sprintf("; shards %v need the shares of nodes %v, so no plain replacement applies: if those shares are lost for good, give up the keys of these shards with %s, and then replace each node with --force",
-		shards, m.listNodes(replaced), m.formatOrders(checked, "declare-lost %d", " and "))
-}
-
-func (m *Member) needsShareCheck() bool {
-	return seat.Full.Filter(func(i seat.Index) bool {
-		return m.authority.isBeingReplaced(i) && !m.topology.getOrders(i).Replacement.SkipsShareCheck
-	}) != 0
-}
-
-// getRemainingSeats returns the live seats that the topology does not replace.
-// It omits a member that is catching up, which may lack shares that it does not yet report.
-func (m *Member) getRemainingSeats() seat.Set {
-	return m.getLiveSeats().Filter(func(i seat.Index) bool {
-		state := m.peers.rows[i].State
-		if i == m.config.Seat {
-			state = m.getOwnStatus().State
-		}
-		return !m.authority.isBeingReplaced(i) && (state == StateCurrent || state == StateRepairing)
-	})
-}
-
-// isLeaderWithBlockedReplacement reports whether this member leads a quorum, and keeps its topology out of the log for a replace order.
-func (m *Member) isLeaderWithBlockedReplacement() bool {
-	return m.replica != nil && m.log.IsLeader() && m.hasQuorum() && (m.findForeignReplacements(m.topology.Topology) != 0 || !m.canSpareReplacedSeats())
-}
-
-func (m *Member) explainBlockedReplacement() (waitingFor, remedy string) {
-	if foreign := m.findForeignReplacements(m.topology.Topology); foreign != 0 {
-		return fmt.Sprintf("new orders for nodes %v, whose replacement names a roster that the log has lost", m.listNodes(foreign)),
-			"repeat " + m.formatOrders(foreign, "replace %d", " and ")
-	}
-	replaced := seat.Full.Filter(m.authority.isBeingReplaced)
-	return fmt.Sprintf("%d other members that hold every shard, before it applies the replacement of nodes %v", seat.Threshold, m.listNodes(replaced)),
-		"start or readmit the other members, or give a seat back to its former machine with " + m.formatOrders(replaced, "replace %d --withdraw", " or ") +
-			m.explainForcedReplacement(replaced)
+	return others
 }

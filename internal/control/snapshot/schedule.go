@@ -5,6 +5,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 const (
@@ -22,12 +23,13 @@ const (
 
 // changeMarks has a part that differs after each change of the roster, the topology or a name.
 type changeMarks struct {
-	rosterVersion, topologyVersion uint64
-	nameCount                      int
+	rosterVersion uint64
+	topology      *topology.Signed
+	nameCount     int
 }
 
 func readChangeMarks(state *groupstate.State) changeMarks {
-	return changeMarks{state.Roster.Version, state.GetTopologyVersion(), state.Placements.CountRecords()}
+	return changeMarks{state.Roster.Version, state.GetLoggedTopology(), state.Placements.CountRecords()}
 }
 
 // Schedule decides when a Keeper captures the state. Members must sign the same index, so they capture for signatures only at a

@@ -59,6 +59,13 @@ type Roster struct {
 	Authority Authority `json:"authority,omitzero" cbor:"-"`
 	// KeyAnchors holds, per seat, the log's hash at the entry that set its key, or zero. Only members know it.
 	KeyAnchors [seat.Count][32]byte `json:"-" cbor:"-"`
+	// WithdrawnSerials holds, per seat, the serial of the last replace order that the log has withdrawn. Only members know it.
+	WithdrawnSerials [seat.Count]uint64 `json:"-" cbor:"-"`
+}
+
+// GetDecidedSerial returns the serial through which no further replace order for a seat has an effect.
+func (r *Roster) GetDecidedSerial(index seat.Index) uint64 {
+	return max(r.Serials[index], r.WithdrawnSerials[index])
 }
 
 // Authority identifies the operators of a cluster. It is zero for a single operator.

@@ -24,26 +24,26 @@ var memberSentences = map[string]string{
 	"intact_boot_id": "Let node %s sign, but not vote, during its start %s. If its disk was restored, it can sign against a change that it missed, until a member that has the change returns.",
 }
 
-// DescribeChanges returns one sentence for each difference, in printable ASCII.
+// DescribeChanges returns one sentence for each order, and for each further difference of the draft, in printable ASCII.
 // A field without a sentence of its own is shown by its path and values.
 func (r *Review) DescribeChanges() (sentences []string) {
-	for _, id := range r.Discarded {
-		sentences = append(sentences, escapeText(fmt.Sprintf("DISCARD the conflicting topology version %d (%s), whose orders this proposal does not show.", id.Version, id.Digest)))
+	for i := range r.Orders {
+		sentences = append(sentences, escapeText(r.Orders[i].Describe()))
 	}
-	if len(r.revokedIDs) > 0 {
-		sentences = append(sentences, escapeText(fmt.Sprintf("Confirm the revocations of %q, each by one operator.", r.revokedIDs)))
+	if r.DraftID == (ID{}) {
+		return sentences
 	}
-	// The log applies a restore again even if the base has the same one.
-	previous := r.Base.Clone()
-	for i := range min(len(previous.Groups), len(r.Draft.Groups)) {
-		if r.Draft.Groups[i].KeyRestore != nil {
-			previous.Groups[i].KeyRestore = nil
-		}
+	if ids := r.base.ListRevocations(); len(ids) > 0 {
+		sentences = append(sentences, escapeText(fmt.Sprintf("Confirm the revocations of %q, each by one operator.", ids)))
+	}
+	// The data of a restore leaves the document with the next version.
+	previous, expected := r.Base.Clone(), r.Draft.Clone()
+	expected.RecordEarlierCheckpoints(r.Base)
+	for i := range min(len(previous.Groups), len(expected.Groups)) {
+		previous.Groups[i].EarlierCheckpoints = expected.Groups[i].EarlierCheckpoints
+		previous.Groups[i].KeyRestore, previous.Groups[i].KeyImport = nil, nil
 	}
 	for _, difference := range ListDifferences(previous, r.Draft) {
-		if difference.Field == "transfers" {
-			continue
-		}
 		sentence := r.describeDifference(difference)
 		if sentence == "" {
 			sentence = fmt.Sprintf("Change %s from %s to %s.", difference.Field, formatValue(difference.Old), formatValue(difference.New))
@@ -53,7 +53,56 @@ func (r *Review) DescribeChanges() (sentences []string) {
 			sentences = append(sentences, sentence)
 		}
 	}
-	return append(sentences, r.describeTransfers()...)
+	if len(sentences) == 0 {
+		return []string{"Give the clients the effect of the earlier orders for single groups."}
+	}
+	return sentences
+}
+
+// Describe returns what the order does. It depends on no base, which could make the order look ineffective.
+func (o *Order) Describe() string {
+	node, group := strconv.Itoa(o.GetNode()), int(o.Group)
+	switch o.Kind {
+	case OrderReplacement:
+		sentence := describeMember(node, "replacement", &Member{Replacement: o.Replacement, Lost: o.Lost}, Difference{})
+		if o.Lost || o.Replacement.IsWithdrawn && o.Replacement.WasLost {
+			sentence += " The node is then declared lost."
+		}
+		return fmt.Sprintf("%s Its addresses are then %s and %s (replace order %d).", sentence, o.PeerAddress, o.APIAddress, o.Serial)
+	case OrderAdmission:
+		if o.Lost {
+			return describeMember(node, "lost", &Member{Lost: true}, Difference{})
+		}
+		return fmt.Sprintf("Readmit node %s, however long it was absent, and even if it was declared lost (serial %d).", node, o.Serial)
+	case OrderIntact:
+		return fmt.Sprintf(memberSentences["intact_boot_id"], node, o.BootID)
+	case OrderRecovery:
+		return describeRecovery(group, &o.Recovery)
+	case OrderResumeSigning:
+		return fmt.Sprintf("Let group %d SIGN again after its recovery order %d. A key that was disabled or given another owner in the last seconds before its logs were lost signs as before, unless that change was repeated.", group, o.Serial)
+	case OrderResumeErasure:
+		return fmt.Sprintf("Let group %d ERASE its deleted keys again. A key that only a lost branch of its log has, and that shares the slot of a deleted one, is then lost.", group)
+	case OrderKeyRecovery:
+		return describeKeyRecovery(group, &o.KeyRecovery)
+	default:
+		return fmt.Sprintf("RESTORE keys, with their owners, labels and request IDs, as disabled keys of group %d. The proposer states %d keys. The data has the SHA-256 digest %x.",
+			group, o.KeyRestore.KeyCount, sha256.Sum256(o.KeyRestore.Data))
+	}
+}
+
+func (r *Review) describeRoot() string {
+	root := r.Draft.Root
+	sentence := fmt.Sprintf("Let group %d serialize the versions of the topology.", root.Group)
+	if r.IsRootMove() {
+		sentence = fmt.Sprintf("MOVE THE ROOT to group %d. This undoes any change that the former root has certified, and that this proposal's base lacks.", root.Group)
+	}
+	if root.GroupKey != (roster.Key{}) {
+		sentence += fmt.Sprintf(" Its group key is %x.", root.GroupKey[:])
+	}
+	if root.Term != r.Base.Root.Term && root.AfterVersion > r.base.ApprovedID.Version {
+		sentence += fmt.Sprintf(" DISCARD the conflicting topologies up to version %d, whose changes this proposal does not show.", root.AfterVersion)
+	}
+	return sentence
 }
 
 func (r *Review) describeDifference(difference Difference) string {
@@ -66,6 +115,8 @@ func (r *Review) describeDifference(difference Difference) string {
 		return "Bind the present operators to this cluster, so that no handover of another cluster applies to it."
 	case section == "operators":
 		return describeOperators(next.Operators.RemoveBinding())
+	case section == "root":
+		return r.describeRoot()
 	case section == "status_key":
 		return fmt.Sprintf("Let the operator directory's key %x read the status of the nodes and drain them, and nothing else, if credential %q is revoked.", next.StatusKey[:], AdminCredentialID)
 	case section == "schema_version" && next.SchemaVersion > previous.SchemaVersion:
@@ -88,26 +139,13 @@ func (r *Review) describeDifference(difference Difference) string {
 		checkpoint := next.Groups[index].Checkpoint
 		return fmt.Sprintf("Make clients trust these member keys of group %d, as roster version %d: %s.", index, checkpoint.Version, r.listMemberKeys(index)) +
 			r.describeCheckpointDetails(index)
-	case section == "groups" && field == "key_recoveries":
-		return r.describeKeyRecovery(index)
-	case section == "groups" && strings.HasPrefix(field, "recovery") && next.Groups[index].Recovery.Serial > 0:
-		return describeRecovery(index, &next.Groups[index].Recovery)
-	case section == "groups" && field == "signing_held" && next.Groups[index].IsSigningHeld:
-		return fmt.Sprintf("STOP all signing in group %d until another order.", index)
-	case section == "groups" && field == "signing_held":
-		return fmt.Sprintf("Let group %d SIGN again. A key that was disabled or given another owner in the last seconds before its logs were lost signs as before, unless that change was repeated.", index)
-	case section == "groups" && field == "erasure_serial" && difference.New != nil:
-		return fmt.Sprintf("Let group %d ERASE its deleted keys again. A key that only a lost branch of its log has, and that shares the slot of a deleted one, is then lost.", index)
-	case section == "groups" && (field == "key_restore" || field == "key_import") && difference.New == nil:
-		return fmt.Sprintf("Drop the data of the last restored keys of group %d.", index)
-	case section == "groups" && field == "key_restore":
-		order := next.Groups[index].KeyRestore
-		return fmt.Sprintf("RESTORE keys, with their owners, labels and request IDs, as disabled keys of group %d. The proposer states %d keys. The data has the SHA-256 digest %x.",
-			index, order.KeyCount, sha256.Sum256(order.Data))
 	case section == "groups" && difference.Old == nil && field == "":
 		group := &next.Groups[index]
 		return fmt.Sprintf("Add group %d. The machines with these member keys will hold the shares of its keys: %s. It has generation %d and roster version %d.",
 			index, r.listMemberKeys(index), group.Generation, group.Checkpoint.Version) + r.describeCheckpointDetails(index)
+	case section == "nodes" && index < previous.GetNodeCount() && index < next.GetNodeCount() && strings.HasPrefix(field, "replacement.") &&
+		next.GetMember(index).Replacement == previous.summarizeReplacement(index):
+		return "Drop the details of the replace orders that the present checkpoints include."
 	case section == "nodes" && index < next.GetNodeCount():
 		return describeMember(number, field, next.GetMember(index), difference)
 	}
@@ -125,7 +163,7 @@ func describeRecovery(group int, order *Recovery) string {
 	addSentence(order.Abandoned != 0, "Changes that only nodes %v hold are undone.", ListNodes(uint16(group), order.Abandoned))
 	addSentence(order.LostLogs != 0, "Changes that only the lost logs of nodes %v held are undone, and pending deletions and owner recoveries end.", ListNodes(uint16(group), order.LostLogs))
 	addSentence(order.State != StateID{}, "Nodes without a log take the state %s.", order.State)
-	addSentence(order.UsesSnapshot, "Only a stored SNAPSHOT has that state, so the changes of the last seconds are undone.")
+	addSentence(order.UsesSnapshot, "Only a stored SNAPSHOT has that state, so the changes of the last seconds are undone. The group STOPS all signing until another order.")
 	addSentence(order.AllowsUnsigned, "That state may be UNSIGNED, so its holder may have forged the keys' owners.")
 	addSentence(order.EarlierCheckpoint != roster.Roster{}, "That state PRECEDES THE CHECKPOINT, and is verified by roster version %d with the member keys %v.",
 		order.EarlierCheckpoint.Version, order.EarlierCheckpoint.Keys)
@@ -135,16 +173,7 @@ func describeRecovery(group int, order *Recovery) string {
 	return sentence
 }
 
-// describeKeyRecovery returns "" unless the draft appends one key recovery to those of the group.
-func (r *Review) describeKeyRecovery(group int) string {
-	previous, next := r.Base.Groups[group].KeyRecoveries, r.Draft.Groups[group].KeyRecoveries
-	if len(next) != len(previous)+1 || !slices.Equal(previous, next[:len(previous)]) {
-		return ""
-	}
-	order := next[len(previous)]
-	if order.CheckpointDigest != [32]byte{} && order.CheckpointDigest != r.Base.Groups[group].Checkpoint.ComputeDigest() {
-		return ""
-	}
+func describeKeyRecovery(group int, order *roster.KeyRecovery) string {
 	var entries []string
 	for index, key := range order.Keys {
 		entry := fmt.Sprintf("node %d has %x", group*seat.Count+index, key[:])

@@ -38,8 +38,9 @@ func indexFields(t *Topology) map[string]any {
 		credentials[t.Credentials[i].ID] = convertToObject(&t.Credentials[i])
 	}
 	fields["groups"], fields["nodes"], fields["credentials"] = groups, nodes, credentials
-	delete(fields, "version")
-	delete(fields, "ancestors")
+	for _, name := range []string{"version", "parent", "ancestors", "transfers"} {
+		delete(fields, name)
+	}
 	return fields
 }
 

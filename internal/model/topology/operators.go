@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"regexp"
 	"slices"
@@ -100,8 +101,8 @@ type Signature struct {
 	Bytes     []byte     `json:"signature"`
 }
 
-// verifyQuorum verifies at most one signature per member.
-func (s OperatorSet) verifyQuorum(digest [32]byte, signatures []Signature) error {
+// VerifyQuorum verifies at most one signature per member.
+func (s OperatorSet) VerifyQuorum(digest [32]byte, signatures []Signature) error {
 	var missing []string
 	s = s.RemoveBinding()
 	for _, member := range s.Members {
@@ -154,7 +155,7 @@ func (c chain) verifyLinks(rootKey roster.Key) (operators OperatorSet, digests [
 			digests = append(digests, link.computeDigest(rootKey, digests[index]))
 			// The root key covers no AfterVersion, so any other value would give the same operators a second chain.
 			if index > 0 || link.AfterVersion != 0 || link.Operators.ComputeRootKey() != rootKey {
-				err = operators.getSigners(rootKey).verifyQuorum(digests[index+1], link.Approvals)
+				err = operators.getSigners(rootKey).VerifyQuorum(digests[index+1], link.Approvals)
 			}
 		}
 		if err != nil {
@@ -165,13 +166,17 @@ func (c chain) verifyLinks(rootKey roster.Key) (operators OperatorSet, digests [
 	return operators, digests, nil
 }
 
-// CheckAuthority returns an error unless the operators of s are those of present,
-// or were appointed by them. Operators who were replaced can still sign a document
-// that Parse accepts, so whoever holds a topology calls this, or CheckSuccessor, before it adopts another.
+// CheckAuthority returns an error unless the operators of s are those of present, were appointed by them, or have their consent.
+// Operators who were replaced can still sign a document that Parse accepts, so whoever holds a topology checks this before it adopts another.
 func (s *Signed) CheckAuthority(present roster.Authority) error {
-	if s.Authority.Version > present.Version && s.hasTransferFrom(present) {
+	if s.hasConsentOf(present) {
 		return nil
 	}
+	return s.CheckHandovers(present)
+}
+
+// CheckHandovers is CheckAuthority without consents.
+func (s *Signed) CheckHandovers(present roster.Authority) error {
 	index := slices.Index(s.chainDigests, present.ChainDigest)
 	if index < 0 {
 		return fmt.Errorf("topology version %d is signed by operators who have been replaced", s.Version)
@@ -182,12 +187,39 @@ func (s *Signed) CheckAuthority(present roster.Authority) error {
 	return nil
 }
 
-// HasOperatorsOf reports whether the operators of s are those of other, or were appointed by them.
-func (s *Signed) HasOperatorsOf(other *Signed) bool {
-	return slices.Contains(s.chainDigests, other.Authority.ChainDigest) || s.hasTransferFrom(other.Authority)
+// ContinuesChain reports whether the operators of s are those with the given chain digest, or were appointed by them.
+func (s *Signed) ContinuesChain(digest roster.Key) bool {
+	return slices.Contains(s.chainDigests, digest)
 }
 
-// IsForgedAgainst reports whether s was approved by operators that present has replaced, and is unknown to present.
-func (s *Signed) IsForgedAgainst(present *Signed) bool {
-	return !s.HasOperatorsOf(present) && !present.Includes(s.ApprovedID)
+// HasOperatorsOf is ContinuesChain for the operators of other. Their consent counts too.
+func (s *Signed) HasOperatorsOf(other *Signed) bool {
+	return s.ContinuesChain(other.Authority.ChainDigest) || s.hasConsentOf(other.Authority)
+}
+
+// countHandoversBefore returns the length of the part of the chain that leads to the operators of authority, or of the whole chain if none does.
+func (s *Signed) countHandoversBefore(authority roster.Authority) int {
+	if count := slices.Index(s.chainDigests, authority.ChainDigest); count >= 0 {
+		return count
+	}
+	return len(s.envelope.Chain)
+}
+
+// getOperatorsAfter returns the signers after handoverCount links of the chain.
+func (s *Signed) getOperatorsAfter(handoverCount int) OperatorSet {
+	if handoverCount == 0 {
+		return OperatorSet{}.getSigners(s.rootKey)
+	}
+	return s.envelope.Chain[handoverCount-1].Operators
+}
+
+// selectSignatures returns the signatures that VerifyQuorum can count.
+func (s OperatorSet) selectSignatures(signatures []Signature) (selected []Signature) {
+	for _, member := range s.Members {
+		index := slices.IndexFunc(signatures, func(signature Signature) bool { return signature.PublicKey == member.PublicKey })
+		if index >= 0 && len(signatures[index].Bytes) == ed25519.SignatureSize {
+			selected = append(selected, signatures[index])
+		}
+	}
+	return selected
 }

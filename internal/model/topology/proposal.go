@@ -2,6 +2,7 @@ package topology
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -11,133 +12,150 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
-// Proposal is a topology that awaits its operators' approvals. Its author is not
+// maxVersionStep bounds the versions that one draft supersedes, so that no order can use them up.
+const maxVersionStep = 1 << 32
+
+// Proposal holds orders and a body that await the operators' approvals. Its author is not
 // trusted: an approval is valid only under RootKey and the operators of Base, so
 // a false base, which could hide a change from the approver, gains nothing.
 type Proposal struct {
 	RootKey roster.Key `json:"operator_public_key"`
-	// Base is the signed document that Draft changes. It is empty for a cluster's first topology.
-	Base  json.RawMessage `json:"base,omitempty"`
-	Draft *Topology       `json:"draft"`
-	// Rivals holds the discarded documents of the transfers that Draft adds.
-	Rivals []json.RawMessage `json:"rivals,omitempty"`
+	// Base is the signed document that the proposal changes. It is empty for a cluster's first topology.
+	Base   json.RawMessage `json:"base,omitempty"`
+	Orders []Order         `json:"orders,omitempty"`
+	// Draft is the next body, or nil. It is submitted after the groups have logged Orders, and covers them.
+	Draft *Topology `json:"draft,omitempty"`
 }
 
-// NewProposal proposes a copy of draft, the successor of base. If base is not nil, it binds the operators to the cluster.
-func NewProposal(rootKey roster.Key, base *Signed, draft *Topology) Proposal {
-	proposal := Proposal{RootKey: rootKey, Draft: draft.Clone()}
+// NewProposal proposes orders, and a copy of draft unless that is nil. If base is not nil, the draft binds the operators to the cluster.
+func NewProposal(rootKey roster.Key, base *Signed, draft *Topology, orders ...Order) Proposal {
+	proposal := Proposal{RootKey: rootKey, Orders: orders}
+	if draft != nil {
+		proposal.Draft = draft.Clone()
+	}
 	if base != nil {
-		proposal.Base, proposal.Draft.Operators = base.Document, draft.Operators.BindToCluster(draft.ClusterID)
-		proposal.Draft.Version = max(draft.Version+countRemovedCredentials(base.Topology, draft), base.getLastRevocationVersion()+1)
-		for i, credential := range draft.Credentials {
-			if credential.AddedVersion == draft.Version {
-				proposal.Draft.Credentials[i].AddedVersion = proposal.Draft.Version
-			}
+		if proposal.Base = base.Document; draft != nil {
+			proposal.Draft.Operators = draft.Operators.BindToCluster(draft.ClusterID)
 		}
-		// A node of a release drops those approvals when it merges a revocation.
-		proposal.Draft.Transfers = slices.DeleteFunc(slices.Clone(draft.Transfers), base.lacksApprovals)
 	}
 	return proposal
-}
-
-// getLastRevocationVersion returns the highest version that single operators can give t.
-// An order skips past it, because the log and released SDKs compare only versions.
-func (t *Topology) getLastRevocationVersion() uint64 {
-	if t.Operators.IsZero() {
-		return t.Version
-	}
-	return t.Version + uint64(len(t.Credentials))
-}
-
-// countRemovedCredentials returns the least number of versions that draft skips. A concurrent
-// revocation of such a credential takes a version, and cannot be merged into draft.
-func countRemovedCredentials(base, draft *Topology) (count uint64) {
-	for _, credential := range base.Credentials {
-		if draft.FindCredential(credential.ID) == nil {
-			count++
-		}
-	}
-	return count
 }
 
 // Approval is one operator's consent to a proposal.
 type Approval struct {
 	PublicKey roster.Key `json:"public_key"`
-	// Topology is set by an operator of the draft.
+	// Topology is the signature of the draft.
 	Topology []byte `json:"topology_signature,omitempty"`
 	// Handover is set by an operator of the base, if the draft has other operators.
 	Handover []byte `json:"handover_signature,omitempty"`
-	// Transfers holds, by the digest of each new transfer, the signature of one of its operators.
-	Transfers map[roster.Key][]byte `json:"transfer_signatures,omitempty"`
+	// Orders holds the signature of each order.
+	Orders [][]byte `json:"order_signatures,omitempty"`
 }
 
 // Review is a verified proposal.
 type Review struct {
-	// Base is empty for a cluster's first topology.
+	Orders []Order
+	// Base has the effect of Orders, and is empty for a cluster's first topology. Draft is Base if the proposal has none.
 	Base, Draft *Topology
-	// Discarded lists the documents that Draft supersedes and Base does not include.
-	Discarded []ID
+	// DraftID is the ApprovedID that the draft will have, or zero.
+	DraftID ID
 
+	base *Signed
 	// authority is that of Base, or the cluster's first.
 	authority                   roster.Authority
 	rootKey                     roster.Key
-	revokedIDs                  []string
 	envelope                    envelope
 	chainDigest, approvalDigest [32]byte
-	// rivals and inheritedApprovals are indexed by the digests of the draft's new and earlier transfers.
-	rivals             map[roster.Key]*Signed
-	inheritedApprovals map[roster.Key][]Signature
+	orderEnvelopes              []orderEnvelope
+	orderDigests                [][32]byte
 }
 
-// Verify checks the base and the draft.
+// Verify checks the base, the orders and the draft.
 func (p *Proposal) Verify() (*Review, error) {
-	if p.Draft == nil {
-		return nil, errors.New("the proposal has no draft")
-	}
-	outer, bodyDigest, err := newEnvelope(quorumFormat, p.Draft)
-	if err = errors.Join(err, p.Draft.Validate(), p.Draft.Operators.Validate(), p.Draft.Operators.checkBinding(p.Draft.ClusterID)); err != nil {
-		return nil, fmt.Errorf("invalid draft: %w", err)
-	}
-	base := &Signed{Topology: &Topology{}}
-	if len(p.Base) > 0 {
-		if base, err = Parse(p.Base, p.RootKey); err != nil {
-			return nil, fmt.Errorf("invalid base: %w", err)
-		}
-		if p.Draft.ClusterID != base.ClusterID || !p.Draft.Operators.IsBound() {
-			return nil, fmt.Errorf("the draft is not bound to cluster %q of its base; repeat the order's command with the current binary", base.ClusterID)
-		}
-	} else if p.Draft.Operators.ComputeRootKey() != p.RootKey {
-		return nil, errors.New("the proposal has no base, and its operators are not the cluster's first")
-	}
-	r := &Review{Base: base.Topology, Draft: p.Draft, Discarded: slices.DeleteFunc(slices.Clone(p.Draft.Ancestors), base.Includes), rootKey: p.RootKey, revokedIDs: base.ListRevocations()}
-	expected := &Topology{Version: 1}
-	if r.authority = p.Draft.Operators.ComputeFirstAuthority(); len(p.Base) > 0 {
-		expected, r.authority = base.draftSuccessorDiscarding(r.Discarded), base.Authority
-	}
-	minVersion := expected.Version + countRemovedCredentials(base.Topology, p.Draft)
-	maxVersion := max(minVersion, base.getLastRevocationVersion()+1)
-	if len(r.Discarded) > 0 {
-		// The proposal lacks the discarded documents, each of which has fewer credentials than bytes.
-		maxVersion += MaxDocumentSize
-	}
-	// A draft includes every version below its ancestors, so one that omits any could supersede documents unseen.
-	if p.Draft.Version < minVersion || p.Draft.Version > maxVersion || !slices.Equal(p.Draft.Ancestors, expected.Ancestors) {
-		return nil, fmt.Errorf("the draft of version %d does not follow its base of version %d", p.Draft.Version, base.Version)
-	}
-	if p.Draft.CACertificates != base.CACertificates && !isCanonicalPEM(p.Draft.CACertificates) {
-		return nil, errors.New("invalid draft: ca_certificates is not one or more PEM certificates without other text")
-	}
-	if outer.Chain = slices.Clone(base.envelope.Chain); !base.Operators.IsEqual(p.Draft.Operators) {
-		// Revocations do not count, because one operator can add them to the base without publishing them.
-		lastApproved := slices.MaxFunc(append(slices.Clone(r.Discarded), base.ApprovedID), compareIDs)
-		outer.Chain = append(outer.Chain, handover{Operators: p.Draft.Operators, AfterVersion: lastApproved.Version})
-	}
-	r.envelope, r.chainDigest = outer, outer.Chain.listDigests(p.RootKey)[len(outer.Chain)]
-	r.approvalDigest = digestApproval(r.chainDigest, bodyDigest)
-	if err := r.verifyTransfers(base, p.Rivals); err != nil {
+	base, err := p.verifyBase()
+	if err != nil {
 		return nil, err
 	}
-	return r, nil
+	r := &Review{Orders: p.Orders, base: base, authority: base.Authority, rootKey: p.RootKey}
+	for i := range p.Orders {
+		outer, digest, err := base.newOrderEnvelope(&p.Orders[i])
+		if err != nil {
+			return nil, fmt.Errorf("invalid order: %w", err)
+		}
+		r.orderEnvelopes, r.orderDigests = append(r.orderEnvelopes, outer), append(r.orderDigests, digest)
+	}
+	r.Base = base.ApplyOrders(p.Orders...)
+	if r.Draft = r.Base; p.Draft == nil {
+		return r, nil
+	}
+	r.Draft = p.Draft
+	return r, r.verifyDraft()
+}
+
+// verifyBase omits what former operators have signed, so that the approver sees its effect as a change.
+func (p *Proposal) verifyBase() (*Signed, error) {
+	if len(p.Base) == 0 {
+		if p.Draft == nil || len(p.Orders) > 0 || p.Draft.Operators.ComputeRootKey() != p.RootKey {
+			return nil, errors.New("the proposal has no base, and its operators are not the cluster's first")
+		}
+		return &Signed{Topology: &Topology{}, Authority: p.Draft.Operators.ComputeFirstAuthority()}, nil
+	}
+	base, err := Parse(p.Base, p.RootKey)
+	if err == nil {
+		err = base.CheckCertificate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("invalid base: %w", err)
+	}
+	if p.Draft == nil && len(p.Orders) == 0 {
+		return nil, errors.New("the proposal has neither a draft nor an order")
+	}
+	return base.Admit(nil, base, base.Authority)
+}
+
+func (r *Review) verifyDraft() error {
+	base, draft := r.base, r.Draft
+	outer, bodyDigest, err := newEnvelope(quorumFormat, draft)
+	if err = errors.Join(err, draft.Validate(), draft.Operators.Validate(), draft.Operators.checkBinding(draft.ClusterID)); err != nil {
+		return fmt.Errorf("invalid draft: %w", err)
+	}
+	if base.Version > 0 && (draft.ClusterID != base.ClusterID || !draft.Operators.IsBound()) {
+		return fmt.Errorf("the draft is not bound to cluster %q of its base; repeat the order's command with the current binary", base.ClusterID)
+	}
+	if !draft.followsBase(base) {
+		return fmt.Errorf("the draft of version %d does not follow its base of version %d", draft.Version, base.Version)
+	}
+	if draft.CACertificates != base.CACertificates && !isCanonicalPEM(draft.CACertificates) {
+		return errors.New("invalid draft: ca_certificates is not one or more PEM certificates without other text")
+	}
+	if outer.Chain = slices.Clone(base.envelope.Chain); !base.Operators.IsEqual(draft.Operators) {
+		// Revocations do not count, because one operator can add them to the base without publishing them.
+		outer.Chain = append(outer.Chain, handover{Operators: draft.Operators, AfterVersion: max(base.ApprovedID.Version, draft.Root.AfterVersion)})
+	}
+	r.envelope, r.chainDigest = outer, outer.Chain.listDigests(r.rootKey)[len(outer.Chain)]
+	r.approvalDigest = digestApproval(r.chainDigest, bodyDigest)
+	r.DraftID = ID{Version: draft.Version, Digest: hex.EncodeToString(r.approvalDigest[:8])}
+	return nil
+}
+
+// followsBase reports whether the draft t either needs the certificate that only a successor of base can get, or starts a term.
+func (t *Topology) followsBase(base *Signed) bool {
+	minVersion, root := base.getLastRevocationVersion()+1, base.Root
+	switch {
+	case t.Root.Term == "" || len(t.Ancestors)+len(t.Transfers) > 0:
+		return false
+	case base.Version == 0:
+		return t.Version == 1 && t.Parent == ID{} && t.Root.GroupKey == roster.Key{}
+	case t.Root.Term == root.Term:
+		if root.GroupKey == (roster.Key{}) {
+			root.GroupKey = t.Root.GroupKey
+		}
+		return t.Root == root && t.Parent == base.ApprovedID && t.Version == minVersion
+	// The first term follows the version in the log of group 0, which may lack the last orders of an earlier release.
+	case t.Parent != ID{} && (root.Term != "" || t.Root.Group != 0 || t.Parent != base.ApprovedID && !base.descendsFrom(t.Parent)):
+		return false
+	}
+	return t.Version >= minVersion && t.Version-minVersion < maxVersionStep && t.Root.AfterVersion >= base.ApprovedID.Version
 }
 
 // isCanonicalPEM reports whether text is exactly the encoding of its certificates. Parsers
@@ -163,28 +181,52 @@ func (r *Review) IsHandover() bool {
 	return r.Base.Version > 0 && !r.Base.Operators.IsEqual(r.Draft.Operators)
 }
 
-// Approve signs the proposal with an operator's key.
+// IsRootMove reports whether the draft starts a term without a certificate.
+func (r *Review) IsRootMove() bool {
+	return r.Base.Version > 0 && r.DraftID != ID{} && r.Draft.Parent == ID{}
+}
+
+// Approve signs the proposal with an operator's key. Any key can consent to a move of the root.
 func (r *Review) Approve(key ed25519.PrivateKey) (Approval, error) {
-	approval := Approval{PublicKey: roster.GetPublicKey(key), Transfers: map[roster.Key][]byte{}}
-	if r.Draft.Operators.HasKey(approval.PublicKey) {
+	approval := Approval{PublicKey: roster.GetPublicKey(key)}
+	if r.DraftID != (ID{}) && r.Draft.Operators.HasKey(approval.PublicKey) || r.IsRootMove() {
 		approval.Topology = ed25519.Sign(key, r.approvalDigest[:])
 	}
-	if r.IsHandover() && r.Base.Operators.getSigners(r.rootKey).HasKey(approval.PublicKey) {
-		approval.Handover = ed25519.Sign(key, r.chainDigest[:])
-	}
-	for digest, rival := range r.rivals {
-		if rival.Operators.HasKey(approval.PublicKey) {
-			approval.Transfers[digest] = ed25519.Sign(key, digest[:])
+	if r.Base.Operators.getSigners(r.rootKey).HasKey(approval.PublicKey) {
+		if r.IsHandover() {
+			approval.Handover = ed25519.Sign(key, r.chainDigest[:])
+		}
+		for _, digest := range r.orderDigests {
+			approval.Orders = append(approval.Orders, ed25519.Sign(key, digest[:]))
 		}
 	}
-	if approval.Topology == nil && approval.Handover == nil && len(approval.Transfers) == 0 {
+	if approval.Topology == nil && approval.Handover == nil && approval.Orders == nil {
 		return Approval{}, fmt.Errorf("the key %x belongs to no operator of this cluster", approval.PublicKey[:])
 	}
 	return approval, nil
 }
 
-// Complete returns the signed document, if the approvals suffice. It ignores those of other proposals.
+// CompleteOrders returns the signed orders, if the approvals suffice. It ignores those of other proposals.
+func (r *Review) CompleteOrders(approvals []Approval) (orders []SignedOrder, err error) {
+	orders = make([]SignedOrder, len(r.Orders))
+	for i, outer := range r.orderEnvelopes {
+		for _, approval := range approvals {
+			if i < len(approval.Orders) && approval.PublicKey.Verify(r.orderDigests[i], approval.Orders[i]) {
+				outer.Approvals = append(outer.Approvals, Signature{approval.PublicKey, approval.Orders[i]})
+			}
+		}
+		if orders[i], err = r.base.verifyOrder(outer); err != nil {
+			return nil, fmt.Errorf("the order is not approved by this cluster's operators: %w", err)
+		}
+	}
+	return orders, nil
+}
+
+// Complete is CompleteOrders for the draft. The result lacks the root's certificate, and is nil if the proposal has no draft.
 func (r *Review) Complete(approvals []Approval) (*Signed, error) {
+	if r.DraftID == (ID{}) {
+		return nil, nil
+	}
 	outer := r.envelope
 	outer.Chain = slices.Clone(outer.Chain)
 	for _, approval := range approvals {
@@ -194,10 +236,6 @@ func (r *Review) Complete(approvals []Approval) (*Signed, error) {
 		if link := &outer.Chain[len(outer.Chain)-1]; r.IsHandover() && approval.PublicKey.Verify(r.chainDigest, approval.Handover) {
 			link.Approvals = append(link.Approvals, Signature{approval.PublicKey, approval.Handover})
 		}
-	}
-	var err error
-	if outer.TransferApprovals, err = r.collectTransferApprovals(approvals); err != nil {
-		return nil, err
 	}
 	return outer.encodeAndParse(r.rootKey)
 }

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -36,6 +37,21 @@ type Recovery struct {
 	EarlierCheckpoint roster.Roster `json:"earlier_checkpoint,omitzero"`
 	// DiscardsUncertified ends a log that is halted at SharedIndex: the named members discard the entries after it.
 	DiscardsUncertified bool `json:"discard_uncertified,omitempty"`
+	// HasRival says that another order has this serial, and that members may have acted on it.
+	HasRival bool `json:"rival,omitempty"`
+}
+
+// IsSameOrder compares all fields except HasRival.
+func (r Recovery) IsSameOrder(other Recovery) bool {
+	r.HasRival = other.HasRival
+	return r == other
+}
+
+func (r *Recovery) validateSeats() error {
+	if !(r.Abandoned | r.LostLogs).IsValid() || r.Abandoned&r.GetNamedSeats() != 0 {
+		return errors.New("the recovery order has a seat that does not exist, or abandons one that it names")
+	}
+	return nil
 }
 
 // GetNamedSeats returns the seats that have a boot ID.

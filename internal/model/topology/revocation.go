@@ -3,7 +3,6 @@ package topology
 import (
 	"cmp"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +23,8 @@ func (t *Topology) digestRevocation(credential *Credential) [32]byte {
 	return codec.ComputeDigest("credential-revocation", t.ClusterID, credential.ID, credential.AddedVersion)
 }
 
+func compareRevocations(a, b revocation) int { return cmp.Compare(a.CredentialID, b.CredentialID) }
+
 // applyRevocations gives a result that depends only on the set of revoked credentials.
 func (s *Signed) applyRevocations() error {
 	if len(s.envelope.ChainedRevocations) > 0 && s.Operators.IsBound() {
@@ -36,7 +37,7 @@ func (s *Signed) applyRevocations() error {
 		}
 		s.removeRevoked(order.CredentialID)
 	}
-	slices.SortFunc(s.envelope.Revocations, func(a, b revocation) int { return cmp.Compare(a.CredentialID, b.CredentialID) })
+	slices.SortFunc(s.envelope.Revocations, compareRevocations)
 	for _, order := range s.envelope.Revocations {
 		if !s.canApplyRevocation(order) {
 			return newRevocationError(order)
@@ -50,7 +51,7 @@ func newRevocationError(order revocation) error {
 	return fmt.Errorf("the revocation of credential %q names no credential, or is not signed by one of this cluster's operators", order.CredentialID)
 }
 
-// canApplyRevocation accepts former operators too. CheckSuccessor limits them.
+// canApplyRevocation accepts former operators too. Admit limits them.
 func (s *Signed) canApplyRevocation(order revocation) bool {
 	credential := s.FindCredential(order.CredentialID)
 	return credential != nil && s.envelope.Chain.hasKey(order.PublicKey) && order.PublicKey.Verify(s.digestRevocation(credential), order.Bytes)
@@ -58,12 +59,7 @@ func (s *Signed) canApplyRevocation(order revocation) bool {
 
 func (s *Signed) removeRevoked(id string) {
 	s.revoked = append(s.revoked, *s.FindCredential(id))
-	next := s.DraftSuccessor()
-	for i := range next.Groups {
-		// The log may never get the document without this revocation.
-		next.Groups[i].KeyRestore, next.Groups[i].KeyImport = s.Groups[i].KeyRestore, s.Groups[i].KeyImport
-	}
-	s.Topology, s.digest = next, codec.ComputeDigest("revocation", s.digest, id)
+	s.Version, s.digest = s.Version+1, codec.ComputeDigest("revocation", s.digest, id)
 	s.RemoveCredentials(id)
 	s.setID()
 }
@@ -81,120 +77,70 @@ func (s *Signed) ListRevocations() (ids []string) {
 	return ids
 }
 
-// RevokeCredential returns the successor of s without a credential. key is that of any
-// member of s.Operators. Repeating it on the result returns that result.
+// RevokeCredential returns s without a credential. key is that of any member of s.Operators.
+// It replaces an earlier signature of that revocation, whose operator may have been replaced.
 func (s *Signed) RevokeCredential(id string, key ed25519.PrivateKey) (*Signed, error) {
-	if slices.Contains(s.ListRevocations(), id) {
+	order, credential := revocation{id, Signature{PublicKey: roster.GetPublicKey(key)}}, s.findRevocable(id)
+	if credential == nil && slices.Contains(s.ListRevocations(), id) {
 		return s, nil
-	}
-	order, credential := revocation{id, Signature{PublicKey: roster.GetPublicKey(key)}}, s.FindCredential(id)
-	if credential == nil || !s.Operators.HasKey(order.PublicKey) {
+	} else if credential == nil || !s.Operators.HasKey(order.PublicKey) {
 		return nil, newRevocationError(order)
 	}
 	digest := s.digestRevocation(credential)
 	order.Bytes = ed25519.Sign(key, digest[:])
-	return s.addRevocations(order)
+	others := slices.DeleteFunc(slices.Clone(s.envelope.Revocations), func(other revocation) bool { return other.CredentialID == id })
+	return s.encodeWith(s.Orders, append(others, order))
 }
 
-func (s *Signed) addRevocations(orders ...revocation) (*Signed, error) {
-	if len(orders) == 0 {
-		return s, nil
+// findRevocable returns the credential that the envelope's list of revocations names or may name, or nil.
+func (s *Signed) findRevocable(id string) *Credential {
+	listed := s.revoked[len(s.envelope.ChainedRevocations):]
+	if index := slices.IndexFunc(listed, func(credential Credential) bool { return credential.ID == id }); index >= 0 {
+		return &listed[index]
 	}
-	outer, err := s.removePadding()
-	if err != nil {
-		return nil, err
-	}
-	outer.Revocations = slices.Concat(outer.Revocations, orders)
-	return outer.encodeAndParse(s.rootKey)
+	return s.FindCredential(id)
 }
 
-// removePadding returns the envelope without the signatures that no check reads. Anybody can add those until no revocation fits.
-func (s *Signed) removePadding() (outer envelope, err error) {
-	outer = s.envelope
-	outer.Signature, outer.TransferApprovals = nil, nil
-	outer.Approvals, outer.Chain = s.Operators.selectSignatures(outer.Approvals), slices.Clone(outer.Chain)
-	signers := OperatorSet{}.getSigners(s.rootKey)
-	for index, link := range outer.Chain {
-		outer.Chain[index].Approvals, signers = signers.selectSignatures(link.Approvals), link.Operators
-	}
-	if len(s.Transfers) > 0 && len(s.Transfers) <= maxTransferCount {
-		all, selected := s.getTransferApprovals(), map[roster.Key][]Signature{}
-		for _, transfer := range s.Transfers {
-			digest := transfer.computeDigest(s.rootKey, s.ClusterID)
-			selected[digest] = transfer.Operators.selectSignatures(all[digest])
-		}
-		outer.TransferApprovals, err = json.Marshal(selected)
-	}
-	return outer, err
-}
-
-// selectSignatures returns the signatures that verifyQuorum can count.
-func (s OperatorSet) selectSignatures(signatures []Signature) (selected []Signature) {
-	for _, member := range s.Members {
-		index := slices.IndexFunc(signatures, func(signature Signature) bool { return signature.PublicKey == member.PublicKey })
-		if index >= 0 && len(signatures[index].Bytes) == ed25519.SignatureSize {
-			selected = append(selected, signatures[index])
+// appendRevocations adds to selected those of source that apply to s, and are signed by an operator after handoverCount links or more.
+func (s *Signed) appendRevocations(selected []revocation, source *Signed, handoverCount int) []revocation {
+	for _, order := range source.envelope.Revocations {
+		credential := s.findRevocable(order.CredentialID)
+		// The signature is valid for the credential of source.
+		if credential != nil && s.digestRevocation(credential) == source.digestRevocation(source.findRevocable(order.CredentialID)) &&
+			s.envelope.Chain[max(0, handoverCount-1):].hasKey(order.PublicKey) &&
+			!slices.ContainsFunc(selected, func(other revocation) bool { return other.CredentialID == order.CredentialID }) {
+			selected = append(selected, order)
 		}
 	}
 	return selected
 }
 
-// MergeRevocations returns s with those revocations of others that apply to it. It skips a nil document.
-func (s *Signed) MergeRevocations(others ...*Signed) (merged *Signed, err error) {
-	for _, other := range others {
-		if other == nil {
-			continue
-		}
-		applicable := slices.DeleteFunc(slices.Clone(other.envelope.Revocations), func(order revocation) bool { return !s.canApplyRevocation(order) })
-		if s, err = s.addRevocations(applicable...); err != nil {
-			return nil, err
+// ListFormerRevocations returns the IDs of the credentials whose revocation is signed by no operator of present, or a later one.
+func (s *Signed) ListFormerRevocations(present roster.Authority) (ids []string) {
+	unreplaced := s.envelope.Chain[max(0, s.countHandoversBefore(present)-1):]
+	for _, order := range s.envelope.Revocations {
+		if !unreplaced.hasKey(order.PublicKey) {
+			ids = append(ids, order.CredentialID)
 		}
 	}
-	return s, nil
+	return ids
 }
 
-// Supersedes reports whether s has the effect of every order and revocation in other.
-func (s *Signed) Supersedes(other *Signed) bool {
-	return s.Includes(other.ID) || s.Version > other.Version && s.Includes(other.ApprovedID) &&
-		!slices.ContainsFunc(other.revoked, func(revoked Credential) bool {
-			credential := s.FindCredential(revoked.ID)
-			return credential != nil && credential.AddedVersion <= revoked.AddedVersion
-		})
-}
-
-// CheckSuccessor is CheckAuthority for a holder whose topology has the revocations of revokedIDs.
-// It also refuses any other revocation by an operator whom that topology has replaced.
-func (s *Signed) CheckSuccessor(present roster.Authority, revokedIDs []string) error {
-	if err := s.CheckAuthority(present); err != nil {
-		return err
-	}
-	if ids := s.ListRefusedRevocations(present, revokedIDs); len(ids) > 0 {
-		return fmt.Errorf("credential %q is revoked by an operator who has been replaced", ids[0])
+// checkRevocationsOf returns an error if s has a credential that other has revoked.
+func (s *Signed) checkRevocationsOf(other *Signed) error {
+	for _, revoked := range other.revoked {
+		if credential := s.FindCredential(revoked.ID); credential != nil && credential.AddedVersion <= revoked.AddedVersion {
+			return fmt.Errorf("topology version %d %w, which revokes credential %q", s.Version, ErrConflict, revoked.ID)
+		}
 	}
 	return nil
 }
 
-// MergeSuccessor returns the document that a holder of s keeps after it has received next: s
-// itself, s with present operators' signatures from next, or next with the revocations of both. It returns ErrConflict if next lacks an order of s.
-func (s *Signed) MergeSuccessor(next *Signed, loggedRevocations ...string) (*Signed, error) {
-	if s.Supersedes(next) {
-		return s.replaceFormerSignatures(next)
+// getLastRevocationVersion returns the highest version that single operators can give t.
+// The next body skips past it, because released SDKs compare only versions.
+func (t *Topology) getLastRevocationVersion() uint64 {
+	if t.Operators.IsZero() {
+		return t.Version
 	}
-	if err := next.CheckSuccessor(s.Authority, append(s.ListRevocations(), loggedRevocations...)); err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(next.Transfers, next.lacksApprovals) {
-		return nil, fmt.Errorf("topology version %d lacks the approvals of a transfer that it lists", next.Version)
-	}
-	merged, err := next.MergeRevocations(s)
-	if err != nil {
-		return nil, err
-	}
-	if !merged.Supersedes(s) {
-		return nil, fmt.Errorf("topology version %d %w %d; `dilmun fleet push` resolves the conflict", next.Version, ErrConflict, s.Version)
-	}
-	return merged.replaceFormerSignatures(s)
+	return t.Version + uint64(len(t.Credentials))
 }
-
-// ErrConflict is returned by MergeSuccessor.
-var ErrConflict = errors.New("was signed without knowledge of this node's version")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 )
 
 // The formats of a document.
@@ -25,8 +26,16 @@ const MaxDocumentSize = 3 << 20
 // revocations have more than 40 bytes per comma, so only a padded document reaches it within MaxDocumentSize.
 const maxEnvelopeCommaCount = MaxDocumentSize / 40
 
+// ID tells apart documents that have the same version. It does not cover their orders.
+type ID struct {
+	Version uint64 `json:"version"`
+	// Digest is a prefix of the signed digest, in hex.
+	Digest string `json:"digest"`
+}
+
 // Signed is a topology with the document that proves it.
 type Signed struct {
+	// Topology is the signed body, with the effect of the revocations and of Orders.
 	*Topology
 	// Document is the JSON that is stored and passed on.
 	Document []byte
@@ -35,12 +44,21 @@ type Signed struct {
 	ApprovedID ID
 	// Authority is zero under a single operator.
 	Authority roster.Authority
+	// Orders holds the orders that the body does not cover, in the sequence in which they apply.
+	Orders []SignedOrder
+	// OrderDigest identifies Orders. It is empty if they are.
+	OrderDigest string
 
-	rootKey      roster.Key
-	digest       [32]byte
-	envelope     envelope
-	chainDigests []roster.Key
-	revoked      []Credential
+	// body is Topology without the effect of Orders.
+	body *Topology
+	// certificate is nil unless it is valid.
+	certificate *rosterproof.Certificate
+	rootKey     roster.Key
+	// approvedDigest is what the operators have signed. digest also covers the revocations.
+	approvedDigest, digest [32]byte
+	envelope               envelope
+	chainDigests           []roster.Key
+	revoked                []Credential
 }
 
 // envelope is the JSON of a document. Under a single operator it has Signature, and otherwise the fields after that.
@@ -54,8 +72,12 @@ type envelope struct {
 	Revocations []revocation `json:"revoked_credentials,omitempty"`
 	// ChainedRevocations are those of release 5de5922. Each signs the document before it.
 	ChainedRevocations []revocation `json:"revocations,omitempty"`
-	// TransferApprovals is decoded only when it is used, because the log formats before 4 ignore it whatever its type.
+
+	// Earlier log formats ignore these fields whatever their type, so an invalid one counts as absent.
 	TransferApprovals json.RawMessage `json:"transfer_approvals,omitempty"`
+	Certificate       json.RawMessage `json:"certificate,omitempty"`
+	Consents          json.RawMessage `json:"consents,omitempty"`
+	Orders            json.RawMessage `json:"orders,omitempty"`
 }
 
 // digestBody ignores white space, so that a change of line ends or indentation
@@ -122,8 +144,18 @@ func CheckValueCount(data []byte) error {
 }
 
 // Parse verifies an untrusted document against the cluster's root key: the public
-// key of its first, single operator, or OperatorSet.ComputeRootKey. See also CheckAuthority.
+// key of its first, single operator, or OperatorSet.ComputeRootKey. The result may lack its certificate; see CheckSuccessorOf.
 func Parse(data []byte, rootKey roster.Key) (*Signed, error) {
+	s, err := ParseWithoutOrders(data, rootKey)
+	if err == nil {
+		s.loadCertificate()
+		s.loadOrders()
+	}
+	return s, err
+}
+
+// ParseWithoutOrders is Parse as in the releases up to 9fe3d9d.
+func ParseWithoutOrders(data []byte, rootKey roster.Key) (*Signed, error) {
 	if len(data) > MaxDocumentSize {
 		return nil, fmt.Errorf("the topology has %d bytes, expected at most %d", len(data), MaxDocumentSize)
 	}
@@ -153,7 +185,7 @@ func Parse(data []byte, rootKey roster.Key) (*Signed, error) {
 		s.Authority = roster.Authority{ChainDigest: s.chainDigests[len(s.envelope.Chain)], Version: s.Version}
 	}
 	s.setID()
-	s.ApprovedID = s.ID
+	s.ApprovedID, s.approvedDigest, s.body = s.ID, s.digest, s.Topology
 	if err := s.applyRevocations(); err != nil {
 		return nil, err
 	}
@@ -184,10 +216,13 @@ func (s *Signed) verifyEnvelope() (operators OperatorSet, err error) {
 	}
 	if operators, s.chainDigests, err = outer.Chain.verifyLinks(s.rootKey); err == nil {
 		s.digest = digestApproval(s.chainDigests[len(outer.Chain)], s.digest)
-		err = operators.verifyQuorum(s.digest, outer.Approvals)
+		err = operators.VerifyQuorum(s.digest, outer.Approvals)
 	}
 	if err != nil {
 		err = fmt.Errorf("the topology is not approved by this cluster's operators: %w", err)
 	}
 	return operators, err
 }
+
+// GetRootKey returns the key under which s was verified.
+func (s *Signed) GetRootKey() roster.Key { return s.rootKey }

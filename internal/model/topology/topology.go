@@ -1,5 +1,9 @@
 // Package topology is the operator-signed, versioned description of a cluster:
 // its groups, addresses, client credentials and operator orders.
+//
+// A document has three parts, none of which can conflict. The root group serializes and certifies the versions of its
+// body. Orders for single groups are a set, and each group's log decides its own. Revocations are a set too.
+// Start with Signed.Merge.
 package topology
 
 import (
@@ -27,8 +31,12 @@ const (
 // Topology is immutable once it has been signed or parsed.
 type Topology struct {
 	ClusterID string `json:"cluster_id"`
-	// Version increases with each change. A node adopts a document only if that includes its present one.
-	Version     uint64       `json:"version"`
+	// Version increases with each change of the body, and with each revocation.
+	Version uint64 `json:"version"`
+	// Root is zero up to release 9fe3d9d.
+	Root Root `json:"root,omitzero"`
+	// Parent is the version that the root's log must have as its last one. It is zero for a version that needs no certificate.
+	Parent      ID           `json:"parent,omitzero"`
 	Settings    Settings     `json:"settings"`
 	Groups      []Group      `json:"groups"`
 	Credentials []Credential `json:"credentials"`
@@ -43,10 +51,9 @@ type Topology struct {
 	SchemaVersion int `json:"schema_version,omitempty"`
 	// HomeGroupCount, unless it is 0, limits CountHomeGroups.
 	HomeGroupCount int `json:"home_group_count,omitempty"`
-	// Transfers resolve the conflicts of a handover with another order.
+	// Only releases up to 9fe3d9d write Transfers, and Ancestors, which lists the latest documents that this one replaces by ascending version.
 	Transfers []Transfer `json:"transfers,omitempty"`
-	// Ancestors lists the latest documents that this one replaces, by ascending version.
-	Ancestors []ID `json:"ancestors,omitempty"`
+	Ancestors []ID       `json:"ancestors,omitempty"`
 }
 
 // Settings apply to every group.
@@ -93,10 +100,12 @@ type Group struct {
 	// A new group starts with version 0 and the keys that its nodes made.
 	Checkpoint roster.Roster      `json:"checkpoint"`
 	Members    [seat.Count]Member `json:"members"`
+	// EarlierCheckpoints holds the digests of the last checkpoints before Checkpoint, which verify a log that has missed it. Clones share it.
+	EarlierCheckpoints []roster.Key `json:"earlier_checkpoints,omitempty"`
 	// Generation numbers the enrollment that added the group, from 1. It is 0 for a group
 	// that may hold creations of format 1. It never changes, because request IDs depend on it.
 	Generation int `json:"generation,omitempty"`
-	// RecordsStart is set for a group that creates no key until the log of group 0 has recorded its start. Releases up to 6f5d503 enroll no such group.
+	// RecordsStart is set for a group that creates no key until the root's log has recorded its start. Releases up to 6f5d503 enroll no such group.
 	RecordsStart bool `json:"records_start,omitempty"`
 	// Recovery is the last recovery order.
 	Recovery Recovery `json:"recovery,omitzero"`
@@ -104,7 +113,10 @@ type Group struct {
 	IsSigningHeld bool `json:"signing_held,omitempty"`
 	// ErasureSerial is incremented to end the group's erasure holds.
 	ErasureSerial uint64 `json:"erasure_serial,omitempty"`
-	// KeyRestore and KeyImport are in one approved version only, and are never modified.
+	// RestoreSerial and KeyRecoverySerial count the orders for KeyRestore and KeyRecoveries.
+	RestoreSerial     uint64 `json:"restore_serial,omitempty"`
+	KeyRecoverySerial uint64 `json:"key_recovery_serial,omitempty"`
+	// KeyRestore and KeyImport leave the document with its next version, and are never modified.
 	KeyRestore *KeyRestore `json:"key_restore,omitempty"`
 	KeyImport  *KeyImport  `json:"key_import,omitempty"`
 	// KeyRecoveries only grows, because stored certificates depend on it. Clones share it: replace it, never modify it.
@@ -120,12 +132,6 @@ func (g *Group) FindKeyRecoveryAfterCheckpoint() (order roster.KeyRecovery, isFo
 	return order, order.CheckpointDigest == g.Checkpoint.ComputeDigest()
 }
 
-// HasReplacedCheckpoint reports whether g has moved on from the checkpoint of other after a key recovery, possibly to a lower version.
-func (g *Group) HasReplacedCheckpoint(other *Group) bool {
-	digest := other.Checkpoint.ComputeDigest()
-	return g.Checkpoint.ComputeDigest() != digest && slices.ContainsFunc(g.KeyRecoveries, func(order roster.KeyRecovery) bool { return order.CheckpointDigest == digest })
-}
-
 // ListNewKeyRecoveries returns the key recoveries of g that other lacks.
 func (g *Group) ListNewKeyRecoveries(other *Group) []roster.KeyRecovery {
 	return slices.DeleteFunc(slices.Clone(g.KeyRecoveries), func(order roster.KeyRecovery) bool { return slices.Contains(other.KeyRecoveries, order) })
@@ -139,7 +145,10 @@ type Member struct {
 	APIAddress  string `json:"api_address"`
 	// Replacement is the last replace order.
 	Replacement Replacement `json:"replacement,omitzero"`
-	// ReadmitSerial is incremented to admit an expired member once.
+	// AdmissionSerial and IntactSerial count the orders for Lost and ReadmitSerial, and for IntactBootID.
+	AdmissionSerial uint64 `json:"admission_serial,omitempty"`
+	IntactSerial    uint64 `json:"intact_serial,omitempty"`
+	// ReadmitSerial is raised to admit an expired member once.
 	ReadmitSerial uint64 `json:"readmit_serial,omitempty"`
 	// Lost makes the peers refuse the member, until a readmit or replace order.
 	Lost bool `json:"lost,omitempty"`
@@ -154,6 +163,8 @@ type Replacement struct {
 	// Serial is incremented with each order.
 	Serial    uint64     `json:"serial"`
 	MemberKey roster.Key `json:"member_key"`
+	// Revision counts the repetitions that have amended the order.
+	Revision uint64 `json:"revision,omitempty"`
 	// IsWithdrawn cancels the order, unless the group has already applied it.
 	IsWithdrawn bool `json:"withdrawn,omitempty"`
 	// SkipsShareCheck lets the group apply the order although fewer than 4 other members hold a shard.
@@ -165,9 +176,9 @@ type Replacement struct {
 	Roster roster.Roster `json:"roster,omitzero"`
 }
 
-// IsPending reports whether the order has yet to change a seat whose last applied order has appliedSerial.
-func (r Replacement) IsPending(appliedSerial uint64) bool {
-	return r.Serial > appliedSerial && !r.IsWithdrawn
+// IsPending reports whether the order has yet to change a seat whose log has applied or withdrawn the orders through decidedSerial.
+func (r Replacement) IsPending(decidedSerial uint64) bool {
+	return r.Serial > decidedSerial && !r.IsWithdrawn
 }
 
 // Role is a class of operations that a credential may request.
@@ -290,18 +301,17 @@ func (t *Topology) Validate() error {
 		return fmt.Errorf("the topology has %d groups, expected 1 to %d", len(t.Groups), MaxGroupCount)
 	case t.HomeGroupCount < 0 || t.HomeGroupCount > len(t.Groups):
 		return fmt.Errorf("home_group_count is %d, expected 0 to %d", t.HomeGroupCount, len(t.Groups))
+	case int(t.Root.Group) >= len(t.Groups) || t.Root.Term != "" && t.Root.AfterVersion >= t.Version:
+		return fmt.Errorf("the root is group %d after version %d, expected one of %d groups and a version below %d", t.Root.Group, t.Root.AfterVersion, len(t.Groups), t.Version)
 	}
 	for node := range t.GetNodeCount() {
-		member := t.GetMember(node)
-		for _, address := range []string{member.PeerAddress, member.APIAddress} {
-			if _, _, err := net.SplitHostPort(address); err != nil {
-				return fmt.Errorf("node %d: address %q is not host:port", node, address)
-			}
+		if err := validateAddresses(t.GetMember(node).PeerAddress, t.GetMember(node).APIAddress); err != nil {
+			return fmt.Errorf("node %d: %w", node, err)
 		}
 	}
 	for number := range t.Groups {
-		if order := &t.Groups[number].Recovery; !(order.Abandoned | order.LostLogs).IsValid() || order.Abandoned&order.GetNamedSeats() != 0 {
-			return fmt.Errorf("group %d: the recovery order has a seat that does not exist, or abandons one that it names", number)
+		if err := t.Groups[number].Recovery.validateSeats(); err != nil {
+			return fmt.Errorf("group %d: %w", number, err)
 		}
 	}
 	ids := map[string]bool{}
@@ -320,6 +330,15 @@ func (t *Topology) Validate() error {
 			if !slices.Contains(AllRoles, role) {
 				return fmt.Errorf("credential %q has the unknown role %q, expected one of %v", credential.ID, role, append(slices.Clip(AllRoles), RoleMonitor, RoleImport))
 			}
+		}
+	}
+	return nil
+}
+
+func validateAddresses(addresses ...string) error {
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("address %q is not host:port", address)
 		}
 	}
 	return nil

@@ -82,8 +82,9 @@ func (r *Report) CheckSpareKeys(minCount int) error {
 //
 // A member that is catching up may also lack shares, which its state does not
 // show. With countsCatchingUp, the result only tells whether waiting can help.
-func (r *Report) CheckReplace(node int, countsCatchingUp bool) error {
+func (r *Report) CheckReplace(node int, countsCatchingUp bool, alsoReplaced ...int) error {
 	return r.checkCount(r.Nodes[node].Group, node, seat.Threshold, "other members that hold shares", func(other Node) bool {
-		return isCurrent(other) || other.State == client.NodeUnproven && other.PendingUpdates == 0 || countsCatchingUp && other.State == client.NodeCatchingUp
+		return !slices.Contains(alsoReplaced, other.Node) &&
+			(isCurrent(other) || other.State == client.NodeUnproven && other.PendingUpdates == 0 || countsCatchingUp && other.State == client.NodeCatchingUp)
 	})
 }

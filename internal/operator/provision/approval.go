@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
@@ -14,6 +15,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 )
 
 const (
@@ -40,7 +42,9 @@ type pendingOrder struct {
 	// BaseDigest identifies the manifest that Manifest was made from.
 	BaseDigest string    `json:"base_digest"`
 	Manifest   *Manifest `json:"manifest"`
-	Confirmation
+	// DraftID is the ID that the draft has once it is approved.
+	DraftID topology.ID `json:"draft_id,omitzero"`
+	ordering.Confirmation
 }
 
 func hashToHex(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
@@ -71,61 +75,55 @@ func (o *Operator) loadAdminPublicKey() (roster.Key, error) {
 	return roster.GetPublicKey(key), nil
 }
 
-// signTopology is the one path to a new topology. It signs next, the successor of base that discards rivals,
-// with the key of a single operator. For several it writes a proposal and returns ErrNeedsApproval.
-func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology, rivals ...*topology.Signed) error {
-	if next.SchemaVersion > topology.SchemaVersion {
-		return fmt.Errorf("the topology has schema_version %d, expected at most %d; use the binary of the release that signed it", next.SchemaVersion, topology.SchemaVersion)
+func (o *Operator) loadPending() (pending pendingOrder, err error) {
+	path := filepath.Join(o.directory, pendingName)
+	if !hasFile(path) {
+		return pending, fmt.Errorf("%s holds no proposed order; `dilmun fleet push` completes one that was already submitted", o.directory)
 	}
-	next.SchemaVersion = topology.SchemaVersion
-	// Without a readable key file, or with one from a backup, the topology keeps its status key.
-	if key, err := o.loadAdminPublicKey(); err == nil && !slices.Contains(o.Manifest.ReplacedStatusKeys, key) {
-		next.StatusKey = key
+	if err = readJSON(path, &pending); err == nil && pending.Manifest == nil {
+		err = fmt.Errorf("%s lacks manifest; repeat the order's command", path)
 	}
-	if !next.Operators.IsZero() {
-		return o.proposeTopology(base, next, rivals)
-	}
-	key, err := o.loadSingleKey()
-	if err != nil {
-		return err
-	}
-	defer clear(key)
-	signed, err := topology.Sign(next, key)
-	if err != nil {
-		return err
-	}
-	return o.adoptTopology(signed)
+	return pending, err
 }
 
-func (o *Operator) proposeTopology(base *topology.Signed, next *topology.Topology, rivals []*topology.Signed) error {
-	proposal := proposalFile{formatVersion, topology.NewProposal(o.Manifest.OperatorKey, base, next)}
-	if err := proposal.AddTransfers(rivals...); err != nil {
-		return err
-	}
+func (o *Operator) savePending(proposal topology.Proposal, draftID topology.ID) error {
+	return writeJSON(filepath.Join(o.directory, pendingName), pendingOrder{proposalFile{formatVersion, proposal}, o.manifestDigest, o.Manifest, draftID, o.Confirmation}, publicMode)
+}
+
+// writeProposal returns ErrNeedsApproval. next may be nil.
+func (o *Operator) writeProposal(base *topology.Signed, next *topology.Topology, orders []topology.Order) error {
+	proposal := topology.NewProposal(o.Manifest.OperatorKey, base, next, orders...)
 	review, err := proposal.Verify()
 	if err != nil {
 		return err
 	}
 	notice := o.describeReplacedProposal(review)
 	o.Manifest.DiscardedCredentials = slices.DeleteFunc(o.listUnappliedCredentials(base), func(key roster.Key) bool {
-		return slices.ContainsFunc(next.Credentials, func(credential topology.Credential) bool { return credential.PublicKey == key })
+		return slices.ContainsFunc(review.Draft.Credentials, func(credential topology.Credential) bool { return credential.PublicKey == key })
 	})
 	path := filepath.Join(o.directory, proposalName)
-	pending := pendingOrder{proposal, o.manifestDigest, o.Manifest, o.Confirmation}
-	if err := errors.Join(writeJSON(filepath.Join(o.directory, pendingName), pending, publicMode), writeJSON(path, proposal, publicMode)); err != nil {
+	if err := errors.Join(o.savePending(proposal, review.DraftID), writeJSON(path, proposalFile{formatVersion, proposal}, publicMode)); err != nil {
 		return err
 	}
-	approvers := fmt.Sprintf("%d operators", next.Operators.Threshold)
-	if review.IsHandover() && !review.Base.Operators.RemoveBinding().IsEqual(next.Operators.RemoveBinding()) {
-		approvers = fmt.Sprintf("%d of the new operators", next.Operators.Threshold)
+	operators := review.Draft.Operators
+	approvers := fmt.Sprintf("%d operators", operators.Threshold)
+	if review.IsHandover() && !review.Base.Operators.RemoveBinding().IsEqual(operators.RemoveBinding()) {
+		approvers = fmt.Sprintf("%d of the new operators", operators.Threshold)
 		if threshold := base.Operators.Threshold; threshold > 0 {
 			approvers += fmt.Sprintf(" and %d of the present ones", threshold)
 		}
 	}
-	if len(proposal.Rivals) > 0 {
+	if review.IsRootMove() && slices.ContainsFunc(o.listRivals(), func(rival *topology.Signed) bool { return !base.ContinuesChain(rival.Authority.ChainDigest) }) {
 		approvers += ", and to a quorum of the conflicting topology's operators"
 	}
 	return fmt.Errorf("%w.%s\nSend %s to %s. Each runs `dilmun operator approve` on it. Pass their approvals to `dilmun fleet submit`", ErrNeedsApproval, notice, path, approvers)
+}
+
+func (o *Operator) listRivals() []*topology.Signed {
+	if o.Survey == nil {
+		return nil
+	}
+	return o.Survey.Rivals
 }
 
 // describeReplacedProposal lists the changes of the directory's proposal that next lacks. It returns "" if there are none.
@@ -148,8 +146,8 @@ func LoadProposal(path string) (*topology.Review, error) {
 	if err := readJSON(path, &proposal); err != nil {
 		return nil, err
 	}
-	if proposal.Draft == nil {
-		return nil, fmt.Errorf("%s lacks draft, expected the %s that an order wrote", path, proposalName)
+	if proposal.Draft == nil && len(proposal.Orders) == 0 {
+		return nil, fmt.Errorf("%s lacks draft and orders, expected the %s that an order wrote", path, proposalName)
 	}
 	review, err := proposal.Verify()
 	if err != nil {
@@ -164,7 +162,7 @@ func CheckApprovalPath(path string) error {
 		return nil
 	}
 	var file approvalFile
-	if readJSON(path, &file) != nil || file.Topology == nil && file.Handover == nil {
+	if readJSON(path, &file) != nil || file.Topology == nil && file.Handover == nil && file.Orders == nil {
 		return fmt.Errorf("%s exists and is no approval; name another file", path)
 	}
 	return nil
@@ -175,15 +173,11 @@ func SaveApproval(path string, approval topology.Approval) error {
 	return writeJSON(path, approvalFile{formatVersion, approval}, publicMode)
 }
 
-// SubmitApprovals completes the directory's proposal. held lists the nodes'
-// topologies, as for Reconcile. checkOrder runs last, with the proposal's Confirmation; after its error the proposal stays.
-func (o *Operator) SubmitApprovals(paths []string, held []*topology.Signed, checkOrder func(*topology.Review) error) (*topology.Review, error) {
-	var pending pendingOrder
-	pendingPath := filepath.Join(o.directory, pendingName)
-	if !hasFile(pendingPath) {
-		return nil, fmt.Errorf("%s holds no proposed order; `dilmun fleet push` completes one that was already submitted", o.directory)
-	}
-	if err := readJSON(pendingPath, &pending); err != nil {
+// SubmitApprovals completes the directory's proposal. checkOrder runs last, with the proposal's Confirmation. The proposal
+// stays after an error. One with orders for single groups stays until CloseProposal, because no member may have stored them.
+func (o *Operator) SubmitApprovals(paths []string, checkOrder func(*topology.Review) error) (*topology.Review, error) {
+	pending, err := o.loadPending()
+	if err != nil {
 		return nil, err
 	}
 	review, err := pending.Verify()
@@ -194,27 +188,44 @@ func (o *Operator) SubmitApprovals(paths []string, held []*topology.Signed, chec
 	if err != nil {
 		return nil, err
 	}
+	orders, orderErr := review.CompleteOrders(approvals)
 	signed, err := review.Complete(approvals)
-	if err != nil {
+	if err = cmp.Or(orderErr, err); err != nil {
 		return nil, fmt.Errorf("%w; an approval counts only for the proposal that it was given for", err)
 	}
-	held = append(slices.Clone(held), o.Topology)
-	if signed, err = signed.MergeRevocations(held...); err != nil {
-		return nil, err
+	if review.IsRootMove() {
+		if signed, err = signed.AddConsents(approvals, o.listRivals()...); err != nil {
+			return nil, err
+		}
 	}
-	if pending.Manifest == nil || pending.BaseDigest != o.manifestDigest ||
-		slices.ContainsFunc(held, func(other *topology.Signed) bool { return other != nil && !signed.Supersedes(other) }) {
+	if pending.BaseDigest != o.manifestDigest || o.Topology != nil && !o.canTake(orders, signed) {
 		return nil, errors.New("the fleet or its manifest has changed since the proposal; repeat the order's command, and have the new proposal approved")
 	}
 	o.Confirmation = pending.Confirmation
 	if err := checkOrder(review); err != nil {
 		return nil, fmt.Errorf("the order is not submitted, because the fleet has changed since the proposal: %w", err)
 	}
-	o.Manifest = pending.Manifest
-	if err := o.adoptTopology(signed); err != nil {
+	if o.Manifest = pending.Manifest; len(orders) > 0 {
+		o.publication = signed
+		return review, o.addOrders(orders)
+	}
+	if err := o.submitVersion(signed); err != nil {
 		return nil, err
 	}
-	return review, errors.Join(os.Remove(pendingPath), os.RemoveAll(filepath.Join(o.directory, proposalName)))
+	return review, o.CloseProposal()
+}
+
+// canTake reports whether the approved orders, or else the approved body, follow the directory's topology.
+func (o *Operator) canTake(orders []topology.SignedOrder, body *topology.Signed) bool {
+	if len(orders) > 0 {
+		return o.Topology.HasPresentOperators(&orders[0])
+	}
+	return body.CheckCandidateOf(o.Topology) == nil && (body.Root.Term != o.Topology.Root.Term || body.Parent == o.Topology.ApprovedID)
+}
+
+// CloseProposal removes the proposal after its submission.
+func (o *Operator) CloseProposal() error {
+	return errors.Join(os.RemoveAll(filepath.Join(o.directory, pendingName)), os.RemoveAll(filepath.Join(o.directory, proposalName)))
 }
 
 // loadApprovals adds the approval of the single operator, whose key is in the directory, to its handover.
@@ -244,7 +255,14 @@ func (o *Operator) loadApprovals(review *topology.Review, paths []string) ([]top
 
 // SetOperators orders that the given operators approve all later orders.
 func (o *Operator) SetOperators(operators topology.OperatorSet) error {
+	o.Confirmation.NeedsEveryGroup, o.Confirmation.IsHandover = true, true
 	return o.updateTopology(func(t *topology.Topology) error {
+		// A log takes no order of former operators.
+		for node := range t.GetNodeCount() {
+			if o.Survey != nil && o.Manifest.Nodes[node].Replaced != nil && !o.Survey.IsReplaced(node) {
+				return fmt.Errorf("the replacement of node %d is unconfirmed, and the new operators would have to repeat it; run `dilmun fleet push`, or `dilmun node replace %[1]d --withdraw`", node)
+			}
+		}
 		t.Operators = operators.BindToCluster(t.ClusterID)
 		return t.Operators.Validate()
 	})

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/inputfile"
@@ -120,34 +119,6 @@ func (o *Operator) RetireAuthorities() error {
 		t.CACertificates = o.GetIssuerCertificate()
 		return nil
 	})
-}
-
-// keepAddedAuthorities makes next also trust the CAs that discarded has added, because nodes may have installed their certificates.
-// Those precede the first CA that both trust, so next has retired none of them. A CA that next has added stays the issuer.
-func (o *Operator) keepAddedAuthorities(next, discarded *topology.Topology) {
-	kept, other := splitCertificates(next.CACertificates), splitCertificates(discarded.CACertificates)
-	if own := splitCertificates(o.Manifest.CACertificate); len(kept) == 0 {
-		// The topology names no CA before the first replacement.
-		kept = own[max(0, len(own)-1):]
-	}
-	if addedCount := slices.IndexFunc(other, func(certificate string) bool { return slices.Contains(kept, certificate) }); addedCount > 0 {
-		next.CACertificates = strings.Join(slices.Insert(kept, slices.Index(kept, other[addedCount]), other[:addedCount]...), "")
-	}
-}
-
-// CanTrustAuthorities reports whether the CAs of rival, a document from an unauthenticated source, may authenticate the nodes.
-// The directory's operators must have approved it, the directory must not know it, and it must list no CA that the directory may have retired.
-func (o *Operator) CanTrustAuthorities(rival *topology.Signed) bool {
-	if rival.CACertificates == "" || !rival.HasOperatorsOf(o.Topology) || o.Topology.Includes(rival.ApprovedID) {
-		return false
-	}
-	if o.Topology.CACertificates == "" {
-		return true
-	}
-	// A resolution would trust the added CAs too.
-	merged := *o.Topology.Topology
-	o.keepAddedAuthorities(&merged, rival.Topology)
-	return merged.CACertificates != o.Topology.CACertificates && !IsRetirement(rival.Topology, &merged)
 }
 
 func splitCertificates(certificatesPEM string) (certificates []string) {

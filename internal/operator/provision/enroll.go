@@ -80,7 +80,7 @@ func (o *Operator) EnrollNodes(requests []Request) error {
 		if enrolled := o.Manifest.Nodes[request.Node].Request; request.MemberKey == enrolled.getFirstMemberKey() {
 			request = request.replaceMemberKey(enrolled.MemberKey)
 		}
-		if request.Node < enrolledCount && request.MemberKey != o.Manifest.Nodes[request.Node].Request.MemberKey {
+		if request.Node < enrolledCount && request.MemberKey != o.getEnrolledKey(request.Node) {
 			return fmt.Errorf("node %d is enrolled with other keys; remove its request, or run `dilmun node replace %[1]d --request FILE`", request.Node)
 		}
 		if node := request.Node; node < enrolledCount && request.TLSKeySerial < o.Manifest.Nodes[node].Request.TLSKeySerial {
@@ -107,23 +107,32 @@ func (o *Operator) EnrollNodes(requests []Request) error {
 	if enrolledCount == len(o.Manifest.Nodes) {
 		return o.saveFiles()
 	}
-	next, err := o.draftTopology()
+	if o.Topology != nil {
+		return o.updateTopology(func(t *topology.Topology) error {
+			o.Manifest.extendTopology(t, o.Topology.Authority)
+			return nil
+		})
+	}
+	first, err := o.draftFirstTopology()
 	if err != nil {
 		return err
 	}
-	authority := o.Manifest.InitialOperators.ComputeFirstAuthority()
-	if o.Topology != nil {
-		authority = o.Topology.Authority
-	}
-	o.Manifest.extendTopology(next, authority)
-	return o.signTopology(o.Topology, next)
+	o.Manifest.extendTopology(first, o.Manifest.InitialOperators.ComputeFirstAuthority())
+	first.StartTerm(0)
+	return o.signTopology(nil, first)
 }
 
-// draftTopology returns the next version of the topology, without changes.
-func (o *Operator) draftTopology() (*topology.Topology, error) {
-	if o.Topology != nil {
-		return o.Topology.DraftSuccessor(), nil
+// getEnrolledKey returns the member key of a node's request. If another copy of the directory has enrolled the node, that is the key of its group's first roster.
+func (o *Operator) getEnrolledKey(node int) roster.Key {
+	group, index := topology.LocateNode(node)
+	if checkpoint := o.Topology.Groups[group].Checkpoint; o.Manifest.Nodes[node].Request == (Request{}) && checkpoint.Version == 0 && o.Topology.GetMember(node).Replacement.Serial == 0 {
+		return checkpoint.Keys[index]
 	}
+	return o.Manifest.Nodes[node].Request.MemberKey
+}
+
+// draftFirstTopology returns version 1, without groups.
+func (o *Operator) draftFirstTopology() (*topology.Topology, error) {
 	adminKey, err := inputfile.LoadEd25519Key(filepath.Join(o.directory, adminKeyName))
 	if err != nil {
 		return nil, err

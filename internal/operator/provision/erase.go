@@ -318,3 +318,9 @@ func copyFile(source, target string) error {
 	defer clear(data)
 	return writeFile(target, data, info.Mode().Perm())
 }
+
+// HasStagedSuccessor reports whether this host has the keys of the machine that manifest enrolls in a seat, and has not installed them.
+func (h Host) HasStagedSuccessor(manifest *Manifest, number int) bool {
+	request, err := h.loadRequest(manifest, number, stagingName)
+	return err == nil && manifest.IsEnrolled(request)
+}

@@ -87,7 +87,7 @@ func removeFormerMachine(machines []FormerMachine, request Request) []FormerMach
 // takes the seat again with its shares, in a log that has had the roster members.
 func (o *Operator) ReverseReplacement(former FormerMachine, formerKey roster.Key, members roster.Roster) error {
 	node := former.Request.Node
-	return o.updateMember(node, func(member *topology.Member) error {
+	return o.updateReplacement(node, func(member *topology.Member) error {
 		entry := &o.Manifest.Nodes[node]
 		replaced := *entry
 		replaced.Replaced, replaced.WasLost = nil, member.Lost

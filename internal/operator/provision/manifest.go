@@ -169,11 +169,11 @@ type Manifest struct {
 	InitialOperators topology.OperatorSet `json:"initial_operators,omitzero"`
 	// Nodes is indexed by node number. Those beyond the topology await enrollment.
 	Nodes []ManifestNode `json:"nodes"`
-	// WithdrawnMachines holds, by node, the machine of the last withdrawn replace order. The group may have applied that order.
+	// WithdrawnMachines holds, by node, the machine of the last withdrawn replace order. The group may apply that order first.
 	WithdrawnMachines map[int]FormerMachine `json:"withdrawn_machines,omitempty"`
 	// RevokedCredentials lists the IDs that were revoked and not added again.
 	RevokedCredentials []string `json:"revoked_credentials,omitempty"`
-	// DiscardedCredentials lists the public keys that this directory's discarded orders and proposals would have added, so that those can be repeated.
+	// DiscardedCredentials lists the public keys that this directory's replaced proposals would have added, so that those can be repeated.
 	DiscardedCredentials []roster.Key `json:"discarded_credentials,omitempty"`
 	// ReplacedStatusKeys lists the keys that an order has replaced as the status key. No later order takes one from admin.key.
 	ReplacedStatusKeys []roster.Key `json:"replaced_status_keys,omitempty"`

@@ -13,6 +13,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 )
 
 // The files of an operator directory. The manifest is the only mutable state;
@@ -35,47 +36,34 @@ const AdminCredentialID = topology.AdminCredentialID
 var ErrNoOperator = errors.New("not an operator directory")
 
 // Operator is an open operator directory, on which it holds an exclusive
-// lock. Each method saves its change before it
-// returns. After an error other than one of validation, open the directory again.
+// lock. It is a cache of what the nodes hold, and
+// saves no order that is not in effect. After an error other than one of validation, open the directory again.
 type Operator struct {
 	Manifest *Manifest
 	// Topology is nil until the first enrollment.
 	Topology *topology.Signed
-	// Confirmation belongs to the present order. Set it before that is signed, so that a proposal keeps it.
-	Confirmation Confirmation
-	// MayTransfer lets Reconcile propose a resolution that needs former operators. No other order may depend on them.
-	MayTransfer bool
-	// NextCheckpoints holds, by group, verified rosters that the present order makes the checkpoints, even if they are older.
-	NextCheckpoints map[uint16]roster.Roster
-	// NodeReports is indexed by node. If it is set, Reconcile can decide more conflicts.
-	NodeReports []NodeReport
-	// DiscardedAddresses is set by Reconcile to the nodes of each group whose number a conflicting order has given to other machines.
-	DiscardedAddresses []string
-	// KeptReadmissionNodes is set by Reconcile to the nodes whose readmission it takes from a discarded order.
-	KeptReadmissionNodes []int
+	// Survey and Certify connect the directory to the nodes. Without them it is offline: each of its versions starts a term, and each order is saved at once.
+	Survey *ordering.Survey
+	// Certify is ordering.Certify.
+	Certify func(candidate *topology.Signed) (*topology.Signed, error)
+
+	// The fields below belong to the present order. Set Confirmation before that is signed, so that a proposal keeps it.
+	Confirmation ordering.Confirmation
+	// NextRootGroup, unless it is nil, makes the order start a term, so that it needs no quorum.
+	NextRootGroup *uint16
+	// NewOrders are in Topology, which is not saved until FollowSurvey learns that members have stored them.
+	NewOrders []topology.SignedOrder
 
 	directory string
 	lock      *os.File
-	// manifestDigest identifies the manifest file as it was last read or written.
-	manifestDigest string
-	// IgnoredReplacementNodes lists the nodes whose unconfirmed replacement the group ignores, because a discarded order has used its serial.
-	IgnoredReplacementNodes []int
-	// UnverifiedReplacementNodes lists the nodes whose unconfirmed replacement may be ignored, because no member has proven its roster.
-	UnverifiedReplacementNodes []int
-}
-
-// Confirmation says what confirms an order. For the zero value, 4 members of every group apply it.
-type Confirmation struct {
-	// WaitingNodes confirm an order that no quorum can apply yet, by storing it.
-	WaitingNodes []int `json:"waiting_nodes,omitempty"`
-	// IsForced marks a replacement that is submitted although fewer than 4 other members are known to hold shares.
-	IsForced bool `json:"forced,omitempty"`
-	// Without a quorum, the answering members in the group of each of ReadmittedNodes confirm the order by storing it.
-	ReadmittedNodes []int `json:"readmitted_nodes,omitempty"`
-	// UnconfirmedIDs lists the topologies that a resolution may discard only while they are unconfirmed.
-	UnconfirmedIDs []topology.ID `json:"unconfirmed_ids,omitempty"`
-	// RecoveredGroups confirm a recovery order by applying it. It needs no other group.
-	RecoveredGroups []int `json:"recovered_groups,omitempty"`
+	// manifestDigest and savedTopology identify the manifest file as it was last read or written.
+	manifestDigest  string
+	savedTopology   *topology.Signed
+	nextCheckpoints map[uint16]roster.Roster
+	// combined is the draft of CombineOrders, or nil.
+	combined *topology.Topology
+	// publication is the approved version that covers NewOrders, or nil.
+	publication *topology.Signed
 }
 
 // GetManifestPath returns the manifest file of an operator directory.
@@ -164,6 +152,7 @@ func (o *Operator) loadFiles() (err error) {
 	} else if err != nil {
 		return err
 	}
+	o.savedTopology = o.Topology
 	if nodeCount := o.Topology.GetNodeCount(); nodeCount > len(o.Manifest.Nodes) {
 		return fmt.Errorf("%s lists %d nodes, but its topology has %d", manifestName, len(o.Manifest.Nodes), nodeCount)
 	}
@@ -176,7 +165,7 @@ func (o *Operator) Close() error { return o.lock.Close() }
 // saveFiles writes the manifest and then the files derived from it.
 func (o *Operator) saveFiles() error {
 	if o.Topology != nil {
-		o.Manifest.Topology = o.Topology.Document
+		o.Manifest.Topology, o.savedTopology = o.Topology.Document, o.Topology
 		if o.Topology.SchemaVersion > 0 {
 			o.Manifest.Format = manifestFormat
 		}

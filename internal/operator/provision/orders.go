@@ -3,7 +3,6 @@ package provision
 import (
 	"cmp"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
@@ -11,21 +10,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
 )
-
-// updateTopology signs and saves the next version, which change builds, unless it changes nothing.
-func (o *Operator) updateTopology(change func(*topology.Topology) error) error {
-	if o.Topology == nil {
-		return ErrNotEnrolled
-	}
-	next := o.Topology.DraftSuccessor()
-	for group, checkpoint := range o.NextCheckpoints {
-		next.Groups[group].Checkpoint = checkpoint
-	}
-	if err := change(next); err != nil || reflect.DeepEqual(next, o.Topology.DraftSuccessor()) {
-		return err
-	}
-	return o.signTopology(o.Topology, next)
-}
 
 // ValidateMember returns an error unless node is in the topology.
 func (o *Operator) ValidateMember(node int) error {
@@ -38,16 +22,17 @@ func (o *Operator) ValidateMember(node int) error {
 	return nil
 }
 
-func (o *Operator) updateMember(node int, change func(*topology.Member) error) error {
+// SetAddress moves a node, with its keys and data, to another host or port.
+func (o *Operator) SetAddress(node int, placement Placement) error {
 	if err := o.ValidateMember(node); err != nil {
 		return err
 	}
-	return o.updateTopology(func(t *topology.Topology) error { return change(t.GetMember(node)) })
-}
-
-// SetAddress moves a node, with its keys and data, to another host or port.
-func (o *Operator) SetAddress(node int, placement Placement) error {
-	return o.updateMember(node, func(member *topology.Member) error { return o.moveMember(node, member, placement) })
+	return o.updateTopology(func(t *topology.Topology) error {
+		if t.GetMember(node).Replacement != o.Topology.GetMember(node).Replacement {
+			return fmt.Errorf("the last replace order of node %d sets its address, and its group has not confirmed that order; run `dilmun fleet push` first", node)
+		}
+		return o.moveMember(node, t.GetMember(node), placement)
+	})
 }
 
 func (o *Operator) moveMember(node int, member *topology.Member, placement Placement) error {
@@ -66,20 +51,6 @@ func (o *Operator) moveMember(node int, member *topology.Member, placement Place
 	}
 	placement.applyTo(member)
 	return o.issueCertificate(node, pki.DefaultValidity)
-}
-
-// ReadmitNode ends the present absence of each of the nodes with one order, and withdraws DeclareLost.
-func (o *Operator) ReadmitNode(nodes ...int) error {
-	return o.updateTopology(func(t *topology.Topology) error {
-		for _, node := range nodes {
-			if err := o.ValidateMember(node); err != nil {
-				return err
-			}
-			member := t.GetMember(node)
-			member.ReadmitSerial, member.Lost = o.Topology.GetMember(node).ReadmitSerial+1, false
-		}
-		return nil
-	})
 }
 
 // OverrideSettings returns base with each non-zero field of overrides.
@@ -106,6 +77,7 @@ func (o *Operator) AdvanceCheckpoints(rosters []roster.Roster) (movedCount int, 
 	err = o.updateTopology(func(t *topology.Topology) error {
 		// An upgrade relies on this order, even if no roster has changed.
 		t.Operators, t.SchemaVersion = t.Operators.BindToCluster(t.ClusterID), max(t.SchemaVersion, topology.SchemaVersion)
+		t.DropAppliedReplacements()
 		for group, next := range rosters {
 			if next.Version > t.Groups[group].Checkpoint.Version {
 				t.Groups[group].Checkpoint = next
@@ -119,6 +91,7 @@ func (o *Operator) AdvanceCheckpoints(rosters []roster.Roster) (movedCount int, 
 
 // RevokeCredential removes a credential. Repeating it changes nothing.
 func (o *Operator) RevokeCredential(id string) error {
+	o.Confirmation.NeedsEveryGroup = true
 	return o.updateTopology(func(t *topology.Topology) error {
 		if !slices.Contains(o.Manifest.RevokedCredentials, id) {
 			if t.FindCredential(id) == nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
 )
 
 const credentialKeyName = "credential.key"
@@ -84,7 +85,7 @@ func (o *Operator) AddCredential(credential topology.Credential, directory strin
 	if err == nil {
 		err = o.authorizeCredential(credential)
 	}
-	if err != nil && !errors.Is(err, ErrNeedsApproval) {
+	if err != nil && !errors.Is(err, ErrNeedsApproval) && !errors.Is(err, ordering.ErrUncertified) {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
 	return cmp.Or(o.saveProfile(directory, credential.ID, credentialKeyName), err)
@@ -117,8 +118,8 @@ func (o *Operator) isRepeatedCredential(credential *topology.Credential, directo
 // have never been in effect. Its proposal counts only if no order was approved between that and present.
 func (o *Operator) listUnappliedCredentials(present *topology.Signed) []roster.Key {
 	keys := slices.Clone(o.Manifest.DiscardedCredentials)
-	var pending pendingOrder
-	if readJSON(filepath.Join(o.directory, pendingName), &pending) != nil || pending.Draft == nil || pending.Manifest == nil {
+	pending, err := o.loadPending()
+	if err != nil || pending.Draft == nil {
 		return keys
 	}
 	base, err := topology.Parse(pending.Base, o.Manifest.OperatorKey)

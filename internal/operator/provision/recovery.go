@@ -11,10 +11,13 @@ import (
 
 // RecoverGroups gives each group its recovery order, and any key recovery, in one topology. It sets their serials. A repetition changes nothing.
 func (o *Operator) RecoverGroups(orders map[uint16]topology.Recovery, keyRecoveries map[uint16]roster.KeyRecovery) error {
-	return o.updateTopology(func(t *topology.Topology) error {
+	for number := range orders {
+		o.Confirmation.Groups = append(o.Confirmation.Groups, int(number))
+	}
+	return o.updateOrders(topology.OrderRecovery, nil, func(t *topology.Topology) error {
 		for number, order := range orders {
 			group := &t.Groups[number]
-			if order.Serial = group.Recovery.Serial; order != group.Recovery {
+			if order.Serial = group.Recovery.Serial; !order.IsSameOrder(group.Recovery) || group.Recovery.HasRival {
 				order.Serial++
 			}
 			group.Recovery, group.IsSigningHeld = order, group.IsSigningHeld || order.UsesSnapshot
@@ -59,7 +62,8 @@ func (o *Operator) addKeyRecovery(t *topology.Topology, number uint16, order ros
 
 // RestoreKeys gives a group keys and names of a lost branch of its log.
 func (o *Operator) RestoreKeys(group uint16, order topology.KeyRestore) error {
-	return o.updateTopology(func(t *topology.Topology) error {
+	o.Confirmation.Groups = []int{int(group)}
+	return o.updateOrders(topology.OrderKeyRestore, nil, func(t *topology.Topology) error {
 		t.Groups[group].KeyRestore = &order
 		return nil
 	})
@@ -67,9 +71,10 @@ func (o *Operator) RestoreKeys(group uint16, order topology.KeyRestore) error {
 
 // ResumeErasure ends the erasure holds of groups, which must exist.
 func (o *Operator) ResumeErasure(groups ...int) error {
-	return o.updateTopology(func(t *topology.Topology) error {
+	o.Confirmation.Groups = groups
+	return o.updateOrders(topology.OrderResumeErasure, nil, func(t *topology.Topology) error {
 		for _, group := range groups {
-			t.Groups[group].ErasureSerial++
+			t.Groups[group].ErasureSerial = o.Topology.Groups[group].ErasureSerial + 1
 		}
 		return nil
 	})
@@ -77,22 +82,11 @@ func (o *Operator) ResumeErasure(groups ...int) error {
 
 // ResumeSigning ends the signing holds of groups, which must exist.
 func (o *Operator) ResumeSigning(groups ...int) error {
-	return o.updateTopology(func(t *topology.Topology) error {
+	o.Confirmation.Groups = groups
+	return o.updateOrders(topology.OrderResumeSigning, nil, func(t *topology.Topology) error {
 		for _, group := range groups {
 			t.Groups[group].IsSigningHeld = false
 		}
 		return nil
 	})
-}
-
-// mergeRecoveries keeps in next a recovery order of a discarded topology, because members may have acted on it.
-func mergeRecoveries(next, discarded *topology.Group) {
-	next.ErasureSerial, next.IsSigningHeld = max(next.ErasureSerial, discarded.ErasureSerial), next.IsSigningHeld || discarded.IsSigningHeld
-	if kept, other := &next.Recovery, discarded.Recovery; kept.Serial == 0 {
-		*kept = other
-	} else if other.Serial >= kept.Serial && other != *kept {
-		// A log treats a skipped serial as an order that it has not seen.
-		other.Serial += 2
-		*kept = other
-	}
 }

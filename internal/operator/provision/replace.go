@@ -3,7 +3,6 @@ package provision
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
@@ -34,9 +33,13 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced, h
 	}
 	// The member key of a machine that has run is rotated, so a second order for it would freeze the seat.
 	group, index := topology.LocateNode(request.Node)
-	if order := o.Topology.GetMember(request.Node).Replacement; order.MemberKey == request.MemberKey && !o.Manifest.IsEnrolled(request) &&
-		(!order.IsWithdrawn || members.Serials[index] >= order.Serial) {
-		return o.restoreReplacement(request, placement, members.Serials[index] >= order.Serial)
+	if order := o.Topology.GetMember(request.Node).Replacement; order.MemberKey == request.MemberKey && !o.Manifest.IsEnrolled(request) {
+		if !order.IsWithdrawn {
+			o.Confirmation.Kind, o.Confirmation.Nodes = topology.OrderReplacement, append(o.Confirmation.Nodes, request.Node)
+			return o.RecordRequest(request)
+		} else if members.Serials[index] >= order.Serial {
+			return fmt.Errorf("an earlier release has withdrawn the replacement of node %d after its group applied it; run `dilmun node init --replace %[1]d` with the newest manifest for another", request.Node)
+		}
 	}
 	present, order := o.Manifest.Nodes[request.Node].Request, o.Topology.GetMember(request.Node).Replacement
 	if (request.MemberKey == o.Topology.Groups[group].Checkpoint.Keys[index] || request.MemberKey == present.MemberKey) && !o.Manifest.IsEnrolled(request) {
@@ -53,8 +56,8 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced, h
 		return fmt.Errorf("this operator directory lacks the request of node %d, so it cannot tell whether this one is of a machine that has held the seat; "+
 			"start that machine and repeat the command to record it, or run `dilmun node init --replace %[1]d` with the newest manifest for a replacement", request.Node)
 	}
-	return o.updateTopology(func(t *topology.Topology) error {
-		member, entry := t.GetMember(request.Node), &o.Manifest.Nodes[request.Node]
+	return o.updateReplacement(request.Node, func(member *topology.Member) error {
+		entry := &o.Manifest.Nodes[request.Node]
 		switch isEnrolled := o.Manifest.IsEnrolled(request); {
 		case isEnrolled && member.Replacement.MemberKey == request.MemberKey && entry.Placement == placement:
 			member.Replacement.Roster = cmp.Or(members, member.Replacement.Roster)
@@ -72,7 +75,7 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced, h
 			return nil
 		case isEnrolled:
 			return fmt.Errorf("node %d is already enrolled with this request; for another replacement, run `dilmun node init --replace %[1]d` on the new machine", request.Node)
-		case entry.Replaced != nil && entry.Request != Request{} && !slices.Contains(o.IgnoredReplacementNodes, request.Node):
+		case entry.Replaced != nil && entry.Request != Request{}:
 			return fmt.Errorf("an earlier replacement of node %d is unconfirmed; run `dilmun fleet push`, or `dilmun node replace %[1]d --withdraw`", request.Node)
 		}
 		replaced := *entry
@@ -90,16 +93,16 @@ func (o *Operator) ReplaceNode(request Request, placement Placement, isForced, h
 	})
 }
 
-// getNextSerial also exceeds the serial in members, which a discarded order may have raised.
+// getNextSerial also exceeds the serial in members, which a discarded order of an earlier release may have raised.
 func (o *Operator) getNextSerial(node int, members roster.Roster) uint64 {
 	_, index := topology.LocateNode(node)
 	return max(o.Topology.GetMember(node).Replacement.Serial, members.Serials[index]) + 1
 }
 
 // WithdrawReplacement gives a seat back to its former machine. It has no effect
-// in a group that has already applied the replacement.
+// if the group logs the replacement first.
 func (o *Operator) WithdrawReplacement(node int) error {
-	return o.updateMember(node, func(member *topology.Member) error {
+	return o.updateReplacement(node, func(member *topology.Member) error {
 		entry := &o.Manifest.Nodes[node]
 		if member.Replacement.IsWithdrawn {
 			return nil
@@ -120,20 +123,8 @@ func (o *Operator) WithdrawReplacement(node int) error {
 	})
 }
 
-// restoreReplacement enrolls the machine of the seat's last order again, after a restore of the directory or a withdrawal that came too late.
-func (o *Operator) restoreReplacement(request Request, placement Placement, isApplied bool) error {
-	entry := &o.Manifest.Nodes[request.Node]
-	if isApplied {
-		entry.Replaced = nil
-	}
-	if !o.Topology.GetMember(request.Node).Replacement.IsWithdrawn {
-		return o.RecordRequest(request)
-	}
-	return o.updateMember(request.Node, func(member *topology.Member) error {
-		entry.FormerMachines, entry.IsReversal = o.ListFormerMachines(request.Node, member.Replacement.Serial), false
-		entry.Request, member.Replacement.IsWithdrawn, member.Lost = request, false, false
-		return o.moveMember(request.Node, member, placement)
-	})
+func (o *Operator) updateReplacement(node int, change func(*topology.Member) error) error {
+	return o.updateOrders(topology.OrderReplacement, []int{node}, func(t *topology.Topology) error { return change(t.GetMember(node)) })
 }
 
 // RecordRequest adds the request of a seat's present machine to a manifest that lacks it. It gives no order.
@@ -154,16 +145,18 @@ func (o *Operator) RecordRequest(request Request) error {
 			return err
 		}
 	}
+	if o.combined != nil {
+		return nil
+	}
 	return o.saveFiles()
 }
 
-// RecordConfirmation notes that every group has applied the topology, which
-// lets the hosts erase the replaced nodes, except IgnoredReplacementNodes and UnverifiedReplacementNodes.
-func (o *Operator) RecordConfirmation() error {
-	for node := range o.Manifest.Nodes {
-		if !slices.Contains(o.IgnoredReplacementNodes, node) && !slices.Contains(o.UnverifiedReplacementNodes, node) {
-			o.Manifest.Nodes[node].Replaced = nil
+// RecordConfirmation notes each replacement that isApplied confirms, which lets its host erase the replaced node. It returns those nodes.
+func (o *Operator) RecordConfirmation(isApplied func(node int) bool) (nodes []int, err error) {
+	for node := range o.GetEnrolledCount() {
+		if entry := &o.Manifest.Nodes[node]; entry.Replaced != nil && isApplied(node) {
+			entry.Replaced, nodes = nil, append(nodes, node)
 		}
 	}
-	return o.saveFiles()
+	return nodes, o.adoptTopology(o.Topology)
 }

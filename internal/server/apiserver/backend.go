@@ -29,6 +29,8 @@ type Backend interface {
 	placement.Backend
 	// AdoptTopology adopts a newer document; GetTopology then returns it.
 	AdoptTopology(ctx context.Context, document []byte) error
+	// ProposeCandidate verifies a document for member.Member.ProposeCandidate.
+	ProposeCandidate(ctx context.Context, document []byte) error
 	// ProposeGroupStart is member.Member.ProposeGroupStart.
 	ProposeGroupStart(ctx context.Context, group uint16) error
 	// CompareBranch is member.Member.CompareBranch.

@@ -91,6 +91,11 @@ func (s clusterService) PushTopology(ctx context.Context, message *dilmunv1.Push
 			return nil, err
 		}
 	}
+	if candidate := message.GetCandidate(); len(candidate) > 0 {
+		if err := s.config.Backend.ProposeCandidate(ctx, candidate); err != nil {
+			return nil, err
+		}
+	}
 	if group := message.GetStartedGroup(); group > 0 && group < topology.MaxGroupCount {
 		if err := s.config.Backend.ProposeGroupStart(ctx, uint16(group)); err != nil {
 			return nil, err
@@ -103,7 +108,7 @@ func (s clusterService) PushTopology(ctx context.Context, message *dilmunv1.Push
 	return &dilmunv1.PushTopologyResponse{
 		Version: receipt.ID.Version, Digest: receipt.ID.Digest, IsProven: receipt.IsProven, IsLogged: receipt.IsLogged, IsCurrent: receipt.IsCurrent,
 		SignedRosterVersion: receipt.SignedRosterVersion, GroupStarts: []byte(receipt.GroupStarts),
-		FirstUnloggedVersion: receipt.FirstUnloggedVersion, ShardCount: uint32(s.config.Backend.GetStatus().ShardCount),
+		OrderStatus: codec.Marshal(receipt.OrderStatus), ShardCount: uint32(s.config.Backend.GetStatus().ShardCount),
 	}, nil
 }
 

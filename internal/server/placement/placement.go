@@ -68,8 +68,8 @@ type Service struct {
 	capacities cache[uint16, *dilmunv1.GetCapacityResponse]
 	// quorums holds the groups that have shown a quorum to checkQuorum.
 	quorums cache[uint16, *dilmunv1.GetCapacityResponse]
-	// announcements holds the groups that have logged a topology with this one.
-	announcements cache[uint16, *dilmunv1.PushTopologyResponse]
+	// announcements has an entry for this group once its start is recorded.
+	announcements cache[uint16, *struct{}]
 	// namePages holds this group's pages by the ID of the first.
 	namePages cache[groupstate.NamePageID, []groupstate.NamePage]
 	// conversion lets concurrent calls share one run of convertNames.

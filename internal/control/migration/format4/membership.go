@@ -96,12 +96,9 @@ func (r *Repaired) ComputeDigest(scope roster.Scope) [32]byte {
 
 // parseTopology returns a document of this group that is signed by the given operators or their successors.
 func (s *State) parseTopology(command *Command, authority roster.Authority) (*topology.Signed, error) {
-	signed, err := topology.Parse(command.Topology, s.operatorKey)
-	if err == nil {
-		if command.isBeforeFormat4 {
-			signed.IgnoreTransfers()
-		}
-		err = signed.CheckAuthority(authority)
+	signed, err := topology.ParseWithoutOrders(command.Topology, s.operatorKey)
+	if err == nil && (command.isBeforeFormat4 || !hasTransferFrom(signed, authority)) {
+		err = signed.CheckHandovers(authority)
 	}
 	if err != nil {
 		return nil, err
@@ -115,7 +112,7 @@ func (s *State) parseTopology(command *Command, authority roster.Authority) (*to
 func (s *State) prepareTopology(command *Command) (func(), error) {
 	next, err := s.parseTopology(command, s.Authority)
 	if err == nil {
-		err = next.CheckSuccessor(s.Authority, s.RevokedCredentials)
+		err = s.checkRevocations(next)
 	}
 	if err != nil {
 		return nil, err

@@ -260,7 +260,7 @@ func DecodeSnapshot(snapshot []byte, operatorKey roster.Key) (*State, error) {
 	}
 	s.Roster.Authority, s.Roster.KeyAnchors = s.Authority, s.KeyAnchors
 	if len(s.TopologyDocument) > 0 {
-		signed, err := topology.Parse(s.TopologyDocument, operatorKey)
+		signed, err := topology.ParseWithoutOrders(s.TopologyDocument, operatorKey)
 		if err != nil {
 			return nil, err
 		}

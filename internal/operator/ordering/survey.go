@@ -1,0 +1,244 @@
+// Package ordering is the operator's side of an order: it learns what the nodes hold, has the root certify a
+// version of the topology, and sends orders to their groups. It keeps no state. Start with FetchSurvey.
+package ordering
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+)
+
+// maxFetchCount bounds the documents that are downloaded at once.
+const maxFetchCount = 16
+
+// Survey is what the answering nodes hold. It believes a statement about a log only from 4 proven members of its group.
+type Survey struct {
+	// Topology is the directory's document, merged with those of the nodes, and without the orders that a log has refused.
+	Topology *topology.Signed
+	// IsOwnDiscarded reports that the root has logged a body that conflicts with the directory's.
+	IsOwnDiscarded bool
+	// RefusedOrders holds the directory's orders against which a log has decided.
+	RefusedOrders []topology.SignedOrder
+	// Rivals holds the bodies that other groups have logged, and that conflict with Topology.
+	Rivals []*topology.Signed
+	// RootTopology is the body in the root's log, or nil if that is unknown, or an earlier one of the same term.
+	RootTopology *topology.Signed
+	// Receipts is indexed by node.
+	Receipts []client.TopologyReceipt
+}
+
+// FetchSurvey asks every node. It succeeds even if none answers.
+func FetchSurvey(ctx context.Context, sdk *client.Client, own *topology.Signed) (*Survey, error) {
+	survey, err := completeSurvey(ctx, sdk, own, sdk.FetchTopologyReceipts(ctx))
+	if err == nil && survey.Topology.ApprovedID != own.ApprovedID {
+		// The new body may have other groups and addresses.
+		first := survey
+		if survey, err = completeSurvey(ctx, sdk, survey.Topology, sdk.FetchTopologyReceipts(ctx)); err == nil {
+			survey.IsOwnDiscarded, survey.RefusedOrders = survey.IsOwnDiscarded || first.IsOwnDiscarded, append(survey.RefusedOrders, first.RefusedOrders...)
+		}
+	}
+	return survey, err
+}
+
+// completeSurvey downloads each document that a receipt names, unless own has all of it.
+func completeSurvey(ctx context.Context, sdk *client.Client, own *topology.Signed, receipts []client.TopologyReceipt) (*Survey, error) {
+	holders := map[string][]int{}
+	for node, receipt := range receipts {
+		isEarlier := receipt.Term != "" && receipt.Term == own.Root.Term && receipt.ApprovedID.Version < own.ApprovedID.Version && len(receipt.Revocations) == 0
+		if receipt.Err == nil && (receipt.ID != own.ID && !isEarlier || slices.ContainsFunc(receipt.OrderIDs, func(id string) bool { return !own.HasOrder(id) })) {
+			key := fmt.Sprint(receipt.ID, receipt.OrderIDs)
+			holders[key] = append(holders[key], node)
+		}
+	}
+	// Former operators can sign a rival of their handover, so the documents with the most holders are merged first.
+	keys := slices.SortedFunc(maps.Keys(holders), func(a, b string) int { return cmp.Or(len(holders[b])-len(holders[a]), cmp.Compare(a, b)) })
+	documents := make([]*topology.Signed, len(keys))
+	var fetches errgroup.Group
+	fetches.SetLimit(maxFetchCount)
+	for i, key := range keys {
+		fetches.Go(func() error {
+			for _, node := range holders[key][:min(len(holders[key]), seat.Threshold)] {
+				fetched, _ := sdk.FetchNodeTopology(ctx, node) // After an error the document is empty.
+				signed, err := topology.Parse(fetched.Document, own.GetRootKey())
+				if err != nil || signed.ClusterID != own.ClusterID {
+					continue
+				}
+				if documents[i] = signed; fmt.Sprint(signed.ID, topology.ListOrderIDs(signed.Orders)) == key {
+					break
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	if err := fetches.Wait(); err != nil {
+		return nil, err
+	}
+	return NewSurvey(own, receipts, slices.DeleteFunc(documents, func(signed *topology.Signed) bool { return signed == nil }))
+}
+
+// NewSurvey merges the nodes' documents into own.
+func NewSurvey(own *topology.Signed, receipts []client.TopologyReceipt, documents []*topology.Signed) (s *Survey, err error) {
+	s = &Survey{Topology: own, Receipts: receipts}
+	for _, signed := range documents {
+		s.Topology, _ = s.Topology.Merge(signed) // The logs decide a conflict.
+	}
+	documents = append(slices.Clip(documents), own)
+	if root := s.findLoggedBody(int(s.Topology.Root.Group), documents); root != nil && s.isRival(root) {
+		s.IsOwnDiscarded = root.ApprovedID != own.ApprovedID && !root.Succeeds(own)
+		if s.Topology, err = root.Admit(nil, s.Topology, root.Authority); err != nil {
+			return nil, err
+		}
+	}
+	s.RootTopology = s.findLoggedBody(int(s.Topology.Root.Group), documents)
+	for group := range len(receipts) / seat.Count {
+		if logged := s.findLoggedBody(group, documents); logged != nil && s.isRival(logged) && !slices.Contains(s.Rivals, logged) {
+			s.Rivals = append(s.Rivals, logged)
+		}
+	}
+	// What a log has is valid, even if its operators have been replaced since.
+	for _, signed := range documents {
+		if !s.hasQuorum(func(receipt *topology.Receipt) bool { return receipt.IsLogged && receipt.ID == signed.ID }) {
+			continue
+		}
+		logged, err := signed.FilterOrders(s.IsLogged)
+		if err == nil {
+			s.Topology, err = s.Topology.AddSignatures(logged)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if s.Topology, err = s.Topology.FilterOrders(func(order *topology.SignedOrder) bool { return !s.isRefused(order) }); err != nil {
+		return nil, err
+	}
+	// An order that the directory itself has overridden is no loss.
+	s.RefusedOrders = slices.DeleteFunc(slices.Clone(own.Orders), func(order topology.SignedOrder) bool {
+		return int(order.Group) >= len(s.Topology.Groups) || !s.isRefused(&order) || !order.IsInEffect(own.Topology) || order.IsInEffect(s.Topology.Topology)
+	})
+	return s, nil
+}
+
+func (s *Survey) getMembers(group int) []client.TopologyReceipt {
+	return s.Receipts[min(len(s.Receipts), group*seat.Count):min(len(s.Receipts), (group+1)*seat.Count)]
+}
+
+// isConfirmed reports whether 4 proven members of group have a receipt that satisfies matches.
+func (s *Survey) isConfirmed(group int, matches func(*topology.Receipt) bool) bool {
+	return client.CountReceipts(s.getMembers(group), func(receipt *topology.Receipt) bool { return receipt.IsProven && matches(receipt) }) >= seat.Threshold
+}
+
+// hasQuorum is isConfirmed for any group.
+func (s *Survey) hasQuorum(matches func(*topology.Receipt) bool) bool {
+	for group := range len(s.Receipts) / seat.Count {
+		if s.isConfirmed(group, matches) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Survey) findLoggedBody(group int, documents []*topology.Signed) *topology.Signed {
+	index := slices.IndexFunc(documents, func(signed *topology.Signed) bool {
+		return signed.CheckCertificate() == nil && s.isConfirmed(group, func(receipt *topology.Receipt) bool { return receipt.LoggedID == signed.ApprovedID })
+	})
+	if index < 0 {
+		return nil
+	}
+	return documents[index]
+}
+
+func (s *Survey) isRival(logged *topology.Signed) bool {
+	switch merged := s.Topology; {
+	case logged.ApprovedID == merged.ApprovedID:
+		return false
+	case !merged.Succeeds(logged) || len(logged.Groups) > len(merged.Groups):
+		return true
+	case merged.Root.Term == "" || merged.Root.Term != logged.Root.Term:
+		return merged.CheckAuthority(logged.Authority) != nil
+	}
+	// A forked root has certified both.
+	for group := range uint16(len(logged.Groups)) {
+		if s.Topology.CheckOrdersOf(logged, group) != nil {
+			return true
+		}
+	}
+	return s.Topology.CheckAuthority(logged.Authority) != nil
+}
+
+// IsLogged reports whether the order's group has it in its log.
+func (s *Survey) IsLogged(order *topology.SignedOrder) bool {
+	return s.isConfirmed(int(order.Group), func(receipt *topology.Receipt) bool { return slices.Contains(receipt.LoggedOrderIDs, order.ID) })
+}
+
+// isRefused reports whether the order's group lacks it, and will never take it.
+func (s *Survey) isRefused(order *topology.SignedOrder) bool {
+	return s.isConfirmed(int(order.Group), func(receipt *topology.Receipt) bool {
+		isDecided := order.Kind == topology.OrderReplacement && receipt.DecidedSerials[order.Seat] >= order.Serial
+		return !slices.Contains(receipt.OrderIDs, order.ID) && (isDecided || !s.Topology.HasPresentOperators(order) && receipt.LoggedID == s.Topology.ApprovedID)
+	})
+}
+
+// IsReplaced reports whether the log of node's group has applied the seat's last replace order in Topology.
+func (s *Survey) IsReplaced(node int) bool {
+	group, index := topology.LocateNode(node)
+	order := s.Topology.GetMember(node).Replacement
+	// The decided order may be another one with that serial.
+	isUnlogged := func(other topology.SignedOrder) bool {
+		return other.Kind == topology.OrderReplacement && other.GetNode() == node && other.Serial == order.Serial && !s.IsLogged(&other)
+	}
+	return !order.IsWithdrawn && !slices.ContainsFunc(s.Topology.Orders, isUnlogged) &&
+		s.isConfirmed(int(group), func(receipt *topology.Receipt) bool { return receipt.DecidedSerials[index] == order.Serial })
+}
+
+// FindGroupKey returns the key on which 4 members of group agree. It is public and never changes, so they need no proof.
+func (s *Survey) FindGroupKey(group uint16) (key roster.Key, isFound bool) {
+	members := s.getMembers(int(group))
+	for _, candidate := range members {
+		key = candidate.GroupKey
+		if key != (roster.Key{}) && client.CountReceipts(members, func(receipt *topology.Receipt) bool { return receipt.GroupKey == key }) >= seat.Threshold {
+			return key, true
+		}
+	}
+	return roster.Key{}, false
+}
+
+// HasAnswer reports whether any node has given a receipt.
+func (s *Survey) HasAnswer() bool {
+	return client.CountReceipts(s.Receipts, func(*topology.Receipt) bool { return true }) > 0
+}
+
+// ListSilentGroups returns the groups of which fewer than 4 members answer.
+func (s *Survey) ListSilentGroups() (groups []int) {
+	for group := range s.Topology.Groups {
+		if client.CountReceipts(s.getMembers(group), func(*topology.Receipt) bool { return true }) < seat.Threshold {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// CheckReleases returns an error if a node runs an earlier release, which ignores orders and certificates.
+func (s *Survey) CheckReleases() error {
+	var nodes []int
+	for node, receipt := range s.Receipts {
+		if receipt.Err == nil && receipt.ApprovedID == (topology.ID{}) {
+			nodes = append(nodes, node)
+		}
+	}
+	// Up to 3 corrupt members of each group must not block an order.
+	for group := range s.Topology.Groups {
+		if client.CountReceipts(s.getMembers(group), func(receipt *topology.Receipt) bool { return receipt.ApprovedID == topology.ID{} }) >= seat.Threshold {
+			return fmt.Errorf("nodes %v run an earlier release, which takes no order of this one; upgrade the nodes first", nodes)
+		}
+	}
+	return nil
+}

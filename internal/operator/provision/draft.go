@@ -1,0 +1,275 @@
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/ordering"
+)
+
+// This file has the two paths to an order: updateTopology for the body, and updateOrders for single groups.
+
+// draftSuccessor returns the next body, and its base. That has only the logged orders, because the body publishes their effect.
+func (o *Operator) draftSuccessor() (base *topology.Signed, next *topology.Topology, err error) {
+	if o.Topology == nil {
+		return nil, nil, ErrNotEnrolled
+	}
+	if base, err = o.Topology.FilterOrders(func(order *topology.SignedOrder) bool { return o.Survey != nil && o.Survey.IsLogged(order) }); err != nil {
+		return nil, nil, err
+	}
+	next = base.DraftSuccessor()
+	for group, checkpoint := range o.nextCheckpoints {
+		next.Groups[group].Checkpoint = checkpoint
+	}
+	return base, next, nil
+}
+
+// updateTopology has the next body, which change builds, signed and certified, unless it changes nothing.
+func (o *Operator) updateTopology(change func(*topology.Topology) error) error {
+	base, next, err := o.draftSuccessor()
+	if err != nil {
+		return err
+	}
+	if err := change(next); err != nil || o.NextRootGroup == nil && reflect.DeepEqual(next, base.DraftSuccessor()) {
+		return err
+	}
+	if err := o.linkDraft(base, next); err != nil {
+		return err
+	}
+	return o.signTopology(base, next)
+}
+
+// linkDraft sets the root and the parent of next.
+func (o *Operator) linkDraft(base *topology.Signed, next *topology.Topology) error {
+	next.RecordEarlierCheckpoints(base.Topology)
+	if o.Survey == nil {
+		next.StartTerm(base.Root.Group)
+		return nil
+	}
+	root := o.Survey.RootTopology
+	if o.HasUnknownHomeGroups() {
+		next.HomeGroupCount = root.CountHomeGroups()
+	}
+	if o.NextRootGroup != nil {
+		keepRivalChanges(base, next, o.Survey.Rivals)
+		next.StartTerm(*o.NextRootGroup, o.Survey.Rivals...)
+		return nil
+	}
+	key, hasKey := o.Survey.FindGroupKey(base.Root.Group)
+	if next.Root.GroupKey == (roster.Key{}) && !hasKey || base.Root.Term == "" && root == nil {
+		return ordering.NewRootError(base.Root.Group, fmt.Sprintf("lacks %d current members that report its group key", seat.Threshold))
+	}
+	if base.Root.Term == "" {
+		keepRivalChanges(base, next, o.Survey.Rivals)
+		next.StartTerm(0, o.Survey.Rivals...)
+		next.Parent = root.ApprovedID
+	}
+	next.Root.GroupKey = cmp.Or(next.Root.GroupKey, key)
+	return nil
+}
+
+// keepRivalChanges gives next those changes of the discarded rivals that no order may undo: added groups, orders for groups, and revocations.
+func keepRivalChanges(base *topology.Signed, next *topology.Topology, rivals []*topology.Signed) {
+	for _, rival := range rivals {
+		next.Groups = append(next.Groups, rival.Groups[min(len(next.Groups), len(rival.Groups)):]...)
+		for group := range rival.Groups {
+			next.Groups[group].KeepOrders(&rival.Groups[group])
+		}
+		sharedVersion := max(base.Root.AfterVersion, rival.Root.AfterVersion)
+		for _, ancestor := range rival.Ancestors {
+			if slices.Contains(base.Ancestors, ancestor) {
+				sharedVersion = max(sharedVersion, ancestor.Version)
+			}
+		}
+		next.Credentials = slices.DeleteFunc(next.Credentials, func(credential topology.Credential) bool {
+			return credential.AddedVersion <= sharedVersion && rival.FindCredential(credential.ID) == nil
+		})
+	}
+}
+
+// SetNextCheckpoint makes the next version move a group's checkpoint to a verified roster, even an older one.
+func (o *Operator) SetNextCheckpoint(group uint16, checkpoint roster.Roster) {
+	if o.nextCheckpoints == nil {
+		o.nextCheckpoints = map[uint16]roster.Roster{}
+	}
+	o.nextCheckpoints[group] = checkpoint
+}
+
+// MoveRoot starts a term in which group certifies the versions.
+func (o *Operator) MoveRoot(group uint16) error {
+	o.NextRootGroup = &group
+	return o.updateTopology(func(*topology.Topology) error { return nil })
+}
+
+// CombineOrders makes one order of all that giveOrders gives for single groups.
+func (o *Operator) CombineOrders(giveOrders func() error) error {
+	next := o.Topology.Clone()
+	o.combined = next
+	err := giveOrders()
+	if o.combined = nil; err != nil {
+		return err
+	}
+	return o.signOrders(topology.DeriveOrders(o.Topology.Topology, next))
+}
+
+// updateOrders signs the orders for the changes that change makes to nodes, or to Confirmation.Groups.
+func (o *Operator) updateOrders(kind topology.OrderKind, nodes []int, change func(*topology.Topology) error) error {
+	if o.Topology == nil {
+		return ErrNotEnrolled
+	}
+	for _, node := range nodes {
+		if err := o.ValidateMember(node); err != nil {
+			return err
+		}
+	}
+	o.Confirmation.Kind, o.Confirmation.Nodes = kind, append(o.Confirmation.Nodes, nodes...)
+	if o.combined != nil {
+		return change(o.combined)
+	}
+	return o.CombineOrders(func() error { return change(o.combined) })
+}
+
+// signOrders signs with the key of a single operator. For several it writes a proposal and returns ErrNeedsApproval.
+func (o *Operator) signOrders(orders []topology.Order) error {
+	if len(orders) == 0 {
+		return o.adoptTopology(o.Topology)
+	}
+	if err := checkSchema(o.Topology.Topology); err != nil {
+		return err
+	}
+	if !o.Topology.Operators.IsZero() {
+		return o.proposeOrders(orders)
+	}
+	key, err := o.loadSingleKey()
+	if err != nil {
+		return err
+	}
+	defer clear(key)
+	signed, err := o.Topology.SignOrders(orders, key)
+	if err != nil {
+		return err
+	}
+	return o.addOrders(signed)
+}
+
+// proposeOrders adds the body that publishes the orders, so that one approval covers both. It omits that body if the root is unknown.
+func (o *Operator) proposeOrders(orders []topology.Order) error {
+	base, next, err := o.draftSuccessor()
+	if err != nil {
+		return err
+	}
+	next = next.ApplyOrders(orders...)
+	for i := range next.Groups {
+		next.Groups[i].KeyRestore = nil
+	}
+	concernsClients := slices.ContainsFunc(orders, func(order topology.Order) bool { return order.ConcernsClients() })
+	if o.Survey == nil || !concernsClients || !base.Operators.IsBound() || o.linkDraft(base, next) != nil {
+		return o.writeProposal(base, nil, orders)
+	}
+	o.completeDraft(next)
+	return o.writeProposal(base, next, orders)
+}
+
+func (o *Operator) addOrders(orders []topology.SignedOrder) error {
+	signed, err := o.Topology.AddOrders(orders...)
+	if err != nil {
+		return err
+	}
+	if o.Survey == nil {
+		return o.adoptTopology(signed)
+	}
+	o.NewOrders = orders
+	o.followTopology(signed)
+	return nil
+}
+
+// HasUnknownHomeGroups reports whether the nodes refuse the directory's topology, to which release 51e2c67 added groups that they never got.
+func (o *Operator) HasUnknownHomeGroups() bool {
+	return o.Survey.RootTopology != nil && o.Topology.CountHomeGroups() > o.Survey.RootTopology.CountHomeGroups()
+}
+
+// NeedsPublication reports whether the body lacks a logged order that clients need, or a checkpoint of the present order.
+func (o *Operator) NeedsPublication() bool {
+	return len(o.nextCheckpoints) > 0 || slices.ContainsFunc(o.Topology.Orders, func(order topology.SignedOrder) bool { return order.ConcernsClients() && o.Survey.IsLogged(&order) })
+}
+
+// CanPublish reports whether PublishOrders needs no further approval.
+func (o *Operator) CanPublish() bool { return o.publication != nil || o.Topology.Operators.IsZero() }
+
+// PublishOrders makes a version that covers the logged orders.
+func (o *Operator) PublishOrders() error {
+	candidate := o.publication
+	o.Confirmation, o.publication = ordering.Confirmation{}, nil
+	if candidate != nil {
+		return o.submitVersion(candidate)
+	}
+	base, next, err := o.draftSuccessor()
+	if err == nil {
+		err = o.linkDraft(base, next)
+	}
+	if err != nil {
+		return err
+	}
+	return o.signTopology(base, next)
+}
+
+func checkSchema(t *topology.Topology) error {
+	if t.SchemaVersion > topology.SchemaVersion {
+		return fmt.Errorf("the topology has schema_version %d, expected at most %d; use the binary of the release that signed it", t.SchemaVersion, topology.SchemaVersion)
+	}
+	return nil
+}
+
+func (o *Operator) completeDraft(next *topology.Topology) {
+	next.SchemaVersion = topology.SchemaVersion
+	// Without a readable key file, or with one from a backup, the topology keeps its status key.
+	if key, err := o.loadAdminPublicKey(); err == nil && !slices.Contains(o.Manifest.ReplacedStatusKeys, key) {
+		next.StatusKey = key
+	}
+}
+
+// signTopology signs next, the successor of base, with the key of a single operator. For several it writes a proposal and returns ErrNeedsApproval.
+func (o *Operator) signTopology(base *topology.Signed, next *topology.Topology) error {
+	if err := checkSchema(next); err != nil {
+		return err
+	}
+	if o.completeDraft(next); !next.Operators.IsZero() {
+		return o.writeProposal(base, next, nil)
+	}
+	key, err := o.loadSingleKey()
+	if err != nil {
+		return err
+	}
+	defer clear(key)
+	signed, err := topology.Sign(next, key)
+	if err != nil {
+		return err
+	}
+	err = o.submitVersion(signed)
+	if errors.Is(err, ordering.ErrUncertified) {
+		return errors.Join(err, o.savePending(topology.NewProposal(o.Manifest.OperatorKey, base, next), signed.ApprovedID))
+	}
+	return err
+}
+
+// submitVersion has an approved body certified if it needs that, and then saves it.
+func (o *Operator) submitVersion(signed *topology.Signed) (err error) {
+	if signed.Parent != (topology.ID{}) {
+		if signed, err = o.Certify(signed); err != nil {
+			return err
+		}
+	}
+	if o.Topology != nil {
+		if signed, err = o.Topology.Merge(signed); err != nil {
+			return err
+		}
+	}
+	o.nextCheckpoints = nil
+	return o.adoptTopology(signed)
+}
