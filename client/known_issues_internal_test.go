@@ -40,11 +40,13 @@ func TestRevocationByOneOperatorHidesNoApprovedOrderFromAClient(t *testing.T) {
 		require.NoError(t, err)
 		return signed
 	}
+	draft.StartTerm(0)
 	base := approveProposal(topology.Proposal{RootKey: rootKey, Draft: draft})
 	revoked, err := base.RevokeCredential("unused", exchangetest.DeriveKey("carol"))
 	require.NoError(t, err)
 	draft = base.DraftSuccessor()
 	draft.GetMember(0).APIAddress = "moved.invalid:1"
+	draft.StartTerm(0)
 	approved := approveProposal(topology.NewProposal(rootKey, base, draft))
 
 	c := &Client{session: &session{operatorKey: rootKey, roots: new(pki.Roots)}}

@@ -39,10 +39,10 @@ func openUpdatedClient(t *testing.T, cluster *apitest.Cluster) *client.Client {
 	return sdk
 }
 
-func TestOldGroupsKnowAnAddedGroupBeforeItHasAKey(t *testing.T) {
+func TestRootKnowsAnAddedGroupBeforeItHasAKey(t *testing.T) {
 	cluster := apitest.StartCluster(t, 2)
 	cluster.AddGroups(1)
-	for _, node := range cluster.Nodes[10:14] {
+	for _, node := range cluster.Nodes[3:7] {
 		node.SetNetwork(apitest.Refusing)
 	}
 	sdk, options := openUpdatedClient(t, cluster), client.CreateOptions{Group: new(2)}
@@ -51,7 +51,7 @@ func TestOldGroupsKnowAnAddedGroupBeforeItHasAKey(t *testing.T) {
 	require.Error(t, err)
 	require.False(t, client.IsRejected(err))
 
-	for _, node := range cluster.Nodes[10:14] {
+	for _, node := range cluster.Nodes[3:7] {
 		node.SetNetwork(apitest.Connected)
 	}
 	_, err = sdk.CreateKey(t.Context(), client.Ed25519, options)
@@ -75,4 +75,26 @@ func TestNamedCreationInAnUnpushedGroupGetsNoFinalError(t *testing.T) {
 	cluster.AddGroups(1)
 	_, err := openUpdatedClient(t, cluster).CreateKey(t.Context(), client.Ed25519, client.CreateOptions{RequestID: "user", Group: new(1)})
 	require.True(t, client.GetErrorCode(err).IsRetryable(), "%v", err)
+}
+
+func TestFirstKeyOfAnAddedGroupNeedsNoOtherGroup(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.StartCluster(t, 2)
+	staleClient := cluster.NewClient(client.Options{})
+	cluster.AddGroups(1)
+	setNetwork := func(nodes []*apitest.Node, network apitest.Network) {
+		for _, node := range nodes {
+			node.SetNetwork(network)
+		}
+	}
+	setNetwork(cluster.Nodes[7:14], apitest.Refusing)
+	key, err := openUpdatedClient(t, cluster).CreateKey(t.Context(), client.Ed25519, client.CreateOptions{Group: new(2)})
+	require.NoError(t, err)
+
+	// Only the group that has missed the addition answers.
+	setNetwork(cluster.Nodes, apitest.Refusing)
+	setNetwork(cluster.Nodes[7:14], apitest.Connected)
+	_, err = staleClient.GetKey(t.Context(), key.ID)
+	require.Error(t, err)
+	require.False(t, client.IsRejected(err), "%v", err)
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"crypto/ed25519"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/apitest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/ordertest"
 )
 
 // The client holds one operator's revocation, which has the version of the approved order that adds group 1.
@@ -21,19 +23,11 @@ func TestRevocationHidesNoApprovedOrderFromAReleasedSDK(t *testing.T) {
 	key, err := c.NewClient(client.Options{Timeout: time.Minute}).CreateKey(t.Context(), client.Ed25519, client.CreateOptions{Group: new(1)})
 	require.NoError(t, err)
 	approveOrder := func(base *topology.Signed, change func(*topology.Topology), names ...string) *topology.Signed {
-		draft := base.DraftSuccessor()
-		change(draft)
-		proposal := topology.NewProposal(roster.GetPublicKey(apitest.DeriveKey("operator")), base, draft)
-		review, err := proposal.Verify()
-		require.NoError(t, err)
-		approvals := make([]topology.Approval, len(names))
-		for i, name := range names {
-			approvals[i], err = review.Approve(apitest.DeriveKey(name))
-			require.NoError(t, err)
+		var keys []ed25519.PrivateKey
+		for _, name := range names {
+			keys = append(keys, apitest.DeriveKey(name))
 		}
-		signed, err := review.Complete(approvals)
-		require.NoError(t, err)
-		return signed
+		return ordertest.ApproveChange(t, base, change, keys...)
 	}
 	groups := c.Nodes[0].GetTopology().Groups
 	base := approveOrder(c.SignTopology(func(next *topology.Topology) { next.Groups = next.Groups[:1] }), func(next *topology.Topology) {

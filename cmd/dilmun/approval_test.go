@@ -77,17 +77,29 @@ func (s shell) loadTopology() (*provision.Manifest, *topology.Signed) {
 	return manifest, signed
 }
 
-// requireRefusedByNodes sends document to each node, past the SDK's own check.
 func (s shell) requireRefusedByNodes(expected string, document []byte) {
+	for node, result := range s.pushToNodes(document) {
+		require.ErrorContains(s.t, result.err, expected, "node %d", node)
+	}
+}
+
+type pushResult struct {
+	version uint64
+	err     error
+}
+
+// pushToNodes sends document to each node, past the SDK's own check.
+func (s shell) pushToNodes(document []byte) (results []pushResult) {
 	_, signed := s.loadTopology()
 	roots, err := pki.LoadRoots(s.getPath(filepath.Dir(s.profile), "ca.crt"))
 	require.NoError(s.t, err)
 	router := routing.NewRouter(routing.Config{Roots: roots, GetTopology: func() *topology.Signed { return signed }})
 	defer router.Close()
 	for node := range signed.GetNodeCount() {
-		_, err := router.GetNode(node).Cluster.PushTopology(s.t.Context(), &dilmunv1.PushTopologyRequest{Document: document})
-		require.ErrorContains(s.t, err, expected, "node %d", node)
+		response, err := router.GetNode(node).Cluster.PushTopology(s.t.Context(), &dilmunv1.PushTopologyRequest{Document: document})
+		results = append(results, pushResult{response.GetVersion(), err})
 	}
+	return results
 }
 
 // The thief has the whole operator directory, with the CA's key, and one operator's key.
@@ -121,6 +133,10 @@ func TestOneOperatorWithTheCAObtainsNoShareAndAddsNoCredential(t *testing.T) {
 	f.startNodes(runJSON[provision.Installation](f.shell, "node install --manifest forged.json --dir %s", f.getHost(7)))
 	f.waitForState(6, client.NodeRejoining)
 	f.requireRefusedByNodes("1 valid approvals, expected 2", encodeJSON(t, document))
+	require.NoError(t, json.Unmarshal(pending.Manifest.Topology, &document))
+	signature.Bytes = approval.Orders[0]
+	document["orders"] = encodeJSON(t, []object{{"order": review.Orders[0], "handover_count": 1, "approvals": []topology.Signature{signature, signature}}})
+	f.pushToNodes(encodeJSON(t, document))
 	f.runCommand("--profile backend/profile.json key refresh %s", key.KeyID)
 	require.Equal(t, client.NodeRejoining, f.getStatus().Nodes[6].State)
 	shardFiles, err := filepath.Glob(f.getPath(f.getHost(7), "nodes/6/data/shards/*[0-9]*"))
@@ -213,6 +229,7 @@ func TestSingleOperatorMigratesWithOneOrderAndAnyOperatorRevokes(t *testing.T) {
 	_, migrated := s.loadTopology()
 	draft := migrated.DraftSuccessor()
 	draft.Operators = topology.OperatorSet{}
+	draft.StartTerm(0)
 	forged, err := topology.Sign(draft, s.loadKey("cluster/operator.key"))
 	require.NoError(t, err)
 	s.requireRefusedByNodes("have been replaced", forged.Document)
@@ -272,9 +289,13 @@ func TestOperatorCannotVoidHerRemovalByRevoking(t *testing.T) {
 	_, removed := f.loadTopology()
 	late, err := base.RevokeCredential("third", f.loadKey("alice.key"))
 	require.NoError(t, err)
-	forged, err := removed.MergeRevocations(late)
+	forged, err := removed.AddSignatures(late)
 	require.NoError(t, err)
-	f.requireRefusedByNodes("an operator who has been replaced", forged.Document)
+	require.Nil(t, forged.FindCredential("third"))
+	for node, receipt := range f.pushToNodes(forged.Document) {
+		require.NoError(t, receipt.err)
+		require.Equal(t, removed.Version, receipt.version, "node %d", node)
+	}
 	f.useProfile("third/profile.json").signAndVerify(key, key.PublicKey, "")
 }
 

@@ -38,6 +38,7 @@ func (f *testFleet) replayHandover() []byte {
 		return signatures
 	}
 	draft, testers := present.DraftSuccessor(), []string{"tester1", "tester2", "tester3"}
+	draft.StartTerm(0)
 	f.createOperators(testers...)
 	draft.Operators.Members = nil
 	for _, name := range testers {

@@ -88,7 +88,7 @@ func TestPartialRevocationOfAReplacedOperatorBlocksNoOther(t *testing.T) {
 		}
 	}
 
-	operator.requireFailure(`revoked the credentials ["first"]`, "fleet push")
+	operator.runCommand("fleet push")
 	require.Contains(t, operator.runCommand("credential list"), "first")
 	for _, name := range []string{"second", "first"} {
 		operator.runCommand("credential revoke %s --operator-key bob.key", name)

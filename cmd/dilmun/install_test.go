@@ -41,7 +41,7 @@ func TestInstallErasesAFormerNodeOnlyWhileFourOtherMembersAreCurrent(t *testing.
 func TestPushFailsAfterAWithdrawnReplacementWasApplied(t *testing.T) {
 	s, cluster := startLocalCluster(t, "")
 	s.runCommand("node replace 3")
-	// This is the saved order of a `--withdraw` that failed for lack of a quorum, while the members had committed the replacement.
+	// This is the stored order of a `--withdraw` that failed for lack of a quorum, while the members had committed the replacement.
 	operator, err := provision.OpenOperator(cluster.GetDirectory())
 	require.NoError(t, err)
 	operator.Manifest.Nodes[3].Replaced = new(operator.Manifest.Nodes[3])

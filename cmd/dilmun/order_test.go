@@ -28,7 +28,7 @@ func TestOrderSucceedsOnlyWithFourMembers(t *testing.T) {
 	backend.signAndVerify(key, key.PublicKey, "")
 
 	killNodes(t, cluster, 0, 1, 2, 3)
-	operator.requireFailure("groups [0] confirmed topology version 3, which may still take effect", "credential revoke backend")
+	operator.requireFailure(rootRefusal, "credential revoke backend")
 	s.runCommand("cluster start-node --dir cluster 3")
 	operator.runCommand("credential revoke backend")
 	for node := range 3 {
@@ -44,13 +44,13 @@ func TestRestoredOperatorDirectoryUndoesNoOrder(t *testing.T) {
 	operator, restored := s.copyOperator("operator"), s.copyOperator("restored")
 	operator.runCommand("credential revoke backend")
 
-	// The restored copy signs the revocation's version and the next one while it reaches no node.
+	// The restored copy would sign the revocation's version and the next one, while it reaches no node.
 	s.runCommand("cluster down --dir cluster")
-	restored.requireFailure("may still take effect", "credential add first --role read --out first")
-	restored.requireFailure("may still take effect", "credential add second --role read --out second")
+	restored.requireFailure(rootRefusal, "credential add first --role read --out first")
+	restored.requireFailure(rootRefusal, "credential add second --role read --out second")
 	s.runCommand("cluster up --dir cluster")
 
-	restored.requireFailure("are discarded", "fleet push")
+	restored.runCommand("fleet push")
 	restored.runCommand("credential add second --role read --out second")
 	credentials := restored.runCommand("credential list")
 	require.Contains(t, credentials, "second")

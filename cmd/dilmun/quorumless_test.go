@@ -29,8 +29,7 @@ func TestOrdersThatEndAnOutageNeedNoQuorumWithSeveralOperators(t *testing.T) {
 	s.signAndVerify(key, key.PublicKey, "")
 
 	// Any other order still needs the quorum.
-	s.proposeOrder("fleet configure --spare-shards 3")
-	s.requireFailure("The order is saved", "fleet submit %s", s.approveProposal("alice", "bob"))
+	s.failOrder(rootRefusal, "fleet configure --spare-shards 3")
 
 	s.runOrder("fleet recover")
 	s.waitForState(3, client.NodeCurrent)

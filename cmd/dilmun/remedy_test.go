@@ -1,12 +1,12 @@
 package main
 
 import (
-	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
@@ -19,14 +19,14 @@ func TestOrderReachesTheGroupWithoutItsWaitingNode(t *testing.T) {
 	operator, err := provision.OpenOperator(s.getPath("cluster"))
 	require.NoError(t, err)
 	require.NoError(t, operator.DeclareIntact(map[int]topology.BootID{6: bootID}))
-	expectedVersion := operator.Topology.Version
+	expectedIDs := topology.ListOrderIDs(operator.Topology.Orders)
 	require.NoError(t, operator.Close())
 	s.requireFailure("node 6 has not stored the order", "node declare-intact 6:%s", bootID)
 	sdk, err := cluster.OpenClient(t.Context(), client.Options{})
 	require.NoError(t, err)
 	defer sdk.Close()
 	for node, receipt := range sdk.FetchTopologyReceipts(t.Context())[:6] {
-		require.Equal(t, expectedVersion, receipt.ID.Version, "node %d", node)
+		require.Equal(t, expectedIDs, receipt.OrderIDs, "node %d", node)
 	}
 }
 
@@ -40,8 +40,6 @@ func TestRemedyOfOneMemberSelectsNoOldRoster(t *testing.T) {
 	operator, err := provision.OpenOperator(s.getPath("cluster"))
 	require.NoError(t, err)
 	defer operator.Close()
-	request, err := cluster.StageReplacement(operator.Manifest, 6)
-	require.NoError(t, err)
 	// A status is a snapshot, which can be older than the refresh's rotations.
 	require.Eventually(t, func() bool {
 		status, err := sdk.GetNodeStatus(t.Context(), 1)
@@ -51,24 +49,14 @@ func TestRemedyOfOneMemberSelectsNoOldRoster(t *testing.T) {
 	require.NoError(t, err)
 	// Node 0 reports roster version 0, and asks for the order.
 	members := []client.NodeStatus{{Node: 0, Remedy: "repeat `dilmun node replace 6`"}, {Node: 1, RosterVersion: honest.RosterVersion}}
-	command := &nodeReplaceCommand{nodeArgument: nodeArgument{Node: 6}}
-	for range 2 {
-		require.NoError(t, command.signOrder(t.Context(), &operatorSession{Operator: operator}, request, operator.Manifest.Nodes[6].Placement, members))
-		require.Equal(t, honest.RosterVersion, operator.Topology.GetMember(6).Replacement.Roster.Version)
-	}
+	members = append(members, make([]client.NodeStatus, seat.Count-len(members))...)
+	require.Equal(t, honest.RosterVersion, (&operatorSession{Operator: operator}).fetchOrderRosters(t.Context(), members, []int{6})[6].Version)
 }
 
 func TestOneReceiptConfirmsNoReadmission(t *testing.T) {
 	s, cluster := startLocalCluster(t, "")
 	killNodes(t, cluster, 1, 2, 3, 4, 5, 6)
-	s.requireFailure("nodes [0] report topology version", "node readmit 1")
+	s.requireFailure("nodes [0] have stored the order", "node readmit 1")
 	s.runCommand("cluster start-node --dir cluster 1")
-	require.Contains(t, s.runCommand("node readmit 1"), "Nodes [0 1] report that they stored the order. No quorum has confirmed it.")
-}
-
-func TestAnsweringMemberWithoutTheOrderFailsItsConfirmation(t *testing.T) {
-	id := topology.ID{Version: 2}
-	stored := client.TopologyReceipt{Receipt: topology.Receipt{ID: id}}
-	_, err := checkStorageReceipts([]client.TopologyReceipt{stored, stored, {}, {Err: io.EOF}}, id, []int{3})
-	require.ErrorContains(t, err, "nodes [0 1] report topology version 2 and nodes [2] report another")
+	require.Contains(t, s.runCommand("node readmit 1"), "Nodes [0 1] report that they stored the order. No quorum has confirmed it in groups [0].")
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/network/pki"
-	"github.com/dilmun-keyvault/dilmun/internal/testing/testenv"
+	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
 )
 
 // The profile has a foreign CA, so it refuses every node's certificate, as it would after their expiry.
@@ -29,7 +29,7 @@ func TestRestoredDirectoryRenewsCertificatesThatItRefuses(t *testing.T) {
 	f.runCommand("node install --manifest restored/manifest.json --dir %s", f.getHost(0))
 }
 
-// The restored directory cannot know of the unpushed group, whose topology voids the handover.
+// The root tells the restored directory of the group, which has not started.
 func TestUnpushedGroupIsInstalledAgainAfterAHandoverThatLackedIt(t *testing.T) {
 	f := planFleet(t)
 	f.enrollGroup()
@@ -39,27 +39,35 @@ func TestUnpushedGroupIsInstalledAgainAfterAHandoverThatLackedIt(t *testing.T) {
 		f.initHost(machine, fmt.Sprintf("--host %s --out requests/%[1]s", f.getHost(machine)))
 	}
 	f.runOrder("fleet enroll requests")
-	// Node 0 would read the topology of its host, and pass it on.
 	f.killNode(0)
 	f.runCommand("node install %s %s", manifestFlags, f.getHost(0))
-	restored.runOrder("fleet set-operators %s", f.createOperators("alice", "bob", "dave"))
-	restored.runOrder("fleet enroll requests")
-	_, err := f.tryCommand("node install --manifest restored/manifest.json --dir %s", f.getHost(0))
-	testenv.ExpectFailure(t, "A handover misses an unpushed group", func(t require.TestingT) { require.NoError(t, err) })
+	restored.proposeOrder("fleet set-operators %s", f.createOperators("alice", "bob", "dave"))
+	restored.requireFailure("Keep the replaced keys", "fleet submit %s", restored.approveProposal("alice", "bob"))
+	restored.runCommand("fleet enroll requests")
+	f.runCommand("node install --manifest restored/manifest.json --dir %s", f.getHost(0))
 }
 
-func TestRestoredDirectoryWithASavedOrderReachesNodesOfANewCA(t *testing.T) {
+func TestRestoredDirectoryWithAFailedOrderReachesNodesOfANewCA(t *testing.T) {
 	f := planFleet(t)
 	f.enrollGroup()
 	restored := f.copyOperatorDirectory("restored")
 	f.runOrder("fleet replace-ca")
 	f.killGroup(0)
-	restored.saveOrder("fleet configure --spare-shards 3")
+	restored.requireFailure(rootRefusal, "fleet configure --spare-shards 3")
 	for machine := range seat.Count {
 		f.installHost(machine)
 	}
 	f.runCommand("fleet wait --all")
-	restored.runOrder("fleet push")
+	f.runOrder("fleet replace-ca")
+	for machine := range seat.Count {
+		f.installHost(machine)
+	}
+	require.Eventually(t, func() bool {
+		_, err := f.tryCommand("fleet retire-ca")
+		return strings.Contains(err.Error(), provision.ErrNeedsApproval.Error())
+	}, waitTimeout, pollInterval)
+	f.submitProposal("alice", "bob")
+	restored.runCommand("fleet push")
 	_, confirmed := f.loadTopology()
 	_, resolved := restored.loadTopology()
 	require.Equal(t, confirmed.CACertificates, resolved.CACertificates)

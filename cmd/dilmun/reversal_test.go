@@ -14,10 +14,10 @@ func TestReversalNeedsAStatusOfItsGroup(t *testing.T) {
 	sdk, err := cluster.OpenClient(t.Context(), client.Options{})
 	require.NoError(t, err)
 	defer sdk.Close()
-	command, session := &nodeReplaceCommand{nodeArgument: nodeArgument{Node: 6}}, &operatorSession{sdk: sdk}
+	session := &operatorSession{sdk: sdk}
 	cancelledCtx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, command.checkReversal(cancelledCtx, session), context.Canceled)
+	require.ErrorIs(t, session.checkReversal(cancelledCtx, 6), context.Canceled)
 	require.NoError(t, cluster.StopNodes(t.Context()))
-	require.ErrorContains(t, command.checkReversal(t.Context(), session), "no status shows")
+	require.ErrorContains(t, session.checkReversal(t.Context(), 6), "no status shows")
 }

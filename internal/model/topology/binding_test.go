@@ -15,6 +15,7 @@ import (
 func enrollCluster(t *testing.T, clusterID string, operators OperatorSet) *Signed {
 	draft := buildSigned(t).Clone()
 	draft.ClusterID, draft.Version, draft.Ancestors, draft.Operators = clusterID, 1, nil, operators
+	draft.StartTerm(0)
 	review, err := (&Proposal{RootKey: operators.ComputeRootKey(), Draft: draft}).Verify()
 	require.NoError(t, err)
 	signed, err := review.Complete(collectApprovals(t, review, "alice", "bob"))
@@ -111,14 +112,14 @@ func TestReleasedDocumentsOpenAndTakeOrders(t *testing.T) {
 	}
 	single, migrated, revoked := parseDocument("single", "root_key"), parseDocument("migrated", "root_key"), parseDocument("revoked", "root_key")
 	require.Equal(t, []string{"client"}, revoked.ListRevocations())
-	require.True(t, revoked.Supersedes(migrated) && migrated.Supersedes(single))
+	require.True(t, revoked.Succeeds(migrated) && migrated.Succeeds(single))
 	require.NoError(t, revoked.CheckHandoverBinding(single.Authority))
 	require.ErrorContains(t, parseDocument("forged", "root_key").CheckAuthority(revoked.Authority), "have been replaced")
 
 	first := parseDocument("first", "first_root_key")
 	require.Equal(t, first.Operators.ComputeFirstAuthority().ChainDigest, first.Authority.ChainDigest)
 	for base, names := range map[*Signed][]string{first: {"a", "b"}, revoked: {"d", "e"}} {
-		next, err := base.MergeSuccessor(applyChange(t, base, addCredential, names...))
+		next, err := base.Merge(applyChange(t, base, addCredential, names...))
 		require.NoError(t, err)
 		require.True(t, next.Operators.IsBound())
 	}

@@ -37,6 +37,6 @@ func TestOrderThatLowersAddedVersionDoesNotUndoARevocation(t *testing.T) {
 	revoked := revokeCredential(t, base, "added", "a")
 	next := applyChange(t, base, func(next *Topology) { next.FindCredential("added").AddedVersion = 0 }, "a", "b")
 	next = applyChange(t, next, func(next *Topology) { next.Settings.SpareShards++ }, "a", "b")
-	_, err := revoked.MergeSuccessor(next)
+	_, err := revoked.Merge(next)
 	require.ErrorIs(t, err, ErrConflict)
 }

@@ -9,8 +9,9 @@ import (
 
 func TestDescriptionShowsARepeatedKeyRestore(t *testing.T) {
 	restoreKeys := func(next *Topology) { next.Groups[0].KeyRestore = &KeyRestore{KeyCount: 1, Data: []byte{1}} }
-	base := applyChange(t, buildMigrated(t), restoreKeys, "a", "b")
-	require.Contains(t, strings.Join(proposeChange(t, base, restoreKeys).DescribeChanges(), "\n"), "RESTORE keys")
+	base := applyOrders(t, buildMigrated(t), restoreKeys, "a", "b")
+	require.Contains(t, strings.Join(proposeOrders(t, base, restoreKeys).DescribeChanges(), "\n"), "RESTORE keys")
+	require.Contains(t, strings.Join(proposeChange(t, base, restoreKeys).DescribeChanges(), "\n"), "key_restore")
 }
 
 func TestDescriptionWarnsOfASecondRecovery(t *testing.T) {
@@ -19,8 +20,8 @@ func TestDescriptionWarnsOfASecondRecovery(t *testing.T) {
 		order.Serial, order.BootIDs[2], order.LostLogs, order.Abandoned = order.Serial+1, BootID(next.Version), 1<<2, 1<<6
 		order.State = StateID{Index: next.Version, Digest: strings.Repeat("a", 64)}
 	}
-	base := applyChange(t, buildMigrated(t), recoverGroup, "a", "b")
-	changes := proposeChange(t, base, recoverGroup).DescribeChanges()
+	base := applyOrders(t, buildMigrated(t), recoverGroup, "a", "b")
+	changes := proposeOrders(t, base, recoverGroup).DescribeChanges()
 	require.Len(t, changes, 1)
 	require.Contains(t, changes[0], "Changes that only nodes [6] hold are undone. Changes that only the lost logs of nodes [2] held are undone")
 }

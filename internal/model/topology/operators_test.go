@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/rosterproof"
 )
 
 // getKey returns the key of a named operator. The name "single" has the root key of buildSigned.
@@ -28,8 +30,30 @@ func buildSet(names ...string) OperatorSet {
 	return operators
 }
 
-func proposeChange(t *testing.T, base *Signed, change func(*Topology)) *Review {
+// signAsRoot signs with every share of a constant polynomial.
+func signAsRoot(digest [32]byte) rosterproof.ShareSignature {
+	signature, _ := rosterproof.SignWithShare(digest, append([]byte{7}, make([]byte, 31)...))
+	return signature
+}
+
+func certifyTopology(t *testing.T, candidate *Signed) *Signed {
+	signature := signAsRoot(candidate.ComputeCertifiedDigest())
+	signed, err := candidate.AddCertificate(&rosterproof.Certificate{signature, signature, signature, signature})
+	require.NoError(t, err)
+	return signed
+}
+
+func draftCandidate(base *Signed) *Topology {
 	draft := base.DraftSuccessor()
+	if draft.Root.Term == "" {
+		draft.Root = Root{Term: "first", AfterVersion: base.ApprovedID.Version}
+	}
+	draft.Root.GroupKey = signAsRoot([32]byte{}).PublicShare
+	return draft
+}
+
+func proposeChange(t *testing.T, base *Signed, change func(*Topology)) *Review {
+	draft := draftCandidate(base)
 	change(draft)
 	proposal := NewProposal(base.rootKey, base, draft)
 	review, err := proposal.Verify()
@@ -50,7 +74,7 @@ func applyChange(t *testing.T, base *Signed, change func(*Topology), names ...st
 	review := proposeChange(t, base, change)
 	signed, err := review.Complete(collectApprovals(t, review, names...))
 	require.NoError(t, err)
-	return signed
+	return certifyTopology(t, signed)
 }
 
 func setOperators(names ...string) func(*Topology) {
@@ -103,7 +127,8 @@ func TestHandoverNeedsBothQuorumsAndEndsTheOldOne(t *testing.T) {
 	require.NoError(t, err)
 	for _, forged := range []*Signed{bySingle, applyChange(t, second, addCredential, "a", "b"), applyChange(t, second, setOperators("a", "b", "x"), "a", "b")} {
 		require.ErrorContains(t, forged.CheckAuthority(third.Authority), "have been replaced")
-		require.True(t, forged.IsForgedAgainst(third))
+		merged, _ := third.Merge(forged)
+		require.Same(t, third, merged)
 	}
 }
 
@@ -122,7 +147,8 @@ func TestOneOperatorCanOnlyRevoke(t *testing.T) {
 	second, err := first.RevokeCredential("added", getKey("c"))
 	require.NoError(t, err)
 	require.Empty(t, second.Credentials)
-	require.True(t, second.Supersedes(first) && second.Supersedes(base) && !first.Supersedes(second))
+	require.Same(t, second, mergeSuccessor(t, mergeSuccessor(t, second, first), base))
+	require.Equal(t, second.ID, mergeSuccessor(t, first, second).ID)
 	require.Equal(t, []any{base.Version + 2, base.ID, base.Authority}, []any{second.Version, second.ApprovedID, second.Authority})
 	repeated, err := second.RevokeCredential("client", getKey("b"))
 	require.NoError(t, err)
@@ -163,16 +189,17 @@ func TestFalseBaseHidesNoChange(t *testing.T) {
 
 	// The former key signs a base that already has the credential.
 	falseBase := draft.Clone()
-	falseBase.Version, falseBase.Ancestors, falseBase.Operators = base.Version, base.Ancestors, OperatorSet{}
+	falseBase.Version, falseBase.Parent, falseBase.Operators = base.Version, ID{}, OperatorSet{}
 	forged, err := Sign(falseBase, operatorKey)
 	require.NoError(t, err)
 	_, err = (&Proposal{RootKey: operatorPublicKey, Base: forged.Document, Draft: draft}).Verify()
 	require.ErrorContains(t, err, "does not follow its base")
-	covering := forged.DraftSuccessor(base)
+	covering := forged.DraftSuccessor()
 	covering.Operators = base.Operators
+	covering.StartTerm(0, base)
 	review, err := (&Proposal{RootKey: operatorPublicKey, Base: forged.Document, Draft: covering}).Verify()
 	require.NoError(t, err)
-	require.Contains(t, review.DescribeChanges()[0], "DISCARD")
+	require.Contains(t, strings.Join(review.DescribeChanges(), "\n"), "MOVE THE ROOT")
 	signed, err := review.Complete(collectApprovals(t, review, "single", "a", "b"))
 	require.NoError(t, err)
 	require.ErrorContains(t, signed.CheckAuthority(base.Authority), "have been replaced")

@@ -25,22 +25,34 @@ func buildRevocationBranch(t *testing.T, count int) (approved, branch *Signed) {
 		key, digest := getKey("a"), approved.digestRevocation(&credential)
 		orders = append(orders, revocation{credential.ID, Signature{roster.GetPublicKey(key), ed25519.Sign(key, digest[:])}})
 	}
-	branch, err := approved.addRevocations(orders...)
+	branch, err := approved.encodeWith(nil, orders)
 	require.NoError(t, err)
 	return approved, branch
 }
 
 func TestDraftSupersedesNoOrderUnseen(t *testing.T) {
-	for _, count := range []int{2, maxAncestorCount + 2} {
+	for _, count := range []int{2, 258} {
 		approved, branch := buildRevocationBranch(t, count)
 		present := applyChange(t, approved, func(next *Topology) { next.RemoveCredentials("client") }, "b", "c")
-		require.False(t, branch.Includes(present.ID), "%d revocations", count)
-		require.False(t, applyChange(t, branch, func(*Topology) {}, "a", "b").Includes(present.ID), "%d revocations", count)
+		require.False(t, branch.Succeeds(present), "%d revocations", count)
+		require.Equal(t, approved.ApprovedID, applyChange(t, branch, func(*Topology) {}, "a", "b").Parent, "the root would accept it after the present version")
+		require.False(t, applyChange(t, branch, func(next *Topology) { next.StartTerm(0) }, "a", "b").Succeeds(present), "%d revocations", count)
 
-		draft := branch.DraftSuccessor()
-		draft.Ancestors = []ID{branch.ID}
-		_, err := (&Proposal{RootKey: operatorPublicKey, Base: branch.Document, Draft: draft}).Verify()
-		require.ErrorContains(t, err, "does not follow its base")
+		for name, change := range map[string]func(*Topology){
+			"another parent":    func(draft *Topology) { draft.Parent = present.ApprovedID },
+			"no parent":         func(draft *Topology) { draft.Parent = ID{} },
+			"a higher version":  func(draft *Topology) { draft.Version++ },
+			"another root":      func(draft *Topology) { draft.Root.AfterVersion++ },
+			"another group key": func(draft *Topology) { draft.Root.GroupKey[0]++ },
+			"no term":           func(draft *Topology) { draft.Root = Root{} },
+			"ancestors":         func(draft *Topology) { draft.Ancestors = []ID{branch.ID} },
+			"an unseen term":    func(draft *Topology) { draft.Root.Term = "other" },
+		} {
+			draft := branch.DraftSuccessor()
+			change(draft)
+			_, err := (&Proposal{RootKey: operatorPublicKey, Base: branch.Document, Draft: draft}).Verify()
+			require.ErrorContains(t, err, "does not follow its base", name)
+		}
 	}
 }
 

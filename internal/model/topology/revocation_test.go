@@ -16,7 +16,7 @@ func revokeCredential(t *testing.T, base *Signed, id, operator string) *Signed {
 }
 
 func mergeSuccessor(t *testing.T, held, next *Signed) *Signed {
-	merged, err := held.MergeSuccessor(next)
+	merged, err := held.Merge(next)
 	require.NoError(t, err)
 	return merged
 }
@@ -50,10 +50,10 @@ func TestConcurrentRevocationsConverge(t *testing.T) {
 func TestReplacedOperatorAddsNoRevocation(t *testing.T) {
 	base := applyChange(t, buildMigrated(t), addCredential, "a", "b")
 	held := mergeSuccessor(t, revokeCredential(t, base, "client", "a"), applyChange(t, base, setOperators("b", "c", "d"), "b", "c"))
-	forged, err := held.MergeRevocations(revokeCredential(t, base, "added", "a"))
+	forged, err := held.AddSignatures(revokeCredential(t, base, "added", "a"))
 	require.NoError(t, err)
-	_, err = held.MergeSuccessor(forged)
-	require.ErrorContains(t, err, `credential "added" is revoked by an operator who has been replaced`)
+	require.Empty(t, forged.Credentials)
+	require.Same(t, held, mergeSuccessor(t, held, forged))
 	require.Empty(t, mergeSuccessor(t, held, revokeCredential(t, held, "added", "d")).Credentials)
 }
 

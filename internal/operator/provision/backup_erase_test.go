@@ -16,9 +16,9 @@ func TestBackupKeepsTheDisksOfAnAbandonedLog(t *testing.T) {
 	request := orderReplacement(t, operator, host, false)
 	require.NoError(t, operator.RecoverGroups(map[uint16]topology.Recovery{0: {Abandoned: 1 << 2}}, nil))
 	require.True(t, operator.Manifest.Nodes[2].KeepsFormerDisks)
-	reconcileWith(t, backup, operator)
+	followOperator(t, backup, operator)
 	require.NoError(t, backup.RecordRequest(request))
-	require.NoError(t, backup.RecordConfirmation())
+	confirmReplacements(t, backup)
 	_, err := host.InstallManifest(loadSavedManifest(t, backup))
 	require.NoError(t, err)
 	archives, err := filepath.Glob(filepath.Join(host.Directory, "nodes", "2", ArchivePrefix+"*"))
@@ -30,12 +30,12 @@ func TestBackupFromBeforeAnEarlierReplacementKeepsTheFormerMachine(t *testing.T)
 	operator, _ := createEnrolledCluster(t)
 	backup := openBackup(t, operator)
 	replaceWithNewMachine(t, operator, 3, roster.Roster{})
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	former, applied := *operator.Topology.GetMember(3), roster.Roster{Version: 1}
 	applied.Serials[3] = 1
 	request := replaceWithNewMachine(t, operator, 3, applied)
 	for range 2 {
-		reconcileWith(t, backup, operator)
+		followOperator(t, backup, operator)
 	}
 	require.NoError(t, backup.ReplaceNode(request, backup.Manifest.Nodes[3].Placement, false, false, applied))
 	require.NotNil(t, loadSavedManifest(t, backup).Nodes[3].Replaced, "`node install` would erase the former machine")

@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -22,8 +21,13 @@ func openBackup(t *testing.T, operator *Operator) *Operator {
 	return backup
 }
 
-func reconcileWith(t *testing.T, backup, operator *Operator) {
-	_, err := backup.Reconcile([]*topology.Signed{operator.Topology}, []bool{true})
+func followOperator(t *testing.T, backup, operator *Operator) {
+	followGroups(t, backup, operator.Topology)
+	backup.Survey = nil
+}
+
+func confirmReplacements(t *testing.T, operator *Operator) {
+	_, err := operator.RecordConfirmation(func(int) bool { return true })
 	require.NoError(t, err)
 }
 
@@ -35,7 +39,7 @@ func TestBackupInstallsNoCertificateOfARetiredAuthority(t *testing.T) {
 	_, err := host.InstallManifest(operator.Manifest)
 	require.NoError(t, err)
 
-	reconcileWith(t, backup, operator)
+	followOperator(t, backup, operator)
 	_, err = host.InstallManifest(backup.Manifest)
 	require.ErrorContains(t, err, "would refuse the manifest's certificate")
 	loadIdentity(t, host, 0)
@@ -73,8 +77,8 @@ func TestBackupCertifiesNoReplacedMachine(t *testing.T) {
 	operator, _ := createEnrolledCluster(t)
 	backup, laterBackup := openBackup(t, operator), openBackup(t, operator)
 	request := replaceWithNewMachine(t, operator, 3, roster.Roster{})
-	require.NoError(t, operator.RecordConfirmation())
-	reconcileWith(t, backup, operator)
+	confirmReplacements(t, operator)
+	followOperator(t, backup, operator)
 	require.ErrorContains(t, backup.RenewCertificates(time.Hour), "lacks the request of node 3")
 
 	applied := roster.Roster{Version: 1}
@@ -87,7 +91,7 @@ func TestBackupCertifiesNoReplacedMachine(t *testing.T) {
 	t.Log("a withdrawn order follows the applied one")
 	replaceWithNewMachine(t, operator, 3, applied)
 	require.NoError(t, operator.WithdrawReplacement(3))
-	reconcileWith(t, laterBackup, operator)
+	followOperator(t, laterBackup, operator)
 	require.ErrorContains(t, laterBackup.RenewCertificates(time.Hour), "lacks the request of node 3")
 }
 
@@ -97,7 +101,7 @@ func TestWithdrawalRestoresTheSeatAlsoFromABackup(t *testing.T) {
 	backup, former := openBackup(t, operator), operator.Manifest.Nodes[3]
 	replaceWithNewMachine(t, operator, 3, roster.Roster{})
 	for range 2 {
-		reconcileWith(t, backup, operator)
+		followOperator(t, backup, operator)
 	}
 	for _, directory := range []*Operator{operator, backup} {
 		require.NoError(t, directory.WithdrawReplacement(3))
@@ -112,7 +116,7 @@ func TestBackupRestoresNoStatusKey(t *testing.T) {
 	newKey, err := CreateKeyFile(filepath.Join(operator.directory, adminKeyName))
 	require.NoError(t, err)
 	require.NoError(t, operator.UpdateSettings(topology.Settings{SpareShards: 3}))
-	reconcileWith(t, backup, operator)
+	followOperator(t, backup, operator)
 	require.NoError(t, backup.UpdateSettings(topology.Settings{SpareShards: 4}))
 	require.Equal(t, newKey, backup.Topology.StatusKey)
 
@@ -130,9 +134,9 @@ func TestWithdrawalFromABackupUndoesNoEarlierOrder(t *testing.T) {
 	require.NoError(t, operator.SetAddress(3, Placement{Host: "moved", Zone: "zone3", Port: DefaultPort}))
 	expected := *operator.Topology.GetMember(3)
 	replaceWithNewMachine(t, operator, 3, roster.Roster{})
-	reconcileWith(t, backup, operator)
+	followOperator(t, backup, operator)
 	require.NoError(t, backup.WithdrawReplacement(3))
-	expected.Replacement = backup.Topology.GetMember(3).Replacement
+	expected.Replacement, expected.AdmissionSerial = backup.Topology.GetMember(3).Replacement, 0
 	require.Equal(t, expected, *backup.Topology.GetMember(3))
 }
 
@@ -140,8 +144,9 @@ func TestBackupWithoutTheAuthorityReplacesADeadNode(t *testing.T) {
 	operator, _ := createEnrolledCluster(t)
 	backup := openBackup(t, operator)
 	replaceWithNewMachine(t, operator, 6, roster.Roster{})
-	require.NoError(t, errors.Join(operator.RecordConfirmation(), operator.ReplaceAuthority()))
-	reconcileWith(t, backup, operator)
+	confirmReplacements(t, operator)
+	require.NoError(t, operator.ReplaceAuthority())
+	followOperator(t, backup, operator)
 	require.NoError(t, backup.ReplaceAuthority())
 	replaceWithNewMachine(t, backup, 6, roster.Roster{})
 	require.NoError(t, backup.RenewCertificates(time.Hour))
@@ -156,7 +161,7 @@ func TestBackupOrdersNoStatusKeyThatWasReplacedSince(t *testing.T) {
 		backups = append(backups, openBackup(t, operator))
 		require.NoError(t, operator.UpdateSettings(topology.Settings{SpareShards: 1 + spareCount}))
 	}
-	reconcileWith(t, backups[0], operator)
+	followOperator(t, backups[0], operator)
 	require.NoError(t, backups[0].UpdateSettings(topology.Settings{SpareShards: 4}))
 	require.Equal(t, operator.Topology.StatusKey, backups[0].Topology.StatusKey)
 }
@@ -176,7 +181,7 @@ func addGroupAfterBackup(t *testing.T, changeTopology func(*topology.Topology) e
 	}
 	require.NoError(t, operator.EnrollNodes(requests))
 	require.NoError(t, operator.updateTopology(changeTopology))
-	reconcileWith(t, backup, operator)
+	followOperator(t, backup, operator)
 	return backup, requests[1]
 }
 
@@ -187,7 +192,7 @@ func TestBackupOrdersNoReplacementByTheFirstMemberKey(t *testing.T) {
 	require.True(t, backup.Manifest.IsEnrolled(request))
 
 	replaceWithNewMachine(t, backup, 8, roster.Roster{})
-	require.NoError(t, backup.RecordConfirmation())
+	confirmReplacements(t, backup)
 	require.ErrorContains(t, backup.ReplaceNode(request, backup.Manifest.Nodes[8].Placement, false, false, roster.Roster{}), "has held the seat")
 }
 

@@ -39,7 +39,7 @@ func TestInstallKeepsAConfiguredKeystoreUntilConfirmationAndLock(t *testing.T) {
 	require.FileExists(t, keystorePath)
 	require.Contains(t, installations, Installation{Node: 2, IsPending: true})
 
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	otherCommandLock, err := vfs.OS{}.Lock(filepath.Join(host.Directory, "nodes"))
 	require.NoError(t, err)
 	_, err = host.InstallManifest(loadSavedManifest(t, operator))
@@ -88,7 +88,7 @@ func TestInstallClearsOnlyTheNodesOwnStoresInAConfiguredDirectory(t *testing.T) 
 			operator, host := createEnrolledCluster(t)
 			directory := configureDataDirectory(t, host, operator.Manifest.ClusterID, 2, test.owner)
 			orderReplacement(t, operator, host, test.hasOwnEntries)
-			require.NoError(t, operator.RecordConfirmation())
+			confirmReplacements(t, operator)
 			_, err := host.InstallManifest(loadSavedManifest(t, operator))
 			require.NoError(t, err)
 			for _, pattern := range append([]string{"log.db", "shards"}, test.expected...) {
@@ -131,7 +131,7 @@ func TestKeysOfAWithdrawnReplacementAreNotStagedAgain(t *testing.T) {
 func TestInstallRefusesARunningNodeWhoseKeystoreWasRenamed(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	orderReplacement(t, operator, host, false)
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	config := loadNodeConfig(t, host, 2)
 	logPath := filepath.Join(host.GetDataDirectory(2), "log.db")
 	require.NoError(t, os.WriteFile(logPath, nil, 0o600))

@@ -33,7 +33,7 @@ func TestWithdrawalOfAPendingReversalReadmitsTheDisplacedMachine(t *testing.T) {
 	operator, _ := createEnrolledCluster(t)
 	members := roster.Roster{Version: 1}
 	second := replaceWithNewMachine(t, operator, 3, members)
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	members.Serials[3] = 1
 	former := operator.ListFormerMachines(3, 1)[0]
 	require.NoError(t, operator.ReverseReplacement(former, former.Request.MemberKey, members))
@@ -52,11 +52,11 @@ func TestBackupListsTheMachineThatALaterOrderReplaced(t *testing.T) {
 		for serial := range orderCount + 1 {
 			members.Serials[3] = serial
 			replaceWithNewMachine(t, operator, 3, members)
-			require.NoError(t, operator.RecordConfirmation())
+			confirmReplacements(t, operator)
 		}
 		for range 2 {
-			reconcileWith(t, backup, operator)
-			require.NoError(t, backup.RecordConfirmation())
+			followOperator(t, backup, operator)
+			confirmReplacements(t, backup)
 			machines := backup.ListFormerMachines(3, orderCount+1)
 			require.Len(t, machines, 1)
 			require.Equal(t, first, machines[0].Request)
@@ -70,15 +70,15 @@ func TestBackupKeepsTheFormerMachineAcrossACheckpoint(t *testing.T) {
 		operator, _ := createEnrolledCluster(t)
 		backup := openBackup(t, operator)
 		replaceWithNewMachine(t, operator, 3, roster.Roster{Version: 1})
-		require.NoError(t, operator.RecordConfirmation())
+		confirmReplacements(t, operator)
 		if isRestoredFirst {
-			reconcileWith(t, backup, operator)
+			followOperator(t, backup, operator)
 		}
 		require.NoError(t, operator.updateTopology(func(next *topology.Topology) error {
 			next.Groups[0].Checkpoint.Version, next.Groups[0].Checkpoint.Serials[3] = 2, 1
 			return nil
 		}))
-		reconcileWith(t, backup, operator)
+		followOperator(t, backup, operator)
 		require.Equal(t, operator.ListFormerMachines(3, 1), backup.ListFormerMachines(3, 1))
 	}
 }
@@ -86,7 +86,7 @@ func TestBackupKeepsTheFormerMachineAcrossACheckpoint(t *testing.T) {
 func TestFormerMachineBlocksNoRenewalOnItsHost(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	orderReplacement(t, operator, Host{Directory: t.TempDir()}, false)
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	require.NoError(t, operator.RenewCertificates(time.Hour))
 	_, err := host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
@@ -96,10 +96,10 @@ func TestFormerMachineBlocksNoRenewalOnItsHost(t *testing.T) {
 // reverseReplacementOnHost returns the request of the displaced machine. The former one has rotated its member key.
 func reverseReplacementOnHost(t *testing.T, operator *Operator, host Host) Request {
 	request, members := orderReplacement(t, operator, host, false), roster.Roster{Version: 1}
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	members.Serials[2] = 1
 	require.NoError(t, operator.ReverseReplacement(operator.ListFormerMachines(2, 1)[0], roster.Key{1}, members))
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	return request
 }
 
@@ -137,7 +137,7 @@ func TestRepeatedStagingKeepsTheKeystoreDirectory(t *testing.T) {
 func TestInstallKeepsASettingThatWasChangedAfterStaging(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	orderReplacement(t, operator, host, false)
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	config := loadNodeConfig(t, host, 2)
 	config.EnablePprof = true
 	require.NoError(t, host.saveConfig(config, ""))
@@ -150,7 +150,7 @@ func TestBackupFromBeforeAReversalTakesThePresentMachineForNoFormerOne(t *testin
 	operator, host := createEnrolledCluster(t)
 	backup, request := openBackup(t, operator), operator.Manifest.Nodes[2].Request
 	reverseReplacementOnHost(t, operator, host)
-	reconcileWith(t, backup, operator)
+	followOperator(t, backup, operator)
 	_, err := host.InstallManifest(loadSavedManifest(t, backup))
 	require.ErrorContains(t, err, "lacks the request of node 2")
 	require.NoError(t, backup.RecordRequest(request))
@@ -163,12 +163,12 @@ func TestBackupEnrollsNoMachineThatHeldTheSeatSinceItWasMade(t *testing.T) {
 	var requests []Request
 	for range 2 {
 		requests = append(requests, replaceWithNewMachine(t, operator, 3, members))
-		require.NoError(t, operator.RecordConfirmation())
+		confirmReplacements(t, operator)
 		members.Serials[3]++
 	}
-	reconcileWith(t, backup, operator)
+	followOperator(t, backup, operator)
 	require.NoError(t, backup.RecordRequest(requests[1]))
-	require.NoError(t, backup.RecordConfirmation())
+	confirmReplacements(t, backup)
 	require.ErrorContains(t, backup.ReplaceNode(requests[0], backup.Manifest.Nodes[3].Placement, false, false, members), "has held the seat")
 	replaceWithNewMachine(t, backup, 3, members)
 }

@@ -165,7 +165,7 @@ func TestReplaceErasesTheOldKeysOnlyAfterConfirmation(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, installations, Installation{Node: 2, IsPending: true})
 
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	running := openKeystore(t, host, 2)
 	_, err = host.InstallManifest(loadSavedManifest(t, operator))
 	require.ErrorContains(t, err, "node 2 is running")
@@ -200,7 +200,7 @@ func TestStagingIsRepeatedOnlyWhileItsKeystoreExists(t *testing.T) {
 	require.NotEqual(t, first.MemberKey, second.MemberKey)
 
 	require.NoError(t, operator.ReplaceNode(second, operator.Manifest.Nodes[2].Placement, false, false, roster.Roster{}))
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	_, err := host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
 	loadIdentity(t, host, 2)
@@ -264,23 +264,15 @@ func TestAdoptContinuesFromTheNewerTopology(t *testing.T) {
 	restored, err := OpenOperator(backup)
 	require.NoError(t, err)
 	defer restored.Close()
-	_, err = restored.Reconcile([]*topology.Signed{operator.Topology}, []bool{false})
-	require.NoError(t, err)
+	followOperator(t, restored, operator)
 	require.NoError(t, restored.ReadmitNode(5))
-	require.EqualValues(t, 3, restored.Topology.Version)
-	require.EqualValues(t, 1, restored.Topology.GetMember(5).ReadmitSerial)
 	require.Equal(t, moved, restored.Manifest.Nodes[1].Placement)
 
-	// Both directories sign version 3. Only 4 proven holders show which cannot have been acknowledged.
+	// Each directory gives an order that the other lacks.
 	require.NoError(t, operator.RevokeCredential(AdminCredentialID))
-	held := []*topology.Signed{operator.Topology, operator.Topology, operator.Topology, operator.Topology, restored.Topology}
-	_, err = restored.Reconcile(held, []bool{true, true, true, false, true})
-	require.ErrorIs(t, err, ErrUndecidedConflict)
-	isOwnDiscarded, err := restored.Reconcile(held, []bool{true, true, true, true, true})
-	require.NoError(t, err)
-	require.True(t, isOwnDiscarded)
+	require.False(t, followGroups(t, restored, operator.Topology).IsOwnDiscarded)
 	require.Empty(t, restored.Topology.Credentials)
-	require.True(t, restored.Topology.Includes(held[0].ID) && restored.Topology.Includes(held[4].ID))
+	require.EqualValues(t, 1, restored.Topology.GetMember(5).ReadmitSerial)
 }
 
 func TestCheckpointsOnlyMoveForward(t *testing.T) {

@@ -31,7 +31,7 @@ func replaceOnHost(t *testing.T, operator *Operator, host Host, number int, opti
 	request, err := host.StageReplacement(operator.Manifest, number, options)
 	require.NoError(t, err)
 	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[number].Placement, false, false, roster.Roster{}))
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	_, err = host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
 }

@@ -22,7 +22,7 @@ func TestInstallKeepsTheOptionsOfStagingBesideALateSetting(t *testing.T) {
 	expected, err := host.loadStagedConfig(2)
 	require.NoError(t, err)
 	require.NoError(t, operator.ReplaceNode(request, operator.Manifest.Nodes[2].Placement, true, false, roster.Roster{}))
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	config := loadNodeConfig(t, host, 2)
 	config.LogLevel, expected.LogLevel = "debug", "debug"
 	require.NoError(t, host.saveConfig(config, ""))
@@ -61,7 +61,7 @@ func TestAbandonmentLeavesNoEarlierShareOnTheHost(t *testing.T) {
 			require.NoError(t, keys.Close())
 			host.CountHeldShards = func(int) (int, bool) { return test.heldCount, test.isHeld }
 			orderReplacement(t, operator, host, true)
-			require.NoError(t, operator.RecordConfirmation())
+			confirmReplacements(t, operator)
 			_, err = host.InstallManifest(loadSavedManifest(t, operator))
 			require.NoError(t, err)
 
@@ -94,7 +94,7 @@ func requireErasureBySuccessor(t *testing.T, host Host, directory string) {
 func TestSuccessorErasesTheArchiveOfAFailedInstall(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	orderReplacement(t, operator, host, false)
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	lock, err := vfs.OS{}.Lock(host.GetDataDirectory(2))
 	require.NoError(t, err)
 	_, err = Host{Directory: host.Directory, CountHeldShards: holdNoShards}.InstallManifest(loadSavedManifest(t, operator))
@@ -108,7 +108,7 @@ func TestSuccessorErasesTheArchiveOfAFailedInstall(t *testing.T) {
 func TestInstallFollowsAKeystoreDirectoryThatWasMovedAfterStaging(t *testing.T) {
 	operator, host := createEnrolledCluster(t)
 	request := orderReplacement(t, operator, host, false)
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	config := loadNodeConfig(t, host, 2)
 	config.KeystoreDirectory = filepath.Join(t.TempDir(), "moved")
 	require.NoError(t, os.Rename(host.GetKeystoreDirectory(2), config.KeystoreDirectory))
@@ -127,7 +127,7 @@ func TestArchiveInAnotherKeystoreDirectoryIsErasable(t *testing.T) {
 	_, err := host.StageReplacement(operator.Manifest, 2, InitOptions{KeystoreRoot: t.TempDir()})
 	require.NoError(t, err)
 	orderReplacement(t, operator, host, false)
-	require.NoError(t, operator.RecordConfirmation())
+	confirmReplacements(t, operator)
 	_, err = host.InstallManifest(loadSavedManifest(t, operator))
 	require.NoError(t, err)
 	directory := loadNodeConfig(t, host, 2).KeystoreDirectory
@@ -143,7 +143,7 @@ func TestInstallLeavesLostAndFoundInPlace(t *testing.T) {
 		path := filepath.Join(host.GetDataDirectory(2), "lost+found", "#12")
 		require.NoError(t, os.MkdirAll(path, 0o700))
 		orderReplacement(t, operator, host, false)
-		require.NoError(t, operator.RecordConfirmation())
+		confirmReplacements(t, operator)
 		_, err := host.InstallManifest(loadSavedManifest(t, operator))
 		require.NoError(t, err)
 		require.DirExists(t, path)

@@ -85,6 +85,9 @@ func (n *Node) AdoptTopology(_ context.Context, document []byte) error {
 	return err
 }
 
+// ProposeCandidate implements apiserver.Backend. A test cluster has no root.
+func (n *Node) ProposeCandidate(context.Context, []byte) error { return nil }
+
 // ProposeGroupStart implements apiserver.Backend. No group of a test cluster has RecordsStart.
 func (n *Node) ProposeGroupStart(context.Context, uint16) error { return nil }
 

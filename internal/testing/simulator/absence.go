@@ -7,6 +7,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/catchup"
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
 const (
@@ -56,9 +57,9 @@ type absenceAudit struct {
 // activity is what a seat's own heartbeats show.
 type activity struct {
 	sentAt time.Duration
-	// heartbeat is the last one, and topologyVersion the operator's at that time, or 0 if the seat lacked it.
-	heartbeat       *member.Heartbeat
-	topologyVersion uint64
+	// heartbeat is the last one, and topology the operator's at that time, or an earlier one if the seat lacked it.
+	heartbeat *member.Heartbeat
+	topology  *topology.Signed
 	// currentSince is the end of the seat's last stop, pause or lag, or the time of the last order.
 	currentSince time.Duration
 	// hasLongStop is true from a stop of about the limit until the seat is no longer away.
@@ -116,16 +117,16 @@ func (c *checker) checkOwnAbsence(index seat.Index, heartbeat *member.Heartbeat)
 		return
 	}
 	stopTime, tolerance := g.now-own.sentAt, absenceTolerance+2*settings.GetTickPeriod()
-	if stopTime > silenceTimeout/2 || !heartbeat.IsVoting || heartbeat.Certified.Index+catchup.UsualLag < c.state.Index || own.topologyVersion != g.Topology.Version {
+	if stopTime > silenceTimeout/2 || !heartbeat.IsVoting || heartbeat.Certified.Index+catchup.UsualLag < c.state.Index || own.topology != g.Topology {
 		own.currentSince = g.now
 	}
-	if own.heartbeat != nil && own.heartbeat.IsIntact && own.topologyVersion == g.Topology.Version && stopTime > settings.GetMaxAbsence()+tolerance {
+	if own.heartbeat != nil && own.heartbeat.IsIntact && own.topology == g.Topology && stopTime > settings.GetMaxAbsence()+tolerance {
 		g.CountMark("stop beyond the maximum absence")
 		own.awaitsOrder, own.awaitedSerial = true, c.getOrderSerial(index)
 	}
 	own.hasLongStop = own.hasLongStop && isAway(index, heartbeat) || stopTime > settings.GetMaxAbsence()-tolerance
-	if own.sentAt, own.heartbeat = g.now, heartbeat; own.topologyVersion != g.Topology.Version && g.Nodes[index].topology.Version == g.Topology.Version {
-		own.topologyVersion = g.Topology.Version
+	if own.sentAt, own.heartbeat = g.now, heartbeat; own.topology != g.Topology && g.Nodes[index].topology.IsEqual(g.Topology) {
+		own.topology = g.Topology
 	}
 	switch {
 	case c.mayLackData(index) || len(g.machines[index]) > 1:

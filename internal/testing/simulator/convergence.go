@@ -18,7 +18,7 @@ import (
 // topology, follow one leader, have their spare keys, and wait for and alert on nothing.
 func (g *Group) IsConverged() bool {
 	state, settings, leader := g.checker.state, g.Topology.Settings, g.Nodes[0].GetStatus().Leader
-	if leader < 0 || state.GetTopologyVersion() != g.Topology.Version {
+	if leader < 0 || !g.IsTopologyLogged() {
 		return false
 	}
 	for _, node := range g.Nodes {

@@ -25,7 +25,7 @@ func (n *Node) AdvanceEpoch(id keyid.ID) uint64 {
 		for _, sender := range g.Nodes {
 			if leader >= 0 && sender.Seat != seat.Index(leader) {
 				packet := Packet{From: sender, To: g.Nodes[leader], ProvenKeys: []roster.Key{g.checker.state.Roster.Keys[sender.Seat]}}
-				packet.SetMessage(&member.Message{Format: member.WireFormat, TopologyVersion: g.Topology.Version, TopologyDigest: g.Topology.ID.Digest, RefreshDemand: demand})
+				packet.SetMessage(&member.Message{Format: member.WireFormat, TopologyVersion: g.Topology.Version, OrderDigest: g.Topology.OrderDigest, RefreshDemand: demand})
 				g.DeliverPacket(packet)
 			}
 		}

@@ -54,7 +54,8 @@ func (c *checker) applyObservedEntry(data []byte, logHash [32]byte) groupstate.E
 
 // ForgeMessage delivers a message in the name of sender, from a holder of memberKey.
 func (g *Group) ForgeMessage(sender, receiver *Node, memberKey ed25519.PrivateKey, message member.Message) {
-	message.Format, message.TopologyVersion, message.TopologyDigest = member.WireFormat, g.Topology.Version, g.Topology.ID.Digest
+	message.Format, message.TopologyVersion, message.OrderDigest = member.WireFormat, g.Topology.Version, g.Topology.OrderDigest
+	message.RecoverySerial = g.Topology.Groups[0].Recovery.Serial
 	packet := Packet{From: sender, To: receiver, ProvenKeys: []roster.Key{roster.GetPublicKey(memberKey)}}
 	packet.SetMessage(&message)
 	g.DeliverPacket(packet)

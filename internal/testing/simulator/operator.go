@@ -81,7 +81,7 @@ func (r *run) pushOrders() {
 	if !r.isInjecting && r.Blocked[index] != 0 {
 		targets = targets.With(r.drawNode(r.Blocked[index]).Seat)
 	}
-	r.PushTopology(targets.Filter(func(i seat.Index) bool { return r.Nodes[i].GetStatus().TopologyVersion < r.Topology.Version }))
+	r.PushTopology(targets.Filter(func(i seat.Index) bool { return !r.HasTopology(new(r.Nodes[i].GetStatus())) }))
 }
 
 // superviseSeat gives one of the orders in the node's remedy, at random and whether or not its condition holds.
@@ -112,7 +112,7 @@ func (r *run) superviseSeat(index seat.Index) {
 func (r *run) followRemedy(index seat.Index, status *member.Status, command string, arguments []string) {
 	record, orders := &r.seats[index], r.Topology.GetMember(int(index))
 	switch {
-	case command == "readmit" && status.TopologyVersion == r.Topology.Version:
+	case command == "readmit" && r.HasTopology(status):
 		for _, argument := range arguments {
 			r.issueOrder(command, index, func(seat.Index) { r.ReadmitSeat(r.parseSeat(argument)) })
 		}
@@ -196,5 +196,5 @@ func (r *run) isHealed(index seat.Index, status *member.Status) bool {
 	state := r.checker.state
 	return status.Seats[index].State == member.StateCurrent && status.WaitingFor == "" && len(r.Nodes[index].audit.damagedShards) == 0 &&
 		state.Roster.Keys[index] != r.seats[index].rotatingKey &&
-		status.CertifiedIndex >= max(state.Index, r.seats[index].degradedAtIndex+healingEntryCount) && status.TopologyVersion == r.Topology.Version
+		status.CertifiedIndex >= max(state.Index, r.seats[index].degradedAtIndex+healingEntryCount) && r.HasTopology(status)
 }

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
@@ -19,16 +20,77 @@ func (g *Group) signTopology(next *topology.Topology) {
 	g.Topology = signed
 }
 
-// UpdateTopology signs the next version. No running node knows it before PushTopology.
+// UpdateTopology signs the orders that change makes, or else the next body. That starts a term, so that it
+// needs no quorum; ProposeTopology takes the root's path. No running node knows the result before PushTopology.
 func (g *Group) UpdateTopology(change func(*topology.Topology)) {
-	next := g.Topology.Clone()
-	next.Version, next.Groups[0].KeyRestore = next.Version+1, nil
-	// A list of ancestors must be complete. Without one, every earlier version counts as included.
-	if len(next.Ancestors) > 0 {
-		next = g.Topology.DraftSuccessor()
-	}
+	present, next := g.Topology, g.Topology.Clone()
 	change(next)
+	if orders := topology.DeriveOrders(present.Topology, next); len(orders) > 0 {
+		signed, err := present.SignOrders(orders, g.OperatorKey)
+		g.requireNoError(err)
+		g.Topology, err = present.AddOrders(signed...)
+		g.requireNoError(err)
+		if next.Groups[0].Checkpoint == present.Groups[0].Checkpoint && next.Settings == present.Settings && reflect.DeepEqual(next.Credentials, present.Credentials) {
+			return
+		}
+	}
+	draft := g.Topology.DraftSuccessor()
+	next.Version, next.Parent, next.Ancestors = draft.Version, draft.Parent, nil
+	if draft.Groups[0].Checkpoint = next.Groups[0].Checkpoint; len(next.Groups) == 1 && g.Topology != present {
+		next.Groups = draft.Groups
+	}
+	next.Groups[0].KeyRestore = nil
+	next.StartTerm(0)
 	g.signTopology(next)
+}
+
+// ProposeTopology signs the next body, and gives it to the running nodes among seats as a candidate.
+func (g *Group) ProposeTopology(seats seat.Set, change func(*topology.Topology)) *topology.Signed {
+	next := g.Topology.DraftSuccessor()
+	if next.Root.Term == "" {
+		next.StartTerm(0)
+		next.Parent = g.Topology.ApprovedID
+	}
+	groupKey, _ := g.GetCertifiedState().FindGroupKey()
+	next.Root.GroupKey = groupKey.PublicKey
+	change(next)
+	candidate, err := topology.Sign(next, g.OperatorKey)
+	g.requireNoError(err)
+	for index := range seats.All() {
+		if node := g.Nodes[index]; node.IsRunning() {
+			node.process.Submit(func() {
+				if node.Member != nil {
+					node.Member.ProposeCandidate(candidate)
+					node.ScheduleFlush()
+				}
+			})
+		}
+	}
+	return candidate
+}
+
+// dropDecidedOrders follows the operator directory, which forgets an order against which the log has decided.
+func (g *Group) dropDecidedOrders() {
+	if logged := g.GetCertifiedState().GetLoggedTopology(); logged != nil {
+		kept, err := g.Topology.FilterOrders(func(order *topology.SignedOrder) bool {
+			return order.Kind != topology.OrderReplacement || logged.HasOrder(order.ID) || order.Serial > logged.GetMember(int(order.Seat)).Replacement.Serial
+		})
+		g.requireNoError(err)
+		g.Topology = kept
+	}
+}
+
+// HasTopology reports whether a node with the given status has the latest topology.
+func (g *Group) HasTopology(status *member.Status) bool {
+	g.dropDecidedOrders()
+	return status.TopologyVersion == g.Topology.Version && status.OrderDigest == g.Topology.OrderDigest
+}
+
+// IsTopologyLogged reports whether the certified log has the latest topology.
+func (g *Group) IsTopologyLogged() bool {
+	g.dropDecidedOrders()
+	logged := g.GetCertifiedState().GetLoggedTopology()
+	return logged != nil && logged.IsEqual(g.Topology)
 }
 
 // PushTopology gives the latest topology to the running nodes among seats.

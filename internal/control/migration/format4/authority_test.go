@@ -11,6 +11,7 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
+	"github.com/dilmun-keyvault/dilmun/internal/testing/ordertest"
 )
 
 var operatorNames = []string{"a", "b", "c"}
@@ -22,29 +23,17 @@ func setOperators(draft *topology.Topology) {
 	}
 }
 
-// approveChange returns the changed successor of base, with the approvals of all its operators.
-func (f *fixture) approveChange(base *topology.Signed, change func(*topology.Topology)) *topology.Signed {
-	draft := base.DraftSuccessor()
-	change(draft)
-	proposal := topology.NewProposal(roster.GetPublicKey(f.OperatorKey), base, draft)
-	review, err := proposal.Verify()
-	require.NoError(f.t, err)
-	var keys []ed25519.PrivateKey
-	if review.IsHandover() {
-		keys = append(keys, f.OperatorKey)
-	}
+func (f *fixture) listOperatorKeys() []ed25519.PrivateKey {
+	keys := []ed25519.PrivateKey{f.OperatorKey}
 	for _, name := range operatorNames {
 		keys = append(keys, exchangetest.DeriveKey(name))
 	}
-	var approvals []topology.Approval
-	for _, key := range keys {
-		approval, err := review.Approve(key)
-		require.NoError(f.t, err)
-		approvals = append(approvals, approval)
-	}
-	signed, err := review.Complete(approvals)
-	require.NoError(f.t, err)
-	return signed
+	return keys
+}
+
+// approveChange returns the changed successor of base, with the approvals of all its operators.
+func (f *fixture) approveChange(base *topology.Signed, change func(*topology.Topology)) *topology.Signed {
+	return ordertest.ApproveChange(f.t, base, change, f.listOperatorKeys()...)
 }
 
 // A corrupt leader can log any document, and members sign the roster after it before they apply it.

@@ -21,7 +21,7 @@ func TestLaggingMemberFollowsALoggedTopologyOfAnEarlierRelease(t *testing.T) {
 	ownTopology := c.Topology
 	c.UpdateTopology(func(next *topology.Topology) { next.HomeGroupCount = 0 })
 	c.PushTopology(seat.Full)
-	c.WaitUntil(recoveryTimeout, "the topology's entry", func() bool { return c.GetCertifiedState().GetTopologyVersion() == c.Topology.Version })
+	c.WaitUntil(recoveryTimeout, "the topology's entry", c.IsTopologyLogged)
 
 	lagging.StartWithTopology(ownTopology)
 	c.WaitUntil(recoveryTimeout, "the member", func() bool { return lagging.Member != nil })

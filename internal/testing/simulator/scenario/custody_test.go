@@ -76,7 +76,7 @@ func TestWithdrawalDiscardsACommittedReplacementThatCannotBeCertified(t *testing
 					}
 				})
 				c.PushTopology(seat.Full)
-				c.WaitUntil(recoveryTimeout, "the order's entry", func() bool { return c.GetCertifiedState().GetTopologyVersion() == c.Topology.Version })
+				c.WaitUntil(recoveryTimeout, "the order's entry", c.IsTopologyLogged)
 			}
 			setLost(true)
 			setLost(false)

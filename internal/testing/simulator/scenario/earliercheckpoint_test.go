@@ -17,10 +17,11 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 )
 
-// signCheckpoint makes the roster of node 0 the checkpoint, in a topology that names its predecessor.
+// signCheckpoint makes the roster of node 0 the checkpoint, in a topology that lists the one before.
 func (c *cluster) signCheckpoint() {
 	c.UpdateTopology(func(next *topology.Topology) {
-		next.Ancestors, next.Groups[0].Checkpoint = c.Topology.DraftSuccessor().Ancestors, c.Nodes[0].GetStatus().Roster
+		next.Groups[0].Checkpoint = c.Nodes[0].GetStatus().Roster
+		next.RecordEarlierCheckpoints(c.Topology.Topology)
 	})
 }
 

@@ -22,7 +22,6 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyring"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
-	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/fleetstatus"
 	"github.com/dilmun-keyvault/dilmun/internal/storage/kv"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/fixturetest"
@@ -233,16 +232,11 @@ func TestMembersAdoptASnapshotOfAnEarlierFormat(t *testing.T) {
 		c.AdvanceTime(3 * time.Second)
 		plan, planErr := c.PlanRecovery(fleetstatus.RecoveryOptions{AllowsUnsigned: !strings.HasSuffix(t.Name(), "format=4")})
 		require.NoError(t, planErr)
-		next := c.Topology.DraftSuccessor()
-		plan.Order.Serial = 1
-		next.Groups[0].Recovery = plan.Order
-		var err error
-		c.Topology, err = topology.Sign(next, c.OperatorKey)
-		require.NoError(t, err)
+		c.SignRecovery(plan)
 		c.PushTopology(seat.Full)
 		c.WaitUntil(recoveryTimeout, "the order's entry", func() bool {
 			receipt, err := c.Nodes[fixturetest.LaggingNode].Member.SyncTopology()
-			return err == nil && receipt.IsLogged && receipt.ID == c.Topology.ID
+			return err == nil && receipt.IsLogged && len(receipt.LoggedOrderIDs) > 0 && receipt.ID == c.Topology.ID
 		})
 		// A lost log may have cancelled a pending recovery.
 		c.keys = slices.Clone(c.keys)

@@ -18,6 +18,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/control/member"
 	"github.com/dilmun-keyvault/dilmun/internal/model/keyid"
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
+	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/codectest"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/memfs"
 	"github.com/dilmun-keyvault/dilmun/internal/testing/simulator"
@@ -66,7 +68,7 @@ func (c *cluster) runWithFirstPackets(visit func(kind string, p simulator.Packet
 	c.Intercept(&freeze)
 	// Only a stop or a storage error causes this notice.
 	closed := simulator.Packet{From: sender, To: c.GetLeader(), ProvenKeys: []roster.Key{key}}
-	closed.SetMessage(&member.Message{Format: member.WireFormat, TopologyVersion: c.Topology.ApprovedID.Version, TopologyDigest: c.Topology.ApprovedID.Digest, IsClosed: true})
+	closed.SetMessage(&member.Message{Format: member.WireFormat, TopologyVersion: c.Topology.ApprovedID.Version, OrderDigest: c.Topology.OrderDigest, IsClosed: true})
 	c.Intercept(&closed)
 	c.AdvanceTime(time.Second)
 	// Only a node that has lost its files sends this query. The proof follows it.
@@ -80,13 +82,14 @@ func (c *cluster) runWithFirstPackets(visit func(kind string, p simulator.Packet
 	c.Intercept(&rosterQuery)
 	c.DeliverPacket(rosterQuery)
 	c.AdvanceTime(2 * time.Second)
+	c.certifyTopology(seat.NewSet(sender.Seat), func(*topology.Topology) {})
 	return slices.Sorted(maps.Keys(kinds))
 }
 
 func requireEveryKind(t *testing.T, kinds []string) {
 	for field := range reflect.TypeFor[member.Message]().Fields() {
 		isCovered := slices.ContainsFunc(kinds, func(kind string) bool { return kind == field.Name || strings.HasPrefix(kind, field.Name+"/") })
-		require.True(t, isCovered || field.Name == "Format" || field.Name == "TopologyVersion" || field.Name == "TopologyDigest", "no message has the field %s", field.Name)
+		require.True(t, isCovered || field.Name == "Format" || field.Name == "TopologyVersion" || field.Name == "OrderDigest" || field.Name == "RecoverySerial", "no message has the field %s", field.Name)
 	}
 }
 

@@ -86,7 +86,7 @@ func TestRestoredMemberAdoptsTheNewestTopologyBeforeItServes(t *testing.T) {
 	killNodes(informed[1:]...)
 	dropsTopology = false
 	c.WaitUntil(recoveryTimeout, "the proof", restored.Member.IsProven)
-	require.Equal(t, c.Topology.Version, restored.GetStatus().TopologyVersion)
+	require.True(t, c.HasTopology(new(restored.GetStatus())))
 	c.requireRecovery()
 }
 

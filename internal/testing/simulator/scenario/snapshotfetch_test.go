@@ -125,7 +125,7 @@ func TestRestoredMemberWithAnOldRosterSignsAfterDeclareIntact(t *testing.T) {
 	c.DeclareIntact(3)
 	c.PushTopology(getSeats(c.Nodes[3:]...))
 	c.AdvanceTime(recoveryTimeout)
-	require.Equal(t, c.Topology.Version, c.Nodes[3].GetStatus().TopologyVersion)
+	require.True(t, c.HasTopology(new(c.Nodes[3].GetStatus())))
 	c.Nodes[4].RequireSignature(c.keyID)
 }
 

@@ -142,7 +142,7 @@ func TestMemberWithoutALogKeepsTheTopologyOfItsSnapshot(t *testing.T) {
 	killNodes(c.Nodes[:]...)
 	c.Nodes[0].DeleteLogFile()
 	c.Nodes[0].StartWithTopology(installed)
-	require.Equal(t, c.Topology.Version, c.Nodes[0].GetStatus().TopologyVersion)
+	require.True(t, c.HasTopology(new(c.Nodes[0].GetStatus())))
 }
 
 // The operator has moved the pointer files away, and has adopted an older log.

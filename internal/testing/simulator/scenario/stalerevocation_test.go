@@ -28,6 +28,7 @@ func TestRevocationByOneOperatorHidesNoApprovedOrderFromTheLog(t *testing.T) {
 	pushOrder := func(signers []ed25519.PrivateKey) {
 		draft := c.Topology.DraftSuccessor()
 		draft.Operators = operators
+		draft.StartTerm(0)
 		review, err := new(topology.NewProposal(c.Topology.GetRootKey(), c.Topology, draft)).Verify()
 		require.NoError(t, err)
 		approvals := make([]topology.Approval, len(signers))

@@ -17,8 +17,8 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/testing/exchangetest"
 )
 
-// A resolution discards the addition of a credential. A corrupt leader logs one operator's revocation of it, which has the resolution's version.
-func TestRevocationOfADiscardedCredentialHidesNoResolutionFromTheLog(t *testing.T) {
+// A move of the root discards the addition of a credential. A corrupt leader logs one operator's revocation of it, whose version could equal the move's.
+func TestRevocationOfADiscardedCredentialHidesNoLaterTermFromTheLog(t *testing.T) {
 	c := startUncheckedCluster(t)
 	handover, keys := c.Topology.DraftSuccessor(), []ed25519.PrivateKey{c.OperatorKey}
 	handover.Operators.Threshold = 2
@@ -26,7 +26,8 @@ func TestRevocationOfADiscardedCredentialHidesNoResolutionFromTheLog(t *testing.
 		key := exchangetest.DeriveKey(name)
 		keys, handover.Operators.Members = append(keys, key), append(handover.Operators.Members, topology.Operator{Name: name, PublicKey: roster.GetPublicKey(key)})
 	}
-	approveOrder := func(base *topology.Signed, draft *topology.Topology) *topology.Signed {
+	approveOrder := func(base *topology.Signed, draft *topology.Topology, superseded ...*topology.Signed) *topology.Signed {
+		draft.StartTerm(0, superseded...)
 		review, err := new(topology.NewProposal(base.GetRootKey(), base, draft)).Verify()
 		require.NoError(t, err)
 		var approvals []topology.Approval
@@ -52,7 +53,7 @@ func TestRevocationOfADiscardedCredentialHidesNoResolutionFromTheLog(t *testing.
 	key, status := getMemberKey(corrupt), corrupt.GetStatus()
 	corrupt.Kill()
 	kept := approveOrder(base, base.DraftSuccessor())
-	c.Topology = approveOrder(kept, kept.DraftSuccessor(c.Topology))
+	c.Topology = approveOrder(kept, kept.DraftSuccessor(), c.Topology)
 	c.PushTopology(seat.Full)
 	c.AdvanceTime(2 * member.TickInterval)
 	message := &grouplog.RaftMessage{Type: raftpb.MsgApp, Term: status.Term, LogTerm: status.Term, Index: status.CertifiedIndex}
