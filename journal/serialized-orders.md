@@ -1,0 +1,33 @@
+# Serialized orders
+
+## Problem
+
+At 9fe3d9d any operator directory could sign the next topology, and nodes acted on it before a log had it. Two directories made rival versions, and about 1,100 lines chose and merged them.
+Eleven known issues were ties, resolutions and saved orders. Every order needed every group, and each replacement was an order of its own: 240 approvals for a region of 280 nodes.
+
+## Design
+
+[architecture.md](../docs/architecture.md#fleet) has the result. A model reviewed the design before it was built, and asked for 8 changes, which are marked below.
+
+| question | choice | rejected, and why |
+| --- | --- | --- |
+| The carrier | One document with three signed parts, and a view that applies the orders to the body. | Three documents. Released SDKs read only this one, and gossip, storage, log entries and snapshots would each have needed three paths. |
+| What certifies a version | 4 shares of the root's group key, whose public key is in the approved body. | Endorsements by the checkpoint's keys, as in a roster proof: they can be missing, which would block the checkpoint that repairs them. Member keys: they rotate every 12 minutes, and approvals take hours. A secret that the directory reveals after the log's answer: whoever holds the directory could release a version that lost. |
+| Who collects the certificate | The root's members. | The command. If it died, the accepted candidate would block the next order. |
+| Terms | A random name, and the last version that the term supersedes. | A counter. A move that was approved long ago, or without sight of the former root, would then undo later versions everywhere. Now their holders refuse it, and a second move names them. |
+| A stored replacement | It refuses the former machine at once. Only the log decides the seat. | No effect before the commit, as first designed. `--force` promises the refusal, and a log that a conflict has halted needs it. |
+| `grouplog/withdrawal` | It stays, with the rule that no member signs its own replacement. | Deleting it, as first designed. A withdrawal admits the former machine again, which would then sign its own replacement while it has the fourth share. The remedy would grow from one order to a recovery with `--allow-no-shares`, a reversal and a readmission. |
+| Clients | They read only the body. A replacement or recovery has a second body in its proposal, which is submitted after the group has logged it. | Orders for clients. Released SDKs ignore them, and a client could not tell a replacement that lost from one that won. |
+| A group that misses an added group | Only the root confirms that a group does not exist. | Waiting for every group, which was a known issue. An SDK of 9fe3d9d believes any group, and can get a false `key_not_found` from one that no other group has reached since the enrollment. |
+
+From the review: a member keeps a lost machine and a revocation through a handover that missed them. A later restore, declaration or admission removes the earlier one, so the set stays small while the root is down.
+The root's log checks everything that a group will check, or it could accept a candidate that nobody adopts. `resume-signing` names its recovery. The compare-and-swap reads only the roster, because members sign that before they apply the entry.
+
+A test found one more fault: two readmissions of a former machine overrode a concurrent `declare-lost` of the new one. A replacement now resets the seat's counter.
+
+## What remains
+
+- A withdrawal loses against a replacement that 4 members have signed. Its command then fails, and a second `--withdraw` reverses the replacement.
+- After a recovery or a move of the root, a revocation waits for a group that has never started, because the record of its start may be lost.
+- A move of the root discards a version that only the former root has, unless that returns first.
+- A withdrawal or a recovery that no log has when the operators change is dropped, and must be repeated.
