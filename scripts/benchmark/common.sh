@@ -28,6 +28,12 @@ get_admin_url() { echo "http://$(sed -n "s/^admin_listen = '\(.*\)'/\1/p" "$clus
 
 get_metric() { curl -fsS "$(get_admin_url "$1")/metrics" | awk -v name="$2" '$1 ~ "^" name "($|{)" { printf "%.0f\n", $2 }'; }
 
+# count_ot_voles prints the number of VOLEs from OT that the given nodes have used as receivers.
+count_ot_voles() {
+  for node in "$@"; do curl -fsS "$(get_admin_url "$node")/metrics"; done |
+    awk '/^dilmun_signing_ecdsa_voles_total.*"ot"/ { sum += $2 } END { printf "%.0f\n", sum }'
+}
+
 # wait_until_ready returns when the node is current and signs, and fails after 10 minutes.
 wait_until_ready() {
   local url deadline=$((SECONDS + 600))

@@ -10,12 +10,6 @@
 source "$(dirname "$0")/common.sh"
 readonly scheme=${SCHEME:-ecdsa-secp256k1}
 
-# count_ot_voles prints the number of VOLEs from OT that the given nodes have used as receivers.
-count_ot_voles() {
-  for node in "$@"; do curl -fsS "$(get_admin_url "$node")/metrics"; done |
-    awk '/^dilmun_signing_ecdsa_voles_total.*"ot"/ { sum += $2 } END { printf "%.0f\n", sum }'
-}
-
 # print_cost prints the figures of a run of $2 seconds at the rate $1.
 print_cost() {
   local warmup=${WARMUP:-4} start_bytes result

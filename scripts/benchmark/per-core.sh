@@ -43,6 +43,17 @@ measure_agent() {
   kill "$agent_pid"
 }
 
+# empty_reserve signs until at least 10 of a signature's 12 VOLEs are from OT.
+empty_reserve() {
+  local start_count sign_count
+  for _ in $(seq 20); do
+    start_count=$(count_ot_voles 0 1 2 3 4 5)
+    sign_count=$(run_checked --scheme $ecdsa --rate $((1000 * node_core_count)) --warmup 0s --duration 2s | jq .sign_count)
+    (($(count_ot_voles 0 1 2 3 4 5) - start_count < 10 * sign_count)) || return 0
+  done
+  return 1
+}
+
 measure_table() {
   taskset -c "$node_cpus" "$DILMUN" cluster up --dir "$cluster" --spare-shards 1 >/dev/null
   create_keys --keys 3000 >/dev/null
@@ -54,8 +65,8 @@ measure_table() {
     measure_cost ECDSA $ecdsa
     measure_agent
     measure_saturated ECDSA $ecdsa 2000
-    # The overload has emptied the reserve.
     stop_nodes 6
+    empty_reserve
     measure_saturated "ECDSA, 6 up" $ecdsa 1000
     measure_cost "ECDSA, 6 up" $ecdsa
   } | jq -sc 'add | with_entries(select(.value > 0 or (.key | endswith("refused") | not)) | .value |= (. * 1000 | round / 1000))'
