@@ -87,11 +87,11 @@ func (o Owner) Validate() error {
 }
 
 func (o Owner) parseP256() (*ecdsa.PublicKey, error) {
-	point, err := nistec.NewP256Point().SetBytes(o)
+	uncompressed, err := decompressP256(o)
 	if err != nil {
 		return nil, err
 	}
-	return ecdsa.ParseUncompressedPublicKey(elliptic.P256(), point.Bytes())
+	return ecdsa.ParseUncompressedPublicKey(elliptic.P256(), uncompressed)
 }
 
 // VerifySignature applies to an owner that is a public key. It accepts a P-256 signature

@@ -2,17 +2,17 @@ package ownership
 
 import (
 	"bytes"
+	"crypto/ecdsa"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/go-webauthn/webauthn/protocol"
-	"github.com/go-webauthn/webauthn/protocol/webauthncose"
 
-	"github.com/dilmun-keyvault/dilmun/internal/base/codec"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 )
 
@@ -60,22 +60,25 @@ func (rules Rules) verifyAssertion(owner auth.Owner, statement, assertion []byte
 	if err != nil {
 		return errMalformedAssertion
 	}
-	point, err := passkey.PublicKey.Bytes()
-	if err != nil {
-		return err
+	// These are the steps of parsed.Verify, which would need the key in COSE's encoding, and parse it twice.
+	challenge, relyingPartyHash := sha256.Sum256(statement), sha256.Sum256([]byte(passkey.RelyingPartyID))
+	const allowCrossOrigin, requireVerification, requirePresence = false, true, true
+	err = parsed.Response.CollectedClientData.Verify(base64.RawURLEncoding.EncodeToString(challenge[:]), protocol.AssertCeremony,
+		[]string{passkey.Origin}, nil, nil, protocol.TopOriginExplicitVerificationMode, allowCrossOrigin)
+	if err == nil {
+		err = parsed.Response.AuthenticatorData.Verify(relyingPartyHash[:], nil, requireVerification, requirePresence)
 	}
-	coseKey := webauthncose.EC2PublicKeyData{Curve: int64(webauthncose.P256), XCoord: point[1 : 1+len(point)/2], YCoord: point[1+len(point)/2:]}
-	coseKey.KeyType, coseKey.Algorithm = int64(webauthncose.EllipticKey), int64(webauthncose.AlgES256)
-	challenge := sha256.Sum256(statement)
-	const appID, allowCrossOrigin, requireVerification, requirePresence = "", false, true, true
-	err = parsed.Verify(base64.RawURLEncoding.EncodeToString(challenge[:]), passkey.RelyingPartyID, appID, []string{passkey.Origin}, nil, nil,
-		protocol.TopOriginExplicitVerificationMode, allowCrossOrigin, requireVerification, requirePresence, codec.Marshal(coseKey), protocol.SignaturePolicy{})
 	if failure, ok := errors.AsType[*protocol.Error](err); ok {
-		if failure.Type == protocol.ErrAssertionSignature.Type {
-			return errors.New("the assertion signature is invalid: another passkey made it, or its data was changed")
-		}
 		// DevInfo may quote the client's text.
 		return fmt.Errorf("the passkey's assertion is invalid: %.200q", strings.Join(strings.Fields(failure.Details+" "+failure.DevInfo), " "))
+	} else if err != nil {
+		return err
 	}
-	return err
+	raw := &parsed.Raw.AssertionResponse
+	clientDataHash := sha256.Sum256(raw.ClientDataJSON)
+	digest := sha256.Sum256(slices.Concat(raw.AuthenticatorData, clientDataHash[:]))
+	if !ecdsa.VerifyASN1(passkey.PublicKey, digest[:], raw.Signature) {
+		return errors.New("the assertion signature is invalid: another passkey made it, or its data was changed")
+	}
+	return nil
 }
