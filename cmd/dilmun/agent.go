@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/server/agent"
 	"github.com/dilmun-keyvault/dilmun/internal/server/kms"
 )
@@ -109,5 +110,6 @@ func (c *agentCommand) Run(ctx context.Context, app *application, profile *clien
 	if err := app.printResult(result, "The agent serves %s", listener.Addr()); err != nil {
 		return err
 	}
+	processors.EnableAdaptation()
 	return agent.Serve(ctx, opener, listener, adminListener, kmsEndpoint, slog.Default())
 }

@@ -2,6 +2,7 @@ package curve
 
 import (
 	"bytes"
+	"slices"
 
 	"filippo.io/edwards25519"
 	edfield "filippo.io/edwards25519/field"
@@ -58,7 +59,8 @@ func decodeEdwardsUncompressed(p *edwards25519.Point, encoding []byte) bool {
 
 func normalizeEdwards(points []Point) {
 	// Montgomery's method: products[i] is the product of the z before point i.
-	products, inverse := make([]edfield.Element, len(points)), *edOne
+	var buffer [2 * BatchSize]edfield.Element
+	products, inverse := slices.Grow(buffer[:0], len(points))[:len(points)], *edOne
 	defer clear(products)
 	for i := range points {
 		isEd25519(Ed25519, points[i].id)

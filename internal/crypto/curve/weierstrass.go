@@ -165,7 +165,7 @@ func (p secpPoint) computeAffine() (x, y field.Element) {
 
 func normalizeWeierstrass(points []Point) {
 	// Montgomery's method: products[i] is the product of the z before point i.
-	var buffer [BatchSize]field.Element
+	var buffer [2 * BatchSize]field.Element
 	products, inverse := slices.Grow(buffer[:0], len(points))[:len(points)], one
 	defer clear(products)
 	for i := range points {

@@ -20,6 +20,7 @@ import (
 	dilmunv1 "github.com/dilmun-keyvault/dilmun/api/dilmun/v1"
 	"github.com/dilmun-keyvault/dilmun/api/dilmun/v1/dilmunv1connect"
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/base/processors"
 	"github.com/dilmun-keyvault/dilmun/internal/model/apierror"
 	"github.com/dilmun-keyvault/dilmun/internal/model/auth"
 	"github.com/dilmun-keyvault/dilmun/internal/network/adminserver"
@@ -32,6 +33,8 @@ const (
 	maxRequestMemory = apihandler.MaxStreamCount * apihandler.SlotSize
 	// keysPerSlot is the number of keys in a response whose memory one slot covers.
 	keysPerSlot = 32
+	// maxShortTaskSlotCount signatures take about a millisecond.
+	maxShortTaskSlotCount = 4
 	// maxCreateCount keeps a response below the 4 MiB that gRPC clients accept by default.
 	maxCreateCount = 16_384
 	// maxDescriptorCount is lowered by RLIMIT_NOFILE. Connections that have sent a request may use half of it.
@@ -50,7 +53,11 @@ func newHandler(service *client.Agent, registerer prometheus.Registerer) http.Ha
 		connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 			return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 				start := time.Now()
-				if err = apihandler.AcquireSlots(ctx, countSlots(request.Any())); err == nil {
+				slotCount := countSlots(request.Any())
+				if processors.ObserveLoad(); slotCount > maxShortTaskSlotCount {
+					processors.PrepareLongTask()
+				}
+				if err = apihandler.AcquireSlots(ctx, slotCount); err == nil {
 					response, err = next(ctx, request)
 				}
 				apihandler.LimitWriteTime(ctx)

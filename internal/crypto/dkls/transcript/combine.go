@@ -68,5 +68,5 @@ func Combine(statement *Statement, partials *[seat.Count]Partial) (*Signature, e
 // ReduceX returns the x coordinate of a point modulo the group order, and 1 if
 // the reduction changed it.
 func ReduceX(point *Point) (*secp256k1.Scalar, uint64) {
-	return secp256k1.NewScalarFromBytes((*Scalar)(point[1:]))
+	return new(secp256k1.Scalar).SetBytes((*Scalar)(point[1:]))
 }
