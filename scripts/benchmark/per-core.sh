@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures what a core signs, with the binary that DILMUN names. Usage: per-core.sh table | peak | compare OLD_BINARY NEW_BINARY
 #   table    for each case, signatures/s per saturated core, and CPU ms per signature at 500/s, as one JSON object
-#   peak     2,500/s with 30% ECDSA, passkey owners and 40 clients, on 6 members with one core each. GENERATOR names a binary that has --owner.
+#   peak     2,500/s with 30% ECDSA, passkey owners and 40 clients, on 6 members with one core each
 #   compare  table for two binaries alternately, 3 times each, and the ratios of their medians
 # NODE_CPUS and CLIENT_CPUS are lists for taskset. All nodes share the first, except in peak, where it needs 6 cores.
 if [[ "${1:-}" == compare ]]; then
@@ -18,7 +18,7 @@ node_core_count=$(taskset -c "$node_cpus" nproc)
 taskset -pc "${CLIENT_CPUS:-8-15}" $$ >/dev/null
 
 # run_checked fails on an invalid signature. Arguments go to dilmun bench.
-run_checked() { "${GENERATOR:-$DILMUN}" bench --json --key-file "$keys" --warmup 1s --duration 4s "$@" | jq -ec 'select(.invalid_count == 0)'; }
+run_checked() { "$DILMUN" bench --json --key-file "$keys" --warmup 1s --duration 4s "$@" | jq -ec 'select(.invalid_count == 0)'; }
 
 # measure_saturated NAME SCHEME OFFERED_RATE_PER_CORE
 measure_saturated() {
@@ -76,7 +76,7 @@ measure_peak() {
   local cores
   mapfile -t cores < <(taskset -c "$node_cpus" python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
   start_cluster --spare-shards 2
-  "${GENERATOR:-$DILMUN}" bench --key-file "$keys" --keys 3000 --owner passkey --rate 0 --duration 1s >/dev/null
+  "$DILMUN" bench --key-file "$keys" --keys 3000 --owner passkey --rate 0 --duration 1s >/dev/null
   stop_nodes 0 1 2 3 4 5 6
   for node in 0 1 2 3 4 5; do taskset -c "${cores[node]}" "$DILMUN" cluster start-node --dir "$cluster" $node >/dev/null; done
   for node in 0 1 2 3 4 5; do wait_until_ready $node; done

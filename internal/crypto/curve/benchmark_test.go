@@ -27,6 +27,13 @@ func BenchmarkPoint(b *testing.B) {
 			operations["MultiplyBases16"] = func() { curve.MultiplyBases(results[:], scalars) }
 			operations["Multiply"] = func() { results[0].Multiply(scalar, point) }
 			operations["MultiplyVarTime"] = func() { results[0].MultiplyVarTime(scalar, point) }
+			if points := slices.Repeat([]curve.Point{*point}, curve.MaxProductCount); c == curve.Secp256k1 {
+				// These are the terms of ECDSA's check 7.
+				terms := slices.Clone(scalars[:len(points)])
+				_ = terms[6].Decode(c, slices.Concat(make([]byte, 16), scalar.AsSecp256k1().Bytes()[:16])) // It is below the order.
+				terms[7] = terms[6]
+				operations["SumProducts"] = func() { results[0].SumProducts(terms, points, curve.MaxPublicProductCount) }
+			}
 			durations := map[string][]time.Duration{}
 			for b.Loop() {
 				scalar.Multiply(scalar, factor)
