@@ -66,11 +66,11 @@ func (m *Member) receiveShareMessage(from seat.Index, message *Message) {
 	}
 }
 
-// needsShareSurvey holds whenever a recovery order could name this member. A start that ends in time causes no survey.
+// needsShareSurvey holds whenever a recovery order could name this member. Neither a catch-up nor a start that ends in time causes a survey.
 func (m *Member) needsShareSurvey() bool {
-	voters := m.getLiveSeats() &^ m.getUnreturnedSeats() &^ m.getForkedPeers()
-	return (!m.log.IsVoting() || voters.GetSize() < seat.Threshold || m.isLogHalted()) && m.state.Index == m.store.GetCertifiedIndex() &&
-		(m.getUptime()-m.openedAt >= reachableTimeout/2 || m.hasUnloggedRecovery())
+	now, voters := m.getUptime(), m.getLiveSeats()&^m.getUnreturnedSeats()&^m.getForkedPeers()
+	isCatchingUp := m.state.Index < m.store.GetCertifiedIndex() || !m.vault.IsSettled() || m.fetcher.IsFetchingBacklog(now)
+	return (!m.log.IsVoting() || voters.GetSize() < seat.Threshold || m.isLogHalted()) && !isCatchingUp && (now-m.openedAt >= reachableTimeout/2 || m.hasUnloggedRecovery())
 }
 
 // selectTail returns the uncertified entries that this member has once it votes, and its last anchor then.
@@ -104,7 +104,7 @@ func (m *Member) advanceShareSurvey() {
 	for i := range seat.Full.All() {
 		var version sharesurvey.FileVersion
 		if p := &m.peers.rows[i]; i == m.config.Seat {
-			version = sharesurvey.FileVersion{BootID: m.bootID, MissingCount: len(m.vault.ListMissing()), IsSettled: m.vault.IsSettled()}
+			version = sharesurvey.FileVersion{BootID: m.bootID, MissingCount: len(m.vault.ListMissing()), IsSettled: true}
 		} else if m.peers.isReachable(i) {
 			version = sharesurvey.FileVersion{BootID: p.BootID, MissingCount: len(p.Missing), IsSettled: p.PendingUpdates == 0}
 		}
