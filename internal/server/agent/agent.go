@@ -53,11 +53,7 @@ func newHandler(service *client.Agent, registerer prometheus.Registerer) http.Ha
 		connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 			return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 				start := time.Now()
-				slotCount := countSlots(request.Any())
-				if processors.ObserveLoad(); slotCount > maxShortTaskSlotCount {
-					processors.PrepareLongTask()
-				}
-				if err = apihandler.AcquireSlots(ctx, slotCount); err == nil {
+				if err = admitWork(ctx, countSlots(request.Any())); err == nil {
 					response, err = next(ctx, request)
 				}
 				apihandler.LimitWriteTime(ctx)
@@ -84,6 +80,16 @@ func decodeResultError(result *dilmunv1.SignResult) error {
 		return nil
 	}
 	return &apierror.Error{Code: apierror.Code(result.GetError().GetCode())}
+}
+
+// admitWork waits for the memory of a request, and adapts the number of processors to it.
+func admitWork(ctx context.Context, slotCount int) error {
+	if slotCount > maxShortTaskSlotCount {
+		processors.PrepareLongTask()
+	} else {
+		processors.ObserveLoad()
+	}
+	return apihandler.AcquireSlots(ctx, slotCount)
 }
 
 // countSlots estimates the memory of a request's work and response.

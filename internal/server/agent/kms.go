@@ -44,7 +44,7 @@ func (e *KMSEndpoint) serveRequests(ctx context.Context, opener *Opener, registe
 	handler := opener.deferHandler(refuse, func(*client.Agent) http.Handler {
 		return kms.NewHandler(kms.Config{Vault: opener.sdk.Load(), Credentials: e.credentials, RecordResult: metrics.RecordRequest, Admit: func(ctx context.Context) error {
 			connlimit.GetConn(ctx).MarkAuthenticated()
-			return apihandler.AcquireSlots(ctx, 1)
+			return admitWork(ctx, 1)
 		}})
 	})
 	requests := &apihandler.Limiter{MaxBodySize: kms.MaxRequestSize, MaxSize: maxRequestMemory}
