@@ -56,6 +56,7 @@ Tests then showed three more misses: later files of two branches, an uncertified
 
 A second model reviewed the rules. It found that a checksum on a curve of the asker's choice would show through its error whether a share is below that curve's order; the shares are now reduced instead.
 It also found that a halted log's tail must not count, and that the tail to check is the one that the member will adopt.
+The first version also surveyed during each catch-up without a witness, which doubled its CPU time.
 One existing test had recovered a shard with 3 shares without `--allow-no-shares`.
 
 ## Fork seeds
@@ -65,10 +66,10 @@ Of seeds 1 to 3,000 of `RunForkSeed` at 0ecdbd7, 5 never reached 7 current membe
 | seeds | cause | outcome |
 | --- | --- | --- |
 | 835, 2760 | Replacements and withdrawals alternate for good. | The seat orders are to be serialized. |
-| 983, 2725 | Each branch has 3 members, and the seventh is a new machine. | A known issue. |
+| 983, 2725 | Each branch has 3 members, and the seventh is a new machine. | Removing one branch's logs ends it. The runbook said so only for too few shares, and the simulated operator still does it only then. |
 | 1328 | One seat refreshed on both branches, with a restore and an order between, and was restored again. Each branch kept 3 shares. | A limit. Holding each refresh of 4 until the abandoned members return would avoid it, and break P7 for 4 members. A second model could not refute that. |
 
-With the survey, 2 of 1,297 seeds failed: 282 and 1250, both like 1328. In each, a replacement caused the second branch's refresh. Postponing that early refresh would shorten the time at risk, and prolong the life of the abandoned shares.
+With the survey, 3 of 3,000 seeds failed: 282, 1250 and 2093, all like 1328. In the first two, a replacement seems to have caused the second branch's refresh. Postponing that early refresh would shorten the time at risk, and prolong the life of the abandoned shares.
 
 CI once saw an order without effect, 85 ms after a survivor's start. A survivor named its earlier checkpoint only once it had heard a peer without a log, and the planner took its silence to mean
 that the present one suffices. It now names it whenever it lacks a quorum. The simulator showed that omission; 28 more runs on real processes did not show the failure, so the cause is inferred.
