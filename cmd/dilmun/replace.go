@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/dilmun-keyvault/dilmun/client"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
+	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/localcluster"
 	"github.com/dilmun-keyvault/dilmun/internal/operator/provision"
@@ -163,7 +164,8 @@ func (s *operatorSession) orderReplacements(ctx context.Context, changes []seatC
 	for _, change := range changes {
 		node := change.request.Node
 		if slices.Contains(newNodes, node) || slices.ContainsFunc(selectGroup(fleet, node), func(status client.NodeStatus) bool {
-			return status.Node != node && strings.Contains(status.Remedy, fmt.Sprintf("`dilmun node replace %d`", node))
+			remedy := &status.Recovery.Remedy
+			return remedy.Kind == recovery.RemedyForeignReplacement && slices.Contains(topology.ListNodes(uint16(node/seat.Count), remedy.Seats), node)
 		}) {
 			rosterNodes = append(rosterNodes, node)
 		}

@@ -174,10 +174,10 @@ type Counters struct {
 type Status struct {
 	// Seats[Config.Seat] describes this member.
 	Seats [seat.Count]SeatStatus
-	// WaitingFor and Remedy say what blocks this member and what the operator can do.
+	// WaitingFor says what blocks this member. It leaves Remedy empty, for the faults of its node.
 	WaitingFor, Remedy string
 	Alerts             []Alert
-	// Recovery adds to Remedy through advice.DescribeRemedy.
+	// Recovery has the typed remedies, which advice.DescribeRemedy renders.
 	Recovery recovery.Status
 
 	// Leader is the seat of the Raft leader, or -1.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/grouplog"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 )
 
@@ -58,11 +59,10 @@ func (m *Member) needsPeersWithoutLog() bool {
 }
 
 // explainMinorityBranch names the members to stop, so that a recovery order can give a member without a log to this branch.
-func (m *Member) explainMinorityBranch() (waitingFor, remedy string) {
-	nodes := m.listNodes(m.getForkedPeers())
-	waitingFor = fmt.Sprintf("a quorum on one branch of the log: nodes %v report another", nodes)
+func (m *Member) explainMinorityBranch() (waitingFor string, kind recovery.RemedyKind, seats seat.Set) {
+	kind, seats = recovery.RemedyMinorityBranch, m.getForkedPeers()
 	if m.hasUnloggedRecovery() && m.topology.getRecovery().Abandoned.Has(m.config.Seat) {
-		return waitingFor, "follow the remedies of those nodes, because the last recovery order has abandoned this one"
+		kind = recovery.RemedyAbandonedBranch
 	}
-	return waitingFor, fmt.Sprintf("to keep this node's branch, stop nodes %v, keep their disks, and read the status again; see \"A forked log\" in the runbook", nodes)
+	return fmt.Sprintf("a quorum on one branch of the log: nodes %v report another", m.listNodes(seats)), kind, seats
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/deadline"
 	"github.com/dilmun-keyvault/dilmun/internal/control/groupstate"
+	"github.com/dilmun-keyvault/dilmun/internal/model/recovery"
 	"github.com/dilmun-keyvault/dilmun/internal/model/seat"
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
@@ -124,20 +125,6 @@ func (m *Member) listShardsBelowThreshold(seats seat.Set) (shards []uint32) {
 	return shards
 }
 
-// explainForcedReplacement extends a remedy if all other members run, and still fail the share check for replaced. Otherwise it returns "".
-func (m *Member) explainForcedReplacement(replaced seat.Set) string {
-	remaining := seat.Full &^ replaced
-	shards := m.listShardsBelowThreshold(remaining)
-	checked := replaced.Filter(func(i seat.Index) bool {
-		return !m.authority.isBeingReplaced(i) || !m.topology.getOrders(i).Replacement.SkipsShareCheck
-	})
-	if shards == nil || checked == 0 || remaining.Without(m.config.Seat)&^m.authority.getIntactPeers() != 0 {
-		return ""
-	}
-	return fmt.Sprintf("; shards %v need the shares of nodes %v, so no plain replacement applies: if those shares are lost for good, give up the keys of these shards with %s, and then replace each node with --force",
-		shards, m.listNodes(replaced), m.formatOrders(checked, "declare-lost %d", " and "))
-}
-
 func (m *Member) needsShareCheck() bool {
 	return seat.Full.Filter(func(i seat.Index) bool {
 		return m.authority.isBeingReplaced(i) && !m.topology.getOrders(i).Replacement.SkipsShareCheck
@@ -161,13 +148,15 @@ func (m *Member) isLeaderWithBlockedReplacement() bool {
 	return m.replica != nil && m.log.IsLeader() && m.hasQuorum() && (m.findForeignReplacements(m.topology.Topology) != 0 || !m.canSpareReplacedSeats())
 }
 
-func (m *Member) explainBlockedReplacement() (waitingFor, remedy string) {
+// explainBlockedReplacement also sets remedy.Shards if all other members run, and still fail the share check.
+func (m *Member) explainBlockedReplacement(remedy *recovery.Remedy) (waitingFor string, kind recovery.RemedyKind, seats seat.Set) {
 	if foreign := m.findForeignReplacements(m.topology.Topology); foreign != 0 {
-		return fmt.Sprintf("new orders for nodes %v, whose replacement names a roster that the log has lost", m.listNodes(foreign)),
-			"repeat " + m.formatOrders(foreign, "replace %d", " and ")
+		return fmt.Sprintf("new orders for nodes %v, whose replacement names a roster that the log has lost", m.listNodes(foreign)), recovery.RemedyForeignReplacement, foreign
 	}
 	replaced := seat.Full.Filter(m.authority.isBeingReplaced)
-	return fmt.Sprintf("%d other members that hold every shard, before it applies the replacement of nodes %v", seat.Threshold, m.listNodes(replaced)),
-		"start or readmit the other members, or give a seat back to its former machine with " + m.formatOrders(replaced, "replace %d --withdraw", " or ") +
-			m.explainForcedReplacement(replaced)
+	remaining, checked := seat.Full&^replaced, replaced.Filter(func(i seat.Index) bool { return !m.topology.getOrders(i).Replacement.SkipsShareCheck })
+	if checked != 0 && remaining.Without(m.config.Seat)&^m.authority.getIntactPeers() == 0 {
+		remedy.Shards, remedy.Checked = m.listShardsBelowThreshold(remaining), checked
+	}
+	return fmt.Sprintf("%d other members that hold every shard, before it applies the replacement of nodes %v", seat.Threshold, m.listNodes(replaced)), recovery.RemedyBlockedReplacement, replaced
 }

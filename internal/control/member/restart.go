@@ -127,16 +127,16 @@ func (m *Member) advanceRestartCheck() {
 }
 
 // explainRestartCheck says what a member without a proof waits for.
-func (m *Member) explainRestartCheck(claim *recovery.Status) (waitingFor, remedy string) {
+func (m *Member) explainRestartCheck(claim *recovery.Status) (waitingFor string, kind recovery.RemedyKind) {
 	withLaterLog, withLaterShard := m.findLaterStates()
 	sources := m.findSnapshotSources()
 	silent := m.restartCheck.GetSilentPeers(m.getUptime()) &^ sources
 	switch {
 	case silent == 0 && withLaterLog != 0:
-		return fmt.Sprintf("the later logs of nodes %v", m.listNodes(withLaterLog)), "follow the remedies of those nodes"
+		return fmt.Sprintf("the later logs of nodes %v", m.listNodes(withLaterLog)), recovery.RemedyLaterLogs
 	// Until then a peer may be silent only because this member has just started.
 	case silent == 0 || m.getUptime()-m.openedAt < reachableTimeout:
-		return "the end of its restart check", ""
+		return "the end of its restart check", recovery.RemedyNone
 	}
 	waitingFor = fmt.Sprintf("answers to the restart check from nodes %v", m.listNodes(silent))
 	if m.restartCheck.IsRolledBack() {
@@ -147,5 +147,5 @@ func (m *Member) explainRestartCheck(claim *recovery.Status) (waitingFor, remedy
 	claim.Reason, claim.Silent, claim.LaterShards = recovery.ReasonSilentPeers, silent, withLaterShard&^sources
 	// A quorum may admit this member all the same, but without a proof it makes no report that would convince those peers.
 	claim.Refusing = (silent & m.peers.getReachable()).Filter(func(i seat.Index) bool { return m.peers.rows[i].ReceiverState == StateExpired })
-	return waitingFor, ""
+	return waitingFor, recovery.RemedyNone
 }

@@ -2,7 +2,6 @@ package member
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/dilmun-keyvault/dilmun/internal/control/memberkey"
@@ -40,13 +39,10 @@ func (m *Member) buildStatus() Status {
 	}
 	status.Seats[m.config.Seat] = m.getOwnStatus()
 	status.Recovery = m.buildRecoveryStatus()
-	status.WaitingFor, status.Remedy = m.explainState(status.Seats[m.config.Seat].State, &status.Recovery)
-	if status.Remedy != "" && status.Recovery.RosterWithoutKey == nil && m.mayLackCheckpoint() {
-		status.Remedy += "; if the rejoin does not end, run `dilmun fleet checkpoint`, because the recovered log may lack the present checkpoint"
-	}
-	if needed := m.findNeededFormerMachines(); needed != 0 && status.WaitingFor != "" && !strings.Contains(status.Remedy, "--withdraw") {
-		status.Remedy = strings.TrimSuffix("if a former machine has its disks and stayed in safe custody, give it the seat back with "+m.formatOrders(needed, "replace %d --withdraw", " or ")+
-			" (--request FILE selects the machine); otherwise "+status.Remedy, "; otherwise ")
+	remedy := &status.Recovery.Remedy
+	if status.WaitingFor, remedy.Kind, remedy.Seats = m.explainState(status.Seats[m.config.Seat].State, &status.Recovery); status.WaitingFor != "" {
+		remedy.Unreachable, remedy.FormerMachines = m.peers.seats&^m.peers.getReachable(), m.findNeededFormerMachines()
+		remedy.MayLackCheckpoint = status.Recovery.RosterWithoutKey == nil && m.mayLackCheckpoint()
 	}
 	status.Alerts = m.listAlerts(&status.Seats)
 	if m.replica == nil {
@@ -136,26 +132,9 @@ func (m *Member) isRefreshOverdue() bool {
 
 func (m *Member) listNodes(seats seat.Set) []int { return topology.ListNodes(m.config.Group, seats) }
 
-// formatOrders returns one command for each seat. format takes the node number.
-func (m *Member) formatOrders(seats seat.Set, format, separator string) string {
-	var orders []string
-	for _, node := range m.listNodes(seats) {
-		orders = append(orders, "`dilmun node "+fmt.Sprintf(format, node)+"`")
-	}
-	return strings.Join(orders, separator)
-}
-
-func formatExpiryRemedy(node int) string {
-	return fmt.Sprintf("run `dilmun node readmit %d` if the machine stayed in safe custody, otherwise run `dilmun node replace %[1]d`", node)
-}
-
-// explainState says what this member waits for, and what the operator can do. A wait that a recovery order ends goes into claim instead of remedy.
-func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor, remedy string) {
-	node, unreachable := topology.GetNodeNumber(m.config.Group, m.config.Seat), m.listNodes(m.peers.seats&^m.peers.getReachable())
-	replace, startPeers := fmt.Sprintf("run `dilmun node replace %d`", node), fmt.Sprintf("start or reconnect nodes %v", unreachable)
-	if len(unreachable) == 0 {
-		startPeers = "follow the remedies of the members that do not vote"
-	}
+// explainState says what this member waits for, and returns the Kind and the Seats of a recovery.Remedy. A wait that a recovery order ends goes into claim.
+func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor string, kind recovery.RemedyKind, seats seat.Set) {
+	unreachable := m.listNodes(m.peers.seats &^ m.peers.getReachable())
 	reachableIntact := m.peers.getWithLog()
 	frozen := reachableIntact.Filter(func(i seat.Index) bool { return m.peers.rows[i].State == StateFrozen })
 	expired := m.peers.getReachable().Filter(func(i seat.Index) bool { return m.getPeerStatus(i).State == StateExpired })
@@ -164,68 +143,57 @@ func (m *Member) explainState(state State, claim *recovery.Status) (waitingFor, 
 	})
 	switch {
 	case m.topology.getOrders(m.config.Seat).Lost:
-		return "an operator order: the node was declared lost", replace + fmt.Sprintf(", or `dilmun node readmit %d` if the machine stayed in safe custody", node)
+		return "an operator order: the node was declared lost", recovery.RemedyDeclaredLost, 0
 	case state == StateExpired:
-		return "an operator order: the node was absent for longer than the limit", formatExpiryRemedy(node)
+		return "an operator order: the node was absent for longer than the limit", recovery.RemedyExpired, 0
 	case m.replica != nil && m.authority.getExclusion(m.config.Seat) == StateUnproven:
-		return "peers that confirm or overrule its clock, by which it was stopped for longer than the limit", startPeers + ", or " + formatExpiryRemedy(node)
+		return "peers that confirm or overrule its clock, by which it was stopped for longer than the limit", recovery.RemedyUnconfirmedExpiry, 0
 	case m.replica != nil && m.getForkedPeers() != 0 && (state == StateFrozen || m.countOtherBranchClaims() >= seat.Threshold):
-		return fmt.Sprintf("an operator order: nodes %v report another branch of the log", m.listNodes(m.getForkedPeers())),
-			"copy this node's data directory, which may be the only record of some keys, and follow \"A forked log\" in the runbook before you " + replace
+		return fmt.Sprintf("an operator order: nodes %v report another branch of the log", m.listNodes(m.getForkedPeers())), recovery.RemedyOtherBranch, 0
 	case state == StateFrozen:
-		return "an operator order: the group no longer accepts this node's member key", replace
+		return "an operator order: the group no longer accepts this node's member key", recovery.RemedyRefusedKey, 0
 	case state == StateRejoining && m.needsInstalledTopology():
-		return "its peers' topology, whose change of operators names no cluster",
-			"copy the newest manifest.json to its machine, run `dilmun node install` there, and restart the node"
+		return "its peers' topology, whose change of operators names no cluster", recovery.RemedyUnboundHandover, 0
 	case state == StateRejoining && reachableIntact.GetSize() >= seat.Threshold && reachableIntact.Filter(func(i seat.Index) bool { return m.keys.HasKey(m.peers.rows[i].ReceiverKey) }) == 0:
-		return "the group to enroll this node's member key", replace + ", unless that order has been given"
+		return "the group to enroll this node's member key", recovery.RemedyUnenrolledKey, 0
 	case m.replica != nil && len(unreachable) > 0 && m.log.FindWithdrawnEntry() != 0:
-		return fmt.Sprintf("nodes %v, which may have applied a withdrawn replacement", unreachable),
-			startPeers + "; if they cannot return, run " + m.formatOrders(m.peers.seats&^m.peers.getReachable(), "declare-lost %d", " and ")
+		return fmt.Sprintf("nodes %v, which may have applied a withdrawn replacement", unreachable), recovery.RemedyWithdrawnEntry, 0
 	case m.isLeaderWithBlockedReplacement():
-		return m.explainBlockedReplacement()
+		return m.explainBlockedReplacement(&claim.Remedy)
 	case (state == StateRejoining || state == StateRepairing) && m.needsAdoption():
 		claim.Reason = recovery.ReasonMissingLogs
-		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), ""
+		return fmt.Sprintf("%d intact members; %d are reachable", seat.Threshold, reachableIntact.GetSize()), recovery.RemedyNone, 0
 	case state == StateRejoining && (reachableIntact&^frozen).GetSize() < seat.Threshold:
-		return "a quorum that certifies its rejoin",
-			fmt.Sprintf("follow the remedies of the members that have a log; if they restore no quorum, stop nodes %v, keep their disks, start any machine that replaces them, and read the status again", m.listNodes(frozen))
-	case state == StateRejoining && len(unreachable) > 0:
-		return "the other members to certify its rejoin", startPeers + ", and stop any other process that runs in this seat"
+		return "a quorum that certifies its rejoin", recovery.RemedyRejoinWithoutQuorum, frozen
 	case state == StateRejoining:
-		return "the other members to certify its rejoin", "stop any other process that runs in this seat"
+		return "the other members to certify its rejoin", recovery.RemedyUncertifiedRejoin, 0
 	case m.needsPeersWithoutLog():
 		return m.explainMinorityBranch()
 	case m.log.GetConflicts() != 0:
-		return fmt.Sprintf("a fifth signature: nodes %v report a conflicting log", m.listNodes(m.log.GetConflicts())),
-			"start every member of the group, and replace the one that signed both logs"
+		return fmt.Sprintf("a fifth signature: nodes %v report a conflicting log", m.listNodes(m.log.GetConflicts())), recovery.RemedyConflictingLog, 0
 	// An expired member that 3 peers accept does not ask for the order itself.
 	case expired != 0 && (!m.log.IsVoting() || !m.hasQuorum()):
-		nodes := m.listNodes(expired)
-		return fmt.Sprintf("an operator order for nodes %v, which it needs and refuses for their absence", nodes),
-			fmt.Sprintf("run `dilmun node readmit %s`, without any machine that left safe custody", strings.Trim(fmt.Sprint(nodes), "[]"))
+		return fmt.Sprintf("an operator order for nodes %v, which it needs and refuses for their absence", m.listNodes(expired)), recovery.RemedyExpiredPeers, expired
 	case withheld != 0 && (state == StateCurrent || state == StateUnproven):
-		nodes := m.listNodes(withheld)
-		return fmt.Sprintf("peers that confirm or overrule its clock, by which nodes %v were absent for longer than the limit", nodes),
-			fmt.Sprintf("correct the clocks, start the other members, or run `dilmun node readmit %s`, without any machine that left safe custody", strings.Trim(fmt.Sprint(nodes), "[]"))
+		return fmt.Sprintf("peers that confirm or overrule its clock, by which nodes %v were absent for longer than the limit", m.listNodes(withheld)), recovery.RemedyUnconfirmedPeerExpiry, withheld
 	case !m.restartCheck.IsComplete():
-		return m.explainRestartCheck(claim)
+		waitingFor, kind = m.explainRestartCheck(claim)
+		return waitingFor, kind, 0
 	case !m.hasQuorum():
-		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), startPeers
+		return fmt.Sprintf("a quorum: %d members are voting, and %d are needed", m.getLiveSeats().GetSize(), seat.Threshold), recovery.RemedyNoQuorum, 0
 	case m.isLogHalted():
 		claim.Reason = recovery.ReasonHaltedLog
-		return "4 members that sign the same entries", ""
+		return "4 members that sign the same entries", recovery.RemedyNone, 0
 	case !m.IsProven():
-		return "the certification of the log's last entries", ""
+		return "the certification of the log's last entries", recovery.RemedyNone, 0
 	case m.listUnrepairableShards() != nil:
-		return fmt.Sprintf("%d other members that hold shards %v", seat.Threshold, m.listUnrepairableShards()),
-			"start every member of the group, and mount or put back the latest shard files of those that lack them"
+		return fmt.Sprintf("%d other members that hold shards %v", seat.Threshold, m.listUnrepairableShards()), recovery.RemedyMissingShards, 0
 	case m.isBackfillPending() && m.getBackfillSources()&m.peers.getReachable() != 0:
-		return "the rest of the retained log", ""
+		return "the rest of the retained log", recovery.RemedyNone, 0
 	case m.isBackfillPending():
-		return "the rest of the retained log", fmt.Sprintf("start or reconnect one of nodes %v", m.listNodes(m.getBackfillSources()))
+		return "the rest of the retained log", recovery.RemedyBackfill, m.getBackfillSources()
 	}
-	return "", ""
+	return "", recovery.RemedyNone, 0
 }
 
 // listUnrepairableShards returns up to maxListedShardCount of the missing shards that too few reachable peers hold.

@@ -56,6 +56,8 @@ type Status struct {
 	IsRolledBack     bool `cbor:"8,keyasint,omitempty"`
 	IsDeclaredIntact bool `cbor:"9,keyasint,omitempty"`
 
+	Remedy Remedy `cbor:"220,keyasint,omitzero" json:"-"`
+
 	// Shares is nil without a log, and while the member votes with a quorum.
 	Shares *ShareSurvey `cbor:"300,keyasint,omitempty" json:"-"`
 

@@ -2,6 +2,7 @@
 package advice
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -10,9 +11,10 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/topology"
 )
 
-// DescribeRemedy returns a node's own remedy, followed by the advice for its recovery status. The options ascend by what they can lose.
+// DescribeRemedy returns ownRemedy, which is for a fault outside the member, or else the member's remedy, followed by the advice for its recovery status. The options ascend by what they can lose.
 func DescribeRemedy(node int, ownRemedy string, status *recovery.Status) string {
 	group, _ := topology.LocateNode(node)
+	ownRemedy = cmp.Or(ownRemedy, describeMemberRemedy(node, &status.Remedy))
 	var options []string
 	switch status.Reason {
 	case recovery.ReasonSilentPeers:

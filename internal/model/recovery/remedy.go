@@ -1,0 +1,53 @@
+package recovery
+
+import "github.com/dilmun-keyvault/dilmun/internal/model/seat"
+
+// RemedyKind says what ends a member's wait, apart from a recovery order.
+type RemedyKind uint8
+
+// The kinds. The numbers are part of the API. A comment says what Remedy.Seats holds.
+const (
+	RemedyNone RemedyKind = iota
+	RemedyDeclaredLost
+	RemedyExpired
+	RemedyUnconfirmedExpiry
+	RemedyOtherBranch
+	RemedyRefusedKey
+	RemedyUnboundHandover
+	RemedyUnenrolledKey
+	RemedyWithdrawnEntry
+	// RemedyForeignReplacement names the seats whose order has a roster that the log has lost.
+	RemedyForeignReplacement
+	// RemedyBlockedReplacement names the seats whose replacement fails the share check.
+	RemedyBlockedReplacement
+	// RemedyRejoinWithoutQuorum names the frozen peers.
+	RemedyRejoinWithoutQuorum
+	RemedyUncertifiedRejoin
+	RemedyAbandonedBranch
+	// RemedyMinorityBranch names the peers on another branch.
+	RemedyMinorityBranch
+	RemedyConflictingLog
+	// RemedyExpiredPeers and RemedyUnconfirmedPeerExpiry name the peers to readmit.
+	RemedyExpiredPeers
+	RemedyUnconfirmedPeerExpiry
+	RemedyLaterLogs
+	RemedyNoQuorum
+	RemedyMissingShards
+	// RemedyBackfill names the peers that have the retained log.
+	RemedyBackfill
+)
+
+// Remedy is the typed form of a member's advice. Package advice renders it.
+type Remedy struct {
+	Kind  RemedyKind `cbor:"1,keyasint,omitempty"`
+	Seats seat.Set   `cbor:"2,keyasint,omitempty"`
+	// Unreachable holds the peers without a recent heartbeat.
+	Unreachable seat.Set `cbor:"3,keyasint,omitempty"`
+	// Shards lists shards that need the shares of Seats although all other members run. Checked holds those of Seats whose order lacks --force.
+	Shards  []uint32 `cbor:"4,keyasint,omitempty"`
+	Checked seat.Set `cbor:"5,keyasint,omitempty"`
+	// FormerMachines holds the seats whose replaced machine the group needs.
+	FormerMachines seat.Set `cbor:"6,keyasint,omitempty"`
+	// MayLackCheckpoint is true if the recovered log may lack the present checkpoint.
+	MayLackCheckpoint bool `cbor:"7,keyasint,omitempty"`
+}
