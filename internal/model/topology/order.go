@@ -55,9 +55,9 @@ func (o *Order) validateFields(groupCount int) error {
 		return fmt.Errorf("the order is for seat %d of group %d, expected one of %d groups", o.Seat, o.Group, groupCount)
 	case o.Kind == OrderReplacement && o.Serial == o.Replacement.Serial:
 		return validateAddresses(o.PeerAddress, o.APIAddress)
-	case o.Kind == OrderRecovery && o.Serial == o.Recovery.Serial:
+	case (o.Kind == OrderRecovery || o.Kind == OrderResumeSigning) && o.Serial == o.Recovery.Serial:
 		return o.Recovery.validateSeats()
-	case !slices.Contains([]OrderKind{OrderAdmission, OrderIntact, OrderResumeSigning, OrderResumeErasure, OrderKeyRecovery, OrderKeyRestore}, o.Kind):
+	case !slices.Contains([]OrderKind{OrderAdmission, OrderIntact, OrderResumeErasure, OrderKeyRecovery, OrderKeyRestore}, o.Kind):
 		return fmt.Errorf("the order has the unknown kind %q, or two serials", o.Kind)
 	}
 	return nil

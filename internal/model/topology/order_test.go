@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"testing"
 
@@ -159,4 +160,27 @@ func TestCheckpointDropsTheDetailsOfAnAppliedReplacement(t *testing.T) {
 	review := proposeChange(t, base, (*Topology).DropAppliedReplacements)
 	require.Equal(t, []uint64{0, 5}, []uint64{review.Draft.GetMember(0).Replacement.Roster.Version, review.Draft.GetMember(1).Replacement.Roster.Version})
 	require.Equal(t, []string{"Drop the details of the replace orders that the present checkpoints include."}, review.DescribeChanges())
+}
+
+func TestProposalCannotExhaustASerial(t *testing.T) {
+	base := buildMigrated(t)
+	for name, order := range map[string]Order{
+		"admission":             {Kind: OrderAdmission, Serial: math.MaxUint64, Lost: true},
+		"admission's machine":   {Kind: OrderAdmission, Serial: 1, Lost: true, Replacement: Replacement{Serial: math.MaxUint64}},
+		"replacement":           {Kind: OrderReplacement, Serial: math.MaxUint64, Replacement: Replacement{Serial: math.MaxUint64}, PeerAddress: "a:1", APIAddress: "a:2"},
+		"revision":              {Kind: OrderReplacement, Serial: 1, Replacement: Replacement{Serial: 1, Revision: math.MaxUint64}, PeerAddress: "a:1", APIAddress: "a:2"},
+		"intact":                {Kind: OrderIntact, Serial: math.MaxUint64},
+		"recovery":              {Kind: OrderRecovery, Serial: math.MaxUint64, Recovery: Recovery{Serial: math.MaxUint64}},
+		"resumption of signing": {Kind: OrderResumeSigning, Serial: math.MaxUint64},
+		"erasure":               {Kind: OrderResumeErasure, Serial: math.MaxUint64},
+		"key recovery":          {Kind: OrderKeyRecovery, Serial: math.MaxUint64},
+		"key restore":           {Kind: OrderKeyRestore, Serial: math.MaxUint64},
+	} {
+		_, err := new(NewProposal(base.rootKey, base, nil, order)).Verify()
+		require.ErrorContains(t, err, "serial", name)
+	}
+	draft := base.DraftSuccessor()
+	draft.GetMember(3).IntactSerial = math.MaxUint64
+	_, err := new(NewProposal(base.rootKey, base, draft)).Verify()
+	require.ErrorContains(t, err, "a serial rises")
 }

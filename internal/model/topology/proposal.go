@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
@@ -12,8 +13,12 @@ import (
 	"github.com/dilmun-keyvault/dilmun/internal/model/roster"
 )
 
-// maxVersionStep bounds the versions that one draft supersedes, so that no order can use them up.
-const maxVersionStep = 1 << 32
+const (
+	// maxVersionStep bounds the versions that one draft supersedes, so that no order can use them up.
+	maxVersionStep = 1 << 32
+	// maxSerialStep does the same for each serial, which the approver does not see. It allows for orders that the base omits.
+	maxSerialStep = 1 << 10
+)
 
 // Proposal holds orders and a body that await the operators' approvals. Its author is not
 // trusted: an approval is valid only under RootKey and the operators of Base, so
@@ -79,6 +84,9 @@ func (p *Proposal) Verify() (*Review, error) {
 	r := &Review{Orders: p.Orders, base: base, authority: base.Authority, rootKey: p.RootKey}
 	for i := range p.Orders {
 		outer, digest, err := base.newOrderEnvelope(&p.Orders[i])
+		if err == nil {
+			err = p.Orders[i].checkSerials(&base.Groups[p.Orders[i].Group])
+		}
 		if err != nil {
 			return nil, fmt.Errorf("invalid order: %w", err)
 		}
@@ -125,6 +133,15 @@ func (r *Review) verifyDraft() error {
 	if !draft.followsBase(base) {
 		return fmt.Errorf("the draft of version %d does not follow its base of version %d", draft.Version, base.Version)
 	}
+	for number := range draft.Groups {
+		previous := &Group{}
+		if number < len(base.Groups) {
+			previous = &base.Groups[number]
+		}
+		if err := checkSerialSteps(draft.Groups[number].listSerials(), previous.listSerials()); err != nil {
+			return fmt.Errorf("invalid draft: group %d: %w", number, err)
+		}
+	}
 	if draft.CACertificates != base.CACertificates && !isCanonicalPEM(draft.CACertificates) {
 		return errors.New("invalid draft: ca_certificates is not one or more PEM certificates without other text")
 	}
@@ -135,6 +152,31 @@ func (r *Review) verifyDraft() error {
 	r.envelope, r.chainDigest = outer, outer.Chain.listDigests(r.rootKey)[len(outer.Chain)]
 	r.approvalDigest = digestApproval(r.chainDigest, bodyDigest)
 	r.DraftID = ID{Version: draft.Version, Digest: hex.EncodeToString(r.approvalDigest[:8])}
+	return nil
+}
+
+func (g *Group) listSerials() []uint64 {
+	serials := []uint64{g.Recovery.Serial, g.ErasureSerial, g.RestoreSerial, g.KeyRecoverySerial}
+	for _, member := range g.Members {
+		serials = append(serials, max(member.AdmissionSerial, member.ReadmitSerial), member.IntactSerial, member.Replacement.Serial, member.Replacement.Revision)
+	}
+	return serials
+}
+
+// checkSerials also bounds the serials by which the order names a replacement or a recovery.
+func (o *Order) checkSerials(g *Group) error {
+	changed, replacement := *g, &g.Members[o.Seat].Replacement
+	o.applyTo(&changed)
+	return cmp.Or(checkSerialSteps(changed.listSerials(), g.listSerials()),
+		checkSerialSteps([]uint64{o.Replacement.Serial, o.Replacement.Revision, o.Recovery.Serial}, []uint64{replacement.Serial, replacement.Revision, g.Recovery.Serial}))
+}
+
+func checkSerialSteps(serials, baseSerials []uint64) error {
+	for i, serial := range serials {
+		if serial > baseSerials[i] && serial-baseSerials[i] > maxSerialStep {
+			return fmt.Errorf("a serial rises from %d to %d, expected a step of at most %d", baseSerials[i], serial, maxSerialStep)
+		}
+	}
 	return nil
 }
 
