@@ -114,6 +114,8 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, app *application) err
 	}
 	if err := session.RevokeCredential(c.ID); errors.Is(err, provision.ErrNeedsApproval) {
 		return fmt.Errorf("%w.\nOr add --operator-key FILE, with which one operator revokes it at once", err)
+	} else if errors.Is(err, ordering.ErrRootUnavailable) {
+		return fmt.Errorf("%w.\nTo revoke it on every running node at once, add --root G with a group that has a quorum, or else with the root", err)
 	} else if err != nil {
 		return err
 	}

@@ -72,6 +72,9 @@ func (s *operatorSession) followNodes(ctx context.Context) error {
 	if survey.IsOwnDiscarded {
 		fmt.Fprintf(os.Stderr, "dilmun: warning: the root has a topology that conflicts with this directory's version %d, whose unconfirmed changes are discarded\n", ownVersion)
 	}
+	if ids := survey.DroppedRevocations; len(ids) > 0 {
+		fmt.Fprintf(os.Stderr, "dilmun: warning: a replaced operator revoked the credentials %q, but no quorum has confirmed that; they are valid until you revoke them again\n", ids)
+	}
 	for _, order := range survey.RefusedOrders {
 		s.refusals = errors.Join(s.refusals, ordering.NewSupersededError(&order.Order))
 		fmt.Fprintf(os.Stderr, "dilmun: warning: an unconfirmed order has no effect, because its group has logged another: %s\n", order.Describe())

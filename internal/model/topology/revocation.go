@@ -126,12 +126,19 @@ func (s *Signed) ListFormerRevocations(present roster.Authority) (ids []string) 
 	return ids
 }
 
-// checkRevocationsOf returns an error if s has a credential that other has revoked.
-func (s *Signed) checkRevocationsOf(other *Signed) error {
+// ListUndoneRevocations returns the IDs of the credentials that s has, and that other has revoked.
+func (s *Signed) ListUndoneRevocations(other *Signed) (ids []string) {
 	for _, revoked := range other.revoked {
 		if credential := s.FindCredential(revoked.ID); credential != nil && credential.AddedVersion <= revoked.AddedVersion {
-			return fmt.Errorf("topology version %d %w, which revokes credential %q", s.Version, ErrConflict, revoked.ID)
+			ids = append(ids, revoked.ID)
 		}
+	}
+	return ids
+}
+
+func (s *Signed) checkRevocationsOf(other *Signed) error {
+	if ids := s.ListUndoneRevocations(other); ids != nil {
+		return fmt.Errorf("topology version %d %w, which revokes credential %q", s.Version, ErrConflict, ids[0])
 	}
 	return nil
 }

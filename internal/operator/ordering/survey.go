@@ -28,6 +28,8 @@ type Survey struct {
 	IsOwnDiscarded bool
 	// RefusedOrders holds the directory's orders against which a log has decided.
 	RefusedOrders []topology.SignedOrder
+	// DroppedRevocations holds the credentials that are valid in Topology, because no log took a replaced operator's revocation.
+	DroppedRevocations []string
 	// Rivals holds the bodies that other groups have logged, and that conflict with Topology.
 	Rivals []*topology.Signed
 	// RootTopology is the body in the root's log, or nil if that is unknown, or an earlier one of the same term.
@@ -120,6 +122,10 @@ func NewSurvey(own *topology.Signed, receipts []client.TopologyReceipt, document
 	if s.Topology, err = s.Topology.FilterOrders(func(order *topology.SignedOrder) bool { return !s.isRefused(order) }); err != nil {
 		return nil, err
 	}
+	for _, signed := range documents {
+		s.DroppedRevocations = append(s.DroppedRevocations, s.Topology.ListUndoneRevocations(signed)...)
+	}
+	s.DroppedRevocations = slices.Compact(slices.Sorted(slices.Values(s.DroppedRevocations)))
 	// An order that the directory itself has overridden is no loss.
 	s.RefusedOrders = slices.DeleteFunc(slices.Clone(own.Orders), func(order topology.SignedOrder) bool {
 		return int(order.Group) >= len(s.Topology.Groups) || !s.isRefused(&order) || !order.IsInEffect(own.Topology) || order.IsInEffect(s.Topology.Topology)
