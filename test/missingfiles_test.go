@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,18 +124,22 @@ func TestGroupSignsAfterARemovalOnFourMembers(t *testing.T) {
 }
 
 func TestMemberWithoutFilesStopsSigningAtALaterTopology(t *testing.T) {
-	c, keys := startClusterWithKeys(t)
-	c.requireCommand(nil, "credential", "add", "other", "--role", "sign", "--out", filepath.Join(t.TempDir(), "other"))
-	c.changeFiles([]int{0, 1, 2, 3}, c.removeAllFiles)
-	c.requireSignatures(keys)
-	// The order is adopted by the other 3 members, and fails for lack of a quorum.
-	_, _, _ = c.runCommand("credential", "revoke", "other", "--root", "0")
-	c.waitUntil(func() error {
-		if _, err := c.trySign(c.sdk, keys[0]); client.GetErrorCode(err) != client.CodeNoQuorum {
-			return fmt.Errorf("the error code is %q, expected no_quorum", client.GetErrorCode(err))
-		}
-		return nil
-	})
+	for _, commandLine := range []string{"credential revoke other --root 0", "node readmit 4"} {
+		t.Run(commandLine, func(t *testing.T) {
+			c, keys := startClusterWithKeys(t)
+			c.requireCommand(nil, "credential", "add", "other", "--role", "sign", "--out", filepath.Join(t.TempDir(), "other"))
+			c.changeFiles([]int{0, 1, 2, 3}, c.removeAllFiles)
+			c.requireSignatures(keys)
+			// The order is adopted by the other 3 members, and fails for lack of a quorum.
+			_, _, _ = c.runCommand(strings.Fields(commandLine)...)
+			c.waitUntil(func() error {
+				if _, err := c.trySign(c.sdk, keys[0]); client.GetErrorCode(err) != client.CodeNoQuorum {
+					return fmt.Errorf("the error code is %q, expected no_quorum", client.GetErrorCode(err))
+				}
+				return nil
+			})
+		})
+	}
 }
 
 func TestGroupResumesWhenFilesReturnToTheirPaths(t *testing.T) {

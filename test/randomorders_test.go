@@ -3,6 +3,7 @@ package test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -28,7 +29,10 @@ import (
 var (
 	orderSeed  = flag.Uint64("order-seed", 13, "the seed of TestRandomOrdersUndoNothing; with an odd one, group 1 is an added group")
 	orderCount = flag.Int("order-count", 10, "the number of orders of TestRandomOrdersUndoNothing")
+	orderFault = flag.String("order-fault", string(history.ActionKill), "how TestRandomOrdersUndoNothing stops nodes: kill, pause or isolate")
 )
+
+var faultRemedies = map[history.Action]history.Action{history.ActionKill: history.ActionStart, history.ActionPause: history.ActionResume, history.ActionIsolate: history.ActionHeal}
 
 const (
 	approvalExitCode      = 3
@@ -51,6 +55,11 @@ type orderTest struct {
 	unconfirmedDirectories []string
 	// isAuthorized holds the credentials whose state follows from orders that exited with 0.
 	isAuthorized map[string]bool
+	// rootOnlyIDs lists the added credentials whose command warned that only the root has them, and hasMovedRoot reports
+	// a move, which may discard those. followRemedies resets both.
+	rootOnlyIDs  []string
+	hasMovedRoot bool
+	lastOutput   string
 	// keysByName holds the key of each label and request ID, and groupKeys one key of each group.
 	keysByName map[string]string
 	groupKeys  []client.Key
@@ -166,11 +175,12 @@ func (o *orderTest) runFrom(source, commandLine string) (output string, exitCode
 	}
 	require.GreaterOrEqual(o.t, exitCode, 0, "%v", err)
 	require.Empty(o.t, crashPattern.Find(data))
-	return string(data), exitCode
+	o.lastOutput = string(data)
+	return o.lastOutput, exitCode
 }
 
-// giveOrder reports whether the order exited with 0. It first completes a resolution, or a replacement
-// of the CA, that the command asks for. beforeSubmission runs between each proposal and its submission.
+// giveOrder reports whether the order exited with 0. It first completes a replacement
+// of the CA that the command asks for. beforeSubmission runs between each proposal and its submission.
 func (o *orderTest) giveOrder(source, commandLine string, beforeSubmission func()) bool {
 	for range 4 {
 		output, exitCode := o.runFrom(source, commandLine)
@@ -185,9 +195,7 @@ func (o *orderTest) giveOrder(source, commandLine string, beforeSubmission func(
 		}
 		beforeSubmission()
 		_, exitCode = o.runFrom(source, fmt.Sprintf("fleet submit %s/alice.approval %[1]s/bob.approval", source))
-		if exitCode != 0 || !strings.Contains(output, "must resolve first") {
-			return exitCode == 0
-		}
+		return exitCode == 0
 	}
 	require.FailNow(o.t, "4 confirmed remedies have not let the command give its order")
 	return false
@@ -213,11 +221,14 @@ func (o *orderTest) giveRandomOrder(source string, beforeSubmission func()) {
 		fmt.Sprint("node declare-lost ", node),
 		fmt.Sprint("node readmit ", node),
 		fmt.Sprint("node replace ", node),
+		fmt.Sprintf("node replace %d %d", node%seat.Count, seat.Count+node%seat.Count),
+		fmt.Sprint("fleet move-root ", node/seat.Count),
 	}
 	commandLine := commandLines[o.random.IntN(len(commandLines))]
 	if strings.HasPrefix(commandLine, "node declare-lost") {
 		o.applyFault(history.ActionKill, node)
 	}
+	o.hasMovedRoot = o.hasMovedRoot || strings.HasPrefix(commandLine, "fleet move-root")
 	isConfirmed := o.giveOrder(source, commandLine, beforeSubmission)
 	if !isConfirmed && source != "cluster" {
 		o.unconfirmedDirectories = append(o.unconfirmedDirectories, source)
@@ -228,7 +239,9 @@ func (o *orderTest) giveRandomOrder(source string, beforeSubmission func()) {
 	case isRevocation && o.isAuthorized[revokedID]:
 		delete(o.isAuthorized, revokedID)
 	case isConfirmed && strings.HasPrefix(commandLine, "credential add"):
-		o.isAuthorized[addedID] = true
+		if o.isAuthorized[addedID] = true; strings.Contains(o.lastOutput, "have not confirmed it") {
+			o.rootOnlyIDs = append(o.rootOnlyIDs, addedID)
+		}
 	}
 }
 
@@ -243,11 +256,13 @@ func (o *orderTest) selectStoppedNodes() (nodes []int) {
 	return nodes
 }
 
-// setStoppedNodes kills the given nodes, and then starts all others.
+// setStoppedNodes applies orderFault to the given nodes, and then restores all others.
 func (o *orderTest) setStoppedNodes(nodes []int) {
 	o.t.Logf("stopped nodes: %v", slices.Sorted(slices.Values(nodes)))
-	o.applyFault(history.ActionKill, nodes...)
-	o.applyFault(history.ActionStart, slices.DeleteFunc(o.listNodesExcept(nodes), o.IsRunning)...)
+	fault := history.Action(*orderFault)
+	o.applyFault(fault, nodes...)
+	o.applyFault(faultRemedies[fault], o.listNodesExcept(nodes)...)
+	o.applyFault(history.ActionStart, o.listNodesExcept(nodes)...)
 }
 
 func (o *orderTest) listNodesExcept(nodes []int) []int {
@@ -265,6 +280,10 @@ func (o *orderTest) followRemedies() {
 	o.waitUntil(func() error {
 		o.setStoppedNodes(nil)
 		isPushed := o.giveOrder(source, "fleet push", func() {})
+		if !isPushed && strings.Contains(o.lastOutput, "`dilmun fleet move-root` supersedes both") {
+			assert.True(o.t, o.hasMovedRoot, "versions conflict without a move of the root")
+			o.giveOrder(source, "fleet move-root 0", func() {})
+		}
 		sdk := o.openProfile(source)
 		defer sdk.Close()
 		report, err := fleetstatus.FetchReport(o.ctx, sdk)
@@ -281,6 +300,10 @@ func (o *orderTest) followRemedies() {
 		}
 		return err
 	})
+	if o.hasMovedRoot {
+		maps.DeleteFunc(o.isAuthorized, func(id string, isAuthorized bool) bool { return isAuthorized && slices.Contains(o.rootOnlyIDs, id) })
+	}
+	o.rootOnlyIDs, o.hasMovedRoot = nil, false
 }
 
 func (o *orderTest) openProfile(directory string) *client.Client {

@@ -88,7 +88,9 @@ func TestPartialRevocationOfAReplacedOperatorBlocksNoOther(t *testing.T) {
 		}
 	}
 
-	operator.runCommand("fleet push")
+	output, err := operator.newCommand("fleet push").CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.Contains(t, string(output), `revoked the credentials ["first"]`)
 	require.Contains(t, operator.runCommand("credential list"), "first")
 	for _, name := range []string{"second", "first"} {
 		operator.runCommand("credential revoke %s --operator-key bob.key", name)
