@@ -2,7 +2,7 @@
 
 ## Problem
 
-At 9fe3d9d any operator directory could sign the next topology, and nodes acted on it before a log had it. Two directories made rival versions, and about 1,100 lines chose and merged them.
+At 9fe3d9d any operator directory could sign the next topology, and nodes acted on it before a log had it. Two directories made rival versions, and about 1,200 lines chose and merged them.
 Eleven known issues were ties, resolutions and saved orders. Every order needed every group, and each replacement was an order of its own: 240 approvals for a region of 280 nodes.
 
 ## Design
@@ -23,6 +23,7 @@ Eleven known issues were ties, resolutions and saved orders. Every order needed 
 From the review: a member keeps a lost machine and a revocation through a handover that missed them. A later restore, declaration or admission removes the earlier one, so the set stays small while the root is down.
 The root's log checks everything that a group will check, or it could accept a candidate that nobody adopts. `resume-signing` names its recovery. The compare-and-swap reads only the roster, because members sign that before they apply the entry.
 
+A review of the code found that approvers do not see most serials, so a proposal may raise each by at most 1,024.
 A test found one more fault: two readmissions of a former machine overrode a concurrent `declare-lost` of the new one. A replacement now resets the seat's counter.
 
 ## What remains
@@ -30,4 +31,4 @@ A test found one more fault: two readmissions of a former machine overrode a con
 - A withdrawal loses against a replacement that 4 members have signed. Its command then fails, and a second `--withdraw` reverses the replacement.
 - After a recovery or a move of the root, a revocation waits for a group that has never started, because the record of its start may be lost.
 - A move of the root discards a version that only the former root has, unless that returns first.
-- A withdrawal or a recovery that no log has when the operators change is dropped, and must be repeated.
+- A withdrawal, a recovery, or another directory's replacement that no log has when the operators change is dropped, and must be repeated.
