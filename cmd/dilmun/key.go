@@ -141,7 +141,7 @@ type keyListCommand struct {
 	PageSize  int    `placeholder:"N" help:"Print one page of at most N keys, and then the token of the next. The default is to print all keys."`
 	PageToken string `placeholder:"T" help:"Continue after the page that printed this token."`
 	namespaceFlag
-	Group     *int   `placeholder:"G" help:"List only this group, which needs no other."`
+	Group *int `placeholder:"G" help:"List only this group, which needs no other."`
 }
 
 func (c *keyListCommand) Run(ctx context.Context, app *application, sdk *client.Client) error {
