@@ -1,6 +1,9 @@
 package groupstate
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"iter"
+)
 
 const (
 	// indexTableCount keeps the growth of one table, which moves all its entries, under a millisecond.
@@ -29,13 +32,31 @@ type indexEntry struct {
 	position namePosition
 }
 
-func newNameIndex(expectedCount int) *nameIndex {
+// buildNameIndex returns the index of count positions, of which a later one supersedes an earlier one with its key.
+// It fills one table at a time, which then stays in the processor's cache.
+func buildNameIndex(positions iter.Seq[namePosition], count int, getKey func(namePosition) RequestKey) *nameIndex {
 	index := &nameIndex{seed: maphash.MakeSeed()}
 	for i := range index.tables {
-		index.tables[i].resize(expectedCount / indexTableCount)
+		index.tables[i].entries = make([]indexEntry, 0, computeTableSize(count/indexTableCount))
+	}
+	for position := range positions {
+		table, hash := index.selectTable(getKey(position))
+		table.entries = append(table.entries, indexEntry{hash, position})
+	}
+	var pending []indexEntry
+	for i := range index.tables {
+		table := &index.tables[i]
+		pending, table.entries = append(pending[:0], table.entries...), table.entries[:cap(table.entries)]
+		clear(table.entries)
+		for _, entry := range pending {
+			table.setEntry(entry, getKey)
+		}
 	}
 	return index
 }
+
+// computeTableSize leaves room for a quarter more than count entries.
+func computeTableSize(count int) int { return (count+count/4)*100/maxIndexLoadPercent + 4 }
 
 func (x *nameIndex) selectTable(key RequestKey) (table *indexTable, hash uint32) {
 	wideHash := maphash.Comparable(x.seed, key)
@@ -54,10 +75,9 @@ func (t *indexTable) probe(hash uint32, isMatch func(namePosition) bool) *indexE
 	}
 }
 
-// resize leaves room for a quarter more than count entries.
 func (t *indexTable) resize(count int) {
 	previous := t.entries
-	t.entries = make([]indexEntry, (count+count/4)*100/maxIndexLoadPercent+4)
+	t.entries = make([]indexEntry, computeTableSize(count))
 	for _, entry := range previous {
 		if entry.hash != 0 {
 			*t.probe(entry.hash, func(namePosition) bool { return false }) = entry
@@ -74,13 +94,16 @@ func (x *nameIndex) findPosition(key RequestKey, getKey func(namePosition) Reque
 
 // setPosition makes position that of its record's key.
 func (x *nameIndex) setPosition(position namePosition, getKey func(namePosition) RequestKey) {
-	key := getKey(position)
-	table, hash := x.selectTable(key)
-	entry := table.probe(hash, func(other namePosition) bool { return getKey(other) == key })
+	table, hash := x.selectTable(getKey(position))
+	table.setEntry(indexEntry{hash, position}, getKey)
+}
+
+func (t *indexTable) setEntry(next indexEntry, getKey func(namePosition) RequestKey) {
+	entry := t.probe(next.hash, func(other namePosition) bool { return getKey(other) == getKey(next.position) })
 	if entry.hash == 0 {
-		table.count++
+		t.count++
 	}
-	if *entry = (indexEntry{hash, position}); table.count*100 >= len(table.entries)*maxIndexLoadPercent {
-		table.resize(table.count)
+	if *entry = next; t.count*100 >= len(t.entries)*maxIndexLoadPercent {
+		t.resize(t.count)
 	}
 }

@@ -96,6 +96,11 @@ func (t *NameTable) getData(position namePosition) []byte {
 
 func (t *NameTable) getKey(position namePosition) RequestKey { return RequestKey(t.getData(position)) }
 
+func (t *NameTable) getBody(position namePosition) []byte {
+	reader := codec.NewReader(t.getData(position))
+	return readNameBody(&reader)
+}
+
 // Find returns a copy of the placement of key, or nil.
 func (t *NameTable) Find(key RequestKey) *Placement {
 	if t.index == nil {
@@ -105,19 +110,19 @@ func (t *NameTable) Find(key RequestKey) *Placement {
 	if !isFound {
 		return nil
 	}
-	reader, placement := codec.NewReader(t.getData(position)), &Placement{}
-	if isPresent := placement.decodeBody(readNameBody(&reader)); !isPresent {
+	placement := &Placement{}
+	if isPresent := placement.decodeBody(t.getBody(position)); !isPresent {
 		return nil
 	}
 	return placement
 }
 
-// listRecords yields the position and the body of each record, superseded or not.
-func (t *NameTable) listRecords() iter.Seq2[namePosition, []byte] {
-	return func(yield func(namePosition, []byte) bool) {
+// listPositions yields the position of each record, superseded or not.
+func (t *NameTable) listPositions() iter.Seq[namePosition] {
+	return func(yield func(namePosition) bool) {
 		for number, segment := range t.segments {
-			for reader := codec.NewReader(segment.data); reader.Len() > 0; {
-				if position := getNamePosition(number, len(segment.data)-reader.Len()); !yield(position, readNameBody(&reader)) {
+			for reader := codec.NewReader(segment.data); reader.Len() > 0; readNameBody(&reader) {
+				if !yield(getNamePosition(number, len(segment.data)-reader.Len())) {
 					return
 				}
 			}
@@ -130,8 +135,8 @@ func (t *NameTable) listRecords() iter.Seq2[namePosition, []byte] {
 func (t *NameTable) Filter(isSelected func(*Placement) bool) iter.Seq2[RequestKey, *Placement] {
 	return func(yield func(RequestKey, *Placement) bool) {
 		placement := &Placement{}
-		for position, body := range t.listRecords() {
-			if !placement.decodeBody(body) || !isSelected(placement) {
+		for position := range t.listPositions() {
+			if !placement.decodeBody(t.getBody(position)) || !isSelected(placement) {
 				continue
 			}
 			key := t.getKey(position)
@@ -157,7 +162,7 @@ func (t *NameTable) appendRecord(key RequestKey, placement *Placement) {
 	}
 	record := append(binary.AppendUvarint(key[:], uint64(len(body))), body...)
 	if t.index == nil {
-		t.index, t.segments = newNameIndex(0), []nameSegment{{}}
+		t.index, t.segments = buildNameIndex(t.listPositions(), 0, t.getKey), []nameSegment{{}}
 	}
 	if last := &t.segments[len(t.segments)-1]; len(last.data) > 0 && len(last.data)+len(record) > maxNameSegmentSize {
 		if len(t.segments) == maxNameSegmentCount {
@@ -234,9 +239,6 @@ func (t *NameTable) loadSegments(l *snapshotLoader, m *manifest) error {
 		}
 		t.segments, t.recordCount = append(t.segments, nameSegment{data, l.addChunk(ref, encodeLater(data))}), t.recordCount+count
 	}
-	t.index = newNameIndex(t.recordCount)
-	for position := range t.listRecords() {
-		t.index.setPosition(position, t.getKey)
-	}
+	t.index = buildNameIndex(t.listPositions(), t.recordCount, t.getKey)
 	return nil
 }

@@ -40,16 +40,16 @@ func (m *manifest) listChunks() []chunkstore.Ref {
 // keyRecords is the part of a Shard that grows with its keys. Each field is immutable once published.
 type keyRecords struct {
 	Slots      keyring.Slots             `cbor:"1,keyasint,omitempty"`
-	Bindings   keyring.Bindings          `cbor:"2,keyasint,omitempty"`
+	Bindings   packedBindings            `cbor:"2,keyasint,omitempty"`
 	Recoveries map[int]*keyring.Recovery `cbor:"3,keyasint,omitempty"`
 }
 
 func (shard *Shard) getRecords() keyRecords {
-	return keyRecords{Slots: shard.Slots, Bindings: shard.Bindings, Recoveries: shard.Recoveries}
+	return keyRecords{Slots: shard.Slots, Bindings: packedBindings(shard.Bindings), Recoveries: shard.Recoveries}
 }
 
 func (shard *Shard) setRecords(records keyRecords) {
-	shard.Slots, shard.Bindings, shard.Recoveries = records.Slots, records.Bindings, records.Recoveries
+	shard.Slots, shard.Bindings, shard.Recoveries = records.Slots, keyring.Bindings(records.Bindings), records.Recoveries
 }
 
 func (r keyRecords) encode() []byte { return codec.Marshal(r) }

@@ -31,8 +31,8 @@ var pinnedStates = map[int]string{
 var pinnedConversions = map[int]string{
 	1: "44efaaa7170bbb0d692b272b9eee424116221b9f53349b5c2c0ffb8b227657a7",
 	2: "739511a99373bf1612cd7c3887cc96ae1d6ba2d12f61e9d54995d8a363398b44",
-	3: "880439f8a6198d8dc37cfa9c61da9df29b09a818d7d6cbeb3cec743da3817257",
-	4: "9807d2816d5f05ff90788c6b10205acf4324b3d1b1d0a1a9d37ce1b48dda3b8c",
+	3: "4158279e67b339e3e1ce25f91cda9e3d374b57a023acd55ca79ad22f8e9ca7f7",
+	4: "6e6cee249da73abb9d47ab604701c5356ec44bda573cf864104da1dce4a004f6",
 }
 
 // storedLog holds the rows of a log store of the formats 1 to 4.
