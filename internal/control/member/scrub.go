@@ -10,6 +10,8 @@ const (
 	// A periodic pass over all shards starts every scrubPassInterval, and takes one step per scrubStepInterval.
 	scrubPassInterval = time.Minute
 	scrubStepInterval = time.Second
+	// A step blocks the control plane. One that would read more than maxScrubStepSize shards is spread over the heartbeats.
+	maxScrubStepSize = 4
 	// requestedScrubShardCount is the number of shards that a member reads per tick for a ScrubRequest or a HoldingQuery.
 	requestedScrubShardCount = 32
 )
@@ -80,13 +82,17 @@ func (m *Member) advanceScrub() {
 	}
 	stepSize := requestedScrubShardCount
 	if !s.isRequested() {
-		if !m.isDue(&s.stepAt, scrubStepInterval) {
+		stepInterval := scrubStepInterval
+		if shardCount > maxScrubStepSize*int(scrubPassInterval/scrubStepInterval) {
+			stepInterval = heartbeatInterval
+		}
+		if !m.isDue(&s.stepAt, stepInterval) {
 			return
 		}
 		if s.nextShard >= shardCount && m.isDue(&s.passAt, scrubPassInterval) {
 			s.nextShard = 0
 		}
-		stepSize = 1 + shardCount/int(scrubPassInterval/scrubStepInterval)
+		stepSize = 1 + shardCount/int(scrubPassInterval/stepInterval)
 	}
 	var numbers []uint32
 	for ; s.nextShard < shardCount && len(numbers) < stepSize; s.nextShard++ {

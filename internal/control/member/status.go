@@ -119,11 +119,12 @@ func (m *Member) getPeerStatus(index seat.Index) SeatStatus {
 }
 
 func (m *Member) getOldestShareAge() time.Duration {
-	var age time.Duration
+	clockMS := m.getClockMS()
+	oldestMS := clockMS
 	for _, shard := range m.state.Shards {
-		age = max(age, time.Duration(m.getClockMS()-shard.RefreshedAtMS)*time.Millisecond)
+		oldestMS = min(oldestMS, shard.RefreshedAtMS)
 	}
-	return age
+	return time.Duration(clockMS-oldestMS) * time.Millisecond
 }
 
 func (m *Member) isRefreshOverdue() bool {

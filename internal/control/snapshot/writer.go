@@ -45,7 +45,10 @@ func (c *Copy) RestoreFiles(chunks *chunkstore.Store) error {
 	for _, chunk := range c.listChunks() {
 		_ = chunks.VerifyChunk(chunk.GetRef()) // After any error, writeFiles writes the chunk.
 	}
-	_, _, err := (&writer{chunks: chunks}).writeFiles(c)
+	listing, err := chunks.ListFiles()
+	if err == nil {
+		_, err = (&writer{chunks: chunks}).writeFiles(c, listing)
+	}
 	return err
 }
 
@@ -83,6 +86,8 @@ type writer struct {
 
 	// saved is the content of the pointer file, or nil until this writer has written it.
 	saved *signedSnapshot
+	// pointerNames holds the pointer files of the last listing.
+	pointerNames []string
 	// pointedChunks caches the chunks of the other pointer files, by name.
 	pointedChunks map[string][]chunkstore.Ref
 	// unscrubbed holds the rest of the scrub pass.
@@ -97,8 +102,13 @@ func (w *writer) runJob(j *job) {
 		j.err = errCancelled
 		return
 	}
-	listing, live, err := w.writeFiles(&j.Copy)
+	var live map[[32]byte]bool
+	listing, err := w.listFiles(j)
 	if err == nil {
+		live, err = w.writeFiles(&j.Copy, listing)
+	}
+	if err == nil {
+		w.pointerNames = listing.PointerNames
 		err = w.removeGarbage(listing, live)
 	}
 	if err == nil && j.scrub != skipScrub {
@@ -115,28 +125,33 @@ func (w *writer) cancelJobs() {
 	w.unscrubbed = nil
 }
 
-// writeFiles writes what the directory lacks. It returns the earlier listing and the hashes of the expected chunks.
-func (w *writer) writeFiles(expected *Copy) (listing *chunkstore.Listing, live map[[32]byte]bool, err error) {
-	if listing, err = w.chunks.ListFiles(); err != nil {
-		return nil, nil, err
+// listFiles reads the directory, which has thousands of files, only for a job that looks for lost ones, or until this writer has saved the pointer file.
+func (w *writer) listFiles(j *job) (*chunkstore.Listing, error) {
+	if j.scrub == skipScrub && w.saved != nil && slices.Contains(w.pointerNames, PointerName) {
+		return w.chunks.ListKnownFiles(w.pointerNames), nil
 	}
+	return w.chunks.ListFiles()
+}
+
+// writeFiles writes what listing lacks. It returns the hashes of the expected chunks.
+func (w *writer) writeFiles(expected *Copy, listing *chunkstore.Listing) (live map[[32]byte]bool, err error) {
 	live = map[[32]byte]bool{}
 	for _, chunk := range expected.listChunks() {
 		if w.isCancelled.Load() {
-			return nil, nil, errCancelled
+			return nil, errCancelled
 		}
 		if err := w.chunks.WriteChunk(chunk); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		live[chunk.GetRef().Hash] = true
 	}
 	if err := w.chunks.Sync(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if signed := expected.signed; signed != nil && (signed != w.saved || !slices.Contains(listing.PointerNames, PointerName)) {
 		err = w.writePointer(signed, listing)
 	}
-	return listing, live, err
+	return live, err
 }
 
 // writePointer first archives a later snapshot, which an older log has replaced. listing then gets the archive's name.

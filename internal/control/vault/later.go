@@ -10,7 +10,7 @@ import (
 
 // HasLaterFile reports whether a missing shard has a file of a later epoch than the log's.
 func (v *Vault) HasLaterFile(number uint32) bool {
-	return v.missing[number] && v.local[number].epoch > v.State.Shards[number].Epoch
+	return v.missing[number] && v.getLocal(number).epoch > v.State.Shards[number].Epoch
 }
 
 // BuildShareClaim returns the unsigned claim for such a file, or nil if it no longer opens.
@@ -23,8 +23,8 @@ func (v *Vault) BuildShareClaim(number uint32) (claim *groupstate.ShareClaim) {
 			claim, _ = v.State.NewShareClaim(v.Seat, number, secrets.Epoch, secrets.Shares) // The claim is nil for the shares of another shard.
 		}
 	})
-	if claim == nil {
-		delete(v.local, number)
+	if claim == nil && v.getLocal(number).hasFile {
+		v.local[number] = localShard{}
 	}
 	return claim
 }

@@ -4,7 +4,7 @@ package vault
 // It reports whether a missing shard has become pending.
 func (v *Vault) RetryMissingShards() (hasChanged bool) {
 	for number := range v.missing {
-		if local, hasFile := v.local[number]; hasFile {
+		if local := v.getLocal(number); local.hasFile {
 			if _, err := v.ListRecords(v.State.Shards[number], local.epoch, 1); err == nil {
 				delete(v.missing, number)
 				v.pending[number], hasChanged = true, true

@@ -45,6 +45,7 @@ type Config struct {
 
 // localShard is the public summary of a shard file.
 type localShard struct {
+	hasFile   bool
 	epoch     uint64
 	updateKey upke.PublicKey
 }
@@ -52,7 +53,8 @@ type localShard struct {
 // Vault tracks each shard of the state as current, pending or missing.
 type Vault struct {
 	Config
-	local map[uint32]localShard
+	// local is indexed by shard, and has no element for the shards beyond the last file.
+	local []localShard
 	// pending holds the shards that have records to apply, and missing those
 	// that only a repair can bring to the current epoch.
 	pending, missing map[uint32]bool
@@ -62,7 +64,7 @@ type Vault struct {
 
 // Open reads the shard files and gives the current ones to the key ring.
 func Open(config Config) *Vault {
-	v := &Vault{Config: config, local: map[uint32]localShard{}, pending: map[uint32]bool{}, missing: map[uint32]bool{}}
+	v := &Vault{Config: config, pending: map[uint32]bool{}, missing: map[uint32]bool{}}
 	erase.Call(v.readShards)
 	return v
 }
@@ -120,6 +122,13 @@ func (v *Vault) isRegistered(shard *groupstate.Shard, secrets *shardstore.Shard)
 	return upke.PrivateKey(secrets.UpdateKey).GetPublicKey() == shard.UpdateKeys[v.Seat]
 }
 
+func (v *Vault) getLocal(number uint32) localShard {
+	if int(number) >= len(v.local) {
+		return localShard{}
+	}
+	return v.local[number]
+}
+
 // markMissing keeps the file: a share that opens is replaced only by a verified one.
 func (v *Vault) markMissing(number uint32, cause error) {
 	if !v.missing[number] {
@@ -132,7 +141,10 @@ func (v *Vault) markMissing(number uint32, cause error) {
 
 // publishShard records the summary of a shard, and signs with it if it is current.
 func (v *Vault) publishShard(number uint32, secrets *shardstore.Shard) {
-	v.local[number] = localShard{epoch: secrets.Epoch, updateKey: upke.PrivateKey(secrets.UpdateKey).GetPublicKey()}
+	for len(v.local) <= int(number) {
+		v.local = append(v.local, localShard{})
+	}
+	v.local[number] = localShard{hasFile: true, epoch: secrets.Epoch, updateKey: upke.PrivateKey(secrets.UpdateKey).GetPublicKey()}
 	if secrets.Epoch == v.State.Shards[number].Epoch {
 		v.Ring.InstallShares(number, secrets.Epoch, secrets.Shares)
 		delete(v.pending, number)
@@ -165,7 +177,7 @@ func (v *Vault) saveShard(number uint32, secrets *shardstore.Shard) bool {
 // ApplyNextShard follows at once, the old shares serve until then; otherwise they stop now.
 func (v *Vault) ObserveRecord(number uint32, isApplyImminent bool) {
 	// A file is ahead of the log if the member lost its log after it had applied this record.
-	if v.missing[number] && v.local[number].epoch < v.State.Shards[number].Epoch {
+	if v.missing[number] && v.getLocal(number).epoch < v.State.Shards[number].Epoch {
 		return
 	}
 	delete(v.missing, number)
@@ -197,7 +209,7 @@ func (v *Vault) ListMissing() []uint32 { return slices.Sorted(maps.Keys(v.missin
 func (v *Vault) ListUnregistered() []uint32 {
 	var numbers []uint32
 	for i, shard := range v.State.Shards {
-		if number := uint32(i); v.IsCurrent(number) && v.local[number].updateKey != shard.UpdateKeys[v.Seat] {
+		if number := uint32(i); v.getLocal(number).updateKey != shard.UpdateKeys[v.Seat] && v.IsCurrent(number) {
 			numbers = append(numbers, number)
 		}
 	}
@@ -205,11 +217,11 @@ func (v *Vault) ListUnregistered() []uint32 {
 }
 
 // GetUpdateKey returns the standing update key of a current shard.
-func (v *Vault) GetUpdateKey(number uint32) upke.PublicKey { return v.local[number].updateKey }
+func (v *Vault) GetUpdateKey(number uint32) upke.PublicKey { return v.getLocal(number).updateKey }
 
 func (v *Vault) getLag(number uint32) uint64 {
 	epoch := v.State.Shards[number].Epoch
-	return epoch - min(epoch, v.local[number].epoch)
+	return epoch - min(epoch, v.getLocal(number).epoch)
 }
 
 // CountPendingEpochs returns the number of records to apply.

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -239,6 +240,11 @@ func (s *Store) ListFiles() (*Listing, error) {
 		}
 	}
 	return listing, nil
+}
+
+// ListKnownFiles is ListFiles without I/O. It has the given pointer files, and the chunks that are known to be intact.
+func (s *Store) ListKnownFiles(pointerNames []string) *Listing {
+	return &Listing{PointerNames: pointerNames, chunks: maps.Clone(s.intact)}
 }
 
 // RemoveGarbage deletes the temporary files of listing, and its chunks that are not in live. It need not be durable.
