@@ -61,6 +61,7 @@ Most commits that the bug files name were made after 6f5d503 and are now one com
 - [One recovery order, and no merge](one-recovery-order.md)
 - [Signatures for an adopted state](signed-state.md)
 - [The state in chunks](state-in-chunks.md)
+- [Packed tables of keys and names](packed-tables.md)
 - [Measuring absence](absence.md), replaced by [admission by evidence](admission-by-evidence.md)
 - [What a corrupt leader may consume](leader-budgets.md)
 - [The cost of catching up](catch-up-cost.md)

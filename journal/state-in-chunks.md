@@ -88,7 +88,4 @@ All 7 nodes and the client then shared 4 cores of a machine under other load, so
 | A restart | 2.8 s |
 | Both log files deleted on all 7 | `fleet recover --from-snapshots` took 6 s. All 401,468 keys had their owners, and 500 samples signed. |
 
-## Not done
-
-The index of names is still a map in memory, each tick still reads every key, a start decodes all chunks on one goroutine, and repair is serial. None of these needs another format.
-Nothing above 400,000 keys was run.
+[Packed tables](packed-tables.md) later replaced the map of names, the layout of records and names, and the comparison of headers.

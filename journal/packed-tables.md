@@ -1,0 +1,63 @@
+# Packed tables of keys and names
+
+## Problem
+
+One group should hold 2.5 million wallets in 1.5 GiB per node, which is 644 bytes each. After [the chunks](state-in-chunks.md), a wallet still took about 540 live bytes in
+many small objects, the heap doubled between two collections, and each refresh forced a collection that traced them all. Each tick read every key.
+
+## The index of names
+
+The plan was an index on disk. These are CPU times of one run on a busy machine, for 7.5 million names, which is 2.5 million wallets with a label and a request ID.
+
+| option | memory | build | lookup | collection | verdict |
+| --- | --- | --- | --- | --- | --- |
+| A map of pointers, as before | 980 MiB | 9.5 s | 0.6 µs | 3.8 s | |
+| bbolt | A mapped file of 625 MiB | 10.6 s from sorted names | 4.1 µs from the page cache | | Not built. It wrote 9.5 kB per name, in commits of 75 names. |
+| Segments in their stored encoding, with a Go map from hash to position | 301 + 128 MiB | 2.0 s for the map | | | Its size doubles at 7.3 million names. |
+| The same with 256 tables of linear probing | 301 + 73 MiB | 5.8 s, with the segments | 1.1 µs | 8 ms | Chosen. |
+
+Pebble was not measured. Either store would put disk errors into `ApplyEntry`, need a rule for its consistency after a crash, and end the rewriting of a damaged chunk from memory.
+The price of memory is a limit on the names, because a home group records the names of other groups' keys too.
+
+## Records
+
+A shard's records are their chunk's bytes and an offset each. Rare fields are CBOR within a record, so a new property is one more field of `Slot`.
+A table of columns would have needed code for each field. Changing one record copies the shard's 80 kB, as it copied 48 kB before.
+
+The live heap at 2.5 million wallets with both names, from a profile:
+
+| part | MB |
+| --- | --- |
+| names; their index | 305; 86 |
+| records with passkeys; bindings | 205; 89 |
+| generated keys and sealed shard files; shares | 187; 83 |
+| cached public keys, which are resident only once they are used | 122 |
+
+## Each change's gain
+
+| change | before | after |
+| --- | --- | --- |
+| A capture compares the memory of each header with a shallow copy, and encodes only those that differ. | 12 ms | 2.2 ms, on a busy machine |
+| The headroom of the heap follows the objects with pointers (`gcpacer`). | up to twice the live heap | 96 MiB above it |
+| The index is built one table at a time, and bindings are packed. Random inserts had taken 29% of a start's 9 s of CPU time, and the bindings' CBOR 14%. | a restart in 13.3 s | 4.5 s, at a fifth of the load |
+| Only the audit, every 5 s, lists the 6,500 chunks. | 1.6% of a core | a fifth of that, computed. Leaving the garbage to the audit as well failed two tests. |
+| The map of `log.db` is released after about 32 MiB of reads. | the whole retained log | |
+
+The comparison of headers is correct only while no rule modifies what a `Shard` refers to. Two rules did, and a second model's review named both; one would have signed a stale header.
+A test now lists the fields with references, and the fixture compares a snapshot with the state after each entry.
+
+`Find` returns a copy. The simulator's checker had compared the addresses of placements, and raised a false alarm until it compared their values.
+
+## Limits
+
+4,096 shards did not bound the memory: an owner set has up to 1 kB, and names need no key. The leader therefore generates no shard from an estimated 2 GiB, which is no log rule.
+The first draft rejected every step from a total of 2.5 GiB. The review showed that a name which its home had already passed on would then never get a key.
+So a group rejects only first steps from 1 GiB of names, and later ones from 2 GiB.
+
+## What still grows with the shards
+
+The status, the choice of the next refresh, a tick and a capture each visit every shard once, and read no key. The manifest has 38 bytes per chunk, and the scrub reads every file once per pass.
+A recovery order and `restore-keys` read all names. A start verifies both log files, whose retained records grow with the keys and the absence.
+A running member that rejoins, or reopens its stores, holds its old state while it loads the new one; that peak was not measured.
+
+All of the heap stays locked in memory, because the runtime copies secrets freely, and a signer must not wait for a public record in swap either.

@@ -1,0 +1,206 @@
+#!/usr/bin/env bash
+# Fills one group with wallets, and measures its load, recovery and memory. It prints each figure with its limit, and fails if one misses.
+# Each wallet has a label and a passkey owner. The default count needs 12 GB of memory and 30 GB of disk; TMPDIR must not be in memory.
+#
+# Usage: wallets.sh [PHASE...]
+#   load      the target's load, which also runs during the next 4 phases
+#   restart   a node is killed and started
+#   absence   a node is away for ABSENCE_S
+#   rebuild   a data directory is emptied; again with kills during the rejoin and the repair
+#   catch-up  2 nodes miss EPOCH_COUNT epochs; one returns with a kill, and the other has only that one as its peer
+#   check     a full listing and a lookup of every label
+#
+# Variables, with their defaults below. CLUSTER is a directory that keeps the cluster and its wallets for later runs.
+source "$(dirname "$0")/common.sh"
+(($# > 0)) || set -- load restart absence rebuild catch-up check
+: "${WALLET_COUNT:=2500000}" "${RATE:=500}" "${SIGN_UP_RATE:=$((RATE / 20))}" "${LOAD_S:=60}" "${ABSENCE_S:=120}" "${EPOCH_COUNT:=42}"
+cluster=${CLUSTER:-$cluster}
+keys=$cluster/keys.jsonl DILMUN_PROFILE=$cluster/profile.json
+readonly wallet_flags=(--owner passkey --labels --mix "ed25519=1,bip340=1,ecdsa-secp256k1=2")
+readonly sample_keys=$work_directory/sample.jsonl load_results=$work_directory/load.jsonl
+miss_count=0 max_resident_mib=0
+
+# report_figure takes the name, the value and optionally the limit.
+report_figure() {
+  local verdict=${3:+(limit $3)}
+  if [[ -n ${3:-} ]] && awk "BEGIN { exit !($2 > $3) }"; then verdict+=" MISSED" miss_count=$((miss_count + 1)); fi
+  printf '%-62s %10s %s\n' "$1" "$2" "$verdict"
+}
+
+get_pid() { cat "$cluster/nodes/$1/node.pid"; }
+
+get_seconds_since() { awk "BEGIN { printf \"%.1f\", ($(get_time_ms) - $1) / 1000 }"; }
+
+# du fails on a chunk that is deleted meanwhile.
+get_disk_mib() { { du -smc "$cluster/nodes/$1/data" "$cluster/keystores/$1" 2>/dev/null || true; } | awk 'END { print $1 }'; }
+
+get_written_mib() { awk '/^write_bytes/ { printf "%.0f", $2 / 1048576 }' "/proc/$(get_pid "$1")/io"; }
+
+# sum_metric adds the samples of all nodes whose line matches a pattern.
+sum_metric() {
+  for node in {0..6}; do curl -fsS "$(get_admin_url "$node")/metrics"; done | awk "/^$1/"' { sum += $2 } END { printf "%.0f", sum }'
+}
+
+count_stalls() { echo $(($(sum_metric dilmun_control_step_seconds_count) - $(sum_metric 'dilmun_control_step_seconds_bucket.*le="0.1"'))); }
+
+# A process takes its peak with it, so this precedes each kill.
+record_resident_size() {
+  local size_mib=$(($(get_max_resident_mb) * 1000 / 1024))
+  max_resident_mib=$((size_mib > max_resident_mib ? size_mib : max_resident_mib))
+}
+
+kill_nodes() {
+  local node pid
+  record_resident_size
+  for node in "$@"; do
+    pid=$(get_pid "$node") && kill -KILL "$pid"
+    "$DILMUN" cluster stop-node --dir "$cluster" "$node" >/dev/null
+  done
+}
+
+start_node() { GOMAXPROCS=2 "$DILMUN" cluster start-node --dir "$cluster" "$1" >/dev/null; }
+
+# wait_until runs a command until it succeeds, and fails after 20 minutes.
+wait_until() {
+  local deadline=$((SECONDS + 1200))
+  until "$@" &>/dev/null; do
+    ((SECONDS < deadline))
+    sleep 0.1
+  done
+}
+
+is_ready() { curl -fs "$(get_admin_url "$1")/readyz"; }
+
+has_metric_above() { (($(get_metric "$1" "$2") > $3)); }
+
+has_chunks_above() { (($(ls "$cluster/nodes/$1/data/shards/chunks" | wc -l) > $2)); }
+
+# time_return takes the name of the figure, the node and the limit.
+time_return() {
+  local start_ms=${start_ms:-$(get_time_ms)}
+  start_node "$2"
+  wait_until is_ready "$2"
+  report_figure "$1, s" "$(get_seconds_since "$start_ms")" "$3"
+}
+
+# send_load takes the key file and the duration.
+send_load() { "$DILMUN" bench --json --key-file "$1" "${wallet_flags[@]}" --rate "$RATE" --create-rate "$SIGN_UP_RATE" --duration "$2s" --seed "$RANDOM" "${@:3}"; }
+
+# Each run reads its key file, so the load beside a recovery uses a sample of the wallets.
+start_load() {
+  touch "$work_directory/is-loaded"
+  while [[ -f $work_directory/is-loaded ]]; do send_load "$sample_keys" 20; done >"$load_results" &
+  load_pid=$!
+  sleep 3
+}
+
+stop_load() {
+  rm "$work_directory/is-loaded"
+  wait "$load_pid"
+  report_load
+}
+
+report_load() {
+  local refused_count invalid_count schnorr_ms ecdsa_ms sign_up_ms
+  read -r refused_count invalid_count schnorr_ms ecdsa_ms sign_up_ms < <(jq -rs '[(map(.refused_count) | add), (map(.invalid_count) | add),
+    (map(.schemes.ed25519.p999_ms, .schemes.bip340.p999_ms) | max), (map(.schemes["ecdsa-secp256k1"].p999_ms) | max), (map(.classes.create_key.p99_ms) | max)] | @tsv' "$load_results")
+  report_figure "  refused requests and invalid signatures" $((refused_count + invalid_count)) 0
+  report_figure "  p99.9 of Schnorr; of ECDSA, ms" "$schnorr_ms; $ecdsa_ms"
+  report_figure "  p99 of a sign-up, ms" "$sign_up_ms" 1000
+}
+
+measure_load() {
+  local term stall_count
+  term=$(get_metric 0 dilmun_raft_term) stall_count=$(count_stalls)
+  send_load "$keys" "$LOAD_S" --warmup 5s >"$load_results"
+  report_figure "load: new terms" $(($(get_metric 0 dilmun_raft_term) - term)) 0
+  report_figure "  steps of a control plane above 100 ms" $(($(count_stalls) - stall_count)) 0
+  report_load
+}
+
+measure_restart() {
+  start_load
+  kill_nodes 6
+  time_return "restart until it signs" 6 10
+  stop_load
+}
+
+measure_absence() {
+  start_load
+  kill_nodes 5
+  sleep "$ABSENCE_S"
+  time_return "current after $ABSENCE_S s away" 5 60
+  stop_load
+}
+
+measure_rebuild() {
+  local shard_count
+  shard_count=$(get_metric 0 dilmun_shards)
+  start_load
+  kill_nodes 4
+  rm -r "$cluster/nodes/4/data"
+  time_return "an empty disk is rebuilt" 4 300
+  report_figure "  written MiB" "$(get_written_mib 4)" $((3 * $(get_disk_mib 4)))
+  kill_nodes 3
+  rm -r "$cluster/nodes/3/data"
+  local start_ms
+  start_ms=$(get_time_ms)
+  start_node 3
+  wait_until has_chunks_above 3 "$shard_count"
+  kill_nodes 3
+  start_node 3
+  wait_until has_metric_above 3 dilmun_repaired_shards_total $((shard_count / 4))
+  kill_nodes 3
+  time_return "the same with 2 kills" 3 300
+  stop_load
+}
+
+measure_catch-up() {
+  local index start_ms
+  kill_nodes 5 6
+  index=$(get_metric 0 dilmun_certified_index)
+  for _ in $(seq "$EPOCH_COUNT"); do "$DILMUN" bench --key-file "$sample_keys" --rate 0 --duration 1ms --refresh-shards 4096 >/dev/null; done
+  report_figure "log retained for $EPOCH_COUNT epochs, MiB" $(($(get_metric 0 dilmun_retained_log_bytes) >> 20))
+  start_load
+  kill_nodes 0
+  time_return "restart beside that log" 0 10
+  start_ms=$(get_time_ms)
+  start_node 6
+  wait_until has_metric_above 6 dilmun_certified_index $(((index + $(get_metric 0 dilmun_certified_index)) / 2))
+  kill_nodes 6
+  time_return "catch-up with a kill" 6 600
+  stop_load
+  kill_nodes {0..4}
+  start_ms=$(get_time_ms)
+  start_node 5
+  wait_until has_metric_above 5 dilmun_certified_index $(($(get_metric 6 dilmun_certified_index) - 1))
+  wait_until has_no_pending_updates 5
+  report_figure "catch-up from one peer, s" "$(get_seconds_since "$start_ms")" 600
+  start_all_nodes
+}
+
+has_no_pending_updates() { curl -fs "$(get_admin_url "$1")/metrics" | grep "^dilmun_member_pending_updates{.*member=\"$1\".* 0$"; }
+
+measure_check() {
+  "$DILMUN" bench --json --key-file "$keys" --rate 0 --duration 1ms --check-keys | jq -c .key_check
+}
+
+start_all_nodes() {
+  for node in {0..6}; do is_ready "$node" &>/dev/null || start_node "$node" & done
+  wait
+  for node in {0..6}; do wait_until is_ready "$node"; done
+}
+
+if [[ ! -f $keys ]] || (($(wc -l <"$keys") < WALLET_COUNT)); then
+  start_cluster
+  create_keys --concurrency 1024 --keys "$WALLET_COUNT" "${wallet_flags[@]}"
+  record_resident_size
+  stop_nodes {0..6}
+fi
+start_all_nodes
+awk -v step=$((WALLET_COUNT / 100000 + 1)) 'NR % step == 0' "$keys" >"$sample_keys"
+report_figure "wallets; disk of one node, MiB" "$(get_metric 0 dilmun_keys); $(get_disk_mib 0)"
+for phase in "$@"; do "measure_$phase"; done
+record_resident_size
+report_figure "highest resident size, MiB" "$max_resident_mib" 1536
+((miss_count == 0))
