@@ -15,6 +15,8 @@ const (
 	// fetchDelay is how long a voting member lets Raft close a small gap.
 	fetchDelay   = 100 * time.Millisecond
 	fetchTimeout = deadline.MinRequestTimeout
+	// fastPageTime is the duration of a fetch below which a large page would also arrive within fetchTimeout.
+	fastPageTime = fetchTimeout / 5
 	// maxFailureCount is the number of failed fetches after which a peer's claim of a longer log is ignored.
 	maxFailureCount = 4
 	// pauseTimeout is the time between two calls of Advance that shows a pause, and in which heartbeats arrive after one.
@@ -74,6 +76,8 @@ type Fetcher struct {
 	requestedAt    time.Duration
 	// continuationIndex is the certified index from which source gets the next fetch too, or 0.
 	continuationIndex uint64
+	// isFast is true if the page that set continuationIndex took at most fastPageTime, and isLarge if the fetch in flight is for a large page.
+	isFast, isLarge bool
 	// backlogEnd is in the future while full pages keep arriving.
 	backlogEnd time.Duration
 }
@@ -185,7 +189,8 @@ func (f *Fetcher) Advance(logs Logs, conditions Conditions, now time.Duration) (
 		return ahead.Filter(func(other seat.Index) bool { return f.failureCounts[other] < f.failureCounts[i] }) == 0
 	})
 	// Each peer that has just stopped would cost a timeout.
-	if f.continuationIndex != 0 && logs.OwnIndex >= f.continuationIndex && preferred.Has(f.source) {
+	isContinued := f.continuationIndex != 0 && logs.OwnIndex >= f.continuationIndex && preferred.Has(f.source)
+	if f.isLarge = isContinued && f.isFast; isContinued {
 		preferred = seat.NewSet(f.source)
 	} else if preferred&^logs.Overdue != 0 {
 		preferred &^= logs.Overdue
@@ -196,11 +201,14 @@ func (f *Fetcher) Advance(logs Logs, conditions Conditions, now time.Duration) (
 	return f.source, true
 }
 
+// NeedsLargePage reports whether the fetch that Advance has started is for a large page.
+func (f *Fetcher) NeedsLargePage() bool { return f.isLarge }
+
 // RecordFullPage keeps the source if it has quickly sent a full page of only new entries, from after startIndex to lastIndex.
 // Half of fetchTimeout per page is the delay that 3 corrupt peers can cause when all 6 alternate.
 func (f *Fetcher) RecordFullPage(from seat.Index, startIndex, lastIndex uint64, receivedAt time.Duration) {
 	if from == f.source && startIndex == f.requestedIndex && receivedAt-f.requestedAt <= fetchTimeout/2 {
-		f.continuationIndex = lastIndex
+		f.continuationIndex, f.isFast = lastIndex, receivedAt-f.requestedAt <= fastPageTime
 		// The next timeout must not grow with this member's own verification of the page.
 		f.timer.RecordResponse(from, receivedAt)
 	}

@@ -157,3 +157,17 @@ func TestPeerThatMissedAHeartbeatIsAskedLast(t *testing.T) {
 		require.Equal(t, expected, source, "overdue peers %v", overdue)
 	}
 }
+
+func TestOnlyAFastSourceIsAskedForLargePages(t *testing.T) {
+	f, logs, now := newFetcher(), buildLogs(seat.NewSet(1), 1000), time.Duration(0)
+	var sizes []bool
+	for _, duration := range []time.Duration{70, 90, 200, 70, 600, 70} {
+		source, isDue := f.Advance(logs, Conditions{}, now)
+		require.True(t, isDue)
+		sizes, now = append(sizes, f.NeedsLargePage()), now+duration*time.Millisecond
+		f.RecordFullPage(source, logs.OwnIndex, logs.OwnIndex+10, now)
+		f.RecordPage(source, logs.OwnIndex+10, true, logs, now)
+		logs.OwnIndex += 10
+	}
+	require.Equal(t, []bool{false, true, true, false, true, false}, sizes)
+}

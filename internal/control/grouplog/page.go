@@ -16,6 +16,8 @@ import (
 const (
 	// pageSize is the size in bytes at which a page ends, once it has a certificate.
 	pageSize = 256 << 10
+	// largePageSize replaces it on a fast link, where the round trips would otherwise limit a catch-up.
+	largePageSize = 4 * pageSize
 	// maxPageSize leaves room for the rest of a control message of 8 MiB.
 	maxPageSize = 8<<20 - 64<<10
 	// Each index that is a multiple of certificateInterval has a certificate, and so has each entry
@@ -70,7 +72,12 @@ func (s *Store) needsCertificate(index uint64) bool {
 
 // ReadPageAfter returns entries that follow index and end at a certificate, or
 // nil if there are none or they are compacted.
-func (s *Store) ReadPageAfter(index uint64) *Page {
+func (s *Store) ReadPageAfter(index uint64) *Page { return s.readPageAfter(index, pageSize) }
+
+// ReadLargePageAfter is ReadPageAfter with 4 times the size.
+func (s *Store) ReadLargePageAfter(index uint64) *Page { return s.readPageAfter(index, largePageSize) }
+
+func (s *Store) readPageAfter(index uint64, fullSize int) *Page {
 	if index < s.header.Base.Index || index >= s.header.Certified {
 		return nil
 	}
@@ -80,7 +87,7 @@ func (s *Store) ReadPageAfter(index uint64) *Page {
 			break
 		}
 		if next == s.header.Certified || s.GetRow(tableCertificates, next) != nil {
-			if last = next; size >= pageSize {
+			if last = next; size >= fullSize {
 				break
 			}
 		}

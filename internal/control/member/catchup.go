@@ -33,15 +33,19 @@ func (m *Member) advanceCatchUp() {
 		IsRefused: m.getRefusal() != "",
 	}, now)
 	if isDue {
-		m.sendMessage(source, &Message{FetchAfter: new(logs.OwnIndex)})
+		m.sendMessage(source, &Message{FetchAfter: new(logs.OwnIndex), IsLargeFetch: m.fetcher.NeedsLargePage()})
 	}
 }
 
-func (m *Member) servePage(to seat.Index, afterIndex uint64) {
+func (m *Member) servePage(to seat.Index, afterIndex uint64, isLarge bool) {
 	if !m.authority.mayReceiveLog(to) {
 		return
 	}
-	if page := m.store.ReadPageAfter(afterIndex); page != nil {
+	readPage := m.store.ReadPageAfter
+	if isLarge {
+		readPage = m.store.ReadLargePageAfter
+	}
+	if page := readPage(afterIndex); page != nil {
 		m.sendMessage(to, &Message{Page: page})
 	}
 }

@@ -65,6 +65,8 @@ type Message struct {
 	IndexQuery         *IndexQuery                 `cbor:"50,keyasint,omitempty"`
 	IndexAnswer        *IndexAnswer                `cbor:"51,keyasint,omitempty"`
 	CandidateSignature *rosterproof.ShareSignature `cbor:"222,keyasint,omitempty"`
+	// IsLargeFetch accompanies FetchAfter, and asks for a large page.
+	IsLargeFetch bool `cbor:"280,keyasint,omitempty"`
 	// IsClosed announces that the following silence is no stall. The connection outlasts a storage failure.
 	IsClosed bool `cbor:"42,keyasint,omitempty"`
 }
@@ -187,7 +189,7 @@ func (m *Member) dispatchAuthorized(from seat.Index, message *Message) {
 			m.log.Receive(from, message.Log)
 		}
 	case message.FetchAfter != nil:
-		m.servePage(from, *message.FetchAfter)
+		m.servePage(from, *message.FetchAfter, message.IsLargeFetch)
 	case message.RestartQuery != nil:
 		m.answerRestartQuery(from, message.RestartQuery)
 	case message.RestartAnswer != nil:
